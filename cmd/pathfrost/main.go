@@ -1,0 +1,38 @@
+// Command pathfrost runs every Pathfrost role and the operator's tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the linker in release builds.
+var version = "development"
+
+func main() {
+	root := &cobra.Command{
+		Use:           "pathfrost",
+		Short:         "Reach an uncensored network through volunteer relays",
+		Version:       version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+		newClientCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
+		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
+	)
+
+	// The first signal cancels the context, which starts a graceful stop. It
+	// also restores the default handler, so a second signal ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "pathfrost:", err)
+		os.Exit(1)
+	}
+}
