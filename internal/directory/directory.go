@@ -1,0 +1,150 @@
+// Package directory holds the operator-signed list of fronts, STUN servers,
+// bridges and keys, and the link that bootstraps it.
+//
+// Trust runs from the offline root key to a delegated signing key, to the
+// directory, to each node's key. Nothing expires, so a wrong clock locks nobody
+// out; versions only increase, so an old directory cannot be replayed.
+package directory
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// MaxSignedSize bounds a signed directory, so that it fits in one signaling
+// reply or session control message. About 300 bridges fit.
+const MaxSignedSize = 32 << 10
+
+const directoryContext = "pathfrost directory v1\x00"
+
+// Directory is immutable once parsed.
+type Directory struct {
+	// Version increases with every publication. It is 0 for the partial
+	// directory in a link.
+	Version uint64
+	Fronts  []Front
+	// STUNServers are host:port pairs.
+	STUNServers []string
+	// BrokerKey is the X25519 key that signaling messages are sealed to.
+	BrokerKey [32]byte
+	// WebRoot is an optional DER certificate authority that is trusted, beside
+	// the system's roots, for the URLs in this directory.
+	WebRoot []byte
+	Bridges []Endpoint
+	Probes  []Endpoint
+	// Signed is the document that this value was parsed from; nil in a link.
+	Signed []byte
+}
+
+// Front is one route to the brokers.
+type Front struct {
+	// URL is what a client dials; its host is the name that a censor sees.
+	URL string
+	// Host is the Host header that a client sends.
+	Host string
+	// RelayURL is the CORS endpoint for relays.
+	RelayURL string
+	// BrowserURL, when set, replaces RelayURL for relays in web pages.
+	BrowserURL string
+}
+
+// Endpoint is a bridge or a probe.
+type Endpoint struct {
+	Name string
+	URL  string
+	// BrowserURL, when set, replaces URL for relays in web pages.
+	BrowserURL string
+	PublicKey  ed25519.PublicKey
+}
+
+// FindBridge returns the bridge with the given name.
+func (d *Directory) FindBridge(name string) (Endpoint, bool) { return findEndpoint(d.Bridges, name) }
+
+// FindProbe returns the probe with the given name.
+func (d *Directory) FindProbe(name string) (Endpoint, bool) { return findEndpoint(d.Probes, name) }
+
+func findEndpoint(endpoints []Endpoint, name string) (Endpoint, bool) {
+	index := slices.IndexFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.Name == name })
+	if index < 0 {
+		return Endpoint{}, false
+	}
+	return endpoints[index], true
+}
+
+// Sign encodes and signs d under the given sequence number, ignoring d.Version
+// and d.Signed.
+func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
+	var builder cryptobyte.Builder
+	d.addBootstrap(&builder)
+	AddList(&builder, d.Bridges, addEndpoint)
+	AddList(&builder, d.Probes, addEndpoint)
+	payload, err := builder.Bytes()
+	if err != nil {
+		return nil, fmt.Errorf("encode directory: %w", err)
+	}
+	signed := signer.Sign(directoryContext, sequence, payload)
+	return signed, checkSize(signed)
+}
+
+// Parse verifies a signed directory against rootKey and decodes it. Bytes after
+// the known fields are ignored, so that a later release can append fields.
+func Parse(rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
+	if err := checkSize(signed); err != nil {
+		return nil, err
+	}
+	signed = bytes.Clone(signed)
+	document, err := Verify(rootKey, directoryContext, signed)
+	if err != nil {
+		return nil, fmt.Errorf("directory: %w", err)
+	}
+	parsed := &Directory{Version: document.Version, Signed: signed}
+	input := &document.Payload
+	if !parsed.readBootstrap(input) || !ReadList(input, &parsed.Bridges, readEndpoint) || !ReadList(input, &parsed.Probes, readEndpoint) {
+		return nil, errors.New("directory: payload is malformed")
+	}
+	return parsed, nil
+}
+
+func checkSize(signed []byte) error {
+	if len(signed) > MaxSignedSize {
+		return fmt.Errorf("directory of %d bytes exceeds the limit of %d", len(signed), MaxSignedSize)
+	}
+	return nil
+}
+
+// addBootstrap encodes the fields that a link carries too.
+func (d *Directory) addBootstrap(builder *cryptobyte.Builder) {
+	builder.AddBytes(d.BrokerKey[:])
+	AddList(builder, d.Fronts, func(builder *cryptobyte.Builder, front Front) {
+		AddStrings(builder, front.URL, front.Host, front.RelayURL, front.BrowserURL)
+	})
+	AddList(builder, d.STUNServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(d.WebRoot) })
+}
+
+func (d *Directory) readBootstrap(input *cryptobyte.String) bool {
+	return input.CopyBytes(d.BrokerKey[:]) &&
+		ReadList(input, &d.Fronts, func(input *cryptobyte.String, front *Front) bool {
+			return ReadStrings(input, &front.URL, &front.Host, &front.RelayURL, &front.BrowserURL)
+		}) &&
+		ReadList(input, &d.STUNServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) }) &&
+		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&d.WebRoot))
+}
+
+func addEndpoint(builder *cryptobyte.Builder, endpoint Endpoint) {
+	if len(endpoint.PublicKey) != ed25519.PublicKeySize {
+		builder.SetError(fmt.Errorf("public key of %q has %d bytes, expected %d", endpoint.Name, len(endpoint.PublicKey), ed25519.PublicKeySize))
+	}
+	AddStrings(builder, endpoint.Name, endpoint.URL, endpoint.BrowserURL)
+	builder.AddBytes(endpoint.PublicKey)
+}
+
+func readEndpoint(input *cryptobyte.String, endpoint *Endpoint) bool {
+	return ReadStrings(input, &endpoint.Name, &endpoint.URL, &endpoint.BrowserURL) &&
+		input.ReadBytes((*[]byte)(&endpoint.PublicKey), ed25519.PublicKeySize)
+}

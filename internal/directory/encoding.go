@@ -1,0 +1,47 @@
+package directory
+
+import "golang.org/x/crypto/cryptobyte"
+
+// AddStrings appends each value with a one-byte length.
+func AddStrings(builder *cryptobyte.Builder, values ...string) {
+	for _, value := range values {
+		builder.AddUint8LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes([]byte(value)) })
+	}
+}
+
+// ReadStrings is the inverse of AddStrings.
+func ReadStrings(input *cryptobyte.String, values ...*string) bool {
+	for _, value := range values {
+		var field cryptobyte.String
+		if !input.ReadUint8LengthPrefixed(&field) {
+			return false
+		}
+		*value = string(field)
+	}
+	return true
+}
+
+// AddList appends items after a two-byte length that counts bytes.
+func AddList[T any](builder *cryptobyte.Builder, items []T, addItem func(*cryptobyte.Builder, T)) {
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) {
+		for _, item := range items {
+			addItem(builder, item)
+		}
+	})
+}
+
+// ReadList is the inverse of AddList. readItem must consume at least one byte.
+func ReadList[T any](input *cryptobyte.String, items *[]T, readItem func(*cryptobyte.String, *T) bool) bool {
+	var list cryptobyte.String
+	if !input.ReadUint16LengthPrefixed(&list) {
+		return false
+	}
+	for !list.Empty() {
+		var item T
+		if !readItem(&list, &item) {
+			return false
+		}
+		*items = append(*items, item)
+	}
+	return true
+}

@@ -1,0 +1,106 @@
+package directory
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const (
+	linkScheme = "pathfrost://"
+	// linkAlphabet has no punctuation and one case, because chat programs
+	// reinterpret underscores and keyboards change capitalization.
+	linkAlphabet     = "abcdefghijklmnopqrstuvwxyz234567"
+	linkChecksumSize = 4
+	// base32 encodes groups of 5 bytes as 8 characters.
+	groupBytes, groupCharacters = 5, 8
+)
+
+// Link is what a user pastes: enough to reach a broker and verify the directory.
+// Clients and relays use the same link.
+type Link struct {
+	RootKey ed25519.PublicKey
+	// MinVersion is the directory version that the link was made from. Older
+	// directories are refused.
+	MinVersion uint64
+	// Bootstrap has only Fronts, STUNServers, BrokerKey and WebRoot.
+	Bootstrap *Directory
+}
+
+// NewLink returns the link for a parsed directory.
+func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
+	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &Directory{
+		Fronts: current.Fronts, STUNServers: current.STUNServers, BrokerKey: current.BrokerKey, WebRoot: current.WebRoot,
+	}}
+}
+
+// String returns the pasteable text: the scheme, then base32 of format version,
+// length-prefixed body, checksum and zero padding to a whole group.
+func (l *Link) String() string {
+	var builder cryptobyte.Builder
+	builder.AddUint8(formatVersion)
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) {
+		builder.AddBytes(l.RootKey)
+		builder.AddUint64(l.MinVersion)
+		l.Bootstrap.addBootstrap(builder)
+	})
+	// The fields come from a parsed directory, so they fit their length prefixes.
+	encoded := builder.BytesOrPanic()
+	encoded = append(encoded, computeChecksum(encoded)...)
+	for len(encoded)%groupBytes != 0 {
+		encoded = append(encoded, 0)
+	}
+	return linkScheme + base32.NewEncoding(linkAlphabet).EncodeToString(encoded)
+}
+
+// ParseLink finds a link in pasted text. It ignores surrounding text, letter
+// case, and whitespace, punctuation or invisible characters inside the link.
+func ParseLink(text string) (*Link, error) {
+	_, text, found := strings.Cut(strings.ToLower(text), linkScheme)
+	if !found {
+		return nil, errors.New("link must start with " + linkScheme)
+	}
+	text = strings.Map(func(character rune) rune {
+		if strings.ContainsRune(linkAlphabet, character) {
+			return character
+		}
+		return -1
+	}, text)
+	encoded, err := base32.NewEncoding(linkAlphabet).DecodeString(text[:len(text)-len(text)%groupCharacters])
+	if err != nil {
+		return nil, fmt.Errorf("decode link: %w", err)
+	}
+
+	input := cryptobyte.String(encoded)
+	var version uint8
+	var body cryptobyte.String
+	var checksum []byte
+	if !input.ReadUint8(&version) || !input.ReadUint16LengthPrefixed(&body) || !input.ReadBytes(&checksum, linkChecksumSize) {
+		return nil, errors.New("link is incomplete: copy all of it and paste it again")
+	}
+	if !bytes.Equal(checksum, computeChecksum(encoded[:len(encoded)-len(input)-linkChecksumSize])) {
+		return nil, errors.New("link has a wrong checksum: a character is changed or missing, so copy it again")
+	}
+	if version != formatVersion {
+		return nil, fmt.Errorf("link has format version %d, and this release reads version %d: update Pathfrost", version, formatVersion)
+	}
+	link := &Link{Bootstrap: &Directory{}}
+	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) {
+		return nil, errors.New("link body is malformed")
+	}
+	if len(link.Bootstrap.Fronts) == 0 {
+		return nil, errors.New("link lists no front")
+	}
+	return link, nil
+}
+
+func computeChecksum(data []byte) []byte {
+	digest := sha256.Sum256(data)
+	return digest[:linkChecksumSize]
+}

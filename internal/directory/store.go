@@ -1,0 +1,80 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrRollback reports a correctly signed directory that is older than one
+// already known.
+var ErrRollback = errors.New("directory is older than the known version")
+
+// Store holds the newest directory that a client or relay has seen. It is safe
+// for concurrent use.
+type Store struct {
+	link *Link
+	save func(signed []byte) error
+
+	// mutex guards current and changed, and orders calls of save.
+	mutex   sync.Mutex
+	current *Directory
+	changed chan struct{}
+}
+
+// NewStore starts from saved if it verifies and is not older than link, and from
+// link otherwise: saved is a cache, and a fresh link overrides it. Update passes
+// each newer directory to save. Both saved and save may be nil.
+func NewStore(link *Link, saved []byte, save func(signed []byte) error) *Store {
+	store := &Store{link: link, save: save, current: link.Bootstrap, changed: make(chan struct{})}
+	if parsed, err := Parse(link.RootKey, saved); err == nil && parsed.Version >= link.MinVersion {
+		store.current = parsed
+	}
+	return store
+}
+
+// Current returns the newest directory. Until one is received it has Version 0
+// and no bridges.
+func (s *Store) Current() *Directory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.current
+}
+
+// Changed returns a channel that is closed at the next change. Call it before
+// Current to miss no change.
+func (s *Store) Changed() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changed
+}
+
+// Update adopts signed if it verifies and is newer. If only saving fails, the
+// directory is adopted and Update returns true with the error.
+func (s *Store) Update(signed []byte) (changed bool, err error) {
+	if len(signed) > 0 && bytes.Equal(signed, s.Current().Signed) {
+		return false, nil
+	}
+	parsed, err := Parse(s.link.RootKey, signed)
+	if err != nil {
+		return false, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if knownVersion := max(s.current.Version, s.link.MinVersion); parsed.Version < knownVersion {
+		return false, fmt.Errorf("%w: received %d, known %d", ErrRollback, parsed.Version, knownVersion)
+	}
+	if parsed.Version == s.current.Version {
+		return false, nil
+	}
+	s.current = parsed
+	close(s.changed)
+	s.changed = make(chan struct{})
+	if s.save != nil {
+		if err := s.save(parsed.Signed); err != nil {
+			return true, fmt.Errorf("save directory: %w", err)
+		}
+	}
+	return true, nil
+}
