@@ -1,0 +1,172 @@
+package cluster
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// handshakeTimeout bounds a dial, and how long an unauthenticated connection
+	// holds a descriptor.
+	handshakeTimeout = 5 * time.Second
+	// maxUnauthenticatedLinks bounds the descriptors and memory that strangers can
+	// hold. Further connections wait in the kernel's accept queue.
+	maxUnauthenticatedLinks = 512
+	// acceptRetryDelay keeps the accept loop from spinning while descriptors are short.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// ErrNotMember reports a peer whose key is not in the current manifest.
+var ErrNotMember = errors.New("peer is not a member of the cluster")
+
+// Conn is a mutually authenticated link. It is closed when Peer is revoked.
+type Conn struct {
+	*tls.Conn
+	Peer   Node
+	member *Member
+}
+
+// Close closes the link.
+func (c *Conn) Close() error {
+	c.member.mutex.Lock()
+	delete(c.member.links, c)
+	c.member.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// Handler serves one accepted link. Any member may connect, so a handler checks
+// conn.Peer.Role. The link is closed when the handler returns or ctx ends.
+type Handler func(ctx context.Context, conn *Conn)
+
+// Dial opens a link to the named node for the given protocol.
+func (m *Member) Dial(ctx context.Context, nodeName, protocol string) (*Conn, error) {
+	node, found := m.View().FindNode(nodeName)
+	if !found {
+		return nil, fmt.Errorf("dial node %q: %w", nodeName, ErrNotMember)
+	}
+	conn, err := DialNode(ctx, m.certificate, node, protocol)
+	if err != nil {
+		return nil, err
+	}
+	return m.registerLink(conn)
+}
+
+// DialNode opens a link to node as the holder of certificate. The operator's
+// tools call it with the delegated signing key.
+func DialNode(ctx context.Context, certificate tls.Certificate, node Node, protocol string) (*tls.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{certificate},
+		NextProtos:   []string{protocol},
+		// VerifyConnection pins the key, which replaces chain verification.
+		InsecureSkipVerify: true, //nolint:gosec
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !node.PublicKey.Equal(getPeerKey(state)) {
+				return errors.New("its key differs from the manifest")
+			}
+			return nil
+		},
+	}}
+	conn, err := dialer.DialContext(ctx, "tcp", node.LinkAddress)
+	if err != nil {
+		return nil, fmt.Errorf("dial node %s: %w", node.Name, err)
+	}
+	return conn.(*tls.Conn), nil
+}
+
+// Serve accepts links on listener and passes each to the handler of its protocol.
+// It also keeps the manifest current. It closes listener and returns nil when ctx
+// ends, after all handlers have returned.
+func (m *Member) Serve(ctx context.Context, listener net.Listener, handlers map[string]Handler) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	workers.Go(func() { m.pollPeers(ctx) })
+
+	allHandlers := map[string]Handler{fetchProtocol: m.serveFetch}
+	maps.Copy(allHandlers, handlers)
+	tlsConfig := &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{m.certificate},
+		ClientAuth:             tls.RequireAnyClientCert,
+		NextProtos:             append(slices.Sorted(maps.Keys(allHandlers)), publishProtocol),
+		SessionTicketsDisabled: true,
+	}
+	unauthenticated := make(chan struct{}, maxUnauthenticatedLinks)
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		unauthenticated <- struct{}{}
+		workers.Go(func() {
+			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+			link := m.authenticateLink(tls.Server(socket, tlsConfig))
+			<-unauthenticated
+			if link == nil {
+				_ = socket.Close()
+				return
+			}
+			defer link.Close()
+			if handler := allHandlers[link.ConnectionState().NegotiatedProtocol]; handler != nil {
+				handler(ctx, link)
+			}
+		})
+	}
+}
+
+// authenticateLink returns nil unless the peer is a member. It serves a
+// publication from anyone, because the manifest is signed and a replaced signing
+// key is not yet a member.
+func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
+	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.Handshake() != nil {
+		return nil
+	}
+	if conn.ConnectionState().NegotiatedProtocol == publishProtocol {
+		m.servePublication(conn)
+		return nil
+	}
+	if conn.SetDeadline(time.Time{}) != nil {
+		return nil
+	}
+	link, _ := m.registerLink(conn)
+	return link
+}
+
+// registerLink checks membership under the mutex, so that no link escapes a
+// concurrent revocation.
+func (m *Member) registerLink(conn *tls.Conn) (*Conn, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer, isMember := m.View().findPeer(getPeerKey(conn.ConnectionState()))
+	if !isMember {
+		_ = conn.NetConn().Close()
+		return nil, ErrNotMember
+	}
+	link := &Conn{Conn: conn, Peer: peer, member: m}
+	m.links[link] = struct{}{}
+	return link, nil
+}
+
+// getPeerKey returns nil for a certificate with another kind of key.
+func getPeerKey(state tls.ConnectionState) ed25519.PublicKey {
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}

@@ -1,0 +1,143 @@
+// Package cluster gives brokers, bridges and probes their identity, the signed
+// membership list, shared secrets and authenticated node-to-node links.
+//
+// The operator publishes a manifest to any node, and nodes copy it from each
+// other. A node that is absent from the newest manifest is revoked: its links are
+// closed, and the secrets that it held are replaced.
+package cluster
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/renameio/v2/maybe"
+)
+
+// View is a manifest with this node's secrets opened. It is immutable.
+type View struct {
+	*Manifest
+	Secrets
+	// Self is this node's entry in Nodes.
+	Self Node
+
+	changed chan struct{}
+}
+
+// Member is this process's membership in the cluster. It is safe for concurrent use.
+type Member struct {
+	identity     Identity
+	privateKey   ed25519.PrivateKey
+	certificate  tls.Certificate
+	manifestPath string
+	logger       *slog.Logger
+	view         atomic.Pointer[View]
+
+	// mutex guards links and orders updates of view and of the manifest file.
+	mutex sync.Mutex
+	links map[*Conn]struct{}
+}
+
+// Open reads node.key and manifest.bin from stateDirectory, and then asks the
+// other nodes for a newer manifest, so that a node with an old disk catches up
+// before it serves. Unreachable nodes delay it by at most a second.
+func Open(stateDirectory string, logger *slog.Logger) (*Member, error) {
+	member, err := OpenOffline(stateDirectory, logger)
+	if err == nil {
+		member.catchUp(context.Background())
+	}
+	return member, err
+}
+
+// OpenOffline is Open without asking the other nodes.
+func OpenOffline(stateDirectory string, logger *slog.Logger) (*Member, error) {
+	identity, err := ReadIdentity(filepath.Join(stateDirectory, KeyFileName))
+	if err != nil {
+		return nil, fmt.Errorf("state_directory must be a node directory written by `pathfrost init`: %w", err)
+	}
+	member := &Member{
+		identity: identity, privateKey: identity.getPrivateKey(), logger: logger,
+		manifestPath: filepath.Join(stateDirectory, ManifestFileName), links: map[*Conn]struct{}{},
+	}
+	if member.certificate, err = NewCertificate(member.privateKey); err != nil {
+		return nil, err
+	}
+	signed, err := os.ReadFile(member.manifestPath)
+	if err != nil {
+		return nil, fmt.Errorf("copy %s from the operator directory or another node: %w", ManifestFileName, err)
+	}
+	view, err := member.openView(signed)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", member.manifestPath, err)
+	}
+	member.view.Store(view)
+	return member, nil
+}
+
+// Name returns this node's name.
+func (m *Member) Name() string { return m.identity.Name }
+
+// PrivateKey returns the key whose public half is in the directory and the manifest.
+func (m *Member) PrivateKey() ed25519.PrivateKey { return m.privateKey }
+
+// Certificate returns a self-signed TLS certificate for PrivateKey.
+func (m *Member) Certificate() tls.Certificate { return m.certificate }
+
+// View returns the newest view. It costs one atomic load.
+func (m *Member) View() *View { return m.view.Load() }
+
+// Changed returns a channel that is closed at the next change of View. Call it
+// before View to miss no change.
+func (m *Member) Changed() <-chan struct{} { return m.View().changed }
+
+// Update adopts a signed manifest if it is newer, saves it, and closes the links
+// of nodes that it revokes. If only saving fails, the manifest is adopted and the
+// error is returned.
+func (m *Member) Update(signed []byte) error {
+	view, err := m.openView(signed)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.View()
+	if view.Directory.Version <= previous.Directory.Version {
+		return nil
+	}
+	saveError := maybe.WriteFile(m.manifestPath, signed, 0o600)
+	m.view.Store(view)
+	close(previous.changed)
+	for link := range m.links {
+		if _, isMember := view.findPeer(link.Peer.PublicKey); !isMember {
+			_ = link.NetConn().Close()
+		}
+	}
+	m.logger.Info("adopted a new manifest", "version", view.Directory.Version, "node_count", len(view.Nodes))
+	if saveError != nil {
+		m.logger.Error("the new manifest is in use but was not saved", "error", saveError)
+	}
+	return saveError
+}
+
+func (m *Member) openView(signed []byte) (*View, error) {
+	manifest, err := ParseManifest(m.identity.RootKey[:], signed)
+	if err != nil {
+		return nil, err
+	}
+	self, found := manifest.FindNode(m.Name())
+	if !found || !self.PublicKey.Equal(m.privateKey.Public()) {
+		return nil, errors.New("manifest does not list the key of node " + m.Name() + ": the node is revoked, or the manifest is older than its key")
+	}
+	secrets, err := openSecrets(self, m.identity.getSealingKey())
+	if err != nil {
+		return nil, fmt.Errorf("open the secrets of node %s: %w", m.Name(), err)
+	}
+	return &View{Manifest: manifest, Secrets: secrets, Self: self, changed: make(chan struct{})}, nil
+}
