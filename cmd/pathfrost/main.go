@@ -22,9 +22,11 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.SetOut(os.Stdout)
 	root.AddCommand(
 		newClientCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
+		newInitCommand(), newPublishCommand(), newDelegateCommand(),
 	)
 
 	// The first signal cancels the context, which starts a graceful stop. It

@@ -7,6 +7,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -108,6 +109,9 @@ func (m *Member) Update(signed []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.View()
+	if view.Directory.Version == previous.Directory.Version && !bytes.Equal(signed, previous.Signed) {
+		return fmt.Errorf("another manifest already has version %d: the operator directory is out of date", view.Directory.Version)
+	}
 	if view.Directory.Version <= previous.Directory.Version {
 		return nil
 	}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/deployment"
+)
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init DIRECTORY",
+		Short: "Create a deployment's keys, configuration files and link",
+		Long: "Create a deployment's keys, configuration files and link in DIRECTORY.\n" +
+			"With --spec it describes real hosts; without, a cluster on this machine.",
+		Args: cobra.ExactArgs(1),
+	}
+	specPath := command.Flags().String("spec", "", "deployment.toml `file` that lists the hosts")
+	brokerCount := command.Flags().Int("brokers", 3, "broker nodes on this machine")
+	bridgeCount := command.Flags().Int("bridges", 3, "bridge nodes on this machine")
+	command.MarkFlagsMutuallyExclusive("spec", "brokers")
+	command.MarkFlagsMutuallyExclusive("spec", "bridges")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		var spec deployment.Spec
+		var ports deployment.PortAllocator
+		var err error
+		if *specPath != "" {
+			spec, err = deployment.ReadSpec(*specPath)
+		} else {
+			spec = deployment.NewLoopbackSpec(*brokerCount, *bridgeCount, &ports)
+		}
+		if err := errors.Join(err, ports.Release()); err != nil {
+			return err
+		}
+		created, err := deployment.Generate(spec, arguments[0])
+		if err != nil {
+			return err
+		}
+		command.Printf(`Created %[1]s.
+
+  1. Move %[2]s to offline storage.
+  2. Keep %[3]s private: it can publish changes.
+  3. Move each node's directory to its host, and start it there:
+       pathfrost ROLE --config NODE/config.toml
+  4. Give this link to users and volunteers (also in %[4]s):
+
+%[5]s
+`, created.Path, filepath.Join(created.Path, deployment.RootKeyFileName), created.GetOperatorDirectory(),
+			filepath.Join(created.Path, deployment.LinkFileName), created.GetLink())
+		return nil
+	}
+	return command
+}

@@ -1,0 +1,65 @@
+package deployment
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+)
+
+// trimURL removes the trailing slash that a browser adds to a copied URL.
+func trimURL(text string) string { return strings.TrimSuffix(text, "/") }
+
+// SplitURL returns the host, the port and whether the scheme uses TLS, for a URL
+// that Spec.Validate accepted.
+func SplitURL(text string) (host, port string, usesTLS bool) {
+	parsed, _ := url.Parse(text)
+	if parsed.Scheme == "https" || parsed.Scheme == "wss" {
+		return parsed.Hostname(), cmp.Or(parsed.Port(), "443"), true
+	}
+	return parsed.Hostname(), cmp.Or(parsed.Port(), "80"), false
+}
+
+// getListenAddress binds a loopback or private IP address exactly. Any other host
+// binds every interface, because a public address is often translated and not
+// assigned to the machine.
+func getListenAddress(host, port string) string {
+	if address, err := netip.ParseAddr(host); err != nil || (!address.IsLoopback() && !address.IsPrivate()) {
+		host = ""
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// getSettings returns the content of the server's config.toml.
+func (s server) getSettings(spec Spec) Settings {
+	host, port, usesTLS := SplitURL(s.URL)
+	settings := Settings{"listen": getListenAddress(host, port), "state_directory": "."}
+	if s.role != roleFront {
+		linkHost, linkPort, _ := net.SplitHostPort(s.LinkAddress)
+		settings["link_listen"] = getListenAddress(linkHost, linkPort)
+	}
+	if s.BrowserURL != "" && s.role != cluster.RoleBroker {
+		if plainHost, plainPort, usesTLS := SplitURL(s.BrowserURL); !usesTLS {
+			settings["plain_listen"] = getListenAddress(plainHost, plainPort)
+		}
+	}
+	if usesTLS && spec.PrivateCA {
+		settings["tls"] = Settings{"certificate_file": certificateFileName, "key_file": certificateKeyFileName}
+	} else if usesTLS {
+		settings["tls"] = Settings{"acme_domains": []string{host}}
+	}
+	return mergeSettings(settings, s.roleSettings, spec.Settings[string(s.role)], s.Settings)
+}
+
+// mergeSettings returns the union of layers; a later key replaces an earlier one.
+func mergeSettings(layers ...Settings) Settings {
+	merged := Settings{}
+	for _, layer := range layers {
+		maps.Copy(merged, layer)
+	}
+	return merged
+}

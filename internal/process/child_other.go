@@ -1,0 +1,9 @@
+//go:build !linux
+
+package process
+
+import "os/exec"
+
+// configureChild leaves the child in the terminal's process group, because only
+// Linux has a parent-death signal.
+func configureChild(*exec.Cmd) {}
