@@ -1,0 +1,177 @@
+// Package httpserver is the HTTP server that every public role uses: TLS from
+// files or ACME, bounded timeouts and connection counts, and an error log that
+// never contains a peer's address.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+const (
+	// readTimeout bounds the TLS handshake and the reading of one request. It
+	// does not limit how long a handler holds a request or a hijacked connection.
+	readTimeout = 15 * time.Second
+	// writeTimeout bounds one request from its header to the last byte of its
+	// response. It covers a long poll, or the volunteer page on a 200 kbit/s link.
+	writeTimeout = 2 * time.Minute
+	// idleTimeout is longer than nginx's 60 s upstream keep-alive timeout, so
+	// that the proxy closes first and never sends into a closing connection.
+	idleTimeout = 5 * time.Minute
+	// maxHeaderBytes leaves room for the headers that a CDN adds.
+	maxHeaderBytes = 16 << 10
+	// maxFrameSize is the smallest value that HTTP/2 allows; it bounds the read
+	// buffer of each connection.
+	maxFrameSize = 16 << 10
+	// shutdownTimeout is how long requests in progress may take after the
+	// context of Serve ends. Handlers that hold requests release them sooner.
+	shutdownTimeout = 2 * time.Second
+)
+
+// Options describes the listeners of one role. The error messages use the
+// configuration keys listen, plain_listen and tls.
+type Options struct {
+	// Listen is the host:port for HTTPS (HTTP/1.1 and HTTP/2); empty for none.
+	Listen string
+	// PlainListen is the host:port for cleartext HTTP/1.1 and HTTP/2 with prior
+	// knowledge; empty for none.
+	PlainListen string
+	// TLS is required when Listen is set.
+	TLS TLSConfig
+	// StateDirectory holds the ACME account and certificates.
+	StateDirectory string
+	// MaxConnections bounds the open connections of both listeners together,
+	// hijacked ones included. A connection beyond it is closed at once. Zero
+	// means no limit.
+	MaxConnections int
+	// MaxStreams bounds the concurrent requests of one HTTP/2 connection. Zero
+	// means net/http's default of 250.
+	MaxStreams int
+}
+
+// Validate returns an error that names the invalid key.
+func (o Options) Validate() error {
+	if o.Listen == "" && o.PlainListen == "" {
+		return errors.New("listen: set listen, plain_listen or both")
+	}
+	if o.PlainListen != "" {
+		if err := config.ValidateHostPort("plain_listen", o.PlainListen); err != nil {
+			return err
+		}
+	}
+	if o.Listen == "" {
+		return nil
+	}
+	if err := config.ValidateHostPort("listen", o.Listen); err != nil {
+		return err
+	}
+	return o.TLS.Validate()
+}
+
+// Server is a set of open listeners.
+type Server struct {
+	// HTTP may be adjusted between Listen and Serve.
+	HTTP *http.Server
+
+	tlsListener, plainListener net.Listener
+}
+
+// New returns an http.Server with this package's limits and error log, for a
+// caller that has its own listener.
+func New(handler http.Handler, logger *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:        handler,
+		Protocols:      &protocols,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:          &http.HTTP2Config{MaxReadFrameSize: maxFrameSize},
+		ErrorLog:       log.New(errorLogWriter{logger}, "", 0),
+	}
+}
+
+// Listen opens the listeners. Connections wait in the kernel until Serve.
+func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	server := &Server{HTTP: New(handler, logger)}
+	server.HTTP.HTTP2.MaxConcurrentStreams = options.MaxStreams
+	limiter := &connectionLimiter{maxCount: int64(options.MaxConnections)}
+	if options.Listen != "" {
+		var err error
+		if server.HTTP.TLSConfig, err = options.TLS.Load(options.StateDirectory, logger); err != nil {
+			return nil, err
+		}
+		listener, err := net.Listen("tcp", options.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("listen: %w", err)
+		}
+		server.tlsListener = limiter.wrapListener(listener)
+		logger.Info("listening for HTTPS", telemetry.ListenKey, listener.Addr().String())
+	}
+	if options.PlainListen != "" {
+		listener, err := net.Listen("tcp", options.PlainListen)
+		if err != nil {
+			server.Close()
+			return nil, fmt.Errorf("plain_listen: %w", err)
+		}
+		server.plainListener = limiter.wrapListener(listener)
+		logger.Info("listening for HTTP", telemetry.ListenKey, listener.Addr().String())
+	}
+	return server, nil
+}
+
+// TLSAddr returns the address of the HTTPS listener, which must exist.
+func (s *Server) TLSAddr() net.Addr { return s.tlsListener.Addr() }
+
+// PlainAddr returns the address of the cleartext listener, which must exist.
+func (s *Server) PlainAddr() net.Addr { return s.plainListener.Addr() }
+
+// Serve answers requests until ctx ends or a listener fails. It then gives
+// requests in progress two seconds and closes every connection that was not
+// hijacked. Request contexts do not derive from ctx.
+func (s *Server) Serve(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if s.tlsListener != nil {
+		group.Go(func() error { return s.HTTP.ServeTLS(s.tlsListener, "", "") })
+	}
+	if s.plainListener != nil {
+		group.Go(func() error { return s.HTTP.Serve(s.plainListener) })
+	}
+	<-ctx.Done()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	_ = s.HTTP.Shutdown(shutdownContext)
+	s.Close()
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close closes the listeners and every connection that was not hijacked.
+func (s *Server) Close() {
+	_ = s.HTTP.Close()
+	for _, listener := range []net.Listener{s.tlsListener, s.plainListener} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
