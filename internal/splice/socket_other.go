@@ -1,0 +1,34 @@
+//go:build !linux && !darwin
+
+package splice
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+)
+
+// sendQueueDelay stands in for a query of the send queue. Windows also discards
+// received bytes on a reset, so the application needs this time to read them.
+const sendQueueDelay = 500 * time.Millisecond
+
+// copyFromSocket copies until EOF.
+func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
+	buffer := bufferPool.Get().(*[bufferSize]byte)
+	defer bufferPool.Put(buffer)
+	_, err := io.CopyBuffer(destination, struct{ io.Reader }{socket}, buffer[:])
+	return err
+}
+
+// isConnected is true after every EOF here, because a reset fails all later reads.
+func isConnected(*net.TCPConn) bool { return true }
+
+func isResetBeforeFIN(error) bool { return false }
+
+func waitUntilSent(ctx context.Context, _ *net.TCPConn) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(sendQueueDelay):
+	}
+}
