@@ -67,7 +67,7 @@ func DialNode(ctx context.Context, certificate tls.Certificate, node Node, proto
 		Certificates: []tls.Certificate{certificate},
 		NextProtos:   []string{protocol},
 		// VerifyConnection pins the key, which replaces chain verification.
-		InsecureSkipVerify: true, //nolint:gosec
+		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !node.PublicKey.Equal(getPeerKey(state)) {
 				return errors.New("its key differs from the manifest")

@@ -1,0 +1,40 @@
+GO ?= go
+# The long process tests wait in real time, so they run side by side on any machine.
+TEST_FLAGS ?= -timeout 30m
+
+.PHONY: build generate demo test test-race test-lab lint cross-compile clean
+
+build: generate
+	$(GO) build -trimpath -o bin/ ./cmd/pathfrost $(if $(filter linux,$(shell $(GO) env GOOS)),./cmd/pathfrost-lab)
+
+# Builds the WebAssembly relay that bin/pathfrost embeds.
+generate:
+	$(GO) generate ./...
+
+demo: build
+	exec bin/pathfrost demo $(ARGS)
+
+test: generate
+	$(GO) test $(TEST_FLAGS) ./...
+
+test-race: generate
+	$(GO) test -race $(TEST_FLAGS) ./client/... ./internal/...
+
+# Runs the packages that have tests under the build tag "lab".
+test-lab: build
+	$(GO) test -tags lab -p 4 $(TEST_FLAGS) $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' . | xargs -n1 dirname | sort -u)
+
+lint:
+	$(GO) vet -tags lab ./...
+	GOOS=js GOARCH=wasm $(GO) vet ./cmd/pathfrost-web/...
+	golangci-lint run
+	GOOS=js GOARCH=wasm golangci-lint run $$(GOOS=js GOARCH=wasm $(GO) list -deps -f '{{if and .Module .Module.Main}}{{.Dir}}{{end}}' ./cmd/pathfrost-web) --tests=false
+	cd web && npm ci && npx tsc -p .
+
+cross-compile:
+	GOOS=darwin GOARCH=arm64 $(GO) build -o /dev/null ./cmd/pathfrost
+	GOOS=windows GOARCH=amd64 $(GO) build -o /dev/null ./cmd/pathfrost
+	GOOS=android GOARCH=arm64 $(GO) build ./client
+
+clean:
+	rm -rf bin dist reports
