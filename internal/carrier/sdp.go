@@ -1,0 +1,110 @@
+package carrier
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+)
+
+// SDPType selects the side that an SDP text describes.
+type SDPType uint8
+
+const (
+	// SDPOffer describes the offerer, which is the DTLS server.
+	SDPOffer SDPType = iota
+	// SDPAnswer describes the answerer, which is the DTLS client.
+	SDPAnswer
+)
+
+// FormatSDP returns d, which must be valid, as a browser's remote description.
+// A browser answers an SDPOffer as the DTLS client.
+func (d Descriptor) FormatSDP(sdpType SDPType) string {
+	setup := "actpass"
+	if sdpType == SDPAnswer {
+		setup = "active"
+	}
+	lines := []string{
+		"v=0", "o=- 1 2 IN IP4 127.0.0.1", "s=-", "t=0 0", "a=group:BUNDLE 0",
+		"m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "c=IN IP4 0.0.0.0", "a=mid:0",
+		"a=ice-ufrag:" + d.Ufrag, "a=ice-pwd:" + d.Password,
+		"a=fingerprint:sha-256 " + strings.ReplaceAll(fmt.Sprintf("% X", d.Fingerprint[:]), " ", ":"),
+		"a=setup:" + setup, "a=sctp-port:5000", "a=max-message-size:" + strconv.Itoa(MaxMessageSize),
+	}
+	if len(d.SCTPInit) > 0 {
+		lines = append(lines, "a=sctp-init:"+base64.StdEncoding.EncodeToString(d.SCTPInit))
+	}
+	for index, candidate := range d.Candidates {
+		// Priorities follow RFC 8445, section 5.1.2.1, in the order of the list.
+		typePreference, suffix := 126, "host"
+		if candidate.Type == ServerReflexive {
+			typePreference, suffix = 100, "srflx raddr 0.0.0.0 rport 0"
+		}
+		lines = append(lines, fmt.Sprintf("a=candidate:%d 1 udp %d %s %d typ %s", index+1,
+			typePreference<<24|(0x7fff-index)<<8|0xff, candidate.Address.Addr(), candidate.Address.Port(), suffix))
+	}
+	return strings.Join(lines, "\r\n") + "\r\n"
+}
+
+// ParseSDP extracts a descriptor from a browser's local description. It skips
+// the candidates that ParseCandidate skips.
+func ParseSDP(text string) (Descriptor, error) {
+	var (
+		descriptor  Descriptor
+		fingerprint []byte
+		err         error
+	)
+	for line := range strings.Lines(text) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		switch name {
+		case "a=ice-ufrag":
+			descriptor.Ufrag = value
+		case "a=ice-pwd":
+			descriptor.Password = value
+		case "a=fingerprint":
+			if digest, isSHA256 := strings.CutPrefix(strings.ToLower(value), "sha-256 "); isSHA256 {
+				fingerprint, err = hex.DecodeString(strings.ReplaceAll(digest, ":", ""))
+			}
+		case "a=sctp-init":
+			descriptor.SCTPInit, err = base64.StdEncoding.DecodeString(value)
+		case "a=candidate":
+			if candidate, isUsable := ParseCandidate(value); isUsable {
+				descriptor.AddCandidate(candidate)
+			}
+		}
+		if err != nil {
+			return Descriptor{}, fmt.Errorf("SDP attribute %s: %w", name, err)
+		}
+	}
+	if len(fingerprint) != len(descriptor.Fingerprint) {
+		return Descriptor{}, errors.New("SDP has no SHA-256 fingerprint")
+	}
+	copy(descriptor.Fingerprint[:], fingerprint)
+	if err := descriptor.Validate(); err != nil {
+		return Descriptor{}, err
+	}
+	return descriptor, nil
+}
+
+// ParseCandidate reads an SDP candidate attribute or RTCIceCandidate.candidate.
+// It returns false for TCP, TURN and mDNS candidates and for malformed text.
+func ParseCandidate(text string) (Candidate, bool) {
+	// foundation component transport priority address port "typ" type
+	fields := strings.Fields(text)
+	if len(fields) < 8 || fields[1] != "1" || !strings.EqualFold(fields[2], "udp") {
+		return Candidate{}, false
+	}
+	address, addressErr := netip.ParseAddr(fields[4])
+	port, portErr := strconv.ParseUint(fields[5], 10, 16)
+	if addressErr != nil || portErr != nil || (fields[7] != "host" && fields[7] != "srflx") {
+		return Candidate{}, false
+	}
+	candidate := Candidate{Type: Host, Address: netip.AddrPortFrom(address.Unmap(), uint16(port))}
+	if fields[7] == "srflx" {
+		candidate.Type = ServerReflexive
+	}
+	return candidate, candidate.isValid()
+}
