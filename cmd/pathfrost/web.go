@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/web"
+)
 
 func newWebCommand() *cobra.Command {
-	return &cobra.Command{Use: "web"}
+	return newRoleCommand("web [LINK]", "Serve the volunteer page, or export it as static files", web.DefaultConfig(), web.Run)
 }

@@ -1,0 +1,67 @@
+// Command buildcore compiles the relay for js/wasm and writes it, compressed,
+// with the matching Go runtime support file, to the directory in its argument.
+package main
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+func main() {
+	if len(os.Args) != 2 {
+		fmt.Fprintln(os.Stderr, "usage: buildcore OUTPUT_DIRECTORY")
+		os.Exit(2)
+	}
+	if err := buildCore(os.Args[1]); err != nil {
+		fmt.Fprintln(os.Stderr, "buildcore:", err)
+		os.Exit(1)
+	}
+}
+
+func buildCore(outputDirectory string) error {
+	module, err := compileModule()
+	if err != nil {
+		return err
+	}
+	var compressed bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&compressed, gzip.BestCompression) // The level is valid.
+	_, err = compressor.Write(module)
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		return err
+	}
+	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return fmt.Errorf("go env GOROOT: %w", err)
+	}
+	runtimeSupport, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(goRoot)), "lib", "wasm", "wasm_exec.js"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.MkdirAll(outputDirectory, 0o755),
+		os.WriteFile(filepath.Join(outputDirectory, "wasm_exec.js"), runtimeSupport, 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, "relay.bin"), compressed.Bytes(), 0o644),
+	)
+}
+
+func compileModule() ([]byte, error) {
+	temporaryDirectory, err := os.MkdirTemp("", "pathfrost-core")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
+	modulePath := filepath.Join(temporaryDirectory, "relay.wasm")
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", modulePath, "pathfrost.org/pathfrost/cmd/pathfrost-web")
+	command.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
+	command.Stderr = os.Stderr
+	if err := command.Run(); err != nil {
+		return nil, fmt.Errorf("go build for js/wasm: %w", err)
+	}
+	return os.ReadFile(modulePath)
+}

@@ -1,0 +1,108 @@
+// Package web serves the volunteer page and exports it as static files.
+package web
+
+//go:generate go run ./buildcore ../../web/site/core
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/directory"
+	assets "pathfrost.org/pathfrost/web"
+)
+
+// CorePath is the gzip-compressed WebAssembly module within a Site.
+const CorePath = "core/relay.bin"
+
+// ErrMissingCore reports a binary that was built before the module was generated.
+var ErrMissingCore = errors.New("this binary was built without the WebAssembly relay: " +
+	"in a Pathfrost checkout run `make build` (or `go generate ./internal/web` before `go build`), or install a release")
+
+// Site maps each slash-separated path of the volunteer page to its content.
+type Site map[string][]byte
+
+// CheckCore returns ErrMissingCore unless this binary can serve the page.
+func CheckCore() error { return checkCore(assets.Files) }
+
+func checkCore(files fs.FS) error {
+	if _, err := fs.Stat(files, "site/"+CorePath); err != nil {
+		return ErrMissingCore
+	}
+	return nil
+}
+
+// NewSite returns the page of the deployment that linkText describes.
+func NewSite(linkText string, allowPrivateCandidates bool) (Site, error) {
+	return loadSite(assets.Files, linkText, allowPrivateCandidates)
+}
+
+func loadSite(files fs.FS, linkText string, allowPrivateCandidates bool) (Site, error) {
+	if err := checkCore(files); err != nil {
+		return nil, err
+	}
+	link, err := directory.ParseLink(linkText)
+	if err != nil {
+		return nil, fmt.Errorf("link: %w", err)
+	}
+	deployment, err := json.Marshal(map[string]any{"link": link.String(), "allowPrivateCandidates": allowPrivateCandidates})
+	if err != nil {
+		return nil, err
+	}
+	site := Site{"deployment.json": deployment}
+	return site, fs.WalkDir(files, "site", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			site[strings.TrimPrefix(path, "site/")], err = fs.ReadFile(files, path)
+		}
+		return err
+	})
+}
+
+// Export writes the site under outputDirectory, replacing files of the same name.
+func (s Site) Export(outputDirectory string) error {
+	for path, content := range s {
+		outputPath := filepath.Join(outputDirectory, filepath.FromSlash(path))
+		if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
+			return err
+		}
+		if err := os.WriteFile(outputPath, content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewHandler serves the site. The content security policy is in the HTML, so
+// that an exported copy has it too.
+func (s Site) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	for path, content := range s {
+		entityTag := fmt.Sprintf(`"%x"`, sha256.Sum256(content))
+		serveFile := func(writer http.ResponseWriter, request *http.Request) {
+			header := writer.Header()
+			header.Set("ETag", entityTag)
+			header.Set("Cache-Control", "no-cache")
+			header.Set("X-Content-Type-Options", "nosniff")
+			if path == CorePath {
+				header.Set("Content-Type", "application/octet-stream")
+			} else if strings.HasSuffix(path, ".js") {
+				// The Windows registry may map .js to text/plain, which browsers refuse as a module.
+				header.Set("Content-Type", "text/javascript; charset=utf-8")
+			}
+			http.ServeContent(writer, request, path, time.Time{}, bytes.NewReader(content))
+		}
+		mux.HandleFunc("GET /"+path, serveFile)
+		if path == "index.html" {
+			mux.HandleFunc("GET /{$}", serveFile)
+		}
+	}
+	return mux
+}

@@ -1,0 +1,73 @@
+// The interface between the page and the WebAssembly core. Its Go side is
+// internal/relay/wasm/exports.go.
+
+type CoreState =
+  | "starting"
+  | "waiting"
+  | "relaying"
+  | "broker_unreachable"
+  | "udp_blocked"
+  | "excluded"
+  | "daily_limit"
+  | "draining"
+  | "stopped";
+
+type PageState = CoreState | "off" | "metered" | "unsupported" | "failed";
+
+/** A value of 0 for bitsPerSecond or dailyBytes means no limit. */
+interface Limits {
+  capacity: number;
+  bitsPerSecond: number;
+  dailyBytes: number;
+}
+
+/** Bytes relayed on one local calendar day, written as YYYYMMDD. */
+interface Usage {
+  day: number;
+  bytes: number;
+}
+
+interface Status {
+  state: PageState;
+  natClass: string;
+  /** Matches that are connected now. */
+  clientCount: number;
+  /** Matches that have connected since the relay started. */
+  servedCount: number;
+  relayedBytes: number;
+  usage: Usage;
+}
+
+interface RelayOptions {
+  link: string;
+  site: string;
+  allowPrivateCandidates: boolean;
+  limits: Limits;
+  usage: Usage;
+  savedDirectory: string;
+  saveDirectory(encoded: string): void;
+  onChange(): void;
+  onEvent?: (name: string, attributes: Record<string, string | number>) => void;
+}
+
+interface Relay {
+  getStatus(): Status;
+  setLimits(limits: Limits): void;
+  handleNetworkChange(): void;
+  /** Closes every connection before it returns. */
+  stop(): void;
+}
+
+/** Defined by the core once it runs. Invalid options are returned as an Error. */
+declare function startPathfrostRelay(options: RelayOptions): Relay | Error;
+
+/** Defined by the Go distribution's wasm_exec.js. */
+declare class Go {
+  importObject: WebAssembly.Imports;
+  run(instance: WebAssembly.Instance): Promise<void>;
+}
+
+interface Navigator {
+  /** The Network Information API, which only Chromium has. */
+  connection?: EventTarget & { type?: string; saveData?: boolean };
+}

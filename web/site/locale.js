@@ -1,0 +1,38 @@
+import english from "./locales/en.js";
+
+/**
+ * Each entry has a file in locales/.
+ * @type {Record<string, {name: string, direction: "ltr" | "rtl"}>}
+ */
+export const LANGUAGES = {
+  en: { name: "English", direction: "ltr" },
+  fa: { name: "فارسی", direction: "rtl" },
+};
+
+/** @typedef {Awaited<ReturnType<typeof loadLocale>>} Locale */
+
+/**
+ * Loads the strings and number formats of the first supported language tag.
+ * @param {string[]} preferredTags
+ */
+export async function loadLocale(preferredTags) {
+  const language = preferredTags.map((tag) => tag.split("-")[0] ?? "").find((code) => Object.hasOwn(LANGUAGES, code)) ?? "en";
+  /** @type {typeof english} */
+  const strings = language === "en" ? english : (await import(`./locales/${language}.js`)).default;
+
+  /** @param {string} unit */
+  const createFormat = (unit) => new Intl.NumberFormat(language, { style: "unit", unit, maximumFractionDigits: 1 });
+  const megabytes = createFormat("megabyte");
+  const gigabytes = createFormat("gigabyte");
+  const megabits = createFormat("megabit-per-second");
+  return {
+    language,
+    direction: LANGUAGES[language]?.direction ?? "ltr",
+    strings,
+    formatCount: new Intl.NumberFormat(language).format,
+    /** @param {number} bytes */
+    formatBytes: (bytes) => (bytes >= 1e9 ? gigabytes.format(bytes / 1e9) : megabytes.format(bytes / 1e6)),
+    /** @param {number} bitsPerSecond */
+    formatRate: (bitsPerSecond) => megabits.format(bitsPerSecond / 1e6),
+  };
+}

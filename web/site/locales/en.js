@@ -1,0 +1,65 @@
+/** The source strings. Every other locale has the same keys, which tsc checks. */
+export default {
+  language: "Language",
+  title: "Help someone reach the open internet",
+  introduction:
+    "Where the internet is censored, people get through with the help of volunteers. Keep this page open and your browser passes on their encrypted traffic. There is nothing to install.",
+  switchLabel: "Share my connection",
+  consent:
+    "The people you help can see your IP address, as in a video call. Websites they visit cannot. Your choice is remembered in this browser.",
+  embedConsent:
+    "Help people reach the uncensored internet by passing on their encrypted traffic while this site is open. This uses your data. They can see your IP address; websites they visit cannot. Your choice is remembered for this site only.",
+  learnMore: "How Pathfrost works",
+  routeClient: "Censored user",
+  routeRelay: "You",
+  routeBridge: "Pathfrost server",
+  routeInternet: "Open internet",
+  otherTab: "Another tab of this site is doing the work. This tab takes over if you close it.",
+  clientCount: "People helped now",
+  servedCount: "Connections so far",
+  bytesToday: "Relayed today",
+  chartCaption: "Traffic in the last minute",
+  limitsTitle: "Your limits",
+  capacity: "People at a time",
+  bandwidth: "Speed",
+  dailyData: "Data per day",
+  dailyDataNote: "Relayed data is downloaded and then uploaded, so your provider may count it twice.",
+  noLimit: "No limit",
+  pauseOnMetered: "Pause on mobile data and in data saver mode",
+  meteredUnknown: "This browser does not report mobile data use. Turn sharing off yourself when you pay for data.",
+  exposureTitle: "What does it reveal about me?",
+  exposure:
+    "Your IP address is visible to the people you help, to Pathfrost's servers and to the servers that report your public address (STUN). A censor can pose as a user and learn it too. Your provider can see that you take part.",
+  exitTitle: "Will their browsing look like mine?",
+  exit:
+    "No. Your browser passes traffic only to Pathfrost's own servers. Those servers contact the websites, so websites never see your address.",
+  privacyTitle: "Can anyone see my files or my browsing?",
+  privacy:
+    "No. The page has no access to your files or your other tabs, and it does not connect anyone to your home network. You cannot read the traffic that you pass on either.",
+  riskTitle: "When should I not take part?",
+  risk:
+    "Do not share from a country that censors the internet, or from a network whose rules forbid it. To stop, use the switch or close this page.",
+  embedTitle: "Add it to your website",
+  embed: "Paste this line into your page. Each visitor decides whether to turn it on.",
+  states: {
+    off: { title: "Off", detail: "Nothing is shared until you turn on the switch." },
+    starting: { title: "Starting", detail: "Connecting to Pathfrost and checking your router." },
+    waiting: { title: "Ready to help", detail: "Nobody needs your connection right now. You can leave this tab in the background." },
+    relaying: { title: "You are helping right now", detail: "Thank you. Keep this tab open, in the background if you like." },
+    draining: { title: "Stopping", detail: "The people you were helping are moving to other volunteers." },
+    stopped: { title: "Stopped", detail: "Nothing is being shared." },
+    broker_unreachable: { title: "Cannot reach Pathfrost", detail: "You may be offline, or an ad blocker may be in the way. This page keeps trying." },
+    udp_blocked: { title: "Your network blocks direct connections", detail: "A firewall, a VPN or a browser setting blocks WebRTC. This page checks again regularly." },
+    excluded: { title: "Not used from your location", detail: "The operator does not use volunteers in your country or network, because taking part could put you or others at risk. Nothing is shared." },
+    daily_limit: { title: "Daily data limit reached", detail: "Thank you. Sharing resumes tomorrow, or when you raise the limit." },
+    metered: { title: "Paused to save your data", detail: "You are on mobile data or in data saver mode. Sharing resumes when that changes." },
+    unsupported: { title: "This browser cannot share", detail: "Sharing needs WebRTC, WebAssembly and a page served over HTTPS. Try a current Firefox or Chrome." },
+    failed: { title: "Could not start", detail: "Part of this page failed to load or stopped working. It will try again shortly." },
+  },
+  routers: {
+    open: "Your router is open: you can help everyone, including people whom few volunteers can reach.",
+    "port-restricted": "Your router is a typical home router: you can help most people.",
+    symmetric: "Your router is strict: you can only help people with an open router, so expect fewer connections.",
+    unknown: "Your router's type is not known yet.",
+  },
+};

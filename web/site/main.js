@@ -1,0 +1,58 @@
+// Decides from the settings and the browser's state whether the relay runs.
+
+import { isSupported } from "./loader.js";
+import { loadLocale } from "./locale.js";
+import { createIdleStatus, Runner } from "./runner.js";
+import { readSettings, updateSettings, watchSettings } from "./storage.js";
+import { View } from "./view.js";
+
+const locale = await loadLocale([readSettings().language, new URLSearchParams(location.search).get("lang") ?? "", ...navigator.languages]);
+
+const view = new View(locale, (changes) => {
+  updateSettings(changes);
+  if (changes.language) location.reload();
+  else applySettings();
+});
+const runner = new Runner((status, isOtherTab) => view.drawStatus(status, isOtherTab));
+
+/**
+ * @param {import("./storage.js").Settings} settings
+ * @returns {PageState | undefined}
+ */
+function findIdleReason(settings) {
+  if (!isSupported) return "unsupported";
+  if (!settings.isEnabled) return "off";
+  const { connection } = navigator;
+  if (settings.pauseOnMetered && (connection?.saveData || connection?.type === "cellular")) return "metered";
+  return undefined;
+}
+
+function applySettings() {
+  const settings = readSettings();
+  view.drawSettings(settings);
+  const idleReason = findIdleReason(settings);
+  if (idleReason) {
+    runner.stop();
+    view.drawStatus(createIdleStatus(idleReason), false);
+  } else {
+    runner.start();
+  }
+}
+
+// The change event also fires for each new speed estimate, which needs no retest.
+let connectionType = navigator.connection?.type;
+navigator.connection?.addEventListener("change", () => {
+  applySettings();
+  if (connectionType !== navigator.connection?.type) runner.handleNetworkChange();
+  connectionType = navigator.connection?.type;
+});
+addEventListener("online", () => runner.handleNetworkChange());
+
+// Without an explicit close, clients notice a closed or frozen tab only by its silence.
+addEventListener("pagehide", () => runner.stop());
+document.addEventListener("freeze", () => runner.stop());
+addEventListener("pageshow", applySettings);
+document.addEventListener("resume", applySettings);
+
+watchSettings(applySettings);
+applySettings();

@@ -1,0 +1,114 @@
+// Runs the core in exactly one of a site's tabs, and reports its status to all.
+
+import { loadCore } from "./loader.js";
+import { readSettings, readText, readUsage, site, writeText, writeUsage } from "./storage.js";
+
+/** How often the byte counters are read and saved while clients are connected. */
+const SAMPLE_INTERVAL_MS = 1000;
+/** A failed start is tried again after this long. */
+const RESTART_DELAY_MS = 30_000;
+
+const isDebug = new URLSearchParams(location.search).has("debug");
+
+/**
+ * Returns the status of a relay that is not running.
+ * @param {PageState} state
+ * @returns {Status}
+ */
+export const createIdleStatus = (state) => ({ state, natClass: "", clientCount: 0, servedCount: 0, relayedBytes: 0, usage: readUsage() });
+
+/** @type {NonNullable<RelayOptions["onEvent"]>} */
+const logEvent = (name, attributes) => console.debug(JSON.stringify({ time: new Date(), level: "DEBUG", msg: name, ...attributes }));
+
+export class Runner {
+  #channel = new BroadcastChannel(`pathfrost ${site}`);
+  /** @type {Promise<import("./loader.js").Deployment> | undefined} */
+  #deployment;
+  /** @type {AbortController | undefined} set from start to stop */
+  #cancellation;
+  /** @type {Relay | undefined} set while this tab runs the core */
+  #relay;
+  #timer = 0;
+  #onStatus;
+
+  /** @param {(status: Status, isOtherTab: boolean) => void} onStatus */
+  constructor(onStatus) {
+    this.#onStatus = onStatus;
+    // A message is a Status, or null to request one.
+    this.#channel.onmessage = ({ data }) => {
+      if (this.#relay && !data) this.#publishStatus();
+      else if (!this.#relay && data && this.#cancellation) onStatus(data, true);
+    };
+  }
+
+  /** Queues for the site's lock and runs the core while holding it. If already started, applies the saved limits. */
+  start() {
+    this.#relay?.setLimits(readSettings());
+    if (this.#cancellation) return;
+    const { signal } = (this.#cancellation = new AbortController());
+    this.#onStatus(createIdleStatus("starting"), false);
+    this.#channel.postMessage(null);
+    navigator.locks.request(`pathfrost ${site}`, { signal }, () => this.#runCore(signal)).catch((error) => {
+      if (!signal.aborted) this.#handleFailure(error);
+    });
+  }
+
+  /** Closes every connection before it returns. */
+  stop() {
+    clearTimeout(this.#timer);
+    const relay = this.#relay;
+    this.#relay = undefined;
+    this.#cancellation?.abort();
+    this.#cancellation = undefined;
+    relay?.stop();
+    if (relay) writeUsage(relay.getStatus().usage);
+  }
+
+  handleNetworkChange() {
+    this.#relay?.handleNetworkChange();
+  }
+
+  /** @param {AbortSignal} signal */
+  async #runCore(signal) {
+    const stopped = new Promise((resolve) => signal.addEventListener("abort", resolve));
+    // A crashed core cannot close its connections; unloading the page does.
+    const deployment = await (this.#deployment ??= loadCore(() => location.reload()).catch((error) => {
+      this.#deployment = undefined;
+      throw error;
+    }));
+    if (signal.aborted) return;
+    const relay = startPathfrostRelay({
+      ...deployment,
+      site,
+      limits: readSettings(),
+      usage: readUsage(),
+      savedDirectory: readText("directory"),
+      saveDirectory: (encoded) => writeText("directory", encoded),
+      // The microtask runs once the core has returned, so the core is never re-entered.
+      onChange: () => queueMicrotask(() => this.#publishStatus()),
+      onEvent: isDebug ? logEvent : undefined,
+    });
+    if (relay instanceof Error) throw relay;
+    this.#relay = relay;
+    this.#publishStatus();
+    await stopped;
+  }
+
+  #publishStatus() {
+    if (!this.#relay) return;
+    const status = this.#relay.getStatus();
+    writeUsage(status.usage);
+    this.#channel.postMessage(status);
+    this.#onStatus(status, false);
+    clearTimeout(this.#timer);
+    if (status.clientCount > 0) this.#timer = setTimeout(() => this.#publishStatus(), SAMPLE_INTERVAL_MS);
+  }
+
+  /** @param {unknown} error */
+  #handleFailure(error) {
+    console.error(error);
+    this.stop();
+    this.#onStatus(createIdleStatus("failed"), false);
+    this.#timer = setTimeout(() => this.start(), RESTART_DELAY_MS);
+  }
+}
