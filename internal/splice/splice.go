@@ -27,8 +27,8 @@ type Stream interface {
 	io.ReadWriteCloser
 	// CloseWrite sends a FIN after the bytes already written.
 	CloseWrite() error
-	// Flush waits until the far end has acknowledged every written byte.
-	Flush(ctx context.Context) error
+	// Drain waits until the far end has acknowledged every written byte.
+	Drain(ctx context.Context) error
 	// Context ends when the stream is reset or its session breaks.
 	Context() context.Context
 }
@@ -49,10 +49,10 @@ func CloseCleanly(socket *net.TCPConn) error {
 func Abort(socket *net.TCPConn) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	drainAndReset(ctx, socket)
+	drainAndResetSocket(ctx, socket)
 }
 
-func drainAndReset(ctx context.Context, socket *net.TCPConn) {
+func drainAndResetSocket(ctx context.Context, socket *net.TCPConn) {
 	waitUntilSent(ctx, socket)
 	_ = ResetOnClose(socket)
 	_ = socket.Close()
@@ -89,8 +89,8 @@ func Run(socket *net.TCPConn, stream Stream, resetStream func()) error {
 		_ = stream.Close()
 		return CloseCleanly(socket)
 	}
-	s.flushAndResetStream()
-	drainAndReset(s.drainContext, socket)
+	s.drainAndResetStream()
+	drainAndResetSocket(s.drainContext, socket)
 	return firstErr
 }
 
@@ -134,8 +134,8 @@ func (s *splicer) failStream(err error) {
 	_ = s.socket.SetReadDeadline(time.Now())
 }
 
-func (s *splicer) flushAndResetStream() {
-	_ = s.stream.Flush(s.drainContext)
+func (s *splicer) drainAndResetStream() {
+	_ = s.stream.Drain(s.drainContext)
 	s.resetStream()
 }
 
@@ -151,7 +151,7 @@ func (s *splicer) copyToStream() error {
 		s.fail(err)
 		// After a stream failure, a local reset would discard its unread bytes.
 		if s.stream.Context().Err() == nil {
-			s.flushAndResetStream()
+			s.drainAndResetStream()
 		}
 	}
 	return err
