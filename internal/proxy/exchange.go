@@ -1,0 +1,175 @@
+package proxy
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"pathfrost.org/pathfrost/internal/session"
+)
+
+// httpExchange is a Stream that carries one plain HTTP request and its response.
+// Write takes the application's bytes after the request head, and Read yields the
+// response. Both heads say "Connection: close" and later requests are discarded,
+// because they may be meant for another host.
+type httpExchange struct {
+	Stream
+	head *http.Request
+	in   *input
+
+	requestWriter *io.PipeWriter
+	// requestDone is closed when forwardRequest has returned requestErr.
+	requestDone chan struct{}
+	requestErr  error
+
+	response *input
+	// pendingHead is the unread part of a rewritten response head.
+	pendingHead  bytes.Buffer
+	hasFinalHead bool
+}
+
+func (e *httpExchange) start(stream Stream) Stream {
+	var requestReader *io.PipeReader
+	requestReader, e.requestWriter = io.Pipe()
+	e.in.source = io.LimitedReader{R: requestReader, N: math.MaxInt64}
+	e.Stream, e.response, e.requestDone = stream, newInput(stream), make(chan struct{})
+	go func() {
+		defer close(e.requestDone)
+		e.requestErr = e.forwardRequest()
+		if e.requestErr != nil && stream.Context().Err() == nil {
+			stream.Reset(session.CodeAborted)
+		}
+		_ = requestReader.CloseWithError(e.requestErr)
+	}()
+	return e
+}
+
+func (e *httpExchange) Write(data []byte) (int, error) { return e.requestWriter.Write(data) }
+
+// CloseWrite fails if the request's body is incomplete.
+func (e *httpExchange) CloseWrite() error {
+	_ = e.requestWriter.Close()
+	<-e.requestDone
+	return e.requestErr
+}
+
+func (e *httpExchange) Reset(code session.Code) {
+	e.Stream.Reset(code)
+	_ = e.requestWriter.CloseWithError(context.Canceled)
+}
+
+func (e *httpExchange) forwardRequest() error {
+	header := e.head.Header
+	upgrade := header.Get("Upgrade")
+	isUpgrade := upgrade != "" && httpguts.HeaderValuesContainsToken(header["Connection"], "upgrade")
+	for name := range header {
+		isListed := name != "Content-Length" && httpguts.HeaderValuesContainsToken(header["Connection"], name)
+		if name != "Connection" && (isListed || isConnectionHeader(name) || name == "Proxy-Authorization") {
+			delete(header, name)
+		}
+	}
+	header.Set("Connection", "close")
+	if isUpgrade {
+		header.Set("Connection", "Upgrade")
+		header.Set("Upgrade", upgrade)
+	}
+	isChunked := len(e.head.TransferEncoding) > 0
+	if isChunked {
+		header.Set("Transfer-Encoding", "chunked")
+	}
+	var head bytes.Buffer
+	fmt.Fprintf(&head, "%s %s %s\r\nHost: %s\r\n", e.head.Method, e.head.URL.RequestURI(), e.head.Proto, e.head.URL.Host)
+	if err := writeHeaderBlock(e.Stream, &head, header); err != nil {
+		return err
+	}
+	if err := e.forwardBody(isChunked); err != nil {
+		return err
+	}
+	rest := io.Discard
+	if isUpgrade {
+		rest = e.Stream
+	}
+	if _, err := io.Copy(rest, e.in); err != nil {
+		return err
+	}
+	return e.Stream.CloseWrite()
+}
+
+func (e *httpExchange) forwardBody(isChunked bool) error {
+	if !isChunked {
+		_, err := io.Copy(e.Stream, e.head.Body)
+		return err
+	}
+	if _, err := io.Copy(httputil.NewChunkedWriter(e.Stream), e.head.Body); err != nil {
+		return err
+	}
+	return writeHeaderBlock(e.Stream, bytes.NewBufferString("0\r\n"), e.head.Trailer)
+}
+
+// writeHeaderBlock writes prefix, header and an empty line in one call.
+func writeHeaderBlock(output io.Writer, prefix *bytes.Buffer, header http.Header) error {
+	_ = header.Write(prefix)
+	prefix.WriteString("\r\n")
+	_, err := prefix.WriteTo(output)
+	return err
+}
+
+// isConnectionHeader reports whether a header says that a connection is reused.
+func isConnectionHeader(name string) bool {
+	return strings.EqualFold(name, "Connection") || strings.EqualFold(name, "Proxy-Connection") || strings.EqualFold(name, "Keep-Alive")
+}
+
+func (e *httpExchange) Read(buffer []byte) (int, error) {
+	if e.pendingHead.Len() == 0 && !e.hasFinalHead {
+		e.response.source.N = maxHeadSize
+		var err error
+		if e.hasFinalHead, err = rewriteResponseHead(&e.pendingHead, e.response.Reader); err != nil {
+			return 0, err
+		}
+		e.response.source.N = math.MaxInt64
+	}
+	if e.pendingHead.Len() > 0 {
+		return e.pendingHead.Read(buffer)
+	}
+	return e.response.Read(buffer)
+}
+
+var errMalformedResponse = errors.New("HTTP response head is malformed, truncated or too large")
+
+// rewriteResponseHead copies one response head. It reports whether the bytes that
+// follow are opaque: a body, or another protocol after status 101.
+func rewriteResponseHead(output *bytes.Buffer, reader *bufio.Reader) (isFinal bool, err error) {
+	statusLine, err := reader.ReadString('\n')
+	fields := strings.Fields(statusLine)
+	if err != nil || len(fields) < 2 || !strings.HasPrefix(fields[0], "HTTP/") {
+		return false, errMalformedResponse
+	}
+	isInformational := fields[1][0] == '1'
+	output.WriteString(statusLine)
+	for {
+		line, err := reader.ReadString('\n')
+		if err != nil {
+			return false, errMalformedResponse
+		}
+		if strings.TrimRight(line, "\r\n") == "" {
+			break
+		}
+		if name, _, _ := strings.Cut(line, ":"); isInformational || !isConnectionHeader(name) {
+			output.WriteString(line)
+		}
+	}
+	if !isInformational {
+		output.WriteString("Connection: close\r\n")
+	}
+	output.WriteString("\r\n")
+	return !isInformational || fields[1] == "101", nil
+}
