@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/front"
+)
 
 func newFrontCommand() *cobra.Command {
-	return &cobra.Command{Use: "front"}
+	return newRoleCommand("front", "Serve a site and pass signaling requests to the brokers", front.DefaultConfig(), front.Run)
 }

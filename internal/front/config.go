@@ -1,0 +1,63 @@
+package front
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+const (
+	// defaultMaxConnections is one for each of 60,000 relays and 80,000 clients,
+	// with room for a surge.
+	defaultMaxConnections = 250_000
+	// defaultMaxRequests is twice the polls of 60,000 relays plus a site loss.
+	defaultMaxRequests = 150_000
+)
+
+// Config is the front's configuration.
+type Config struct {
+	config.Common
+	Listen         string               `toml:"listen" help:"host:port for HTTPS"`
+	PlainListen    string               `toml:"plain_listen" help:"host:port for HTTP without TLS, behind a CDN or another proxy"`
+	BrokerHost     string               `toml:"broker_host" help:"Host header that is routed to the brokers"`
+	Brokers        []string             `toml:"brokers" help:"broker nodes, each as http://host:port"`
+	SiteDirectory  string               `toml:"site_directory" help:"static site to serve for all other requests; empty serves a placeholder page"`
+	TrustedProxies []string             `toml:"trusted_proxies" help:"CIDR prefixes of proxies before this front whose X-Forwarded-For is believed"`
+	MaxConnections int                  `toml:"max_connections" help:"open connections; further ones are closed at once"`
+	MaxRequests    int                  `toml:"max_requests" help:"requests waiting for a broker; further ones get status 503"`
+	TLS            httpserver.TLSConfig `toml:"tls"`
+}
+
+// DefaultConfig returns the defaults; the listeners and brokers have none.
+func DefaultConfig() Config {
+	return Config{MaxConnections: defaultMaxConnections, MaxRequests: defaultMaxRequests}
+}
+
+// Validate returns an error that names the invalid key.
+func (c Config) Validate() error {
+	if err := c.getServerOptions().Validate(); err != nil {
+		return err
+	}
+	if c.BrokerHost == "" || strings.ContainsAny(c.BrokerHost, "/ ") {
+		return fmt.Errorf("broker_host: %q is not a host name", c.BrokerHost)
+	}
+	if _, err := upstream.ParseURLs(c.Brokers); err != nil {
+		return fmt.Errorf("brokers: %w", err)
+	}
+	if c.MaxConnections < 1 {
+		return errors.New("max_connections: must be at least 1")
+	}
+	if c.MaxRequests < 1 {
+		return errors.New("max_requests: must be at least 1")
+	}
+	_, err := httpserver.ParseTrustedProxies("trusted_proxies", c.TrustedProxies)
+	return err
+}
+
+func (c Config) getServerOptions() httpserver.Options {
+	return httpserver.Options{Listen: c.Listen, PlainListen: c.PlainListen, TLS: c.TLS, StateDirectory: c.StateDirectory, MaxConnections: c.MaxConnections}
+}

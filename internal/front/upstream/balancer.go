@@ -1,0 +1,186 @@
+// Package upstream spreads requests over the broker nodes, by HTTP/2 without
+// TLS, and sends a request again when its node dies, stalls or drains. Brokers
+// treat a repeated request as harmless.
+package upstream
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+const (
+	// maxResponseSize bounds a broker's reply, which may carry a whole directory.
+	maxResponseSize = 64 << 10
+	// maxMovedRequestAge selects the requests that leave a node as soon as it
+	// stalls: offers and answers, which someone is waiting on. Older ones are
+	// held polls, and moving them all on a false alarm would flood the others.
+	maxMovedRequestAge = 2 * time.Second
+)
+
+// ErrUnavailable reports that no broker node answered.
+var ErrUnavailable = errors.New("no broker node is reachable")
+
+// Request is one signaling POST.
+type Request struct {
+	Path string
+	// ClientAddress is sent as X-Forwarded-For.
+	ClientAddress netip.Addr
+	Body          []byte
+}
+
+// Response is a broker's whole response.
+type Response struct {
+	StatusCode int
+	Header     http.Header
+	Body       []byte
+}
+
+// Balancer is safe for concurrent use.
+type Balancer struct {
+	nodes      []*node
+	nextIndex  atomic.Uint64
+	retryCount atomic.Uint64
+	stop       context.CancelFunc
+	monitors   sync.WaitGroup
+}
+
+// ParseURLs checks a list of broker URLs and returns their host:port addresses.
+func ParseURLs(brokerURLs []string) ([]string, error) {
+	if len(brokerURLs) == 0 {
+		return nil, errors.New("expected at least one URL, such as http://10.0.0.1:8080")
+	}
+	var addresses []string
+	for _, text := range brokerURLs {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Scheme != "http" || parsed.Port() == "" || len(parsed.Path) > 1 {
+			return nil, fmt.Errorf("%q is not of the form http://host:port", text)
+		}
+		addresses = append(addresses, parsed.Host)
+	}
+	return addresses, nil
+}
+
+// New starts to monitor the nodes at addresses. They need not be up yet.
+func New(addresses []string, logger *slog.Logger) *Balancer {
+	ctx, stop := context.WithCancel(context.Background())
+	b := &Balancer{stop: stop}
+	for index, address := range addresses {
+		added := newNode(address, logger.With("broker_index", index))
+		b.nodes = append(b.nodes, added)
+		b.monitors.Go(func() { added.monitorHealth(ctx) })
+	}
+	return b
+}
+
+// Close fails the requests in progress and closes every connection.
+func (b *Balancer) Close() {
+	b.stop()
+	b.monitors.Wait()
+}
+
+// CountResponsiveNodes returns how many nodes answered their last health check.
+func (b *Balancer) CountResponsiveNodes() int {
+	count := 0
+	for _, candidate := range b.nodes {
+		if candidate.isResponsive() {
+			count++
+		}
+	}
+	return count
+}
+
+// RetryCount returns how many times a request was sent again to another node.
+func (b *Balancer) RetryCount() uint64 { return b.retryCount.Load() }
+
+// Send tries each node at most once, and returns the first response that is not
+// a 502, 503 or 504, or else the last response. Its errors have no addresses.
+func (b *Balancer) Send(ctx context.Context, request Request) (*Response, error) {
+	var lastResponse *Response
+	isTried := make([]bool, len(b.nodes))
+	for attemptIndex := range b.nodes {
+		index := b.selectNode(isTried)
+		if index < 0 {
+			break
+		}
+		if attemptIndex > 0 {
+			b.retryCount.Add(1)
+		}
+		isTried[index] = true
+		response, err := b.sendToNode(ctx, b.nodes[index], request, attemptIndex == len(b.nodes)-1)
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil:
+		case response.StatusCode < http.StatusBadGateway || response.StatusCode > http.StatusGatewayTimeout:
+			return response, nil
+		default:
+			lastResponse = response
+		}
+	}
+	if lastResponse == nil {
+		return nil, ErrUnavailable
+	}
+	return lastResponse, nil
+}
+
+// selectNode takes untried nodes in rotation: responsive ones, then stalled
+// ones. It returns -1 if the rest are down.
+func (b *Balancer) selectNode(isTried []bool) int {
+	for _, isEligible := range [...]func(*node) bool{(*node).isResponsive, (*node).isUsable} {
+		candidates := make([]int, 0, 16)
+		for index, candidate := range b.nodes {
+			if !isTried[index] && isEligible(candidate) {
+				candidates = append(candidates, index)
+			}
+		}
+		if len(candidates) > 0 {
+			return candidates[b.nextIndex.Add(1)%uint64(len(candidates))]
+		}
+	}
+	return -1
+}
+
+func (b *Balancer) sendToNode(ctx context.Context, target *node, request Request, isLastAttempt bool) (*Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if !isLastAttempt {
+		startTime := time.Now()
+		defer context.AfterFunc(target.getResponsivePeriod(), func() {
+			if time.Since(startTime) < maxMovedRequestAge && b.CountResponsiveNodes() > 0 && !target.isResponsive() {
+				cancel()
+			}
+		})()
+	}
+	httpRequest := (&http.Request{
+		Method: http.MethodPost,
+		URL:    &url.URL{Scheme: "http", Host: target.address, Path: request.Path},
+		// The empty User-Agent suppresses the header.
+		Header:        http.Header{httpserver.ForwardedForHeader: {request.ClientAddress.String()}, "User-Agent": {""}},
+		ContentLength: int64(len(request.Body)),
+	}).WithContext(ctx)
+	if len(request.Body) > 0 {
+		httpRequest.Body = io.NopCloser(bytes.NewReader(request.Body))
+	}
+	response, err := target.roundTrip(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseSize)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseSize)); err != nil {
+		return nil, err
+	}
+	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: body.Bytes()}, nil
+}

@@ -1,0 +1,227 @@
+//nolint:staticcheck // http.ClientConn, which replaces http2.ClientConn, cannot send a PING.
+package upstream
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// healthInterval is the pause between PINGs, and between dials of a node
+	// that is down.
+	healthInterval = 100 * time.Millisecond
+	// stallTimeout without a PING reply makes a node stalled: it gets no new
+	// requests while another node is responsive.
+	stallTimeout = 400 * time.Millisecond
+	// maxMissedPings in a row, about 3 s, make a node down: its connections are
+	// closed. Counting PINGs, not time, keeps a pause of the front itself from
+	// condemning every node.
+	maxMissedPings = 6
+	// dialTimeout allows for one lost SYN.
+	dialTimeout = 2 * time.Second
+	// minConnections per node spread the reading of frames over several cores.
+	minConnections = 4
+	// maxConnections per node allows 256,000 requests at 250 streams each.
+	maxConnections = 1024
+	// connectionPingInterval finds a single dead connection to a live node.
+	connectionPingInterval = 5 * time.Second
+)
+
+var errNodeFull = errors.New("every connection to the broker node is full")
+
+// responsivePeriod is a context that ends when the node stalls or goes down.
+type responsivePeriod struct {
+	context.Context
+	end context.CancelFunc
+}
+
+// node is one broker node. A connection of its own carries the health checks, so
+// that they do not queue behind requests.
+type node struct {
+	address   string
+	logger    *slog.Logger
+	transport *http2.Transport
+	period    atomic.Pointer[responsivePeriod]
+	isDown    atomic.Bool
+	nextIndex atomic.Uint64
+
+	// connections is replaced, never modified, while dialMutex is held.
+	dialMutex   sync.Mutex
+	connections atomic.Pointer[[]*http2.ClientConn]
+}
+
+func newNode(address string, logger *slog.Logger) *node {
+	n := &node{address: address, logger: logger, transport: &http2.Transport{
+		AllowHTTP:          true,
+		DisableCompression: true,
+		ReadIdleTimeout:    connectionPingInterval,
+		PingTimeout:        connectionPingInterval,
+		WriteByteTimeout:   connectionPingInterval,
+	}}
+	n.connections.Store(new([]*http2.ClientConn))
+	n.startResponsivePeriod()
+	n.period.Load().end()
+	return n
+}
+
+func (n *node) isResponsive() bool { return n.period.Load().Err() == nil }
+
+func (n *node) isUsable() bool { return !n.isDown.Load() }
+
+func (n *node) getResponsivePeriod() context.Context { return n.period.Load().Context }
+
+func (n *node) startResponsivePeriod() {
+	ctx, end := context.WithCancel(context.Background())
+	n.period.Store(&responsivePeriod{ctx, end})
+}
+
+// monitorHealth keeps the node's state current until ctx ends.
+func (n *node) monitorHealth(ctx context.Context) {
+	for {
+		if conn, err := n.dialConnection(ctx); err == nil {
+			n.isDown.Store(false)
+			n.logger.Info("broker node is up")
+			n.pingUntilDown(ctx, conn)
+		}
+		if !n.isDown.Swap(true) && ctx.Err() == nil {
+			n.logger.Warn("broker node is down")
+		}
+		n.period.Load().end()
+		n.closeConnections()
+		if !waitHealthInterval(ctx) {
+			return
+		}
+	}
+}
+
+func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
+	for missedCount := 0; missedCount < maxMissedPings; {
+		pingContext, cancel := context.WithTimeout(ctx, stallTimeout)
+		err := conn.Ping(pingContext)
+		cancel()
+		switch {
+		case err == nil:
+			missedCount = 0
+			if !n.isResponsive() {
+				n.startResponsivePeriod()
+			}
+		case errors.Is(err, context.DeadlineExceeded):
+			missedCount++
+			n.period.Load().end()
+		default:
+			// A server closes a connection that carries no request at its idle
+			// timeout, so only a failed dial shows that the node is down.
+			replacement, err := n.dialConnection(ctx)
+			if err != nil {
+				_ = conn.Close()
+				return
+			}
+			_ = conn.Close()
+			conn = replacement
+		}
+		if !waitHealthInterval(ctx) {
+			break
+		}
+	}
+	_ = conn.Close()
+}
+
+func waitHealthInterval(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(healthInterval):
+		return true
+	}
+}
+
+// dialConnection returns once the node has answered a PING. The kernel of a
+// paused process still accepts connections, and until the node's SETTINGS arrive
+// its stream limit is unknown.
+func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := n.transport.NewClientConn(socket)
+	if err == nil {
+		err = conn.Ping(ctx)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (n *node) closeConnections() {
+	for _, conn := range *n.connections.Load() {
+		_ = conn.Close()
+	}
+}
+
+func (n *node) roundTrip(request *http.Request) (*http.Response, error) {
+	conn := n.reserveStream()
+	if conn == nil {
+		var err error
+		if conn, err = n.addConnection(request.Context()); err != nil {
+			return nil, err
+		}
+	}
+	return conn.RoundTrip(request)
+}
+
+// reserveStream takes the connections in rotation. It returns nil if another
+// connection is needed.
+func (n *node) reserveStream() *http2.ClientConn {
+	connections := *n.connections.Load()
+	if len(connections) < minConnections {
+		return nil
+	}
+	startIndex := int(n.nextIndex.Add(1) % uint64(len(connections)))
+	for offset := range connections {
+		if conn := connections[(startIndex+offset)%len(connections)]; conn.ReserveNewRequest() {
+			return conn
+		}
+	}
+	return nil
+}
+
+// addConnection returns a connection with one stream reserved.
+func (n *node) addConnection(ctx context.Context) (*http2.ClientConn, error) {
+	n.dialMutex.Lock()
+	defer n.dialMutex.Unlock()
+	if conn := n.reserveStream(); conn != nil {
+		return conn, nil
+	}
+	if n.isDown.Load() {
+		return nil, ErrUnavailable
+	}
+	connections := slices.DeleteFunc(slices.Clone(*n.connections.Load()), func(conn *http2.ClientConn) bool { return conn.State().Closed })
+	if len(connections) >= maxConnections {
+		return nil, errNodeFull
+	}
+	conn, err := n.dialConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connections = append(connections, conn)
+	n.connections.Store(&connections)
+	// The monitor may have closed the others during the dial.
+	if n.isDown.Load() || !conn.ReserveNewRequest() {
+		_ = conn.Close()
+		return nil, ErrUnavailable
+	}
+	return conn, nil
+}

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	// MaxReplySize bounds a reply, which may carry a whole directory.
+	MaxReplySize = 64 << 10
+	// pingInterval is how often a connection is checked while a request waits
+	// on it, so that a long poll does not sit out its 20 s on a dead connection.
+	pingInterval = 5 * time.Second
+)
+
+// message is the request of one Post.
+type message struct {
+	path     string
+	body     []byte
+	validate func(reply []byte) error
+}
+
+type eventKind int
+
+const (
+	// eventReused: the request is going out on an existing connection.
+	eventReused eventKind = iota
+	// eventConfirmed: a handshake or a PING showed that the front is reachable.
+	eventConfirmed
+	// eventFinished: the attempt has a reply or an error.
+	eventFinished
+)
+
+// event is an attempt's report to its exchange.
+type event struct {
+	attempt    *attempt
+	kind       eventKind
+	connection *connection
+	reply      []byte
+	err        *FrontError
+}
+
+// attempt is one request to one front. Its exchange owns the fields.
+type attempt struct {
+	front  *front
+	cancel context.CancelFunc
+	// isRedial marks the second attempt on a front whose existing connection
+	// was suspect. There is no third.
+	isRedial bool
+	// reusedConnection is set while a redial could still help.
+	reusedConnection *connection
+	isConfirmed      bool
+}
+
+// runAttempt sends request to target, or only connects if request is nil.
+func (t *Transport) runAttempt(ctx context.Context, target *front, request *message, report func(event)) ([]byte, *FrontError) {
+	if request == nil {
+		_, _, err := target.getConnection(ctx, (*connection).isAvailable)
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.replyTimeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.path, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, newFrontError(target.route, StageRequest, err)
+	}
+	httpRequest.Host = cmp.Or(target.route.host, httpRequest.Host)
+	httpRequest.Header = newBrowserHeader(httpRequest.URL.Scheme + "://" + httpRequest.Host)
+
+	conn, isFresh, frontError := target.getConnection(ctx, (*connection).reserveRequest)
+	if frontError != nil {
+		return nil, frontError
+	}
+	if !isFresh {
+		report(event{kind: eventReused, connection: conn})
+	}
+	// HTTP/1.1 has no PING, so there only the hedge delay reveals a dead connection.
+	if isFresh || conn.http2 == nil {
+		report(event{kind: eventConfirmed})
+	}
+	if conn.http2 != nil {
+		go t.watchConnection(ctx, conn, isFresh, report)
+	}
+	return fetchReply(conn, httpRequest, target.route)
+}
+
+// watchConnection checks conn until ctx ends. A PING in flight outlives ctx, so
+// a dead connection is closed even if the request has moved on.
+func (t *Transport) watchConnection(ctx context.Context, conn *connection, isConfirmed bool, report func(event)) {
+	if !isConfirmed && conn.checkLiveness(t.lifetime) {
+		report(event{kind: eventConfirmed})
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pingInterval):
+			conn.checkLiveness(t.lifetime)
+		}
+	}
+}
+
+func fetchReply(conn *connection, request *http.Request, target route) ([]byte, *FrontError) {
+	response, err := conn.roundTrip(request)
+	if err != nil {
+		return nil, newFrontError(target, StageRequest, err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	// An error page is read too, so that its HTTP/1.1 connection stays usable.
+	reply, err := io.ReadAll(io.LimitReader(response.Body, MaxReplySize+1))
+	switch {
+	case response.StatusCode != http.StatusOK:
+		return nil, newFrontError(target, StageStatus, StatusError(response.StatusCode))
+	case err != nil:
+		return nil, newFrontError(target, StageRequest, err)
+	case len(reply) > MaxReplySize:
+		return nil, newFrontError(target, StageReply, fmt.Errorf("the body is larger than %d bytes", MaxReplySize))
+	}
+	return reply, nil
+}

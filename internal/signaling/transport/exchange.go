@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+)
+
+// connectStagger is how long a front may take to connect before the next one is
+// dialed too. It covers DNS, TCP and TLS at a round trip of 300 ms.
+const connectStagger = time.Second
+
+// exchange is the failover of one Post or Preconnect. It starts the next attempt
+// when the newest one fails, is not confirmed in time, or stays without a reply
+// for the hedge delay. Earlier attempts that are confirmed keep running, and the
+// first valid reply wins.
+type exchange struct {
+	transport *Transport
+	request   *message
+	events    chan event
+	// nextStart fires when the newest attempt has had its time.
+	nextStart *time.Timer
+	queue     []*attempt
+	// running is in order of starting.
+	running []*attempt
+	failure Error
+}
+
+func (t *Transport) runExchange(ctx context.Context, request *message) error {
+	if t.lifetime.Err() != nil {
+		return &Error{Cause: net.ErrClosed}
+	}
+	if ctx.Err() != nil {
+		return &Error{Cause: ctx.Err()}
+	}
+	e := &exchange{transport: t, request: request, events: make(chan event), nextStart: time.NewTimer(connectStagger)}
+	defer e.nextStart.Stop()
+	for _, front := range t.getFronts() {
+		e.queue = append(e.queue, &attempt{front: front})
+	}
+	attemptContext, cancelAttempts := context.WithCancel(t.lifetime)
+	defer cancelAttempts()
+
+	e.startNextAttempt(attemptContext)
+	for len(e.running) > 0 {
+		select {
+		case <-t.lifetime.Done():
+			return &Error{Cause: net.ErrClosed}
+		case <-ctx.Done():
+			return e.abandonAttempts(ctx.Err())
+		case <-e.nextStart.C:
+			e.queueRedial(e.running[len(e.running)-1])
+			e.startNextAttempt(attemptContext)
+		case received := <-e.events:
+			if e.handleEvent(attemptContext, received) {
+				return nil
+			}
+		}
+	}
+	return &e.failure
+}
+
+func (e *exchange) startNextAttempt(ctx context.Context) {
+	if len(e.queue) == 0 {
+		return
+	}
+	next := e.queue[0]
+	e.queue, e.running = e.queue[1:], append(e.running, next)
+	ctx, next.cancel = context.WithCancel(ctx)
+	e.nextStart.Reset(connectStagger)
+	report := func(report event) {
+		report.attempt = next
+		select {
+		case e.events <- report:
+		case <-ctx.Done():
+		}
+	}
+	go func() {
+		reply, err := e.transport.runAttempt(ctx, next.front, e.request, report)
+		report(event{kind: eventFinished, reply: reply, err: err})
+	}()
+}
+
+// queueRedial makes the next attempt a new connection to the same front, if the
+// suspect's own connection may be what failed. A network change kills
+// connections, not fronts.
+func (e *exchange) queueRedial(suspect *attempt) bool {
+	conn := suspect.reusedConnection
+	suspect.reusedConnection = nil
+	// An HTTP/2 connection that answered its PING and is still open is not at fault.
+	if conn == nil || suspect.isRedial || conn.http2 != nil && suspect.isConfirmed && conn.isAvailable() {
+		return false
+	}
+	suspect.front.retireStaleConnections(conn)
+	e.queue = slices.Insert(e.queue, 0, &attempt{front: suspect.front, isRedial: true})
+	return true
+}
+
+// handleEvent reports whether the exchange has succeeded.
+func (e *exchange) handleEvent(ctx context.Context, received event) bool {
+	current := received.attempt
+	index := slices.Index(e.running, current)
+	if index < 0 {
+		return false
+	}
+	isNewest := index == len(e.running)-1
+	switch received.kind {
+	case eventReused:
+		current.reusedConnection = received.connection
+		if isNewest {
+			e.nextStart.Reset(received.connection.pingDelay)
+		}
+	case eventConfirmed:
+		current.isConfirmed = true
+		e.withdrawUnconfirmedAttempts(current.front)
+		e.nextStart.Reset(e.transport.hedgeDelay)
+	case eventFinished:
+		current.cancel()
+		e.running = slices.Delete(e.running, index, index+1)
+		err := received.err
+		if err == nil && e.request != nil {
+			if validationError := e.request.validate(received.reply); validationError != nil {
+				err = newFrontError(current.front.route, StageReply, validationError)
+			}
+		}
+		if err == nil {
+			e.transport.promoteFront(current.front, e.request != nil)
+			return true
+		}
+		if err.Stage != StageRequest || errors.Is(err, errTimeout) || !e.queueRedial(current) {
+			e.recordFailure(current, err)
+		}
+		if isNewest || len(e.running) == 0 {
+			e.startNextAttempt(ctx)
+		}
+	}
+	return false
+}
+
+// withdrawUnconfirmedAttempts returns to the queue the attempts that lost the
+// race to reach a front, so that a slow handshake does not duplicate the request.
+// It drops a redial of confirmedFront.
+func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
+	e.running = slices.DeleteFunc(e.running, func(other *attempt) bool {
+		if other.isConfirmed {
+			return false
+		}
+		other.cancel()
+		if other.front != confirmedFront {
+			e.queue = append(e.queue, &attempt{front: other.front, isRedial: true})
+		}
+		return true
+	})
+}
+
+func (e *exchange) recordFailure(failed *attempt, err *FrontError) {
+	e.transport.options.Logger.Debug("front_failed", "front", err.Name, "stage", string(err.Stage), "error", err.Err)
+	e.transport.demoteFront(failed.front)
+	if errors.Is(err, errTimeout) && failed.reusedConnection != nil {
+		failed.front.retireStaleConnections(failed.reusedConnection)
+	}
+	e.failure.Fronts = slices.DeleteFunc(e.failure.Fronts, func(earlier FrontError) bool { return earlier.Name == err.Name })
+	e.failure.Fronts = append(e.failure.Fronts, *err)
+}
+
+// abandonAttempts counts the caller's deadline as a timeout of the running
+// attempts. Otherwise a caller whose deadline is shorter than ours would try the
+// same silent front forever.
+func (e *exchange) abandonAttempts(cause error) error {
+	if errors.Is(cause, context.DeadlineExceeded) {
+		for _, silent := range e.running {
+			stage := StageConnect
+			if silent.isConfirmed {
+				stage = StageRequest
+			}
+			e.recordFailure(silent, newFrontError(silent.front.route, stage, errTimeout))
+		}
+	}
+	e.failure.Cause = cause
+	return &e.failure
+}

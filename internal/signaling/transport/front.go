@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+)
+
+// front holds the connections to one route: one for HTTP/2, and one for each
+// concurrent request for HTTP/1.1. It dials one at a time, because a burst of
+// handshakes with one server name has been used to detect circumvention.
+type front struct {
+	route     route
+	transport *Transport
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	connections []*connection
+	pendingDial *pendingDial
+}
+
+// pendingDial outlives the requests that wait for it, so that a slow handshake
+// is not started over by every retry.
+type pendingDial struct {
+	done chan struct{}
+	// The results are set before done is closed.
+	connection *connection
+	err        *FrontError
+}
+
+// getConnection returns a connection that claim accepted, dialing if there is
+// none. isFresh reports that its handshake ended during the call.
+func (f *front) getConnection(ctx context.Context, claim func(*connection) bool) (_ *connection, isFresh bool, _ *FrontError) {
+	for {
+		f.mutex.Lock()
+		f.connections = slices.DeleteFunc(f.connections, (*connection).isClosed)
+		if index := slices.IndexFunc(f.connections, claim); index >= 0 {
+			defer f.mutex.Unlock()
+			return f.connections[index], isFresh, nil
+		}
+		if f.pendingDial == nil {
+			f.pendingDial = &pendingDial{done: make(chan struct{})}
+			go f.completeDial(f.pendingDial)
+		}
+		dial := f.pendingDial
+		f.mutex.Unlock()
+
+		select {
+		case <-ctx.Done():
+			return nil, false, newFrontError(f.route, StageConnect, ctx.Err())
+		case <-dial.done:
+		}
+		switch {
+		case dial.err != nil:
+			return nil, false, dial.err
+		case claim(dial.connection):
+			return dial.connection, true, nil
+		case dial.connection.http2 != nil || dial.connection.isClosed():
+			return nil, false, newFrontError(f.route, StageRequest, net.ErrClosed)
+		}
+		// Another request took the new HTTP/1.1 connection.
+	}
+}
+
+func (f *front) completeDial(dial *pendingDial) {
+	defer close(dial.done)
+	dial.connection, dial.err = f.transport.dialConnection(f.route)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.pendingDial == dial {
+		f.pendingDial = nil
+	}
+	if dial.err != nil {
+		return
+	}
+	f.connections = append(f.connections, dial.connection)
+	if f.transport.lifetime.Err() != nil {
+		dial.connection.close()
+	}
+}
+
+// retireStaleConnections stops new requests from using suspect or any connection
+// that is older than it.
+func (f *front) retireStaleConnections(suspect *connection) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, existing := range f.connections {
+		// Idle HTTP/1.1 connections of any age share the suspect's fate.
+		if existing.http1 != nil || index <= slices.Index(f.connections, suspect) {
+			existing.retire()
+		}
+	}
+}
+
+func (f *front) retireConnections() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, existing := range f.connections {
+		existing.retire()
+	}
+}
+
+// closeConnections also detaches a dial in progress, which may have started on
+// a network that is gone.
+func (f *front) closeConnections() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, existing := range f.connections {
+		existing.close()
+	}
+	f.connections, f.pendingDial = nil, nil
+}

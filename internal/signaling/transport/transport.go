@@ -1,0 +1,230 @@
+// Package transport carries sealed signaling messages to the brokers through
+// the directory's fronts, for native clients and relays.
+//
+// It presents a browser's TLS fingerprint, reuses one connection per front, and
+// tries the fronts in turn, starting with the last one that worked. It trusts no
+// front: only a reply that the caller's validate function accepts is a success.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"pathfrost.org/pathfrost/internal/directory"
+)
+
+const (
+	// clientHedgeDelay is how long a reachable front may be silent before the
+	// next one gets the same request. A broker that passes over two dead relays
+	// still answers within it.
+	clientHedgeDelay = 3 * time.Second
+	// clientReplyTimeout ends a client's request to one front.
+	clientReplyTimeout = 12 * time.Second
+	// relayReplyTimeout is the 20 s of a long poll plus slack. A relay's request
+	// is never hedged, since silence is what a healthy poll looks like.
+	relayReplyTimeout = 28 * time.Second
+	// stateFileName holds the front that last worked.
+	stateFileName = "last-front"
+)
+
+// Options configures a Transport. The zero value is valid.
+type Options struct {
+	// StateDirectory is where the front that last worked is remembered across
+	// restarts. Empty keeps it in memory only.
+	StateDirectory string
+	// Logger gets one debug line for each failed front. Nil discards.
+	Logger *slog.Logger
+	// DialContext opens TCP connections. Nil means a net.Dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// route is what identifies a front for one role.
+type route struct {
+	// baseURL is dialed, and its host is the TLS server name.
+	baseURL string
+	// host is the Host header; empty means the host of baseURL.
+	host string
+}
+
+func (r route) String() string { return r.baseURL + " " + r.host }
+
+// getName returns the front's name as a censor sees it.
+func (r route) getName() string {
+	if parsed, err := url.Parse(r.baseURL); err == nil && parsed.Host != "" {
+		return parsed.Host
+	}
+	return r.baseURL
+}
+
+// Transport implements signaling.Transport. It is safe for concurrent use.
+type Transport struct {
+	store        *directory.Store
+	options      Options
+	getRoute     func(directory.Front) route
+	hedgeDelay   time.Duration
+	replyTimeout time.Duration
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// fronts is in order of preference, and was built from knownDirectory.
+	fronts         []*front
+	knownDirectory *directory.Directory
+	lastSuccess    string
+}
+
+// NewClient returns a client's transport: it dials Front.URL and sends
+// Front.Host as the Host header.
+func NewClient(store *directory.Store, options Options) *Transport {
+	t := newTransport(store, options, func(f directory.Front) route { return route{f.URL, f.Host} })
+	t.hedgeDelay, t.replyTimeout = clientHedgeDelay, clientReplyTimeout
+	return t
+}
+
+// NewRelay returns a native relay's transport: it posts to Front.RelayURL and
+// lets a front hold each request for a long poll.
+func NewRelay(store *directory.Store, options Options) *Transport {
+	t := newTransport(store, options, func(f directory.Front) route { return route{baseURL: f.RelayURL} })
+	t.hedgeDelay, t.replyTimeout = relayReplyTimeout, relayReplyTimeout
+	return t
+}
+
+func newTransport(store *directory.Store, options Options, getRoute func(directory.Front) route) *Transport {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.DialContext == nil {
+		options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive()}).DialContext
+	}
+	t := &Transport{store: store, options: options, getRoute: getRoute}
+	t.lifetime, t.endLifetime = context.WithCancel(context.Background())
+	if options.StateDirectory != "" {
+		// The file is a hint: without it the directory's order applies.
+		saved, _ := os.ReadFile(filepath.Join(options.StateDirectory, stateFileName))
+		t.lastSuccess = string(saved)
+	}
+	return t
+}
+
+// Post sends body to path and returns nil once validate accepts a reply. A front
+// whose reply has another status than 200, or is rejected by validate, has
+// failed, and the next is tried. The brokers may get the same body more than
+// once. validate runs on the calling goroutine and may keep the reply.
+//
+// The error is an *Error, which wraps the context's error if that ended first.
+func (t *Transport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
+	return t.runExchange(ctx, &message{path: path, body: body, validate: validate})
+}
+
+// Preconnect returns once some front has a connection, so that the next Post
+// takes one round trip. It sends no request.
+func (t *Transport) Preconnect(ctx context.Context) error {
+	return t.runExchange(ctx, nil)
+}
+
+// ResetConnections closes every connection; requests in progress are sent again
+// on new ones. Call it when the host's network changes.
+func (t *Transport) ResetConnections() {
+	for _, front := range t.getFronts() {
+		front.closeConnections()
+	}
+}
+
+// Close closes every connection and fails all requests.
+func (t *Transport) Close() error {
+	t.endLifetime()
+	t.ResetConnections()
+	return nil
+}
+
+// CurrentFront returns the name of the front that the next request tries first.
+func (t *Transport) CurrentFront() string {
+	if fronts := t.getFronts(); len(fronts) > 0 {
+		return fronts[0].route.getName()
+	}
+	return ""
+}
+
+// getFronts returns the current directory's fronts in order of preference.
+func (t *Transport) getFronts() []*front {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := t.store.Current(); current != t.knownDirectory {
+		t.adoptDirectory(current)
+	}
+	return slices.Clone(t.fronts)
+}
+
+// adoptDirectory takes the directory's order, except that the last success stays
+// first. Fronts that remain keep their connections.
+func (t *Transport) adoptDirectory(current *directory.Directory) {
+	previous := t.fronts
+	t.fronts, t.knownDirectory = nil, current
+	for _, entry := range current.Fronts {
+		route := t.getRoute(entry)
+		hasRoute := func(f *front) bool { return f.route == route }
+		if route.baseURL == "" || slices.ContainsFunc(t.fronts, hasRoute) {
+			continue
+		}
+		next := &front{route: route, transport: t}
+		if index := slices.IndexFunc(previous, hasRoute); index >= 0 {
+			next = previous[index]
+			previous = slices.Delete(previous, index, index+1)
+		}
+		index := len(t.fronts)
+		if route.String() == t.lastSuccess {
+			index = 0
+		}
+		t.fronts = slices.Insert(t.fronts, index, next)
+	}
+	for _, removed := range previous {
+		removed.retireConnections()
+	}
+}
+
+// removeFront takes target out of the order and reports whether it was there.
+func (t *Transport) removeFront(target *front) bool {
+	index := slices.Index(t.fronts, target)
+	if index >= 0 {
+		t.fronts = slices.Delete(t.fronts, index, index+1)
+	}
+	return index >= 0
+}
+
+// demoteFront moves target to the end of the order.
+func (t *Transport) demoteFront(target *front) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.removeFront(target) {
+		t.fronts = append(t.fronts, target)
+	}
+}
+
+// promoteFront moves target to the start of the order, and saves it if it
+// delivered a valid reply.
+func (t *Transport) promoteFront(target *front, hasReplied bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.removeFront(target) {
+		t.fronts = slices.Insert(t.fronts, 0, target)
+	}
+	if !hasReplied || t.lastSuccess == target.route.String() {
+		return
+	}
+	t.lastSuccess = target.route.String()
+	if t.options.StateDirectory != "" {
+		if err := maybe.WriteFile(filepath.Join(t.options.StateDirectory, stateFileName), []byte(t.lastSuccess), 0o600); err != nil {
+			t.options.Logger.Warn("cannot save the working front", "error", err)
+		}
+	}
+}
