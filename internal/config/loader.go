@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 
 	"github.com/spf13/pflag"
 )
@@ -44,13 +45,32 @@ func Bind[T any](flags *pflag.FlagSet, defaults T) (load func() (T, error)) {
 // LoadFile reads a role's TOML file over the struct that target points to, and
 // resolves the relative paths in it against the file's directory.
 func LoadFile(path string, target any) error {
-	if err := ReadFile(path, target); err != nil {
-		return err
+	var document map[string]any
+	for _, output := range []any{target, &document} {
+		if err := ReadFile(path, output); err != nil {
+			return err
+		}
 	}
 	for _, setting := range listFields(reflect.ValueOf(target).Elem(), "") {
+		// The decoder would store `timeout = 30` as 30 nanoseconds.
+		if number, isNumber := findValue(document, setting.key).(int64); isNumber {
+			if err := setting.Set(fmt.Sprint(number)); err != nil {
+				return fmt.Errorf("%s: %s: %w", path, setting.key, err)
+			}
+		}
 		if setting.isPath() && setting.value.String() != "" && !filepath.IsAbs(setting.value.String()) {
 			setting.value.SetString(filepath.Join(filepath.Dir(path), setting.value.String()))
 		}
 	}
 	return nil
+}
+
+// findValue returns the value at a dotted key, or nil.
+func findValue(table map[string]any, key string) any {
+	name, rest, isNested := strings.Cut(key, ".")
+	if !isNested {
+		return table[name]
+	}
+	nested, _ := table[name].(map[string]any)
+	return findValue(nested, rest)
 }

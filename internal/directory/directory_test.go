@@ -1,0 +1,157 @@
+package directory
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func newKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
+}
+
+func getPublic(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+func newSigner(root ed25519.PrivateKey, serial uint32) Signer {
+	key := newKey(byte(100 + serial))
+	return Signer{Delegation: NewDelegation(root, serial, getPublic(key)), PrivateKey: key}
+}
+
+func newSample() *Directory {
+	return &Directory{
+		Fronts:      []Front{{URL: "https://cdn.example", Host: "broker.example", RelayURL: "https://relay.example"}},
+		STUNServers: []string{"stun.example:3478"}, BrokerKey: [32]byte{1}, WebRoot: []byte{2, 3},
+		Bridges: []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
+	}
+}
+
+func signSample(t testing.TB, serial, sequence uint32) []byte {
+	signed, err := newSample().Sign(newSigner(newKey(1), serial), sequence)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return signed
+}
+
+func newSampleLink(t testing.TB, sequence uint32) *Link {
+	parsed, err := Parse(getPublic(newKey(1)), signSample(t, 1, sequence))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewLink(getPublic(newKey(1)), parsed)
+}
+
+func TestParseReturnsWhatWasSigned(t *testing.T) {
+	expected := newSample()
+	expected.Signed, expected.Version = signSample(t, 2, 7), 2<<32|7
+	actual, err := Parse(getPublic(newKey(1)), expected.Signed)
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("Parse = %+v, %v; expected %+v", actual, err, expected)
+	}
+}
+
+func TestParseRejectsEveryChangedByteAndOtherRoots(t *testing.T) {
+	signed := signSample(t, 1, 1)
+	for index := range signed {
+		changed := bytes.Clone(signed)
+		changed[index] ^= 1
+		if _, err := Parse(getPublic(newKey(1)), changed); err == nil {
+			t.Fatalf("a changed byte at index %d was accepted", index)
+		}
+	}
+	if _, err := Parse(getPublic(newKey(2)), signed); !errors.Is(err, ErrSignature) {
+		t.Fatalf("another root: error %v, expected ErrSignature", err)
+	}
+}
+
+func TestStoreKeepsTheNewestVersionAcrossRestarts(t *testing.T) {
+	link := newSampleLink(t, 3)
+	rapid.Check(t, func(property *rapid.T) {
+		var saved []byte
+		var newestVersion uint64
+		for range 8 {
+			store := NewStore(link, saved, func(signed []byte) error { saved = signed; return nil })
+			serial, sequence := rapid.Uint32Range(1, 3).Draw(property, "serial"), rapid.Uint32Range(1, 6).Draw(property, "sequence")
+			version := uint64(serial)<<32 | uint64(sequence)
+			changed, err := store.Update(signSample(t, serial, sequence))
+			isRollback := version < max(newestVersion, link.MinVersion)
+			if errors.Is(err, ErrRollback) != isRollback || changed != (!isRollback && version > newestVersion) {
+				property.Fatalf("version %#x after %#x: changed %v, error %v", version, newestVersion, changed, err)
+			}
+			if changed {
+				newestVersion = version
+			}
+			if store.Current().Version != newestVersion {
+				property.Fatalf("current version %#x, expected %#x", store.Current().Version, newestVersion)
+			}
+		}
+	})
+}
+
+func TestFreshLinkOverridesSavedDirectory(t *testing.T) {
+	if version := NewStore(newSampleLink(t, 5), signSample(t, 1, 4), nil).Current().Version; version != 0 {
+		t.Fatalf("the store uses saved version %#x, expected the link", version)
+	}
+}
+
+func TestParseLinkAcceptsPastedForms(t *testing.T) {
+	expected := newSampleLink(t, 1)
+	text := expected.String()
+	for name, pasted := range map[string]string{
+		"clean":           text,
+		"whitespace":      "\ufeff  " + text + "\r\n",
+		"upper case":      strings.ToUpper(text),
+		"in a sentence":   "Try “" + text + "”, it works today.",
+		"quoted mail":     "> <" + text[:70] + "\n> " + text[70:] + ">",
+		"direction marks": "\u200f" + text[:40] + "\u200b" + text[40:] + "\u200e/",
+	} {
+		if actual, err := ParseLink(pasted); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: ParseLink = %+v, %v", name, actual, err)
+		}
+	}
+}
+
+func TestParseLinkNamesTheCause(t *testing.T) {
+	text := newSampleLink(t, 1).String()
+	for pasted, expected := range map[string]string{
+		"https://example.org":             "must start with",
+		text[:len(text)-20]:               "incomplete",
+		text[:50] + "abcdefg" + text[57:]: "checksum",
+	} {
+		if _, err := ParseLink(pasted); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func FuzzParseLink(f *testing.F) {
+	f.Add(newSampleLink(f, 1).String())
+	f.Fuzz(func(t *testing.T, text string) {
+		link, err := ParseLink(text)
+		if err != nil {
+			return
+		}
+		if again, err := ParseLink(link.String()); err != nil || again.String() != link.String() {
+			t.Fatalf("a parsed link does not round-trip: %v", err)
+		}
+	})
+}
+
+// The payload is signed by the test, so that the fuzzer reaches the decoder.
+func FuzzParse(f *testing.F) {
+	signed := signSample(f, 1, 1)
+	f.Add(signed[headerSize : len(signed)-ed25519.SignatureSize])
+	signer := newSigner(newKey(1), 1)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if parsed, err := Parse(getPublic(newKey(1)), signer.Sign(directoryContext, 1, payload)); err == nil {
+			if _, err := parsed.Sign(signer, 2); err != nil {
+				t.Fatalf("a parsed directory cannot be signed again: %v", err)
+			}
+		}
+	})
+}
