@@ -99,6 +99,22 @@ func TestFreshLinkOverridesSavedDirectory(t *testing.T) {
 	}
 }
 
+func TestSetLinkKeepsBridgesAndRaisesTheMinimumVersion(t *testing.T) {
+	store := NewStore(newSampleLink(t, 1), signSample(t, 1, 2), nil)
+	fresh := newSampleLink(t, 4)
+	fresh.Bootstrap.Fronts[0].URL = "https://new.example"
+	if err := store.SetLink(fresh); err != nil || store.Current().Fronts[0].URL != "https://new.example" || len(store.Current().Bridges) != 1 {
+		t.Fatalf("after SetLink: %+v, %v", store.Current(), err)
+	}
+	if _, err := store.Update(signSample(t, 1, 3)); !errors.Is(err, ErrRollback) {
+		t.Errorf("a directory older than the link: error %v, expected ErrRollback", err)
+	}
+	fresh.RootKey = getPublic(newKey(2))
+	if store.SetLink(fresh) == nil {
+		t.Error("another operator's link was accepted")
+	}
+}
+
 func TestParseLinkAcceptsPastedForms(t *testing.T) {
 	expected := newSampleLink(t, 1)
 	text := expected.String()

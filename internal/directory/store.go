@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,20 +15,21 @@ var ErrRollback = errors.New("directory is older than the known version")
 // Store holds the newest directory that a client or relay has seen. It is safe
 // for concurrent use.
 type Store struct {
-	link *Link
-	save func(signed []byte) error
+	rootKey ed25519.PublicKey
+	save    func(signed []byte) error
 
-	// mutex guards current and changed, and orders calls of save.
-	mutex   sync.Mutex
-	current *Directory
-	changed chan struct{}
+	// mutex guards the fields below, and orders calls of save.
+	mutex      sync.Mutex
+	minVersion uint64
+	current    *Directory
+	changed    chan struct{}
 }
 
 // NewStore starts from saved if it verifies and is not older than link, and from
 // link otherwise: saved is a cache, and a fresh link overrides it. Update passes
 // each newer directory to save. Both saved and save may be nil.
 func NewStore(link *Link, saved []byte, save func(signed []byte) error) *Store {
-	store := &Store{link: link, save: save, current: link.Bootstrap, changed: make(chan struct{})}
+	store := &Store{rootKey: link.RootKey, save: save, minVersion: link.MinVersion, current: link.Bootstrap, changed: make(chan struct{})}
 	if parsed, err := Parse(link.RootKey, saved); err == nil && parsed.Version >= link.MinVersion {
 		store.current = parsed
 	}
@@ -56,25 +58,47 @@ func (s *Store) Update(signed []byte) (changed bool, err error) {
 	if len(signed) > 0 && bytes.Equal(signed, s.Current().Signed) {
 		return false, nil
 	}
-	parsed, err := Parse(s.link.RootKey, signed)
+	parsed, err := Parse(s.rootKey, signed)
 	if err != nil {
 		return false, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if knownVersion := max(s.current.Version, s.link.MinVersion); parsed.Version < knownVersion {
+	if knownVersion := max(s.current.Version, s.minVersion); parsed.Version < knownVersion {
 		return false, fmt.Errorf("%w: received %d, known %d", ErrRollback, parsed.Version, knownVersion)
 	}
 	if parsed.Version == s.current.Version {
 		return false, nil
 	}
-	s.current = parsed
-	close(s.changed)
-	s.changed = make(chan struct{})
+	s.replaceLocked(parsed)
 	if s.save != nil {
 		if err := s.save(parsed.Signed); err != nil {
 			return true, fmt.Errorf("save directory: %w", err)
 		}
 	}
 	return true, nil
+}
+
+// SetLink adopts the fronts, STUN servers and broker key of a link that is newer
+// than the known directory. The known bridges and probes stay until the next
+// Update, so that open sessions can still attach paths.
+func (s *Store) SetLink(link *Link) error {
+	if !s.rootKey.Equal(link.RootKey) {
+		return errors.New("link belongs to another operator")
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if link.MinVersion > max(s.current.Version, s.minVersion) {
+		partial := *link.Bootstrap
+		partial.Bridges, partial.Probes = s.current.Bridges, s.current.Probes
+		s.minVersion = link.MinVersion
+		s.replaceLocked(&partial)
+	}
+	return nil
+}
+
+func (s *Store) replaceLocked(replacement *Directory) {
+	s.current = replacement
+	close(s.changed)
+	s.changed = make(chan struct{})
 }
