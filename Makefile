@@ -1,8 +1,10 @@
 GO ?= go
+VERSION ?= 0.1.0
+DIST ?= dist
 # The long process tests wait in real time, so they run side by side on any machine.
 TEST_FLAGS ?= -timeout 30m
 
-.PHONY: build generate demo test test-race test-lab lint cross-compile clean
+.PHONY: build generate demo test test-race test-lab lint cross-compile release clean
 
 build: generate
 	$(GO) build -trimpath -o bin/ ./cmd/pathfrost $(if $(filter linux,$(shell $(GO) env GOOS)),./cmd/pathfrost-lab)
@@ -35,6 +37,10 @@ cross-compile:
 	GOOS=darwin GOARCH=arm64 $(GO) build -o /dev/null ./cmd/pathfrost
 	GOOS=windows GOARCH=amd64 $(GO) build -o /dev/null ./cmd/pathfrost
 	GOOS=android GOARCH=arm64 $(GO) build ./client
+
+# LINK, if set, is written into the volunteer site.
+release: generate
+	deploy/release.sh $(VERSION) $(DIST) "$$LINK"
 
 clean:
 	rm -rf bin dist reports

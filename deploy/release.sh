@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Builds the release files into OUTPUT_DIRECTORY. Run it through `make release`.
+# Usage: deploy/release.sh VERSION OUTPUT_DIRECTORY [LINK]
+set -euo pipefail
+version=$1 output_directory=$2 link=${3:-}
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+mkdir -p "$output_directory"
+
+build_package() {
+  local architecture=$1 binary=$2 root=$work_directory/$1
+  install -D -m 755 "$binary" "$root/usr/bin/pathfrost"
+  install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*
+  install -D -m 644 LICENSE "$root/usr/share/doc/pathfrost/copyright"
+  cp -r README.md docs "$root/usr/share/doc/pathfrost/"
+  mkdir -p "$root/usr/share/pathfrost" "$root/DEBIAN"
+  cp -r deploy/deployment.toml deploy/monitoring deploy/nginx "$root/usr/share/pathfrost/"
+  cat > "$root/DEBIAN/control" <<CONTROL
+Package: pathfrost
+Version: $version
+Architecture: $architecture
+Maintainer: The Pathfrost Authors <maintainers@pathfrost.invalid>
+Section: net
+Priority: optional
+Depends: ca-certificates
+Description: Censorship circumvention through volunteer relays
+ The client, relay, broker, bridge, front and probe of Pathfrost.
+CONTROL
+  dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/pathfrost_${version}_$architecture.deb"
+}
+
+for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64}; do
+  system=${platform%/*} architecture=${platform#*/}
+  binary=$output_directory/pathfrost-$version-$system-$architecture$(GOOS=$system go env GOEXE)
+  CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$binary" ./cmd/pathfrost
+  if [ "$system" = linux ]; then
+    build_package "$architecture" "$binary"
+  fi
+done
+
+go run ./cmd/pathfrost web --export "$work_directory/pathfrost-site" ${link:+"$link"}
+tar -czf "$output_directory/pathfrost-site-$version.tar.gz" -C "$work_directory" pathfrost-site
+(cd "$output_directory" && sha256sum pathfrost*"$version"* > SHA256SUMS)
