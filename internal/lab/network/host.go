@@ -1,0 +1,229 @@
+package network
+
+import (
+	"fmt"
+	"hash/fnv"
+	"net/netip"
+	"sync"
+)
+
+// HostConfig describes a host and its path to the public segment.
+type HostConfig struct {
+	Name string
+	// Routers are listed from the host outwards. None gives the host a public
+	// address, and two are a double NAT.
+	Routers []RouterType
+	// CGNAT, if set, lies beyond Link.
+	CGNAT *CGNAT
+	Link  Link
+	// IPv6 adds a global address, behind a stateful firewall if there is a router.
+	// It is ignored behind a CGNAT.
+	IPv6 bool
+	// ExtraAddressCount adds IPv4 addresses to a host that has no router.
+	ExtraAddressCount int
+}
+
+// Host is a namespace with a route to the rest of the Network. Its methods are
+// safe for concurrent use.
+type Host struct {
+	*Namespace
+	network   *Network
+	config    HostConfig
+	segment   *segment
+	closeOnce sync.Once
+	// namespaces runs from the outermost router to the host, and devices names
+	// the outward device of each.
+	namespaces []*Namespace
+	devices    []string
+	// ports[0] is the access link.
+	ports []*port
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	link  Link
+	// addresses are the IPv4 addresses on the access link.
+	addresses   []netip.Addr
+	ipv6Address netip.Addr
+	changeCount int
+	routedKeys  []netip.Addr
+}
+
+// AddHost creates a host and its routers.
+func (n *Network) AddHost(config HostConfig) (*Host, error) { return n.addHost(config, hostDevice) }
+
+func (n *Network) addHost(config HostConfig, deviceName string) (*Host, error) {
+	host := &Host{network: n, config: config, segment: &n.public}
+	if config.CGNAT != nil {
+		host.segment, host.config.IPv6 = &config.CGNAT.inside, false
+	}
+	for range config.Routers {
+		host.devices = append(host.devices, wanDevice)
+	}
+	host.devices = append(host.devices, deviceName)
+	if err := host.create(); err != nil {
+		host.Close()
+		return nil, fmt.Errorf("create host %s: %w", config.Name, err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.hosts[host] = struct{}{}
+	return host, nil
+}
+
+func (h *Host) create() error {
+	for depth, device := range h.devices {
+		namespace, err := newNamespace()
+		if err != nil {
+			return err
+		}
+		h.Namespace, h.namespaces = namespace, append(h.namespaces, namespace)
+		if depth > 0 {
+			if err := connectNamespaces(h.namespaces[depth-1], namespace, device); err != nil {
+				return err
+			}
+		}
+	}
+	nameHash := fnv.New64a()
+	nameHash.Write([]byte(h.config.Name))
+	accessPort, err := newPort(h.namespaces[0], h.devices[0], h.network.seed^nameHash.Sum64())
+	if err != nil {
+		return err
+	}
+	h.ports = append(h.ports, accessPort)
+	h.SetLink(h.config.Link)
+	accessPort.start(h.segment)
+	return h.ChangeAddress()
+}
+
+// ChangeAddress moves the host to another network of the same kind: it and its
+// routers get new addresses, and the routers lose their state.
+func (h *Host) ChangeAddress() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.removeRoutes()
+	h.addresses = nil
+	var outward []netip.Prefix
+	for range 1 + h.config.ExtraAddressCount {
+		ipv4, ipv6 := h.network.allocateAddresses(h.config.CGNAT != nil)
+		h.addresses, h.routedKeys = append(h.addresses, ipv4), append(h.routedKeys, ipv4)
+		outward = append(outward, netip.PrefixFrom(ipv4, ipv4.BitLen()))
+		if h.config.IPv6 {
+			h.ipv6Address = ipv6
+		}
+	}
+	routes := []route{newDefaultRoute(h.addresses[0], netip.Addr{})}
+	if h.config.IPv6 {
+		h.routedKeys = append(h.routedKeys, getRouteKey(h.ipv6Address))
+		outward = append(outward, netip.PrefixFrom(h.ipv6Address, h.ipv6Address.BitLen()))
+		routes = append(routes, newDefaultRoute(h.ipv6Address, netip.Addr{}))
+	}
+	for _, key := range h.routedKeys {
+		h.segment.ports.Store(key, h.ports[0])
+	}
+	for depth, namespace := range h.namespaces {
+		err := namespace.Do(func() (err error) {
+			if err = configureDevice(h.devices[depth], outward, routes); err == nil && depth < len(h.config.Routers) {
+				outward, routes, err = h.configureLAN(depth, outward[0].Addr())
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	h.changeCount++
+	return nil
+}
+
+// configureLAN sets up the router in the current namespace, and returns the
+// addresses and routes of the next namespace inwards.
+func (h *Host) configureLAN(depth int, wanAddress netip.Addr) (innerAddresses []netip.Prefix, innerRoutes []route, err error) {
+	subnet := byte(h.changeCount*len(h.config.Routers) + depth)
+	gateways := []netip.Prefix{netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 168, subnet, 1}), 24)}
+	var lanRoutes []route
+	if h.config.IPv6 {
+		octets := h.ipv6Address.As16()
+		octets[7], octets[15] = byte(depth+1), 1
+		gateway := netip.AddrFrom16(octets)
+		gateways, h.ipv6Address = append(gateways, netip.PrefixFrom(gateway, 64)), gateway.Next()
+		lanRoutes = []route{{netip.PrefixFrom(gateway, ipv6SiteBits).Masked(), h.ipv6Address}}
+	}
+	for _, gateway := range gateways {
+		innerAddresses = append(innerAddresses, netip.PrefixFrom(gateway.Addr().Next(), gateway.Bits()))
+		innerRoutes = append(innerRoutes, newDefaultRoute(gateway.Addr(), gateway.Addr()))
+	}
+	if err = configureDevice(lanDevice, gateways, lanRoutes); err == nil {
+		err = configureRouter(h.config.Routers[len(h.config.Routers)-1-depth], wanAddress)
+	}
+	if err == nil && h.changeCount > 0 {
+		err = clearConnections()
+	}
+	return innerAddresses, innerRoutes, err
+}
+
+func (h *Host) removeRoutes() {
+	for _, key := range h.routedKeys {
+		h.segment.ports.Delete(key)
+	}
+	h.routedKeys = nil
+}
+
+// GetAddress returns the IPv4 address that other hosts see.
+func (h *Host) GetAddress() netip.Addr { return h.ListAddresses()[0] }
+
+// ListAddresses returns the addresses that other hosts see: GetAddress, the extra
+// addresses and, last, the IPv6 address if there is one.
+func (h *Host) ListAddresses() []netip.Addr {
+	if h.config.CGNAT != nil {
+		return h.config.CGNAT.router.ListAddresses()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	addresses := append([]netip.Addr{}, h.addresses...)
+	if h.config.IPv6 {
+		addresses = append(addresses, h.ipv6Address)
+	}
+	return addresses
+}
+
+// GetLink returns the current parameters of the access link.
+func (h *Host) GetLink() Link {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.link
+}
+
+// SetLink changes the access link. Packets in flight are still delivered.
+func (h *Host) SetLink(link Link) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.link = link
+	h.ports[0].setLink(link)
+}
+
+// AddFilter appends a filter at the far end of the access link, where an ISP would
+// see the host's packets. After remove returns, the filter is not called again.
+func (h *Host) AddFilter(filter Filter) (remove func()) { return h.ports[0].addFilter(filter) }
+
+// GetByteCounts returns the IP bytes that the host has put on and taken off its access link.
+func (h *Host) GetByteCounts() (sentBytes, receivedBytes int64) {
+	return h.ports[0].sentBytes.Load(), h.ports[0].receivedBytes.Load()
+}
+
+// Close disconnects the host and releases its namespaces. It is idempotent.
+func (h *Host) Close() {
+	h.closeOnce.Do(func() {
+		h.mutex.Lock()
+		h.removeRoutes()
+		h.mutex.Unlock()
+		for _, port := range h.ports {
+			port.close()
+		}
+		for _, namespace := range h.namespaces {
+			namespace.close()
+		}
+		h.network.mutex.Lock()
+		defer h.network.mutex.Unlock()
+		delete(h.network.hosts, h)
+	})
+}

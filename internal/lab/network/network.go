@@ -1,0 +1,96 @@
+// Package network emulates a closed internet: hosts in network namespaces, behind
+// nftables routers, joined by user-space links with delay, rate limits and loss.
+//
+//	host ─veth─ router ─veth─ router ─TUN─ link ─ filters ─┬─ public segment
+//	                            host ─TUN─ link ─ filters ─┘
+//
+// It needs root or `unshare -Urn`, and nft. It creates nothing in the caller's
+// namespace, so any number of networks can run at once with the same addresses,
+// and the kernel removes everything when the process dies.
+package network
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// PublicPrefix contains every public IPv4 address of a Network.
+const PublicPrefix = "198.18.0.0/15"
+
+const (
+	publicSubnetCount = 512 // /24 subnets in PublicPrefix
+	firstHostOctet    = 10
+)
+
+// Network is a set of hosts. It is safe for concurrent use.
+type Network struct {
+	seed   uint64
+	public segment
+
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	addressCount int
+	hosts        map[*Host]struct{}
+}
+
+// New returns an empty network. The seed determines loss and jitter.
+func New(seed uint64) *Network {
+	removeStaleNames()
+	return &Network{seed: seed, hosts: map[*Host]struct{}{}}
+}
+
+// allocateAddresses returns unused addresses. The first 512 results for the public
+// segment are in distinct /24 subnets, so that per-prefix limits treat them as unrelated.
+func (n *Network) allocateAddresses(isBehindCGNAT bool) (ipv4, ipv6 netip.Addr) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.addressCount++
+	high, low := byte(n.addressCount>>8), byte(n.addressCount)
+	ipv4 = netip.AddrFrom4([4]byte{198, 18 + high%2, low, byte(firstHostOctet + n.addressCount/publicSubnetCount)})
+	if isBehindCGNAT {
+		ipv4 = netip.AddrFrom4([4]byte{100, 65, high, low})
+	}
+	return ipv4, netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, high, low, 15: 2})
+}
+
+// Close removes every host. The caller stops the processes that it started.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	hosts := slices.Collect(maps.Keys(n.hosts))
+	n.mutex.Unlock()
+	// Removing a device waits for an RCU grace period, so parallel is much faster.
+	var closes sync.WaitGroup
+	for _, host := range hosts {
+		closes.Go(host.Close)
+	}
+	closes.Wait()
+}
+
+// CGNAT is a router that several hosts share, each through its own link. It
+// carries IPv4 only.
+type CGNAT struct {
+	router *Host
+	inside segment
+}
+
+// AddCGNAT creates a carrier-grade NAT with one public address.
+func (n *Network) AddCGNAT(name string, routerType RouterType) (*CGNAT, error) {
+	router, err := n.addHost(HostConfig{Name: name}, wanDevice)
+	if err != nil {
+		return nil, err
+	}
+	cgnat := &CGNAT{router: router}
+	if cgnat.inside.gateway, err = newPort(router.Namespace, lanDevice, n.seed); err != nil {
+		return nil, err
+	}
+	router.ports = append(router.ports, cgnat.inside.gateway)
+	cgnat.inside.gateway.start(&cgnat.inside)
+	return cgnat, router.Do(func() error {
+		if err := configureDevice(lanDevice, []netip.Prefix{netip.MustParsePrefix("100.64.0.1/10")}, nil); err != nil {
+			return err
+		}
+		return configureRouter(routerType, router.GetAddress())
+	})
+}

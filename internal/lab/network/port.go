@@ -1,0 +1,144 @@
+package network
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxPacketSize = 1500
+	// ipv6SiteBits is the length of the prefix that is routed to one host.
+	ipv6SiteBits = 48
+)
+
+// segment is a user-space switch: the public network, or the inside of a CGNAT.
+type segment struct {
+	// ports maps the result of getRouteKey to *port.
+	ports sync.Map
+	// gateway receives packets for unknown addresses. The public network has
+	// none, so no packet can leave the lab.
+	gateway *port
+}
+
+func getRouteKey(address netip.Addr) netip.Addr {
+	if address.Is6() {
+		return netip.PrefixFrom(address, ipv6SiteBits).Masked().Addr()
+	}
+	return address
+}
+
+func (s *segment) forward(from *port, packet Packet) {
+	destination := s.gateway
+	if value, found := s.ports.Load(getRouteKey(packet.Destination.Addr())); found {
+		destination = value.(*port)
+	}
+	if packet.IsOutbound = false; destination != nil && destination != from && destination.applyFilters(&packet) {
+		destination.down.send(packet)
+	}
+}
+
+// port joins a TUN device to a segment through a link. Outbound packets pass the
+// link and then the filters; inbound packets pass the filters and then the link.
+type port struct {
+	device                   *os.File
+	up, down                 *delayLine
+	done                     chan struct{}
+	sentBytes, receivedBytes atomic.Int64
+
+	// mutex guards filters and serializes calls to them.
+	mutex   sync.Mutex
+	filters []*Filter
+}
+
+// newPort creates the TUN device deviceName in namespace.
+func newPort(namespace *Namespace, deviceName string, seed uint64) (*port, error) {
+	p := &port{
+		up: newDelayLine(rand.New(rand.NewPCG(seed, 0))), down: newDelayLine(rand.New(rand.NewPCG(seed, 1))),
+		done: make(chan struct{}),
+	}
+	return p, namespace.Do(func() error {
+		request, err := unix.NewIfreq(deviceName)
+		if err != nil {
+			return err
+		}
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return os.NewSyscallError("open /dev/net/tun", err)
+		}
+		if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+			_ = unix.Close(descriptor)
+			return os.NewSyscallError("ioctl TUNSETIFF", err)
+		}
+		p.device = os.NewFile(uintptr(descriptor), deviceName)
+		return nil
+	})
+}
+
+func (p *port) start(attached *segment) {
+	go p.up.run(p.done, func(packet Packet) {
+		if p.applyFilters(&packet) {
+			attached.forward(p, packet)
+		}
+	})
+	go p.down.run(p.done, func(packet Packet) {
+		p.receivedBytes.Add(int64(len(packet.Data)))
+		_, _ = p.device.Write(packet.Data) // A failed write is a lost packet.
+	})
+	go p.readDevice()
+}
+
+func (p *port) readDevice() {
+	buffer := make([]byte, maxPacketSize)
+	for {
+		size, err := p.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		if packet, ok := parsePacket(bytes.Clone(buffer[:size])); ok && !packet.Destination.Addr().IsMulticast() {
+			p.sentBytes.Add(int64(size))
+			packet.Time, packet.IsOutbound = time.Now(), true
+			p.up.send(packet)
+		}
+	}
+}
+
+func (p *port) setLink(link Link) {
+	p.up.configure(link, link.Up)
+	p.down.configure(link, link.Down)
+}
+
+func (p *port) addFilter(filter Filter) (remove func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.filters = append(p.filters, &filter)
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.filters = slices.DeleteFunc(p.filters, func(other *Filter) bool { return other == &filter })
+	}
+}
+
+func (p *port) applyFilters(packet *Packet) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, filter := range p.filters {
+		if !(*filter)(packet) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *port) close() {
+	close(p.done)
+	_ = p.device.Close()
+}
