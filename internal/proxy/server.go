@@ -183,7 +183,7 @@ func ValidateDestination(destination string) error {
 	if err != nil {
 		return errors.New("destination is not host:port")
 	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || len(port) > len("65535") {
 		return errors.New("destination port is not a number from 1 to 65535")
 	}
 	if len(host) == 0 || len(host) > maxHostLength {
