@@ -1,0 +1,233 @@
+package signaling
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+const (
+	// maxOfferAttempts bounds the requests of one SendOffer. The second covers a
+	// broker crash or a key rotation, and the third both.
+	maxOfferAttempts = 3
+	// offerRetryDelay gives a front time to notice a dead broker.
+	offerRetryDelay = 100 * time.Millisecond
+	// maxClientRetryAfter is the longest hint that a client follows.
+	maxClientRetryAfter = time.Minute
+	// maxTickets bounds the tickets that a client holds.
+	maxTickets = 16
+	// failureMemory is how long failures steer matching after the last one.
+	failureMemory = 10 * time.Minute
+)
+
+// Client is a client's end of signaling. It holds resume tickets and remembers
+// outcomes. It starts no goroutines and is safe for concurrent use.
+type Client struct {
+	requester
+
+	// mutex guards the fields below.
+	mutex          sync.Mutex
+	tickets        [][TicketSize]byte
+	class          nat.Class
+	history        [nat.ClassCount]ClassHistory
+	failedPrefixes []uint32
+	lastFailure    time.Time
+	outcomes       []Outcome
+	stageCounts    []StageCount
+}
+
+// NewClient returns a Client that applies directory updates to store.
+func NewClient(transport Transport, store *directory.Store) *Client {
+	return &Client{requester: requester{transport: transport, store: store}}
+}
+
+// SendOffer returns a live relay's answer, a *RefusedError, or the transport's
+// error. After a transport failure it retries with the same ID, so that a match
+// survives a broker crash. An offer that is not KindNew spends a ticket if the
+// client has one, and the reply renews it.
+func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
+	if err := offer.validate(); err != nil {
+		return Answer{}, err
+	}
+	request := c.makeRequest(offer)
+	ticket, hasTicket := c.takeTicket(offer.Kind)
+	reply, err := c.sendWithRetries(ctx, request, ticket)
+	if err != nil {
+		// The ticket may be unspent, and the reports unseen.
+		c.restoreReports(request)
+		if hasTicket {
+			c.addTicket(ticket[:])
+		}
+		return Answer{}, err
+	}
+	c.addTicket(reply.Ticket)
+	return reply.Answer, c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
+}
+
+func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, claim [TicketSize]byte) (*OfferReply, error) {
+	if request.Kind == KindSpare {
+		claim = ToggleSpareClaim(claim)
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		current := c.store.Current()
+		request.DirectoryVersion = current.Version
+		sealed, replyKey, err := SealToBroker(TypeOffer, current.BrokerKey, claim[:], request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
+		if err != nil {
+			return nil, err
+		}
+		plaintext, err := c.exchange(ctx, ClientPath, sealed, replyKey)
+		if err == nil {
+			return ParseOfferReply(plaintext)
+		}
+		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || attemptCount == maxOfferAttempts {
+			return nil, err
+		}
+		if errors.Is(err, errKeyChanged) {
+			continue
+		}
+		request.IsRetry = true
+		select {
+		case <-time.After(offerRetryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// ToggleSpareClaim converts between a ticket and the claim of a spare offer,
+// which differ in one bit. A broker can thus give spares the lowest priority
+// before it opens them, and a front cannot tell them apart.
+func ToggleSpareClaim(claim [TicketSize]byte) [TicketSize]byte {
+	claim[TicketSize-1] ^= 1
+	return claim
+}
+
+// SetTickets replaces the client's resume tickets. It ignores any of another size.
+func (c *Client) SetTickets(tickets [][]byte) {
+	c.mutex.Lock()
+	c.tickets = nil
+	c.mutex.Unlock()
+	for _, ticket := range tickets {
+		c.addTicket(ticket)
+	}
+}
+
+func (c *Client) addTicket(ticket []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(ticket) == TicketSize {
+		c.tickets = keepLast(append(c.tickets, [TicketSize]byte(ticket)), maxTickets)
+	}
+}
+
+// takeTicket returns the oldest ticket, or random bytes that look like one. A
+// spare never takes the last ticket.
+func (c *Client) takeTicket(kind Kind) (ticket [TicketSize]byte, hasTicket bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if (kind == KindResume && len(c.tickets) > 0) || (kind == KindSpare && len(c.tickets) > 1) {
+		ticket = c.tickets[0]
+		c.tickets = slices.Delete(c.tickets, 0, 1)
+		return ticket, true
+	}
+	_, _ = rand.Read(ticket[:]) // crypto/rand.Read never fails.
+	return ticket, false
+}
+
+// ReportOutcome records how the match of answer turned out; call it once per
+// match. Later offers carry the report and steer away from what failed. It also
+// counts StageHolePunching and StageBridge.
+func (c *Client) ReportOutcome(answer Answer, result Result) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
+	c.addStageCount(newStageCount(StageHolePunching, 0, result != ResultNoConnection))
+	history := &c.history[answer.RelayClass]
+	if result == ResultNoConnection {
+		history.FailureCount = addSaturating(history.FailureCount, 1)
+	} else {
+		*history = ClassHistory{HasConnected: true}
+		c.addStageCount(newStageCount(StageBridge, 0, result == ResultCarriedData))
+	}
+	if result != ResultCarriedData {
+		c.failedPrefixes = keepLast(append(c.failedPrefixes, answer.Domain.Prefix), MaxAvoidDomains)
+		c.lastFailure = time.Now()
+	}
+}
+
+// ResetHistory forgets past outcomes. Call it after a network change.
+func (c *Client) ResetHistory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.history, c.failedPrefixes = [nat.ClassCount]ClassHistory{}, nil
+}
+
+// CountFrontResult counts one request to the front with the given directory URL.
+func (c *Client) CountFrontResult(frontURL string, isSuccess bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addStageCount(newStageCount(StageFront, GetFrontID(frontURL), isSuccess))
+}
+
+// CountSTUNResult counts one attempt to learn the client's public address.
+func (c *Client) CountSTUNResult(isSuccess bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addStageCount(newStageCount(StageSTUN, 0, isSuccess))
+}
+
+func newStageCount(stage Stage, front uint32, isSuccess bool) StageCount {
+	if isSuccess {
+		return StageCount{Stage: stage, Front: front, Successes: 1}
+	}
+	return StageCount{Stage: stage, Front: front, Failures: 1}
+}
+
+func (c *Client) addStageCount(added StageCount) {
+	for index := range c.stageCounts {
+		if count := &c.stageCounts[index]; count.Stage == added.Stage && count.Front == added.Front {
+			count.Successes, count.Failures = addSaturating(count.Successes, added.Successes), addSaturating(count.Failures, added.Failures)
+			return
+		}
+	}
+	c.stageCounts = keepLast(append(c.stageCounts, added), MaxStageCounts)
+}
+
+// makeRequest moves the pending reports into a request for offer.
+func (c *Client) makeRequest(offer Offer) *OfferRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if offer.Class != c.class {
+		c.class, c.history = offer.Class, [nat.ClassCount]ClassHistory{}
+	}
+	if len(c.failedPrefixes) > 0 && time.Since(c.lastFailure) > failureMemory {
+		c.failedPrefixes = nil
+		for class := range c.history {
+			c.history[class].FailureCount = min(c.history[class].FailureCount, 1)
+		}
+	}
+	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
+	c.outcomes, c.stageCounts = nil, nil
+	return request
+}
+
+func (c *Client) restoreReports(request *OfferRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.outcomes = keepLast(slices.Concat(request.Outcomes, c.outcomes), MaxOutcomes)
+	for _, count := range request.StageCounts {
+		c.addStageCount(count)
+	}
+}
+
+func keepLast[T any](items []T, maxCount int) []T {
+	return slices.Delete(items, 0, max(len(items)-maxCount, 0))
+}
+
+func addSaturating(left, right uint8) uint8 { return uint8(min(int(left)+int(right), 255)) }

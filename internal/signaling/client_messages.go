@@ -1,0 +1,157 @@
+package signaling
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+// Offer asks for one match.
+type Offer struct {
+	// ID must be new for each descriptor. Sending an ID again within a few
+	// seconds returns the same answer.
+	ID         OfferID
+	Kind       Kind
+	Class      nat.Class
+	Descriptor carrier.Descriptor
+	// OwnerHint names the bridge that owns the session, if there is one.
+	OwnerHint string
+	// AvoidDomains lists the domains of the session's other relays, and of a relay
+	// that was just lost. A spare is never granted in one of their prefixes; for
+	// other kinds they are a preference.
+	AvoidDomains []Domain
+}
+
+// Answer is a live relay's reply to an Offer.
+type Answer struct {
+	Match      MatchID
+	Descriptor carrier.Descriptor
+	// RelayClass is the class that the broker believes the relay to have.
+	RelayClass nat.Class
+	Domain     Domain
+}
+
+// ClassHistory is a client's recent experience with one class of relays.
+type ClassHistory struct {
+	// FailureCount counts connection failures since the last success.
+	FailureCount uint8
+	HasConnected bool
+}
+
+// OfferRequest is the plaintext of a client's request.
+type OfferRequest struct {
+	Offer
+	// IsRetry means that an earlier request with this ID may have been matched.
+	IsRetry          bool
+	DirectoryVersion uint64
+	// History is indexed by relay class.
+	History [nat.ClassCount]ClassHistory
+	// FailedPrefixes are the Domain.Prefix values of relays that recently failed this client.
+	FailedPrefixes []uint32
+	Outcomes       []Outcome
+	StageCounts    []StageCount
+}
+
+// OfferReply is the plaintext of the reply to an OfferRequest.
+type OfferReply struct {
+	Refusal Refusal
+	// Answer is set unless the offer is refused.
+	Answer Answer
+	// Ticket replaces the ticket that the request spent, if any.
+	Ticket []byte
+	// Directory is the signed directory, if the requester's is older.
+	Directory []byte
+}
+
+// GetFrontID returns the value of StageCount.Front for a front's URL.
+func GetFrontID(frontURL string) uint32 {
+	digest := sha256.Sum256([]byte(frontURL))
+	return binary.BigEndian.Uint32(digest[:])
+}
+
+func (o *Offer) validate() error {
+	if o.Kind >= KindCount || !o.Class.IsValid() {
+		return fmt.Errorf("offer has an invalid kind (%d) or class (%d)", o.Kind, o.Class)
+	}
+	if len(o.OwnerHint) > MaxNameLength || len(o.AvoidDomains) > MaxAvoidDomains {
+		return fmt.Errorf("offer has an OwnerHint of %d bytes and %d AvoidDomains; the limits are %d and %d",
+			len(o.OwnerHint), len(o.AvoidDomains), MaxNameLength, MaxAvoidDomains)
+	}
+	return o.Descriptor.Validate()
+}
+
+// AppendTo appends the encoding that ParseOfferRequest reads.
+func (r *OfferRequest) AppendTo(output []byte) []byte {
+	output = append(append(output, r.ID[:]...), uint8(r.Kind), uint8(r.Class))
+	output = binary.BigEndian.AppendUint64(AppendBool(output, r.IsRetry), r.DirectoryVersion)
+	output = AppendShortBytes(AppendLongBytes(output, r.Descriptor.Marshal()), r.OwnerHint)
+	output = AppendList(output, r.AvoidDomains, Domain.AppendTo)
+	for _, history := range r.History {
+		output = AppendBool(append(output, history.FailureCount), history.HasConnected)
+	}
+	output = AppendList(output, r.FailedPrefixes, func(prefix uint32, output []byte) []byte {
+		return binary.BigEndian.AppendUint32(output, prefix)
+	})
+	output = AppendList(output, r.Outcomes, Outcome.AppendTo)
+	return AppendList(output, r.StageCounts, func(count StageCount, output []byte) []byte {
+		return append(binary.BigEndian.AppendUint32(append(output, uint8(count.Stage)), count.Front), count.Successes, count.Failures)
+	})
+}
+
+// ParseOfferRequest decodes a request. The result does not alias plaintext.
+func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
+	d := NewDecoder(plaintext)
+	r := &OfferRequest{Offer: Offer{ID: d.ReadID(), Kind: Kind(d.ReadBelow(KindCount)), Class: d.ReadClass()}}
+	r.IsRetry, r.DirectoryVersion = d.ReadBool(), d.ReadUint64()
+	r.Descriptor, r.OwnerHint = d.ReadDescriptor(), string(d.ReadShortBytes())
+	r.AvoidDomains = ReadList(d, MaxAvoidDomains, (*Decoder).ReadDomain)
+	for class := range r.History {
+		r.History[class] = ClassHistory{d.ReadUint8(), d.ReadBool()}
+	}
+	r.FailedPrefixes = ReadList(d, MaxAvoidDomains, (*Decoder).ReadUint32)
+	r.Outcomes = ReadList(d, MaxOutcomes, (*Decoder).ReadOutcome)
+	r.StageCounts = ReadList(d, MaxStageCounts, func(d *Decoder) StageCount {
+		return StageCount{Stage(d.ReadUint8()), d.ReadUint32(), d.ReadUint8(), d.ReadUint8()}
+	})
+	if !d.IsValid() {
+		return nil, errors.New("offer request is truncated or has a field out of range")
+	}
+	return r, nil
+}
+
+// AppendTo appends the encoding that Decoder.ReadAnswer reads.
+func (a *Answer) AppendTo(output []byte) []byte {
+	output = a.Domain.AppendTo(append(a.Match.AppendTo(output), uint8(a.RelayClass)))
+	return AppendLongBytes(output, a.Descriptor.Marshal())
+}
+
+// ReadAnswer is the inverse of Answer.AppendTo.
+func (d *Decoder) ReadAnswer() Answer {
+	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Domain: d.ReadDomain(), Descriptor: d.ReadDescriptor()}
+}
+
+// AppendTo appends the encoding that ParseOfferReply reads.
+func (r *OfferReply) AppendTo(output []byte) []byte {
+	output = AppendLongBytes(AppendShortBytes(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
+	if r.Refusal.Reason != ReasonNone {
+		return output
+	}
+	return r.Answer.AppendTo(output)
+}
+
+// ParseOfferReply decodes a reply. Its byte slices alias plaintext.
+func ParseOfferReply(plaintext []byte) (*OfferReply, error) {
+	d := NewDecoder(plaintext)
+	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes()}
+	if r.Refusal.Reason == ReasonNone {
+		r.Answer = d.ReadAnswer()
+	}
+	if !d.IsValid() {
+		return nil, errors.New("offer reply is truncated or has a field out of range")
+	}
+	return r, nil
+}

@@ -1,0 +1,199 @@
+package signaling
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// A request is a clear header, which is also the associated data, and a payload:
+//
+//	version (1) | type (1) | key ID (4) | claim length (1) | claim | payload
+//
+// The claim is a resume ticket or random bytes in an offer, empty in a
+// registration, and the credential in a poll. The payload is an HPKE
+// encapsulated key and ciphertext, or in a poll a Cipher message.
+//
+// A reply is version (1) | type (1) | request tag (16) | payload. The request
+// tag is the first 16 bytes of the request's payload, which are random.
+const (
+	protocolVersion     = 1
+	fixedHeaderSize     = 7
+	requestTagSize      = 16
+	replyHeaderSize     = 2 + requestTagSize
+	encapsulatedKeySize = 32
+	hpkeInfo            = "pathfrost signaling v1"
+	exporterContext     = "symmetric key"
+
+	// clientPaddingUnit hides the candidate count, and whether a reply is a match.
+	clientPaddingUnit = 512
+	// maxRandomPadding keeps a client's messages from having one size that a
+	// censor can see through TLS.
+	maxRandomPadding = 256
+	// relayPaddingUnit is smaller, because only the front observes relays.
+	relayPaddingUnit = 128
+)
+
+// RequestType selects the plaintext of a request.
+type RequestType uint8
+
+// The request types.
+const (
+	TypeOffer RequestType = iota + 1
+	TypeRegistration
+	TypePoll
+)
+
+// The reply types. Only replySealed is authenticated; a broker sends the others
+// when it cannot or will not open the request.
+const (
+	replySealed = iota + 1
+	// replyRefused has a Refusal as its payload.
+	replyRefused
+	// replyWrongKey has the broker's signed directory as its payload.
+	replyWrongKey
+)
+
+// KeyID names a broker key by its first bytes.
+type KeyID [4]byte
+
+// GetKeyID returns the ID of a broker's public key.
+func GetKeyID(publicKey [32]byte) KeyID { return KeyID(publicKey[:]) }
+
+// Envelope is a request whose header is parsed and whose payload is still sealed.
+type Envelope struct {
+	Type  RequestType
+	KeyID KeyID
+	// Claim is checked before any public-key work. It aliases the request.
+	Claim []byte
+
+	header, payload []byte
+}
+
+// ParseEnvelope splits a request without any cryptography.
+func ParseEnvelope(request []byte) (Envelope, error) {
+	if len(request) < fixedHeaderSize || len(request) > MaxRequestSize {
+		return Envelope{}, fmt.Errorf("request has %d bytes, expected %d to %d", len(request), fixedHeaderSize, MaxRequestSize)
+	}
+	if request[0] != protocolVersion {
+		return Envelope{}, fmt.Errorf("request has protocol version %d, expected %d", request[0], protocolVersion)
+	}
+	requestType, headerSize := RequestType(request[1]), fixedHeaderSize+int(request[6])
+	if requestType < TypeOffer || requestType > TypePoll {
+		return Envelope{}, fmt.Errorf("request has unknown type %d", requestType)
+	}
+	if len(request) < headerSize+max(CipherOverhead, encapsulatedKeySize) {
+		return Envelope{}, fmt.Errorf("request is truncated at %d bytes", len(request))
+	}
+	return Envelope{requestType, KeyID(request[2:]), request[fixedHeaderSize:headerSize], request[:headerSize], request[headerSize:]}, nil
+}
+
+// ReplyKey seals and opens the replies to one request.
+type ReplyKey struct {
+	// Key is the HPKE exporter's output. A relay keeps that of its registration
+	// as the key of its polls.
+	Key         Key
+	requestTag  [requestTagSize]byte
+	requestType RequestType
+}
+
+// OpenWithPrivateKey opens an offer or a registration.
+func (e *Envelope) OpenWithPrivateKey(privateKey hpke.PrivateKey) ([]byte, ReplyKey, error) {
+	recipient, err := hpke.NewRecipient(e.payload[:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(hpkeInfo))
+	if err != nil {
+		return nil, ReplyKey{}, ErrAuthentication
+	}
+	plaintext, err := recipient.Open(e.header, e.payload[encapsulatedKeySize:])
+	if err != nil {
+		return nil, ReplyKey{}, ErrAuthentication
+	}
+	key, err := recipient.Export(exporterContext, len(Key{}))
+	if err != nil {
+		return nil, ReplyKey{}, err
+	}
+	return plaintext, ReplyKey{Key(key), [requestTagSize]byte(e.payload), e.Type}, nil
+}
+
+// OpenWithKey opens a poll.
+func (e *Envelope) OpenWithKey(key Key) ([]byte, ReplyKey, error) {
+	plaintext, err := NewCipher(key).Open(nil, e.payload, e.header)
+	return plaintext, ReplyKey{key, [requestTagSize]byte(e.payload), e.Type}, err
+}
+
+// MakeRefusal returns the unauthenticated reply that costs no cryptography.
+func (e *Envelope) MakeRefusal(refusal Refusal) []byte {
+	return refusal.AppendTo(append([]byte{protocolVersion, replyRefused}, e.payload[:requestTagSize]...))
+}
+
+// MakeWrongKeyReply returns the reply to a request that was sealed to another broker key.
+func (e *Envelope) MakeWrongKeyReply(signedDirectory []byte) []byte {
+	return slices.Concat([]byte{protocolVersion, replyWrongKey}, e.payload[:requestTagSize], signedDirectory)
+}
+
+// SealReply pads and seals plaintext, whose spare capacity it may overwrite.
+func (k *ReplyKey) SealReply(plaintext []byte) []byte {
+	plaintext = addPadding(plaintext, k.requestType)
+	header := append(make([]byte, 0, replyHeaderSize+len(plaintext)+CipherOverhead), protocolVersion, replySealed)
+	header = append(header, k.requestTag[:]...)
+	return NewCipher(k.Key).Seal(header, plaintext, header)
+}
+
+// openReply returns the type of reply and its payload, which is decrypted for replySealed.
+func (k *ReplyKey) openReply(reply []byte) (replyType uint8, payload []byte, err error) {
+	if len(reply) < replyHeaderSize || reply[0] != protocolVersion || reply[1] < replySealed || reply[1] > replyWrongKey {
+		return 0, nil, fmt.Errorf("reply of %d bytes is not a broker's reply", len(reply))
+	}
+	if [requestTagSize]byte(reply[2:]) != k.requestTag {
+		return 0, nil, errors.New("reply belongs to another request")
+	}
+	payload = reply[replyHeaderSize:]
+	if reply[1] == replySealed {
+		payload, err = NewCipher(k.Key).Open(nil, payload, reply[:replyHeaderSize])
+	}
+	return reply[1], payload, err
+}
+
+func makeHeader(requestType RequestType, keyID KeyID, claim []byte) []byte {
+	return AppendShortBytes(append([]byte{protocolVersion, uint8(requestType)}, keyID[:]...), claim)
+}
+
+// SealToBroker returns an offer or a registration, and the key of its replies.
+func SealToBroker(requestType RequestType, brokerKey [32]byte, claim, plaintext []byte) ([]byte, ReplyKey, error) {
+	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(brokerKey[:])
+	if err != nil {
+		return nil, ReplyKey{}, fmt.Errorf("broker key: %w", err)
+	}
+	encapsulatedKey, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(hpkeInfo))
+	if err != nil {
+		return nil, ReplyKey{}, fmt.Errorf("broker key: %w", err)
+	}
+	header := makeHeader(requestType, GetKeyID(brokerKey), claim)
+	ciphertext, err := sender.Seal(header, addPadding(plaintext, requestType))
+	if err != nil {
+		return nil, ReplyKey{}, err
+	}
+	key, err := sender.Export(exporterContext, len(Key{}))
+	if err != nil {
+		return nil, ReplyKey{}, err
+	}
+	return slices.Concat(header, encapsulatedKey, ciphertext), ReplyKey{Key(key), [requestTagSize]byte(encapsulatedKey), requestType}, nil
+}
+
+// SealPoll returns a registered relay's request, and the key of its replies.
+func SealPoll(keyID KeyID, key Key, credential, plaintext []byte) ([]byte, ReplyKey) {
+	header := makeHeader(TypePoll, keyID, credential)
+	request := NewCipher(key).Seal(header, addPadding(plaintext, TypePoll), header)
+	return request, ReplyKey{key, [requestTagSize]byte(request[len(header):]), TypePoll}
+}
+
+// addPadding appends zeros, which decoders ignore.
+func addPadding(plaintext []byte, requestType RequestType) []byte {
+	unit, randomSize := relayPaddingUnit, 0
+	if requestType == TypeOffer {
+		unit, randomSize = clientPaddingUnit, rand.IntN(maxRandomPadding)
+	}
+	return append(plaintext, make([]byte, unit-1-(len(plaintext)+unit-1)%unit+randomSize)...)
+}

@@ -1,0 +1,202 @@
+// Package signaling defines the sealed messages that clients and relays exchange
+// with the brokers, and both requester ends. docs/protocol/signaling.md
+// specifies the wire format.
+//
+// The package is linked into the browser relay, so it uses no sockets. Nothing
+// in it depends on the wall clock being correct.
+package signaling
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"time"
+)
+
+// The HTTP paths that requests are posted to.
+const (
+	ClientPath = "/v1/client"
+	RelayPath  = "/v1/relay"
+)
+
+const (
+	// MaxRequestSize is twice the largest request of this version.
+	MaxRequestSize = 8 << 10
+	// MaxReplySize covers the largest directory and MaxSlots offers.
+	MaxReplySize = 48 << 10
+	// MaxSlots is the most matches that one relay serves at a time.
+	MaxSlots = 4
+	// MaxPollAge is the age beyond which a poll is never handed out or honoured.
+	MaxPollAge = 30 * time.Second
+	// MaxPollHold is the longest that a broker holds a poll. CDNs commonly end
+	// a request after 30 s.
+	MaxPollHold = 20 * time.Second
+	// AnswerRepostInterval is how often a relay posts an answer again until ICE
+	// connects. A retried offer waits a little longer than this for it.
+	AnswerRepostInterval = time.Second
+	// TicketSize is the size of a resume ticket.
+	TicketSize = CipherOverhead + 12
+	// MaxAvoidDomains covers a session's relays and as many recent failures.
+	MaxAvoidDomains = 8
+	// MaxOutcomes bounds the outcomes in one request.
+	MaxOutcomes = 8
+	// MaxStageCounts bounds the stage counts in one request.
+	MaxStageCounts = 12
+	// MaxNameLength bounds a bridge name or a site, as DNS bounds a host name.
+	MaxNameLength = 255
+)
+
+// Transport carries one request to a broker through a front.
+type Transport interface {
+	// Post sends body to path and passes the reply to validate. A reply that
+	// validate rejects is a failed front. Post returns nil once validate has.
+	// It may call validate concurrently, and does not modify body.
+	Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error
+}
+
+// OfferID identifies one offer, across retries. It is random.
+type OfferID [16]byte
+
+// NewOfferID returns a random OfferID.
+func NewOfferID() (id OfferID) {
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+	return id
+}
+
+// String returns the ID in hexadecimal.
+func (id OfferID) String() string { return hex.EncodeToString(id[:]) }
+
+// MatchID identifies one offer on one relay slot. It is opaque except to brokers.
+type MatchID [16]byte
+
+// String returns the ID in hexadecimal.
+func (id MatchID) String() string { return hex.EncodeToString(id[:]) }
+
+// Kind says why a client needs a relay.
+type Kind uint8
+
+const (
+	// KindNew is the first match of a session.
+	KindNew Kind = iota
+	// KindResume is for a session that has no healthy path. It has priority if
+	// the client holds a ticket, and counts as KindNew otherwise.
+	KindResume
+	// KindSpare is a match beyond a session's first, granted only from surplus.
+	KindSpare
+	// KindCount is the number of kinds.
+	KindCount = 3
+)
+
+// String returns the name used in logs and metrics.
+func (k Kind) String() string { return getName(k, "new", "resume", "spare") }
+
+// Domain is a relay's failure domain, as keyed hashes that reveal only equality.
+type Domain struct {
+	// Site is 0 for a relay that belongs to no volunteer site.
+	Site   uint32
+	Prefix uint32
+}
+
+// Result is how a match turned out.
+type Result uint8
+
+const (
+	// ResultCarriedData means that the match carried data to and from a bridge.
+	ResultCarriedData Result = iota
+	// ResultNoConnection means that ICE or DTLS did not complete. A cancelled or
+	// abandoned match has no result.
+	ResultNoConnection
+	// ResultNoData means that the data channel opened but no path worked over it.
+	ResultNoData
+	// ResultCount is the number of results.
+	ResultCount = 3
+)
+
+// String returns the name used in logs and metrics.
+func (r Result) String() string { return getName(r, "carried_data", "no_connection", "no_data") }
+
+// Outcome is one side's report on a match.
+type Outcome struct {
+	Match  MatchID
+	Result Result
+}
+
+// Stage is a step of getting connected, counted so that a new block is visible.
+type Stage uint8
+
+// The stages, in the order in which a client passes them.
+const (
+	StageFront Stage = iota
+	StageSTUN
+	StageHolePunching
+	StageBridge
+	// StageTotal is the number of stages.
+	StageTotal = 4
+)
+
+// String returns the name used in metrics.
+func (s Stage) String() string { return getName(s, "front", "stun", "hole_punching", "bridge") }
+
+// StageCount counts a client's attempts at one stage since its last report.
+type StageCount struct {
+	Stage Stage
+	// Front is GetFrontID of the front's URL for StageFront, and 0 otherwise.
+	Front               uint32
+	Successes, Failures uint8
+}
+
+// Reason is why a broker refused a request.
+type Reason uint8
+
+const (
+	// ReasonNone means that the request was not refused.
+	ReasonNone Reason = iota
+	// ReasonOverloaded means that the broker is short of CPU, memory or descriptors.
+	ReasonOverloaded
+	// ReasonRateLimited means that the requester's address prefix sent too much.
+	ReasonRateLimited
+	// ReasonNoRelay means that no suitable relay has a slot for this offer.
+	ReasonNoRelay
+	// ReasonNoSurplus means that the pool cannot afford a spare.
+	ReasonNoSurplus
+	// ReasonNoAnswer means that the relays which got the offer did not answer.
+	ReasonNoAnswer
+	// ReasonNoBridge means that the directory lists no bridge.
+	ReasonNoBridge
+	// ReasonExcludedCountry means that the operator uses no relays in this country.
+	ReasonExcludedCountry
+	// ReasonExcludedNetwork means that the operator uses no relays in this address range.
+	ReasonExcludedNetwork
+	// ReasonPrefixFull means that the relay's address prefix has its share of relays.
+	ReasonPrefixFull
+	// ReasonCount is the number of reasons.
+	ReasonCount = 10
+)
+
+// String returns the name used in logs and metrics.
+func (r Reason) String() string {
+	return getName(r, "none", "overloaded", "rate_limited", "no_relay", "no_surplus", "no_answer",
+		"no_bridge", "excluded_country", "excluded_network", "prefix_full")
+}
+
+// Refusal is a reason with a retry hint. The zero value is no refusal.
+type Refusal struct {
+	Reason     Reason
+	RetryAfter time.Duration
+}
+
+// RefusedError is a broker's refusal. RetryAfter is already jittered and clamped.
+type RefusedError Refusal
+
+// Error implements error.
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("broker refused the request (%s); retry after %s", e.Reason, e.RetryAfter)
+}
+
+func getName[T ~uint8](value T, names ...string) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return fmt.Sprintf("unknown_%d", uint8(value))
+}
