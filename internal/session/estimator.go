@@ -1,0 +1,173 @@
+package session
+
+import (
+	"math"
+	"time"
+)
+
+// instant is a monotonic time, counted from the creation of the session.
+type instant = time.Duration
+
+// never is later than any deadline, and longAgo earlier than any event.
+const (
+	never   instant = math.MaxInt64 / 2
+	longAgo instant = -never
+)
+
+// rateMeter is a byte count that decays with a time constant of one second. In
+// a steady state it equals the rate in bytes per second.
+type rateMeter struct {
+	value     float64
+	updatedAt instant
+}
+
+func (m *rateMeter) getRate(now instant) float64 {
+	return m.value * math.Exp((m.updatedAt - now).Seconds())
+}
+
+func (m *rateMeter) add(now instant, size int) {
+	m.value, m.updatedAt = m.getRate(now)+float64(size), now
+}
+
+const (
+	// initialRate (bytes per second) applies until a path's capacity is measured.
+	initialRate = 100e3
+	// minRate keeps estimated delays finite.
+	minRate = 2e3
+	// initialCap is the least cap for a path's first startupBytes, while the
+	// carrier's slow start makes the measured rate too low.
+	initialCap   = 32 << 10
+	startupBytes = 96 << 10
+	// minCap leaves the carrier enough packets for a fast retransmit.
+	minCap = 8 << 10
+	// The cap is a multiple of the bandwidth-delay product: growthGain while no
+	// queue has formed, so that it doubles in each round trip; sharedGain if
+	// interactive frames have to share the path; otherwise steadyGain.
+	growthGain = 3.0
+	steadyGain = 1.8
+	sharedGain = 1.25
+	// capSlack covers scheduling delay on paths with a very short RTT.
+	capSlack = 10 * time.Millisecond
+	// minRatePeriod is the least duration of one period of the maximum filter.
+	minRatePeriod = 400 * time.Millisecond
+	// minRTT is forgotten after two periods, each of minRTTPeriod and with
+	// minRTTSampleCount samples that had no queue of this path before them.
+	minRTTPeriod      = 3 * time.Second
+	minRTTSampleCount = 6
+	// gapDecay is the time constant with which a long gap is forgotten.
+	gapDecay = 10 * time.Second
+)
+
+// estimator derives a path's delay and capacity from its acknowledgements.
+type estimator struct {
+	hasSample              bool
+	smoothedRTT, latestRTT time.Duration
+
+	// Index 0 is the current period and index 1 the previous one.
+	minRTTs            [2]time.Duration
+	minRTTPeriodAt     instant
+	emptySampleCount   int
+	maxRates           [2]float64
+	maxRatePeriodAt    instant
+	averageRate        float64
+	deliveredBytes     uint64
+	longestGap         time.Duration
+	longestGapSampleAt instant
+}
+
+func newEstimator() estimator {
+	return estimator{
+		minRTTs: [2]time.Duration{initialRTT, initialRTT}, smoothedRTT: initialRTT,
+		maxRates: [2]float64{initialRate}, averageRate: initialRate,
+	}
+}
+
+func (e *estimator) getMinRTT() time.Duration { return min(e.minRTTs[0], e.minRTTs[1]) }
+
+func (e *estimator) getMaxRate() float64 { return max(e.maxRates[0], e.maxRates[1], minRate) }
+
+// addSample updates the estimates from the newest record of an acknowledgement.
+// deliveredBytes must already include that record.
+func (e *estimator) addSample(now instant, sample *record) {
+	rtt := max(now-sample.sentAt, time.Microsecond)
+	if !e.hasSample {
+		e.hasSample, e.smoothedRTT, e.minRTTs = true, rtt, [2]time.Duration{rtt, rtt}
+	}
+	e.latestRTT = rtt
+	e.smoothedRTT += (rtt - e.smoothedRTT) / 8
+	e.minRTTs[0] = min(e.minRTTs[0], rtt)
+	if sample.bytesAhead < minCap {
+		e.emptySampleCount++
+		if e.emptySampleCount >= minRTTSampleCount && now-e.minRTTPeriodAt >= minRTTPeriod {
+			e.minRTTs = [2]time.Duration{rtt, e.minRTTs[0]}
+			e.emptySampleCount, e.minRTTPeriodAt = 0, now
+		}
+	}
+
+	interval := max(now-sample.deliveredAt, rtt)
+	rate := float64(e.deliveredBytes-sample.deliveredBytes) / interval.Seconds()
+	// A sample measures capacity only if the path was busy. Otherwise it is a lower bound.
+	wasBusy := sample.filledCap || (sample.bytesAhead >= minCap/2 && e.hasQueue())
+	if wasBusy && now-e.maxRatePeriodAt > max(minRatePeriod, 3*e.getMinRTT()) {
+		e.maxRates, e.maxRatePeriodAt = [2]float64{0, e.maxRates[0]}, now
+	}
+	e.maxRates[0] = max(e.maxRates[0], rate)
+	if wasBusy || rate > e.averageRate {
+		e.averageRate = max(e.averageRate+(rate-e.averageRate)/4, minRate)
+	}
+}
+
+func (e *estimator) hasQueue() bool {
+	return e.latestRTT > e.getMinRTT()*5/4+e.getAcknowledgementDelay()
+}
+
+// addGap records by how much an acknowledgement was later than expected.
+func (e *estimator) addGap(now instant, gap time.Duration) {
+	decay := math.Exp(float64(e.longestGapSampleAt-now) / float64(gapDecay))
+	e.longestGap = max(min(gap, maxSuspectMargin), time.Duration(float64(e.longestGap)*decay))
+	e.longestGapSampleAt = now
+}
+
+// getCap returns the limit on unacknowledged bytes.
+func (e *estimator) getCap(isShared bool) int {
+	gain := steadyGain
+	if isShared {
+		gain = sharedGain
+	} else if !e.hasQueue() {
+		gain = growthGain
+	}
+	floor := minCap
+	if e.deliveredBytes < startupBytes {
+		floor = initialCap
+	}
+	if !e.hasSample {
+		return floor
+	}
+	seconds := gain*e.getMinRTT().Seconds() + (e.getAcknowledgementDelay() + capSlack).Seconds()
+	return max(floor, int(e.getMaxRate()*seconds))
+}
+
+// getPayloadSize returns the largest payload of one frame.
+func (e *estimator) getPayloadSize() int {
+	return min(max(int(e.getMaxRate()*frameDuration.Seconds()), minFrameSize), maxFrameSize-2*frameSlack)
+}
+
+func (e *estimator) getAcknowledgementDelay() time.Duration {
+	return min(max(e.getMinRTT()/5, minAcknowledgementDelay), maxAcknowledgementDelay)
+}
+
+// getTransmitTime returns the time that the path needs for size bytes.
+func (e *estimator) getTransmitTime(size int) time.Duration {
+	return time.Duration(float64(size) / e.averageRate * float64(time.Second))
+}
+
+// getLateMargin returns the silence after which data is reinjected. One packet
+// loss silences a carrier for about one RTT.
+func (e *estimator) getLateMargin() time.Duration {
+	return max(e.getMinRTT()*5/4+lateSlack, min(e.longestGap*5/4, maxLateMargin))
+}
+
+// getSuspectMargin returns the silence after which the path is suspect.
+func (e *estimator) getSuspectMargin() time.Duration {
+	return max(minSuspectMargin, e.getLateMargin(), min(e.longestGap*5/4, maxSuspectMargin))
+}

@@ -1,0 +1,271 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// The scheduler sends, in this order: resets and window updates, interactive
+// frames, reinjected data, sparse streams, and bulk streams. The first two
+// bypass the paths' caps. Streams of one class take turns, a frame at a time.
+
+func (e *engine) schedule() {
+	e.updateReservedPath()
+	e.scheduleInteractive()
+	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() {
+	}
+	if e.backlogBytes == 0 {
+		e.backlogAt = never
+	} else if e.backlogAt = min(e.backlogAt, e.now); e.now >= e.backlogAt+bulkDelay {
+		e.bulkAt = e.now
+	}
+}
+
+func (e *engine) getTier(path *pathState) pathTier {
+	switch {
+	case !e.isClient && !path.hasHello:
+		// The stream acknowledgements behind the hello say where to resume.
+		return tierUnusable
+	case path.isLate || path.isSuspect:
+		return tierLate
+	case path.isRetiring:
+		return tierRetiring
+	case !path.isVerified:
+		return tierUnverified
+	}
+	return tierHealthy
+}
+
+func (e *engine) getBestTier() pathTier {
+	best := tierLate
+	for _, path := range e.paths {
+		best = min(best, e.getTier(path))
+	}
+	return best
+}
+
+func (e *engine) hasInteractiveStream() bool { return e.now < e.sentInteractiveAt+interactiveHold }
+
+func (e *engine) getCap(path *pathState) int {
+	return path.getCap(e.reservedPath == nil && e.hasInteractiveStream())
+}
+
+// findFastestPath returns the eligible path of the best tier with the least
+// estimated delay, or nil.
+func (e *engine) findFastestPath(isEligible func(*pathState) bool) *pathState {
+	var fastest *pathState
+	tier, leastDelay := e.getBestTier(), never
+	for _, path := range e.paths {
+		if e.getTier(path) != tier || !path.canAppend() || !isEligible(path) {
+			continue
+		}
+		if delay := path.estimateDelay(e.now); delay < leastDelay {
+			fastest, leastDelay = path, delay
+		}
+	}
+	return fastest
+}
+
+func (e *engine) hasBulkRoom(path *pathState) bool {
+	return path != e.reservedPath && path.bytesInFlight < e.getCap(path)
+}
+
+func (e *engine) hasInteractiveRoom(path *pathState) bool {
+	return path.bytesInFlight < e.getCap(path)+interactiveAllowance
+}
+
+func (e *engine) allowsNewRecord() bool {
+	count := e.retransmissions.count
+	for _, path := range e.paths {
+		count += path.records.count - path.reinjectedCount
+	}
+	return count < maxRecordCount
+}
+
+func (e *engine) scheduleControlFrame() bool {
+	if e.controlFrames.count == 0 {
+		return false
+	}
+	path := e.findFastestPath(func(*pathState) bool { return true })
+	if path != nil {
+		e.sendRecord(path, e.controlFrames.pop(), nil)
+	}
+	return path != nil
+}
+
+func (e *engine) scheduleInteractive() {
+	for e.interactiveQueue.count > 0 {
+		stream := e.interactiveQueue.pop()
+		if !stream.hasSendable() {
+			stream.isQueued = false
+			continue
+		}
+		path := e.findFastestPath(e.hasInteractiveRoom)
+		if path == nil || !e.allowsNewRecord() || stream.sendableBytes > interactiveBytes {
+			e.sparseQueue.push(stream)
+			continue
+		}
+		if stream.interactiveRun++; stream.interactiveRun >= interactiveFrameCount && stream != e.control {
+			e.sentInteractiveAt, e.interactiveAt = e.now, e.now
+		}
+		if f := e.sendNewData(path, stream, interactiveBytes); !e.isMetered && stream != e.control {
+			e.duplicateFrame(path, f, stream)
+		}
+	}
+}
+
+// duplicateFrame sends f on a second path, through another relay if possible.
+func (e *engine) duplicateFrame(first *pathState, f frame, stream *streamState) {
+	second := e.findFastestPath(func(path *pathState) bool {
+		return path != first && !path.sharesRelay(first) && e.hasInteractiveRoom(path)
+	})
+	if second == nil {
+		second = e.findFastestPath(func(path *pathState) bool { return path != first && e.hasInteractiveRoom(path) })
+	}
+	if second != nil && e.duplicationMeter.take(e.now, int(f.length)+maxHeaderSize) {
+		e.counters.DuplicatedBytes += f.length
+		e.sendRecord(second, f, stream)
+	}
+}
+
+// scheduleReinjection takes one step towards resending data of a closed or
+// late path. Records of a late path are queued one at a time, when another path
+// has room, so that a path that recovers has caused few duplicates.
+func (e *engine) scheduleReinjection() bool {
+	if e.retransmissions.count > 0 {
+		target := e.findFastestPath(e.isReinjectionTarget)
+		if target == nil {
+			target = e.findFastestPath(e.hasBulkRoom)
+		}
+		if target != nil {
+			e.sendRetransmission(target)
+		}
+		return target != nil
+	}
+	var source *pathState
+	bestTier, oldestSentAt := e.getBestTier(), never
+	for _, path := range e.paths {
+		if path.reinjectedCount == path.records.count {
+			continue
+		}
+		oldest, tier := path.records.get(path.reinjectedCount), e.getTier(path)
+		isAbandoned := tier >= tierRetiring && tier > bestTier
+		if (isAbandoned || e.now >= oldest.overdueAt) && oldest.sentAt < oldestSentAt {
+			source, oldestSentAt = path, oldest.sentAt
+		}
+	}
+	if source == nil || bestTier == tierLate || e.findFastestPath(e.isReinjectionTarget) == nil {
+		return false
+	}
+	e.reinjectOldest(source)
+	return true
+}
+
+// isReinjectionTarget excludes overdue paths: if all are, the client's own link is slow.
+func (e *engine) isReinjectionTarget(path *pathState) bool {
+	return e.hasBulkRoom(path) && !path.isOverdue(e.now)
+}
+
+func (e *engine) scheduleNewData() bool {
+	streams := &e.sparseQueue
+	if streams.count == 0 || (e.sparseRun >= maxSparseRun && e.bulkQueue.count > 0) {
+		streams = &e.bulkQueue
+	}
+	if streams.count == 0 {
+		return false
+	}
+	if stream := *streams.get(0); !stream.hasSendable() {
+		streams.pop().isQueued = false
+		return true
+	}
+	path := e.findFastestPath(e.hasBulkRoom)
+	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path) {
+		return false
+	}
+	if e.sparseRun++; streams == &e.bulkQueue {
+		e.sparseRun = 0
+	}
+	stream := streams.pop()
+	stream.interactiveRun = 0
+	e.sendNewData(path, stream, path.getPayloadSize())
+	return true
+}
+
+// wouldDelayReassembly reports whether the paths that are faster than
+// candidate, although full now, would deliver all sendable data before
+// candidate delivers one frame (earliest completion first).
+func (e *engine) wouldDelayReassembly(candidate *pathState) bool {
+	delay, tier := candidate.estimateDelay(e.now), e.getTier(candidate)
+	deliverableBytes := 0.0
+	for _, path := range e.paths {
+		if path != e.reservedPath && e.getTier(path) == tier {
+			deliverableBytes += max(delay-path.estimateDelay(e.now), 0).Seconds() * path.averageRate
+		}
+	}
+	return deliverableBytes > float64(max(e.sendableBytes, 1))
+}
+
+func (p *pathState) sharesRelay(other *pathState) bool {
+	return p != other && p.group != 0 && p.group == other.group
+}
+
+func (e *engine) hasSibling(path *pathState) bool {
+	return slices.ContainsFunc(e.paths, func(other *pathState) bool { return other.isHealthy() && other.sharesRelay(path) })
+}
+
+// reconsiderReservedPath lets a new path replace a reserved path that idles a whole relay.
+func (e *engine) reconsiderReservedPath() {
+	if e.reservedPath != nil && !e.hasSibling(e.reservedPath) {
+		e.reservedPath = nil
+	}
+}
+
+// updateReservedPath keeps one path free of bulk data while a stream is
+// interactive. It prefers a second carrier of a relay, which costs no capacity,
+// and otherwise never takes the path with the highest rate.
+func (e *engine) updateReservedPath() {
+	if !e.hasInteractiveStream() {
+		e.reservedPath = nil
+		return
+	}
+	reserved := e.reservedPath
+	var widest *pathState
+	for _, path := range e.paths {
+		if path != reserved && e.getTier(path) == tierHealthy && (widest == nil || path.averageRate > widest.averageRate) {
+			widest = path
+		}
+	}
+	if widest != nil && reserved != nil && reserved.err == nil && reserved.isHealthy() {
+		return
+	}
+	e.reservedPath = nil
+	leastCost := never
+	for _, path := range e.paths {
+		if widest == nil || path == widest || e.getTier(path) != tierHealthy {
+			continue
+		}
+		cost := path.estimateDelay(e.now)
+		if !e.hasSibling(path) {
+			cost += time.Second
+		}
+		if cost < leastCost {
+			e.reservedPath, leastCost = path, cost
+		}
+	}
+}
+
+// tokenBucket limits duplication to duplicationRate.
+type tokenBucket struct {
+	tokens    float64
+	updatedAt instant
+}
+
+func (b *tokenBucket) take(now instant, size int) bool {
+	b.tokens = min(b.tokens+(now-b.updatedAt).Seconds()*duplicationRate, duplicationBurst)
+	b.updatedAt = now
+	if b.tokens < float64(size) {
+		return false
+	}
+	b.tokens -= float64(size)
+	return true
+}

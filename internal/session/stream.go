@@ -1,0 +1,246 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// Stream is one application connection. It implements net.Conn, and its methods
+// are safe for concurrent use. Every stream must end with Close, Reset or Reject.
+//
+// Read returns io.EOF only after all of the peer's data. After a reset or a
+// broken session it returns the in-order data that had arrived, then the error.
+type Stream struct {
+	session *Session
+	state   *streamState
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// writeMutex keeps the data of concurrent writes contiguous.
+	writeMutex sync.Mutex
+
+	// The session's mutex guards the fields below.
+	reader, writer waitQueue
+}
+
+var _ net.Conn = (*Stream)(nil)
+
+// waitQueue blocks the callers of one direction until a change or a deadline.
+type waitQueue struct {
+	sync.Cond
+	deadline time.Time
+	timer    *time.Timer
+}
+
+func (q *waitQueue) isExpired() bool { return !q.deadline.IsZero() && !time.Now().Before(q.deadline) }
+
+func (q *waitQueue) wakeWithLock() {
+	q.L.Lock()
+	defer q.L.Unlock()
+	q.Broadcast()
+}
+
+func (q *waitQueue) setDeadline(deadline time.Time) {
+	q.L.Lock()
+	defer q.L.Unlock()
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	if q.deadline = deadline; !deadline.IsZero() {
+		q.timer = time.AfterFunc(time.Until(deadline), q.wakeWithLock)
+	}
+}
+
+func newStream(session *Session, state *streamState) *Stream {
+	s := &Stream{session: session, state: state}
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.reader.L, s.writer.L = &session.mutex, &session.mutex
+	state.handle = s
+	return s
+}
+
+// wake acts on a change of the engine's state.
+func (s *Stream) wake() {
+	state := s.state
+	if state.err != nil {
+		s.cancel(state.err)
+	} else if state.isClosed {
+		s.cancel(net.ErrClosed)
+	}
+	s.reader.Broadcast()
+	s.writer.Broadcast()
+}
+
+// Destination returns the "host:port" that the client asked for, unvalidated.
+func (s *Stream) Destination() string { return s.state.destination }
+
+// Context is cancelled by a reset, a broken session or a local Close, but not
+// by the peer's FIN. context.Cause returns the error.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Accept tells the client that the destination is connected. The first Write or
+// CloseWrite implies it.
+func (s *Stream) Accept() error {
+	s.session.lock()
+	defer s.session.unlock()
+	s.session.engine.acceptStream(s.state)
+	return s.state.err
+}
+
+// Reject ends a stream that was not accepted. The client gets an *OpenError.
+func (s *Stream) Reject(code Code) { s.Reset(code) }
+
+// Reset aborts both directions and closes the stream. Unacknowledged data is
+// discarded: call Drain first to deliver it.
+func (s *Stream) Reset(code Code) {
+	s.session.lock()
+	defer s.session.unlock()
+	s.session.engine.resetStream(s.state, code)
+	s.session.engine.closeStream(s.state)
+}
+
+// CloseWrite sends a clean EOF after the data already written.
+func (s *Stream) CloseWrite() error {
+	s.session.lock()
+	defer s.session.unlock()
+	return s.session.engine.closeWrite(s.state)
+}
+
+// Close is CloseWrite, and also discards incoming data. It does not block, and
+// written data is still delivered. After a failure use Reset, so that the peer
+// does not take a truncated stream for a complete one.
+func (s *Stream) Close() error {
+	s.session.lock()
+	defer s.session.unlock()
+	s.session.engine.closeStream(s.state)
+	return nil
+}
+
+// WaitAccepted waits for the exit's verdict. A rejection is an *OpenError.
+func (s *Stream) WaitAccepted(ctx context.Context) error {
+	return s.waitUntil(ctx, func() bool { return s.state.isOpen })
+}
+
+// Drain waits until the peer has acknowledged everything written.
+func (s *Stream) Drain(ctx context.Context) error {
+	return s.waitUntil(ctx, s.state.isDrained)
+}
+
+func (s *Stream) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	defer context.AfterFunc(ctx, s.writer.wakeWithLock)()
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	for !isSatisfied() {
+		if s.state.err != nil {
+			return s.state.err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		s.writer.Wait()
+	}
+	return nil
+}
+
+// waitReadable waits, with the session's mutex held, for data or an error.
+func (s *Stream) waitReadable() error {
+	for !s.reader.isExpired() {
+		if size, err := s.state.getReadableSize(); size > 0 || err != nil {
+			return err
+		}
+		s.reader.Wait()
+	}
+	return os.ErrDeadlineExceeded
+}
+
+// Read implements net.Conn.
+func (s *Stream) Read(buffer []byte) (int, error) {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	if err := s.waitReadable(); err != nil {
+		return 0, err
+	}
+	s.session.updateTime()
+	defer s.session.advance()
+	return s.session.engine.read(s.state, buffer)
+}
+
+// WriteTo implements io.WriterTo. It holds no buffer while it waits for data.
+func (s *Stream) WriteTo(destination io.Writer) (int64, error) {
+	var total int64
+	for {
+		_, err := s.Read(nil)
+		if err == nil {
+			buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
+			var size int
+			if size, err = s.Read(buffer[:]); err == nil {
+				size, err = destination.Write(buffer[:size])
+				total += int64(size)
+				if err != nil {
+					copyBufferPool.Put(buffer)
+					return total, err
+				}
+			}
+			copyBufferPool.Put(buffer)
+		}
+		if err == io.EOF { //nolint:errorlint // An abort cause that wraps io.EOF is not a clean end.
+			return total, nil
+		}
+		if err != nil {
+			return total, err
+		}
+	}
+}
+
+// Write implements net.Conn. It returns once data is buffered, not acknowledged.
+func (s *Stream) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	total := 0
+	for !s.writer.isExpired() {
+		s.session.updateTime()
+		size, err := s.session.engine.write(s.state, data[total:])
+		s.session.advance()
+		if total += size; err != nil || total == len(data) {
+			return total, err
+		}
+		if size == 0 && s.state.isWriterWaiting && s.state.err == nil {
+			s.writer.Wait()
+		}
+	}
+	return total, os.ErrDeadlineExceeded
+}
+
+// SetDeadline implements net.Conn.
+func (s *Stream) SetDeadline(deadline time.Time) error {
+	return errors.Join(s.SetReadDeadline(deadline), s.SetWriteDeadline(deadline))
+}
+
+// SetReadDeadline implements net.Conn.
+func (s *Stream) SetReadDeadline(deadline time.Time) error {
+	s.reader.setDeadline(deadline)
+	return nil
+}
+
+// SetWriteDeadline implements net.Conn.
+func (s *Stream) SetWriteDeadline(deadline time.Time) error {
+	s.writer.setDeadline(deadline)
+	return nil
+}
+
+// LocalAddr returns a placeholder: a stream has no local address.
+func (s *Stream) LocalAddr() net.Addr { return streamAddress("session") }
+
+// RemoteAddr returns the destination.
+func (s *Stream) RemoteAddr() net.Addr { return streamAddress(s.Destination()) }
+
+type streamAddress string
+
+func (streamAddress) Network() string  { return "pathfrost" }
+func (a streamAddress) String() string { return string(a) }
