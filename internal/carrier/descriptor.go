@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -40,7 +41,15 @@ const (
 	Host CandidateType = iota
 	// ServerReflexive is the address that a STUN server observed.
 	ServerReflexive
+	// Deferred is a server-reflexive address of a second socket of the offerer.
+	// The answerer sends to it only after DeferredCheckDelay, so the offerer's
+	// packet comes first. Some routers change the mapping if it comes second.
+	Deferred
 )
+
+// DeferredCheckDelay is the time from an answer's creation to the first check of
+// Deferred candidates. The answer has to reach the offerer within it.
+const DeferredCheckDelay = 1200 * time.Millisecond
 
 // Candidate is a UDP address at which a peer may be reachable.
 type Candidate struct {
@@ -100,7 +109,7 @@ func validateCredential(name, value string, minLength int) error {
 
 func (c Candidate) isValid() bool {
 	address := c.Address.Addr()
-	return c.Type <= ServerReflexive && address.IsValid() && !address.Is4In6() && address.Zone() == "" && c.Address.Port() != 0
+	return c.Type <= Deferred && address.IsValid() && !address.Is4In6() && address.Zone() == "" && c.Address.Port() != 0
 }
 
 // IsAllowedAddress reports whether ICE packets may be sent to address. With
@@ -133,7 +142,7 @@ func (d *Descriptor) AddCandidate(candidate Candidate) {
 		return
 	}
 	hostIndex := slices.IndexFunc(d.Candidates, func(c Candidate) bool { return c.Type == Host })
-	if candidate.Type == ServerReflexive && hostIndex >= 0 {
+	if candidate.Type != Host && hostIndex >= 0 {
 		d.Candidates[hostIndex] = candidate
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// MaxCarriersPerMatch bounds the carriers open at once in one match, the
 	// first included. Goodput under loss was measured to scale up to four.
 	MaxCarriersPerMatch = 4
+	// WebSocketPath follows a bridge's URL in the relay's WebSocket request.
+	WebSocketPath = "/v1/carrier"
 )
 
 // ErrProtocol is wrapped by every error that a peer's invalid message causes.

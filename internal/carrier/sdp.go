@@ -38,15 +38,34 @@ func (d Descriptor) FormatSDP(sdpType SDPType) string {
 		lines = append(lines, "a=sctp-init:"+base64.StdEncoding.EncodeToString(d.SCTPInit))
 	}
 	for index, candidate := range d.Candidates {
-		// Priorities follow RFC 8445, section 5.1.2.1, in the order of the list.
-		typePreference, suffix := 126, "host"
-		if candidate.Type == ServerReflexive {
-			typePreference, suffix = 100, "srflx raddr 0.0.0.0 rport 0"
+		if candidate.Type != Deferred {
+			lines = append(lines, "a="+candidate.formatAttribute(index))
 		}
-		lines = append(lines, fmt.Sprintf("a=candidate:%d 1 udp %d %s %d typ %s", index+1,
-			typePreference<<24|(0x7fff-index)<<8|0xff, candidate.Address.Addr(), candidate.Address.Port(), suffix))
 	}
 	return strings.Join(lines, "\r\n") + "\r\n"
+}
+
+// FormatDeferredCandidates returns the candidates that FormatSDP omits. A browser
+// that has not connected after DeferredCheckDelay passes each to
+// addIceCandidate, with sdpMid "0".
+func (d Descriptor) FormatDeferredCandidates() (attributes []string) {
+	for index, candidate := range d.Candidates {
+		if candidate.Type == Deferred {
+			attributes = append(attributes, candidate.formatAttribute(index))
+		}
+	}
+	return attributes
+}
+
+// formatAttribute computes the priority as in RFC 8445, section 5.1.2.1, with a
+// local preference that falls with index.
+func (c Candidate) formatAttribute(index int) string {
+	typePreference, suffix := 126, "host"
+	if c.Type != Host {
+		typePreference, suffix = 100, "srflx raddr 0.0.0.0 rport 0"
+	}
+	return fmt.Sprintf("candidate:%d 1 udp %d %s %d typ %s", index+1,
+		typePreference<<24|(0x7fff-index)<<8|0xff, c.Address.Addr(), c.Address.Port(), suffix)
 }
 
 // ParseSDP extracts a descriptor from a browser's local description. It skips

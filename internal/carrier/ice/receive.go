@@ -1,0 +1,89 @@
+package ice
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+)
+
+func (a *Agent) handlePacket(socket *stunsocket.Socket, packet []byte, source netip.AddrPort) {
+	isSTUN := stunsocket.IsSTUN(packet)
+	if selected := a.selected.Load(); !isSTUN && selected != nil && selected.socket == socket && selected.remote == source {
+		a.enqueuePacket(packet)
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !isSTUN {
+		a.handleData(a.findRoute(socket, source), packet)
+	} else if message, isValid := stunsocket.Decode(packet); isValid && message.Type == stun.BindingSuccess {
+		a.handleResponse(a.findRoute(socket, source), message)
+	} else if isValid {
+		a.handleCheck(socket, source, message)
+	}
+}
+
+// handleData accepts data on any authenticated route, since the peer may select
+// another one until the nomination arrives.
+func (a *Agent) handleData(r *route, packet []byte) {
+	switch {
+	case r == nil || r.peerUfrag == "":
+	case a.remote.Ufrag != "":
+		a.enqueuePacket(packet)
+	case len(r.earlyPackets) < maxEarlyPacketCount:
+		r.earlyPackets = append(r.earlyPackets, slices.Clone(packet))
+	}
+}
+
+// enqueuePacket drops the packet if the queue is full, as a network would.
+func (a *Agent) enqueuePacket(packet []byte) { _, _ = a.incoming.Write(packet, nil) }
+
+func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, message *stun.Message) {
+	localUfrag, peerUfrag, isCheck := ParseUsername(message)
+	isStarted := a.remote.Ufrag != ""
+	if !isCheck || localUfrag != a.credentials.Ufrag || peerUfrag == "" || (isStarted && peerUfrag != a.remote.Ufrag) ||
+		!IsAuthentic(message, a.credentials.Password) {
+		return
+	}
+	r := a.findOrAddRoute(socket, source)
+	if r == nil {
+		return
+	}
+	r.peerUfrag = peerUfrag
+	socket.Send(BuildResponse(message, source, a.credentials.Password).Raw, source)
+	if !isStarted {
+		return
+	}
+	if !a.config.IsControlling && message.Contains(stun.AttrUseCandidate) {
+		a.nominated = r
+	}
+	if !r.isValid && (!r.hasTriggeredCheck || r == a.nominated) {
+		r.hasTriggeredCheck = true
+		a.sendCheck(r)
+	}
+	a.updateSelection(r)
+	if r == a.selected.Load() {
+		a.lastCheckTime = time.Now()
+	}
+}
+
+func (a *Agent) handleResponse(r *route, message *stun.Message) {
+	if r == nil {
+		return
+	}
+	index := slices.IndexFunc(r.pendingChecks, func(c pendingCheck) bool { return c.transactionID == message.TransactionID })
+	if index < 0 || !IsAuthentic(message, a.remote.Password) {
+		return
+	}
+	a.isNominationAcknowledged = a.isNominationAcknowledged || r.pendingChecks[index].isNominating
+	r.pendingChecks = slices.Delete(r.pendingChecks, index, index+1)
+	r.peerUfrag, r.isValid = a.remote.Ufrag, true
+	a.updateSelection(r)
+	if r == a.selected.Load() {
+		a.lastConsentTime = time.Now()
+	}
+}

@@ -1,0 +1,151 @@
+package rtc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/logging"
+	"github.com/pion/sctp"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/ice"
+)
+
+const (
+	// handshakeTimeout bounds DTLS and SCTP setup if the caller does not.
+	handshakeTimeout = 20 * time.Second
+	// sctpMTU makes packets of 1,280 bytes over IPv6, its minimum MTU: the headers
+	// are 40 bytes of IP, 8 of UDP and at most 37 of DTLS.
+	sctpMTU = 1280 - 40 - 8 - 37
+	// minRetransmitTimeout is Chromium's. It stays above a round trip plus the
+	// peer's 200 ms delayed acknowledgement; pion's 1 s stalls lossy paths.
+	minRetransmitTimeout = 400 * time.Millisecond
+	// maxRetransmitTimeout keeps a path that recovers from an outage from waiting
+	// out a long backoff, and is above the round trip of a second-deep queue.
+	maxRetransmitTimeout = 3 * time.Second
+	// maxReassemblyEntries bounds the bookkeeping for a peer that sends tiny chunks.
+	// A full window of 128-byte messages fits.
+	maxReassemblyEntries = carrier.WindowSize / 128
+	// initialReadBufferSize holds what an idle carrier receives.
+	initialReadBufferSize = 2048
+)
+
+// newSilentLoggers keeps pion from writing to standard error.
+func newSilentLoggers() logging.LoggerFactory {
+	return &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
+}
+
+func getSCTPOptions() []sctp.ClientOption {
+	return []sctp.ClientOption{
+		sctp.WithLoggerFactory(newSilentLoggers()),
+		sctp.WithMTU(sctpMTU),
+		sctp.WithMaxMessageSize(carrier.MaxMessageSize),
+		sctp.WithMaxReceiveBufferSize(carrier.WindowSize),
+		sctp.WithMaxReassemblyQueueEntries(maxReassemblyEntries),
+		sctp.WithRTOMin(float64(minRetransmitTimeout.Milliseconds())),
+		sctp.WithRTOMax(float64(maxRetransmitTimeout.Milliseconds())),
+		sctp.WithBlockWrite(true),
+		// DTLS already protects each packet.
+		sctp.WithEnableZeroChecksum(true),
+		// One stream has nothing to interleave, and I-DATA chunks are 4 bytes longer.
+		sctp.WithEnableInterleaving(false),
+	}
+}
+
+func generateSCTPInit() ([]byte, error) { return sctp.GenerateOutOfBandToken(getSCTPOptions()...) }
+
+// channel is the negotiated data channel with ID 0, which is plain SCTP stream 0.
+type channel struct {
+	agent       *ice.Agent
+	transport   net.Conn
+	association *sctp.Association
+	stream      *sctp.Stream
+	readBuffer  []byte
+	isClosed    atomic.Bool
+	closeOnce   sync.Once
+}
+
+func (p *peer) openChannel(ctx context.Context, remote carrier.Descriptor) (*channel, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	transport, err := p.handshakeDTLS(ctx, remote.Fingerprint)
+	if err != nil {
+		return nil, fmt.Errorf("DTLS: %w", err)
+	}
+	options := append(getSCTPOptions(), sctp.WithNetConn(transport))
+	if len(p.local.SCTPInit) > 0 && len(remote.SCTPInit) > 0 {
+		options = append(options, sctp.WithSNAP(p.local.SCTPInit, remote.SCTPInit))
+	}
+	association, err := sctp.ClientContext(ctx, options...)
+	if err != nil {
+		_ = transport.Close() // err is the cause.
+		return nil, fmt.Errorf("SCTP: %w", err)
+	}
+	c := &channel{agent: p.agent, transport: transport, association: association, readBuffer: make([]byte, initialReadBufferSize)}
+	if c.stream, err = association.OpenStream(0, sctp.PayloadTypeWebRTCBinary); err != nil {
+		_ = c.Close()
+		return nil, fmt.Errorf("SCTP: %w", err)
+	}
+	return c, nil
+}
+
+// ReadMessage implements carrier.MessageConn.
+func (c *channel) ReadMessage() ([]byte, error) {
+	size, protocol, err := c.stream.ReadSCTP(c.readBuffer)
+	if errors.Is(err, io.ErrShortBuffer) && len(c.readBuffer) < carrier.MaxMessageSize {
+		c.readBuffer = make([]byte, carrier.MaxMessageSize)
+		size, protocol, err = c.stream.ReadSCTP(c.readBuffer)
+	}
+	switch {
+	case errors.Is(err, io.ErrShortBuffer):
+		return nil, fmt.Errorf("%w: message exceeds %d bytes", carrier.ErrProtocol, carrier.MaxMessageSize)
+	case err != nil:
+		return nil, c.explainError(err)
+	case protocol != sctp.PayloadTypeWebRTCBinary:
+		return nil, fmt.Errorf("%w: data channel message is not binary", carrier.ErrProtocol)
+	}
+	return c.readBuffer[:size], nil
+}
+
+// WriteMessage implements carrier.MessageConn. It blocks while the previous
+// message waits for the congestion window.
+func (c *channel) WriteMessage(message []byte) error {
+	if _, err := c.stream.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
+		return c.explainError(err)
+	}
+	return nil
+}
+
+// explainError finds the layer that ended the channel. An ABORT, which is how a
+// browser closes, is io.EOF; its text is the peer's and must not reach a log.
+func (c *channel) explainError(err error) error {
+	switch agentErr := c.agent.Err(); {
+	case c.isClosed.Load():
+		return net.ErrClosed
+	case agentErr != nil && !errors.Is(agentErr, net.ErrClosed):
+		return agentErr
+	case errors.Is(err, sctp.ErrChunk):
+		return io.EOF
+	}
+	return err
+}
+
+// Close implements carrier.MessageConn. It sends an ABORT and a close_notify, so
+// that the peer learns of it within half a round trip.
+func (c *channel) Close() error {
+	c.closeOnce.Do(func() {
+		c.isClosed.Store(true)
+		c.association.Abort("")
+		// The errors say only that a layer was already closed.
+		_ = c.association.Close()
+		_ = c.transport.Close()
+		_ = c.agent.Close()
+	})
+	return nil
+}

@@ -1,0 +1,123 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+)
+
+const (
+	// mappingTimeout allows a query to each of 16 servers.
+	mappingTimeout = 4 * time.Second
+	// behaviourTimeout allows three transmissions of an RFC 5780 test.
+	behaviourTimeout = 1500 * time.Millisecond
+)
+
+// ErrInconclusive means that one server responded, which has no alternate
+// address, and the NAT changed the port: it may or may not be symmetric.
+var ErrInconclusive = errors.New("the NAT class needs a second STUN server, or one with RFC 5780")
+
+// Classify measures the class. Without an RFC 5780 server it cannot test
+// filtering, and reports an open network as nat.PortRestricted.
+func (d *Discoverer) Classify(ctx context.Context) (nat.Class, error) {
+	return d.classify(ctx, func(nat.Class) {})
+}
+
+// classify passes a class that is safe to use to onProvisional before it starts
+// the filtering test, which takes behaviourTimeout behind most routers.
+func (d *Discoverer) classify(ctx context.Context, onProvisional func(nat.Class)) (nat.Class, error) {
+	class, bindings, err := d.classifyMapping(ctx)
+	if err != nil || class == nat.Symmetric {
+		return class, err
+	}
+	onProvisional(class)
+	if index := slices.IndexFunc(bindings, hasAlternate); index >= 0 && d.acceptsOtherPorts(ctx, bindings[index].server) {
+		return nat.Open, nil
+	}
+	return class, ctx.Err()
+}
+
+// hasAlternate also keeps a server from directing requests to a private range.
+func hasAlternate(b binding) bool {
+	other, server := b.other.Addr(), b.server.Addr()
+	return other.IsValid() && b.other != b.server && other.Is4() == server.Is4() &&
+		(other.IsGlobalUnicast() || other.IsLoopback()) &&
+		other.IsPrivate() == server.IsPrivate() && other.IsLoopback() == server.IsLoopback()
+}
+
+// classifyMapping compares what two destinations observe of one socket.
+func (d *Discoverer) classifyMapping(ctx context.Context) (nat.Class, []binding, error) {
+	socket, err := d.OpenSocket()
+	if err != nil {
+		return nat.Unknown, nil, err
+	}
+	defer socket.Close()
+	queryContext, cancel := context.WithTimeout(ctx, mappingTimeout)
+	defer cancel()
+	bindings := d.queryServers(queryContext, socket, preferredServerCount, func(bindings []binding) bool {
+		_, isComparable := compareMappings(bindings)
+		// The second server gets the time of one retransmission if the first can
+		// stand in for it, and so does not delay the result when it is blocked.
+		if len(bindings) == 1 && (hasAlternate(bindings[0]) || !d.isTranslated(socket, bindings[0])) {
+			time.AfterFunc(staggerInterval, cancel)
+		}
+		return isComparable
+	})
+	if len(bindings) == 0 {
+		return nat.Unknown, nil, ErrNoResponse
+	}
+	first := bindings[0]
+	class, isComparable := compareMappings(bindings)
+	if !isComparable && hasAlternate(first) && d.isTranslated(socket, first) {
+		alternateContext, cancelAlternate := context.WithTimeout(ctx, behaviourTimeout)
+		defer cancelAlternate()
+		if second, err := requestBinding(alternateContext, socket, first.other); err == nil {
+			class, isComparable = compareMappings([]binding{first, second})
+		}
+	}
+	switch {
+	case isComparable:
+		return class, bindings, nil
+	case first.mapped.Port() == socket.GetAddress().Port():
+		// A NAT that preserves the port gives every destination the same one.
+		return nat.PortRestricted, bindings, nil
+	}
+	return nat.Unknown, nil, ErrInconclusive
+}
+
+// compareMappings needs bindings from two servers of one address family.
+func compareMappings(bindings []binding) (class nat.Class, isComparable bool) {
+	last := bindings[len(bindings)-1]
+	for _, b := range bindings {
+		if b.server == last.server || b.server.Addr().Is4() != last.server.Addr().Is4() {
+			continue
+		}
+		if b.mapped == last.mapped {
+			return nat.PortRestricted, true
+		}
+		return nat.Symmetric, true
+	}
+	return nat.Unknown, false
+}
+
+// acceptsOtherPorts asks server to respond from its alternate port. It uses a
+// new socket, which has sent to no other port of that server.
+func (d *Discoverer) acceptsOtherPorts(ctx context.Context, server netip.AddrPort) bool {
+	socket, err := d.OpenSocket()
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	ctx, cancel := context.WithTimeout(ctx, behaviourTimeout)
+	defer cancel()
+	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stunsocket.NewChangeRequest(stunsocket.ChangePort))
+	response, err := socket.RoundTrip(ctx, request, server)
+	return err == nil && response.Source.Port() != server.Port()
+}

@@ -1,0 +1,137 @@
+// Package discovery finds a host's candidates and its NAT class with ordinary
+// STUN servers, and detects network changes.
+package discovery
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+)
+
+const (
+	// stateFileName lists the STUN servers that responded last, one a line.
+	stateFileName = "stun-servers.txt"
+	// preferredServerCount is the number of servers that a classification needs.
+	preferredServerCount = 2
+)
+
+// ErrNoResponse means that no STUN server responded: they are blocked, or UDP is.
+var ErrNoResponse = errors.New("no STUN server responded")
+
+// Config configures a Discoverer.
+type Config struct {
+	// GetServers returns the current STUN servers, as host:port. Nil means none.
+	GetServers func() []string
+	// StateDirectory keeps the last servers that responded across restarts.
+	// Empty keeps them in memory only.
+	StateDirectory string
+	// Network is nil for the operating system's network.
+	Network stunsocket.Network
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Discoverer holds what one client or relay knows of its network. It is safe
+// for concurrent use.
+type Discoverer struct {
+	config Config
+	// addressChanged signals that STUN reported another public address.
+	addressChanged chan struct{}
+	// classified is closed when the first classification has a result or fails.
+	classified     chan struct{}
+	classifiedOnce sync.Once
+
+	// mutex guards the fields below.
+	mutex             sync.Mutex
+	preferredServers  []string
+	resolvedServers   map[string]netip.AddrPort // of servers whose last query succeeded
+	publicAddress     netip.Addr
+	addressChangeTime time.Time
+	isSTUNFailing     bool
+	class             nat.Class
+}
+
+// New returns a Discoverer. It starts no goroutine and sends nothing.
+func New(config Config) *Discoverer {
+	if config.Network == nil {
+		config.Network = stunsocket.HostNetwork{}
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetServers == nil {
+		config.GetServers = func() []string { return nil }
+	}
+	d := &Discoverer{
+		config: config, addressChanged: make(chan struct{}, 1), classified: make(chan struct{}),
+		resolvedServers: make(map[string]netip.AddrPort),
+	}
+	if config.StateDirectory != "" {
+		saved, err := os.ReadFile(filepath.Join(config.StateDirectory, stateFileName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			config.Logger.Warn("cannot read the preferred STUN servers", "error", err)
+		}
+		d.preferredServers = strings.Fields(string(saved))
+	}
+	return d
+}
+
+// OpenSocket opens a socket with an ephemeral port on the configured network.
+func (d *Discoverer) OpenSocket() (*stunsocket.Socket, error) {
+	return stunsocket.Listen(d.config.Network, stunsocket.AnyAddress)
+}
+
+// listServers returns the configured servers, those that responded last first.
+func (d *Discoverer) listServers() []string {
+	servers := slices.Clone(d.config.GetServers())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	getRank := func(server string) int {
+		if index := slices.Index(d.preferredServers, server); index >= 0 {
+			return index
+		}
+		return len(d.preferredServers)
+	}
+	slices.SortStableFunc(servers, func(a, b string) int { return getRank(a) - getRank(b) })
+	return servers
+}
+
+// recordSuccess makes the servers of bindings the preferred ones.
+func (d *Discoverer) recordSuccess(bindings []binding) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isSTUNFailing = false
+	d.recordPublicAddress(bindings[0].mapped.Addr())
+	var servers []string
+	for _, b := range bindings {
+		servers = append(servers, b.serverName)
+	}
+	for _, server := range d.preferredServers {
+		if !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	servers = servers[:min(len(servers), preferredServerCount)]
+	if slices.Equal(servers, d.preferredServers) {
+		return
+	}
+	d.preferredServers = servers
+	if d.config.StateDirectory == "" {
+		return
+	}
+	// The file is only a hint, so it is not synced, which would delay an offer.
+	text := strings.Join(servers, "\n") + "\n"
+	if err := os.WriteFile(filepath.Join(d.config.StateDirectory, stateFileName), []byte(text), 0o600); err != nil {
+		d.config.Logger.Warn("cannot save the preferred STUN servers", "error", err)
+	}
+}

@@ -1,0 +1,72 @@
+package discovery
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+)
+
+const (
+	// gatherTimeout allows four transmissions to the first server and a query
+	// to each of eight.
+	gatherTimeout = 2 * time.Second
+	// failingGatherTimeout applies after a gathering without a response, so that
+	// blocked STUN does not add gatherTimeout to every rendezvous. Classification
+	// keeps trying every server meanwhile.
+	failingGatherTimeout = 600 * time.Millisecond
+)
+
+// Addresses are the addresses at which one socket may be reachable.
+type Addresses struct {
+	// Local are the source addresses of the default routes.
+	Local []netip.AddrPort
+	// Mapped is what a STUN server observed. It is zero if none responded.
+	Mapped netip.AddrPort
+	// IsTranslated reports whether a NAT changed the address.
+	IsTranslated bool
+}
+
+// Gather finds the addresses of socket in one STUN round trip.
+func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (addresses Addresses) {
+	local := d.findLocalAddresses()
+	for _, address := range []netip.Addr{local.ipv4, local.ipv6} {
+		if address.IsValid() {
+			addresses.Local = append(addresses.Local, netip.AddrPortFrom(address, socket.GetAddress().Port()))
+		}
+	}
+	timeout := gatherTimeout
+	d.mutex.Lock()
+	if d.isSTUNFailing {
+		timeout = failingGatherTimeout
+	}
+	d.mutex.Unlock()
+	queryContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if bindings := d.queryServers(queryContext, socket, 1, func([]binding) bool { return true }); len(bindings) > 0 {
+		addresses.Mapped, addresses.IsTranslated = bindings[0].mapped, d.isTranslated(socket, bindings[0])
+	} else if ctx.Err() == nil {
+		d.mutex.Lock()
+		d.isSTUNFailing = true
+		d.mutex.Unlock()
+	}
+	return addresses
+}
+
+func (d *Discoverer) isTranslated(socket *stunsocket.Socket, b binding) bool {
+	return b.mapped != netip.AddrPortFrom(stunsocket.FindSourceAddress(d.config.Network, b.server), socket.GetAddress().Port())
+}
+
+// localAddresses are the source addresses of the default routes; zero if absent.
+type localAddresses struct {
+	ipv4, ipv6 netip.Addr
+}
+
+// findLocalAddresses looks up the routes to two documentation addresses.
+func (d *Discoverer) findLocalAddresses() localAddresses {
+	return localAddresses{
+		ipv4: stunsocket.FindSourceAddress(d.config.Network, netip.MustParseAddrPort("192.0.2.1:9")),
+		ipv6: stunsocket.FindSourceAddress(d.config.Network, netip.MustParseAddrPort("[3fff::1]:9")),
+	}
+}

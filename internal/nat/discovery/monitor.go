@@ -1,0 +1,151 @@
+package discovery
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+const (
+	// routePollInterval bounds the time to notice a new network. A poll is two
+	// route lookups and sends nothing.
+	routePollInterval = time.Second
+	// addressChangeInterval limits retests behind a NAT that uses several public
+	// addresses at once.
+	addressChangeInterval = time.Minute
+	// classWaitTimeout is how long an offer waits for the first class after its
+	// own gathering. Both start together, so only the slower server is pending.
+	classWaitTimeout = 150 * time.Millisecond
+)
+
+// Callbacks are the events of Run. Either may be nil.
+type Callbacks struct {
+	// OnClass is called with the first result, even nat.Unknown, and at each change.
+	OnClass func(nat.Class)
+	// OnNetworkChange is called when the address of a default route changes.
+	// Connections from the old address are then probably dead.
+	OnNetworkChange func()
+}
+
+// Run keeps the class current until ctx ends: it classifies at once, retries
+// after a failure, and retests when the local or public address changes.
+func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
+	retest := make(chan struct{}, 1)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() {
+		d.watch(ctx, func(isLocal bool) {
+			signal(retest)
+			if isLocal && callbacks.OnNetworkChange != nil {
+				callbacks.OnNetworkChange()
+			}
+		})
+	})
+	isFirst := true
+	publishClass := func(class nat.Class) {
+		if previous := d.swapClass(class); (isFirst || previous != class) && callbacks.OnClass != nil {
+			callbacks.OnClass(class)
+		}
+		isFirst = false
+	}
+	nat.RepeatMeasurement(ctx, retest, func() error {
+		class, err := d.classify(ctx, func(provisional nat.Class) {
+			if d.GetClass() != nat.Open { // Open is what the pending test may confirm.
+				publishClass(provisional)
+			}
+		})
+		if ctx.Err() == nil {
+			publishClass(class)
+		}
+		return err
+	})
+}
+
+func (d *Discoverer) swapClass(class nat.Class) (previous nat.Class) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, d.class = d.class, class
+	d.classifiedOnce.Do(func() { close(d.classified) })
+	return previous
+}
+
+// GetClass returns the latest result of Run.
+func (d *Discoverer) GetClass() nat.Class {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.class
+}
+
+// WaitForClass is GetClass after a short wait for the first result of Run. Call
+// it after gathering an offer.
+func (d *Discoverer) WaitForClass(ctx context.Context) nat.Class {
+	select {
+	case <-d.classified:
+	case <-time.After(classWaitTimeout):
+	case <-ctx.Done():
+	}
+	return d.GetClass()
+}
+
+// WatchNetwork calls onChange when the local or public address changes, until
+// ctx ends. It is the alternative to Run for a relay, which a prober classifies.
+func (d *Discoverer) WatchNetwork(ctx context.Context, onChange func()) {
+	d.watch(ctx, func(bool) { onChange() })
+}
+
+func (d *Discoverer) watch(ctx context.Context, onChange func(isLocal bool)) {
+	ticker := time.NewTicker(routePollInterval)
+	defer ticker.Stop()
+	previous := d.identifyNetwork()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.addressChanged:
+			onChange(false)
+		case <-ticker.C:
+			if current := d.identifyNetwork(); current != previous {
+				previous = current
+				d.forgetNetwork()
+				onChange(true)
+			}
+		}
+	}
+}
+
+// identifyNetwork ignores the IPv6 interface identifier, which privacy
+// extensions rotate on an unchanged network.
+func (d *Discoverer) identifyNetwork() localAddresses {
+	local := d.findLocalAddresses()
+	local.ipv6 = netip.PrefixFrom(local.ipv6, 64).Masked().Addr()
+	return local
+}
+
+func (d *Discoverer) forgetNetwork() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clear(d.resolvedServers)
+	d.publicAddress, d.isSTUNFailing = netip.Addr{}, false
+}
+
+// recordPublicAddress needs d.mutex.
+func (d *Discoverer) recordPublicAddress(address netip.Addr) {
+	if !d.publicAddress.IsValid() {
+		d.publicAddress = address
+	}
+	if address != d.publicAddress && address.Is4() == d.publicAddress.Is4() && time.Since(d.addressChangeTime) >= addressChangeInterval {
+		d.publicAddress, d.addressChangeTime = address, time.Now()
+		signal(d.addressChanged)
+	}
+}
+
+// signal sets a channel of capacity one without blocking.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

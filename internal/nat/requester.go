@@ -1,0 +1,149 @@
+package nat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+)
+
+// The two requests of a measurement. Both are POSTs below a probe's URL.
+const (
+	// OfferPath takes an empty body and returns the prober's descriptor.
+	OfferPath = "/v1/probe/offer"
+	// AnswerPath takes MarshalAnswerRequest and returns a Proof.
+	AnswerPath = "/v1/probe/answer"
+	// MaxBodySize bounds the body of each request and response.
+	MaxBodySize = 2 * carrier.MaxDescriptorSize
+)
+
+const (
+	// measurementTimeout covers two requests, gathering and the prober's tests.
+	measurementTimeout = 15 * time.Second
+	// retestInterval renews a proof three times within ProofLifetime.
+	retestInterval = ProofLifetime / 4
+	// The retry delay doubles between these bounds. The first retry is early
+	// because a host is matched badly while its class is unknown.
+	minRetryDelay = 2 * time.Second
+	maxRetryDelay = 2 * time.Minute
+)
+
+// ErrNoProbe means that the directory lists no prober, or has not arrived yet.
+var ErrNoProbe = errors.New("the directory lists no probe")
+
+// Requester has a relay's class measured by a prober. It needs only what a web
+// page can do, so native and browser relays share it.
+type Requester struct {
+	// GetProbes returns the probes of the current directory.
+	GetProbes func() []directory.Endpoint
+	// Post sends body to path below the probe's URL and returns the response
+	// body. It fails unless the status is 200.
+	Post func(ctx context.Context, probe directory.Endpoint, path string, body []byte) ([]byte, error)
+	// Answer answers offer as it would a client's, and runs ICE until the
+	// returned Closer is closed. No DTLS handshake follows.
+	Answer func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error)
+	// OnProof receives each result of Run.
+	OnProof func(*Proof)
+	// OnError, if not nil, receives each failure of Run.
+	OnError func(error)
+}
+
+// Run measures until ctx ends, on the schedule of RepeatMeasurement. Signal
+// retest after a network change, and when the first directory arrives.
+func (r Requester) Run(ctx context.Context, retest <-chan struct{}) {
+	RepeatMeasurement(ctx, retest, func() error {
+		proof, err := r.RequestProof(ctx)
+		if err == nil {
+			r.OnProof(proof)
+		} else if r.OnError != nil && ctx.Err() == nil {
+			r.OnError(err)
+		}
+		return err
+	})
+}
+
+// RequestProof tries the probes in random order until one measures the class.
+func (r Requester) RequestProof(ctx context.Context) (*Proof, error) {
+	probes := r.GetProbes()
+	if len(probes) == 0 {
+		return nil, ErrNoProbe
+	}
+	var failures []error
+	for _, index := range rand.Perm(len(probes)) {
+		proof, err := r.requestFromProbe(ctx, probes[index])
+		if err == nil {
+			return proof, nil
+		}
+		failures = append(failures, fmt.Errorf("probe %s: %w", probes[index].Name, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (r Requester) requestFromProbe(ctx context.Context, probe directory.Endpoint) (*Proof, error) {
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	response, err := r.Post(ctx, probe, OfferPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	offer, err := carrier.ParseDescriptor(response)
+	if err != nil {
+		return nil, err
+	}
+	answer, peer, err := r.Answer(ctx, offer)
+	if err != nil {
+		return nil, err
+	}
+	defer peer.Close()
+	if response, err = r.Post(ctx, probe, AnswerPath, MarshalAnswerRequest(offer.Ufrag, answer)); err != nil {
+		return nil, err
+	}
+	proof, err := ParseProof(response)
+	if err != nil {
+		return nil, err
+	}
+	// The relay's clock may be wrong, so only the broker checks the issue time.
+	if err := proof.Verify(probe.PublicKey, proof.IssuedAt); err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+// MarshalAnswerRequest encodes the answer to the prober's offer with offerUfrag.
+func MarshalAnswerRequest(offerUfrag string, answer carrier.Descriptor) []byte {
+	return append(append([]byte{uint8(len(offerUfrag))}, offerUfrag...), answer.Marshal()...)
+}
+
+// ParseAnswerRequest is the inverse of MarshalAnswerRequest.
+func ParseAnswerRequest(body []byte) (offerUfrag string, answer carrier.Descriptor, err error) {
+	if len(body) == 0 || len(body) <= int(body[0]) {
+		return "", answer, errors.New("probe answer request is truncated")
+	}
+	end := 1 + int(body[0])
+	answer, err = carrier.ParseDescriptor(body[end:])
+	return string(body[1:end]), answer, err
+}
+
+// RepeatMeasurement calls measure until ctx ends: at once, on each signal of
+// retest, about retestInterval after a success, and with backoff after a failure.
+func RepeatMeasurement(ctx context.Context, retest <-chan struct{}, measure func() error) {
+	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+		delay := retestInterval
+		if measure() == nil {
+			retryDelay = minRetryDelay
+		} else {
+			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+		}
+		select {
+		case <-time.After(delay - rand.N(delay/4)):
+		case <-retest:
+			retryDelay = minRetryDelay
+		case <-ctx.Done():
+		}
+	}
+}

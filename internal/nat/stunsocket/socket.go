@@ -1,0 +1,179 @@
+// Package stunsocket is a UDP socket that runs STUN transactions and passes all
+// other packets to a handler. Gathering, ICE and DTLS share one such socket, so
+// they share one NAT mapping.
+package stunsocket
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
+)
+
+const (
+	// AnyAddress binds an ephemeral port on every IPv4 and IPv6 address.
+	AnyAddress = "0.0.0.0:0"
+	// MaxPacketSize is the Ethernet MTU, above any packet that WebRTC sends.
+	MaxPacketSize = 1500
+	// initialRetransmitInterval doubles after each request, as in Chromium.
+	initialRetransmitInterval = 250 * time.Millisecond
+)
+
+// ErrUnreachable means that the host could not send to the destination. It
+// replaces the system's error, whose text has addresses.
+var ErrUnreachable = errors.New("no route for UDP to the destination")
+
+// Handler receives a packet, which is valid only during the call. It runs on the
+// socket's only reader, so it must not block or close the socket.
+type Handler func(packet []byte, source netip.AddrPort)
+
+// Response is a STUN success response and its source.
+type Response struct {
+	Message *stun.Message
+	Source  netip.AddrPort
+}
+
+// Socket is safe for concurrent use.
+type Socket struct {
+	conn    net.PacketConn
+	stopped chan struct{}
+
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	handler      Handler
+	transactions map[[stun.TransactionIDSize]byte]chan Response
+}
+
+// Listen opens a socket on address, an ip:port.
+func Listen(network Network, address string) (*Socket, error) {
+	conn, err := network.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := &Socket{conn: conn, stopped: make(chan struct{}), transactions: make(map[[stun.TransactionIDSize]byte]chan Response)}
+	go socket.receivePackets()
+	return socket, nil
+}
+
+// GetAddress returns the bound address.
+func (s *Socket) GetAddress() netip.AddrPort { return ToAddrPort(s.conn.LocalAddr()) }
+
+// SetHandler sets the receiver of packets that belong to no transaction.
+func (s *Socket) SetHandler(handler Handler) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.handler = handler
+}
+
+// Close closes the socket and waits until its handler has returned.
+func (s *Socket) Close() {
+	_ = s.conn.Close() // It fails only if already closed.
+	<-s.stopped
+}
+
+// Send sends one packet and reports whether the host accepted it.
+func (s *Socket) Send(packet []byte, destination netip.AddrPort) bool {
+	_, err := s.conn.WriteTo(packet, net.UDPAddrFromAddrPort(destination))
+	return err == nil
+}
+
+func (s *Socket) receivePackets() {
+	defer close(s.stopped)
+	// Windows reports a truncated datagram as an error, so the buffer holds a
+	// reassembled one of several fragments.
+	buffer := make([]byte, 2*MaxPacketSize)
+	for {
+		size, address, err := s.conn.ReadFrom(buffer)
+		if err != nil && size == 0 {
+			return
+		}
+		if size == 0 || size > MaxPacketSize {
+			continue
+		}
+		packet, source := buffer[:size], ToAddrPort(address)
+		responses, handler := s.findReceiver(packet)
+		if responses == nil {
+			if handler != nil {
+				handler(packet, source)
+			}
+		} else if message, isValid := Decode(packet); isValid && message.Type == stun.BindingSuccess {
+			select {
+			case responses <- Response{message, source}:
+			default: // A duplicate.
+			}
+		}
+	}
+}
+
+func (s *Socket) findReceiver(packet []byte) (chan Response, Handler) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !IsSTUN(packet) {
+		return nil, s.handler
+	}
+	const transactionIDOffset = 8
+	return s.transactions[[stun.TransactionIDSize]byte(packet[transactionIDOffset:])], s.handler
+}
+
+// Subscribe returns a channel for the success response to request, from any
+// source. The caller sends the request, and calls cancel when done.
+func (s *Socket) Subscribe(request *stun.Message) (responses <-chan Response, cancel func()) {
+	channel := make(chan Response, 1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transactions[request.TransactionID] = channel
+	return channel, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.transactions, request.TransactionID)
+	}
+}
+
+// RoundTrip sends request, with exponential backoff, until a success response
+// arrives from any source or ctx ends.
+func (s *Socket) RoundTrip(ctx context.Context, request *stun.Message, destination netip.AddrPort) (Response, error) {
+	responses, cancel := s.Subscribe(request)
+	defer cancel()
+	for interval := initialRetransmitInterval; ctx.Err() == nil; interval *= 2 {
+		if !s.Send(request.Raw, destination) {
+			return Response{}, ErrUnreachable
+		}
+		select {
+		case response := <-responses:
+			return response, nil
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+	return Response{}, ctx.Err()
+}
+
+// IsSTUN tells STUN from DTLS as in RFC 7983.
+func IsSTUN(packet []byte) bool { return stun.IsMessage(packet) && packet[0] <= 3 }
+
+// Decode parses a copy of packet as a STUN message.
+func Decode(packet []byte) (*stun.Message, bool) {
+	message := &stun.Message{Raw: slices.Clone(packet)}
+	return message, IsSTUN(packet) && message.Decode() == nil
+}
+
+// NewMappedAddress returns the XOR-MAPPED-ADDRESS attribute for address.
+func NewMappedAddress(address netip.AddrPort) stun.Setter {
+	return &stun.XORMappedAddress{IP: address.Addr().AsSlice(), Port: int(address.Port())}
+}
+
+// NewChangeRequest returns the CHANGE-REQUEST attribute of RFC 5780.
+func NewChangeRequest(flags byte) stun.Setter {
+	return stun.RawAttribute{Type: stun.AttrChangeRequest, Value: []byte{0, 0, 0, flags}}
+}
+
+// The flags of a CHANGE-REQUEST attribute.
+const (
+	ChangePort = 0x02
+	ChangeIP   = 0x04
+)
