@@ -149,3 +149,21 @@ func (c *channel) Close() error {
 	})
 	return nil
 }
+
+// Flush waits until the peer has acknowledged every written message, so that
+// Close discards none. One goroutine at a time may call it.
+func (c *channel) Flush(ctx context.Context) error {
+	drained := make(chan struct{})
+	c.stream.OnBufferedAmountLow(sync.OnceFunc(func() { close(drained) })) // The default threshold is 0.
+	if c.stream.BufferedAmount() == 0 {
+		return nil
+	}
+	select {
+	case <-drained:
+		return nil
+	case <-c.agent.Closed():
+		return c.explainError(io.EOF)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
