@@ -15,13 +15,11 @@ import (
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
 	signalingPathPrefix = "/v1/"
-	relayPath           = "/v1/relay"
-	// maxRequestSize is several times the largest signaling request.
-	maxRequestSize = 16 << 10
 	// brokerTimeout is longer than any poll that a broker may hold.
 	brokerTimeout = 35 * time.Second
 	// retryAfterSeconds is the hint that goes with the front's own refusals.
@@ -61,7 +59,7 @@ func normalizeHost(host string) string {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch path := request.URL.Path; {
-	case path == relayPath && request.Method == http.MethodPost:
+	case path == signaling.RelayPath && request.Method == http.MethodPost:
 		// A page cannot set the Host header, so relays are routed by path. Their
 		// POST has no custom header, so a browser sends no preflight.
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
@@ -94,7 +92,7 @@ func (h *handler) serveSignaling(writer http.ResponseWriter, request *http.Reque
 // forwardRequest returns a broker's response or the front's own refusal. Only the
 // path, the body and the sender's address reach the broker.
 func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Request) *upstream.Response {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestSize))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, signaling.MaxRequestSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return &upstream.Response{StatusCode: http.StatusRequestEntityTooLarge}
 	} else if err != nil {

@@ -18,11 +18,10 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
-	// maxResponseSize bounds a broker's reply, which may carry a whole directory.
-	maxResponseSize = 64 << 10
 	// maxMovedRequestAge selects the requests that leave a node as soon as it
 	// stalls: offers and answers, which someone is waiting on. Older ones are
 	// held polls, and moving them all on a false alarm would flood the others.
@@ -178,8 +177,8 @@ func (b *Balancer) sendToNode(ctx context.Context, target *node, request Request
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseSize)+bytes.MinRead))
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseSize)); err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), signaling.MaxReplySize)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, signaling.MaxReplySize)); err != nil {
 		return nil, err
 	}
 	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: body.Bytes()}, nil

@@ -9,11 +9,12 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
-	// MaxReplySize bounds a reply, which may carry a whole directory.
-	MaxReplySize = 64 << 10
+
 	// pingInterval is how often a connection is checked while a request waits
 	// on it, so that a long poll does not sit out its 20 s on a dead connection.
 	pingInterval = 5 * time.Second
@@ -113,14 +114,14 @@ func fetchReply(conn *connection, request *http.Request, target route) ([]byte, 
 	}
 	defer func() { _ = response.Body.Close() }()
 	// An error page is read too, so that its HTTP/1.1 connection stays usable.
-	reply, err := io.ReadAll(io.LimitReader(response.Body, MaxReplySize+1))
+	reply, err := io.ReadAll(io.LimitReader(response.Body, signaling.MaxReplySize+1))
 	switch {
 	case response.StatusCode != http.StatusOK:
 		return nil, newFrontError(target, StageStatus, StatusError(response.StatusCode))
 	case err != nil:
 		return nil, newFrontError(target, StageRequest, err)
-	case len(reply) > MaxReplySize:
-		return nil, newFrontError(target, StageReply, fmt.Errorf("the body is larger than %d bytes", MaxReplySize))
+	case len(reply) > signaling.MaxReplySize:
+		return nil, newFrontError(target, StageReply, fmt.Errorf("the body is larger than %d bytes", signaling.MaxReplySize))
 	}
 	return reply, nil
 }

@@ -25,7 +25,10 @@ type exchange struct {
 	queue     []*attempt
 	// running is in order of starting.
 	running []*attempt
-	failure Error
+	// unresolvedFronts were tried and have not failed; the value is the order of trying.
+	unresolvedFronts map[*front]int
+	startCount       int
+	failure          Error
 }
 
 func (t *Transport) runExchange(ctx context.Context, request *message) error {
@@ -35,7 +38,7 @@ func (t *Transport) runExchange(ctx context.Context, request *message) error {
 	if ctx.Err() != nil {
 		return &Error{Cause: ctx.Err()}
 	}
-	e := &exchange{transport: t, request: request, events: make(chan event), nextStart: time.NewTimer(connectStagger)}
+	e := &exchange{transport: t, request: request, events: make(chan event), unresolvedFronts: map[*front]int{}, nextStart: time.NewTimer(connectStagger)}
 	defer e.nextStart.Stop()
 	for _, front := range t.getFronts() {
 		e.queue = append(e.queue, &attempt{front: front})
@@ -68,6 +71,10 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 	}
 	next := e.queue[0]
 	e.queue, e.running = e.queue[1:], append(e.running, next)
+	if _, wasTried := e.unresolvedFronts[next.front]; !wasTried {
+		e.unresolvedFronts[next.front] = e.startCount
+		e.startCount++
+	}
 	ctx, next.cancel = context.WithCancel(ctx)
 	e.nextStart.Reset(connectStagger)
 	report := func(report event) {
@@ -127,6 +134,10 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		}
 		if err == nil {
 			e.transport.promoteFront(current.front, e.request != nil)
+			e.reportOvertakenFronts(current.front)
+			if e.request != nil {
+				e.transport.options.OnResult(current.front.route.baseURL, true)
+			}
 			return true
 		}
 		if err.Stage != StageRequest || errors.Is(err, errTimeout) || !e.queueRedial(current) {
@@ -158,6 +169,8 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 func (e *exchange) recordFailure(failed *attempt, err *FrontError) {
 	e.transport.options.Logger.Debug("front_failed", "front", err.Name, "stage", string(err.Stage), "error", err.Err)
 	e.transport.demoteFront(failed.front)
+	e.transport.options.OnResult(failed.front.route.baseURL, false)
+	delete(e.unresolvedFronts, failed.front)
 	if errors.Is(err, errTimeout) && failed.reusedConnection != nil {
 		failed.front.retireStaleConnections(failed.reusedConnection)
 	}
@@ -180,4 +193,15 @@ func (e *exchange) abandonAttempts(cause error) error {
 	}
 	e.failure.Cause = cause
 	return &e.failure
+}
+
+// reportOvertakenFronts counts as failed the fronts that were tried before winner
+// and are still silent, which is how a blackhole looks.
+func (e *exchange) reportOvertakenFronts(winner *front) {
+	for silent, startIndex := range e.unresolvedFronts {
+		if startIndex < e.unresolvedFronts[winner] {
+			e.transport.demoteFront(silent)
+			e.transport.options.OnResult(silent.route.baseURL, false)
+		}
+	}
 }

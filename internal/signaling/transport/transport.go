@@ -9,6 +9,7 @@ package transport
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"net/url"
 	"os"
@@ -43,6 +44,9 @@ type Options struct {
 	StateDirectory string
 	// Logger gets one debug line for each failed front. Nil discards.
 	Logger *slog.Logger
+	// OnResult, if set, is told of each valid reply and each failure of a front,
+	// by its URL in the directory. signaling.Client.CountFrontResult fits.
+	OnResult func(frontURL string, isSuccess bool)
 	// DialContext opens TCP connections. Nil means a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -95,13 +99,16 @@ func NewClient(store *directory.Store, options Options) *Transport {
 // lets a front hold each request for a long poll.
 func NewRelay(store *directory.Store, options Options) *Transport {
 	t := newTransport(store, options, func(f directory.Front) route { return route{baseURL: f.RelayURL} })
-	t.hedgeDelay, t.replyTimeout = relayReplyTimeout, relayReplyTimeout
+	t.hedgeDelay, t.replyTimeout = math.MaxInt64, relayReplyTimeout
 	return t
 }
 
 func newTransport(store *directory.Store, options Options, getRoute func(directory.Front) route) *Transport {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.OnResult == nil {
+		options.OnResult = func(string, bool) {}
 	}
 	if options.DialContext == nil {
 		options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive()}).DialContext

@@ -1,0 +1,201 @@
+package transport
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+const testBrokerHost = "broker.example"
+
+// testNetwork has fronts on in-memory connections, so that tests run on
+// synctest's clock and can assert exact delays.
+type testNetwork struct {
+	t           *testing.T
+	certificate tls.Certificate
+	fronts      map[string]*testFront
+	directory   directory.Directory
+}
+
+// testFront is a net.Listener. By default it echoes the request's body.
+type testFront struct {
+	accepted                chan net.Conn
+	closed                  chan struct{}
+	handler                 atomic.Pointer[http.HandlerFunc]
+	lastHello               atomic.Pointer[tls.ClientHelloInfo]
+	dialCount, requestCount atomic.Int64
+	dialDelay               atomic.Int64
+	// epoch increases when the existing connections start to drop every byte.
+	epoch atomic.Int64
+}
+
+func (f *testFront) Accept() (net.Conn, error) {
+	select {
+	case conn := <-f.accepted:
+		return conn, nil
+	case <-f.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (f *testFront) Close() error { close(f.closed); return nil }
+
+func (f *testFront) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (f *testFront) setHandler(handler http.HandlerFunc) { f.handler.Store(&handler) }
+
+func echoBody(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	_, _ = writer.Write(body)
+}
+
+func delayEcho(delay time.Duration) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		select {
+		case <-time.After(delay):
+			_, _ = writer.Write(body)
+		case <-request.Context().Done():
+		}
+	}
+}
+
+// newCertificate returns a self-signed certificate for *.front.example that is
+// valid for 90 days from notBefore.
+func newCertificate(t *testing.T, notBefore time.Time) tls.Certificate {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	template := &x509.Certificate{DNSNames: []string{"*.front.example"}, NotBefore: notBefore, NotAfter: notBefore.AddDate(0, 0, 90)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+}
+
+func newTestNetwork(t *testing.T, notBefore time.Time) *testNetwork {
+	n := &testNetwork{t: t, certificate: newCertificate(t, notBefore), fronts: map[string]*testFront{}}
+	n.directory.WebRoot = n.certificate.Certificate[0]
+	return n
+}
+
+// addFront lists https://name in the directory; protocol is h2 or http/1.1.
+func (n *testNetwork) addFront(name, protocol string) *testFront {
+	front := &testFront{accepted: make(chan net.Conn), closed: make(chan struct{})}
+	front.setHandler(echoBody)
+	n.fronts[name+":443"] = front
+	n.directory.Fronts = append(n.directory.Fronts, directory.Front{URL: "https://" + name, Host: testBrokerHost, RelayURL: "https://" + name})
+	server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		front.requestCount.Add(1)
+		(*front.handler.Load())(writer, request)
+	}), slog.New(slog.DiscardHandler))
+	tlsConfig := &tls.Config{NextProtos: []string{protocol}, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		front.lastHello.Store(hello)
+		return &n.certificate, nil
+	}}
+	go func() { _ = server.Serve(tls.NewListener(front, tlsConfig)) }()
+	n.t.Cleanup(func() {
+		_ = server.Close()
+		// Lets every timer of the test's goroutines expire.
+		time.Sleep(time.Hour)
+	})
+	return front
+}
+
+func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	front := n.fronts[address]
+	front.dialCount.Add(1)
+	select {
+	case <-time.After(time.Duration(front.dialDelay.Load())):
+	case <-ctx.Done():
+		return nil, &net.OpError{Op: "dial", Source: &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)}, Err: ctx.Err()}
+	}
+	clientEnd, clientWire := net.Pipe()
+	serverEnd, serverWire := net.Pipe()
+	epoch := front.epoch.Load()
+	isAlive := func() bool { return front.epoch.Load() == epoch }
+	go forwardBytes(serverWire, clientWire, isAlive)
+	go forwardBytes(clientWire, serverWire, isAlive)
+	select {
+	case front.accepted <- serverEnd:
+		return clientEnd, nil
+	case <-front.closed:
+		return nil, errors.Join(net.ErrClosed, clientEnd.Close(), serverEnd.Close())
+	}
+}
+
+// forwardBytes buffers like a socket, so that no write blocks while it holds a mutex.
+func forwardBytes(destination, source net.Conn, isAlive func() bool) {
+	chunks := make(chan []byte, 1024)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for chunk := range chunks {
+			_, _ = destination.Write(chunk)
+		}
+	})
+	for {
+		chunk := make([]byte, 4096)
+		size, err := source.Read(chunk)
+		if err != nil {
+			break
+		}
+		if isAlive() {
+			chunks <- chunk[:size]
+		}
+	}
+	close(chunks)
+	writer.Wait()
+	if isAlive() {
+		_ = destination.Close()
+	}
+}
+
+func (n *testNetwork) newTransport(constructor func(*directory.Store, Options) *Transport, stateDirectory string) *Transport {
+	store := directory.NewStore(&directory.Link{Bootstrap: &n.directory}, nil, nil)
+	transport := constructor(store, Options{StateDirectory: stateDirectory, DialContext: n.dial})
+	n.t.Cleanup(func() { _ = transport.Close() })
+	return transport
+}
+
+// postNonce accepts only an echo of a new random body.
+func postNonce(ctx context.Context, transport *Transport) error {
+	nonce := rand.Text()
+	return transport.Post(ctx, "/v1/client", []byte(nonce), func(reply []byte) error {
+		if string(reply) != nonce {
+			return errors.New("not the reply to this request")
+		}
+		return nil
+	})
+}
+
+func expectSuccessAfter(t *testing.T, transport *Transport, expected time.Duration) {
+	t.Helper()
+	startTime := time.Now()
+	if err := postNonce(t.Context(), transport); err != nil {
+		t.Fatal(err)
+	}
+	if elapsed := time.Since(startTime); elapsed != expected {
+		t.Errorf("Post took %v, expected %v", elapsed, expected)
+	}
+}
+
+func expectCount(t *testing.T, name string, counter *atomic.Int64, expected int64) {
+	t.Helper()
+	if actual := counter.Load(); actual != expected {
+		t.Errorf("%s: got %d, expected %d", name, actual, expected)
+	}
+}
