@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/bridge"
+)
 
 func newBridgeCommand() *cobra.Command {
-	return &cobra.Command{Use: "bridge"}
+	return newRoleCommand("bridge", "Run a bridge node, which owns sessions and dials their destinations", bridge.DefaultConfig(), bridge.Run)
 }

@@ -68,13 +68,9 @@ func ReadPreamble(carrier io.Reader) (Preamble, error) {
 	return preamble, nil
 }
 
-// WriteRefusal answers a preamble with status instead of a TLS handshake.
-func WriteRefusal(carrier io.Writer, status Status) error {
-	_, err := carrier.Write(marshalReply(status))
-	return err
-}
-
-func marshalReply(status Status) []byte {
+// MarshalReply encodes the answer to a preamble. Server.Accept sends the accepting
+// one; any other status is sent instead of a TLS handshake.
+func MarshalReply(status Status) []byte {
 	reply, _ := marshalClearMessage(func(builder *cryptobyte.Builder) { builder.AddUint8(uint8(status)) }) // One byte always fits.
 	return reply
 }

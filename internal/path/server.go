@@ -56,7 +56,7 @@ func (c *ServerConn) WriteVerdict(status Status) error {
 // Accept runs the handshake on a carrier whose preamble has been read, and reads
 // the request. The caller bounds its duration and closes carrier on failure.
 func (s *Server) Accept(carrier net.Conn) (*ServerConn, Request, error) {
-	transport := &handshakeConn{Conn: carrier, isBuffering: true, pending: marshalReply(StatusAccepted)}
+	transport := &handshakeConn{Conn: carrier, isBuffering: true, pending: MarshalReply(StatusAccepted)}
 	conn := tls.Server(transport, s.config)
 	if err := conn.Handshake(); err != nil {
 		return nil, Request{}, fmt.Errorf("path handshake: %w", err)

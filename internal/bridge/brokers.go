@@ -1,0 +1,44 @@
+package bridge
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+// tokenKeys caches the keys of one secret, which changes when a node is revoked.
+type tokenKeys struct {
+	*token.Keys
+	secret [32]byte
+}
+
+func (n *node) getTokenKeys() *tokenKeys {
+	secret := n.member.View().BridgeSecret
+	cached := n.tokenKeys.Load()
+	if cached != nil && cached.secret == secret {
+		return cached
+	}
+	derived := &tokenKeys{token.NewKeys(secret), secret}
+	n.tokenKeys.Store(derived)
+	return derived
+}
+
+// admitToken counts one more carrier against the match that encodedToken names.
+func (n *node) admitToken(encodedToken []byte) (*matchEntry, refusal) {
+	now := time.Now()
+	match, err := n.getTokenKeys().VerifyMatchToken(encodedToken, now)
+	if err != nil {
+		return nil, refusalInvalidToken
+	}
+	entry := n.matches.acquireCarrier(match.ID, now)
+	if entry == nil {
+		return nil, refusalTokenLimit
+	}
+	return entry, refusalNone
+}
+
+func (n *node) getLoad() feedback.Load {
+	return feedback.Load{SessionCount: n.sessions.countSessions(), IsDraining: n.getAdmissionStatus() != path.StatusAccepted}
+}

@@ -1,0 +1,52 @@
+package bridge
+
+import (
+	"runtime/metrics"
+	"sync/atomic"
+)
+
+// Work is refused in order of its value, so that a full node still lets its
+// existing sessions resume. Each value is a percentage of descriptors or memory.
+const (
+	newSessionThreshold = 80
+	newStreamThreshold  = 90
+	carrierThreshold    = 100
+)
+
+// reservedDescriptors covers listeners, node links, files, DNS queries and the
+// extra attempts of dials in progress.
+const reservedDescriptors = 512
+
+// capacity tracks the descriptors and memory that admission depends on.
+type capacity struct {
+	descriptorLimit, memoryLimit int64
+	// descriptorCount counts relays' connections and destination sockets.
+	descriptorCount atomic.Int64
+	memoryBytes     atomic.Int64
+}
+
+func newCapacity(openFileLimit, memoryLimit int64) *capacity {
+	return &capacity{descriptorLimit: openFileLimit - min(reservedDescriptors, openFileLimit/4), memoryLimit: memoryLimit}
+}
+
+// getUsedPercent returns the use of the scarcer resource.
+func (c *capacity) getUsedPercent() int {
+	return int(max(100*c.descriptorCount.Load()/c.descriptorLimit, 100*c.memoryBytes.Load()/c.memoryLimit))
+}
+
+// acquireDescriptor counts one more descriptor, which the caller releases
+// whatever the result, and reports whether use was below threshold.
+func (c *capacity) acquireDescriptor(threshold int) (isAdmitted bool) {
+	isAdmitted = c.getUsedPercent() < threshold
+	c.descriptorCount.Add(1)
+	return isAdmitted
+}
+
+func (c *capacity) releaseDescriptor() { c.descriptorCount.Add(-1) }
+
+// sampleMemory ignores garbage, which the runtime's memory limit makes it collect.
+func (c *capacity) sampleMemory() {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	c.memoryBytes.Store(int64(samples[0].Value.Uint64() + samples[1].Value.Uint64()))
+}

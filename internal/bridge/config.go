@@ -1,0 +1,95 @@
+package bridge
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/bridge/exit"
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+// Config configures a bridge node.
+type Config struct {
+	config.Common
+	Listen      string               `toml:"listen" help:"host:port for relays' WebSockets over TLS"`
+	PlainListen string               `toml:"plain_listen" help:"host:port for WebSockets without TLS, behind a reverse proxy"`
+	LinkListen  string               `toml:"link_listen" help:"host:port for links from other nodes"`
+	TLS         httpserver.TLSConfig `toml:"tls"`
+
+	AllowDestinations []netip.Prefix `toml:"allow_destinations" help:"CIDR prefixes that streams may reach although they are private or hold cluster nodes"`
+	DenyPorts         []uint16       `toml:"deny_ports" help:"destination ports that are refused"`
+	DenyListFile      string         `toml:"deny_list_file" help:"file of refused domains, ranges and ports, reloaded when it changes"`
+	ExitAddresses     []netip.Addr   `toml:"exit_addresses" help:"local addresses to dial destinations from, at most one for each IP version"`
+	UpstreamProxy     string         `toml:"upstream_proxy" help:"socks5://[user:password@]host:port that makes every destination connection"`
+
+	DrainTimeout     config.Duration `toml:"drain_timeout" help:"how long streams may run after SIGTERM"`
+	MaxSessions      int             `toml:"max_sessions" help:"sessions that this node owns at once"`
+	MemoryLimitMiB   int             `toml:"memory_limit_mib" help:"memory for the process; new sessions and streams are refused before it is reached"`
+	SessionStreams   int             `toml:"session_streams" help:"concurrent streams in one session"`
+	SessionDialRate  int             `toml:"session_dial_rate" help:"new streams per second in one session"`
+	SessionMemoryMiB int             `toml:"session_memory_mib" help:"buffers of one session in each direction, beyond 64 KiB per stream"`
+}
+
+// DefaultConfig returns the settings for a host with 8 GiB of memory.
+func DefaultConfig() Config {
+	return Config{
+		DenyPorts:        []uint16{25},
+		DrainTimeout:     config.Duration(10 * time.Minute),
+		MaxSessions:      25_000,
+		MemoryLimitMiB:   6144,
+		SessionStreams:   1024,
+		SessionDialRate:  200,
+		SessionMemoryMiB: 32,
+	}
+}
+
+// Validate returns an error that names the invalid key.
+func (c Config) Validate() error {
+	if c.StateDirectory == "" {
+		return errors.New("state_directory: set it to this node's directory from `pathfrost init`")
+	}
+	for _, limit := range []struct {
+		key            string
+		value, minimum int
+	}{
+		{"max_sessions", c.MaxSessions, 1}, {"memory_limit_mib", c.MemoryLimitMiB, 64}, {"session_streams", c.SessionStreams, 1},
+		{"session_dial_rate", c.SessionDialRate, 1}, {"session_memory_mib", c.SessionMemoryMiB, 1},
+	} {
+		if limit.value < limit.minimum {
+			return fmt.Errorf("%s: %d is below the minimum of %d", limit.key, limit.value, limit.minimum)
+		}
+	}
+	if c.DrainTimeout < 0 {
+		return fmt.Errorf("drain_timeout: %v is negative", c.DrainTimeout)
+	}
+	_, exitErr := c.getExitConfig()
+	return errors.Join(c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen), exitErr)
+}
+
+func (c Config) getServerOptions() httpserver.Options {
+	return httpserver.Options{Listen: c.Listen, PlainListen: c.PlainListen, TLS: c.TLS, StateDirectory: c.StateDirectory}
+}
+
+func (c Config) getExitConfig() (exit.Config, error) {
+	result := exit.Config{AllowedPrefixes: c.AllowDestinations, DeniedPorts: c.DenyPorts, SourceAddresses: c.ExitAddresses}
+	if sources := c.ExitAddresses; len(sources) > 2 || (len(sources) == 2 && sources[0].Is4() == sources[1].Is4()) {
+		return result, errors.New("exit_addresses: expected at most one IPv4 and one IPv6 address")
+	}
+	if c.UpstreamProxy == "" {
+		return result, nil
+	}
+	if len(c.ExitAddresses) > 0 {
+		return result, errors.New("exit_addresses: it has no effect with upstream_proxy; set only one of them")
+	}
+	upstream, err := url.Parse(c.UpstreamProxy)
+	if err != nil || upstream.Scheme != "socks5" || upstream.Hostname() == "" || upstream.Port() == "" {
+		// The value may hold a password.
+		return result, errors.New("upstream_proxy: expected socks5://[user:password@]host:port")
+	}
+	result.Upstream = upstream
+	return result, nil
+}

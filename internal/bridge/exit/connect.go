@@ -1,0 +1,144 @@
+package exit
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"pathfrost.org/pathfrost/internal/splice"
+)
+
+const (
+	// attemptDelay is RFC 8305's delay before trying the next address.
+	attemptDelay = 250 * time.Millisecond
+	// MaxAttempts bounds the sockets of one dial.
+	MaxAttempts = 4
+	// keepAlivePeriod detects a vanished destination at little cost per idle stream.
+	keepAlivePeriod = time.Minute
+)
+
+var (
+	errNoSourceAddress     = errors.New("no exit address has the destination's IP version")
+	errUpstreamUnreachable = errors.New("the upstream proxy is unreachable")
+)
+
+// connector opens sockets, directly or through an upstream proxy.
+type connector struct {
+	sourceAddresses []netip.Addr
+	upstream        *url.URL
+}
+
+func (c connector) connect(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+	if c.upstream != nil {
+		return c.connectThroughUpstream(ctx, target)
+	}
+	dialer := net.Dialer{KeepAlive: keepAlivePeriod}
+	if len(c.sourceAddresses) > 0 {
+		index := slices.IndexFunc(c.sourceAddresses, func(source netip.Addr) bool { return source.Is4() == target.Addr().Is4() })
+		if index < 0 {
+			return nil, errNoSourceAddress
+		}
+		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: c.sourceAddresses[index].AsSlice()}, deferPortChoice
+	}
+	return dialResetting(ctx, &dialer, target.String())
+}
+
+func dialResetting(ctx context.Context, dialer *net.Dialer, address string) (*net.TCPConn, error) {
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	socket := conn.(*net.TCPConn)
+	if err := splice.ResetOnClose(socket); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// connectThroughUpstream gives the proxy the checked address, never the name.
+func (c connector) connectThroughUpstream(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+	socket, err := dialResetting(ctx, &net.Dialer{KeepAlive: keepAlivePeriod}, c.upstream.Host)
+	if err != nil {
+		return nil, errors.Join(errUpstreamUnreachable, err)
+	}
+	dialer, err := proxy.FromURL(c.upstream, openSocket{socket})
+	if err == nil {
+		_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", target.String())
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// openSocket makes the SOCKS5 library negotiate on a socket that the caller keeps.
+type openSocket struct{ socket *net.TCPConn }
+
+func (o openSocket) Dial(string, string) (net.Conn, error) { return o.socket, nil }
+
+// raceTargets tries targets in the manner of RFC 8305 and returns the first to connect.
+func raceTargets(ctx context.Context, targets []netip.AddrPort, connect func(context.Context, netip.AddrPort) (*net.TCPConn, error)) (*net.TCPConn, netip.AddrPort, error) {
+	targets = interleaveFamilies(targets)
+	targets = targets[:min(len(targets), MaxAttempts)]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		socket *net.TCPConn
+		target netip.AddrPort
+		err    error
+	}
+	attempts := make(chan attempt)
+	var lastErr error
+	for pendingCount := 0; pendingCount > 0 || len(targets) > 0; {
+		var delay <-chan time.Time
+		if len(targets) > 0 {
+			go func(target netip.AddrPort) {
+				socket, err := connect(ctx, target)
+				select {
+				case attempts <- attempt{socket, target, err}:
+				case <-ctx.Done():
+					if err == nil {
+						_ = socket.Close()
+					}
+				}
+			}(targets[0])
+			targets, delay = targets[1:], time.After(attemptDelay)
+			pendingCount++
+		}
+		select {
+		case result := <-attempts:
+			if result.err == nil {
+				return result.socket, result.target, nil
+			}
+			pendingCount--
+			// A refusal says more than a missing route for the other IP version.
+			if lastErr == nil || !errors.Is(classifyError(lastErr), ErrRefused) {
+				lastErr = result.err
+			}
+		case <-delay:
+		case <-ctx.Done():
+			return nil, netip.AddrPort{}, ctx.Err()
+		}
+	}
+	return nil, netip.AddrPort{}, lastErr
+}
+
+// interleaveFamilies alternates IP versions, starting with that of the first target.
+func interleaveFamilies(targets []netip.AddrPort) []netip.AddrPort {
+	ordered := slices.Clone(targets)
+	for index := 1; index < len(ordered); index++ {
+		differs := func(target netip.AddrPort) bool { return target.Addr().Is4() != ordered[index-1].Addr().Is4() }
+		if offset := slices.IndexFunc(ordered[index:], differs); offset > 0 {
+			ordered[index], ordered[index+offset] = ordered[index+offset], ordered[index]
+		}
+	}
+	return ordered
+}

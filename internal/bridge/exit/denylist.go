@@ -1,0 +1,132 @@
+package exit
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/idna"
+
+	"pathfrost.org/pathfrost/internal/netpolicy"
+)
+
+// DenyList is the operator's list of refused destinations. It is immutable once
+// parsed, and the zero value denies nothing.
+type DenyList struct {
+	domains  map[string]struct{}
+	prefixes map[netip.Prefix]struct{}
+	// prefixLengths lists the distinct lengths in prefixes, so that a lookup costs
+	// one map access per length however long the list is.
+	prefixLengths []int
+	portRanges    [][2]uint16
+}
+
+// ParseDenyList parses one entry per line: a domain (with its subdomains), an IP
+// address, a CIDR prefix, "port N" or "port N-M". "#" starts a comment. An error
+// gives the line number but not the entry, which is a destination.
+func ParseDenyList(text string) (*DenyList, error) {
+	list := &DenyList{domains: map[string]struct{}{}, prefixes: map[netip.Prefix]struct{}{}}
+	for index, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if err := list.addEntry(strings.Fields(line)); err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+	}
+	return list, nil
+}
+
+// CountEntries returns the number of distinct entries.
+func (l *DenyList) CountEntries() int { return len(l.domains) + len(l.prefixes) + len(l.portRanges) }
+
+func (l *DenyList) addEntry(fields []string) error {
+	switch {
+	case len(fields) == 0:
+		return nil
+	case len(fields) == 2 && fields[0] == "port":
+		return l.addPortRange(fields[1])
+	case len(fields) > 1 || fields[0] == "port":
+		return errors.New(`expected one domain, address or CIDR prefix, or "port N" or "port N-M"`)
+	}
+	if address, err := netip.ParseAddr(fields[0]); err == nil {
+		l.addPrefix(netip.PrefixFrom(address.WithZone(""), address.BitLen()))
+		return nil
+	}
+	if prefix, err := netip.ParsePrefix(fields[0]); err == nil {
+		l.addPrefix(prefix)
+		return nil
+	}
+	domain, err := idna.ToASCII(strings.ToLower(strings.TrimPrefix(fields[0], "*.")))
+	domain, isValid := normalizeDomain(domain)
+	// A numeric last label is a mistyped address or port, which would deny nothing.
+	lastLabel := domain[strings.LastIndexByte(domain, '.')+1:]
+	if err != nil || !isValid || strings.Trim(lastLabel, "0123456789-") == "" {
+		return errors.New(`the entry is not a domain, an IP address, a CIDR prefix or "port N"`)
+	}
+	l.domains[domain] = struct{}{}
+	return nil
+}
+
+func (l *DenyList) addPortRange(text string) error {
+	firstText, lastText, isRange := strings.Cut(text, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, firstErr := strconv.ParseUint(firstText, 10, 16)
+	last, lastErr := strconv.ParseUint(lastText, 10, 16)
+	if firstErr != nil || lastErr != nil || first > last {
+		return errors.New("expected a port from 0 to 65535, or an ascending range of them")
+	}
+	l.portRanges = append(l.portRanges, [2]uint16{uint16(first), uint16(last)})
+	return nil
+}
+
+func (l *DenyList) addPrefix(prefix netip.Prefix) {
+	const mappedPrefixLength = 96
+	if prefix.Addr().Is4In6() && prefix.Bits() >= mappedPrefixLength {
+		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mappedPrefixLength)
+	}
+	l.prefixes[prefix.Masked()] = struct{}{}
+	if !slices.Contains(l.prefixLengths, prefix.Bits()) {
+		l.prefixLengths = append(l.prefixLengths, prefix.Bits())
+	}
+}
+
+func (l *DenyList) containsPort(port uint16) bool {
+	return slices.ContainsFunc(l.portRanges, func(bounds [2]uint16) bool { return bounds[0] <= port && port <= bounds[1] })
+}
+
+// containsDomain takes a result of normalizeDomain.
+func (l *DenyList) containsDomain(domain string) bool {
+	for ; domain != ""; _, domain, _ = strings.Cut(domain, ".") {
+		if _, found := l.domains[domain]; found {
+			return true
+		}
+	}
+	return false
+}
+
+// containsAddress matches address and the IPv4 address that it embeds.
+func (l *DenyList) containsAddress(address netip.Addr) bool {
+	for _, form := range []netip.Addr{address, netpolicy.Normalize(address)} {
+		for _, length := range l.prefixLengths {
+			prefix, _ := form.Prefix(length) // An invalid length gives the zero Prefix, which is never listed.
+			if _, found := l.prefixes[prefix]; found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// normalizeDomain lowers the case of an ASCII name and removes its final dot.
+func normalizeDomain(name string) (domain string, isValid bool) {
+	const maxDomainLength = 253
+	name = strings.TrimSuffix(name, ".")
+	hasInvalidCharacter := strings.ContainsFunc(name, func(character rune) bool {
+		return !strings.ContainsRune("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.", character)
+	})
+	return strings.ToLower(name), !hasInvalidCharacter && len(name) <= maxDomainLength && !slices.Contains(strings.Split(name, "."), "")
+}

@@ -1,0 +1,206 @@
+// Package exit connects streams to their destinations. It resolves names itself
+// and applies its policy to each address just before dialing that same address,
+// so DNS rebinding cannot bypass it. No error of this package names a destination.
+package exit
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/netpolicy"
+)
+
+// dialTimeout bounds resolving and connecting together. It covers four SYN
+// retransmissions.
+const dialTimeout = 20 * time.Second
+
+// The errors of Exit.Dial.
+var (
+	ErrDenied       = errors.New("the exit policy denies the destination")
+	ErrNameNotFound = errors.New("the destination's name does not resolve")
+	ErrRefused      = errors.New("the destination refused the connection")
+	ErrUnreachable  = errors.New("the destination is unreachable")
+	ErrTimeout      = errors.New("the destination did not answer in time")
+)
+
+// Config configures an Exit. The zero value dials public addresses directly.
+type Config struct {
+	// AllowedPrefixes are exceptions to the default refusal of non-public
+	// addresses and of the cluster's nodes.
+	AllowedPrefixes []netip.Prefix
+	DeniedPorts     []uint16
+	// SourceAddresses, if any, are the only local addresses that are dialed from.
+	SourceAddresses []netip.Addr
+	// Upstream, if set, is the socks5:// proxy that makes every connection.
+	Upstream *url.URL
+
+	// Resolve and Connect replace the system's resolver and dialer when set.
+	Resolve func(ctx context.Context, domain string) ([]netip.Addr, error)
+	Connect func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error)
+}
+
+// Exit dials destinations. It is safe for concurrent use.
+type Exit struct {
+	config Config
+	policy atomic.Pointer[policy]
+
+	// mutex guards connections and orders changes of policy.
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+}
+
+// Connection is an open destination socket, which resets when it is closed.
+type Connection struct {
+	Socket *net.TCPConn
+
+	exit   *Exit
+	domain string
+	target netip.AddrPort
+}
+
+// Release must be called once Socket is closed.
+func (c *Connection) Release() {
+	c.exit.mutex.Lock()
+	defer c.exit.mutex.Unlock()
+	delete(c.exit.connections, c)
+}
+
+// New returns an Exit with an empty deny list and no own nodes.
+func New(config Config) *Exit {
+	if config.Resolve == nil {
+		config.Resolve = ResolveDomain
+	}
+	if config.Connect == nil {
+		config.Connect = connector{config.SourceAddresses, config.Upstream}.connect
+	}
+	exit := &Exit{config: config, connections: map[*Connection]struct{}{}}
+	exit.policy.Store(&policy{allowedPrefixes: config.AllowedPrefixes, deniedPorts: config.DeniedPorts, denyList: &DenyList{}})
+	return exit
+}
+
+// ResolveDomain asks the system's name servers with Go's resolver, which holds no
+// thread during a query.
+func ResolveDomain(ctx context.Context, domain string) ([]netip.Addr, error) {
+	if strings.Contains(domain, ".") {
+		domain += "." // A rooted name skips the host's search list.
+	}
+	return (&net.Resolver{PreferGo: true}).LookupNetIP(ctx, "ip", domain)
+}
+
+// SetDenyList replaces the deny list, and resets the open connections that it denies.
+func (e *Exit) SetDenyList(list *DenyList) {
+	e.updatePolicy(func(next *policy) { next.denyList = list })
+}
+
+// SetOwnNodes replaces the cluster's addresses.
+func (e *Exit) SetOwnNodes(nodes OwnNodes) {
+	var normalized OwnNodes
+	for _, address := range nodes.Addresses {
+		normalized.Addresses = append(normalized.Addresses, netpolicy.Normalize(address))
+	}
+	for _, listener := range nodes.PrivateListeners {
+		normalized.PrivateListeners = append(normalized.PrivateListeners, netip.AddrPortFrom(netpolicy.Normalize(listener.Addr()), listener.Port()))
+	}
+	e.updatePolicy(func(next *policy) { next.ownNodes = normalized })
+}
+
+func (e *Exit) updatePolicy(edit func(*policy)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	next := *e.policy.Load()
+	edit(&next)
+	e.policy.Store(&next)
+	for connection := range e.connections {
+		if !connection.isAllowedBy(&next) {
+			_ = connection.Socket.Close()
+		}
+	}
+}
+
+func (c *Connection) isAllowedBy(current *policy) bool {
+	return current.allowsName(c.domain, c.target.Port()) && current.allowsAddress(c.target)
+}
+
+// Dial connects to a "host:port" destination. It returns one of this package's errors.
+func (e *Exit) Dial(ctx context.Context, destination string) (*Connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	domain, targets, err := e.resolveTargets(ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	socket, target, err := raceTargets(ctx, targets, e.config.Connect)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	connection := &Connection{Socket: socket, exit: e, domain: domain, target: target}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	// The policy may have changed during the dial.
+	if !connection.isAllowedBy(e.policy.Load()) {
+		_ = socket.Close()
+		return nil, ErrDenied
+	}
+	e.connections[connection] = struct{}{}
+	return connection, nil
+}
+
+// resolveTargets returns the addresses of destination that the policy allows.
+func (e *Exit) resolveTargets(ctx context.Context, destination string) (domain string, targets []netip.AddrPort, err error) {
+	host, portText, splitErr := net.SplitHostPort(destination)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil {
+		return "", nil, ErrNameNotFound
+	}
+	literal, literalErr := netip.ParseAddr(host)
+	if literalErr != nil {
+		var isValid bool
+		if domain, isValid = normalizeDomain(host); !isValid {
+			return "", nil, ErrNameNotFound
+		}
+	}
+	if !e.policy.Load().allowsName(domain, uint16(port)) {
+		return "", nil, ErrDenied
+	}
+	addresses := []netip.Addr{literal}
+	if domain != "" {
+		if addresses, err = e.config.Resolve(ctx, domain); err != nil {
+			return "", nil, classifyError(err)
+		}
+	}
+	current := e.policy.Load()
+	for _, address := range addresses {
+		if target := netip.AddrPortFrom(address.Unmap(), uint16(port)); current.allowsAddress(target) && !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	}
+	if len(targets) == 0 {
+		return "", nil, ErrDenied
+	}
+	return domain, targets, nil
+}
+
+// classifyError discards the text of err, which names the destination.
+func classifyError(err error) error {
+	var netError net.Error
+	var dnsError *net.DNSError
+	switch {
+	case errors.As(err, &netError) && netError.Timeout():
+		return ErrTimeout
+	case errors.As(err, &dnsError):
+		return ErrNameNotFound
+	// The SOCKS5 library reports reply codes only as text, and Windows has its own errno.
+	case strings.Contains(err.Error(), "refused") && !errors.Is(err, errUpstreamUnreachable):
+		return ErrRefused
+	}
+	return ErrUnreachable
+}

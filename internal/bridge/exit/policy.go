@@ -1,0 +1,42 @@
+package exit
+
+import (
+	"net/netip"
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/netpolicy"
+)
+
+// OwnNodes holds the cluster's addresses, which streams must not reach.
+type OwnNodes struct {
+	// Addresses are denied on every port unless Config.AllowedPrefixes covers them.
+	Addresses []netip.Addr
+	// PrivateListeners, such as node links and metrics, are always denied.
+	PrivateListeners []netip.AddrPort
+}
+
+// policy decides which destinations may be dialed. It is immutable.
+type policy struct {
+	allowedPrefixes []netip.Prefix
+	deniedPorts     []uint16
+	denyList        *DenyList
+	ownNodes        OwnNodes
+}
+
+// allowsName makes the checks that need no DNS query. domain is empty for a literal address.
+func (p *policy) allowsName(domain string, port uint16) bool {
+	return port != 0 && !slices.Contains(p.deniedPorts, port) && !p.denyList.containsPort(port) && !p.denyList.containsDomain(domain)
+}
+
+// allowsAddress checks the address that is about to be dialed.
+func (p *policy) allowsAddress(target netip.AddrPort) bool {
+	address, embedded := target.Addr(), netpolicy.Normalize(target.Addr())
+	if address.Zone() != "" || p.denyList.containsAddress(address) || slices.Contains(p.ownNodes.PrivateListeners, netip.AddrPortFrom(embedded, target.Port())) {
+		return false
+	}
+	// An exception covers only the form in which the operator wrote it.
+	if slices.ContainsFunc(p.allowedPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
+		return true
+	}
+	return netpolicy.IsPublic(address) && !slices.Contains(p.ownNodes.Addresses, embedded)
+}

@@ -1,0 +1,161 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// LinksPerPeer spreads one peer's channels, so that a lost packet delays a
+	// quarter of them and encryption can use four cores.
+	LinksPerPeer = 4
+	// dialTimeout allows one SYN retransmission before "owner unreachable".
+	dialTimeout = 3 * time.Second
+	// redialDelay makes the carriers for a dead node fail at once, without a dial each.
+	redialDelay = 250 * time.Millisecond
+)
+
+// The errors of Forwarder.Open.
+var (
+	ErrUnreachable = errors.New("the bridge node is unreachable")
+	ErrNoSessions  = errors.New("the bridge node takes no new sessions")
+)
+
+// Options configures a Forwarder. All fields are required.
+type Options struct {
+	// Dial opens an authenticated connection to the named node.
+	Dial func(ctx context.Context, nodeName string) (net.Conn, error)
+	// HandleChannel takes ownership of a channel that a peer opened. It must not
+	// block or retain header.
+	HandleChannel func(channel *Channel, header []byte)
+	// TakesSessions reports whether this node takes new sessions.
+	TakesSessions func() bool
+	Budget        *Budget
+}
+
+// Forwarder holds one node's links. It is safe for concurrent use.
+type Forwarder struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	// mutex guards peers and the fields of each peer.
+	mutex sync.Mutex
+	peers map[string]*peer
+}
+
+type peer struct {
+	links     []*link
+	nextIndex int
+	// dialed is non-nil during a dial and is closed at its end.
+	dialed       chan struct{}
+	lastFailTime time.Time
+}
+
+// New returns a Forwarder that dials links when they are first needed.
+func New(options Options) *Forwarder {
+	forwarder := &Forwarder{options: options, peers: map[string]*peer{}}
+	forwarder.ctx, forwarder.cancel = context.WithCancel(context.Background())
+	return forwarder
+}
+
+// ServeLink serves a link that a peer dialed, until it fails or is closed.
+func (f *Forwarder) ServeLink(conn net.Conn) { newLink(conn, &f.options, true).run() }
+
+// Close closes the dialed links and waits for them.
+func (f *Forwarder) Close() {
+	f.mutex.Lock()
+	f.cancel()
+	f.mutex.Unlock()
+	f.workers.Wait()
+}
+
+// Open starts a channel to the named node, which the caller has checked to be a
+// member. Once a link exists it costs no round trip.
+func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool) (*Channel, error) {
+	chosen, dialed := f.chooseLink(nodeName)
+	if chosen == nil && dialed != nil {
+		<-dialed
+		chosen, _ = f.chooseLink(nodeName)
+	}
+	if chosen == nil {
+		return nil, ErrUnreachable
+	}
+	if isNewSession && !chosen.peerTakesSessions.Load() {
+		return nil, ErrNoSessions
+	}
+	channel, err := chosen.openChannel(header)
+	if err != nil {
+		return nil, ErrUnreachable
+	}
+	return channel, nil
+}
+
+// chooseLink returns the next link, if any, and starts a dial if links are missing.
+func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	target := f.peers[nodeName]
+	if target == nil {
+		target = &peer{}
+		f.peers[nodeName] = target
+	}
+	liveLinks := target.links[:0]
+	for _, candidate := range target.links {
+		select {
+		case <-candidate.done:
+		default:
+			liveLinks = append(liveLinks, candidate)
+		}
+	}
+	target.links = liveLinks
+	if len(liveLinks) < LinksPerPeer && target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
+		target.dialed = make(chan struct{})
+		f.workers.Go(func() { f.addLink(nodeName, target) })
+	}
+	if len(liveLinks) > 0 {
+		target.nextIndex = (target.nextIndex + 1) % len(liveLinks)
+		chosen = liveLinks[target.nextIndex]
+	}
+	return chosen, target.dialed
+}
+
+func (f *Forwarder) addLink(nodeName string, target *peer) {
+	added := f.dialLink(nodeName)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if added != nil {
+		target.links = append(target.links, added)
+	} else {
+		target.lastFailTime = time.Now()
+	}
+	close(target.dialed)
+	target.dialed = nil
+}
+
+// dialLink returns a link whose peer has sent its status, or nil.
+func (f *Forwarder) dialLink(nodeName string) *link {
+	ctx, cancel := context.WithTimeout(f.ctx, dialTimeout)
+	defer cancel()
+	conn, err := f.options.Dial(ctx, nodeName)
+	if err != nil {
+		return nil
+	}
+	dialed := newLink(conn, &f.options, false)
+	f.workers.Go(func() {
+		defer context.AfterFunc(f.ctx, func() { closeAbruptly(conn) })()
+		dialed.run()
+	})
+	select {
+	case <-dialed.ready:
+		return dialed
+	case <-dialed.done:
+	case <-ctx.Done():
+		closeAbruptly(conn)
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package bridge
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pathfrost.org/pathfrost/internal/path"
+)
+
+// refusal is the reason that a carrier did not become a path.
+type refusal string
+
+const (
+	refusalNone             refusal = ""
+	refusalNoToken          refusal = "no_token"
+	refusalInvalidToken     refusal = "invalid_token"
+	refusalTokenLimit       refusal = "token_limit"
+	refusalNoPreamble       refusal = "no_preamble" // usually a match whose ICE failed
+	refusalMalformed        refusal = "malformed"
+	refusalVersion          refusal = "version"
+	refusalOwnerUnreachable refusal = "owner_unreachable"
+	refusalDraining         refusal = "draining"
+	refusalOverloaded       refusal = "overloaded"
+	refusalHandshake        refusal = "handshake"
+	refusalUnknownSession   refusal = "unknown_session"
+	refusalPathLimit        refusal = "path_limit"
+)
+
+func getRefusal(status path.Status) refusal {
+	switch status {
+	case path.StatusUnsupportedVersion:
+		return refusalVersion
+	case path.StatusOwnerUnreachable:
+		return refusalOwnerUnreachable
+	case path.StatusDraining:
+		return refusalDraining
+	case path.StatusOverloaded:
+		return refusalOverloaded
+	case path.StatusUnknownSession:
+		return refusalUnknownSession
+	default:
+		return refusalHandshake
+	}
+}
+
+// nodeMetrics has only fixed label values, so it can hold no address or destination.
+type nodeMetrics struct {
+	carriers, paths, denyListEntries, denyListInvalid                   prometheus.Gauge
+	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected prometheus.Counter
+	routes, refusals, dials, sessionsEnded                              *prometheus.CounterVec
+}
+
+func (m *nodeMetrics) countRefusal(reason refusal) { m.refusals.WithLabelValues(string(reason)).Inc() }
+
+func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("pathfrost_bridge_", registry))
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newVector := func(name, help, label string, initialValues ...string) *prometheus.CounterVec {
+		vector := factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+		for _, value := range initialValues {
+			vector.WithLabelValues(value)
+		}
+		return vector
+	}
+	addGaugeFunc := func(name, help string, getValue func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGaugeFunc("sessions", "Sessions that this node owns.", func() int64 { return int64(n.sessions.countSessions()) })
+	addGaugeFunc("streams", "Streams that are dialing or open.", n.streamCount.Load)
+	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.getLoadPercent()) })
+	addGaugeFunc("buffer_bytes", "Bytes in stream buffers and forwarding queues.", func() int64 { return n.bufferBudget.UsedBytes() + n.forwardBudget.GetUsedBytes() })
+	addGaugeFunc("draining", "1 after SIGTERM.", func() int64 {
+		if n.drainDeadline.Load() != nil {
+			return 1
+		}
+		return 0
+	})
+	payload := newVector("payload_bytes_total", "Stream bytes, each counted once.", "direction")
+	return &nodeMetrics{
+		carriers:        newGauge("carriers", "Relays' open WebSockets."),
+		paths:           newGauge("paths", "Paths of this node's sessions."),
+		denyListEntries: newGauge("deny_list_entries", "Entries of the deny list in force."),
+		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded."),
+		sessionsCreated: newCounter("sessions_created_total", "Sessions created."),
+		sparesClosed:    newCounter("spares_closed_total", "Matches closed because relays were scarce."),
+		reinjected:      newCounter("reinjected_bytes_total", "Bytes sent again because their path was late or lost."),
+		sentBytes:       payload.WithLabelValues("download"),
+		receivedBytes:   payload.WithLabelValues("upload"),
+		routes:          newVector("carriers_total", "Carriers by route.", "route", "direct", "forwarded", "received"),
+		refusals: newVector("carrier_refusals_total", "Carriers that did not become paths.", "reason",
+			string(refusalInvalidToken), string(refusalOwnerUnreachable), string(refusalOverloaded)),
+		dials:         newVector("dials_total", "Streams by the result of their dial.", "result", "connected", "denied", "limit"),
+		sessionsEnded: newVector("sessions_ended_total", "Sessions ended.", "reason", "closed", "timeout"),
+	}
+}

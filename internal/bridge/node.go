@@ -1,0 +1,244 @@
+// Package bridge is the bridge role. A node accepts relays' carriers (ingress.go),
+// forwards each to the node that owns its session (package forward), and as an
+// owner runs sessions (owner.go, session.go) and dials their streams (package exit).
+package bridge
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/bridge/exit"
+	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/carrier/ws"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+const (
+	// maintenanceInterval is how often every session is visited.
+	maintenanceInterval = time.Second
+	// drainPollInterval is how soon a drained node notices that it is empty.
+	drainPollInterval = 50 * time.Millisecond
+	// resetTimeout bounds the wait for broken streams to reset their sockets.
+	// The end of the process resets the rest.
+	resetTimeout = 6 * time.Second
+	// The shares of memory_limit_mib for stream buffers and for forwarding queues.
+	bufferBudgetDivisor  = 4
+	forwardBudgetDivisor = 16
+)
+
+// node is one running bridge.
+type node struct {
+	config     Config
+	member     *cluster.Member
+	telemetry  *telemetry.Telemetry
+	logger     *slog.Logger
+	metrics    *nodeMetrics
+	pathServer *path.Server
+	forwarder  *forward.Forwarder
+	exit       *exit.Exit
+	resolve    func(ctx context.Context, domain string) ([]netip.Addr, error)
+	sessions   *sessionTable
+	matches    *matchTable
+	reporter   *feedback.Reporter
+	tokenKeys  atomic.Pointer[tokenKeys]
+
+	capacity      *capacity
+	bufferBudget  *session.MemoryBudget
+	forwardBudget *forward.Budget
+	streamCount   atomic.Int64
+
+	// drainDeadline is nil until the node drains.
+	drainDeadline atomic.Pointer[time.Time]
+	// ctx ends after the drain, and closes every carrier.
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+// Run serves as a bridge node until ctx ends, and then drains.
+func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
+	exitConfig, err := config.getExitConfig()
+	if err != nil {
+		return err
+	}
+	for _, address := range config.ExitAddresses {
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+		if err != nil {
+			return fmt.Errorf("exit_addresses: %w", err)
+		}
+		_ = socket.Close()
+	}
+	openFileLimit, err := getOpenFileLimit()
+	if err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	member, err := cluster.Open(config.StateDirectory, roleTelemetry.Logger)
+	if err != nil {
+		return err
+	}
+	if role := member.View().Self.Role; role != cluster.RoleBridge {
+		return fmt.Errorf("state_directory: node %s is a %s, not a bridge", member.Name(), role)
+	}
+	linkListener, err := net.Listen("tcp", config.LinkListen)
+	if err != nil {
+		return fmt.Errorf("link_listen: %w", err)
+	}
+	defer linkListener.Close()
+	n := newNode(config, member, roleTelemetry, exitConfig, openFileLimit)
+	server, err := n.listen()
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	debug.SetMemoryLimit(n.capacity.memoryLimit)
+	return n.serve(ctx, server, linkListener)
+}
+
+func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Telemetry, exitConfig exit.Config, openFileLimit int64) *node {
+	if exitConfig.Resolve == nil {
+		exitConfig.Resolve = exit.ResolveDomain
+	}
+	memoryLimit := int64(config.MemoryLimitMiB) << 20
+	n := &node{
+		config: config, member: member, telemetry: roleTelemetry, logger: roleTelemetry.Logger,
+		pathServer: path.NewServer(member.Name(), member.PrivateKey()),
+		exit:       exit.New(exitConfig), resolve: exitConfig.Resolve,
+		sessions: newSessionTable(), matches: newMatchTable(),
+		capacity:      newCapacity(openFileLimit, memoryLimit),
+		bufferBudget:  session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
+		forwardBudget: &forward.Budget{LimitBytes: memoryLimit / forwardBudgetDivisor},
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.metrics = newMetrics(roleTelemetry.Registry, n)
+	n.reporter = feedback.NewReporter(member, n.getLoad)
+	n.forwarder = forward.New(forward.Options{
+		Dial: func(ctx context.Context, nodeName string) (net.Conn, error) {
+			return member.Dial(ctx, nodeName, forward.Protocol)
+		},
+		HandleChannel: n.acceptChannel,
+		TakesSessions: func() bool { return n.getAdmissionStatus() == path.StatusAccepted },
+		Budget:        n.forwardBudget,
+	})
+	return n
+}
+
+func (n *node) listen() (*httpserver.Server, error) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+ws.Path, n.acceptWebSocket)
+	server, err := httpserver.Listen(n.config.getServerOptions(), mux, n.logger)
+	if err == nil {
+		server.HTTP.ConnState = n.countConnection
+	}
+	return server, err
+}
+
+// serve runs the node until drainSignal ends or a listener fails.
+func (n *node) serve(drainSignal context.Context, server *httpserver.Server, linkListener net.Listener) error {
+	defer n.forwarder.Close()
+	defer n.stop()
+	viewChanged := n.member.Changed()
+	watcher := &exitPolicyWatcher{node: n, resolved: map[string][]netip.Addr{}}
+	if err := watcher.reloadDenyList(); err != nil {
+		return err
+	}
+	watcher.updateOwnNodes(drainSignal)
+
+	group, ctx := errgroup.WithContext(n.ctx)
+	group.Go(func() error { return server.Serve(ctx) })
+	group.Go(func() error {
+		return n.member.Serve(ctx, linkListener, map[string]cluster.Handler{
+			forward.Protocol:       n.serveForwardLink,
+			cluster.StatusProtocol: cluster.NewStatusHandler(n.telemetry.WriteMetrics),
+		})
+	})
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { watcher.run(ctx, viewChanged) })
+	workers.Go(func() { n.reporter.Run(ctx) })
+	workers.Go(func() { n.runMaintenance(ctx) })
+	n.telemetry.SetReady(true)
+	n.logger.Info("bridge is ready", "name", n.member.Name(), "descriptor_limit", n.capacity.descriptorLimit)
+
+	select {
+	case <-drainSignal.Done():
+		n.drainSessions(ctx)
+	case <-ctx.Done():
+	}
+	n.closeSessions()
+	n.stop()
+	return group.Wait()
+}
+
+func (n *node) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		n.capacity.sampleMemory()
+		n.sessions.expireTombstones(now)
+		n.matches.expireEntries(now)
+		pathCount, scarcity := 0, n.reporter.GetScarcity()
+		for _, owned := range n.sessions.listSessions() {
+			pathCount += owned.maintain(now, scarcity)
+		}
+		n.metrics.paths.Set(float64(pathCount))
+	}
+}
+
+// getLoadPercent is 100 where the node stops taking sessions.
+func (n *node) getLoadPercent() int {
+	return max(100*n.sessions.countSessions()/n.config.MaxSessions, 100*n.capacity.getUsedPercent()/newSessionThreshold)
+}
+
+// drainSessions keeps serving carriers and streams, since a client may need a
+// new path to finish, until the last session ends or drain_timeout passes.
+func (n *node) drainSessions(ctx context.Context) {
+	deadline := time.Now().Add(time.Duration(n.config.DrainTimeout))
+	n.drainDeadline.Store(&deadline)
+	n.telemetry.SetReady(false)
+	n.logger.Info("draining; a second signal stops at once", "session_count", n.sessions.countSessions(), "timeout", n.config.DrainTimeout.String())
+	for _, owned := range n.sessions.listSessions() {
+		owned.sendUpdates(time.Now())
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	n.waitUntilEmpty(ctx)
+}
+
+// closeSessions breaks the remaining sessions, which resets their streams at both ends.
+func (n *node) closeSessions() {
+	n.sessions.stopCreating()
+	var closers sync.WaitGroup
+	for _, owned := range n.sessions.listSessions() {
+		closers.Go(func() { _ = owned.session.Close() })
+	}
+	closers.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
+	defer cancel()
+	n.waitUntilEmpty(ctx)
+}
+
+func (n *node) waitUntilEmpty(ctx context.Context) {
+	for ctx.Err() == nil && (n.sessions.countSessions() > 0 || n.streamCount.Load() > 0) {
+		time.Sleep(drainPollInterval)
+	}
+}

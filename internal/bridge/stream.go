@@ -1,0 +1,76 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/bridge/exit"
+	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/splice"
+)
+
+// dialBurstDuration is both the burst of a session's dial limiter, as time at its
+// rate, and the longest that a stream waits for the limiter before it is refused.
+const dialBurstDuration = 5 * time.Second
+
+var errStreamLimit = errors.New("a stream limit was reached")
+
+// serveStream connects one stream to its destination.
+func (s *ownedSession) serveStream(stream *session.Stream) {
+	n := s.node
+	n.streamCount.Add(1)
+	isAdmitted := n.capacity.acquireDescriptor(newStreamThreshold)
+	releaseStream := func() {
+		n.capacity.releaseDescriptor()
+		n.streamCount.Add(-1)
+	}
+	connection, err := (*exit.Connection)(nil), errStreamLimit
+	if isAdmitted {
+		connection, err = s.dialDestination(stream)
+	}
+	if err != nil {
+		code, label := classifyDialError(err)
+		if stream.Context().Err() != nil {
+			label = "cancelled"
+		}
+		n.metrics.dials.WithLabelValues(label).Inc()
+		stream.Reject(code)
+		releaseStream()
+		return
+	}
+	n.metrics.dials.WithLabelValues("connected").Inc()
+	// Dialing has grown this goroutine's stack, which an idle stream should not keep.
+	go func() {
+		defer releaseStream()
+		defer connection.Release()
+		_ = stream.Accept() // A failure also fails the splice, which resets the socket.
+		_ = splice.Run(connection.Socket, stream, func() { stream.Reset(session.CodeAborted) })
+	}()
+}
+
+func (s *ownedSession) dialDestination(stream *session.Stream) (*exit.Connection, error) {
+	ctx, cancel := context.WithTimeout(stream.Context(), dialBurstDuration)
+	defer cancel()
+	if s.dialLimiter.Wait(ctx) != nil {
+		return nil, errStreamLimit
+	}
+	return s.node.exit.Dial(stream.Context(), stream.Destination())
+}
+
+// classifyDialError returns the code for the client and the metric's label.
+func classifyDialError(err error) (session.Code, string) {
+	switch {
+	case errors.Is(err, errStreamLimit):
+		return session.CodeLimit, "limit"
+	case errors.Is(err, exit.ErrDenied):
+		return session.CodeDenied, "denied"
+	case errors.Is(err, exit.ErrNameNotFound):
+		return session.CodeNameNotFound, "name_not_found"
+	case errors.Is(err, exit.ErrRefused):
+		return session.CodeRefused, "refused"
+	case errors.Is(err, exit.ErrTimeout):
+		return session.CodeTimeout, "timeout"
+	}
+	return session.CodeHostUnreachable, "unreachable"
+}

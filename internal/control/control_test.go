@@ -1,0 +1,57 @@
+package control
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+)
+
+var sampleMessages = []Message{
+	Hello{DirectoryVersion: 1<<40 + 7, Class: 3},
+	Tickets{[][]byte{{1, 2, 3}, {4}}},
+	Directory{[]byte("signed")},
+	Draining{90 * time.Second},
+	Scarcity{true},
+	Scarcity{false},
+}
+
+func TestMessagesRoundTripAndIgnoreTrailingBytes(t *testing.T) {
+	for _, expected := range sampleMessages {
+		encoded := append(Marshal(expected), 0xff)
+		actual, err := Parse(encoded)
+		clear(encoded)
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("Parse = %v, %v; expected %v", actual, err, expected)
+		}
+	}
+}
+
+func TestParseRejectsTruncatedAndUnknownMessages(t *testing.T) {
+	for _, message := range sampleMessages {
+		encoded := Marshal(message)
+		for size := range encoded {
+			if _, err := Parse(encoded[:size]); err == nil || errors.Is(err, ErrUnknownType) {
+				t.Errorf("%T cut to %d bytes: error is %v", message, size, err)
+			}
+		}
+	}
+	if _, err := Parse([]byte{200}); !errors.Is(err, ErrUnknownType) {
+		t.Errorf("error is %v, expected ErrUnknownType", err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for _, message := range sampleMessages {
+		f.Add(Marshal(message))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		message, err := Parse(encoded)
+		if err != nil {
+			return
+		}
+		if reparsed, err := Parse(Marshal(message)); err != nil || !reflect.DeepEqual(reparsed, message) {
+			t.Fatalf("%v became %v, %v", message, reparsed, err)
+		}
+	})
+}
