@@ -1,0 +1,70 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+const (
+	noNAT       = "none"
+	cgnatPrefix = "cgnat:"
+)
+
+// NAT is a chain of routers from the host outwards: "none", "port",
+// "port+full" or "port+cgnat:sym-random".
+type NAT struct {
+	Routers []network.RouterType
+	// CGNAT is the type of the shared outermost router, if there is one.
+	CGNAT network.RouterType
+	text  string
+}
+
+func (n NAT) String() string { return cmp.Or(n.text, noNAT) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *NAT) UnmarshalText(text []byte) error {
+	if *n = (NAT{text: string(text)}); n.text == noNAT {
+		return nil
+	}
+	for part := range strings.SplitSeq(n.text, "+") {
+		name, isShared := strings.CutPrefix(part, cgnatPrefix)
+		routerType := network.RouterType(name)
+		if n.CGNAT != "" || !slices.Contains(network.ListRouterTypes(), routerType) {
+			return fmt.Errorf(`nat: %q is not "none" or a chain such as "port+cgnat:sym-random" of the types %v`, text, network.ListRouterTypes())
+		}
+		if isShared {
+			n.CGNAT = routerType
+		} else {
+			n.Routers = append(n.Routers, routerType)
+		}
+	}
+	return nil
+}
+
+func (n NAT) hasRouter(types ...network.RouterType) bool {
+	return slices.ContainsFunc(types, func(t network.RouterType) bool { return t == n.CGNAT || slices.Contains(n.Routers, t) })
+}
+
+// GetClass returns the class that a correct measurement gives, which is Unknown
+// only if UDP is blocked.
+func (n NAT) GetClass() nat.Class {
+	switch {
+	case n.hasRouter(network.UDPBlocked):
+		return nat.Unknown
+	case n.hasRouter(network.SymmetricRandom, network.SymmetricSequential):
+		return nat.Symmetric
+	case n.hasRouter(network.PortRestricted, network.PortRandom, network.PortCollision):
+		return nat.PortRestricted
+	}
+	return nat.Open
+}
+
+// CanConnect reports whether the classes of n and peer allow hole punching over IPv4.
+func (n NAT) CanConnect(peer NAT) bool {
+	return n.GetClass() != nat.Unknown && peer.GetClass() != nat.Unknown && nat.IsCompatible(n.GetClass(), peer.GetClass())
+}

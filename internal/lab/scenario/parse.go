@@ -1,0 +1,218 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+)
+
+const (
+	// defaultWarmup lets relays finish their NAT measurement and poll again.
+	defaultWarmup        = 2 * time.Second
+	defaultHostsPerCGNAT = 8
+	// defaultObjectCount is about the number of requests of a light page.
+	defaultObjectCount = 20
+)
+
+// ParseHeader reads the keys that every kind of scenario has, and ignores the rest.
+func ParseHeader(content []byte) (Header, error) {
+	header := Header{Kind: KindNetwork}
+	if err := yaml.Unmarshal(content, &header); err != nil {
+		return header, err
+	}
+	if header.Kind != KindNetwork && header.Kind != KindBroker {
+		return header, fmt.Errorf("kind: %q is neither %s nor %s", header.Kind, KindNetwork, KindBroker)
+	}
+	return header, nil
+}
+
+// Parse reads and validates a network scenario, and fills in its defaults.
+func Parse(content []byte) (*Scenario, error) {
+	s := &Scenario{Warmup: defaultWarmup, Servers: Servers{Brokers: 1, Bridges: 1, Fronts: 1, Probes: 1}}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(s); err != nil {
+		return nil, err
+	}
+	s.setDefaults()
+	return s, s.validate()
+}
+
+func (s *Scenario) setDefaults() {
+	for index := range s.Relays {
+		s.Relays[index].setDefaults(Relay)
+	}
+	for index := range s.Clients {
+		s.Clients[index].setDefaults(Client)
+		for workloadIndex := range s.Clients[index].Traffic {
+			workload := &s.Clients[index].Traffic[workloadIndex]
+			workload.Name = cmp.Or(workload.Name, string(workload.Kind))
+			workload.Count, workload.ObjectCount = cmp.Or(workload.Count, 1), cmp.Or(workload.ObjectCount, defaultObjectCount)
+		}
+	}
+}
+
+func (c *Cohort) setDefaults(role Role) {
+	c.Name, c.HostsPerCGNAT = cmp.Or(c.Name, string(role)), cmp.Or(c.HostsPerCGNAT, defaultHostsPerCGNAT)
+}
+
+// GetNodeName returns the name of a cohort's or server role's node; index starts at 0.
+func GetNodeName(group string, index int) string { return fmt.Sprintf("%s-%d", group, index+1) }
+
+type validator struct {
+	problems []error
+	// targets lists every valid event target, and cohorts those that can have arrivals.
+	targets, cohorts []string
+}
+
+func (v *validator) require(isValid bool, format string, arguments ...any) {
+	if !isValid {
+		v.problems = append(v.problems, fmt.Errorf(format, arguments...))
+	}
+}
+
+func requireOneOf[T comparable](v *validator, key string, values []T, allowed ...T) {
+	for _, value := range values {
+		v.require(slices.Contains(allowed, value), "%s: %#v is not one of %v", key, value, allowed)
+	}
+}
+
+func (v *validator) addGroup(name string, count int) {
+	v.targets = append(v.targets, name)
+	for index := range count {
+		v.targets = append(v.targets, GetNodeName(name, index))
+	}
+}
+
+// maxCohortSize keeps a run within the addresses and processes of one machine.
+const maxCohortSize = 5000
+
+func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
+	isReserved := cohort.Name != string(role) && slices.Contains(v.targets, cohort.Name)
+	v.require(!isReserved && !slices.Contains(v.cohorts, cohort.Name), "%s.name: %q is reserved or already used", key, cohort.Name)
+	v.require(!strings.ContainsAny(cohort.Name, "/. "), "%s.name: %q contains a slash, dot or space", key, cohort.Name)
+	v.require(cohort.Count >= 0 && cohort.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, cohort.Count, maxCohortSize)
+	v.require(cohort.HostsPerCGNAT > 0, "%s.hosts_per_cgnat: %d is not positive", key, cohort.HostsPerCGNAT)
+	requireOneOf(v, key+".class", cohort.Class.ListValues(), MeasuredClass, WrongClass, UnknownClass)
+	v.cohorts = append(v.cohorts, cohort.Name)
+	v.addGroup(cohort.Name, min(cohort.Count, maxCohortSize))
+}
+
+func (v *validator) checkEvent(key string, event Event) {
+	actions := event.Action.ListValues()
+	v.require(len(actions) > 0, "%s.action is missing", key)
+	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, Partition, Censor, Arrive)...)
+	requireOneOf(v, key+".protocol", []string{event.Protocol}, "", "tcp", "udp")
+	v.require(event.Count >= 0 && event.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, event.Count, maxCohortSize)
+	isCensorTarget := slices.Equal(actions, []Action{Censor}) && (event.Target == TargetAll || event.Target == TargetSTUN)
+	v.require(isCensorTarget || slices.Contains(v.targets, event.Target), "%s.target: %q is no role, cohort, node or site", key, event.Target)
+	if slices.Contains(actions, Partition) {
+		v.require(slices.Contains(v.targets, event.Peer), "%s.peer: %q is no role, cohort, node or site", key, event.Peer)
+	}
+	if slices.Contains(actions, Arrive) {
+		v.require(slices.Contains(v.cohorts, event.Target) && event.Count > 0, "%s: arrive needs a cohort as target and a count", key)
+	}
+}
+
+func (s *Scenario) validate() error {
+	v := &validator{targets: []string{TargetActive}}
+	v.require(s.Duration > 0, "duration: a positive value such as 60s is required")
+	v.require(min(s.Servers.Brokers, s.Servers.Bridges, s.Servers.Fronts, s.Servers.Probes) > 0, "servers: every count must be at least 1")
+	for _, role := range ListRoles() {
+		v.addGroup(string(role), min(s.Servers.GetCount(role), maxCohortSize))
+	}
+	for role := range s.Config {
+		requireOneOf(v, "config", []Role{role}, ListRoles()...)
+	}
+	for role := range s.Environment {
+		requireOneOf(v, "environment", []Role{role}, ListRoles()...)
+	}
+	for index, cohort := range s.Relays {
+		key := fmt.Sprintf("relays.%d", index)
+		v.checkCohort(key, Relay, cohort.Cohort)
+		requireOneOf(v, key+".implementation", cohort.Implementation.ListValues(), NativeRelay, "chromium", "firefox")
+		requireOneOf(v, key+".loss", cohort.Loss.ListValues(), ListLossActions()...)
+		for _, capacity := range cohort.Capacity.ListValues() {
+			v.require(capacity >= 1 && capacity <= history.MaxMatchesPerRelay, "%s.capacity: %d is not between 1 and %d", key, capacity, history.MaxMatchesPerRelay)
+		}
+		for _, site := range cohort.Site.ListValues() {
+			v.targets = append(v.targets, SitePrefix+site)
+		}
+	}
+	for index, cohort := range s.Clients {
+		v.checkCohort(fmt.Sprintf("clients.%d", index), Client, cohort.Cohort)
+		for workloadIndex, workload := range cohort.Traffic {
+			key := fmt.Sprintf("clients.%d.traffic.%d", index, workloadIndex)
+			requireOneOf(v, key+".kind", []WorkloadKind{workload.Kind}, Download, Upload, Audio, Chat, Web)
+			v.require(workload.Size.IsSet() || (workload.Kind != Download && workload.Kind != Upload), "%s.size is missing", key)
+			v.require(workload.Count > 0 && workload.ObjectCount > 0, "%s: count and objects must be positive", key)
+		}
+	}
+	for index, event := range s.Timeline {
+		v.checkEvent(fmt.Sprintf("timeline.%d", index), event)
+	}
+	for name, bounds := range s.Expect {
+		v.require(bounds.Min != nil || bounds.Max != nil, "expect.%s: min or max is required", name)
+	}
+	return errors.Join(v.problems...)
+}
+
+// Override applies assignments such as "clients.0.link.loss=1%" to a YAML document.
+// A value is YAML. Missing keys are created, and an index one past the end appends.
+func Override(content []byte, assignments []string) ([]byte, error) {
+	if len(assignments) == 0 {
+		return content, nil // Line numbers in errors stay those of the file.
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil || len(document.Content) == 0 {
+		return nil, cmp.Or(err, errors.New("the scenario is empty"))
+	}
+	for _, assignment := range assignments {
+		path, text, _ := strings.Cut(assignment, "=")
+		var value yaml.Node
+		if err := yaml.Unmarshal([]byte(text), &value); err != nil || len(value.Content) == 0 {
+			return nil, fmt.Errorf("--set %q: expected PATH=VALUE with a YAML value", assignment)
+		}
+		node := document.Content[0]
+		for key := range strings.SplitSeq(path, ".") {
+			if node = findChild(node, key); node == nil {
+				return nil, fmt.Errorf("--set %q: cannot select %q", assignment, key)
+			}
+		}
+		value.Content[0].Anchor = node.Anchor
+		*node = *value.Content[0]
+	}
+	return yaml.Marshal(&document)
+}
+
+func findChild(node *yaml.Node, key string) *yaml.Node {
+	switch node.Kind {
+	case yaml.MappingNode:
+		for index := 0; index < len(node.Content); index += 2 {
+			if node.Content[index].Value == key {
+				return node.Content[index+1]
+			}
+		}
+		node.Content = append(node.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key})
+	case yaml.SequenceNode:
+		index, err := strconv.Atoi(key)
+		if err != nil || index < 0 || index > len(node.Content) {
+			return nil
+		} else if index < len(node.Content) {
+			return node.Content[index]
+		}
+	default:
+		return nil
+	}
+	node.Content = append(node.Content, &yaml.Node{Kind: yaml.MappingNode})
+	return node.Content[len(node.Content)-1]
+}

@@ -1,0 +1,238 @@
+// Package scenario reads the YAML files that describe a lab run. docs/lab.md is
+// the reference for their keys.
+package scenario
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/report"
+)
+
+// Header holds the keys that every kind of scenario has.
+type Header struct {
+	Name string `yaml:"name"`
+	// Kind is KindNetwork, which is the default, or KindBroker.
+	Kind   string              `yaml:"kind"`
+	Seed   uint64              `yaml:"seed"`
+	Expect report.Expectations `yaml:"expect"`
+}
+
+// The kinds of scenario.
+const (
+	KindNetwork = "network"
+	KindBroker  = "broker"
+)
+
+// Role is a role of the pathfrost command.
+type Role string
+
+// The roles that a scenario runs.
+const (
+	Client Role = "client"
+	Relay  Role = "relay"
+	Broker Role = "broker"
+	Bridge Role = "bridge"
+	Front  Role = "front"
+	Probe  Role = "probe"
+)
+
+// ListRoles returns every role, servers first.
+func ListRoles() []Role { return []Role{Bridge, Broker, Probe, Front, Relay, Client} }
+
+// Settings are keys of a role's configuration file.
+type Settings = map[string]any
+
+// Scenario is a run on an emulated network.
+type Scenario struct {
+	Header `yaml:",inline"`
+	// Binary is the path of the pathfrost command.
+	Binary string `yaml:"binary"`
+	// Warmup passes between the relays' first polls and time 0.
+	Warmup time.Duration `yaml:"warmup"`
+	// Duration ends the run, unless all traffic has finished earlier.
+	Duration    time.Duration              `yaml:"duration"`
+	Servers     Servers                    `yaml:"servers"`
+	Config      map[Role]Settings          `yaml:"config"`
+	Environment map[Role]map[string]string `yaml:"environment"`
+	Relays      []RelayCohort              `yaml:"relays"`
+	Clients     []ClientCohort             `yaml:"clients"`
+	Timeline    []Event                    `yaml:"timeline"`
+}
+
+// Servers describes the operator's nodes.
+type Servers struct {
+	Brokers int  `yaml:"brokers"`
+	Bridges int  `yaml:"bridges"`
+	Fronts  int  `yaml:"fronts"`
+	Probes  int  `yaml:"probes"`
+	Link    Link `yaml:"link"`
+}
+
+// GetCount returns the number of nodes of role, which is 0 for clients and relays.
+func (s Servers) GetCount(role Role) int {
+	return map[Role]int{Broker: s.Brokers, Bridge: s.Bridges, Front: s.Fronts, Probe: s.Probes}[role]
+}
+
+// Link is a distribution of access links.
+type Link struct {
+	Delay  Distribution[Time]     `yaml:"delay"`
+	Jitter Distribution[Time]     `yaml:"jitter"`
+	Up     Distribution[Rate]     `yaml:"up"`
+	Down   Distribution[Rate]     `yaml:"down"`
+	Queue  Distribution[Time]     `yaml:"queue"`
+	Loss   Distribution[Fraction] `yaml:"loss"`
+	Burst  Distribution[Time]     `yaml:"burst"`
+}
+
+// Draw returns a link that takes its unset parameters from base.
+func (l Link) Draw(random *rand.Rand, base network.Link) network.Link {
+	return network.Link{
+		Delay: DrawDuration(l.Delay, random, base.Delay), Jitter: DrawDuration(l.Jitter, random, base.Jitter),
+		Up: l.Up.Draw(random, base.Up), Down: l.Down.Draw(random, base.Down), Queue: DrawDuration(l.Queue, random, base.Queue),
+		Loss: l.Loss.Draw(random, base.Loss), Burst: DrawDuration(l.Burst, random, base.Burst),
+	}
+}
+
+// ClassSource says where a node's NAT class comes from.
+type ClassSource string
+
+// The sources of a class.
+const (
+	// MeasuredClass is the product's own measurement, and the default.
+	MeasuredClass ClassSource = "measured"
+	// WrongClass overrides the class with another one.
+	WrongClass ClassSource = "wrong"
+	// UnknownClass prevents the measurement.
+	UnknownClass ClassSource = "unknown"
+)
+
+// Cohort is a group of hosts drawn from the same distributions.
+type Cohort struct {
+	Name          string           `yaml:"name"`
+	Count         int              `yaml:"count"`
+	NAT           Mix[NAT]         `yaml:"nat"`
+	HostsPerCGNAT int              `yaml:"hosts_per_cgnat"`
+	IPv6          Mix[bool]        `yaml:"ipv6"`
+	Class         Mix[ClassSource] `yaml:"class"`
+	Link          Link             `yaml:"link"`
+	Config        Settings         `yaml:"config"`
+}
+
+// RelayCohort is a group of relays.
+type RelayCohort struct {
+	Cohort         `yaml:",inline"`
+	Capacity       Mix[int]    `yaml:"capacity"`
+	Site           Mix[string] `yaml:"site"`
+	Implementation Mix[string] `yaml:"implementation"`
+	// Lifetime, if set, ends each relay with an action drawn from Loss.
+	Lifetime Distribution[Time] `yaml:"lifetime"`
+	Loss     Mix[Action]        `yaml:"loss"`
+	// ReplaceAfter, if set, starts a new relay at a new address after a permanent loss.
+	ReplaceAfter Distribution[Time] `yaml:"replace_after"`
+}
+
+// NativeRelay is the default relay implementation. The others are browser names.
+const NativeRelay = "native"
+
+// ClientCohort is a group of clients.
+type ClientCohort struct {
+	Cohort  `yaml:",inline"`
+	Start   Distribution[Time] `yaml:"start"`
+	Traffic []Workload         `yaml:"traffic"`
+}
+
+// WorkloadKind is a kind of application traffic.
+type WorkloadKind string
+
+// The kinds of workload.
+const (
+	Download WorkloadKind = "download"
+	Upload   WorkloadKind = "upload"
+	Audio    WorkloadKind = "audio"
+	Chat     WorkloadKind = "chat"
+	Web      WorkloadKind = "web"
+)
+
+// Workload is traffic that each client of a cohort runs, beside its other workloads.
+type Workload struct {
+	Kind WorkloadKind `yaml:"kind"`
+	// Name labels the workload's figures. The default is Kind.
+	Name string `yaml:"name"`
+	// Start counts from the launch of the client.
+	Start       Distribution[Time] `yaml:"start"`
+	Size        Distribution[Size] `yaml:"size"`
+	Rate        Distribution[Rate] `yaml:"rate"`
+	Interval    Distribution[Time] `yaml:"interval"`
+	Duration    Distribution[Time] `yaml:"duration"`
+	ObjectCount int                `yaml:"objects"`
+	// Count is the number of runs, Pause apart; Repeat runs it until the end.
+	Count  int                `yaml:"count"`
+	Repeat bool               `yaml:"repeat"`
+	Pause  Distribution[Time] `yaml:"pause"`
+}
+
+// Action is what an Event does to its targets.
+type Action string
+
+// The actions. Those up to FreezeTab are also the kinds of relay loss.
+const (
+	Close         Action = "close"
+	Kill          Action = "kill"
+	Blackhole     Action = "blackhole"
+	Freeze        Action = "freeze"
+	Corrupt       Action = "corrupt"
+	Throttle      Action = "throttle"
+	Navigate      Action = "navigate"
+	FreezeTab     Action = "freeze-tab"
+	ChangeLink    Action = "link"
+	ChangeAddress Action = "change-address"
+	Partition     Action = "partition"
+	Censor        Action = "censor"
+	Arrive        Action = "arrive"
+)
+
+// ListLossActions returns the actions that take a node out of service.
+func ListLossActions() []Action {
+	return []Action{Close, Kill, Blackhole, Freeze, Corrupt, Throttle, Navigate, FreezeTab}
+}
+
+// Targets with a special meaning. Any other target is a role, a cohort, a node or a site.
+const (
+	// TargetAll makes a censor rule apply to every address.
+	TargetAll = "all"
+	// TargetSTUN makes a censor rule apply to the STUN servers.
+	TargetSTUN = "stun"
+	// TargetActive is the relays that carry a client's traffic at the moment.
+	TargetActive = "active"
+	// SitePrefix starts a target that names a relay site.
+	SitePrefix = "site:"
+)
+
+// Event is one entry of the timeline.
+type Event struct {
+	At Distribution[Time] `yaml:"at"`
+	// Every repeats the event until the end of the run.
+	Every Distribution[Time] `yaml:"every"`
+	// For undoes the action after this long.
+	For    Distribution[Time] `yaml:"for"`
+	Action Mix[Action]        `yaml:"action"`
+	Target string             `yaml:"target"`
+	// Count or Share picks some of the target's nodes at random; the default is all.
+	Count int                    `yaml:"count"`
+	Share Distribution[Fraction] `yaml:"share"`
+	// Link holds the changed parameters for ChangeLink.
+	Link Link `yaml:"link"`
+	// Rate is the limit for Throttle and Censor.
+	Rate Distribution[Rate] `yaml:"rate"`
+	// Peer is the target that a Partition makes unreachable; OneWay drops only packets to it.
+	Peer   string `yaml:"peer"`
+	OneWay bool   `yaml:"one_way"`
+	// Protocol, MaxPacketSize and MaxFlowSize refine Censor.
+	Protocol      string             `yaml:"protocol"`
+	MaxPacketSize Distribution[Size] `yaml:"max_packet_size"`
+	MaxFlowSize   Distribution[Size] `yaml:"max_flow_size"`
+	// Undeclared hides the fault from the checker, to test that the checker can fail.
+	Undeclared bool `yaml:"undeclared"`
+}

@@ -1,0 +1,143 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+)
+
+const (
+	bufferSize = 32 << 10
+	// Reads closer together than deliveryResolution are recorded as one delivery.
+	deliveryResolution = time.Millisecond
+)
+
+// flow is one direction of a stream, shared by its sender and its receiver.
+type flow struct {
+	payload payload
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	record    history.Flow
+	sentBytes int64
+	// waitStart is when the receiver last had nothing pending or got a byte;
+	// zero while nothing is pending.
+	waitStart time.Time
+}
+
+// addPending notes that the receiver is owed byteCount more bytes, and returns their offset.
+func (f *flow) addPending(byteCount int) (offset int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.waitStart.IsZero() {
+		f.waitStart = time.Now()
+	}
+	offset = f.sentBytes
+	f.sentBytes += int64(byteCount)
+	return offset
+}
+
+// write sends the next byteCount bytes of the flow.
+func (f *flow) write(writer io.Writer, buffer []byte, byteCount int) error {
+	_, err := writer.Write(f.payload.generate(buffer, f.addPending(byteCount), byteCount))
+	return err
+}
+
+// send writes byteCount bytes in chunks, one per interval. Chunks that a blocked
+// write delays are sent as soon as it returns.
+func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chunkSize int, interval time.Duration) error {
+	buffer := make([]byte, 0, chunkSize+2*signatureSize)
+	for due := time.Now(); byteCount > 0; due = due.Add(interval) {
+		if !Sleep(ctx, time.Until(due)) {
+			return ctx.Err()
+		}
+		size := min(int64(chunkSize), byteCount)
+		if err := f.write(writer, buffer, int(size)); err != nil {
+			return err
+		}
+		byteCount -= size
+	}
+	return nil
+}
+
+// receive verifies the flow until it ends, calling onProgress with the total
+// after each read. An end after ctx is done counts as a cancellation.
+func (f *flow) receive(ctx context.Context, reader io.Reader, onProgress func(receivedBytes int64)) history.Ending {
+	bufferSize := min(bufferSize, f.record.Size+signatureSize)
+	buffer, scratch := make([]byte, bufferSize), make([]byte, bufferSize+2*signatureSize)
+	for offset := int64(0); ; {
+		size, err := reader.Read(buffer)
+		expected := f.payload.generate(scratch, offset, int(min(int64(size), f.record.Size-offset)))
+		validSize := countEqualBytes(buffer[:size], expected)
+		if offset += int64(validSize); validSize > 0 {
+			f.addDelivery(int64(validSize))
+			onProgress(offset)
+		}
+		switch {
+		case validSize < size:
+			return f.finish(history.Mismatched, f.payload.findDisplacement(buffer[validSize:size], offset))
+		case err == nil:
+		case ctx.Err() != nil:
+			return f.finish(history.Cancelled, 0)
+		case errors.Is(err, io.EOF):
+			return f.finish(history.CleanEOF, 0)
+		default:
+			return f.finish(history.Reset, 0)
+		}
+	}
+}
+
+func countEqualBytes(data, expected []byte) int {
+	if bytes.HasPrefix(data, expected) {
+		return len(expected)
+	}
+	count := 0
+	for data[count] == expected[count] {
+		count++
+	}
+	return count
+}
+
+func (f *flow) addDelivery(byteCount int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	f.endWaitLocked(now)
+	if f.record.ReceivedBytes += byteCount; f.record.ReceivedBytes < f.sentBytes {
+		f.waitStart = now
+	}
+	if count := len(f.record.Deliveries); count > 0 && now.Sub(f.record.Deliveries[count-1].Time) < deliveryResolution {
+		f.record.Deliveries[count-1].ByteCount += byteCount
+	} else {
+		f.record.Deliveries = append(f.record.Deliveries, history.Delivery{Time: now, ByteCount: byteCount})
+	}
+}
+
+func (f *flow) endWaitLocked(now time.Time) {
+	if !f.waitStart.IsZero() {
+		f.record.LongestWait, f.waitStart = max(f.record.LongestWait, now.Sub(f.waitStart)), time.Time{}
+	}
+}
+
+func (f *flow) finish(ending history.Ending, displacement int64) history.Ending {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.endWaitLocked(time.Now())
+	f.record.Ending, f.record.Displacement = ending, displacement
+	return ending
+}
+
+// Sleep waits for duration and returns true, or returns false when ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,53 @@
+package traffic
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+)
+
+const (
+	// displacementWindow is how far from its offset a wrong byte is searched for.
+	// It exceeds any send buffer, so skipped and repeated data are recognized.
+	displacementWindow = 16 << 20
+	// signatureSize bytes of payload are unique within the window.
+	signatureSize = 8
+)
+
+// payload is the endless content of one flow: an AES-CTR key stream, so that
+// every byte depends on its flow and offset.
+type payload struct{ block cipher.Block }
+
+func newPayload(streamID uint64, isUpstream bool) payload {
+	var key [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(key[:], streamID)
+	if isUpstream {
+		key[len(key)-1] = 1
+	}
+	block, _ := aes.NewCipher(key[:]) // The key size is valid.
+	return payload{block}
+}
+
+// generate returns size bytes from offset, reusing the memory of buffer.
+func (p payload) generate(buffer []byte, offset int64, size int) []byte {
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
+	skipped := int(offset % aes.BlockSize)
+	buffer = append(buffer[:0], make([]byte, skipped+size)...)
+	cipher.NewCTR(p.block, counter[:]).XORKeyStream(buffer, buffer)
+	return buffer[skipped:]
+}
+
+// findDisplacement returns how far from offset the start of data belongs, or 0.
+func (p payload) findDisplacement(data []byte, offset int64) int64 {
+	if len(data) < signatureSize {
+		return 0
+	}
+	start := max(0, offset-displacementWindow)
+	index := bytes.Index(p.generate(nil, start, 2*displacementWindow), data[:signatureSize])
+	if index < 0 {
+		return 0
+	}
+	return start + int64(index) - offset
+}
