@@ -8,6 +8,7 @@ type CoreState =
   | "broker_unreachable"
   | "udp_blocked"
   | "excluded"
+  | "prefix_full"
   | "daily_limit"
   | "draining"
   | "stopped";
@@ -54,8 +55,8 @@ interface Relay {
   getStatus(): Status;
   setLimits(limits: Limits): void;
   handleNetworkChange(): void;
-  /** Closes every connection before it returns. */
-  stop(): void;
+  /** Closes every connection before it returns the final status. No method may be called afterwards. */
+  stop(): Status;
 }
 
 /** Defined by the core once it runs. Invalid options are returned as an Error. */

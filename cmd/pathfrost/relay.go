@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/relay/native"
+)
 
 func newRelayCommand() *cobra.Command {
-	return &cobra.Command{Use: "relay"}
+	return newRoleCommand("relay [LINK]", "Volunteer this machine as a relay", native.DefaultConfig(), native.Run)
 }

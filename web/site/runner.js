@@ -60,8 +60,7 @@ export class Runner {
     this.#relay = undefined;
     this.#cancellation?.abort();
     this.#cancellation = undefined;
-    relay?.stop();
-    if (relay) writeUsage(relay.getStatus().usage);
+    if (relay) writeUsage(relay.stop().usage);
   }
 
   handleNetworkChange() {

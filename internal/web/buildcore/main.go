@@ -13,6 +13,9 @@ import (
 	"strings"
 )
 
+// timerImport shadows the window's timers in wasm_exec.js; timers.js says why.
+const timerImport = "import { setTimeout, clearTimeout } from \"../timers.js\";\n"
+
 func main() {
 	if len(os.Args) != 2 {
 		fmt.Fprintln(os.Stderr, "usage: buildcore OUTPUT_DIRECTORY")
@@ -45,7 +48,7 @@ func buildCore(outputDirectory string) error {
 	}
 	return errors.Join(
 		os.MkdirAll(outputDirectory, 0o755),
-		os.WriteFile(filepath.Join(outputDirectory, "wasm_exec.js"), runtimeSupport, 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, "wasm_exec.js"), append([]byte(timerImport), runtimeSupport...), 0o644),
 		os.WriteFile(filepath.Join(outputDirectory, "relay.bin"), compressed.Bytes(), 0o644),
 	)
 }

@@ -51,6 +51,7 @@ export default {
     broker_unreachable: { title: "Cannot reach Pathfrost", detail: "You may be offline, or an ad blocker may be in the way. This page keeps trying." },
     udp_blocked: { title: "Your network blocks direct connections", detail: "A firewall, a VPN or a browser setting blocks WebRTC. This page checks again regularly." },
     excluded: { title: "Not used from your location", detail: "The operator does not use volunteers in your country or network, because taking part could put you or others at risk. Nothing is shared." },
+    prefix_full: { title: "Enough volunteers on your network", detail: "Pathfrost limits how many volunteers it uses from one network. This page checks again regularly." },
     daily_limit: { title: "Daily data limit reached", detail: "Thank you. Sharing resumes tomorrow, or when you raise the limit." },
     metered: { title: "Paused to save your data", detail: "You are on mobile data or in data saver mode. Sharing resumes when that changes." },
     unsupported: { title: "This browser cannot share", detail: "Sharing needs WebRTC, WebAssembly and a page served over HTTPS. Try a current Firefox or Chrome." },

@@ -1,0 +1,188 @@
+//go:build linux
+
+// Package browser drives headless Chromium and Firefox, and runs the volunteer
+// page in them as a relay of the lab.
+//
+// The browsers keep their normal background throttling, accept any certificate
+// and contact their vendors at start, so run them only in closed namespaces.
+package browser
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"regexp"
+	"syscall"
+	"time"
+)
+
+// The supported values of Options.Name.
+const (
+	Chromium = "chromium"
+	Firefox  = "firefox"
+)
+
+const (
+	// launchTimeout allows for dozens of browsers that start together.
+	launchTimeout = 90 * time.Second
+	// exitTimeout is how long a browser may take to obey SIGTERM.
+	exitTimeout = 5 * time.Second
+	// pollInterval is the period of Tab.WaitUntil.
+	pollInterval = 50 * time.Millisecond
+)
+
+var endpointPattern = regexp.MustCompile(`listening on (ws://\S+)`)
+
+// Options configures Launch.
+type Options struct {
+	Name string
+	// ProfileDirectory must exist. The caller removes it.
+	ProfileDirectory string
+	// OnConsole receives each console message and uncaught exception of any tab.
+	OnConsole func(text string)
+}
+
+// driver is what differs between the browsers.
+type driver interface {
+	// prepareCommand writes the profile and returns the command line.
+	prepareCommand(profileDirectory string) ([]string, error)
+	connect(ctx context.Context, url string, onConsole func(string)) (*connection, error)
+	openTab(ctx context.Context, c *connection) (tabDriver, error)
+}
+
+// tabDriver is the browser-specific part of a Tab.
+type tabDriver interface {
+	// Navigate returns once the navigation is committed.
+	Navigate(ctx context.Context, url string) error
+	// Close closes the tab as a user would, so pagehide fires.
+	Close(ctx context.Context) error
+	// CallDevTools sends a DevTools command to the tab; only Chromium supports it.
+	CallDevTools(ctx context.Context, method string, parameters Parameters, result any) error
+	// evaluateString evaluates a promise of a string, in the page or its first iframe.
+	evaluateString(ctx context.Context, expression string, isInFrame bool) (string, error)
+}
+
+// Browser is a running browser. It stays in the caller's process group.
+type Browser struct {
+	driver     driver
+	connection *connection
+	command    *exec.Cmd
+	stop       context.CancelFunc
+}
+
+// Launch starts a browser in the caller's network namespace. ctx bounds the start.
+func Launch(ctx context.Context, options Options) (*Browser, error) {
+	selected, isKnown := map[string]driver{Chromium: chromiumDriver{}, Firefox: firefoxDriver{}}[options.Name]
+	if !isKnown {
+		return nil, fmt.Errorf("browser %q is neither %s nor %s", options.Name, Chromium, Firefox)
+	}
+	arguments, err := selected.prepareCommand(options.ProfileDirectory)
+	if err != nil {
+		return nil, err
+	}
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	command := exec.CommandContext(lifetime, arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "HOME="+options.ProfileDirectory)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = exitTimeout
+	browser := &Browser{driver: selected, command: command, stop: stop}
+	output, err := command.StderrPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		stop()
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, stop)()
+	url, err := readEndpoint(output)
+	if err == nil {
+		browser.connection, err = selected.connect(ctx, url, options.OnConsole)
+	}
+	if err != nil {
+		browser.Close()
+		return nil, fmt.Errorf("start %s: %w", options.Name, err)
+	}
+	return browser, nil
+}
+
+// readEndpoint returns the URL that the browser prints, and discards what follows.
+func readEndpoint(output io.Reader) (string, error) {
+	var lastLine string
+	for scanner := bufio.NewScanner(output); scanner.Scan(); {
+		lastLine = scanner.Text()
+		if match := endpointPattern.FindStringSubmatch(lastLine); match != nil {
+			go func() { _, _ = io.Copy(io.Discard, output) }()
+			return match[1], nil
+		}
+	}
+	return "", fmt.Errorf("it exited without a debugging endpoint; last output: %q", lastLine)
+}
+
+// GetPID returns the ID of the browser's main process.
+func (b *Browser) GetPID() int { return b.command.Process.Pid }
+
+// Done is closed when the browser has gone.
+func (b *Browser) Done() <-chan struct{} { return b.connection.done }
+
+// Close ends the browser and waits for it.
+func (b *Browser) Close() {
+	b.stop()
+	_ = b.command.Wait() // It reports the signal that stop sent.
+	if b.connection != nil {
+		_ = b.connection.socket.CloseNow()
+	}
+}
+
+// OpenTab opens url in a new foreground tab, which hides the others.
+func (b *Browser) OpenTab(ctx context.Context, url string) (*Tab, error) {
+	opened, err := b.driver.openTab(ctx, b.connection)
+	if err != nil {
+		return nil, err
+	}
+	return &Tab{tabDriver: opened}, opened.Navigate(ctx, url)
+}
+
+// Tab is one page.
+type Tab struct {
+	tabDriver
+	isInFrame bool
+}
+
+// GetFrame returns a Tab that evaluates in the page's first iframe.
+func (t *Tab) GetFrame() *Tab { return &Tab{tabDriver: t.tabDriver, isInFrame: true} }
+
+// Evaluate awaits a JavaScript expression and decodes its JSON form into result,
+// unless that is nil.
+func (t *Tab) Evaluate(ctx context.Context, expression string, result any) error {
+	encoded, err := t.evaluateString(ctx, "(async () => JSON.stringify((await ("+expression+")) ?? null))()", t.isInFrame)
+	if err != nil || result == nil {
+		return err
+	}
+	return json.Unmarshal([]byte(encoded), result)
+}
+
+// WaitUntil evaluates condition until it is truthy. An exception counts as false.
+func (t *Tab) WaitUntil(ctx context.Context, condition string) error {
+	for {
+		var isTrue bool
+		err := t.Evaluate(ctx, "Boolean("+condition+")", &isTrue)
+		if isTrue {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("wait until %s: %w", condition, errors.Join(context.Cause(ctx), err))
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+// firstClassTimeout is how long the first poll waits for the NAT class. After it
+// the relay polls as Unknown, which only some clients can use, until the class arrives.
+const firstClassTimeout = 800 * time.Millisecond
+
+// startClassifier keeps the NAT class current until ctx ends. It needs the
+// directory, and returns after the first result or firstClassTimeout.
+func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
+	if r.config.NATClass != nat.Unknown {
+		r.setClass(r.config.NATClass, nil, false)
+		return
+	}
+	firstResult, endWait := context.WithTimeout(ctx, firstClassTimeout)
+	defer endWait()
+	hasMapping := false
+	requester := nat.Requester{
+		GetProbes: func() []directory.Endpoint { return r.config.Store.Current().Probes },
+		Post:      r.config.Platform.PostToProbe,
+		Answer: func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error) {
+			answer, descriptor, err := r.answerOffer(ctx, offer)
+			hasMapping = slices.ContainsFunc(descriptor.Candidates, func(c carrier.Candidate) bool { return c.Type == carrier.ServerReflexive })
+			return descriptor, answer, err
+		},
+		OnProof: func(proof *nat.Proof) {
+			r.setClass(proof.Class, proof.Marshal(), false)
+			endWait()
+		},
+		OnError: func(err error) {
+			r.config.OnEvent("nat_classification_failed", "error", err.Error())
+			// Any other failure says nothing about this host, so the class stays.
+			if status, _ := errors.AsType[StatusError](err); status == probeStatusNoPacket && !hasMapping {
+				r.setClass(nat.Unknown, nil, true)
+			} else {
+				r.resumeAfterUDPBlock(hasMapping)
+			}
+			endWait()
+		},
+	}
+	group.Go(func() { requester.Run(ctx, r.retest) })
+	<-firstResult.Done()
+}
+
+const probeStatusNoPacket = 504
+
+func (r *Relay) setClass(class nat.Class, proof []byte, isUDPBlocked bool) {
+	r.signaler.SetClass(class, proof)
+	r.config.OnEvent("nat_classified", "class", class.String())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if class == r.natClass && isUDPBlocked == r.isUDPBlocked {
+		return
+	}
+	r.natClass, r.isUDPBlocked = class, isUDPBlocked
+	// The broker would match the poll that it holds by the old class.
+	if r.brokerState == StateWaiting {
+		r.interruptPoll()
+	}
+	r.config.OnChange()
+}
+
+// resumeAfterUDPBlock ends the pause once STUN works, even if no prober does.
+func (r *Relay) resumeAfterUDPBlock(hasMapping bool) {
+	r.mutex.Lock()
+	isResumed := r.isUDPBlocked && hasMapping
+	r.mutex.Unlock()
+	if isResumed {
+		r.setClass(nat.Unknown, nil, false)
+	}
+}
+
+func (r *Relay) requestRetest() {
+	select {
+	case r.retest <- struct{}{}:
+	default:
+	}
+}

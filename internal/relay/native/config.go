@@ -1,0 +1,53 @@
+package native
+
+import (
+	"errors"
+	"fmt"
+
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+// maxLimitValue keeps a limit within int64 once it is scaled by a million.
+const maxLimitValue = 1e12
+
+// Config is the configuration of `pathfrost relay`.
+type Config struct {
+	config.Common
+	Link                   string    `toml:"link" help:"the deployment's pathfrost:// link"`
+	Capacity               int       `toml:"capacity" help:"clients served at a time, 1 to 4"`
+	MaxMbit                float64   `toml:"max_mbit" help:"bandwidth limit in Mbit/s, both directions of all clients together; 0 for none"`
+	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count if state_directory is set"`
+	Site                   string    `toml:"site" help:"name shared by relays that fail together, such as those of one host"`
+	NATClass               nat.Class `toml:"nat_class" help:"open, port-restricted or symmetric in place of the measured class; brokers must allow unproven classes"`
+	AllowPrivateCandidates bool      `toml:"allow_private_candidates" help:"connect to clients at private and loopback addresses; for demos only"`
+}
+
+// DefaultConfig has full capacity and no other limit: unlike a page, a native
+// relay is installed on purpose, usually on a server.
+func DefaultConfig() Config { return Config{Capacity: relay.MaxCapacity} }
+
+// GetLimits converts the limits to the core's units.
+func (c Config) GetLimits() relay.Limits {
+	return relay.Limits{Capacity: c.Capacity, BitsPerSecond: int64(c.MaxMbit * 1e6), DailyBytes: c.MaxDailyMB * 1e6}
+}
+
+// Validate returns an error that names the invalid key.
+func (c Config) Validate() error {
+	if c.Link == "" {
+		return errors.New("link: pass the pathfrost:// link that the operator published")
+	}
+	if _, err := directory.ParseLink(c.Link); err != nil {
+		return fmt.Errorf("link: %w", err)
+	}
+	const minMbit = relay.MinBitsPerSecond / 1e6
+	if isInRange := c.MaxMbit >= minMbit && c.MaxMbit <= maxLimitValue; !isInRange && c.MaxMbit != 0 {
+		return fmt.Errorf("max_mbit: %g is neither 0 (no limit) nor between %g and %g", c.MaxMbit, minMbit, maxLimitValue)
+	}
+	if c.MaxDailyMB < 0 || c.MaxDailyMB > maxLimitValue {
+		return fmt.Errorf("max_daily_mb: %d is not between 0 (no limit) and %g", c.MaxDailyMB, maxLimitValue)
+	}
+	return c.GetLimits().Validate()
+}

@@ -1,0 +1,102 @@
+package native
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/carrier/ws"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+// errProbeRequest replaces network errors, which contain the volunteer's address.
+var errProbeRequest = errors.New("the HTTPS request failed")
+
+// platform implements relay.Platform with pion and net/http.
+type platform struct {
+	store     *directory.Store
+	rtcConfig rtc.Config
+
+	// mutex guards the cache of the root pool, which is costly to build.
+	mutex     sync.Mutex
+	roots     *x509.CertPool
+	rootsFrom *directory.Directory
+}
+
+func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (relay.Answer, error) {
+	created, err := rtc.NewAnswer(ctx, p.rtcConfig, offer)
+	if err != nil {
+		return nil, err
+	}
+	return answer{created}, nil
+}
+
+type answer struct{ *rtc.Answer }
+
+func (a answer) Connect(ctx context.Context) (relay.ClientHop, error) {
+	conn, err := a.Answer.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(relay.ClientHop), nil
+}
+
+func (p *platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+	roots, err := p.getRoots()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := ws.Dial(ctx, bridge.URL, roots)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// PostToProbe uses the transport directly, so that it follows no redirect.
+func (p *platform) PostToProbe(ctx context.Context, probe directory.Endpoint, path string, body []byte) ([]byte, error) {
+	roots, err := p.getRoots()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, probe.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, errProbeRequest
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return nil, relay.StatusError(response.StatusCode)
+	}
+	reply, err := io.ReadAll(io.LimitReader(response.Body, nat.MaxBodySize))
+	if err != nil {
+		return nil, errProbeRequest
+	}
+	return reply, nil
+}
+
+func (p *platform) getRoots() (_ *x509.CertPool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if current := p.store.Current(); current != p.rootsFrom {
+		if p.roots, err = httpserver.NewRootPool(current.WebRoot); err != nil {
+			return nil, err
+		}
+		p.rootsFrom = current
+	}
+	return p.roots, nil
+}

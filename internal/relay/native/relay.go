@@ -1,0 +1,169 @@
+// Package native runs the relay core as an ordinary process, on pion and net/http.
+package native
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+const (
+	// usageSaveInterval bounds the daily count that a crash forgets.
+	usageSaveInterval = 15 * time.Second
+	// summaryInterval is how often the totals are logged.
+	summaryInterval = time.Hour
+)
+
+// Options replaces parts of the environment, so that thousands of relays can run
+// in one process. The zero value uses the host's network and logs nothing.
+type Options struct {
+	Logger *slog.Logger
+	// Network carries the UDP traffic.
+	Network stunsocket.Network
+	// Transport replaces the connections to the fronts. Relays may share one.
+	Transport signaling.Transport
+	// OnStatus is called, from one goroutine, when the state or the NAT class changes.
+	OnStatus func(relay.Status)
+}
+
+// Relay is the core with a native platform, saved state and a log.
+type Relay struct {
+	*relay.Relay
+	options    Options
+	usageFile  usageFile
+	discoverer *discovery.Discoverer
+	// ownTransport is nil if Options.Transport is set.
+	ownTransport *transport.Transport
+	changed      chan struct{}
+}
+
+// New returns a Relay that does nothing until Run.
+func New(settings Config, options Options) (*Relay, error) {
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	store, err := openStore(settings)
+	if err != nil {
+		return nil, err
+	}
+	r := &Relay{options: options, usageFile: newUsageFile(settings.StateDirectory), changed: make(chan struct{}, 1)}
+	r.discoverer = discovery.New(discovery.Config{
+		GetServers:     func() []string { return store.Current().STUNServers },
+		StateDirectory: settings.StateDirectory, Network: options.Network, Logger: options.Logger,
+	})
+	if options.Transport == nil {
+		r.ownTransport = transport.NewRelay(store, transport.Options{StateDirectory: settings.StateDirectory, Logger: options.Logger})
+		options.Transport = r.ownTransport
+	}
+	r.Relay, err = relay.New(relay.Config{
+		Store: store, Transport: options.Transport,
+		Platform: &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}},
+		Site:     settings.Site, Limits: settings.GetLimits(), Usage: r.usageFile.load(),
+		AllowPrivateCandidates: settings.AllowPrivateCandidates, NATClass: settings.NATClass,
+		OnEvent: options.Logger.Debug,
+		OnChange: func() {
+			select {
+			case r.changed <- struct{}{}:
+			default:
+			}
+		},
+	})
+	return r, err
+}
+
+// Run relays until ctx ends, then drains as relay.Relay.Run does.
+func (r *Relay) Run(ctx context.Context) {
+	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
+	var group sync.WaitGroup
+	group.Go(func() { r.reportStatus(background) })
+	group.Go(func() {
+		r.discoverer.WatchNetwork(background, func() {
+			if r.ownTransport != nil {
+				r.ownTransport.ResetConnections()
+			}
+			r.HandleNetworkChange()
+		})
+	})
+	r.Relay.Run(ctx)
+	stopBackground()
+	group.Wait()
+	if r.ownTransport != nil {
+		_ = r.ownTransport.Close() // Nothing is in flight.
+	}
+}
+
+// reportStatus logs changes and saves the daily count until ctx ends.
+func (r *Relay) reportStatus(ctx context.Context) {
+	saveTicker, summaryTicker := time.NewTicker(usageSaveInterval), time.NewTicker(summaryInterval)
+	defer saveTicker.Stop()
+	defer summaryTicker.Stop()
+	var last relay.Status
+	for isRunning := true; isRunning; {
+		isSaveDue, isSummaryDue := false, false
+		select {
+		case <-r.changed:
+		case <-saveTicker.C:
+			isSaveDue = true
+		case <-summaryTicker.C:
+			isSummaryDue = true
+		case <-ctx.Done():
+			isRunning, isSaveDue = false, true
+		}
+		status := r.GetStatus()
+		if isSaveDue {
+			if err := r.usageFile.save(status.Usage); err != nil {
+				r.options.Logger.Warn("the daily data count was not saved", "error", err)
+			}
+		}
+		isChanged := status.State != last.State || status.NATClass != last.NATClass
+		if isChanged || isSummaryDue {
+			r.options.Logger.Info(describeState(status.State), "nat_class", status.NATClass.String(), "clients", status.ClientCount,
+				"clients_served", status.ServedCount, "megabytes_today", status.Usage.Bytes/1e6)
+		}
+		if isChanged && r.options.OnStatus != nil {
+			r.options.OnStatus(status)
+		}
+		last = status
+	}
+}
+
+func describeState(state relay.State) string {
+	return map[relay.State]string{
+		relay.StateStarting:          "starting",
+		relay.StateWaiting:           "ready, waiting for clients",
+		relay.StateRelaying:          "relaying",
+		relay.StateBrokerUnreachable: "idle: no front reaches a broker; retrying (--log-level debug shows why)",
+		relay.StateUDPBlocked:        "idle: this network blocks UDP; retesting regularly",
+		relay.StateExcluded:          "idle: the operator uses no relays in this country or network",
+		relay.StatePrefixFull:        "idle: this network already has its share of relays",
+		relay.StateDailyLimit:        "idle: the daily data limit is reached; resuming at midnight",
+		relay.StateDraining:          "stopping: waiting for clients to move to other relays",
+		relay.StateStopped:           "stopped",
+	}[state]
+}
+
+// Run is `pathfrost relay`.
+func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetry) error {
+	instance, err := New(settings, Options{Logger: roleTelemetry.Logger, OnStatus: func(status relay.Status) {
+		roleTelemetry.SetReady(status.State == relay.StateWaiting || status.State == relay.StateRelaying)
+	}})
+	if err != nil {
+		return err
+	}
+	registerMetrics(roleTelemetry.Registry, instance.GetStatus)
+	instance.Run(ctx)
+	return nil
+}

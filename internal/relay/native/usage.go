@@ -1,0 +1,44 @@
+package native
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+// usageFile keeps the daily count across restarts. The zero value keeps nothing.
+type usageFile struct {
+	path  string
+	saved relay.Usage
+}
+
+func newUsageFile(stateDirectory string) usageFile {
+	if stateDirectory == "" {
+		return usageFile{}
+	}
+	return usageFile{path: filepath.Join(stateDirectory, "usage.json")}
+}
+
+// load starts from zero if the file is missing or damaged.
+func (f *usageFile) load() relay.Usage {
+	if content, err := os.ReadFile(f.path); err != nil || json.Unmarshal(content, &f.saved) != nil {
+		f.saved = relay.Usage{}
+	}
+	return f.saved
+}
+
+func (f *usageFile) save(usage relay.Usage) error {
+	if f.path == "" || usage == f.saved || usage.Bytes == 0 {
+		return nil
+	}
+	content, err := json.Marshal(usage)
+	if err != nil {
+		return err
+	}
+	f.saved = usage
+	return maybe.WriteFile(f.path, content, 0o600)
+}

@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+)
+
+// Platform is the network stack under the core: pion and net/http natively, the
+// browser's in a page. Each context bounds only its own call.
+type Platform interface {
+	// NewAnswer starts connectivity checks towards the candidates of offer, which
+	// the core has already filtered, and gathers the local candidates.
+	NewAnswer(ctx context.Context, offer carrier.Descriptor) (Answer, error)
+	// DialBridge opens the WebSocket to a bridge of the signed directory.
+	DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error)
+	// PostToProbe returns the body of a successful response from a NAT prober.
+	// Any other response is a StatusError.
+	PostToProbe(ctx context.Context, probe directory.Endpoint, path string, body []byte) ([]byte, error)
+}
+
+// Answer is the relay's end of one peer connection.
+type Answer interface {
+	Descriptor() carrier.Descriptor
+	// Connect waits until the data channel is open.
+	Connect(ctx context.Context) (ClientHop, error)
+	// Close ends the peer connection and its data channel.
+	Close() error
+}
+
+// ClientHop is a data channel.
+type ClientHop interface {
+	carrier.MessageConn
+	// Flush waits until Close would discard no written message. The hop may be
+	// unusable afterwards.
+	Flush(ctx context.Context) error
+}
+
+// StatusError is an HTTP status other than 200.
+type StatusError int
+
+// Error implements error.
+func (e StatusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }

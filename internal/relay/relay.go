@@ -1,0 +1,243 @@
+// Package relay is the core of a volunteer relay: it polls the broker, answers
+// offers and forwards carriers between clients and bridges.
+//
+// The same code runs natively (relay/native) and in web pages (relay/wasm), so it
+// reaches the network only through Platform and signaling.Transport.
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// Config configures a Relay.
+type Config struct {
+	Store     *directory.Store
+	Transport signaling.Transport
+	Platform  Platform
+	// Site is the relay's failure domain; empty for a relay that fails alone.
+	Site   string
+	Limits Limits
+	// Usage is the last saved Status.Usage.
+	Usage Usage
+	// AllowPrivateCandidates permits ICE packets to loopback and private ranges.
+	AllowPrivateCandidates bool
+	// NATClass, unless Unknown, replaces the prober's measurement.
+	NATClass nat.Class
+	// OnEvent, if set, receives debug events with alternating attribute keys and
+	// values, which are strings or ints. It must not block or call the Relay.
+	OnEvent func(name string, attributes ...any)
+	// OnChange, if set, is called when Status may have changed in more than its
+	// byte counts. It must not block or call the Relay.
+	OnChange func()
+}
+
+// signaler is the part of signaling.Relay that tests replace.
+type signaler interface {
+	SetClass(class nat.Class, proof []byte)
+	Register(ctx context.Context) error
+	Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error)
+	PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) ([]signaling.MatchID, error)
+}
+
+// Relay is one relay. Its methods are safe for concurrent use.
+type Relay struct {
+	config    Config
+	signaler  signaler
+	bandwidth bandwidthLimiter
+	// lifetime is the parent of every match's context. Close ends it.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	// matchGroup has one goroutine per slot in use.
+	matchGroup sync.WaitGroup
+	retest     chan struct{}
+
+	// mutex guards the fields below and each match's shared fields.
+	mutex  sync.Mutex
+	limits Limits
+	// matches are the slots in use, oldest first. Only acquireSlot adds one, and
+	// only that match's own goroutine removes it, once.
+	matches []*match
+	// outcomes wait for the next poll.
+	outcomes []signaling.Outcome
+	// interruptPoll ends the poll or the delay in progress.
+	interruptPoll context.CancelFunc
+	// isPollIdle is true unless the broker may be holding a poll with free slots.
+	isPollIdle   bool
+	brokerState  State // StateStarting, StateWaiting or the reason for not polling
+	natClass     nat.Class
+	isUDPBlocked bool
+	isDraining   bool
+	usage        Usage
+	relayedBytes int64
+	servedCount  int
+}
+
+// New returns a Relay that does nothing until Run.
+func New(config Config) (*Relay, error) {
+	if err := config.Limits.Validate(); err != nil {
+		return nil, err
+	}
+	if config.OnEvent == nil {
+		config.OnEvent = func(string, ...any) {}
+	}
+	if config.OnChange == nil {
+		config.OnChange = func() {}
+	}
+	r := &Relay{
+		config:        config,
+		signaler:      signaling.NewRelay(config.Transport, config.Store, config.Site),
+		bandwidth:     newBandwidthLimiter(config.Limits.BitsPerSecond),
+		retest:        make(chan struct{}, 1),
+		limits:        config.Limits,
+		interruptPoll: func() {},
+		brokerState:   StateStarting,
+		usage:         config.Usage,
+	}
+	r.lifetime, r.endLifetime = context.WithCancelCause(context.Background())
+	return r, nil
+}
+
+// Run relays until ctx ends. It then stops polling, announces its exit to every
+// client and returns once they have left, after DrainTimeout at most. Call it once.
+func (r *Relay) Run(ctx context.Context) {
+	defer r.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.lifetime, cancel)()
+	r.config.OnEvent("relay_started", "capacity", r.config.Limits.Capacity)
+
+	var classifier sync.WaitGroup
+	r.runPollLoop(ctx, sync.OnceFunc(func() { r.startClassifier(ctx, &classifier) }))
+
+	r.mutex.Lock()
+	r.isDraining = true
+	r.drainMatchesFrom(0)
+	r.mutex.Unlock()
+	r.config.OnChange()
+	r.matchGroup.Wait()
+	classifier.Wait()
+}
+
+// Close ends every connection at once and makes Run return. It is idempotent.
+func (r *Relay) Close() {
+	r.endLifetime(endStopped)
+	r.config.OnChange()
+}
+
+// SetLimits applies new limits. Matches beyond a lowered capacity are drained.
+func (r *Relay) SetLimits(limits Limits) error {
+	if err := limits.Validate(); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if limits == r.limits {
+		return nil
+	}
+	r.limits = limits
+	r.bandwidth.setRate(limits.BitsPerSecond)
+	r.drainMatchesFrom(limits.Capacity)
+	r.enforceDailyLimit()
+	r.interruptPoll()
+	r.config.OnChange()
+	return nil
+}
+
+// HandleNetworkChange polls anew and measures the NAT class again.
+func (r *Relay) HandleNetworkChange() {
+	r.requestRetest()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.interruptPoll()
+}
+
+// acquireSlot returns nil if the relay cannot take offer. This is the one place
+// that decides P4, whatever the broker sends.
+func (r *Relay) acquireSlot(offer signaling.RelayOffer) *match {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.countFreeSlots() == 0 {
+		return nil
+	}
+	acquired := newMatch(r, offer)
+	r.matches = append(r.matches, acquired)
+	return acquired
+}
+
+func (r *Relay) releaseSlot(released *match) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.matches = slices.DeleteFunc(r.matches, func(m *match) bool { return m == released })
+	// A poll with free slots is left alone: an offer may be on its way.
+	if r.isPollIdle && r.brokerState == StateWaiting {
+		r.interruptPoll()
+	}
+	r.config.OnChange()
+}
+
+// countFreeSlots needs mutex.
+func (r *Relay) countFreeSlots() int {
+	if r.findPauseReason() != "" {
+		return 0
+	}
+	return max(0, r.limits.Capacity-len(r.matches))
+}
+
+// findPauseReason returns the local reason not to take offers, if any. It needs mutex.
+func (r *Relay) findPauseReason() State {
+	r.usage.advanceTo(time.Now())
+	switch {
+	case r.limits.isDailyLimitNear(r.usage):
+		return StateDailyLimit
+	case r.isUDPBlocked:
+		return StateUDPBlocked
+	}
+	return ""
+}
+
+// drainMatchesFrom drains the matches from index on. It needs mutex.
+func (r *Relay) drainMatchesFrom(index int) {
+	for _, m := range r.matches[min(index, len(r.matches)):] {
+		m.startDrain()
+	}
+}
+
+// enforceDailyLimit needs mutex.
+func (r *Relay) enforceDailyLimit() {
+	if r.findPauseReason() == StateDailyLimit {
+		r.drainMatchesFrom(0)
+	}
+}
+
+// addUsage counts byteCount more relayed bytes, unless they would exceed the
+// daily limit.
+func (r *Relay) addUsage(byteCount int64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.usage.advanceTo(time.Now())
+	if r.limits.DailyBytes > 0 && r.usage.Bytes+byteCount > r.limits.DailyBytes {
+		r.usage.Bytes = max(r.usage.Bytes, r.limits.DailyBytes)
+		return endDailyLimit
+	}
+	r.usage.Bytes += byteCount
+	r.relayedBytes += byteCount
+	if r.limits.isDailyLimitNear(r.usage) {
+		r.drainMatchesFrom(0)
+	}
+	return nil
+}
+
+// addOutcome queues a report for the broker, and drops the oldest if none is being delivered.
+func (r *Relay) addOutcome(id signaling.MatchID, result signaling.Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.outcomes = append(r.outcomes, signaling.Outcome{Match: id, Result: result})
+	r.outcomes = r.outcomes[max(0, len(r.outcomes)-signaling.MaxOutcomes):]
+}

@@ -1,0 +1,72 @@
+package relay
+
+import (
+	"cmp"
+
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+// State says what a relay is doing, or why it is idle. The volunteer page has a
+// text for each value.
+type State string
+
+const (
+	// StateStarting lasts until the broker's first reply.
+	StateStarting State = "starting"
+	// StateWaiting means that the relay is in the pool and has no client.
+	StateWaiting State = "waiting"
+	// StateRelaying means that at least one client is connected.
+	StateRelaying State = "relaying"
+	// StateBrokerUnreachable means that requests fail through every front.
+	StateBrokerUnreachable State = "broker_unreachable"
+	// StateUDPBlocked means that neither STUN nor the prober got a UDP packet through.
+	StateUDPBlocked State = "udp_blocked"
+	// StateExcluded means that the operator uses no relay in this country or network.
+	StateExcluded State = "excluded"
+	// StatePrefixFull means that this address prefix already has its share of relays.
+	StatePrefixFull State = "prefix_full"
+	// StateDailyLimit lasts until local midnight or a higher limit.
+	StateDailyLimit State = "daily_limit"
+	// StateDraining means that clients are moving away before the relay stops.
+	StateDraining State = "draining"
+	// StateStopped is final.
+	StateStopped State = "stopped"
+)
+
+// Status is a snapshot of a Relay.
+type Status struct {
+	State    State
+	NATClass nat.Class
+	// MatchCount is the number of slots in use, and ClientCount those among them
+	// whose client has connected.
+	MatchCount, ClientCount int
+	// ServedCount and RelayedBytes count from New.
+	ServedCount  int
+	RelayedBytes int64
+	Usage        Usage
+}
+
+// GetStatus returns the current status.
+func (r *Relay) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	pauseReason := r.findPauseReason()
+	status := Status{
+		State: cmp.Or(pauseReason, r.brokerState), NATClass: r.natClass, MatchCount: len(r.matches),
+		ServedCount: r.servedCount, RelayedBytes: r.relayedBytes, Usage: r.usage,
+	}
+	for _, m := range r.matches {
+		if m.isConnected {
+			status.ClientCount++
+		}
+	}
+	switch {
+	case r.lifetime.Err() != nil:
+		status.State = StateStopped
+	case r.isDraining:
+		status.State = StateDraining
+	case status.ClientCount > 0 && pauseReason != StateDailyLimit:
+		status.State = StateRelaying
+	}
+	return status
+}

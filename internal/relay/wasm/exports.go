@@ -1,0 +1,104 @@
+//go:build js && wasm
+
+package wasm
+
+import (
+	"context"
+	"encoding/base64"
+	"syscall/js"
+
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+// Serve defines startPathfrostRelay, which web/core.d.ts describes, and never returns.
+func Serve() {
+	js.Global().Set("startPathfrostRelay", js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+		handle, err := startRelay(arguments[0])
+		if err != nil {
+			return js.Global().Get("Error").New(err.Error())
+		}
+		return handle
+	}))
+	select {}
+}
+
+func startRelay(options js.Value) (object, error) {
+	link, err := directory.ParseLink(options.Get("link").String())
+	if err != nil {
+		return nil, err
+	}
+	saved, _ := base64.StdEncoding.DecodeString(options.Get("savedDirectory").String()) // NewStore verifies it.
+	store := directory.NewStore(link, saved, func(signed []byte) error {
+		options.Call("saveDirectory", base64.StdEncoding.EncodeToString(signed))
+		return nil
+	})
+	browser := &platform{store: store}
+	config := relay.Config{
+		Store: store, Transport: browser, Platform: browser,
+		Site:                   options.Get("site").String(),
+		Limits:                 readLimits(options.Get("limits")),
+		Usage:                  relay.Usage{Day: options.Get("usage").Get("day").Int(), Bytes: int64(options.Get("usage").Get("bytes").Float())},
+		AllowPrivateCandidates: options.Get("allowPrivateCandidates").Truthy(),
+		OnChange:               func() { options.Call("onChange") },
+	}
+	if onEvent := options.Get("onEvent"); onEvent.Truthy() {
+		config.OnEvent = func(name string, attributes ...any) {
+			fields := object{}
+			for index := 0; index+1 < len(attributes); index += 2 {
+				fields[attributes[index].(string)] = attributes[index+1]
+			}
+			onEvent.Invoke(name, fields)
+		}
+	}
+	core, err := relay.New(config)
+	if err != nil {
+		return nil, err
+	}
+	go core.Run(context.Background())
+	return newHandle(core), nil
+}
+
+// newHandle returns the Relay object of core.d.ts. A call from JavaScript returns
+// only when every goroutine is blocked, so stop has closed the connections by then.
+func newHandle(core *relay.Relay) object {
+	handle := object{}
+	var functions []js.Func
+	define := func(name string, method func(arguments []js.Value) any) {
+		function := js.FuncOf(func(_ js.Value, arguments []js.Value) any { return method(arguments) })
+		handle[name], functions = function, append(functions, function)
+	}
+	define("getStatus", func([]js.Value) any { return formatStatus(core.GetStatus()) })
+	define("setLimits", func(arguments []js.Value) any {
+		_ = core.SetLimits(readLimits(arguments[0])) // Invalid limits leave the old ones in force.
+		return nil
+	})
+	define("handleNetworkChange", func([]js.Value) any {
+		core.HandleNetworkChange()
+		return nil
+	})
+	define("stop", func([]js.Value) any {
+		core.Close()
+		for _, function := range functions {
+			function.Release()
+		}
+		return formatStatus(core.GetStatus())
+	})
+	return handle
+}
+
+func readLimits(limits js.Value) relay.Limits {
+	return relay.Limits{
+		Capacity:      limits.Get("capacity").Int(),
+		BitsPerSecond: int64(limits.Get("bitsPerSecond").Float()),
+		DailyBytes:    int64(limits.Get("dailyBytes").Float()),
+	}
+}
+
+func formatStatus(status relay.Status) object {
+	return object{
+		"state": string(status.State), "natClass": status.NATClass.String(),
+		"clientCount": status.ClientCount, "servedCount": status.ServedCount, "relayedBytes": status.RelayedBytes,
+		"usage": object{"day": status.Usage.Day, "bytes": status.Usage.Bytes},
+	}
+}

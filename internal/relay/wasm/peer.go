@@ -1,0 +1,111 @@
+//go:build js && wasm
+
+package wasm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall/js"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+const (
+	// gatherTimeout ends the wait for STUN before the broker tries another relay.
+	// With UDP blocked, a browser would gather for up to 40 s.
+	gatherTimeout = 800 * time.Millisecond
+	// gatherGracePeriod follows the first STUN response, so that a dual-stack
+	// host can add the other address family.
+	gatherGracePeriod = 20 * time.Millisecond
+	// maxSTUNServers bounds the requests per match; Firefox warns about five.
+	maxSTUNServers = 3
+)
+
+var errICEFailed = errors.New("peer connection failed")
+
+// peer is an RTCPeerConnection with its one data channel.
+type peer struct {
+	connection     js.Value
+	hop            *hop
+	descriptor     carrier.Descriptor
+	removeListener func()
+	closeOnce      sync.Once
+}
+
+// NewAnswer implements relay.Platform.
+func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (relay.Answer, error) {
+	var iceServers []any
+	servers := p.store.Current().STUNServers
+	for _, server := range servers[:min(len(servers), maxSTUNServers)] {
+		iceServers = append(iceServers, object{"urls": "stun:" + server})
+	}
+	var connection, channel js.Value
+	if err := catchException(func() {
+		connection = js.Global().Get("RTCPeerConnection").New(object{"iceServers": iceServers})
+		channel = connection.Call("createDataChannel", "", object{"negotiated": true, "id": 0})
+	}); err != nil {
+		return nil, fmt.Errorf("create peer connection: %w", err)
+	}
+	answer := &peer{connection: connection, hop: newHop(channel)}
+	answer.removeListener = addListener(connection, "connectionstatechange", func(js.Value) {
+		if state := connection.Get("connectionState").String(); state == "failed" || state == "closed" {
+			answer.hop.setClosed(errICEFailed)
+		}
+	})
+	if err := answer.negotiate(ctx, offer); err != nil {
+		return nil, errors.Join(err, answer.Close())
+	}
+	return answer, nil
+}
+
+func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
+	gathering, endGathering := context.WithTimeout(ctx, gatherTimeout)
+	defer endGathering()
+	var candidates []carrier.Candidate
+	defer addListener(p.connection, "icecandidate", func(event js.Value) {
+		value := event.Get("candidate")
+		if value.IsNull() {
+			endGathering()
+		} else if candidate, isUsable := carrier.ParseCandidate(value.Get("candidate").String()); isUsable {
+			candidates = append(candidates, candidate)
+			if candidate.Type == carrier.ServerReflexive {
+				time.AfterFunc(gatherGracePeriod, endGathering)
+			}
+		}
+	})()
+
+	if _, err := awaitCall(ctx, p.connection, "setRemoteDescription", object{"type": "offer", "sdp": offer.FormatSDP(carrier.SDPOffer)}); err != nil {
+		return err
+	}
+	if _, err := awaitCall(ctx, p.connection, "setLocalDescription"); err != nil {
+		return err
+	}
+	descriptor, err := carrier.ParseSDP(p.connection.Get("localDescription").Get("sdp").String())
+	if err != nil {
+		return err
+	}
+	<-gathering.Done()
+	for _, candidate := range candidates {
+		descriptor.AddCandidate(candidate)
+	}
+	p.descriptor = descriptor
+	return context.Cause(ctx)
+}
+
+func (p *peer) Descriptor() carrier.Descriptor { return p.descriptor }
+
+func (p *peer) Connect(ctx context.Context) (relay.ClientHop, error) {
+	return p.hop, p.hop.waitUntilOpen(ctx)
+}
+
+func (p *peer) Close() error {
+	p.closeOnce.Do(func() {
+		p.removeListener()
+		p.connection.Call("close")
+	})
+	return p.hop.Close()
+}

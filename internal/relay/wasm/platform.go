@@ -1,0 +1,94 @@
+//go:build js && wasm
+
+package wasm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall/js"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// frontTimeout covers a held poll and a slow connection setup.
+const frontTimeout = signaling.MaxPollHold + 8*time.Second
+
+// platform implements relay.Platform and signaling.Transport.
+type platform struct {
+	store *directory.Store
+	// frontIndex is the front that is tried first.
+	frontIndex atomic.Int32
+}
+
+func (*platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+	var socket js.Value
+	if err := catchException(func() {
+		socket = js.Global().Get("WebSocket").New(cmp.Or(bridge.BrowserURL, bridge.URL) + carrier.WebSocketPath)
+	}); err != nil {
+		return nil, err
+	}
+	conn := newHop(socket)
+	if err := conn.waitUntilOpen(ctx); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+func (*platform) PostToProbe(ctx context.Context, probe directory.Endpoint, path string, body []byte) ([]byte, error) {
+	return postRequest(ctx, cmp.Or(probe.BrowserURL, probe.URL)+path, body, nat.MaxBodySize)
+}
+
+// Post tries each front once, starting with the last one that worked.
+func (p *platform) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
+	fronts, firstIndex := p.store.Current().Fronts, int(p.frontIndex.Load())
+	failures := []error{errors.New("no front delivered a valid reply")}
+	for offset := range fronts {
+		index := (firstIndex + offset) % len(fronts)
+		frontContext, cancel := context.WithTimeout(ctx, frontTimeout)
+		reply, err := postRequest(frontContext, cmp.Or(fronts[index].BrowserURL, fronts[index].RelayURL)+path, body, signaling.MaxReplySize)
+		cancel()
+		if err == nil {
+			err = validate(reply)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		p.frontIndex.Store(int32(index + 1))
+		failures = append(failures, fmt.Errorf("front %d: %w", index, err))
+	}
+	return errors.Join(failures...)
+}
+
+// postRequest sends no Content-Type, so that the browser needs no CORS preflight,
+// and neither cookies nor a referrer.
+func postRequest(ctx context.Context, url string, body []byte, maxReplySize int) ([]byte, error) {
+	controller := js.Global().Get("AbortController").New()
+	defer controller.Call("abort")
+	response, err := awaitCall(ctx, js.Global(), "fetch", url, object{
+		"method": "POST", "body": newUint8Array(body), "signal": controller.Get("signal"),
+		"credentials": "omit", "referrerPolicy": "no-referrer", "redirect": "error",
+	})
+	if err != nil {
+		return nil, err
+	}
+	if status := response.Get("status").Int(); status != 200 {
+		return nil, relay.StatusError(status)
+	}
+	var reply []byte
+	for reader := response.Get("body").Call("getReader"); len(reply) <= maxReplySize; {
+		chunk, err := awaitCall(ctx, reader, "read")
+		if err != nil || chunk.Get("done").Bool() {
+			return reply, err
+		}
+		reply = append(reply, copyBytes(chunk.Get("value"))...)
+	}
+	return nil, fmt.Errorf("reply exceeds the limit of %d bytes", maxReplySize)
+}
