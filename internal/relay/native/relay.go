@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
-	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/relay"
