@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/clientrole"
+)
 
 func newClientCommand() *cobra.Command {
-	return &cobra.Command{Use: "client"}
+	return newRoleCommand("client [LINK]", "Run a local SOCKS5 and HTTP proxy that connects through volunteer relays", clientrole.DefaultConfig(), clientrole.Run)
 }

@@ -1,0 +1,162 @@
+// Package client opens TCP connections through Pathfrost.
+//
+// A connection delivers every byte in order across any number of relay changes. If
+// no relay can be reached for 60 s it fails with ErrBroken; a truncated connection
+// never ends in io.EOF. A process may run any number of Clients.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/clientstate"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/proxy"
+	"pathfrost.org/pathfrost/internal/rendezvous"
+	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/tunnel"
+)
+
+const (
+	// MaxMatches is the most relays that one session uses at a time.
+	MaxMatches = 4
+	// dialTimeout lets a dial outlast any outage that open connections survive.
+	dialTimeout = session.ResumeWindow + 15*time.Second
+)
+
+// Config configures a Client. Only Link is required.
+type Config struct {
+	// Link is the operator's pathfrost:// link. It may be empty if StateDirectory
+	// holds one.
+	Link string
+	// StateDirectory keeps the link, the operator's newest directory, and the front
+	// and STUN servers that last worked. Empty keeps them in memory only.
+	StateDirectory string
+	// Metered saves data: one relay, and no frame sent twice. A lost relay then
+	// pauses traffic for a few seconds.
+	Metered bool
+	// MaxMatches limits the relays of a session, from 1 to the default, MaxMatches.
+	MaxMatches int
+	// IdleTimeout is how long a relay is kept while no connection is open. The
+	// default is three minutes.
+	IdleTimeout time.Duration
+	// NATClass overrides the measured class: "open", "port-restricted" or "symmetric".
+	NATClass string
+	// AllowPrivateCandidates permits relays at private and loopback addresses. It
+	// is for closed test networks.
+	AllowPrivateCandidates bool
+	// Logger never receives an address or a destination. Nil discards.
+	Logger *slog.Logger
+
+	// Network opens UDP sockets, and DialFront TCP connections to the fronts. Nil
+	// means the host's network. A VPN application sets both to bypass its own tunnel.
+	Network   Network
+	DialFront func(ctx context.Context, network, address string) (net.Conn, error)
+	// Transport, if set, carries signaling messages instead of the fronts.
+	Transport Transport
+}
+
+// Network opens UDP sockets. Pion's transport.Net implements it.
+type Network = stunsocket.Network
+
+// Transport carries one sealed request to a broker.
+type Transport = signaling.Transport
+
+// Client is safe for concurrent use.
+type Client struct {
+	state   *clientstate.State
+	dialer  *rendezvous.Dialer
+	manager *tunnel.Manager
+	// stopDialer ends Dialer.Run, which then closes dialerDone.
+	stopDialer context.CancelFunc
+	dialerDone chan struct{}
+}
+
+// New returns a Client that has begun to connect. The caller must Close it.
+func New(config Config) (*Client, error) {
+	if config.MaxMatches < 0 || config.MaxMatches > MaxMatches {
+		return nil, fmt.Errorf("MaxMatches is %d, expected 1 to %d", config.MaxMatches, MaxMatches)
+	}
+	if config.IdleTimeout < 0 {
+		return nil, fmt.Errorf("IdleTimeout is %v, expected a positive duration", config.IdleTimeout)
+	}
+	class, err := nat.ParseClass(config.NATClass)
+	if err != nil {
+		return nil, fmt.Errorf("NATClass: %w", err)
+	}
+	state, err := clientstate.Open(config.StateDirectory, config.Link)
+	if err != nil {
+		return nil, err
+	}
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{state: state, dialerDone: make(chan struct{})}
+	c.dialer = rendezvous.NewDialer(rendezvous.Config{
+		Store: state.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
+		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: config.Transport,
+	})
+	c.manager = tunnel.Start(tunnel.Config{
+		Dialer: c.dialer, Store: state.Store, Logger: logger, Metered: config.Metered,
+		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
+	})
+	var ctx context.Context
+	ctx, c.stopDialer = context.WithCancel(context.Background())
+	go func() {
+		defer close(c.dialerDone)
+		c.dialer.Run(ctx, c.manager.RetryNow)
+	}()
+	return c, nil
+}
+
+// Conn is a connection through Pathfrost. Close and CloseWrite send a clean end
+// after the bytes already written; Reset aborts.
+type Conn = session.Stream
+
+// DialContext connects to address, a "host:port" whose name the exit resolves.
+// network must be "tcp". The result is a *Conn. It fits http.Transport.DialContext.
+//
+// The error is an *OpenError if the exit could not connect, and an *UnavailableError
+// if ctx ended, or 75 s passed, before the exit answered.
+func (c *Client) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if network != "tcp" {
+		return nil, net.UnknownNetworkError(network)
+	}
+	if err := proxy.ValidateDestination(address); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, err := c.manager.OpenStream(ctx, address)
+	if err == nil {
+		return stream, nil
+	}
+	if _, isRejected := errors.AsType[*OpenError](err); !isRejected && ctx.Err() != nil {
+		return nil, &UnavailableError{Status: c.Status(), Err: ctx.Err()}
+	}
+	return nil, err
+}
+
+// SetLink adopts a fresh link of the same operator without disturbing connections.
+// It reports false if the Client already knows everything that the link says.
+func (c *Client) SetLink(link string) (isNewer bool, err error) {
+	isNewer, err = c.state.ReplaceLink(link)
+	if isNewer {
+		c.manager.RetryNow()
+	}
+	return isNewer, err
+}
+
+// Close breaks every open connection, releases the relays and stops all goroutines.
+// Bytes that the exit has not acknowledged are lost; Conn.Drain waits for them.
+func (c *Client) Close() error {
+	c.manager.Close()
+	c.stopDialer()
+	<-c.dialerDone
+	return nil
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"pathfrost.org/pathfrost/internal/rendezvous"
+	"pathfrost.org/pathfrost/internal/tunnel"
+)
+
+// State is what a Client is doing.
+type State = tunnel.State
+
+// The values of State.
+const (
+	// StateConnecting means that new connections wait for a first relay.
+	StateConnecting = tunnel.StateConnecting
+	// StateConnected means that traffic can flow.
+	StateConnected = tunnel.StateConnected
+	// StateReconnecting means that every relay was lost and connections are paused.
+	StateReconnecting = tunnel.StateReconnecting
+	// StateIdle means that the relays were released; the next dial reconnects.
+	StateIdle = tunnel.StateIdle
+	// StateClosed follows Close.
+	StateClosed = tunnel.StateClosed
+)
+
+// Stage is a step of getting connected.
+type Stage = rendezvous.Stage
+
+// The values of Stage.
+const (
+	StageFront        = rendezvous.StageFront
+	StageBroker       = rendezvous.StageBroker
+	StageSTUN         = rendezvous.StageSTUN
+	StageHolePunching = rendezvous.StageHolePunching
+	StageHandshake    = rendezvous.StageHandshake
+	StageBridge       = rendezvous.StageBridge
+)
+
+// Status is a snapshot of a Client. It holds no address and no destination.
+type Status struct {
+	State State
+	// Message says in English what the Client is doing, what failed and what to try.
+	Message string
+	// FailedStage is where the last attempt to connect or reconnect failed, if any did.
+	FailedStage Stage
+	// IsUDPBlocked is true if no UDP packet of that attempt was answered.
+	IsUDPBlocked bool
+	// NATClass is "open", "port-restricted", "symmetric" or "unknown".
+	NATClass string
+	// RelayCount counts the relays in use, and PathCount the data channels to them.
+	RelayCount, PathCount int
+	// SessionCount exceeds 1 while connections finish on a bridge that is going away.
+	SessionCount    int
+	ConnectionCount int
+	// BytesSent and BytesReceived are the data used on the network since New,
+	// including packet headers, retransmissions and keepalives.
+	BytesSent, BytesReceived int64
+	// DirectoryVersion is that of the operator's directory, or 0 before the first.
+	DirectoryVersion uint64
+	// Changed is closed when State, Message or one of the counts has changed.
+	Changed <-chan struct{}
+}
+
+// Status returns the current status.
+func (c *Client) Status() Status {
+	current, changed := c.manager.GetStatus()
+	usage := c.dialer.GetUsage()
+	status := Status{
+		State: current.State, Message: describeStatus(current), NATClass: c.dialer.GetClass().String(),
+		RelayCount: current.MatchCount, PathCount: current.PathCount,
+		SessionCount: current.SessionCount, ConnectionCount: current.StreamCount,
+		BytesSent: usage.BytesSent.Load(), BytesReceived: usage.BytesReceived.Load(),
+		DirectoryVersion: c.state.Current().Version, Changed: changed,
+	}
+	if current.Failure != nil {
+		status.FailedStage, status.IsUDPBlocked = current.Failure.Stage, current.Failure.IndicatesBlockedUDP()
+	}
+	return status
+}
+
+func describeStatus(status tunnel.Status) string {
+	if failure := status.Failure; failure != nil {
+		return "Not connected: " + failure.Error() + ". " + failure.GetAdvice()
+	}
+	switch status.State {
+	case StateConnected:
+		return "Connected."
+	case StateReconnecting:
+		return "The relay went away. Looking for another; open connections wait for up to a minute."
+	case StateIdle:
+		return "Idle: the relay was released for other users. The next connection reconnects."
+	case StateClosed:
+		return "Stopped."
+	default:
+		return "Connecting: looking for a volunteer relay."
+	}
+}

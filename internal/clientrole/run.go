@@ -1,0 +1,67 @@
+package clientrole
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/proxy"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+// Run serves the proxy until ctx ends. If standard input is a terminal, it takes
+// pasted links from it.
+func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
+	logger := roleTelemetry.Logger
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w; if Pathfrost is not running already, choose another port with --listen", err)
+	}
+	defer listener.Close()
+
+	clientConfig := client.Config{
+		Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, MaxMatches: config.MaxMatches,
+		IdleTimeout: time.Duration(config.IdleTimeout), NATClass: config.NATClass,
+		AllowPrivateCandidates: config.AllowPrivateCandidates, Logger: logger,
+	}
+	links := readTerminalLinks(ctx, os.Stdin, logger)
+	running, err := client.New(clientConfig)
+	if errors.Is(err, client.ErrNoLink) && links != nil {
+		logger.Info("Paste the pathfrost:// link that you were given, then press Enter.")
+		select {
+		case clientConfig.Link = <-links:
+			running, err = client.New(clientConfig)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+
+	address := listener.Addr().(*net.TCPAddr)
+	logger.Debug("proxy_listening", telemetry.ListenKey, address.String())
+	logger.Info("Set your applications to use this SOCKS5 or HTTP proxy.", telemetry.ListenKey, address.String())
+	if !address.IP.IsLoopback() {
+		logger.Warn("The proxy has no password, and other devices can reach it.")
+	}
+	registerMetrics(roleTelemetry.Registry, running)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { reportStatus(ctx, running, roleTelemetry) })
+	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
+	proxy.Serve(ctx, listener.(*net.TCPListener), func(ctx context.Context, destination string) (proxy.Stream, error) {
+		conn, err := running.DialContext(ctx, "tcp", destination)
+		if err != nil {
+			return nil, err
+		}
+		return conn.(*client.Conn), nil
+	}, logger)
+	return nil
+}

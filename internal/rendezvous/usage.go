@@ -1,0 +1,74 @@
+package rendezvous
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// udpHeaderSize is the IPv4 and UDP headers, which a mobile operator bills too.
+const udpHeaderSize = 28
+
+// Usage counts every UDP packet with its headers, and signaling messages without
+// their TLS and HTTP framing.
+type Usage struct {
+	BytesSent, BytesReceived atomic.Int64
+}
+
+type meteredNetwork struct {
+	stunsocket.Network
+	usage *Usage
+}
+
+func (n meteredNetwork) ListenPacket(network, address string) (net.PacketConn, error) {
+	conn, err := n.Network.ListenPacket(network, address)
+	if err != nil {
+		return nil, err
+	}
+	return meteredPacketConn{conn, n.usage}, nil
+}
+
+type meteredPacketConn struct {
+	net.PacketConn
+	usage *Usage
+}
+
+// SetReadBuffer passes through to the socket, if it has a buffer.
+func (c meteredPacketConn) SetReadBuffer(size int) error {
+	if socket, hasBuffer := c.PacketConn.(interface{ SetReadBuffer(int) error }); hasBuffer {
+		return socket.SetReadBuffer(size)
+	}
+	return nil
+}
+
+func (c meteredPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	size, address, err := c.PacketConn.ReadFrom(buffer)
+	if err == nil {
+		c.usage.BytesReceived.Add(int64(size + udpHeaderSize))
+	}
+	return size, address, err
+}
+
+func (c meteredPacketConn) WriteTo(packet []byte, address net.Addr) (int, error) {
+	size, err := c.PacketConn.WriteTo(packet, address)
+	if err == nil {
+		c.usage.BytesSent.Add(int64(size + udpHeaderSize))
+	}
+	return size, err
+}
+
+type meteredTransport struct {
+	signaling.Transport
+	usage *Usage
+}
+
+func (t meteredTransport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
+	return t.Transport.Post(ctx, path, body, func(reply []byte) error {
+		t.usage.BytesSent.Add(int64(len(body)))
+		t.usage.BytesReceived.Add(int64(len(reply)))
+		return validate(reply)
+	})
+}

@@ -1,0 +1,254 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/rendezvous"
+	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+const (
+	// createWaitTimeout is how long a second carrier waits for the first one's
+	// create to finish, so that it can attach instead of creating a second session.
+	createWaitTimeout = time.Second
+	// minExtraCarrierDelay and maxExtraCarrierDelay pace a match's failed extra carriers.
+	minExtraCarrierDelay, maxExtraCarrierDelay = 10 * time.Second, 5 * time.Minute
+)
+
+var errCreateSuperseded = errors.New("another carrier created the session first")
+
+// match is one relay slot, from the offer until its last carrier closes. The
+// Manager's mutex guards the fields after cancel.
+type match struct {
+	group  uint64
+	kind   signaling.Kind
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// grant and answerTime are set when the broker has answered.
+	grant      *rendezvous.Match
+	answerTime time.Time
+	// isConnected is set once a path has been verified.
+	isConnected bool
+	// isReleased is set once the match is given up; its paths are retiring.
+	isReleased bool
+	links      []*link
+	// pendingCarrierCount includes the first carrier.
+	pendingCarrierCount int
+	extraFailureCount   int
+	extraRetryTime      time.Time
+	// rate is the smoothed sum of both directions, in bytes per second.
+	rate float64
+}
+
+// link is a carrier with the path that runs over it.
+type link struct {
+	carrier *carrier.Conn
+	path    *session.Path
+	// stats is from the last reconciliation.
+	stats     session.PathStats
+	isRetired bool
+}
+
+func (l *link) isActive() bool { return !l.isRetired && !l.stats.Retiring }
+
+func (l *link) retire() {
+	l.isRetired = true
+	l.path.Retire()
+}
+
+func (m *match) release() {
+	m.isReleased = true
+	for _, link := range m.links {
+		link.retire()
+	}
+}
+
+// isUsable reports whether the match counts toward the session's allocation.
+func (m *match) isUsable() bool {
+	return m.isConnected && !m.isReleased && slices.ContainsFunc(m.links, func(link *link) bool {
+		return link.isActive() && link.stats.Verified && link.stats.SuspectDuration < spareReplacementDelay
+	})
+}
+
+// findHealthyLink returns nil if the match has none.
+func (m *match) findHealthyLink() *link {
+	for _, link := range m.links {
+		if link.isActive() && link.stats.IsHealthy() {
+			return link
+		}
+	}
+	return nil
+}
+
+// startMatch requests a relay. The caller holds the Manager's mutex.
+func (t *tunnel) startMatch(request rendezvous.Request) {
+	t.lastGroup++
+	m := &match{group: t.lastGroup, kind: request.Kind, pendingCarrierCount: 1}
+	m.ctx, m.cancel = context.WithCancel(t.ctx)
+	t.matches = append(t.matches, m)
+	t.manager.workers.Go(func() {
+		grant, err := t.manager.dialer.RequestMatch(m.ctx, request)
+		if err == nil {
+			t.manager.update(func() { m.grant, m.answerTime = grant, time.Now() })
+			err = t.runCarrier(m, grant.Connect)
+		}
+		t.manager.update(func() { t.endCarrier(m, err) })
+	})
+}
+
+// startExtraCarrier asks for another carrier over via. The caller holds the Manager's mutex.
+func (t *tunnel) startExtraCarrier(m *match, via *carrier.Conn) {
+	m.pendingCarrierCount++
+	t.manager.workers.Go(func() {
+		err := t.runCarrier(m, func(ctx context.Context) (*carrier.Conn, error) {
+			return t.manager.dialer.ConnectExtraCarrier(ctx, via)
+		})
+		t.manager.update(func() {
+			if err != nil {
+				m.extraRetryTime = time.Now().Add(getExponentialDelay(minExtraCarrierDelay, maxExtraCarrierDelay, m.extraFailureCount))
+				m.extraFailureCount++
+			}
+			t.endCarrier(m, nil)
+		})
+	})
+}
+
+// runCarrier connects a carrier and runs a path over it until that ends. It
+// returns nil if the path was ever verified, and leaves the carrier counted as
+// pending for endCarrier.
+func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*carrier.Conn, error)) error {
+	conn, err := connect(m.ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
+	pathConn, err := t.openPath(m.ctx, conn)
+	if err != nil {
+		return t.handlePathError(err)
+	}
+	sessionPath, err := t.session.AddPath(pathConn, session.PathOptions{Group: m.group})
+	if err != nil {
+		return t.handlePathError(err)
+	}
+	added := &link{carrier: conn, path: sessionPath}
+	logger := t.manager.logger
+	t.manager.update(func() {
+		m.pendingCarrierCount--
+		m.links = append(m.links, added)
+		if m.isReleased {
+			added.retire()
+		}
+		t.lastPathID++
+		logger = logger.With("match", m.grant.ID.String(), "path", t.lastPathID, "owner", t.identity.Owner)
+	})
+	if err = pathConn.AwaitVerdict(); err == nil {
+		logger.Debug("path_attached")
+		select {
+		case <-conn.Exiting():
+			t.manager.update(m.release)
+			<-sessionPath.Done()
+		case <-sessionPath.Done():
+		}
+		err = sessionPath.Err()
+		logger.Debug("path_closed", "reason", getCloseReason(err))
+	}
+	_ = sessionPath.Close()
+	err = t.handlePathError(err)
+	t.manager.update(func() {
+		m.pendingCarrierCount++
+		m.links = slices.DeleteFunc(m.links, func(other *link) bool { return other == added })
+		if added.stats.Verified {
+			err = nil
+		}
+	})
+	return err
+}
+
+// getCloseReason names the cause without its text, which may hold addresses.
+func getCloseReason(err error) string {
+	switch {
+	case errors.Is(err, session.ErrPathTimeout):
+		return "timeout"
+	case errors.Is(err, session.ErrPathRetired):
+		return "retired"
+	case errors.Is(err, session.ErrPathLost):
+		return "lost"
+	case errors.Is(err, session.ErrProtocol):
+		return "protocol"
+	default:
+		return "closed"
+	}
+}
+
+// openPath attaches conn to the session, which it creates if it is the first.
+func (t *tunnel) openPath(ctx context.Context, conn *carrier.Conn) (*path.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, rendezvous.StageTimeout)
+	defer cancel()
+	select {
+	case t.createSlot <- struct{}{}:
+		defer func() { <-t.createSlot }()
+	case <-t.created:
+	case <-time.After(createWaitTimeout):
+	}
+	current := t.manager.store.Current()
+	select {
+	case <-t.created:
+		return path.Attach(ctx, conn, current, t.identity)
+	default:
+	}
+	pathConn, identity, err := path.Create(ctx, conn, current, t.avoidedOwners)
+	if err != nil {
+		return nil, err
+	}
+	t.manager.update(func() {
+		if t.identity != nil {
+			err = errCreateSuperseded
+			return
+		}
+		t.identity = identity
+		close(t.created)
+		t.manager.logger.Debug("session_created", "owner", identity.Owner)
+	})
+	return pathConn, err
+}
+
+// handlePathError applies what err says about the session, and returns it as a failure.
+func (t *tunnel) handlePathError(err error) error {
+	switch {
+	case errors.Is(err, path.ErrUnknownSession):
+		t.session.Abort(err)
+	case errors.Is(err, path.ErrOwnerUnreachable), errors.Is(err, path.ErrDraining), errors.Is(err, path.ErrOverloaded):
+		t.manager.update(func() { t.recordOwnerRefusal(time.Now()) })
+	}
+	return &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
+}
+
+// endCarrier removes m after its last carrier. setupErr is why its first carrier
+// never worked. The caller holds the Manager's mutex.
+func (t *tunnel) endCarrier(m *match, setupErr error) {
+	if failure, isFailure := errors.AsType[*rendezvous.Failure](setupErr); isFailure && m.ctx.Err() == nil {
+		t.recordFailure(m, failure)
+	}
+	if m.pendingCarrierCount--; len(m.links) > 0 {
+		return
+	}
+	// An extra carrier that is still connecting belongs to a relay that is gone.
+	m.isReleased = true
+	m.cancel()
+	if m.pendingCarrierCount > 0 {
+		return
+	}
+	t.matches = slices.DeleteFunc(t.matches, func(other *match) bool { return other == m })
+	if m.grant != nil {
+		t.releasedDomain, t.releasedTime = m.grant.Domain, time.Now()
+		t.manager.logger.Debug("match_ended", "match", m.grant.ID.String())
+	}
+}

@@ -1,0 +1,198 @@
+package tunnel
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+)
+
+const (
+	// bulkStartDelay keeps the short bursts of a web page from taking matches that
+	// would connect only after the burst.
+	bulkStartDelay = 700 * time.Millisecond
+	// bulkReleaseDelay bridges the pause between two transfers.
+	bulkReleaseDelay = 4 * time.Second
+
+	// A rate is measured after warmupDuration, in which a new path leaves slow
+	// start, over measureDuration. Both grow with the round trip.
+	warmupDuration, warmupRoundTrips   = time.Second, 6
+	measureDuration, measureRoundTrips = 2 * time.Second, 12
+
+	// lossLimitedWindow is the rate times round trip below which loss may be a
+	// path's limit. SCTP's window is about 15 KB at 1% loss and 45 KB at 0.1%.
+	lossLimitedWindow = 40 << 10
+	// sufficientPathRate, in bytes per second, exempts fast paths with short round
+	// trips, whose windows are small without any loss.
+	sufficientPathRate = 1 << 20
+	// slowRelayRate, in bytes per second, justifies trying another relay when only
+	// one match is allowed.
+	slowRelayRate = 32 << 10
+	// slowMatchShare is the fraction of the best match's rate below which a relay
+	// is worth replacing.
+	slowMatchShare = 0.25
+
+	// A trial is kept if it multiplies the rate by at least this much. Twice the
+	// carriers should double it, and one match of four is worth a quarter.
+	minCarrierGain, minMatchGain, minReleaseGain = 1.25, 1.1, 0.92
+
+	// A rejected trial is repeated after minTrialInterval, which doubles up to
+	// maxTrialInterval, because each one costs handshakes and discloses a relay.
+	minTrialInterval, maxTrialInterval = 20 * time.Second, 4 * time.Minute
+)
+
+// allocation is a number of matches and of carriers in each.
+type allocation struct{ matches, carriers int }
+
+type trialKind int
+
+const (
+	trialNone trialKind = iota
+	trialMoreCarriers
+	trialMoreMatches
+	trialFewerMatches
+	// trialReplacement releases a slow match, so that another is taken.
+	trialReplacement
+	trialKindCount
+)
+
+// observation is what the tuner knows of a session at one instant.
+type observation struct {
+	now          time.Time
+	isBulk       bool
+	bulkDuration time.Duration
+	// minMatches is the count outside bulk transfer, and maxMatches its limit.
+	minMatches, maxMatches int
+	// canOverlap permits one match above maxMatches while a relay is replaced.
+	canOverlap            bool
+	matchCount, pathCount int
+	// pathGeneration changes whenever a path starts or stops carrying data.
+	pathGeneration int
+	isConnecting   bool
+	payloadBytes   uint64
+	roundTrip      time.Duration
+	// slowestShare is the slowest match's rate divided by the fastest one's.
+	slowestShare float64
+}
+
+// tuner finds the smallest allocation that gives a bulk transfer its full rate.
+// Neither end can see whether loss, a relay or the client's own link is the limit,
+// so it changes one number at a time and compares the session's rate before and
+// after. It has no goroutines and no clock. The zero value is ready.
+type tuner struct {
+	isActive     bool
+	lastBulkTime time.Time
+	target       allocation
+
+	// shouldReleaseSlowest is set by update and cleared by the caller.
+	shouldReleaseSlowest bool
+
+	trial trialKind
+	// previous and baseline are the allocation and the rate before the trial.
+	previous  allocation
+	baseline  float64
+	nextTrial [trialKindCount]time.Time
+	interval  [trialKindCount]time.Duration
+
+	// A measurement lasts while pathGeneration is unchanged.
+	pathGeneration          int
+	warmupStart, startTime  time.Time
+	startBytes              uint64
+	isWarming, hasStartTime bool
+}
+
+// update returns the allocation that the session should have.
+func (t *tuner) update(o observation) allocation {
+	if o.isBulk {
+		t.lastBulkTime = o.now
+	}
+	switch {
+	case !t.isActive && o.isBulk && o.bulkDuration >= bulkStartDelay:
+		t.isActive, t.trial, t.isWarming = true, trialNone, false
+		t.target = allocation{o.maxMatches, 1}
+		t.nextTrial[trialFewerMatches] = o.now.Add(minTrialInterval)
+	case t.isActive && o.now.Sub(t.lastBulkTime) > bulkReleaseDelay:
+		t.isActive = false
+	case t.isActive:
+		if rate, isComplete := t.measureRate(o); isComplete {
+			t.finishTrial(o, rate)
+		}
+	}
+	if !t.isActive {
+		return allocation{o.minMatches, 1}
+	}
+	limit := o.maxMatches
+	if t.trial == trialMoreMatches && o.canOverlap {
+		limit = max(limit, 2)
+	}
+	return allocation{min(max(t.target.matches, o.minMatches), limit), t.target.carriers}
+}
+
+// measureRate returns bytes per second once a set of paths has been stable for long enough.
+func (t *tuner) measureRate(o observation) (rate float64, isComplete bool) {
+	if !o.isBulk || o.pathGeneration != t.pathGeneration || o.pathCount == 0 {
+		t.isWarming, t.pathGeneration = false, o.pathGeneration
+		return 0, false
+	}
+	switch {
+	case !t.isWarming:
+		t.isWarming, t.hasStartTime, t.warmupStart = !o.isConnecting, false, o.now
+	case !t.hasStartTime:
+		t.hasStartTime = o.now.Sub(t.warmupStart) >= max(warmupDuration, warmupRoundTrips*o.roundTrip)
+		t.startTime, t.startBytes = o.now, o.payloadBytes
+	case o.now.Sub(t.startTime) >= max(measureDuration, measureRoundTrips*o.roundTrip):
+		t.isWarming = false
+		return float64(o.payloadBytes-t.startBytes) / o.now.Sub(t.startTime).Seconds(), true
+	}
+	return 0, false
+}
+
+// finishTrial keeps or reverts the running trial, and starts the next that is due.
+func (t *tuner) finishTrial(o observation, rate float64) {
+	kind := t.trial
+	t.trial = trialNone
+	minGain := [trialKindCount]float64{
+		trialMoreCarriers: minCarrierGain, trialMoreMatches: minMatchGain,
+		trialFewerMatches: minReleaseGain, trialReplacement: minMatchGain,
+	}
+	switch {
+	case kind == trialNone:
+	case rate < t.baseline*minGain[kind]:
+		t.target = t.previous
+		t.postponeTrial(o.now, kind)
+		return
+	case kind == trialFewerMatches:
+		t.postponeTrial(o.now, trialMoreMatches)
+	case kind == trialMoreMatches && t.target.matches > o.maxMatches:
+		// Releasing the slower of the two completes the replacement.
+		t.target.matches = o.maxMatches
+		t.postponeTrial(o.now, kind)
+		return
+	default:
+		t.interval[kind] = 0
+	}
+	t.startTrial(o, rate)
+}
+
+func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
+	t.interval[kind] = min(max(2*t.interval[kind], minTrialInterval), maxTrialInterval)
+	t.nextTrial[kind] = now.Add(t.interval[kind])
+}
+
+func (t *tuner) startTrial(o observation, rate float64) {
+	isDue := func(kind trialKind) bool { return !o.now.Before(t.nextTrial[kind]) }
+	pathRate := rate / float64(o.pathCount)
+	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate
+	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
+	isSlow := o.slowestShare < slowMatchShare
+	t.previous, t.baseline = t.target, rate
+	switch {
+	case mayBeLossLimited && t.target.carriers < carrier.MaxCarriersPerMatch && isDue(trialMoreCarriers):
+		t.trial, t.target.carriers = trialMoreCarriers, 2*t.target.carriers
+	case hasRoom && o.matchCount >= t.target.matches && isDue(trialMoreMatches):
+		t.trial, t.target.matches = trialMoreMatches, o.matchCount+1
+	case o.matchCount > 1 && isSlow && isDue(trialReplacement):
+		t.trial, t.shouldReleaseSlowest = trialReplacement, true
+	case o.matchCount > o.minMatches && isDue(trialFewerMatches):
+		t.trial, t.target.matches = trialFewerMatches, o.matchCount-1
+	}
+}
