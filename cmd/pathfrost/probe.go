@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/nat/probe"
+)
 
 func newProbeCommand() *cobra.Command {
-	return &cobra.Command{Use: "probe"}
+	return newRoleCommand("probe", "Run a STUN server and measure the NAT class of relays", probe.DefaultConfig(), probe.Run)
 }

@@ -125,8 +125,12 @@ func ParseAnswerRequest(body []byte) (offerUfrag string, answer carrier.Descript
 		return "", answer, errors.New("probe answer request is truncated")
 	}
 	end := 1 + int(body[0])
-	answer, err = carrier.ParseDescriptor(body[end:])
-	return string(body[1:end]), answer, err
+	offerUfrag = string(body[1:end])
+	if answer, err = carrier.ParseDescriptor(body[end:]); err != nil {
+		return "", answer, err
+	}
+	// The offer's ufrag has the same limits as the answer's.
+	return offerUfrag, answer, carrier.Descriptor{Ufrag: offerUfrag, Password: answer.Password}.Validate()
 }
 
 // RepeatMeasurement calls measure until ctx ends: at once, on each signal of

@@ -1,0 +1,33 @@
+package probe
+
+import (
+	"hash/maphash"
+	"net/netip"
+
+	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/netpolicy"
+)
+
+// bucketCount makes it rare that a prefix shares its bucket with an abusive one.
+const bucketCount = 1 << 13
+
+// prefixLimiter limits a rate for each address prefix. It hashes prefixes into a
+// fixed table, so forged source addresses cannot make it grow, and it stores none.
+type prefixLimiter struct {
+	seed    maphash.Seed
+	buckets [bucketCount]*rate.Limiter
+}
+
+func newPrefixLimiter(perSecond rate.Limit, burst int) *prefixLimiter {
+	limiter := &prefixLimiter{seed: maphash.MakeSeed()}
+	for index := range limiter.buckets {
+		limiter.buckets[index] = rate.NewLimiter(perSecond, burst)
+	}
+	return limiter
+}
+
+// allow exempts loopback, where a whole test population has one address.
+func (l *prefixLimiter) allow(address netip.Addr) bool {
+	return address.IsLoopback() || l.buckets[maphash.Comparable(l.seed, netpolicy.GetPrefix(address))%bucketCount].Allow()
+}
