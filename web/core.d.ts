@@ -13,7 +13,7 @@ type CoreState =
   | "draining"
   | "stopped";
 
-type PageState = CoreState | "off" | "metered" | "unsupported" | "failed";
+type PageState = CoreState | "off" | "metered" | "unsupported" | "unconfigured" | "failed";
 
 /** A value of 0 for bitsPerSecond or dailyBytes means no limit. */
 interface Limits {

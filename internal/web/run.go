@@ -26,10 +26,10 @@ func DefaultConfig() Config { return Config{Listen: "127.0.0.1:8080"} }
 
 // Validate returns an error that names the invalid key.
 func (c Config) Validate() error {
-	if c.Link == "" {
+	if c.Link == "" && c.Export == "" {
 		return errors.New("link: pass the deployment's pathfrost:// link, which `pathfrost init` prints")
 	}
-	if _, err := directory.ParseLink(c.Link); err != nil {
+	if _, err := directory.ParseLink(c.Link); err != nil && c.Link != "" {
 		return fmt.Errorf("link: %w", err)
 	}
 	if err := config.ValidateHostPort("listen", c.Listen); err != nil {
@@ -56,6 +56,9 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 			return fmt.Errorf("export: %w", err)
 		}
 		roleTelemetry.Logger.Info("exported the volunteer page; serve it over HTTPS", "file_count", len(site))
+		if settings.Link == "" {
+			roleTelemetry.Logger.Warn("no link was given: put it in deployment.json before publishing the page")
+		}
 		return nil
 	}
 	server, err := httpserver.Listen(settings.getServerOptions(), site.NewHandler(), roleTelemetry.Logger)

@@ -40,7 +40,8 @@ func checkCore(files fs.FS) error {
 	return nil
 }
 
-// NewSite returns the page of the deployment that linkText describes.
+// NewSite returns the page of the deployment that linkText describes. With an
+// empty linkText, the page asks its operator to complete deployment.json.
 func NewSite(linkText string, allowPrivateCandidates bool) (Site, error) {
 	return loadSite(assets.Files, linkText, allowPrivateCandidates)
 }
@@ -49,11 +50,14 @@ func loadSite(files fs.FS, linkText string, allowPrivateCandidates bool) (Site, 
 	if err := checkCore(files); err != nil {
 		return nil, err
 	}
-	link, err := directory.ParseLink(linkText)
-	if err != nil {
-		return nil, fmt.Errorf("link: %w", err)
+	if linkText != "" {
+		link, err := directory.ParseLink(linkText)
+		if err != nil {
+			return nil, fmt.Errorf("link: %w", err)
+		}
+		linkText = link.String()
 	}
-	deployment, err := json.Marshal(map[string]any{"link": link.String(), "allowPrivateCandidates": allowPrivateCandidates})
+	deployment, err := json.MarshalIndent(map[string]any{"link": linkText, "allowPrivateCandidates": allowPrivateCandidates}, "", "  ")
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,7 @@ export class Runner {
       throw error;
     }));
     if (signal.aborted) return;
+    if (!deployment.link) return this.#onStatus(createIdleStatus("unconfigured"), false);
     const relay = startPathfrostRelay({
       ...deployment,
       site,

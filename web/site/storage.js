@@ -11,10 +11,10 @@ const DEFAULT_SETTINGS = { isEnabled: false, capacity: 4, bitsPerSecond: 10e6, d
 
 /** Returns the top-level page's host, or "" if the embedding site conceals it. */
 function findSite() {
-  if (window.top === window) return location.host;
+  if (window.top === window) return location.hostname;
   const ancestors = Array.from(location.ancestorOrigins ?? []);
   const url = [ancestors.at(-1), document.referrer].find((candidate) => candidate && URL.canParse(candidate));
-  return url ? new URL(url).host : "";
+  return url ? new URL(url).hostname : "";
 }
 
 /** The scope of consent, and the relay's failure domain. */

@@ -55,6 +55,7 @@ export default {
     daily_limit: { title: "Daily data limit reached", detail: "Thank you. Sharing resumes tomorrow, or when you raise the limit." },
     metered: { title: "Paused to save your data", detail: "You are on mobile data or in data saver mode. Sharing resumes when that changes." },
     unsupported: { title: "This browser cannot share", detail: "Sharing needs WebRTC, WebAssembly and a page served over HTTPS. Try a current Firefox or Chrome." },
+    unconfigured: { title: "This page is not set up yet", detail: "Its operator has to put the Pathfrost link in the file deployment.json." },
     failed: { title: "Could not start", detail: "Part of this page failed to load or stopped working. It will try again shortly." },
   },
   routers: {
