@@ -158,5 +158,6 @@ func (c *Client) Close() error {
 	c.manager.Close()
 	c.stopDialer()
 	<-c.dialerDone
+	c.dialer.Close()
 	return nil
 }

@@ -25,12 +25,21 @@ var ErrNoLink = errors.New("no link: pass the pathfrost:// link that you were gi
 type State struct {
 	*directory.Store
 	stateDirectory string
+	isReadOnly bool
 }
 
 // Open uses linkText, or the saved link if linkText is empty or is an older link of
 // the same operator. An empty stateDirectory keeps everything in memory.
 func Open(stateDirectory, linkText string) (*State, error) {
-	state := &State{stateDirectory: stateDirectory}
+	return load(&State{stateDirectory: stateDirectory}, linkText)
+}
+
+// OpenReadOnly is Open for a State that saves nothing.
+func OpenReadOnly(stateDirectory, linkText string) (*State, error) {
+	return load(&State{stateDirectory: stateDirectory, isReadOnly: true}, linkText)
+}
+
+func load(state *State, linkText string) (*State, error) {
 	// A missing or damaged file is the same as no saved link.
 	link, _ := directory.ParseLink(string(state.readFile(linkFileName)))
 	if linkText != "" {
@@ -77,7 +86,7 @@ func (s *State) readFile(name string) []byte {
 }
 
 func (s *State) writeFile(name string, content []byte) error {
-	if s.stateDirectory == "" {
+	if s.stateDirectory == "" || s.isReadOnly {
 		return nil
 	}
 	err := os.MkdirAll(s.stateDirectory, 0o700)

@@ -76,10 +76,12 @@ func NewDialer(config Config) *Dialer {
 	return d
 }
 
-// Run keeps the NAT class current until ctx ends, then closes the connections to
-// the fronts. It calls onNetworkChange when the host has moved to another network.
+// Close closes the connections to the fronts.
+func (d *Dialer) Close() { _ = d.fronts.Close() }
+
+// Run keeps the NAT class current until ctx ends. It calls onNetworkChange when the
+// host has moved to another network.
 func (d *Dialer) Run(ctx context.Context, onNetworkChange func()) {
-	defer d.fronts.Close()
 	d.rtcConfig.Discovery.Run(ctx, discovery.Callbacks{
 		OnClass: func(nat.Class) { d.config.Logger.Debug("nat_classified", "class", d.GetClass().String()) },
 		OnNetworkChange: func() {

@@ -62,7 +62,7 @@ func (f *Failure) GetAdvice() string {
 }
 
 const (
-	adviceWait         = "Leave Pathfrost running: it keeps trying."
+	adviceWait         = "Leave the client running: it keeps trying."
 	adviceOtherNetwork = "Try another network, such as mobile data instead of Wi-Fi."
 )
 

@@ -36,14 +36,6 @@ type meteredPacketConn struct {
 	usage *Usage
 }
 
-// SetReadBuffer passes through to the socket, if it has a buffer.
-func (c meteredPacketConn) SetReadBuffer(size int) error {
-	if socket, hasBuffer := c.PacketConn.(interface{ SetReadBuffer(int) error }); hasBuffer {
-		return socket.SetReadBuffer(size)
-	}
-	return nil
-}
-
 func (c meteredPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	size, address, err := c.PacketConn.ReadFrom(buffer)
 	if err == nil {
