@@ -75,7 +75,7 @@ func NewLoopbackSpec(brokerCount, bridgeCount int, ports *PortAllocator) Spec {
 		Fronts:        []Front{{Node: newNode("front", 0, "https", "http"), Host: "broker.invalid"}},
 		Probes: []Probe{{
 			Node:       newNode("probe", 0, "https", "http"),
-			STUNListen: []string{ports.AllocateAddress()}, ProbeAddresses: []string{loopbackHost, "127.0.0.2"},
+			STUNListen: []string{ports.AllocateAddress()},
 		}},
 		Settings: map[string]Settings{
 			"broker": mergeSettings(allowPrivate, Settings{"random_bridges": true}),
