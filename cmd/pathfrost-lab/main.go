@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/lab/browser"
 )
 
 func main() {
@@ -18,6 +20,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(browser.NewCommand())
 
 	// The first signal cancels the context and restores the default handler.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

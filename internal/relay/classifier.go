@@ -17,6 +17,9 @@ import (
 // the relay polls as Unknown, which only some clients can use, until the class arrives.
 const firstClassTimeout = 800 * time.Millisecond
 
+// probeStatusNoPacket is the prober's response when it saw no usable UDP packet.
+const probeStatusNoPacket StatusError = 422
+
 // startClassifier keeps the NAT class current until ctx ends. It needs the
 // directory, and returns after the first result or firstClassTimeout.
 func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
@@ -53,8 +56,6 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { requester.Run(ctx, r.retest) })
 	<-firstResult.Done()
 }
-
-const probeStatusNoPacket = 504
 
 func (r *Relay) setClass(class nat.Class, proof []byte, isUDPBlocked bool) {
 	r.signaler.SetClass(class, proof)

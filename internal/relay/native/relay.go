@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/clientstate"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/relay"
@@ -54,10 +55,11 @@ func New(settings Config, options Options) (*Relay, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	store, err := openStore(settings)
+	state, err := clientstate.Open(settings.StateDirectory, settings.Link)
 	if err != nil {
 		return nil, err
 	}
+	store := state.Store
 	r := &Relay{options: options, usageFile: newUsageFile(settings.StateDirectory), changed: make(chan struct{}, 1)}
 	r.discoverer = discovery.New(discovery.Config{
 		GetServers:     func() []string { return store.Current().STUNServers },

@@ -33,7 +33,9 @@ type peer struct {
 	hop            *hop
 	descriptor     carrier.Descriptor
 	removeListener func()
-	closeOnce      sync.Once
+	// deferredCandidates are the offer's candidates that Connect adds late.
+	deferredCandidates []string
+	closeOnce          sync.Once
 }
 
 // NewAnswer implements relay.Platform.
@@ -50,7 +52,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 	}); err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	answer := &peer{connection: connection, hop: newHop(channel)}
+	answer := &peer{connection: connection, hop: newHop(channel), deferredCandidates: offer.FormatDeferredCandidates()}
 	answer.removeListener = addListener(connection, "connectionstatechange", func(js.Value) {
 		if state := connection.Get("connectionState").String(); state == "failed" || state == "closed" {
 			answer.hop.setClosed(errICEFailed)
@@ -99,6 +101,14 @@ func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
 func (p *peer) Descriptor() carrier.Descriptor { return p.descriptor }
 
 func (p *peer) Connect(ctx context.Context) (relay.ClientHop, error) {
+	defer time.AfterFunc(carrier.DeferredCheckDelay, func() {
+		for _, candidate := range p.deferredCandidates {
+			if state := p.connection.Get("iceConnectionState").String(); state != "connected" && state != "completed" {
+				// The other candidates may still connect.
+				_, _ = awaitCall(ctx, p.connection, "addIceCandidate", object{"candidate": candidate, "sdpMid": "0"})
+			}
+		}
+	}).Stop()
 	return p.hop, p.hop.waitUntilOpen(ctx)
 }
 

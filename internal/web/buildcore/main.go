@@ -60,7 +60,9 @@ func compileModule() ([]byte, error) {
 	}
 	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
 	modulePath := filepath.Join(temporaryDirectory, "relay.wasm")
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", modulePath, "pathfrost.org/pathfrost/cmd/pathfrost-web")
+	// Without inlining the compressed module is 5% smaller (journal/browser-relay.md).
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-gcflags=all=-l", "-ldflags=-s -w",
+		"-o", modulePath, "pathfrost.org/pathfrost/cmd/pathfrost-web")
 	command.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	command.Stderr = os.Stderr
 	if err := command.Run(); err != nil {
