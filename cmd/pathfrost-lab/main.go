@@ -22,6 +22,8 @@ func main() {
 	}
 	root.AddCommand(browser.NewCommand())
 
+	root.AddCommand(newBridgeLoadCommand())
+
 	// The first signal cancels the context and restores the default handler.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

@@ -1,0 +1,35 @@
+// Package bridgetest acts as a client and its relay together, so that tests and
+// benchmarks can reach a bridge without WebRTC or a broker.
+package bridgetest
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/ws"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+// IssueToken returns the ID and the token of a new match.
+func IssueToken(keys *token.Keys) (signaling.MatchID, []byte) {
+	var match token.Match
+	rand.Read(match.ID[:])
+	return match.ID, keys.IssueMatchToken(match, time.Now())
+}
+
+// DialHop opens a WebSocket to the bridge at baseURL and presents matchToken.
+func DialHop(ctx context.Context, baseURL string, roots *x509.CertPool, matchToken []byte) (carrier.MessageConn, error) {
+	hop, err := ws.Dial(ctx, baseURL, roots)
+	if err != nil {
+		return nil, err
+	}
+	if err := hop.WriteMessage(carrier.Message{Type: carrier.TypeToken, Payload: matchToken}.Marshal()); err != nil {
+		_ = hop.Close()
+		return nil, err
+	}
+	return hop, nil
+}

@@ -1,0 +1,110 @@
+package bridgeload
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+// startTimeout bounds the start of a bridge process on a loaded host.
+const startTimeout = 15 * time.Second
+
+// bridgeCluster is one bridge process, or an ingress and an owner.
+type bridgeCluster struct {
+	processes        process.Group
+	directory        *directory.Directory
+	roots            *x509.CertPool
+	keys             *token.Keys
+	metricsAddresses []string
+}
+
+// start runs bridgeCount bridges with default limits. The caller stops c.processes.
+func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount int, stateDirectory string) error {
+	var ports deployment.PortAllocator
+	spec := deployment.NewLoopbackSpec(1, bridgeCount, &ports)
+	spec.Settings["bridge"]["drain_timeout"], spec.Settings["bridge"]["log_level"] = "0s", "warn"
+	generated, err := deployment.Generate(spec, stateDirectory)
+	if err := errors.Join(err, ports.Release()); err != nil {
+		return err
+	}
+	c.directory = generated.Manifest.Directory
+	if c.roots, err = httpserver.NewRootPool(c.directory.WebRoot); err != nil {
+		return err
+	}
+	member, err := cluster.OpenOffline(filepath.Join(stateDirectory, spec.Bridges[0].Name), nil)
+	if err != nil {
+		return err
+	}
+	c.keys = token.NewKeys(member.View().BridgeSecret)
+	for _, node := range spec.Bridges {
+		command := exec.Command(options.Binary, "bridge", "--config", generated.GetConfigPath(node.Name))
+		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(options.Cores)), os.Stderr
+		if _, err := c.processes.Start(process.Entry{Role: "bridge", Name: node.Name}, command, nil); err != nil {
+			return err
+		}
+		address := node.Settings["metrics_listen"].(string)
+		c.metricsAddresses = append(c.metricsAddresses, address)
+		for deadline := time.Now().Add(startTimeout); ; time.Sleep(20 * time.Millisecond) {
+			if sample, err := fetchUsage(ctx, address); sample.isReady {
+				break
+			} else if time.Now().After(deadline) || ctx.Err() != nil {
+				return errors.Join(fmt.Errorf("%s is not ready after %v", node.Name, startTimeout), err)
+			}
+		}
+	}
+	return nil
+}
+
+// usage is a bridge process's own account of its resources.
+type usage struct {
+	cpuSeconds, residentBytes float64
+	isReady                   bool
+}
+
+func (c *bridgeCluster) sampleUsage(ctx context.Context) (samples []usage, err error) {
+	for _, address := range c.metricsAddresses {
+		sample, fetchErr := fetchUsage(ctx, address)
+		samples, err = append(samples, sample), errors.Join(err, fetchErr)
+	}
+	return samples, err
+}
+
+func fetchUsage(ctx context.Context, address string) (usage, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return usage{}, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return usage{}, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	getValue := func(name string) float64 {
+		for _, metric := range families[name].GetMetric() {
+			return metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+		}
+		err = errors.Join(err, fmt.Errorf("the bridge has no metric %s", name))
+		return 0
+	}
+	sample := usage{getValue("process_cpu_seconds_total"), getValue("process_resident_memory_bytes"), getValue("pathfrost_ready") == 1}
+	return sample, err
+}

@@ -1,0 +1,126 @@
+package bridgeload
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// patternPeriod is prime, so that a lost or repeated buffer shifts the pattern.
+	patternPeriod = 1_000_003
+	// maxChunkSize bounds one write.
+	maxChunkSize = 256 << 10
+	// paceInterval is the time between the writes of a paced stream, as in the
+	// measurement of Snowflake: 600 bytes each at 30 kB/s.
+	paceInterval = 20 * time.Millisecond
+)
+
+var errWrongBytes = errors.New("a stream delivered wrong bytes")
+
+// streamRequest is the first bytes of every stream.
+type streamRequest struct {
+	Mode streamMode
+	// Offset is where in the pattern the stream starts.
+	Offset uint32
+	// BytesPerSecond is zero for an unpaced stream.
+	BytesPerSecond uint32
+}
+
+type streamMode uint8
+
+const (
+	modeEcho streamMode = iota
+	modeDownload
+	modeUpload
+)
+
+// traffic generates and verifies the bytes of all streams.
+type traffic struct {
+	// pattern is one period, followed by its first maxChunkSize bytes again.
+	pattern       []byte
+	verifiedBytes atomic.Int64
+	// reportFailure receives the error of every stream that ends.
+	reportFailure func(error)
+}
+
+func newTraffic(reportFailure func(error)) *traffic {
+	pattern := make([]byte, patternPeriod)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pattern)
+	return &traffic{pattern: append(pattern, pattern[:maxChunkSize]...), reportFailure: reportFailure}
+}
+
+// serveOrigin is the destination of every stream. It returns when listener and
+// all its connections are closed.
+func (t *traffic) serveOrigin(listener net.Listener) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			t.reportFailure(err)
+			return
+		}
+		handlers.Go(func() {
+			defer conn.Close()
+			t.reportFailure(t.serveStream(conn))
+		})
+	}
+}
+
+func (t *traffic) serveStream(conn net.Conn) error {
+	var request streamRequest
+	if err := binary.Read(conn, binary.BigEndian, &request); err != nil {
+		return err
+	}
+	switch request.Mode {
+	case modeDownload:
+		return t.sendPattern(conn, request)
+	case modeUpload:
+		return t.verifyPattern(conn, request)
+	default:
+		// The wrappers keep io.CopyBuffer from using splice, which holds two descriptors.
+		_, err := io.CopyBuffer(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, make([]byte, pingSize))
+		return errors.Join(err, io.EOF)
+	}
+}
+
+// sendPattern writes until it fails.
+func (t *traffic) sendPattern(output io.Writer, request streamRequest) error {
+	chunkSize, interval := maxChunkSize, time.Duration(0)
+	if request.BytesPerSecond > 0 {
+		chunkSize = min(maxChunkSize, int(float64(request.BytesPerSecond)*paceInterval.Seconds()))
+		interval = time.Duration(chunkSize) * time.Second / time.Duration(request.BytesPerSecond)
+		time.Sleep(rand.N(interval)) // Real streams are not in phase.
+	}
+	nextTime := time.Now()
+	for offset := int(request.Offset); ; offset = (offset + chunkSize) % patternPeriod {
+		if _, err := output.Write(t.pattern[offset : offset+chunkSize]); err != nil {
+			return err
+		}
+		nextTime = nextTime.Add(interval)
+		time.Sleep(time.Until(nextTime))
+	}
+}
+
+// verifyPattern reads until it fails.
+func (t *traffic) verifyPattern(input io.Reader, request streamRequest) error {
+	buffer := make([]byte, 64<<10)
+	for offset := int(request.Offset); ; {
+		size, err := input.Read(buffer)
+		if !bytes.Equal(buffer[:size], t.pattern[offset:offset+size]) {
+			return errWrongBytes
+		}
+		if err != nil {
+			return err
+		}
+		t.verifiedBytes.Add(int64(size))
+		offset = (offset + size) % patternPeriod
+	}
+}

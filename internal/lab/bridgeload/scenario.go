@@ -1,0 +1,62 @@
+package bridgeload
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Scenario is one load. Each session has one path.
+type Scenario struct {
+	Name string
+	// IdleSessions have one open stream each, and BareSessions none.
+	IdleSessions, BareSessions int
+	// Rates has one entry per active session, in bytes per second; zero is unpaced.
+	Rates    []uint32
+	IsUpload bool
+}
+
+// listScenarios returns the loads that docs/performance/bridge.md reports.
+func listScenarios() []Scenario {
+	return []Scenario{
+		{Name: "bulk", Rates: []uint32{0}},
+		{Name: "upload", Rates: []uint32{0}, IsUpload: true},
+		{Name: "paced", Rates: slices.Repeat([]uint32{30_000}, 300)},
+		{Name: "idle-300", IdleSessions: 300},
+		{Name: "idle-5000", IdleSessions: 5000},
+		// 15,000 sessions and 500 streams are what 20,000 open files admit.
+		{Name: "capacity", BareSessions: 14_500, Rates: listUnevenRates(500, 1.05e9/8)},
+	}
+}
+
+// selectScenarios returns the named scenarios, or all if names is empty.
+func selectScenarios(names []string) (selected []Scenario, err error) {
+	all := listScenarios()
+	if len(names) == 0 {
+		return all, nil
+	}
+	for _, name := range names {
+		index := slices.IndexFunc(all, func(scenario Scenario) bool { return scenario.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("there is no scenario %q; --help lists them", name)
+		}
+		selected = append(selected, all[index])
+	}
+	return selected, nil
+}
+
+// listUnevenRates divides totalRate by a Zipf-Mandelbrot law: with 500 sessions
+// the busiest gets 50 times the rate of the least busy.
+func listUnevenRates(sessionCount int, totalRate float64) []uint32 {
+	const rankOffset = 10
+	var weightSum float64
+	for rank := range sessionCount {
+		weightSum += 1 / float64(rank+rankOffset)
+	}
+	rates := make([]uint32, sessionCount)
+	for rank := range rates {
+		rates[rank] = uint32(totalRate / weightSum / float64(rank+rankOffset))
+	}
+	return rates
+}
+
+func (s Scenario) countSessions() int { return s.IdleSessions + s.BareSessions + len(s.Rates) }
