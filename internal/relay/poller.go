@@ -53,7 +53,8 @@ func (r *Relay) runPollLoop(ctx context.Context, onRegistered func()) {
 func (p *poller) runStep(ctx context.Context, interrupt context.CancelFunc) error {
 	r := p.relay
 	r.mutex.Lock()
-	poll := signaling.Poll{FreeSlots: r.countFreeSlots(), Capacity: r.limits.Capacity}
+	// A lowered capacity is advertised once the matches beyond it have drained.
+	poll := signaling.Poll{FreeSlots: r.countFreeSlots(), Capacity: max(r.limits.Capacity, len(r.matches))}
 	isPaused, isWaiting := r.findPauseReason() != "", r.brokerState == StateWaiting
 	// A registration is never interrupted by a freed slot: brokerState is not StateWaiting.
 	r.interruptPoll, r.isPollIdle = interrupt, poll.FreeSlots == 0
@@ -65,6 +66,7 @@ func (p *poller) runStep(ctx context.Context, interrupt context.CancelFunc) erro
 
 	switch {
 	case isPaused:
+		defer r.config.OnChange()
 		return sleep(ctx, pauseCheckInterval)
 	case !isWaiting:
 		return p.checkBroker(ctx)

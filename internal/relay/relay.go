@@ -144,6 +144,7 @@ func (r *Relay) SetLimits(limits Limits) error {
 	r.limits = limits
 	r.bandwidth.setRate(limits.BitsPerSecond)
 	r.drainMatchesFrom(limits.Capacity)
+	r.usage.advanceTo(time.Now())
 	r.enforceDailyLimit()
 	r.interruptPoll()
 	r.config.OnChange()
@@ -211,8 +212,9 @@ func (r *Relay) drainMatchesFrom(index int) {
 
 // enforceDailyLimit needs mutex.
 func (r *Relay) enforceDailyLimit() {
-	if r.findPauseReason() == StateDailyLimit {
+	if r.limits.isDailyLimitNear(r.usage) {
 		r.drainMatchesFrom(0)
+		r.interruptPoll()
 	}
 }
 
@@ -221,6 +223,7 @@ func (r *Relay) enforceDailyLimit() {
 func (r *Relay) addUsage(byteCount int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer r.enforceDailyLimit()
 	r.usage.advanceTo(time.Now())
 	if r.limits.DailyBytes > 0 && r.usage.Bytes+byteCount > r.limits.DailyBytes {
 		r.usage.Bytes = max(r.usage.Bytes, r.limits.DailyBytes)
@@ -228,9 +231,6 @@ func (r *Relay) addUsage(byteCount int64) error {
 	}
 	r.usage.Bytes += byteCount
 	r.relayedBytes += byteCount
-	if r.limits.isDailyLimitNear(r.usage) {
-		r.drainMatchesFrom(0)
-	}
 	return nil
 }
 

@@ -1,0 +1,278 @@
+package relay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+var (
+	publicAddress  = netip.MustParseAddrPort("198.18.0.1:4000")
+	privateAddress = netip.MustParseAddrPort("192.168.1.1:80")
+)
+
+// fixture is a running Relay with an in-memory broker and platform. It must be
+// used inside a synctest bubble.
+type fixture struct {
+	t     testing.TB
+	relay *Relay
+	// drain cancels the context of Run, and stopped is closed when Run returns.
+	drain   context.CancelFunc
+	stopped chan struct{}
+	replies chan pollReply
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	polls       []signaling.Poll
+	heldPolls   int
+	reposts     []signaling.RelayAnswer
+	class       nat.Class
+	brokerError error
+	answers     []*fakeAnswer
+	dials       []fakeDial
+	deadBridge  string
+	probeError  error
+	probeCount  int
+	endReasons  []string
+}
+
+type pollReply struct {
+	result signaling.PollResult
+	err    error
+}
+
+type fakeDial struct {
+	name string
+	conn carrier.MessageConn
+}
+
+type fakeAnswer struct {
+	offer     carrier.Descriptor
+	connected chan ClientHop
+	ctx       context.Context
+	close     context.CancelFunc
+}
+
+type fakeClientHop struct{ carrier.MessageConn }
+
+func (fakeClientHop) Flush(context.Context) error { return nil }
+
+func startFixture(t testing.TB, config Config) *fixture {
+	f := &fixture{t: t, stopped: make(chan struct{}), replies: make(chan pollReply)}
+	endpoint := func(name string) directory.Endpoint {
+		return directory.Endpoint{Name: name, PublicKey: make([]byte, ed25519.PublicKeySize)}
+	}
+	config.Store = directory.NewStore(&directory.Link{Bootstrap: &directory.Directory{
+		Bridges: []directory.Endpoint{endpoint("bridge-1"), endpoint("bridge-2")}, Probes: []directory.Endpoint{endpoint("probe-1")},
+	}}, nil, nil)
+	config.Platform = f
+	config.Limits.Capacity = max(config.Limits.Capacity, 1)
+	config.OnEvent = func(name string, attributes ...any) {
+		if name == "match_ended" {
+			f.locked(func() { f.endReasons = append(f.endReasons, attributes[3].(string)) })
+		}
+	}
+	f.probeError = errors.New("no prober")
+	var err error
+	if f.relay, err = New(config); err != nil {
+		t.Fatal(err)
+	}
+	f.relay.signaler = f
+	var ctx context.Context
+	ctx, f.drain = context.WithCancel(context.Background())
+	go func() {
+		defer close(f.stopped)
+		f.relay.Run(ctx)
+	}()
+	t.Cleanup(func() {
+		f.relay.Close()
+		<-f.stopped
+	})
+	synctest.Wait()
+	return f
+}
+
+func (f *fixture) locked(function func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	function()
+}
+
+// advanceTime orders the test's earlier reads of the fixture before the writes
+// that timers cause, which time.Sleep alone does not.
+func (f *fixture) advanceTime(duration time.Duration) {
+	synctest.Wait()
+	f.locked(func() {})
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func (f *fixture) SetClass(class nat.Class, _ []byte) { f.locked(func() { f.class = class }) }
+
+func (f *fixture) Register(context.Context) (err error) {
+	f.locked(func() { err = f.brokerError })
+	return err
+}
+
+func (f *fixture) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error) {
+	if err := f.Register(ctx); err != nil {
+		return signaling.PollResult{}, err
+	}
+	f.locked(func() {
+		if f.heldPolls++; f.heldPolls > 1 {
+			f.t.Error("two polls are outstanding")
+		}
+		if poll.FreeSlots > poll.Capacity || len(poll.Answers) > signaling.MaxAnswers || len(poll.Outcomes) > signaling.MaxOutcomes {
+			f.t.Errorf("poll is out of range: %+v", poll)
+		}
+		f.polls = append(f.polls, poll)
+	})
+	defer f.locked(func() { f.heldPolls-- })
+	select {
+	case reply := <-f.replies:
+		return reply.result, reply.err
+	case <-ctx.Done():
+		return signaling.PollResult{}, ctx.Err()
+	}
+}
+
+func (f *fixture) PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, _ []signaling.Outcome) ([]signaling.MatchID, error) {
+	f.locked(func() { f.reposts = append(f.reposts, answers...) })
+	return nil, f.Register(ctx)
+}
+
+func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer, error) {
+	answer := &fakeAnswer{offer: offer, connected: make(chan ClientHop, 1)}
+	answer.ctx, answer.close = context.WithCancel(context.Background())
+	if len(offer.Candidates) > 0 { // The prober's offer has none.
+		f.locked(func() { f.answers = append(f.answers, answer) })
+	}
+	return answer, nil
+}
+
+func (f *fixture) DialBridge(_ context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if bridge.Name == f.deadBridge {
+		return nil, errors.New("connection refused")
+	}
+	relayEnd, bridgeEnd := carriertest.NewPipe()
+	f.dials = append(f.dials, fakeDial{bridge.Name, bridgeEnd})
+	return relayEnd, nil
+}
+
+func (f *fixture) PostToProbe(_ context.Context, _ directory.Endpoint, path string, _ []byte) (_ []byte, err error) {
+	if path == nat.OfferPath {
+		return carriertest.NewDescriptor().Marshal(), nil
+	}
+	f.locked(func() { err, f.probeCount = f.probeError, f.probeCount+1 })
+	return nil, err
+}
+
+// Descriptor has a server-reflexive candidate only for a client's offer.
+func (a *fakeAnswer) Descriptor() carrier.Descriptor {
+	if len(a.offer.Candidates) == 0 {
+		return carriertest.NewDescriptor()
+	}
+	return carriertest.NewDescriptor(publicAddress, privateAddress)
+}
+
+func (a *fakeAnswer) Connect(ctx context.Context) (ClientHop, error) {
+	select {
+	case hop := <-a.connected:
+		return hop, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (a *fakeAnswer) Close() error {
+	a.close()
+	return nil
+}
+
+func newOffer() signaling.RelayOffer {
+	return signaling.RelayOffer{
+		Offer: signaling.NewOfferID(), Match: signaling.MatchID(signaling.NewOfferID()),
+		Descriptor: carriertest.NewDescriptor(publicAddress, privateAddress), Bridge: "bridge-1", MatchToken: []byte("token"),
+	}
+}
+
+// sendReply completes the outstanding poll.
+func (f *fixture) sendReply(result signaling.PollResult) {
+	result.Age = max(result.Age, time.Second)
+	f.replies <- pollReply{result: result}
+	synctest.Wait()
+}
+
+func (f *fixture) sendOffers(offers ...signaling.RelayOffer) {
+	f.sendReply(signaling.PollResult{Offers: offers})
+}
+
+func (f *fixture) getLastPoll() signaling.Poll {
+	synctest.Wait()
+	return f.polls[len(f.polls)-1]
+}
+
+// connectLastCarrier opens the newest answer's channel, and returns the client's
+// and the bridge's end after the token.
+func (f *fixture) connectLastCarrier() (client, bridge carrier.MessageConn) {
+	synctest.Wait()
+	client, relayEnd := carriertest.NewPipe()
+	f.answers[len(f.answers)-1].connected <- fakeClientHop{relayEnd}
+	bridge = f.dials[len(f.dials)-1].conn
+	if token, err := carrier.ReadToken(bridge); err != nil || string(token) != "token" {
+		f.t.Fatalf("token = %q, %v", token, err)
+	}
+	synctest.Wait()
+	return client, bridge
+}
+
+func (f *fixture) connectClient() (client, bridge carrier.MessageConn) {
+	f.sendOffers(newOffer())
+	return f.connectLastCarrier()
+}
+
+func (f *fixture) expectStatus(state State, matchCount int) {
+	f.t.Helper()
+	synctest.Wait()
+	if status := f.relay.GetStatus(); status.State != state || status.MatchCount != matchCount {
+		f.t.Fatalf("status = %+v, expected state %s with %d matches", status, state, matchCount)
+	}
+}
+
+func (f *fixture) expectEndReason(expected endReason) {
+	f.t.Helper()
+	synctest.Wait()
+	if len(f.endReasons) == 0 || f.endReasons[len(f.endReasons)-1] != string(expected) {
+		f.t.Fatalf("end reasons = %v, expected %s last", f.endReasons, expected)
+	}
+}
+
+func readMessage(t testing.TB, conn carrier.MessageConn) carrier.Message {
+	t.Helper()
+	encoded, err := conn.ReadMessage()
+	if err != nil {
+		t.Fatal(err)
+	}
+	message, err := carrier.ParseMessage(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return message
+}
+
+func newDataMessage(size int) []byte {
+	return carrier.Message{Type: carrier.TypeData, Payload: make([]byte, size)}.Marshal()
+}
