@@ -49,6 +49,12 @@ func (f *Failure) IndicatesBlockedUDP() bool {
 	return f.LacksMapping && (f.Stage == StageSTUN || f.Stage == StageHolePunching)
 }
 
+// IsBridgeRefusal reports whether a bridge node, or a relay that imitates one, said
+// that the session's owner is unreachable or takes no path.
+func (f *Failure) IsBridgeRefusal() bool {
+	return errors.Is(f.Cause, path.ErrOwnerUnreachable) || errors.Is(f.Cause, path.ErrDraining) || errors.Is(f.Cause, path.ErrOverloaded)
+}
+
 // Error says what failed.
 func (f *Failure) Error() string {
 	problem, _ := f.describe()
@@ -86,7 +92,7 @@ func (f *Failure) describe() (problem, advice string) {
 		return "the bridge does not support this version of Pathfrost", "Update Pathfrost."
 	case errors.Is(f.Cause, path.ErrOwnerUnreachable):
 		return "the bridge that carries your connections is unreachable", adviceWait
-	case errors.Is(f.Cause, path.ErrDraining), errors.Is(f.Cause, path.ErrOverloaded):
+	case f.IsBridgeRefusal():
 		return "the bridges are full or under maintenance", adviceWait
 	default:
 		return "the relay connected, but data does not pass between it and the bridge", adviceWait + " " + adviceOtherNetwork

@@ -222,19 +222,22 @@ func (t *tunnel) openPath(ctx context.Context, conn *carrier.Conn) (*path.Conn, 
 
 // handlePathError applies what err says about the session, and returns it as a failure.
 func (t *tunnel) handlePathError(err error) error {
+	failure := &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
 	switch {
+	case errors.Is(err, errCreateSuperseded):
+		return err
 	case errors.Is(err, path.ErrUnknownSession):
 		t.session.Abort(err)
-	case errors.Is(err, path.ErrOwnerUnreachable), errors.Is(err, path.ErrDraining), errors.Is(err, path.ErrOverloaded):
+	case failure.IsBridgeRefusal():
 		t.manager.update(func() { t.recordOwnerRefusal(time.Now()) })
 	}
-	return &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
+	return failure
 }
 
 // endCarrier removes m after its last carrier. setupErr is why its first carrier
 // never worked. The caller holds the Manager's mutex.
 func (t *tunnel) endCarrier(m *match, setupErr error) {
-	if failure, isFailure := errors.AsType[*rendezvous.Failure](setupErr); isFailure && m.ctx.Err() == nil {
+	if failure, isFailure := errors.AsType[*rendezvous.Failure](setupErr); isFailure && m.ctx.Err() == nil && t.session.Err() == nil {
 		t.recordFailure(m, failure)
 	}
 	if m.pendingCarrierCount--; len(m.links) > 0 {
