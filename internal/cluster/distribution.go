@@ -33,7 +33,7 @@ func (m *Member) catchUp(ctx context.Context) {
 	defer cancel()
 	var fetches sync.WaitGroup
 	for _, node := range m.View().Nodes {
-		fetches.Go(func() { m.fetchManifest(ctx, node.Name) })
+		fetches.Go(func() { _ = m.fetchManifest(ctx, node.Name) })
 	}
 	fetches.Wait()
 }
@@ -49,28 +49,30 @@ func (m *Member) pollPeers(ctx context.Context) {
 		}
 		nodes := m.View().Nodes
 		fetchContext, cancel := context.WithTimeout(ctx, fetchInterval)
-		m.fetchManifest(fetchContext, nodes[rand.IntN(len(nodes))].Name)
+		// An unreachable peer is no error: the next interval asks another.
+		_ = m.fetchManifest(fetchContext, nodes[rand.IntN(len(nodes))].Name)
 		cancel()
 	}
 }
 
-// fetchManifest ignores an unreachable peer: the next interval asks another.
-func (m *Member) fetchManifest(ctx context.Context, nodeName string) {
+// fetchManifest returns an error if the link to the peer failed.
+func (m *Member) fetchManifest(ctx context.Context, nodeName string) error {
 	if nodeName == m.Name() {
-		return
+		return nil
 	}
 	conn, err := m.Dial(ctx, nodeName, fetchProtocol)
 	if err != nil {
-		return
+		return err
 	}
 	defer conn.Close()
 	signed, err := exchange(ctx, conn.Conn, binary.BigEndian.AppendUint64(nil, m.View().Directory.Version), maxManifestSize)
 	if err != nil || len(signed) == 0 {
-		return
+		return err
 	}
 	if err := m.Update(signed); err != nil {
 		m.logger.Warn("manifest from a peer was not stored", "peer", nodeName, "error", err)
 	}
+	return nil
 }
 
 func (m *Member) serveFetch(_ context.Context, conn *Conn) {

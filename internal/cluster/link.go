@@ -93,7 +93,7 @@ func (m *Member) Serve(ctx context.Context, listener net.Listener, handlers map[
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	workers.Go(func() { m.pollPeers(ctx) })
 
-	allHandlers := map[string]Handler{fetchProtocol: m.serveFetch}
+	allHandlers := map[string]Handler{fetchProtocol: m.serveFetch, linkReportProtocol: m.serveLinkReport}
 	maps.Copy(allHandlers, handlers)
 	tlsConfig := &tls.Config{
 		MinVersion:             tls.VersionTLS13,

@@ -3,7 +3,10 @@ package cluster
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"io"
+	"sync"
 	"time"
 )
 
@@ -17,21 +20,82 @@ const maxStatusSize = 8 << 20
 // NewStatusHandler returns the handler for StatusProtocol. It answers only the operator.
 func NewStatusHandler(writeMetrics func(io.Writer) error) Handler {
 	return func(_ context.Context, conn *Conn) {
-		if conn.Peer.Role != RoleOperator || conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil {
-			return
-		}
-		if _, err := io.Copy(io.Discard, conn); err == nil {
+		if acceptOperatorRequest(conn) {
 			_ = writeMetrics(conn)
 		}
 	}
 }
 
+// acceptOperatorRequest reads the operator's empty request, and refuses other peers.
+func acceptOperatorRequest(conn *Conn) bool {
+	if conn.Peer.Role != RoleOperator || conn.SetDeadline(time.Now().Add(2*handshakeTimeout)) != nil {
+		return false
+	}
+	_, err := io.Copy(io.Discard, conn)
+	return err == nil
+}
+
 // FetchStatus returns the metrics of node. The certificate holds the delegated signing key.
 func FetchStatus(ctx context.Context, certificate tls.Certificate, node Node) ([]byte, error) {
-	conn, err := DialNode(ctx, certificate, node, StatusProtocol)
+	return fetchReply(ctx, certificate, node, StatusProtocol)
+}
+
+// linkReportProtocol makes a node dial every other node. It replies with a
+// LinkReport in JSON, and only to the operator.
+const linkReportProtocol = "pathfrost-links/1"
+
+// LinkReport is a node's own test of its links.
+type LinkReport struct {
+	// Time is the node's clock when the request arrived.
+	Time time.Time
+	// Version is the version of the node's manifest.
+	Version uint64
+	// Failures holds an error text for each node that could not be reached.
+	Failures map[string]string
+}
+
+func (m *Member) serveLinkReport(ctx context.Context, conn *Conn) {
+	if !acceptOperatorRequest(conn) {
+		return
+	}
+	view := m.View()
+	report := LinkReport{Time: time.Now(), Version: view.Directory.Version, Failures: map[string]string{}}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var dials sync.WaitGroup
+	for _, node := range view.Nodes {
+		dials.Go(func() {
+			if err := m.fetchManifest(ctx, node.Name); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				report.Failures[node.Name] = err.Error()
+			}
+		})
+	}
+	dials.Wait()
+	_ = json.NewEncoder(conn).Encode(report)
+}
+
+// FetchLinkReport asks node to test its links. The certificate holds the delegated signing key.
+func FetchLinkReport(ctx context.Context, certificate tls.Certificate, node Node) (LinkReport, error) {
+	var report LinkReport
+	reply, err := fetchReply(ctx, certificate, node, linkReportProtocol)
+	if err == nil {
+		err = json.Unmarshal(reply, &report)
+	}
+	return report, err
+}
+
+func fetchReply(ctx context.Context, certificate tls.Certificate, node Node, protocol string) ([]byte, error) {
+	conn, err := DialNode(ctx, certificate, node, protocol)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	return exchange(ctx, conn, nil, maxStatusSize)
+	reply, err := exchange(ctx, conn, nil, maxStatusSize)
+	if err == nil && len(reply) == 0 {
+		return nil, errors.New("node closed the link without a reply: it does not accept this signing key")
+	}
+	return reply, err
 }

@@ -9,18 +9,8 @@ import (
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/directory"
 )
-
-const epochsFileName = "epochs.toml"
-
-// epochs select the shared secrets, which derive from the signing key. Each is
-// the sequence number of the last manifest that revoked a holder of its secret.
-type epochs struct {
-	Broker uint32 `toml:"broker_epoch"`
-	Bridge uint32 `toml:"bridge_epoch"`
-}
 
 // Changes lists the node names that a new manifest adds and revokes.
 type Changes struct {
@@ -117,28 +107,6 @@ func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.N
 		}
 	}
 	return nodes, added, nil
-}
-
-func (d *Deployment) rotateSecrets(revoked []cluster.Node, sequence uint32) (cluster.Secrets, error) {
-	var current epochs
-	if d.Manifest != nil {
-		if err := config.ReadFile(filepath.Join(d.GetOperatorDirectory(), epochsFileName), &current); err != nil {
-			return cluster.Secrets{}, err
-		}
-	}
-	for _, node := range revoked {
-		switch node.Role {
-		case cluster.RoleBroker:
-			current = epochs{Broker: sequence, Bridge: sequence}
-		case cluster.RoleBridge:
-			current.Bridge = sequence
-		}
-	}
-	seed := [32]byte(d.signer.PrivateKey.Seed())
-	return cluster.Secrets{
-		BrokerSecret: cluster.DeriveKey(seed, fmt.Sprint("broker secret ", current.Broker)),
-		BridgeSecret: cluster.DeriveKey(seed, fmt.Sprint("bridge secret ", current.Bridge)),
-	}, writeTOML(d.GetOperatorDirectory(), epochsFileName, current)
 }
 
 func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certificate) directory.Directory {

@@ -1,0 +1,88 @@
+// Package frontcheck defines the request with which `pathfrost check` tests a
+// front. It travels on the ordinary signaling paths, sealed under the broker
+// secret, and the broker answers with what it observed.
+package frontcheck
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+const (
+	// requestMarker is a first byte that no signaling request has.
+	requestMarker = 0xff
+	// maxRequestAge bounds how long a front can replay a request to hold connections.
+	maxRequestAge = 2 * time.Minute
+)
+
+type request struct {
+	Time time.Time
+	Hold time.Duration
+}
+
+// Observation is what a broker saw of a request.
+type Observation struct {
+	Node string
+	// Peer is the source of the TCP connection.
+	Peer netip.Addr
+	// IsPeerTrusted reports whether Peer is in trusted_fronts.
+	IsPeerTrusted bool
+	// Client is the address that the broker's limits would apply to.
+	Client netip.Addr
+}
+
+func newCipher(brokerSecret [32]byte) signaling.Cipher {
+	return signaling.NewCipher(signaling.DeriveKey(brokerSecret, "front check"))
+}
+
+// NewRequest returns a request that the broker holds for the given time.
+func NewRequest(brokerSecret [32]byte, hold time.Duration) ([]byte, error) {
+	plaintext, err := json.Marshal(request{Time: time.Now(), Hold: hold})
+	return newCipher(brokerSecret).Seal([]byte{requestMarker}, plaintext, nil), err
+}
+
+// IsRequest reports whether a signaling request's body is meant for Answer.
+func IsRequest(body []byte) bool { return len(body) > 0 && body[0] == requestMarker }
+
+// Answer authenticates body, waits as long as it asks, and returns the reply. Two
+// replies always differ, so equal ones prove a cache.
+func Answer(ctx context.Context, brokerSecret [32]byte, body []byte, observation Observation) ([]byte, error) {
+	if !IsRequest(body) {
+		return nil, errors.New("not a front check")
+	}
+	cipher := newCipher(brokerSecret)
+	plaintext, err := cipher.Open(nil, body[1:], nil)
+	if err != nil {
+		return nil, err
+	}
+	var opened request
+	if err := json.Unmarshal(plaintext, &opened); err != nil {
+		return nil, err
+	}
+	if age := time.Since(opened.Time).Abs(); age > maxRequestAge {
+		return nil, fmt.Errorf("the request's time differs from this node's clock by %s", age.Round(time.Second))
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(min(opened.Hold, signaling.MaxPollHold)):
+	}
+	plaintext, err = json.Marshal(observation)
+	return cipher.Seal(nil, plaintext, body), err
+}
+
+// OpenReply decodes the reply to requestBody.
+func OpenReply(brokerSecret [32]byte, requestBody, reply []byte) (Observation, error) {
+	var observation Observation
+	plaintext, err := newCipher(brokerSecret).Open(nil, reply, requestBody)
+	if err == nil {
+		err = json.Unmarshal(plaintext, &observation)
+	}
+	return observation, err
+}
