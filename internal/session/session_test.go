@@ -3,9 +3,11 @@ package session
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,4 +121,150 @@ func TestEchoSurvivesPathChanges(t *testing.T) {
 			t.Fatalf("%d buffer bytes and %d streams remain, expected none", used, count)
 		}
 	})
+}
+
+func requireError(t *testing.T, operation string, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("%s returned %v, expected %v", operation, err, expected)
+	}
+}
+
+func TestBrokenSessionDeliversReceivedDataBeforeTheError(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, path *Path) {
+		client, server := pair.openStream(t)
+		_, _ = server.Write([]byte("saved"))
+		requireError(t, "Drain", server.Drain(t.Context()), nil)
+		_ = path.Close()
+		_, _ = server.Write([]byte("lost"))
+		_ = server.CloseWrite()
+		lostAt := time.Now()
+		<-client.Context().Done()
+		if elapsed := time.Since(lostAt); elapsed < ResumeWindow || elapsed > ResumeWindow+5*time.Second {
+			t.Fatalf("the session broke after %v, expected 60 to 65 s", elapsed)
+		}
+		data, err := io.ReadAll(client)
+		if requireError(t, "ReadAll", err, ErrResumeTimeout); string(data) != "saved" {
+			t.Fatalf("read %q, expected the acknowledged data", data)
+		}
+		requireError(t, "Drain", server.Drain(t.Context()), ErrBroken)
+		_, err = pair.client.AddPath(new(net.TCPConn), PathOptions{})
+		requireError(t, "AddPath", err, ErrBroken)
+	})
+}
+
+func TestRejectionCarriesItsCode(t *testing.T) {
+	reject := Config{HandleStream: func(stream *Stream) { stream.Reject(CodeNameNotFound) }}
+	for expected, config := range map[Code]Config{CodeNameNotFound: reject, CodeLimit: {Budget: NewMemoryBudget(0)}} {
+		runWithPair(t, Config{}, config, func(t *testing.T, pair *sessionPair, _ *Path) {
+			_, err := pair.client.OpenStream(t.Context(), "missing.test:80")
+			if openError, ok := errors.AsType[*OpenError](err); !ok || openError.Code != expected {
+				t.Fatalf("OpenStream returned %v, expected %v", err, expected)
+			}
+		})
+	}
+}
+
+func TestResetReachesThePeer(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		client, server := pair.openStream(t)
+		client.Reset(CodeTimeout)
+		_, err := io.Copy(io.Discard, server)
+		if reset, ok := errors.AsType[*ResetError](err); !ok || *reset != (ResetError{Code: CodeTimeout, Remote: true}) {
+			t.Fatalf("Copy returned %v, expected a remote reset", err)
+		}
+	})
+}
+
+func TestAbortIsNeverACleanEOF(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		client, server := pair.openStream(t)
+		pair.client.Abort(io.EOF)
+		_, err := io.Copy(io.Discard, client)
+		requireError(t, "Copy on the client", err, ErrBroken)
+		_, err = io.Copy(io.Discard, server)
+		requireError(t, "Copy on the server", err, ErrPeerClosed)
+	})
+}
+
+func TestClosedStreamStopsLingering(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		client, server := pair.openStream(t)
+		_ = client.Close()
+		time.Sleep(lingerTimeout + 2*sweepInterval)
+		if server.Context().Err() == nil || pair.client.Stats().StreamCount != 0 {
+			t.Fatal("a closed stream outlived lingerTimeout")
+		}
+	})
+}
+
+func TestRetiringPathStaysUntilAnotherIsHealthy(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, path *Path) {
+		path.Retire()
+		time.Sleep(2 * ResumeWindow)
+		pair.openStream(t)
+		if !pair.client.Stats().NeedsPath || !pair.server.Stats().Paths[0].Retiring {
+			t.Fatal("the retirement is missing from Stats")
+		}
+		pair.addPath(t)
+		<-path.Done()
+		requireError(t, "Path.Err", path.Err(), ErrPathRetired)
+	})
+}
+
+func TestCallbacksMayUseTheSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pair *sessionPair
+		replies, healthyPaths := make(chan []byte, 1), make(chan bool, 100)
+		pair = newSessionPair(Config{
+			HandleControl: func(message []byte) { replies <- message },
+			OnChange:      func() { healthyPaths <- slices.ContainsFunc(pair.client.Stats().Paths, PathStats.IsHealthy) },
+		}, Config{HandleControl: func(message []byte) { _ = pair.server.SendControl(message) }})
+		defer pair.close()
+		expected := generateBytes(MaxControlMessageSize)
+		requireError(t, "SendControl", pair.client.SendControl(expected), nil)
+		pair.addPath(t)
+		if !bytes.Equal(<-replies, expected) {
+			t.Fatal("the echoed control message differs")
+		}
+		for !<-healthyPaths {
+		}
+	})
+}
+
+func TestIdleStreamsReturnTheirCredit(t *testing.T) {
+	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		getGrowth := func() int {
+			pair.client.lock()
+			defer pair.client.unlock()
+			return pair.client.engine.windowGrowthBytes
+		}
+		client, server := pair.openStream(t)
+		for range 2 {
+			go func() { _, _ = server.Write(make([]byte, 4<<20)) }()
+			_, err := io.CopyN(io.Discard, client, 4<<20)
+			requireError(t, "CopyN", err, nil)
+			activeGrowth := getGrowth()
+			time.Sleep(3 * sweepInterval)
+			if idleGrowth := getGrowth(); activeGrowth < 1<<20 || idleGrowth > InitialWindow {
+				t.Fatalf("window growth is %d when active and %d when idle", activeGrowth, idleGrowth)
+			}
+		}
+	})
+}
+
+func BenchmarkStreamThroughput(b *testing.B) {
+	pair := newSessionPair(Config{}, Config{})
+	defer pair.close()
+	pair.addPath(b)
+	client, server := pair.openStream(b)
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	data := make([]byte, 32<<10)
+	b.SetBytes(int64(len(data)))
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := server.Write(data); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -1,0 +1,61 @@
+package session
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// TestSimulationDetectsMutations compiles the package with one mechanism removed,
+// and requires the simulation to report the corresponding violation.
+func TestSimulationDetectsMutations(t *testing.T) {
+	mutations := []struct{ name, file, original, replacement, expected string }{
+		{"no data retransmission", "transmit.go", "e.retransmissions.push(*original)", "", "P1|P2"},
+		{"no control retransmission", "transmit.go", "e.controlFrames.push(original.frame)", "", "stalled"},
+		{
+			"no data deduplication", "stream_receive.go", "	end := piece.offset + piece.length\n",
+			"	piece.offset = max(piece.offset, stream.received.prefix)\n	end := piece.offset + piece.length\n", "P1",
+		},
+		{"no open deduplication", "receive.go", "e.usedStreamIDs.add(id, id+1)", "", "P1"},
+		{"release before acknowledgement", "transmit.go", "	stream.isQueued = false\n", "	stream.isQueued = false\n	stream.acknowledged.add(0, stream.sentOffset)\n", "P3"},
+		{"clean EOF after a failure", "stream_receive.go", "case s.isFullyReceived():", "case s.isFullyReceived() || s.err != nil:", "P2"},
+	}
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			overlayPath := writeOverlay(t, mutation.file, mutation.original, mutation.replacement)
+			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^TestSimulatedFaults$", ".").CombinedOutput()
+			for expected := range strings.SplitSeq(mutation.expected, "|") {
+				if err != nil && strings.Contains(string(output), "violation with") && strings.Contains(string(output), expected) {
+					return
+				}
+			}
+			t.Fatalf("expected a violation containing %q, got error %v and output:\n%s", mutation.expected, err, output)
+		})
+	}
+}
+
+// writeOverlay returns the path of a build overlay that replaces original in file.
+func writeOverlay(t *testing.T, file, original, replacement string) string {
+	source, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(source), original); count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once", file, original, count)
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), file), filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {file: mutatedPath}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, content := range map[string]string{mutatedPath: strings.Replace(string(source), original, replacement, 1), overlayPath: string(overlay)} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return overlayPath
+}
