@@ -21,7 +21,8 @@ type engine struct {
 	// err is set when the session has ended.
 	err error
 
-	paths []*pathState
+	paths          []*pathState
+	addedPathCount uint
 	// reservedPath carries no bulk data while a stream is interactive.
 	reservedPath *pathState
 	// isConnected is true while a verified path is not suspect.
@@ -127,11 +128,12 @@ func (e *engine) addPath(options PathOptions) (*pathState, error) {
 		return nil, fmt.Errorf("%w (%d)", ErrTooManyPaths, e.limits.MaxPaths)
 	}
 	path := &pathState{
-		group: options.Group, estimator: newEstimator(),
+		group: options.Group, mask: 1 << (e.addedPathCount % 64), estimator: newEstimator(),
 		addedAt: e.now, receivedAt: e.now, acknowledgedAt: e.now,
 		dataReceivedAt: longAgo, dataInterval: activeProbeInterval, acknowledgeAt: never, retireAt: never,
 	}
 	e.paths = append(e.paths, path)
+	e.addedPathCount++
 	hello := frame{kind: frameHello, length: helloSize}
 	if e.isMetered {
 		hello.flags = flagMetered

@@ -32,6 +32,10 @@ func (m *rateMeter) add(now instant, size int) {
 const (
 	// initialRate (bytes per second) applies until a path's capacity is measured.
 	initialRate = 100e3
+	// minQueueSample is the least data in flight whose delay is more than jitter.
+	minQueueSample = 2000
+	// provenBytes must be delivered before a path's estimates are trusted.
+	provenBytes = 32 << 10
 	// minRate keeps estimated delays finite.
 	minRate = 2e3
 	// initialCap is the least cap for a path's first startupBytes, while the
@@ -54,6 +58,10 @@ const (
 	// minRTTSampleCount samples that had no queue of this path before them.
 	minRTTPeriod      = 3 * time.Second
 	minRTTSampleCount = 6
+	// maxMinRTT and maxTransmitTime bound the timeouts of a path whose only
+	// samples were taken while it was frozen.
+	maxMinRTT       = 1200 * time.Millisecond
+	maxTransmitTime = 500 * time.Millisecond
 	// gapDecay is the time constant with which a long gap is forgotten.
 	gapDecay = 10 * time.Second
 )
@@ -64,25 +72,28 @@ type estimator struct {
 	smoothedRTT, latestRTT time.Duration
 
 	// Index 0 is the current period and index 1 the previous one.
-	minRTTs            [2]time.Duration
-	minRTTPeriodAt     instant
-	emptySampleCount   int
-	maxRates           [2]float64
-	maxRatePeriodAt    instant
-	averageRate        float64
-	deliveredBytes     uint64
-	longestGap         time.Duration
-	longestGapSampleAt instant
+	minRTTs          [2]time.Duration
+	minRTTPeriodAt   instant
+	emptySampleCount int
+	maxRates         [2]float64
+	maxRatePeriodAt  instant
+	averageRate      float64
+	deliveredBytes   uint64
+	// queueDelay is the smoothed RTT above minRTT with queueBytes in flight.
+	queueDelay, queueBytes float64
+	longestGap             time.Duration
+	longestGapSampleAt     instant
 }
 
 func newEstimator() estimator {
 	return estimator{
 		minRTTs: [2]time.Duration{initialRTT, initialRTT}, smoothedRTT: initialRTT,
 		maxRates: [2]float64{initialRate}, averageRate: initialRate,
+		queueDelay: minQueueSample / initialRate, queueBytes: minQueueSample,
 	}
 }
 
-func (e *estimator) getMinRTT() time.Duration { return min(e.minRTTs[0], e.minRTTs[1]) }
+func (e *estimator) getMinRTT() time.Duration { return min(e.minRTTs[0], e.minRTTs[1], maxMinRTT) }
 
 func (e *estimator) getMaxRate() float64 { return max(e.maxRates[0], e.maxRates[1], minRate) }
 
@@ -102,6 +113,11 @@ func (e *estimator) addSample(now instant, sample *record) {
 			e.minRTTs = [2]time.Duration{rtt, e.minRTTs[0]}
 			e.emptySampleCount, e.minRTTPeriodAt = 0, now
 		}
+	}
+
+	if size := float64(sample.bytesAhead + sample.size); size >= minQueueSample {
+		e.queueDelay += ((rtt - e.getMinRTT()).Seconds() - e.queueDelay) / 4
+		e.queueBytes += (size - e.queueBytes) / 4
 	}
 
 	interval := max(now-sample.deliveredAt, rtt)
@@ -158,7 +174,12 @@ func (e *estimator) getAcknowledgementDelay() time.Duration {
 
 // getTransmitTime returns the time that the path needs for size bytes.
 func (e *estimator) getTransmitTime(size int) time.Duration {
-	return time.Duration(float64(size) / e.averageRate * float64(time.Second))
+	return min(time.Duration(float64(size)/e.averageRate*float64(time.Second)), maxTransmitTime)
+}
+
+// estimateRTT returns the RTT of a frame that brings the data in flight to size bytes.
+func (e *estimator) estimateRTT(size int) time.Duration {
+	return e.getMinRTT() + time.Duration(float64(size)*e.queueDelay/e.queueBytes*float64(time.Second))
 }
 
 // getLateMargin returns the silence after which data is reinjected. One packet

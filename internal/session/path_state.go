@@ -8,6 +8,8 @@ type record struct {
 	frame
 	// stream is set for frameData.
 	stream *streamState
+	// pathMask has the bits of the paths that have carried this data.
+	pathMask uint64
 	// endPosition is the path's byte count after this frame.
 	endPosition uint64
 	size        int
@@ -38,6 +40,8 @@ type pathState struct {
 	handle  *Path
 	group   uint64
 	addedAt instant
+	// mask is this path's bit in record.pathMask. Bits repeat after 64 paths.
+	mask uint64
 	// err is set when the path is closed.
 	err error
 
@@ -49,8 +53,10 @@ type pathState struct {
 	records                     queue[record]
 	// reinjectedCount is the number of oldest records that have a copy elsewhere.
 	reinjectedCount int
-	bytesInFlight   int
-	acknowledgedAt  instant
+	// racedCount is the number of oldest records that scheduleRace has passed.
+	racedCount     int
+	bytesInFlight  int
+	acknowledgedAt instant
 	// deliveredAt is acknowledgedAt, or the end of a later idle period.
 	deliveredAt instant
 	sendMeter   rateMeter
@@ -90,7 +96,7 @@ func (p *pathState) isOverdue(now instant) bool {
 
 // estimateDelay returns the time until a frame sent now would be acknowledged.
 func (p *pathState) estimateDelay(now instant) time.Duration {
-	delay := p.getMinRTT() + p.getTransmitTime(p.bytesInFlight+minFrameSize)
+	delay := p.estimateRTT(p.bytesInFlight + minFrameSize)
 	if p.records.count > 0 {
 		delay = max(delay, now-p.records.get(0).sentAt)
 	}

@@ -150,7 +150,7 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 	size := 0
 	for path.records.count > 0 && path.records.get(0).endPosition <= position {
 		newest = path.records.pop()
-		path.reinjectedCount = max(path.reinjectedCount-1, 0)
+		path.reinjectedCount, path.racedCount = max(path.reinjectedCount-1, 0), max(path.racedCount-1, 0)
 		size += newest.size
 		if newest.kind == frameData {
 			e.acknowledgeData(newest.stream, newest.offset, newest.offset+newest.length, newest.hasFIN())

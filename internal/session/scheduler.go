@@ -12,7 +12,7 @@ import (
 func (e *engine) schedule() {
 	e.updateReservedPath()
 	e.scheduleInteractive()
-	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() {
+	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() || e.scheduleRace() {
 	}
 	if e.backlogBytes == 0 {
 		e.backlogAt = never
@@ -124,7 +124,8 @@ func (e *engine) duplicateFrame(first *pathState, f frame, stream *streamState) 
 	}
 	if second != nil && e.duplicationMeter.take(e.now, int(f.length)+maxHeaderSize) {
 		e.counters.DuplicatedBytes += f.length
-		e.sendRecord(second, f, stream)
+		first.records.get(first.records.count - 1).pathMask |= second.mask
+		e.sendCopy(second, f, stream, first.mask)
 	}
 }
 
@@ -203,6 +204,50 @@ func (e *engine) wouldDelayReassembly(candidate *pathState) bool {
 		}
 	}
 	return deliverableBytes > float64(max(e.sendableBytes, 1))
+}
+
+// scheduleRace takes one step towards using an idle path for data that it would
+// deliver sooner than the path that has it. Otherwise one slow path would delay
+// the end of every transfer, and hold back a stream's window.
+func (e *engine) scheduleRace() bool {
+	if e.isMetered || e.sendableBytes > 0 || len(e.paths) < 2 {
+		return false
+	}
+	for _, source := range e.paths {
+		if source.racedCount = max(source.racedCount, source.reinjectedCount); source.racedCount == source.records.count {
+			continue
+		}
+		candidate, newest := *source.records.get(source.racedCount), source.records.get(source.records.count-1)
+		if candidate.kind != frameData || !candidate.trimAcknowledged() {
+			source.racedCount++
+			return true
+		}
+		target := e.findFastestPath(func(path *pathState) bool {
+			return candidate.pathMask&path.mask == 0 && e.isReinjectionTarget(path)
+		})
+		if target == nil || !e.wouldWinRace(source, newest, target) {
+			continue
+		}
+		source.records.get(source.racedCount).pathMask |= target.mask
+		source.racedCount++
+		if e.wouldWinRace(source, &candidate, target) {
+			e.counters.ReinjectedBytes += candidate.length
+			e.sendCopy(target, candidate.frame, candidate.stream, candidate.pathMask)
+		}
+		return true
+	}
+	return false
+}
+
+// wouldWinRace reports whether a copy on target would clearly arrive before the
+// original on source. Any copy may win against a path that is not yet measured.
+func (e *engine) wouldWinRace(source *pathState, original *record, target *pathState) bool {
+	if source.deliveredBytes < provenBytes && original.bytesAhead >= minQueueSample {
+		return true
+	}
+	sourceDelay := original.sentAt + source.estimateRTT(original.bytesAhead+original.size) - source.getMinRTT()/2 - e.now
+	targetDelay := target.estimateDelay(e.now) - target.getMinRTT()/2
+	return sourceDelay > targetDelay*5/4+capSlack
 }
 
 func (p *pathState) sharesRelay(other *pathState) bool {

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -242,11 +241,11 @@ func TestSeveralPathsKeepUpWithTheBestOne(t *testing.T) {
 			}
 			duration, overhead := timeDownload(seed, size, profiles...)
 			ratios, overheads = append(ratios, float64(duration)/float64(best)), append(overheads, overhead)
-			if testing.Verbose() && duration > best*11/10 {
-				fmt.Printf("size %d, seed %d: %v against %v: %v\n", size, seed, duration, best, profiles)
-			}
 		}
 		t.Logf("size %d: time against the best path: p50 %.2f, p90 %.2f, p99 %.2f, max %.2f; bytes per payload byte: p50 %.3f, max %.3f",
 			size, getPercentile(ratios, 50), getPercentile(ratios, 90), getPercentile(ratios, 99), slices.Max(ratios), getPercentile(overheads, 50), slices.Max(overheads))
+		if ratio := getPercentile(ratios, 90); ratio > 1.15 {
+			t.Errorf("size %d: the 90th percentile of the ratio is %.2f, expected at most 1.15", size, ratio)
+		}
 	}
 }

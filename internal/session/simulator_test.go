@@ -147,7 +147,10 @@ type linkProfile struct {
 	recoveryTime time.Duration
 }
 
-const simulatedPacketSize = 1200
+const (
+	simulatedPacketSize  = 1200
+	initialCarrierWindow = 4380
+)
 
 type simulatedLink struct {
 	linkProfile
@@ -161,8 +164,10 @@ type simulatedLink struct {
 	isFragmenting bool
 
 	// pending holds the writes in transit. A nil entry closes the path.
-	pending                queue[[]byte]
-	idleAt, lastDeliveryAt instant
+	pending                           queue[[]byte]
+	idleAt, lastDeliveryAt            instant
+	sentSize, windowEnd, windowGrowth int
+	windowAt                          instant
 	// transcript holds the first bytes sent.
 	transcript []byte
 }
@@ -195,6 +200,14 @@ func (l *simulatedLink) close() {
 func (l *simulatedLink) enqueue(data []byte) {
 	s := l.sender.simulator
 	l.idleAt = max(l.idleAt, s.now) + time.Duration(float64(len(data))/l.rate*float64(time.Second))
+	l.sentSize += len(data)
+	if l.sentSize > l.windowEnd {
+		// Slow start: the carrier sends one window per round trip, and doubles it if it was the limit.
+		if l.windowAt+2*l.delay > l.idleAt {
+			l.idleAt, l.windowGrowth = l.windowAt+2*l.delay, 2*l.windowGrowth+initialCarrierWindow
+		}
+		l.windowAt, l.windowEnd = l.idleAt, l.sentSize-len(data)+initialCarrierWindow+l.windowGrowth
+	}
 	deliveryAt := l.idleAt + l.delay + s.drawDuration(l.jitter)
 	if s.drawBool(l.lossRate * float64(1+len(data)/simulatedPacketSize)) {
 		deliveryAt += l.recoveryTime

@@ -22,7 +22,7 @@ func (e *engine) sendRecord(path *pathState, f frame, stream *streamState) {
 	expectedDelay := max(path.estimateDelay(e.now), path.smoothedRTT)
 	size := e.sendFrame(path, &f, stream)
 	path.records.push(record{
-		frame: f, stream: stream, endPosition: path.sentPosition, size: size,
+		frame: f, stream: stream, pathMask: path.mask, endPosition: path.sentPosition, size: size,
 		sentAt: e.now, overdueAt: e.now + expectedDelay + path.getLateMargin(),
 		deliveredBytes: path.deliveredBytes, deliveredAt: path.deliveredAt,
 		bytesAhead: path.bytesInFlight, filledCap: 4*(path.bytesInFlight+size) >= 3*e.getCap(path),
@@ -94,7 +94,7 @@ func (e *engine) sendRetransmission(path *pathState) {
 		e.retransmissions.pop()
 		return
 	}
-	f, stream := pending.frame, pending.stream
+	f, stream, pathMask := pending.frame, pending.stream, pending.pathMask
 	if size := uint64(path.getPayloadSize()); f.length > 2*size {
 		f.length, f.flags = size, 0
 		pending.offset += size
@@ -103,7 +103,13 @@ func (e *engine) sendRetransmission(path *pathState) {
 		e.retransmissions.pop()
 	}
 	e.counters.ReinjectedBytes += f.length
+	e.sendCopy(path, f, stream, pathMask)
+}
+
+// sendCopy sends data that the paths in pathMask have carried before.
+func (e *engine) sendCopy(path *pathState, f frame, stream *streamState, pathMask uint64) {
 	e.sendRecord(path, f, stream)
+	path.records.get(path.records.count - 1).pathMask |= pathMask
 }
 
 // sendNewData sends up to maxSize unsent bytes of stream and returns the frame.
