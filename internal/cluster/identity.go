@@ -3,9 +3,7 @@ package cluster
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
@@ -16,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // Files in a node's state directory.
@@ -49,22 +48,13 @@ func (k *Key) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// DeriveKey derives an independent key from secret for the named purpose.
-func DeriveKey(secret [32]byte, purpose string) [32]byte {
-	key, err := hkdf.Expand(sha256.New, secret[:], "pathfrost "+purpose, len(secret))
-	if err != nil {
-		panic(err) // HKDF fails only on lengths, which are constant here.
-	}
-	return [32]byte(key)
-}
-
 // DeriveBrokerKey returns the private half of Directory.BrokerKey.
 func DeriveBrokerKey(brokerSecret [32]byte) *ecdh.PrivateKey {
 	return deriveX25519Key(brokerSecret, "broker key")
 }
 
 func deriveX25519Key(secret [32]byte, purpose string) *ecdh.PrivateKey {
-	scalar := DeriveKey(secret, purpose)
+	scalar := signaling.DeriveKey(secret, purpose)
 	key, err := ecdh.X25519().NewPrivateKey(scalar[:])
 	if err != nil {
 		panic(err) // Any 32 bytes are an X25519 key.
@@ -111,7 +101,7 @@ func (i Identity) GetNode(role Role, linkAddress string) Node {
 }
 
 func (i Identity) getPrivateKey() ed25519.PrivateKey {
-	seed := DeriveKey(i.Seed, "node signing key")
+	seed := signaling.DeriveKey(i.Seed, "node signing key")
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
