@@ -232,7 +232,7 @@ func timeDownload(seed uint64, size int, profiles ...linkProfile) (time.Duration
 func TestSeveralPathsKeepUpWithTheBestOne(t *testing.T) {
 	for _, size := range []int{20e3, 300e3, 5e6} {
 		var ratios, overheads []float64
-		for seed := range uint64(*scheduleCount / 30) {
+		for seed := range uint64(min(*scheduleCount/30, 1000)) {
 			profiles := drawLinks(seed)
 			best := never
 			for _, profile := range profiles {

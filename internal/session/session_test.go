@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,11 @@ import (
 	"golang.org/x/net/nettest"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	// The simulation's live heap is tiny, so the default would collect constantly.
+	debug.SetGCPercent(2000)
+	goleak.VerifyTestMain(m)
+}
 
 // sessionPair is two endpoints. The server's streams arrive on accepted.
 type sessionPair struct {

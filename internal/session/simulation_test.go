@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	scheduleCount = flag.Int("schedules", 3000, "number of simulated fault schedules")
+	scheduleCount = flag.Int("schedules", defaultScheduleCount, "number of simulated fault schedules")
 	firstSeed     = flag.Uint64("first-seed", 1, "seed of the first simulated fault schedule")
 )
 
