@@ -8,15 +8,19 @@ import (
 	"time"
 )
 
-const (
-	// idleReadSize is the read buffer of a path that receives only small frames.
-	idleReadSize = 512
-	// copyBufferSize is the buffer for bulk reads from a path or a stream.
-	copyBufferSize = 64 << 10
-)
+// idleReadSize is the read buffer of a path that receives only small frames.
+const idleReadSize = 512
 
-// copyBufferPool is an allocation cache, so that idle paths and streams hold no buffer.
-var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+// readBufferPool is an allocation cache, so that idle paths hold no large buffer.
+var readBufferPool = sync.Pool{New: func() any { return new([maxFrameSize]byte) }}
+
+// BatchWriter is optionally implemented by a path's connection, to send several
+// writes with one system call. The session calls BeginBatch before each group of
+// writes, and EndBatch after it, even if a write failed.
+type BatchWriter interface {
+	BeginBatch()
+	EndBatch() error
+}
 
 // Path is one connection of a session. Its methods are safe for concurrent use.
 type Path struct {
@@ -104,11 +108,11 @@ func (p *Path) runReader() {
 	for {
 		size, err := p.readOnce(idleBuffer)
 		if err == nil && size == idleReadSize {
-			buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
+			buffer := readBufferPool.Get().(*[maxFrameSize]byte)
 			for err == nil && size >= idleReadSize {
 				size, err = p.readOnce(buffer[:])
 			}
-			copyBufferPool.Put(buffer)
+			readBufferPool.Put(buffer)
 		}
 		if err != nil {
 			p.handleConnectionError(err)
@@ -127,14 +131,25 @@ func (p *Path) readOnce(buffer []byte) (int, error) {
 
 func (p *Path) runWriter() {
 	for batch := p.waitForOutput(); batch != nil; batch = p.waitForOutput() {
-		for data := range batch.iterateWrites {
-			if _, err := p.conn.Write(data); err != nil {
-				p.handleConnectionError(err)
-				return
-			}
+		if err := p.writeBatch(batch); err != nil {
+			p.handleConnectionError(err)
+			return
 		}
-		batch.release()
 	}
+}
+
+func (p *Path) writeBatch(batch *outputBatch) (err error) {
+	defer batch.release()
+	if writer, ok := p.conn.(BatchWriter); ok {
+		writer.BeginBatch()
+		defer func() { err = errors.Join(err, writer.EndBatch()) }()
+	}
+	for data := range batch.iterateWrites {
+		if _, err := p.conn.Write(data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForOutput returns the next batch, or nil after the last one.

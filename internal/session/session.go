@@ -43,6 +43,7 @@ func New(config Config) *Session {
 
 // AddPath starts using conn, which must be ordered and authenticated, and whose
 // Close must interrupt Read and Write. The session owns conn, even on error.
+// conn may implement BatchWriter.
 func (s *Session) AddPath(conn io.ReadWriteCloser, options PathOptions) (*Path, error) {
 	s.lock()
 	state, err := s.engine.addPath(options)

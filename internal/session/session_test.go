@@ -108,7 +108,7 @@ func TestEchoSurvivesPathChanges(t *testing.T) {
 		}()
 		var received bytes.Buffer
 		for {
-			if _, err := io.CopyN(&received, client, 200_000); err == io.EOF {
+			if _, err := io.CopyN(&received, client, 200_000); errors.Is(err, io.EOF) {
 				break
 			} else if err != nil {
 				t.Fatal(err)

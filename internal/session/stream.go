@@ -10,6 +10,12 @@ import (
 	"time"
 )
 
+// copyBufferSize is the largest write of WriteTo.
+const copyBufferSize = 64 << 10
+
+// copyBufferPool is an allocation cache, so that idle streams hold no buffer.
+var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
+
 // Stream is one application connection. It implements net.Conn, and its methods
 // are safe for concurrent use. Every stream must end with Close, Reset or Reject.
 //
