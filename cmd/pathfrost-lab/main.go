@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/command"
 )
 
 func main() {
@@ -20,9 +21,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(browser.NewCommand())
-
-	root.AddCommand(newBridgeLoadCommand())
+	root.AddCommand(command.NewRunCommand(), command.NewUpCommand(), browser.NewCommand(), newBridgeLoadCommand())
 
 	// The first signal cancels the context and restores the default handler.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

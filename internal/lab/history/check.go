@@ -91,14 +91,7 @@ func (c *checker) checkStream(stream *Stream) {
 	if !stream.IsBroken() || stream.Up.Ending == Mismatched || stream.Down.Ending == Mismatched || c.hasFault(EndpointFault, stream.Client, stream.Start, stream.End) {
 		return
 	}
-	// A stream that never received a byte may have waited for most of the window to open.
-	lastProgress := stream.Start
-	for _, deliveries := range [][]Delivery{stream.Up.Deliveries, stream.Down.Deliveries} {
-		if count := len(deliveries); count > 0 && deliveries[count-1].Time.After(lastProgress) {
-			lastProgress = deliveries[count-1].Time
-		}
-	}
-	if silence := stream.End.Sub(lastProgress); silence < ReconnectWindow-deliveryLag {
+	if silence := stream.End.Sub(stream.GetLastProgress()); silence < ReconnectWindow-deliveryLag {
 		c.addViolation(P1, stream.End, "%s broke %.1f s after its last byte, inside the %v window", name, silence.Seconds(), ReconnectWindow)
 	}
 }

@@ -26,6 +26,18 @@ func (s *Stream) IsBroken() bool {
 	return !s.Opened.IsZero() && !s.IsComplete() && (s.Down.Ending != Cancelled || s.Up.Ending == Reset || s.Up.Ending == CleanEOF)
 }
 
+// GetLastProgress returns the time of the last delivery in either direction, or
+// Start if there was none.
+func (s *Stream) GetLastProgress() time.Time {
+	last := s.Start
+	for _, deliveries := range [][]Delivery{s.Up.Deliveries, s.Down.Deliveries} {
+		if count := len(deliveries); count > 0 && deliveries[count-1].Time.After(last) {
+			last = deliveries[count-1].Time
+		}
+	}
+	return last
+}
+
 // Ending is how the receiver of a flow saw it end.
 type Ending uint8
 

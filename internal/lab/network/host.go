@@ -2,7 +2,6 @@ package network
 
 import (
 	"fmt"
-	"hash/fnv"
 	"net/netip"
 	"sync"
 )
@@ -83,9 +82,7 @@ func (h *Host) create() error {
 			}
 		}
 	}
-	nameHash := fnv.New64a()
-	nameHash.Write([]byte(h.config.Name))
-	accessPort, err := newPort(h.namespaces[0], h.devices[0], h.network.seed^nameHash.Sum64())
+	accessPort, err := newPort(h.namespaces[0], h.devices[0], h.network.NewRandom(h.config.Name))
 	if err != nil {
 		return err
 	}

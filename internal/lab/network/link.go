@@ -98,8 +98,8 @@ type delayLine struct {
 	queue  []Packet
 }
 
-func newDelayLine(random *rand.Rand) *delayLine {
-	return &delayLine{wake: make(chan struct{}, 1), shaper: shaper{random: random}}
+func newDelayLine(seed uint64) *delayLine {
+	return &delayLine{wake: make(chan struct{}, 1), shaper: shaper{random: rand.New(rand.NewPCG(seed, 0))}}
 }
 
 func (l *delayLine) configure(link Link, rate float64) {

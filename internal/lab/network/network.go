@@ -10,7 +10,10 @@
 package network
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -39,6 +42,11 @@ type Network struct {
 func New(seed uint64) *Network {
 	removeStaleNames()
 	return &Network{seed: seed, hosts: map[*Host]struct{}{}}
+}
+
+// NewRandom returns a generator determined by the network's seed and by name.
+func (n *Network) NewRandom(name string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, n.seed, "/", name))))
 }
 
 // allocateAddresses returns unused addresses. The first 512 results for the public
@@ -82,7 +90,7 @@ func (n *Network) AddCGNAT(name string, routerType RouterType) (*CGNAT, error) {
 		return nil, err
 	}
 	cgnat := &CGNAT{router: router}
-	if cgnat.inside.gateway, err = newPort(router.Namespace, lanDevice, n.seed); err != nil {
+	if cgnat.inside.gateway, err = newPort(router.Namespace, lanDevice, n.NewRandom(name)); err != nil {
 		return nil, err
 	}
 	router.ports = append(router.ports, cgnat.inside.gateway)

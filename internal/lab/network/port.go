@@ -59,9 +59,9 @@ type port struct {
 }
 
 // newPort creates the TUN device deviceName in namespace.
-func newPort(namespace *Namespace, deviceName string, seed uint64) (*port, error) {
+func newPort(namespace *Namespace, deviceName string, random *rand.Rand) (*port, error) {
 	p := &port{
-		up: newDelayLine(rand.New(rand.NewPCG(seed, 0))), down: newDelayLine(rand.New(rand.NewPCG(seed, 1))),
+		up: newDelayLine(random.Uint64()), down: newDelayLine(random.Uint64()),
 		done: make(chan struct{}),
 	}
 	return p, namespace.Do(func() error {

@@ -17,6 +17,8 @@ type Header struct {
 	Kind   string              `yaml:"kind"`
 	Seed   uint64              `yaml:"seed"`
 	Expect report.Expectations `yaml:"expect"`
+	// Binary is the path of the pathfrost command.
+	Binary string `yaml:"binary"`
 }
 
 // The kinds of scenario.
@@ -47,8 +49,6 @@ type Settings = map[string]any
 // Scenario is a run on an emulated network.
 type Scenario struct {
 	Header `yaml:",inline"`
-	// Binary is the path of the pathfrost command.
-	Binary string `yaml:"binary"`
 	// Warmup passes between the relays' first polls and time 0.
 	Warmup time.Duration `yaml:"warmup"`
 	// Duration ends the run, unless all traffic has finished earlier.
@@ -59,6 +59,8 @@ type Scenario struct {
 	Relays      []RelayCohort              `yaml:"relays"`
 	Clients     []ClientCohort             `yaml:"clients"`
 	Timeline    []Event                    `yaml:"timeline"`
+	// SnowflakeMaxPeers is the -max flag of Snowflake's client.
+	SnowflakeMaxPeers int `yaml:"snowflake_max_peers"`
 }
 
 // Servers describes the operator's nodes.

@@ -1,0 +1,153 @@
+// Package analysis turns the record of a lab run into figures, plots and a
+// history for the promise checker. docs/lab.md defines each figure.
+package analysis
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+)
+
+// Record is everything observed during a run.
+type Record struct {
+	// Start is the scenario's time 0.
+	Start, End time.Time
+	// History holds the streams and faults; Analyze adds matches and offers.
+	History history.History
+	Nodes   []*Node
+	Losses  []Loss
+	Tasks   []Task
+	// HasSessionPerStream is true for a system in which each application
+	// connection has its own relays, and which logs no events.
+	HasSessionPerStream bool
+	// CensoredPacketCount is the number of packets that the censor dropped.
+	CensoredPacketCount int64
+}
+
+// Node is one process. A restart or a replacement is another Node.
+type Node struct {
+	Name, Cohort string
+	Role         scenario.Role
+	NAT          scenario.NAT
+	// IsClassMeasured is false if the scenario made the class wrong or unknown.
+	IsClassMeasured bool
+	Capacity        int
+	Started         time.Time
+	// Impaired is when a fault or a censor rule first affected the node, and
+	// Stopped when it left service for good. Both are zero if that never happened.
+	Impaired, Stopped time.Time
+	Events            []Event
+	Usage             []Usage
+}
+
+// Usage is a sample of a node's cumulative counters.
+type Usage struct {
+	Time time.Time
+	// SentBytes and ReceivedBytes count IP bytes on the access link.
+	SentBytes, ReceivedBytes int64
+	CPUSeconds               float64
+	ResidentBytes            int64
+}
+
+// Event is one JSON log line of a role.
+type Event struct {
+	Time         time.Time `json:"time"`
+	Message      string    `json:"msg"`
+	Offer        string    `json:"offer"`
+	Match        string    `json:"match"`
+	Path         any       `json:"path"`
+	Kind         string    `json:"kind"`
+	Reason       string    `json:"reason"`
+	Stage        string    `json:"stage"`
+	Class        string    `json:"class"`
+	ClientClass  string    `json:"client_class"`
+	RelayClass   string    `json:"relay_class"`
+	PollAgeMS    float64   `json:"poll_age_ms"`
+	RetryAfterMS float64   `json:"retry_after_ms"`
+}
+
+// Loss is a relay leaving service.
+type Loss struct {
+	Time  time.Time
+	Relay *Node
+	Kind  scenario.Action
+	// Shares holds, for each client that was exchanging packets with the relay's
+	// address, that address's fraction of the client's recent UDP bytes.
+	Shares map[string]float64
+}
+
+// MinCarryingShare separates a relay that carries a session's data from an idle
+// spare, which sees only probes.
+const MinCarryingShare = 0.1
+
+// Task is one run of a workload: a transfer, a chat or a whole web page.
+type Task struct {
+	Client, Label string
+	Kind          scenario.WorkloadKind
+	// Rate is the pace in bytes per second, or 0.
+	Rate       float64
+	Start, End time.Time
+	IsComplete bool
+}
+
+// analyzer holds a record with the indexes that several figures share.
+type analyzer struct {
+	*Record
+	report          *report.Report
+	nodesByRole     map[scenario.Role][]*Node
+	streamsByClient map[string][]*history.Stream
+	matches         []*match
+	matchesByClient map[string][]*match
+	payloadBytes    float64
+}
+
+// Analyze adds the run's figures, plots and promise violations to result.
+func Analyze(record *Record, result *report.Report) {
+	a := &analyzer{
+		Record: record, report: result, nodesByRole: map[scenario.Role][]*Node{},
+		streamsByClient: map[string][]*history.Stream{}, matchesByClient: map[string][]*match{},
+	}
+	for _, node := range a.Nodes {
+		a.nodesByRole[node.Role] = append(a.nodesByRole[node.Role], node)
+	}
+	for index := range a.History.Streams {
+		stream := &a.History.Streams[index]
+		a.streamsByClient[stream.Client] = append(a.streamsByClient[stream.Client], stream)
+		a.payloadBytes += float64(stream.Up.ReceivedBytes + stream.Down.ReceivedBytes)
+	}
+	a.joinMatches()
+	a.collectOffers()
+	result.SetViolations(a.History.Check())
+	result.Set("run.duration_s", a.End.Sub(a.Start).Seconds())
+	result.Set("censor.dropped_packets", float64(a.CensoredPacketCount))
+	a.addStallFigures()
+	a.addTrafficFigures()
+	a.addServiceFigures()
+	a.addCostFigures()
+	if !a.HasSessionPerStream {
+		a.addSessionFigures()
+		a.addMatchingFigures()
+	}
+}
+
+// getEnd returns when the node left service, or the end of the run.
+func (a *analyzer) getEnd(node *Node) time.Time { return getEarliest(node.Stopped, a.End) }
+
+// getEarliest returns the earliest time that is not zero, or zero.
+func getEarliest(times ...time.Time) (earliest time.Time) {
+	for _, candidate := range times {
+		if !candidate.IsZero() && (earliest.IsZero() || candidate.Before(earliest)) {
+			earliest = candidate
+		}
+	}
+	return earliest
+}
+
+// isWithin reports whether start <= at < end; a zero start never matches and a zero end is open.
+func isWithin(at, start, end time.Time) bool {
+	return !start.IsZero() && !at.Before(start) && (end.IsZero() || at.Before(end))
+}
+
+func (a *analyzer) addSummary(names ...string) { a.report.Summary = append(a.report.Summary, names...) }

@@ -1,0 +1,89 @@
+package runner
+
+import (
+	"net/netip"
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+)
+
+const stunPort = 3478
+
+// findNode returns the newest node seen at address, or nil.
+func (l *lab) findNode(address netip.Addr) *node {
+	value, _ := l.nodesByAddress.Load(address)
+	n, _ := value.(*node)
+	return n
+}
+
+// blockDirectAccess adds the rule that is always in force.
+func (l *lab) blockDirectAccess() {
+	addresses := l.originHost.ListAddresses()
+	for _, role := range l.system.listBlockedRoles() {
+		for _, server := range l.listNodes(string(role)) {
+			addresses = append(addresses, server.host.ListAddresses()...)
+		}
+	}
+	l.censor.AddRule(censor.Rule{Match: censor.MatchAddresses(addresses...)})
+}
+
+// addCensorRule applies a censor event. A rule on relays also covers their replacements.
+func (l *lab) addCensorRule(f fault) (remove func()) {
+	rule := censor.Rule{
+		Protocol:      map[string]network.Protocol{"tcp": network.TCP, "udp": network.UDP}[f.Protocol],
+		MaxPacketSize: int(f.MaxPacketSize.Draw(f.random, 0)), MaxFlowBytes: int(f.MaxFlowSize.Draw(f.random, 0)), Rate: f.Rate.Draw(f.random, 0),
+	}
+	var affected []*node
+	switch f.Target {
+	case scenario.TargetAll:
+		affected = l.listNodes(string(scenario.Client))
+	case scenario.TargetSTUN:
+		rule.Match = func(remote netip.AddrPort) bool { return remote.Port() == stunPort }
+	default:
+		affected = f.selectNodes(l.listNodes(f.Target))
+		positions := map[*position]bool{}
+		for _, n := range affected {
+			positions[n.position] = true
+			l.update(func() { n.isCensored = true })
+		}
+		rule.Match = func(remote netip.AddrPort) bool {
+			n := l.findNode(remote.Addr())
+			return n != nil && positions[n.position]
+		}
+	}
+	for _, n := range affected {
+		l.markImpaired(n)
+	}
+	endFault := func() {}
+	if rule.Protocol != network.UDP && slices.ContainsFunc(affected, func(n *node) bool { return n.role != scenario.Relay }) {
+		endFault = l.declareFault(f, history.SignalingOutage, nil)
+	}
+	removeRule := l.censor.AddRule(rule)
+	return func() {
+		removeRule()
+		endFault()
+	}
+}
+
+// listSTUNAddresses returns a probe host's STUN endpoints: all of its addresses
+// but the second, which only the prober uses.
+func listSTUNAddresses(probe *node) (addresses []netip.AddrPort) {
+	for _, address := range slices.Delete(probe.host.ListAddresses(), 1, 2) {
+		addresses = append(addresses, netip.AddrPortFrom(address, stunPort))
+	}
+	return addresses
+}
+
+// newClassificationBlocker returns a filter that leaves a host its STUN mapping
+// but not its class: a relay cannot reach the probers, and a client can reach
+// only one STUN address.
+func (l *lab) newClassificationBlocker(role scenario.Role) network.Filter {
+	reachable := listSTUNAddresses(l.listNodes(string(scenario.Probe))[0])[0]
+	return func(packet *network.Packet) bool {
+		peer := l.findNode(packet.GetRemote().Addr())
+		return peer == nil || peer.role != scenario.Probe || packet.GetRemote() == reachable || (role == scenario.Relay && packet.GetRemote().Port() == stunPort)
+	}
+}

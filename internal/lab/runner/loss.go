@@ -1,0 +1,147 @@
+package runner
+
+import (
+	"cmp"
+	"syscall"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/traffic"
+)
+
+const (
+	// defaultThrottleRate is about what censors have throttled flows to.
+	defaultThrottleRate = 64_000 / 8
+	// removalDelay is how long a permanently lost relay stays as it is, frozen or
+	// draining, before the lab removes its process and host.
+	removalDelay = 45 * time.Second
+)
+
+// scheduleLifetime loses the relay at the end of its lifetime, if it has one.
+func (l *lab) scheduleLifetime(relay *node) {
+	if cohort := relay.relayCohort; cohort.Lifetime.IsSet() {
+		random := l.newRandom("lifetime", relay.record.Name)
+		l.runAfter(scenario.DrawDuration(cohort.Lifetime, random, 0), func() {
+			l.loseNode(relay, fault{action: cmp.Or(cohort.Loss.Draw(random), scenario.Kill), random: random})
+		})
+	}
+}
+
+// startRelay runs a relay that joins during the run, on a new host.
+func (l *lab) startRelay(relay *node) {
+	err := l.createHost(relay)
+	if err == nil {
+		err = l.launch(relay)
+	}
+	if l.recordFailure(err); err == nil {
+		l.scheduleLifetime(relay)
+	}
+}
+
+// loseNode takes a running node out of service, for f.duration or for good.
+func (l *lab) loseNode(n *node, f fault) {
+	endsProcess := f.action == scenario.Close || f.action == scenario.Kill || f.action == scenario.Navigate || f.action == scenario.FreezeTab
+	isStopped := endsProcess || f.duration == 0
+	if !l.recordLoss(n, f.action, isStopped) {
+		return
+	}
+	endOutage := l.declareOutage(n, f)
+	if endsProcess && (n.role == scenario.Bridge || n.role == scenario.Client) {
+		// A bridge that closes drains first, so its streams may break at any later time.
+		if endFault := l.declareFault(f, history.EndpointFault, n); f.action == scenario.Kill {
+			endFault()
+		}
+	}
+	undo := n.applyLoss(f)
+	switch {
+	case f.duration > 0 && endsProcess:
+		l.restartNode(n, f.duration, endOutage)
+	case f.duration > 0:
+		l.runAfter(f.duration, func() {
+			undo()
+			endOutage()
+		})
+	case n.role == scenario.Relay:
+		l.runAfter(removalDelay, func() {
+			n.host.Close()
+			n.signalGroup(syscall.SIGKILL)
+		})
+		if replaceAfter := n.relayCohort.ReplaceAfter; replaceAfter.IsSet() {
+			l.runAfter(scenario.DrawDuration(replaceAfter, f.random, 0), func() { l.startRelay(l.addNode(n.position)) })
+		}
+	}
+}
+
+// recordLoss returns false if the node had already left service.
+func (l *lab) recordLoss(n *node, action scenario.Action, isStopped bool) bool {
+	l.markImpaired(n)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !n.record.Stopped.IsZero() {
+		return false
+	}
+	now := time.Now()
+	if isStopped {
+		n.record.Stopped, n.record.Usage = now, append(n.record.Usage, readUsage(n.host, n.process))
+		n.cancel()
+	}
+	if n.role == scenario.Relay {
+		l.record.Losses = append(l.record.Losses, analysis.Loss{Time: now, Relay: &n.record, Kind: action, Shares: l.getSharesLocked(n)})
+	}
+	return true
+}
+
+// applyLoss returns nil for an action that cannot be undone.
+func (n *node) applyLoss(f fault) (undo func()) {
+	isBrowser := n.role == scenario.Relay && n.implementation != scenario.NativeRelay
+	switch {
+	case f.action == scenario.Kill:
+		n.signalGroup(syscall.SIGKILL)
+	case f.action == scenario.Navigate && isBrowser:
+		n.process.Signal(syscall.SIGUSR1)
+	case f.action == scenario.FreezeTab && isBrowser:
+		n.process.Signal(syscall.SIGUSR2)
+	case f.action == scenario.Close || f.action == scenario.Navigate:
+		n.process.Signal(syscall.SIGTERM)
+	case f.action == scenario.Freeze || f.action == scenario.FreezeTab:
+		n.signalGroup(syscall.SIGSTOP)
+		return func() { n.signalGroup(syscall.SIGCONT) }
+	case f.action == scenario.Blackhole:
+		return n.host.AddFilter(func(*network.Packet) bool { return false })
+	case f.action == scenario.Corrupt:
+		return n.host.AddFilter(network.CorruptPayload)
+	case f.action == scenario.Throttle:
+		previous := n.host.GetLink()
+		throttled := previous
+		throttled.Up = f.Rate.Draw(f.random, defaultThrottleRate)
+		throttled.Down = throttled.Up
+		n.host.SetLink(throttled)
+		return func() { n.host.SetLink(previous) }
+	}
+	return nil
+}
+
+// restartNode starts a successor on the same host, with the same state directory.
+func (l *lab) restartNode(n *node, delay time.Duration, onRestarted func()) {
+	group := &l.background
+	if n.role == scenario.Client {
+		group = &l.workloads
+	}
+	group.Go(func() {
+		if !traffic.Sleep(l.ctx, delay) {
+			return
+		}
+		n.signalGroup(syscall.SIGKILL)
+		<-n.process.Done()
+		successor := l.addNode(n.position)
+		if l.setHost(successor, n.host); n.role == scenario.Client {
+			l.runClient(successor)
+			return
+		}
+		l.recordFailure(l.launch(successor))
+		onRestarted()
+	})
+}

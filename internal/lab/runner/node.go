@@ -1,0 +1,263 @@
+package runner
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/process"
+)
+
+const (
+	logDirectoryName = "logs"
+	// probeExtraAddressCount gives a probe host a second STUN address, and a second
+	// prober address that is not a STUN server.
+	probeExtraAddressCount = 2
+	// userProcessCores keeps hundreds of clients and relays from starting a thread per core each.
+	userProcessCores = 2
+)
+
+// system is what the lab measures: Pathfrost or Snowflake.
+type system interface {
+	// getServerCount returns the number of hosts of a server role.
+	getServerCount(role scenario.Role) int
+	// prepare runs once the servers have hosts.
+	prepare() error
+	// listBlockedRoles returns the servers that clients may never reach directly.
+	listBlockedRoles() []scenario.Role
+	// getRelayStagger returns the time between the launches of the first relays.
+	getRelayStagger(relayCount int) time.Duration
+	// newCommand returns nil for a node that needs no process. It, or handleLine,
+	// eventually calls n.setReady.
+	newCommand(n *node) (*exec.Cmd, error)
+	// handleLine receives each line of a process's output.
+	handleLine(n *node, line []byte)
+}
+
+// node is one process on its host.
+type node struct {
+	*position
+	// ctx ends when the lab takes the node out of service.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	ready    chan struct{}
+	setReady func()
+	// proxyAddress is a client's SOCKS5 address; it is set before ready closes.
+	proxyAddress string
+	// peers measures a client's traffic by relay address.
+	peers *peerMeter
+
+	// The fields below are guarded by lab.mutex, and host and process are set once.
+	host    *network.Host
+	process *process.Process
+	record  analysis.Node
+}
+
+func newNode(ctx context.Context, p *position, name string) *node {
+	n := &node{position: p, ready: make(chan struct{}), peers: newPeerMeter(), record: analysis.Node{
+		Name: name, Cohort: p.cohort.Name, Role: p.role, NAT: p.nat, Capacity: p.capacity, IsClassMeasured: p.classSource == scenario.MeasuredClass,
+	}}
+	n.ctx, n.cancel = context.WithCancel(ctx)
+	n.setReady = sync.OnceFunc(func() { close(n.ready) })
+	return n
+}
+
+func (l *lab) createHost(n *node) (err error) {
+	config := network.HostConfig{
+		Name: n.record.Name, Routers: n.nat.Routers, IPv6: n.hasIPv6,
+		Link: n.cohort.Link.Draw(l.newRandom("link", n.record.Name), network.Link{}),
+	}
+	if n.role == scenario.Probe {
+		config.ExtraAddressCount = probeExtraAddressCount
+	}
+	if n.getCGNAT != nil {
+		if config.CGNAT, err = n.getCGNAT(); err != nil {
+			return err
+		}
+	}
+	host, err := l.network.AddHost(config)
+	if err != nil {
+		return err
+	}
+	if l.options.CaptureTarget != "" && n.isSelected(l.options.CaptureTarget) {
+		file, err := os.Create(l.getPath(logDirectoryName, n.record.Name+".pcap"))
+		if err != nil {
+			return err
+		}
+		stopCapture := host.Capture(file)
+		l.update(func() { l.cleanups = append(l.cleanups, func() { _, _ = stopCapture(), file.Close() }) })
+	}
+	if n.role == scenario.Client {
+		host.AddFilter(l.censor.NewFilter())
+	}
+	if n.classSource == scenario.UnknownClass {
+		host.AddFilter(l.newClassificationBlocker(n.role))
+	}
+	l.setHost(n, host)
+	return nil
+}
+
+func (l *lab) setHost(n *node, host *network.Host) {
+	if n.role == scenario.Client {
+		host.AddFilter(n.peers.observePacket)
+	}
+	l.update(func() { n.host = host })
+	l.indexAddresses(n)
+}
+
+func (l *lab) indexAddresses(n *node) {
+	for _, address := range n.host.ListAddresses() {
+		l.nodesByAddress.Store(address, n)
+	}
+}
+
+// launch starts the node's process and waits until it is ready.
+func (l *lab) launch(n *node) error {
+	command, err := l.system.newCommand(n)
+	if err != nil || command == nil {
+		return err
+	}
+	logPath := l.getPath(logDirectoryName, n.record.Name+".log")
+	child, err := l.startProcess(n, command, logPath)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-n.ready:
+		return nil
+	case <-n.ctx.Done():
+		return l.ctx.Err()
+	case <-child.Done():
+		content, _ := os.ReadFile(logPath)
+		return fmt.Errorf("%s exited before it was ready (%v); its log ends: %s", n.record.Name, child.Wait(), content[max(0, len(content)-500):])
+	case <-time.After(readyTimeout):
+		return fmt.Errorf("%s was not ready after %v: see %s", n.record.Name, readyTimeout, logPath)
+	}
+}
+
+func (l *lab) startProcess(n *node, command *exec.Cmd, logPath string) (_ *process.Process, err error) {
+	entry := process.Entry{Role: string(n.role), Name: n.record.Name, Address: n.host.GetAddress().String()}
+	if n.role == scenario.Client {
+		entry.Address = n.proxyAddress
+	}
+	if l.isInteractive {
+		if entry.Namespace, err = n.host.PublishName(entry.Name); err != nil {
+			return nil, err
+		}
+	}
+	environment := os.Environ()
+	if n.role == scenario.Client || n.role == scenario.Relay {
+		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(userProcessCores))
+	}
+	for key, value := range l.scenario.Environment[n.role] {
+		environment = append(environment, key+"="+value)
+	}
+	command.Env = append(environment, command.Env...)
+	output, err := l.openOutput(n, logPath)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	command.Stdout, command.Stderr = output, output
+	started, usage := time.Now(), readUsage(n.host, nil)
+	child, err := l.processes.Start(entry, command, n.host.Enter)
+	if err != nil {
+		return nil, err
+	}
+	l.update(func() {
+		if n.process, n.record.Started = child, started; !l.record.Start.IsZero() {
+			n.record.Usage = []analysis.Usage{usage}
+		}
+		l.record.Nodes = append(l.record.Nodes, &n.record)
+	})
+	go func() {
+		err := child.Wait()
+		_ = syscall.Kill(-child.PID, syscall.SIGKILL) // A browser's helpers may outlive it.
+		if n.ctx.Err() == nil {
+			l.recordFailure(fmt.Errorf("%s exited by itself (%v): see %s", n.record.Name, err, logPath))
+		}
+	}()
+	return child, nil
+}
+
+// openOutput returns a pipe whose lines go to the log file and to the system.
+func (l *lab) openOutput(n *node, logPath string) (*os.File, error) {
+	logFile, err := os.Create(logPath)
+	if err != nil {
+		return nil, err
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, logFile.Close())
+	}
+	go func() {
+		defer logFile.Close()
+		defer reader.Close()
+		for lines := bufio.NewReader(reader); ; {
+			line, err := lines.ReadBytes('\n')
+			if _, _ = logFile.Write(line); err != nil {
+				return
+			}
+			l.system.handleLine(n, line)
+		}
+	}()
+	return writer, nil
+}
+
+// signalGroup signals the node's process and its children, unless it has exited.
+func (n *node) signalGroup(signal syscall.Signal) {
+	select {
+	case <-n.process.Done():
+	default:
+		_ = syscall.Kill(-n.process.PID, signal)
+	}
+}
+
+// readUsage leaves the process's counters at zero if child is nil or has exited.
+func readUsage(host *network.Host, child *process.Process) analysis.Usage {
+	usage := analysis.Usage{Time: time.Now()}
+	if usage.SentBytes, usage.ReceivedBytes = host.GetByteCounts(); child == nil {
+		return usage
+	}
+	if target, err := procfs.NewProc(child.PID); err == nil {
+		if status, err := target.Stat(); err == nil {
+			usage.CPUSeconds, usage.ResidentBytes = status.CPUTime(), int64(status.ResidentMemory())
+		}
+	}
+	return usage
+}
+
+// listRunningNodes returns the nodes in service that target selects and that have a process.
+func (l *lab) listRunningNodes(target string) (nodes []*node) {
+	selected := l.listNodes(target)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, n := range selected {
+		if n.process != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (l *lab) sampleUsage() {
+	for _, role := range scenario.ListRoles() {
+		for _, n := range l.listRunningNodes(string(role)) {
+			if usage := readUsage(n.host, n.process); usage.ResidentBytes > 0 {
+				l.update(func() { n.record.Usage = append(n.record.Usage, usage) })
+			}
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package runner
+
+import (
+	"encoding/json"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/traffic"
+)
+
+// Every node has its own namespace, so all use the same ports.
+const (
+	brokerPort     = "8000"
+	linkPort       = "7400"
+	metricsAddress = "127.0.0.1:9100"
+	proxyAddress   = "127.0.0.1:1080"
+)
+
+const (
+	deploymentDirectoryName = "deployment"
+	nodeDirectoryName       = "nodes"
+	readinessPollInterval   = 50 * time.Millisecond
+	// relayLaunchInterval keeps hundreds of relays from starting in one burst.
+	relayLaunchInterval = 10 * time.Millisecond
+)
+
+type pathfrostSystem struct {
+	*lab
+	deployment *deployment.Deployment
+}
+
+func (s *pathfrostSystem) getServerCount(role scenario.Role) int {
+	return s.scenario.Servers.GetCount(role)
+}
+
+func (*pathfrostSystem) listBlockedRoles() []scenario.Role {
+	return []scenario.Role{scenario.Broker, scenario.Bridge}
+}
+
+func (*pathfrostSystem) getRelayStagger(int) time.Duration { return relayLaunchInterval }
+
+// getSettings returns the keys that the lab needs of a role, overridden by the scenario's.
+func (s *pathfrostSystem) getSettings(role scenario.Role) deployment.Settings {
+	settings := deployment.Settings{"log_level": "debug", "log_format": "json", "metrics_listen": metricsAddress}
+	hasWrongClass := func(c scenario.RelayCohort) bool { return slices.Contains(c.Class.ListValues(), scenario.WrongClass) }
+	if role == scenario.Broker && slices.ContainsFunc(s.scenario.Relays, hasWrongClass) {
+		settings["allow_unproven_classes"] = true
+	}
+	maps.Copy(settings, s.scenario.Config[role])
+	return settings
+}
+
+func (s *pathfrostSystem) prepare() (err error) {
+	spec := deployment.Spec{PrivateCA: true}
+	describe := func(n *node, scheme string) deployment.Node {
+		address := n.host.GetAddress().String()
+		return deployment.Node{Name: n.name, URL: scheme + "://" + address, LinkAddress: net.JoinHostPort(address, linkPort), Settings: s.getSettings(n.role)}
+	}
+	for _, n := range s.listNodes(string(scenario.Broker)) {
+		broker := describe(n, "http")
+		broker.URL += ":" + brokerPort
+		spec.Brokers = append(spec.Brokers, broker)
+	}
+	for _, n := range s.listNodes(string(scenario.Bridge)) {
+		spec.Bridges = append(spec.Bridges, describe(n, "wss"))
+	}
+	for _, n := range s.listNodes(string(scenario.Front)) {
+		front := deployment.Front{Node: describe(n, "https"), Host: "broker.invalid"}
+		front.LinkAddress = ""
+		spec.Fronts, spec.TrustedFronts = append(spec.Fronts, front), append(spec.TrustedFronts, n.host.GetAddress().String()+"/32")
+	}
+	for _, n := range s.listNodes(string(scenario.Probe)) {
+		addresses := n.host.ListAddresses()
+		probe := deployment.Probe{Node: describe(n, "https"), ProbeAddresses: []string{addresses[0].String(), addresses[1].String()}}
+		for _, address := range listSTUNAddresses(n) {
+			probe.STUNListen = append(probe.STUNListen, address.String())
+		}
+		spec.Probes = append(spec.Probes, probe)
+	}
+	s.deployment, err = deployment.Generate(spec, s.getPath(deploymentDirectoryName))
+	return err
+}
+
+func (s *pathfrostSystem) newCommand(n *node) (*exec.Cmd, error) {
+	if n.role != scenario.Client && n.role != scenario.Relay {
+		s.background.Go(func() { waitUntilServing(n) })
+		return exec.Command(s.options.Binary, string(n.role), "--config", s.deployment.GetConfigPath(n.name)), nil
+	}
+	settings := deployment.Settings{"link": s.deployment.GetLink().String(), "state_directory": "."}
+	if n.role == scenario.Client {
+		settings["listen"], n.proxyAddress = proxyAddress, proxyAddress
+	} else {
+		settings["capacity"], settings["site"] = n.capacity, n.site
+	}
+	if n.classSource == scenario.WrongClass {
+		classes := slices.DeleteFunc([]nat.Class{nat.Open, nat.PortRestricted, nat.Symmetric}, func(c nat.Class) bool { return c == n.nat.GetClass() })
+		settings["nat_class"] = classes[s.newRandom("class", n.record.Name).IntN(len(classes))].String()
+	}
+	maps.Copy(settings, s.getSettings(n.role))
+	maps.Copy(settings, n.cohort.Config)
+	// A relay's successor is another volunteer, so only clients keep their state.
+	directoryName := n.record.Name
+	if n.role == scenario.Client {
+		directoryName = n.name
+	}
+	configPath := s.getPath(nodeDirectoryName, directoryName, deployment.ConfigFileName)
+	content, err := toml.Marshal(settings)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(s.getPath(nodeDirectoryName, directoryName), 0o700); err != nil {
+		return nil, err
+	}
+	command := exec.Command(s.options.Binary, string(n.role), "--config", configPath)
+	if n.role == scenario.Relay && n.implementation != scenario.NativeRelay {
+		command = exec.Command(s.options.LabBinary, "browser-relay", "--browser", n.implementation, "--config", configPath)
+	}
+	return command, os.WriteFile(configPath, content, 0o600)
+}
+
+// waitUntilServing marks a server ready once its readiness endpoint says so.
+func waitUntilServing(server *node) {
+	client := http.Client{Transport: &http.Transport{DialContext: server.host.DialContext, DisableKeepAlives: true}, Timeout: time.Second}
+	for traffic.Sleep(server.ctx, readinessPollInterval) {
+		if response, err := client.Get("http://" + metricsAddress + "/readyz"); err == nil {
+			if _ = response.Body.Close(); response.StatusCode == http.StatusOK {
+				server.setReady()
+				return
+			}
+		}
+	}
+}
+
+func (s *pathfrostSystem) handleLine(n *node, line []byte) {
+	// A field of an unexpected type is skipped, and the rest of the event kept.
+	var event analysis.Event
+	if _ = json.Unmarshal(line, &event); event.Message == "" {
+		return
+	}
+	s.update(func() {
+		if s.record.End.IsZero() && !s.isInteractive {
+			n.record.Events = append(n.record.Events, event)
+		}
+	})
+	// A relay without UDP may never poll.
+	if event.Message == "proxy_listening" || event.Message == "poll_sent" || (event.Message == "relay_started" && n.nat.GetClass() == nat.Unknown) {
+		n.setReady()
+	}
+}

@@ -1,0 +1,282 @@
+// Package runner builds a scenario's network, runs its processes, traffic and
+// faults, and reports on the result.
+package runner
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/traffic"
+)
+
+const (
+	originPort = "7000"
+	// readyTimeout allows for a browser starting on a loaded two-core host.
+	readyTimeout = 90 * time.Second
+	// stopGracePeriod is short because the run has been measured by then.
+	stopGracePeriod = 500 * time.Millisecond
+	usageInterval   = time.Second
+)
+
+// Options are the inputs of a run that its scenario does not hold.
+type Options struct {
+	// Binary is the pathfrost command, and LabBinary the pathfrost-lab command,
+	// which launches browser relays.
+	Binary, LabBinary string
+	// SnowflakeDirectory, if set, holds Snowflake's broker, proxy, server and
+	// client commands, which then run in place of Pathfrost.
+	SnowflakeDirectory string
+	// StateDirectory receives keys, configuration and logs. It must be empty or absent.
+	StateDirectory string
+	// CaptureTarget, if set, selects the nodes whose packets are saved as pcap files.
+	CaptureTarget string
+}
+
+// lab is one running scenario.
+type lab struct {
+	scenario   *scenario.Scenario
+	options    Options
+	system     system
+	network    *network.Network
+	censor     censor.Censor
+	processes  process.Group
+	originHost *network.Host
+	// isInteractive is true for Up: namespaces have names, and there is no traffic or churn.
+	isInteractive bool
+	origin        *traffic.Origin
+	// ctx ends with the run; background holds the goroutines that it stops.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	// workloads counts the clients and arrivals that have traffic left.
+	workloads sync.WaitGroup
+	// nodesByAddress maps a netip.Addr to the newest *node seen there.
+	nodesByAddress sync.Map
+
+	// mutex guards the fields below, and the mutable fields of every node.
+	mutex          sync.Mutex
+	nodes          []*node
+	record         analysis.Record
+	failures       []string
+	positionCounts map[*scenario.Cohort]int
+	cleanups       []func()
+}
+
+// Run runs the scenario to its end. A broken promise is in the report, not an error.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	l := newLab(ctx, s, options)
+	defer l.close()
+	if err := l.start(); err != nil {
+		return nil, err
+	}
+	listener, err := l.originHost.Listen("tcp", net.JoinHostPort(l.originHost.GetAddress().String(), originPort))
+	if err != nil {
+		return nil, err
+	}
+	l.origin = traffic.NewOrigin(listener)
+	traffic.Sleep(l.ctx, s.Warmup)
+	monitor := report.NewCPUMonitor()
+	l.play()
+
+	result := report.New(s.Name, s.Seed)
+	monitor.Stop(result)
+	hostSummary, hostCharts := result.Summary, result.Charts
+	result.Summary, result.Charts = nil, nil
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if result.Failures = append(result.Failures, l.failures...); options.SnowflakeDirectory != "" {
+		result.System, l.record.HasSessionPerStream = "snowflake", true
+	}
+	analysis.Analyze(&l.record, result)
+	result.Summary, result.Charts = append(result.Summary, hostSummary...), append(result.Charts, hostCharts...)
+	return result, ctx.Err()
+}
+
+// Up starts the scenario's network with no traffic or faults, lists its processes
+// in the state directory, and holds it until ctx ends.
+func Up(ctx context.Context, s *scenario.Scenario, options Options, onReady func()) error {
+	l := newLab(ctx, s, options)
+	l.isInteractive = true
+	defer l.close()
+	if err := l.start(); err != nil {
+		return err
+	}
+	if err := runParallel(l.listNodes(string(scenario.Client)), l.launch); err != nil {
+		return err
+	}
+	// The origin's entry needs a process inside its namespace, for `nsenter -t PID`.
+	entry := process.Entry{Role: "origin", Name: "origin", Address: l.originHost.GetAddress().String()}
+	var err error
+	if entry.Namespace, err = l.originHost.PublishName(entry.Name); err != nil {
+		return err
+	}
+	if _, err := l.processes.Start(entry, l.originHost.Command(ctx, "sleep", "infinity"), nil); err != nil {
+		return err
+	}
+	traffic.Sleep(ctx, s.Warmup)
+	if err := l.processes.WriteTable(options.StateDirectory); err != nil {
+		return err
+	}
+	onReady()
+	<-ctx.Done()
+	return nil
+}
+
+func newLab(ctx context.Context, s *scenario.Scenario, options Options) *lab {
+	l := &lab{scenario: s, options: options, network: network.New(s.Seed), positionCounts: map[*scenario.Cohort]int{}}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	if l.system = (&pathfrostSystem{lab: l}); options.SnowflakeDirectory != "" {
+		l.system = &snowflakeSystem{lab: l}
+	}
+	return l
+}
+
+// start creates every host, and runs the servers and relays until they are ready.
+func (l *lab) start() (err error) {
+	if entries, _ := os.ReadDir(l.options.StateDirectory); len(entries) > 0 {
+		return fmt.Errorf("the state directory %s is not empty", l.options.StateDirectory)
+	}
+	if err := os.MkdirAll(l.getPath(logDirectoryName), 0o755); err != nil {
+		return err
+	}
+	if l.originHost, err = l.network.AddHost(network.HostConfig{Name: "origin"}); err != nil {
+		return err
+	}
+	servers := l.planServers()
+	for _, server := range servers {
+		if err := l.createHost(server); err != nil {
+			return err
+		}
+	}
+	if err := l.system.prepare(); err != nil {
+		return err
+	}
+	var relays, clients []*node
+	for index, cohort := range l.scenario.Relays {
+		relays = append(relays, l.planRelays(&l.scenario.Relays[index], cohort.Count)...)
+	}
+	for index, cohort := range l.scenario.Clients {
+		clients = append(clients, l.planClients(&l.scenario.Clients[index], cohort.Count)...)
+	}
+	if err := runParallel(slices.Concat(relays, clients), l.createHost); err != nil {
+		return err
+	}
+	l.blockDirectAccess()
+	if err := runParallel(servers, l.launch); err != nil {
+		return err
+	}
+	var launches errgroup.Group
+	for index, relay := range relays {
+		traffic.Sleep(l.ctx, l.system.getRelayStagger(len(relays))*time.Duration(min(index, 1)))
+		launches.Go(func() error { return l.launch(relay) })
+	}
+	return launches.Wait()
+}
+
+// play runs from time 0 until the duration has passed or the traffic has finished.
+func (l *lab) play() {
+	l.record.Start = time.Now()
+	l.sampleUsage()
+	clients := l.listNodes(string(scenario.Client))
+	for _, relay := range l.listNodes(string(scenario.Relay)) {
+		l.scheduleLifetime(relay)
+	}
+	for index, event := range l.scenario.Timeline {
+		l.scheduleEvent(index, event)
+	}
+	for _, client := range clients {
+		l.scheduleClient(client)
+	}
+	finished := make(chan struct{})
+	go func() {
+		l.workloads.Wait()
+		close(finished)
+	}()
+	deadline, ticker := time.After(l.scenario.Duration), time.NewTicker(usageInterval)
+	defer ticker.Stop()
+	for isRunning := true; isRunning; l.sampleUsage() {
+		select {
+		case <-ticker.C:
+			continue
+		case <-deadline:
+		case <-finished:
+		case <-l.ctx.Done():
+		}
+		isRunning = false
+	}
+	l.update(func() { l.record.End = time.Now() })
+	l.cancel()
+	<-finished
+	l.background.Wait()
+	streams := l.origin.Close()
+	streams.Faults = l.record.History.Faults
+	l.record.History, l.record.CensoredPacketCount = streams, l.censor.GetDroppedPacketCount()
+}
+
+func (l *lab) close() {
+	l.cancel()
+	l.background.Wait()
+	l.processes.Stop(stopGracePeriod)
+	for _, cleanup := range l.cleanups {
+		cleanup()
+	}
+	l.network.Close()
+}
+
+// update runs change with the mutex held.
+func (l *lab) update(change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change()
+}
+
+// runAfter calls action after delay, unless the run ends first.
+func (l *lab) runAfter(delay time.Duration, action func()) {
+	l.background.Go(func() {
+		if traffic.Sleep(l.ctx, delay) {
+			action()
+		}
+	})
+}
+
+// recordFailure fails the run, unless err is nil or the run has ended.
+func (l *lab) recordFailure(err error) {
+	if err != nil && l.ctx.Err() == nil {
+		l.update(func() { l.failures = append(l.failures, err.Error()) })
+	}
+}
+
+// newRandom returns a generator that depends only on the seed and on its purpose,
+// so that one part of a scenario does not change the draws of another.
+func (l *lab) newRandom(purpose ...any) *rand.Rand {
+	return l.network.NewRandom(fmt.Sprintln(purpose...))
+}
+
+func (l *lab) getPath(elements ...string) string {
+	return filepath.Join(append([]string{l.options.StateDirectory}, elements...)...)
+}
+
+func runParallel(nodes []*node, action func(*node) error) error {
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.NumCPU())
+	for _, n := range nodes {
+		group.Go(func() error { return action(n) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,187 @@
+package runner
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/traffic"
+)
+
+// minEventInterval keeps a repeating event from spinning.
+const minEventInterval = 10 * time.Millisecond
+
+// fault is one occurrence of an event.
+type fault struct {
+	scenario.Event
+	action scenario.Action
+	// duration is 0 for a permanent fault.
+	duration time.Duration
+	random   *rand.Rand
+}
+
+func (l *lab) scheduleEvent(index int, event scenario.Event) {
+	random := l.newRandom("event", index)
+	apply := func() {
+		l.applyEvent(fault{Event: event, action: event.Action.Draw(random), duration: scenario.DrawDuration(event.For, random, 0), random: random})
+	}
+	delay := scenario.DrawDuration(event.At, random, 0)
+	if delay == 0 {
+		apply() // Before any client starts.
+	}
+	// A future arrival keeps the run from ending early.
+	group := &l.background
+	if slices.Contains(event.Action.ListValues(), scenario.Arrive) {
+		group = &l.workloads
+	}
+	group.Go(func() {
+		if delay > 0 && traffic.Sleep(l.ctx, delay) {
+			apply()
+		}
+		for event.Every.IsSet() && traffic.Sleep(l.ctx, max(minEventInterval, scenario.DrawDuration(event.Every, random, 0))) {
+			apply()
+		}
+	})
+}
+
+// selectNodes draws the event's Count or Share from candidates.
+func (f fault) selectNodes(candidates []*node) []*node {
+	count := int(math.Round(f.Share.Draw(f.random, 1) * float64(len(candidates))))
+	if f.Count > 0 {
+		count = f.Count
+	}
+	f.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	return candidates[:min(count, len(candidates))]
+}
+
+func (l *lab) applyEvent(f fault) {
+	switch f.action {
+	case scenario.Arrive:
+		l.addArrivals(f.Target, f.Count)
+	case scenario.Censor:
+		l.undoAfter(f, l.addCensorRule(f))
+	case scenario.ChangeLink:
+		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
+			l.undoAfter(f, l.changeLink(n, f))
+		}
+	case scenario.ChangeAddress:
+		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+			l.markImpaired(n)
+			l.declareFault(f, history.SignalingOutage, n)()
+			l.recordFailure(n.host.ChangeAddress())
+			l.indexAddresses(n)
+		}
+	case scenario.Partition:
+		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
+			l.undoAfter(f, l.partitionNode(n, f))
+		}
+	default:
+		for index, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+			if index > 0 {
+				f.action = f.Action.Draw(f.random)
+			}
+			if slices.Contains(scenario.ListLossActions(), f.action) {
+				l.loseNode(n, f)
+			}
+		}
+	}
+}
+
+func (l *lab) undoAfter(f fault, undo func()) {
+	if f.duration > 0 {
+		l.runAfter(f.duration, undo)
+	}
+}
+
+func (l *lab) addArrivals(cohortName string, count int) {
+	for index, cohort := range l.scenario.Relays {
+		if cohort.Name == cohortName {
+			for _, relay := range l.planRelays(&l.scenario.Relays[index], count) {
+				l.background.Go(func() { l.startRelay(relay) })
+			}
+		}
+	}
+	for index, cohort := range l.scenario.Clients {
+		if cohort.Name == cohortName {
+			clients := l.planClients(&l.scenario.Clients[index], count)
+			if err := runParallel(clients, l.createHost); err != nil {
+				l.recordFailure(err)
+				return
+			}
+			for _, client := range clients {
+				l.scheduleClient(client)
+			}
+		}
+	}
+}
+
+func (l *lab) changeLink(n *node, f fault) (undo func()) {
+	previous := n.host.GetLink()
+	changed := f.Link.Draw(f.random, previous)
+	endFault := func() {}
+	if changed.Loss >= 1 {
+		l.markImpaired(n)
+		endFault = l.declareOutage(n, f)
+	}
+	n.host.SetLink(changed)
+	return func() {
+		n.host.SetLink(previous)
+		endFault()
+	}
+}
+
+func (l *lab) partitionNode(n *node, f fault) (undo func()) {
+	l.markImpaired(n)
+	endFault := l.declareOutage(n, f)
+	removeFilter := n.host.AddFilter(func(packet *network.Packet) bool {
+		peer := l.findNode(packet.GetRemote().Addr())
+		return peer == nil || !peer.isSelected(f.Peer) || (f.OneWay && !packet.IsOutbound)
+	})
+	return func() {
+		removeFilter()
+		endFault()
+	}
+}
+
+func (l *lab) markImpaired(n *node) {
+	l.update(func() {
+		if n.record.Impaired.IsZero() {
+			n.record.Impaired = time.Now()
+		}
+	})
+}
+
+// faultRecoveryTime extends a declared fault, to cover reconnection after it.
+const faultRecoveryTime = 5 * time.Second
+
+// declareFault tells the checker of a fault, until end is called. It concerns
+// every client, unless n is one.
+func (l *lab) declareFault(f fault, kind history.FaultKind, n *node) (end func()) {
+	if f.Undeclared {
+		return func() {}
+	}
+	declared := history.Fault{Kind: kind, Start: time.Now()}
+	if n != nil && n.role == scenario.Client {
+		declared.Client = n.record.Name
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := len(l.record.History.Faults)
+	l.record.History.Faults = append(l.record.History.Faults, declared)
+	return func() { l.update(func() { l.record.History.Faults[index].End = time.Now().Add(faultRecoveryTime) }) }
+}
+
+// declareOutage declares what it means for the promises that n is unreachable.
+func (l *lab) declareOutage(n *node, f fault) (end func()) {
+	switch {
+	case n.role == scenario.Broker && l.scenario.Servers.Brokers > 1 && (f.Target != string(scenario.Broker) || f.Count > 0 || f.Share.IsSet()):
+		return l.declareFault(f, history.BrokerFault, n)
+	case n.role == scenario.Broker || n.role == scenario.Front || n.role == scenario.Client:
+		return l.declareFault(f, history.SignalingOutage, n)
+	}
+	return func() {}
+}
