@@ -1,7 +1,11 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"pathfrost.org/pathfrost/internal/broker"
+)
 
 func newBrokerCommand() *cobra.Command {
-	return &cobra.Command{Use: "broker"}
+	return newRoleCommand("broker", "Run a broker node, which matches clients with relays", broker.DefaultConfig(), broker.Run)
 }

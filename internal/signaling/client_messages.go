@@ -134,13 +134,10 @@ func (d *Decoder) ReadAnswer() Answer {
 	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Domain: d.ReadDomain(), Descriptor: d.ReadDescriptor()}
 }
 
-// AppendTo appends the encoding that ParseOfferReply reads.
-func (r *OfferReply) AppendTo(output []byte) []byte {
-	output = AppendLongBytes(AppendShortBytes(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
-	if r.Refusal.Reason != ReasonNone {
-		return output
-	}
-	return r.Answer.AppendTo(output)
+// AppendHeader appends every field but Answer. Unless the offer is refused, the
+// output of Answer.AppendTo follows; brokers pass that on without decoding it.
+func (r *OfferReply) AppendHeader(output []byte) []byte {
+	return AppendLongBytes(AppendShortBytes(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
 }
 
 // ParseOfferReply decodes a reply. Its byte slices alias plaintext.

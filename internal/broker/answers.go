@@ -1,0 +1,120 @@
+package broker
+
+import (
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// checkedAnswer is a relay's answer to an offer that the relay was really given.
+type checkedAnswer struct {
+	answerMessage
+	hasMoreSlots bool
+}
+
+// checkAnswers drops answers whose match ID was not issued to this relay for
+// this offer, and removes the candidates that clients must not contact.
+func (b *Broker) checkAnswers(keys *keyring, p *poll, posted []signaling.RelayAnswer) (checked []checkedAnswer) {
+	for _, answer := range posted {
+		match, isValid := keys.decodeMatchID(answer.Match)
+		if !isValid || match.relay != p.credential.relay || match.offerTag != getOfferTag(answer.Offer) {
+			continue
+		}
+		message := answerMessage{offer: answer.Offer, match: answer.Match}
+		if !answer.IsDeclined {
+			message.encoded = (&signaling.Answer{
+				Match: answer.Match, RelayClass: match.relayClass, Domain: p.domain,
+				Descriptor: answer.Descriptor.FilterCandidates(b.settings.AllowPrivateCandidates),
+			}).AppendTo(make([]byte, 0, answerBufferSize))
+		}
+		checked = append(checked, checkedAnswer{message, match.hasMoreSlots})
+	}
+	return checked
+}
+
+// answerBufferSize fits an answer with two candidates.
+const answerBufferSize = 192
+
+// routeAnswer takes an answer that arrived in p to its offer's home.
+func (b *Broker) routeAnswer(answer *checkedAnswer, p *poll) {
+	if _, isHeldHere := b.returningPolls[answer.match]; isHeldHere {
+		b.endReturn(answer.match)
+	} else if answer.hasMoreSlots {
+		b.sendUrgentStatus()
+		for _, peer := range b.peers {
+			b.send(peer, returnedMessage{answer.match})
+		}
+	}
+	home := b.findHome(answer.offer)
+	if home == nil || b.offers[answer.offer] != nil {
+		if b.acceptAnswer(answer.answerMessage) {
+			b.cancelMatch(p, answer.match)
+		}
+		return
+	}
+	if p.verdictKey == 0 {
+		p.verdictKey = b.newRequestKey()
+		b.pollsAwaitingVerdict[p.verdictKey] = p
+	}
+	p.awaitedVerdictCount++
+	answer.verdictKey = p.verdictKey
+	b.send(home, answer.answerMessage)
+}
+
+func (b *Broker) cancelMatch(p *poll, match signaling.MatchID) {
+	if !slices.Contains(p.reply.Cancelled, match) {
+		p.reply.Cancelled = append(p.reply.Cancelled, match)
+	}
+	b.completePoll(p)
+}
+
+func (b *Broker) applyVerdict(verdict verdictMessage) {
+	p := b.pollsAwaitingVerdict[verdict.key]
+	if p == nil {
+		return
+	}
+	p.awaitedVerdictCount--
+	if verdict.isCancelled {
+		b.cancelMatch(p, verdict.match)
+	} else if p.capacity == 0 && p.awaitedVerdictCount == 0 {
+		b.completePoll(p)
+	}
+}
+
+// finishedOffer is what a home remembers of an offer for the client's retry.
+type finishedOffer struct {
+	match   signaling.MatchID
+	encoded []byte
+	// isDelivered means that this node gave the answer to a client. Only then does
+	// it cancel others: a client may be using an answer that a lost home chose.
+	isDelivered bool
+}
+
+// acceptAnswer runs on the offer's home and reports whether the answer lost.
+func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
+	isDeclined := answer.encoded == nil
+	if o := b.offers[answer.offer]; o != nil {
+		if isDeclined {
+			b.handleDecline(o, answer.match)
+		} else {
+			b.finishedOffers.put(o.request.ID, finishedOffer{answer.match, answer.encoded, true}, b.now)
+			b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
+		}
+		return false
+	}
+	finished, found := b.finishedOffers.get(answer.offer, b.now)
+	if found && finished.isDelivered {
+		return finished.match != answer.match && !isDeclined
+	}
+	if !found && !isDeclined {
+		b.finishedOffers.put(answer.offer, finishedOffer{answer.match, answer.encoded, false}, b.now)
+	}
+	if !answer.isBroadcast {
+		// While nodes disagree on which of them are live, another may be the home.
+		answer.isBroadcast, answer.verdictKey = true, 0
+		for _, peer := range b.peers {
+			b.send(peer, answer)
+		}
+	}
+	return false
+}

@@ -1,0 +1,252 @@
+// Package broker matches clients' offers with relays' polls. Several nodes share
+// one pool without consensus: all state is soft, and the relay is the authority
+// on its own slots. docs/protocol/signaling.md describes the behaviour.
+//
+// An offer passes through admission.go (priority, before public-key work),
+// ingress.go (opening, routing), home.go (hedging, retries) and search.go
+// (tiers and nodes, by policy.go). A poll passes through polls.go into pool.go,
+// and its answers through answers.go.
+//
+// One mutex guards the matching state. Cryptography and I/O run outside it:
+// handlers queue replies, and unlock sends them.
+package broker
+
+import (
+	"container/list"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+// Broker is one node.
+type Broker struct {
+	settings       Config
+	member         *cluster.Member
+	logger         *slog.Logger
+	isDebugEnabled bool
+	metrics        *metrics
+	geography      *geography
+	admission      *admission
+	startedAt      time.Time
+	boot           bootID
+	nameHash       uint64
+
+	keys          atomic.Pointer[keyring]
+	isDraining    atomic.Bool
+	isMemoryShort atomic.Bool
+
+	// mutex guards the fields below. Take it with lock and release it with unlock.
+	mutex sync.Mutex
+	// now is the clock when the mutex was taken.
+	now            instant
+	random         *rand.Rand
+	lastRequestKey uint64
+	peers          []*peer
+	clocks         expiringMap[bootID, clockOffset]
+	bridges        map[string]bridgeState
+
+	pool                 *pool
+	sequences            expiringMap[relayID, uint32]
+	reputations          expiringMap[relayID, reputation]
+	pollsAwaitingVerdict map[uint64]*poll
+	returningPolls       map[signaling.MatchID]returningPoll
+	returningTotals      [nat.ClassCount]returningPoll
+	largestSiteSlots     [nat.ClassCount]int
+	// pollKeyID is the broker key under which the held polls were opened.
+	pollKeyID signaling.KeyID
+
+	forwardedRequests map[uint64]*clientRequest
+	offers            map[signaling.OfferID]*offer
+	finishedOffers    expiringMap[signaling.OfferID, finishedOffer]
+	claims            map[uint64]*offer
+	waitQueues        [nat.ClassCount][signaling.KindCount]list.List
+	demand            demand
+
+	// The work that unlock does.
+	hasSupplyChanged, isStatusUrgent bool
+	completedPolls                   []*poll
+	completedRequests                []*clientRequest
+}
+
+// New returns a node for member. It serves nothing until Serve.
+func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telemetry) (*Broker, error) {
+	geography, err := loadGeography(settings)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	b := &Broker{
+		settings: settings, member: member, geography: geography, admission: newAdmission(settings),
+		logger: roleTelemetry.Logger, isDebugEnabled: roleTelemetry.Logger.Enabled(context.Background(), slog.LevelDebug),
+		metrics:   newMetrics(roleTelemetry.Registry),
+		startedAt: time.Now(), boot: bootID(rand.Uint32() | 1), nameHash: hashName(member.Name()),
+		// A random start keeps a reply to this node's previous run from matching a request.
+		random: random, lastRequestKey: rand.Uint64() >> 1,
+		clocks: newExpiringMap[bootID, clockOffset](clockMemory, maxKnownClocks), bridges: map[string]bridgeState{},
+		pool:                 newPool(random),
+		sequences:            newExpiringMap[relayID, uint32](signaling.MaxPollAge, maxSequences),
+		reputations:          newExpiringMap[relayID, reputation](reputationMemory, maxReputations),
+		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
+		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
+		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
+	}
+	b.keys.Store(newKeyring(member.View()))
+	b.pollKeyID = b.getKeys().keyID
+	b.registerGauges(roleTelemetry.Registry)
+	return b, nil
+}
+
+// Handle implements longpoll.Handler. It never blocks on another request.
+func (b *Broker) Handle(request []byte, address netip.Addr, responder longpoll.Responder) longpoll.Canceler {
+	if b.isDraining.Load() {
+		responder.Respond(longpoll.StatusUnavailable, []byte("this broker node is stopping\n"))
+		return nil
+	}
+	envelope, err := signaling.ParseEnvelope(request)
+	if err != nil {
+		b.rejectRequest(responder, err)
+		return nil
+	}
+	keys := b.getKeys()
+	if envelope.KeyID != keys.keyID {
+		b.metrics.wrongKeyRequests.Inc()
+		responder.Respond(longpoll.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
+		return nil
+	}
+	if envelope.Type == signaling.TypePoll {
+		held, err := b.handlePoll(keys, &envelope, address, responder)
+		if err != nil {
+			b.rejectRequest(responder, err)
+			return nil
+		}
+		return held
+	}
+	j := &job{keys: keys, address: address, source: keys.hashAddress(address), responder: responder, arrivedAt: b.readClock()}
+	j.envelope, _ = signaling.ParseEnvelope(slices.Clone(request)) // The caller reuses request.
+	if refusal := b.admission.enqueue(j, b.isMemoryShort.Load()); refusal.Reason != signaling.ReasonNone {
+		b.metrics.admissionRefusals[j.priority][refusal.Reason].Inc()
+		b.metrics.refusalSeconds.Observe((b.readClock() - j.arrivedAt).Seconds())
+		responder.Respond(longpoll.StatusOK, envelope.MakeRefusal(refusal))
+	}
+	return nil
+}
+
+func (b *Broker) rejectRequest(responder longpoll.Responder, err error) {
+	b.metrics.badRequests.Inc()
+	responder.Respond(longpoll.StatusBadRequest, []byte(err.Error()+"\n"))
+}
+
+// runWorker does public-key work until ctx ends.
+func (b *Broker) runWorker(ctx context.Context) {
+	for j := b.admission.dequeue(ctx); j != nil; j = b.admission.dequeue(ctx) {
+		handle := b.handleOffer
+		if j.envelope.Type == signaling.TypeRegistration {
+			handle = b.handleRegistration
+		}
+		if err := handle(j); err != nil {
+			b.rejectRequest(j.responder, err)
+		}
+	}
+}
+
+// getKeys returns the keys of the newest manifest.
+func (b *Broker) getKeys() *keyring {
+	keys := b.keys.Load()
+	if view := b.member.View(); keys.view != view {
+		keys = newKeyring(view)
+		b.keys.Store(keys)
+	}
+	return keys
+}
+
+func (b *Broker) readClock() instant { return time.Since(b.startedAt) }
+
+func (b *Broker) newRequestKey() uint64 {
+	b.lastRequestKey++
+	return b.lastRequestKey
+}
+
+func (b *Broker) lock() {
+	b.mutex.Lock()
+	b.now = b.readClock()
+}
+
+// unlock gives new slots to waiting offers, releases the mutex, and then seals
+// and sends the replies that are ready.
+func (b *Broker) unlock() {
+	if b.hasSupplyChanged {
+		b.wakeWaitingOffers()
+		b.hasSupplyChanged = false
+	}
+	var pollBuffer [4]*poll
+	var requestBuffer [4]*clientRequest
+	polls, requests := append(pollBuffer[:0], b.completedPolls...), append(requestBuffer[:0], b.completedRequests...)
+	clear(b.completedPolls)
+	clear(b.completedRequests)
+	b.completedPolls, b.completedRequests = b.completedPolls[:0], b.completedRequests[:0]
+	for _, p := range polls {
+		b.detachPoll(p)
+	}
+	b.sendUrgentStatus()
+	b.mutex.Unlock()
+	for _, p := range polls {
+		b.sendPollReply(p)
+	}
+	for _, c := range requests {
+		b.sendOfferReply(c)
+	}
+}
+
+func (b *Broker) getLocalSupply() (local supply) {
+	for class := range local {
+		returning := &b.returningTotals[class]
+		local[class] = classSupply{
+			freeSlots: b.pool.freeSlots[class], returningSlots: returning.freeSlots,
+			capacity: b.pool.capacity[class] + returning.capacity, largestSiteSlots: b.largestSiteSlots[class],
+			resumeBacklog: b.demand.resume[class].getCount(b.now) + b.waitQueues[class][signaling.KindResume].Len(),
+			newBacklog:    b.demand.new[class].getCount(b.now), dependentBacklog: b.demand.dependent[class].getCount(b.now),
+		}
+	}
+	return local
+}
+
+// getTotalSupply adds the live peers' last counts to this node's.
+func (b *Broker) getTotalSupply() supply {
+	total := b.getLocalSupply()
+	for _, peer := range b.peers {
+		for class := range total {
+			if peer.isLive {
+				total[class].add(&peer.status.supply[class])
+			}
+		}
+	}
+	return total
+}
+
+// hasOtherSite reports whether any node holds a poll from outside site.
+func (b *Broker) hasOtherSite(site uint32) bool {
+	return (len(b.pool.byRelay) > 0 && b.pool.getOnlySite() != site) || slices.ContainsFunc(b.peers, func(p *peer) bool {
+		hasPolls := slices.ContainsFunc(p.status.supply[:], func(s classSupply) bool { return s.freeSlots[rankNormal] > 0 })
+		return p.isLive && hasPolls && p.status.onlySite != site
+	})
+}
+
+func (b *Broker) countLivePeers() (count int) {
+	for _, peer := range b.peers {
+		if peer.isLive {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,73 @@
+package broker
+
+import (
+	"fmt"
+
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+// minMemoryLimitMiB covers the runtime and a small pool.
+const minMemoryLimitMiB = 64
+
+// Config is the configuration of one broker node.
+type Config struct {
+	config.Common
+	Listen        string   `toml:"listen" help:"private host:port for cleartext HTTP/1.1 and HTTP/2 from the fronts"`
+	LinkListen    string   `toml:"link_listen" help:"host:port for links from other nodes"`
+	TrustedFronts []string `toml:"trusted_fronts" help:"CIDR prefixes whose X-Forwarded-For header is believed"`
+
+	GeoIPFile         string   `toml:"geoip_file" help:"MaxMind-format country database, for excluded_countries and the metrics by country"`
+	ExcludedCountries []string `toml:"excluded_countries" help:"two-letter codes of countries whose volunteers are not used as relays"`
+	ExcludedPrefixes  []string `toml:"excluded_prefixes" help:"CIDR prefixes whose volunteers are not used as relays"`
+
+	MemoryLimitMiB    int `toml:"memory_limit_mib" help:"memory that the node stays within, by refusing requests"`
+	PrefixRequestRate int `toml:"prefix_request_rate" help:"offers and registrations per second that one node accepts from one public /24 or /48"`
+	DisclosureBurst   int `toml:"disclosure_burst" help:"relays that one client prefix may learn from the whole pool before it is confined to its own subset"`
+
+	AllowPrivateCandidates bool `toml:"allow_private_candidates" help:"pass on loopback and private ICE candidates, for closed networks; implies allow_unproven_classes"`
+	AllowUnprovenClasses   bool `toml:"allow_unproven_classes" help:"believe a relay's NAT class without a prober's signature, for tests"`
+	RandomBridges          bool `toml:"random_bridges" help:"ignore route hints and send each carrier to a random bridge, for tests"`
+}
+
+// DefaultConfig returns the configuration of a node on loopback.
+func DefaultConfig() Config {
+	return Config{
+		Listen:            "127.0.0.1:8080",
+		LinkListen:        "127.0.0.1:7000",
+		TrustedFronts:     []string{"127.0.0.0/8", "::1/128"},
+		MemoryLimitMiB:    2048,
+		PrefixRequestRate: 100,
+		DisclosureBurst:   256,
+	}
+}
+
+// Validate returns an error that names the invalid key.
+func (c Config) Validate() error {
+	if err := config.ValidateHostPort("listen", c.Listen); err != nil {
+		return err
+	}
+	if err := config.ValidateHostPort("link_listen", c.LinkListen); err != nil {
+		return err
+	}
+	if _, err := httpserver.ParseTrustedProxies("trusted_fronts", c.TrustedFronts); err != nil {
+		return err
+	}
+	for _, limit := range []struct {
+		key            string
+		value, minimum int
+	}{
+		{"memory_limit_mib", c.MemoryLimitMiB, minMemoryLimitMiB},
+		{"prefix_request_rate", c.PrefixRequestRate, 1},
+		{"disclosure_burst", c.DisclosureBurst, 1},
+	} {
+		if limit.value < limit.minimum || limit.value > maxConfiguredLimit {
+			return fmt.Errorf("%s: %d is outside the range %d to %d", limit.key, limit.value, limit.minimum, maxConfiguredLimit)
+		}
+	}
+	_, err := parseExclusions(c)
+	return err
+}
+
+// maxConfiguredLimit keeps the products of limits and durations from overflowing.
+const maxConfiguredLimit = 1_000_000

@@ -1,0 +1,274 @@
+package broker
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"hash/fnv"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+const (
+	// peerProtocol is the link on which one broker sends to another. Each pair
+	// has one link in each direction.
+	peerProtocol = "pathfrost-broker/1"
+	// heartbeatInterval bounds the age of a peer's slot counts.
+	heartbeatInterval = 50 * time.Millisecond
+	// peerTimeout is how old the last heartbeat that a peer echoed may be. It
+	// allows a round trip between continents, and ends a forward to a paused node.
+	peerTimeout = 750 * time.Millisecond
+	// linkTimeout closes a silent link, so that a new one is not held up by TCP's
+	// backoff, and a node that was paused discards what sat in its socket.
+	linkTimeout = 2 * time.Second
+	// redialDelay bounds how long a restarted node stays out of the pool.
+	redialDelay = 100 * time.Millisecond
+	// maxOutboundSize bounds the unsent messages to one peer: about 30,000 offers.
+	maxOutboundSize = 8 << 20
+	// linkReadSize bounds the messages that are handled under one lock.
+	linkReadSize = 32 << 10
+)
+
+// nodeStatus is what a heartbeat says of its sender.
+type nodeStatus struct {
+	isDraining bool
+	// onlySite is the site of all its polls, or 0.
+	onlySite uint32
+	supply   supply
+}
+
+// peer is another broker node. Broker.mutex guards it.
+type peer struct {
+	name     string
+	nameHash uint64
+	// link is nil unless this node's link to the peer is open.
+	link     *outboundLink
+	outbound []byte
+	// isLive means that the peer echoed a heartbeat within peerTimeout, which
+	// shows that both directions work.
+	isLive bool
+	// echoedAt is when this node sent the last heartbeat that the peer echoed.
+	echoedAt instant
+	lostAt   instant
+	// lastHeartbeat is the peer's clock in its last heartbeat, for the echo.
+	lastHeartbeat timestamp
+	status        nodeStatus
+}
+
+type outboundLink struct {
+	conn net.Conn
+	// wake has capacity 1 and tells the writer that peer.outbound is not empty.
+	wake chan struct{}
+}
+
+func hashName(name string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(name)) // A hash.Hash never fails.
+	return hash.Sum64()
+}
+
+// getHomeWeight is the rendezvous hash of an offer and a node.
+func getHomeWeight(id signaling.OfferID, nameHash uint64) uint64 {
+	return mixBits(binary.BigEndian.Uint64(id[8:]) ^ nameHash)
+}
+
+// findHome returns the live node with the highest weight for id; nil is this node.
+func (b *Broker) findHome(id signaling.OfferID) (home *peer) {
+	var highest uint64
+	if !b.isDraining.Load() {
+		highest = getHomeWeight(id, b.nameHash)
+	}
+	for _, peer := range b.peers {
+		if weight := getHomeWeight(id, peer.nameHash); peer.isLive && !peer.status.isDraining && weight > highest {
+			home, highest = peer, weight
+		}
+	}
+	return home
+}
+
+// wasHomeLost reports whether a node that knew id may just have crashed.
+func (b *Broker) wasHomeLost(id signaling.OfferID) bool {
+	ownWeight := getHomeWeight(id, b.nameHash)
+	return slices.ContainsFunc(b.peers, func(p *peer) bool {
+		return p.lostAt != 0 && b.now-p.lostAt < failoverWindow && getHomeWeight(id, p.nameHash) > ownWeight
+	})
+}
+
+func (b *Broker) getPeer(name string) *peer {
+	index := slices.IndexFunc(b.peers, func(p *peer) bool { return p.name == name })
+	if index < 0 {
+		index, b.peers = len(b.peers), append(b.peers, &peer{name: name, nameHash: hashName(name)})
+	}
+	return b.peers[index]
+}
+
+// losePeer moves on everything that waits for a reply from p.
+func (b *Broker) losePeer(p *peer) {
+	if !p.isLive {
+		return
+	}
+	p.isLive, p.lostAt, b.hasSupplyChanged = false, b.now, true
+	b.logger.Warn("broker peer is unreachable", "node", p.name)
+	b.rerouteOffers(p)
+	for key, o := range b.claims {
+		if o.search.claimPeer == p {
+			// The peer may have handed the offer out, and that relay may still answer.
+			o.refuseAfter = b.now + recoveryDelay
+			b.applyClaimResult(claimResultMessage{key: key})
+		}
+	}
+}
+
+func (b *Broker) applyHeartbeat(p *peer, heartbeat *heartbeatMessage) {
+	isNewClock := p.lastHeartbeat.boot != heartbeat.sentAt.boot
+	if isNewClock {
+		b.losePeer(p)
+	}
+	p.lastHeartbeat, p.status, b.hasSupplyChanged = heartbeat.sentAt, heartbeat.status, true
+	b.isStatusUrgent = b.isStatusUrgent || isNewClock
+	if heartbeat.echo.boot != b.boot {
+		return
+	}
+	p.echoedAt = heartbeat.echo.at
+	b.observeClock(heartbeat.sentAt, heartbeat.echo.at)
+	if !p.isLive && p.link != nil && b.now-p.echoedAt < peerTimeout {
+		p.isLive, b.isStatusUrgent = true, true
+		b.logger.Info("broker peer is reachable", "node", p.name)
+	}
+}
+
+// send queues a message. It is dropped if the link is closed; a peer that does
+// not keep up loses its link.
+func (b *Broker) send(p *peer, m message) {
+	if p.link == nil {
+		return
+	}
+	if len(p.outbound) > maxOutboundSize {
+		_ = p.link.conn.Close()
+		return
+	}
+	start := len(p.outbound)
+	p.outbound = m.appendTo(append(p.outbound, 0, 0))
+	binary.BigEndian.PutUint16(p.outbound[start:], uint16(len(p.outbound)-start-2))
+	if start == 0 {
+		select {
+		case p.link.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// sendUrgentStatus sends a heartbeat if the peers' view would now mislead them.
+func (b *Broker) sendUrgentStatus() {
+	if !b.isStatusUrgent {
+		return
+	}
+	b.isStatusUrgent = false
+	if len(b.peers) == 0 {
+		return
+	}
+	heartbeat := &heartbeatMessage{sentAt: timestamp{b.boot, b.now}, status: nodeStatus{b.isDraining.Load(), b.pool.getOnlySite(), b.getLocalSupply()}}
+	for _, peer := range b.peers {
+		heartbeat.echo = peer.lastHeartbeat
+		b.send(peer, heartbeat)
+	}
+}
+
+// writeToPeer sends the messages for the named node on conn until either fails.
+func (b *Broker) writeToPeer(ctx context.Context, name string, conn net.Conn) {
+	link := &outboundLink{conn, make(chan struct{}, 1)}
+	b.lock()
+	p := b.getPeer(name)
+	p.link, p.outbound, b.isStatusUrgent = link, nil, true
+	b.unlock()
+	defer func() {
+		b.lock()
+		defer b.unlock()
+		p.link, p.outbound = nil, nil
+		b.losePeer(p)
+	}()
+	var batch []byte
+	for {
+		select {
+		case <-link.wake:
+		case <-ctx.Done():
+			return
+		}
+		b.mutex.Lock()
+		batch, p.outbound = p.outbound, batch[:0]
+		b.mutex.Unlock()
+		if conn.SetWriteDeadline(time.Now().Add(linkTimeout)) != nil {
+			return
+		}
+		if _, err := conn.Write(batch); err != nil {
+			return
+		}
+	}
+}
+
+// readFromPeer handles the messages of the named node until conn fails or is
+// silent. It then closes the other direction too, so that both nodes start anew.
+func (b *Broker) readFromPeer(name string, conn net.Conn) {
+	reader := bufio.NewReaderSize(conn, linkReadSize)
+	var messages []message
+	var err error
+	for err == nil {
+		deadline := time.Now().Add(linkTimeout)
+		if err = conn.SetReadDeadline(deadline); err == nil {
+			messages, err = readMessages(reader, messages[:0])
+		}
+		if time.Now().After(deadline) {
+			break
+		}
+		b.lock()
+		p := b.getPeer(name)
+		for _, m := range messages {
+			m.apply(b, p)
+		}
+		b.unlock()
+		clear(messages)
+	}
+	b.lock()
+	defer b.unlock()
+	p := b.getPeer(name)
+	if p.link != nil && b.now-p.echoedAt > peerTimeout {
+		_ = p.link.conn.Close()
+	}
+	b.losePeer(p)
+}
+
+// readMessages blocks for one message, and adds those that are already buffered.
+func readMessages(reader *bufio.Reader, messages []message) ([]message, error) {
+	for len(messages) == 0 || reader.Buffered() >= 2 {
+		header, err := reader.Peek(2)
+		if err != nil {
+			return messages, err
+		}
+		size := 2 + int(binary.BigEndian.Uint16(header))
+		if len(messages) > 0 && reader.Buffered() < size {
+			break
+		}
+		frame := make([]byte, size)
+		if _, err := io.ReadFull(reader, frame); err != nil {
+			return messages, err
+		}
+		parsed, err := parseMessage(frame[2:])
+		if err != nil {
+			return messages, err
+		}
+		if parsed != nil {
+			messages = append(messages, parsed)
+		}
+	}
+	return messages, nil
+}
+
+// peerConn closes the socket directly: closing TLS would write to a peer that may not read.
+type peerConn struct{ *cluster.Conn }
+
+func (c peerConn) Close() error { return c.NetConn().Close() }
