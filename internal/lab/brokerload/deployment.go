@@ -1,0 +1,41 @@
+package brokerload
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+
+	"pathfrost.org/pathfrost/internal/deployment"
+)
+
+// firstPort is a broker's HTTP port on a host of its own; its link and metrics
+// ports follow.
+const firstPort = 8480
+
+// GenerateDeployment writes the keys and configuration of one broker on each of
+// hosts. Copy outputDirectory to every machine that takes part.
+func GenerateDeployment(outputDirectory string, hosts []string) error {
+	return generateDeployment(outputDirectory, len(hosts), func(nodeIndex, portIndex int) string {
+		return net.JoinHostPort(hosts[nodeIndex], strconv.Itoa(firstPort+portIndex))
+	})
+}
+
+// generateDeployment lists a front and a bridge that never run: generators stand
+// in for both. The brokers believe any X-Forwarded-For and any claimed NAT class,
+// so they belong on a closed network.
+func generateDeployment(outputDirectory string, brokerCount int, getAddress func(nodeIndex, portIndex int) string) error {
+	spec := deployment.Spec{
+		PrivateCA: true, TrustedFronts: []string{"0.0.0.0/0"}, STUNServers: []string{"stun.invalid:3478"},
+		Fronts:   []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://front.invalid"}, Host: "broker.invalid", External: true}},
+		Bridges:  []deployment.Node{{Name: "bridge", URL: "wss://bridge.invalid", LinkAddress: "127.0.0.1:1"}},
+		Settings: map[string]deployment.Settings{"broker": {"allow_unproven_classes": true}},
+	}
+	for index := range brokerCount {
+		spec.Brokers = append(spec.Brokers, deployment.Node{
+			Name: fmt.Sprint("broker-", index+1), URL: "http://" + getAddress(index, 0), LinkAddress: getAddress(index, 1),
+			Settings: deployment.Settings{"metrics_listen": getAddress(index, 2)},
+		})
+	}
+	_, err := deployment.Generate(spec, outputDirectory)
+	return err
+}

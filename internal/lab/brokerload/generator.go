@@ -1,0 +1,283 @@
+package brokerload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+const (
+	// sampleInterval is how often gauges are read and spares are released.
+	sampleInterval = 500 * time.Millisecond
+	// A collection scans the stack of every simulated relay, and shows up as the
+	// broker's latency. These settings make it rare; the largest scenario needs
+	// about half of generatorMemoryLimit.
+	generatorGCPercent   = 400
+	generatorMemoryLimit = 20 << 30
+)
+
+// TuneGarbageCollector trades memory for steadier timing, in a process that only
+// runs a generator.
+func TuneGarbageCollector() {
+	debug.SetGCPercent(generatorGCPercent)
+	debug.SetMemoryLimit(generatorMemoryLimit)
+}
+
+// GeneratorOptions selects one shard of a scenario's load.
+//
+// Sessions must see their relays die, so if the scenario has sessions, shard 0
+// runs them and all relays, and only surges and offers are divided. Without
+// sessions the relays are divided too.
+type GeneratorOptions struct {
+	DeploymentDirectory    string
+	StartTime              time.Time
+	ShardIndex, ShardCount int
+	// IsSnowflake speaks the protocol of Snowflake's broker.
+	IsSnowflake bool
+	Logger      *slog.Logger
+}
+
+type generator struct {
+	ctx      context.Context
+	scenario *Scenario
+	options  GeneratorOptions
+	// startTime has a monotonic reading.
+	startTime     time.Time
+	store         *directory.Store
+	sender        sender
+	http1Sender   *http1Sender
+	tokenKeys     *token.Keys
+	reporter      *feedback.Reporter
+	heldPollCount atomic.Int64
+
+	// mutex guards the fields below, and those of relays, matches and sessions.
+	mutex      sync.Mutex
+	random     population
+	relays     map[*relay]struct{}
+	relayCount int
+	sessions   map[*session]struct{}
+	// pendingOffers lists, for each offer in flight, the relays of this
+	// generator that were handed it.
+	pendingOffers map[signaling.OfferID][]*match
+	inFlightCount int
+	records
+}
+
+// RunGenerator sends one shard of the load from options.StartTime until the end
+// of the scenario, and checks its history against the promises.
+func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOptions) (*Result, error) {
+	if options.ShardIndex < 0 || options.ShardIndex >= options.ShardCount {
+		return nil, fmt.Errorf("shard %d of %d does not exist; shards count from 0", options.ShardIndex, options.ShardCount)
+	}
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	g := &generator{
+		ctx: loadContext, scenario: scenario, options: options, startTime: time.Now().Add(time.Until(options.StartTime)),
+		random: newPopulation(scenario.Seed, options.ShardIndex),
+		relays: map[*relay]struct{}{}, sessions: map[*session]struct{}{}, pendingOffers: map[signaling.OfferID][]*match{},
+	}
+	g.result = newResult()
+	closeSenders, err := g.connectToDeployment()
+	if err != nil {
+		return nil, err
+	}
+	defer closeSenders()
+
+	if g.hasSessions() {
+		go g.reporter.Run(g.ctx)
+		go g.runEvenly(scenario.Ramp, scenario.Ramp, scenario.Clients.SessionCount, func(int) { g.startSession() })
+		go g.runEvenly(0, scenario.Ramp, scenario.Relays.Count, func(int) { g.startRelay(false) })
+	} else if scenario.Clients.SessionCount == 0 {
+		go g.runEvenly(0, scenario.Ramp, g.getShare(scenario.Relays.Count), func(int) { g.startRelay(false) })
+	}
+	for _, event := range scenario.Events {
+		go g.runEvent(event)
+	}
+	for sampleTime := time.Duration(0); sampleTime < scenario.Duration && g.sleepUntil(sampleTime); sampleTime += sampleInterval {
+		g.sampleGauges(sampleTime)
+	}
+	g.sleepUntil(scenario.Duration)
+	// Offers in flight get their replies, or count as failed or late.
+	for deadline := scenario.Duration + history.DefaultReplyTimeout + time.Second; g.hasOffersInFlight() && g.getTime() < deadline && sleep(ctx, sampleInterval); {
+	}
+	stopLoad()
+	for g.hasOffersInFlight() {
+		time.Sleep(time.Millisecond)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.lastOfferError != nil {
+		options.Logger.Warn("some offers failed", "last_error", g.lastOfferError)
+	}
+	return g.summarizeRecords(), ctx.Err()
+}
+
+// connectToDeployment takes the place of the deployment's front and bridge.
+func (g *generator) connectToDeployment() (closeSenders func(), err error) {
+	opened, err := deployment.Open(g.options.DeploymentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var brokerURLs []string
+	for _, broker := range opened.Spec.Brokers {
+		brokerURLs = append(brokerURLs, broker.URL)
+	}
+	addresses, addressErr := upstream.ParseURLs(brokerURLs)
+	bridge, bridgeErr := cluster.Open(filepath.Join(opened.Path, opened.Spec.Bridges[0].Name), slog.New(slog.DiscardHandler))
+	if err := errors.Join(addressErr, bridgeErr); err != nil {
+		return nil, err
+	}
+	g.store = directory.NewStore(opened.GetLink(), bridge.View().Directory.Signed, nil)
+	g.tokenKeys = token.NewKeys(bridge.View().BridgeSecret)
+	g.reporter = feedback.NewReporter(bridge, func() feedback.Load { return feedback.Load{} })
+	g.http1Sender = newHTTP1Sender(addresses)
+	if g.scenario.Transport == transportHTTP1 {
+		g.sender = g.http1Sender
+		return g.http1Sender.transport.CloseIdleConnections, nil
+	}
+	balancer := upstream.New(addresses, g.options.Logger)
+	g.sender = balancer
+	return func() {
+		balancer.Close()
+		g.http1Sender.transport.CloseIdleConnections()
+	}, nil
+}
+
+func (g *generator) hasSessions() bool {
+	return g.scenario.Clients.SessionCount > 0 && g.options.ShardIndex == 0
+}
+
+func (g *generator) hasOffersInFlight() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.inFlightCount > 0
+}
+
+// getShare returns this shard's part of total.
+func (g *generator) getShare(total int) int {
+	return (total + g.options.ShardCount - 1 - g.options.ShardIndex) / g.options.ShardCount
+}
+
+func (g *generator) getTime() time.Duration { return time.Since(g.startTime) }
+
+func (g *generator) sleepUntil(offset time.Duration) bool { return sleep(g.ctx, offset-g.getTime()) }
+
+// runAfter calls action after delay, unless the scenario has ended by then.
+func (g *generator) runAfter(delay time.Duration, action func()) *time.Timer {
+	if g.getTime()+delay >= g.scenario.Duration {
+		return nil
+	}
+	return time.AfterFunc(delay, func() {
+		if g.ctx.Err() == nil {
+			action()
+		}
+	})
+}
+
+// runLockedAfter is runAfter for an action that needs g.mutex.
+func (g *generator) runLockedAfter(delay time.Duration, action func()) *time.Timer {
+	return g.runAfter(delay, func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		action()
+	})
+}
+
+// runEvenly calls action count times, evenly spaced over duration from start. It
+// is open-loop: action must not wait for a broker, and a late call is not skipped.
+func (g *generator) runEvenly(start, duration time.Duration, count int, action func(index int)) {
+	for index := range count {
+		dueTime := start + time.Duration(float64(duration)*float64(index)/float64(count))
+		if !g.sleepUntil(dueTime) {
+			return
+		}
+		g.mutex.Lock()
+		g.lags = append(g.lags, timedSample{dueTime, g.getTime() - dueTime})
+		g.mutex.Unlock()
+		action(index)
+	}
+}
+
+func (g *generator) runEvent(event Event) {
+	switch {
+	case event.Action == ActionSurge:
+		g.runEvenly(event.At, event.Duration, g.getShare(event.Clients), func(int) { g.startSession() })
+	case event.Action == ActionOffers:
+		g.sendBenchmarkOffers(event)
+	case event.Action == ActionRelayFlood && g.options.ShardIndex == 0:
+		g.runEvenly(event.At, event.Duration, event.Relays, func(int) { g.startRelay(true) })
+	case event.Action == ActionSiteLoss && g.hasSessions() && g.sleepUntil(event.At):
+		g.loseSite(event)
+	}
+}
+
+func (g *generator) sendBenchmarkOffers(event Event) {
+	var inFlightCount atomic.Int64
+	g.runEvenly(event.At, event.Duration, g.getShare(int(float64(event.Rate)*event.Duration.Seconds())), func(int) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if inFlightCount.Load() >= int64(g.getShare(event.MaxInFlight)) {
+			g.unsentTimes = append(g.unsentTimes, g.getTime())
+			return
+		}
+		inFlightCount.Add(1)
+		s := g.newSession(true)
+		go func() {
+			defer inFlightCount.Add(-1)
+			g.sendOffer(s, signaling.Offer{Class: s.class})
+		}()
+	})
+}
+
+// loseSite removes the most loaded relays. If they carry fewer than event.Clients
+// sessions, other sessions abandon their match too, whose slot stays taken for
+// setupTimeout.
+func (g *generator) loseSite(event Event) {
+	g.mutex.Lock()
+	relays := slices.SortedFunc(maps.Keys(g.relays), func(a, b *relay) int { return cmp.Or(len(b.matches)-len(a.matches), a.index-b.index) })
+	lostRelays, survivors := relays[:min(event.Relays, len(relays))], relays[min(event.Relays, len(relays)):]
+	for _, shuffled := range [][]*relay{lostRelays, survivors} {
+		g.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	}
+	returningCount := 0
+	for _, lost := range lostRelays {
+		returningCount += len(lost.matches)
+		g.result.Totals["lost_relays."+lost.class.String()]++
+	}
+	g.result.Totals["lost_matches"] += float64(returningCount)
+	var abandoned []*match
+	for _, survivor := range survivors {
+		if returningCount+len(abandoned) < event.Clients && len(survivor.matches) > 0 {
+			abandoned = append(abandoned, survivor.matches[0])
+		}
+	}
+	g.mutex.Unlock()
+
+	go g.runEvenly(event.At, event.Duration, len(abandoned), func(index int) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if lost := abandoned[index]; lost.session != nil {
+			go g.handleMatchLoss(lost.session, lost)
+			g.runLockedAfter(setupTimeout, func() { g.releaseSlot(lost) })
+		}
+	})
+	g.runEvenly(event.At, event.Duration, len(lostRelays), func(index int) { g.removeRelay(lostRelays[index], index%2 == 0) })
+}

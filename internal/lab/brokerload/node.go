@@ -1,0 +1,287 @@
+package brokerload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/process"
+)
+
+const (
+	// startTimeout is generous for a busy two-core machine.
+	startTimeout      = time.Minute
+	startPollInterval = 20 * time.Millisecond
+	// lingerTime keeps a broker up while generators collect their last replies.
+	lingerTime      = history.DefaultReplyTimeout + 2*time.Second
+	stopGracePeriod = 2 * time.Second
+	mebibyte        = 1 << 20
+)
+
+// NodeOptions selects the broker that a node supervises.
+type NodeOptions struct {
+	DeploymentDirectory string
+	// Binary is the pathfrost executable.
+	Binary string
+	// Index counts from 0.
+	Index int
+	// IsDedicatedHost allows the scenario to change this machine's routes and clock.
+	IsDedicatedHost bool
+	// Log receives the broker's output.
+	Log io.Writer
+
+	// namespace, if set, is where the broker runs and its routes are changed.
+	namespace *network.Namespace
+	// snowflakeBinary, if set, replaces Binary. It requires a namespace.
+	snowflakeBinary string
+	// cpuOffset is how many of the last CPUs belong to other nodes.
+	cpuOffset int
+}
+
+// node supervises one broker process. One goroutine uses it at a time.
+type node struct {
+	scenario   *Scenario
+	options    NodeOptions
+	deployment *deployment.Deployment
+	group      process.Group
+	// child is nil while the scenario has the broker killed.
+	child  *process.Process
+	result *Result
+	// undoSteps reverse the changes to the host that are in force, by event index.
+	undoSteps map[int]func() error
+}
+
+// RunNode starts one broker now, applies the scenario's faults to it from
+// startTime, and measures its CPU time and memory.
+func RunNode(ctx context.Context, scenario *Scenario, options NodeOptions, startTime time.Time) (*Result, error) {
+	n, err := startNode(ctx, scenario, options)
+	if err != nil {
+		return nil, err
+	}
+	defer n.group.Stop(stopGracePeriod)
+	if err := n.runTimeline(ctx, startTime); err != nil {
+		return nil, err
+	}
+	sleep(ctx, lingerTime)
+	return n.result, nil
+}
+
+// startNode returns once the broker accepts connections.
+func startNode(ctx context.Context, scenario *Scenario, options NodeOptions) (*node, error) {
+	opened, err := deployment.Open(options.DeploymentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(opened.Spec.Brokers); options.Index < 0 || options.Index >= count {
+		return nil, fmt.Errorf("node %d does not exist; the deployment has nodes 1 to %d", options.Index+1, count)
+	}
+	n := &node{scenario: scenario, options: options, deployment: opened, result: newResult(), undoSteps: map[int]func() error{}}
+	if err := n.startBroker(); err != nil {
+		return nil, err
+	}
+	dial := new(net.Dialer).DialContext
+	if options.namespace != nil {
+		dial = options.namespace.DialContext
+	}
+	for deadline := time.Now().Add(startTimeout); ; {
+		conn, err := dial(ctx, "tcp", n.getAddress())
+		if err == nil {
+			return n, conn.Close()
+		}
+		if err = cmp.Or(n.checkRunning(), err); n.checkRunning() != nil || time.Now().After(deadline) || !sleep(ctx, startPollInterval) {
+			n.group.Stop(0)
+			return nil, fmt.Errorf("start %s: %w", n.getName(), err)
+		}
+	}
+}
+
+func (n *node) getName() string { return n.deployment.Spec.Brokers[n.options.Index].Name }
+
+func (n *node) getAddress() string {
+	return strings.TrimPrefix(n.deployment.Spec.Brokers[n.options.Index].URL, "http://")
+}
+
+func (n *node) startBroker() (err error) {
+	command := exec.Command(n.options.Binary, append([]string{"broker", "--config", n.deployment.GetConfigPath(n.getName())}, n.scenario.Brokers.Flags...)...)
+	if n.options.snowflakeBinary != "" {
+		if command, err = newSnowflakeCommand(n.options.snowflakeBinary, n.getAddress(), n.deployment.Path); err != nil {
+			return err
+		}
+	}
+	command.Stdout, command.Stderr = n.options.Log, n.options.Log
+	n.child, err = n.group.Start(process.Entry{Role: "broker", Name: n.getName()}, command, func() error {
+		if n.options.namespace != nil {
+			if err := n.options.namespace.Enter(); err != nil {
+				return err
+			}
+		}
+		return pinThread(n.options.cpuOffset, n.scenario.Brokers.Cores)
+	})
+	return err
+}
+
+// pinThread restricts the calling thread, and the process that it forks, to
+// coreCount of its CPUs, counting back from the last after skipping offset.
+func pinThread(offset, coreCount int) error {
+	if coreCount == 0 {
+		return nil
+	}
+	var allowed, pinned unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	var cpus []int
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	for index := range coreCount {
+		pinned.Set(cpus[len(cpus)-1-(offset+index)%len(cpus)])
+	}
+	return unix.SchedSetaffinity(0, &pinned)
+}
+
+func (n *node) checkRunning() error {
+	if n.child == nil {
+		return nil
+	}
+	select {
+	case <-n.child.Done():
+		return errors.Join(fmt.Errorf("%s exited by itself; see its log", n.getName()), n.child.Wait())
+	default:
+		return nil
+	}
+}
+
+type step struct {
+	at  time.Duration
+	run func() error
+}
+
+func (n *node) runTimeline(ctx context.Context, startTime time.Time) error {
+	// The monotonic reading keeps the timeline steady through a clock jump.
+	startTime = time.Now().Add(time.Until(startTime))
+	defer func() {
+		for _, undo := range n.undoSteps {
+			_ = undo()
+		}
+	}()
+	steps := n.listSamplingSteps()
+	for index, event := range n.scenario.Events {
+		if !event.Action.isFault() {
+			continue
+		}
+		steps = append(steps, step{event.At, func() (err error) {
+			undo, err := n.injectFault(event)
+			if undo != nil && (event.Action != ActionKill || event.Duration > 0) {
+				n.undoSteps[index] = undo
+			}
+			return err
+		}}, step{event.At + event.Duration, func() error {
+			undo, isInForce := n.undoSteps[index]
+			if delete(n.undoSteps, index); !isInForce {
+				return nil
+			}
+			return undo()
+		}})
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	for _, next := range steps {
+		if !sleep(ctx, next.at-time.Since(startTime)) {
+			return ctx.Err()
+		}
+		if err := cmp.Or(n.checkRunning(), next.run()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// injectFault applies this node's side of event, and returns how to reverse it.
+func (n *node) injectFault(event Event) (undo func() error, err error) {
+	isTarget := event.Node-1 == n.options.Index
+	if event.Action == ActionPartition {
+		return n.cutLinks(event, isTarget)
+	}
+	if !isTarget {
+		return nil, nil
+	}
+	if event.Action == ActionClockJump && !n.options.IsDedicatedHost {
+		n.result.Totals["faults_skipped"]++
+		return nil, nil
+	}
+	n.result.Totals["faults_injected"]++
+	child := n.child
+	switch {
+	case event.Action == ActionClockJump:
+		return func() error { return stepClock(-event.Offset) }, stepClock(event.Offset)
+	case child == nil:
+		return nil, fmt.Errorf("cannot %s %s at %v: it is not running", event.Action, n.getName(), event.At)
+	case event.Action == ActionPause:
+		child.Signal(syscall.SIGSTOP)
+		return func() error { child.Signal(syscall.SIGCONT); return nil }, nil
+	}
+	child.Signal(syscall.SIGKILL)
+	<-child.Done()
+	n.child = nil
+	return n.startBroker, nil
+}
+
+// listSamplingSteps reads the broker's CPU time and resident memory at every
+// sampleInterval, into the windows that contain the interval.
+func (n *node) listSamplingSteps() (steps []step) {
+	var lastPID int
+	var lastCPUTime, initialMemory float64
+	peakMemory := map[string]float64{}
+	for at := time.Duration(0); at <= n.scenario.Duration; at += sampleInterval {
+		steps = append(steps, step{at, func() error {
+			if n.child == nil {
+				return nil
+			}
+			proc, err := procfs.NewProc(n.child.PID)
+			if err != nil {
+				return err
+			}
+			stat, err := proc.Stat()
+			if errors.Is(err, os.ErrNotExist) {
+				return n.checkRunning()
+			} else if err != nil {
+				return err
+			}
+			if stat.PID != lastPID {
+				lastPID, lastCPUTime = stat.PID, 0
+			}
+			memory := float64(stat.ResidentMemory()) / mebibyte
+			initialMemory = cmp.Or(initialMemory, memory)
+			for _, window := range n.scenario.Windows {
+				if window.contains(at - sampleInterval) {
+					n.result.Totals[window.Name+".broker_cores"] += (stat.CPUTime() - lastCPUTime) / (window.To - window.From).Seconds()
+					n.result.addPeak(window.Name+".broker_peak_rss_mib", memory)
+					if growth := memory - initialMemory - peakMemory[window.Name]; growth > 0 {
+						peakMemory[window.Name] += growth
+						n.result.Totals[window.Name+".broker_rss_growth_mib"] += growth
+					}
+				}
+			}
+			lastCPUTime = stat.CPUTime()
+			return nil
+		}})
+	}
+	return steps
+}

@@ -1,0 +1,233 @@
+package brokerload
+
+import (
+	"cmp"
+	"strconv"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// faultRecoveryTime extends a fault in the history: an offer may be late until
+// fronts and peers have noticed that the node is back, or gone for good.
+const faultRecoveryTime = 4 * time.Second
+
+// records is what a generator observed. Times count from the start of the run.
+type records struct {
+	offers         []offerRecord
+	waits          []waitRecord
+	matches        []*match
+	lags           []timedSample
+	unsentTimes    []time.Duration
+	counts         eventCounts
+	lastOfferError error
+	// result collects gauges during the run, and the rest at its end.
+	result *Result
+}
+
+type offerRecord struct {
+	id         signaling.OfferID
+	start, end time.Duration
+	// handOutTime is 0 unless a prompt, live relay received the offer.
+	handOutTime time.Duration
+	// brokerTime is the latency of a match without the time spent at relays. It
+	// includes sealing and HTTP in the generator, so it is an upper bound.
+	brokerTime        time.Duration
+	refusal           signaling.Refusal
+	outcome           history.Outcome
+	kind              signaling.Kind
+	class             nat.Class
+	isFlood, isHedged bool
+}
+
+// waitRecord runs from a client's first asking until it holds a live relay's
+// answer, across retries. end is 0 until then.
+type waitRecord struct {
+	start, end time.Duration
+	class      nat.Class
+	isResume   bool
+}
+
+type timedSample struct{ time, value time.Duration }
+
+type eventCounts struct {
+	// wrongAnswers belong to another offer or to a relay that cannot connect.
+	wrongAnswers int
+	// cancelledWinners were given to the client and cancelled at the relay.
+	cancelledWinners int
+	// deadAnswers came from a relay that had exited or freed the slot since.
+	deadAnswers                                    int
+	setupTimeouts                                  int
+	polls, refusedPolls, failedPolls, delayedPolls int
+}
+
+func (g *generator) countPoll(r *relay, isDelayed, isRefused, isFailed bool) {
+	g.counts.polls++
+	switch {
+	case isFailed:
+		g.counts.failedPolls++
+	case isRefused && !r.isFlood:
+		g.counts.refusedPolls++
+	case isDelayed:
+		g.counts.delayedPolls++
+	}
+}
+
+// sampleGauges adds to the mean of each gauge in the windows that contain sampleTime.
+func (g *generator) sampleGauges(sampleTime time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.releaseScarceSpares()
+	for _, window := range g.scenario.Windows {
+		if window.contains(sampleTime) {
+			weight := float64(sampleInterval) / float64(window.To-window.From)
+			g.result.Totals[window.Name+".held_polls"] += weight * float64(g.heldPollCount.Load())
+			g.result.Totals[window.Name+".sessions"] += weight * float64(len(g.sessions))
+		}
+	}
+}
+
+func (g *generator) summarizeRecords() *Result {
+	result := g.result
+	for _, window := range g.scenario.Windows {
+		g.summarizeOffers(window)
+		g.summarizeWaits(window)
+		lags := result.getHistogram(window.Name + ".generator_lag")
+		for _, lag := range g.lags {
+			if window.contains(lag.time) {
+				lags.addSample(lag.value)
+			}
+		}
+		for _, unsentTime := range g.unsentTimes {
+			if window.contains(unsentTime) {
+				result.Totals[window.Name+".unsent_offers"]++
+			}
+		}
+	}
+	for r := range g.relays {
+		if !r.isFlood {
+			result.Totals["final_free_slots."+r.class.String()] += float64(g.scenario.Relays.Capacity - len(r.matches))
+		}
+	}
+	violations := g.buildHistory().Check()
+	result.Violations = violations[:min(len(violations), maxViolations)]
+	for _, violation := range violations {
+		result.Totals["violations."+string(violation.Promise)]++
+	}
+	for key, count := range map[string]int{
+		"wrong_answers": g.counts.wrongAnswers, "cancelled_winners": g.counts.cancelledWinners, "dead_answers": g.counts.deadAnswers,
+		"setup_timeouts": g.counts.setupTimeouts, "hand_outs": len(g.matches), "polls": g.counts.polls,
+		"polls_refused": g.counts.refusedPolls, "polls_failed": g.counts.failedPolls, "polls_delayed": g.counts.delayedPolls,
+	} {
+		result.Totals[key] = float64(count)
+	}
+	return result
+}
+
+func (g *generator) summarizeOffers(window Window) {
+	counts := map[string]int{"offers": 0, "matches": 0, "refusals": 0}
+	type refusalKey struct {
+		kind   signaling.Kind
+		reason signaling.Reason
+	}
+	refusalCounts, failedCount := map[refusalKey]int{}, 0
+	prefix := window.Name + "."
+	for _, offer := range g.offers {
+		// Matches count when they complete, so that a backlog does not inflate the rate.
+		if offer.outcome == history.Matched && window.contains(offer.end) {
+			counts["matches"]++
+			if offer.isFlood {
+				counts["flood_matches"]++
+			}
+			if offer.isHedged {
+				counts["hedged_matches"]++
+			}
+		}
+		if !window.contains(offer.start) {
+			continue
+		}
+		counts["offers"]++
+		switch offer.outcome {
+		case history.Matched:
+			g.result.getHistogram(prefix + "match_latency").addSample(offer.end - offer.start)
+			g.result.getHistogram(prefix + "broker_latency").addSample(offer.brokerTime)
+		case history.Refused:
+			counts["refusals"]++
+			refusalCounts[refusalKey{offer.kind, offer.refusal.Reason}]++
+			g.result.getHistogram(prefix + "refusal_latency").addSample(offer.end - offer.start)
+			g.result.getHistogram(prefix + "retry_hint").addSample(offer.refusal.RetryAfter)
+		default:
+			failedCount++
+		}
+	}
+	for name, count := range counts {
+		g.result.Totals[prefix+name+"_per_s"] = float64(count) / (window.To - window.From).Seconds()
+	}
+	for key, count := range refusalCounts {
+		g.result.Totals[prefix+"refusals."+key.kind.String()+"."+key.reason.String()] = float64(count)
+	}
+	g.result.Totals[prefix+"unanswered_offers"] = float64(failedCount)
+}
+
+// summarizeWaits counts a wait that is still open with its length so far.
+func (g *generator) summarizeWaits(window Window) {
+	prefix := window.Name + "."
+	totals := g.result.Totals
+	totals[prefix+"missed_windows"], totals[prefix+"open_resumes"] = 0, 0
+	for _, wait := range g.waits {
+		if !window.contains(wait.start) {
+			continue
+		}
+		class, length := wait.class.String(), cmp.Or(wait.end, g.scenario.Duration)-wait.start
+		if !wait.isResume {
+			totals[prefix+"arrivals."+class]++
+			if wait.end != 0 {
+				totals[prefix+"served."+class]++
+			}
+			continue
+		}
+		g.result.getHistogram(prefix + "resume_time").addSample(length)
+		g.result.getHistogram(prefix + "resume_time_" + class).addSample(length)
+		if length > history.ReconnectWindow {
+			totals[prefix+"missed_windows"]++
+			totals[prefix+"missed_windows_"+class]++
+		} else if wait.end == 0 {
+			totals[prefix+"open_resumes"]++
+		}
+	}
+}
+
+func (g *generator) buildHistory() *history.History {
+	getTime := func(offset time.Duration) time.Time {
+		if offset == 0 {
+			return time.Time{}
+		}
+		return g.startTime.Add(offset)
+	}
+	record := &history.History{Offers: make([]history.Offer, 0, len(g.offers)), Matches: make([]history.Match, 0, len(g.matches))}
+	for _, event := range g.scenario.Events {
+		// A clock jump excuses no late reply.
+		if event.Action.isFault() && event.Action != ActionClockJump {
+			record.Faults = append(record.Faults, history.Fault{Kind: history.BrokerFault, Start: g.startTime.Add(event.At), End: g.startTime.Add(event.At + event.Duration + faultRecoveryTime)})
+		}
+	}
+	for _, offer := range g.offers {
+		// A match breaks no promise about offers, and there may be millions.
+		if offer.outcome != history.Matched {
+			record.Offers = append(record.Offers, history.Offer{
+				ID: offer.id.String(), Client: "a simulated client", Start: getTime(offer.start), End: getTime(offer.end),
+				Outcome: offer.outcome, RetryAfter: offer.refusal.RetryAfter, Answered: getTime(offer.handOutTime),
+			})
+		}
+	}
+	for _, handed := range g.matches {
+		entry := history.Match{ID: handed.id.String(), Relay: strconv.Itoa(handed.relay.index), Capacity: g.scenario.Relays.Capacity, PollAge: handed.pollAge}
+		if handed.hasSlot {
+			entry.Start, entry.End = getTime(handed.handOutTime), getTime(handed.endTime)
+		}
+		record.Matches = append(record.Matches, entry)
+	}
+	return record
+}

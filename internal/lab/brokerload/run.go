@@ -1,0 +1,255 @@
+package brokerload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/process"
+)
+
+// startDelay lets the generator start, and the brokers link up, before the load.
+const startDelay = 2 * time.Second
+
+// Options says where a run on one machine finds its programs.
+type Options struct {
+	// Binary is the pathfrost executable.
+	Binary string
+	// LabBinary is the pathfrost-lab executable; empty means this process's.
+	LabBinary string
+	// SnowflakeDirectory holds Snowflake's executable "broker", for compare_runs.
+	SnowflakeDirectory string
+	// StateDirectory receives keys, logs and results.
+	StateDirectory string
+	// Output receives progress lines.
+	Output io.Writer
+}
+
+// Run runs a scenario on this machine. A scenario with a partition or a
+// comparison runs in closed network namespaces, and so needs root.
+func Run(ctx context.Context, scenarioText []byte, options Options) (*report.Report, error) {
+	scenario, err := ParseScenario(scenarioText)
+	if err != nil {
+		return nil, err
+	}
+	if scenario.CompareRuns > 0 && options.SnowflakeDirectory == "" {
+		return nil, errors.New("compare_runs needs the directory of Snowflake's executables")
+	}
+	if options.LabBinary == "" {
+		if options.LabBinary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(options.StateDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	output := report.New(scenario.Name, scenario.Seed)
+	defer report.NewCPUMonitor().Stop(output)
+	if scenario.CompareRuns > 0 {
+		return output, compareBrokers(ctx, scenario, scenarioText, options, output)
+	}
+	result, err := runOnce(ctx, scenario, scenarioText, options, false)
+	if err != nil {
+		return nil, err
+	}
+	result.fillReport(scenario, "", output)
+	return output, nil
+}
+
+// ReportResults merges the result files of a run on several machines, and checks
+// the scenario's expectations.
+func ReportResults(scenarioPath string, resultPaths []string) (*report.Report, error) {
+	scenario, err := ReadScenario(scenarioPath)
+	if err != nil {
+		return nil, err
+	}
+	merged := newResult()
+	for _, path := range resultPaths {
+		part, err := ReadResult(path)
+		if err != nil {
+			return nil, err
+		}
+		merged = MergeResults(merged, part)
+	}
+	output := report.New(scenario.Name, scenario.Seed)
+	merged.fillReport(scenario, "", output)
+	output.CheckExpectations(scenario.Expect)
+	return output, nil
+}
+
+// fillReport adds the figures, with prefix before their names, and the
+// violations. A wrong answer is a failure whatever the scenario expects.
+func (r *Result) fillReport(scenario *Scenario, prefix string, output *report.Report) {
+	for _, promise := range []string{"P4", "P5", "P6", "P7"} {
+		output.Add(prefix+"violations."+promise, 0)
+	}
+	figures := r.computeFigures(scenario)
+	for _, name := range slices.Sorted(maps.Keys(figures)) {
+		output.Set(prefix+name, figures[name])
+		output.Summary = append(output.Summary, prefix+name)
+	}
+	output.Summary = append(output.Summary, "host.cores", "host.cpu_mean_percent", "host.cpu_peak_percent")
+	output.Violations = append(output.Violations, r.Violations...)
+	if count := r.Totals["wrong_answers"]; count > 0 {
+		output.Failures = append(output.Failures, fmt.Sprintf("%.0f answers belonged to another offer or came from a relay that cannot connect", count))
+	}
+}
+
+// compareBrokers reports each run under its own prefix, and the ratio between
+// Pathfrost's worst run and Snowflake's best.
+func compareBrokers(ctx context.Context, scenario *Scenario, scenarioText []byte, options Options, output *report.Report) error {
+	peakRates, pollSizes := map[string][]float64{}, map[string][]float64{}
+	for runIndex := range scenario.CompareRuns {
+		for _, system := range []string{"pathfrost", "snowflake"} {
+			result, err := runOnce(ctx, scenario, scenarioText, options, system == "snowflake")
+			if err != nil {
+				return fmt.Errorf("%s: %w", system, err)
+			}
+			if system == "snowflake" {
+				// It makes none of Pathfrost's promises.
+				result.Violations = nil
+			}
+			prefix := fmt.Sprintf("%s.%d.", system, runIndex+1)
+			result.fillReport(scenario, prefix, output)
+			figures, peakRate := result.computeFigures(scenario), 0.0
+			for name, value := range figures {
+				if strings.HasSuffix(name, ".matches_per_s") {
+					peakRate = max(peakRate, value)
+				}
+			}
+			peakRates[system] = append(peakRates[system], peakRate)
+			pollSizes[system] = append(pollSizes[system], figures[scenario.Windows[0].Name+".broker_kib_per_held_poll"])
+		}
+	}
+	output.SetRatio("ratio.matches_per_s", slices.Min(peakRates["pathfrost"]), slices.Max(peakRates["snowflake"]))
+	output.SetRatio("ratio.kib_per_held_poll", slices.Max(pollSizes["pathfrost"]), slices.Min(pollSizes["snowflake"]))
+	output.Summary = append(output.Summary, "ratio.matches_per_s", "ratio.kib_per_held_poll")
+	return nil
+}
+
+// layout says where the parts of a run go. Without namespaces, all are nil.
+type layout struct {
+	generator *network.Namespace
+	nodes     []*network.Namespace
+}
+
+// prepareLayout generates the deployment. A comparison shares one namespace's
+// loopback, and a partition needs a namespace for each node.
+func prepareLayout(scenario *Scenario, closedNetwork *network.Network, deploymentDirectory string) (layout, error) {
+	result := layout{nodes: make([]*network.Namespace, scenario.Brokers.Count)}
+	if scenario.CompareRuns == 0 && !scenario.hasAction(ActionPartition) {
+		var ports deployment.PortAllocator
+		err := generateDeployment(deploymentDirectory, scenario.Brokers.Count, func(int, int) string { return ports.AllocateAddress() })
+		return result, errors.Join(ports.Release(), err)
+	}
+	generatorHost, err := closedNetwork.AddHost(network.HostConfig{Name: "generator"})
+	if err != nil {
+		return result, err
+	}
+	result.generator = generatorHost.Namespace
+	if scenario.CompareRuns > 0 {
+		result.nodes[0] = result.generator
+		return result, GenerateDeployment(deploymentDirectory, []string{"127.0.0.1"})
+	}
+	var addresses []string
+	for index := range result.nodes {
+		host, err := closedNetwork.AddHost(network.HostConfig{Name: fmt.Sprint("broker-", index+1)})
+		if err != nil {
+			return result, err
+		}
+		result.nodes[index], addresses = host.Namespace, append(addresses, host.GetAddress().String())
+	}
+	return result, GenerateDeployment(deploymentDirectory, addresses)
+}
+
+func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, options Options, isSnowflake bool) (*Result, error) {
+	runDirectory, err := os.MkdirTemp(options.StateDirectory, "run-")
+	if err != nil {
+		return nil, err
+	}
+	_, _ = fmt.Fprintf(options.Output, "%s: running for %v in %s\n", scenario.Name, scenario.Duration, runDirectory)
+	closedNetwork := network.New(scenario.Seed)
+	defer closedNetwork.Close()
+	deploymentDirectory := filepath.Join(runDirectory, "deployment")
+	placement, err := prepareLayout(scenario, closedNetwork, deploymentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var nodes []*node
+	for index, namespace := range placement.nodes {
+		logFile, err := os.Create(filepath.Join(runDirectory, fmt.Sprintf("broker-%d.log", index+1)))
+		if err != nil {
+			return nil, err
+		}
+		defer logFile.Close()
+		nodeOptions := NodeOptions{DeploymentDirectory: deploymentDirectory, Binary: options.Binary, Index: index, Log: logFile, namespace: namespace, cpuOffset: index * scenario.Brokers.Cores}
+		if isSnowflake {
+			nodeOptions.snowflakeBinary = filepath.Join(options.SnowflakeDirectory, "broker")
+		}
+		started, err := startNode(ctx, scenario, nodeOptions)
+		if err != nil {
+			return nil, err
+		}
+		defer started.group.Stop(stopGracePeriod)
+		nodes = append(nodes, started)
+	}
+
+	startTime := time.Now().Add(startDelay)
+	scenarioPath, resultPath := filepath.Join(runDirectory, "scenario.yaml"), filepath.Join(runDirectory, "generator.json")
+	if err := os.WriteFile(scenarioPath, scenarioText, 0o644); err != nil {
+		return nil, err
+	}
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error {
+		// The generator is a process so that all of its sockets are in its namespace.
+		command := exec.Command(options.LabBinary, "broker-load", "generate", scenarioPath, deploymentDirectory,
+			"--start", startTime.Format(time.RFC3339Nano), "--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
+		command.Stdout, command.Stderr = options.Output, options.Output
+		return runGeneratorProcess(ctx, command, placement.generator)
+	})
+	for _, started := range nodes {
+		parts.Go(func() error { return started.runTimeline(ctx, startTime) })
+	}
+	if err := parts.Wait(); err != nil {
+		return nil, err
+	}
+	result, err := ReadResult(resultPath)
+	for _, finished := range nodes {
+		if err = cmp.Or(err, finished.checkRunning()); err == nil {
+			result = MergeResults(result, finished.result)
+		}
+	}
+	return result, err
+}
+
+func runGeneratorProcess(ctx context.Context, command *exec.Cmd, namespace *network.Namespace) error {
+	var prepareThread func() error
+	if namespace != nil {
+		prepareThread = namespace.Enter
+	}
+	var group process.Group
+	child, err := group.Start(process.Entry{Role: "generator", Name: "generator"}, command, prepareThread)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { group.Stop(0) })()
+	if err := child.Wait(); err != nil {
+		return fmt.Errorf("generator: %w", err)
+	}
+	return nil
+}
