@@ -58,6 +58,8 @@ type Options struct {
 	// MaxStreams bounds the concurrent requests of one HTTP/2 connection. Zero
 	// means net/http's default of 250.
 	MaxStreams int
+	// WrapListener, when set, wraps each TCP listener, below TLS.
+	WrapListener func(net.Listener) net.Listener
 }
 
 // Validate returns an error that names the invalid key.
@@ -114,6 +116,10 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	server := &Server{HTTP: New(handler, logger)}
 	server.HTTP.HTTP2.MaxConcurrentStreams = options.MaxStreams
 	limiter := &connectionLimiter{maxCount: int64(options.MaxConnections)}
+	wrapListener := limiter.wrapListener
+	if options.WrapListener != nil {
+		wrapListener = func(listener net.Listener) net.Listener { return options.WrapListener(limiter.wrapListener(listener)) }
+	}
 	if options.Listen != "" {
 		var err error
 		if server.HTTP.TLSConfig, err = options.TLS.Load(options.StateDirectory, logger); err != nil {
@@ -123,7 +129,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		if err != nil {
 			return nil, fmt.Errorf("listen: %w", err)
 		}
-		server.tlsListener = limiter.wrapListener(listener)
+		server.tlsListener = wrapListener(listener)
 		logger.Info("listening for HTTPS", telemetry.ListenKey, listener.Addr().String())
 	}
 	if options.PlainListen != "" {
@@ -132,7 +138,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 			server.Close()
 			return nil, fmt.Errorf("plain_listen: %w", err)
 		}
-		server.plainListener = limiter.wrapListener(listener)
+		server.plainListener = wrapListener(listener)
 		logger.Info("listening for HTTP", telemetry.ListenKey, listener.Addr().String())
 	}
 	return server, nil

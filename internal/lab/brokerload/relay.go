@@ -191,7 +191,7 @@ func (g *generator) sendPoll(ctx context.Context, r *relay, poll signaling.Poll)
 	result, err := r.protocol.Poll(ctx, poll)
 	g.heldPollCount.Add(-1)
 	receiveTime := time.Now()
-	offers := slices.Concat(result.Offers, result.Discarded)
+	offers := result.Offers
 	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
 
 	g.mutex.Lock()
