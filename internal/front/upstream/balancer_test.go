@@ -1,0 +1,194 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+const testTimeout = 30 * time.Second
+
+// fakeNode echoes each request. It holds those for /hold until release is closed.
+type fakeNode struct {
+	address                 string
+	server                  *http.Server
+	requestCount, heldCount atomic.Int64
+	status                  atomic.Int64
+	isPaused                atomic.Bool
+	release                 chan struct{}
+}
+
+type pausableListener struct {
+	net.Listener
+	node *fakeNode
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.node}, err
+}
+
+// pausableConn sends nothing while its node is paused, as after SIGSTOP.
+type pausableConn struct {
+	net.Conn
+	node *fakeNode
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	for c.node.isPaused.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return c.Conn.Write(data)
+}
+
+func (n *fakeNode) start(t *testing.T) {
+	listener, err := net.Listen("tcp", n.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		n.requestCount.Add(1)
+		if request.URL.Path == "/hold" {
+			n.heldCount.Add(1)
+			defer n.heldCount.Add(-1)
+			select {
+			case <-n.release:
+			case <-request.Context().Done():
+			}
+		}
+		writer.WriteHeader(int(n.status.Load()))
+		_, _ = writer.Write(body)
+	}), slog.New(slog.DiscardHandler))
+	n.address, n.server = listener.Addr().String(), server
+	n.status.Store(http.StatusOK)
+	go func() { _ = server.Serve(pausableListener{listener, n}) }()
+	t.Cleanup(func() {
+		n.isPaused.Store(false)
+		_ = server.Close()
+	})
+}
+
+func startCluster(t *testing.T, nodeCount int) (*Balancer, []*fakeNode) {
+	t.Parallel()
+	var nodes []*fakeNode
+	var addresses []string
+	for range nodeCount {
+		added := &fakeNode{address: "127.0.0.1:0", release: make(chan struct{})}
+		added.start(t)
+		nodes, addresses = append(nodes, added), append(addresses, added.address)
+	}
+	balancer := New(addresses, slog.New(slog.DiscardHandler))
+	t.Cleanup(balancer.Close)
+	waitUntil(t, "all nodes are responsive", func() bool { return balancer.CountResponsiveNodes() == nodeCount })
+	return balancer, nodes
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func expectEcho(t *testing.T, balancer *Balancer, path string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	response, err := balancer.Send(ctx, Request{Path: path, ClientAddress: netip.IPv6Loopback(), Body: []byte("sealed")})
+	if err != nil || response.StatusCode != http.StatusOK || string(response.Body) != "sealed" {
+		t.Errorf("got %+v, %v; expected an echo", response, err)
+	}
+}
+
+func TestRequestsAreSpreadOverNodes(t *testing.T) {
+	balancer, nodes := startCluster(t, 3)
+	for range 300 {
+		expectEcho(t, balancer, "/")
+	}
+	for index, node := range nodes {
+		if count := node.requestCount.Load(); count < 50 {
+			t.Errorf("node %d got %d of 300 requests", index, count)
+		}
+	}
+}
+
+func TestHeldRequestsSurviveTheLossOfTheirNode(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeNode){
+		"kill":  func(node *fakeNode) { _ = node.server.Close() },
+		"pause": func(node *fakeNode) { node.isPaused.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			balancer, nodes := startCluster(t, 2)
+			// More than fit on minConnections at 250 streams each.
+			const requestCount = 1200
+			var requests sync.WaitGroup
+			for range requestCount {
+				requests.Go(func() { expectEcho(t, balancer, "/hold") })
+			}
+			waitUntil(t, "all requests are held", func() bool { return nodes[0].heldCount.Load()+nodes[1].heldCount.Load() >= requestCount })
+			time.Sleep(maxMovedRequestAge)
+			injectFault(nodes[0])
+			waitUntil(t, "the survivor holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
+			close(nodes[1].release)
+			requests.Wait()
+		})
+	}
+}
+
+func TestNewRequestLeavesStalledNodeBeforeItIsDown(t *testing.T) {
+	balancer, nodes := startCluster(t, 2)
+	for range 4 * minConnections {
+		expectEcho(t, balancer, "/")
+	}
+	nodes[0].isPaused.Store(true)
+	for range 4 {
+		expectEcho(t, balancer, "/")
+	}
+	if !balancer.nodes[0].isUsable() {
+		t.Error("the requests waited until the paused node was declared down")
+	}
+	countBefore := nodes[0].requestCount.Load()
+	nodes[0].isPaused.Store(false)
+	waitUntil(t, "the resumed node gets requests", func() bool {
+		expectEcho(t, balancer, "/")
+		return nodes[0].requestCount.Load() > countBefore+1
+	})
+}
+
+func TestDrainingNodeIsPassedOverAndLastStatusReturned(t *testing.T) {
+	balancer, nodes := startCluster(t, 2)
+	nodes[0].status.Store(http.StatusServiceUnavailable)
+	for range 10 {
+		expectEcho(t, balancer, "/")
+	}
+	nodes[1].status.Store(http.StatusServiceUnavailable)
+	if response, err := balancer.Send(t.Context(), Request{Path: "/"}); err != nil || response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %+v, %v; expected status 503", response, err)
+	}
+}
+
+func TestOutageIsRefusedAndRestartNoticed(t *testing.T) {
+	balancer, nodes := startCluster(t, 1)
+	expectEcho(t, balancer, "/")
+	_ = nodes[0].server.Close()
+	if _, err := balancer.Send(t.Context(), Request{Path: "/"}); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v, expected ErrUnavailable", err)
+	}
+	waitUntil(t, "the node is down", func() bool { return !balancer.nodes[0].isUsable() })
+	nodes[0].start(t)
+	waitUntil(t, "the node is back", func() bool { return balancer.CountResponsiveNodes() == 1 })
+	expectEcho(t, balancer, "/")
+}
