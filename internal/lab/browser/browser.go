@@ -14,11 +14,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"syscall"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
 )
 
 // The supported values of Options.Name.
@@ -43,6 +46,8 @@ type Options struct {
 	Name string
 	// ProfileDirectory must exist. The caller removes it.
 	ProfileDirectory string
+	// Namespace is where the browser runs; nil means the caller's namespace.
+	Namespace *network.Namespace
 	// OnConsole receives each console message and uncaught exception of any tab.
 	OnConsole func(text string)
 }
@@ -51,7 +56,7 @@ type Options struct {
 type driver interface {
 	// prepareCommand writes the profile and returns the command line.
 	prepareCommand(profileDirectory string) ([]string, error)
-	connect(ctx context.Context, url string, onConsole func(string)) (*connection, error)
+	connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error)
 	openTab(ctx context.Context, c *connection) (tabDriver, error)
 }
 
@@ -75,7 +80,7 @@ type Browser struct {
 	stop       context.CancelFunc
 }
 
-// Launch starts a browser in the caller's network namespace. ctx bounds the start.
+// Launch starts a browser. ctx bounds the start.
 func Launch(ctx context.Context, options Options) (*Browser, error) {
 	selected, isKnown := map[string]driver{Chromium: chromiumDriver{}, Firefox: firefoxDriver{}}[options.Name]
 	if !isKnown {
@@ -87,8 +92,13 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(lifetime, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "HOME="+options.ProfileDirectory)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	transport := &http.Transport{}
+	if options.Namespace != nil {
+		command = options.Namespace.Command(lifetime, arguments[0], arguments[1:]...)
+		transport.DialContext = options.Namespace.DialContext
+	}
+	command.Env = append(os.Environ(), "HOME="+options.ProfileDirectory)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = exitTimeout
 	browser := &Browser{driver: selected, command: command, stop: stop}
@@ -103,10 +113,10 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, stop)()
+	defer context.AfterFunc(ctx, stop)() // Stopping the browser ends readEndpoint.
 	url, err := readEndpoint(output)
 	if err == nil {
-		browser.connection, err = selected.connect(ctx, url, options.OnConsole)
+		browser.connection, err = selected.connect(ctx, &http.Client{Transport: transport}, url, options.OnConsole)
 	}
 	if err != nil {
 		browser.Close()

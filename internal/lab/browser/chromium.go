@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 )
 
@@ -25,8 +26,8 @@ func (chromiumDriver) prepareCommand(profileDirectory string) ([]string, error) 
 	return append(arguments, "about:blank"), nil
 }
 
-func (chromiumDriver) connect(ctx context.Context, url string, onConsole func(string)) (*connection, error) {
-	return dialConnection(ctx, url, func(event envelope) {
+func (chromiumDriver) connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error) {
+	return dialConnection(ctx, client, url, func(event envelope) {
 		var details struct {
 			Args             []remoteObject
 			ExceptionDetails struct{ Exception remoteObject }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"sync"
 
 	"github.com/coder/websocket"
@@ -39,8 +40,8 @@ type connection struct {
 	pending map[int]chan envelope
 }
 
-func dialConnection(ctx context.Context, url string, handleEvent func(envelope)) (*connection, error) {
-	socket, _, err := websocket.Dial(ctx, url, nil) //nolint:bodyclose // The library closes it.
+func dialConnection(ctx context.Context, client *http.Client, url string, handleEvent func(envelope)) (*connection, error) {
+	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library closes it.
 	if err != nil {
 		return nil, err
 	}

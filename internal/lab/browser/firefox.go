@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 )
@@ -30,8 +31,8 @@ func (firefoxDriver) prepareCommand(profileDirectory string) ([]string, error) {
 	return arguments, os.WriteFile(filepath.Join(profileDirectory, "user.js"), []byte(firefoxPreferences), 0o600)
 }
 
-func (firefoxDriver) connect(ctx context.Context, url string, onConsole func(string)) (*connection, error) {
-	c, err := dialConnection(ctx, url+"/session", func(event envelope) {
+func (firefoxDriver) connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error) {
+	c, err := dialConnection(ctx, client, url+"/session", func(event envelope) {
 		var entry struct{ Text string }
 		if event.Method == "log.entryAdded" && json.Unmarshal(event.Params, &entry) == nil {
 			onConsole(entry.Text)

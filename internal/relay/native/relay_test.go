@@ -1,0 +1,230 @@
+package native_test
+
+import (
+	"context"
+	"crypto/hpke"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/logging"
+	"github.com/pion/transport/v5/vnet"
+	"go.uber.org/goleak"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/carrier/ws"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/relay/native"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testbed is a virtual UDP network, a bridge that echoes, and a broker that gives
+// each offer to any waiting poll.
+type testbed struct {
+	t               *testing.T
+	link            string
+	router          *vnet.Router
+	lastAddress     netip.Addr
+	brokerKey       hpke.PrivateKey
+	signedDirectory []byte
+	offers          chan signaling.RelayOffer
+	answers         sync.Map // signaling.MatchID to chan carrier.Descriptor
+	heldPollCount   atomic.Int32
+}
+
+func newTestbed(t *testing.T) *testbed {
+	bridge := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		hop, err := ws.Accept(writer, request)
+		if err != nil {
+			return
+		}
+		defer hop.Close()
+		if _, err := carrier.ReadToken(hop); err == nil {
+			conn := carrier.NewConn(hop, carrier.Options{})
+			_, _ = io.Copy(conn, conn)
+		}
+	}))
+	t.Cleanup(bridge.Close)
+	nodes := clustertest.New(t, clustertest.Options{Bridges: 1, EditDirectory: func(edited *directory.Directory) {
+		edited.Bridges[0].URL, edited.STUNServers = strings.Replace(bridge.URL, "http", "ws", 1), nil
+	}})
+	b := &testbed{
+		t: t, link: nodes.GetLink().String(), lastAddress: netip.MustParseAddr("198.18.0.0"),
+		signedDirectory: nodes.Manifest.Directory.Signed, offers: make(chan signaling.RelayOffer),
+	}
+	var err error
+	b.brokerKey, err = hpke.NewDHKEMPrivateKey(cluster.DeriveBrokerKey(nodes.Secrets.BrokerSecret))
+	check(t, err)
+	b.router, err = vnet.NewRouter(&vnet.RouterConfig{CIDR: "198.18.0.0/15", LoggerFactory: logging.NewDefaultLoggerFactory()})
+	check(t, err)
+	check(t, b.router.Start())
+	t.Cleanup(func() { _ = b.router.Stop() })
+	return b
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Post implements signaling.Transport. The credential is the relay's key itself.
+func (b *testbed) Post(ctx context.Context, _ string, body []byte, validate func([]byte) error) error {
+	envelope, err := signaling.ParseEnvelope(body)
+	if err != nil {
+		return err
+	}
+	if envelope.Type == signaling.TypeRegistration {
+		_, key, err := envelope.OpenWithPrivateKey(b.brokerKey)
+		if err != nil {
+			return err
+		}
+		return validate(key.SealReply((&signaling.RelayReply{Credential: key.Key[:], Directory: b.signedDirectory}).AppendTo(nil)))
+	}
+	plaintext, key, err := envelope.OpenWithKey(signaling.Key(envelope.Claim))
+	if err != nil {
+		return err
+	}
+	poll, err := signaling.ParsePollRequest(plaintext)
+	if err != nil {
+		return err
+	}
+	for _, answer := range poll.Answers {
+		if waiter, isWaiting := b.answers.LoadAndDelete(answer.Match); isWaiting {
+			waiter.(chan carrier.Descriptor) <- answer.Descriptor
+		}
+	}
+	reply := signaling.RelayReply{Credential: key.Key[:]}
+	if poll.FreeSlots > 0 {
+		b.heldPollCount.Add(1)
+		defer b.heldPollCount.Add(-1)
+		select {
+		case offer := <-b.offers:
+			reply.Offers = append(reply.Offers, offer)
+		case <-time.After(signaling.MaxPollHold):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return validate(key.SealReply(reply.AppendTo(nil)))
+}
+
+func (b *testbed) addHost() *vnet.Net {
+	b.lastAddress = b.lastAddress.Next()
+	host, err := vnet.NewNet(&vnet.NetConfig{StaticIPs: []string{b.lastAddress.String()}})
+	check(b.t, err)
+	check(b.t, b.router.AddNet(host))
+	return host
+}
+
+// startRelay returns a function that drains the relay and waits for it.
+func (b *testbed) startRelay(settings native.Config) (_ *native.Relay, stop func()) {
+	settings.Link, settings.NATClass = b.link, nat.Open
+	started, err := native.New(settings, native.Options{Network: b.addHost(), Transport: b})
+	check(b.t, err)
+	ctx, cancel := context.WithCancel(b.t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { started.Run(ctx) })
+	b.t.Cleanup(group.Wait)
+	return started, func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// connectClient returns a carrier on which one echo has succeeded.
+func (b *testbed) connectClient() *carrier.Conn {
+	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute)
+	defer cancel()
+	offer, err := rtc.NewOffer(ctx, rtc.Config{Discovery: discovery.New(discovery.Config{Network: b.addHost()})})
+	check(b.t, err)
+	id, answers := signaling.MatchID(signaling.NewOfferID()), make(chan carrier.Descriptor, 1)
+	b.answers.Store(id, answers)
+	b.offers <- signaling.RelayOffer{Match: id, Descriptor: offer.Descriptor(), Bridge: "bridge-1", MatchToken: []byte("token")}
+	hop, err := offer.Connect(ctx, <-answers)
+	check(b.t, err)
+	conn := carrier.NewConn(hop, carrier.Options{IsClient: true})
+	b.t.Cleanup(func() { _ = conn.Close() })
+	echo := make([]byte, len(id))
+	_, _ = conn.Write(id[:])
+	if _, err := io.ReadFull(conn, echo); err != nil || signaling.MatchID(echo) != id {
+		b.t.Fatalf("echo = %x, %v; expected %s", echo, err, id)
+	}
+	return conn
+}
+
+func TestThousandsOfRelaysShareOneProcess(t *testing.T) {
+	const relayCount, clientCount = 2000, 20
+	b := newTestbed(t)
+	var relays []*native.Relay
+	for range relayCount {
+		started, _ := b.startRelay(native.DefaultConfig())
+		relays = append(relays, started)
+	}
+	for b.heldPollCount.Load() < relayCount {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for range clientCount {
+		check(t, b.connectClient().Close())
+	}
+	servedCount := 0
+	for _, started := range relays {
+		servedCount += started.GetStatus().ServedCount
+	}
+	if servedCount != clientCount {
+		t.Fatalf("the relays served %d clients, expected %d", servedCount, clientCount)
+	}
+}
+
+func TestDrainAnnouncesExitAndRestartKeepsDailyCount(t *testing.T) {
+	b := newTestbed(t)
+	settings := native.DefaultConfig()
+	settings.StateDirectory = t.TempDir()
+	first, stop := b.startRelay(settings)
+	conn := b.connectClient()
+	go func() {
+		<-conn.Exiting()
+		_ = conn.Close()
+	}()
+	stop()
+	<-conn.Exiting()
+	status := first.GetStatus()
+	second, _ := b.startRelay(settings)
+	// The count restarts if midnight passes during the test.
+	if usage := second.GetStatus().Usage; status.State != relay.StateStopped || status.RelayedBytes == 0 || (usage.Day == status.Usage.Day && usage != status.Usage) {
+		t.Fatalf("usage after the restart = %+v; the first relay ended with %+v", usage, status)
+	}
+}
+
+func TestValidationNamesTheKey(t *testing.T) {
+	link := clustertest.New(t, clustertest.Options{}).GetLink().String()
+	for _, test := range []struct {
+		key      string
+		settings native.Config
+	}{
+		{"link", native.Config{Capacity: 1}},
+		{"link", native.Config{Capacity: 1, Link: link[:40]}},
+		{"capacity", native.Config{Link: link, Capacity: 5}},
+		{"max_mbit", native.Config{Link: link, Capacity: 1, MaxMbit: 1e-9}},
+		{"max_daily_mb", native.Config{Link: link, Capacity: 1, MaxDailyMB: 1 << 60}},
+	} {
+		if err := test.settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), test.key+":") {
+			t.Errorf("error = %v, expected one about %s", err, test.key)
+		}
+	}
+}
