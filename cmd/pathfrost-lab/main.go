@@ -22,9 +22,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(command.NewRunCommand(), command.NewUpCommand(), browser.NewCommand(), newBridgeLoadCommand())
-	root.AddCommand(browser.NewCommand())
 
-	root.AddCommand(newBridgeLoadCommand())
 	root.AddCommand(newBrokerLoadCommand())
 
 	// The first signal cancels the context and restores the default handler.

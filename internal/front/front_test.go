@@ -135,7 +135,7 @@ func (s *testSite) checkFrontBehaviour(t *testing.T) {
 	// A failed handshake is what servers usually log with an address.
 	conn, err := dialAsVisitor(t.Context(), "tcp", s.settings.Listen)
 	requireNoError(t, err)
-	_, _ = conn.Write([]byte("\x16\x03\x01\x00\x02xx"))
+	_, _ = conn.Write([]byte("\x16\x03\x01\x00\x04\x01\x00\x00\x00"))
 	_, _ = io.ReadAll(conn)
 	_ = conn.Close()
 
