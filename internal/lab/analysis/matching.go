@@ -9,17 +9,25 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 )
 
-// servedWindow is how recently a client with unfinished traffic must have received
-// a byte, at the end of the run, to count as served.
+// servedWindow is how long a client may have waited, at the end of the run, and
+// still count as served.
 const servedWindow = 10 * time.Second
 
-// isServed reports whether the client's traffic has completed or is progressing.
+// isServed reports whether the client has received data, and at the end of the
+// run was either still receiving or owed nothing.
 func (a *analyzer) isServed(client *Node) bool {
-	streams := a.streamsByClient[client.Name]
-	return !a.getFirstByte(client).IsZero() && (streams[len(streams)-1].IsComplete() || slices.ContainsFunc(streams, func(stream *history.Stream) bool {
-		isWaiting := max(stream.Up.LongestWait, stream.Down.LongestWait) > servedWindow && a.End.Sub(stream.GetLastProgress()) > servedWindow
-		return stream.Down.ReceivedBytes+stream.Up.ReceivedBytes > 0 && !stream.End.Before(a.End) && !stream.IsBroken() && !isWaiting
-	}))
+	var lastProgress time.Time
+	streams, windowStart := a.streamsByClient[client.Name], a.End.Add(-servedWindow)
+	for _, stream := range streams {
+		if stream.Up.ReceivedBytes+stream.Down.ReceivedBytes > 0 && stream.GetLastProgress().After(lastProgress) {
+			lastProgress = stream.GetLastProgress()
+		}
+	}
+	isOwed := func(stream *history.Stream) bool {
+		isFailing := stream.Opened.IsZero() || stream.IsBroken() || max(stream.Up.LongestWait, stream.Down.LongestWait) > servedWindow
+		return isFailing && !stream.IsComplete() && stream.End.After(lastProgress) && stream.Start.Before(windowStart)
+	}
+	return !lastProgress.IsZero() && (lastProgress.After(windowStart) || !slices.ContainsFunc(streams, isOwed))
 }
 
 func getClassName(router scenario.NAT) string {

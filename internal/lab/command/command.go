@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/internal/lab/brokerload"
 	"pathfrost.org/pathfrost/internal/lab/report"
 	"pathfrost.org/pathfrost/internal/lab/runner"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
@@ -47,7 +48,7 @@ func (i *invocation) load(path string) (err error) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	i.header.Name = cmp.Or(i.header.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	if i.options.LabBinary, err = os.Executable(); err != nil || i.options.SnowflakeDirectory != "" {
+	if i.options.LabBinary, err = os.Executable(); err != nil {
 		return err
 	}
 	i.options.Binary = cmp.Or(i.options.Binary, i.header.Binary, filepath.Join(filepath.Dir(i.options.LabBinary), "pathfrost"))
@@ -70,6 +71,11 @@ func (i *invocation) parseNetworkScenario() (*scenario.Scenario, error) {
 }
 
 func (i *invocation) runScenario(ctx context.Context) (*report.Report, error) {
+	if i.header.Kind == scenario.KindBroker {
+		return brokerload.Run(ctx, i.content, brokerload.Options{
+			Binary: i.options.Binary, StateDirectory: i.options.StateDirectory, SnowflakeDirectory: i.options.SnowflakeDirectory, Output: os.Stderr,
+		})
+	}
 	parsed, err := i.parseNetworkScenario()
 	if err != nil {
 		return nil, err
@@ -116,7 +122,7 @@ func (i *invocation) runAndReport(ctx context.Context, output io.Writer, reportP
 		return err
 	}
 	// Expectations describe Pathfrost.
-	if i.options.SnowflakeDirectory == "" {
+	if result.Scenario = i.header.Name; result.System != runner.SnowflakeSystem {
 		result.CheckExpectations(i.header.Expect)
 	}
 	if err = result.WriteSummary(output); reportPath != "" {

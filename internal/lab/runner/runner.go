@@ -34,6 +34,9 @@ const (
 	usageInterval   = time.Second
 )
 
+// SnowflakeSystem is the Report.System of a run against Snowflake.
+const SnowflakeSystem = "snowflake"
+
 // Options are the inputs of a run that its scenario does not hold.
 type Options struct {
 	// Binary is the pathfrost command, and LabBinary the pathfrost-lab command,
@@ -101,7 +104,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if result.Failures = append(result.Failures, l.failures...); options.SnowflakeDirectory != "" {
-		result.System, l.record.HasSessionPerStream = "snowflake", true
+		result.System, l.record.HasSessionPerStream = SnowflakeSystem, true
 	}
 	analysis.Analyze(&l.record, result)
 	result.Summary, result.Charts = append(result.Summary, hostSummary...), append(result.Charts, hostCharts...)
