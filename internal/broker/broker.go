@@ -16,7 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +24,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/frontcheck"
+	"pathfrost.org/pathfrost/internal/httpserver"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -38,13 +40,15 @@ type Broker struct {
 	metrics        *metrics
 	geography      *geography
 	admission      *admission
+	trustedFronts  httpserver.TrustedProxies
 	startedAt      time.Time
 	boot           bootID
 	nameHash       uint64
 
-	keys          atomic.Pointer[keyring]
-	isDraining    atomic.Bool
-	isMemoryShort atomic.Bool
+	keys            atomic.Pointer[keyring]
+	isDraining      atomic.Bool
+	isMemoryShort   atomic.Bool
+	frontCheckCount atomic.Int32
 
 	// mutex guards the fields below. Take it with lock and release it with unlock.
 	mutex sync.Mutex
@@ -85,9 +89,13 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 	if err != nil {
 		return nil, err
 	}
+	trustedFronts, err := httpserver.ParseTrustedProxies("trusted_fronts", settings.TrustedFronts)
+	if err != nil {
+		return nil, err
+	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	b := &Broker{
-		settings: settings, member: member, geography: geography, admission: newAdmission(settings),
+		settings: settings, member: member, geography: geography, trustedFronts: trustedFronts, admission: newAdmission(settings),
 		logger: roleTelemetry.Logger, isDebugEnabled: roleTelemetry.Logger.Enabled(context.Background(), slog.LevelDebug),
 		metrics:   newMetrics(roleTelemetry.Registry),
 		startedAt: time.Now(), boot: bootID(rand.Uint32() | 1), nameHash: hashName(member.Name()),
@@ -108,12 +116,17 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 }
 
 // Handle implements longpoll.Handler. It never blocks on another request.
-func (b *Broker) Handle(request []byte, address netip.Addr, responder longpoll.Responder) longpoll.Canceler {
+func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) longpoll.Canceler {
 	if b.isDraining.Load() {
-		responder.Respond(longpoll.StatusUnavailable, []byte("this broker node is stopping\n"))
+		responder.Respond(http.StatusServiceUnavailable, []byte("this broker node is stopping\n"))
 		return nil
 	}
-	envelope, err := signaling.ParseEnvelope(request)
+	if frontcheck.IsRequest(request.Body) {
+		b.handleFrontCheck(request, responder)
+		return nil
+	}
+	address := request.Client
+	envelope, err := signaling.ParseEnvelope(request.Body)
 	if err != nil {
 		b.rejectRequest(responder, err)
 		return nil
@@ -121,7 +134,7 @@ func (b *Broker) Handle(request []byte, address netip.Addr, responder longpoll.R
 	keys := b.getKeys()
 	if envelope.KeyID != keys.keyID {
 		b.metrics.wrongKeyRequests.Inc()
-		responder.Respond(longpoll.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
+		responder.Respond(http.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
 		return nil
 	}
 	if envelope.Type == signaling.TypePoll {
@@ -133,18 +146,42 @@ func (b *Broker) Handle(request []byte, address netip.Addr, responder longpoll.R
 		return held
 	}
 	j := &job{keys: keys, address: address, source: keys.hashAddress(address), responder: responder, arrivedAt: b.readClock()}
-	j.envelope, _ = signaling.ParseEnvelope(slices.Clone(request)) // The caller reuses request.
+	j.envelope, _ = signaling.ParseEnvelope(slices.Clone(request.Body)) // The server reuses the body.
 	if refusal := b.admission.enqueue(j, b.isMemoryShort.Load()); refusal.Reason != signaling.ReasonNone {
 		b.metrics.admissionRefusals[j.priority][refusal.Reason].Inc()
 		b.metrics.refusalSeconds.Observe((b.readClock() - j.arrivedAt).Seconds())
-		responder.Respond(longpoll.StatusOK, envelope.MakeRefusal(refusal))
+		responder.Respond(http.StatusOK, envelope.MakeRefusal(refusal))
 	}
 	return nil
 }
 
+// maxFrontChecks bounds the goroutines that replayed checks can hold.
+const maxFrontChecks = 64
+
+// handleFrontCheck tells `pathfrost check` what this node saw of its request.
+func (b *Broker) handleFrontCheck(request longpoll.Request, responder longpoll.Responder) {
+	if b.frontCheckCount.Add(1) > maxFrontChecks {
+		b.frontCheckCount.Add(-1)
+		responder.Respond(http.StatusTooManyRequests, []byte("too many front checks are in progress\n"))
+		return
+	}
+	body := slices.Clone(request.Body)
+	go func() {
+		defer b.frontCheckCount.Add(-1)
+		reply, err := frontcheck.Answer(context.Background(), b.member.View().BrokerSecret, body, frontcheck.Observation{
+			Node: b.member.Name(), Peer: request.Peer, IsPeerTrusted: b.trustedFronts.Contains(request.Peer), Client: request.Client,
+		})
+		if err != nil {
+			b.rejectRequest(responder, err)
+			return
+		}
+		responder.Respond(http.StatusOK, reply)
+	}()
+}
+
 func (b *Broker) rejectRequest(responder longpoll.Responder, err error) {
 	b.metrics.badRequests.Inc()
-	responder.Respond(longpoll.StatusBadRequest, []byte(err.Error()+"\n"))
+	responder.Respond(http.StatusBadRequest, []byte(err.Error()+"\n"))
 }
 
 // runWorker does public-key work until ctx ends.

@@ -1,9 +1,12 @@
 package broker
 
 import (
+	"net/http"
+	"net/netip"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -11,6 +14,8 @@ import (
 const (
 	// forwardTimeout bounds a request whose home stays live but never replies.
 	forwardTimeout = offerTimeout + time.Second
+	// placeholderPort is an ephemeral port, so that no service gets the relay's checks.
+	placeholderPort = 50000
 	// replyBufferSize fits a padded reply without a directory.
 	replyBufferSize = 768
 )
@@ -60,8 +65,13 @@ func (b *Broker) handleOffer(job *job) error {
 	c.grant = b.admission.grantOffer(job, request, b.readClock())
 	request.Kind = c.grant.kind
 	request.Descriptor = request.Descriptor.FilterCandidates(b.settings.AllowPrivateCandidates)
-	if len(request.Descriptor.Candidates) == 0 && request.Class == nat.Unknown {
-		request.Class = nat.Symmetric // Only a relay that accepts any source can reach it.
+	if len(request.Descriptor.Candidates) == 0 {
+		// Without STUN only an open relay can be reached. One behind an
+		// address-restricted router must first send to the client's address, at any port.
+		request.Class = nat.Symmetric
+		if job.source.isPublic {
+			request.Descriptor.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: netip.AddrPortFrom(job.address, placeholderPort)})
+		}
 	}
 	c.offer = admittedOffer{request: request, clientTag: uint16(mixBits(job.source.clientKey))}
 	if c.grant.isConfined {
@@ -146,5 +156,5 @@ func (b *Broker) sendOfferReply(c *clientRequest) {
 	}
 	reply := signaling.OfferReply{Refusal: refusal, Ticket: ticket, Directory: keys.getNewerDirectory(request.DirectoryVersion)}
 	plaintext := append(reply.AppendHeader(make([]byte, 0, replyBufferSize)), c.result.encodedAnswer...)
-	c.responder.Respond(longpoll.StatusOK, c.replyKey.SealReply(plaintext))
+	c.responder.Respond(http.StatusOK, c.replyKey.SealReply(plaintext))
 }

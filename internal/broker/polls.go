@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"net/http"
 	"net/netip"
 	"time"
 
@@ -314,5 +315,5 @@ func (b *Broker) sendPollReply(p *poll) {
 	if reason := p.reply.Refusal.Reason; reason != signaling.ReasonNone {
 		b.metrics.relayRefusals[reason].Inc()
 	}
-	p.responder.Respond(longpoll.StatusOK, p.replyKey.SealReply(p.reply.AppendTo(make([]byte, 0, replyBufferSize))))
+	p.responder.Respond(http.StatusOK, p.replyKey.SealReply(p.reply.AppendTo(make([]byte, 0, replyBufferSize))))
 }

@@ -15,7 +15,6 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/feedback"
-	"pathfrost.org/pathfrost/internal/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
@@ -63,10 +62,6 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 // it releases its polls, finishes the offers in progress and closes both.
 func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener, roleTelemetry *telemetry.Telemetry) error {
 	defer listener.Close()
-	trustedFronts, err := httpserver.ParseTrustedProxies("trusted_fronts", b.settings.TrustedFronts)
-	if err != nil {
-		return err
-	}
 	serveContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, serveContext := errgroup.WithContext(serveContext)
@@ -85,7 +80,7 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
 			Handler: b, Paths: []string{signaling.ClientPath, signaling.RelayPath},
-			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: trustedFronts,
+			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: b.trustedFronts,
 		})
 	})
 	roleTelemetry.SetReady(true)

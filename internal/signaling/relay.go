@@ -24,6 +24,9 @@ const (
 type PollResult struct {
 	// Offers has at most Poll.FreeSlots entries. Each needs a RelayAnswer.
 	Offers []RelayOffer
+	// Discarded are offers that came beyond FreeSlots or after MaxPollAge. A relay
+	// ignores them; a checker counts them.
+	Discarded []RelayOffer
 	// Cancelled lists posted answers that lost. Release their slots at once.
 	Cancelled []MatchID
 	// Age is the time from sending the poll to its reply. Offers is empty if it
@@ -143,9 +146,11 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	// step. The larger interval errs toward dropping one poll's offers.
 	now := time.Now()
 	result := PollResult{Cancelled: reply.Cancelled, Class: reply.Class, Age: max(now.Sub(sentAt), now.Round(0).Sub(sentAt.Round(0)))}
-	if result.Age <= MaxPollAge {
-		result.Offers = reply.Offers[:min(len(reply.Offers), poll.FreeSlots)]
+	acceptedCount := min(len(reply.Offers), poll.FreeSlots)
+	if result.Age > MaxPollAge {
+		acceptedCount = 0
 	}
+	result.Offers, result.Discarded = reply.Offers[:acceptedCount], reply.Offers[acceptedCount:]
 	return result, r.applyReply(reply.Directory, reply.Refusal, maxRelayRetryAfter)
 }
 

@@ -1,91 +1,169 @@
-// Package longpoll is the broker's HTTP server.
+// Package longpoll serves small POST requests that are answered much later, over
+// cleartext HTTP/1.1 and HTTP/2 with prior knowledge.
+//
+// net/http keeps a handler goroutine and two buffers for each waiting request:
+// about 25 KiB. Here a handler returns at once and responds later from any
+// goroutine, so a waiting request costs one idle connection or one small struct.
+// Parsing is still done by net/http and x/net/http2.
 package longpoll
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/httpserver"
 )
 
-// Status is an HTTP status code.
-type Status int
-
-// The statuses that a Handler replies with.
 const (
-	StatusOK          Status = 200
-	StatusBadRequest  Status = 400
-	StatusUnavailable Status = 503
+	// readTimeout bounds one HTTP/1.1 request from its first byte to its last.
+	readTimeout = 15 * time.Second
+	// writeTimeout bounds a write to a peer that does not read.
+	writeTimeout = 10 * time.Second
+	// idleTimeout is longer than nginx's 60 s upstream keep-alive timeout, so that
+	// the proxy closes first.
+	idleTimeout = 5 * time.Minute
+	// maxHeaderSize leaves room for the headers that a CDN adds.
+	maxHeaderSize = 16 << 10
+	// readBufferSize fits a request with a proxy's headers in one read.
+	readBufferSize = 1536
+	// holdPercent of MaxConnections may be long-lived. The rest are kept for
+	// requests that are answered at once, refusals included.
+	holdPercent = 85
+	// acceptRetryDelay keeps the accept loop from spinning while descriptors are short.
+	acceptRetryDelay = 20 * time.Millisecond
+	// shutdownDelay lets the responses already given reach their sockets.
+	shutdownDelay = 50 * time.Millisecond
 )
 
 // Responder is one request's way back.
 type Responder interface {
-	// Respond sends the response. It is called once, from any goroutine, and does not block.
-	Respond(status Status, body []byte)
-	// CanHold reports whether the server can afford to keep the request open.
+	// Respond sends the response, and takes ownership of body. It must be called
+	// exactly once, from any goroutine, and does not block.
+	Respond(status int, body []byte)
+	// CanHold reports whether the server can afford to keep the request open for long.
 	CanHold() bool
 }
 
-// Canceler is told when a request's peer has gone. Respond must still be called.
+// Canceler is told when a request's peer has gone, possibly after the response.
+// Respond must still be called.
 type Canceler interface{ Cancel() }
+
+// Request is a complete POST request.
+type Request struct {
+	// Body is valid only during Handle.
+	Body []byte
+	// Peer is the source of the connection. Client is the address that trusted
+	// proxies forwarded, or Peer.
+	Peer, Client netip.Addr
+}
 
 // Handler serves requests.
 type Handler interface {
-	// Handle must not block, or keep body. It may return nil.
-	Handle(body []byte, address netip.Addr, responder Responder) Canceler
+	// Handle must not block. It may return nil.
+	Handle(request Request, responder Responder) Canceler
 }
 
 // Options configures Serve.
 type Options struct {
-	Handler        Handler
+	Handler Handler
+	// Paths are the paths that accept POST. Any other request gets 404.
 	Paths          []string
 	MaxBodySize    int
 	TrustedProxies httpserver.TrustedProxies
+	// MaxConnections bounds the open connections. One beyond it is closed at once.
+	// Zero derives it from the process's open-file limit.
+	MaxConnections int
 }
 
-type response struct {
-	status Status
-	body   []byte
+type server struct {
+	Options
+	connectionCount atomic.Int64
+	// bodyBuffers holds *[]byte of MaxBodySize+1 bytes.
+	bodyBuffers sync.Pool
 }
 
-type responder chan response
-
-func (r responder) Respond(status Status, body []byte) { r <- response{status, body} }
-func (responder) CanHold() bool                        { return true }
-
-// Serve answers requests on listener until ctx ends.
+// Serve answers requests on listener until ctx ends. It then closes the listener
+// and every connection, and returns nil.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost || !slices.Contains(options.Paths, request.URL.Path) {
-			http.NotFound(writer, request)
-			return
-		}
-		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, int64(options.MaxBodySize)))
-		if err != nil {
-			http.Error(writer, "request body is truncated or too large", http.StatusBadRequest)
-			return
-		}
-		responses := make(responder, 1)
-		canceler := options.Handler.Handle(body, options.TrustedProxies.GetClientAddress(request), responses)
-		select {
-		case reply := <-responses:
-			writer.WriteHeader(int(reply.status))
-			_, _ = writer.Write(reply.body)
-		case <-request.Context().Done():
-			if canceler != nil {
-				canceler.Cancel()
-			}
-		}
-	}), slog.New(slog.DiscardHandler))
-	server.HTTP2.MaxConcurrentStreams = 10000
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); ctx.Err() == nil {
-		return err
+	if options.MaxConnections == 0 {
+		options.MaxConnections = getConnectionLimit()
 	}
-	return nil
+	s := &server{Options: options}
+	s.bodyBuffers.New = func() any { return new(make([]byte, options.MaxBodySize+1)) }
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var connections sync.Map
+	defer func() {
+		time.Sleep(shutdownDelay)
+		for conn := range connections.Range {
+			_ = conn.(net.Conn).Close()
+		}
+	}()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil && s.connectionCount.Load() >= int64(s.MaxConnections):
+			_ = conn.Close()
+		case err == nil:
+			s.connectionCount.Add(1)
+			connections.Store(conn, nil)
+			go func() {
+				s.serveConnection(conn)
+				_ = conn.Close()
+				connections.Delete(conn)
+				s.connectionCount.Add(-1)
+			}()
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(acceptRetryDelay)
+		}
+	}
 }
+
+func (s *server) serveConnection(conn net.Conn) {
+	peer, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+	c := &http1Connection{
+		server: s, conn: conn, peer: peer.Addr().Unmap().WithZone(""),
+		limiter: io.LimitedReader{R: conn, N: maxHeaderSize}, responded: make(chan struct{}, 1),
+	}
+	c.reader = bufio.NewReaderSize(&c.limiter, readBufferSize)
+	if conn.SetReadDeadline(time.Now().Add(readTimeout)) != nil {
+		return
+	}
+	method, err := c.reader.Peek(len("PRI "))
+	switch {
+	case err != nil:
+	case string(method) == "PRI ":
+		buffered, _ := c.reader.Peek(c.reader.Buffered())
+		serveHTTP2(s, conn, c.peer, buffered)
+	default:
+		c.serve()
+	}
+}
+
+func (s *server) hasSpareConnections() bool {
+	return s.connectionCount.Load()*100 <= int64(s.MaxConnections)*holdPercent
+}
+
+func (s *server) isServed(method, target string) bool {
+	path, _, _ := strings.Cut(target, "?")
+	return method == http.MethodPost && slices.Contains(s.Paths, path)
+}
+
+// The bodies of the responses that the server makes itself.
+const (
+	notFoundText = "expected a POST to a signaling path\n"
+	tooLargeText = "request body is too large\n"
+)
