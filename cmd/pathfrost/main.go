@@ -26,7 +26,7 @@ func main() {
 	root.AddCommand(
 		newClientCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
-		newInitCommand(), newPublishCommand(), newDelegateCommand(), newDemoCommand(),
+		newInitCommand(), newPublishCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newDemoCommand(),
 	)
 
 	// The first signal cancels the context, which starts a graceful stop. It

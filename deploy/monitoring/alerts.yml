@@ -1,0 +1,72 @@
+# docs/runbook.md has a section for each alert, under the alert's name.
+groups:
+  - name: pathfrost-blocking
+    rules:
+      # Clients report failures once they get through by another front or a later attempt.
+      - alert: StageFailing
+        expr: |
+          sum by (country, stage, front) (increase(pathfrost_broker_client_stage_total{result="failure"}[15m]))
+            / sum by (country, stage, front) (increase(pathfrost_broker_client_stage_total[15m])) > 0.5
+          and sum by (country, stage, front) (increase(pathfrost_broker_client_stage_total[15m])) > 100
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Most attempts fail at stage {{ $labels.stage }} {{ $labels.front }} in {{ $labels.country }}"
+      # A complete block reports nothing, so it shows only as missing traffic.
+      - alert: CountrySilent
+        expr: |
+          sum by (country) (increase(pathfrost_broker_client_stage_total{result="success"}[30m] offset 1d)) > 500
+          unless sum by (country) (increase(pathfrost_broker_client_stage_total{result="success"}[30m]))
+            > 0.3 * sum by (country) (increase(pathfrost_broker_client_stage_total{result="success"}[30m] offset 1d))
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Clients in {{ $labels.country }} are below 30% of this time yesterday"
+  - name: pathfrost-capacity
+    rules:
+      - alert: RelaysShort
+        expr: |
+          sum by (client_class) (rate(pathfrost_broker_offers_total{kind!="spare", result="no_relay"}[10m]))
+            / sum by (client_class) (rate(pathfrost_broker_offers_total{kind!="spare"}[10m])) > 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 20% of offers from {{ $labels.client_class }} clients find no relay"
+      - alert: RelaysUnclassified
+        expr: sum(pathfrost_broker_relays{class="unknown"}) / sum(pathfrost_broker_relays) > 0.5
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: Most relays have no NAT class
+      - alert: BrokerOverloaded
+        expr: sum by (instance) (rate(pathfrost_broker_admission_refusals_total{reason="overloaded"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests for want of CPU, memory or descriptors"
+      - alert: BridgeFull
+        expr: pathfrost_bridge_load_percent > 85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its limit"
+  - name: pathfrost-health
+    rules:
+      - alert: NodeDown
+        expr: up{job="pathfrost"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: BrokerPartitioned
+        expr: pathfrost_broker_live_peers < pathfrost_broker_expected_peers
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not reach every other broker"
+      - alert: DenyListInvalid
+        expr: pathfrost_bridge_deny_list_invalid == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its deny list"
