@@ -1,4 +1,4 @@
-// Package command implements `pathfrost-lab run` and `pathfrost-lab up`.
+// Package command implements the run, up and bench commands of pathfrost-lab.
 package command
 
 import (
@@ -37,17 +37,24 @@ func (i *invocation) bindFlags(command *cobra.Command) {
 	flags.StringArrayVar(&i.assignments, "set", nil, "change a scenario key, such as seed=2 or clients.0.link.loss=1%; repeatable")
 }
 
-func (i *invocation) load(path string) (err error) {
-	if i.content, err = os.ReadFile(path); err != nil {
-		return err
+func readScenario(path string, assignments []string) (content []byte, header scenario.Header, err error) {
+	if content, err = os.ReadFile(path); err != nil {
+		return nil, header, err
 	}
-	if i.content, err = scenario.Override(i.content, i.assignments); err == nil {
-		i.header, err = scenario.ParseHeader(i.content)
+	if content, err = scenario.Override(content, assignments); err == nil {
+		header, err = scenario.ParseHeader(content)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return nil, header, fmt.Errorf("%s: %w", path, err)
 	}
-	i.header.Name = cmp.Or(i.header.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	header.Name = cmp.Or(header.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return content, header, nil
+}
+
+func (i *invocation) load(path string) (err error) {
+	if i.content, i.header, err = readScenario(path, i.assignments); err != nil {
+		return err
+	}
 	if i.options.LabBinary, err = os.Executable(); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
 )
@@ -39,6 +40,13 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 		return json.Marshal(f.String())
 	}
 	return json.Marshal(float64(f))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (f *Figure) UnmarshalJSON(text []byte) error {
+	value, err := strconv.ParseFloat(strings.Trim(string(text), `"`), 64)
+	*f = Figure(value)
+	return err
 }
 
 // Report is the result of one run.
@@ -110,6 +118,18 @@ func (r *Report) SetViolations(violations []history.Violation) {
 type Bounds struct {
 	Min *float64 `yaml:"min"`
 	Max *float64 `yaml:"max"`
+}
+
+// String formats the bounds as "min 1, max 2", leaving out an unset one.
+func (b Bounds) String() string {
+	var parts []string
+	if b.Min != nil {
+		parts = append(parts, "min "+Figure(*b.Min).String())
+	}
+	if b.Max != nil {
+		parts = append(parts, "max "+Figure(*b.Max).String())
+	}
+	return strings.Join(parts, ", ")
 }
 
 // Expectations maps figure names to their bounds.

@@ -1,0 +1,21 @@
+# All UDP is blocked. The client must say so, back off and leave the relays free.
+seed: 1
+duration: 60s
+servers:
+  link: {delay: 5ms}
+relays:
+  - count: 8
+    nat: {addr: 1, port: 3}
+    link: {delay: 15ms, up: 5Mbit, down: 50Mbit}
+clients:
+  - count: 1
+    nat: port
+    link: {delay: 50ms, up: 5Mbit, down: 20Mbit}
+    traffic:
+      - {kind: download, size: 1MB}
+timeline:
+  - {action: censor, target: all, protocol: udp}
+expect:
+  served.count: {max: 0}
+  slots.seconds: {max: 30}
+  censor.dropped_packets: {min: 1}
