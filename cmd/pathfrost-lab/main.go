@@ -21,7 +21,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(command.NewRunCommand(), command.NewUpCommand(), browser.NewCommand(), newBridgeLoadCommand())
+	root.AddCommand(command.NewRunCommand(), command.NewUpCommand(), command.NewBenchCommand(), browser.NewCommand(), newBridgeLoadCommand())
 
 	root.AddCommand(newBrokerLoadCommand())
 
