@@ -12,7 +12,7 @@ func newBridgeLoadCommand() *cobra.Command {
 	var options bridgeload.Options
 	command := &cobra.Command{
 		Use:   "bridge-load [SCENARIO...]",
-		Short: "Measure a bridge's CPU and memory: bulk, upload, paced, idle-300, idle-5000, capacity",
+		Short: "Measure a bridge's CPU and memory: bulk, upload, paced, paced-3000, idle-300, idle-5000, capacity",
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Binary, "binary", "bin/pathfrost", "the pathfrost program")

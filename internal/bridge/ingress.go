@@ -1,17 +1,15 @@
 package bridge
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/bridge/batch"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/ws"
@@ -46,18 +44,25 @@ func (n *node) countConnection(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// socketKey is the context key for the socket under a request.
+type socketKey struct{}
+
+func addSocketToContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, batch.FindConn(conn))
+}
+
 // acceptWebSocket returns at once, which frees the HTTP server's stack and request.
 func (n *node) acceptWebSocket(writer http.ResponseWriter, request *http.Request) {
 	if hop, err := ws.Accept(writer, request); err == nil {
-		n.acceptHop(hop)
+		n.acceptHop(hop, request.Context().Value(socketKey{}).(*batch.Conn))
 	}
 }
 
-func (n *node) acceptHop(conn carrier.MessageConn) {
-	hop := &ingressHop{MessageConn: conn, node: n}
+func (n *node) acceptHop(conn carrier.MessageConn, socket *batch.Conn) {
+	hop := &ingressHop{MessageConn: conn, socket: socket, node: n}
 	n.capacity.acquireDescriptor(carrierThreshold) // countConnection has admitted it.
 	n.metrics.carriers.Inc()
-	hop.stopWatching = context.AfterFunc(n.ctx, func() { _ = conn.Close() })
+	hop.stopWatching = context.AfterFunc(n.ctx, func() { _ = socket.Close() })
 	go func() {
 		if reason := n.routeCarrier(hop); reason != refusalNone {
 			n.metrics.countRefusal(reason)
@@ -68,7 +73,7 @@ func (n *node) acceptHop(conn carrier.MessageConn) {
 
 // routeCarrier gives hop to its session's owner, or returns why it did not.
 func (n *node) routeCarrier(hop *ingressHop) refusal {
-	timer := time.AfterFunc(tokenTimeout, func() { _ = hop.MessageConn.Close() })
+	timer := time.AfterFunc(tokenTimeout, func() { _ = hop.socket.Close() })
 	defer timer.Stop()
 	encodedToken, err := carrier.ReadToken(hop)
 	if err != nil {
@@ -157,7 +162,7 @@ func writeRefusal(hop carrier.MessageConn, status path.Status) error {
 }
 
 // copyToRelay tells the client if the owner ends the channel without any reply.
-func (n *node) copyToRelay(hop carrier.MessageConn, channel *forward.Channel) {
+func (n *node) copyToRelay(hop *ingressHop, channel *forward.Channel) {
 	defer channel.Close()
 	// The timer also ends a write to a frozen relay.
 	channel.SetEndHandler(func() { time.AfterFunc(lingerTimeout, func() { _ = hop.Close() }) })
@@ -168,11 +173,24 @@ func (n *node) copyToRelay(hop carrier.MessageConn, channel *forward.Channel) {
 			_ = writeRefusal(hop, path.StatusOwnerUnreachable)
 			return
 		}
-		if err != nil || hop.WriteMessage(message) != nil {
+		if err != nil || writeQueuedMessages(hop, message, channel) != nil {
 			_ = hop.Close()
 			return
 		}
 	}
+}
+
+// writeQueuedMessages writes first, and what channel has queued behind it, as one batch.
+func writeQueuedMessages(hop *ingressHop, first []byte, channel *forward.Channel) error {
+	hop.BeginBatch()
+	err := hop.WriteMessage(first)
+	for err == nil && channel.HasMessage() {
+		var message []byte
+		if message, err = channel.ReadMessage(); err == nil {
+			err = hop.WriteMessage(message)
+		}
+	}
+	return errors.Join(err, hop.EndBatch())
 }
 
 // copyToOwner ignores write errors: copyToRelay sees the same end of the channel
@@ -187,65 +205,4 @@ func copyToOwner(channel *forward.Channel, hop carrier.MessageConn) {
 		}
 		_ = channel.WriteMessage(message)
 	}
-}
-
-// ingressHop is a relay's WebSocket with the resources that it holds.
-type ingressHop struct {
-	carrier.MessageConn
-	node         *node
-	stopWatching func() bool
-	match        *matchEntry
-	// replayed holds the messages that routing consumed, for the owner to read again.
-	replayed [][]byte
-	isClosed atomic.Bool
-}
-
-func (h *ingressHop) ReadMessage() ([]byte, error) {
-	if len(h.replayed) == 0 {
-		return h.MessageConn.ReadMessage()
-	}
-	message := h.replayed[0]
-	h.replayed[0], h.replayed = nil, h.replayed[1:]
-	return message, nil
-}
-
-func (h *ingressHop) Close() error {
-	err := h.MessageConn.Close()
-	if !h.isClosed.Swap(true) {
-		h.stopWatching()
-		h.node.metrics.carriers.Dec()
-		h.node.capacity.releaseDescriptor()
-		if h.match != nil {
-			h.node.matches.releaseCarrier(h.match)
-		}
-	}
-	return err
-}
-
-// previewReader reads a hop's first data bytes and keeps their messages.
-type previewReader struct {
-	hop      carrier.MessageConn
-	messages [][]byte
-	unread   []byte
-}
-
-func (r *previewReader) Read(buffer []byte) (int, error) {
-	if len(r.unread) == 0 {
-		encoded, err := r.hop.ReadMessage()
-		if err != nil {
-			return 0, err
-		}
-		encoded = bytes.Clone(encoded)
-		message, err := carrier.ParseMessage(encoded)
-		if err != nil {
-			return 0, err
-		}
-		if message.Type != carrier.TypeData {
-			return 0, fmt.Errorf("%w: message type %d before the preamble", carrier.ErrProtocol, message.Type)
-		}
-		r.messages, r.unread = append(r.messages, encoded), message.Payload
-	}
-	count := copy(buffer, r.unread)
-	r.unread = r.unread[count:]
-	return count, nil
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pathfrost.org/pathfrost/internal/bridge/batch"
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/carrier/ws"
@@ -139,9 +140,11 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 func (n *node) listen() (*httpserver.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+ws.Path, n.acceptWebSocket)
-	server, err := httpserver.Listen(n.config.getServerOptions(), mux, n.logger)
+	options := n.config.getServerOptions()
+	options.WrapListener = func(listener net.Listener) net.Listener { return batch.Listener{Listener: listener} }
+	server, err := httpserver.Listen(options, mux, n.logger)
 	if err == nil {
-		server.HTTP.ConnState = n.countConnection
+		server.HTTP.ConnState, server.HTTP.ConnContext = n.countConnection, addSocketToContext
 	}
 	return server, err
 }
@@ -160,7 +163,7 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	group, ctx := errgroup.WithContext(n.ctx)
 	group.Go(func() error { return server.Serve(ctx) })
 	group.Go(func() error {
-		return n.member.Serve(ctx, linkListener, map[string]cluster.Handler{
+		return n.member.Serve(ctx, batch.Listener{Listener: linkListener}, map[string]cluster.Handler{
 			forward.Protocol:       n.serveForwardLink,
 			cluster.StatusProtocol: cluster.NewStatusHandler(n.telemetry.WriteMetrics),
 		})

@@ -9,12 +9,25 @@ import (
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // handshakeTimeout bounds the path handshake: one round trip through the relay,
 // with room for retransmissions on a lossy link.
 const handshakeTimeout = 15 * time.Second
+
+// batchingHop is a relay's WebSocket or a forwarded channel.
+type batchingHop interface {
+	carrier.MessageConn
+	session.BatchWriter
+}
+
+// batchingPath lets the session batch writes at the bottom of a path's layers.
+type batchingPath struct {
+	*path.ServerConn
+	session.BatchWriter
+}
 
 func (n *node) serveForwardLink(_ context.Context, conn *cluster.Conn) {
 	if conn.Peer.Role == cluster.RoleBridge {
@@ -41,7 +54,7 @@ func (n *node) acceptChannel(channel *forward.Channel, header []byte) {
 }
 
 // serveCarrier makes hop a path of one of this node's sessions, or returns why it did not.
-func (n *node) serveCarrier(hop carrier.MessageConn, match signaling.MatchID) refusal {
+func (n *node) serveCarrier(hop batchingHop, match signaling.MatchID) refusal {
 	conn := carrier.NewConn(hop, carrier.Options{})
 	timer := time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() })
 	defer timer.Stop()
@@ -72,7 +85,7 @@ func (n *node) serveCarrier(hop carrier.MessageConn, match signaling.MatchID) re
 		return refuseAfter(err, status)
 	}
 	timer.Stop()
-	if owned.addPath(pathConn, match) != nil {
+	if owned.addPath(batchingPath{pathConn, hop}, match) != nil {
 		return refusalPathLimit
 	}
 	return refusalNone

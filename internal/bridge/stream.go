@@ -45,7 +45,7 @@ func (s *ownedSession) serveStream(stream *session.Stream) {
 		defer releaseStream()
 		defer connection.Release()
 		_ = stream.Accept() // A failure also fails the splice, which resets the socket.
-		_ = splice.Run(connection.Socket, stream, func() { stream.Reset(session.CodeAborted) })
+		_ = splice.Run(connection.Socket, newCoalescingStream(stream, connection.Socket), func() { stream.Reset(session.CodeAborted) })
 	}()
 }
 

@@ -51,6 +51,7 @@ type Channel struct {
 	queuedBytes int
 	err         error
 	onEnd       func()
+	batchDepth  int
 }
 
 func newChannel(link *link, id uint64) *Channel {
@@ -117,12 +118,34 @@ func (c *Channel) WriteMessage(message []byte) error {
 		return carrier.ErrProtocol // The peer would close the whole link.
 	}
 	c.mutex.Lock()
-	err := c.err
+	err, isBatched := c.err, c.batchDepth > 0
 	c.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return c.link.writer.writeMessage(c.id, message)
+	return c.link.writer.writeMessage(c.id, message, isBatched)
+}
+
+// HasMessage reports whether a message is queued, so that ReadMessage would not block.
+func (c *Channel) HasMessage() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue) > 0
+}
+
+// BeginBatch implements session.BatchWriter. It delays no other channel.
+func (c *Channel) BeginBatch() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.batchDepth++
+}
+
+// EndBatch implements session.BatchWriter.
+func (c *Channel) EndBatch() error {
+	c.mutex.Lock()
+	c.batchDepth--
+	c.mutex.Unlock()
+	return c.link.writer.flushPending()
 }
 
 // endInput makes ReadMessage return err after the queued messages.

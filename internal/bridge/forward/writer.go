@@ -2,8 +2,11 @@ package forward
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"sync"
+
+	"pathfrost.org/pathfrost/internal/bridge/batch"
 )
 
 const (
@@ -31,7 +34,7 @@ type frameWriter struct {
 }
 
 // writeMessage blocks while the link is congested, which a write deadline bounds.
-func (w *frameWriter) writeMessage(id uint64, message []byte) error {
+func (w *frameWriter) writeMessage(id uint64, message []byte, isBatched bool) error {
 	limit := maxPendingBytes
 	if len(message) <= smallMessageSize {
 		limit *= 2
@@ -45,14 +48,28 @@ func (w *frameWriter) writeMessage(id uint64, message []byte) error {
 		return w.err
 	}
 	w.appendFrame(frameMessage, id, message)
-	if !w.isFlushing {
+	if !isBatched || len(w.pending) >= maxPendingBytes/2 {
+		w.startFlush()
+	}
+	return w.err
+}
+
+// flushPending sends the frames of a batch.
+func (w *frameWriter) flushPending() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startFlush()
+	return w.err
+}
+
+func (w *frameWriter) startFlush() {
+	if !w.isFlushing && len(w.pending) > 0 && w.err == nil {
 		w.isFlushing = true
 		w.flushOnce()
 		if w.isFlushing {
 			go w.flushAll() // This sender has its own carrier to serve.
 		}
 	}
-	return w.err
 }
 
 // enqueueFrame never blocks. It is for the few small frames of each channel.
@@ -84,20 +101,29 @@ func (w *frameWriter) flushAll() {
 
 // flushOnce releases the mutex during the write.
 func (w *frameWriter) flushOnce() {
-	batch := w.pending
+	frames := w.pending
 	w.pending = w.spare[:0]
 	w.drained.Broadcast()
 	w.mutex.Unlock()
-	err := w.deadline.extend(w.conn.SetWriteDeadline)
-	if err == nil {
-		_, err = w.conn.Write(batch)
-	}
-	if err != nil {
+	if err := w.writeFrames(frames); err != nil {
 		w.fail(err)
 	}
 	w.mutex.Lock()
-	w.spare = batch
+	w.spare = frames
 	w.isFlushing = len(w.pending) > 0 && w.err == nil
+}
+
+func (w *frameWriter) writeFrames(frames []byte) (err error) {
+	if err := w.deadline.extend(w.conn.SetWriteDeadline); err != nil {
+		return err
+	}
+	// Only an accepted link has such a socket, and that is the direction of downloads.
+	if socket := batch.FindConn(w.conn); socket != nil {
+		socket.BeginBatch()
+		defer func() { err = errors.Join(err, socket.EndBatch()) }()
+	}
+	_, err = w.conn.Write(frames)
+	return err
 }
 
 // fail closes the link.

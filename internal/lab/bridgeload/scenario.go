@@ -21,6 +21,7 @@ func listScenarios() []Scenario {
 		{Name: "bulk", Rates: []uint32{0}},
 		{Name: "upload", Rates: []uint32{0}, IsUpload: true},
 		{Name: "paced", Rates: slices.Repeat([]uint32{30_000}, 300)},
+		{Name: "paced-3000", Rates: slices.Repeat([]uint32{30_000}, 3000)},
 		{Name: "idle-300", IdleSessions: 300},
 		{Name: "idle-5000", IdleSessions: 5000},
 		// 15,000 sessions and 500 streams are what 20,000 open files admit.

@@ -1,0 +1,255 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/control"
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+func TestDrainFinishesStreamsAndMovesNewSessions(t *testing.T) {
+	c := startCluster(t, 2, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
+	client, draining := c.newClient(), c.nodes["bridge-1"]
+	first := client.addPath("bridge-1")
+	stream := client.openStream()
+	draining.drain()
+	if message := awaitMessage[control.Draining](client); message.Remaining < 50*time.Minute || !draining.getLoad().IsDraining {
+		t.Errorf("message %+v, load %+v", message, draining.getLoad())
+	}
+	next := c.newClient()
+	if next.addPath("bridge-1"); next.identity.Owner != "bridge-2" {
+		t.Errorf("the new session is owned by %s", next.identity.Owner)
+	}
+	_ = first.Close()
+	client.addPath("bridge-2")
+	startEcho(t, stream, 500_000)()
+
+	c.nodes["bridge-2"].drain()
+	waitUntil(t, "every node refuses new sessions", func() bool {
+		_, err := c.newClient().connect(c.dialCarrier("bridge-1"))
+		return errors.Is(err, path.ErrDraining)
+	})
+	// The client keeps its session open, so the node has to end it.
+	c.requireCleanEnd(stream)
+	select {
+	case <-draining.done:
+	case <-time.After(waitTimeout):
+		t.Fatal("the drained node is still running")
+	}
+}
+
+func TestDrainTimeoutResetsStreams(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(100 * time.Millisecond) })
+	client := c.newClient()
+	client.addPath("bridge-1")
+	stream := client.openStream()
+	startEcho(t, stream, 1000)()
+	c.nodes["bridge-1"].drain()
+	c.requireReset(stream)
+}
+
+func TestFullNodeRefusesOnlyNewSessions(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.MaxSessions = 1 })
+	client := c.newClient()
+	client.addPath("bridge-1")
+	if _, err := c.newClient().connect(c.dialCarrier("bridge-1")); !errors.Is(err, path.ErrOverloaded) {
+		t.Errorf("error is %v, expected ErrOverloaded", err)
+	}
+	client.addPath("bridge-1")
+}
+
+func TestDescriptorsAreRefusedInOrderOfValue(t *testing.T) {
+	c := newCluster(t, 1)
+	c.openFileLimit = 40 // 30 after the reserve
+	node, client := c.startNode("bridge-1"), c.newClient()
+	client.addPath("bridge-1")
+	for range 24 {
+		client.openStream()
+	}
+	if _, err := c.newClient().connect(c.dialCarrier("bridge-1")); !errors.Is(err, path.ErrOverloaded) {
+		t.Errorf("error is %v, expected ErrOverloaded", err)
+	}
+	waitUntil(t, "the refused carrier is closed", func() bool { return node.capacity.descriptorCount.Load() == 25 })
+	client.openStream()
+	stream := client.openStream()
+	client.requireOpenError(c.destination, session.CodeLimit)
+	client.addPath("bridge-1")
+	startEcho(t, stream, 1000)()
+}
+
+func TestMemoryUseStopsNewSessions(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.MemoryLimitMiB = 1 })
+	waitUntil(t, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].getAdmissionStatus() == path.StatusOverloaded })
+}
+
+func TestDialRateLimit(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.SessionDialRate = 1 })
+	client, other := c.newClient(), c.newClient()
+	client.addPath("bridge-1")
+	other.addPath("bridge-1")
+	var streams []*session.Stream
+	for range 20 {
+		stream, err := client.StartStream(c.destination)
+		requireNoError(t, err)
+		streams = append(streams, stream)
+	}
+	other.openStream()
+	acceptedCount := 0
+	for _, stream := range streams {
+		if stream.WaitAccepted(t.Context()) == nil {
+			acceptedCount++
+		}
+	}
+	// The burst is 5, and 5 more may wait. A slow host earns a few tokens on the way.
+	if limitCount := readCounter(c.nodes["bridge-1"].metrics.dials.WithLabelValues("limit")); acceptedCount < 9 || acceptedCount > 15 || limitCount != 20-acceptedCount {
+		t.Errorf("%d streams were accepted and %d refused", acceptedCount, limitCount)
+	}
+}
+
+func TestStreamLimit(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.SessionStreams = 1 })
+	client := c.newClient()
+	client.addPath("bridge-1")
+	client.openStream()
+	client.requireOpenError(c.destination, session.CodeLimit)
+}
+
+func TestExitVerdictsAndDenyListReload(t *testing.T) {
+	fileName := filepath.Join(t.TempDir(), "deny.txt")
+	requireNoError(t, os.WriteFile(fileName, []byte("other.test\n"), 0o600))
+	c := startCluster(t, 1, func(settings *Config) { settings.DenyListFile = fileName })
+	client, metrics := c.newClient(), c.nodes["bridge-1"].metrics
+	client.addPath("bridge-1")
+	client.requireOpenError("other.test:80", session.CodeDenied)
+	client.requireOpenError("missing.test:80", session.CodeNameNotFound)
+	client.requireOpenError(c.Nodes["broker-1"].LinkAddress, session.CodeDenied)
+	stream := client.openStream()
+
+	requireNoError(t, os.WriteFile(fileName, []byte(originName+"\n"), 0o600))
+	c.requireReset(stream)
+	requireNoError(t, os.WriteFile(fileName, []byte(originName+":80\n"), 0o600))
+	waitUntil(t, "the invalid file is reported", func() bool { return readCounter(metrics.denyListInvalid) == 1 })
+	client.requireOpenError(c.destination, session.CodeDenied)
+	if c.dialCount.Load() != 1 {
+		t.Errorf("the origin was dialed %d times", c.dialCount.Load())
+	}
+}
+
+func TestTicketsAndDirectoryFollowPublications(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	client := c.newClient()
+	client.addPath("bridge-1")
+	requireTickets := func() {
+		tickets := awaitMessage[control.Tickets](client).Tickets
+		if _, err := token.NewKeys(c.Secrets.BridgeSecret).VerifyTicket(tickets[0], time.Now()); err != nil || len(tickets) != ticketCount {
+			t.Fatalf("%d tickets, error %v", len(tickets), err)
+		}
+	}
+	requireDirectory := func() {
+		if string(awaitMessage[control.Directory](client).Signed) != string(c.Manifest.Directory.Signed) {
+			t.Fatal("the directory is not the newest")
+		}
+	}
+	requireTickets()
+	requireNoError(t, client.SendControl([]byte{0xee}))
+	requireNoError(t, client.SendControl(control.Marshal(control.Hello{})))
+	requireDirectory()
+	c.Publish(t)
+	requireDirectory()
+	c.Publish(t, "bridge-2")
+	requireTickets()
+}
+
+func TestScarcityClosesSparesAndMatchesAreConfirmed(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	var isScarce atomic.Bool
+	var confirmedCount atomic.Int32
+	broker := c.Nodes["broker-1"]
+	go func() {
+		_ = broker.Member.Serve(t.Context(), broker.Listener, map[string]cluster.Handler{feedback.Protocol: func(_ context.Context, conn *cluster.Conn) {
+			_ = feedback.Serve(conn, func(report feedback.Report) (scarcity feedback.Scarcity) {
+				confirmedCount.Add(int32(len(report.ConfirmedMatches)))
+				if scarcity[nat.Unknown] = 1; isScarce.Load() {
+					scarcity[nat.Symmetric] = 255
+				}
+				return scarcity
+			})
+		}})
+	}()
+	waitUntil(t, "the owner has a link to the broker", func() bool { return c.nodes["bridge-1"].reporter.GetScarcity()[nat.Unknown] == 1 })
+	newClient := func(class nat.Class) *testClient {
+		client := c.newClient()
+		requireNoError(t, client.SendControl(control.Marshal(control.Hello{Class: uint8(class)})))
+		// Each of the two matches has two carriers.
+		for _, ingress := range []string{"bridge-1", "bridge-2"} {
+			matchToken := c.issueToken()
+			for range 2 {
+				_, err := client.connect(carrier.NewConn(c.dialHop(ingress, matchToken), carrier.Options{IsClient: true}))
+				requireNoError(t, err)
+			}
+		}
+		return client
+	}
+	scarce, unaffected := newClient(nat.Symmetric), newClient(nat.Open)
+	stream := scarce.openStream()
+	waitUntil(t, "all matches are confirmed", func() bool { return confirmedCount.Load() >= 4 })
+	isScarce.Store(true)
+	for !awaitMessage[control.Scarcity](scarce).IsScarce {
+	}
+	waitUntil(t, "the spare is closed", func() bool { return len(scarce.Stats().Paths) == 2 })
+	time.Sleep(2 * maintenanceInterval)
+	startEcho(t, stream, 1000)()
+	if len(scarce.Stats().Paths) != 2 || len(unaffected.Stats().Paths) != 4 || confirmedCount.Load() != 4 {
+		t.Errorf("%d and %d paths, %d confirmations", len(scarce.Stats().Paths), len(unaffected.Stats().Paths), confirmedCount.Load())
+	}
+	isScarce.Store(false)
+	if awaitMessage[control.Scarcity](scarce).IsScarce {
+		t.Error("the end of the shortage was not announced")
+	}
+}
+
+func TestOnlyHealthyMatchIsNeverASpare(t *testing.T) {
+	paths := []session.PathStats{
+		{Group: 1, Verified: true, Suspect: true, SendRate: 900}, {Group: 2, SendRate: 900}, {Group: 3, Verified: true, Retiring: true, SendRate: 900},
+		{Group: 4, Verified: true},
+	}
+	if groups := selectSpareGroups(paths); len(groups) != 0 {
+		t.Errorf("spares are %v", groups)
+	}
+	if groups := selectSpareGroups(append(paths, session.PathStats{Group: 5, Verified: true, SendRate: 1})); len(groups) != 1 || groups[0] != 4 {
+		t.Errorf("spares are %v, expected the idle match 4", groups)
+	}
+}
+
+func TestValidateNamesTheKey(t *testing.T) {
+	for key, edit := range map[string]func(*Config){
+		"state_directory": func(c *Config) { c.StateDirectory = "" },
+		"listen":          func(c *Config) { c.PlainListen = "" },
+		"link_listen":     func(c *Config) { c.LinkListen = "7000" },
+		"max_sessions":    func(c *Config) { c.MaxSessions = 0 },
+		"drain_timeout":   func(c *Config) { c.DrainTimeout = -1 },
+		"upstream_proxy":  func(c *Config) { c.UpstreamProxy = "http://user:secret@proxy.test:1" },
+	} {
+		settings := DefaultConfig()
+		settings.StateDirectory, settings.PlainListen, settings.LinkListen = "state", ":1", ":2"
+		requireNoError(t, settings.Validate())
+		edit(&settings)
+		if err := settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), key+":") || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s: error is %v", key, err)
+		}
+	}
+}
