@@ -4,8 +4,10 @@ package carrier
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -14,6 +16,10 @@ import (
 // creditThreshold is how many consumed bytes are returned in one credit. It
 // keeps credits below 0.1% of the traffic and 94% of the window usable.
 const creditThreshold = WindowSize / 16
+
+// paddedMessageCount is how many data messages each end pads at first. It covers
+// the TLS handshake and the attach, whose sizes would otherwise be constant.
+const paddedMessageCount = 4
 
 // ErrExtraCarrierRefused means that the relay declined an extra carrier.
 var ErrExtraCarrierRefused = errors.New("relay refused the extra carrier")
@@ -37,8 +43,9 @@ type Conn struct {
 	exiting chan struct{}
 	done    chan struct{}
 
-	// writeMutex keeps the messages of one Write together.
-	writeMutex sync.Mutex
+	// writeMutex keeps the messages of one Write together, and guards paddedCount.
+	writeMutex  sync.Mutex
+	paddedCount int
 
 	// mutex guards the fields below, and is the lock of both conditions.
 	mutex                       sync.Mutex
@@ -184,9 +191,7 @@ func (c *Conn) writeData(data []byte) (int, error) {
 		return 0, err
 	}
 	buffer := blockPool.Get().(*block)
-	buffer.data[0] = byte(TypeData)
-	copy(buffer.data[1:], data[:count])
-	err = c.hop.WriteMessage(buffer.data[:1+count])
+	err = c.hop.WriteMessage(append(c.appendDataHeader(buffer.data[:0], count), data[:count]...))
 	blockPool.Put(buffer)
 
 	c.mutex.Lock()
@@ -199,6 +204,18 @@ func (c *Conn) writeData(data []byte) (int, error) {
 		err = c.err
 	}
 	return 0, err
+}
+
+// appendDataHeader needs c.writeMutex.
+func (c *Conn) appendDataHeader(encoded []byte, dataSize int) []byte {
+	spareSize := MaxDataSize - paddingLengthSize - dataSize
+	if c.paddedCount == paddedMessageCount || spareSize < 0 {
+		return append(encoded, byte(TypeData))
+	}
+	c.paddedCount++
+	paddingSize := rand.N(min(spareSize, maxPaddingSize) + 1)
+	encoded = binary.BigEndian.AppendUint16(append(encoded, byte(typePaddedData)), uint16(paddingSize))
+	return append(encoded, make([]byte, paddingSize)...)
 }
 
 func (c *Conn) reserveWindow(maxBytes int) (int, error) {

@@ -22,9 +22,10 @@ const (
 	// MaxCandidates bounds the addresses that one peer can make another send to.
 	MaxCandidates = 6
 	// MaxDescriptorSize bounds an encoded Descriptor.
-	MaxDescriptorSize = 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize
 
-	descriptorVersion = 1
+	descriptorVersion  = 1
+	flagMasksHelloTime = 0x01
 	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
 	minUfragLength      = 4
 	minPasswordLength   = 22
@@ -71,6 +72,9 @@ type Descriptor struct {
 	// SCTPInit is the peer's INIT chunk, or empty. If both descriptors have
 	// one, the SCTP handshake is skipped (SNAP).
 	SCTPInit []byte
+	// MasksHelloTime is set by a native answerer, which masks the timestamp that
+	// pion puts in its ClientHello.
+	MasksHelloTime bool
 }
 
 // Validate checks every limit of the wire format. The fields of a valid
@@ -150,7 +154,11 @@ func (d *Descriptor) AddCandidate(candidate Candidate) {
 // Marshal returns the encoding that ParseDescriptor reads. ParseDescriptor
 // rejects the encoding of a descriptor that is not valid.
 func (d Descriptor) Marshal() []byte {
-	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion)
+	var flags uint8
+	if d.MasksHelloTime {
+		flags |= flagMasksHelloTime
+	}
+	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
 	encoded = appendLengthPrefixed(encoded, []byte(d.Ufrag))
 	encoded = appendLengthPrefixed(encoded, []byte(d.Password))
 	encoded = append(encoded, d.Fingerprint[:]...)
@@ -171,15 +179,15 @@ func appendLengthPrefixed(encoded, field []byte) []byte {
 // alias encoded.
 func ParseDescriptor(encoded []byte) (Descriptor, error) {
 	var (
-		descriptor                Descriptor
-		input                     = cryptobyte.String(encoded)
-		version, candidateCount   uint8
-		ufrag, password, sctpInit cryptobyte.String
+		descriptor                     Descriptor
+		input                          = cryptobyte.String(encoded)
+		version, flags, candidateCount uint8
+		ufrag, password, sctpInit      cryptobyte.String
 	)
 	if !input.ReadUint8(&version) || version != descriptorVersion {
 		return Descriptor{}, fmt.Errorf("descriptor has version %d, expected %d", version, descriptorVersion)
 	}
-	isComplete := input.ReadUint8LengthPrefixed(&ufrag) && input.ReadUint8LengthPrefixed(&password) &&
+	isComplete := input.ReadUint8(&flags) && input.ReadUint8LengthPrefixed(&ufrag) && input.ReadUint8LengthPrefixed(&password) &&
 		input.CopyBytes(descriptor.Fingerprint[:]) && input.ReadUint8(&candidateCount)
 	for ; isComplete && candidateCount > 0; candidateCount-- {
 		var (
@@ -195,6 +203,7 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		return Descriptor{}, errors.New("descriptor is truncated or has trailing bytes")
 	}
 	descriptor.Ufrag, descriptor.Password = string(ufrag), string(password)
+	descriptor.MasksHelloTime = flags&flagMasksHelloTime != 0 // Other flags are for later versions.
 	descriptor.SCTPInit = append([]byte(nil), sctpInit...)
 	if err := descriptor.Validate(); err != nil {
 		return Descriptor{}, err

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
 )
 
 const (
@@ -56,6 +58,17 @@ const (
 	// TypeExtraAnswer is the reply: the request ID and the relay's descriptor,
 	// or the request ID alone for a refusal.
 	TypeExtraAnswer
+
+	// typePaddedData is TypeData with a uint16 padding length and the padding
+	// before the stream bytes. ParseMessage reports it as TypeData, so a relay
+	// must forward the message that it received.
+	typePaddedData
+)
+
+const (
+	paddingLengthSize = 2
+	// maxPaddingSize is above the spread of the handshake messages that it hides.
+	maxPaddingSize = 512
 )
 
 // Message is a decoded hop message.
@@ -95,6 +108,13 @@ func ParseMessage(encoded []byte) (Message, error) {
 		return Message{}, fmt.Errorf("%w: empty message", ErrProtocol)
 	}
 	message, body := Message{Type: MessageType(encoded[0])}, encoded[1:]
+	if message.Type == typePaddedData {
+		var padding cryptobyte.String
+		if !(*cryptobyte.String)(&body).ReadUint16LengthPrefixed(&padding) || len(padding) > maxPaddingSize {
+			return Message{}, fmt.Errorf("%w: padding is truncated or exceeds %d bytes", ErrProtocol, maxPaddingSize)
+		}
+		message.Type = TypeData
+	}
 	minSize, maxSize, isKnown := message.Type.getBodyLimits()
 	if !isKnown {
 		return Message{}, fmt.Errorf("%w: unknown message type %d", ErrProtocol, message.Type)

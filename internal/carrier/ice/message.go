@@ -52,7 +52,7 @@ func (c Check) Build() *stun.Message {
 		role = stun.AttrICEControlling
 	}
 	setters := []stun.Setter{
-		stun.TransactionID, stun.BindingRequest,
+		stunsocket.NewTransactionID(), stun.BindingRequest,
 		stun.NewUsername(c.Remote.Ufrag + ":" + c.LocalUfrag),
 		stun.RawAttribute{Type: attributeNetworkInfo, Value: []byte(networkInfo)},
 		stun.RawAttribute{Type: role, Value: c.TieBreaker[:]},

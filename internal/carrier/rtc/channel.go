@@ -74,15 +74,11 @@ type channel struct {
 func (p *peer) openChannel(ctx context.Context, remote carrier.Descriptor) (*channel, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	transport, err := p.handshakeDTLS(ctx, remote.Fingerprint)
+	transport, err := p.handshakeDTLS(ctx, remote)
 	if err != nil {
 		return nil, fmt.Errorf("DTLS: %w", err)
 	}
-	options := append(getSCTPOptions(), sctp.WithNetConn(transport))
-	if len(p.local.SCTPInit) > 0 && len(remote.SCTPInit) > 0 {
-		options = append(options, sctp.WithSNAP(p.local.SCTPInit, remote.SCTPInit))
-	}
-	association, err := sctp.ClientContext(ctx, options...)
+	association, err := p.openAssociation(ctx, transport, remote.SCTPInit)
 	if err != nil {
 		_ = transport.Close() // err is the cause.
 		return nil, fmt.Errorf("SCTP: %w", err)
@@ -93,6 +89,19 @@ func (p *peer) openChannel(ctx context.Context, remote carrier.Descriptor) (*cha
 		return nil, fmt.Errorf("SCTP: %w", err)
 	}
 	return c, nil
+}
+
+func (p *peer) openAssociation(ctx context.Context, transport net.Conn, remoteInit []byte) (_ *sctp.Association, err error) {
+	if p.isOfferer && len(remoteInit) == 0 {
+		if transport, remoteInit, err = exchangeInit(ctx, transport, p.local.SCTPInit); err != nil {
+			return nil, err
+		}
+	}
+	options := append(getSCTPOptions(), sctp.WithNetConn(transport))
+	if len(remoteInit) > 0 {
+		options = append(options, sctp.WithSNAP(p.local.SCTPInit, remoteInit))
+	}
+	return sctp.ClientContext(ctx, options...)
 }
 
 // ReadMessage implements carrier.MessageConn.

@@ -5,10 +5,13 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
+
+	"pathfrost.org/pathfrost/internal/carrier"
 )
 
 // flightInterval is the first DTLS retransmission timeout. With pion's 1 s, one
@@ -20,10 +23,11 @@ const replayWindow = 1024
 
 var errFingerprint = errors.New("the peer's certificate does not match its descriptor's fingerprint")
 
-func (p *peer) handshakeDTLS(ctx context.Context, fingerprint [sha256.Size]byte) (conn *dtls.Conn, err error) {
+func (p *peer) handshakeDTLS(ctx context.Context, remote carrier.Descriptor) (conn *dtls.Conn, err error) {
 	options := []dtls.Option{
 		dtls.WithLoggerFactory(newSilentLoggers()),
 		dtls.WithCertificates(p.certificate),
+		dtls.WithMTU(handshakeFragmentSize),
 		dtls.WithFlightInterval(flightInterval),
 		dtls.WithReplayProtectionWindow(replayWindow),
 		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256),
@@ -32,25 +36,16 @@ func (p *peer) handshakeDTLS(ctx context.Context, fingerprint [sha256.Size]byte)
 		// The fingerprint replaces the certificate chain.
 		dtls.WithInsecureSkipVerify(true),
 		dtls.WithVerifyPeerCertificate(func(certificates [][]byte, _ [][]*x509.Certificate) error {
-			if len(certificates) == 0 || sha256.Sum256(certificates[0]) != fingerprint {
+			if len(certificates) == 0 || sha256.Sum256(certificates[0]) != remote.Fingerprint {
 				return errFingerprint
 			}
 			return nil
 		}),
 	}
 	if p.isOfferer {
-		// ICE has proved the peer's address, so a cookie exchange adds nothing.
-		serverOptions := []dtls.ServerOption{dtls.WithInsecureSkipVerifyHello(true), dtls.WithClientAuth(dtls.RequireAnyClientCert)}
-		for _, option := range options {
-			serverOptions = append(serverOptions, option)
-		}
-		conn, err = dtls.ServerWithOptions(p.agent, p.agent.LocalAddr(), serverOptions...)
+		conn, err = p.newDTLSServer(options, remote)
 	} else {
-		clientOptions := []dtls.ClientOption{}
-		for _, option := range options {
-			clientOptions = append(clientOptions, option)
-		}
-		conn, err = dtls.ClientWithOptions(p.agent, p.agent.LocalAddr(), clientOptions...)
+		conn, err = p.newDTLSClient(options)
 	}
 	if err != nil {
 		return nil, err
@@ -60,4 +55,34 @@ func (p *peer) handshakeDTLS(ctx context.Context, fingerprint [sha256.Size]byte)
 		return nil, err
 	}
 	return conn, nil
+}
+
+func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer carrier.Descriptor) (*dtls.Conn, error) {
+	options := []dtls.ServerOption{
+		// ICE has proved the peer's address, so a cookie exchange adds nothing.
+		dtls.WithInsecureSkipVerifyHello(true),
+		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		dtls.WithServerHelloMessageHook(rewriteServerHello),
+		dtls.WithCertificateRequestMessageHook(rewriteCertificateRequest),
+	}
+	for _, option := range commonOptions {
+		options = append(options, option)
+	}
+	var transport net.PacketConn = p.agent
+	if answer.MasksHelloTime {
+		transport = newHelloMask(transport, answer.Password)
+	}
+	return dtls.ServerWithOptions(transport, transport.LocalAddr(), options...)
+}
+
+func (p *peer) newDTLSClient(commonOptions []dtls.Option) (*dtls.Conn, error) {
+	hook, err := newClientHelloHook()
+	if err != nil {
+		return nil, err
+	}
+	options := []dtls.ClientOption{dtls.WithClientHelloMessageHook(hook)}
+	for _, option := range commonOptions {
+		options = append(options, option)
+	}
+	return dtls.ClientWithOptions(newHelloMask(p.agent, p.local.Password), p.agent.LocalAddr(), options...)
 }

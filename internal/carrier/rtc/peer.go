@@ -111,7 +111,7 @@ func newPeer(ctx context.Context, config Config, isOfferer bool) (*peer, error) 
 		return nil, err
 	}
 	p := &peer{isOfferer: isOfferer, certificate: certificate}
-	p.local = carrier.Descriptor{Fingerprint: sha256.Sum256(certificate.Certificate[0]), SCTPInit: sctpInit}
+	p.local = carrier.Descriptor{Fingerprint: sha256.Sum256(certificate.Certificate[0]), SCTPInit: sctpInit, MasksHelloTime: !isOfferer}
 	if err := p.gatherCandidates(ctx, config); err != nil {
 		return nil, err
 	}

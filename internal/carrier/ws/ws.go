@@ -21,8 +21,11 @@ import (
 // Path is where a bridge accepts carriers.
 const Path = carrier.WebSocketPath
 
-// buffer has one spare byte, which detects an oversized message.
-type buffer [carrier.MaxMessageSize + 1]byte
+// maxFrameHeaderSize is that of a masked frame with a 64-bit length.
+const maxFrameHeaderSize = 14
+
+// buffer holds a frame, or a message and the byte that shows it to be too large.
+type buffer [carrier.MaxMessageSize + maxFrameHeaderSize]byte
 
 var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 
@@ -30,17 +33,34 @@ var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 // for a message, and its errors have no addresses.
 type Conn struct {
 	socket *websocket.Conn
+	// transport is nil on a bridge, which batches below TLS.
+	transport *batchConn
+	// writeMutex serializes batches.
+	writeMutex sync.Mutex
 	// message backs the result of the last ReadMessage.
 	message *buffer
 }
 
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Dial connects to the bridge at baseURL. A nil roots means the system's roots.
 // ctx covers only this call.
 func Dial(ctx context.Context, baseURL string, roots *x509.CertPool) (*Conn, error) {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
-	defer transport.CloseIdleConnections()
+	transport := new(batchConn)
+	wrapDial := func(dial dialFunc) dialFunc {
+		// net/http detaches its own context from ctx, and would dial on after Dial returns.
+		return func(_ context.Context, network, address string) (_ net.Conn, err error) {
+			if transport.Conn, err = dial(ctx, network, address); err != nil {
+				return nil, err
+			}
+			return transport, nil
+		}
+	}
+	tlsDialer := &tls.Dialer{Config: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}}
+	httpTransport := &http.Transport{DialContext: wrapDial(new(net.Dialer).DialContext), DialTLSContext: wrapDial(tlsDialer.DialContext)}
+	defer httpTransport.CloseIdleConnections()
 	client := &http.Client{
-		Transport: transport,
+		Transport: httpTransport,
 		// A relay dials only the bridges that the directory lists.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
@@ -48,7 +68,7 @@ func Dial(ctx context.Context, baseURL string, roots *x509.CertPool) (*Conn, err
 	if err != nil {
 		return nil, fmt.Errorf("dial bridge: %w", removeAddresses(err))
 	}
-	return newConn(socket), nil
+	return newConn(socket, transport), nil
 }
 
 // Accept upgrades a relay's request, or writes an error response. It accepts any
@@ -59,13 +79,13 @@ func Accept(writer http.ResponseWriter, request *http.Request) (*Conn, error) {
 	if err != nil {
 		return nil, removeAddresses(err)
 	}
-	return newConn(socket), nil
+	return newConn(socket, nil), nil
 }
 
-func newConn(socket *websocket.Conn) *Conn {
+func newConn(socket *websocket.Conn, transport *batchConn) *Conn {
 	// ReadMessage enforces the limit without waiting to send a close frame.
 	socket.SetReadLimit(-1)
-	return &Conn{socket: socket}
+	return &Conn{socket: socket, transport: transport}
 }
 
 // ReadMessage implements carrier.MessageConn.
@@ -98,7 +118,13 @@ func (c *Conn) ReadMessage() ([]byte, error) {
 
 // WriteMessage implements carrier.MessageConn.
 func (c *Conn) WriteMessage(message []byte) error {
-	return removeAddresses(c.socket.Write(context.Background(), websocket.MessageBinary, message))
+	write := func() error { return c.socket.Write(context.Background(), websocket.MessageBinary, message) }
+	if c.transport == nil {
+		return removeAddresses(write())
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return removeAddresses(c.transport.writeBatch(write))
 }
 
 // Close implements carrier.MessageConn. It skips the closing handshake, which a

@@ -117,7 +117,7 @@ func (d *Discoverer) acceptsOtherPorts(ctx context.Context, server netip.AddrPor
 	defer socket.Close()
 	ctx, cancel := context.WithTimeout(ctx, behaviourTimeout)
 	defer cancel()
-	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stunsocket.NewChangeRequest(stunsocket.ChangePort))
+	request := stun.MustBuild(stunsocket.NewTransactionID(), stun.BindingRequest, stunsocket.NewChangeRequest(stunsocket.ChangePort))
 	response, err := socket.RoundTrip(ctx, request, server)
 	return err == nil && response.Source.Port() != server.Port()
 }

@@ -113,7 +113,7 @@ func (d *Discoverer) resolveServer(serverName string) (netip.AddrPort, error) {
 
 // requestBinding sends a request without attributes, as Chromium does.
 func requestBinding(ctx context.Context, socket *stunsocket.Socket, server netip.AddrPort) (binding, error) {
-	response, err := socket.RoundTrip(ctx, stun.MustBuild(stun.TransactionID, stun.BindingRequest), server)
+	response, err := socket.RoundTrip(ctx, stun.MustBuild(stunsocket.NewTransactionID(), stun.BindingRequest), server)
 	if err != nil {
 		return binding{}, err
 	}

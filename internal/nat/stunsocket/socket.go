@@ -5,6 +5,8 @@ package stunsocket
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"net"
 	"net/netip"
@@ -160,6 +162,18 @@ func IsSTUN(packet []byte) bool { return stun.IsMessage(packet) && packet[0] <= 
 func Decode(packet []byte) (*stun.Message, bool) {
 	message := &stun.Message{Raw: slices.Clone(packet)}
 	return message, IsSTUN(packet) && message.Decode() == nil
+}
+
+// NewTransactionID returns a transaction ID of random base64 characters, like
+// Chromium's. It has 72 bits of entropy.
+func NewTransactionID() stun.Setter {
+	var (
+		random [stun.TransactionIDSize * 3 / 4]byte
+		id     [stun.TransactionIDSize]byte
+	)
+	_, _ = rand.Read(random[:]) // It never fails.
+	base64.StdEncoding.Encode(id[:], random[:])
+	return stun.NewTransactionIDSetter(id)
 }
 
 // NewMappedAddress returns the XOR-MAPPED-ADDRESS attribute for address.
