@@ -25,7 +25,7 @@ var ErrNoLink = errors.New("no link: pass the pathfrost:// link that you were gi
 type State struct {
 	*directory.Store
 	stateDirectory string
-	isReadOnly bool
+	isReadOnly     bool
 }
 
 // Open uses linkText, or the saved link if linkText is empty or is an older link of

@@ -162,6 +162,8 @@ func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*carrier.Co
 	}
 	_ = sessionPath.Close()
 	err = t.handlePathError(err)
+	// The session closes the carrier, but only after a final frame has left it.
+	<-conn.Done()
 	t.manager.update(func() {
 		m.pendingCarrierCount++
 		m.links = slices.DeleteFunc(m.links, func(other *link) bool { return other == added })

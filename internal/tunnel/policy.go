@@ -125,9 +125,9 @@ func (c *census) releaseSurplus(count int) {
 }
 
 // isOverdue reports whether m has taken factor times longer to connect than is usual.
-func (t *tunnel) isOverdue(now time.Time, m *match, factor time.Duration) bool {
+func (t *tunnel) isOverdue(now time.Time, m *match, factor int) bool {
 	hedgeDelay := min(max(t.manager.setupDuration*3/2, minHedgeDelay), maxHedgeDelay)
-	return m.grant != nil && now.Sub(m.answerTime) > factor*hedgeDelay &&
+	return m.grant != nil && now.Sub(m.answerTime) > time.Duration(factor)*hedgeDelay &&
 		t.manager.backoff.allowsHedging(m.grant.HasMapping, t.getResumeTimeLeft())
 }
 
