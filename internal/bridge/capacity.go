@@ -8,13 +8,18 @@ import (
 // Work is refused in order of its value, so that a full node still lets its
 // existing sessions resume. Each value is a percentage of descriptors or memory.
 const (
-	newSessionThreshold = 80
-	newStreamThreshold  = 90
-	carrierThreshold    = 100
+	// extraStreamThreshold applies to a session with over fairStreamCount streams,
+	// so that a few sessions cannot fill the node.
+	extraStreamThreshold = 70
+	newSessionThreshold  = 80
+	newStreamThreshold   = 90
+	carrierThreshold     = 100
 )
 
-// reservedDescriptors covers listeners, node links, files, DNS queries and the
-// extra attempts of dials in progress.
+// fairStreamCount is more than a browser keeps open for ordinary use.
+const fairStreamCount = 64
+
+// reservedDescriptors covers listeners, node links and files.
 const reservedDescriptors = 512
 
 // capacity tracks the descriptors and memory that admission depends on.

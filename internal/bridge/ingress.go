@@ -32,13 +32,19 @@ const (
 // countConnection counts HTTP connections until they become carriers, and closes
 // those for which no descriptor is left.
 func (n *node) countConnection(conn net.Conn, state http.ConnState) {
+	socket := batch.FindConn(conn)
 	switch state {
 	case http.StateNew:
 		if !n.capacity.acquireDescriptor(carrierThreshold) {
 			n.metrics.countRefusal(refusalOverloaded)
-			_ = conn.Close()
+			_ = socket.Close()
+		} else if n.pending.addSocket(socket) {
+			n.metrics.countRefusal(refusalEvicted)
 		}
-	case http.StateHijacked, http.StateClosed:
+	case http.StateClosed:
+		n.pending.removeSocket(socket)
+		n.capacity.releaseDescriptor()
+	case http.StateHijacked:
 		n.capacity.releaseDescriptor()
 	default:
 	}
@@ -76,6 +82,7 @@ func (n *node) routeCarrier(hop *ingressHop) refusal {
 	timer := time.AfterFunc(tokenTimeout, func() { _ = hop.socket.Close() })
 	defer timer.Stop()
 	encodedToken, err := carrier.ReadToken(hop)
+	n.pending.removeSocket(hop.socket)
 	if err != nil {
 		return refusalNoToken
 	}

@@ -12,6 +12,7 @@ type refusal string
 
 const (
 	refusalNone             refusal = ""
+	refusalEvicted          refusal = "evicted" // too many connections without a token
 	refusalNoToken          refusal = "no_token"
 	refusalInvalidToken     refusal = "invalid_token"
 	refusalTokenLimit       refusal = "token_limit"

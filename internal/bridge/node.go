@@ -61,7 +61,10 @@ type node struct {
 	capacity      *capacity
 	bufferBudget  *session.MemoryBudget
 	forwardBudget *forward.Budget
+	pending       *pendingConnections
 	streamCount   atomic.Int64
+	// handshakeCount counts the carriers that may be about to create a session.
+	handshakeCount atomic.Int64
 
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
@@ -123,6 +126,7 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 		bufferBudget:  session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
 		forwardBudget: &forward.Budget{LimitBytes: memoryLimit / forwardBudgetDivisor},
 	}
+	n.pending = newPendingConnections(n.capacity.descriptorLimit)
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.metrics = newMetrics(roleTelemetry.Registry, n)
 	n.reporter = feedback.NewReporter(member, n.getLoad)
@@ -224,7 +228,7 @@ func (n *node) drainSessions(ctx context.Context) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	n.waitUntilEmpty(ctx)
+	n.waitUntilEmpty(ctx, true)
 }
 
 // closeSessions breaks the remaining sessions, which resets their streams at both ends.
@@ -237,11 +241,12 @@ func (n *node) closeSessions() {
 	closers.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
 	defer cancel()
-	n.waitUntilEmpty(ctx)
+	n.waitUntilEmpty(ctx, false)
 }
 
-func (n *node) waitUntilEmpty(ctx context.Context) {
-	for ctx.Err() == nil && (n.sessions.countSessions() > 0 || n.streamCount.Load() > 0) {
+func (n *node) waitUntilEmpty(ctx context.Context, isDraining bool) {
+	// Each count is read before the one that its work passes to.
+	for ctx.Err() == nil && (isDraining && n.handshakeCount.Load() > 0 || n.sessions.countSessions() > 0 || n.streamCount.Load() > 0) {
 		time.Sleep(drainPollInterval)
 	}
 }

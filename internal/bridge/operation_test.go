@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,6 +90,62 @@ func TestDescriptorsAreRefusedInOrderOfValue(t *testing.T) {
 	client.requireOpenError(c.destination, session.CodeLimit)
 	client.addPath("bridge-1")
 	startEcho(t, stream, 1000)()
+}
+
+func TestOneSessionCannotTakeAllDescriptors(t *testing.T) {
+	c := newCluster(t, 1)
+	c.openFileLimit = 133 // 100 after the reserve
+	c.startNode("bridge-1")
+	greedy, other := c.newClient(), c.newClient()
+	greedy.addPath("bridge-1")
+	for range extraStreamThreshold - 1 {
+		greedy.openStream()
+	}
+	greedy.requireOpenError(c.destination, session.CodeLimit)
+	other.addPath("bridge-1")
+	other.openStream()
+}
+
+func TestSilentConnectionsDoNotKeepRelaysOut(t *testing.T) {
+	c := newCluster(t, 1)
+	c.openFileLimit = 133
+	node, client := c.startNode("bridge-1"), c.newClient()
+	established := client.addPath("bridge-1")
+	for index := range 150 {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(node.url, "ws://"))
+		requireNoError(t, err)
+		defer conn.Close()
+		waitUntil(t, "the oldest connections are closed", func() bool {
+			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.pending.maxCount))
+		})
+	}
+	c.newClient().addPath("bridge-1")
+	requireNoError(t, established.Err())
+}
+
+func TestDrainWaitsForHandshakeInProgress(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
+	client, node := c.newClient(), c.nodes["bridge-1"]
+	_, err := client.connect(&hookedConn{Conn: c.dialCarrier("bridge-1"), beforeSecondWrite: func() {
+		node.drain()
+		time.Sleep(10 * drainPollInterval)
+	}})
+	requireNoError(t, err)
+	awaitMessage[control.Draining](client)
+	startEcho(t, client.openStream(), 1000)()
+}
+
+type hookedConn struct {
+	net.Conn
+	writeCount        int
+	beforeSecondWrite func()
+}
+
+func (c *hookedConn) Write(data []byte) (int, error) {
+	if c.writeCount++; c.writeCount == 2 {
+		c.beforeSecondWrite()
+	}
+	return c.Conn.Write(data)
 }
 
 func TestMemoryUseStopsNewSessions(t *testing.T) {

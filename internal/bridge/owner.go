@@ -72,15 +72,19 @@ func (n *node) serveCarrier(hop batchingHop, match signaling.MatchID) refusal {
 	}
 	// A refusal before the handshake costs no public-key work, and the client has
 	// not yet tied any stream to this node.
+	n.handshakeCount.Add(1)
 	if status := n.getAdmissionStatus(); preamble.Owner == "" && status != path.StatusAccepted {
+		n.handshakeCount.Add(-1)
 		_, err := conn.Write(path.MarshalReply(status))
 		return refuseAfter(err, status)
 	}
 	pathConn, request, err := n.pathServer.Accept(conn)
 	if err != nil {
+		n.handshakeCount.Add(-1)
 		return refusalHandshake
 	}
 	owned, status := n.findOrCreateSession(request)
+	n.handshakeCount.Add(-1)
 	if err := pathConn.WriteVerdict(status); err != nil || status != path.StatusAccepted {
 		return refuseAfter(err, status)
 	}

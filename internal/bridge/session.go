@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,6 +44,7 @@ type ownedSession struct {
 	// ticketSession stands for the session at the brokers. Its low byte is the
 	// session's rank in giving up spares.
 	ticketSession uint64
+	streamCount   atomic.Int32
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

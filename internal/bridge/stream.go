@@ -20,9 +20,14 @@ var errStreamLimit = errors.New("a stream limit was reached")
 func (s *ownedSession) serveStream(stream *session.Stream) {
 	n := s.node
 	n.streamCount.Add(1)
-	isAdmitted := n.capacity.acquireDescriptor(newStreamThreshold)
+	threshold := newStreamThreshold
+	if s.streamCount.Add(1) > fairStreamCount {
+		threshold = extraStreamThreshold
+	}
+	isAdmitted := n.capacity.acquireDescriptor(threshold)
 	releaseStream := func() {
 		n.capacity.releaseDescriptor()
+		s.streamCount.Add(-1)
 		n.streamCount.Add(-1)
 	}
 	connection, err := (*exit.Connection)(nil), errStreamLimit
@@ -55,6 +60,9 @@ func (s *ownedSession) dialDestination(stream *session.Stream) (*exit.Connection
 	if s.dialLimiter.Wait(ctx) != nil {
 		return nil, errStreamLimit
 	}
+	// A dial holds up to two sockets: for two DNS queries, then for two addresses.
+	s.node.capacity.acquireDescriptor(newStreamThreshold)
+	defer s.node.capacity.releaseDescriptor()
 	return s.node.exit.Dial(stream.Context(), stream.Destination())
 }
 

@@ -17,8 +17,11 @@ import (
 const (
 	// attemptDelay is RFC 8305's delay before trying the next address.
 	attemptDelay = 250 * time.Millisecond
-	// MaxAttempts bounds the sockets of one dial.
-	MaxAttempts = 4
+	// maxPendingAttempts bounds the sockets of one dial, and maxAttempts its addresses.
+	maxPendingAttempts = 2
+	maxAttempts        = 6
+	// attemptTimeout frees a silent address's socket if others are waiting for it.
+	attemptTimeout = 5 * time.Second
 	// keepAlivePeriod detects a vanished destination at little cost per idle stream.
 	keepAlivePeriod = time.Minute
 )
@@ -87,7 +90,7 @@ func (o openSocket) Dial(string, string) (net.Conn, error) { return o.socket, ni
 // raceTargets tries targets in the manner of RFC 8305 and returns the first to connect.
 func raceTargets(ctx context.Context, targets []netip.AddrPort, connect func(context.Context, netip.AddrPort) (*net.TCPConn, error)) (*net.TCPConn, netip.AddrPort, error) {
 	targets = interleaveFamilies(targets)
-	targets = targets[:min(len(targets), MaxAttempts)]
+	targets = targets[:min(len(targets), maxAttempts)]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {
@@ -99,9 +102,15 @@ func raceTargets(ctx context.Context, targets []netip.AddrPort, connect func(con
 	var lastErr error
 	for pendingCount := 0; pendingCount > 0 || len(targets) > 0; {
 		var delay <-chan time.Time
-		if len(targets) > 0 {
+		if len(targets) > 0 && pendingCount < maxPendingAttempts {
+			timeout := dialTimeout
+			if len(targets) > maxPendingAttempts {
+				timeout = attemptTimeout
+			}
 			go func(target netip.AddrPort) {
-				socket, err := connect(ctx, target)
+				attemptContext, cancelAttempt := context.WithTimeout(ctx, timeout)
+				defer cancelAttempt()
+				socket, err := connect(attemptContext, target)
 				select {
 				case attempts <- attempt{socket, target, err}:
 				case <-ctx.Done():

@@ -81,15 +81,14 @@ func (l *link) run() {
 	var statusSender sync.WaitGroup
 	defer statusSender.Wait()
 	statusSender.Go(l.sendStatus)
-	err := l.readFrames()
-	l.writer.fail(err)
+	l.writer.fail(l.readFrames())
 	l.mutex.Lock()
 	channels := l.channels
 	l.channels = nil
 	l.mutex.Unlock()
 	close(l.done)
 	for _, channel := range channels {
-		channel.endInput(err)
+		channel.endInput(ErrUnreachable)
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/control"
 	"pathfrost.org/pathfrost/internal/lab/report"
@@ -28,7 +27,7 @@ import (
 
 const (
 	// warmupDuration lets windows and buffers reach their steady size.
-	warmupDuration = 2 * time.Second
+	warmupDuration = 3 * time.Second
 	// setupConcurrency is the number of sessions that connect at once.
 	setupConcurrency = 8
 	// One extra session sends a ping of pingSize bytes every pingInterval.
@@ -95,7 +94,7 @@ func Run(ctx context.Context, scenario Scenario, options Options) (Result, error
 	defer g.workers.Wait()
 	defer listener.Close()
 	defer fail(nil)
-	defer g.cluster.processes.Stop(0)
+	defer g.cluster.stop()
 	g.workers.Go(func() { g.traffic.serveOrigin(listener) })
 	bridgeCount := 1
 	if options.IsForwarded {
@@ -160,8 +159,8 @@ func (g *generator) startSessions(ctx context.Context, scenario Scenario) error 
 			return err
 		})
 	}
-	for range scenario.BareSessions {
-		startSession(func() error { _, err := g.openSession(ctx); return err })
+	for index := range scenario.LinkedSessions + scenario.BareSessions {
+		startSession(func() error { _, err := g.openSession(ctx, index < scenario.LinkedSessions); return err })
 	}
 	for range scenario.IdleSessions {
 		startSession(func() error { _, err := g.openEchoStream(ctx); return err })
@@ -174,15 +173,18 @@ func (g *generator) startSessions(ctx context.Context, scenario Scenario) error 
 
 // openSession returns a session that lasts until ctx ends. Its end, or that of its
 // path, fails the run.
-func (g *generator) openSession(ctx context.Context) (*session.Session, error) {
-	ingress := g.cluster.directory.Bridges[0]
-	_, matchToken := bridgetest.IssueToken(g.cluster.keys)
-	hop, err := bridgetest.DialHop(ctx, ingress.URL, g.cluster.roots, matchToken)
+func (g *generator) openSession(ctx context.Context, isLinked bool) (*session.Session, error) {
+	hop, err := g.cluster.dialHop(ctx, isLinked)
 	if err != nil {
 		return nil, err
 	}
-	// A lone node takes the session although it is to be avoided.
-	conn, identity, err := path.Create(ctx, carrier.NewConn(hop, carrier.Options{IsClient: true}), g.cluster.directory, []string{ingress.Name})
+	var avoid []string
+	for _, bridge := range g.cluster.directory.Bridges {
+		if bridge.Name != g.cluster.owner {
+			avoid = append(avoid, bridge.Name)
+		}
+	}
+	conn, identity, err := path.Create(ctx, carrier.NewConn(hop, carrier.Options{IsClient: true}), g.cluster.directory, avoid)
 	if err != nil {
 		return nil, err
 	}
@@ -192,8 +194,8 @@ func (g *generator) openSession(ctx context.Context) (*session.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isForwarded := identity.Owner != ingress.Name; isForwarded != g.options.IsForwarded {
-		return nil, fmt.Errorf("the session landed on %s, which is the wrong route", identity.Owner)
+	if identity.Owner != g.cluster.owner {
+		return nil, fmt.Errorf("the session landed on %s, expected %s", identity.Owner, g.cluster.owner)
 	}
 	g.workers.Go(func() {
 		<-added.Done()
@@ -203,7 +205,7 @@ func (g *generator) openSession(ctx context.Context) (*session.Session, error) {
 }
 
 func (g *generator) openStream(ctx context.Context, request streamRequest) (*session.Stream, error) {
-	opened, err := g.openSession(ctx)
+	opened, err := g.openSession(ctx, false)
 	if err != nil {
 		return nil, err
 	}

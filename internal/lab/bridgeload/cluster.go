@@ -5,6 +5,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +17,9 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
+	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/directory"
@@ -33,12 +38,15 @@ type bridgeCluster struct {
 	roots            *x509.CertPool
 	keys             *token.Keys
 	metricsAddresses []string
+	// links connects the generator, as one more bridge node, to owner.
+	links *forward.Forwarder
+	owner string
 }
 
-// start runs bridgeCount bridges with default limits. The caller stops c.processes.
+// start runs bridgeCount bridges with default limits. The caller calls stop.
 func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount int, stateDirectory string) error {
 	var ports deployment.PortAllocator
-	spec := deployment.NewLoopbackSpec(1, bridgeCount, &ports)
+	spec := deployment.NewLoopbackSpec(1, bridgeCount+1, &ports)
 	spec.Settings["bridge"]["drain_timeout"], spec.Settings["bridge"]["log_level"] = "0s", "warn"
 	generated, err := deployment.Generate(spec, stateDirectory)
 	if err := errors.Join(err, ports.Release()); err != nil {
@@ -48,12 +56,19 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 	if c.roots, err = httpserver.NewRootPool(c.directory.WebRoot); err != nil {
 		return err
 	}
-	member, err := cluster.OpenOffline(filepath.Join(stateDirectory, spec.Bridges[0].Name), nil)
+	member, err := cluster.OpenOffline(filepath.Join(stateDirectory, spec.Bridges[bridgeCount].Name), nil)
 	if err != nil {
 		return err
 	}
 	c.keys = token.NewKeys(member.View().BridgeSecret)
-	for _, node := range spec.Bridges {
+	c.owner = spec.Bridges[bridgeCount-1].Name
+	c.links = forward.New(forward.Options{
+		Dial: func(ctx context.Context, nodeName string) (net.Conn, error) {
+			return member.Dial(ctx, nodeName, forward.Protocol)
+		},
+		TakesSessions: func() bool { return false }, Budget: &forward.Budget{LimitBytes: math.MaxInt64},
+	})
+	for _, node := range spec.Bridges[:bridgeCount] {
 		command := exec.Command(options.Binary, "bridge", "--config", generated.GetConfigPath(node.Name))
 		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(options.Cores)), os.Stderr
 		if _, err := c.processes.Start(process.Entry{Role: "bridge", Name: node.Name}, command, nil); err != nil {
@@ -70,6 +85,22 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 		}
 	}
 	return nil
+}
+
+func (c *bridgeCluster) stop() {
+	c.processes.Stop(0)
+	if c.links != nil {
+		c.links.Close()
+	}
+}
+
+// dialHop returns a carrier's hop to the first bridge, or over a link to the owner.
+func (c *bridgeCluster) dialHop(ctx context.Context, isLinked bool) (carrier.MessageConn, error) {
+	matchID, matchToken := bridgetest.IssueToken(c.keys)
+	if isLinked {
+		return c.links.Open(c.owner, matchID[:], true)
+	}
+	return bridgetest.DialHop(ctx, c.directory.Bridges[0].URL, c.roots, matchToken)
 }
 
 // usage is a bridge process's own account of its resources.

@@ -10,6 +10,9 @@ type Scenario struct {
 	Name string
 	// IdleSessions have one open stream each, and BareSessions none.
 	IdleSessions, BareSessions int
+	// LinkedSessions have no stream either, and reach the owner over node links from
+	// the generator, as if another ingress node had forwarded them.
+	LinkedSessions int
 	// Rates has one entry per active session, in bytes per second; zero is unpaced.
 	Rates    []uint32
 	IsUpload bool
@@ -24,8 +27,8 @@ func listScenarios() []Scenario {
 		{Name: "paced-3000", Rates: slices.Repeat([]uint32{30_000}, 3000)},
 		{Name: "idle-300", IdleSessions: 300},
 		{Name: "idle-5000", IdleSessions: 5000},
-		// 15,000 sessions and 500 streams are what 20,000 open files admit.
-		{Name: "capacity", BareSessions: 14_500, Rates: listUnevenRates(500, 1.05e9/8)},
+		// A limit of 20,000 open files admits 15,000 carriers and 500 streams.
+		{Name: "capacity", BareSessions: 14_500, LinkedSessions: 5000, Rates: listUnevenRates(500, 1.05e9/8)},
 	}
 }
 
@@ -60,4 +63,6 @@ func listUnevenRates(sessionCount int, totalRate float64) []uint32 {
 	return rates
 }
 
-func (s Scenario) countSessions() int { return s.IdleSessions + s.BareSessions + len(s.Rates) }
+func (s Scenario) countSessions() int {
+	return s.IdleSessions + s.BareSessions + s.LinkedSessions + len(s.Rates)
+}
