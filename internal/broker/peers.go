@@ -220,7 +220,7 @@ func (b *Broker) readFromPeer(name string, conn net.Conn) {
 	for err == nil {
 		deadline := time.Now().Add(linkTimeout)
 		if err = conn.SetReadDeadline(deadline); err == nil {
-			messages, err = readMessages(reader, messages[:0])
+			messages, err = readMessages(reader, messages)
 		}
 		if time.Now().After(deadline) {
 			break
@@ -232,6 +232,7 @@ func (b *Broker) readFromPeer(name string, conn net.Conn) {
 		}
 		b.unlock()
 		clear(messages)
+		messages = messages[:0]
 	}
 	b.lock()
 	defer b.unlock()

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/openfiles"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 	maxHeaderSize = 16 << 10
 	// readBufferSize fits a request with a proxy's headers in one read.
 	readBufferSize = 1536
+	// reservedDescriptors covers node-to-node links, metrics and files.
+	reservedDescriptors = 768
 	// holdPercent of MaxConnections may be long-lived. The rest are kept for
 	// requests that are answered at once, refusals included.
 	holdPercent = 85
@@ -96,7 +99,8 @@ type server struct {
 // and every connection, and returns nil.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if options.MaxConnections == 0 {
-		options.MaxConnections = getConnectionLimit()
+		limit := openfiles.GetLimit()
+		options.MaxConnections = limit - min(reservedDescriptors, limit/4)
 	}
 	s := &server{Options: options}
 	s.bodyBuffers.New = func() any { return new(make([]byte, options.MaxBodySize+1)) }
