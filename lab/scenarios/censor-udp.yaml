@@ -17,5 +17,7 @@ timeline:
   - {action: censor, target: all, protocol: udp}
 expect:
   served.count: {max: 0}
-  slots.seconds: {max: 30}
+  clients.udp_warnings: {min: 1}
+  events.client.offer_sent: {max: 2}
+  slots.held_at_end: {max: 0}
   censor.dropped_packets: {min: 1}

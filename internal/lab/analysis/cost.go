@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
@@ -61,11 +62,12 @@ func (a *analyzer) addCostFigures() {
 	a.addSummary("wire.relay_sent_bytes_per_payload_byte", "wire.client_bytes_per_payload_byte", "wire.idle_bytes_per_s")
 }
 
-// isIdle reports whether the client had an open stream and no recent payload.
+// isIdle reports whether the client had an open stream, nothing pending and no recent payload.
 func (a *analyzer) isIdle(client *Node, start, end time.Time) (hasOpenStream bool) {
 	for _, stream := range a.streamsByClient[client.Name] {
 		for _, flow := range []*history.Flow{&stream.Up, &stream.Down} {
-			if len(sliceDeliveries(flow.Deliveries, start.Add(-idleAfter), end)) > 0 {
+			isStalled := flow.LongestWait > idleAfter && isWithin(start, stream.Start, stream.End)
+			if isStalled || len(sliceDeliveries(flow.Deliveries, start.Add(-idleAfter), end)) > 0 {
 				return false
 			}
 		}
@@ -136,7 +138,12 @@ func (a *analyzer) addSessionFigures() {
 	}
 	for _, node := range a.Nodes {
 		for _, event := range node.Events {
-			a.report.Add("events."+string(node.Role)+"."+event.Message, 1)
+			// Sentences are for users; event names have no spaces.
+			if !strings.Contains(event.Message, " ") {
+				a.report.Add("events."+string(node.Role)+"."+event.Message, 1)
+			} else if node.Role == scenario.Client && strings.Contains(event.Message, "UDP") {
+				a.report.Add("clients.udp_warnings", 1)
+			}
 		}
 	}
 	a.report.Set("slots.seconds", slotSeconds)
@@ -171,5 +178,5 @@ func (a *analyzer) countHealthyCloses(client *Node) (count float64) {
 // isDeliberateClose reports whether a path_closed reason means that one end gave
 // up a path that it knew to be healthy.
 func isDeliberateClose(reason string) bool {
-	return slices.Contains([]string{"retired", "released", "closed", "session_ended"}, reason)
+	return slices.Contains([]string{"retired", "closed"}, reason)
 }

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (a *analyzer) addMatchingFigures() {
 	for _, name := range []string{"matches.count", "matches.carried_data", "matches.impossible", "matches.open_slot_wasted", "classes.wrong", "classes.unknown"} {
 		a.report.Set(name, 0)
 	}
-	times := samples{}
+	times, failures := samples{}, []string{}
 	for _, match := range a.matches {
 		a.report.Add("matches.open_slot_wasted", countIf(a.isOpenSlotWasted(match)))
 		// A match that was still connecting at the end, or whose relay was lost first, says nothing about matching.
@@ -104,6 +105,9 @@ func (a *analyzer) addMatchingFigures() {
 		a.report.Add("matches.impossible", countIf(isMeasured && !carriedData && !match.client.NAT.CanConnect(match.relay.NAT)))
 		if carriedData {
 			times.add("matches.setup", match.attached.Sub(match.accepted))
+		} else {
+			failures = append(failures, fmt.Sprintf("%.1f s: %s (%s, matched as %s) with %s (%s, matched as %s)", match.accepted.Sub(a.Start).Seconds(),
+				match.client.Name, match.client.NAT, match.clientClass, match.relay.Name, match.relay.NAT, match.relayClass))
 		}
 	}
 	for _, offer := range a.History.Offers {
@@ -115,6 +119,7 @@ func (a *analyzer) addMatchingFigures() {
 		a.report.AddDistribution(prefix, "s", values)
 	}
 	a.report.SetRatio("matches.carried_data_share", float64(a.report.Figures["matches.carried_data"]), float64(a.report.Figures["matches.count"]))
+	a.report.Details["failed_matches"] = failures
 	a.addClassFigures()
 	a.addSummary("matches.count", "matches.carried_data_share")
 }

@@ -23,7 +23,8 @@ func (s *Stream) IsComplete() bool {
 
 // IsBroken reports whether an opened stream ended early, other than by cancellation.
 func (s *Stream) IsBroken() bool {
-	return !s.Opened.IsZero() && !s.IsComplete() && (s.Down.Ending != Cancelled || s.Up.Ending == Reset || s.Up.Ending == CleanEOF)
+	hasOriginSeenFailure := s.Up.Ending == Reset || (s.Up.Ending == CleanEOF && !s.Up.IsComplete())
+	return !s.Opened.IsZero() && !s.IsComplete() && (s.Down.Ending != Cancelled || hasOriginSeenFailure)
 }
 
 // GetLastProgress returns the time of the last delivery in either direction, or

@@ -4,6 +4,7 @@ package network
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/netip"
@@ -182,10 +183,11 @@ func TestBlockedRouterPassesOnlyTCP(t *testing.T) {
 	if err := stopCapture(); err != nil {
 		t.Fatal(err)
 	}
-	reader := exec.Command("tcpdump", "-Z", "root", "-nr", "-")
-	reader.Stdin = &capture
-	if output, err := reader.Output(); err != nil || !strings.Contains(string(output), "Flags [S]") {
-		t.Errorf("tcpdump found no SYN in the capture: %v", err)
+	const fileHeaderSize, recordHeaderSize = 24, 16
+	record := capture.Bytes()[fileHeaderSize:]
+	first, ok := parsePacket(record[recordHeaderSize:][:binary.LittleEndian.Uint32(record[8:])])
+	if !ok || first.Protocol != TCP || first.Destination != address || capture.Len() < size {
+		t.Errorf("the capture of %d bytes starts with %+v, expected a TCP packet to %v", capture.Len(), first, address)
 	}
 }
 

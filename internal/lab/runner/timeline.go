@@ -135,7 +135,9 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 }
 
 func (l *lab) partitionNode(n *node, f fault) (undo func()) {
-	l.markImpaired(n)
+	if !f.Undeclared {
+		l.markImpaired(n)
+	}
 	endFault := l.declareOutage(n, f)
 	removeFilter := n.host.AddFilter(func(packet *network.Packet) bool {
 		peer := l.findNode(packet.GetRemote().Addr())

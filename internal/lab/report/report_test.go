@@ -1,0 +1,42 @@
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestExpectationsFailOutOfBoundsAndWhenAbsent(t *testing.T) {
+	result, one := New("test", 1), 1.0
+	result.AddDistribution("stall", "s", append(slices.Repeat([]float64{1}, 98), math.Inf(1), 2))
+	result.CheckExpectations(Expectations{"stall.p50_s": {Min: &one, Max: &one}})
+	if !result.IsPassed() || result.Figures["stall.p99_s"] != 2 {
+		t.Fatalf("failures %v, figures %v", result.Failures, result.Figures)
+	}
+	result.Set("served", 0.5)
+	result.CheckExpectations(Expectations{"stall.max_s": {Max: &one}, "served": {Min: &one}, "absent": {Max: &one}})
+	expected := []string{"absent was not measured", "served is 0.5, expected at least 1", "stall.max_s is inf, expected at most 1"}
+	if result.IsPassed() || !slices.Equal(result.Failures, expected) {
+		t.Errorf("failures %q, expected %q", result.Failures, expected)
+	}
+}
+
+func TestOutputKeepsInfinityAndEscapesText(t *testing.T) {
+	result := New("<script>", 1)
+	result.Set("stall.p99_s", math.Inf(1))
+	result.Charts = []Chart{{Title: "empty"}, {Title: "stall", Series: []Series{NewCumulativeSeries("all", []float64{5, math.Inf(1)})}}}
+	var text, page bytes.Buffer
+	var decoded Report
+	if err := result.WriteJSON(&text); err != nil {
+		t.Fatal(err)
+	}
+	if err := json.Unmarshal(text.Bytes(), &decoded); err != nil || !math.IsInf(float64(decoded.Figures["stall.p99_s"]), 1) {
+		t.Errorf("decoded figures %v, error %v", decoded.Figures, err)
+	}
+	if err := result.WriteHTML(&page); err != nil || strings.Contains(page.String(), "<script>") || !strings.Contains(page.String(), "480.0,-200.0") {
+		t.Errorf("error %v, page %s", err, page.String())
+	}
+}
