@@ -125,9 +125,9 @@ func (c *census) releaseSurplus(count int) {
 }
 
 // isOverdue reports whether m has taken factor times longer to connect than is usual.
-func (t *tunnel) isOverdue(now time.Time, m *match, factor int) bool {
+func (t *tunnel) isOverdue(now time.Time, m *match, factor float64) bool {
 	hedgeDelay := min(max(t.manager.setupDuration*3/2, minHedgeDelay), maxHedgeDelay)
-	return m.grant != nil && now.Sub(m.answerTime) > time.Duration(factor)*hedgeDelay &&
+	return m.grant != nil && now.Sub(m.answerTime) > time.Duration(factor*float64(hedgeDelay)) &&
 		t.manager.backoff.allowsHedging(m.grant.HasMapping, t.getResumeTimeLeft())
 }
 
@@ -137,9 +137,14 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	if now.Before(t.manager.backoff.getRetryTime(resumeTimeLeft)) || now.Before(t.ownerRetryTime) || len(c.pending) >= maxPendingMatches {
 		return
 	}
+	hedgeFactor := 1.0
+	if len(c.pending) > 1 || t.failureCount > 0 {
+		// Once a relay has stalled, a censor is more likely than a slow link.
+		hedgeFactor = 0.5
+	}
 	for _, m := range c.pending {
 		// A spare that has no answer yet may still be refused.
-		if !t.isOverdue(now, m, 1) && (m.grant != nil || m.kind != signaling.KindSpare) {
+		if !t.isOverdue(now, m, hedgeFactor) && (m.grant != nil || m.kind != signaling.KindSpare) {
 			return
 		}
 	}

@@ -13,6 +13,10 @@ const (
 	// bulkReleaseDelay bridges the pause between two transfers.
 	bulkReleaseDelay = 4 * time.Second
 
+	// firstReleaseDelay spares short transfers the trial with one match fewer,
+	// which costs about one second of the transfer if it is rejected.
+	firstReleaseDelay = 30 * time.Second
+
 	// A rate is measured after warmupDuration, in which a new path leaves slow
 	// start, over measureDuration. Both grow with the round trip.
 	warmupDuration, warmupRoundTrips   = time.Second, 6
@@ -109,7 +113,7 @@ func (t *tuner) update(o observation) allocation {
 	case !t.isActive && o.isBulk && o.bulkDuration >= bulkStartDelay:
 		t.isActive, t.trial, t.isWarming = true, trialNone, false
 		t.target = allocation{o.maxMatches, 1}
-		t.nextTrial[trialFewerMatches] = o.now.Add(minTrialInterval)
+		t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
 	case t.isActive && o.now.Sub(t.lastBulkTime) > bulkReleaseDelay:
 		t.isActive = false
 	case t.isActive:
