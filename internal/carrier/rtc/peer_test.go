@@ -8,14 +8,18 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
 	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/carrier/ice"
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -32,8 +36,9 @@ func useLoopback(descriptor carrier.Descriptor) carrier.Descriptor {
 }
 
 type connectResult struct {
-	conn carrier.MessageConn
-	err  error
+	conn    carrier.MessageConn
+	err     error
+	endTime time.Time
 }
 
 // connectPair passes each descriptor through its edit function on the way.
@@ -57,6 +62,7 @@ func connectPair(t testing.TB, clientConfig, relayConfig rtc.Config, editOffer, 
 		relay.conn, relay.err = answer.Connect(ctx)
 	}()
 	client.conn, client.err = offer.Connect(ctx, editAnswer(answer.Descriptor()))
+	client.endTime = time.Now()
 	<-done
 	return client, relay
 }
@@ -141,6 +147,36 @@ func TestWrongFingerprintIsRefused(t *testing.T) {
 	}
 }
 
+func TestPrivateCandidatesGetNoPackets(t *testing.T) {
+	listener, err := stunsocket.Listen(stunsocket.HostNetwork{}, "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	usernames := make(chan string, 1000)
+	listener.SetHandler(func(packet []byte, _ netip.AddrPort) {
+		message, _ := stunsocket.Decode(packet)
+		_, senderUfrag, _ := ice.ParseUsername(message)
+		usernames <- senderUfrag
+	})
+	var permissiveUfrag string
+	for _, allowPrivate := range []bool{false, true} {
+		config := newConfig()
+		config.AllowPrivate = allowPrivate
+		answer, err := rtc.NewAnswer(t.Context(), config, carriertest.NewDescriptor(listener.GetAddress()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer answer.Close()
+		permissiveUfrag = answer.Descriptor().Ufrag
+	}
+	for range 3 {
+		if <-usernames != permissiveUfrag {
+			t.Fatal("a relay without AllowPrivate sent a check to a loopback candidate")
+		}
+	}
+}
+
 // TestMain fails if any of these connections leaves a goroutine.
 func TestRepeatedConnectionsDoNotLeak(t *testing.T) {
 	for range 50 {
@@ -170,4 +206,20 @@ func BenchmarkTransfer(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// BenchmarkIdleMemory reports the heap and stack memory of one idle end.
+func BenchmarkIdleMemory(b *testing.B) {
+	measureMemory := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapInuse + statistics.StackInuse)
+	}
+	before := measureMemory()
+	for b.Loop() {
+		client, relay := connectLoopback(b)
+		checkTransfer(b, client, relay, 100)
+	}
+	b.ReportMetric(float64(measureMemory()-before)/float64(2*b.N)/1024, "KiB/end")
 }

@@ -27,17 +27,17 @@ var ErrInconclusive = errors.New("the NAT class needs a second STUN server, or o
 // Classify measures the class. Without an RFC 5780 server it cannot test
 // filtering, and reports an open network as nat.PortRestricted.
 func (d *Discoverer) Classify(ctx context.Context) (nat.Class, error) {
-	return d.classify(ctx, func(nat.Class) {})
+	return d.classify(ctx, func() {})
 }
 
-// classify passes a class that is safe to use to onProvisional before it starts
-// the filtering test, which takes behaviourTimeout behind most routers.
-func (d *Discoverer) classify(ctx context.Context, onProvisional func(nat.Class)) (nat.Class, error) {
-	class, bindings, err := d.classifyMapping(ctx)
+// classify calls onProvisional when the class is probably not symmetric, so that
+// an offer need not wait for a second server or for the filtering test.
+func (d *Discoverer) classify(ctx context.Context, onProvisional func()) (nat.Class, error) {
+	class, bindings, err := d.classifyMapping(ctx, onProvisional)
 	if err != nil || class == nat.Symmetric {
 		return class, err
 	}
-	onProvisional(class)
+	onProvisional()
 	if index := slices.IndexFunc(bindings, hasAlternate); index >= 0 && d.acceptsOtherPorts(ctx, bindings[index].server) {
 		return nat.Open, nil
 	}
@@ -53,7 +53,7 @@ func hasAlternate(b binding) bool {
 }
 
 // classifyMapping compares what two destinations observe of one socket.
-func (d *Discoverer) classifyMapping(ctx context.Context) (nat.Class, []binding, error) {
+func (d *Discoverer) classifyMapping(ctx context.Context, onProvisional func()) (nat.Class, []binding, error) {
 	socket, err := d.OpenSocket()
 	if err != nil {
 		return nat.Unknown, nil, err
@@ -63,6 +63,9 @@ func (d *Discoverer) classifyMapping(ctx context.Context) (nat.Class, []binding,
 	defer cancel()
 	bindings := d.queryServers(queryContext, socket, preferredServerCount, func(bindings []binding) bool {
 		_, isComparable := compareMappings(bindings)
+		if len(bindings) == 1 && isPortPreserved(socket, bindings[0]) {
+			onProvisional()
+		}
 		// The second server gets the time of one retransmission if the first can
 		// stand in for it, and so does not delay the result when it is blocked.
 		if len(bindings) == 1 && (hasAlternate(bindings[0]) || !d.isTranslated(socket, bindings[0])) {
@@ -85,11 +88,15 @@ func (d *Discoverer) classifyMapping(ctx context.Context) (nat.Class, []binding,
 	switch {
 	case isComparable:
 		return class, bindings, nil
-	case first.mapped.Port() == socket.GetAddress().Port():
-		// A NAT that preserves the port gives every destination the same one.
+	case isPortPreserved(socket, first):
 		return nat.PortRestricted, bindings, nil
 	}
 	return nat.Unknown, nil, ErrInconclusive
+}
+
+// isPortPreserved suggests that every destination gets the same mapping.
+func isPortPreserved(socket *stunsocket.Socket, b binding) bool {
+	return b.mapped.Port() == socket.GetAddress().Port()
 }
 
 // compareMappings needs bindings from two servers of one address family.

@@ -52,9 +52,9 @@ func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
 		isFirst = false
 	}
 	nat.RepeatMeasurement(ctx, retest, func() error {
-		class, err := d.classify(ctx, func(provisional nat.Class) {
-			if d.GetClass() != nat.Open { // Open is what the pending test may confirm.
-				publishClass(provisional)
+		class, err := d.classify(ctx, func() {
+			if d.GetClass() == nat.Unknown { // A retest keeps the old class until it ends.
+				publishClass(nat.PortRestricted)
 			}
 		})
 		if ctx.Err() == nil {

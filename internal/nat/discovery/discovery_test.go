@@ -1,0 +1,117 @@
+package discovery_test
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/nattest"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+)
+
+// The tests run in virtual time, so durations are exact.
+
+func listSilentServers() []string { return []string{"198.19.0.1:3478", "198.19.0.2:3478"} }
+
+func newDiscoverer(host stunsocket.Network, stateDirectory string, servers ...[]string) *discovery.Discoverer {
+	return discovery.New(discovery.Config{
+		Network: host, StateDirectory: stateDirectory, GetServers: func() []string { return slices.Concat(servers...) },
+	})
+}
+
+func checkGather(t *testing.T, discoverer *discovery.Discoverer, hasMapping bool, expectedDuration time.Duration) {
+	t.Helper()
+	socket, err := discoverer.OpenSocket()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	start := time.Now()
+	addresses := discoverer.Gather(t.Context(), socket)
+	if time.Since(start) != expectedDuration || addresses.Mapped.IsValid() != hasMapping || addresses.IsTranslated != hasMapping || len(addresses.Local) != 1 {
+		t.Errorf("gathered %+v in %v, expected mapping %v in %v", addresses, time.Since(start), hasMapping, expectedDuration)
+	}
+}
+
+func TestGatherFailsOverAndRemembersAcrossRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet, stateDirectory := nattest.New(t), t.TempDir()
+		host, working := internet.AddHost(nat.PortRestricted), internet.AddProbe(false).ListSTUNServers()
+		internet.Start()
+		discoverer := newDiscoverer(host, stateDirectory, []string{"unknown.invalid:3478"}, listSilentServers(), working)
+		checkGather(t, discoverer, true, 500*time.Millisecond+nattest.RoundTrip)
+		checkGather(t, discoverer, true, nattest.RoundTrip)
+		checkGather(t, newDiscoverer(host, stateDirectory, listSilentServers(), working), true, nattest.RoundTrip)
+
+		// A remembered server that the directory no longer lists is not used.
+		blocked := newDiscoverer(host, stateDirectory, listSilentServers())
+		checkGather(t, blocked, false, 2*time.Second)
+		checkGather(t, blocked, false, 600*time.Millisecond)
+	})
+}
+
+func TestClassify(t *testing.T) {
+	for _, class := range []nat.Class{nat.Open, nat.PortRestricted, nat.Symmetric} {
+		synctest.Test(t, func(t *testing.T) {
+			internet := nattest.New(t)
+			host, withAlternate := internet.AddHost(class), internet.AddProbe(true).ListSTUNServers()
+			plain := slices.Concat(internet.AddProbe(false).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
+			internet.Start()
+			for _, each := range []struct {
+				servers     []string
+				expected    nat.Class
+				expectedErr error
+			}{
+				{withAlternate, class, nil},
+				{slices.Concat(listSilentServers(), withAlternate), class, nil},
+				{plain, max(class, nat.PortRestricted), nil},
+				{[]string{plain[0], plain[0]}, nat.Unknown, discovery.ErrInconclusive},
+				{listSilentServers(), nat.Unknown, discovery.ErrNoResponse},
+				{nil, nat.Unknown, discovery.ErrNoResponse},
+			} {
+				if actual, err := newDiscoverer(host, "", each.servers).Classify(t.Context()); actual != each.expected || !errors.Is(err, each.expectedErr) {
+					t.Errorf("%v with %v: class is %v with error %v, expected %v", class, each.servers, actual, err, each.expected)
+				}
+			}
+		})
+	}
+}
+
+func TestClassIsReadyWithTheFirstMapping(t *testing.T) {
+	for _, class := range []nat.Class{nat.PortRestricted, nat.Symmetric} {
+		synctest.Test(t, func(t *testing.T) {
+			internet := nattest.New(t)
+			discoverer := newDiscoverer(internet.AddHost(class), "", internet.AddProbe(true).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
+			internet.Start()
+			start := time.Now()
+			go discoverer.Run(t.Context(), discovery.Callbacks{})
+			checkGather(t, discoverer, true, nattest.RoundTrip)
+			if actual := discoverer.WaitForClass(t.Context()); actual != class || time.Since(start) != nattest.RoundTrip {
+				t.Errorf("class is %v after %v, expected %v after one round trip", actual, time.Since(start), class)
+			}
+		})
+	}
+}
+
+func TestRunRetriesAfterFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet := nattest.New(t)
+		discoverer := newDiscoverer(internet.AddHost(nat.Open), "", internet.AddProbe(true).ListSTUNServers())
+		start := time.Now()
+		internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return time.Since(start) > time.Minute })
+		internet.Start()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var classes []nat.Class
+		discoverer.Run(ctx, discovery.Callbacks{OnClass: func(class nat.Class) { classes = append(classes, class) }})
+		if expected := []nat.Class{nat.Unknown, nat.PortRestricted, nat.Open}; !slices.Equal(classes, expected) {
+			t.Errorf("classes are %v, expected %v", classes, expected)
+		}
+	})
+}
