@@ -41,9 +41,10 @@ func dialAsVisitor(ctx context.Context, network, address string) (net.Conn, erro
 // testSite is a generated deployment whose brokers report what they receive.
 type testSite struct {
 	*deployment.Deployment
-	settings Config
-	brokers  []*http.Server
-	client   *http.Client
+	settings    Config
+	brokers     []*http.Server
+	client      *http.Client
+	isHTTP1Only bool
 }
 
 func newTestSite(t *testing.T) *testSite {
@@ -70,7 +71,7 @@ func newTestSite(t *testing.T) *testSite {
 	}
 	roots, err := httpserver.NewRootPool(generated.GetLink().Bootstrap.WebRoot)
 	requireNoError(t, err)
-	site.client = &http.Client{Transport: &http.Transport{DialContext: dialAsVisitor, TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	site.client = &http.Client{Transport: &http.Transport{DialContext: dialAsVisitor, TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true, ForceAttemptHTTP2: true}}
 	return site
 }
 
@@ -101,6 +102,9 @@ func (s *testSite) sendRequest(t *testing.T, method, host, path, body string) (s
 	response, err := s.client.Do(request)
 	requireNoError(t, err)
 	defer response.Body.Close()
+	if response.ProtoAtLeast(2, 0) == s.isHTTP1Only {
+		t.Errorf("got %s with isHTTP1Only %v", response.Proto, s.isHTTP1Only)
+	}
 	content, err := io.ReadAll(response.Body)
 	requireNoError(t, err)
 	return response.StatusCode, response.Header, string(content)

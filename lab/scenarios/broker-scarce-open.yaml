@@ -11,8 +11,8 @@ windows:
   - {name: arrival, from: 20s, to: 40s}
   - {name: steady, from: 55s, to: 100s}
 expect:
-  arrival.served_share.port_restricted: {min: 0.999}
+  arrival.served_share.port-restricted: {min: 0.999}
   arrival.served_share.open: {min: 0.999}
   arrival.served_share.symmetric: {min: 0.15, max: 0.5}
-  steady.resume_time_port_restricted.p99_ms: {max: 2500}
+  steady.resume_time_port-restricted.p99_ms: {max: 2500}
   steady.refusal_latency.p99_ms: {max: 50}

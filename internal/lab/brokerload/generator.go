@@ -77,8 +77,15 @@ type generator struct {
 	// pendingOffers lists, for each offer in flight, the relays of this
 	// generator that were handed it.
 	pendingOffers map[signaling.OfferID][]*match
-	inFlightCount int
 	records
+}
+
+func newGenerator(ctx context.Context, scenario *Scenario, options GeneratorOptions) *generator {
+	return &generator{
+		ctx: ctx, scenario: scenario, options: options, startTime: time.Now().Add(time.Until(options.StartTime)),
+		random: newPopulation(scenario.Seed, options.ShardIndex), records: records{result: newResult()},
+		relays: map[*relay]struct{}{}, sessions: map[*session]struct{}{}, pendingOffers: map[signaling.OfferID][]*match{},
+	}
 }
 
 // RunGenerator sends one shard of the load from options.StartTime until the end
@@ -89,12 +96,7 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	g := &generator{
-		ctx: loadContext, scenario: scenario, options: options, startTime: time.Now().Add(time.Until(options.StartTime)),
-		random: newPopulation(scenario.Seed, options.ShardIndex),
-		relays: map[*relay]struct{}{}, sessions: map[*session]struct{}{}, pendingOffers: map[signaling.OfferID][]*match{},
-	}
-	g.result = newResult()
+	g := newGenerator(loadContext, scenario, options)
 	closeSenders, err := g.connectToDeployment()
 	if err != nil {
 		return nil, err
@@ -168,7 +170,7 @@ func (g *generator) hasSessions() bool {
 func (g *generator) hasOffersInFlight() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.inFlightCount > 0
+	return len(g.pendingOffers) > 0
 }
 
 // getShare returns this shard's part of total.
@@ -180,39 +182,34 @@ func (g *generator) getTime() time.Duration { return time.Since(g.startTime) }
 
 func (g *generator) sleepUntil(offset time.Duration) bool { return sleep(g.ctx, offset-g.getTime()) }
 
-// runAfter calls action after delay, unless the scenario has ended by then.
-func (g *generator) runAfter(delay time.Duration, action func()) *time.Timer {
+// runLockedAfter calls action with g.mutex held, unless the scenario ends before delay.
+func (g *generator) runLockedAfter(delay time.Duration, action func()) *time.Timer {
 	if g.getTime()+delay >= g.scenario.Duration {
 		return nil
 	}
 	return time.AfterFunc(delay, func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
 		if g.ctx.Err() == nil {
 			action()
 		}
 	})
 }
 
-// runLockedAfter is runAfter for an action that needs g.mutex.
-func (g *generator) runLockedAfter(delay time.Duration, action func()) *time.Timer {
-	return g.runAfter(delay, func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		action()
-	})
-}
-
-// runEvenly calls action count times, evenly spaced over duration from start. It
-// is open-loop: action must not wait for a broker, and a late call is not skipped.
+// runEvenly calls action count times with g.mutex held, evenly spaced over
+// duration from start. It is open-loop: all calls that are due share one turn at
+// the mutex, so a busy generator does not slow the arrivals down.
 func (g *generator) runEvenly(start, duration time.Duration, count int, action func(index int)) {
-	for index := range count {
-		dueTime := start + time.Duration(float64(duration)*float64(index)/float64(count))
-		if !g.sleepUntil(dueTime) {
-			return
-		}
+	getDueTime := func(index int) time.Duration {
+		return start + time.Duration(float64(duration)*float64(index)/float64(count))
+	}
+	for index := 0; index < count && g.sleepUntil(getDueTime(index)); {
 		g.mutex.Lock()
-		g.lags = append(g.lags, timedSample{dueTime, g.getTime() - dueTime})
+		for now := g.getTime(); index < count && getDueTime(index) <= now; index++ {
+			g.lags = append(g.lags, timedSample{getDueTime(index), now - getDueTime(index)})
+			action(index)
+		}
 		g.mutex.Unlock()
-		action(index)
 	}
 }
 
@@ -230,20 +227,13 @@ func (g *generator) runEvent(event Event) {
 }
 
 func (g *generator) sendBenchmarkOffers(event Event) {
-	var inFlightCount atomic.Int64
 	g.runEvenly(event.At, event.Duration, g.getShare(int(float64(event.Rate)*event.Duration.Seconds())), func(int) {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if inFlightCount.Load() >= int64(g.getShare(event.MaxInFlight)) {
+		if len(g.pendingOffers) >= g.getShare(event.MaxInFlight) {
 			g.unsentTimes = append(g.unsentTimes, g.getTime())
 			return
 		}
-		inFlightCount.Add(1)
 		s := g.newSession(true)
-		go func() {
-			defer inFlightCount.Add(-1)
-			g.sendOffer(s, signaling.Offer{Class: s.class})
-		}()
+		g.startOffer(s, signaling.Offer{ID: signaling.NewOfferID(), Class: s.class}, func(time.Duration) {})
 	})
 }
 
@@ -272,10 +262,8 @@ func (g *generator) loseSite(event Event) {
 	g.mutex.Unlock()
 
 	go g.runEvenly(event.At, event.Duration, len(abandoned), func(index int) {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
 		if lost := abandoned[index]; lost.session != nil {
-			go g.handleMatchLoss(lost.session, lost)
+			g.handleMatchLoss(lost.session, lost)
 			g.runLockedAfter(setupTimeout, func() { g.releaseSlot(lost) })
 		}
 	})

@@ -2,6 +2,7 @@ package brokerload
 
 import (
 	"cmp"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -40,6 +41,15 @@ type offerRecord struct {
 	kind              signaling.Kind
 	class             nat.Class
 	isFlood, isHedged bool
+}
+
+// describeClient says enough of an offer that may break a promise to find the cause.
+func (o offerRecord) describeClient() string {
+	if o.outcome == history.Refused && o.handOutTime == 0 {
+		return "a client"
+	}
+	return fmt.Sprintf("a %s client (%s; sent at %.3f s, handed out at %.3f s, ended at %.3f s, refusal %s)",
+		o.class, o.kind, o.start.Seconds(), o.handOutTime.Seconds(), o.end.Seconds(), o.refusal.Reason)
 }
 
 // waitRecord runs from a client's first asking until it holds a live relay's
@@ -114,10 +124,10 @@ func (g *generator) summarizeRecords() *Result {
 	violations := g.buildHistory().Check()
 	result.Violations = violations[:min(len(violations), maxViolations)]
 	for _, violation := range violations {
-		result.Totals["violations."+string(violation.Promise)]++
+		result.Totals["violations."+string(violation.Promise)+".count"]++
 	}
 	for key, count := range map[string]int{
-		"wrong_answers": g.counts.wrongAnswers, "cancelled_winners": g.counts.cancelledWinners, "dead_answers": g.counts.deadAnswers,
+		"violations.count": len(violations), "wrong_answers": g.counts.wrongAnswers, "cancelled_winners": g.counts.cancelledWinners, "dead_answers": g.counts.deadAnswers,
 		"setup_timeouts": g.counts.setupTimeouts, "hand_outs": len(g.matches), "polls": g.counts.polls,
 		"polls_refused": g.counts.refusedPolls, "polls_failed": g.counts.failedPolls, "polls_delayed": g.counts.delayedPolls,
 	} {
@@ -217,7 +227,7 @@ func (g *generator) buildHistory() *history.History {
 		// A match breaks no promise about offers, and there may be millions.
 		if offer.outcome != history.Matched {
 			record.Offers = append(record.Offers, history.Offer{
-				ID: offer.id.String(), Client: "a simulated client", Start: getTime(offer.start), End: getTime(offer.end),
+				ID: offer.id.String(), Client: offer.describeClient(), Start: getTime(offer.start), End: getTime(offer.end),
 				Outcome: offer.outcome, RetryAfter: offer.refusal.RetryAfter, Answered: getTime(offer.handOutTime),
 			})
 		}

@@ -66,10 +66,8 @@ type match struct {
 	hasSlot, isCancelled bool
 }
 
-// startRelay starts one relay of the population, or of a flood.
+// startRelay starts one relay of the population, or of a flood. The caller holds g.mutex.
 func (g *generator) startRelay(isFlood bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	settings := g.scenario.Relays
 	r := &relay{index: g.relayCount, address: g.random.drawRelayAddress(), class: g.random.drawClass(settings.ClassMix), answerDelay: settings.AnswerDelay, isFlood: isFlood}
 	g.relayCount++
@@ -94,7 +92,7 @@ func (g *generator) startRelay(isFlood bool) {
 	g.relays[r] = struct{}{}
 	if settings.HalfLife > 0 && !isFlood {
 		isSilent := g.random.drawBool(settings.SilentShare)
-		g.runAfter(g.random.drawLifetime(time.Duration(float64(settings.HalfLife)/math.Ln2)), func() {
+		g.runLockedAfter(g.random.drawLifetime(time.Duration(float64(settings.HalfLife)/math.Ln2)), func() {
 			if g.removeRelay(r, isSilent) {
 				g.startRelay(false)
 			}
@@ -103,10 +101,9 @@ func (g *generator) startRelay(isFlood bool) {
 	go g.runRelay(r)
 }
 
-// removeRelay reports whether the relay was alive. A silent relay's poll stays held.
+// removeRelay reports whether the relay was alive. A silent relay's poll stays
+// held. The caller holds g.mutex.
 func (g *generator) removeRelay(r *relay, isSilent bool) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	if r.isDead {
 		return false
 	}
@@ -119,7 +116,7 @@ func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 	}
 	for _, lost := range slices.Clone(r.matches) {
 		if owner := lost.session; owner != nil {
-			g.runAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost) })
+			g.runLockedAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost) })
 		}
 		g.releaseSlot(lost)
 	}
@@ -144,7 +141,7 @@ func (g *generator) releaseCancelledSlots(r *relay, cancelled []signaling.MatchI
 			held.isCancelled = true
 			if owner := held.session; owner != nil {
 				g.counts.cancelledWinners++
-				g.runAfter(0, func() { g.handleMatchLoss(owner, held) })
+				g.runLockedAfter(0, func() { g.handleMatchLoss(owner, held) })
 			}
 			g.releaseSlot(held)
 		}

@@ -127,7 +127,9 @@ func (r *Result) computeFigures(scenario *Scenario) map[string]float64 {
 		}
 		addRatio("broker_cpu_us_per_match", "broker_cores", "matches_per_s", 1e6)
 		addRatio("broker_kib_per_held_poll", "broker_rss_growth_mib", "held_polls", 1024)
-		addRatio("flood_match_share", "flood_matches_per_s", "matches_per_s", 1)
+		if scenario.hasAction(ActionRelayFlood) {
+			addRatio("flood_match_share", "flood_matches_per_s", "matches_per_s", 1)
+		}
 		for key := range r.Totals {
 			if class, isArrival := strings.CutPrefix(key, prefix+"arrivals."); isArrival {
 				addRatio("served_share."+class, "served."+class, "arrivals."+class, 1)

@@ -95,9 +95,6 @@ func ReportResults(scenarioPath string, resultPaths []string) (*report.Report, e
 // fillReport adds the figures, with prefix before their names, and the
 // violations. A wrong answer is a failure whatever the scenario expects.
 func (r *Result) fillReport(scenario *Scenario, prefix string, output *report.Report) {
-	for _, promise := range []string{"P4", "P5", "P6", "P7"} {
-		output.Add(prefix+"violations."+promise, 0)
-	}
 	figures := r.computeFigures(scenario)
 	for _, name := range slices.Sorted(maps.Keys(figures)) {
 		output.Set(prefix+name, figures[name])
@@ -123,6 +120,8 @@ func compareBrokers(ctx context.Context, scenario *Scenario, scenarioText []byte
 			if system == "snowflake" {
 				// It makes none of Pathfrost's promises.
 				result.Violations = nil
+			} else {
+				output.Add("violations.count", result.Totals["violations.count"])
 			}
 			prefix := fmt.Sprintf("%s.%d.", system, runIndex+1)
 			result.fillReport(scenario, prefix, output)

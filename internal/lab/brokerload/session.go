@@ -77,10 +77,8 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	return s
 }
 
-// startSession starts a client that retries until it is served.
+// startSession starts a client that retries until it is served. The caller holds g.mutex.
 func (g *generator) startSession() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	s := g.newSession(false)
 	g.startWait(s)
 	g.requestMatch(s)
@@ -97,9 +95,9 @@ func (g *generator) requestMatch(s *session) {
 	if s.retryTimer != nil {
 		s.retryTimer.Stop()
 	}
-	offer := signaling.Offer{Class: s.class}
+	offer := signaling.Offer{ID: signaling.NewOfferID(), Class: s.class}
 	switch {
-	case s.isEnded || s.isSending:
+	case s.isEnded || s.isSending || g.getTime() >= g.scenario.Duration:
 		return
 	case len(s.paths) == 0 && s.isEstablished:
 		offer.Kind = signaling.KindResume
@@ -112,38 +110,36 @@ func (g *generator) requestMatch(s *session) {
 		offer.AvoidDomains = append(offer.AvoidDomains, *s.lostDomain)
 	}
 	s.isSending = true
-	go func() {
-		retryDelay := g.sendOffer(s, offer)
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
+	g.startOffer(s, offer, func(retryDelay time.Duration) {
 		s.isSending = false
 		// A spare's hint does not delay a session that has since lost its path.
-		if offer.Kind == signaling.KindSpare && len(s.paths) == 0 {
-			retryDelay = 0
+		if retryDelay == 0 || offer.Kind == signaling.KindSpare && len(s.paths) == 0 {
+			g.requestMatch(s)
+		} else {
+			s.retryTimer = g.runLockedAfter(retryDelay, func() { g.requestMatch(s) })
 		}
-		s.retryTimer = g.runLockedAfter(retryDelay, func() { g.requestMatch(s) })
+	})
+}
+
+// startOffer sends offer in the background and passes the delay before the
+// session's next offer to onResult. The caller and onResult hold g.mutex.
+func (g *generator) startOffer(s *session, offer signaling.Offer, onResult func(retryDelay time.Duration)) {
+	record := offerRecord{id: offer.ID, start: g.getTime(), kind: offer.Kind, class: s.class}
+	g.pendingOffers[offer.ID] = nil
+	go func() {
+		offer.Descriptor = annotation{offerID: offer.ID, nanoseconds: time.Now().UnixNano(), holdTime: s.holdTime, isDetached: s.isDetached}.makeDescriptor(s.address)
+		answer, err := s.protocol.SendOffer(g.ctx, offer)
+		record.end = g.getTime()
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		onResult(g.finishOffer(s, record, answer, err))
 	}()
 }
 
-// sendOffer records one offer, applies its result to the session, and returns the
-// delay before the session's next offer.
-func (g *generator) sendOffer(s *session, offer signaling.Offer) time.Duration {
-	offer.ID = signaling.NewOfferID()
-	offer.Descriptor = annotation{offerID: offer.ID, nanoseconds: time.Now().UnixNano(), holdTime: s.holdTime, isDetached: s.isDetached}.makeDescriptor(s.address)
-	record := offerRecord{id: offer.ID, start: g.getTime(), kind: offer.Kind, class: s.class}
-	g.mutex.Lock()
-	g.pendingOffers[offer.ID] = nil
-	g.inFlightCount++
-	g.mutex.Unlock()
-
-	answer, err := s.protocol.SendOffer(g.ctx, offer)
-	record.end = g.getTime()
-
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	handOuts := g.pendingOffers[offer.ID]
-	delete(g.pendingOffers, offer.ID)
-	g.inFlightCount--
+// finishOffer records an offer and applies its result to the session.
+func (g *generator) finishOffer(s *session, record offerRecord, answer signaling.Answer, err error) (retryDelay time.Duration) {
+	handOuts := g.pendingOffers[record.id]
+	delete(g.pendingOffers, record.id)
 	defer func() { g.offers = append(g.offers, record) }()
 	// P7 covers an offer from the moment that a prompt, live relay has it.
 	if index := slices.IndexFunc(handOuts, func(m *match) bool { return !m.relay.isDead && m.relay.answerDelay < slowAnswerDelay }); index >= 0 {
@@ -164,7 +160,7 @@ func (g *generator) sendOffer(s *session, offer signaling.Offer) time.Duration {
 		record.outcome = history.Failed
 		g.lastOfferError = err
 	}
-	return rand.N(maxErrorBackoff)
+	return 1 + rand.N(maxErrorBackoff)
 }
 
 func (g *generator) handleAnswer(s *session, answer signaling.Answer, handOuts []*match, record *offerRecord) (retryDelay time.Duration) {
@@ -242,13 +238,12 @@ func (g *generator) scheduleSessionEnd(s *session, delay time.Duration) {
 			g.releaseSlot(path.match)
 		}
 		s.paths = nil
-		go g.startSession()
+		g.startSession()
 	})
 }
 
+// handleMatchLoss is the session noticing that a match is gone. The caller holds g.mutex.
 func (g *generator) handleMatchLoss(s *session, lost *match) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	index := slices.IndexFunc(s.paths, func(path sessionPath) bool { return path.match == lost })
 	if index < 0 {
 		return

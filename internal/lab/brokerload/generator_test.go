@@ -1,0 +1,100 @@
+package brokerload
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// faultyBroker answers a relay's first poll with offers, and each offer with reply.
+type faultyBroker struct {
+	snowflakeClient
+	pollDelay  time.Duration
+	offerCount int
+	hasReplied atomic.Bool
+	reply      func(offer signaling.Offer) (signaling.Answer, error)
+}
+
+func (b *faultyBroker) Poll(ctx context.Context, _ signaling.Poll) (result signaling.PollResult, _ error) {
+	if b.hasReplied.Swap(true) {
+		<-ctx.Done()
+		return result, ctx.Err()
+	}
+	time.Sleep(b.pollDelay)
+	for index := range b.offerCount {
+		descriptor := annotation{nanoseconds: time.Now().UnixNano()}.makeDescriptor(makeAddress(firstClientPrefix, 1))
+		result.Offers = append(result.Offers, signaling.RelayOffer{Offer: signaling.OfferID{1}, Match: signaling.MatchID{byte(index)}, Descriptor: descriptor})
+	}
+	return result, nil
+}
+
+func (b *faultyBroker) PostAnswers(context.Context, []signaling.RelayAnswer, []signaling.Outcome) ([]signaling.MatchID, error) {
+	return nil, nil
+}
+
+func (b *faultyBroker) SendOffer(_ context.Context, offer signaling.Offer) (signaling.Answer, error) {
+	return b.reply(offer)
+}
+
+func refuseAfter(delay, hint time.Duration) func(signaling.Offer) (signaling.Answer, error) {
+	return func(signaling.Offer) (signaling.Answer, error) {
+		time.Sleep(delay)
+		return signaling.Answer{}, &signaling.RefusedError{Reason: signaling.ReasonNoRelay, RetryAfter: hint}
+	}
+}
+
+// Each check must be able to fail: a broker that breaks one promise is reported.
+func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		broker *faultyBroker
+		events []Event
+		figure string
+	}{
+		"none":           {&faultyBroker{offerCount: 4, pollDelay: 29 * time.Second, reply: refuseAfter(0, time.Second)}, nil, ""},
+		"too many":       {&faultyBroker{offerCount: 5, reply: refuseAfter(0, time.Second)}, nil, "violations.P4.count"},
+		"stale poll":     {&faultyBroker{offerCount: 1, pollDelay: 31 * time.Second, reply: refuseAfter(0, time.Second)}, nil, "violations.P5.count"},
+		"no hint":        {&faultyBroker{reply: refuseAfter(0, 0)}, nil, "violations.P6.count"},
+		"slow refusal":   {&faultyBroker{reply: refuseAfter(11*time.Second, time.Second)}, nil, "violations.P6.count"},
+		"lost match":     {&faultyBroker{offerCount: 1, pollDelay: time.Second, reply: refuseAfter(2*time.Second, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
+		"foreign answer": {&faultyBroker{reply: func(signaling.Offer) (signaling.Answer, error) { return signaling.Answer{}, nil }}, nil, "wrong_answers"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				g := newGenerator(ctx, &Scenario{Duration: time.Minute, Relays: Relays{Capacity: 4}, Events: testCase.events}, GeneratorOptions{StartTime: time.Now().Add(-time.Millisecond)})
+				r := &relay{protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1)}
+				r.ctx, r.disconnect = context.WithCancel(ctx)
+				g.mutex.Lock()
+				g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(time.Duration) {})
+				g.mutex.Unlock()
+				go g.runRelay(r)
+				time.Sleep(time.Minute)
+				g.mutex.Lock()
+				totals := g.summarizeRecords().Totals
+				g.mutex.Unlock()
+				if count := totals["violations.count"] + totals["wrong_answers"]; count != totals[testCase.figure] || (count == 0) != (testCase.figure == "") {
+					t.Errorf("expected only %q, got %v", testCase.figure, totals)
+				}
+			})
+		})
+	}
+}
+
+func TestMergedHistogramQuantilesAreWithinOnePercent(t *testing.T) {
+	parts := []*Result{newResult(), newResult()}
+	for value := 1; value <= 1000; value++ {
+		parts[value%2].getHistogram("latency").addSample(time.Duration(value) * time.Millisecond)
+	}
+	figures := MergeResults(parts...).computeFigures(&Scenario{})
+	for name, expected := range map[string]float64{"latency.count": 1000, "latency.p50_ms": 500, "latency.p99_ms": 990, "latency.max_ms": 1000} {
+		if figures[name] < expected || figures[name] > expected*bucketRatio {
+			t.Errorf("%s: got %v, expected %v", name, figures[name], expected)
+		}
+	}
+}
