@@ -14,6 +14,7 @@ import (
 // faultyBroker answers a relay's first poll with offers, and each offer with reply.
 type faultyBroker struct {
 	snowflakeClient
+	snowflakeRelay
 	pollDelay  time.Duration
 	offerCount int
 	hasReplied atomic.Bool

@@ -30,6 +30,7 @@ const (
 
 // relayProtocol is signaling.Relay, or its counterpart for Snowflake's broker.
 type relayProtocol interface {
+	Register(ctx context.Context) error
 	Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error)
 	PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) ([]signaling.MatchID, error)
 }
@@ -176,19 +177,21 @@ func (g *generator) runRelay(r *relay) {
 
 // sendPoll returns the answers to the offers that the poll brought.
 func (g *generator) sendPoll(ctx context.Context, r *relay, poll signaling.Poll) []signaling.RelayAnswer {
+	// Registration comes first, so that the time it takes is not part of the poll's age.
+	err := r.protocol.Register(ctx)
 	sendTime := time.Now()
 	deliveryTime := sendTime
-	if len(poll.Answers) == 0 && poll.FreeSlots > 0 && rand.Float64() < g.scenario.Relays.DelayedPollShare {
-		// Registration must not be delayed too, so that the age below is the poll's.
-		if registrar, ok := r.protocol.(*signaling.Relay); ok && registrar.Register(ctx) == nil {
+	var result signaling.PollResult
+	if err == nil {
+		if len(poll.Answers) == 0 && poll.FreeSlots > 0 && rand.Float64() < g.scenario.Relays.DelayedPollShare {
 			ctx, deliveryTime = context.WithValue(ctx, deliveryDelayKey{}, staleDeliveryDelay), sendTime.Add(staleDeliveryDelay)
 		}
+		g.heldPollCount.Add(1)
+		result, err = r.protocol.Poll(ctx, poll)
+		g.heldPollCount.Add(-1)
 	}
-	g.heldPollCount.Add(1)
-	result, err := r.protocol.Poll(ctx, poll)
-	g.heldPollCount.Add(-1)
 	receiveTime := time.Now()
-	offers := result.Offers
+	offers := slices.Concat(result.Offers, result.Discarded)
 	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
 
 	g.mutex.Lock()

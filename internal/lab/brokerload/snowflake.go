@@ -84,6 +84,8 @@ func (snowflakeClient) ReportOutcome(signaling.Answer, signaling.Result) {}
 
 type snowflakeRelay struct{ transport *simulatedTransport }
 
+func (*snowflakeRelay) Register(context.Context) error { return nil }
+
 func (r *snowflakeRelay) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error) {
 	if _, err := r.PostAnswers(ctx, poll.Answers, nil); err != nil {
 		return signaling.PollResult{}, err
