@@ -168,6 +168,8 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 	answer, err := d.signaling.SendOffer(ctx, offer)
 	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused {
 		logger.Debug("offer_refused", "reason", refusal.Reason.String(), "retry_after_ms", refusal.RetryAfter.Milliseconds())
+	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		logger.Debug("offer_cancelled")
 	} else if err != nil {
 		logger.Debug("offer_failed", "stage", getSignalingStage(err))
 	} else {

@@ -17,8 +17,9 @@ const (
 	// immediateRetryCount failed matches are retried without delay. If a censor
 	// blocks 70% of relays, one reconnection in 300 needs more.
 	immediateRetryCount = 16
-	// minSpareRefusalDelay and maxSpareDelay bound the wait for a refused spare.
-	minSpareRefusalDelay, maxSpareDelay = time.Second, 30 * time.Second
+	// minSpareRefusalDelay and maxSpareDelay bound the wait after a refused spare. At
+	// the limit, 80,000 sessions send about 500 such offers a second.
+	minSpareRefusalDelay, maxSpareDelay = 2 * time.Second, 3 * time.Minute
 
 	// blockedUDPThreshold matches without any UDP reply mean that UDP is blocked.
 	// If only STUN was blocked before, its silence is no evidence and more are needed.
@@ -130,7 +131,7 @@ type spareBackoff struct {
 func (b *spareBackoff) recordFailure(now time.Time, failure *rendezvous.Failure) {
 	delay := getExponentialDelay(minRetryDelay, maxSpareDelay, b.failureCount)
 	if hint := failure.GetRetryAfter(); hint > 0 {
-		delay = max(delay, hint, minSpareRefusalDelay)
+		delay = max(hint, getExponentialDelay(minSpareRefusalDelay, maxSpareDelay, b.failureCount))
 	}
 	// Requests that were sent together and fail together count once.
 	if now.After(b.retryTime) {

@@ -162,7 +162,9 @@ func (t *tunnel) refreshStats(now time.Time) {
 func (t *tunnel) recordSuccess(m *match, now time.Time) {
 	m.isConnected, t.hasConnected = true, true
 	m.grant.ReportSuccess()
-	t.spareBackoff.failureCount = 0
+	if m.kind == signaling.KindSpare {
+		t.spareBackoff.failureCount = 0
+	}
 	t.manager.backoff.recordSuccess(m.grant.HasMapping)
 	t.manager.setupDuration = now.Sub(m.answerTime)
 }
