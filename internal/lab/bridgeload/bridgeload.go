@@ -30,9 +30,11 @@ const (
 	warmupDuration = 3 * time.Second
 	// setupConcurrency is the number of sessions that connect at once.
 	setupConcurrency = 8
-	// One extra session sends a ping of pingSize bytes every pingInterval.
+	// One extra session sends a ping of pingSize bytes every pingInterval, under
+	// the same load but after the CPU measurement, which the pings would inflate.
+	pingDuration = 2 * time.Second
 	pingSize     = 64
-	pingInterval = 20 * time.Millisecond
+	pingInterval = 5 * time.Millisecond
 )
 
 // Options applies to every scenario.
@@ -126,11 +128,15 @@ func (g *generator) measureScenario(ctx context.Context, scenario Scenario) (Res
 
 	before, beforeErr := g.cluster.sampleUsage(ctx)
 	start, startBytes, hostMonitor := time.Now(), g.traffic.verifiedBytes.Load(), report.NewCPUMonitor()
-	roundTrips, pingErr := measureRoundTrips(pingStream, g.options.Duration)
+	select {
+	case <-time.After(g.options.Duration):
+	case <-ctx.Done():
+	}
 	seconds, byteCount := time.Since(start).Seconds(), float64(g.traffic.verifiedBytes.Load()-startBytes)
 	hostReport := report.New(scenario.Name, 0)
 	hostMonitor.Stop(hostReport)
 	after, afterErr := g.cluster.sampleUsage(ctx)
+	roundTrips, pingErr := measureRoundTrips(pingStream, pingDuration)
 	if err := errors.Join(beforeErr, pingErr, afterErr); err != nil {
 		return result, err
 	}
