@@ -213,6 +213,10 @@ func (m *Manager) reconcile() (interval time.Duration, isClosed bool) {
 		}
 		return isFinished
 	})
+	if len(m.tunnels) == 1 && m.tunnels[0].hasHealthyPath {
+		// An old path may have recovered, which ends an outage without a new match.
+		m.backoff.recordSuccess(!m.backoff.worksWithoutSTUN)
+	}
 	for _, t := range m.tunnels {
 		if t.reconcileMatches(now) {
 			interval = busyInterval

@@ -138,9 +138,13 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 		return
 	}
 	hedgeFactor := 1.0
-	if len(c.pending) > 1 || t.failureCount > 0 {
+	switch {
+	case t.ownerRefusalCount > 1:
+		// Several relays agree that the owner is gone, so more would only wait too.
+		hedgeFactor = 3
+	case len(c.pending) > 1 || t.failureCount > 0:
 		// Once a relay has stalled, a censor is more likely than a slow link.
-		hedgeFactor = 0.5
+		hedgeFactor = 0.75
 	}
 	for _, m := range c.pending {
 		// A spare that has no answer yet may still be refused.

@@ -199,7 +199,7 @@ func (t *tunnel) recordOwnerRefusal(now time.Time) {
 }
 
 func (t *tunnel) postponeOwnerRetry(now time.Time) {
-	t.ownerRetryTime = now.Add(getExponentialDelay(minRetryDelay, maxOwnerRetryDelay, t.failureCount))
+	t.ownerRetryTime = now.Add(clampToResumeWindow(getExponentialDelay(minRetryDelay, maxOwnerRetryDelay, t.failureCount), t.getResumeTimeLeft()))
 }
 
 // getResumeTimeLeft is positive while streams break unless a path is found in time.
