@@ -48,7 +48,9 @@ type engine struct {
 	duplicationMeter                           tokenBucket
 	activeAt, backlogAt, bulkAt, bulkStartedAt instant
 	sentInteractiveAt, interactiveAt           instant
-	isBulk, isInteractive                      bool
+	// interactiveStream is the stream that last set sentInteractiveAt.
+	interactiveStream     *streamState
+	isBulk, isInteractive bool
 
 	counters Counters
 	events   events
@@ -204,7 +206,7 @@ func (e *engine) getStats() Stats {
 		Bulk: e.isBulk, Interactive: e.isInteractive, Counters: e.counters,
 	}
 	if e.isBulk {
-		stats.BulkDuration = e.now - e.bulkStartedAt
+		stats.BulkDuration = max(e.bulkAt-e.bulkStartedAt, 0)
 	}
 	if !e.isConnected && e.err == nil {
 		stats.ResumeTimeLeft = max(e.getResumeDeadline()-e.now, 1)

@@ -48,7 +48,7 @@ const (
 	// queue has formed, so that it doubles in each round trip; sharedGain if
 	// interactive frames have to share the path; otherwise steadyGain.
 	growthGain = 3.0
-	steadyGain = 1.8
+	steadyGain = 1.5
 	sharedGain = 1.25
 	// capSlack covers scheduling delay on paths with a very short RTT.
 	capSlack = 10 * time.Millisecond
@@ -134,7 +134,7 @@ func (e *estimator) addSample(now instant, sample *record) {
 }
 
 func (e *estimator) hasQueue() bool {
-	return e.latestRTT > e.getMinRTT()*5/4+e.getAcknowledgementDelay()
+	return e.latestRTT > e.getMinRTT()*9/8+e.getAcknowledgementDelay()
 }
 
 // addGap records by how much an acknowledgement was later than expected.
@@ -165,7 +165,8 @@ func (e *estimator) getCap(isShared bool) int {
 
 // getPayloadSize returns the largest payload of one frame.
 func (e *estimator) getPayloadSize() int {
-	return min(max(int(e.getMaxRate()*frameDuration.Seconds()), minFrameSize), maxFrameSize-2*frameSlack)
+	packetCount := int(e.getMaxRate() * frameDuration.Seconds() / packetSize)
+	return min(max(packetCount, 1), maxFrameSize/packetSize)*packetSize - writeOverhead
 }
 
 func (e *estimator) getAcknowledgementDelay() time.Duration {

@@ -92,7 +92,12 @@ func (e *engine) updateConnection() {
 
 // getProbeInterval returns the silence on path after which it is probed.
 func (e *engine) getProbeInterval(path *pathState) time.Duration {
-	interval := min(max(activeProbeInterval, path.receivedAt-e.activeAt), idleProbeInterval)
+	limit := idleProbeInterval
+	if first := e.paths[0]; path != first && first.isHealthy() {
+		// One path is enough to show that an idle session is connected.
+		limit *= 2
+	}
+	interval := min(max(activeProbeInterval, path.receivedAt-e.activeAt), limit)
 	if path.receivedAt-path.dataReceivedAt < streamingProbeInterval {
 		interval = min(interval, max(streamingProbeInterval, 3*path.dataInterval))
 	}

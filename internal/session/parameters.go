@@ -41,6 +41,9 @@ const (
 	// maxLateMargin bounds how far earlier gaps on a lossy path can postpone
 	// reinjection, and therefore bounds the stall.
 	maxLateMargin = 450 * time.Millisecond
+	// overdueFactor times its expected delay passes before a frame is reinjected
+	// from a path that is slow but not silent. With 1, loss recovery alone caused 8% duplicates.
+	overdueFactor = 2
 	// A suspect path can start a rendezvous, which costs a relay slot, so its
 	// margin is larger than that for reinjection.
 	minSuspectMargin = 400 * time.Millisecond
@@ -70,8 +73,11 @@ const (
 
 // Scheduling. journal/session-scheduler.md has the measurements.
 const (
-	// minFrameSize is the frame size on a slow path: about one packet.
-	minFrameSize = 1100
+	// A write fills whole packets of its carrier. packetSize is the data in one
+	// SCTP packet. writeOverhead is the carrier's type byte, TLS's 22 bytes, a
+	// data frame's usual header and an acknowledgement.
+	packetSize    = 1160
+	writeOverhead = 1 + 22 + 16
 	// frameDuration sizes frames on faster paths. A TLS record is unreadable
 	// until it is complete, so a longer one would look like silence.
 	frameDuration = 20 * time.Millisecond
@@ -89,9 +95,10 @@ const (
 	interactiveBytes = 2400
 	// interactiveAllowance is how far interactive frames may exceed a path's cap.
 	interactiveAllowance = 16 << 10
-	// interactiveFrameCount consecutive interactive frames distinguish a
-	// conversation from a TLS handshake and a request.
+	// interactiveFrameCount consecutive interactive frames, each interactivePause
+	// after the last, distinguish a conversation from a handshake and a request.
 	interactiveFrameCount = 6
+	interactivePause      = 10 * time.Millisecond
 	// interactiveHold covers the pauses in a conversation.
 	interactiveHold = 30 * time.Second
 	// Duplication is limited to twice a chat of 20 messages a second.

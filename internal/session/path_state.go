@@ -96,7 +96,7 @@ func (p *pathState) isOverdue(now instant) bool {
 
 // estimateDelay returns the time until a frame sent now would be acknowledged.
 func (p *pathState) estimateDelay(now instant) time.Duration {
-	delay := p.estimateRTT(p.bytesInFlight + minFrameSize)
+	delay := p.estimateRTT(p.bytesInFlight + packetSize)
 	if p.records.count > 0 {
 		delay = max(delay, now-p.records.get(0).sentAt)
 	}

@@ -44,7 +44,9 @@ func (e *engine) getBestTier() pathTier {
 	return best
 }
 
-func (e *engine) hasInteractiveStream() bool { return e.now < e.sentInteractiveAt+interactiveHold }
+func (e *engine) hasInteractiveStream() bool {
+	return e.now < e.sentInteractiveAt+interactiveHold && !e.interactiveStream.isRemoved && e.interactiveStream.interactiveRun > 0
+}
 
 func (e *engine) getCap(path *pathState) int {
 	return path.getCap(e.reservedPath == nil && e.hasInteractiveStream())
@@ -105,8 +107,11 @@ func (e *engine) scheduleInteractive() {
 			e.sparseQueue.push(stream)
 			continue
 		}
-		if stream.interactiveRun++; stream.interactiveRun >= interactiveFrameCount && stream != e.control {
-			e.sentInteractiveAt, e.interactiveAt = e.now, e.now
+		if e.now >= stream.sendMeter.updatedAt+interactivePause {
+			stream.interactiveRun++
+		}
+		if stream.interactiveRun >= interactiveFrameCount && stream != e.control {
+			e.interactiveStream, e.sentInteractiveAt, e.interactiveAt = stream, e.now, e.now
 		}
 		if f := e.sendNewData(path, stream, interactiveBytes); !e.isMetered && stream != e.control {
 			e.duplicateFrame(path, f, stream)
@@ -225,12 +230,18 @@ func (e *engine) scheduleRace() bool {
 		target := e.findFastestPath(func(path *pathState) bool {
 			return candidate.pathMask&path.mask == 0 && e.isReinjectionTarget(path)
 		})
-		if target == nil || !e.wouldWinRace(source, newest, target) {
+		if target == nil {
+			continue
+		}
+		// A spare that has never carried data would start with the carrier's initial
+		// congestion window when it is needed. Copies of a steady flow open that window.
+		isWarmUp := target.sentPosition < provenBytes && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
+		if !isWarmUp && !e.wouldWinRace(source, newest, target) {
 			continue
 		}
 		source.records.get(source.racedCount).pathMask |= target.mask
 		source.racedCount++
-		if e.wouldWinRace(source, &candidate, target) {
+		if isWarmUp || e.wouldWinRace(source, &candidate, target) {
 			e.counters.ReinjectedBytes += candidate.length
 			e.sendCopy(target, candidate.frame, candidate.stream, candidate.pathMask)
 		}
@@ -247,7 +258,7 @@ func (e *engine) wouldWinRace(source *pathState, original *record, target *pathS
 	}
 	sourceDelay := original.sentAt + source.estimateRTT(original.bytesAhead+original.size) - source.getMinRTT()/2 - e.now
 	targetDelay := target.estimateDelay(e.now) - target.getMinRTT()/2
-	return sourceDelay > targetDelay*5/4+capSlack
+	return sourceDelay > targetDelay*5/4+target.getMinRTT()/2
 }
 
 func (p *pathState) sharesRelay(other *pathState) bool {

@@ -19,7 +19,8 @@ type Stats struct {
 	IdleDuration time.Duration
 	// Bulk is true while either endpoint has more data than the paths take, so
 	// that more capacity would raise throughput. A paced stream or a slow
-	// reader does not set it. BulkDuration is the time since it became true.
+	// reader does not set it. It holds for 1.5 s after the last report of a
+	// backlog. BulkDuration is the time from the first such report to the last.
 	Bulk         bool
 	BulkDuration time.Duration
 	// Interactive is true while a stream exchanges small messages. During a

@@ -72,7 +72,7 @@ func (e *engine) updateSender(stream *streamState) {
 		sendable = int(min(stream.writeOffset, stream.sendLimit) - stream.sentOffset)
 		buffered = int(stream.writeOffset - stream.acknowledged.prefix)
 		// If the peer's reader is the limit, more paths would not help.
-		if stream != e.control && stream.writeOffset+minWriteRoom < stream.sendLimit {
+		if stream != e.control && (stream.sendLimit == InitialWindow || stream.writeOffset+minWriteRoom < stream.sendLimit) {
 			backlog = sendable
 		}
 	}

@@ -23,7 +23,7 @@ func (e *engine) sendRecord(path *pathState, f frame, stream *streamState) {
 	size := e.sendFrame(path, &f, stream)
 	path.records.push(record{
 		frame: f, stream: stream, pathMask: path.mask, endPosition: path.sentPosition, size: size,
-		sentAt: e.now, overdueAt: e.now + expectedDelay + path.getLateMargin(),
+		sentAt: e.now, overdueAt: e.now + overdueFactor*(expectedDelay+path.getLateMargin()),
 		deliveredBytes: path.deliveredBytes, deliveredAt: path.deliveredAt,
 		bytesAhead: path.bytesInFlight, filledCap: 4*(path.bytesInFlight+size) >= 3*e.getCap(path),
 	})
@@ -34,7 +34,7 @@ func (e *engine) getTrafficFlags() (flags uint64) {
 	if e.now >= e.backlogAt+bulkDelay {
 		flags |= flagBulk
 	}
-	if e.now < e.sentInteractiveAt+activeProbeInterval {
+	if e.hasInteractiveStream() && e.now < e.sentInteractiveAt+activeProbeInterval {
 		flags |= flagInteractive
 	}
 	return flags

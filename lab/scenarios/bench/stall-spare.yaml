@@ -1,0 +1,46 @@
+# The headline number with one loss at a time, 45% of them silent. Each session has a relay in each of two sites,
+# and every 10 s all relays of one site are lost and replaced.
+seed: 1
+duration: 250s
+servers:
+  link: {delay: 5ms}
+relays:
+  - &relays
+    name: east
+    site: east
+    count: 20
+    capacity: 4
+    link: {delay: 15ms, up: 5Mbit, down: 50Mbit}
+    replace_after: 0s
+  - {<<: *relays, name: west, site: west}
+clients:
+  - name: downloader
+    count: 20
+    link: &link {delay: 50ms, up: 5Mbit, down: 20Mbit}
+    start: 0s..3s
+    traffic:
+      - {kind: download, size: 1GB, rate: 100kB/s}
+  - name: listener
+    count: 8
+    link: *link
+    start: 0s..3s
+    traffic:
+      - {kind: audio}
+  - name: chatter
+    count: 8
+    link: *link
+    start: 0s..3s
+    traffic:
+      - {kind: chat}
+timeline:
+  - {at: 15s, every: 20s, target: east, action: &losses {close: 35%, kill: 20%, blackhole: 30%, freeze: 15%}}
+  - {at: 25s, every: 20s, target: west, action: *losses}
+expect:
+  streams.broken: {max: 0}
+  served.share: {min: 1}
+  stall.spare_held.count: {min: 500}
+  stall.spare_held.p99_s: {max: 1}
+  stall.by_kind.close.p99_s: {max: 0.4}
+  traffic.audio.underruns: {max: 0}
+  slots.per_session: {max: 2.2}
+  paths.healthy_closed_per_session_hour: {max: 1}
