@@ -28,6 +28,8 @@ const (
 	// pendingCheckCount is how many unanswered checks of a route stay valid:
 	// at least 1.6 s of them, above any usable round trip.
 	pendingCheckCount = 16
+	// assumedRoundTrip stands in until a check is answered. Few paths are longer.
+	assumedRoundTrip = 500 * time.Millisecond
 	// receiveQueueSize bounds the packets that DTLS has not read yet.
 	receiveQueueSize = 1 << 20
 )
@@ -84,7 +86,8 @@ type Agent struct {
 	routes                   []*route
 	nominated                *route // by the peer
 	isNominationAcknowledged bool
-	lastCheckTime            time.Time // of the last check received on the selected route
+	lastCheckTime            time.Time     // of the last check received on the selected route
+	roundTrip                time.Duration // of the last answered check
 	lastConsentTime          time.Time
 	err                      error
 }
@@ -94,7 +97,7 @@ type Agent struct {
 func NewAgent(config Config) *Agent {
 	a := &Agent{
 		config: config, credentials: NewCredentials(), incoming: packetio.NewBuffer(),
-		connected: make(chan struct{}), closed: make(chan struct{}),
+		connected: make(chan struct{}), closed: make(chan struct{}), roundTrip: assumedRoundTrip,
 	}
 	_, _ = rand.Read(a.tieBreaker[:]) // It never fails.
 	a.incoming.SetLimitSize(receiveQueueSize)
@@ -125,6 +128,13 @@ func (a *Agent) Err() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.err
+}
+
+// GetRoundTrip returns the round-trip time of the last answered check.
+func (a *Agent) GetRoundTrip() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.roundTrip
 }
 
 // Start begins checks to the peer. It may be called once.

@@ -40,6 +40,7 @@ var ErrNoRoute = errors.New("no ICE check was answered")
 type pendingCheck struct {
 	transactionID [stun.TransactionIDSize]byte
 	isNominating  bool
+	sendTime      time.Time
 }
 
 // sendCheck needs a.mutex.
@@ -52,7 +53,7 @@ func (a *Agent) sendCheck(r *route) {
 	if len(r.pendingChecks) == pendingCheckCount {
 		r.pendingChecks = slices.Delete(r.pendingChecks, 0, 1)
 	}
-	r.pendingChecks = append(r.pendingChecks, pendingCheck{message.TransactionID, isNominating})
+	r.pendingChecks = append(r.pendingChecks, pendingCheck{message.TransactionID, isNominating, time.Now()})
 	r.socket.Send(message.Raw, r.remote)
 }
 

@@ -80,6 +80,7 @@ func (a *Agent) handleResponse(r *route, message *stun.Message) {
 		return
 	}
 	a.isNominationAcknowledged = a.isNominationAcknowledged || r.pendingChecks[index].isNominating
+	a.roundTrip = time.Since(r.pendingChecks[index].sendTime)
 	r.pendingChecks = slices.Delete(r.pendingChecks, index, index+1)
 	r.peerUfrag, r.isValid = a.remote.Ufrag, true
 	a.updateSelection(r)

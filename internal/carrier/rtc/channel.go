@@ -20,12 +20,13 @@ import (
 const (
 	// handshakeTimeout bounds DTLS and SCTP setup if the caller does not.
 	handshakeTimeout = 20 * time.Second
-	// sctpMTU makes packets of 1,280 bytes over IPv6, its minimum MTU: the headers
-	// are 40 bytes of IP, 8 of UDP and at most 37 of DTLS.
-	sctpMTU = 1280 - 40 - 8 - 37
-	// minRetransmitTimeout is Chromium's. It stays above a round trip plus the
-	// peer's 200 ms delayed acknowledgement; pion's 1 s stalls lossy paths.
-	minRetransmitTimeout = 400 * time.Millisecond
+	// sctpMTU is Chromium's, so full packets have the size of a browser's and fit
+	// the minimum MTU of IPv6. Each carries 1,160 bytes of a message.
+	sctpMTU = 1191
+	// retransmitMargin plus the round trip is the least retransmission timeout. It
+	// covers the peer's 200 ms delayed acknowledgement. Pion's fixed 1 s stalls lossy
+	// paths, and a shorter fixed value times out falsely on long ones.
+	retransmitMargin = 300 * time.Millisecond
 	// maxRetransmitTimeout keeps a path that recovers from an outage from waiting
 	// out a long backoff, and is above the round trip of a second-deep queue.
 	maxRetransmitTimeout = 3 * time.Second
@@ -48,7 +49,6 @@ func getSCTPOptions() []sctp.ClientOption {
 		sctp.WithMaxMessageSize(carrier.MaxMessageSize),
 		sctp.WithMaxReceiveBufferSize(carrier.WindowSize),
 		sctp.WithMaxReassemblyQueueEntries(maxReassemblyEntries),
-		sctp.WithRTOMin(float64(minRetransmitTimeout.Milliseconds())),
 		sctp.WithRTOMax(float64(maxRetransmitTimeout.Milliseconds())),
 		sctp.WithBlockWrite(true),
 		// DTLS already protects each packet.
@@ -97,7 +97,8 @@ func (p *peer) openAssociation(ctx context.Context, transport net.Conn, remoteIn
 			return nil, err
 		}
 	}
-	options := append(getSCTPOptions(), sctp.WithNetConn(transport))
+	minRetransmitTimeout := min(p.agent.GetRoundTrip()+retransmitMargin, maxRetransmitTimeout)
+	options := append(getSCTPOptions(), sctp.WithNetConn(transport), sctp.WithRTOMin(float64(minRetransmitTimeout.Milliseconds())))
 	if len(remoteInit) > 0 {
 		options = append(options, sctp.WithSNAP(p.local.SCTPInit, remoteInit))
 	}

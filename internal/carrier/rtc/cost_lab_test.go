@@ -85,7 +85,7 @@ func BenchmarkLabSetup(b *testing.B) {
 // ways, for each payload byte. One iteration is 20 s.
 func BenchmarkLabDownload(b *testing.B) {
 	for _, kind := range listRelayKinds() {
-		for _, messageSize := range []int{1100, 4096, 16384} {
+		for _, messageSize := range []int{1160, 4096, 14 * 1160} {
 			for _, loss := range []float64{0, 0.01} {
 				b.Run(fmt.Sprintf("%s/size=%d/loss=%v", kind, messageSize, loss), func(b *testing.B) {
 					lab, link := newTestbed(b), clientLink

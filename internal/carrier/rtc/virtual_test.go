@@ -21,9 +21,11 @@ import (
 
 // These tests run in virtual time, so durations count round trips, not CPU speed.
 
+const usualRoundTrip = 100 * time.Millisecond
+
 // startInternet returns a configuration for a host of each given class.
-func startInternet(t *testing.T, classes ...nat.Class) (internet *nattest.Internet, configs []rtc.Config) {
-	internet = nattest.New(t)
+func startInternet(t *testing.T, roundTrip time.Duration, classes ...nat.Class) (internet *nattest.Internet, configs []rtc.Config) {
+	internet = nattest.New(t, roundTrip)
 	server := internet.AddProbe(false)
 	for _, class := range classes {
 		configs = append(configs, rtc.Config{Discovery: discovery.New(discovery.Config{Network: internet.AddHost(class), GetServers: server.ListSTUNServers})})
@@ -51,13 +53,13 @@ func connectVirtualPair(t *testing.T, configs []rtc.Config, editOffer func(carri
 func TestSetupRoundTrips(t *testing.T) {
 	for expectedCount, editOffer := range map[time.Duration]func(carrier.Descriptor) carrier.Descriptor{2: keepDescriptor, 3: removeSCTPInit} {
 		synctest.Test(t, func(t *testing.T) {
-			_, configs := startInternet(t, nat.PortRestricted, nat.PortRestricted)
+			_, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
 			var start time.Time
 			client, _ := connectPair(t, configs[0], configs[1], editOffer, func(answer carrier.Descriptor) carrier.Descriptor {
 				start = time.Now()
 				return answer
 			})
-			if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > expectedCount*nattest.RoundTrip {
+			if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > expectedCount*usualRoundTrip {
 				t.Errorf("the channel opened after %v with error %v, expected at most %d round trips", elapsed, client.err, expectedCount)
 			}
 		})
@@ -69,7 +71,7 @@ func TestCompatibleClassesConnect(t *testing.T) {
 	for _, clientClass := range classes {
 		for _, relayClass := range classes {
 			synctest.Test(t, func(t *testing.T) {
-				_, configs := startInternet(t, clientClass, relayClass)
+				_, configs := startInternet(t, usualRoundTrip, clientClass, relayClass)
 				client, _ := connectPair(t, configs[0], configs[1], keepDescriptor, keepDescriptor)
 				if nat.IsCompatible(clientClass, relayClass) != (client.err == nil) || (client.err != nil && !errors.Is(client.err, rtc.ErrHolePunching)) {
 					t.Errorf("client %v with relay %v: error is %v", clientClass, relayClass, client.err)
@@ -84,7 +86,7 @@ func TestSetupSurvivesLossOfAnyPacket(t *testing.T) {
 	for _, editOffer := range []func(carrier.Descriptor) carrier.Descriptor{keepDescriptor, removeSCTPInit} {
 		for droppedIndex := range 50 {
 			synctest.Test(t, func(t *testing.T) {
-				internet, configs := startInternet(t, nat.PortRestricted, nat.PortRestricted)
+				internet, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
 				index := -1
 				internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { index++; return index != droppedIndex })
 				start := time.Now()
@@ -102,7 +104,7 @@ func TestSetupSurvivesLossOfAnyPacket(t *testing.T) {
 func TestMessagesSurviveRandomLoss(t *testing.T) {
 	for seed := range uint64(10) {
 		synctest.Test(t, func(t *testing.T) {
-			internet, configs := startInternet(t, nat.Symmetric, nat.Open)
+			internet, configs := startInternet(t, usualRoundTrip, nat.Symmetric, nat.Open)
 			random := rand.New(rand.NewPCG(seed, 0))
 			internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return random.IntN(20) != 0 })
 			client, relay := connectVirtualPair(t, configs, keepDescriptor)
@@ -111,9 +113,32 @@ func TestMessagesSurviveRandomLoss(t *testing.T) {
 	}
 }
 
+// The peer delays its acknowledgement of a single packet. A timeout before it
+// arrives would also shrink the congestion window for the next transfer.
+func TestDelayedAcknowledgementCausesNoRetransmission(t *testing.T) {
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			internet, configs := startInternet(t, roundTrip, nat.Open, nat.Open)
+			client, relay := connectVirtualPair(t, configs, keepDescriptor)
+			for range 20 { // Prompt acknowledgements make the estimated variance small.
+				checkTransfer(t, relay, client, 2000)
+				time.Sleep(time.Second)
+			}
+			var dataPacketCount atomic.Int64
+			internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool {
+				return len(payload) < 1000 || dataPacketCount.Add(1) > 0
+			})
+			checkTransfer(t, relay, client, 1000)
+			if time.Sleep(5 * time.Second); dataPacketCount.Load() != 1 {
+				t.Errorf("at a round trip of %v one message took %d packets", roundTrip, dataPacketCount.Load())
+			}
+		})
+	}
+}
+
 func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		internet, configs := startInternet(t, nat.PortRestricted, nat.PortRestricted)
+		internet, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
 		client, relay := connectVirtualPair(t, configs, keepDescriptor)
 		const idleTime, headerSize = 10 * time.Minute, 28
 		var byteCount atomic.Int64
@@ -140,7 +165,7 @@ func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 // the chosen answer does.
 func TestOnlyTheChosenAnswerConnects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, configs := startInternet(t, nat.Open, nat.Open)
+		_, configs := startInternet(t, usualRoundTrip, nat.Open, nat.Open)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		offer, err := rtc.NewOffer(ctx, configs[0])

@@ -17,6 +17,8 @@ import (
 
 // The tests run in virtual time, so durations are exact.
 
+const roundTrip = 100 * time.Millisecond
+
 func listSilentServers() []string { return []string{"198.19.0.1:3478", "198.19.0.2:3478"} }
 
 func newDiscoverer(host stunsocket.Network, stateDirectory string, servers ...[]string) *discovery.Discoverer {
@@ -41,13 +43,13 @@ func checkGather(t *testing.T, discoverer *discovery.Discoverer, hasMapping bool
 
 func TestGatherFailsOverAndRemembersAcrossRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		internet, stateDirectory := nattest.New(t), t.TempDir()
+		internet, stateDirectory := nattest.New(t, roundTrip), t.TempDir()
 		host, working := internet.AddHost(nat.PortRestricted), internet.AddProbe(false).ListSTUNServers()
 		internet.Start()
 		discoverer := newDiscoverer(host, stateDirectory, []string{"unknown.invalid:3478"}, listSilentServers(), working)
-		checkGather(t, discoverer, true, 500*time.Millisecond+nattest.RoundTrip)
-		checkGather(t, discoverer, true, nattest.RoundTrip)
-		checkGather(t, newDiscoverer(host, stateDirectory, listSilentServers(), working), true, nattest.RoundTrip)
+		checkGather(t, discoverer, true, 500*time.Millisecond+roundTrip)
+		checkGather(t, discoverer, true, roundTrip)
+		checkGather(t, newDiscoverer(host, stateDirectory, listSilentServers(), working), true, roundTrip)
 
 		// A remembered server that the directory no longer lists is not used.
 		blocked := newDiscoverer(host, stateDirectory, listSilentServers())
@@ -59,7 +61,7 @@ func TestGatherFailsOverAndRemembersAcrossRestart(t *testing.T) {
 func TestClassify(t *testing.T) {
 	for _, class := range []nat.Class{nat.Open, nat.PortRestricted, nat.Symmetric} {
 		synctest.Test(t, func(t *testing.T) {
-			internet := nattest.New(t)
+			internet := nattest.New(t, roundTrip)
 			host, withAlternate := internet.AddHost(class), internet.AddProbe(true).ListSTUNServers()
 			plain := slices.Concat(internet.AddProbe(false).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
 			internet.Start()
@@ -86,13 +88,13 @@ func TestClassify(t *testing.T) {
 func TestClassIsReadyWithTheFirstMapping(t *testing.T) {
 	for _, class := range []nat.Class{nat.PortRestricted, nat.Symmetric} {
 		synctest.Test(t, func(t *testing.T) {
-			internet := nattest.New(t)
+			internet := nattest.New(t, roundTrip)
 			discoverer := newDiscoverer(internet.AddHost(class), "", internet.AddProbe(true).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
 			internet.Start()
 			start := time.Now()
 			go discoverer.Run(t.Context(), discovery.Callbacks{})
-			checkGather(t, discoverer, true, nattest.RoundTrip)
-			if actual := discoverer.WaitForClass(t.Context()); actual != class || time.Since(start) != nattest.RoundTrip {
+			checkGather(t, discoverer, true, roundTrip)
+			if actual := discoverer.WaitForClass(t.Context()); actual != class || time.Since(start) != roundTrip {
 				t.Errorf("class is %v after %v, expected %v after one round trip", actual, time.Since(start), class)
 			}
 		})
@@ -101,7 +103,7 @@ func TestClassIsReadyWithTheFirstMapping(t *testing.T) {
 
 func TestRunRetriesAfterFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		internet := nattest.New(t)
+		internet := nattest.New(t, roundTrip)
 		discoverer := newDiscoverer(internet.AddHost(nat.Open), "", internet.AddProbe(true).ListSTUNServers())
 		start := time.Now()
 		internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return time.Since(start) > time.Minute })

@@ -18,9 +18,6 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 )
 
-// RoundTrip is the round-trip time between any two hosts.
-const RoundTrip = 100 * time.Millisecond
-
 // Internet is the public network. Add every host before Start.
 type Internet struct {
 	t           testing.TB
@@ -32,10 +29,10 @@ type Internet struct {
 // Filter returns false to drop a packet on the public network.
 type Filter func(source, destination netip.AddrPort, payload []byte) bool
 
-// New returns an empty network.
-func New(t testing.TB) *Internet {
+// New returns an empty network with roundTrip between any two hosts.
+func New(t testing.TB, roundTrip time.Duration) *Internet {
 	i := &Internet{t: t, lastAddress: netip.MustParseAddr("198.18.0.1")}
-	i.router = i.newRouter(&vnet.RouterConfig{CIDR: "198.18.0.0/15", MinDelay: RoundTrip / 2})
+	i.router = i.newRouter(&vnet.RouterConfig{CIDR: "198.18.0.0/15", MinDelay: roundTrip / 2})
 	i.router.AddChunkFilter(func(chunk vnet.Chunk) bool {
 		filter := i.filter.Load()
 		return filter == nil || (*filter)(stunsocket.ToAddrPort(chunk.SourceAddr()), stunsocket.ToAddrPort(chunk.DestinationAddr()), chunk.UserData())
