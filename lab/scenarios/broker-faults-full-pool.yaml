@@ -3,7 +3,7 @@
 name: broker-faults-full-pool
 kind: broker
 seed: 1
-duration: 45s
+duration: 55s
 ramp: 3s
 brokers: {count: 3}
 relays: {count: 500, half_life: 10s, answer_delay: 500ms}
@@ -13,9 +13,11 @@ events:
   - {at: 17s, action: kill, node: 2, duration: 2s}
   - {at: 24s, action: kill, node: 3, duration: 2s}
   - {at: 31s, action: pause, node: 1, duration: 5s}
+  - {at: 41s, action: pause, node: 2, duration: 1s}
+  - {at: 47s, action: pause, node: 3, duration: 2s}
 windows:
-  - {name: all, from: 8s, to: 45s}
+  - {name: all, from: 8s, to: 55s}
 expect:
-  faults_injected: {min: 4}
+  faults_injected: {min: 6}
   all.matches_per_s: {min: 30}
   all.refusals_per_s: {min: 30}

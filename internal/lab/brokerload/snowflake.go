@@ -40,7 +40,7 @@ func newSnowflakeCommand(executable, listenAddress, workDirectory string) (*exec
 
 func encodeSnowflakeSDP(sdpType string, descriptor carrier.Descriptor) string {
 	attribute := descriptorAttribute + base64.RawURLEncoding.EncodeToString(descriptor.Marshal()) + " "
-	return `{"type":"` + sdpType + `","sdp":"v=0\r\n` + attribute + strings.Repeat("x", snowflakeSDPSize-len(attribute)) + `\r\n"}`
+	return `{"type":"` + sdpType + `","sdp":"v=0\r\na=candidate:1 1 udp 1 198.18.0.1 50000 typ host\r\n` + attribute + strings.Repeat("x", snowflakeSDPSize-len(attribute)) + `\r\n"}`
 }
 
 func decodeSnowflakeSDP(text string) (carrier.Descriptor, error) {
