@@ -36,7 +36,7 @@ lint:
 cross-compile:
 	GOOS=darwin GOARCH=arm64 $(GO) build -o /dev/null ./cmd/pathfrost
 	GOOS=windows GOARCH=amd64 $(GO) build -o /dev/null ./cmd/pathfrost
-	GOOS=android GOARCH=arm64 $(GO) build ./client
+	GOOS=android GOARCH=arm64 $(GO) build -ldflags=-checklinkname=0 -o /dev/null ./client/... ./cmd/pathfrost
 
 # LINK, if set, is written into the volunteer site.
 release: generate
