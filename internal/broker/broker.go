@@ -249,7 +249,7 @@ func (b *Broker) getLocalSupply() (local supply) {
 	for class := range local {
 		returning := &b.returningTotals[class]
 		local[class] = classSupply{
-			freeSlots: b.pool.freeSlots[class], returningSlots: returning.freeSlots,
+			freeSlots: b.pool.freeSlots[class], returningSlots: returning.freeSlots, freeIPv6Slots: b.pool.freeIPv6Slots[class],
 			capacity: b.pool.capacity[class] + returning.capacity, largestSiteSlots: b.largestSiteSlots[class],
 			resumeBacklog: b.demand.resume[class].getCount(b.now) + b.waitQueues[class][signaling.KindResume].Len(),
 			newBacklog:    b.demand.new[class].getCount(b.now), dependentBacklog: b.demand.dependent[class].getCount(b.now),
@@ -273,10 +273,14 @@ func (b *Broker) getTotalSupply() supply {
 
 // hasOtherSite reports whether any node holds a poll from outside site.
 func (b *Broker) hasOtherSite(site uint32) bool {
-	return (len(b.pool.byRelay) > 0 && b.pool.getOnlySite() != site) || slices.ContainsFunc(b.peers, func(p *peer) bool {
-		hasPolls := slices.ContainsFunc(p.status.supply[:], func(s classSupply) bool { return s.freeSlots[rankNormal] > 0 })
-		return p.isLive && hasPolls && p.status.onlySite != site
-	})
+	isOther := func(status *nodeStatus) bool {
+		return status.onlySite != site && slices.ContainsFunc(status.supply[:], func(s classSupply) bool { return s.capacity > 0 })
+	}
+	return isOther(new(b.getStatus())) || slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && isOther(&p.status) })
+}
+
+func (b *Broker) getStatus() nodeStatus {
+	return nodeStatus{b.isDraining.Load(), b.pool.getOnlySite(), b.getLocalSupply()}
 }
 
 func (b *Broker) countLivePeers() (count int) {

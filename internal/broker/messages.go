@@ -122,7 +122,7 @@ func (m claimMessage) appendTo(output []byte) []byte {
 	output = signaling.AppendList(output, c.filter.excludedRelays, func(relay relayID, output []byte) []byte {
 		return binary.BigEndian.AppendUint64(output, uint64(relay))
 	})
-	return append(binary.BigEndian.AppendUint64(output, c.filter.subsetKey), c.filter.subsetInverse)
+	return signaling.AppendBool(append(binary.BigEndian.AppendUint64(output, c.filter.subsetKey), c.filter.subsetInverse), c.filter.needsIPv6)
 }
 
 func readClaim(d *signaling.Decoder) claimMessage {
@@ -132,7 +132,7 @@ func readClaim(d *signaling.Decoder) claimMessage {
 		filter{
 			strictness(d.ReadBelow(strictnessCount)), signaling.ReadList(d, maxFilterDomains, (*signaling.Decoder).ReadDomain),
 			signaling.ReadList(d, maxAttempts, func(d *signaling.Decoder) relayID { return relayID(d.ReadUint64()) }),
-			d.ReadUint64(), d.ReadBelow(disclosureSubsetInverse + 1),
+			d.ReadUint64(), d.ReadBelow(disclosureSubsetInverse + 1), d.ReadBool(),
 		},
 	}}
 	d.Require(bits.OnesCount8(m.claim.filter.subsetInverse) == 1)

@@ -172,7 +172,7 @@ func (b *Broker) sendUrgentStatus() {
 	if len(b.peers) == 0 {
 		return
 	}
-	heartbeat := &heartbeatMessage{sentAt: timestamp{b.boot, b.now}, status: nodeStatus{b.isDraining.Load(), b.pool.getOnlySite(), b.getLocalSupply()}}
+	heartbeat := &heartbeatMessage{sentAt: timestamp{b.boot, b.now}, status: b.getStatus()}
 	for _, peer := range b.peers {
 		heartbeat.echo = peer.lastHeartbeat
 		b.send(peer, heartbeat)

@@ -38,6 +38,7 @@ type classSupply struct {
 	// back with the relay's answer.
 	returningSlots int
 	capacity       int
+	freeIPv6Slots  int
 	// largestSiteSlots is the most slots in use on one site.
 	largestSiteSlots int
 	// resumeBacklog counts resuming sessions that wait for this class, and
@@ -45,10 +46,10 @@ type classSupply struct {
 	resumeBacklog, newBacklog, dependentBacklog int
 }
 
-func (s *classSupply) listFields() [rankCount + 6]*int {
+func (s *classSupply) listFields() [rankCount + 7]*int {
 	return [...]*int{
 		&s.freeSlots[rankNormal], &s.freeSlots[rankLastResort], &s.freeSlots[rankResumeOnly],
-		&s.returningSlots, &s.capacity, &s.largestSiteSlots, &s.resumeBacklog, &s.newBacklog, &s.dependentBacklog,
+		&s.returningSlots, &s.capacity, &s.freeIPv6Slots, &s.largestSiteSlots, &s.resumeBacklog, &s.newBacklog, &s.dependentBacklog,
 	}
 }
 
@@ -107,6 +108,22 @@ type preference struct {
 	penalties [nat.ClassCount]uint8
 	// isDependent means that only the first class is expected to work.
 	isDependent bool
+	// needsIPv6 marks the classes that work for the client only over IPv6.
+	needsIPv6 [nat.ClassCount]bool
+}
+
+// addIPv6Classes lets a symmetric client that has IPv6 use any relay that has too.
+// They come before open relays unless those are plentiful.
+func (p *preference) addIPv6Classes(s *supply) {
+	for _, class := range [...]nat.Class{nat.Symmetric, nat.PortRestricted} {
+		if s[class].freeIPv6Slots > 0 {
+			index := slices.Index(p.classes, nat.Open)
+			if s.isOpenPlentiful() {
+				index = len(p.classes)
+			}
+			p.classes, p.needsIPv6[class] = slices.Insert(p.classes, index, class), true
+		}
+	}
 }
 
 // listUsableClasses orders the classes that can work for a client from the
@@ -137,8 +154,12 @@ func (s *supply) listUsableClasses(client nat.Class, history *[nat.ClassCount]si
 // getPreference moves the classes that keep failing the client to the end. While
 // another class exists, each failure also halves the chance that the class is
 // tried at all, down to 1 in 8, so that bad luck cannot lock a client out.
-func (s *supply) getPreference(client nat.Class, history *[nat.ClassCount]signaling.ClassHistory, randomBits uint32) preference {
+func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint32) preference {
+	client, history := request.Class, &request.History
 	p := preference{classes: s.listUsableClasses(client, history)}
+	if client == nat.Symmetric && signaling.HasPublicIPv6(request.Descriptor) {
+		p.addIPv6Classes(s)
+	}
 	for class, record := range history {
 		if !record.HasConnected || record.FailureCount >= establishedFailureLimit {
 			p.penalties[class] = record.FailureCount
@@ -194,7 +215,7 @@ func (d *demand) addRefusal(kind signaling.Kind, p *preference, hint time.Durati
 	}
 	for index, class := range p.classes {
 		switch {
-		case p.isDependent && index > 0:
+		case p.needsIPv6[class], p.isDependent && index > 0:
 		case kind == signaling.KindResume:
 			d.resume[class].add(hint, now)
 		case kind == signaling.KindNew:

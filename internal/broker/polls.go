@@ -41,6 +41,7 @@ type poll struct {
 	sentAt              instant
 	freeSlots, capacity int
 	tier                tier
+	hasIPv6             bool
 	// quality is the part of the score that does not depend on free slots.
 	quality int
 	timer   *time.Timer
@@ -143,6 +144,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 		return nil, err
 	}
 	p.replyKey, p.directoryVersion, p.freeSlots, p.capacity = replyKey, request.DirectoryVersion, request.FreeSlots, request.Capacity
+	p.hasIPv6 = request.HasIPv6
 	p.domain = signaling.Domain{Site: p.credential.site, Prefix: p.credential.provenPrefix}
 	if p.domain.Prefix == 0 {
 		p.domain.Prefix = uint32(p.credential.relay)
@@ -219,9 +221,7 @@ func (b *Broker) holdPoll(p *poll, sequence uint32) {
 func (b *Broker) addToPool(p *poll) {
 	record, _ := b.reputations.get(p.credential.relay, b.now)
 	p.tier, p.quality = record.getTier(p.getMeasuredClass(), b.now), 0
-	if isPrivate := p.domain.Prefix == uint32(p.credential.relay); !isPrivate {
-		p.tier.rank = max(p.tier.rank, b.pool.getShareRank(p.domain.Prefix, b.now))
-	}
+	p.tier.rank = max(p.tier.rank, b.getShareRank(p))
 	if record.isConfirmed {
 		p.quality += 2
 	}
@@ -230,9 +230,24 @@ func (b *Broker) addToPool(p *poll) {
 	}
 	b.pool.add(p)
 	b.hasSupplyChanged = true
-	if p.isMatchable() && b.pool.freeSlots[p.tier.class][p.tier.rank] == p.freeSlots {
+	isFirstOfTier := p.isMatchable() && b.pool.freeSlots[p.tier.class][p.tier.rank] == p.freeSlots
+	if isSecondSite := len(b.pool.sites) == 2 && b.pool.sites[p.domain.Site].pollCount == 1; isFirstOfTier || isSecondSite {
 		b.isStatusUrgent = true
 	}
+}
+
+// getShareRank exempts a relay at a non-public address, whose prefix is its own ID.
+func (b *Broker) getShareRank(p *poll) rank {
+	if p.domain.Prefix == uint32(p.credential.relay) {
+		return rankNormal
+	}
+	return b.pool.getShareRank(p.domain.Prefix, b.now)
+}
+
+// rankAgain updates the tier of a held poll.
+func (b *Broker) rankAgain(p *poll) {
+	b.pool.remove(p)
+	b.addToPool(p)
 }
 
 // handOut gives an offer to a poll on this node.
@@ -258,6 +273,11 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 	if b.isDebugEnabled {
 		b.logger.Debug("poll_handed_out", "offer", claim.offer.String(), "match", match.String(),
 			"poll_age_ms", (b.now - p.sentAt).Milliseconds(), "client_class", claim.clientClass.String(), "relay_class", p.tier.class.String())
+	}
+	if b.getShareRank(p) > claim.tier.rank {
+		for _, other := range b.pool.listBucket(p.domain.Prefix, claim.tier) {
+			b.rankAgain(other)
+		}
 	}
 	return handOutResult{match, p.credential.relay, p.domain}, true
 }

@@ -70,6 +70,7 @@ type filter struct {
 	subsetKey uint64
 	// subsetInverse is 1 over the share of the pool in that subset.
 	subsetInverse uint8
+	needsIPv6     bool
 }
 
 func (f *filter) acceptsPrefix(prefix uint32) bool {
@@ -111,9 +112,10 @@ type pool struct {
 	buckets     map[bucketKey]*bucket
 	tiers       [nat.ClassCount][rankCount][]*bucket
 
-	freeSlots  [nat.ClassCount][rankCount]int
-	capacity   [nat.ClassCount]int
-	relayCount [nat.ClassCount]int
+	freeSlots     [nat.ClassCount][rankCount]int
+	capacity      [nat.ClassCount]int
+	freeIPv6Slots [nat.ClassCount]int
+	relayCount    [nat.ClassCount]int
 
 	prefixMatches expiringMap[uint32, decayingCount]
 	totalMatches  decayingCount
@@ -178,6 +180,9 @@ func (pl *pool) count(p *poll, sign int) {
 		pl.capacity[class] += sign * p.capacity
 		pl.freeSlots[class][p.tier.rank] += sign * p.freeSlots
 		usage.usedSlots[class] += sign * (p.capacity - p.freeSlots)
+		if p.hasIPv6 {
+			pl.freeIPv6Slots[class] += sign * p.freeSlots
+		}
 	}
 	if pl.sites[p.domain.Site] = usage; usage.pollCount == 0 {
 		delete(pl.sites, p.domain.Site)
@@ -199,7 +204,8 @@ func (pl *pool) find(t tier, f *filter, now instant) (best *poll) {
 			continue
 		}
 		index := slices.IndexFunc(polls, func(p *poll) bool {
-			return now-p.sentAt <= maxHandOutAge && f.acceptsSite(p.domain.Site) && !slices.Contains(f.excludedRelays, p.credential.relay)
+			return now-p.sentAt <= maxHandOutAge && (p.hasIPv6 || !f.needsIPv6) &&
+				f.acceptsSite(p.domain.Site) && !slices.Contains(f.excludedRelays, p.credential.relay)
 		})
 		switch {
 		case index < 0:
@@ -230,7 +236,7 @@ func (pl *pool) getShareRank(prefix uint32, now instant) rank {
 	if count.value <= shareBurst {
 		return rankNormal
 	}
-	share := shareBurst + shareFactor*pl.totalMatches.get(now)/float64(pl.prefixMatches.estimateCount())
+	share := shareBurst + shareFactor*pl.totalMatches.get(now)/float64(max(len(pl.prefixSizes), pl.prefixMatches.estimateCount()))
 	switch matchCount := count.get(now); {
 	case matchCount > blockedShareFactor*share:
 		return rankBlocked
@@ -238,6 +244,14 @@ func (pl *pool) getShareRank(prefix uint32, now instant) rank {
 		return rankLastResort
 	}
 	return rankNormal
+}
+
+// listBucket returns a copy of the matchable polls of one prefix in one tier.
+func (pl *pool) listBucket(prefix uint32, t tier) []*poll {
+	if b := pl.buckets[bucketKey{prefix, t}]; b != nil {
+		return slices.Clone(b.polls)
+	}
+	return nil
 }
 
 // getMatchRate returns the recent matches per second on this node.

@@ -15,6 +15,8 @@ const (
 	// failureLimit is how many distinct client prefixes must fail in a row, for
 	// any cause, to make a relay a last resort.
 	failureLimit = 3
+	// unprovenFailureLimit replaces it for a relay that has never connected.
+	unprovenFailureLimit = 2
 	// failureCooldown is how long such a relay serves only resuming sessions after
 	// another failure. It is never dropped, since an outage elsewhere fails every relay.
 	failureCooldown = 20 * time.Second
@@ -102,12 +104,12 @@ func (r *reputation) getTier(class nat.Class, now instant) tier {
 		class = nat.Symmetric
 	}
 	switch {
-	case r.failures.count < failureLimit:
-		return tier{class, rankNormal}
-	case now-r.lastFailureAt < failureCooldown:
+	case r.failures.count >= failureLimit && now-r.lastFailureAt < failureCooldown:
 		return tier{class, rankResumeOnly}
+	case r.failures.count >= failureLimit, r.failures.count >= unprovenFailureLimit && !slices.Contains(r.hasConnected[:], true):
+		return tier{class, rankLastResort}
 	}
-	return tier{class, rankLastResort}
+	return tier{class, rankNormal}
 }
 
 // reportOutcome counts an outcome that this node received, and shares it with
@@ -128,7 +130,6 @@ func (b *Broker) applyOutcome(match matchRecord, result signaling.Result, by wit
 	record.addOutcome(match, result, by, b.now)
 	b.reputations.put(match.relay, record, b.now)
 	if held := b.pool.byRelay[match.relay]; held != nil {
-		b.pool.remove(held)
-		b.addToPool(held)
+		b.rankAgain(held)
 	}
 }

@@ -69,6 +69,7 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 		b.runCore(serveContext)
 		return nil
 	})
+	group.Go(func() error { return b.watchMemory(serveContext) })
 	group.Go(func() error { return b.member.Serve(serveContext, linkListener, b.getLinkHandlers(roleTelemetry)) })
 	group.Go(func() error {
 		feedback.MaintainBrokerLinks(serveContext, b.member, peerProtocol, redialDelay, func(ctx context.Context, conn *cluster.Conn) {
@@ -129,7 +130,6 @@ func (b *Broker) runCore(ctx context.Context) {
 		case <-heartbeats.C:
 			b.checkPeers()
 		case <-maintenance.C:
-			b.checkMemory()
 			b.runMaintenance()
 		case <-ctx.Done():
 			return
@@ -168,10 +168,23 @@ func (b *Broker) runMaintenance() {
 	}
 }
 
-func (b *Broker) checkMemory() {
+// watchMemory passes the size of the process's live data to checkMemory until ctx ends.
+func (b *Broker) watchMemory(ctx context.Context) error {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	runtimemetrics.Read(samples)
-	liveSize := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			runtimemetrics.Read(samples)
+			b.checkMemory(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (b *Broker) checkMemory(liveSize uint64) {
 	b.isMemoryShort.Store(liveSize > uint64(b.settings.MemoryLimitMiB)<<20/100*memoryShortPercent)
 }
 

@@ -69,7 +69,7 @@ func (b *Broker) startSearch(o *offer, mayWait bool) {
 	b.stopSearch(o)
 	total, request := b.getTotalSupply(), o.request
 	s := &o.search
-	*s = search{preference: total.getPreference(request.Class, &request.History, b.random.Uint32())}
+	*s = search{preference: total.getPreference(request, b.random.Uint32())}
 	s.filter.avoidDomains = slices.Clip(request.AvoidDomains)
 	for _, prefix := range request.FailedPrefixes {
 		s.filter.avoidDomains = append(s.filter.avoidDomains, signaling.Domain{Prefix: prefix})
@@ -105,7 +105,7 @@ func (b *Broker) planSteps(o *offer, total *supply, mayWait bool) []step {
 	steps := make([]step, 0, 4*len(classes))
 	addWaits := func(earlier []nat.Class) {
 		for _, class := range earlier {
-			if mayWait {
+			if mayWait && !s.preference.needsIPv6[class] {
 				steps = append(steps, step{tier: tier{class, rankNormal}, isWait: true})
 			}
 		}
@@ -171,8 +171,9 @@ func (b *Broker) makeClaim(o *offer, current step, total *supply) claim {
 		offer: o.request.ID, descriptor: o.request.Descriptor, bridge: o.bridge, clientTag: o.clientTag, clientClass: o.request.Class,
 		isSpare: o.request.Kind == signaling.KindSpare, tier: current.tier, filter: o.search.filter,
 	}
-	if o.search.preference.penalties[current.tier.class] > 0 {
-		request.clientClass = nat.Unknown // Another failure would say little about the relay's class.
+	request.filter.needsIPv6 = o.search.preference.needsIPv6[current.tier.class]
+	if request.filter.needsIPv6 || o.search.preference.penalties[current.tier.class] > 0 {
+		request.clientClass = nat.Unknown // The outcome will say little about the relay's class.
 	}
 	request.filter.strictness, request.filter.subsetInverse = current.strictness, total.getSubsetInverse(current.tier.class)
 	if o.subsetKey != 0 && request.filter.subsetInverse > 1 {

@@ -6,11 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netpolicy"
 )
 
 const (
@@ -47,6 +50,7 @@ type Relay struct {
 	// state is nil until the current registration is accepted.
 	state    *relayState
 	sequence uint32
+	hasIPv6  bool
 }
 
 // relayState is the result of one registration.
@@ -78,6 +82,22 @@ func (r *Relay) SetClass(class nat.Class, proof []byte) {
 	if class != r.registration.Class || !bytes.Equal(proof, r.registration.Proof) {
 		r.registration.Class, r.registration.Proof, r.state = class, bytes.Clone(proof), nil
 	}
+}
+
+// ObserveDescriptor tells the broker, from the next poll on, whether the relay has
+// IPv6. Call it with the answer to a prober; answers to clients are observed anyway.
+func (r *Relay) ObserveDescriptor(own carrier.Descriptor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasIPv6 = HasPublicIPv6(own)
+}
+
+// HasPublicIPv6 reports whether descriptor has a public IPv6 candidate. Two such
+// hosts connect whatever their IPv4 classes, since no NAT is between them.
+func HasPublicIPv6(descriptor carrier.Descriptor) bool {
+	return slices.ContainsFunc(descriptor.Candidates, func(candidate carrier.Candidate) bool {
+		return netpolicy.Normalize(candidate.Address.Addr()).Is6() && netpolicy.IsPublic(candidate.Address.Addr())
+	})
 }
 
 // Register registers unless the relay already has. Poll does that too; call
@@ -113,6 +133,11 @@ func (r *Relay) send(ctx context.Context, poll Poll) (result PollResult, err err
 	if err := poll.validate(); err != nil {
 		return PollResult{}, err
 	}
+	for _, answer := range poll.Answers {
+		if !answer.IsDeclined {
+			r.ObserveDescriptor(answer.Descriptor)
+		}
+	}
 	for range maxRelayAttempts {
 		if result, err = r.sendOnce(ctx, poll); !errors.Is(err, errKeyChanged) {
 			break
@@ -128,7 +153,7 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	r.mutex.Lock()
 	r.sequence++
-	request := PollRequest{Poll: poll, Sequence: r.sequence, DirectoryVersion: r.store.Current().Version}
+	request := PollRequest{Poll: poll, Sequence: r.sequence, DirectoryVersion: r.store.Current().Version, HasIPv6: r.hasIPv6}
 	credential := state.credential
 	r.mutex.Unlock()
 

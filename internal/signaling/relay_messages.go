@@ -63,6 +63,8 @@ type PollRequest struct {
 	// Sequence increases with each request, so that a node holds no poll twice.
 	Sequence         uint32
 	DirectoryVersion uint64
+	// HasIPv6 means that the relay's answers have a public IPv6 candidate.
+	HasIPv6 bool
 }
 
 // RelayReply is the plaintext of the reply to a Registration or a PollRequest.
@@ -127,7 +129,7 @@ func (d *Decoder) ReadRelayAnswer() RelayAnswer {
 func (r *PollRequest) AppendTo(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, r.Sequence), r.DirectoryVersion)
 	output = append(output, uint8(r.FreeSlots), uint8(r.Capacity))
-	return AppendList(AppendList(output, r.Answers, RelayAnswer.AppendTo), r.Outcomes, Outcome.AppendTo)
+	return AppendBool(AppendList(AppendList(output, r.Answers, RelayAnswer.AppendTo), r.Outcomes, Outcome.AppendTo), r.HasIPv6)
 }
 
 // ParsePollRequest decodes a request. The result does not alias plaintext.
@@ -137,6 +139,7 @@ func ParsePollRequest(plaintext []byte) (*PollRequest, error) {
 	r.FreeSlots, r.Capacity = int(d.ReadUint8()), int(d.ReadUint8())
 	r.Answers = ReadList(d, MaxAnswers, (*Decoder).ReadRelayAnswer)
 	r.Outcomes = ReadList(d, MaxOutcomes, (*Decoder).ReadOutcome)
+	r.HasIPv6 = d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("poll is truncated or has a field out of range")
 	}

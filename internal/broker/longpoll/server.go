@@ -95,15 +95,20 @@ type server struct {
 	bodyBuffers sync.Pool
 }
 
-// Serve answers requests on listener until ctx ends. It then closes the listener
-// and every connection, and returns nil.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
+func newServer(options Options) *server {
 	if options.MaxConnections == 0 {
 		limit := openfiles.GetLimit()
 		options.MaxConnections = limit - min(reservedDescriptors, limit/4)
 	}
 	s := &server{Options: options}
 	s.bodyBuffers.New = func() any { return new(make([]byte, options.MaxBodySize+1)) }
+	return s
+}
+
+// Serve answers requests on listener until ctx ends. It then closes the listener
+// and every connection, and returns nil.
+func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	s := newServer(options)
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var connections sync.Map
 	defer func() {

@@ -1,0 +1,140 @@
+package broker
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+func TestAdmissionServesByPriorityAndRefusesTheLowestFirst(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		// This admission has no workers, so its queues only fill.
+		a, keys := newAdmission(c.settings), c.getNode(0).getKeys()
+		enqueue := func(p priority) signaling.Refusal {
+			ticket := [signaling.TicketSize]byte(keys.tokens.IssueTicket(token.Ticket{Session: c.drawUint64(), IssuedAt: time.Now()}))
+			j := &job{keys: keys, envelope: signaling.Envelope{Type: signaling.TypeOffer}}
+			switch p {
+			case priorityRegistration:
+				j.envelope.Type = signaling.TypeRegistration
+			case prioritySpare:
+				ticket = signaling.ToggleSpareClaim(ticket)
+			case priorityNew:
+				ticket[0]++
+			}
+			j.envelope.Claim = ticket[:]
+			return a.enqueue(j, false)
+		}
+		var acceptedCounts [priorityCount]int
+		for _, p := range []priority{prioritySpare, priorityNew, priorityRegistration, priorityResume} {
+			refusal := enqueue(p)
+			for ; refusal.Reason == signaling.ReasonNone; refusal = enqueue(p) {
+				acceptedCounts[p]++
+			}
+			if maxLength, _ := p.getQueueLimits(); acceptedCounts[p] != maxLength || refusal.Reason != signaling.ReasonOverloaded || refusal.RetryAfter <= 0 {
+				c.t.Fatalf("priority %d: %d jobs were accepted before %+v, expected %d", p, acceptedCounts[p], refusal, maxLength)
+			}
+		}
+		for p, count := range acceptedCounts {
+			for range count {
+				if j := a.dequeue(context.Background()); j.priority != priority(p) {
+					c.t.Fatalf("dequeued priority %d, expected %d", j.priority, p)
+				}
+			}
+		}
+	})
+}
+
+func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.PrefixRequestRate = 1 }}, func(c *testCluster) {
+		client := c.newClient(nat.Open, 0)
+		for range prefixBurstSeconds {
+			client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		}
+		client.transport.address = client.transport.address.Next()
+		client.requireRefusal(signaling.KindNew, signaling.ReasonRateLimited)
+		client.giveTickets(1)
+		client.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
+		c.newClient(nat.Open, 0).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+	})
+}
+
+// enumerate sends count offers from address, and adds the relays that answer to seen.
+func (c *testCluster) enumerate(relays map[netip.Addr]*testRelay, address netip.Addr, count int, seen map[netip.Addr]bool) {
+	client := c.newClient(nat.PortRestricted, anyNode)
+	client.transport.address = address
+	for range count {
+		if answer, err := client.send(signaling.KindNew); err == nil {
+			seen[getAnswerAddress(answer)] = true
+			relays[getAnswerAddress(answer)].release(answer.Match)
+		} else {
+			c.t.Fatalf("a prefix beyond its disclosure budget must still be served: %v", err)
+		}
+	}
+}
+
+func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
+	const relayCount, offerCount = disclosureSubsetInverse*minSubsetRelays + 200, 1500
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relays := map[netip.Addr]*testRelay{}
+		for range relayCount / 100 {
+			for _, relay := range c.startRelays(100, relayOptions{class: nat.PortRestricted, capacity: 4, node: anyNode}) {
+				relays[relay.address] = relay
+			}
+		}
+		seen, startedAt := map[netip.Addr]bool{}, time.Now()
+		c.enumerate(relays, c.newAddress(), offerCount, seen)
+		elapsed := time.Since(startedAt)
+		// The subset's size is binomial; a quarter more is four standard deviations.
+		limit := c.settings.DisclosureBurst + int(elapsed/prefixDisclosureInterval) + len(relays)/disclosureSubsetInverse*5/4
+		c.t.Logf("%d offers in %s disclosed %d of %d relays", offerCount, elapsed, len(seen), len(relays))
+		if len(seen) > limit {
+			c.t.Errorf("%d relays were disclosed, expected at most %d", len(seen), limit)
+		}
+	})
+}
+
+func TestSessionDisclosureBudgetFollowsTicketAcrossPrefixes(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 4})
+		client := c.newClient(nat.Open, 0)
+		client.giveTickets(2)
+		for range sessionDisclosureBurst + 2 {
+			client.transport.address = c.newAddress()
+			relay.release(client.requireMatch(signaling.KindResume).Match)
+		}
+		if count := c.readMetric(0, "confined_offers_total"); count != 2 {
+			c.t.Errorf("%v offers were confined, expected 2", count)
+		}
+	})
+}
+
+func TestMalformedRequestsGetAnErrorThatNamesTheCause(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		node := c.getNode(0)
+		brokerKey := node.getKeys().view.Directory.BrokerKey
+		notAnOffer, _, _ := signaling.SealToBroker(signaling.TypeOffer, brokerKey, nil, []byte("text"))
+		changed := append([]byte(nil), notAnOffer...)
+		changed[len(changed)-1]++
+		forgedPoll, _ := signaling.SealPoll(signaling.GetKeyID(brokerKey), signaling.Key{}, make([]byte, 133), nil)
+		for expected, bodies := range map[string][][]byte{
+			"request has 0 bytes, expected 7 to 8192\n":                {nil},
+			"request has protocol version 71, expected 1\n":            {[]byte("GET / HTTP/1.1")},
+			"offer request is truncated or has a field out of range\n": {notAnOffer},
+			"message failed authentication\n":                          {changed, forgedPoll, {0xff, 1}},
+		} {
+			for _, body := range bodies {
+				responses := make(channelResponder, 1)
+				node.Handle(longpoll.Request{Body: body, Client: c.newAddress()}, responses)
+				if reply := <-responses; reply.status != 400 || string(reply.body) != expected {
+					c.t.Errorf("reply is %d %q, expected 400 %q", reply.status, reply.body, expected)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,326 @@
+package broker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+const (
+	// anyNode makes a requester pick a random running node for each request, as a front does.
+	anyNode = -1
+	// oneWayDelay is the latency between a requester and a node.
+	oneWayDelay = 20 * time.Millisecond
+)
+
+var errNodeDown = errors.New("broker node is down")
+
+// testCluster runs real brokers on a virtual clock, joined by in-memory links.
+type testCluster struct {
+	t          *testing.T
+	ctx        context.Context
+	deployment *clustertest.Cluster
+	settings   Config
+	workers    sync.WaitGroup
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	random *rand.Rand
+	nodes  []*testNode
+	// isCut is indexed by sender and receiver. Bytes sent over a cut link are lost.
+	isCut        map[[2]int]bool
+	addressCount uint32
+}
+
+type testNode struct {
+	*Broker
+	telemetry *telemetry.Telemetry
+	ctx       context.Context
+	kill      context.CancelFunc
+}
+
+type clusterOptions struct {
+	nodeCount  int
+	seed       uint64
+	editConfig func(*Config)
+}
+
+func runCluster(t *testing.T, options clusterOptions, run func(*testCluster)) {
+	deployment := clustertest.New(t, clustertest.Options{Brokers: options.nodeCount, Bridges: 3, Probes: 1})
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		c := &testCluster{
+			t: t, ctx: ctx, deployment: deployment, settings: DefaultConfig(), random: rand.New(rand.NewPCG(options.seed, 1)),
+			nodes: make([]*testNode, options.nodeCount), isCut: map[[2]int]bool{},
+		}
+		defer c.workers.Wait()
+		defer cancel()
+		c.settings.AllowUnprovenClasses = true
+		if options.editConfig != nil {
+			options.editConfig(&c.settings)
+		}
+		for index := range c.nodes {
+			c.startNode(index)
+		}
+		time.Sleep(time.Second)
+		run(c)
+	})
+}
+
+func getNodeName(index int) string { return fmt.Sprint("broker-", index+1) }
+
+func (c *testCluster) startNode(index int) {
+	node := &testNode{telemetry: telemetry.New(nil)}
+	var err error
+	if node.Broker, err = New(c.settings, c.deployment.Nodes[getNodeName(index)].Member, node.telemetry); err != nil {
+		c.t.Fatal(err)
+	}
+	*node.random = *rand.New(rand.NewPCG(c.drawUint64(), 2))
+	node.ctx, node.kill = context.WithCancel(c.ctx)
+	c.mutex.Lock()
+	c.nodes[index] = node
+	c.mutex.Unlock()
+	c.workers.Go(func() { node.runCore(node.ctx) })
+	for target := range c.nodes {
+		if target != index {
+			c.workers.Go(func() { c.maintainLink(node, index, target) })
+		}
+	}
+}
+
+func (c *testCluster) getNode(index int) *testNode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes[index]
+}
+
+func (c *testCluster) drawUint64() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.random.Uint64()
+}
+
+func (c *testCluster) setCut(sender, receiver int, isCut bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isCut[[2]int{sender, receiver}] = isCut
+}
+
+func (c *testCluster) isLinkCut(sender, receiver int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isCut[[2]int{sender, receiver}]
+}
+
+// lossyConn discards whole writes while its link is cut.
+type lossyConn struct {
+	net.Conn
+	isCut func() bool
+}
+
+func (c lossyConn) Write(data []byte) (int, error) {
+	if c.isCut() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *testCluster) maintainLink(node *testNode, index, target int) {
+	for sleep(node.ctx, redialDelay) {
+		receiver := c.getNode(target)
+		if receiver == nil || receiver.ctx.Err() != nil || c.isLinkCut(index, target) {
+			continue
+		}
+		near, far := net.Pipe()
+		stop := context.AfterFunc(receiver.ctx, func() { _ = far.Close() })
+		c.workers.Go(func() {
+			defer far.Close()
+			receiver.readFromPeer(getNodeName(index), far)
+		})
+		node.writeToPeer(node.ctx, getNodeName(target), lossyConn{near, func() bool { return c.isLinkCut(index, target) }})
+		stop()
+		_ = near.Close()
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// newAddress returns a public address in a prefix of its own. No packet is sent to it.
+func (c *testCluster) newAddress() netip.Addr {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addressCount++
+	return netip.AddrFrom4([4]byte{11, byte(c.addressCount >> 8), byte(c.addressCount), 1})
+}
+
+type response struct {
+	status int
+	body   []byte
+}
+
+type channelResponder chan response
+
+func (r channelResponder) Respond(status int, body []byte) { r <- response{status, body} }
+func (channelResponder) CanHold() bool                     { return true }
+
+// testTransport stands in for a front.
+type testTransport struct {
+	cluster *testCluster
+	address netip.Addr
+	// node is the preferred node, or anyNode.
+	node int
+	// intercept, if set, sees each request first and may delay it.
+	intercept func(body []byte)
+	// isReplyLost, if set, is asked about each reply.
+	isReplyLost func() bool
+}
+
+func (t *testTransport) chooseNode() *testNode {
+	start := t.node
+	if start == anyNode {
+		start = int(t.cluster.drawUint64() >> 33)
+	}
+	for offset := range t.cluster.nodes {
+		if node := t.cluster.getNode((start + offset) % len(t.cluster.nodes)); node.ctx.Err() == nil && !node.isDraining.Load() {
+			return node
+		}
+	}
+	return nil
+}
+
+func (t *testTransport) Post(ctx context.Context, _ string, body []byte, validate func([]byte) error) error {
+	if t.intercept != nil {
+		t.intercept(body)
+	}
+	if !sleep(ctx, oneWayDelay) {
+		return ctx.Err()
+	}
+	node := t.chooseNode()
+	if node == nil {
+		return errNodeDown
+	}
+	responses := make(channelResponder, 1)
+	canceler := node.Handle(longpoll.Request{Body: body, Peer: t.address, Client: t.address}, responses)
+	select {
+	case reply := <-responses:
+		if node.ctx.Err() != nil || (t.isReplyLost != nil && t.isReplyLost()) || !sleep(ctx, oneWayDelay) {
+			return errNodeDown
+		}
+		if reply.status != http.StatusOK {
+			return fmt.Errorf("status %d: %s", reply.status, reply.body)
+		}
+		return validate(reply.body)
+	case <-node.ctx.Done():
+		return errNodeDown
+	case <-ctx.Done():
+		if canceler != nil {
+			canceler.Cancel()
+		}
+		return ctx.Err()
+	}
+}
+
+type testClient struct {
+	*signaling.Client
+	transport *testTransport
+	class     nat.Class
+}
+
+func (c *testCluster) newClient(class nat.Class, node int) *testClient {
+	transport := &testTransport{cluster: c, address: c.newAddress(), node: node}
+	return &testClient{signaling.NewClient(transport, c.deployment.NewStore()), transport, class}
+}
+
+// giveTickets does what the bridge of the client's session does.
+func (c *testClient) giveTickets(count int) [][]byte {
+	cluster := c.transport.cluster
+	keys, ticket := token.NewKeys(cluster.deployment.Secrets.BridgeSecret), token.Ticket{Session: cluster.drawUint64(), IssuedAt: time.Now()}
+	tickets := make([][]byte, count)
+	for index := range tickets {
+		tickets[index] = keys.IssueTicket(ticket)
+	}
+	c.SetTickets(tickets)
+	return tickets
+}
+
+func (c *testClient) makeOffer(kind signaling.Kind, avoided ...signaling.Domain) signaling.Offer {
+	return signaling.Offer{
+		ID: signaling.NewOfferID(), Kind: kind, Class: c.class, AvoidDomains: avoided,
+		Descriptor: carriertest.NewDescriptor(netip.AddrPortFrom(c.transport.address, 4000)),
+	}
+}
+
+// makeOfferWithHome returns an offer whose home is the given node while all are live.
+func (c *testClient) makeOfferWithHome(home int) signaling.Offer {
+	for {
+		offer, best := c.makeOffer(signaling.KindNew), 0
+		for index := range c.transport.cluster.nodes {
+			if getHomeWeight(offer.ID, hashName(getNodeName(index))) > getHomeWeight(offer.ID, hashName(getNodeName(best))) {
+				best = index
+			}
+		}
+		if best == home {
+			return offer
+		}
+	}
+}
+
+func (c *testClient) send(kind signaling.Kind, avoided ...signaling.Domain) (signaling.Answer, error) {
+	return c.SendOffer(c.transport.cluster.ctx, c.makeOffer(kind, avoided...))
+}
+
+func (c *testClient) requireMatch(kind signaling.Kind, avoided ...signaling.Domain) signaling.Answer {
+	t := c.transport.cluster.t
+	t.Helper()
+	answer, err := c.send(kind, avoided...)
+	if err != nil {
+		t.Fatalf("%s offer of a %s client: %v", kind, c.class, err)
+	}
+	return answer
+}
+
+func requireRefusal(t *testing.T, err error, expected signaling.Reason) *signaling.RefusedError {
+	t.Helper()
+	refusal, isRefusal := errors.AsType[*signaling.RefusedError](err)
+	if !isRefusal || refusal.Reason != expected {
+		t.Fatalf("error is %v, expected a refusal with reason %s", err, expected)
+	}
+	return refusal
+}
+
+func (c *testClient) requireRefusal(kind signaling.Kind, expected signaling.Reason, avoided ...signaling.Domain) *signaling.RefusedError {
+	c.transport.cluster.t.Helper()
+	_, err := c.send(kind, avoided...)
+	return requireRefusal(c.transport.cluster.t, err, expected)
+}
+
+// confirmMatch does what a bridge does once match has carried traffic.
+func (c *testCluster) confirmMatch(match signaling.MatchID) {
+	for index := range c.nodes {
+		c.getNode(index).handleBridgeReport("bridge-1", feedback.Report{ConfirmedMatches: []signaling.MatchID{match}})
+	}
+}

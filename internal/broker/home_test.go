@@ -1,0 +1,249 @@
+package broker
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/token"
+)
+
+// forEachPlacement runs test for every choice of the client's node, the offer's
+// home and the relay's node.
+func forEachPlacement(t *testing.T, test func(c *testCluster, ingress, home, holder int)) {
+	for index := range 27 {
+		ingress, home, holder := index/9, index/3%3, index%3
+		t.Run(fmt.Sprintf("ingress%d_home%d_holder%d", ingress, home, holder), func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) { test(c, ingress, home, holder) })
+		})
+	}
+}
+
+func TestMatchAcrossNodes(t *testing.T) {
+	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+		relay := c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: holder})
+		client := c.newClient(nat.PortRestricted, ingress)
+		offer, startedAt := client.makeOfferWithHome(home), time.Now()
+		offer.OwnerHint = "bridge-2"
+		answer, err := client.SendOffer(c.ctx, offer)
+		if elapsed := time.Since(startedAt); err != nil || elapsed != 4*oneWayDelay {
+			c.t.Fatalf("SendOffer returned %v after %s, expected a match after four network delays", err, elapsed)
+		}
+		received := relay.listOffers()[0]
+		if received.Match != answer.Match || received.Descriptor.Password != offer.Descriptor.Password || received.Bridge != "bridge-2" {
+			c.t.Errorf("relay received %+v for offer %+v", received, offer)
+		}
+		if len(answer.Descriptor.Candidates) != 1 || getAnswerAddress(answer) != relay.address {
+			c.t.Errorf("answer has candidates %v, expected only the relay's public one", answer.Descriptor.Candidates)
+		}
+		match, err := token.NewKeys(c.deployment.Secrets.BridgeSecret).VerifyMatchToken(received.MatchToken, time.Now())
+		if err != nil || match.ID != answer.Match {
+			c.t.Errorf("match token holds %+v with error %v, expected match %s", match, err, answer.Match)
+		}
+		startedAt = time.Now()
+		if client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay); time.Since(startedAt) != 2*oneWayDelay {
+			c.t.Errorf("refusal by a full pool took %s, expected two network delays", time.Since(startedAt))
+		}
+	})
+}
+
+func TestMatchSurvivesCrashBeforeAnswer(t *testing.T) {
+	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: holder, answerDelay: 300 * time.Millisecond})
+		client := c.newClient(nat.Symmetric, ingress)
+		time.AfterFunc(100*time.Millisecond, c.getNode(0).kill)
+		answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(home))
+		if err != nil || len(relay.listOffers()) != 1 || !relay.connect(answer.Match) {
+			c.t.Fatalf("SendOffer returned %v and the relay got %d offers, expected the one match", err, len(relay.listOffers()))
+		}
+	})
+}
+
+func TestMatchSurvivesLossOfEveryNodeAfterAnswer(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relays := c.startRelays(2, relayOptions{class: nat.Open, capacity: 1, node: anyNode})
+		client := c.newClient(nat.Symmetric, anyNode)
+		var replyCount atomic.Int32
+		client.transport.isReplyLost = func() bool {
+			if replyCount.Add(1) > 1 {
+				return false
+			}
+			for index := range c.nodes {
+				c.getNode(index).kill()
+				c.startNode(index)
+			}
+			return true
+		}
+		answer := client.requireMatch(signaling.KindNew)
+		if offerCount := len(relays[0].listOffers()) + len(relays[1].listOffers()); offerCount != 1 || !findRelay(relays, answer).connect(answer.Match) {
+			c.t.Errorf("relays got %d offers, expected the retry to recover the first match", offerCount)
+		}
+	})
+}
+
+// A front repeats the same bytes on another node, so the request does not say that it is a retry.
+func TestRepeatedRequestRecoversMatchOfLostHome(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 500 * time.Millisecond})
+		client := c.newClient(nat.Symmetric, 0)
+		offer := client.makeOfferWithHome(0)
+		c.workers.Go(func() { _, _ = client.SendOffer(c.ctx, offer) })
+		time.Sleep(100 * time.Millisecond)
+		c.getNode(0).kill()
+		answer, err := c.newClient(nat.Symmetric, 1).SendOffer(c.ctx, offer)
+		if err != nil || !relay.connect(answer.Match) {
+			c.t.Fatalf("repeated offer returned %v, expected the first match", err)
+		}
+	})
+}
+
+func TestAnswerFindsHomeAfterPreferredNodeReturns(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.getNode(0).kill()
+		time.Sleep(2 * failoverWindow)
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 700 * time.Millisecond})
+		client := c.newClient(nat.Open, 1)
+		time.AfterFunc(100*time.Millisecond, func() { c.startNode(0) })
+		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0)); err != nil || !relay.connect(answer.Match) {
+			c.t.Fatalf("SendOffer returned %v, expected a match", err)
+		}
+	})
+}
+
+func TestHedgeReleasesSlowRelay(t *testing.T) {
+	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+		slow := c.startRelay(relayOptions{class: nat.Symmetric, capacity: 1, node: holder, answerDelay: 2 * time.Second})
+		fast := c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode})
+		client := c.newClient(nat.Open, ingress)
+		startedAt := time.Now()
+		answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(home))
+		if elapsed := time.Since(startedAt); err != nil || !fast.connect(answer.Match) || elapsed != hedgeDelay+4*oneWayDelay {
+			c.t.Fatalf("SendOffer returned %v after %s, expected the second relay after the hedge delay", err, elapsed)
+		}
+		time.Sleep(time.Second + 2*oneWayDelay)
+		if !slow.wasCancelled(slow.listOffers()[0].Match) || fast.wasCancelled(answer.Match) {
+			c.t.Error("expected the reply to the late answer to cancel it, and only it")
+		}
+	})
+}
+
+func TestDeclinedOfferMovesOnAtOnce(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.startRelay(relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isDeclining: true})
+		c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode})
+		startedAt := time.Now()
+		if c.newClient(nat.Open, anyNode).requireMatch(signaling.KindNew); time.Since(startedAt) != 6*oneWayDelay {
+			c.t.Errorf("match took %s, expected six network delays", time.Since(startedAt))
+		}
+	})
+}
+
+func TestSilentRelaysEndInRefusal(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relays := c.startRelays(2*maxAttempts, relayOptions{class: nat.Open, capacity: 4, node: anyNode, isSilent: true})
+		startedAt := time.Now()
+		c.newClient(nat.Open, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoAnswer)
+		offerCount := 0
+		for _, relay := range relays {
+			offerCount += len(relay.listOffers())
+		}
+		if offerCount != maxAttempts || time.Since(startedAt) > offerTimeout+2*oneWayDelay {
+			c.t.Errorf("%d relays got the offer in %s, expected %d within %s", offerCount, time.Since(startedAt), maxAttempts, offerTimeout)
+		}
+	})
+}
+
+// Each poll is consumed once, so a burst needs the slots that return with the answers.
+func TestBurstFillsEverySlotAndNoMore(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relays := c.startRelays(8, relayOptions{class: nat.Open, capacity: 4, node: anyNode, answerDelay: 50 * time.Millisecond})
+		var matchCount atomic.Int32
+		var clients sync.WaitGroup
+		for range 40 {
+			clients.Go(func() {
+				client := c.newClient(nat.PortRestricted, anyNode)
+				for range 2 {
+					if answer, err := client.send(signaling.KindNew); err == nil && findRelay(relays, answer).connect(answer.Match) {
+						matchCount.Add(1)
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		clients.Wait()
+		if matchCount.Load() != 32 {
+			c.t.Errorf("%d of 40 clients were matched, expected the 32 slots", matchCount.Load())
+		}
+	})
+}
+
+func TestEveryOfferIsServedUnderPartition(t *testing.T) {
+	for name, cuts := range map[string][][2]int{
+		"isolated": {{0, 1}, {1, 0}, {0, 2}, {2, 0}}, "one_way": {{0, 1}, {0, 2}}, "one_pair": {{0, 1}, {1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+				relays := c.startRelays(60, relayOptions{class: nat.Open, capacity: 4, node: anyNode})
+				for _, cut := range cuts {
+					c.setCut(cut[0], cut[1], true)
+				}
+				for range 30 {
+					client := c.newClient(nat.Symmetric, anyNode)
+					answer, err := client.send(signaling.KindNew)
+					for attempt := 0; err != nil && attempt < 3; attempt++ {
+						requireRefusal(c.t, err, signaling.ReasonNoAnswer)
+						answer, err = client.send(signaling.KindNew)
+					}
+					if err != nil || !findRelay(relays, answer).connect(answer.Match) {
+						c.t.Fatalf("client got %v, expected a match that its relay holds", err)
+					}
+				}
+				for _, cut := range cuts {
+					c.setCut(cut[0], cut[1], false)
+				}
+				time.Sleep(2 * linkTimeout)
+				for index := range c.nodes {
+					if count := c.readMetric(index, "live_peers"); count != 2 {
+						c.t.Errorf("node %d has %v live peers after the partition, expected 2", index, count)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestDrainingNodeFinishesItsOffers(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.startRelays(2, relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 400 * time.Millisecond})
+		client := c.newClient(nat.Open, 0)
+		time.AfterFunc(100*time.Millisecond, func() {
+			c.getNode(0).drain()
+			c.getNode(0).kill()
+		})
+		for range 2 {
+			startedAt := time.Now()
+			if _, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0)); err != nil || time.Since(startedAt) > 500*time.Millisecond {
+				c.t.Fatalf("SendOffer returned %v after %s, expected a match without a retry", err, time.Since(startedAt))
+			}
+		}
+	})
+}
+
+func TestKeyRotationNeedsNoNewLink(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0})
+		client := c.newClient(nat.Open, 1)
+		c.getNode(2).kill()
+		c.deployment.Publish(c.t, getNodeName(2))
+		time.Sleep(time.Second)
+		client.requireMatch(signaling.KindNew)
+		if _, err := token.NewKeys(c.deployment.Secrets.BridgeSecret).VerifyMatchToken(relay.listOffers()[0].MatchToken, time.Now()); err != nil {
+			c.t.Errorf("match token under the new secret: %v", err)
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package longpoll
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"go.uber.org/goleak"
+	"golang.org/x/net/http2"
+
+	"pathfrost.org/pathfrost/internal/httpserver"
+)
+
+const (
+	testPath    = "/v1/test"
+	testMaxBody = 4096
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// heldRequest is a request whose body is "hold".
+type heldRequest struct {
+	Responder
+	cancelled chan struct{}
+}
+
+func (h heldRequest) Cancel() { close(h.cancelled) }
+
+// testHandler holds "hold", and echoes any other body 12 times after the client's address.
+type testHandler struct{ held chan heldRequest }
+
+func (h testHandler) Handle(request Request, responder Responder) Canceler {
+	if string(request.Body) != "hold" {
+		responder.Respond(http.StatusOK, append([]byte(request.Client.String()), bytes.Repeat(request.Body, 12)...))
+		return nil
+	}
+	held := heldRequest{responder, make(chan struct{})}
+	h.held <- held
+	return held
+}
+
+func startServer(t testing.TB, maxConnections int) (address string, held <-chan heldRequest) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	handler, done := testHandler{make(chan heldRequest, 1000)}, make(chan error)
+	go func() {
+		done <- Serve(t.Context(), listener, Options{
+			Handler: handler, Paths: []string{testPath}, MaxBodySize: testMaxBody, MaxConnections: maxConnections,
+			TrustedProxies: httpserver.TrustedProxies{netip.MustParsePrefix("127.0.0.1/32")},
+		})
+	}()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	return listener.Addr().String(), handler.held
+}
+
+// forEachProtocol gives HTTP/2 windows that are smaller than one response.
+func forEachProtocol(t *testing.T, test func(*testing.T, *http.Client)) {
+	for _, isHTTP2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("http2_", isHTTP2), func(t *testing.T) {
+			transport := &http.Transport{Protocols: &http.Protocols{}, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 20_000, MaxReceiveBufferPerConnection: 65_536}}
+			transport.Protocols.SetHTTP1(!isHTTP2)
+			transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
+			defer transport.CloseIdleConnections()
+			test(t, &http.Client{Transport: transport})
+		})
+	}
+}
+
+// post returns the status and the body as one text, or the error's text.
+func post(ctx context.Context, client *http.Client, url string, body io.Reader) string {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	request.Header.Set(httpserver.ForwardedForHeader, "203.0.113.9, 192.0.2.1")
+	response, err := client.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return fmt.Sprint(response.StatusCode, " ", string(text))
+}
+
+func TestConcurrentRequestsGetTheirOwnResponses(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, client *http.Client) {
+		address, _ := startServer(t, 0)
+		var requesters sync.WaitGroup
+		for requester := range 16 {
+			requesters.Go(func() {
+				for _, size := range []int{0, 1, 700, readBufferSize, testMaxBody} {
+					body := strings.Repeat(string(rune('a'+requester)), size)
+					// A reader of unknown length is sent in chunks, or in several DATA frames.
+					for _, reader := range []io.Reader{strings.NewReader(body), iotest.HalfReader(strings.NewReader(body))} {
+						if text := post(t.Context(), client, "http://"+address+testPath+"?query", reader); text != "200 192.0.2.1"+strings.Repeat(body, 12) {
+							t.Errorf("body of %d bytes got %.60q (%d bytes)", size, text, len(text))
+						}
+					}
+				}
+			})
+		}
+		requesters.Wait()
+	})
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, client *http.Client) {
+		address, _ := startServer(t, 0)
+		if text := post(t.Context(), client, "http://"+address+"/other", nil); text != "404 "+notFoundText {
+			t.Errorf("unknown path got %q", text)
+		}
+		if text := post(t.Context(), client, "http://"+address+testPath, bytes.NewReader(make([]byte, testMaxBody+1))); text != "413 "+tooLargeText {
+			t.Errorf("large body got %q", text)
+		}
+	})
+}
+
+func TestHeldRequestIsAnsweredLaterOrCancelled(t *testing.T) {
+	forEachProtocol(t, func(t *testing.T, client *http.Client) {
+		address, held := startServer(t, 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		texts := make(chan string)
+		send := func() { texts <- post(ctx, client, "http://"+address+testPath, strings.NewReader("hold")) }
+		go send()
+		(<-held).Respond(http.StatusServiceUnavailable, []byte("later"))
+		if text := <-texts; text != "503 later" {
+			t.Errorf("held request got %q", text)
+		}
+		go send()
+		request := <-held
+		cancel()
+		<-request.cancelled
+		request.Respond(http.StatusOK, nil)
+		<-texts
+	})
+}
+
+func TestHoldingStopsBeforeConnectionsRunOut(t *testing.T) {
+	const maxConnections = 20
+	address, held := startServer(t, maxConnections)
+	for count := 1; count <= maxConnections+1; count++ {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: broker\r\nContent-Length: 4\r\n\r\nhold", testPath)
+		if count > maxConnections {
+			if size, _ := conn.Read(make([]byte, 1)); size != 0 || len(held) != 0 {
+				t.Error("connection beyond the limit was served")
+			}
+			return
+		}
+		request := <-held
+		defer request.Respond(http.StatusOK, nil)
+		if expected := count*100 <= maxConnections*holdPercent; request.CanHold() != expected {
+			t.Errorf("CanHold is %t with %d of %d connections", !expected, count, maxConnections)
+		}
+	}
+}
+
+type echoHandler struct{}
+
+func (echoHandler) Handle(request Request, responder Responder) Canceler {
+	responder.Respond(http.StatusOK, bytes.Clone(request.Body))
+	return nil
+}
+
+// scriptedConn reads a fixed input and discards what is written.
+type scriptedConn struct {
+	net.Conn
+	input io.Reader
+}
+
+func (c scriptedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+func (scriptedConn) Write(data []byte) (int, error)    { return len(data), nil }
+func (scriptedConn) Close() error                      { return nil }
+func (scriptedConn) RemoteAddr() net.Addr              { return &net.TCPAddr{} }
+func (scriptedConn) SetReadDeadline(time.Time) error   { return nil }
+func (scriptedConn) SetWriteDeadline(time.Time) error  { return nil }
+
+// FuzzServeConnection checks that any input ends without a panic or a hang.
+func FuzzServeConnection(f *testing.F) {
+	f.Add([]byte("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nabPOST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"))
+	frames := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(frames, nil)
+	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83, 0x84, 0x86}, EndHeaders: true})
+	_ = framer.WriteData(1, false, []byte("ab"))
+	_ = framer.WriteData(1, true, []byte("cd"))
+	_ = framer.WriteWindowUpdate(1, 2)
+	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
+	f.Add(frames.Bytes())
+	s := newServer(Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64})
+	f.Fuzz(func(_ *testing.T, input []byte) { s.serveConnection(scriptedConn{input: bytes.NewReader(input)}) })
+}

@@ -1,0 +1,257 @@
+package broker
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+func TestClientGetsLeastValuableRelayThatWorks(t *testing.T) {
+	for client, expected := range map[nat.Class][]nat.Class{
+		nat.Open:           {nat.Symmetric, nat.PortRestricted, nat.Open},
+		nat.PortRestricted: {nat.PortRestricted, nat.Open},
+		nat.Symmetric:      {nat.Open},
+		nat.Unknown:        {nat.Open, nat.PortRestricted, nat.Symmetric},
+	} {
+		runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+			for node, class := range []nat.Class{nat.Open, nat.PortRestricted, nat.Symmetric} {
+				c.startRelay(relayOptions{class: class, capacity: 1, node: node})
+			}
+			if client == nat.Unknown {
+				expected = expected[:2] // A symmetric relay is too unlikely to work while others exist.
+			}
+			for _, class := range expected {
+				if answer := c.newClient(client, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != class {
+					c.t.Errorf("%s client got a %s relay, expected %s", client, answer.RelayClass, class)
+				}
+				time.Sleep(2 * heartbeatInterval)
+			}
+			c.newClient(client, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		})
+	}
+}
+
+// fillRelay takes the relay's only slot, and returns the function that frees it.
+func (c *testCluster) fillRelay(relay *testRelay) (release func()) {
+	match := c.newClient(nat.Open, anyNode).requireMatch(signaling.KindNew).Match
+	relay.connect(match)
+	time.Sleep(2 * heartbeatInterval)
+	return func() {
+		relay.release(match)
+		time.Sleep(2 * heartbeatInterval)
+	}
+}
+
+func TestOpenSlotIsKeptForWaitingSymmetricClient(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		release := c.fillRelay(c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode}))
+		symmetric := c.newClient(nat.Symmetric, anyNode)
+		symmetric.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		release()
+		c.newClient(nat.PortRestricted, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		symmetric.requireMatch(signaling.KindNew)
+	})
+}
+
+func TestFreedSlotIsKeptForResumingSession(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		release := c.fillRelay(c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode}))
+		resuming := c.newClient(nat.PortRestricted, anyNode)
+		resuming.giveTickets(1)
+		for range 20 { // Each refusal renews the one ticket.
+			time.Sleep(resuming.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay).RetryAfter)
+		}
+		resuming.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
+		release()
+		withoutTicket := c.newClient(nat.PortRestricted, anyNode)
+		withoutTicket.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
+		resuming.requireMatch(signaling.KindResume)
+	})
+}
+
+func TestStandingReserve(t *testing.T) {
+	for _, test := range []struct{ capacity, largestSiteSlots, expected int }{
+		{32, 32, 0}, {1024, 1024, 0}, {240_000, 0, 7372}, {240_000, 20_000, 19_872}, {240_000, 80_000, 29_872},
+	} {
+		s := classSupply{capacity: test.capacity, largestSiteSlots: test.largestSiteSlots}
+		if reserve := -s.getUnreservedSlots(); reserve != test.expected {
+			t.Errorf("%+v: reserve is %d", test, reserve)
+		}
+	}
+}
+
+func TestTicketIsGoodForOneOffer(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		client := c.newClient(nat.Open, 0)
+		tickets := client.giveTickets(1)
+		for range 3 {
+			client.SetTickets(tickets)
+			client.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
+		}
+		if resumeCount, newCount := c.readMetric(0, "offers_total", "resume"), c.readMetric(0, "offers_total", "new"); resumeCount != 1 || newCount != 2 {
+			c.t.Errorf("three uses of a ticket counted as %v resumes and %v new sessions, expected 1 and 2", resumeCount, newCount)
+		}
+	})
+}
+
+func TestSpareIsInAnotherFailureDomain(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		options := relayOptions{class: nat.PortRestricted, capacity: 4, node: anyNode, site: "first.example", address: c.newAddress()}
+		c.startRelays(3, options)
+		client := c.newClient(nat.PortRestricted, anyNode)
+		first := client.requireMatch(signaling.KindNew)
+		client.requireRefusal(signaling.KindSpare, signaling.ReasonNoSurplus, first.Domain)
+
+		options.address = netip.Addr{}
+		c.startRelays(10, options)
+		if spare := client.requireMatch(signaling.KindSpare, first.Domain); spare.Domain.Prefix == first.Domain.Prefix {
+			c.t.Error("in a pool of one site, the spare is in the first relay's prefix")
+		}
+		options.site = "second.example"
+		other := c.startRelay(options)
+		for range 4 {
+			if spare := client.requireMatch(signaling.KindSpare, first.Domain); getAnswerAddress(spare) != other.address {
+				c.t.Error("spare is on the first relay's site although another exists")
+			}
+		}
+		client.requireRefusal(signaling.KindSpare, signaling.ReasonNoSurplus, first.Domain)
+	})
+}
+
+func TestLoopbackRelaysAreSeparateDomains(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3, editConfig: func(c *Config) { c.AllowPrivateCandidates = true }}, func(c *testCluster) {
+		loopback := netip.MustParseAddr("127.0.0.1")
+		c.startRelays(8, relayOptions{capacity: 4, node: anyNode, address: loopback})
+		client := c.newClient(nat.Unknown, anyNode)
+		client.transport.address = loopback
+		domains := []signaling.Domain{client.requireMatch(signaling.KindNew).Domain}
+		for range 7 {
+			domains = append(domains, client.requireMatch(signaling.KindSpare, domains...).Domain)
+		}
+		client.requireRefusal(signaling.KindSpare, signaling.ReasonNoSurplus, domains...)
+	})
+}
+
+func TestSparesLeaveSlotsAndYieldToShortage(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays := c.startRelays(8, relayOptions{class: nat.PortRestricted, capacity: 4})
+		client := c.newClient(nat.PortRestricted, 0)
+		var answers []signaling.Answer
+		for _, step := range []struct {
+			kind     signaling.Kind
+			expected int
+		}{{signaling.KindSpare, 24}, {signaling.KindNew, 32}} {
+			for answer, err := client.send(step.kind); err == nil; answer, err = client.send(step.kind) {
+				findRelay(relays, answer).connect(answer.Match)
+				answers = append(answers, answer)
+			}
+			if len(answers) != step.expected {
+				c.t.Fatalf("%d of 32 slots are used after %s offers, expected %d", len(answers), step.kind, step.expected)
+			}
+		}
+		getScarcity := func() feedback.Scarcity { return c.getNode(0).handleBridgeReport("bridge-1", feedback.Report{}) }
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+			time.Sleep(client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay).RetryAfter)
+		}
+		if scarcity := getScarcity(); !scarcity.IsScarce(nat.PortRestricted, 255) || scarcity.IsScarce(nat.Symmetric, 0) {
+			c.t.Errorf("scarcity is %v after 5 s of refusals, expected all port-restricted sessions and no symmetric ones", scarcity)
+		}
+		for _, answer := range answers {
+			findRelay(relays, answer).release(answer.Match)
+		}
+		if time.Sleep(5 * time.Second); getScarcity() != (feedback.Scarcity{}) {
+			c.t.Errorf("scarcity is %v after the slots were freed", getScarcity())
+		}
+	})
+}
+
+func TestRetryHintGrowsWithBacklog(t *testing.T) {
+	var d demand
+	first := d.getRetryHint(signaling.KindNew, 0, 0)
+	for range 100_000 {
+		d.getRetryHint(signaling.KindNew, 200, 0)
+		d.getRetryHint(signaling.KindResume, 200, 0)
+	}
+	newHint, resumeHint := d.getRetryHint(signaling.KindNew, 200, 0), d.getRetryHint(signaling.KindResume, 200, 0)
+	recovered := d.getRetryHint(signaling.KindNew, 0, time.Minute)
+	if first > 1500*time.Millisecond || newHint < 15*time.Second || resumeHint > 5*time.Second || recovered > 1500*time.Millisecond {
+		t.Errorf("hints are %s at first, %s and %s (resume) in a surge, and %s after it", first, newHint, resumeHint, recovered)
+	}
+}
+
+func TestOnlyDistinctClientsLowerRelayClass(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 4, node: anyNode})
+		reportFailure := func(client *testClient) {
+			answer := client.requireMatch(signaling.KindNew)
+			relay.release(answer.Match)
+			outcomes := []signaling.Outcome{{Match: answer.Match, Result: signaling.ResultNoConnection}}
+			if _, err := relay.PostAnswers(c.ctx, nil, outcomes); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+		single := c.newClient(nat.Symmetric, anyNode)
+		for range 3 {
+			reportFailure(single)
+		}
+		reportFailure(c.newClient(nat.Symmetric, anyNode))
+		time.Sleep(2 * heartbeatInterval)
+		c.newClient(nat.Symmetric, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		if answer := c.newClient(nat.PortRestricted, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != nat.PortRestricted {
+			c.t.Errorf("relay has class %s after failing two symmetric clients", answer.RelayClass)
+		}
+	})
+}
+
+func TestCarriersGoToLiveBridgesThatTakeSessions(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		node := c.getNode(0)
+		node.handleBridgeReport("bridge-1", feedback.Report{Load: feedback.Load{IsDraining: true}})
+		node.handleBridgeReport("bridge-2", feedback.Report{Load: feedback.Load{SessionCount: 100}})
+		node.lock()
+		defer node.unlock()
+		for hint, expected := range map[string]string{"": "bridge-2", "bridge-1": "bridge-1", "bridge-3": "bridge-2", "unlisted": "bridge-2"} {
+			for range 20 {
+				if chosen := node.chooseBridge(hint); chosen != expected {
+					c.t.Fatalf("hint %q gives %s, expected %s", hint, chosen, expected)
+				}
+			}
+		}
+	})
+}
+
+func TestClientWithoutCandidatesGetsOpenRelayAndItsAddress(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1})
+		open, client := c.startRelay(relayOptions{class: nat.Open, capacity: 1}), c.newClient(nat.PortRestricted, 0)
+		offer := client.makeOffer(signaling.KindNew)
+		offer.Descriptor.Candidates[0].Address = netip.MustParseAddrPort("10.0.0.1:22")
+		if answer, err := client.SendOffer(c.ctx, offer); err != nil || !open.connect(answer.Match) {
+			c.t.Fatalf("SendOffer returned %v, expected the open relay", err)
+		}
+		if candidates := open.listOffers()[0].Descriptor.Candidates; len(candidates) != 1 || candidates[0].Address.Addr() != client.transport.address {
+			c.t.Errorf("relay got candidates %v, expected only the client's public address", candidates)
+		}
+	})
+}
+
+func TestSymmetricClientWithIPv6GetsRelayWithIPv6(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.startRelays(10, relayOptions{class: nat.Symmetric, capacity: 4, node: anyNode})
+		relay := c.newRelay(relayOptions{class: nat.Symmetric, capacity: 4, node: anyNode, address: netip.MustParseAddr("2001:db8:1::1")})
+		relay.ObserveDescriptor(carriertest.NewDescriptor(netip.AddrPortFrom(relay.address, 5000)))
+		relay.start()
+		time.Sleep(time.Second)
+		client := c.newClient(nat.Symmetric, anyNode)
+		client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		client.transport.address = netip.MustParseAddr("2001:db8:2::1")
+		if !relay.connect(client.requireMatch(signaling.KindNew).Match) {
+			c.t.Error("client got a relay without IPv6")
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package signaling
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/nat"
+)
+
+func newTestDescriptor() carrier.Descriptor {
+	return carriertest.NewDescriptor(netip.MustParseAddrPort("192.0.2.1:4000"))
+}
+
+func encodeOfferReply(reply *OfferReply, output []byte) []byte {
+	if output = reply.AppendHeader(output); reply.Refusal.Reason == ReasonNone {
+		output = reply.Answer.AppendTo(output)
+	}
+	return output
+}
+
+// fuzzMessage checks that sample round-trips, that each truncation of it is
+// rejected, and that whatever parses encodes to an equal value.
+func fuzzMessage[M any](f *testing.F, sample *M, encode func(*M, []byte) []byte, parse func([]byte) (*M, error)) {
+	encoded := encode(sample, nil)
+	if parsed, err := parse(encoded); err != nil || !reflect.DeepEqual(parsed, sample) {
+		f.Fatalf("parsed %+v with error %v, expected %+v", parsed, err, sample)
+	}
+	for size := range encoded {
+		if _, err := parse(encoded[:size]); err == nil {
+			f.Fatalf("the first %d of %d bytes were accepted", size, len(encoded))
+		}
+	}
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if parsed, err := parse(input); err == nil {
+			if again, err := parse(encode(parsed, nil)); err != nil || !reflect.DeepEqual(again, parsed) {
+				t.Errorf("%+v became %+v with error %v", parsed, again, err)
+			}
+		}
+	})
+}
+
+func FuzzParseOfferRequest(f *testing.F) {
+	fuzzMessage(f, &OfferRequest{
+		Offer{OfferID{1}, KindSpare, nat.Symmetric, newTestDescriptor(), "bridge-1", []Domain{{2, 3}}}, true, 4,
+		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}},
+	}, (*OfferRequest).AppendTo, ParseOfferRequest)
+}
+
+func FuzzParseOfferReply(f *testing.F) {
+	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}}, []byte{4}, []byte{5}}, encodeOfferReply, ParseOfferReply)
+}
+
+func FuzzParseRegistration(f *testing.F) {
+	fuzzMessage(f, &Registration{[16]byte{1}, 2, nat.Open, "site.example", []byte{3}}, (*Registration).AppendTo, ParseRegistration)
+}
+
+func FuzzParsePollRequest(f *testing.F) {
+	answers := []RelayAnswer{{OfferID{1}, MatchID{2}, false, newTestDescriptor()}, {Offer: OfferID{3}, IsDeclined: true}}
+	fuzzMessage(f, &PollRequest{Poll{1, 4, answers, []Outcome{{MatchID{4}, ResultNoConnection}}}, 5, 6, true}, (*PollRequest).AppendTo, ParsePollRequest)
+}
+
+func FuzzParseRelayReply(f *testing.F) {
+	offers := []RelayOffer{{OfferID{1}, MatchID{2}, newTestDescriptor(), "bridge-1", []byte{3}}}
+	fuzzMessage(f, &RelayReply{Refusal{ReasonPrefixFull, time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}}, (*RelayReply).AppendTo, ParseRelayReply)
+}
+
+func FuzzEnvelope(f *testing.F) {
+	request, replyKey := SealPoll(KeyID{}, Key{1}, []byte("credential"), []byte("poll"))
+	f.Add(request)
+	f.Add(replyKey.SealReply([]byte("reply")))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if envelope, err := ParseEnvelope(input); err == nil {
+			if _, _, err := envelope.OpenWithKey(Key{2}); err == nil {
+				t.Error("a request opened with the wrong key")
+			}
+			envelope.MakeRefusal(Refusal{})
+		}
+		_, _, _ = replyKey.openReply(input)
+	})
+}
