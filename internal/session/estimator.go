@@ -48,7 +48,7 @@ const (
 	// queue has formed, so that it doubles in each round trip; sharedGain if
 	// interactive frames have to share the path; otherwise steadyGain.
 	growthGain = 3.0
-	steadyGain = 1.5
+	steadyGain = 1.8
 	sharedGain = 1.25
 	// capSlack covers scheduling delay on paths with a very short RTT.
 	capSlack = 10 * time.Millisecond
@@ -134,7 +134,7 @@ func (e *estimator) addSample(now instant, sample *record) {
 }
 
 func (e *estimator) hasQueue() bool {
-	return e.latestRTT > e.getMinRTT()*9/8+e.getAcknowledgementDelay()
+	return e.latestRTT > e.getMinRTT()*5/4+e.getAcknowledgementDelay()
 }
 
 // addGap records by how much an acknowledgement was later than expected.
