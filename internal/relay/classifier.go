@@ -17,6 +17,10 @@ import (
 // the relay polls as Unknown, which only some clients can use, until the class arrives.
 const firstClassTimeout = 800 * time.Millisecond
 
+// addressRetestInterval limits retests behind a NAT that uses several public
+// addresses at once.
+const addressRetestInterval = 5 * time.Minute
+
 // probeStatusNoPacket is the prober's response when it saw no usable UDP packet.
 const probeStatusNoPacket StatusError = 422
 
@@ -39,6 +43,9 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 			return descriptor, answer, err
 		},
 		OnProof: func(proof *nat.Proof) {
+			r.mutex.Lock()
+			r.provenAddress = proof.Address
+			r.mutex.Unlock()
 			r.setClass(proof.Class, proof.Marshal(), false)
 			endWait()
 		},
@@ -80,6 +87,24 @@ func (r *Relay) resumeAfterUDPBlock(hasMapping bool) {
 	r.mutex.Unlock()
 	if isResumed {
 		r.setClass(nat.Unknown, nil, false)
+	}
+}
+
+// checkMappedAddress retests if an answer shows that the public address is no
+// longer the measured one. Browsers report few network changes by themselves.
+func (r *Relay) checkMappedAddress(answer carrier.Descriptor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	hasOtherAddress := false
+	for _, candidate := range answer.Candidates {
+		address := candidate.Address.Addr()
+		if address == r.provenAddress {
+			return
+		}
+		hasOtherAddress = hasOtherAddress || (candidate.Type == carrier.ServerReflexive && address.BitLen() == r.provenAddress.BitLen())
+	}
+	if hasOtherAddress && r.addressRetests.Allow() {
+		r.requestRetest()
 	}
 }
 

@@ -19,6 +19,8 @@ type bridgeDial struct {
 	// One of conn and failure is set before done is closed.
 	conn    carrier.MessageConn
 	failure endReason
+	// endpoint is the bridge that conn leads to.
+	endpoint directory.Endpoint
 }
 
 // startBridgeDial dials the bridge that the broker named. The name is only looked
@@ -34,14 +36,14 @@ func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
 	}
 	go func() {
 		defer close(dial.done)
-		dial.conn = m.dialBridge(ctx, bridge)
+		dial.conn, dial.endpoint = m.dialBridge(ctx, bridge), bridge
 		// Every node accepts the token and forwards to the session's owner.
 		if count := len(current.Bridges); dial.conn == nil && count > 1 && ctx.Err() == nil {
 			other := current.Bridges[rand.N(count-1)]
 			if other.Name == bridge.Name {
 				other = current.Bridges[count-1]
 			}
-			dial.conn = m.dialBridge(ctx, other)
+			dial.conn, dial.endpoint = m.dialBridge(ctx, other), other
 		}
 		if dial.conn == nil {
 			dial.failure = endBridgeUnreachable

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"net/netip"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -25,8 +25,9 @@ var (
 // fixture is a running Relay with an in-memory broker and platform. It must be
 // used inside a synctest bubble.
 type fixture struct {
-	t     testing.TB
-	relay *Relay
+	t       testing.TB
+	relay   *Relay
+	cluster *clustertest.Cluster
 	// drain cancels the context of Run, and stopped is closed when Run returns.
 	drain   context.CancelFunc
 	stopped chan struct{}
@@ -70,12 +71,8 @@ func (fakeClientHop) Flush(context.Context) error { return nil }
 
 func startFixture(t testing.TB, config Config) *fixture {
 	f := &fixture{t: t, stopped: make(chan struct{}), replies: make(chan pollReply)}
-	endpoint := func(name string) directory.Endpoint {
-		return directory.Endpoint{Name: name, PublicKey: make([]byte, ed25519.PublicKeySize)}
-	}
-	config.Store = directory.NewStore(&directory.Link{Bootstrap: &directory.Directory{
-		Bridges: []directory.Endpoint{endpoint("bridge-1"), endpoint("bridge-2")}, Probes: []directory.Endpoint{endpoint("probe-1")},
-	}}, nil, nil)
+	f.cluster = clustertest.New(t, clustertest.Options{Bridges: 2, Probes: 1})
+	config.Store = f.cluster.NewStore()
 	config.Platform = f
 	config.Limits.Capacity = max(config.Limits.Capacity, 1)
 	config.OnEvent = func(name string, attributes ...any) {
@@ -83,7 +80,6 @@ func startFixture(t testing.TB, config Config) *fixture {
 			f.locked(func() { f.endReasons = append(f.endReasons, attributes[3].(string)) })
 		}
 	}
-	f.probeError = errors.New("no prober")
 	var err error
 	if f.relay, err = New(config); err != nil {
 		t.Fatal(err)
@@ -172,12 +168,15 @@ func (f *fixture) DialBridge(_ context.Context, bridge directory.Endpoint) (carr
 	return relayEnd, nil
 }
 
+// PostToProbe measures an address other than publicAddress.
 func (f *fixture) PostToProbe(_ context.Context, _ directory.Endpoint, path string, _ []byte) (_ []byte, err error) {
 	if path == nat.OfferPath {
 		return carriertest.NewDescriptor().Marshal(), nil
 	}
 	f.locked(func() { err, f.probeCount = f.probeError, f.probeCount+1 })
-	return nil, err
+	proof := nat.Proof{Class: nat.PortRestricted, Address: netip.MustParseAddr("198.18.9.9"), ProbeName: "probe-1"}
+	proof.Sign(f.cluster.Nodes["probe-1"].Member.PrivateKey())
+	return proof.Marshal(), err
 }
 
 // Descriptor has a server-reflexive candidate only for a client's offer.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -37,6 +38,8 @@ type forwarder struct {
 	match  *match
 	client ClientHop
 	bridge carrier.MessageConn
+	// endpoint is the directory entry that bridge was dialed from.
+	endpoint directory.Endpoint
 	// hasBridgeTraffic is set by each message from the bridge and cleared by the idle check.
 	hasBridgeTraffic atomic.Bool
 
@@ -61,10 +64,16 @@ func (f *forwarder) run(ctx context.Context) error {
 		cancel(err)
 	})
 
+	store := f.match.relay.config.Store
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
 	for exiting := f.match.exiting; ctx.Err() == nil; {
+		directoryChanged := store.Changed()
+		if listed, _ := store.Current().FindBridge(f.endpoint.Name); !listed.PublicKey.Equal(f.endpoint.PublicKey) {
+			cancel(endBridgeRevoked)
+		}
 		select {
+		case <-directoryChanged:
 		case <-exiting:
 			exiting = nil
 			// A write error ends a copy loop too.

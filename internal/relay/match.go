@@ -39,6 +39,7 @@ const (
 	endCancelled         endReason = "cancelled"
 	endUnknownBridge     endReason = "unknown_bridge"
 	endBridgeUnreachable endReason = "bridge_unreachable"
+	endBridgeRevoked     endReason = "bridge_revoked"
 	endClientClosed      endReason = "client_closed"
 	endBridgeClosed      endReason = "bridge_closed"
 	endProtocolViolation endReason = "protocol_violation"
@@ -122,6 +123,7 @@ func (m *match) publishAnswer(setup context.Context, descriptor carrier.Descript
 	m.answer = &answer
 	r.mutex.Unlock()
 	close(m.answered)
+	r.checkMappedAddress(descriptor)
 	m.group.Go(func() {
 		for sleep(setup, signaling.AnswerRepostInterval) == nil {
 			// Posts overlap, because one may hang on a paused node.
@@ -175,7 +177,7 @@ func (m *match) runCarrier(offer carrier.Descriptor, sendAnswer func(context.Con
 	if reason := dial.getFailure(); reason != "" {
 		return m.getEndReason(reason)
 	}
-	err = (&forwarder{match: m, client: client, bridge: dial.conn}).run(m.ctx)
+	err = (&forwarder{match: m, client: client, bridge: dial.conn, endpoint: dial.endpoint}).run(m.ctx)
 	reason, _ := errors.AsType[endReason](err)
 	return cmp.Or(reason, endProtocolViolation)
 }

@@ -7,9 +7,12 @@ package relay
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -55,8 +58,9 @@ type Relay struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	// matchGroup has one goroutine per slot in use.
-	matchGroup sync.WaitGroup
-	retest     chan struct{}
+	matchGroup     sync.WaitGroup
+	retest         chan struct{}
+	addressRetests *rate.Limiter
 
 	// mutex guards the fields below and each match's shared fields.
 	mutex  sync.Mutex
@@ -69,14 +73,15 @@ type Relay struct {
 	// interruptPoll ends the poll or the delay in progress.
 	interruptPoll context.CancelFunc
 	// isPollIdle is true unless the broker may be holding a poll with free slots.
-	isPollIdle   bool
-	brokerState  State // StateStarting, StateWaiting or the reason for not polling
-	natClass     nat.Class
-	isUDPBlocked bool
-	isDraining   bool
-	usage        Usage
-	relayedBytes int64
-	servedCount  int
+	isPollIdle    bool
+	brokerState   State // StateStarting, StateWaiting or the reason for not polling
+	natClass      nat.Class
+	provenAddress netip.Addr
+	isUDPBlocked  bool
+	isDraining    bool
+	usage         Usage
+	relayedBytes  int64
+	servedCount   int
 }
 
 // New returns a Relay that does nothing until Run.
@@ -91,14 +96,15 @@ func New(config Config) (*Relay, error) {
 		config.OnChange = func() {}
 	}
 	r := &Relay{
-		config:        config,
-		signaler:      signaling.NewRelay(config.Transport, config.Store, config.Site),
-		bandwidth:     newBandwidthLimiter(config.Limits.BitsPerSecond),
-		retest:        make(chan struct{}, 1),
-		limits:        config.Limits,
-		interruptPoll: func() {},
-		brokerState:   StateStarting,
-		usage:         config.Usage,
+		config:         config,
+		signaler:       signaling.NewRelay(config.Transport, config.Store, config.Site),
+		bandwidth:      newBandwidthLimiter(config.Limits.BitsPerSecond),
+		retest:         make(chan struct{}, 1),
+		addressRetests: rate.NewLimiter(rate.Every(addressRetestInterval), 1),
+		limits:         config.Limits,
+		interruptPoll:  func() {},
+		brokerState:    StateStarting,
+		usage:          config.Usage,
 	}
 	r.lifetime, r.endLifetime = context.WithCancelCause(context.Background())
 	return r, nil

@@ -281,3 +281,29 @@ func TestClassOverrideSkipsProber(t *testing.T) {
 		}
 	})
 }
+
+func TestNewPublicAddressCausesOneRetest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{Limits: Limits{Capacity: 2}})
+		f.connectClient()
+		f.connectClient()
+		if f.class != nat.PortRestricted || f.probeCount != 2 {
+			t.Fatalf("class %s after %d NAT tests, expected port-restricted after 2", f.class, f.probeCount)
+		}
+	})
+}
+
+func TestRevokedBridgeLosesItsCarriers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.connectClient()
+		for _, revokedName := range []string{"bridge-2", "bridge-1"} {
+			f.expectStatus(StateRelaying, 1)
+			f.cluster.Sign(t, revokedName)
+			if _, err := f.relay.config.Store.Update(f.cluster.Manifest.Directory.Signed); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.expectEndReason(endBridgeRevoked)
+	})
+}

@@ -5,8 +5,9 @@ import { readSettings, readText, readUsage, site, writeText, writeUsage } from "
 
 /** How often the byte counters are read and saved while clients are connected. */
 const SAMPLE_INTERVAL_MS = 1000;
-/** A failed start is tried again after this long. */
-const RESTART_DELAY_MS = 30_000;
+/** The delay after a failed start doubles between these bounds. */
+const MIN_RESTART_DELAY_MS = 1000;
+const MAX_RESTART_DELAY_MS = 300_000;
 
 const isDebug = new URLSearchParams(location.search).has("debug");
 
@@ -29,6 +30,7 @@ export class Runner {
   /** @type {Relay | undefined} set while this tab runs the core */
   #relay;
   #timer = 0;
+  #restartDelayMs = MIN_RESTART_DELAY_MS;
   #onStatus;
 
   /** @param {(status: Status, isOtherTab: boolean) => void} onStatus */
@@ -109,6 +111,7 @@ export class Runner {
     console.error(error);
     this.stop();
     this.#onStatus(createIdleStatus("failed"), false);
-    this.#timer = setTimeout(() => this.start(), RESTART_DELAY_MS);
+    this.#timer = setTimeout(() => this.start(), this.#restartDelayMs);
+    this.#restartDelayMs = Math.min(2 * this.#restartDelayMs, MAX_RESTART_DELAY_MS);
   }
 }

@@ -18,6 +18,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -78,6 +79,7 @@ type Browser struct {
 	connection *connection
 	command    *exec.Cmd
 	stop       context.CancelFunc
+	exited     chan struct{}
 }
 
 // Launch starts a browser. ctx bounds the start.
@@ -101,10 +103,10 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	command.Env = append(os.Environ(), "HOME="+options.ProfileDirectory)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = exitTimeout
-	browser := &Browser{driver: selected, command: command, stop: stop}
+	browser := &Browser{driver: selected, command: command, stop: stop, exited: make(chan struct{})}
 	output, err := command.StderrPipe()
 	if err == nil {
-		err = command.Start()
+		err = browser.startProcess()
 	}
 	if err != nil {
 		stop()
@@ -123,6 +125,20 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 		return nil, fmt.Errorf("start %s: %w", options.Name, err)
 	}
 	return browser, nil
+}
+
+// startProcess keeps the forking thread until the browser exits, because the
+// parent-death signal follows the thread and not the process.
+func (b *Browser) startProcess() error {
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(b.exited)
+		started <- b.command.Start()
+		_ = b.command.Wait() // It reports the signal that stop sent.
+	}()
+	return <-started
 }
 
 // readEndpoint returns the URL that the browser prints, and discards what follows.
@@ -147,7 +163,7 @@ func (b *Browser) Done() <-chan struct{} { return b.connection.done }
 // Close ends the browser and waits for it.
 func (b *Browser) Close() {
 	b.stop()
-	_ = b.command.Wait() // It reports the signal that stop sent.
+	<-b.exited
 	if b.connection != nil {
 		_ = b.connection.socket.CloseNow()
 	}
@@ -174,7 +190,7 @@ func (t *Tab) GetFrame() *Tab { return &Tab{tabDriver: t.tabDriver, isInFrame: t
 // Evaluate awaits a JavaScript expression and decodes its JSON form into result,
 // unless that is nil.
 func (t *Tab) Evaluate(ctx context.Context, expression string, result any) error {
-	encoded, err := t.evaluateString(ctx, "(async () => JSON.stringify((await ("+expression+")) ?? null))()", t.isInFrame)
+	encoded, err := t.evaluateString(ctx, "(async () => JSON.stringify(await ("+expression+")) ?? 'null')()", t.isInFrame)
 	if err != nil || result == nil {
 		return err
 	}

@@ -17,7 +17,7 @@ type chromiumDriver struct{}
 func (chromiumDriver) prepareCommand(profileDirectory string) ([]string, error) {
 	arguments := []string{
 		"chromium", "--headless", "--remote-debugging-port=0", "--user-data-dir=" + profileDirectory,
-		"--ignore-certificate-errors", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-extensions",
+		"--ignore-certificate-errors", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-extensions", "--hide-scrollbars",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage",
 	}
 	if os.Geteuid() == 0 {

@@ -1,0 +1,84 @@
+//go:build lab
+
+package browser
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/report"
+)
+
+// plainForwarder pairs each new data channel with its WebSocket and, while
+// window.isPlain is set, forwards their messages before the core sees them.
+// Signaling, the client and the bridge are thus the same for both forwarders.
+const plainForwarder = `((extraOfferType) => {
+	const channels = [], sockets = [];
+	const addForwarder = (source, sources, destinations) => {
+		const index = sources.push(source) - 1, queue = [];
+		const flushQueue = () => {
+			if (![WebSocket.OPEN, "open"].includes(destinations[index].readyState)) return setTimeout(flushQueue, 5);
+			queue.splice(0).forEach((data) => destinations[index].send(data));
+		};
+		source.addEventListener("message", (event) => {
+			if (!window.isPlain || new Uint8Array(event.data)[0] === extraOfferType) return;
+			event.stopImmediatePropagation();
+			if (queue.push(event.data) === 1) flushQueue();
+		});
+		return source;
+	};
+	window.WebSocket = class extends WebSocket {
+		constructor(url) { super(url); addForwarder(this, sockets, channels); }
+	};
+	window.RTCPeerConnection = class extends RTCPeerConnection {
+		createDataChannel(...parameters) { return addForwarder(super.createDataChannel(...parameters), channels, sockets); }
+	};
+})(%d)`
+
+// BenchmarkGoodput alternates downloads through the core and through a plain
+// JavaScript forwarder in the same page. Run it with -benchtime 3x or more.
+func BenchmarkGoodput(b *testing.B) {
+	const mbit = network.Mbit
+	for _, profile := range []struct {
+		name                string
+		relayUp, clientDown float64
+		size                int64
+	}{{"good", 5 * mbit, 20 * mbit, 12e6}, {"fat", 50 * mbit, 100 * mbit, 100e6}} {
+		for browserName := range strings.SplitSeq(*browserNames, ",") {
+			b.Run(profile.name+"/"+browserName, func(b *testing.B) {
+				bed := startTestbed(b, network.Link{Delay: 5 * time.Millisecond}, nil)
+				relayHost := bed.addHost(network.HostConfig{Link: network.Link{Delay: 15 * time.Millisecond, Up: profile.relayUp, Down: 50 * mbit}})
+				v, p := bed.startVolunteer(browserName, relayHost, noLimits)
+				p.waitUntil(`document.body.dataset.natClass === "open"`)
+				evaluate[any](p, fmt.Sprintf(plainForwarder, carrier.TypeExtraOffer))
+				goodputs := map[bool][]float64{}
+				for b.Loop() {
+					for _, isPlain := range []bool{false, true} {
+						evaluate[any](p, fmt.Sprint("window.isPlain = ", isPlain))
+						clientHost := bed.addHost(network.HostConfig{Link: network.Link{Delay: 50 * time.Millisecond, Up: 5 * mbit, Down: profile.clientDown}})
+						application := bed.startApplication(clientHost, "--max-matches", "1")
+						download(b, application, 1)
+						monitor, startCPUTime, start := report.NewCPUMonitor(), v.getCPUTime(), time.Now()
+						download(b, application, profile.size)
+						seconds, load := time.Since(start).Seconds(), report.New("", 0)
+						monitor.Stop(load)
+						goodputs[isPlain] = append(goodputs[isPlain], float64(profile.size)/mbit/seconds)
+						fmt.Printf("%s plain=%-5t %.2f Mbit/s, browser %.0f%% of a core, host CPU %.0f%%\n", b.Name(), isPlain,
+							float64(profile.size)/mbit/seconds, 100*(v.getCPUTime()-startCPUTime).Seconds()/seconds, float64(load.Figures["host.cpu_mean_percent"]))
+						processes := bed.processes.List()
+						processes[len(processes)-1].Stop(time.Second)
+						p.waitUntil(`document.body.dataset.state === "waiting"`)
+					}
+				}
+				getMedian := func(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+				b.ReportMetric(getMedian(goodputs[false]), "core-Mbit/s")
+				b.ReportMetric(getMedian(goodputs[true]), "plain-Mbit/s")
+			})
+		}
+	}
+}

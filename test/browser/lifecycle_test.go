@@ -1,0 +1,193 @@
+//go:build lab
+
+package browser
+
+import (
+	"flag"
+	"syscall"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/traffic"
+)
+
+var (
+	hiddenDuration = flag.Duration("hidden-duration", 35*time.Second, "how long the page stays hidden before it is matched")
+	matchCount     = flag.Int("match-count", 60, "consecutive matches in the memory test")
+)
+
+// startDownload reports on the channel whether every byte arrived and was right.
+func startDownload(t *testing.T, application *traffic.Application, size int64, bytesPerSecond float64) <-chan bool {
+	result, done := make(chan bool, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		result <- application.RunStream(t.Context(), traffic.NewDownload("download", size, bytesPerSecond))
+	}()
+	t.Cleanup(func() { <-done })
+	return result
+}
+
+// Each relay in turn is the only one, so every fault hits the one that carries the download.
+func TestDownloadSurvivesClosedNavigatedFrozenAndKilledTabs(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		faults := []struct {
+			name   string
+			router network.RouterType
+			inject func(*volunteer, *page)
+		}{
+			{"close", network.PortRestricted, func(_ *volunteer, p *page) { check(t, p.Close(newWaitContext(t))) }},
+			{"navigate", network.FullCone, func(_ *volunteer, p *page) { check(t, p.Navigate(newWaitContext(t), "about:blank")) }},
+			{"freeze", network.PortRandom, func(v *volunteer, p *page) {
+				if p.isChromium {
+					check(t, p.SetFrozen(newWaitContext(t), true))
+				} else {
+					v.signalAll(syscall.SIGSTOP)
+					t.Cleanup(func() { v.signalAll(syscall.SIGCONT) })
+				}
+			}},
+			{"stop", network.AddressRestricted, func(v *volunteer, _ *page) {
+				v.signalAll(syscall.SIGSTOP)
+				t.Cleanup(func() { v.signalAll(syscall.SIGCONT) })
+			}},
+			{"kill", network.PortCollision, func(v *volunteer, _ *page) { v.signalAll(syscall.SIGKILL) }},
+		}
+		application := b.startApplication(b.addHomeHost(network.PortRestricted), "--max-matches", "1")
+		// The daily limit keeps the faulty relays from finishing the download between them.
+		v, p := b.startVolunteer(browserName, b.addHomeHost(faults[0].router), relay.Limits{Capacity: 1, BitsPerSecond: 16e6, DailyBytes: 9.5e6})
+		result := startDownload(t, application, 50e6, 0)
+		for index, fault := range faults {
+			p.waitUntil(`parseFloat(document.getElementById("bytes-today").textContent) >= 2`)
+			t.Logf("injecting %s", fault.name)
+			fault.inject(v, p)
+			if index+1 < len(faults) {
+				v, p = b.startVolunteer(browserName, b.addHomeHost(faults[index+1].router), relay.Limits{Capacity: 1, BitsPerSecond: 16e6, DailyBytes: 9.5e6})
+			}
+		}
+		b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), noLimits)
+		select {
+		case isComplete := <-result:
+			if !isComplete {
+				t.Fatal("the download was broken or had a wrong byte")
+			}
+		case <-newWaitContext(t).Done():
+			t.Fatal("the download did not complete")
+		}
+	})
+}
+
+func TestPageRecoversFromFreezeSleepAndNetworkChange(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		host, clientHost := b.addHomeHost(network.PortRestricted), b.addHomeHost(network.PortRestricted)
+		v, p := b.startVolunteer(browserName, host, noLimits)
+		if p.isChromium {
+			check(t, p.SetFrozen(newWaitContext(t), true))
+			check(t, p.SetFrozen(newWaitContext(t), false))
+			check(t, b.connectClient(clientHost).Close())
+		}
+
+		// The offer that arrives during the sleep is on a stale poll at wake-up (P5).
+		p.waitForState(relay.StateWaiting)
+		v.signalAll(syscall.SIGSTOP)
+		startedCount := v.countEvents("match_started")
+		duringSleep := b.startClient(clientHost)
+		time.Sleep(signaling.MaxPollAge + time.Second)
+		check(t, duringSleep.Close())
+		pollCount := v.countEvents("poll_sent")
+		v.signalAll(syscall.SIGCONT)
+		waitUntil(t, "a poll after the sleep", func() bool { return v.countEvents("poll_sent") > pollCount })
+		if count := v.countEvents("match_started") - startedCount; count != 0 {
+			t.Errorf("the page took %d offers from a stale poll", count)
+		}
+		check(t, b.connectClient(clientHost).Close())
+
+		classifiedCount := v.countEvents("nat_classified")
+		check(t, host.ChangeAddress())
+		start := time.Now()
+		check(t, b.connectClient(clientHost).Close())
+		t.Logf("matched %s after the address change", time.Since(start).Round(time.Millisecond))
+		waitUntil(t, "a new NAT test", func() bool { return v.countEvents("nat_classified") > classifiedCount })
+	})
+}
+
+func TestHiddenPageIsStillMatched(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		v, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRandom), relay.Limits{Capacity: 1, BitsPerSecond: 8e6})
+		v.openPage("about:blank")
+		p.waitUntil("document.hidden")
+		// A chain of 100 ms timers shows how far the browser throttles this page.
+		evaluate[any](p, `(window.ticks = [], setInterval(() => ticks.push(performance.now()), 100))`)
+		time.Sleep(*hiddenDuration / 2)
+		startCPUTime := v.getCPUTime()
+		time.Sleep(*hiddenDuration / 2)
+		cpuShare := (v.getCPUTime() - startCPUTime).Seconds() / (*hiddenDuration / 2).Seconds()
+		intervalMs := evaluate[float64](p, "ticks.at(-1) - ticks.at(-2)")
+		t.Logf("hidden for %s: timers every %.0f ms, %d polls, the whole browser used %.2f%% of a core",
+			*hiddenDuration, intervalMs, v.countEvents("poll_sent"), 100*cpuShare)
+		if intervalMs < 500 {
+			t.Errorf("timers ran every %.0f ms, so the browser does not throttle the page", intervalMs)
+		}
+		start := time.Now()
+		application := b.startApplication(b.addHomeHost(network.PortRestricted))
+		download(t, application, 1)
+		t.Logf("first byte after %s", time.Since(start).Round(time.Millisecond))
+		start = time.Now()
+		download(t, application, 5e6)
+		t.Logf("%.1f Mbit/s under a limit of 8", 40/time.Since(start).Seconds())
+	})
+}
+
+func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		v := b.startBrowser(browserName, b.addHomeHost(network.PortRestricted))
+		p := v.openPage(b.pageURL + "?debug")
+		p.waitForState("off")
+		evaluate[any](p, `(instantiate => WebAssembly.instantiate = async (...parameters) => {
+			const result = await instantiate(...parameters);
+			window.coreMemory = result.instance.exports.mem;
+			return result;
+		})(WebAssembly.instantiate)`)
+		evaluate[any](p, `(window.liveCount = 0, window.registry = new FinalizationRegistry(() => liveCount--),
+			window.RTCPeerConnection = class extends RTCPeerConnection {
+				constructor(configuration) { super(configuration); liveCount++; registry.register(this); }
+			})`)
+		p.optIn(noLimits)
+		var baselineBytes, coreBytes, peakLiveCount int
+		var clientHost *network.Host
+		for index := range *matchCount {
+			if index%20 == 0 {
+				clientHost = b.addHomeHost(network.PortRestricted) // The broker limits the offers of one prefix.
+			}
+			check(t, b.connectClient(clientHost).Close())
+			peakLiveCount = max(peakLiveCount, evaluate[int](p, "liveCount"))
+			if (index+1)%(*matchCount/10) == 0 {
+				coreBytes = evaluate[int](p, "coreMemory.buffer.byteLength")
+				if index < *matchCount/2 {
+					baselineBytes = coreBytes
+				}
+				t.Logf("%d matches: core %.1f MB, browser %.0f MB, %d peer connections not yet collected",
+					index+1, float64(coreBytes)/1e6, float64(v.getMemoryBytes())/1e6, evaluate[int](p, "liveCount"))
+			}
+		}
+		if coreBytes > baselineBytes+maxCoreGrowthBytes || peakLiveCount > maxLivePeerConnections {
+			t.Errorf("the core grew from %d to %d bytes, and up to %d peer connections were alive", baselineBytes, coreBytes, peakLiveCount)
+		}
+		if count := v.countEvents("answer_failed"); count != 0 {
+			t.Errorf("%d answers failed", count)
+		}
+	})
+}
+
+const (
+	// maxCoreGrowthBytes is Go's minimum heap, which a short run has not filled by its midpoint.
+	maxCoreGrowthBytes = 4 << 20
+	// maxLivePeerConnections is half of Chromium's limit.
+	maxLivePeerConnections = 250
+)
+

@@ -1,0 +1,54 @@
+//go:build lab
+
+package browser
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// listProcesses returns the browser's main process and its descendants.
+func (v *volunteer) listProcesses() []procfs.ProcStat {
+	all, err := procfs.AllProcs()
+	check(v.t, err)
+	var tree []procfs.ProcStat
+	childrenByPID := map[int][]procfs.ProcStat{}
+	for _, process := range all {
+		if stat, err := process.Stat(); err == nil {
+			childrenByPID[stat.PPID] = append(childrenByPID[stat.PPID], stat)
+			if stat.PID == v.GetPID() {
+				tree = append(tree, stat)
+			}
+		}
+	}
+	for index := 0; index < len(tree); index++ {
+		tree = append(tree, childrenByPID[tree[index].PID]...)
+	}
+	return tree
+}
+
+func (v *volunteer) signalAll(signal syscall.Signal) {
+	for _, stat := range v.listProcesses() {
+		_ = syscall.Kill(stat.PID, signal) // It may have exited.
+	}
+}
+
+func (v *volunteer) getCPUTime() (total time.Duration) {
+	for _, stat := range v.listProcesses() {
+		total += time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	return total
+}
+
+// getMemoryBytes sums the anonymous resident memory of the browser's processes.
+func (v *volunteer) getMemoryBytes() (total uint64) {
+	for _, stat := range v.listProcesses() {
+		if process, err := procfs.NewProc(stat.PID); err == nil {
+			status, _ := process.NewStatus()
+			total += status.RssAnon
+		}
+	}
+	return total
+}

@@ -1,0 +1,170 @@
+//go:build lab
+
+package browser
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/relay"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "directory for Chromium screenshots of the page's states")
+
+var noLimits = relay.Limits{Capacity: relay.MaxCapacity}
+
+// event is one of the relay's debug events.
+type event struct {
+	Name   string `json:"msg"`
+	Reason string
+}
+
+// volunteer is a browser on a lab host, with the events of all its tabs.
+type volunteer struct {
+	*browser.Browser
+	t    testing.TB
+	name string
+
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	events  []event
+	console []string
+}
+
+func (b *testbed) startBrowser(browserName string, host *network.Host) *volunteer {
+	v := &volunteer{t: b.t, name: browserName}
+	// A browser's child processes may write to the profile for a moment after it
+	// exits, which would fail the cleanup of t.TempDir.
+	profileDirectory, err := os.MkdirTemp(filepath.Dir(binaryPath), "profile")
+	check(b.t, err)
+	v.Browser, err = browser.Launch(b.t.Context(), browser.Options{
+		Name: browserName, ProfileDirectory: profileDirectory, Namespace: host.Namespace, OnConsole: v.recordMessage,
+	})
+	check(b.t, err)
+	b.t.Cleanup(func() {
+		v.Close()
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		for _, text := range v.console {
+			if strings.Contains(text, "panic") || strings.Contains(text, "released function") {
+				b.t.Errorf("console: %s", text)
+			}
+		}
+		if b.t.Failed() {
+			b.t.Logf("console:\n%s", strings.Join(v.console[max(0, len(v.console)-60):], "\n"))
+		}
+	})
+	return v
+}
+
+// startVolunteer returns a browser whose page is opted in and waiting.
+func (b *testbed) startVolunteer(browserName string, host *network.Host, limits relay.Limits) (*volunteer, *page) {
+	v := b.startBrowser(browserName, host)
+	opened := v.openPage(b.pageURL + "?debug")
+	opened.optIn(limits)
+	opened.waitForState(relay.StateWaiting, relay.StateRelaying)
+	return v, opened
+}
+
+func (v *volunteer) recordMessage(text string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.console = append(v.console, text)
+	var parsed event
+	if json.Unmarshal([]byte(text), &parsed) == nil {
+		v.events = append(v.events, parsed)
+	}
+}
+
+func (v *volunteer) listEvents() []event {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.events[:len(v.events):len(v.events)]
+}
+
+func (v *volunteer) countEvents(name string) (count int) {
+	for _, recorded := range v.listEvents() {
+		if recorded.Name == name {
+			count++
+		}
+	}
+	return count
+}
+
+func (v *volunteer) openPage(url string) *page {
+	tab, err := v.OpenTab(newWaitContext(v.t), url)
+	check(v.t, err)
+	return &page{Tab: tab, t: v.t, isChromium: v.name == browser.Chromium}
+}
+
+// page is a Tab whose failures fail the test.
+type page struct {
+	*browser.Tab
+	t          testing.TB
+	isChromium bool
+}
+
+func (p *page) getFrame() *page { return &page{Tab: p.GetFrame(), t: p.t} }
+
+func (p *page) optIn(limits relay.Limits) {
+	p.t.Helper()
+	check(p.t, p.OptIn(newWaitContext(p.t), limits))
+}
+
+func (p *page) clickSwitch() {
+	p.t.Helper()
+	check(p.t, p.ClickSwitch(newWaitContext(p.t)))
+}
+
+func (p *page) waitForState(states ...relay.State) {
+	p.t.Helper()
+	if err := p.WaitForState(newWaitContext(p.t), states...); err != nil {
+		p.t.Fatalf("%v; the state is %q", err, evaluate[string](p, "document.body.dataset.state"))
+	}
+}
+
+func (p *page) waitUntil(condition string) {
+	p.t.Helper()
+	check(p.t, p.WaitUntil(newWaitContext(p.t), condition))
+}
+
+func (p *page) callDevTools(method string, parameters browser.Parameters, result any) {
+	p.t.Helper()
+	check(p.t, p.CallDevTools(newWaitContext(p.t), method, parameters, result))
+}
+
+// selectOption changes a limit as a user would.
+func (p *page) selectOption(id, value string) {
+	evaluate[any](p, fmt.Sprintf(`Object.assign(document.getElementById(%q), {value: %q}).dispatchEvent(new Event("change"))`, id, value))
+}
+
+func evaluate[T any](p *page, expression string) (result T) {
+	p.t.Helper()
+	check(p.t, p.Evaluate(newWaitContext(p.t), expression, &result))
+	return result
+}
+
+// saveScreenshots writes a light desktop and a dark phone view, if -screenshots is set.
+func (p *page) saveScreenshots(name string) {
+	if *screenshotDirectory == "" || !p.isChromium {
+		return
+	}
+	for scheme, width := range map[string]int{"light": 900, "dark": 360} {
+		p.callDevTools("Emulation.setEmulatedMedia", browser.Parameters{"features": []any{
+			browser.Parameters{"name": "prefers-color-scheme", "value": scheme},
+			browser.Parameters{"name": "prefers-reduced-motion", "value": "reduce"},
+		}}, nil)
+		p.callDevTools("Emulation.setDeviceMetricsOverride", browser.Parameters{"width": width, "height": 860, "deviceScaleFactor": 1, "mobile": false}, nil)
+		var screenshot struct{ Data []byte }
+		p.callDevTools("Page.captureScreenshot", browser.Parameters{"captureBeyondViewport": true}, &screenshot)
+		check(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+"-"+scheme+".png"), screenshot.Data, 0o644))
+	}
+}
