@@ -8,15 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/traffic"
 )
 
+// maxCoreGrowthBytes allows for one step of Go's heap; the core settles after about 50 matches.
+const maxCoreGrowthBytes = 1 << 20
+
 var (
 	hiddenDuration = flag.Duration("hidden-duration", 35*time.Second, "how long the page stays hidden before it is matched")
-	matchCount     = flag.Int("match-count", 60, "consecutive matches in the memory test")
+	matchCount     = flag.Int("match-count", 160, "consecutive matches in the memory test")
 )
 
 // startDownload reports on the channel whether every byte arrived and was right.
@@ -158,14 +162,13 @@ func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
 				constructor(configuration) { super(configuration); liveCount++; registry.register(this); }
 			})`)
 		p.optIn(noLimits)
-		var baselineBytes, coreBytes, peakLiveCount int
+		var baselineBytes, coreBytes int
 		var clientHost *network.Host
 		for index := range *matchCount {
 			if index%20 == 0 {
 				clientHost = b.addHomeHost(network.PortRestricted) // The broker limits the offers of one prefix.
 			}
 			check(t, b.connectClient(clientHost).Close())
-			peakLiveCount = max(peakLiveCount, evaluate[int](p, "liveCount"))
 			if (index+1)%(*matchCount/10) == 0 {
 				coreBytes = evaluate[int](p, "coreMemory.buffer.byteLength")
 				if index < *matchCount/2 {
@@ -175,8 +178,8 @@ func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
 					index+1, float64(coreBytes)/1e6, float64(v.getMemoryBytes())/1e6, evaluate[int](p, "liveCount"))
 			}
 		}
-		if coreBytes > baselineBytes+maxCoreGrowthBytes || peakLiveCount > maxLivePeerConnections {
-			t.Errorf("the core grew from %d to %d bytes, and up to %d peer connections were alive", baselineBytes, coreBytes, peakLiveCount)
+		if coreBytes > baselineBytes+maxCoreGrowthBytes {
+			t.Errorf("the core grew from %d to %d bytes in the second half", baselineBytes, coreBytes)
 		}
 		if count := v.countEvents("answer_failed"); count != 0 {
 			t.Errorf("%d answers failed", count)
@@ -184,10 +187,26 @@ func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
 	})
 }
 
-const (
-	// maxCoreGrowthBytes is Go's minimum heap, which a short run has not filled by its midpoint.
-	maxCoreGrowthBytes = 4 << 20
-	// maxLivePeerConnections is half of Chromium's limit.
-	maxLivePeerConnections = 250
-)
-
+// Chromium counts closed peer connections against its limit of 500 until it
+// collects them. Here the limit is reached at once, before it has a reason to.
+func TestPageWorksAtChromiumPeerConnectionLimit(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	v, p := b.startVolunteer(browser.Chromium, b.addHomeHost(network.PortRestricted), noLimits)
+	p.waitUntil(`document.body.dataset.natClass === "port-restricted"`)
+	if !evaluate[bool](p, `(() => {
+		const connections = [];
+		try {
+			while (connections.length <= 500) connections.push(new RTCPeerConnection());
+		} catch {
+			connections.forEach((connection) => connection.close());
+			return true;
+		}
+	})()`) {
+		t.Log("this Chromium allows more than 500 peer connections")
+	}
+	check(t, b.connectClient(b.addHomeHost(network.PortRestricted)).Close())
+	if count := v.countEvents("answer_failed"); count != 0 {
+		t.Errorf("%d answers failed", count)
+	}
+}

@@ -14,15 +14,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/traffic"
 )
 
 // The supported values of Options.Name.
@@ -92,6 +95,14 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.Namespace != nil {
+		err = options.Namespace.Do(func() error { return waitForInterfaces(ctx) })
+	} else {
+		err = waitForInterfaces(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(lifetime, arguments[0], arguments[1:]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -125,6 +136,21 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 		return nil, fmt.Errorf("start %s: %w", options.Name, err)
 	}
 	return browser, nil
+}
+
+// waitForInterfaces returns once every interface that is up is also running. In a
+// new namespace that takes up to a second, and Chromium aborts its requests with
+// ERR_NETWORK_CHANGED when it happens.
+func waitForInterfaces(ctx context.Context) error {
+	for {
+		interfaces, err := net.Interfaces()
+		if err != nil || !slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagRunning) == net.FlagUp }) {
+			return err
+		}
+		if !traffic.Sleep(ctx, pollInterval) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // startProcess keeps the forking thread until the browser exits, because the

@@ -29,6 +29,7 @@ func (chromiumDriver) prepareCommand(profileDirectory string) ([]string, error) 
 func (chromiumDriver) connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error) {
 	return dialConnection(ctx, client, url, func(event envelope) {
 		var details struct {
+			Entry            struct{ Text string }
 			Args             []remoteObject
 			ExceptionDetails struct{ Exception remoteObject }
 		}
@@ -36,6 +37,8 @@ func (chromiumDriver) connect(ctx context.Context, client *http.Client, url stri
 		switch {
 		case event.Method == "Runtime.consoleAPICalled" && len(details.Args) > 0:
 			onConsole(details.Args[0].String())
+		case event.Method == "Log.entryAdded":
+			onConsole(details.Entry.Text)
 		case event.Method == "Runtime.exceptionThrown":
 			onConsole(details.ExceptionDetails.Exception.String())
 		}
@@ -75,7 +78,7 @@ func attachTarget(ctx context.Context, c *connection, targetID string) (*chromiu
 		return nil, err
 	}
 	tab := &chromiumTab{connection: c, targetID: targetID, sessionID: session.SessionID}
-	return tab, tab.CallDevTools(ctx, "Runtime.enable", nil, nil)
+	return tab, errors.Join(tab.CallDevTools(ctx, "Runtime.enable", nil, nil), tab.CallDevTools(ctx, "Log.enable", nil, nil))
 }
 
 func (t *chromiumTab) CallDevTools(ctx context.Context, method string, parameters Parameters, result any) error {

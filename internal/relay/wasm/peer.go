@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"syscall/js"
 	"time"
@@ -23,6 +24,11 @@ const (
 	gatherGracePeriod = 20 * time.Millisecond
 	// maxSTUNServers bounds the requests per match; Firefox warns about five.
 	maxSTUNServers = 3
+	// collectionBufferBytes exceeds the external memory at which V8 starts a
+	// collection. It finishes in tasks of its own, for which collectionDelay yields.
+	collectionBufferBytes = 256 << 20
+	collectionDelay       = 50 * time.Millisecond
+	maxCollectionAttempts = 8
 )
 
 var errICEFailed = errors.New("peer connection failed")
@@ -46,10 +52,16 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 		iceServers = append(iceServers, object{"urls": "stun:" + server})
 	}
 	var connection, channel js.Value
-	if err := catchException(func() {
+	createConnection := func() {
 		connection = js.Global().Get("RTCPeerConnection").New(object{"iceServers": iceServers})
 		channel = connection.Call("createDataChannel", "", object{"negotiated": true, "id": 0})
-	}); err != nil {
+	}
+	err := catchException(createConnection)
+	for attempt := 0; err != nil && attempt < maxCollectionAttempts; attempt++ {
+		collectClosedConnections()
+		err = catchException(createConnection)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
 	answer := &peer{connection: connection, hop: newHop(channel), deferredCandidates: offer.FormatDeferredCandidates()}
@@ -62,6 +74,16 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 		return nil, errors.Join(err, answer.Close())
 	}
 	return answer, nil
+}
+
+// collectClosedConnections makes both garbage collectors run. Chromium refuses a
+// 501st peer connection, and counts closed ones until it has collected them. A page
+// cannot request a collection, but a large allocation causes one. The buffer is
+// never touched, so it uses no physical memory.
+func collectClosedConnections() {
+	runtime.GC()
+	_ = catchException(func() { js.Global().Get("ArrayBuffer").New(collectionBufferBytes) }) // Failing to allocate collects too.
+	time.Sleep(collectionDelay)
 }
 
 func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
