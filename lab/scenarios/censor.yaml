@@ -1,4 +1,5 @@
-# The censor cuts UDP flows after 2 kB on 70% of relays. Downloads must still complete.
+# The censor cuts UDP flows after 2 kB on 70% of relays, and every flow with a
+# stock Go or pion handshake. Downloads must still complete.
 seed: 1
 duration: 150s
 servers:
@@ -14,6 +15,7 @@ clients:
     traffic:
       - {kind: download, size: 5MB}
 timeline:
+  - {action: censor, target: all, stock_fingerprints: true}
   - {action: censor, target: relay, share: 70%, max_flow_size: 2kB}
 expect:
   traffic.download.completed: {min: 4}

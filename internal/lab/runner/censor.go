@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/fingerprint"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
@@ -36,6 +37,11 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 		Protocol:      map[string]network.Protocol{"tcp": network.TCP, "udp": network.UDP}[f.Protocol],
 		MaxPacketSize: int(f.MaxPacketSize.Draw(f.random, 0)), MaxFlowBytes: int(f.MaxFlowSize.Draw(f.random, 0)), Rate: f.Rate.Draw(f.random, 0),
 	}
+	if f.StockFingerprints {
+		// This rule excuses nothing: the product must pass it unharmed.
+		rule.Inspect = func(packet *network.Packet) bool { return fingerprint.IsStock(packet.Payload) }
+		f.Undeclared = true
+	}
 	var affected []*node
 	switch f.Target {
 	case scenario.TargetAll:
@@ -47,7 +53,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 		positions := map[*position]bool{}
 		for _, n := range affected {
 			positions[n.position] = true
-			l.update(func() { n.isCensored = true })
+			l.update(func() { n.isCensored = n.isCensored || !f.Undeclared })
 		}
 		rule.Match = func(remote netip.AddrPort) bool {
 			n := l.findNode(remote.Addr())
@@ -55,7 +61,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 		}
 	}
 	for _, n := range affected {
-		l.markImpaired(n)
+		l.markImpaired(n, f)
 	}
 	endFault := func() {}
 	if rule.Protocol != network.UDP && slices.ContainsFunc(affected, func(n *node) bool { return n.role != scenario.Relay }) {

@@ -45,7 +45,7 @@ func (l *lab) startRelay(relay *node) {
 func (l *lab) loseNode(n *node, f fault) {
 	endsProcess := f.action == scenario.Close || f.action == scenario.Kill || f.action == scenario.Navigate || f.action == scenario.FreezeTab
 	isStopped := endsProcess || f.duration == 0
-	if !l.recordLoss(n, f.action, isStopped) {
+	if l.markImpaired(n, f); !l.recordLoss(n, f.action, isStopped) {
 		return
 	}
 	endOutage := l.declareOutage(n, f)
@@ -77,7 +77,6 @@ func (l *lab) loseNode(n *node, f fault) {
 
 // recordLoss returns false if the node had already left service.
 func (l *lab) recordLoss(n *node, action scenario.Action, isStopped bool) bool {
-	l.markImpaired(n)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !n.record.Stopped.IsZero() {

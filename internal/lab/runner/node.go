@@ -239,6 +239,13 @@ func readUsage(host *network.Host, child *process.Process) analysis.Usage {
 	return usage
 }
 
+// readCPUSeconds returns the CPU time of the lab itself: links, traffic and sampling.
+func readCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
 // listRunningNodes returns the nodes in service that target selects and that have a process.
 func (l *lab) listRunningNodes(target string) (nodes []*node) {
 	selected := l.listNodes(target)

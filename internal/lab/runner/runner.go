@@ -94,11 +94,12 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	}
 	l.origin = traffic.NewOrigin(listener)
 	traffic.Sleep(l.ctx, s.Warmup)
-	monitor := report.NewCPUMonitor()
+	monitor, startCPUSeconds := report.NewCPUMonitor(), readCPUSeconds()
 	l.play()
 
 	result := report.New(s.Name, s.Seed)
 	monitor.Stop(result)
+	result.SetRatio("lab.cpu_cores", readCPUSeconds()-startCPUSeconds, time.Since(l.record.Start).Seconds())
 	hostSummary, hostCharts := result.Summary, result.Charts
 	result.Summary, result.Charts = nil, nil
 	l.mutex.Lock()

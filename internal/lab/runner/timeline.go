@@ -70,7 +70,7 @@ func (l *lab) applyEvent(f fault) {
 		}
 	case scenario.ChangeAddress:
 		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
-			l.markImpaired(n)
+			l.markImpaired(n, f)
 			l.declareFault(f, history.SignalingOutage, n)()
 			l.recordFailure(n.host.ChangeAddress())
 			l.indexAddresses(n)
@@ -124,7 +124,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 	changed := f.Link.Draw(f.random, previous)
 	endFault := func() {}
 	if changed.Loss >= 1 {
-		l.markImpaired(n)
+		l.markImpaired(n, f)
 		endFault = l.declareOutage(n, f)
 	}
 	n.host.SetLink(changed)
@@ -135,9 +135,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 }
 
 func (l *lab) partitionNode(n *node, f fault) (undo func()) {
-	if !f.Undeclared {
-		l.markImpaired(n)
-	}
+	l.markImpaired(n, f)
 	endFault := l.declareOutage(n, f)
 	removeFilter := n.host.AddFilter(func(packet *network.Packet) bool {
 		peer := l.findNode(packet.GetRemote().Addr())
@@ -149,9 +147,9 @@ func (l *lab) partitionNode(n *node, f fault) (undo func()) {
 	}
 }
 
-func (l *lab) markImpaired(n *node) {
+func (l *lab) markImpaired(n *node, f fault) {
 	l.update(func() {
-		if n.record.Impaired.IsZero() {
+		if n.record.Impaired.IsZero() && !f.Undeclared {
 			n.record.Impaired = time.Now()
 		}
 	})

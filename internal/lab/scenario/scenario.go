@@ -235,6 +235,8 @@ type Event struct {
 	Protocol      string             `yaml:"protocol"`
 	MaxPacketSize Distribution[Size] `yaml:"max_packet_size"`
 	MaxFlowSize   Distribution[Size] `yaml:"max_flow_size"`
+	// StockFingerprints makes Censor cut only flows with a default handshake of Go or pion.
+	StockFingerprints bool `yaml:"stock_fingerprints"`
 	// Undeclared hides the fault from the checker, to test that the checker can fail.
 	Undeclared bool `yaml:"undeclared"`
 }

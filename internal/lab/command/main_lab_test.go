@@ -1,0 +1,86 @@
+//go:build lab
+
+package command
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/lab/report"
+)
+
+const (
+	repositoryRoot = "../../.."
+	// parallelLabCount exceeds the cores of a small machine because labs mostly wait.
+	parallelLabCount = 6
+)
+
+// binaryDirectory holds pathfrost and pathfrost-lab. Only TestMain writes it.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "pathfrost-lab-test-"); err == nil {
+		defer os.RemoveAll(binaryDirectory)
+		err = buildCommands(binaryDirectory, "./cmd/pathfrost", "./cmd/pathfrost-lab")
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func buildCommands(outputDirectory string, arguments ...string) error {
+	command := exec.Command("go", append([]string{"build", "-trimpath", "-o", outputDirectory}, arguments...)...)
+	command.Dir = repositoryRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("go build: %w: %s", err, output)
+	}
+	return nil
+}
+
+// newLabCommand returns `pathfrost-lab verb` for a shipped scenario with overrides.
+func newLabCommand(t *testing.T, verb, scenarioName, stateDirectory string, assignments ...string) *exec.Cmd {
+	arguments := []string{verb, filepath.Join(repositoryRoot, "lab/scenarios", scenarioName+".yaml"), "--state-dir", stateDirectory}
+	for _, assignment := range assignments {
+		arguments = append(arguments, "--set", assignment)
+	}
+	return exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "pathfrost-lab"), arguments...)
+}
+
+// runScenario returns the report, and fails the test unless the exit status equals isPassExpected.
+func runScenario(t *testing.T, isPassExpected bool, scenarioName string, assignments ...string) report.Report {
+	t.Helper()
+	reportPath := filepath.Join(t.TempDir(), "report.json")
+	command := newLabCommand(t, "run", scenarioName, t.TempDir(), assignments...)
+	command.Args = append(command.Args, "--report", reportPath)
+	output, runError := command.CombinedOutput()
+	var result report.Report
+	content, err := os.ReadFile(reportPath)
+	if err == nil {
+		err = json.Unmarshal(content, &result)
+	}
+	if err != nil || (runError == nil) != isPassExpected {
+		t.Fatalf("exit status %v, expected a pass: %v; report error %v; output:\n%s", runError, isPassExpected, err, output)
+	}
+	return result
+}
+
+// runSubtests runs parallelLabCount subtests at a time, whatever -parallel is.
+func runSubtests[T any](t *testing.T, tests map[string]T, run func(*testing.T, T)) {
+	var group errgroup.Group
+	group.SetLimit(parallelLabCount)
+	for name, test := range tests {
+		group.Go(func() error {
+			t.Run(name, func(t *testing.T) { run(t, test) })
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
