@@ -24,6 +24,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/openfiles"
 	"pathfrost.org/pathfrost/internal/path"
 	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -86,10 +87,6 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 		}
 		_ = socket.Close()
 	}
-	openFileLimit, err := getOpenFileLimit()
-	if err != nil {
-		return fmt.Errorf("read the limit on open files: %w", err)
-	}
 	member, err := cluster.Open(config.StateDirectory, roleTelemetry.Logger)
 	if err != nil {
 		return err
@@ -102,7 +99,7 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 		return fmt.Errorf("link_listen: %w", err)
 	}
 	defer linkListener.Close()
-	n := newNode(config, member, roleTelemetry, exitConfig, openFileLimit)
+	n := newNode(config, member, roleTelemetry, exitConfig, int64(openfiles.GetLimit()))
 	server, err := n.listen()
 	if err != nil {
 		return err

@@ -144,6 +144,7 @@ func TestFrozenPeerIsDetectedAndRedialed(t *testing.T) {
 		if _, err := channel.ReadMessage(); err == nil || time.Since(start) > 5*time.Second {
 			t.Errorf("error %v after %v", err, time.Since(start))
 		}
+		synctest.Wait() // The other link times out at the same instant.
 		if _, err := pair.ingress.Open("owner", nil, false); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("error is %v, expected ErrUnreachable", err)
 		}
