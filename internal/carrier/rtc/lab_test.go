@@ -99,7 +99,8 @@ func newNativeRelay(config rtc.Config) answerFunc {
 		if len(offer.SCTPInit) > 0 { // A prober's offer has none, and gets no handshake.
 			go func() {
 				conn, err := answer.Connect(context.Background())
-				for message := []byte(nil); err == nil; {
+				for err == nil {
+					var message []byte
 					if message, err = conn.ReadMessage(); err == nil {
 						err = replyToMessage(conn, message)
 					}

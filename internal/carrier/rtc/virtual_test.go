@@ -51,7 +51,7 @@ func connectVirtualPair(t *testing.T, configs []rtc.Config, editOffer func(carri
 }
 
 func TestSetupRoundTrips(t *testing.T) {
-	for expectedCount, editOffer := range map[time.Duration]func(carrier.Descriptor) carrier.Descriptor{2: keepDescriptor, 3: removeSCTPInit} {
+	for expectedCount, editOffer := range map[int]func(carrier.Descriptor) carrier.Descriptor{2: keepDescriptor, 3: removeSCTPInit} {
 		synctest.Test(t, func(t *testing.T) {
 			_, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
 			var start time.Time
@@ -59,7 +59,7 @@ func TestSetupRoundTrips(t *testing.T) {
 				start = time.Now()
 				return answer
 			})
-			if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > expectedCount*usualRoundTrip {
+			if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > time.Duration(expectedCount)*usualRoundTrip {
 				t.Errorf("the channel opened after %v with error %v, expected at most %d round trips", elapsed, client.err, expectedCount)
 			}
 		})

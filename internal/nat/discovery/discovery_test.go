@@ -117,3 +117,27 @@ func TestRunRetriesAfterFailure(t *testing.T) {
 		}
 	})
 }
+
+// movableNetwork lets a test replace the router without changing the local address.
+type movableNetwork struct{ stunsocket.Network }
+
+func TestNewPublicAddressIsANetworkChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet := nattest.New(t, roundTrip)
+		host, laterHost := &movableNetwork{internet.AddHost(nat.Open)}, internet.AddHost(nat.Open)
+		discoverer := newDiscoverer(host, "", internet.AddProbe(false).ListSTUNServers())
+		internet.Start()
+		countChanges := func() (count int) {
+			checkGather(t, discoverer, true, roundTrip)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			discoverer.WatchNetwork(ctx, func() { count++ })
+			return count
+		}
+		before := countChanges() + countChanges()
+		host.Network = laterHost
+		if after := countChanges(); before != 0 || after != 1 {
+			t.Errorf("%d changes before the move and %d after, expected 0 and 1", before, after)
+		}
+	})
+}
