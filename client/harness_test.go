@@ -98,11 +98,11 @@ func (c filteredConn) WriteTo(packet []byte, peer net.Addr) (int, error) {
 type testClient struct {
 	*client.Client
 	*eventLog
-	t       *testing.T
+	t       testing.TB
 	cluster *clienttest.Cluster
 }
 
-func startClient(t *testing.T, cluster *clienttest.Cluster, config client.Config) *testClient {
+func startClient(t testing.TB, cluster *clienttest.Cluster, config client.Config) *testClient {
 	t.Helper()
 	log := &eventLog{}
 	if config.Link == "" && config.StateDirectory == "" {
@@ -148,7 +148,7 @@ func (c *testClient) getOwner() string {
 	return created[len(created)-1]["owner"]
 }
 
-func checkEcho(t *testing.T, conn net.Conn, size int) {
+func checkEcho(t testing.TB, conn net.Conn, size int) {
 	t.Helper()
 	sent, received := make([]byte, size), make([]byte, size)
 	_, _ = rand.Read(sent)

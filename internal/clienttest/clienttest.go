@@ -37,13 +37,13 @@ type Cluster struct {
 	// EchoAddress returns every byte that it receives, and then the FIN.
 	EchoAddress string
 
-	t          *testing.T
+	t          testing.TB
 	stopByName map[string]func()
 	relayCount int
 }
 
 // Start returns a running cluster without relays, which stops when the test ends.
-func Start(t *testing.T, bridgeCount int) *Cluster {
+func Start(t testing.TB, bridgeCount int) *Cluster {
 	t.Helper()
 	var ports deployment.PortAllocator
 	spec := deployment.NewLoopbackSpec(1, bridgeCount, &ports)
@@ -140,7 +140,7 @@ func startServer[C any](c *Cluster, name string, settings C, run func(context.Co
 	})
 }
 
-func startEchoServer(t *testing.T) string {
+func startEchoServer(t testing.TB) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -163,7 +163,7 @@ func startEchoServer(t *testing.T) string {
 }
 
 // WaitUntil fails the test unless condition becomes true.
-func WaitUntil(t *testing.T, description string, condition func() bool) {
+func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {

@@ -44,9 +44,10 @@ func (f *Failure) GetRetryAfter() time.Duration {
 	return 0
 }
 
-// IndicatesBlockedUDP reports whether no UDP packet was answered during the attempt.
+// IndicatesBlockedUDP reports whether no UDP packet was answered during the attempt,
+// although the network works for TCP or did so before.
 func (f *Failure) IndicatesBlockedUDP() bool {
-	return f.LacksMapping && (f.Stage == StageSTUN || f.Stage == StageHolePunching)
+	return f.LacksMapping && (f.Stage == StageSTUN || f.Stage == StageHolePunching || f.GetRetryAfter() > 0)
 }
 
 // IsBridgeRefusal reports whether a bridge node, or a relay that imitates one, said
@@ -69,6 +70,7 @@ func (f *Failure) GetAdvice() string {
 
 const (
 	adviceWait         = "Leave the client running: it keeps trying."
+	adviceAllowUDP     = "Pathfrost needs UDP. Allow it in your firewall, or try another network."
 	adviceOtherNetwork = "Try another network, such as mobile data instead of Wi-Fi."
 )
 
@@ -77,11 +79,12 @@ func (f *Failure) describe() (problem, advice string) {
 	case f.Stage == StageFront:
 		return "no front can be reached: the network is down or the fronts are blocked",
 			"Check that ordinary web sites open. If they do, get a fresh link from where you got this one."
+	case f.Stage == StageBroker && f.IndicatesBlockedUDP():
+		return "UDP or STUN appears to be blocked on this network, and no relay that works without STUN is free", adviceAllowUDP
 	case f.Stage == StageBroker:
 		return f.describeBroker()
 	case f.IndicatesBlockedUDP():
-		return "UDP appears to be blocked on this network: no STUN server or relay answers",
-			"Pathfrost needs UDP. Allow it in your firewall, or try another network."
+		return "UDP appears to be blocked on this network: no STUN server or relay answers", adviceAllowUDP
 	case f.Stage == StageSTUN:
 		return "no UDP socket can be opened", "Check that this device is online and that a firewall allows Pathfrost."
 	case f.Stage == StageHolePunching:

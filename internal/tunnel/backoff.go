@@ -28,6 +28,9 @@ const (
 	// and a match after minBlockedUDPDelay, doubling up to maxBlockedUDPDelay.
 	stunRetryDelay                         = 5 * time.Second
 	minBlockedUDPDelay, maxBlockedUDPDelay = time.Minute, 15 * time.Minute
+	// These bound the wait after a refusal while no STUN server answers, when a
+	// relay would probably be of no use.
+	minUnmappedRefusalDelay, maxUnmappedRefusalDelay = 2 * time.Second, 30 * time.Second
 	// blockedUDPResumeDelay replaces that delay while open streams can still be saved.
 	blockedUDPResumeDelay = 20 * time.Second
 
@@ -69,9 +72,15 @@ func (b *backoff) recordFailure(now time.Time, failure *rendezvous.Failure) {
 	case rendezvous.StageSTUN:
 		b.delay = stunRetryDelay
 	case rendezvous.StageFront, rendezvous.StageBroker:
-		if b.delay = failure.GetRetryAfter(); b.delay == 0 {
+		switch hint := failure.GetRetryAfter(); {
+		case hint == 0:
 			b.delay = getExponentialDelay(minRetryDelay, maxSignalingDelay, b.signalingFailureCount)
 			b.signalingFailureCount++
+		case failure.LacksMapping && !b.worksWithoutSTUN:
+			b.delay = max(hint, getExponentialDelay(minUnmappedRefusalDelay, maxUnmappedRefusalDelay, b.signalingFailureCount))
+			b.signalingFailureCount++
+		default:
+			b.delay = hint
 		}
 	default:
 		b.signalingFailureCount = 0

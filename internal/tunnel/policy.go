@@ -189,7 +189,10 @@ func (t *tunnel) newRequest(kind signaling.Kind) rendezvous.Request {
 	if t.identity != nil {
 		request.OwnerHint = t.identity.Owner
 	}
-	for _, m := range t.matches {
+	// A broker that cannot avoid every site avoids the first, so healthy ones lead.
+	healthy := slices.DeleteFunc(slices.Clone(t.matches), func(m *match) bool { return m.findHealthyLink() == nil })
+	others := slices.DeleteFunc(slices.Clone(t.matches), func(m *match) bool { return m.findHealthyLink() != nil })
+	for _, m := range append(healthy, others...) {
 		if m.grant != nil && len(request.AvoidDomains) < signaling.MaxAvoidDomains-1 {
 			request.AvoidDomains = append(request.AvoidDomains, m.grant.Domain)
 		}
