@@ -81,36 +81,39 @@ func (b *Broker) applyVerdict(verdict verdictMessage) {
 	}
 }
 
-// finishedOffer is what a home remembers of an offer for the client's retry.
+// finishedOffer is what a node remembers of an offer for the client's retry.
 type finishedOffer struct {
 	match   signaling.MatchID
 	encoded []byte
-	// isDelivered means that this node gave the answer to a client. Only then does
-	// it cancel others: a client may be using an answer that a lost home chose.
-	isDelivered bool
+	// isFinal means that this node gave the answer to a client while all nodes
+	// agreed on the home. Only then does it cancel other answers, since the client
+	// may otherwise be using the one that another home chose.
+	isFinal bool
 }
 
 // acceptAnswer runs on the offer's home and reports whether the answer lost.
 func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
-	isDeclined := answer.encoded == nil
-	if o := b.offers[answer.offer]; o != nil {
-		if isDeclined {
-			b.handleDecline(o, answer.match)
-		} else {
-			b.finishedOffers.put(o.request.ID, finishedOffer{answer.match, answer.encoded, true}, b.now)
-			b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
+	isDeclined, isStable := answer.encoded == nil, b.isMembershipStable()
+	o := b.offers[answer.offer]
+	switch {
+	case o != nil && isDeclined:
+		b.handleDecline(o, answer.match)
+	case o != nil:
+		b.finishedOffers.put(answer.offer, finishedOffer{answer.match, answer.encoded, isStable}, b.now)
+		b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
+	case !isDeclined:
+		finished, found := b.finishedOffers.get(answer.offer, b.now)
+		if finished.isFinal && isStable && finished.match != answer.match {
+			return true
 		}
-		return false
+		if !found {
+			finished = finishedOffer{match: answer.match, encoded: answer.encoded}
+		}
+		finished.isFinal = finished.isFinal && isStable
+		b.finishedOffers.put(answer.offer, finished, b.now)
 	}
-	finished, found := b.finishedOffers.get(answer.offer, b.now)
-	if found && finished.isDelivered {
-		return finished.match != answer.match && !isDeclined
-	}
-	if !found && !isDeclined {
-		b.finishedOffers.put(answer.offer, finishedOffer{answer.match, answer.encoded, false}, b.now)
-	}
-	if !answer.isBroadcast {
-		// While nodes disagree on which of them are live, another may be the home.
+	// The client may be waiting at another node that took itself for the home.
+	if !answer.isBroadcast && (o == nil || !isStable) {
 		answer.isBroadcast, answer.verdictKey = true, 0
 		for _, peer := range b.peers {
 			b.send(peer, answer)

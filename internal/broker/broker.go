@@ -67,8 +67,8 @@ type Broker struct {
 	returningPolls       map[signaling.MatchID]returningPoll
 	returningTotals      [nat.ClassCount]returningPoll
 	largestSiteSlots     [nat.ClassCount]int
-	// pollKeyID is the broker key under which the held polls were opened.
-	pollKeyID signaling.KeyID
+	// announcedVersion is the directory version that every held poll has been told of.
+	announcedVersion uint64
 
 	forwardedRequests map[uint64]*clientRequest
 	offers            map[signaling.OfferID]*offer
@@ -110,7 +110,7 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
 	}
 	b.keys.Store(newKeyring(member.View()))
-	b.pollKeyID = b.getKeys().keyID
+	b.announcedVersion = member.View().Directory.Version
 	b.registerGauges(roleTelemetry.Registry)
 	return b, nil
 }
@@ -280,7 +280,7 @@ func (b *Broker) hasOtherSite(site uint32) bool {
 }
 
 func (b *Broker) getStatus() nodeStatus {
-	return nodeStatus{b.isDraining.Load(), b.pool.getOnlySite(), b.getLocalSupply()}
+	return nodeStatus{b.isDraining.Load(), b.hasLostPeer(), b.pool.getOnlySite(), b.getLocalSupply()}
 }
 
 func (b *Broker) countLivePeers() (count int) {

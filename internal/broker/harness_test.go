@@ -303,16 +303,16 @@ func (c *testClient) requireMatch(kind signaling.Kind, avoided ...signaling.Doma
 	return answer
 }
 
-func requireRefusal(t *testing.T, err error, expected signaling.Reason) *signaling.RefusedError {
+func requireRefusal(t *testing.T, err error, expected signaling.Reason) signaling.Refusal {
 	t.Helper()
 	refusal, isRefusal := errors.AsType[*signaling.RefusedError](err)
 	if !isRefusal || refusal.Reason != expected {
 		t.Fatalf("error is %v, expected a refusal with reason %s", err, expected)
 	}
-	return refusal
+	return signaling.Refusal(*refusal)
 }
 
-func (c *testClient) requireRefusal(kind signaling.Kind, expected signaling.Reason, avoided ...signaling.Domain) *signaling.RefusedError {
+func (c *testClient) requireRefusal(kind signaling.Kind, expected signaling.Reason, avoided ...signaling.Domain) signaling.Refusal {
 	c.transport.cluster.t.Helper()
 	_, err := c.send(kind, avoided...)
 	return requireRefusal(c.transport.cluster.t, err, expected)

@@ -69,8 +69,6 @@ type offer struct {
 func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 	request := admitted.request
 	if finished, found := b.finishedOffers.get(request.ID, b.now); found {
-		finished.isDelivered = true
-		b.finishedOffers.put(request.ID, finished, b.now)
 		b.deliverResult(sink, offerResult{encodedAnswer: finished.encoded})
 		return
 	}
@@ -122,7 +120,8 @@ func (b *Broker) handleOfferTimer(o *offer) {
 	switch {
 	case b.now >= o.deadline:
 		b.refuseOffer(o, signaling.ReasonNoAnswer)
-	case len(o.attempts) >= maxAttempts:
+	case len(o.attempts) >= maxAttempts, o.deadline-b.now < hedgeDelay/2:
+		b.stopSearch(o)
 		b.scheduleOffer(o, o.deadline)
 	default:
 		// An offer that has waited in vain for returning slots does not wait again.

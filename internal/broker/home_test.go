@@ -247,3 +247,27 @@ func TestKeyRotationNeedsNoNewLink(t *testing.T) {
 		}
 	})
 }
+
+// A pause or a short partition gives an offer a second home, and the first one then returns.
+func TestMatchSurvivesBriefLossOfHome(t *testing.T) {
+	for _, answerDelay := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
+		for _, outage := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond} {
+			for relayCount := 1; relayCount <= 3; relayCount++ {
+				runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+					relays := c.startRelays(relayCount, relayOptions{class: nat.Open, capacity: 1, node: anyNode, answerDelay: answerDelay})
+					setCuts := func(isCut bool) {
+						c.setCut(0, 1, isCut)
+						c.setCut(0, 2, isCut)
+					}
+					time.AfterFunc(50*time.Millisecond, func() { setCuts(true) })
+					time.AfterFunc(50*time.Millisecond+outage, func() { setCuts(false) })
+					client := c.newClient(nat.Open, 1)
+					answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0))
+					if time.Sleep(3 * time.Second); err != nil || !findRelay(relays, answer).connect(answer.Match) {
+						c.t.Errorf("answer delay %s, outage %s, %d relays: got %v, expected a match that is not cancelled", answerDelay, outage, relayCount, err)
+					}
+				})
+			}
+		}
+	}
+}

@@ -41,7 +41,7 @@ type heartbeatMessage struct {
 
 func (m *heartbeatMessage) appendTo(output []byte) []byte {
 	output = m.echo.appendTo(m.sentAt.appendTo(append(output, typeHeartbeat)))
-	output = binary.BigEndian.AppendUint32(signaling.AppendBool(output, m.status.isDraining), m.status.onlySite)
+	output = binary.BigEndian.AppendUint32(signaling.AppendBool(signaling.AppendBool(output, m.status.isDraining), m.status.hasLostPeer), m.status.onlySite)
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
 			output = binary.BigEndian.AppendUint32(output, uint32(*field))
@@ -51,7 +51,7 @@ func (m *heartbeatMessage) appendTo(output []byte) []byte {
 }
 
 func readHeartbeat(d *signaling.Decoder) *heartbeatMessage {
-	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), nodeStatus{isDraining: d.ReadBool(), onlySite: d.ReadUint32()}}
+	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), nodeStatus{isDraining: d.ReadBool(), hasLostPeer: d.ReadBool(), onlySite: d.ReadUint32()}}
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
 			*field = int(d.ReadUint32())
@@ -168,7 +168,7 @@ type answerMessage struct {
 	verdictKey uint64
 	offer      signaling.OfferID
 	match      signaling.MatchID
-	// isBroadcast means that the home did not know the offer and told every node.
+	// isBroadcast means that the home is passing the answer to every node.
 	isBroadcast bool
 	// encoded is a signaling.Answer; nil if the relay declined.
 	encoded []byte

@@ -37,6 +37,8 @@ const (
 // nodeStatus is what a heartbeat says of its sender.
 type nodeStatus struct {
 	isDraining bool
+	// hasLostPeer means that it has recently moved offers away from their home.
+	hasLostPeer bool
 	// onlySite is the site of all its polls, or 0.
 	onlySite uint32
 	supply   supply
@@ -99,6 +101,18 @@ func (b *Broker) wasHomeLost(id signaling.OfferID) bool {
 	})
 }
 
+// hasLostPeer reports whether a peer has recently stopped being live, or is overdue.
+func (b *Broker) hasLostPeer() bool {
+	return slices.ContainsFunc(b.peers, func(p *peer) bool {
+		return (p.lostAt != 0 && b.now-p.lostAt < offerTimeout) || (p.isLive && b.now-p.echoedAt > peerTimeout)
+	})
+}
+
+// isMembershipStable reports whether every offer in progress has had only one home.
+func (b *Broker) isMembershipStable() bool {
+	return !b.hasLostPeer() && !slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && p.status.hasLostPeer })
+}
+
 func (b *Broker) getPeer(name string) *peer {
 	index := slices.IndexFunc(b.peers, func(p *peer) bool { return p.name == name })
 	if index < 0 {
@@ -112,7 +126,7 @@ func (b *Broker) losePeer(p *peer) {
 	if !p.isLive {
 		return
 	}
-	p.isLive, p.lostAt, b.hasSupplyChanged = false, b.now, true
+	p.isLive, p.lostAt, b.hasSupplyChanged, b.isStatusUrgent = false, b.now, true, true
 	b.logger.Warn("broker peer is unreachable", "node", p.name)
 	b.rerouteOffers(p)
 	for key, o := range b.claims {

@@ -70,9 +70,13 @@ func (s *classSupply) getUnreservedSlots() int {
 type supply [nat.ClassCount]classSupply
 
 // isOpenPlentiful reports whether open relays can be spent on clients that may not need them.
-func (s *supply) isOpenPlentiful() bool {
+func (s *supply) isOpenPlentiful() bool { return s.hasOpenSlotsAbove(2) }
+
+// hasOpenSlotsAbove reports whether more than 1 in inverse open slots is free, and
+// no client waits for one.
+func (s *supply) hasOpenSlotsAbove(inverse int) bool {
 	open := &s[nat.Open]
-	return open.dependentBacklog == 0 && open.getUnreservedSlots() > open.capacity/2
+	return open.dependentBacklog == 0 && open.getUnreservedSlots() > open.capacity/inverse
 }
 
 // isAffordable reports whether an offer may take a slot of class. isDependent
@@ -143,7 +147,7 @@ func (s *supply) listUsableClasses(client nat.Class, history *[nat.ClassCount]si
 		return []nat.Class{nat.Open}
 	case client == nat.Symmetric:
 		return []nat.Class{nat.Open, nat.Unknown}
-	case s.isOpenPlentiful():
+	case s.hasOpenSlotsAbove(surplusInverse):
 		return []nat.Class{nat.Open, nat.PortRestricted, nat.Unknown}
 	case s[nat.Open].capacity+s[nat.PortRestricted].capacity > 0:
 		return []nat.Class{nat.PortRestricted, nat.Open, nat.Unknown}
@@ -171,8 +175,12 @@ func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint3
 			p.penalties[class] = max(p.penalties[class], p.penalties[nat.PortRestricted], p.penalties[nat.Symmetric])
 		}
 	}
+	// A client whose class has proved wrong is better served by a certain pair than a second guess.
+	if p.penalties[nat.Symmetric] > 0 && !history[nat.PortRestricted].HasConnected && s.hasOpenSlotsAbove(surplusInverse) {
+		p.penalties[nat.PortRestricted] = max(p.penalties[nat.PortRestricted], 1)
+	}
 	slices.SortStableFunc(p.classes, func(a, b nat.Class) int { return cmp.Compare(p.penalties[a], p.penalties[b]) })
-	p.isDependent = p.classes[0] == nat.Open && (client == nat.Symmetric || p.penalties[nat.PortRestricted] > 0)
+	p.isDependent = p.classes[0] == nat.Open && (client == nat.Symmetric || (p.penalties[nat.PortRestricted] > 0 && s[nat.Open].capacity > 0))
 	if slices.ContainsFunc(p.classes, func(class nat.Class) bool { return p.penalties[class] == 0 && s[class].capacity > 0 }) {
 		p.classes = slices.DeleteFunc(p.classes, func(class nat.Class) bool { return randomBits%(1<<min(p.penalties[class], 3)) != 0 })
 	}

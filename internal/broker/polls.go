@@ -3,6 +3,7 @@ package broker
 import (
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
@@ -44,7 +45,9 @@ type poll struct {
 	hasIPv6             bool
 	// quality is the part of the score that does not depend on free slots.
 	quality int
-	timer   *time.Timer
+	// hasConnected is indexed by client class.
+	hasConnected [nat.ClassCount]bool
+	timer        *time.Timer
 
 	// verdictKey is the key in Broker.pollsAwaitingVerdict; 0 if there is none.
 	verdictKey          uint64
@@ -60,8 +63,19 @@ type poll struct {
 func (p *poll) isMatchable() bool { return p.freeSlots > 0 && p.tier.rank != rankBlocked }
 
 // getScore prefers relays that have more of their bandwidth free, have carried
-// traffic and are likely to stay.
-func (p *poll) getScore() int { return p.freeSlots + p.quality }
+// traffic, above all for a client of this class, and are likely to stay.
+func (p *poll) getScore(client nat.Class) int {
+	if p.hasConnected[client] {
+		return p.freeSlots + p.quality + signaling.MaxSlots
+	}
+	return p.freeSlots + p.quality
+}
+
+// isOnTrial reports whether the relay has a match in progress and none that worked.
+// Further clients would fail with it before the first one's outcome is known.
+func (p *poll) isOnTrial() bool {
+	return p.freeSlots < p.capacity && !slices.Contains(p.hasConnected[:], true)
+}
 
 // Cancel implements longpoll.Canceler: the relay or its front has gone.
 func (p *poll) Cancel() { p.complete() }
@@ -220,7 +234,7 @@ func (b *Broker) holdPoll(p *poll, sequence uint32) {
 // addToPool ranks p by its relay's record and its prefix's share.
 func (b *Broker) addToPool(p *poll) {
 	record, _ := b.reputations.get(p.credential.relay, b.now)
-	p.tier, p.quality = record.getTier(p.getMeasuredClass(), b.now), 0
+	p.tier, p.quality, p.hasConnected = record.getTier(p.getMeasuredClass(), b.now), 0, record.hasConnected
 	p.tier.rank = max(p.tier.rank, b.getShareRank(p))
 	if record.isConfirmed {
 		p.quality += 2
@@ -252,7 +266,7 @@ func (b *Broker) rankAgain(p *poll) {
 
 // handOut gives an offer to a poll on this node.
 func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
-	p := b.pool.find(claim.tier, &claim.filter, b.now)
+	p := b.pool.find(claim, b.now)
 	if p == nil {
 		return handOutResult{}, false
 	}

@@ -16,6 +16,8 @@ const (
 	// maxScanLength bounds the polls examined for one offer. It finds one of a
 	// client prefix's disclosure subset with a probability of 99.97%.
 	maxScanLength = 128
+	// choiceCount is how many acceptable polls are compared for one offer.
+	choiceCount = 3
 	// explorationInverse is 1 over the share of matches that ignore a relay's
 	// score, so that new relays get work.
 	explorationInverse = 4
@@ -189,16 +191,17 @@ func (pl *pool) count(p *poll, sign int) {
 	}
 }
 
-// find returns the better of the first two acceptable polls from a random
-// position, or nil. It never returns a poll that is stale at now.
-func (pl *pool) find(t tier, f *filter, now instant) (best *poll) {
-	buckets := pl.tiers[t.class][t.rank]
+// find returns the best of the first few acceptable polls from a random position,
+// or nil. It never returns a poll that is stale at now.
+func (pl *pool) find(c *claim, now instant) (best *poll) {
+	buckets, f := pl.tiers[c.tier.class][c.tier.rank], &c.filter
 	if len(buckets) == 0 {
 		return nil
 	}
-	start, scanLength := pl.random.IntN(len(buckets)), 0
+	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
+	remainingCount := choiceCount
 	isExploring := pl.random.IntN(explorationInverse) == 0
-	for offset := 0; offset < len(buckets) && scanLength < maxScanLength; offset++ {
+	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		polls := buckets[(start+offset)%len(buckets)].polls
 		if scanLength++; !f.acceptsPrefix(polls[0].domain.Prefix) {
 			continue
@@ -207,17 +210,18 @@ func (pl *pool) find(t tier, f *filter, now instant) (best *poll) {
 			return now-p.sentAt <= maxHandOutAge && (p.hasIPv6 || !f.needsIPv6) &&
 				f.acceptsSite(p.domain.Site) && !slices.Contains(f.excludedRelays, p.credential.relay)
 		})
-		switch {
-		case index < 0:
+		if index < 0 {
 			scanLength += len(polls) - 1
-		case isExploring:
-			return polls[index]
-		case best == nil:
-			best = polls[index]
-		case polls[index].getScore() > best.getScore():
-			return polls[index]
-		default:
-			return best
+			continue
+		}
+		candidate, score := polls[index], 0
+		if !candidate.isOnTrial() && !pl.isAboveMean(candidate.domain.Prefix, now) {
+			if score = candidate.getScore(c.clientClass); isExploring {
+				return candidate
+			}
+		}
+		if remainingCount--; score > bestScore {
+			best, bestScore = candidate, score
 		}
 	}
 	return best
@@ -230,13 +234,24 @@ func (pl *pool) countMatch(prefix uint32, now instant) {
 	pl.totalMatches = pl.totalMatches.increment(now)
 }
 
+func (pl *pool) getMeanMatches(now instant) float64 {
+	return pl.totalMatches.get(now) / float64(max(len(pl.prefixSizes), pl.prefixMatches.estimateCount(), 1))
+}
+
+// isAboveMean reports whether a prefix has had more than an equal share of recent
+// matches. Its score then counts for nothing, however many idle relays it has.
+func (pl *pool) isAboveMean(prefix uint32, now instant) bool {
+	count, _ := pl.prefixMatches.get(prefix, now)
+	return count.value > 1 && count.get(now) > pl.getMeanMatches(now)+1
+}
+
 // getShareRank returns the best rank that a prefix's recent matches allow.
 func (pl *pool) getShareRank(prefix uint32, now instant) rank {
 	count, _ := pl.prefixMatches.get(prefix, now)
 	if count.value <= shareBurst {
 		return rankNormal
 	}
-	share := shareBurst + shareFactor*pl.totalMatches.get(now)/float64(max(len(pl.prefixSizes), pl.prefixMatches.estimateCount()))
+	share := shareBurst + shareFactor*pl.getMeanMatches(now)
 	switch matchCount := count.get(now); {
 	case matchCount > blockedShareFactor*share:
 		return rankBlocked

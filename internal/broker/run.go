@@ -27,6 +27,9 @@ const (
 	joinTimeout = 500 * time.Millisecond
 	// drainTimeout lets the offers in progress on a stopping node hedge once.
 	drainTimeout = 2 * hedgeDelay
+	// releaseBatchSize spreads a new directory to 20,000 relays over 2.5 s, so that
+	// most of the pool stays available meanwhile.
+	releaseBatchSize = 2000
 	// memoryShortPercent of the limit in live data leaves the collector room to work.
 	memoryShortPercent = 70
 )
@@ -161,11 +164,24 @@ func (b *Broker) runMaintenance() {
 	b.largestSiteSlots = b.pool.getLargestSiteUsage()
 	total := b.getTotalSupply()
 	b.demand.updateScarcity(&total)
-	if keyID := b.getKeys().keyID; keyID != b.pollKeyID {
-		// The replies carry the new key, so the relays register again now.
-		b.pollKeyID = keyID
-		b.releasePolls()
+	if version := b.getKeys().view.Directory.Version; version != b.announcedVersion && b.releaseOutdatedPolls(version) {
+		b.announcedVersion = version
 	}
+}
+
+// releaseOutdatedPolls sends a new directory, with any new key or revocation, to a
+// batch of relays. It reports whether that was the last batch.
+func (b *Broker) releaseOutdatedPolls(version uint64) bool {
+	count := 0
+	for _, p := range b.pool.byRelay {
+		if p.directoryVersion < version {
+			if count++; count > releaseBatchSize {
+				return false
+			}
+			b.completePoll(p)
+		}
+	}
+	return true
 }
 
 // watchMemory passes the size of the process's live data to checkMemory until ctx ends.
@@ -188,18 +204,14 @@ func (b *Broker) checkMemory(liveSize uint64) {
 	b.isMemoryShort.Store(liveSize > uint64(b.settings.MemoryLimitMiB)<<20/100*memoryShortPercent)
 }
 
-func (b *Broker) releasePolls() {
-	for _, p := range b.pool.byRelay {
-		b.completePoll(p)
-	}
-}
-
 // drain sends the relays to the other nodes and waits for the offers in progress.
 func (b *Broker) drain() {
 	b.lock()
 	b.isDraining.Store(true)
 	b.isStatusUrgent = true
-	b.releasePolls()
+	for _, p := range b.pool.byRelay {
+		b.completePoll(p)
+	}
 	b.unlock()
 	// Requests that were admitted, or that peers sent before they heard, are still arriving.
 	time.Sleep(heartbeatInterval)

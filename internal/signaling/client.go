@@ -24,6 +24,10 @@ const (
 	maxTickets = 16
 	// failureMemory is how long failures steer matching after the last one.
 	failureMemory = 10 * time.Minute
+	// A match with no outcome between these ages counts as failed in the next
+	// offer: a client asks again long before hole punching times out.
+	minOverdueAge = 1500 * time.Millisecond
+	maxOverdueAge = 15 * time.Second
 )
 
 // Client is a client's end of signaling. It holds resume tickets and remembers
@@ -38,8 +42,16 @@ type Client struct {
 	history        [nat.ClassCount]ClassHistory
 	failedPrefixes []uint32
 	lastFailure    time.Time
+	pendingMatches []pendingMatch
 	outcomes       []Outcome
 	stageCounts    []StageCount
+}
+
+// pendingMatch is an answer whose outcome is not known yet.
+type pendingMatch struct {
+	match      MatchID
+	relayClass nat.Class
+	answeredAt time.Time
 }
 
 // NewClient returns a Client that applies directory updates to store.
@@ -67,6 +79,11 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 		return Answer{}, err
 	}
 	c.addTicket(reply.Ticket)
+	if reply.Refusal.Reason == ReasonNone {
+		c.mutex.Lock()
+		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, time.Now()}), MaxOutcomes)
+		c.mutex.Unlock()
+	}
 	return reply.Answer, c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
 }
 
@@ -147,6 +164,7 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
+	c.pendingMatches = slices.DeleteFunc(c.pendingMatches, func(pending pendingMatch) bool { return pending.match == answer.Match })
 	c.addStageCount(newStageCount(StageHolePunching, 0, result != ResultNoConnection))
 	history := &c.history[answer.RelayClass]
 	if result == ResultNoConnection {
@@ -165,7 +183,7 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 func (c *Client) ResetHistory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.history, c.failedPrefixes = [nat.ClassCount]ClassHistory{}, nil
+	c.history, c.failedPrefixes, c.pendingMatches = [nat.ClassCount]ClassHistory{}, nil, nil
 }
 
 // CountFrontResult counts one request to the front with the given directory URL.
@@ -214,6 +232,11 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	}
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
+	for _, pending := range c.pendingMatches {
+		if age, history := time.Since(pending.answeredAt), &request.History[pending.relayClass]; age > minOverdueAge && age < maxOverdueAge && !history.HasConnected {
+			history.FailureCount = addSaturating(history.FailureCount, 1)
+		}
+	}
 	return request
 }
 
