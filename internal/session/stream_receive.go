@@ -37,6 +37,7 @@ func (e *engine) handleData(stream *streamState, piece *framePiece) error {
 		e.recentStreams[0] = stream
 	}
 	if stream.received.prefix == oldPrefix && !piece.hasFIN() {
+		e.updateWindow(stream)
 		return nil
 	}
 	if !stream.isOpen {
@@ -105,9 +106,14 @@ func (e *engine) consumeData(stream *streamState, end uint64) {
 // at most half of what the others have left of the session's limit.
 func (e *engine) updateWindow(stream *streamState) {
 	growth := 0
-	if e.budget.allowsGrowth() {
+	if e.budget.allowsGrowth() && stream != e.control {
+		growth = int(stream.readMeter.getRate(e.now) * windowDuration.Seconds())
+		if stream.isOpen && stream.readOffset == stream.received.prefix {
+			// The reader waits for a gap on one path, which must not idle the others.
+			growth = max(growth, 2*int(stream.received.getEnd()-stream.readOffset))
+		}
 		growth = min(
-			int(stream.readMeter.getRate(e.now)*windowDuration.Seconds()),
+			growth,
 			e.limits.StreamBufferBytes-InitialWindow,
 			(e.limits.SessionBufferBytes-e.windowGrowthBytes+stream.windowGrowthBytes)/2,
 		)

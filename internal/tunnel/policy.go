@@ -64,9 +64,9 @@ func (t *tunnel) reconcileMatches(now time.Time) (isBusy bool) {
 		return true
 	}
 	target := t.tuner.update(t.observe(now, c))
-	if t.tuner.shouldReleaseSlowest {
-		t.tuner.shouldReleaseSlowest = false
-		c.releaseSurplus(len(c.usable) - 1)
+	if t.tuner.releaseCount > 0 {
+		c.releaseSurplus(len(c.usable) - t.tuner.releaseCount)
+		t.tuner.releaseCount = 0
 	}
 	c.releaseSurplus(target.matches)
 	t.requestSpares(now, c, target.matches)
@@ -88,8 +88,7 @@ func (t *tunnel) observe(now time.Time, c census) observation {
 		now: now, isBulk: t.stats.Bulk, bulkDuration: t.stats.BulkDuration,
 		minMatches: 1, maxMatches: config.MaxMatches, canOverlap: !t.isScarce,
 		matchCount: len(c.usable), pathCount: len(t.carryingPaths), pathGeneration: t.pathGeneration,
-		isConnecting: len(c.pending) > 0, payloadBytes: t.stats.PayloadBytesSent + t.stats.PayloadBytesReceived,
-		slowestShare: 1,
+		isConnecting: len(c.pending) > 0, frameBytes: t.stats.FrameBytesSent + t.stats.FrameBytesReceived,
 	}
 	if config.Metered {
 		o.maxMatches = 1
@@ -97,10 +96,10 @@ func (t *tunnel) observe(now time.Time, c census) observation {
 	if now.Sub(t.lastStreamTime) < spareIdleTimeout {
 		o.minMatches = min(2, o.maxMatches)
 	}
-	if len(c.usable) > 1 && c.usable[0].rate > 0 && !t.isScarce {
-		o.slowestShare = c.usable[len(c.usable)-1].rate / c.usable[0].rate
-	}
 	for _, m := range c.usable {
+		if m.rate < slowMatchShare*c.usable[0].rate && !t.isScarce {
+			o.slowMatchCount++
+		}
 		o.isConnecting = o.isConnecting || m.pendingCarrierCount > 0
 		for _, link := range m.links {
 			o.roundTrip = max(o.roundTrip, link.stats.MinRTT)

@@ -34,6 +34,8 @@ const (
 	// slowMatchShare is the fraction of the best match's rate below which a relay
 	// is worth replacing.
 	slowMatchShare = 0.25
+	// maxFailedReplacements may draw other slow relays before the trial is postponed.
+	maxFailedReplacements = 3
 
 	// A trial is kept if it multiplies the rate by at least this much. Twice the
 	// carriers should double it, and one match of four is worth a quarter.
@@ -54,7 +56,7 @@ const (
 	trialMoreCarriers
 	trialMoreMatches
 	trialFewerMatches
-	// trialReplacement releases a slow match, so that another is taken.
+	// trialReplacement releases slow matches, so that others are taken.
 	trialReplacement
 	trialKindCount
 )
@@ -72,10 +74,12 @@ type observation struct {
 	// pathGeneration changes whenever a path starts or stops carrying data.
 	pathGeneration int
 	isConnecting   bool
-	payloadBytes   uint64
-	roundTrip      time.Duration
-	// slowestShare is the slowest match's rate divided by the fastest one's.
-	slowestShare float64
+	// frameBytes counts both directions. Payload arrives in bursts after each gap,
+	// which made measured rates vary by a third.
+	frameBytes uint64
+	roundTrip  time.Duration
+	// slowMatchCount is the number of matches below slowMatchShare.
+	slowMatchCount int
 }
 
 // tuner finds the smallest allocation that gives a bulk transfer its full rate.
@@ -87,8 +91,10 @@ type tuner struct {
 	lastBulkTime time.Time
 	target       allocation
 
-	// shouldReleaseSlowest is set by update and cleared by the caller.
-	shouldReleaseSlowest bool
+	// releaseCount is the number of slowest matches to release. The caller clears it.
+	releaseCount int
+	// failedReplacementCount counts replacements in a row that gained nothing.
+	failedReplacementCount int
 
 	trial trialKind
 	// previous and baseline are the allocation and the rate before the trial.
@@ -142,10 +148,10 @@ func (t *tuner) measureRate(o observation) (rate float64, isComplete bool) {
 		t.isWarming, t.hasStartTime, t.warmupStart = !o.isConnecting, false, o.now
 	case !t.hasStartTime:
 		t.hasStartTime = o.now.Sub(t.warmupStart) >= max(warmupDuration, warmupRoundTrips*o.roundTrip)
-		t.startTime, t.startBytes = o.now, o.payloadBytes
+		t.startTime, t.startBytes = o.now, o.frameBytes
 	case o.now.Sub(t.startTime) >= max(measureDuration, measureRoundTrips*o.roundTrip):
 		t.isWarming = false
-		return float64(o.payloadBytes-t.startBytes) / o.now.Sub(t.startTime).Seconds(), true
+		return float64(o.frameBytes-t.startBytes) / o.now.Sub(t.startTime).Seconds(), true
 	}
 	return 0, false
 }
@@ -160,6 +166,8 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 	}
 	switch {
 	case kind == trialNone:
+	case kind == trialReplacement && rate < t.baseline*minGain[kind] && t.failedReplacementCount+1 < maxFailedReplacements:
+		t.failedReplacementCount++
 	case rate < t.baseline*minGain[kind]:
 		t.target = t.previous
 		t.postponeTrial(o.now, kind)
@@ -173,6 +181,9 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 		return
 	default:
 		t.interval[kind] = 0
+		if kind == trialReplacement {
+			t.failedReplacementCount = 0
+		}
 	}
 	t.startTrial(o, rate)
 }
@@ -187,15 +198,15 @@ func (t *tuner) startTrial(o observation, rate float64) {
 	pathRate := rate / float64(o.pathCount)
 	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate
 	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
-	isSlow := o.slowestShare < slowMatchShare
 	t.previous, t.baseline = t.target, rate
 	switch {
+	case o.slowMatchCount > 0 && isDue(trialReplacement):
+		// Unless only one is slow, one stays as the spare.
+		t.trial, t.releaseCount = trialReplacement, max(min(o.slowMatchCount, o.matchCount-2), 1)
 	case mayBeLossLimited && t.target.carriers < carrier.MaxCarriersPerMatch && isDue(trialMoreCarriers):
 		t.trial, t.target.carriers = trialMoreCarriers, 2*t.target.carriers
 	case hasRoom && o.matchCount >= t.target.matches && isDue(trialMoreMatches):
 		t.trial, t.target.matches = trialMoreMatches, o.matchCount+1
-	case o.matchCount > 1 && isSlow && isDue(trialReplacement):
-		t.trial, t.shouldReleaseSlowest = trialReplacement, true
 	case o.matchCount > o.minMatches && isDue(trialFewerMatches):
 		t.trial, t.target.matches = trialFewerMatches, o.matchCount-1
 	}

@@ -39,9 +39,7 @@ func newSimulation(model linkModel) *simulation {
 }
 
 func (s *simulation) applyAllocation(target allocation) {
-	if s.tuner.shouldReleaseSlowest {
-		s.tuner.shouldReleaseSlowest, s.matchRates = false, s.matchRates[:len(s.matchRates)-1]
-	}
+	s.tuner.releaseCount, s.matchRates = 0, s.matchRates[:len(s.matchRates)-s.tuner.releaseCount]
 	if target != (allocation{len(s.matchRates), s.carriers}) {
 		s.observation.pathGeneration++
 	}
@@ -64,9 +62,14 @@ func (s *simulation) run(duration time.Duration, isBulk bool) (rate, matches, ca
 		}
 		total = min(total, s.clientRate)
 		o.now, o.isBulk, o.bulkDuration = o.now.Add(busyInterval), isBulk, o.bulkDuration+busyInterval
-		o.payloadBytes += uint64(total * busyInterval.Seconds())
+		o.frameBytes += uint64(total * busyInterval.Seconds())
 		o.matchCount, o.pathCount = len(s.matchRates), len(s.matchRates)*s.carriers
-		o.slowestShare = getRate(s.matchRates[o.matchCount-1]) / getRate(s.matchRates[0])
+		o.slowMatchCount = 0
+		for _, relayRate := range s.matchRates {
+			if getRate(relayRate) < slowMatchShare*getRate(s.matchRates[0]) {
+				o.slowMatchCount++
+			}
+		}
 		s.applyAllocation(s.tuner.update(*o))
 		rate, matches, carriers = rate+total, matches+float64(len(s.matchRates)), carriers+float64(s.carriers)
 	}
@@ -84,12 +87,13 @@ func TestTunerFindsTheLimit(t *testing.T) {
 		"client link":    {linkModel{25e3, unlimited, []float64{500e3}, 4}, 25e3, 2, 1},
 		"loss":           {linkModel{unlimited, 90e3, []float64{500e3}, 4}, 1440e3, 4, 4},
 		"one slow relay": {linkModel{unlimited, unlimited, []float64{5e3, 500e3}, 4}, 2e6, 4, 1},
+		"slow draws":     {linkModel{unlimited, unlimited, []float64{500e3, 5e3, 5e3, 5e3, 5e3, 5e3, 5e3, 500e3}, 4}, 2e6, 4, 1},
 		"single match":   {linkModel{unlimited, unlimited, []float64{5e3, 500e3}, 1}, 500e3, 1, 1},
 	} {
 		s := newSimulation(test.linkModel)
 		s.run(time.Minute, true)
 		rate, matches, carriers := s.run(10*time.Minute, true)
-		if rate < 0.98*test.rate || matches > test.matches+0.1 || carriers > test.carriers+0.1 || s.takenCount > 12 {
+		if rate < 0.98*test.rate || matches > test.matches+0.1 || carriers > test.carriers+0.1 || s.takenCount > max(12, 10+len(test.relayRates)) {
 			t.Errorf("%s: rate %.0f with %.2f matches of %.2f carriers after taking %d relays, expected %.0f, %.0f and %.0f",
 				name, rate, matches, carriers, s.takenCount, test.rate, test.matches, test.carriers)
 		}

@@ -1,21 +1,22 @@
-# The headline number with one loss at a time, 45% of them silent. Each session has a relay in each of two sites,
-# and every 10 s all relays of one site are lost and replaced.
+# The headline number with one loss at a time, 45% of them silent. Each session has relays in two of three sites,
+# and every 12 s all relays of one site are lost and replaced.
 seed: 1
-duration: 250s
+duration: 290s
 servers:
   link: {delay: 5ms}
 relays:
   - &relays
     name: east
     site: east
-    count: 20
+    count: 14
     capacity: 4
     link: {delay: 15ms, up: 5Mbit, down: 50Mbit}
     replace_after: 0s
   - {<<: *relays, name: west, site: west}
+  - {<<: *relays, name: north, site: north}
 clients:
   - name: downloader
-    count: 20
+    count: 24
     link: &link {delay: 50ms, up: 5Mbit, down: 20Mbit}
     start: 0s..3s
     traffic:
@@ -33,8 +34,9 @@ clients:
     traffic:
       - {kind: chat}
 timeline:
-  - {at: 15s, every: 20s, target: east, action: &losses {close: 35%, kill: 20%, blackhole: 30%, freeze: 15%}}
-  - {at: 25s, every: 20s, target: west, action: *losses}
+  - {at: 15s, every: 36s, target: east, action: &losses {close: 35%, kill: 20%, blackhole: 30%, freeze: 15%}}
+  - {at: 27s, every: 36s, target: west, action: *losses}
+  - {at: 39s, every: 36s, target: north, action: *losses}
 expect:
   streams.broken: {max: 0}
   served.share: {min: 1}
