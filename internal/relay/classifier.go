@@ -39,6 +39,9 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 		Post:      r.config.Platform.PostToProbe,
 		Answer: func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error) {
 			answer, descriptor, err := r.answerOffer(ctx, offer)
+			if err == nil {
+				r.signaler.ObserveDescriptor(descriptor)
+			}
 			hasMapping = slices.ContainsFunc(descriptor.Candidates, func(c carrier.Candidate) bool { return c.Type == carrier.ServerReflexive })
 			return descriptor, answer, err
 		},

@@ -116,6 +116,8 @@ func (f *fixture) advanceTime(duration time.Duration) {
 
 func (f *fixture) SetClass(class nat.Class, _ []byte) { f.locked(func() { f.class = class }) }
 
+func (*fixture) ObserveDescriptor(carrier.Descriptor) {}
+
 func (f *fixture) Register(context.Context) (err error) {
 	f.locked(func() { err = f.brokerError })
 	return err

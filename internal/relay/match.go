@@ -18,9 +18,9 @@ const (
 	// DrainTimeout is how long clients may stay after the exit announcement. It
 	// covers a new rendezvous and handshake at a round trip of 400 ms.
 	DrainTimeout = 5 * time.Second
-	// setupTimeout frees the slot of a client that never connects. It covers an
-	// offer retried past a failed broker node, and three lost DTLS flights.
-	setupTimeout = 15 * time.Second
+	// setupTimeout frees the slot of a client that never connects. A client gives
+	// up 8 s after it gets the answer, which a failed broker node may delay by 3 s.
+	setupTimeout = 11 * time.Second
 	// A match may ask for extraOfferBurst extra carriers at once, and one per
 	// extraOfferInterval after that. Each makes the relay send ICE checks to
 	// addresses of the client's choice.

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -44,6 +45,7 @@ type Config struct {
 // signaler is the part of signaling.Relay that tests replace.
 type signaler interface {
 	SetClass(class nat.Class, proof []byte)
+	ObserveDescriptor(own carrier.Descriptor)
 	Register(ctx context.Context) error
 	Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error)
 	PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) ([]signaling.MatchID, error)

@@ -128,6 +128,6 @@ export class View {
       element.setAttribute("aria-label", String(strings[element.getAttribute("data-label") ?? ""]));
     }
     setVisible("metered-unknown", navigator.connection?.type === undefined);
-    setText("embed-code", `<iframe src="${new URL("embed.html", location.href)}" title="Pathfrost" width="340" height="290"></iframe>`);
+    setText("embed-code", `<iframe src="${new URL("embed.html", location.href)}" title="Pathfrost" width="340" height="290" frameborder="0"></iframe>`);
   }
 }
