@@ -126,6 +126,16 @@ func (p *peer) Descriptor() carrier.Descriptor { return p.local }
 // HasMapping reports whether a STUN server responded.
 func (p *peer) HasMapping() bool { return p.hasMapping }
 
+// IsReachable reports whether hole punching has succeeded.
+func (p *peer) IsReachable() bool {
+	select {
+	case <-p.agent.Connected():
+		return true
+	default:
+		return false
+	}
+}
+
 // Close releases the sockets, and closes the data channel if it is open. It may
 // be called more than once, and during Connect.
 func (p *peer) Close() error {
