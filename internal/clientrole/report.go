@@ -13,7 +13,7 @@ import (
 
 const (
 	// reconnectNoticeDelay hides the pauses that a healthy lossy path also has.
-	reconnectNoticeDelay = time.Second
+	reconnectNoticeDelay = 2 * time.Second
 	// Data used is logged every usageInterval in which it grew by usageStep bytes.
 	usageInterval, usageStep = time.Minute, 1_000_000
 )

@@ -1,0 +1,26 @@
+# When the client asks for a relay
+
+## Problem
+A session has 60 s to find a working relay, and a censor may break 70% of them in ways that look like a slow link. Every attempt holds a volunteer's slot. Snowflake's fixed timeouts allow one attempt in up to 45 s.
+
+## Design
+One goroutine compares what a session has with what it needs after every event, and starts or releases matches. Carriers only report back. This replaced a first sketch with a goroutine and a lock per session: moving new streams to a second session, and sharing one backoff between sessions, both need one view of all of them.
+
+Slow attempts are overlapped rather than cut short. A short timeout would starve a link whose every setup is slow; an overlapping attempt costs one slot, and becomes the spare if both succeed.
+
+| Sequential, 8 s timeout (calculated) | Overlapped, up to four pending |
+|---|---|
+| 7 attempts in 60 s; 8% of reconnections fail at 70% blocking | about 28 attempts; under 0.01% |
+
+## What was measured and changed
+Figures are from the lab at a round trip of 170 ms, with host CPU at 55 to 80%.
+
+- **Hedge delay.** At 1.5 times the last setup throughout, the slowest of four clients in `censor.yaml` needed 16.5 s to its first byte. Halving the delay after the first stall was a wrong guess: it is then below a normal setup, so every later attempt was hedged. It is now three quarters.
+- **A dead owner.** Hedging on a blackholed bridge held four slots at a time for nothing. After two refusals the delay is tripled. The route hint is dropped after one failure, because only another node can say that the owner is unreachable.
+- **Who is blamed.** Reporting "no data" for a bridge's refusal would let one crash demote every relay that its clients try, so those are not reported. A failed DTLS handshake is "no data", not "no connection": hole punching worked, so the NAT classes were right.
+- **Blocked UDP.** The first version recognised it only from failed matches. With no open relay free, every offer is refused instead, so the client said "no relay" and sent 17 offers in 35 s. A refusal without a STUN reply now warns and backs off too. STUN silence alone is never enough, since a client without STUN must still connect.
+- **Refused spares.** With a limit of 30 s, 86 sessions sent 502 refused spare offers in 70 s, just when the pool was short. The limit is now 3 min, and only a granted spare resets it.
+- **The close frame.** Closing a carrier as soon as its path ended discarded the session's last frame. The owner then kept the session and its destination sockets for another minute, which showed as a drain that took 60 s in tests. The session now closes the carrier.
+
+## Opens move, streams do not
+An open that no bridge has answered carries no application bytes, so it is repeated on a new session when its own breaks, drains or is unreachable. At worst the destination sees one empty connection. An accepted stream never moves.
