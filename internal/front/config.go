@@ -8,6 +8,7 @@ import (
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/openfiles"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	defaultMaxConnections = 250_000
 	// defaultMaxRequests is twice the polls of 60,000 relays plus a site loss.
 	defaultMaxRequests = 150_000
+	// visitorDescriptorPercent of the open-file limit may go to visitors, so that
+	// a surge leaves the front able to dial the brokers.
+	visitorDescriptorPercent = 90
 )
 
 // Config is the front's configuration.
@@ -59,5 +63,8 @@ func (c Config) Validate() error {
 }
 
 func (c Config) getServerOptions() httpserver.Options {
-	return httpserver.Options{Listen: c.Listen, PlainListen: c.PlainListen, TLS: c.TLS, StateDirectory: c.StateDirectory, MaxConnections: c.MaxConnections}
+	return httpserver.Options{
+		Listen: c.Listen, PlainListen: c.PlainListen, TLS: c.TLS, StateDirectory: c.StateDirectory,
+		MaxConnections: min(c.MaxConnections, openfiles.GetLimit()/100*visitorDescriptorPercent),
+	}
 }
