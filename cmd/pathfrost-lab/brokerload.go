@@ -73,6 +73,7 @@ func newBrokerGenerateCommand() *cobra.Command {
 		})
 	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this generator, from 0")
 	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of generators")
+	command.Flags().StringVar(&options.FrontURL, "front", "", "http://HOST:PORT of a front with broker_host HOST that trusts this machine as a proxy")
 	command.Flags().BoolVar(&options.IsSnowflake, "snowflake", false, "speak the protocol of Snowflake's broker")
 	return command
 }

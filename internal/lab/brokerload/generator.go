@@ -50,6 +50,9 @@ type GeneratorOptions struct {
 	DeploymentDirectory    string
 	StartTime              time.Time
 	ShardIndex, ShardCount int
+	// FrontURL, if set, sends the load through the plain_listen of a running front
+	// that trusts this host as a proxy. Otherwise the generator is the front.
+	FrontURL string
 	// IsSnowflake speaks the protocol of Snowflake's broker.
 	IsSnowflake bool
 	Logger      *slog.Logger
@@ -141,6 +144,9 @@ func (g *generator) connectToDeployment() (closeSenders func(), err error) {
 	var brokerURLs []string
 	for _, broker := range opened.Spec.Brokers {
 		brokerURLs = append(brokerURLs, broker.URL)
+	}
+	if g.options.FrontURL != "" {
+		brokerURLs = []string{g.options.FrontURL}
 	}
 	addresses, addressErr := upstream.ParseURLs(brokerURLs)
 	bridge, bridgeErr := cluster.Open(filepath.Join(opened.Path, opened.Spec.Bridges[0].Name), slog.New(slog.DiscardHandler))
