@@ -150,7 +150,7 @@ func writeTable(output io.Writer, rows []benchmarkRow, variants []variant) error
 	addLine(headings...)
 	addLine(slices.Repeat([]string{"---"}, len(headings))...)
 	for _, row := range rows {
-		for _, name := range append(slices.Sorted(maps.Keys(row.header.Expect)), "violations.count", "host.cpu_mean_percent") {
+		for _, name := range append(slices.Sorted(maps.Keys(row.header.Expect)), "violations.count", "host.cpu_mean_percent", "lab.late_packet_share") {
 			cells := []string{row.header.Name, name, row.header.Expect[name].String()}
 			for _, results := range row.reports {
 				values := slices.Repeat([]string{"-"}, len(results))

@@ -19,7 +19,7 @@ func TestSmallScenarios(t *testing.T) {
 		"censor-udp":           {"relays.0.count=4", "duration=35s"},
 		"censor-stun":          {"relays.0.count=4", "clients.0.traffic.0.size=100kB"},
 		"address-change":       {"relays.0.count=9"},
-		"nat-ipv6":             {"clients.0.config={nat_class: open}"},
+		"nat-ipv6":             nil,
 		"nat-matrix": {
 			"relays.0.count=11", "clients.0.count=11", "duration=90s", "clients.0.traffic.0.size=50kB",
 			"expect={served.share: {min: 1}, classes.wrong: {max: 0}, matches.impossible: {max: 0}}",
@@ -36,6 +36,13 @@ func TestSmallScenarios(t *testing.T) {
 	}, func(t *testing.T, assignments []string) {
 		runScenario(t, true, t.Name()[strings.Index(t.Name(), "/")+1:], assignments...)
 	})
+}
+
+// Without an open relay every offer is refused, so no failed match reveals the block.
+func TestBlockedUDPIsReportedWithoutAMatch(t *testing.T) {
+	t.Parallel()
+	runScenario(t, true, "censor-udp", "relays.0.count=2", "relays.0.nat=port", "duration=25s",
+		"expect={clients.udp_warnings: {min: 1}, events.client.offer_sent: {max: 8}, slots.seconds: {max: 0}}")
 }
 
 // With one relay there is no choice, so the broker must find each pair compatible

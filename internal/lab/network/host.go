@@ -88,7 +88,7 @@ func (h *Host) create() error {
 	}
 	h.ports = append(h.ports, accessPort)
 	h.SetLink(h.config.Link)
-	accessPort.start(h.segment)
+	accessPort.start(h.segment, &h.network.timing)
 	return h.ChangeAddress()
 }
 

@@ -17,6 +17,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // PublicPrefix contains every public IPv4 address of a Network.
@@ -31,6 +33,7 @@ const (
 type Network struct {
 	seed   uint64
 	public segment
+	timing timingCounters
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -61,6 +64,23 @@ func (n *Network) allocateAddresses(isBehindCGNAT bool) (ipv4, ipv6 netip.Addr) 
 		ipv4 = netip.AddrFrom4([4]byte{100, 65, high, low})
 	}
 	return ipv4, netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, high, low, 15: 2})
+}
+
+// lateThreshold is well above timer error and well below an emulated round trip.
+const lateThreshold = 10 * time.Millisecond
+
+type timingCounters struct{ packetCount, latePacketCount atomic.Int64 }
+
+func (c *timingCounters) addDelivery(lateness time.Duration) {
+	if c.packetCount.Add(1); lateness > lateThreshold {
+		c.latePacketCount.Add(1)
+	}
+}
+
+// GetPacketCounts returns how many packets were delivered, and how many of those
+// over 10 ms behind schedule, which happens when the host is short of CPU.
+func (n *Network) GetPacketCounts() (packetCount, latePacketCount int64) {
+	return n.timing.packetCount.Load(), n.timing.latePacketCount.Load()
 }
 
 // Close removes every host. The caller stops the processes that it started.
@@ -94,7 +114,7 @@ func (n *Network) AddCGNAT(name string, routerType RouterType) (*CGNAT, error) {
 		return nil, err
 	}
 	router.ports = append(router.ports, cgnat.inside.gateway)
-	cgnat.inside.gateway.start(&cgnat.inside)
+	cgnat.inside.gateway.start(&cgnat.inside, &n.timing)
 	return cgnat, router.Do(func() error {
 		if err := configureDevice(lanDevice, []netip.Prefix{netip.MustParsePrefix("100.64.0.1/10")}, nil); err != nil {
 			return err

@@ -83,13 +83,14 @@ func newPort(namespace *Namespace, deviceName string, random *rand.Rand) (*port,
 	})
 }
 
-func (p *port) start(attached *segment) {
+func (p *port) start(attached *segment, timing *timingCounters) {
 	go p.up.run(p.done, func(packet Packet) {
 		if p.applyFilters(&packet) {
 			attached.forward(p, packet)
 		}
 	})
 	go p.down.run(p.done, func(packet Packet) {
+		timing.addDelivery(time.Since(packet.Time))
 		p.receivedBytes.Add(int64(len(packet.Data)))
 		_, _ = p.device.Write(packet.Data) // A failed write is a lost packet.
 	})

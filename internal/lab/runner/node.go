@@ -141,7 +141,7 @@ func (l *lab) launch(n *node) error {
 		return l.ctx.Err()
 	case <-child.Done():
 		content, _ := os.ReadFile(logPath)
-		return fmt.Errorf("%s exited before it was ready (%v); its log ends: %s", n.record.Name, child.Wait(), content[max(0, len(content)-500):])
+		return fmt.Errorf("%s exited before it was ready (%s); its log ends: %s", n.record.Name, command.ProcessState, content[max(0, len(content)-500):])
 	case <-time.After(readyTimeout):
 		return fmt.Errorf("%s was not ready after %v: see %s", n.record.Name, readyTimeout, logPath)
 	}
@@ -183,10 +183,10 @@ func (l *lab) startProcess(n *node, command *exec.Cmd, logPath string) (_ *proce
 		l.record.Nodes = append(l.record.Nodes, &n.record)
 	})
 	go func() {
-		err := child.Wait()
+		<-child.Done()
 		_ = syscall.Kill(-child.PID, syscall.SIGKILL) // A browser's helpers may outlive it.
 		if n.ctx.Err() == nil {
-			l.recordFailure(fmt.Errorf("%s exited by itself (%v): see %s", n.record.Name, err, logPath))
+			l.recordFailure(fmt.Errorf("%s exited by itself (%s): see %s", n.record.Name, command.ProcessState, logPath))
 		}
 	}()
 	return child, nil

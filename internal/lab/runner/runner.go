@@ -100,6 +100,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	result := report.New(s.Name, s.Seed)
 	monitor.Stop(result)
 	result.SetRatio("lab.cpu_cores", readCPUSeconds()-startCPUSeconds, time.Since(l.record.Start).Seconds())
+	packetCount, latePacketCount := l.network.GetPacketCounts()
+	result.Set("lab.packets", float64(packetCount))
+	result.SetRatio("lab.late_packet_share", float64(latePacketCount), float64(packetCount))
+	result.Summary = append(result.Summary, "lab.late_packet_share")
 	hostSummary, hostCharts := result.Summary, result.Charts
 	result.Summary, result.Charts = nil, nil
 	l.mutex.Lock()
