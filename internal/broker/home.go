@@ -19,9 +19,6 @@ const (
 	// recoveryDelay is how long a retried offer waits for an earlier relay to post
 	// its answer again.
 	recoveryDelay = signaling.AnswerRepostInterval + 500*time.Millisecond
-	// failoverWindow is how long after the loss of a home its offers may arrive
-	// again without IsRetry, because a front repeated them.
-	failoverWindow = 3 * time.Second
 	// answerMemory outlasts a client's retries and a relay's setup deadline.
 	answerMemory      = 15 * time.Second
 	maxFinishedOffers = 1 << 17
@@ -93,7 +90,8 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 	case request.IsRetry:
 		b.scheduleOffer(o, b.now+recoveryDelay)
 	default:
-		if b.wasHomeLost(request.ID) {
+		// A front repeats a request unchanged when a node fails, so IsRetry may be missing.
+		if !b.isMembershipStable() {
 			o.refuseAfter = b.now + recoveryDelay
 		}
 		b.startSearch(o, true)
@@ -117,6 +115,9 @@ func (b *Broker) scheduleOffer(o *offer, at instant) {
 }
 
 func (b *Broker) handleOfferTimer(o *offer) {
+	if o.search.claimKey != 0 {
+		o.refuseAfter = b.now + recoveryDelay // The slow peer may still hand the offer out.
+	}
 	switch {
 	case b.now >= o.deadline:
 		b.refuseOffer(o, signaling.ReasonNoAnswer)

@@ -104,7 +104,7 @@ func TestRepeatedRequestRecoversMatchOfLostHome(t *testing.T) {
 func TestAnswerFindsHomeAfterPreferredNodeReturns(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		c.getNode(0).kill()
-		time.Sleep(2 * failoverWindow)
+		time.Sleep(2 * offerTimeout)
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 700 * time.Millisecond})
 		client := c.newClient(nat.Open, 1)
 		time.AfterFunc(100*time.Millisecond, func() { c.startNode(0) })

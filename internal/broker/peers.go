@@ -93,14 +93,6 @@ func (b *Broker) findHome(id signaling.OfferID) (home *peer) {
 	return home
 }
 
-// wasHomeLost reports whether a node that knew id may just have crashed.
-func (b *Broker) wasHomeLost(id signaling.OfferID) bool {
-	ownWeight := getHomeWeight(id, b.nameHash)
-	return slices.ContainsFunc(b.peers, func(p *peer) bool {
-		return p.lostAt != 0 && b.now-p.lostAt < failoverWindow && getHomeWeight(id, p.nameHash) > ownWeight
-	})
-}
-
 // hasLostPeer reports whether a peer has recently stopped being live, or is overdue.
 func (b *Broker) hasLostPeer() bool {
 	return slices.ContainsFunc(b.peers, func(p *peer) bool {

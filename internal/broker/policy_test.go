@@ -114,8 +114,11 @@ func TestSpareIsInAnotherFailureDomain(t *testing.T) {
 		}
 		options.site = "second.example"
 		other := c.startRelay(options)
+		avoided := []signaling.Domain{first.Domain}
 		for range 4 {
-			if spare := client.requireMatch(signaling.KindSpare, first.Domain); getAnswerAddress(spare) != other.address {
+			spare := client.requireMatch(signaling.KindSpare, avoided...)
+			// From now on the client also lists a lost relay of the second site.
+			if avoided = append(avoided[:1], signaling.Domain{Site: spare.Domain.Site, Prefix: 1}); getAnswerAddress(spare) != other.address {
 				c.t.Error("spare is on the first relay's site although another exists")
 			}
 		}

@@ -57,9 +57,11 @@ type strictness uint8
 
 const (
 	avoidSiteAndPrefix strictness = iota
+	// avoidFirstSite avoids every prefix, and the site of the session's healthy relay.
+	avoidFirstSite
 	avoidPrefix
 	avoidNothing
-	strictnessCount = 3
+	strictnessCount = 4
 )
 
 // filter is the part of a search that depends on the offer.
@@ -83,7 +85,11 @@ func (f *filter) acceptsPrefix(prefix uint32) bool {
 }
 
 func (f *filter) acceptsSite(site uint32) bool {
-	return f.strictness != avoidSiteAndPrefix || site == 0 || !slices.ContainsFunc(f.avoidDomains, func(d signaling.Domain) bool { return d.Site == site })
+	domains := f.avoidDomains
+	if f.strictness == avoidFirstSite {
+		domains = domains[:min(len(domains), 1)]
+	}
+	return f.strictness >= avoidPrefix || site == 0 || !slices.ContainsFunc(domains, func(d signaling.Domain) bool { return d.Site == site })
 }
 
 // bucket holds the polls with free slots of one prefix in one tier. A search

@@ -94,14 +94,7 @@ func (b *Broker) planSteps(o *offer, total *supply, mayWait bool) []step {
 	if len(classes) == 0 {
 		return nil
 	}
-	levels := []strictness{avoidPrefix}
-	if slices.ContainsFunc(s.filter.avoidDomains, func(d signaling.Domain) bool { return d.Site != 0 }) {
-		levels = []strictness{avoidSiteAndPrefix, avoidPrefix}
-		// A session's first spare shares its site only if the pool has no other.
-		if kind == signaling.KindSpare && len(o.request.AvoidDomains) == 1 && b.hasOtherSite(o.request.AvoidDomains[0].Site) {
-			levels = levels[:1]
-		}
-	}
+	levels := b.listStrictnessLevels(s.filter.avoidDomains, kind)
 	steps := make([]step, 0, 4*len(classes))
 	addWaits := func(earlier []nat.Class) {
 		for _, class := range earlier {
@@ -131,6 +124,23 @@ func (b *Broker) planSteps(o *offer, total *supply, mayWait bool) []step {
 		}
 	}
 	return steps
+}
+
+// listStrictnessLevels returns the ways to search one class, the strictest first. A
+// spare shares the site of the session's first relay only if the pool has no other.
+func (b *Broker) listStrictnessLevels(avoided []signaling.Domain, kind signaling.Kind) (levels []strictness) {
+	if len(avoided) == 0 {
+		return []strictness{avoidPrefix}
+	}
+	firstSite := avoided[0].Site
+	if slices.ContainsFunc(avoided, func(d signaling.Domain) bool { return d.Site != 0 && d.Site != firstSite }) {
+		levels = append(levels, avoidSiteAndPrefix)
+	}
+	levels = append(levels, avoidFirstSite)
+	if firstSite != 0 && (kind != signaling.KindSpare || !b.hasOtherSite(firstSite)) {
+		levels = append(levels, avoidPrefix)
+	}
+	return levels
 }
 
 // continueSearch runs steps until one hands the offer out, asks a peer or waits.

@@ -51,6 +51,7 @@ type Client struct {
 type pendingMatch struct {
 	match      MatchID
 	relayClass nat.Class
+	prefix     uint32
 	answeredAt time.Time
 }
 
@@ -81,7 +82,7 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 	c.addTicket(reply.Ticket)
 	if reply.Refusal.Reason == ReasonNone {
 		c.mutex.Lock()
-		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, time.Now()}), MaxOutcomes)
+		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, reply.Answer.Domain.Prefix, time.Now()}), MaxOutcomes)
 		c.mutex.Unlock()
 	}
 	return reply.Answer, c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
@@ -233,8 +234,10 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
 	for _, pending := range c.pendingMatches {
-		if age, history := time.Since(pending.answeredAt), &request.History[pending.relayClass]; age > minOverdueAge && age < maxOverdueAge && !history.HasConnected {
+		if age := time.Since(pending.answeredAt); age > minOverdueAge && age < maxOverdueAge {
+			history := &request.History[pending.relayClass]
 			history.FailureCount = addSaturating(history.FailureCount, 1)
+			request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)
 		}
 	}
 	return request

@@ -21,7 +21,7 @@ type Offer struct {
 	// OwnerHint names the bridge that owns the session, if there is one.
 	OwnerHint string
 	// AvoidDomains lists the domains of the session's other relays, and of a relay
-	// that was just lost. A spare is never granted in one of their prefixes; for
+	// that was just lost, with a healthy relay first. A spare is never granted in one of their prefixes; for
 	// other kinds they are a preference.
 	AvoidDomains []Domain
 }
