@@ -4,7 +4,7 @@ DIST ?= dist
 # The long process tests wait in real time, so they run side by side on any machine.
 TEST_FLAGS ?= -timeout 30m
 
-.PHONY: build generate demo test test-race test-lab lint cross-compile release clean
+.PHONY: build generate demo test test-race test-lab bench lint cross-compile release clean
 
 build: generate
 	$(GO) build -trimpath -o bin/ ./cmd/pathfrost $(if $(filter linux,$(shell $(GO) env GOOS)),./cmd/pathfrost-lab)
@@ -25,6 +25,10 @@ test-race: generate
 # Runs the packages that have tests under the build tag "lab".
 test-lab: build
 	$(GO) test -tags lab -p 4 $(TEST_FLAGS) $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' . | xargs -n1 dirname | sort -u)
+
+# ARGS go to `pathfrost-lab bench`, for example --snowflake DIRECTORY or --baseline BINARY.
+bench: build
+	bin/pathfrost-lab bench $(ARGS) $(addprefix lab/scenarios/,good.yaml lossy.yaml slow.yaml) lab/scenarios/bench/*.yaml
 
 lint:
 	$(GO) vet -tags lab ./...

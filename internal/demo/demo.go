@@ -33,9 +33,12 @@ type Options struct {
 
 func (o Options) validate() error {
 	var problems []error
-	for flag, count := range map[string]int{"--brokers": o.BrokerCount, "--bridges": o.BridgeCount, "--relays": o.RelayCount} {
-		if count < 1 || count > maxProcessCount {
-			problems = append(problems, fmt.Errorf("%s is %d, expected 1 to %d", flag, count, maxProcessCount))
+	for _, limit := range []struct {
+		flag           string
+		count, minimum int
+	}{{"--brokers", o.BrokerCount, 1}, {"--bridges", o.BridgeCount, 1}, {"--relays", o.RelayCount, 0}} {
+		if limit.count < limit.minimum || limit.count > maxProcessCount {
+			problems = append(problems, fmt.Errorf("%s is %d, expected %d to %d", limit.flag, limit.count, limit.minimum, maxProcessCount))
 		}
 	}
 	if o.RelayHalfLife < 0 {
@@ -122,7 +125,9 @@ func runCluster(ctx context.Context, options Options, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := cluster.WaitForURL(ctx, client, NewProxyClient(options.SOCKSAddress), fileURL); err != nil {
+	if len(relays) == 0 {
+		console.printLine("there is no relay until you open the volunteer page and switch it on")
+	} else if err := cluster.WaitForURL(ctx, client, NewProxyClient(options.SOCKSAddress), fileURL); err != nil {
 		return err
 	}
 	if err := cluster.WriteTable(options.StateDirectory); err != nil {
@@ -143,6 +148,10 @@ func runCluster(ctx context.Context, options Options, output io.Writer) error {
 // superviseCluster replaces relays and reports the exit of any other process.
 func superviseCluster(ctx context.Context, cluster *Cluster, console *console, relays []*process.Process, halfLife time.Duration) error {
 	supervisors, ctx := errgroup.WithContext(ctx)
+	supervisors.Go(func() error {
+		<-ctx.Done()
+		return nil
+	})
 	for _, child := range cluster.List() {
 		if child.Role != "relay" {
 			supervisors.Go(func() error {

@@ -108,7 +108,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 		b.startRole(b.servers, name)
 	}
 	frontDirectory := filepath.Dir(b.deployment.GetConfigPath("front"))
-	b.startRole(b.servers, "web", "--listen", at(8443), 
+	b.startRole(b.servers, "web", "--listen", at(8443),
 		"--tls-certificate-file", filepath.Join(frontDirectory, "tls.crt"), "--tls-key-file", filepath.Join(frontDirectory, "tls.key"))
 	b.pageURL = "https://" + at(8443) + "/"
 	for _, address := range []string{at(443), at(8001), at(8002), at(8003), at(8443), "127.0.0.1:8000"} {

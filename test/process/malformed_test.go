@@ -69,7 +69,7 @@ func TestCommandsNameTheCauseOfBadInput(t *testing.T) {
 		"link is incomplete":         {"relay", "pathfrost://aebcdj32"},
 		`1: unknown key "lisen"`:     {"bridge", "--config", configPath},
 		"no such file":               {"broker", "--config", configPath + ".missing"},
-		"--relays is 0":              {"demo", "--relays", "0"},
+		"--bridges is 0":             {"demo", "--bridges", "0"},
 		"choose another address":     {"demo", "--socks", busy.Addr().String()},
 		"keys are never overwritten": {"init", filepath.Dir(configPath)},
 	} {
