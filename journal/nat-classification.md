@@ -1,0 +1,34 @@
+# Measuring NAT classes
+
+## Problem
+Open relays are scarce, so classes must be right, and a relay must not be able to claim one. A web page can only run ICE. The client's
+class must not delay its first offer.
+
+## Relays
+The earlier experiment had the page offer, and the prober send checks from a second port and from a second address. Three things changed.
+
+- **The relay answers.** It then needs no code beyond what it runs for a client. The prober's offer holds no state.
+- **No second-address test.** Full cone and address-restricted are both open, so another port of the same address decides the class. A
+  probe then works with one address, and the mistake of testing from a STUN server's address cannot happen. A second address, if there is
+  one, separates the check socket from STUN, which also detects address-dependent mapping.
+- **The source is confirmed first.** Sending ten packets to the source of any check would make the prober an amplifier for forged sources.
+  It now spends only bytes that it received until the source responds. Firefox's check is 8 bytes shorter than ours, so it is challenged on
+  its second one, 100 ms later.
+
+The filtering test uses a new random port each time. With a fixed one, a relay could send to it first and be signed as open.
+
+The class was right in all 27 combinations of nine router arrangements with native, Chromium and Firefox relays.
+
+## Clients
+Two servers queried from one socket give the mapping in one round trip, in parallel with gathering. The filtering test can only end by a
+timeout behind most routers, so the first offer says port-restricted and later ones say open. That error is safe: it only withholds
+symmetric relays.
+
+Sending CHANGE-REQUEST in the first round trip was rejected. Most public servers lack it and no browser sends it, so it would mark every
+launch. It goes only to a server that advertised an alternate address.
+
+With one plain server, a preserved port is taken as port-restricted. A symmetric NAT that preserves the port for its first destination
+would be misclassified; outcomes correct that.
+
+Network changes are found by looking up the default routes' source addresses every second, through an unused UDP socket. Netlink and its
+equivalents would be faster, but differ on each system and are denied on Android.
