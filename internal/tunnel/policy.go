@@ -20,6 +20,14 @@ const (
 	// minHedgeDelay and maxHedgeDelay bound how long a match may take to connect
 	// before a second is requested. In between it is 1.5 times the last setup.
 	minHedgeDelay, maxHedgeDelay = time.Second, 6 * time.Second
+	// earlyHedgeFactor scales that delay once a relay has stalled, when a censor is
+	// more likely than a slow link.
+	earlyHedgeFactor = 0.75
+	// spareHedgeFactor scales it for a spare, which no traffic waits for.
+	spareHedgeFactor = 2
+	// deadOwnerHedgeFactor scales it when several relays have said that the owner is
+	// gone, so that more would only wait too.
+	deadOwnerHedgeFactor = 3
 	// initialSetupDuration stands in for the last setup: seven round trips of 200 ms.
 	initialSetupDuration = 1400 * time.Millisecond
 	// maxPendingMatches bounds the slots that a session holds without using them.
@@ -139,11 +147,9 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	hedgeFactor := 1.0
 	switch {
 	case t.ownerRefusalCount > 1:
-		// Several relays agree that the owner is gone, so more would only wait too.
-		hedgeFactor = 3
+		hedgeFactor = deadOwnerHedgeFactor
 	case len(c.pending) > 1 || t.failureCount > 0:
-		// Once a relay has stalled, a censor is more likely than a slow link.
-		hedgeFactor = 0.75
+		hedgeFactor = earlyHedgeFactor
 	}
 	for _, m := range c.pending {
 		// A spare that has no answer yet may still be refused.
@@ -174,7 +180,7 @@ func (t *tunnel) requestSpares(now time.Time, c census, targetCount int) {
 		if m.grant == nil {
 			return
 		}
-		if !t.isOverdue(now, m, 2) {
+		if !t.isOverdue(now, m, spareHedgeFactor) {
 			count++
 		}
 	}
