@@ -30,8 +30,10 @@ const (
 	prefixDisclosureInterval  = 10 * time.Second
 	sessionDisclosureInterval = 15 * time.Second
 	sessionDisclosureBurst    = 48
-	// minCongestedLength keeps a scheduling delay on an idle node from counting as overload.
-	minCongestedLength = 64
+	// A queue is congested once it has had minCongestedLength jobs for
+	// minCongestedDuration. A collector cycle or a scheduling delay is shorter.
+	minCongestedLength   = 64
+	minCongestedDuration = 100 * time.Millisecond
 )
 
 // priority orders public-key work. Polls of known relays need none, and skip it.
@@ -56,7 +58,7 @@ func (p priority) getQueueLimits() (maxLength int, maxDelay time.Duration) {
 	case priorityRegistration:
 		return 4096, 200 * time.Millisecond
 	case priorityNew:
-		return 1024, 20 * time.Millisecond
+		return 2048, 20 * time.Millisecond
 	}
 	return 256, 10 * time.Millisecond
 }
@@ -100,6 +102,8 @@ type admission struct {
 	mutex  sync.Mutex
 	hasJob sync.Cond
 	queues [priorityCount][]*job
+	// shortAt is when each queue last had fewer than minCongestedLength jobs.
+	shortAt [priorityCount]instant
 	// refused counts the requests that admission turned away, for the retry hints.
 	refused demand
 
@@ -166,7 +170,10 @@ func (a *admission) enqueue(j *job, isMemoryShort bool) signaling.Refusal {
 	}
 	maxLength, maxDelay := j.priority.getQueueLimits()
 	queue := a.queues[j.priority]
-	isSlow := len(queue) >= minCongestedLength && now-queue[0].arrivedAt > maxDelay
+	if len(queue) < minCongestedLength {
+		a.shortAt[j.priority] = now
+	}
+	isSlow := now-a.shortAt[j.priority] > minCongestedDuration && now-queue[0].arrivedAt > maxDelay
 	if isSlow || aheadCount >= maxLength || (isMemoryShort && j.priority != priorityResume) {
 		return a.refuse(j, signaling.ReasonOverloaded)
 	}

@@ -17,8 +17,12 @@ import (
 // BenchmarkKeyExchange is the floor of one sealed offer.
 func BenchmarkKeyExchange(b *testing.B) {
 	key, _ := ecdh.X25519().GenerateKey(nil)
-	for b.Loop() {
-		_, _ = key.ECDH(key.PublicKey())
+	for name, exchanger := range map[string]ecdh.KeyExchanger{"standard": key, "circl": &keyExchanger{key, [32]byte(key.Bytes())}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = exchanger.ECDH(key.PublicKey())
+			}
+		})
 	}
 }
 

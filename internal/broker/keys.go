@@ -3,12 +3,16 @@ package broker
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"time"
+
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -32,7 +36,8 @@ type keyring struct {
 }
 
 func newKeyring(view *cluster.View) *keyring {
-	privateKey, err := hpke.NewDHKEMPrivateKey(cluster.DeriveBrokerKey(view.BrokerSecret))
+	brokerKey := cluster.DeriveBrokerKey(view.BrokerSecret)
+	privateKey, err := hpke.NewDHKEMPrivateKey(&keyExchanger{brokerKey, x25519.Key(brokerKey.Bytes())})
 	if err != nil {
 		panic(err) // Only an unsupported curve fails.
 	}
@@ -52,6 +57,22 @@ func newKeyring(view *cluster.View) *keyring {
 		matchIDs:    newBlock("match ID"), prefixes: newBlock("address prefix"),
 		siteKey: signaling.DeriveKey(view.BrokerSecret, "site"),
 	}
+}
+
+// keyExchanger does X25519 with CIRCL, whose assembly takes 55% of the time of
+// crypto/ecdh. The exchange is the largest cost of a match.
+type keyExchanger struct {
+	*ecdh.PrivateKey
+	secret x25519.Key
+}
+
+// ECDH implements ecdh.KeyExchanger.
+func (k *keyExchanger) ECDH(remote *ecdh.PublicKey) ([]byte, error) {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, &k.secret, (*x25519.Key)(remote.Bytes())) {
+		return nil, errors.New("X25519 public key has low order")
+	}
+	return shared[:], nil
 }
 
 // getNewerDirectory returns the signed directory if knownVersion is older.

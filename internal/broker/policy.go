@@ -157,7 +157,8 @@ func (s *supply) listUsableClasses(client nat.Class, history *[nat.ClassCount]si
 
 // getPreference moves the classes that keep failing the client to the end. While
 // another class exists, each failure also halves the chance that the class is
-// tried at all, down to 1 in 8, so that bad luck cannot lock a client out.
+// tried at all, down to 1 in 8, so that bad luck cannot lock a client out. A
+// spare never tries it.
 func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint32) preference {
 	client, history := request.Class, &request.History
 	p := preference{classes: s.listUsableClasses(client, history)}
@@ -169,6 +170,8 @@ func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint3
 			p.penalties[class] = record.FailureCount
 		}
 	}
+	// An open relay works for every client, so one failure is the relay's.
+	p.penalties[nat.Open] /= 2
 	// A client that cannot reach a class cannot reach a more restrictive one.
 	for _, class := range [...]nat.Class{nat.Symmetric, nat.Unknown} {
 		if !history[class].HasConnected {
@@ -182,7 +185,9 @@ func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint3
 	slices.SortStableFunc(p.classes, func(a, b nat.Class) int { return cmp.Compare(p.penalties[a], p.penalties[b]) })
 	p.isDependent = p.classes[0] == nat.Open && (client == nat.Symmetric || (p.penalties[nat.PortRestricted] > 0 && s[nat.Open].capacity > 0))
 	if slices.ContainsFunc(p.classes, func(class nat.Class) bool { return p.penalties[class] == 0 && s[class].capacity > 0 }) {
-		p.classes = slices.DeleteFunc(p.classes, func(class nat.Class) bool { return randomBits%(1<<min(p.penalties[class], 3)) != 0 })
+		p.classes = slices.DeleteFunc(p.classes, func(class nat.Class) bool {
+			return p.penalties[class] > 0 && (request.Kind == signaling.KindSpare || randomBits%(1<<min(p.penalties[class], 3)) != 0)
+		})
 	}
 	return p
 }

@@ -76,10 +76,12 @@ func (r *reputation) addOutcome(match matchRecord, result signaling.Result, by w
 		r.hasConnected[match.clientClass], r.connectionFailures[match.clientClass], r.failures = true, tagSet{}, tagSet{}
 		return
 	}
-	if result == signaling.ResultNoConnection {
+	if result != signaling.ResultNoData {
 		r.connectionFailures[match.clientClass].add(match.clientTag)
 	}
-	r.failures.add(match.clientTag)
+	if result != signaling.ResultOverdue {
+		r.failures.add(match.clientTag)
+	}
 	r.lastFailureAt = now
 }
 

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
@@ -30,8 +28,6 @@ const (
 	// releaseBatchSize spreads a new directory to 20,000 relays over 2.5 s, so that
 	// most of the pool stays available meanwhile.
 	releaseBatchSize = 2000
-	// memoryShortPercent of the limit in live data leaves the collector room to work.
-	memoryShortPercent = 70
 )
 
 // Run serves as a broker node until ctx ends, and then drains.
@@ -56,7 +52,9 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
-	debug.SetMemoryLimit(int64(settings.MemoryLimitMiB) << 20)
+	memoryContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go b.manageMemory(memoryContext)
 	roleTelemetry.Logger.Info("broker is listening", telemetry.ListenKey, listener.Addr().String(), "node", member.Name())
 	return b.Serve(ctx, listener, linkListener, roleTelemetry)
 }
@@ -72,7 +70,6 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 		b.runCore(serveContext)
 		return nil
 	})
-	group.Go(func() error { return b.watchMemory(serveContext) })
 	group.Go(func() error { return b.member.Serve(serveContext, linkListener, b.getLinkHandlers(roleTelemetry)) })
 	group.Go(func() error {
 		feedback.MaintainBrokerLinks(serveContext, b.member, peerProtocol, redialDelay, func(ctx context.Context, conn *cluster.Conn) {
@@ -182,26 +179,6 @@ func (b *Broker) releaseOutdatedPolls(version uint64) bool {
 		}
 	}
 	return true
-}
-
-// watchMemory passes the size of the process's live data to checkMemory until ctx ends.
-func (b *Broker) watchMemory(ctx context.Context) error {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			runtimemetrics.Read(samples)
-			b.checkMemory(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-func (b *Broker) checkMemory(liveSize uint64) {
-	b.isMemoryShort.Store(liveSize > uint64(b.settings.MemoryLimitMiB)<<20/100*memoryShortPercent)
 }
 
 // drain sends the relays to the other nodes and waits for the offers in progress.

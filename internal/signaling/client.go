@@ -237,6 +237,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 		if age := time.Since(pending.answeredAt); age > minOverdueAge && age < maxOverdueAge {
 			history := &request.History[pending.relayClass]
 			history.FailureCount = addSaturating(history.FailureCount, 1)
+			request.Outcomes = keepLast(append(request.Outcomes, Outcome{pending.match, ResultOverdue}), MaxOutcomes)
 			request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)
 		}
 	}
@@ -244,9 +245,10 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 }
 
 func (c *Client) restoreReports(request *OfferRequest) {
+	finalOutcomes := slices.DeleteFunc(request.Outcomes, func(outcome Outcome) bool { return outcome.Result == ResultOverdue })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.outcomes = keepLast(slices.Concat(request.Outcomes, c.outcomes), MaxOutcomes)
+	c.outcomes = keepLast(slices.Concat(finalOutcomes, c.outcomes), MaxOutcomes)
 	for _, count := range request.StageCounts {
 		c.addStageCount(count)
 	}

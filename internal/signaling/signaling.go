@@ -109,12 +109,17 @@ const (
 	ResultNoConnection
 	// ResultNoData means that the data channel opened but no path worked over it.
 	ResultNoData
+	// ResultOverdue is provisional: hole punching is taking long. Client sends it
+	// by itself, and a final result may follow.
+	ResultOverdue
 	// ResultCount is the number of results.
-	ResultCount = 3
+	ResultCount = 4
 )
 
 // String returns the name used in logs and metrics.
-func (r Result) String() string { return getName(r, "carried_data", "no_connection", "no_data") }
+func (r Result) String() string {
+	return getName(r, "carried_data", "no_connection", "no_data", "overdue")
+}
 
 // Outcome is one side's report on a match.
 type Outcome struct {

@@ -41,7 +41,7 @@ const (
 	reservedDescriptors = 768
 	// holdPercent of MaxConnections may be long-lived. The rest are kept for
 	// requests that are answered at once, refusals included.
-	holdPercent = 85
+	holdPercent = 95
 	// acceptRetryDelay keeps the accept loop from spinning while descriptors are short.
 	acceptRetryDelay = 20 * time.Millisecond
 	// shutdownDelay lets the responses already given reach their sockets.
