@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // controlStreamID carries control messages. Client streams count from 1.
@@ -23,6 +24,8 @@ type engine struct {
 
 	paths          []*pathState
 	addedPathCount uint
+	// lowestRTT is the least minRTT of the paths.
+	lowestRTT time.Duration
 	// reservedPath carries no bulk data while a stream is interactive.
 	reservedPath *pathState
 	// isConnected is true while a verified path is not suspect.

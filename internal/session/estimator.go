@@ -38,10 +38,15 @@ const (
 	provenBytes = 32 << 10
 	// minRate keeps estimated delays finite.
 	minRate = 2e3
-	// initialCap is the least cap for a path's first startupBytes, while the
-	// carrier's slow start makes the measured rate too low.
-	initialCap   = 32 << 10
-	startupBytes = 96 << 10
+	// During startup the cap is at least initialCap plus the bytes delivered, like
+	// the carrier's window in slow start, when measured rates lag behind. Startup
+	// ends after maxStartupBytes, or after minStartupBytes if the RTT has doubled.
+	initialCap      = 12 << 10
+	minStartupBytes = 16 << 10
+	maxStartupBytes = 128 << 10
+	// maxRTTSpread bounds, for the cap, how far a path's minRTT can exceed the
+	// session's lowest. A new path's first samples include the others' queues.
+	maxRTTSpread = 300 * time.Millisecond
 	// minCap leaves the carrier enough packets for a fast retransmit.
 	minCap = 8 << 10
 	// The cap is a multiple of the bandwidth-delay product: growthGain while no
@@ -68,7 +73,7 @@ const (
 
 // estimator derives a path's delay and capacity from its acknowledgements.
 type estimator struct {
-	hasSample              bool
+	hasSample, isStarted   bool
 	smoothedRTT, latestRTT time.Duration
 
 	// Index 0 is the current period and index 1 the previous one.
@@ -88,8 +93,8 @@ type estimator struct {
 func newEstimator() estimator {
 	return estimator{
 		minRTTs: [2]time.Duration{initialRTT, initialRTT}, smoothedRTT: initialRTT,
-		maxRates: [2]float64{initialRate}, averageRate: initialRate,
-		queueDelay: minQueueSample / initialRate, queueBytes: minQueueSample,
+		averageRate: initialRate,
+		queueDelay:  minQueueSample / initialRate, queueBytes: minQueueSample,
 	}
 }
 
@@ -115,6 +120,8 @@ func (e *estimator) addSample(now instant, sample *record) {
 		}
 	}
 
+	e.isStarted = e.isStarted || e.deliveredBytes >= maxStartupBytes ||
+		(e.deliveredBytes >= minStartupBytes && rtt > 2*e.getMinRTT()+lateSlack)
 	if size := float64(sample.bytesAhead + sample.size); size >= minQueueSample {
 		e.queueDelay += ((rtt - e.getMinRTT()).Seconds() - e.queueDelay) / 4
 		e.queueBytes += (size - e.queueBytes) / 4
@@ -145,7 +152,7 @@ func (e *estimator) addGap(now instant, gap time.Duration) {
 }
 
 // getCap returns the limit on unacknowledged bytes.
-func (e *estimator) getCap(isShared bool) int {
+func (e *estimator) getCap(isShared bool, lowestRTT time.Duration) int {
 	gain := steadyGain
 	if isShared {
 		gain = sharedGain
@@ -153,13 +160,10 @@ func (e *estimator) getCap(isShared bool) int {
 		gain = growthGain
 	}
 	floor := minCap
-	if e.deliveredBytes < startupBytes {
-		floor = initialCap
+	if !e.isStarted {
+		floor = initialCap + int(e.deliveredBytes)
 	}
-	if !e.hasSample {
-		return floor
-	}
-	seconds := gain*e.getMinRTT().Seconds() + (e.getAcknowledgementDelay() + capSlack).Seconds()
+	seconds := gain*min(e.getMinRTT(), lowestRTT+maxRTTSpread).Seconds() + (e.getAcknowledgementDelay() + capSlack).Seconds()
 	return max(floor, int(e.getMaxRate()*seconds))
 }
 

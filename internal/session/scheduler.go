@@ -10,6 +10,10 @@ import (
 // bypass the paths' caps. Streams of one class take turns, a frame at a time.
 
 func (e *engine) schedule() {
+	e.lowestRTT = maxMinRTT
+	for _, path := range e.paths {
+		e.lowestRTT = min(e.lowestRTT, path.getMinRTT())
+	}
 	e.updateReservedPath()
 	e.scheduleInteractive()
 	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() || e.scheduleRace() {
@@ -49,7 +53,7 @@ func (e *engine) hasInteractiveStream() bool {
 }
 
 func (e *engine) getCap(path *pathState) int {
-	return path.getCap(e.reservedPath == nil && e.hasInteractiveStream())
+	return path.getCap(e.reservedPath == nil && e.hasInteractiveStream(), e.lowestRTT)
 }
 
 // findFastestPath returns the eligible path of the best tier with the least
@@ -235,7 +239,7 @@ func (e *engine) scheduleRace() bool {
 		}
 		// A spare that has never carried data would start with the carrier's initial
 		// congestion window when it is needed. Copies of a steady flow open that window.
-		isWarmUp := target.sentPosition < provenBytes && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
+		isWarmUp := target.sentPosition < provenBytes && !source.hasQueue() && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
 		if !isWarmUp && !e.wouldWinRace(source, newest, target) {
 			continue
 		}

@@ -97,6 +97,7 @@ func (t *tunnel) observe(now time.Time, c census) observation {
 		minMatches: 1, maxMatches: config.MaxMatches, canOverlap: !t.isScarce,
 		matchCount: len(c.usable), pathCount: len(t.carryingPaths), pathGeneration: t.pathGeneration,
 		isConnecting: len(c.pending) > 0, frameBytes: t.stats.FrameBytesSent + t.stats.FrameBytesReceived,
+		recentRate: t.stats.SendRate + t.stats.ReceiveRate,
 	}
 	if config.Metered {
 		o.maxMatches = 1

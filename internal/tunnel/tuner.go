@@ -40,6 +40,8 @@ const (
 	// A trial is kept if it multiplies the rate by at least this much. Twice the
 	// carriers should double it, and one match of four is worth a quarter.
 	minCarrierGain, minMatchGain, minReleaseGain = 1.25, 1.1, 0.92
+	// minStartGain is higher because its baseline includes slow start.
+	minStartGain = 1.3
 
 	// A rejected trial is repeated after minTrialInterval, which doubles up to
 	// maxTrialInterval, because each one costs handshakes and discloses a relay.
@@ -53,6 +55,8 @@ type trialKind int
 
 const (
 	trialNone trialKind = iota
+	// trialStart takes every match at the start of a transfer, without waiting for a baseline.
+	trialStart
 	trialMoreCarriers
 	trialMoreMatches
 	trialFewerMatches
@@ -78,6 +82,8 @@ type observation struct {
 	// which made measured rates vary by a third.
 	frameBytes uint64
 	roundTrip  time.Duration
+	// recentRate is in bytes per second, over about one second.
+	recentRate float64
 	// slowMatchCount is the number of matches below slowMatchShare.
 	slowMatchCount int
 }
@@ -117,12 +123,16 @@ func (t *tuner) update(o observation) allocation {
 	}
 	switch {
 	case !t.isActive && o.isBulk && o.bulkDuration >= bulkStartDelay:
-		t.isActive, t.trial, t.isWarming = true, trialNone, false
-		t.target = allocation{o.maxMatches, 1}
+		t.isActive, t.trial, t.isWarming = true, trialStart, false
+		t.previous, t.target, t.baseline = allocation{o.minMatches, 1}, allocation{o.maxMatches, 1}, 0
 		t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
 	case t.isActive && o.now.Sub(t.lastBulkTime) > bulkReleaseDelay:
 		t.isActive = false
 	case t.isActive:
+		if t.trial == trialStart && o.matchCount <= o.minMatches {
+			// The time in which the new matches connect supplies the baseline.
+			t.baseline = o.recentRate
+		}
 		if rate, isComplete := t.measureRate(o); isComplete {
 			t.finishTrial(o, rate)
 		}
@@ -161,11 +171,18 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 	kind := t.trial
 	t.trial = trialNone
 	minGain := [trialKindCount]float64{
-		trialMoreCarriers: minCarrierGain, trialMoreMatches: minMatchGain,
+		trialStart: minStartGain, trialMoreCarriers: minCarrierGain, trialMoreMatches: minMatchGain,
 		trialFewerMatches: minReleaseGain, trialReplacement: minMatchGain,
 	}
 	switch {
-	case kind == trialNone:
+	case kind == trialNone || (kind == trialStart && o.matchCount <= o.minMatches):
+	case kind == trialStart && rate < t.baseline*minGain[kind] && o.slowMatchCount == 0:
+		// The client's own link is the limit, so more carriers would not help either.
+		t.target = t.previous
+		t.postponeTrial(o.now, trialMoreMatches)
+		t.postponeTrial(o.now, trialMoreCarriers)
+		return
+	case kind == trialStart:
 	case kind == trialReplacement && rate < t.baseline*minGain[kind] && t.failedReplacementCount+1 < maxFailedReplacements:
 		t.failedReplacementCount++
 	case rate < t.baseline*minGain[kind]:

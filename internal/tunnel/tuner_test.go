@@ -64,7 +64,7 @@ func (s *simulation) run(duration time.Duration, isBulk bool) (rate, matches, ca
 		o.now, o.isBulk, o.bulkDuration = o.now.Add(busyInterval), isBulk, o.bulkDuration+busyInterval
 		o.frameBytes += uint64(total * busyInterval.Seconds())
 		o.matchCount, o.pathCount = len(s.matchRates), len(s.matchRates)*s.carriers
-		o.slowMatchCount = 0
+		o.recentRate, o.slowMatchCount = total, 0
 		for _, relayRate := range s.matchRates {
 			if getRate(relayRate) < slowMatchShare*getRate(s.matchRates[0]) {
 				o.slowMatchCount++
