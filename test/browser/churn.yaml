@@ -26,7 +26,10 @@ clients:
     traffic:
       - {kind: download, size: 50MB, rate: 500kB/s}
 timeline:
-  - {at: 10s, every: 12s, target: active, count: 1, action: {close: 1, navigate: 1, freeze: 1, kill: 1}}
+  - {at: 10s, every: 48s, target: active, count: 1, action: close}
+  - {at: 22s, every: 48s, target: active, count: 1, action: navigate}
+  - {at: 34s, every: 48s, target: active, count: 1, action: freeze}
+  - {at: 46s, every: 48s, target: active, count: 1, action: kill}
 expect:
   streams.broken: {max: 0}
   stall.count: {min: 5}

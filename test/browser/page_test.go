@@ -23,6 +23,15 @@ const maxDownloadBytes = 1_500_000
 
 const listResources = `performance.getEntriesByType("resource").map(({name, encodedBodySize}) => ({name, size: encodedBodySize}))`
 
+// isClassified also means that the prober's peer connection is closed.
+const isClassified = `!["", "unknown"].includes(document.body.dataset.natClass)`
+
+// recordClose notes in sessionStorage when a peer connection is closed.
+const recordClose = `(sessionStorage.clear(), (close => RTCPeerConnection.prototype.close = function () {
+	sessionStorage.closed = true;
+	close.call(this);
+})(RTCPeerConnection.prototype.close))`
+
 type resource struct {
 	Name string
 	Size int
@@ -62,14 +71,22 @@ func TestOptInIsExplicitRememberedAndRevocable(t *testing.T) {
 		p.waitForState(relay.StateRelaying)
 		p.saveScreenshots("right-to-left")
 
-		// Off must have closed the channel when the click returns.
-		evaluate[any](p, `(close => RTCPeerConnection.prototype.close = function () { window.isClosed = true; close.call(this) })(RTCPeerConnection.prototype.close)`)
-		if !evaluate[bool](p, `(document.querySelector("[role=switch]").click(), window.isClosed)`) {
+		// No script runs after pagehide, so only a synchronous close leaves this record.
+		p.waitUntil(isClassified)
+		evaluate[any](p, recordClose)
+		check(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug"))
+		p.waitUntil(`document.dir === "ltr" && document.body.dataset.state === "relaying"`)
+		if !evaluate[bool](p, `"closed" in sessionStorage`) {
+			t.Error("the peer connection was not closed on pagehide")
+		}
+		p.waitUntil(isClassified)
+		evaluate[any](p, recordClose)
+		if !evaluate[bool](p, `(document.querySelector("[role=switch]").click(), "closed" in sessionStorage)`) {
 			t.Error("the peer connection outlived the click on the switch")
 		}
 		waitUntil(t, "the client to lose its relay", func() bool { return connected.Status().RelayCount == 0 })
 		check(t, p.Navigate(newWaitContext(t), b.pageURL))
-		p.waitUntil(`document.dir === "ltr" && document.body.dataset.state === "off"`)
+		p.waitUntil(`location.search === "" && document.body.dataset.state === "off"`)
 	})
 }
 
@@ -127,7 +144,7 @@ func TestNATClassOfEveryRouter(t *testing.T) {
 				p.saveScreenshots("udp-blocked")
 				continue
 			}
-			p.waitUntil(`!["", "unknown"].includes(document.body.dataset.natClass)`)
+			p.waitUntil(isClassified)
 			if class := evaluate[string](p, "document.body.dataset.natClass"); class != expectedClasses[router] {
 				t.Errorf("router %s has class %s, expected %s", router, class, expectedClasses[router])
 			}
@@ -180,7 +197,7 @@ func (b *testbed) startSite() (hostName, url string) {
 	host := b.addHost(network.HostConfig{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'none'; frame-src "+b.pageURL)
-		fmt.Fprintf(writer, `<!doctype html><iframe src="%sembed.html?debug" title="Pathfrost" width="340" height="290"></iframe>`, b.pageURL)
+		fmt.Fprintf(writer, `<!doctype html><iframe src="%sembed.html?debug" title="Pathfrost" width="340" height="290" frameborder="0"></iframe>`, b.pageURL)
 	}))
 	check(b.t, server.Listener.Close())
 	var err error

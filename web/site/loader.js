@@ -2,7 +2,8 @@
 
 /** @typedef {{link: string, allowPrivateCandidates: boolean}} Deployment */
 
-export const isSupported = [globalThis.RTCPeerConnection, globalThis.WebAssembly, globalThis.DecompressionStream, navigator.locks].every(Boolean);
+export const isSupported =
+  ["RTCPeerConnection", "WebAssembly", "DecompressionStream"].every((name) => name in globalThis) && "locks" in navigator && "withResolvers" in Promise;
 
 /** @param {string} path */
 async function fetchAsset(path) {

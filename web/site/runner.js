@@ -8,6 +8,8 @@ const SAMPLE_INTERVAL_MS = 1000;
 /** The delay after a failed start doubles between these bounds. */
 const MIN_RESTART_DELAY_MS = 1000;
 const MAX_RESTART_DELAY_MS = 300_000;
+/** Keeps a core that crashes at start from reloading the page in a loop. */
+const MIN_RELOAD_INTERVAL_MS = 30_000;
 
 const isDebug = new URLSearchParams(location.search).has("debug");
 
@@ -20,6 +22,9 @@ export const createIdleStatus = (state) => ({ state, natClass: "", clientCount: 
 
 /** @type {NonNullable<RelayOptions["onEvent"]>} */
 const logEvent = (name, attributes) => console.debug(JSON.stringify({ time: new Date(), level: "DEBUG", msg: name, ...attributes }));
+
+/** A crashed core cannot close its connections; unloading the page does. */
+const handleCrash = () => setTimeout(() => location.reload(), MIN_RELOAD_INTERVAL_MS - performance.now());
 
 export class Runner {
   #channel = new BroadcastChannel(`pathfrost ${site}`);
@@ -72,8 +77,7 @@ export class Runner {
   /** @param {AbortSignal} signal */
   async #runCore(signal) {
     const stopped = new Promise((resolve) => signal.addEventListener("abort", resolve));
-    // A crashed core cannot close its connections; unloading the page does.
-    const deployment = await (this.#deployment ??= loadCore(() => location.reload()).catch((error) => {
+    const deployment = await (this.#deployment ??= loadCore(handleCrash).catch((error) => {
       this.#deployment = undefined;
       throw error;
     }));

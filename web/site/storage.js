@@ -13,7 +13,7 @@ const DEFAULT_SETTINGS = { isEnabled: false, capacity: 4, bitsPerSecond: 10e6, d
 function findSite() {
   if (window.top === window) return location.hostname;
   const ancestors = Array.from(location.ancestorOrigins ?? []);
-  const url = [ancestors.at(-1), document.referrer].find((candidate) => candidate && URL.canParse(candidate));
+  const url = [ancestors.at(-1), document.referrer].find((candidate) => candidate?.startsWith("http"));
   return url ? new URL(url).hostname : "";
 }
 

@@ -9,6 +9,7 @@ const worker = new Worker(new URL("timer-worker.js", import.meta.url));
 const callbacks = new Map();
 let nextId = 1;
 
+/** @param {MessageEvent<number>} event */
 worker.onmessage = ({ data: id }) => {
   const callback = callbacks.get(id);
   callbacks.delete(id);
