@@ -152,7 +152,8 @@ func (d *Dialer) RequestMatch(ctx context.Context, request Request) (*Match, err
 		d.rtcConfig.Discovery.WaitForClass(ctx)
 	}
 	answer, err := d.sendOffer(ctx, signaling.Offer{
-		ID: signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: offer.Descriptor(),
+		IsReachable: offer.IsReachable,
+		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: offer.Descriptor(),
 		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains,
 	})
 	if err != nil {

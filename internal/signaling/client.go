@@ -49,10 +49,11 @@ type Client struct {
 
 // pendingMatch is an answer whose outcome is not known yet.
 type pendingMatch struct {
-	match      MatchID
-	relayClass nat.Class
-	prefix     uint32
-	answeredAt time.Time
+	match       MatchID
+	relayClass  nat.Class
+	prefix      uint32
+	answeredAt  time.Time
+	isReachable func() bool
 }
 
 // NewClient returns a Client that applies directory updates to store.
@@ -82,7 +83,7 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 	c.addTicket(reply.Ticket)
 	if reply.Refusal.Reason == ReasonNone {
 		c.mutex.Lock()
-		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, reply.Answer.Domain.Prefix, time.Now()}), MaxOutcomes)
+		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, reply.Answer.Domain.Prefix, time.Now(), offer.IsReachable}), MaxOutcomes)
 		c.mutex.Unlock()
 	}
 	return reply.Answer, c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
@@ -234,11 +235,14 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
 	for _, pending := range c.pendingMatches {
-		if age := time.Since(pending.answeredAt); age > minOverdueAge && age < maxOverdueAge {
+		if age := time.Since(pending.answeredAt); age < minOverdueAge || age > maxOverdueAge {
+			continue
+		}
+		request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)
+		if pending.isReachable == nil || !pending.isReachable() {
 			history := &request.History[pending.relayClass]
 			history.FailureCount = addSaturating(history.FailureCount, 1)
 			request.Outcomes = keepLast(append(request.Outcomes, Outcome{pending.match, ResultOverdue}), MaxOutcomes)
-			request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)
 		}
 	}
 	return request

@@ -24,6 +24,9 @@ type Offer struct {
 	// that was just lost, with a healthy relay first. A spare is never granted in one of their prefixes; for
 	// other kinds they are a preference.
 	AvoidDomains []Domain
+	// IsReachable, if set, reports whether hole punching for this offer has succeeded.
+	// A match that is then overdue says nothing of NAT classes. It is not sent.
+	IsReachable func() bool
 }
 
 // Answer is a live relay's reply to an Offer.

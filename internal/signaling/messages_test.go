@@ -46,7 +46,7 @@ func fuzzMessage[M any](f *testing.F, sample *M, encode func(*M, []byte) []byte,
 
 func FuzzParseOfferRequest(f *testing.F) {
 	fuzzMessage(f, &OfferRequest{
-		Offer{OfferID{1}, KindSpare, nat.Symmetric, newTestDescriptor(), "bridge-1", []Domain{{2, 3}}}, true, 4,
+		Offer{OfferID{1}, KindSpare, nat.Symmetric, newTestDescriptor(), "bridge-1", []Domain{{2, 3}}, nil}, true, 4,
 		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}},
 	}, (*OfferRequest).AppendTo, ParseOfferRequest)
 }
