@@ -59,7 +59,7 @@ func addSocketToContext(ctx context.Context, conn net.Conn) context.Context {
 
 // acceptWebSocket returns at once, which frees the HTTP server's stack and request.
 func (n *node) acceptWebSocket(writer http.ResponseWriter, request *http.Request) {
-	if hop, err := ws.Accept(writer, request); err == nil {
+	if hop, err := ws.Accept(smallBufferHijacker{writer}, request); err == nil {
 		n.acceptHop(hop, request.Context().Value(socketKey{}).(*batch.Conn))
 	}
 }
