@@ -219,6 +219,7 @@ func (e *engine) getStats() Stats {
 			Path: path.handle, Group: path.group, Age: e.now - path.addedAt,
 			Verified: path.isVerified, Suspect: path.isSuspect, Retiring: path.isRetiring,
 			SendRate: path.sendMeter.getRate(e.now), ReceiveRate: path.receiveMeter.getRate(e.now),
+			GapShare:  min(path.gapMeter.getRate(e.now)/1e6, 1),
 			BytesSent: path.sentPosition, BytesReceived: path.receivedPosition, BytesInFlight: path.bytesInFlight,
 		}
 		if path.isVerified {

@@ -72,6 +72,8 @@ type pathState struct {
 	// dataInterval is the smoothed time between arrivals of data.
 	dataInterval time.Duration
 	receiveMeter rateMeter
+	// gapMeter counts the microseconds in which nothing arrived although data was due.
+	gapMeter rateMeter
 
 	// Health.
 	isVerified, isLate, isSuspect, isRetiring bool
@@ -108,6 +110,15 @@ func (p *pathState) estimateDelay(now instant) time.Duration {
 func (p *pathState) getReplyTime() instant {
 	oldest := p.records.get(0)
 	return max(p.acknowledgedAt, oldest.sentAt+p.getMinRTT()) + p.getTransmitTime(oldest.size)
+}
+
+// measureGap records the time before size bytes arrived, if it was more than
+// three times what they need at the path's average rate.
+func (p *pathState) measureGap(now instant, size int) {
+	gap := min(now-p.receivedAt, time.Second)
+	if gap.Seconds()*p.receiveMeter.getRate(now) > 3*float64(max(size, packetSize)) {
+		p.gapMeter.add(now, int(gap.Microseconds()))
+	}
 }
 
 // appendFrame encodes f. The payload of a data frame is read from stream.

@@ -8,6 +8,7 @@ func (e *engine) receive(path *pathState, input []byte) {
 	if path.err != nil || len(input) == 0 {
 		return
 	}
+	path.measureGap(e.now, len(input))
 	path.receivedAt = e.now
 	path.receivedPosition += uint64(len(input))
 	path.receiveMeter.add(e.now, len(input))

@@ -62,6 +62,10 @@ type PathStats struct {
 	// SendRate counts acknowledged bytes and ReceiveRate received bytes.
 	SendRate, ReceiveRate    float64
 	BytesSent, BytesReceived uint64
+	// GapShare is the recent fraction of time in which a download paused. A relay
+	// at its bandwidth limit delivers evenly, whereas a carrier that is limited
+	// by loss delivers one burst per round trip.
+	GapShare float64
 	// BytesInFlight is the number of unacknowledged bytes.
 	BytesInFlight int
 }

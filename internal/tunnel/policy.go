@@ -105,6 +105,11 @@ func (t *tunnel) observe(now time.Time, c census) observation {
 	if now.Sub(t.lastStreamTime) < spareIdleTimeout {
 		o.minMatches = min(2, o.maxMatches)
 	}
+	var gapRate float64
+	for _, path := range t.stats.Paths {
+		gapRate += path.GapShare * path.ReceiveRate
+	}
+	o.isEven = t.stats.ReceiveRate > t.stats.SendRate && gapRate < minLossGapShare*t.stats.ReceiveRate
 	for _, m := range c.usable {
 		if m.rate < slowMatchShare*c.usable[0].rate && !t.isScarce {
 			o.slowMatchCount++

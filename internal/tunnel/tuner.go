@@ -28,6 +28,9 @@ const (
 	// sufficientPathRate, in bytes per second, exempts fast paths with short round
 	// trips, whose windows are small without any loss.
 	sufficientPathRate = 1 << 20
+	// minLossGapShare separates a download that is limited by loss, which pauses
+	// in every round trip, from one through a slow relay, which arrives evenly.
+	minLossGapShare = 0.4
 	// slowRelayRate, in bytes per second, justifies trying another relay when only
 	// one match is allowed.
 	slowRelayRate = 32 << 10
@@ -84,6 +87,8 @@ type observation struct {
 	roundTrip  time.Duration
 	// recentRate is in bytes per second, over about one second.
 	recentRate float64
+	// isEven is true for a download whose paths rarely pause.
+	isEven bool
 	// slowMatchCount is the number of matches below slowMatchShare.
 	slowMatchCount int
 }
@@ -213,7 +218,7 @@ func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
 func (t *tuner) startTrial(o observation, rate float64) {
 	isDue := func(kind trialKind) bool { return !o.now.Before(t.nextTrial[kind]) }
 	pathRate := rate / float64(o.pathCount)
-	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate
+	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate && !o.isEven
 	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
 	t.previous, t.baseline = t.target, rate
 	switch {

@@ -16,3 +16,5 @@ clients:
 expect:
   streams.broken: {max: 0}
   streams.complete: {min: 11}
+  clients.launch_to_first_byte.max_s: {max: 1.6}
+  traffic.later.first_byte.p50_s: {max: 0.4}

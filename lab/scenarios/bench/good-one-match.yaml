@@ -1,4 +1,4 @@
-# The good profile with the client limited to one relay. Target: 105 s.
+# The good profile with the client limited to one relay.
 seed: 1
 duration: 400s
 servers:
@@ -17,3 +17,4 @@ clients:
 expect:
   streams.broken: {max: 0}
   streams.complete: {min: 1}
+  traffic.download.time.max_s: {max: 105}

@@ -1,4 +1,4 @@
-# Chat during a download on the lossy profile. Target for traffic.chat.rtt.p99_s: 0.8 s.
+# Chat during a download on the lossy profile.
 seed: 1
 duration: 55s
 servers:
@@ -16,3 +16,4 @@ clients:
 expect:
   streams.broken: {max: 0}
   traffic.chat.completed: {min: 1}
+  traffic.chat.rtt.p99_s: {max: 0.8}

@@ -1,4 +1,4 @@
-# A 5 MB upload on the lossy profile. Target: 35 s.
+# A 5 MB upload on the lossy profile.
 seed: 1
 duration: 400s
 servers:
@@ -15,3 +15,4 @@ clients:
 expect:
   streams.broken: {max: 0}
   streams.complete: {min: 1}
+  traffic.upload.time.max_s: {max: 35}

@@ -1,4 +1,4 @@
-# Silent losses with one match per session. Target for stall.p99_s: 3.5 s.
+# Silent losses with one match per session.
 seed: 1
 duration: 300s
 servers:
@@ -35,3 +35,4 @@ expect:
   streams.broken: {max: 0}
   served.share: {min: 1}
   stall.count: {min: 300}
+  stall.p99_s: {max: 3.5}
