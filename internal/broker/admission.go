@@ -112,10 +112,13 @@ type admission struct {
 	spentTickets                                expiringMap[uint64, spentTicket]
 }
 
+func newPrefixLimiter(settings Config) rateLimiter {
+	return newRateLimiter(time.Second/time.Duration(settings.PrefixRequestRate), settings.PrefixRequestRate*prefixBurstSeconds)
+}
+
 func newAdmission(settings Config) *admission {
-	requestInterval, requestBurst := time.Second/time.Duration(settings.PrefixRequestRate), settings.PrefixRequestRate*prefixBurstSeconds
 	a := &admission{
-		prefixRequests: newRateLimiter(requestInterval, requestBurst), prefixClaims: newRateLimiter(requestInterval, requestBurst),
+		prefixRequests: newPrefixLimiter(settings), prefixClaims: newPrefixLimiter(settings),
 		sessionClaims:      newRateLimiter(sessionClaimInterval, sessionClaimBurst),
 		prefixDisclosures:  newRateLimiter(prefixDisclosureInterval, settings.DisclosureBurst),
 		sessionDisclosures: newRateLimiter(sessionDisclosureInterval, sessionDisclosureBurst),
@@ -180,6 +183,13 @@ func (a *admission) enqueue(j *job, isMemoryShort bool) signaling.Refusal {
 	a.queues[j.priority] = append(queue, j)
 	a.hasJob.Signal()
 	return signaling.Refusal{}
+}
+
+// allowRequest charges one request that needs no job to its prefix.
+func (a *admission) allowRequest(from source, now instant) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !from.isPublic || a.prefixRequests.take(from.clientKey, now)
 }
 
 func (a *admission) refuse(j *job, reason signaling.Reason) signaling.Refusal {

@@ -61,6 +61,13 @@ func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
 		client.giveTickets(1)
 		client.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
 		c.newClient(nat.Open, 0).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+
+		relay := c.newRelay(relayOptions{})
+		var err error
+		for count := 0; err == nil && count <= 2*prefixBurstSeconds; count++ {
+			_, err = relay.PostAnswers(c.ctx, nil, nil)
+		}
+		requireRefusal(c.t, err, signaling.ReasonRateLimited)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,7 @@ type Broker struct {
 	pool                 *pool
 	sequences            expiringMap[relayID, uint32]
 	reputations          expiringMap[relayID, reputation]
+	prefixPolls          rateLimiter
 	pollsAwaitingVerdict map[uint64]*poll
 	returningPolls       map[signaling.MatchID]returningPoll
 	returningTotals      [nat.ClassCount]returningPoll
@@ -105,6 +107,7 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		pool:                 newPool(random),
 		sequences:            newExpiringMap[relayID, uint32](signaling.MaxPollAge, maxSequences),
 		reputations:          newExpiringMap[relayID, reputation](reputationMemory, maxReputations),
+		prefixPolls:          newPrefixLimiter(settings),
 		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
 		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
 		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
@@ -133,8 +136,7 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 	}
 	keys := b.getKeys()
 	if envelope.KeyID != keys.keyID {
-		b.metrics.wrongKeyRequests.Inc()
-		responder.Respond(http.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
+		b.handleWrongKey(keys, &envelope, address, responder)
 		return nil
 	}
 	if envelope.Type == signaling.TypePoll {
@@ -153,6 +155,17 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		responder.Respond(http.StatusOK, envelope.MakeRefusal(refusal))
 	}
 	return nil
+}
+
+// handleWrongKey sends the directory, within the prefix's rate limit, since it is
+// far larger than the request.
+func (b *Broker) handleWrongKey(keys *keyring, envelope *signaling.Envelope, address netip.Addr, responder longpoll.Responder) {
+	b.metrics.wrongKeyRequests.Inc()
+	if b.admission.allowRequest(keys.hashAddress(address), b.readClock()) {
+		responder.Respond(http.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
+	} else {
+		responder.Respond(http.StatusOK, envelope.MakeRefusal(signaling.Refusal{Reason: signaling.ReasonRateLimited, RetryAfter: addJitter(time.Second)}))
+	}
 }
 
 // maxFrontChecks bounds the goroutines that replayed checks can hold.

@@ -22,7 +22,7 @@ type Config struct {
 	ExcludedPrefixes  []string `toml:"excluded_prefixes" help:"CIDR prefixes whose volunteers are not used as relays"`
 
 	MemoryLimitMiB    int `toml:"memory_limit_mib" help:"memory that the node stays within, by refusing requests"`
-	PrefixRequestRate int `toml:"prefix_request_rate" help:"offers and registrations per second that one node accepts from one public /24 or /48"`
+	PrefixRequestRate int `toml:"prefix_request_rate" help:"requests per second that one node accepts from one public /24 or /48, for each of new offers, resumes and polls"`
 	DisclosureBurst   int `toml:"disclosure_burst" help:"relays that one client prefix may learn from the whole pool before it is confined to its own subset"`
 
 	AllowPrivateCandidates bool `toml:"allow_private_candidates" help:"pass on loopback and private ICE candidates, for closed networks; implies allow_unproven_classes"`

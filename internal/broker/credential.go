@@ -53,6 +53,17 @@ type credential struct {
 	timestamps [timestampCount]timestamp
 }
 
+// getDomain makes a relay at a non-public address a prefix of its own.
+func (c *credential) getDomain(from source) signaling.Domain {
+	switch {
+	case c.provenPrefix != 0:
+		return signaling.Domain{Site: c.site, Prefix: c.provenPrefix}
+	case from.isPublic:
+		return signaling.Domain{Site: c.site, Prefix: from.relayPrefix}
+	}
+	return signaling.Domain{Site: c.site, Prefix: uint32(c.relay)}
+}
+
 func (c *credential) addTimestamp(added timestamp) {
 	index := 0
 	for index < timestampCount-1 && c.timestamps[index].boot != added.boot {

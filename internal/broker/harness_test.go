@@ -161,6 +161,10 @@ func (c *testCluster) maintainLink(node *testNode, index, target int) {
 }
 
 func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration == 0 {
+		// Timer channels that are already due crash the race detector inside a bubble.
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(duration):
 		return true

@@ -71,7 +71,7 @@ func (m *metrics) resolveOfferCounters(offers, admissionRefusals, relayRefusals 
 			result = "matched"
 		}
 		isRelayReason := reason >= signaling.ReasonExcludedCountry
-		if isRelayReason || reason == signaling.ReasonOverloaded {
+		if isRelayReason || reason == signaling.ReasonOverloaded || reason == signaling.ReasonRateLimited {
 			m.relayRefusals[reason] = relayRefusals.WithLabelValues(result)
 		}
 		for index, name := range [priorityCount]string{"resume", "registration", "new", "spare"} {

@@ -158,14 +158,8 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 		return nil, err
 	}
 	p.replyKey, p.directoryVersion, p.freeSlots, p.capacity = replyKey, request.DirectoryVersion, request.FreeSlots, request.Capacity
-	p.hasIPv6 = request.HasIPv6
-	p.domain = signaling.Domain{Site: p.credential.site, Prefix: p.credential.provenPrefix}
-	if p.domain.Prefix == 0 {
-		p.domain.Prefix = uint32(p.credential.relay)
-		if from := keys.hashAddress(address); from.isPublic {
-			p.domain.Prefix = from.relayPrefix
-		}
-	}
+	from := keys.hashAddress(address)
+	p.hasIPv6, p.domain, p.tier.class = request.HasIPv6, p.credential.getDomain(from), p.getMeasuredClass()
 	if reason := b.geography.checkRelayAddress(address); reason != signaling.ReasonNone {
 		p.reply.Refusal = signaling.Refusal{Reason: reason, RetryAfter: addJitter(exclusionRetryAfter)}
 	}
@@ -173,12 +167,16 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 
 	b.lock()
 	defer b.unlock()
+	if from.isPublic && !b.prefixPolls.take(from.clientKey, b.now) {
+		p.reply.Refusal = signaling.Refusal{Reason: signaling.ReasonRateLimited, RetryAfter: addJitter(relayRetryAfter)}
+		b.completePoll(p)
+		return p, nil
+	}
 	for _, outcome := range request.Outcomes {
 		if match, isValid := keys.decodeMatchID(outcome.Match); isValid && match.relay == p.credential.relay {
 			b.reportOutcome(outcome, match, witnessRelay)
 		}
 	}
-	p.tier.class = p.getMeasuredClass()
 	if p.capacity > 0 {
 		b.holdPoll(p, request.Sequence)
 	}

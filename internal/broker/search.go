@@ -81,21 +81,35 @@ func (b *Broker) startSearch(o *offer, mayWait bool) {
 	b.continueSearch(o, &total)
 }
 
+// planSteps covers the classes that the offer can afford. While a client that
+// needs an open relay waits, any other relay comes before an open one.
 func (b *Broker) planSteps(o *offer, total *supply, mayWait bool) []step {
-	s, kind := &o.search, o.request.Kind
+	preferred, kind := &o.search.preference, o.request.Kind
 	var buffer [nat.ClassCount]nat.Class
-	classes := buffer[:0]
-	for index, class := range s.preference.classes {
-		isAffordable := total.isAffordable(class, kind, s.preference.isDependent && index == 0)
-		if isAffordable && total[class].capacity > 0 && (kind != signaling.KindSpare || b.demand.scarcity[class] == 0) {
+	classes, isOpenLast := buffer[:0], false
+	for index, class := range preferred.classes {
+		isDependent := preferred.isDependent && index == 0
+		switch {
+		case total[class].capacity == 0, !total.isAffordable(class, kind, isDependent):
+		case kind == signaling.KindSpare && b.demand.scarcity[class] > 0:
+		case !isDependent && total[class].dependentBacklog > 0:
+			isOpenLast = true
+		default:
 			classes = append(classes, class)
 		}
 	}
-	if len(classes) == 0 {
-		return nil
+	steps := b.appendSteps(nil, o, classes, total, mayWait)
+	if isOpenLast {
+		steps = b.appendSteps(steps, o, []nat.Class{nat.Open}, total, mayWait)
 	}
+	return steps
+}
+
+// appendSteps adds the good relays of each class, and then the last resorts of each.
+func (b *Broker) appendSteps(steps []step, o *offer, classes []nat.Class, total *supply, mayWait bool) []step {
+	s, kind := &o.search, o.request.Kind
 	levels := b.listStrictnessLevels(s.filter.avoidDomains, kind)
-	steps := make([]step, 0, 4*len(classes))
+	steps = slices.Grow(steps, 8*len(classes))
 	addWaits := func(earlier []nat.Class) {
 		for _, class := range earlier {
 			if mayWait && !s.preference.needsIPv6[class] {
