@@ -211,7 +211,8 @@ func (m *match) handleExtraOffer(ctx context.Context, client ClientHop, request 
 		return m.chargeBytes(ctx, toBridge, carrier.MaxDescriptorSize)
 	}
 	m.group.Go(func() {
-		m.runCarrier(*request.Descriptor, func(_ context.Context, descriptor carrier.Descriptor) {
+		// The match reports the reason of its first carrier.
+		_ = m.runCarrier(*request.Descriptor, func(_ context.Context, descriptor carrier.Descriptor) {
 			reply.Descriptor = &descriptor
 			_ = client.WriteMessage(reply.Marshal())
 		})

@@ -28,9 +28,10 @@ func TestDemoPageRelaysForTheDemoClient(t *testing.T) {
 	waitUntil(t, "a web entry in processes.json", func() bool {
 		entries, _ := process.ReadTable(stateDirectory)
 		for _, entry := range entries {
-			if entry.Role == "web" {
+			switch entry.Role {
+			case "web":
 				b.pageURL = entry.URL
-			} else if entry.Role == "relay" {
+			case "relay":
 				check(t, syscall.Kill(entry.PID, syscall.SIGSTOP)) // The page is then the only relay.
 			}
 		}
