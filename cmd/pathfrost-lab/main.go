@@ -23,7 +23,7 @@ func main() {
 	}
 	root.AddCommand(command.NewRunCommand(), command.NewUpCommand(), command.NewBenchCommand(), browser.NewCommand(), newBridgeLoadCommand())
 
-	root.AddCommand(newBrokerLoadCommand())
+	root.AddCommand(newBrokerLoadCommand(), newScaleCommand())
 
 	// The first signal cancels the context and restores the default handler.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

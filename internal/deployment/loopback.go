@@ -78,7 +78,7 @@ func NewLoopbackSpec(brokerCount, bridgeCount int, ports *PortAllocator) Spec {
 			STUNListen: []string{ports.AllocateAddress()},
 		}},
 		Settings: map[string]Settings{
-			"broker": mergeSettings(allowPrivate, Settings{"random_bridges": true}),
+			"broker": MergeSettings(allowPrivate, Settings{"random_bridges": true}),
 			"bridge": {"allow_destinations": []string{"127.0.0.0/8", "::1/128"}},
 			"probe":  allowPrivate, "client": allowPrivate, "relay": allowPrivate, "web": allowPrivate,
 		},

@@ -52,11 +52,11 @@ func (s server) getSettings(spec Spec) Settings {
 	} else if usesTLS {
 		settings["tls"] = Settings{"acme_domains": []string{host}}
 	}
-	return mergeSettings(settings, s.roleSettings, spec.Settings[string(s.role)], s.Settings)
+	return MergeSettings(settings, s.roleSettings, spec.Settings[string(s.role)], s.Settings)
 }
 
-// mergeSettings returns the union of layers; a later key replaces an earlier one.
-func mergeSettings(layers ...Settings) Settings {
+// MergeSettings returns the union of layers; a later key replaces an earlier one.
+func MergeSettings(layers ...Settings) Settings {
 	merged := Settings{}
 	for _, layer := range layers {
 		maps.Copy(merged, layer)

@@ -162,7 +162,7 @@ func (d *Deployment) writeLink(isNewDeployment bool) error {
 	link := d.GetLink().String()
 	if isNewDeployment {
 		for _, role := range userRoles {
-			if err := writeTOML(filepath.Join(d.Path, role), ConfigFileName, mergeSettings(Settings{"link": link}, d.Spec.Settings[role])); err != nil {
+			if err := writeTOML(filepath.Join(d.Path, role), ConfigFileName, MergeSettings(Settings{"link": link}, d.Spec.Settings[role])); err != nil {
 				return err
 			}
 		}

@@ -60,6 +60,7 @@ type Event struct {
 	Path         any       `json:"path"`
 	Kind         string    `json:"kind"`
 	Reason       string    `json:"reason"`
+	Owner        string    `json:"owner"`
 	Stage        string    `json:"stage"`
 	Class        string    `json:"class"`
 	ClientClass  string    `json:"client_class"`
@@ -103,8 +104,8 @@ type analyzer struct {
 	payloadBytes    float64
 }
 
-// Analyze adds the run's figures, plots and promise violations to result.
-func Analyze(record *Record, result *report.Report) {
+// newAnalyzer builds the indexes, and adds the matches and offers to the history.
+func newAnalyzer(record *Record, result *report.Report) *analyzer {
 	a := &analyzer{
 		Record: record, report: result, nodesByRole: map[scenario.Role][]*Node{},
 		streamsByClient: map[string][]*history.Stream{}, matchesByClient: map[string][]*match{},
@@ -119,6 +120,12 @@ func Analyze(record *Record, result *report.Report) {
 	}
 	a.joinMatches()
 	a.collectOffers()
+	return a
+}
+
+// Analyze adds the run's figures, plots and promise violations to result.
+func Analyze(record *Record, result *report.Report) {
+	a := newAnalyzer(record, result)
 	result.SetViolations(a.History.Check())
 	result.Set("run.duration_s", a.End.Sub(a.Start).Seconds())
 	result.Set("censor.dropped_packets", float64(a.CensoredPacketCount))
