@@ -49,5 +49,9 @@ find it after 7 s for an offer. With `max_fails=3` and little traffic nginx neve
 on every false alarm, onto nodes that are probably just as busy, and a long one delays offers. So recent requests move after 0.5 s
 and held polls after 3 s.
 
+The first version gave each PING 400 ms and declared a node down after six misses. With 800 ms added to every round trip, all
+three live nodes were down at once and the front returned 502. Now a late reply counts, the threshold follows the last round trip,
+and a node is given 10 s when no other is responsive.
+
 A resent request is the same sealed bytes, so it cannot carry the client's retry flag. The broker has to treat any offer as a
 possible retry just after it loses a peer.

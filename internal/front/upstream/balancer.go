@@ -76,8 +76,9 @@ func New(addresses []string, logger *slog.Logger) *Balancer {
 	ctx, stop := context.WithCancel(context.Background())
 	b := &Balancer{stop: stop}
 	for index, address := range addresses {
-		added := newNode(address, logger.With("broker_index", index))
-		b.nodes = append(b.nodes, added)
+		b.nodes = append(b.nodes, newNode(address, logger.With("broker_index", index), func() bool { return b.CountResponsiveNodes() > 0 }))
+	}
+	for _, added := range b.nodes {
 		b.monitors.Go(func() { added.monitorHealth(ctx) })
 	}
 	return b

@@ -192,3 +192,12 @@ func TestOutageIsRefusedAndRestartNoticed(t *testing.T) {
 	waitUntil(t, "the node is back", func() bool { return balancer.CountResponsiveNodes() == 1 })
 	expectEcho(t, balancer, "/")
 }
+
+func TestRequestsOutlastAStallOfEveryNode(t *testing.T) {
+	balancer, nodes := startCluster(t, 2)
+	for _, node := range nodes {
+		node.isPaused.Store(true)
+		time.AfterFunc(downTimeout+time.Second, func() { node.isPaused.Store(false) })
+	}
+	expectEcho(t, balancer, "/")
+}

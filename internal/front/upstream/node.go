@@ -19,15 +19,16 @@ const (
 	// healthInterval is the pause between PINGs, and between dials of a node
 	// that is down.
 	healthInterval = 100 * time.Millisecond
-	// stallTimeout without a PING reply makes a node stalled: it gets no new
-	// requests while another node is responsive.
+	// stallTimeout beyond the last round trip without a PING reply makes a node
+	// stalled: it gets no new requests while another node is responsive.
 	stallTimeout = 400 * time.Millisecond
-	// maxMissedPings in a row, about 3 s, make a node down: its connections are
-	// closed. Counting PINGs, not time, keeps a pause of the front itself from
-	// condemning every node.
-	maxMissedPings = 6
-	// dialTimeout allows for one lost SYN.
-	dialTimeout = 2 * time.Second
+	// downTimeout without a PING reply makes a node down, and closes its
+	// connections, if another node is responsive.
+	downTimeout = 3 * time.Second
+	// silenceTimeout applies when no node is responsive, and to dials. The fault
+	// is then likely the network's or the front's own, and requests have nowhere
+	// better to go.
+	silenceTimeout = 10 * time.Second
 	// minConnections per node spread the reading of frames over several cores.
 	minConnections = 4
 	// maxConnections per node allows 256,000 requests at 250 streams each.
@@ -53,19 +54,21 @@ type node struct {
 	period    atomic.Pointer[responsivePeriod]
 	isDown    atomic.Bool
 	nextIndex atomic.Uint64
+	// hasResponsivePeer is called only while this node is stalled.
+	hasResponsivePeer func() bool
 
 	// connections is replaced, never modified, while dialMutex is held.
 	dialMutex   sync.Mutex
 	connections atomic.Pointer[[]*http2.ClientConn]
 }
 
-func newNode(address string, logger *slog.Logger) *node {
-	n := &node{address: address, logger: logger, transport: &http2.Transport{
+func newNode(address string, logger *slog.Logger, hasResponsivePeer func() bool) *node {
+	n := &node{address: address, logger: logger, hasResponsivePeer: hasResponsivePeer, transport: &http2.Transport{
 		AllowHTTP:          true,
 		DisableCompression: true,
 		ReadIdleTimeout:    connectionPingInterval,
-		PingTimeout:        connectionPingInterval,
-		WriteByteTimeout:   connectionPingInterval,
+		PingTimeout:        silenceTimeout,
+		WriteByteTimeout:   silenceTimeout,
 	}}
 	n.connections.Store(new([]*http2.ClientConn))
 	n.startResponsivePeriod()
@@ -104,35 +107,45 @@ func (n *node) monitorHealth(ctx context.Context) {
 }
 
 func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
-	for missedCount := 0; missedCount < maxMissedPings; {
-		pingContext, cancel := context.WithTimeout(ctx, stallTimeout)
-		err := conn.Ping(pingContext)
-		cancel()
-		switch {
-		case err == nil:
-			missedCount = 0
-			if !n.isResponsive() {
-				n.startResponsivePeriod()
-			}
-		case errors.Is(err, context.DeadlineExceeded):
-			missedCount++
-			n.period.Load().end()
-		default:
+	defer func() { _ = conn.Close() }()
+	var roundTrip time.Duration
+	for {
+		startTime := time.Now()
+		stallTimer := time.AfterFunc(stallTimeout+roundTrip, n.period.Load().end)
+		err := n.sendPing(ctx, conn)
+		if err != nil && !errors.Is(err, context.Canceled) {
 			// A server closes a connection that carries no request at its idle
 			// timeout, so only a failed dial shows that the node is down.
-			replacement, err := n.dialConnection(ctx)
-			if err != nil {
+			var replacement *http2.ClientConn
+			if replacement, err = n.dialConnection(ctx); err == nil {
 				_ = conn.Close()
-				return
+				conn = replacement
 			}
-			_ = conn.Close()
-			conn = replacement
+		}
+		stallTimer.Stop()
+		if err != nil {
+			return
+		}
+		if roundTrip = time.Since(startTime); !n.isResponsive() {
+			n.startResponsivePeriod()
 		}
 		if !waitHealthInterval(ctx) {
-			break
+			return
 		}
 	}
-	_ = conn.Close()
+}
+
+// sendPing returns context.Canceled if the node is to be declared down.
+func (n *node) sendPing(ctx context.Context, conn *http2.ClientConn) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(silenceTimeout, cancel).Stop()
+	defer time.AfterFunc(downTimeout, func() {
+		if n.hasResponsivePeer() {
+			cancel()
+		}
+	}).Stop()
+	return conn.Ping(ctx)
 }
 
 func waitHealthInterval(ctx context.Context) bool {
@@ -148,7 +161,7 @@ func waitHealthInterval(ctx context.Context) bool {
 // paused process still accepts connections, and until the node's SETTINGS arrive
 // its stream limit is unknown.
 func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
 	if err != nil {
