@@ -18,6 +18,8 @@ Figures are from the lab at a round trip of 170 ms, with host CPU at 55 to 80%.
 - **Hedge delay.** At 1.5 times the last setup throughout, the slowest of four clients in `censor.yaml` needed 16.5 s to its first byte. Halving the delay after the first stall was a wrong guess: it is then below a normal setup, so every later attempt was hedged. It is now three quarters.
 - **A dead owner.** Hedging on a blackholed bridge held four slots at a time for nothing. After two refusals the delay is tripled. The route hint is dropped after one failure, because only another node can say that the owner is unreachable.
 - **Who is blamed.** Reporting "no data" for a bridge's refusal would let one crash demote every relay that its clients try, so those are not reported. A failed DTLS handshake is "no data", not "no connection": hole punching worked, so the NAT classes were right.
+- **Flows cut after the handshake.** A relay whose flow is cut after 20 kB passes every probe, and the broker then prefers it. The client now withdraws its success report. In `cut-after-handshake.yaml` (three seeds, CPU 85%) the slowest of four 5 MB downloads went from 19.7, 18.8, 23.1 s to 14.8, 15.6, 16.8 s; the median did not change.
+- **Wrong classes.** Overlapping offers went out before the first failure was known, so a client with a wrong class burned four to six matches. An overdue match now steers the next offer, unless it has passed hole punching: a censor that stalls DTLS must not push everyone onto open relays.
 - **Blocked UDP.** The first version recognised it only from failed matches. With no open relay free, every offer is refused instead, so the client said "no relay" and sent 17 offers in 35 s. A refusal without a STUN reply now warns and backs off too. STUN silence alone is never enough, since a client without STUN must still connect.
 - **Refused spares.** With a limit of 30 s, 86 sessions sent 502 refused spare offers in 70 s, just when the pool was short. The limit is now 3 min, and only a granted spare resets it.
 - **The close frame.** Closing a carrier as soon as its path ended discarded the session's last frame. The owner then kept the session and its destination sockets for another minute, which showed as a drain that took 60 s in tests. The session now closes the carrier.

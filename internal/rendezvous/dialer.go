@@ -197,6 +197,12 @@ func (m *Match) ReportSuccess() {
 	m.dialer.signaling.ReportOutcome(m.answer, signaling.ResultCarriedData)
 }
 
+// ReportCut follows ReportSuccess if the match went silent after only a few kilobytes.
+func (m *Match) ReportCut() {
+	m.dialer.config.Logger.Debug("match_cut", "match", m.ID.String())
+	m.dialer.signaling.ReportOutcome(m.answer, signaling.ResultNoData)
+}
+
 // ReportFailure tells the brokers, with the next offer, that the match never carried data.
 func (m *Match) ReportFailure(failure *Failure) {
 	m.dialer.config.Logger.Debug("match_failed", "match", m.ID.String(), "stage", failure.Stage)

@@ -17,6 +17,9 @@ const (
 	// createWaitTimeout is how long a second carrier waits for the first one's
 	// create to finish, so that it can attach instead of creating a second session.
 	createWaitTimeout = time.Second
+	// A path that goes silent within cutPathAge and cutPathBytes was probably cut.
+	// Censors let about 16 KB pass, enough for every handshake and probe.
+	cutPathAge, cutPathBytes = 30 * time.Second, 64 << 10
 	// minExtraCarrierDelay and maxExtraCarrierDelay pace a match's failed extra carriers.
 	minExtraCarrierDelay, maxExtraCarrierDelay = 10 * time.Second, 5 * time.Minute
 )
@@ -38,7 +41,9 @@ type match struct {
 	isConnected bool
 	// isReleased is set once the match is given up; its paths are retiring.
 	isReleased bool
-	links      []*link
+	// isCut is set once the match has been reported for going silent early.
+	isCut bool
+	links []*link
 	// pendingCarrierCount includes the first carrier.
 	pendingCarrierCount int
 	extraFailureCount   int
@@ -75,6 +80,22 @@ func (m *match) isUsable() bool {
 	return m.isConnected && !m.isReleased && slices.ContainsFunc(m.links, func(link *link) bool {
 		return link.isActive() && link.stats.Verified && link.stats.SuspectDuration < spareReplacementDelay
 	})
+}
+
+// reportIfCut withdraws the success of a match whose paths all went silent early.
+// The brokers would otherwise prefer its relay, which a bridge has seen working.
+func (m *match) reportIfCut() {
+	if !m.isConnected || m.isReleased || m.isCut || len(m.links) == 0 {
+		return
+	}
+	for _, link := range m.links {
+		stats := link.stats
+		if stats.SuspectDuration < spareReplacementDelay || stats.Age > cutPathAge || stats.BytesSent+stats.BytesReceived > cutPathBytes {
+			return
+		}
+	}
+	m.isCut = true
+	m.grant.ReportCut()
 }
 
 // findHealthyLink returns nil if the match has none.

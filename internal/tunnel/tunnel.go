@@ -151,6 +151,7 @@ func (t *tunnel) refreshStats(now time.Time) {
 				carryingPaths = append(carryingPaths, link.path)
 			}
 		}
+		m.reportIfCut()
 		m.rate += weight * (rate - m.rate)
 	}
 	if !slices.Equal(carryingPaths, t.carryingPaths) {
