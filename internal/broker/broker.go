@@ -78,6 +78,7 @@ type Broker struct {
 	claims            map[uint64]*offer
 	waitQueues        [nat.ClassCount][signaling.KindCount]list.List
 	demand            demand
+	answerLatency     latencyEstimate
 
 	// The work that unlock does.
 	hasSupplyChanged, isStatusUrgent bool

@@ -107,6 +107,17 @@ func (c decayingCount) increment(now instant) decayingCount {
 	return decayingCount{c.get(now) + 1, now}
 }
 
+// latencyEstimate is a smoothed mean and deviation, as in TCP's retransmission timer.
+type latencyEstimate struct{ mean, deviation time.Duration }
+
+func (e *latencyEstimate) addSample(sample time.Duration) {
+	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8
+	e.mean += (sample - e.mean) / 8
+}
+
+// getUpperBound is exceeded by about one sample in ten.
+func (e *latencyEstimate) getUpperBound() time.Duration { return e.mean + 2*e.deviation }
+
 const (
 	backlogResolution = 250 * time.Millisecond
 	// backlogSlotCount spans the longest retry hint.

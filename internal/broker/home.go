@@ -12,6 +12,10 @@ const (
 	// hedgeDelay is how long one relay has to answer before another is tried too.
 	// An answer takes a STUN round trip and two trips through the front.
 	hedgeDelay = time.Second
+	// minResumeHedgeDelay is the floor of the shorter delay of a resume, whose user
+	// is stalled. It applies to the first earlyHedgeCount relays.
+	minResumeHedgeDelay = 300 * time.Millisecond
+	earlyHedgeCount     = 2
 	// maxAttempts bounds the relays that one offer occupies and is disclosed to.
 	maxAttempts = 4
 	// offerTimeout bounds an offer at its home, well within a CDN's timeout.
@@ -39,6 +43,7 @@ type resultSink struct {
 // attempt is one relay that was given the offer.
 type attempt struct {
 	handOutResult
+	startedAt  instant
 	isDeclined bool
 }
 
@@ -135,8 +140,12 @@ func (b *Broker) addAttempt(o *offer, result handOutResult) {
 	if len(o.attempts) > 0 {
 		b.metrics.hedges.Inc()
 	}
-	o.attempts = append(o.attempts, attempt{handOutResult: result})
-	b.scheduleOffer(o, b.now+hedgeDelay)
+	o.attempts = append(o.attempts, attempt{handOutResult: result, startedAt: b.now})
+	delay := hedgeDelay
+	if o.request.Kind == signaling.KindResume && len(o.attempts) <= earlyHedgeCount {
+		delay = min(max(b.answerLatency.getUpperBound(), minResumeHedgeDelay), hedgeDelay)
+	}
+	b.scheduleOffer(o, b.now+delay)
 	if slices.Contains(o.earlyDeclines, result.match) {
 		b.handleDecline(o, result.match)
 	}
@@ -187,8 +196,8 @@ func (b *Broker) refuseOffer(o *offer, reason signaling.Reason) {
 	b.finishOffer(o, offerResult{refusal: signaling.Refusal{Reason: reason, RetryAfter: hint}})
 }
 
-// finishOffer delivers the result, and reports the relays that had hedgeDelay
-// to answer and did not.
+// finishOffer delivers the result, and reports the relays that declined, or had
+// hedgeDelay to answer and did not.
 func (b *Broker) finishOffer(o *offer, result offerResult) {
 	delete(b.offers, o.request.ID)
 	b.stopSearch(o)
@@ -202,9 +211,10 @@ func (b *Broker) finishOffer(o *offer, result offerResult) {
 	}
 	for _, a := range o.attempts {
 		if bytes.HasPrefix(result.encodedAnswer, a.match[:]) {
+			b.answerLatency.addSample(min(b.now-a.startedAt, hedgeDelay))
 			break
 		}
-		if match, isValid := b.getKeys().decodeMatchID(a.match); isValid {
+		if match, isValid := b.getKeys().decodeMatchID(a.match); isValid && (a.isDeclined || b.now-a.startedAt >= hedgeDelay) {
 			b.reportOutcome(signaling.Outcome{Match: a.match, Result: signaling.ResultNoData}, match, witnessBroker)
 		}
 	}

@@ -271,3 +271,15 @@ func TestMatchSurvivesBriefLossOfHome(t *testing.T) {
 		}
 	}
 }
+
+func TestResumeIsHedgedEarly(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.startRelays(earlyHedgeCount, relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isSilent: true})
+		c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode})
+		client, startedAt := c.newClient(nat.Open, anyNode), time.Now()
+		client.giveTickets(1)
+		if client.requireMatch(signaling.KindResume); time.Since(startedAt) != earlyHedgeCount*minResumeHedgeDelay+4*oneWayDelay {
+			c.t.Errorf("resume past %d silent relays took %s", earlyHedgeCount, time.Since(startedAt))
+		}
+	})
+}

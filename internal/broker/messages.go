@@ -117,7 +117,7 @@ func (m claimMessage) appendTo(output []byte) []byte {
 	c := &m.claim
 	output = signaling.AppendLongBytes(append(appendKey(output, typeClaim, m.key), c.offer[:]...), c.descriptor.Marshal())
 	output = binary.BigEndian.AppendUint16(signaling.AppendShortBytes(output, c.bridge), c.clientTag)
-	output = append(signaling.AppendBool(append(output, uint8(c.clientClass)), c.isSpare), uint8(c.tier.class), uint8(c.tier.rank))
+	output = append(output, uint8(c.clientClass), uint8(c.kind), uint8(c.tier.class), uint8(c.tier.rank))
 	output = signaling.AppendList(append(output, uint8(c.filter.strictness)), c.filter.avoidDomains, signaling.Domain.AppendTo)
 	output = signaling.AppendList(output, c.filter.excludedRelays, func(relay relayID, output []byte) []byte {
 		return binary.BigEndian.AppendUint64(output, uint64(relay))
@@ -127,7 +127,7 @@ func (m claimMessage) appendTo(output []byte) []byte {
 
 func readClaim(d *signaling.Decoder) claimMessage {
 	m := claimMessage{d.ReadUint64(), claim{
-		d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadUint16(), d.ReadClass(), d.ReadBool(),
+		d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadUint16(), d.ReadClass(), signaling.Kind(d.ReadBelow(signaling.KindCount)),
 		tier{d.ReadClass(), rank(d.ReadBelow(rankCount))},
 		filter{
 			strictness(d.ReadBelow(strictnessCount)), signaling.ReadList(d, maxFilterDomains, (*signaling.Decoder).ReadDomain),

@@ -279,7 +279,7 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 		clientClass: claim.clientClass, relayClass: p.tier.class, hasMoreSlots: p.freeSlots > 0,
 	}, b.now)
 	p.reply.Offers = append(p.reply.Offers, signaling.RelayOffer{Offer: claim.offer, Match: match, Descriptor: claim.descriptor, Bridge: claim.bridge})
-	p.matches = append(p.matches, token.Match{ID: match, RelayClass: p.tier.class, IsSpare: claim.isSpare})
+	p.matches = append(p.matches, token.Match{ID: match, RelayClass: p.tier.class, IsSpare: claim.kind == signaling.KindSpare})
 	b.completePoll(p)
 	b.metrics.handOuts[claim.clientClass][p.tier.class].Inc()
 	if b.isDebugEnabled {

@@ -206,7 +206,8 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 	}
 	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
 	remainingCount := choiceCount
-	isExploring := pl.random.IntN(explorationInverse) == 0
+	isResume := c.kind == signaling.KindResume
+	isExploring := !isResume && pl.random.IntN(explorationInverse) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		polls := buckets[(start+offset)%len(buckets)].polls
 		if scanLength++; !f.acceptsPrefix(polls[0].domain.Prefix) {
@@ -225,6 +226,10 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 			if score = candidate.getScore(c.clientClass); isExploring {
 				return candidate
 			}
+		}
+		if isResume {
+			// The older a poll is, the likelier its relay has vanished silently.
+			score += int((maxHandOutAge - (now - candidate.sentAt)) / time.Second)
 		}
 		if remainingCount--; score > bestScore {
 			best, bestScore = candidate, score

@@ -25,7 +25,7 @@ type claim struct {
 	bridge      string
 	clientTag   uint16
 	clientClass nat.Class
-	isSpare     bool
+	kind        signaling.Kind
 	tier        tier
 	filter      filter
 }
@@ -193,7 +193,7 @@ func (b *Broker) continueSearch(o *offer, total *supply) {
 func (b *Broker) makeClaim(o *offer, current step, total *supply) claim {
 	request := claim{
 		offer: o.request.ID, descriptor: o.request.Descriptor, bridge: o.bridge, clientTag: o.clientTag, clientClass: o.request.Class,
-		isSpare: o.request.Kind == signaling.KindSpare, tier: current.tier, filter: o.search.filter,
+		kind: o.request.Kind, tier: current.tier, filter: o.search.filter,
 	}
 	request.filter.needsIPv6 = o.search.preference.needsIPv6[current.tier.class]
 	if request.filter.needsIPv6 || o.search.preference.penalties[current.tier.class] > 0 {

@@ -13,10 +13,14 @@ import (
 	"pathfrost.org/pathfrost/internal/httpserver"
 )
 
-// responseHeaderSize fits the header of any response.
-const responseHeaderSize = 160
+const (
+	// responseHeaderSize fits the header of any response.
+	responseHeaderSize = 160
+	// maxIdleWorkers covers the cores of a node.
+	maxIdleWorkers = 64
+)
 
-// http1Connection has at most one request outstanding. Its goroutine keeps
+// http1Connection has at most one request outstanding. A goroutine keeps
 // reading meanwhile, which is how it learns that the peer has gone.
 type http1Connection struct {
 	server  *server
@@ -30,21 +34,46 @@ type http1Connection struct {
 	responded chan struct{}
 }
 
-func (c *http1Connection) serve() {
-	for {
-		canceler := c.serveRequest()
-		c.limiter.N = maxHeaderSize + 2*int64(c.server.MaxBodySize)
-		err := c.conn.SetReadDeadline(time.Now().Add(idleTimeout))
-		if err == nil {
-			_, err = c.reader.Peek(1)
+// waitForRequest blocks in a new goroutine, whose stack is small, until the next
+// request begins or the peer has gone. It then passes the connection to a worker.
+func (c *http1Connection) waitForRequest(canceler Canceler) {
+	c.limiter.N = maxHeaderSize + 2*int64(c.server.MaxBodySize)
+	err := c.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	if err == nil {
+		_, err = c.reader.Peek(1)
+	}
+	if err != nil && canceler != nil && len(c.responded) == 0 {
+		canceler.Cancel()
+	}
+	<-c.responded
+	if err != nil || c.isLastRequest || c.conn.SetReadDeadline(time.Now().Add(readTimeout)) != nil {
+		c.server.closeConnection(c.conn)
+		return
+	}
+	c.dispatch()
+}
+
+func (c *http1Connection) dispatch() {
+	select {
+	case c.server.readyConnections <- c:
+	default:
+		go c.server.runWorker(c)
+	}
+}
+
+// runWorker serves one request of c, and then of other connections. Its stack stays
+// grown and in the cache, where one stack per connection would be neither.
+func (s *server) runWorker(c *http1Connection) {
+	for c != nil {
+		go c.waitForRequest(c.serveRequest())
+		c = nil
+		if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
+			select {
+			case c = <-s.readyConnections:
+			case <-s.done:
+			}
 		}
-		if err != nil && canceler != nil && len(c.responded) == 0 {
-			canceler.Cancel()
-		}
-		<-c.responded
-		if err != nil || c.isLastRequest || c.conn.SetReadDeadline(time.Now().Add(readTimeout)) != nil {
-			return
-		}
+		s.idleWorkerCount.Add(-1)
 	}
 }
 

@@ -90,17 +90,24 @@ type Options struct {
 
 type server struct {
 	Options
+	// connections holds each open net.Conn as a key.
+	connections     sync.Map
 	connectionCount atomic.Int64
+	// readyConnections is unbuffered: a send succeeds only if a worker is idle.
+	readyConnections chan *http1Connection
+	idleWorkerCount  atomic.Int32
+	// done ends the idle workers.
+	done <-chan struct{}
 	// bodyBuffers holds *[]byte of MaxBodySize+1 bytes.
 	bodyBuffers sync.Pool
 }
 
-func newServer(options Options) *server {
+func newServer(ctx context.Context, options Options) *server {
 	if options.MaxConnections == 0 {
 		limit := openfiles.GetLimit()
 		options.MaxConnections = limit - min(reservedDescriptors, limit/4)
 	}
-	s := &server{Options: options}
+	s := &server{Options: options, readyConnections: make(chan *http1Connection), done: ctx.Done()}
 	s.bodyBuffers.New = func() any { return new(make([]byte, options.MaxBodySize+1)) }
 	return s
 }
@@ -108,12 +115,13 @@ func newServer(options Options) *server {
 // Serve answers requests on listener until ctx ends. It then closes the listener
 // and every connection, and returns nil.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	s := newServer(options)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := newServer(ctx, options)
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	var connections sync.Map
 	defer func() {
 		time.Sleep(shutdownDelay)
-		for conn := range connections.Range {
+		for conn := range s.connections.Range {
 			_ = conn.(net.Conn).Close()
 		}
 	}()
@@ -124,13 +132,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 			_ = conn.Close()
 		case err == nil:
 			s.connectionCount.Add(1)
-			connections.Store(conn, nil)
-			go func() {
-				s.serveConnection(conn)
-				_ = conn.Close()
-				connections.Delete(conn)
-				s.connectionCount.Add(-1)
-			}()
+			s.connections.Store(conn, nil)
+			go s.serveConnection(conn)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -148,18 +151,27 @@ func (s *server) serveConnection(conn net.Conn) {
 		limiter: io.LimitedReader{R: conn, N: maxHeaderSize}, responded: make(chan struct{}, 1),
 	}
 	c.reader = bufio.NewReaderSize(&c.limiter, readBufferSize)
-	if conn.SetReadDeadline(time.Now().Add(readTimeout)) != nil {
+	var method []byte
+	err := conn.SetReadDeadline(time.Now().Add(readTimeout))
+	if err == nil {
+		method, err = c.reader.Peek(len("PRI "))
+	}
+	if err == nil && string(method) != "PRI " {
+		c.dispatch()
 		return
 	}
-	method, err := c.reader.Peek(len("PRI "))
-	switch {
-	case err != nil:
-	case string(method) == "PRI ":
+	defer s.closeConnection(conn)
+	if err == nil {
 		buffered, _ := c.reader.Peek(c.reader.Buffered())
 		serveHTTP2(s, conn, c.peer, buffered)
-	default:
-		c.serve()
 	}
+}
+
+// closeConnection is called once per connection, by whichever goroutine reads it last.
+func (s *server) closeConnection(conn net.Conn) {
+	_ = conn.Close()
+	s.connections.Delete(conn)
+	s.connectionCount.Add(-1)
 }
 
 func (s *server) hasSpareConnections() bool {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -204,6 +205,12 @@ func FuzzServeConnection(f *testing.F) {
 	_ = framer.WriteWindowUpdate(1, 2)
 	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
 	f.Add(frames.Bytes())
-	s := newServer(Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64})
-	f.Fuzz(func(_ *testing.T, input []byte) { s.serveConnection(scriptedConn{input: bytes.NewReader(input)}) })
+	s := newServer(f.Context(), Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64})
+	f.Fuzz(func(_ *testing.T, input []byte) {
+		s.connectionCount.Add(1)
+		s.serveConnection(scriptedConn{input: bytes.NewReader(input)})
+		for s.connectionCount.Load() > 0 {
+			runtime.Gosched()
+		}
+	})
 }
