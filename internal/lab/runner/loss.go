@@ -41,15 +41,19 @@ func (l *lab) startRelay(relay *node) {
 	}
 }
 
+// endsProcess reports whether only a restart can undo action.
+func endsProcess(action scenario.Action) bool {
+	return action == scenario.Close || action == scenario.Kill || action == scenario.Navigate || action == scenario.FreezeTab
+}
+
 // loseNode takes a running node out of service, for f.duration or for good.
 func (l *lab) loseNode(n *node, f fault) {
-	endsProcess := f.action == scenario.Close || f.action == scenario.Kill || f.action == scenario.Navigate || f.action == scenario.FreezeTab
-	isStopped := endsProcess || f.duration == 0
+	isStopped := endsProcess(f.action) || f.duration == 0
 	if l.markImpaired(n, f); !l.recordLoss(n, f.action, isStopped) {
 		return
 	}
 	endOutage := l.declareOutage(n, f)
-	if endsProcess && (n.role == scenario.Bridge || n.role == scenario.Client) {
+	if endsProcess(f.action) && (n.role == scenario.Bridge || n.role == scenario.Client) {
 		// A bridge that closes drains first, so its streams may break at any later time.
 		if endFault := l.declareFault(f, history.EndpointFault, n); f.action == scenario.Kill {
 			endFault()
@@ -57,7 +61,7 @@ func (l *lab) loseNode(n *node, f fault) {
 	}
 	undo := n.applyLoss(f)
 	switch {
-	case f.duration > 0 && endsProcess:
+	case f.duration > 0 && endsProcess(f.action):
 		l.restartNode(n, f.duration, endOutage)
 	case f.duration > 0:
 		l.runAfter(f.duration, func() {
@@ -141,6 +145,8 @@ func (l *lab) restartNode(n *node, delay time.Duration, onRestarted func()) {
 			return
 		}
 		l.recordFailure(l.launch(successor))
-		onRestarted()
+		if onRestarted(); n.role == scenario.Relay {
+			l.scheduleLifetime(successor)
+		}
 	})
 }

@@ -33,9 +33,11 @@ func (l *lab) scheduleEvent(index int, event scenario.Event) {
 	if delay == 0 {
 		apply() // Before any client starts.
 	}
-	// A future arrival keeps the run from ending early.
-	group := &l.background
-	if slices.Contains(event.Action.ListValues(), scenario.Arrive) {
+	// An event that will start a client keeps the run from ending early.
+	actions, group := event.Action.ListValues(), &l.background
+	restartsClient := event.For.IsSet() && slices.ContainsFunc(actions, endsProcess) &&
+		slices.ContainsFunc(l.listNodes(event.Target), func(n *node) bool { return n.role == scenario.Client })
+	if restartsClient || slices.Contains(actions, scenario.Arrive) {
 		group = &l.workloads
 	}
 	group.Go(func() {
