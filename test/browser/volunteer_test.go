@@ -23,8 +23,8 @@ var noLimits = relay.Limits{Capacity: relay.MaxCapacity}
 
 // event is one of the relay's debug events.
 type event struct {
-	Name   string `json:"msg"`
-	Reason string
+	Name      string `json:"msg"`
+	PollAgeMs int64  `json:"poll_age_ms"`
 }
 
 // volunteer is a browser on a lab host, with the events of all its tabs.
