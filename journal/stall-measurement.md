@@ -1,0 +1,37 @@
+# Measuring the stall per relay loss
+
+## Problem
+The headline is "the longest interval in which the application got less than a quarter of its rate over the previous
+10 s", once per session with bytes pending when a relay carrying it was lost. Several readings fit that sentence, and
+the lenient ones would flatter Pathfrost.
+
+## Which interval
+| Option | Objection |
+|---|---|
+| Longest gap between bytes | A trickle hides any stall. Reported beside the headline as `stall.gap`. |
+| Consecutive fixed bins below the threshold | The result depends on the bin width, and a 0.4 s target needs bins shorter than a round trip. |
+| **Longest interval whose mean rate is below the threshold** | No parameter. Chosen. |
+
+The chosen one is the strictest: a 3 s gap followed by the old rate is a 4 s stall, since the next second only lifts the
+mean to a quarter. It is found in O(n log n) from suffix minima, and a property test compares it with exhaustive search.
+
+## Which sessions
+Counting every match of the lost relay would add a sample near zero for each idle spare: about half of all samples, which
+turns a p99 into a p98. A relay therefore counts only if it had 10% of the client's recent UDP bytes. That is read from
+packets, so it works for Snowflake too. Idle spares are reported apart.
+
+## Which cause
+A stall must begin within 10 s of the loss, because a relay that drains or a deep queue delays the effect. The price is
+that on lossy links the sample includes any ordinary hiccup in those 10 s. That errs against the product and was kept.
+
+## Wrong turns with Snowflake
+- A half-life of 45 s gives 500 samples quickly, but Snowflake needs about 30 s to recover, so losses overlap. Its median was
+  30 s, its p99 reached the 180 s cut-off, and 26% of clients were waiting at the end.
+- Removing one active relay every 3 s was meant to isolate the losses, and did not: one client was hit each time it
+  had just reconnected, and received nothing for 145 s.
+- `stall-field-churn` uses the five-minute half-life seen in the field. It has fewer samples and is the fair comparison.
+
+## Other mistakes that runs exposed
+- "Served" first looked only at a client's last stream, so a browser caught between two requests was unserved.
+- "Idle" first meant no payload for 15 s, which counted Snowflake's stalls as idling at 100 kB/s.
+- The client logged an offer that it had cancelled as failed, which read as a broken P6. It now has its own event.
