@@ -26,7 +26,12 @@ const (
 	StageTimeout = 8 * time.Second
 	// offerTimeout is the lifetime of an offer: routers forget its mapping soon after.
 	offerTimeout = 20 * time.Second
+	// stunPollDelay separates the STUN queries that detect the end of an outage. A
+	// broker normally answers within it, so a working link is not polled at all.
+	stunPollDelay = 400 * time.Millisecond
 )
+
+var errNetworkRestored = errors.New("a STUN server answers again")
 
 // Config configures a Dialer. Store and Logger are required.
 type Config struct {
@@ -131,13 +136,24 @@ type Match struct {
 
 // RequestMatch asks the brokers for a relay. Its error is a *Failure.
 func (d *Dialer) RequestMatch(ctx context.Context, request Request) (*Match, error) {
-	var preconnection sync.WaitGroup
-	defer preconnection.Wait()
+	match, err := d.requestOnce(ctx, request)
+	if errors.Is(err, errNetworkRestored) {
+		d.fronts.ResetConnections()
+		return d.requestOnce(ctx, request)
+	}
+	return match, err
+}
+
+func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, error) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
+	ctx, restart := context.WithCancelCause(ctx)
+	defer restart(nil)
 	if d.config.Transport == nil && !request.RequiresMapping {
 		// TCP and TLS overlap the STUN round trip. SendOffer reports any failure.
-		preconnection.Go(func() { _ = d.fronts.Preconnect(ctx) })
+		workers.Go(func() { _ = d.fronts.Preconnect(ctx) })
 	}
 	offer, err := rtc.NewOffer(ctx, d.rtcConfig)
 	if err != nil {
@@ -147,6 +163,15 @@ func (d *Dialer) RequestMatch(ctx context.Context, request Request) (*Match, err
 	if request.RequiresMapping && !offer.HasMapping() {
 		_ = offer.Close()
 		return nil, &Failure{Stage: StageSTUN, LacksMapping: true, Cause: discovery.ErrNoResponse}
+	}
+	if request.Kind == signaling.KindResume && !offer.HasMapping() {
+		// If the link is down, TCP notices its return only after a backoff of several
+		// seconds, and then sends an offer that has no public address.
+		workers.Go(func() {
+			if d.waitForSTUN(ctx) {
+				restart(errNetworkRestored)
+			}
+		})
 	}
 	if d.config.Class == nat.Unknown {
 		d.rtcConfig.Discovery.WaitForClass(ctx)
@@ -158,9 +183,28 @@ func (d *Dialer) RequestMatch(ctx context.Context, request Request) (*Match, err
 	})
 	if err != nil {
 		_ = offer.Close()
-		return nil, &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: err}
+		return nil, &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: errors.Join(err, context.Cause(ctx))}
 	}
 	return &Match{ID: answer.Match, Domain: answer.Domain, HasMapping: offer.HasMapping(), dialer: d, offer: offer, answer: answer}, nil
+}
+
+// waitForSTUN reports whether a STUN server answered before ctx ended.
+func (d *Dialer) waitForSTUN(ctx context.Context) bool {
+	socket, err := d.rtcConfig.Discovery.OpenSocket()
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(stunPollDelay):
+		}
+		if d.rtcConfig.Discovery.Gather(ctx, socket).Mapped.IsValid() {
+			return true
+		}
+	}
 }
 
 func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signaling.Answer, error) {

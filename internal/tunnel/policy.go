@@ -78,10 +78,14 @@ func (t *tunnel) reconcileMatches(now time.Time) (isBusy bool) {
 	}
 	c.releaseSurplus(target.matches)
 	t.requestSpares(now, c, target.matches)
-	for index, m := range c.usable {
+	// The scheduler keeps one path free of bulk data for interactive streams. That
+	// carrier stays with one match, because the order by rate changes constantly.
+	if !slices.Contains(c.usable, t.interactiveMatch) && len(c.usable) > 0 {
+		t.interactiveMatch = c.usable[0]
+	}
+	for _, m := range c.usable {
 		carrierCount := target.carriers
-		// The scheduler keeps one path free of bulk data for interactive streams.
-		if index == 0 && t.tuner.isActive && now.Sub(t.lastInteractiveTime) < bulkReleaseDelay {
+		if m == t.interactiveMatch && t.tuner.isActive && now.Sub(t.lastInteractiveTime) < bulkReleaseDelay {
 			carrierCount = min(carrierCount+1, carrier.MaxCarriersPerMatch)
 		}
 		t.reconcileCarriers(now, m, carrierCount)

@@ -61,6 +61,8 @@ type tunnel struct {
 	spareBackoff                    spareBackoff
 
 	tuner tuner
+	// interactiveMatch gets one more carrier while a stream is interactive.
+	interactiveMatch *match
 	// pathGeneration changes with carryingPaths.
 	pathGeneration int
 	carryingPaths  []*session.Path
