@@ -196,14 +196,18 @@ func (b *Broker) refuseOffer(o *offer, reason signaling.Reason) {
 	b.finishOffer(o, offerResult{refusal: signaling.Refusal{Reason: reason, RetryAfter: hint}})
 }
 
-// finishOffer delivers the result, and reports the relays that declined, or had
-// hedgeDelay to answer and did not.
-func (b *Broker) finishOffer(o *offer, result offerResult) {
+func (b *Broker) removeOffer(o *offer) {
 	delete(b.offers, o.request.ID)
 	b.stopSearch(o)
 	if o.timer != nil {
 		o.timer.Stop()
 	}
+}
+
+// finishOffer delivers the result, and reports the relays that declined, or had
+// hedgeDelay to answer and did not.
+func (b *Broker) finishOffer(o *offer, result offerResult) {
+	b.removeOffer(o)
 	result.disclosedCount = uint8(len(o.attempts))
 	for _, sink := range o.sinks {
 		b.deliverResult(sink, result)

@@ -111,6 +111,7 @@ func (b *Broker) rerouteOffers(lost *peer) {
 	for key, c := range b.forwardedRequests {
 		if c.home == lost {
 			delete(b.forwardedRequests, key)
+			b.send(lost, withdrawalMessage{key, c.offer.request.ID})
 			c.offer.request.IsRetry = true
 			b.routeOffer(c)
 		}

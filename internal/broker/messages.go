@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -20,6 +21,7 @@ const (
 	typeVerdict
 	typeReturned
 	typeOutcome
+	typeWithdrawal
 )
 
 // maxFilterDomains covers a client's two lists and the relays already tried.
@@ -87,6 +89,25 @@ func readOffer(d *signaling.Decoder) offerMessage {
 
 func (m offerMessage) apply(b *Broker, sender *peer) {
 	b.submitOffer(m.offer, resultSink{peer: sender, key: m.key})
+}
+
+// withdrawalMessage tells a slow home that the offerMessage with this key has moved
+// on, so that it gives the offer to no further relay.
+type withdrawalMessage struct {
+	key   uint64
+	offer signaling.OfferID
+}
+
+func (m withdrawalMessage) appendTo(output []byte) []byte {
+	return append(appendKey(output, typeWithdrawal, m.key), m.offer[:]...)
+}
+
+func (m withdrawalMessage) apply(b *Broker, sender *peer) {
+	if o := b.offers[m.offer]; o != nil {
+		if o.sinks = slices.DeleteFunc(o.sinks, func(sink resultSink) bool { return sink == resultSink{peer: sender, key: m.key} }); len(o.sinks) == 0 {
+			b.removeOffer(o)
+		}
+	}
 }
 
 type resultMessage struct {
@@ -234,6 +255,8 @@ func parseMessage(encoded []byte) (m message, err error) {
 		m = readHeartbeat(d)
 	case typeOffer:
 		m = readOffer(d)
+	case typeWithdrawal:
+		m = withdrawalMessage{d.ReadUint64(), d.ReadID()}
 	case typeResult:
 		m = readResult(d)
 	case typeClaim:

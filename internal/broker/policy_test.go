@@ -192,7 +192,9 @@ func TestOnlyDistinctClientsLowerRelayClass(t *testing.T) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 4, node: anyNode})
 		reportFailure := func(client *testClient) {
 			answer := client.requireMatch(signaling.KindNew)
-			relay.release(answer.Match)
+			if relay.release(answer.Match); answer.RelayClass != nat.Open {
+				c.t.Fatalf("relay has class %s after the failures of one client", answer.RelayClass)
+			}
 			outcomes := []signaling.Outcome{{Match: answer.Match, Result: signaling.ResultNoConnection}}
 			if _, err := relay.PostAnswers(c.ctx, nil, outcomes); err != nil {
 				c.t.Fatal(err)
@@ -204,8 +206,7 @@ func TestOnlyDistinctClientsLowerRelayClass(t *testing.T) {
 		}
 		reportFailure(c.newClient(nat.Symmetric, anyNode))
 		time.Sleep(2 * heartbeatInterval)
-		c.newClient(nat.Symmetric, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
-		if answer := c.newClient(nat.PortRestricted, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != nat.PortRestricted {
+		if answer := c.newClient(nat.PortRestricted, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != nat.Unknown {
 			c.t.Errorf("relay has class %s after failing two symmetric clients", answer.RelayClass)
 		}
 	})

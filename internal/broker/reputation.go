@@ -10,7 +10,7 @@ import (
 
 const (
 	// classFailureLimit is how many distinct client prefixes of one class must fail
-	// in a row to lower a relay's class. It is doubled once that class has connected.
+	// in a row to lower a relay's class. It is one more once that class has connected.
 	classFailureLimit = 2
 	// failureLimit is how many distinct client prefixes must fail in a row, for
 	// any cause, to make a relay a last resort.
@@ -41,7 +41,7 @@ const (
 
 // tagSet holds the first few distinct client tags.
 type tagSet struct {
-	tags  [2 * classFailureLimit]uint16
+	tags  [max(classFailureLimit+1, failureLimit)]uint16
 	count uint8
 }
 
@@ -76,6 +76,9 @@ func (r *reputation) addOutcome(match matchRecord, result signaling.Result, by w
 		r.hasConnected[match.clientClass], r.connectionFailures[match.clientClass], r.failures = true, tagSet{}, tagSet{}
 		return
 	}
+	if match.relayClass == nat.Open && match.clientClass == nat.Unknown {
+		match.clientClass = nat.Symmetric // An open relay must work for the worst case.
+	}
 	if result != signaling.ResultNoData {
 		r.connectionFailures[match.clientClass].add(match.clientTag)
 	}
@@ -88,7 +91,7 @@ func (r *reputation) addOutcome(match matchRecord, result signaling.Result, by w
 func (r *reputation) failsWith(clientClass nat.Class) bool {
 	limit := uint8(classFailureLimit)
 	if r.hasConnected[clientClass] {
-		limit *= 2
+		limit++
 	}
 	return r.connectionFailures[clientClass].count >= limit
 }
@@ -100,7 +103,8 @@ func (r *reputation) getTier(class nat.Class, now instant) tier {
 		class = nat.PortRestricted
 	}
 	if class == nat.Open && r.failsWith(nat.Symmetric) {
-		class = nat.PortRestricted
+		// Symmetric clients still try Unknown if an outage has left no relay open.
+		class = nat.Unknown
 	}
 	if r.failsWith(nat.PortRestricted) {
 		class = nat.Symmetric

@@ -1,0 +1,57 @@
+# Matching policy
+
+Figures are from `go test -v ./internal/broker`, which runs three real nodes on a virtual clock with 300 clients, unless the
+lab is named.
+
+## The reserve
+
+**Problem.** A site loss needs about an eighth of all slots. A flat eighth would cap the clients served at 87.5% of the
+maximum matching, and take 4 of the demo's 32 slots.
+
+The reserve has two parts. The standing part is the slots in use on the largest site, between 1/32 and 1/8 of the class, less
+128, so it is zero below 1,024 slots. The other part is one slot for each refused resume, until its hint runs out. That alone
+protects a small pool. The same count keeps open slots for refused symmetric clients.
+
+| Relays (5% open) | Maximum matching | Served | A random free slot that works |
+|---|---|---|---|
+| 250 | 294 | 294 | 288 |
+| 80 | 262 | 262 | 260 |
+| 60 | 240 | 237 to 240 | 229 |
+
+The last column is generous, since it never wastes a match on a pair that fails. Its first version took slots in one fixed
+order and equalled the maximum everywhere, because symmetric clients then drained the open slots early.
+
+## Wrong classes
+
+With 10% of hosts mislabelled, 97.7 to 98.0% of matches carry data, against 76.6% for random pairs. With 5% colliding routers
+and 5% relays that never connect as well, it is 95.0 to 95.5% against 68.8%.
+
+A client's history travels in its offers, and it can only ask for safer relays, so it needs no verification. A relay's record is
+at the brokers and counts distinct client prefixes, because one client can also make a relay report failures.
+
+| Tried | Result |
+|---|---|
+| Last resort and cool-down after two failures, not three | The worse of two seeds rose from 93.7 to 95.6% with broken relays, but a relay with only a wrong class was idled. Kept as last resort only, for relays that never connected. |
+| Dropping a failing relay | Rejected: a bridge outage fails every relay, and would empty the pool. |
+| Excluding a class after a client's failures | Rejected: with 70% of relays blocked, a third of clients fail three times in a row. A class is tried with a probability of at least 1/8. |
+| Ranking proven classes above claimed ones | Rejected: the lab injects wrong classes as unproven overrides, so this would only have identified the test's faults. |
+
+The simulation missed a lag that the lab showed: 85.6% there. A real client asks again after 2.5 s and reports a failure after
+8 s, so one mislabelled client burned 4 to 6 matches. Counting an overdue match as failed, and giving a relay that has never
+connected one client at a time, gave 92.2%. In that scenario a client has about three matches, and 5 clients and 4 relays had
+an optimistic label. One failure per client and two per relay is already 4.4% of its 295 matches.
+
+## Prefix shares
+
+Drawing prefixes, not relays, gave 1,000 relays in 1 of 50 prefixes 27 of 1,000 matches. Two things defeated it:
+
+- The flood claimed a class that nobody else had, and got all 1,000. The mean was taken over matched prefixes, of which it was
+  the only one. With the mean over all held prefixes, and its held polls ranked again, it gets about 74.
+- Best of three draws gave it 52, since it always had an idle relay. A prefix above the mean now scores zero: 24.
+
+## Disclosure
+
+A refusal after N relays cannot tell a censor from a CGNAT with thousands of users, and sessions are free, so a limit per
+ticket alone does nothing. Past its budget a prefix is confined to a keyed sixteenth of the relay prefixes instead. That needs no
+record of what was disclosed, is the same on every node, and keeps serving the CGNAT. 1,500 offers from one address found
+484 to 518 of 4,200 relays; unconfined draws would find about 1,260.
