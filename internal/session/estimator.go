@@ -52,9 +52,9 @@ const (
 	// The cap is a multiple of the bandwidth-delay product: growthGain while no
 	// queue has formed, so that it doubles in each round trip; sharedGain if
 	// interactive frames have to share the path; otherwise steadyGain.
-	growthGain = 3.0
-	steadyGain = 1.8
-	sharedGain = 1.25
+	growthGain = 2.0
+	steadyGain = 1.4
+	sharedGain = 1.2
 	// capSlack covers scheduling delay on paths with a very short RTT.
 	capSlack = 10 * time.Millisecond
 	// minRatePeriod is the least duration of one period of the maximum filter.

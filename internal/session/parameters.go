@@ -43,10 +43,10 @@ const (
 	maxLateMargin = 450 * time.Millisecond
 	// overdueFactor times its expected delay passes before a frame is reinjected
 	// from a path that is slow but not silent. With 1, loss recovery alone caused 8% duplicates.
-	overdueFactor = 2
+	overdueFactor = 1.5
 	// A suspect path can start a rendezvous, which costs a relay slot, so its
 	// margin is larger than that for reinjection.
-	minSuspectMargin = 400 * time.Millisecond
+	minSuspectMargin = 300 * time.Millisecond
 	maxSuspectMargin = 1200 * time.Millisecond
 	// suspectPathTimeout outlasts SCTP timeouts of 1, 2 and 4 s in a row.
 	suspectPathTimeout = 8 * time.Second
@@ -66,7 +66,7 @@ const (
 	// a steady flow, after activeProbeInterval if the session was active, and
 	// then at doubling intervals up to idleProbeInterval. One probe costs about
 	// 430 bytes on the wire.
-	streamingProbeInterval = 250 * time.Millisecond
+	streamingProbeInterval = 150 * time.Millisecond
 	activeProbeInterval    = time.Second
 	idleProbeInterval      = 10 * time.Second
 )

@@ -31,6 +31,9 @@ const (
 	// minLossGapShare separates a download that is limited by loss, which pauses
 	// in every round trip, from one through a slow relay, which arrives evenly.
 	minLossGapShare = 0.4
+	// narrowLinkRate, in bytes per second, is a rate at which surplus paths cost
+	// over a tenth of the transfer in handshakes and losses.
+	narrowLinkRate = 100 << 10
 	// slowRelayRate, in bytes per second, justifies trying another relay when only
 	// one match is allowed.
 	slowRelayRate = 32 << 10
@@ -42,13 +45,16 @@ const (
 
 	// A trial is kept if it multiplies the rate by at least this much. Twice the
 	// carriers should double it, and one match of four is worth a quarter.
-	minCarrierGain, minMatchGain, minReleaseGain = 1.25, 1.1, 0.92
+	minCarrierGain, minMatchGain, minReleaseGain = 1.15, 1.1, 0.92
 	// minStartGain is higher because its baseline includes slow start.
 	minStartGain = 1.3
 
 	// A rejected trial is repeated after minTrialInterval, which doubles up to
 	// maxTrialInterval, because each one costs handshakes and discloses a relay.
 	minTrialInterval, maxTrialInterval = 20 * time.Second, 4 * time.Minute
+	// minCarrierTrialInterval is shorter: rates under loss are noisy enough to
+	// reject one trial in five by mistake, and a carrier takes no slot.
+	minCarrierTrialInterval = 4 * time.Second
 )
 
 // allocation is a number of matches and of carriers in each.
@@ -182,11 +188,15 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 	switch {
 	case kind == trialNone || (kind == trialStart && o.matchCount <= o.minMatches):
 	case kind == trialStart && rate < t.baseline*minGain[kind] && o.slowMatchCount == 0:
-		// The client's own link is the limit, so more carriers would not help either.
-		t.target = t.previous
-		t.postponeTrial(o.now, trialMoreMatches)
-		t.postponeTrial(o.now, trialMoreCarriers)
-		return
+		// The client's own link may be the limit. Under loss the baseline can also
+		// be too high, so except on a narrow link another trial decides.
+		t.nextTrial[trialFewerMatches] = o.now
+		if rate < narrowLinkRate {
+			t.target = t.previous
+			t.postponeTrial(o.now, trialMoreMatches)
+			t.postponeTrial(o.now, trialMoreCarriers)
+			return
+		}
 	case kind == trialStart:
 	case kind == trialReplacement && rate < t.baseline*minGain[kind] && t.failedReplacementCount+1 < maxFailedReplacements:
 		t.failedReplacementCount++
@@ -202,16 +212,18 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 		t.postponeTrial(o.now, kind)
 		return
 	default:
-		t.interval[kind] = 0
-		if kind == trialReplacement {
-			t.failedReplacementCount = 0
-		}
+		t.interval[kind], t.failedReplacementCount = 0, 0
+		t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
 	}
 	t.startTrial(o, rate)
 }
 
 func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
-	t.interval[kind] = min(max(2*t.interval[kind], minTrialInterval), maxTrialInterval)
+	least := minTrialInterval
+	if kind == trialMoreCarriers && t.baseline >= narrowLinkRate {
+		least = minCarrierTrialInterval
+	}
+	t.interval[kind] = min(max(2*t.interval[kind], least), maxTrialInterval)
 	t.nextTrial[kind] = now.Add(t.interval[kind])
 }
 
