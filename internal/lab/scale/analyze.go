@@ -25,8 +25,9 @@ const (
 	// shareSeconds is the period before a loss that decides whether the relay
 	// carried the session or was an idle spare.
 	shareSeconds = 2
-	// stallMargin leaves out losses so late that the end of the run could cut their stall short.
-	stallMargin = 10 * time.Second
+	// stallMargin leaves out relay losses whose stall could be cut short by the end
+	// of the run, or be confused with that of a bridge fault.
+	stallMargin = 12 * time.Second
 )
 
 // analyzeUsers joins this host's clients with the relays that served them.
@@ -57,9 +58,13 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 
 	stalls, violations := analysis.AnalyzeShard(record)
 	h.addViolations(violations)
+	lastLoss := record.End.Add(-stallMargin)
+	if fault, exists := h.plan.findBridgeFault(); exists {
+		lastLoss = h.Start.Add(fault.At - stallMargin)
+	}
 	for _, stall := range stalls {
 		for _, group := range stall.Groups {
-			if !strings.Contains(group, ".by_kind.") && stall.Time.Before(record.End.Add(-stallMargin)) {
+			if !strings.Contains(group, ".by_") && stall.Time.Before(lastLoss) {
 				h.addSample(h.findPhaseAt(stall.Time)+"."+group, "s", stall.Seconds)
 			}
 		}

@@ -127,6 +127,10 @@ func drawTraffic(choices []Traffic, random *rand.Rand) (chosen Traffic) {
 
 // runApplication keeps one stream open until ctx ends, and reconnects if it breaks.
 func (h *host) runApplication(ctx context.Context, application *traffic.Application, load Traffic) {
+	// Cancelling a context with thousands of children takes milliseconds. With its
+	// own context, both ends of a stream learn of the end before a reset can arrive.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request := traffic.NewChat(mainLabel, load.ChunkSize, load.Interval, 2*h.plan.Duration)
 	if !load.IsChat {
 		request.UpBytes, request.IsEcho = 0, false

@@ -112,6 +112,8 @@ func Merge(name string, plan *Scenario, paths []string) (*report.Report, error) 
 	}
 	merged.SetViolations(violations)
 	merged.CheckExpectations(plan.Expect)
-	merged.Summary = slices.Sorted(maps.Keys(merged.Figures))
+	merged.Summary = slices.DeleteFunc(slices.Sorted(maps.Keys(merged.Figures)), func(name string) bool {
+		return strings.Contains(name, ".min_") || strings.Contains(name, ".p90_")
+	})
 	return merged, nil
 }

@@ -32,7 +32,7 @@ phases:
   - {name: steady, start: 100s}
   - {name: site_loss, start: 170s}
   - {name: recovery, start: 174s}
-  - {name: bridge_loss, start: 205s}
+  - {name: bridge_loss, start: 215s}
 faults:
   - {node: broker-1, at: 171s, action: kill}
   - {node: bridge-1, at: 215s, action: pause}
