@@ -22,6 +22,8 @@ Figures are from the lab at a round trip of 170 ms, with host CPU at 55 to 80%.
 - **Wrong classes.** Overlapping offers went out before the first failure was known, so a client with a wrong class burned four to six matches. An overdue match now steers the next offer, unless it has passed hole punching: a censor that stalls DTLS must not push everyone onto open relays.
 - **Blocked UDP.** The first version recognised it only from failed matches. With no open relay free, every offer is refused instead, so the client said "no relay" and sent 17 offers in 35 s. A refusal without a STUN reply now warns and backs off too. STUN silence alone is never enough, since a client without STUN must still connect.
 - **Refused spares.** With a limit of 30 s, 86 sessions sent 502 refused spare offers in 70 s, just when the pool was short. The limit is now 3 min, and only a granted spare resets it.
+- **The end of a link outage.** The front's TCP dial was in SYN backoff when the link returned, and then carried an offer gathered during the outage, without a public address. After 59 s of blackhole, 11 streams of 12 clients broke. A resume without a STUN reply now polls STUN, and restarts with a new connection and offer at the first reply: 0 broke, and downloads ended 2.2 to 3.3 s sooner after outages of 55 and 51 s.
+- **The interactive carrier.** It went to the fastest match, which changes every second on a lossy link, so carriers were opened and retired continuously. It now stays with one match.
 - **The close frame.** Closing a carrier as soon as its path ended discarded the session's last frame. The owner then kept the session and its destination sockets for another minute, which showed as a drain that took 60 s in tests. The session now closes the carrier.
 
 ## Opens move, streams do not

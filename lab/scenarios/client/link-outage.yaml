@@ -1,10 +1,11 @@
-# The clients' own links fail for 57 s, which every stream must survive.
+# The clients' own links fail for 58 s, which every stream must survive.
 seed: 1
 duration: 85s
 servers:
   link: {delay: 5ms}
 relays:
   - count: 20
+    nat: port
     link: {delay: 15ms, up: 5Mbit, down: 50Mbit}
 clients:
   - count: 12
@@ -13,7 +14,7 @@ clients:
     traffic:
       - {kind: download, size: 200kB, rate: 20kB/s}
 timeline:
-  - {at: 6s, for: 57s, action: blackhole, target: client}
+  - {at: 6s, for: 58s, action: blackhole, target: client}
 expect:
   streams.complete: {min: 12}
   streams.broken: {max: 0}
