@@ -174,7 +174,7 @@ func (e *estimator) getPayloadSize() int {
 }
 
 func (e *estimator) getAcknowledgementDelay() time.Duration {
-	return min(max(e.getMinRTT()/5, minAcknowledgementDelay), maxAcknowledgementDelay)
+	return min(max(e.getMinRTT()/3, minAcknowledgementDelay), maxAcknowledgementDelay)
 }
 
 // getTransmitTime returns the time that the path needs for size bytes.

@@ -80,12 +80,12 @@ const (
 	writeOverhead = 1 + 22 + 16
 	// frameDuration sizes frames on faster paths. A TLS record is unreadable
 	// until it is complete, so a longer one would look like silence.
-	frameDuration = 20 * time.Millisecond
-	// The acknowledgement delay is a fifth of the RTT, within these bounds.
+	frameDuration = 40 * time.Millisecond
+	// The acknowledgement delay is a third of the RTT, within these bounds.
 	minAcknowledgementDelay = 2 * time.Millisecond
-	maxAcknowledgementDelay = 40 * time.Millisecond
+	maxAcknowledgementDelay = 60 * time.Millisecond
 	// acknowledgementBytes of unacknowledged input end the delay.
-	acknowledgementBytes = 48 << 10
+	acknowledgementBytes = 32 << 10
 	// maxOutputBytes bounds the frames that wait for a blocked connection.
 	maxOutputBytes = 256 << 10
 

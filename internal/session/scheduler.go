@@ -154,6 +154,7 @@ func (e *engine) scheduleReinjection() bool {
 	}
 	var source *pathState
 	bestTier, oldestSentAt := e.getBestTier(), never
+	isTarget := e.isReinjectionTarget
 	for _, path := range e.paths {
 		if path.reinjectedCount == path.records.count {
 			continue
@@ -162,9 +163,12 @@ func (e *engine) scheduleReinjection() bool {
 		isAbandoned := tier >= tierRetiring && tier > bestTier
 		if (isAbandoned || e.now >= oldest.overdueAt) && oldest.sentAt < oldestSentAt {
 			source, oldestSentAt = path, oldest.sentAt
+			if isAbandoned {
+				isTarget = e.hasBulkRoom
+			}
 		}
 	}
-	if source == nil || bestTier == tierLate || e.findFastestPath(e.isReinjectionTarget) == nil {
+	if source == nil || bestTier == tierLate || e.findFastestPath(isTarget) == nil {
 		return false
 	}
 	e.reinjectOldest(source)

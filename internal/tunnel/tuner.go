@@ -8,8 +8,9 @@ import (
 
 const (
 	// bulkStartDelay keeps the short bursts of a web page from taking matches that
-	// would connect only after the burst.
-	bulkStartDelay = 700 * time.Millisecond
+	// would connect only after the burst. It doubles, up to maxBulkStartDelay, after
+	// each transfer that ends before its first measurement.
+	bulkStartDelay, maxBulkStartDelay = 700 * time.Millisecond, 6 * time.Second
 	// bulkReleaseDelay bridges the pause between two transfers.
 	bulkReleaseDelay = 4 * time.Second
 
@@ -106,6 +107,7 @@ type observation struct {
 type tuner struct {
 	isActive     bool
 	lastBulkTime time.Time
+	startDelay   time.Duration
 	target       allocation
 
 	// releaseCount is the number of slowest matches to release. The caller clears it.
@@ -133,12 +135,17 @@ func (t *tuner) update(o observation) allocation {
 		t.lastBulkTime = o.now
 	}
 	switch {
-	case !t.isActive && o.isBulk && o.bulkDuration >= bulkStartDelay:
+	case !t.isActive && o.isBulk && o.bulkDuration >= max(t.startDelay, bulkStartDelay):
 		t.isActive, t.trial, t.isWarming = true, trialStart, false
 		t.previous, t.target, t.baseline = allocation{o.minMatches, 1}, allocation{o.maxMatches, 1}, 0
 		t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
 	case t.isActive && o.now.Sub(t.lastBulkTime) > bulkReleaseDelay:
 		t.isActive = false
+		if t.trial == trialStart {
+			t.startDelay = min(2*max(t.startDelay, bulkStartDelay), maxBulkStartDelay)
+		} else {
+			t.startDelay = 0
+		}
 	case t.isActive:
 		if t.trial == trialStart && o.matchCount <= o.minMatches {
 			// The time in which the new matches connect supplies the baseline.

@@ -117,3 +117,15 @@ func TestTunerStaysWithinLimitsAndReleases(t *testing.T) {
 		}
 	})
 }
+
+func TestTunerStopsExpandingForShortTransfers(t *testing.T) {
+	s := newSimulation(linkModel{1e9, 1e9, []float64{500e3}, 4})
+	for range 10 {
+		s.observation.bulkDuration = 0
+		s.run(2*time.Second, true)
+		s.run(10*time.Second, false)
+	}
+	if s.takenCount > 6 {
+		t.Fatalf("ten transfers of 2 s took %d relays, expected at most 6", s.takenCount)
+	}
+}
