@@ -42,7 +42,7 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 			if err == nil {
 				r.signaler.ObserveDescriptor(descriptor)
 			}
-			hasMapping = slices.ContainsFunc(descriptor.Candidates, func(c carrier.Candidate) bool { return c.Type == carrier.ServerReflexive })
+			hasMapping = HasMapping(descriptor)
 			return descriptor, answer, err
 		},
 		OnProof: func(proof *nat.Proof) {
@@ -65,6 +65,11 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 	}
 	group.Go(func() { requester.Run(ctx, r.retest) })
 	<-firstResult.Done()
+}
+
+// HasMapping reports whether descriptor has an address that a STUN server observed.
+func HasMapping(descriptor carrier.Descriptor) bool {
+	return slices.ContainsFunc(descriptor.Candidates, func(c carrier.Candidate) bool { return c.Type == carrier.ServerReflexive })
 }
 
 func (r *Relay) setClass(class nat.Class, proof []byte, isUDPBlocked bool) {

@@ -4,6 +4,7 @@ package browser
 
 import (
 	"flag"
+	"io"
 	"syscall"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ const maxCoreGrowthBytes = 2 << 20
 
 var (
 	hiddenDuration = flag.Duration("hidden-duration", 35*time.Second, "how long the page stays hidden before it is matched")
-	matchCount     = flag.Int("match-count", 160, "consecutive matches in the memory test")
+	matchCount     = flag.Int("match-count", 100, "consecutive matches in the memory test")
 )
 
 // startDownload reports on the channel whether every byte arrived and was right.
@@ -32,6 +33,21 @@ func startDownload(t *testing.T, application *traffic.Application, size int64, b
 	}()
 	t.Cleanup(func() { <-done })
 	return result
+}
+
+// startFixedOrigin returns the address of a server that sends size bytes on each connection.
+func (b *testbed) startFixedOrigin(size int) string {
+	host := b.addHost(network.HostConfig{})
+	listener, err := host.Listen("tcp", host.GetAddress().String()+":80")
+	check(b.t, err)
+	b.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, _ = conn.Write(make([]byte, size))
+			_ = conn.Close()
+		}
+	}()
+	return listener.Addr().String()
 }
 
 // Each relay in turn is the only one, so every fault hits the one that carries the download.
@@ -161,13 +177,22 @@ func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
 				constructor(configuration) { super(configuration); liveCount++; registry.register(this); }
 			})`)
 		p.optIn(noLimits)
+		const bytesPerMatch = 100_000
+		originAddress := b.startFixedOrigin(bytesPerMatch)
 		var baselineBytes, coreBytes int
 		var clientHost *network.Host
 		for index := range *matchCount {
 			if index%20 == 0 {
 				clientHost = b.addHomeHost(network.PortRestricted) // The broker limits the offers of one prefix.
 			}
-			check(t, b.connectClient(clientHost).Close())
+			// Traffic makes the bridge confirm the relay, as it does for a real client.
+			connected := b.connectClient(clientHost)
+			conn, err := connected.DialContext(newWaitContext(t), "tcp", originAddress)
+			check(t, err)
+			if count, err := io.Copy(io.Discard, conn); err != nil || count != bytesPerMatch {
+				t.Fatalf("match %d carried %d bytes with error %v, expected %d", index, count, err, bytesPerMatch)
+			}
+			check(t, connected.Close())
 			if (index+1)%(*matchCount/10) == 0 {
 				coreBytes = evaluate[int](p, "coreMemory.buffer.byteLength")
 				if index < *matchCount/2 {

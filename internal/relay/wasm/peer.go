@@ -16,9 +16,13 @@ import (
 )
 
 const (
-	// gatherTimeout ends the wait for STUN before the broker tries another relay.
-	// With UDP blocked, a browser would gather for up to 40 s.
-	gatherTimeout = 800 * time.Millisecond
+	// gatherTimeout outlasts a lost STUN packet or a garbage collection. A late
+	// answer only loses to another relay's, but one without an address costs the
+	// client its ICE timeout. With UDP blocked, a browser would gather for 40 s.
+	gatherTimeout = 2 * time.Second
+	// failingGatherTimeout applies after a gathering that STUN did not answer, so
+	// that such a relay still answers open clients before the broker gives up.
+	failingGatherTimeout = 600 * time.Millisecond
 	// gatherGracePeriod follows the first STUN response, so that a dual-stack
 	// host can add the other address family.
 	gatherGracePeriod = 20 * time.Millisecond
@@ -70,9 +74,14 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 			answer.hop.setClosed(errICEFailed)
 		}
 	})
-	if err := answer.negotiate(ctx, offer); err != nil {
+	timeout := gatherTimeout
+	if p.isSTUNFailing.Load() {
+		timeout = failingGatherTimeout
+	}
+	if err := answer.negotiate(ctx, offer, timeout); err != nil {
 		return nil, errors.Join(err, answer.Close())
 	}
+	p.isSTUNFailing.Store(!relay.HasMapping(answer.descriptor))
 	return answer, nil
 }
 
@@ -86,8 +95,8 @@ func collectClosedConnections() {
 	time.Sleep(collectionDelay)
 }
 
-func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
-	gathering, endGathering := context.WithTimeout(ctx, gatherTimeout)
+func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor, timeout time.Duration) error {
+	gathering, endGathering := context.WithCancel(ctx)
 	defer endGathering()
 	var candidates []carrier.Candidate
 	defer addListener(p.connection, "icecandidate", func(event js.Value) {
@@ -112,6 +121,7 @@ func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
 	if err != nil {
 		return err
 	}
+	defer time.AfterFunc(timeout, endGathering).Stop()
 	<-gathering.Done()
 	for _, candidate := range candidates {
 		descriptor.AddCandidate(candidate)
