@@ -41,9 +41,7 @@ func (b *Broker) routeAnswer(answer *checkedAnswer, p *poll) {
 		b.endReturn(answer.match)
 	} else if answer.hasMoreSlots {
 		b.sendUrgentStatus()
-		for _, peer := range b.peers {
-			b.send(peer, returnedMessage{answer.match})
-		}
+		b.broadcast(returnedMessage{answer.match})
 	}
 	home := b.findHome(answer.offer)
 	if home == nil || b.offers[answer.offer] != nil {
@@ -115,9 +113,7 @@ func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
 	// The client may be waiting at another node that took itself for the home.
 	if !answer.isBroadcast && (o == nil || !isStable) {
 		answer.isBroadcast, answer.verdictKey = true, 0
-		for _, peer := range b.peers {
-			b.send(peer, answer)
-		}
+		b.broadcast(answer)
 	}
 	return false
 }

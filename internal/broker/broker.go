@@ -50,6 +50,7 @@ type Broker struct {
 	isDraining      atomic.Bool
 	isMemoryShort   atomic.Bool
 	frontCheckCount atomic.Int32
+	replyBuffers    sync.Pool
 
 	// mutex guards the fields below. Take it with lock and release it with unlock.
 	mutex sync.Mutex
@@ -113,6 +114,7 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
 		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
 	}
+	b.replyBuffers.New = func() any { return &replyBuffers{} }
 	b.keys.Store(newKeyring(member.View()))
 	b.announcedVersion = member.View().Directory.Version
 	b.registerGauges(roleTelemetry.Registry)
@@ -191,6 +193,16 @@ func (b *Broker) handleFrontCheck(request longpoll.Request, responder longpoll.R
 		}
 		responder.Respond(http.StatusOK, reply)
 	}()
+}
+
+// replyBuffers fit a padded reply with a small directory.
+type replyBuffers struct{ plaintext, sealed [4 << 10]byte }
+
+// sendSealed responds with the plaintext that encode appends.
+func (b *Broker) sendSealed(responder longpoll.Responder, key *signaling.ReplyKey, encode func(output []byte) []byte) {
+	buffers := b.replyBuffers.Get().(*replyBuffers)
+	defer b.replyBuffers.Put(buffers)
+	responder.Respond(http.StatusOK, key.AppendReply(buffers.sealed[:0], encode(buffers.plaintext[:0])))
 }
 
 func (b *Broker) rejectRequest(responder longpoll.Responder, err error) {

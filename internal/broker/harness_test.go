@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -188,7 +189,7 @@ type response struct {
 
 type channelResponder chan response
 
-func (r channelResponder) Respond(status int, body []byte) { r <- response{status, body} }
+func (r channelResponder) Respond(status int, body []byte) { r <- response{status, bytes.Clone(body)} }
 func (channelResponder) CanHold() bool                     { return true }
 
 // testTransport stands in for a front.

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"net/http"
 	"net/netip"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	forwardTimeout = offerTimeout + time.Second
 	// placeholderPort is an ephemeral port, so that no service gets the relay's checks.
 	placeholderPort = 50000
-	// replyBufferSize fits a padded reply without a directory.
-	replyBufferSize = 768
 )
 
 // clientRequest is an offer on the node that received it, until the reply.
@@ -156,6 +153,5 @@ func (b *Broker) sendOfferReply(c *clientRequest) {
 		}
 	}
 	reply := signaling.OfferReply{Refusal: refusal, Ticket: ticket, Directory: keys.getNewerDirectory(request.DirectoryVersion)}
-	plaintext := append(reply.AppendHeader(make([]byte, 0, replyBufferSize)), c.result.encodedAnswer...)
-	c.responder.Respond(http.StatusOK, c.replyKey.SealReply(plaintext))
+	b.sendSealed(c.responder, &c.replyKey, func(output []byte) []byte { return append(reply.AppendHeader(output), c.result.encodedAnswer...) })
 }

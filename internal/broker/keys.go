@@ -12,7 +12,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // Deprecated as not post-quantum; signaling protects only short-lived data.
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/nat"

@@ -22,6 +22,7 @@ const (
 	typeReturned
 	typeOutcome
 	typeWithdrawal
+	typeHandedOut
 )
 
 // maxFilterDomains covers a client's two lists and the relays already tried.
@@ -183,6 +184,20 @@ func (m claimResultMessage) appendTo(output []byte) []byte {
 
 func (m claimResultMessage) apply(b *Broker, _ *peer) { b.applyClaimResult(m) }
 
+// handedOutMessage tells every node, while membership is unstable, that a relay has
+// the offer. A second home then waits for that answer instead of refusing.
+type handedOutMessage struct{ offer signaling.OfferID }
+
+func (m handedOutMessage) appendTo(output []byte) []byte {
+	return append(append(output, typeHandedOut), m.offer[:]...)
+}
+
+func (m handedOutMessage) apply(b *Broker, _ *peer) {
+	if o := b.offers[m.offer]; o != nil {
+		o.refuseAfter = b.now + recoveryDelay
+	}
+}
+
 // answerMessage takes a relay's answer to the offer's home.
 type answerMessage struct {
 	// verdictKey, unless 0, asks for a verdictMessage.
@@ -257,6 +272,8 @@ func parseMessage(encoded []byte) (m message, err error) {
 		m = readOffer(d)
 	case typeWithdrawal:
 		m = withdrawalMessage{d.ReadUint64(), d.ReadID()}
+	case typeHandedOut:
+		m = handedOutMessage{d.ReadID()}
 	case typeResult:
 		m = readResult(d)
 	case typeClaim:

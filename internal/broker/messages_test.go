@@ -24,6 +24,7 @@ func listSampleMessages() []message {
 		answerMessage{1, offer, match, true, []byte{1}},
 		verdictMessage{1, match, true},
 		returnedMessage{match},
+		handedOutMessage{offer},
 		withdrawalMessage{1, offer},
 		outcomeMessage{signaling.Outcome{Match: match, Result: signaling.ResultNoData}, witnessRelay},
 	}

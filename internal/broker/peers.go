@@ -169,6 +169,12 @@ func (b *Broker) send(p *peer, m message) {
 	}
 }
 
+func (b *Broker) broadcast(m message) {
+	for _, peer := range b.peers {
+		b.send(peer, m)
+	}
+}
+
 // sendUrgentStatus sends a heartbeat if the peers' view would now mislead them.
 func (b *Broker) sendUrgentStatus() {
 	if !b.isStatusUrgent {

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -286,6 +285,9 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 		b.logger.Debug("poll_handed_out", "offer", claim.offer.String(), "match", match.String(),
 			"poll_age_ms", (b.now - p.sentAt).Milliseconds(), "client_class", claim.clientClass.String(), "relay_class", p.tier.class.String())
 	}
+	if !b.isMembershipStable() {
+		b.broadcast(handedOutMessage{claim.offer})
+	}
 	if b.getShareRank(p) > claim.tier.rank {
 		for _, other := range b.pool.listBucket(p.domain.Prefix, claim.tier) {
 			b.rankAgain(other)
@@ -347,5 +349,5 @@ func (b *Broker) sendPollReply(p *poll) {
 	if reason := p.reply.Refusal.Reason; reason != signaling.ReasonNone {
 		b.metrics.relayRefusals[reason].Inc()
 	}
-	p.responder.Respond(http.StatusOK, p.replyKey.SealReply(p.reply.AppendTo(make([]byte, 0, replyBufferSize))))
+	b.sendSealed(p.responder, &p.replyKey, p.reply.AppendTo)
 }

@@ -126,9 +126,7 @@ func (b *Broker) reportOutcome(outcome signaling.Outcome, match matchRecord, by 
 		return // A relay cannot vouch for itself.
 	}
 	b.applyOutcome(match, outcome.Result, by)
-	for _, peer := range b.peers {
-		b.send(peer, outcomeMessage{outcome, by})
-	}
+	b.broadcast(outcomeMessage{outcome, by})
 }
 
 func (b *Broker) applyOutcome(match matchRecord, result signaling.Result, by witness) {

@@ -133,12 +133,12 @@ func (e *Envelope) MakeWrongKeyReply(signedDirectory []byte) []byte {
 	return slices.Concat([]byte{protocolVersion, replyWrongKey}, e.payload[:requestTagSize], signedDirectory)
 }
 
-// SealReply pads and seals plaintext, whose spare capacity it may overwrite.
-func (k *ReplyKey) SealReply(plaintext []byte) []byte {
-	plaintext = addPadding(plaintext, k.requestType)
-	header := append(make([]byte, 0, replyHeaderSize+len(plaintext)+CipherOverhead), protocolVersion, replySealed)
-	header = append(header, k.requestTag[:]...)
-	return NewCipher(k.Key).Seal(header, plaintext, header)
+// AppendReply appends the reply that holds plaintext, whose spare capacity it may
+// overwrite with padding.
+func (k *ReplyKey) AppendReply(output, plaintext []byte) []byte {
+	start := len(output)
+	output = append(append(output, protocolVersion, replySealed), k.requestTag[:]...)
+	return NewCipher(k.Key).Seal(output, addPadding(plaintext, k.requestType), output[start:])
 }
 
 // openReply returns the type of reply and its payload, which is decrypted for replySealed.

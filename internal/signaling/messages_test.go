@@ -72,7 +72,7 @@ func FuzzParseRelayReply(f *testing.F) {
 func FuzzEnvelope(f *testing.F) {
 	request, replyKey := SealPoll(KeyID{}, Key{1}, []byte("credential"), []byte("poll"))
 	f.Add(request)
-	f.Add(replyKey.SealReply([]byte("reply")))
+	f.Add(replyKey.AppendReply(nil, []byte("reply")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if envelope, err := ParseEnvelope(input); err == nil {
 			if _, _, err := envelope.OpenWithKey(Key{2}); err == nil {

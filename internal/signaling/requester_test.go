@@ -77,7 +77,7 @@ func TestFrontCanNeitherReadNorChangeMessages(t *testing.T) {
 	if err != nil || !bytes.HasPrefix(opened, plaintext) {
 		t.Fatalf("open: %v", err)
 	}
-	reply := brokerKey.SealReply([]byte("answer"))
+	reply := brokerKey.AppendReply(nil, []byte("answer"))
 	for index := range max(len(request), len(reply)) {
 		changedRequest, changedReply := bytes.Clone(request), bytes.Clone(reply)
 		changedRequest[index%len(request)] ^= 1
@@ -98,7 +98,7 @@ func TestClientRetriesPastBadRepliesWithSameOffer(t *testing.T) {
 	client := NewClient(transportFunc(func(request []byte) []byte {
 		_, plaintext, replyKey, _ := openRequest(operator, request)
 		parsed, _ := ParseOfferRequest(plaintext)
-		reply := replyKey.SealReply(encodeOfferReply(&OfferReply{Answer: Answer{Match: expected, Descriptor: newTestDescriptor()}}, nil))
+		reply := replyKey.AppendReply(nil, encodeOfferReply(&OfferReply{Answer: Answer{Match: expected, Descriptor: newTestDescriptor()}}, nil))
 		switch requests = append(requests, parsed); len(requests) {
 		case 1:
 			firstReply = reply
@@ -181,12 +181,12 @@ func TestRelayDiscardsExcessAndLateOffers(t *testing.T) {
 			envelope, _, replyKey, err := openRequest(operator, request)
 			if err == nil {
 				key = replyKey.Key
-				return replyKey.SealReply((&RelayReply{}).AppendTo(nil))
+				return replyKey.AppendReply(nil, (&RelayReply{}).AppendTo(nil))
 			}
 			_, replyKey, _ = envelope.OpenWithKey(key)
 			time.Sleep(delay)
 			offer := RelayOffer{Descriptor: newTestDescriptor()}
-			return replyKey.SealReply((&RelayReply{Offers: []RelayOffer{offer, offer, offer}}).AppendTo(nil))
+			return replyKey.AppendReply(nil, (&RelayReply{Offers: []RelayOffer{offer, offer, offer}}).AppendTo(nil))
 		}), operator.newStore(), "")
 		for age, expected := range map[time.Duration]int{MaxPollAge: 2, MaxPollAge + time.Millisecond: 0} {
 			delay = age

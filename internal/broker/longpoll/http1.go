@@ -1,113 +1,99 @@
 package longpoll
 
 import (
-	"bufio"
 	"errors"
-	"io"
-	"net"
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync"
 	"time"
-
-	"pathfrost.org/pathfrost/internal/httpserver"
 )
 
-const (
-	// responseHeaderSize fits the header of any response.
-	responseHeaderSize = 160
-	// maxIdleWorkers covers the cores of a node.
-	maxIdleWorkers = 64
-)
-
-// http1Connection has at most one request outstanding. A goroutine keeps
-// reading meanwhile, which is how it learns that the peer has gone.
-type http1Connection struct {
-	server  *server
-	conn    net.Conn
-	peer    netip.Addr
-	limiter io.LimitedReader
-	reader  *bufio.Reader
-	// isLastRequest is written before Handle and read by Respond.
-	isLastRequest bool
-	// responded receives once per request, after its response is written.
-	responded chan struct{}
+// socket is the platform's part of an HTTP/1.1 connection. The connection's mutex
+// is held during each call.
+type socket interface {
+	// send does not block or keep data. With isLast it then ends the connection.
+	send(data []byte, isLast bool)
+	// abort ends the connection. The socket's reader then calls handleClose.
+	abort()
 }
 
-// waitForRequest blocks in a new goroutine, whose stack is small, until the next
-// request begins or the peer has gone. It then passes the connection to a worker.
-func (c *http1Connection) waitForRequest(canceler Canceler) {
-	c.limiter.N = maxHeaderSize + 2*int64(c.server.MaxBodySize)
-	err := c.conn.SetReadDeadline(time.Now().Add(idleTimeout))
-	if err == nil {
-		_, err = c.reader.Peek(1)
+// http1Connection has at most one request outstanding, and no buffer between requests.
+type http1Connection struct {
+	server *server
+	peer   netip.Addr
+	socket socket
+	// partialInput is the start of a request. Only the socket's reader uses it.
+	partialInput []byte
+
+	// mutex guards the fields below, and the socket.
+	mutex sync.Mutex
+	// isWaiting is true from a complete request to its response.
+	isWaiting, isLast, isClosed bool
+	canceler                    Canceler
+	// deadline is when the connection is ended, unless a request completes first.
+	deadline time.Time
+}
+
+// handleInput is called by the socket's reader. It does not keep data.
+func (c *http1Connection) handleInput(data []byte) {
+	isFirstPart := c.partialInput == nil
+	if !isFirstPart {
+		data = append(c.partialInput, data...)
 	}
-	if err != nil && canceler != nil && len(c.responded) == 0 {
-		canceler.Cancel()
+	request, isLast, err := c.server.parseRequest(data, c.peer)
+	isIncomplete := errors.Is(err, errIncomplete)
+
+	c.mutex.Lock()
+	isUnexpected := c.isWaiting || c.isLast
+	switch {
+	case c.isLast: // The rest of a request that was refused.
+	case c.isWaiting:
+		c.socket.abort()
+	case isIncomplete && isFirstPart:
+		c.partialInput, c.deadline = append([]byte(nil), data...), time.Now().Add(readTimeout)
+	case isIncomplete:
+		c.partialInput = data
+	default:
+		c.partialInput, c.deadline = nil, time.Now().Add(idleTimeout)
+		c.isWaiting, c.isLast = true, isLast || err != nil || !c.server.hasSpareConnections()
 	}
-	<-c.responded
-	if err != nil || c.isLastRequest || c.conn.SetReadDeadline(time.Now().Add(readTimeout)) != nil {
-		c.server.closeConnection(c.conn)
+	c.mutex.Unlock()
+	if isUnexpected || isIncomplete {
 		return
 	}
-	c.dispatch()
-}
-
-func (c *http1Connection) dispatch() {
-	select {
-	case c.server.readyConnections <- c:
-	default:
-		go c.server.runWorker(c)
+	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal {
+		c.Respond(refusal.status, []byte(refusal.text))
+		return
+	}
+	canceler := c.server.Handler.Handle(request, c)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isWaiting {
+		c.canceler = canceler
 	}
 }
 
-// runWorker serves one request of c, and then of other connections. Its stack stays
-// grown and in the cache, where one stack per connection would be neither.
-func (s *server) runWorker(c *http1Connection) {
-	for c != nil {
-		go c.waitForRequest(c.serveRequest())
-		c = nil
-		if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
-			select {
-			case c = <-s.readyConnections:
-			case <-s.done:
-			}
-		}
-		s.idleWorkerCount.Add(-1)
+// handleClose is called once by the socket's reader, before it closes the socket.
+func (c *http1Connection) handleClose() {
+	c.mutex.Lock()
+	canceler := c.canceler
+	c.isClosed, c.canceler = true, nil
+	c.mutex.Unlock()
+	if canceler != nil {
+		canceler.Cancel()
 	}
+	c.server.http1Connections.Delete(c)
+	c.server.connectionCount.Add(-1)
 }
 
-// serveRequest reads one request and sees to it that Respond is called once.
-func (c *http1Connection) serveRequest() Canceler {
-	c.isLastRequest = true
-	request, err := http.ReadRequest(c.reader)
-	if err != nil {
-		c.Respond(http.StatusBadRequest, []byte("malformed HTTP request\n"))
-		return nil
+// abortIfExpired ends the connection if its deadline is before now.
+func (c *http1Connection) abortIfExpired(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed && now.After(c.deadline) {
+		c.socket.abort()
 	}
-	if !c.server.isServed(request.Method, request.URL.Path) {
-		c.Respond(http.StatusNotFound, []byte(notFoundText))
-		return nil
-	}
-	buffer := c.server.bodyBuffers.Get().(*[]byte)
-	defer c.server.bodyBuffers.Put(buffer)
-	size := 0
-	for err == nil && size < len(*buffer) {
-		var count int
-		count, err = request.Body.Read((*buffer)[size:])
-		size += count
-	}
-	switch {
-	case size > c.server.MaxBodySize:
-		c.Respond(http.StatusRequestEntityTooLarge, []byte(tooLargeText))
-		return nil
-	case !errors.Is(err, io.EOF):
-		c.Respond(http.StatusBadRequest, []byte("request body is truncated\n"))
-		return nil
-	}
-	c.isLastRequest = request.Close || !request.ProtoAtLeast(1, 1) || !c.server.hasSpareConnections()
-	client := c.server.TrustedProxies.ResolveClientAddress(c.peer, request.Header[httpserver.ForwardedForHeader])
-	return c.server.Handler.Handle(Request{(*buffer)[:size], c.peer, client}, c)
 }
 
 // CanHold implements Responder.
@@ -115,22 +101,19 @@ func (c *http1Connection) CanHold() bool { return c.server.hasSpareConnections()
 
 // Respond implements Responder.
 func (c *http1Connection) Respond(status int, body []byte) {
-	response := strconv.AppendInt(append(make([]byte, 0, responseHeaderSize+len(body)), "HTTP/1.1 "...), int64(status), 10)
+	buffer := c.server.responseBuffers.Get().(*[]byte)
+	defer c.server.responseBuffers.Put(buffer)
+	response := strconv.AppendInt(append((*buffer)[:0], "HTTP/1.1 "...), int64(status), 10)
 	response = append(append(append(response, ' '), http.StatusText(status)...), "\r\nContent-Type: application/octet-stream\r\nCache-Control: no-store\r\nContent-Length: "...)
 	response = strconv.AppendInt(response, int64(len(body)), 10)
-	if c.isLastRequest {
-		response = append(response, "\r\nConnection: close"...)
-	}
-	go c.writeResponse(append(append(response, "\r\n\r\n"...), body...))
-}
 
-func (c *http1Connection) writeResponse(response []byte) {
-	err := c.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if err == nil {
-		_, err = c.conn.Write(response)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isLast {
+		response, c.deadline = append(response, "\r\nConnection: close"...), time.Now().Add(writeTimeout)
 	}
-	if err != nil || c.isLastRequest {
-		_ = c.conn.Close()
+	*buffer = append(append(response, "\r\n\r\n"...), body...)
+	if c.isWaiting, c.canceler = false, nil; !c.isClosed {
+		c.socket.send(*buffer, c.isLast)
 	}
-	c.responded <- struct{}{}
 }

@@ -320,7 +320,7 @@ func (s *http2Stream) Respond(status int, body []byte) {
 		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
 		s.unsent, c.blockedSize = body, c.blockedSize+len(body)
 		if !s.sendBody() {
-			c.blockedStreams = append(c.blockedStreams, s)
+			s.unsent, c.blockedStreams = bytes.Clone(s.unsent), append(c.blockedStreams, s)
 		}
 	})
 }

@@ -4,11 +4,10 @@
 // net/http keeps a handler goroutine and two buffers for each waiting request:
 // about 25 KiB. Here a handler returns at once and responds later from any
 // goroutine, so a waiting request costs one idle connection or one small struct.
-// Parsing is still done by net/http and x/net/http2.
 package longpoll
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -35,8 +34,10 @@ const (
 	idleTimeout = 5 * time.Minute
 	// maxHeaderSize leaves room for the headers that a CDN adds.
 	maxHeaderSize = 16 << 10
-	// readBufferSize fits a request with a proxy's headers in one read.
-	readBufferSize = 1536
+	// firstReadSize fits a request with a proxy's headers.
+	firstReadSize = 1536
+	// sweepInterval is the resolution of the HTTP/1.1 timeouts.
+	sweepInterval = 5 * time.Second
 	// reservedDescriptors covers node-to-node links, metrics and files.
 	reservedDescriptors = 768
 	// holdPercent of MaxConnections may be long-lived. The rest are kept for
@@ -50,7 +51,7 @@ const (
 
 // Responder is one request's way back.
 type Responder interface {
-	// Respond sends the response, and takes ownership of body. It must be called
+	// Respond sends the response, and does not keep body. It must be called
 	// exactly once, from any goroutine, and does not block.
 	Respond(status int, body []byte)
 	// CanHold reports whether the server can afford to keep the request open for long.
@@ -90,41 +91,32 @@ type Options struct {
 
 type server struct {
 	Options
-	// connections holds each open net.Conn as a key.
-	connections     sync.Map
+	driver          *driver
 	connectionCount atomic.Int64
-	// readyConnections is unbuffered: a send succeeds only if a worker is idle.
-	readyConnections chan *http1Connection
-	idleWorkerCount  atomic.Int32
-	// done ends the idle workers.
-	done <-chan struct{}
-	// bodyBuffers holds *[]byte of MaxBodySize+1 bytes.
-	bodyBuffers sync.Pool
+	// http1Connections holds each open *http1Connection as a key.
+	http1Connections sync.Map
+	// responseBuffers holds *[]byte.
+	responseBuffers sync.Pool
 }
 
-func newServer(ctx context.Context, options Options) *server {
+// Serve answers requests on listener, which must be TCP, until ctx ends. It then
+// closes the listener and every connection, and returns nil.
+func Serve(ctx context.Context, listener net.Listener, options Options) (err error) {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	if options.MaxConnections == 0 {
 		limit := openfiles.GetLimit()
 		options.MaxConnections = limit - min(reservedDescriptors, limit/4)
 	}
-	s := &server{Options: options, readyConnections: make(chan *http1Connection), done: ctx.Done()}
-	s.bodyBuffers.New = func() any { return new(make([]byte, options.MaxBodySize+1)) }
-	return s
-}
-
-// Serve answers requests on listener until ctx ends. It then closes the listener
-// and every connection, and returns nil.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s := newServer(ctx, options)
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	defer func() {
-		time.Sleep(shutdownDelay)
-		for conn := range s.connections.Range {
-			_ = conn.(net.Conn).Close()
-		}
-	}()
+	s := &server{Options: options, responseBuffers: sync.Pool{New: func() any { return new([]byte) }}}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
+	defer closeConnections()
+	if s.driver, err = startDriver(connectionContext, &workers); err != nil {
+		return err
+	}
+	workers.Go(func() { s.expireConnections(connectionContext) })
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -132,9 +124,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 			_ = conn.Close()
 		case err == nil:
 			s.connectionCount.Add(1)
-			s.connections.Store(conn, nil)
-			go s.serveConnection(conn)
+			workers.Go(func() { s.serveConnection(connectionContext, conn) })
 		case ctx.Err() != nil:
+			time.Sleep(shutdownDelay)
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -144,34 +136,50 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 }
 
-func (s *server) serveConnection(conn net.Conn) {
-	peer, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-	c := &http1Connection{
-		server: s, conn: conn, peer: peer.Addr().Unmap().WithZone(""),
-		limiter: io.LimitedReader{R: conn, N: maxHeaderSize}, responded: make(chan struct{}, 1),
-	}
-	c.reader = bufio.NewReaderSize(&c.limiter, readBufferSize)
-	var method []byte
+// serveConnection tells the protocol by the first bytes.
+func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
+	const http2Method = "PRI "
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	input, size := make([]byte, firstReadSize), 0
 	err := conn.SetReadDeadline(time.Now().Add(readTimeout))
 	if err == nil {
-		method, err = c.reader.Peek(len("PRI "))
+		size, err = io.ReadAtLeast(conn, input, len(http2Method))
 	}
-	if err == nil && string(method) != "PRI " {
-		c.dispatch()
+	if err == nil && !bytes.HasPrefix(input, []byte(http2Method)) {
+		s.driver.adopt(s, conn, input[:size])
 		return
 	}
-	defer s.closeConnection(conn)
 	if err == nil {
-		buffered, _ := c.reader.Peek(c.reader.Buffered())
-		serveHTTP2(s, conn, c.peer, buffered)
+		serveHTTP2(s, conn, getPeerAddress(conn), input[:size])
 	}
+	_ = conn.Close()
+	s.connectionCount.Add(-1)
 }
 
-// closeConnection is called once per connection, by whichever goroutine reads it last.
-func (s *server) closeConnection(conn net.Conn) {
-	_ = conn.Close()
-	s.connections.Delete(conn)
-	s.connectionCount.Add(-1)
+func getPeerAddress(conn net.Conn) netip.Addr {
+	return conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
+}
+
+func (s *server) initConnection(c *http1Connection, conn net.Conn, socket socket) {
+	c.server, c.peer, c.socket, c.deadline = s, getPeerAddress(conn), socket, time.Now().Add(readTimeout)
+	s.http1Connections.Store(c, nil)
+}
+
+// expireConnections applies the HTTP/1.1 timeouts until ctx ends. One sweep is
+// cheaper than moving a timer for every request.
+func (s *server) expireConnections(ctx context.Context) {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case now := <-ticker.C:
+			for c := range s.http1Connections.Range {
+				c.(*http1Connection).abortIfExpired(now)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *server) hasSpareConnections() bool {

@@ -1,14 +1,15 @@
 package longpoll
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -101,7 +102,7 @@ func TestConcurrentRequestsGetTheirOwnResponses(t *testing.T) {
 		var requesters sync.WaitGroup
 		for requester := range 16 {
 			requesters.Go(func() {
-				for _, size := range []int{0, 1, 700, readBufferSize, testMaxBody} {
+				for _, size := range []int{0, 1, 700, firstReadSize, testMaxBody} {
 					body := strings.Repeat(string(rune('a'+requester)), size)
 					// A reader of unknown length is sent in chunks, or in several DATA frames.
 					for _, reader := range []io.Reader{strings.NewReader(body), iotest.HalfReader(strings.NewReader(body))} {
@@ -189,15 +190,13 @@ type scriptedConn struct {
 func (c scriptedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
 func (scriptedConn) Write(data []byte) (int, error)    { return len(data), nil }
 func (scriptedConn) Close() error                      { return nil }
-func (scriptedConn) RemoteAddr() net.Addr              { return &net.TCPAddr{} }
 func (scriptedConn) SetReadDeadline(time.Time) error   { return nil }
 func (scriptedConn) SetWriteDeadline(time.Time) error  { return nil }
 
-// FuzzServeConnection checks that any input ends without a panic or a hang.
-func FuzzServeConnection(f *testing.F) {
-	f.Add([]byte("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\nabPOST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"))
-	frames := bytes.NewBufferString(http2.ClientPreface)
-	framer := http2.NewFramer(frames, nil)
+// FuzzServeHTTP2 checks that any input ends without a panic or a hang.
+func FuzzServeHTTP2(f *testing.F) {
+	var frames bytes.Buffer
+	framer := http2.NewFramer(&frames, nil)
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
 	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83, 0x84, 0x86}, EndHeaders: true})
 	_ = framer.WriteData(1, false, []byte("ab"))
@@ -205,12 +204,56 @@ func FuzzServeConnection(f *testing.F) {
 	_ = framer.WriteWindowUpdate(1, 2)
 	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
 	f.Add(frames.Bytes())
-	s := newServer(f.Context(), Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64})
+	s := &server{Options: Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64}}
 	f.Fuzz(func(_ *testing.T, input []byte) {
-		s.connectionCount.Add(1)
-		s.serveConnection(scriptedConn{input: bytes.NewReader(input)})
-		for s.connectionCount.Load() > 0 {
-			runtime.Gosched()
+		serveHTTP2(s, scriptedConn{input: bytes.NewReader(input)}, netip.Addr{}, []byte(http2.ClientPreface))
+	})
+}
+
+// FuzzParseRequest checks that whatever is accepted has the body that net/http would read.
+func FuzzParseRequest(f *testing.F) {
+	f.Add([]byte("POST / HTTP/1.1\r\ncontent-length: 2\r\nX-Forwarded-For: 192.0.2.1\r\n\r\nab"))
+	f.Add([]byte("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"))
+	s := &server{Options: Options{Paths: []string{"/"}, MaxBodySize: 64}}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		parsed, _, err := s.parseRequest(input, netip.Addr{})
+		reference, referenceErr := http.ReadRequest(bufio.NewReader(bytes.NewReader(input)))
+		if err != nil || referenceErr != nil {
+			return
+		}
+		if expected, err := io.ReadAll(reference.Body); err == nil && !bytes.Equal(parsed.Body, expected) {
+			t.Errorf("body is %q, and %q for net/http", parsed.Body, expected)
 		}
 	})
+}
+
+func TestAmbiguousFramingIsRejected(t *testing.T) {
+	s := &server{Options: Options{Paths: []string{"/"}, MaxBodySize: 64}}
+	for _, rest := range []string{
+		"Content-Length: 1\r\nContent-Length: 1\r\n\r\na", "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		"Content-Length : 1\r\n\r\na", "Content-Length: +1\r\n\r\na", "Host: a\nContent-Length: 1\r\n\r\n", "Host: a\r\n b: c\r\n\r\n",
+		"Transfer-Encoding: gzip\r\n\r\n", "Content-Length: 1\r\n\r\naPOST",
+	} {
+		if _, _, err := s.parseRequest([]byte("POST / HTTP/1.1\r\n"+rest), netip.Addr{}); !errors.Is(err, errMalformed) {
+			t.Errorf("%q gives %v, expected a malformed request", rest, err)
+		}
+	}
+}
+
+func TestRequestInPiecesAndResponseBeyondSocketBuffer(t *testing.T) {
+	address, held := startServer(t, 0)
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for _, piece := range []string{"PO", "ST " + testPath + " HTTP/1.1\r\nContent-Le", "ngth: 4\r\nConnection: close\r\n\r", "\nho", "ld"} {
+		fmt.Fprint(conn, piece)
+		time.Sleep(5 * time.Millisecond)
+	}
+	body := bytes.Repeat([]byte("0123456789"), 1<<20)
+	(<-held).Respond(http.StatusOK, body)
+	if response, err := io.ReadAll(conn); err != nil || !bytes.HasSuffix(response, append([]byte("\r\n\r\n"), body...)) {
+		t.Errorf("read %d bytes with error %v, expected the whole body and then the end", len(response), err)
+	}
 }

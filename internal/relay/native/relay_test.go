@@ -94,7 +94,7 @@ func (b *testbed) Post(ctx context.Context, _ string, body []byte, validate func
 		if err != nil {
 			return err
 		}
-		return validate(key.SealReply((&signaling.RelayReply{Credential: key.Key[:], Directory: b.signedDirectory}).AppendTo(nil)))
+		return validate(key.AppendReply(nil, (&signaling.RelayReply{Credential: key.Key[:], Directory: b.signedDirectory}).AppendTo(nil)))
 	}
 	plaintext, key, err := envelope.OpenWithKey(signaling.Key(envelope.Claim))
 	if err != nil {
@@ -121,7 +121,7 @@ func (b *testbed) Post(ctx context.Context, _ string, body []byte, validate func
 			return ctx.Err()
 		}
 	}
-	return validate(key.SealReply(reply.AppendTo(nil)))
+	return validate(key.AppendReply(nil, reply.AppendTo(nil)))
 }
 
 func (b *testbed) addHost() *vnet.Net {
