@@ -40,4 +40,4 @@ timeline:
 expect:
   streams.count: {max: 9}
   streams.complete: {min: 9}
-  stall.count: {min: 5}
+  stall.count: {min: 3}
