@@ -38,14 +38,10 @@ func readAuthority(operatorDirectory string) (*tls.Certificate, error) {
 	return &authority, nil
 }
 
-// issueCertificate writes a server certificate for the hosts of urls into outputDirectory.
-func issueCertificate(outputDirectory string, authority *tls.Certificate, urls []string) error {
+// issueCertificate writes a server certificate for hosts into outputDirectory.
+func issueCertificate(outputDirectory string, authority *tls.Certificate, hosts []string) error {
 	template := &x509.Certificate{KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
-	for _, text := range urls {
-		if text == "" {
-			continue
-		}
-		host, _, _ := SplitURL(text)
+	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -9,7 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/directory"
@@ -25,6 +28,9 @@ const (
 	SpecFileName       = "deployment.toml"
 	SigningKeyFileName = "signing.key"
 )
+
+// versionTimeout covers a node's link report, which waits for its unreachable peers.
+const versionTimeout = 10 * time.Second
 
 // Deployment is an open deployment directory. It is not safe for concurrent use.
 type Deployment struct {
@@ -119,14 +125,39 @@ func (d *Deployment) GetLink() *directory.Link {
 	return directory.NewLink(d.RootKey, d.Manifest.Directory)
 }
 
+// CheckIsCurrent returns an error if a node has a newer manifest than d. Call it
+// before Sign: publishing from an old backup would readmit revoked nodes and bring
+// back their secrets. Nodes that are unreachable or no longer in Spec are ignored.
+func (d *Deployment) CheckIsCurrent(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
+	defer cancel()
+	servers := d.Spec.listServers()
+	problems := d.callNodes(func(node cluster.Node) error {
+		if !slices.ContainsFunc(servers, func(listed server) bool { return listed.Name == node.Name }) {
+			return nil
+		}
+		if report, err := cluster.FetchLinkReport(ctx, d.Certificate, node); err == nil && report.Version > d.Manifest.Directory.Version {
+			return fmt.Errorf("%s has version %d, but %s has only %d: use its newest copy; if there is none, or someone else has published, "+
+				"correct %s and replace the signing key with `pathfrost delegate`", node.Name, report.Version, d.GetOperatorDirectory(), d.Manifest.Directory.Version, SpecFileName)
+		}
+		return nil
+	})
+	return cmp.Or(problems...)
+}
+
 // Publish sends the newest manifest to every node at once. It returns each node's
 // error by index in Manifest.Nodes; nil means that the node saved the manifest.
 func (d *Deployment) Publish(ctx context.Context) []error {
+	return d.callNodes(func(node cluster.Node) error { return cluster.Publish(ctx, d.Certificate, node, d.Manifest) })
+}
+
+// callNodes calls function for every node at once, and returns the errors by index.
+func (d *Deployment) callNodes(function func(cluster.Node) error) []error {
 	results := make([]error, len(d.Manifest.Nodes))
-	var publications sync.WaitGroup
+	var calls sync.WaitGroup
 	for index, node := range d.Manifest.Nodes {
-		publications.Go(func() { results[index] = cluster.Publish(ctx, d.Certificate, node, d.Manifest) })
+		calls.Go(func() { results[index] = function(node) })
 	}
-	publications.Wait()
+	calls.Wait()
 	return results
 }

@@ -95,6 +95,23 @@ func TestGenerateNeverOverwritesKeys(t *testing.T) {
 	}
 }
 
+func TestTLSSettingsKeepTheDerivedNamesUnlessFilesAreGiven(t *testing.T) {
+	spec, err := ReadSpec("../../deploy/deployment.toml")
+	requireNoError(t, err)
+	spec.Settings = map[string]Settings{"front": {"tls": map[string]any{"acme_email": "a@example.org"}}}
+	spec.Fronts[0].RelayURL = "https://relays.example.org"
+	spec.Bridges[0].Settings = Settings{"tls": Settings{"certificate_file": "a.pem", "key_file": "b.pem"}}
+	expectedByName := map[string]Settings{
+		"front-1":  {"acme_email": "a@example.org", "acme_domains": []string{"photos.example.org", "relays.example.org"}},
+		"bridge-1": {"certificate_file": "a.pem", "key_file": "b.pem"},
+	}
+	for _, server := range spec.listServers() {
+		if actual, expected := server.getSettings(spec)["tls"], expectedByName[server.Name]; expected != nil && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: tls is %v, expected %v", server.Name, actual, expected)
+		}
+	}
+}
+
 func TestValidateNamesTheField(t *testing.T) {
 	for expected, edit := range map[string]func(*Spec){
 		"bridges[1].url":          func(s *Spec) { s.Bridges[1].URL = "https://bridge.example" },
@@ -103,6 +120,8 @@ func TestValidateNamesTheField(t *testing.T) {
 		"brokers[0].name":         func(s *Spec) { s.Brokers[0].Name = "../escape" },
 		"brokers[1].name":         func(s *Spec) { s.Brokers[1].Name = "broker-1" },
 		"brokers[0].link_address": func(s *Spec) { s.Brokers[0].LinkAddress = "broker.example" },
+		"bridges[1].link_address": func(s *Spec) { s.Bridges[1].LinkAddress = s.Bridges[0].LinkAddress },
+		"probes[0].stun_listen":   func(s *Spec) { s.Probes[0].STUNListen = nil },
 		"trusted_fronts":          func(s *Spec) { s.TrustedFronts = []string{"everyone"} },
 		"settings.bridges":        func(s *Spec) { s.Settings["bridges"] = nil },
 	} {

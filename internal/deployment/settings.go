@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -47,12 +48,44 @@ func (s server) getSettings(spec Spec) Settings {
 			settings["plain_listen"] = getListenAddress(plainHost, plainPort)
 		}
 	}
-	if usesTLS && spec.PrivateCA {
-		settings["tls"] = Settings{"certificate_file": certificateFileName, "key_file": certificateKeyFileName}
-	} else if usesTLS {
-		settings["tls"] = Settings{"acme_domains": []string{host}}
+	settings = MergeSettings(settings, s.roleSettings, spec.Settings[string(s.role)], s.Settings)
+	if usesTLS {
+		settings["tls"] = s.getTLSSettings(spec)
 	}
-	return MergeSettings(settings, s.roleSettings, spec.Settings[string(s.role)], s.Settings)
+	return settings
+}
+
+// getTLSSettings returns the [tls] table. A key such as acme_email is added to the
+// derived source of certificates; only another source replaces it.
+func (s server) getTLSSettings(spec Spec) Settings {
+	table := MergeSettings(getTable(spec.Settings[string(s.role)]["tls"]), getTable(s.Settings["tls"]))
+	switch {
+	case table["certificate_file"] != nil || table["key_file"] != nil || table["acme_domains"] != nil:
+	case spec.PrivateCA:
+		table["certificate_file"], table["key_file"] = certificateFileName, certificateKeyFileName
+	default:
+		table["acme_domains"] = s.listTLSHosts()
+	}
+	return table
+}
+
+// getTable returns value if it is a table, and otherwise nil.
+func getTable(value any) Settings {
+	if table, isDecoded := value.(map[string]any); isDecoded {
+		return table
+	}
+	table, _ := value.(Settings)
+	return table
+}
+
+// listTLSHosts returns the names and addresses that the server's certificate must cover.
+func (s server) listTLSHosts() (hosts []string) {
+	for _, text := range []string{s.URL, s.BrowserURL, s.relayURL} {
+		if host, _, usesTLS := SplitURL(text); usesTLS && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // MergeSettings returns the union of layers; a later key replaces an earlier one.

@@ -3,12 +3,15 @@ package deployment
 import (
 	"cmp"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/directory"
 )
 
@@ -144,13 +147,7 @@ func (d *Deployment) writeNode(node newNode, authority *tls.Certificate, signedM
 		}
 	}
 	if authority != nil && node.role != cluster.RoleBroker {
-		urls := []string{node.URL, node.BrowserURL}
-		for _, front := range d.Spec.Fronts {
-			if front.Name == node.Name {
-				urls = append(urls, front.RelayURL)
-			}
-		}
-		if err := issueCertificate(nodeDirectory, authority, urls); err != nil {
+		if err := issueCertificate(nodeDirectory, authority, node.listTLSHosts()); err != nil {
 			return err
 		}
 	}
@@ -158,14 +155,25 @@ func (d *Deployment) writeNode(node newNode, authority *tls.Certificate, signedM
 }
 
 // writeLink writes link.txt and, for a new deployment, the user roles' configurations.
+// Later it updates only the web role's link, because that one is handed out.
 func (d *Deployment) writeLink(isNewDeployment bool) error {
-	link := d.GetLink().String()
-	if isNewDeployment {
-		for _, role := range userRoles {
-			if err := writeTOML(filepath.Join(d.Path, role), ConfigFileName, MergeSettings(Settings{"link": link}, d.Spec.Settings[role])); err != nil {
-				return err
-			}
+	link := Settings{"link": d.GetLink().String()}
+	if err := writeFile(d.Path, LinkFileName, fmt.Appendln(nil, link["link"])); err != nil {
+		return err
+	}
+	if !isNewDeployment {
+		var current Settings
+		if err := config.ReadFile(d.GetConfigPath(roleWeb), &current); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return writeTOML(filepath.Join(d.Path, roleWeb), ConfigFileName, MergeSettings(current, link))
+	}
+	for _, role := range userRoles {
+		if err := writeTOML(filepath.Join(d.Path, role), ConfigFileName, MergeSettings(link, d.Spec.Settings[role])); err != nil {
+			return err
 		}
 	}
-	return writeFile(d.Path, LinkFileName, []byte(link+"\n"))
+	return nil
 }

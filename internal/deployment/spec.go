@@ -20,8 +20,11 @@ var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,30}$`)
 // roleFront names the one kind of node that is not a cluster member.
 const roleFront cluster.Role = "front"
 
+// roleWeb serves or exports the volunteer site.
+const roleWeb = "web"
+
 // userRoles get a directory with a config.toml that holds the link.
-var userRoles = []string{"client", "relay", "web"}
+var userRoles = []string{"client", "relay", roleWeb}
 
 // Settings are keys for a generated config.toml. They override derived keys.
 type Settings map[string]any
@@ -96,6 +99,7 @@ type server struct {
 	role         cluster.Role
 	key          string // position in deployment.toml, such as "bridges[2]"
 	isExternal   bool
+	relayURL     string
 	roleSettings Settings
 }
 
@@ -117,7 +121,8 @@ func (s Spec) listServers() []server {
 		add(cluster.RoleProbe, index, probe.Node, Settings{"stun_listen": probe.STUNListen, "probe_addresses": probe.ProbeAddresses})
 	}
 	for index, front := range s.Fronts {
-		add(roleFront, index, front.Node, Settings{"broker_host": front.Host, "brokers": brokerURLs}).isExternal = front.External
+		added := add(roleFront, index, front.Node, Settings{"broker_host": front.Host, "brokers": brokerURLs})
+		added.isExternal, added.relayURL = front.External, front.RelayURL
 	}
 	return servers
 }
@@ -161,13 +166,23 @@ func (s Spec) Validate() error {
 			problems = append(problems, validateURL(fmt.Sprintf("fronts[%d].relay_url", index), front.RelayURL, "https"))
 		}
 	}
+	for index, probe := range s.Probes {
+		if len(probe.STUNListen) == 0 {
+			problems = append(problems, fmt.Errorf(`probes[%d].stun_listen: list at least one address such as "192.0.2.7:3478"`, index))
+		}
+	}
 	for role := range s.Settings {
 		if known := append([]string{"front", "broker", "bridge", "probe"}, userRoles...); !slices.Contains(known, role) {
 			problems = append(problems, fmt.Errorf("settings.%s: expected one of %v", role, known))
 		}
 	}
 	usedNames := append([]string{OperatorDirectoryName}, userRoles...)
+	keyByLinkAddress := map[string]string{}
 	for _, server := range s.listServers() {
+		if other, isUsed := keyByLinkAddress[server.LinkAddress]; isUsed && server.LinkAddress != "" {
+			problems = append(problems, fmt.Errorf("%s.link_address: %q is also that of %s", server.key, server.LinkAddress, other))
+		}
+		keyByLinkAddress[server.LinkAddress] = server.key
 		if slices.Contains(usedNames, server.Name) {
 			problems = append(problems, fmt.Errorf("%s.name: %q is reserved or already used", server.key, server.Name))
 		}

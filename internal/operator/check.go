@@ -11,8 +11,10 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -21,8 +23,6 @@ import (
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/nat/discovery"
 )
 
 const (
@@ -46,6 +46,9 @@ type checker struct {
 	deployment *deployment.Deployment
 	secrets    cluster.Secrets
 	roots      *x509.CertPool
+	transport  *http.Transport
+	// getPublicAddresses returns the addresses of this machine that STUN reports.
+	getPublicAddresses func() []netip.Addr
 }
 
 // Check tests every node, front and STUN server of d from this machine, writes one
@@ -56,9 +59,12 @@ func Check(ctx context.Context, d *deployment.Deployment, output io.Writer) erro
 	if err := errors.Join(secretsError, rootsError); err != nil {
 		return err
 	}
-	checks := (&checker{deployment: d, secrets: secrets, roots: roots}).listChecks()
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	shared := &checker{deployment: d, secrets: secrets, roots: roots, transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
+	defer shared.transport.CloseIdleConnections()
+	shared.getPublicAddresses = sync.OnceValue(func() []netip.Addr { return findPublicAddresses(ctx, d.Manifest.Directory.STUNServers) })
+	checks := shared.listChecks()
 	details, failures := runConcurrently(checks, func(c check) (string, error) { return c.run(ctx) })
 
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -145,21 +151,4 @@ func (c *checker) checkBridge(ctx context.Context, bridge directory.Endpoint) (s
 	}
 	_ = conn.Close()
 	return "accepts carriers", nil
-}
-
-func (c *checker) checkProbe(ctx context.Context, probe directory.Endpoint) (string, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, probe.URL+nat.OfferPath, nil)
-	if err != nil {
-		return "", err
-	}
-	_, _, err = c.sendRequest(request)
-	return "offers a test", err
-}
-
-func checkSTUN(ctx context.Context, server string) (string, error) {
-	_, err := discovery.New(discovery.Config{GetServers: func() []string { return []string{server} }}).Classify(ctx)
-	if errors.Is(err, discovery.ErrInconclusive) {
-		err = nil
-	}
-	return "responds", err
 }

@@ -3,18 +3,20 @@ package operator
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/frontcheck"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/netpolicy"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -23,7 +25,13 @@ const (
 	forgedAddress = "192.0.2.99"
 	// maxQuotedReplySize keeps an error page from filling the terminal.
 	maxQuotedReplySize = 120
+	// routeRequestCount misses one of three brokers in 5 of a million checks.
+	routeRequestCount = 30
+	// minFrontTimeout is below any front's timeout, so an earlier failure has another cause.
+	minFrontTimeout = time.Second
 )
+
+var errNoCORS = errors.New("the reply lacks `Access-Control-Allow-Origin: *`, so web pages cannot be relays")
 
 // route is how clients or relays reach the brokers through one front.
 type route struct{ url, host string }
@@ -42,31 +50,48 @@ func (c *checker) listFrontChecks(front directory.Front) []check {
 	)
 }
 
-// checkRoute sends one request twice, to detect a cache, and checks the addresses
-// that the broker saw.
+// checkRoute repeats one request, to detect a cache and to reach every broker
+// behind the front, and checks the addresses that each broker saw.
 func (c *checker) checkRoute(ctx context.Context, target route) (string, error) {
 	body, err := frontcheck.NewRequest(c.secrets.BrokerSecret, 0)
 	if err != nil {
 		return "", err
 	}
-	first, firstReply, err := c.observeRequest(ctx, target, body)
-	if err != nil {
-		return "", err
+	var previousReply []byte
+	brokerNames := map[string]bool{}
+	for range routeRequestCount {
+		observation, reply, err := c.observeRequest(ctx, target, body)
+		if err != nil {
+			return "", err
+		}
+		if bytes.Equal(reply, previousReply) {
+			return "", errors.New("the front caches replies: turn caching off for /v1/")
+		}
+		if err := c.checkAddresses(observation); err != nil {
+			return "", err
+		}
+		previousReply, brokerNames[observation.Node] = reply, true
 	}
-	_, secondReply, err := c.observeRequest(ctx, target, body)
+	return fmt.Sprintf("reaches %s; uncached, with the sender's address", strings.Join(slices.Sorted(maps.Keys(brokerNames)), ", ")), nil
+}
+
+func (c *checker) checkAddresses(seen frontcheck.Observation) error {
 	switch {
-	case err != nil:
-		return "", err
-	case bytes.Equal(firstReply, secondReply):
-		return "", errors.New("the front caches replies: turn caching off for /v1/")
-	case !first.IsPeerTrusted:
-		return "", fmt.Errorf("the front connects to %s from %s, which is not in trusted_fronts, so all users share one address's limits", first.Node, first.Peer)
-	case first.Client == netip.MustParseAddr(forgedAddress):
-		return "", errors.New("a forged X-Forwarded-For header was believed: the front must set or append to it, and users must not be in trusted_fronts")
-	case first.Client == first.Peer && !first.Peer.IsLoopback():
-		return "", errors.New("the broker sees the front's address in place of the user's: make the front set X-Forwarded-For (or run this check from another machine)")
+	case !seen.IsPeerTrusted:
+		return fmt.Errorf("the front connects to %s from %s, which is not in trusted_fronts, so all users share one address's limits", seen.Node, seen.Peer)
+	case seen.Client == netip.MustParseAddr(forgedAddress):
+		return errors.New("a forged X-Forwarded-For header was believed: the front must set or append to it, and users must not be in trusted_fronts")
+	case seen.Client == seen.Peer && !seen.Peer.IsLoopback():
+		return errors.New("the broker sees the front's address in place of the user's: make the front set X-Forwarded-For (or run this check from another machine)")
+	case !netpolicy.IsPublic(seen.Client):
+		return nil
 	}
-	return fmt.Sprintf("reaches %s, uncached, with the sender's address", first.Node), nil
+	// Prefixes are compared, because a large NAT may use several addresses for one host.
+	own := slices.DeleteFunc(slices.Clone(c.getPublicAddresses()), func(address netip.Addr) bool { return address.Is4() != seen.Client.Is4() })
+	if len(own) > 0 && !slices.ContainsFunc(own, netpolicy.GetPrefix(seen.Client).Contains) {
+		return fmt.Errorf("%s sees this machine as %s, but STUN reports %s: if a CDN or another proxy is before the front, make the front believe its X-Forwarded-For", seen.Node, seen.Client, own[0])
+	}
+	return nil
 }
 
 func (c *checker) checkLongPoll(ctx context.Context, target route) (string, error) {
@@ -76,7 +101,11 @@ func (c *checker) checkLongPoll(ctx context.Context, target route) (string, erro
 	}
 	startTime := time.Now()
 	if _, _, err := c.observeRequest(ctx, target, body); err != nil {
-		return "", fmt.Errorf("a request held for %s failed after %s; the front's timeout must be longer: %w", signaling.MaxPollHold, time.Since(startTime).Round(time.Second), err)
+		elapsed := time.Since(startTime)
+		if elapsed < minFrontTimeout || errors.Is(err, errNoCORS) {
+			return "", err
+		}
+		return "", fmt.Errorf("a request held for %s failed after %s; the front's timeout must be longer: %w", signaling.MaxPollHold, elapsed.Round(time.Second), err)
 	}
 	return fmt.Sprintf("holds a request for %s", signaling.MaxPollHold), nil
 }
@@ -89,22 +118,23 @@ func (c *checker) observeRequest(ctx context.Context, target route, body []byte)
 	request.Host = target.host
 	request.Header.Set(httpserver.ForwardedForHeader, forgedAddress)
 	header, reply, err := c.sendRequest(request)
-	if err != nil {
+	if bytes.HasPrefix(reply, []byte(signaling.ErrAuthentication.Error())) {
+		return observation, nil, errors.New("a broker behind the front has another key: remove a revoked broker from the front, or run `pathfrost publish`")
+	} else if err != nil {
 		return observation, nil, err
 	}
 	if observation, err = frontcheck.OpenReply(c.secrets.BrokerSecret, body, reply); err != nil {
 		return observation, nil, fmt.Errorf("the reply is cached or is not from a broker: %q", reply[:min(len(reply), maxQuotedReplySize)])
 	}
 	if target.host == "" && header.Get("Access-Control-Allow-Origin") != "*" {
-		return observation, nil, errors.New("the reply lacks `Access-Control-Allow-Origin: *`, so web pages cannot be relays")
+		return observation, nil, errNoCORS
 	}
 	return observation, reply, nil
 }
 
-// sendRequest uses a new connection, follows no redirect, and requires status 200.
+// sendRequest follows no redirect, and requires status 200.
 func (c *checker) sendRequest(request *http.Request) (http.Header, []byte, error) {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.roots}, ForceAttemptHTTP2: true, DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
+	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, nil, err
 	}
