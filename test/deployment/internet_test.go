@@ -1,0 +1,213 @@
+//go:build lab
+
+package deployment_test
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/process"
+)
+
+const (
+	// serviceDomain holds every lab host's name, and destinationDomain the names that users visit.
+	serviceDomain     = ".service.test"
+	destinationDomain = ".destination.test"
+)
+
+// internet is a closed network with a name server and a certificate authority
+// that all its hosts use.
+type internet struct {
+	network *network.Network
+	// directory holds one subdirectory for each host, and the shared files.
+	directory  string
+	nameServer *host
+	// addressByName maps a fully qualified name to a netip.Addr.
+	addressByName sync.Map
+	authority     *x509.Certificate
+	authorityKey  *ecdsa.PrivateKey
+}
+
+// host is a lab host with a home directory, which holds its logs and state.
+type host struct {
+	*network.Host
+	internet        *internet
+	name, directory string
+}
+
+func newInternet(t *testing.T) *internet {
+	i := &internet{network: network.New(1), directory: t.TempDir()}
+	t.Cleanup(i.network.Close)
+	i.nameServer = i.addHost(t, network.HostConfig{Name: "dns"})
+	socket, err := i.nameServer.ListenPacket("udp", ":53")
+	requireNoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	go i.serveNames(socket)
+	writeFile(t, i.getPath("resolv.conf"), fmt.Sprintln("nameserver", i.nameServer.GetAddress()))
+
+	i.authorityKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	i.authority = &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Lab CA"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		NotBefore: time.Now().AddDate(-20, 0, 0), NotAfter: time.Now().AddDate(20, 0, 0),
+	}
+	i.writeCertificate(t, i.getPath("roots"), i.authority, i.authorityKey)
+	i.issueCertificate(t, i.getPath("server"), time.Now().Add(-time.Hour))
+	return i
+}
+
+func (i *internet) getPath(name string) string { return filepath.Join(i.directory, name) }
+
+// issueCertificate writes pathPrefix.crt and pathPrefix.key, valid for all lab names for 90 days.
+func (i *internet) issueCertificate(t testing.TB, pathPrefix string, notBefore time.Time) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	i.writeCertificate(t, pathPrefix, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Lab server"}, DNSNames: []string{"*" + serviceDomain, "*" + destinationDomain},
+		NotBefore: notBefore, NotAfter: notBefore.AddDate(0, 0, 90), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}, key)
+}
+
+func (i *internet) writeCertificate(t testing.TB, pathPrefix string, template *x509.Certificate, key *ecdsa.PrivateKey) {
+	certificate, err := x509.CreateCertificate(rand.Reader, template, i.authority, key.Public(), i.authorityKey)
+	requireNoError(t, err)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	requireNoError(t, err)
+	writeFile(t, pathPrefix+".crt", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})))
+	writeFile(t, pathPrefix+".key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})))
+}
+
+func (i *internet) addName(name string, address netip.Addr) { i.addressByName.Store(name+".", address) }
+
+func (i *internet) serveNames(socket net.PacketConn) {
+	buffer := make([]byte, 1500)
+	for {
+		size, peer, err := socket.ReadFrom(buffer)
+		if err != nil {
+			return
+		}
+		var query dnsmessage.Message
+		if query.Unpack(buffer[:size]) != nil || len(query.Questions) != 1 {
+			continue
+		}
+		question := query.Questions[0]
+		reply := dnsmessage.Message{Header: dnsmessage.Header{ID: query.ID, Response: true, RecursionAvailable: true}, Questions: query.Questions}
+		header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+		value, isKnown := i.addressByName.Load(strings.ToLower(question.Name.String()))
+		switch address, _ := value.(netip.Addr); {
+		case !isKnown:
+			reply.RCode = dnsmessage.RCodeNameError
+		case question.Type == dnsmessage.TypeA && address.Is4():
+			reply.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: address.As4()}}}
+		case question.Type == dnsmessage.TypeAAAA && address.Is6():
+			reply.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AAAAResource{AAAA: address.As16()}}}
+		}
+		if packed, err := reply.Pack(); err == nil {
+			_, _ = socket.WriteTo(packed, peer)
+		}
+	}
+}
+
+func (i *internet) addHost(t testing.TB, config network.HostConfig) *host {
+	added, err := i.network.AddHost(config)
+	requireNoError(t, err)
+	h := &host{Host: added, internet: i, name: config.Name, directory: filepath.Join(i.directory, "hosts", config.Name)}
+	requireNoError(t, os.MkdirAll(h.directory, 0o755))
+	i.addName(h.getDNSName(), h.GetAddress())
+	return h
+}
+
+// addHomeHost adds a host behind a home router.
+func (i *internet) addHomeHost(t testing.TB, name string) *host {
+	return i.addHost(t, network.HostConfig{Name: name, Routers: []network.RouterType{network.PortRestricted}, Link: network.Link{Delay: 2 * time.Millisecond}})
+}
+
+func (h *host) getDNSName() string { return h.name + serviceDomain }
+
+func (h *host) getPath(name string) string { return filepath.Join(h.directory, name) }
+
+// newCommand returns a shell script that runs in the host's home directory, in a
+// mount namespace of its own, with the installed package first on PATH.
+func (h *host) newCommand(ctx context.Context, script string) *exec.Cmd {
+	command := h.Command(ctx, "unshare", "--mount", "sh", "-ec", `mount --bind "$SHARED/resolv.conf" /etc/resolv.conf; `+script)
+	roots := h.internet.getPath("roots.crt")
+	command.Dir, command.WaitDelay = h.directory, waitTimeout
+	command.Env = []string{
+		"PATH=" + filepath.Join(packageRoot, "usr/bin") + ":" + os.Getenv("PATH") + ":/usr/sbin", "HOME=" + h.directory, "SHARED=" + h.internet.directory,
+		"SSL_CERT_FILE=" + roots, "CURL_CA_BUNDLE=" + roots, "GIT_SSL_CAINFO=" + roots, "PATHFROST_LOG_LEVEL=debug",
+	}
+	return command
+}
+
+// tryScript returns the script's standard output and error.
+func (h *host) tryScript(t testing.TB, script string) (string, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	output, err := h.newCommand(ctx, script).CombinedOutput()
+	return string(output), err
+}
+
+func (h *host) runScript(t testing.TB, script string) string {
+	t.Helper()
+	output, err := h.tryScript(t, script)
+	if err != nil {
+		t.Fatalf("%s: %s: %v\n%s", h.name, script, err, output)
+	}
+	return output
+}
+
+// startScript runs a script that ends in exec until the test ends, with its output in the host's log.
+func (h *host) startScript(t testing.TB, script string) *process.Process {
+	log, err := os.OpenFile(h.getPath("output.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireNoError(t, err)
+	defer log.Close()
+	command := h.newCommand(context.Background(), script)
+	command.Stdout, command.Stderr = log, log
+	started, err := new(process.Group).Start(process.Entry{Name: h.name}, command, nil)
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		// Only nginx needs time to stop: a killed master would leave its workers.
+		gracePeriod := time.Duration(0)
+		if strings.Contains(script, "exec nginx") {
+			gracePeriod = waitTimeout
+		}
+		if started.Stop(gracePeriod); t.Failed() {
+			text := h.readLog(t)
+			t.Logf("end of %s's log:\n%s", h.name, text[max(0, len(text)-1000):])
+		}
+	})
+	return started
+}
+
+func (h *host) readLog(t testing.TB) string { return readFile(t, h.getPath("output.log")) }
+
+func (h *host) waitForLog(t testing.TB, expected string) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("%s logs %q", h.name, expected), func() bool { return strings.Contains(h.readLog(t), expected) })
+}
+
+func (h *host) waitForListener(t testing.TB, port int) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("%s listens on port %d", h.name, port), func() bool {
+		conn, err := h.DialContext(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port))
+		return err == nil && conn.Close() == nil
+	})
+}

@@ -1,0 +1,99 @@
+//go:build lab
+
+package deployment_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+)
+
+func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 3, 1)
+	s.startServers(t)
+	oldLink, seized := s.readLink(t), s.brokers[2]
+	firstRelay := s.startRelay(t, s.addHomeHost(t, "relay-1"), "")
+	user := s.addHomeHost(t, "user")
+	user.startClient(t, oldLink)
+	user.waitForOrigin(t)
+
+	delete(s.entries, seized.name)
+	expectText(t, s.publish(t), "revoked broker-3", "saved on 4 of 4 nodes")
+	runSubtests(t, map[string]func(*testing.T){
+		"check finds the front's stale entry": func(t *testing.T) {
+			expectText(t, s.operator.runScript(t, "! pathfrost check pamir"), "FAIL front-1.service.test client route", "revoked broker")
+		},
+		"service continues": func(t *testing.T) {
+			lateUser := s.addHomeHost(t, "late-user")
+			lateUser.startClient(t, oldLink)
+			lateUser.waitForOrigin(t)
+			// From here on every party has the new key, so the seized node can open no offer.
+			handOutCount := strings.Count(seized.readLog(t), "poll_handed_out")
+			s.startRelay(t, s.addHomeHost(t, "relay-2"), "")
+			firstRelay.Stop(0)
+			for index := range 2 {
+				newUser := s.addHomeHost(t, fmt.Sprint("new-user-", index))
+				newUser.startClient(t, s.readLink(t)+" --max-matches 1")
+				newUser.waitForOrigin(t)
+			}
+			user.waitForOrigin(t)
+			if count := strings.Count(seized.readLog(t), "poll_handed_out") - handOutCount; count > 0 {
+				t.Errorf("the revoked broker matched %d offers", count)
+			}
+			expectText(t, s.operator.runScript(t, "pathfrost status pamir"), "1 of 1 peers")
+		},
+	})
+}
+
+func TestReplacedSigningKeyLocksOutTheOldOne(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 2, 1)
+	s.startServers(t)
+	oldLink := s.readLink(t)
+	s.startRelay(t, s.addHomeHost(t, "relay"), "")
+	user := s.addHomeHost(t, "user")
+	user.startClient(t, oldLink)
+	user.waitForOrigin(t)
+	// Whoever copied operator/ has published with it.
+	s.operator.runScript(t, "mkdir copy; cp -r pamir/operator copy; pathfrost publish copy; pathfrost publish copy")
+
+	expectText(t, s.operator.runScript(t, "pathfrost delegate --serial 2 $SHARED/root.key signing.key; mv signing.key pamir/operator; pathfrost publish pamir"), "saved on 4 of 4 nodes")
+	s.operator.runScript(t, "pathfrost status pamir")
+	expectText(t, s.operator.runScript(t, "! pathfrost status copy"), "4 of 4 nodes are unreachable")
+	s.operator.runScript(t, "! pathfrost publish copy")
+	user.waitForOrigin(t)
+	lateUser := s.addHomeHost(t, "late-user")
+	lateUser.startClient(t, oldLink)
+	lateUser.waitForOrigin(t)
+}
+
+// Pebble is Let's Encrypt's test authority. It validates each name over the lab's network.
+func TestNodesGetCertificatesByACME(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	authority := s.addHost(t, network.HostConfig{Name: "pebble"})
+	writeFile(t, authority.getPath("pebble.json"), fmt.Sprintf(
+		`{"pebble": {"listenAddress": ":443", "managementListenAddress": ":15000", "certificate": "%[1]s.crt", "privateKey": "%[1]s.key", "httpPort": 80, "tlsPort": 443}}`, s.getPath("server")))
+	authority.startScript(t, fmt.Sprintf("PEBBLE_VA_NOSLEEP=1 PEBBLE_WFE_NONCEREJECT=0 exec pebble -config pebble.json -dnsserver %s:53", s.nameServer.GetAddress()))
+	authority.waitForListener(t, 15000)
+	authority.waitForListener(t, 443)
+	s.operator.runScript(t, fmt.Sprintf("root=$(curl -sSf https://%s:15000/roots/0); echo \"$root\" >> $SHARED/roots.crt", authority.getDNSName()))
+
+	front := s.addFront(t, "front-2", certificateSetting+"relay_url = 'https://relays"+serviceDomain+"'\n")
+	s.addName("relays"+serviceDomain, front.GetAddress())
+	delete(s.entries, s.front.name)
+	for name, entry := range s.entries {
+		s.entries[name] = strings.Replace(entry, certificateSetting, fmt.Sprintf("settings.tls.acme_directory_url = 'https://%s/dir'\n", authority.getDNSName()), 1)
+	}
+	s.startServers(t)
+	s.startNode(t, front)
+	front.waitForListener(t, 443)
+	t.Log(s.operator.runScript(t, "pathfrost check pamir"))
+	s.startRelay(t, s.addHomeHost(t, "relay"), "")
+	user := s.addHomeHost(t, "user")
+	user.startClient(t, s.readLink(t))
+	user.waitForOrigin(t)
+}

@@ -1,0 +1,115 @@
+//go:build lab
+
+// Package deployment_test follows the operator's and the user's guides: it installs
+// the Debian package, and runs its commands on separate lab hosts behind nginx.
+// It needs root, because nginx and sshd change their user.
+package deployment_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// waitTimeout bounds each wait and command. It allows for a loaded two-core host.
+const waitTimeout = 90 * time.Second
+
+// packageRoot is the directory into which TestMain extracts the package.
+var packageRoot string
+
+func TestMain(m *testing.M) {
+	var err error
+	if packageRoot, err = os.MkdirTemp("", "pathfrost-package"); err == nil {
+		err = installPackage()
+	}
+	exitCode := 1
+	if err == nil {
+		exitCode = m.Run()
+	} else {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	_ = os.RemoveAll(packageRoot)
+	os.Exit(exitCode)
+}
+
+func installPackage() error {
+	command := exec.Command("sh", "-c", `deploy/release.sh 0.0.0 "$0/dist" && dpkg -x "$0"/dist/*.deb "$0"`, packageRoot)
+	command.Dir, command.Env = "../..", append(os.Environ(), "PLATFORMS=linux/"+runtime.GOARCH)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("build and extract the package (run `make build` first): %w\n%s", err, output)
+	}
+	return nil
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readFile(t testing.TB, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return string(content)
+}
+
+// writeFile replaces the file atomically, creates its directory, and returns path.
+func writeFile(t testing.TB, path, content string) string {
+	t.Helper()
+	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	requireNoError(t, os.WriteFile(path+".new", []byte(content), 0o600))
+	requireNoError(t, os.Rename(path+".new", path))
+	return path
+}
+
+// replaceAll applies pairs of old and new text, and fails if an old text is absent.
+func replaceAll(t testing.TB, text string, pairs ...string) string {
+	t.Helper()
+	for index := 0; index < len(pairs); index += 2 {
+		if !strings.Contains(text, pairs[index]) {
+			t.Fatalf("%q is not in:\n%s", pairs[index], text)
+		}
+		text = strings.ReplaceAll(text, pairs[index], pairs[index+1])
+	}
+	return text
+}
+
+// containsText is strings.Contains, with each run of white space in text as one space.
+func containsText(text, expected string) bool {
+	return strings.Contains(strings.Join(strings.Fields(text), " "), expected)
+}
+
+func expectText(t testing.TB, text string, expectedTexts ...string) {
+	t.Helper()
+	for _, expected := range expectedTexts {
+		if !containsText(text, expected) {
+			t.Errorf("expected %q in:\n%s", expected, text)
+		}
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// runSubtests runs all subtests at once, whatever -parallel is: they mostly wait.
+func runSubtests(t *testing.T, subtests map[string]func(*testing.T)) {
+	var running sync.WaitGroup
+	for name, subtest := range subtests {
+		running.Go(func() { t.Run(name, subtest) })
+	}
+	running.Wait()
+}

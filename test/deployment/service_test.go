@@ -1,0 +1,207 @@
+//go:build lab
+
+package deployment_test
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/process"
+)
+
+const (
+	brokerHostHeader = "hidden" + serviceDomain
+	originName       = "www" + destinationDomain
+	originText       = "text from the origin"
+	curlCommand      = "curl -sS --socks5-hostname 127.0.0.1:1080 "
+	// certificateSetting is the line of a node's entry that selects the certificate files.
+	certificateSetting = `settings.tls = { certificate_file = "../../../server.crt", key_file = "../../../server.key" }` + "\n"
+)
+
+// service is a deployment with each node on a host of its own. Its methods are
+// the steps of docs/operators.md, run with the installed package.
+type service struct {
+	*internet
+	operator, origin, probe *host
+	brokers, bridges        []*host
+	// front is the first front, which is nginx.
+	front *host
+	// entries holds the text of deployment.toml for each node name.
+	entries map[string]string
+	// originRoutes is served on ports 80 and 443 of the origin.
+	originRoutes *http.ServeMux
+}
+
+// newService creates the hosts and their entries, and starts only the origin.
+func newService(t *testing.T, brokerCount, bridgeCount int) *service {
+	s := &service{internet: newInternet(t), entries: map[string]string{}, originRoutes: http.NewServeMux()}
+	s.operator = s.addHomeHost(t, "operator")
+	for index := range brokerCount {
+		broker := s.addNode(t, "broker", index+1)
+		s.entries[broker.name] += fmt.Sprintf("url = 'http://%s:8080'\n", broker.GetAddress())
+		s.brokers = append(s.brokers, broker)
+	}
+	for index := range bridgeCount {
+		bridge := s.addNode(t, "bridge", index+1)
+		s.entries[bridge.name] += fmt.Sprintf("url = 'wss://%s'\n", bridge.getDNSName()) + certificateSetting
+		s.bridges = append(s.bridges, bridge)
+	}
+	s.probe = s.addNode(t, "probe", 1)
+	s.entries[s.probe.name] += fmt.Sprintf("url = 'https://%s'\nstun_listen = ['%[2]s:3478']\nprobe_addresses = ['%[2]s', '%[3]s']\n",
+		s.probe.getDNSName(), s.probe.GetAddress(), s.probe.ListAddresses()[1]) + certificateSetting
+	s.front = s.addFront(t, "front-1", "external = true\n")
+
+	s.origin = s.addHost(t, network.HostConfig{Name: "origin"})
+	s.addName(originName, s.origin.GetAddress())
+	s.originRoutes.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, originText) })
+	s.origin.serveHTTP(t, ":80", s.originRoutes)
+	s.origin.serveHTTP(t, ":443", s.originRoutes)
+	return s
+}
+
+// serveHTTP serves handler until the test ends, with TLS if the port is 443.
+func (h *host) serveHTTP(t testing.TB, address string, handler http.Handler) {
+	listener, err := h.Listen("tcp", address)
+	requireNoError(t, err)
+	server := &http.Server{Handler: handler}
+	t.Cleanup(func() { server.Close() })
+	go func() {
+		if listener.Addr().(*net.TCPAddr).Port == 443 {
+			_ = server.ServeTLS(listener, h.internet.getPath("server.crt"), h.internet.getPath("server.key"))
+		} else {
+			_ = server.Serve(listener)
+		}
+	}()
+}
+
+func (s *service) addNode(t testing.TB, role string, number int) *host {
+	config := network.HostConfig{Name: fmt.Sprint(role, "-", number)}
+	if role == "probe" {
+		config.ExtraAddressCount = 1
+	}
+	node := s.addHost(t, config)
+	s.entries[node.name] = fmt.Sprintf("[[%ss]]\nname = '%s'\nlink_address = '%s:7000'\n", role, node.name, node.GetAddress())
+	return node
+}
+
+// addFront adds a host and an entry that ends in extraKeys.
+func (s *service) addFront(t testing.TB, name, extraKeys string) *host {
+	front := s.addHost(t, network.HostConfig{Name: name})
+	s.entries[name] = fmt.Sprintf("[[fronts]]\nname = '%s'\nurl = 'https://%s'\nhost = '%s'\n%s", name, front.getDNSName(), brokerHostHeader, extraKeys)
+	return front
+}
+
+// formatSpec trusts the fronts whose names start with "front-", listed or not.
+func (s *service) formatSpec() string {
+	var trustedFronts, entries []string
+	for name, address := range s.addressByName.Range {
+		if strings.HasPrefix(name.(string), "front-") {
+			trustedFronts = append(trustedFronts, fmt.Sprintf("'%s/32'", address))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.entries)) {
+		entries = append(entries, s.entries[name])
+	}
+	return fmt.Sprintf("trusted_fronts = [%s]\n%s", strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
+}
+
+// startServers runs `init`, and starts the brokers, the bridges, the probe and the first front.
+func (s *service) startServers(t *testing.T) {
+	writeFile(t, s.operator.getPath("deployment.toml"), s.formatSpec())
+	s.operator.runScript(t, "pathfrost init --spec deployment.toml pamir; mv pamir/root.key $SHARED")
+	nodes := slices.Concat(s.brokers, s.bridges, []*host{s.probe})
+	for _, node := range nodes {
+		s.startNode(t, node)
+	}
+	s.startNginx(t, s.front)
+	for _, node := range nodes {
+		node.waitForListener(t, 7000)
+	}
+}
+
+// startNode moves a node's directory to its host and starts it.
+func (s *service) startNode(t testing.TB, node *host) *process.Process {
+	requireNoError(t, os.Rename(s.operator.getPath("pamir/"+node.name), node.getPath("node")))
+	role, _, _ := strings.Cut(node.name, "-")
+	return node.startScript(t, "exec pathfrost "+role+" --config node/config.toml")
+}
+
+// startNginx installs the packaged files with the replacements that front.conf
+// lists, and then edits, which are pairs of old and new text.
+func (s *service) startNginx(t testing.TB, front *host, edits ...string) *process.Process {
+	examples := filepath.Join(packageRoot, "usr/share/pathfrost/nginx")
+	// One small worker, in place of one for each core with 60 MB each.
+	writeFile(t, front.getPath("nginx.conf"), replaceAll(t, readFile(t, examples+"/nginx.conf"),
+		"worker_processes auto", "worker_processes 1", "worker_connections 131072", "worker_connections 512", "worker_rlimit_nofile 262144", "worker_rlimit_nofile 1024"))
+	replacements := []string{"broker.example.net", brokerHostHeader, "/etc/ssl/front.", s.getPath("server.")}
+	for index := range 3 {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:", index+1), s.brokers[index%len(s.brokers)].GetAddress().String()+":")
+	}
+	writeFile(t, front.getPath("conf.d/front.conf"), replaceAll(t, readFile(t, examples+"/front.conf"), append(replacements, edits...)...))
+	started := front.startScript(t, `mkdir -p log lib; chmod 755 lib; mount --bind log /var/log/nginx; mount --bind lib /var/lib/nginx; mount -t tmpfs none /run
+		mount --bind nginx.conf /etc/nginx/nginx.conf; mount --bind conf.d /etc/nginx/conf.d; exec nginx -g 'daemon off;'`)
+	front.waitForListener(t, 443)
+	return started
+}
+
+func (s *service) publish(t testing.TB) string {
+	t.Helper()
+	writeFile(t, s.operator.getPath("pamir/operator/deployment.toml"), s.formatSpec())
+	return s.operator.runScript(t, "pathfrost publish pamir")
+}
+
+func (s *service) readLink(t testing.TB) string {
+	return strings.TrimSpace(readFile(t, s.operator.getPath("pamir/link.txt")))
+}
+
+// startRelay starts a relay with the current link, and waits until it polls.
+func (s *service) startRelay(t testing.TB, relay *host, flags string) *process.Process {
+	started := relay.startScript(t, fmt.Sprintf("exec pathfrost relay '%s' --state-directory state %s", s.readLink(t), flags))
+	relay.waitForLog(t, "poll_sent")
+	return started
+}
+
+// startClient starts a client, whose arguments may be just a link.
+func (h *host) startClient(t testing.TB, arguments string) *process.Process {
+	started := h.startScript(t, "exec pathfrost client "+arguments)
+	h.waitForListener(t, 1080)
+	return started
+}
+
+// waitForOrigin retries until the origin's page arrives through the host's client.
+func (h *host) waitForOrigin(t testing.TB) {
+	t.Helper()
+	waitUntil(t, h.name+" gets the origin's page", func() bool {
+		output, _ := h.tryScript(t, curlCommand+"--max-time 10 https://"+originName)
+		return output == originText
+	})
+}
+
+// countPackets counts the packets on the host's link, from now on, that isMatch selects.
+func (h *host) countPackets(isMatch func(*network.Packet) bool) *atomic.Int64 {
+	var packetCount atomic.Int64
+	h.AddFilter(func(packet *network.Packet) bool {
+		if isMatch(packet) {
+			packetCount.Add(1)
+		}
+		return true
+	})
+	return &packetCount
+}
+
+// addCensorRule puts the host behind a censor with one rule.
+func (h *host) addCensorRule(rule censor.Rule) {
+	var firewall censor.Censor
+	firewall.AddRule(rule)
+	h.AddFilter(firewall.NewFilter())
+}
