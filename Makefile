@@ -29,6 +29,7 @@ test-lab: build
 # ARGS go to `pathfrost-lab bench`, for example --snowflake DIRECTORY or --baseline BINARY.
 bench: build
 	bin/pathfrost-lab bench $(ARGS) $(addprefix lab/scenarios/,good.yaml lossy.yaml slow.yaml) lab/scenarios/bench/*.yaml
+	bin/pathfrost-lab bridge-load --duration 5s
 
 lint:
 	$(GO) vet -tags lab ./...
