@@ -249,10 +249,6 @@ func (m *Match) ReportCut() {
 
 // ReportFailure tells the brokers, with the next offer, that the match never carried data.
 func (m *Match) ReportFailure(failure *Failure) {
-	m.dialer.config.Logger.Debug("match_failed", "match", m.ID.String(), "stage", failure.Stage)
-	if failure.IsBridgeRefusal() {
-		return // A bridge crash must not demote every relay that its clients try.
-	}
 	// A failed handshake follows successful hole punching, so it must not count
 	// against the pair of NAT classes.
 	result := signaling.ResultNoData

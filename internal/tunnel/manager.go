@@ -28,7 +28,7 @@ const (
 	// maxTunnels bounds the sessions that forged refusals can make a client hold.
 	maxTunnels = 4
 	// maxOpenAttempts bounds the sessions on which one stream is tried.
-	maxOpenAttempts = 4
+	maxOpenAttempts = 8
 )
 
 // Config configures a Manager. Every field is required.
@@ -106,47 +106,48 @@ func (m *Manager) RetryNow() {
 // its own breaks, drains or becomes unreachable.
 func (m *Manager) OpenStream(ctx context.Context, destination string) (*session.Stream, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		t, stream, err := m.startStream(destination)
-		if t == nil {
-			return nil, err
-		}
-		if err == nil {
-			if err = waitAccepted(ctx, t, stream); err == nil {
-				return stream, nil
-			}
-			stream.Reset(session.CodeAborted)
-		}
-		openErr, isRejected := errors.AsType[*session.OpenError](err)
-		isDraining := isRejected && openErr.Code == session.CodeDraining
-		if isDraining {
-			m.update(func() { t.isDraining = true })
-		}
-		canMove := isDraining || errors.Is(err, session.ErrBroken) || (!isRejected && t.unreachable.Err() != nil)
+		stream, canMove, err := m.openOnce(ctx, destination)
 		if !canMove || ctx.Err() != nil || attemptCount == maxOpenAttempts {
-			return nil, err
+			return stream, err
 		}
 	}
 }
 
-func (m *Manager) startStream(destination string) (*tunnel, *session.Stream, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.isClosed {
-		return nil, nil, net.ErrClosed
+// openOnce opens a stream on the current session. canMove reports a failure that
+// another session may not have.
+func (m *Manager) openOnce(ctx context.Context, destination string) (stream *session.Stream, canMove bool, err error) {
+	var t *tunnel
+	var replaced context.Context
+	m.update(func() {
+		if m.isClosed {
+			err = net.ErrClosed
+			return
+		}
+		m.replaceCurrent()
+		t, replaced = m.current, m.current.replaced
+		m.lastUseTime, t.lastStreamTime = time.Now(), time.Now()
+		if stream, err = t.session.StartStream(destination); err == nil {
+			t.pendingOpenCount++
+		}
+	})
+	if err != nil {
+		return nil, errors.Is(err, session.ErrBroken), err
 	}
-	now := time.Now()
-	m.lastUseTime = now
-	m.replaceCurrent()
-	m.current.lastStreamTime = now
-	stream, err := m.current.session.StartStream(destination)
-	return m.current, stream, err
-}
-
-func waitAccepted(ctx context.Context, t *tunnel, stream *session.Stream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(t.unreachable, cancel)()
-	return stream.WaitAccepted(ctx)
+	defer context.AfterFunc(replaced, cancel)()
+	err = stream.WaitAccepted(ctx)
+	openErr, isRejected := errors.AsType[*session.OpenError](err)
+	isDraining := isRejected && openErr.Code == session.CodeDraining
+	m.update(func() {
+		t.pendingOpenCount--
+		t.isDraining = t.isDraining || isDraining
+	})
+	if err == nil {
+		return stream, false, nil
+	}
+	stream.Reset(session.CodeAborted)
+	return nil, isDraining || errors.Is(err, session.ErrBroken) || (!isRejected && replaced.Err() != nil), err
 }
 
 // update runs change under the mutex and schedules a reconciliation.
@@ -193,6 +194,7 @@ func (m *Manager) reconcile() (interval time.Duration, isClosed bool) {
 	for _, t := range m.tunnels {
 		t.syncWithDirectory()
 		t.refreshStats(now)
+		t.checkOwner(now)
 		if t.stats.StreamCount > 0 || (t.hasConnected && m.lastUseTime.IsZero()) {
 			m.lastUseTime = now
 		}
@@ -234,35 +236,50 @@ func (m *Manager) countStreams() (count int) {
 	return count
 }
 
-// replaceCurrent starts a new session if the current one can take no new streams.
+// replaceCurrent selects the session for new streams: the oldest that works, so that
+// a needless second one ends, or a new one if the current one can take none.
 func (m *Manager) replaceCurrent() {
 	previous := m.current
 	if previous == nil {
 		m.startTunnel(nil)
 		return
 	}
-	isUnreachable := previous.ownerRefusalCount > 0
-	hasLostOwner := previous.isDraining || isUnreachable
-	if previous.session.Err() == nil && (!hasLostOwner || len(m.tunnels) >= maxTunnels) {
+	index := slices.IndexFunc(m.tunnels, func(t *tunnel) bool { return t.hasHealthyPath && !t.isDraining && t.session.Err() == nil })
+	isBroken, hasLostOwner := previous.session.Err() != nil, previous.isDraining || previous.isOwnerSuspect
+	switch {
+	case index >= 0 && m.tunnels[index] == previous:
+		return
+	case index >= 0:
+		m.setCurrent(m.tunnels[index])
+	case isBroken || (hasLostOwner && len(m.tunnels) < maxTunnels):
+		var avoidedOwners []string
+		if !previous.hasConnected {
+			avoidedOwners = slices.Clone(previous.avoidedOwners[max(len(previous.avoidedOwners)-maxTunnels, 0):])
+		}
+		if hasLostOwner && previous.identity != nil {
+			avoidedOwners = append(avoidedOwners, previous.identity.Owner)
+		}
+		m.startTunnel(avoidedOwners)
+		m.current.isSuccessor = hasLostOwner
+	default:
 		return
 	}
-	var avoidedOwners []string
-	if !previous.hasConnected {
-		avoidedOwners = previous.avoidedOwners
-	}
-	if previous.identity != nil && hasLostOwner {
-		avoidedOwners = append(slices.Clip(avoidedOwners[max(len(avoidedOwners)-maxTunnels, 0):]), previous.identity.Owner)
-	}
-	m.startTunnel(avoidedOwners)
-	m.current.isSuccessor = hasLostOwner
-	if isUnreachable {
-		previous.markUnreachable()
+	if !previous.hasHealthyPath {
+		previous.markReplaced()
 	}
 }
 
 func (m *Manager) startTunnel(avoidedOwners []string) {
-	m.current = newTunnel(m, avoidedOwners)
-	m.tunnels = append(m.tunnels, m.current)
+	t := newTunnel(m, avoidedOwners)
+	m.tunnels = append(m.tunnels, t)
+	m.setCurrent(t)
+}
+
+func (m *Manager) setCurrent(t *tunnel) {
+	m.current = t
+	if t.replaced == nil || t.replaced.Err() != nil {
+		t.replaced, t.markReplaced = context.WithCancel(context.Background())
+	}
 	m.wake()
 }
 

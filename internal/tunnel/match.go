@@ -37,6 +37,10 @@ type match struct {
 	// grant and answerTime are set when the broker has answered.
 	grant      *rendezvous.Match
 	answerTime time.Time
+	// handshakeTime is when the latest data channel opened.
+	handshakeTime time.Time
+	// isBorrowed is set if the slot is that of another session, which reports on it.
+	isBorrowed bool
 	// isConnected is set once a path has been verified.
 	isConnected bool
 	// isReleased is set once the match is given up; its paths are retiring.
@@ -85,7 +89,7 @@ func (m *match) isUsable() bool {
 // reportIfCut withdraws the success of a match whose paths all went silent early.
 // The brokers would otherwise prefer its relay, which a bridge has seen working.
 func (m *match) reportIfCut() {
-	if !m.isConnected || m.isReleased || m.isCut || len(m.links) == 0 {
+	if !m.isConnected || m.isReleased || m.isCut || m.isBorrowed || len(m.links) == 0 {
 		return
 	}
 	for _, link := range m.links {
@@ -108,12 +112,18 @@ func (m *match) findHealthyLink() *link {
 	return nil
 }
 
-// startMatch requests a relay. The caller holds the Manager's mutex.
-func (t *tunnel) startMatch(request rendezvous.Request) {
+func (t *tunnel) addMatch(kind signaling.Kind) *match {
 	t.lastGroup++
-	m := &match{group: t.lastGroup, kind: request.Kind, pendingCarrierCount: 1}
+	m := &match{group: t.lastGroup, kind: kind, pendingCarrierCount: 1}
 	m.ctx, m.cancel = context.WithCancel(t.ctx)
 	t.matches = append(t.matches, m)
+	return m
+}
+
+// startMatch requests a relay. The caller holds the Manager's mutex.
+func (t *tunnel) startMatch(request rendezvous.Request) {
+	m := t.addMatch(request.Kind)
+	t.lastRequestTime = time.Now()
 	t.manager.workers.Go(func() {
 		grant, err := t.manager.dialer.RequestMatch(m.ctx, request)
 		if err == nil {
@@ -151,6 +161,7 @@ func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*carrier.Co
 	}
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
+	t.manager.update(func() { m.handshakeTime = time.Now() })
 	pathConn, err := t.openPath(m.ctx, conn)
 	if err != nil {
 		return t.handlePathError(err)
@@ -273,7 +284,7 @@ func (t *tunnel) endCarrier(m *match, setupErr error) {
 		return
 	}
 	t.matches = slices.DeleteFunc(t.matches, func(other *match) bool { return other == m })
-	if m.grant != nil {
+	if m.grant != nil && !m.isBorrowed {
 		t.releasedDomain, t.releasedTime = m.grant.Domain, time.Now()
 		t.manager.logger.Debug("match_ended", "match", m.grant.ID.String())
 	}

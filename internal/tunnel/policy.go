@@ -23,11 +23,9 @@ const (
 	// earlyHedgeFactor scales that delay once a relay has stalled, when a censor is
 	// more likely than a slow link.
 	earlyHedgeFactor = 0.75
-	// spareHedgeFactor scales it for a spare, which no traffic waits for.
-	spareHedgeFactor = 2
-	// deadOwnerHedgeFactor scales it when several relays have said that the owner is
-	// gone, so that more would only wait too.
-	deadOwnerHedgeFactor = 3
+	// lateHedgeFactor scales it for a spare, which no traffic waits for, and when
+	// several relays get no reply from the owner, so that more would only wait too.
+	lateHedgeFactor = 2
 	// initialSetupDuration stands in for the last setup: seven round trips of 200 ms.
 	initialSetupDuration = 1400 * time.Millisecond
 	// maxPendingMatches bounds the slots that a session holds without using them.
@@ -67,6 +65,10 @@ func (t *tunnel) takeCensus() (c census) {
 // it waits for time to pass, rather than only for an event.
 func (t *tunnel) reconcileMatches(now time.Time) (isBusy bool) {
 	c := t.takeCensus()
+	if t.isOwnerSuspect && t != t.manager.current {
+		t.retrySuspectOwner(now, c)
+		return true
+	}
 	if !t.hasHealthyPath {
 		t.requestUrgentMatch(now, c)
 		return true
@@ -156,8 +158,8 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	}
 	hedgeFactor := 1.0
 	switch {
-	case t.ownerRefusalCount > 1:
-		hedgeFactor = deadOwnerHedgeFactor
+	case t.countStalledAttaches(now) > 1:
+		hedgeFactor = lateHedgeFactor
 	case len(c.pending) > 1 || t.failureCount > 0:
 		hedgeFactor = earlyHedgeFactor
 	}
@@ -190,7 +192,7 @@ func (t *tunnel) requestSpares(now time.Time, c census, targetCount int) {
 		if m.grant == nil {
 			return
 		}
-		if !t.isOverdue(now, m, spareHedgeFactor) {
+		if !t.isOverdue(now, m, lateHedgeFactor) {
 			count++
 		}
 	}
@@ -203,6 +205,8 @@ func (t *tunnel) newRequest(kind signaling.Kind) rendezvous.Request {
 	request := rendezvous.Request{Kind: kind}
 	if t.identity != nil {
 		request.OwnerHint = t.identity.Owner
+	} else {
+		request.OwnerHint = t.chooseOtherBridge()
 	}
 	// A broker that cannot avoid every site avoids the first, so healthy ones lead.
 	healthy := slices.DeleteFunc(slices.Clone(t.matches), func(m *match) bool { return m.findHealthyLink() == nil })

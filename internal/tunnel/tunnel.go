@@ -13,12 +13,8 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// maxOwnerRetryDelay bounds the wait between attempts on an unreachable owner. Each
-// takes a slot for a moment, and one that finds it restarted ends the wait.
-const maxOwnerRetryDelay = 5 * time.Second
-
 // tunnel is one session with its matches. The Manager's mutex guards the fields
-// after markUnreachable.
+// after created.
 type tunnel struct {
 	manager       *Manager
 	session       *session.Session
@@ -30,9 +26,12 @@ type tunnel struct {
 	// is closed once identity is set.
 	createSlot chan struct{}
 	created    chan struct{}
-	// unreachable ends when streams that are still opening should move to another session.
-	unreachable     context.Context
-	markUnreachable context.CancelFunc
+
+	// replaced ends when streams that are still opening should move to another
+	// session. It is renewed if the tunnel becomes the current one again.
+	replaced         context.Context
+	markReplaced     context.CancelFunc
+	pendingOpenCount int
 
 	identity   *path.Identity
 	matches    []*match
@@ -57,6 +56,8 @@ type tunnel struct {
 	// ownerRefusalCount counts attaches that did not reach the owner since the last
 	// healthy path, and failureCount all failed matches.
 	ownerRefusalCount, failureCount int
+	isOwnerSuspect                  bool
+	lastRequestTime                 time.Time
 	ownerRetryTime                  time.Time
 	spareBackoff                    spareBackoff
 
@@ -71,7 +72,6 @@ type tunnel struct {
 func newTunnel(manager *Manager, avoidedOwners []string) *tunnel {
 	t := &tunnel{manager: manager, avoidedOwners: avoidedOwners, createSlot: make(chan struct{}, 1), created: make(chan struct{})}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.unreachable, t.markUnreachable = context.WithCancel(context.Background())
 	t.session = session.New(session.Config{IsClient: true, Metered: manager.config.Metered, HandleControl: t.handleControl, OnChange: manager.wake})
 	return t
 }
@@ -131,9 +131,6 @@ func (t *tunnel) refreshStats(now time.Time) {
 		t.lastInteractiveTime = now
 	}
 	t.hasHealthyPath = slices.ContainsFunc(t.stats.Paths, session.PathStats.IsHealthy)
-	if t.hasHealthyPath {
-		t.ownerRefusalCount, t.failureCount, t.ownerRetryTime = 0, 0, time.Time{}
-	}
 	var carryingPaths []*session.Path
 	for _, m := range t.matches {
 		var rate float64
@@ -153,7 +150,10 @@ func (t *tunnel) refreshStats(now time.Time) {
 				carryingPaths = append(carryingPaths, link.path)
 			}
 		}
-		m.reportIfCut()
+		if t.hasHealthyPath {
+			// Neither the owner nor the client's own link is at fault.
+			m.reportIfCut()
+		}
 		m.rate += weight * (rate - m.rate)
 	}
 	if !slices.Equal(carryingPaths, t.carryingPaths) {
@@ -164,6 +164,9 @@ func (t *tunnel) refreshStats(now time.Time) {
 
 func (t *tunnel) recordSuccess(m *match, now time.Time) {
 	m.isConnected, t.hasConnected = true, true
+	if m.isBorrowed {
+		return
+	}
 	m.grant.ReportSuccess()
 	if m.kind == signaling.KindSpare {
 		t.spareBackoff.failureCount = 0
@@ -176,7 +179,11 @@ func (t *tunnel) recordFailure(m *match, failure *rendezvous.Failure) {
 	now := time.Now()
 	if m.grant != nil {
 		failure.LacksMapping = !m.grant.HasMapping
-		m.grant.ReportFailure(failure)
+		t.manager.logger.Debug("match_failed", "match", m.grant.ID.String(), "stage", failure.Stage)
+		// A bridge crash must not demote every relay that its clients try.
+		if failure.Stage != rendezvous.StageBridge || (!failure.IsBridgeRefusal() && !t.isOwnerSuspect) {
+			m.grant.ReportFailure(failure)
+		}
 		t.failureCount++
 	}
 	switch {
@@ -184,25 +191,12 @@ func (t *tunnel) recordFailure(m *match, failure *rendezvous.Failure) {
 		t.spareBackoff.recordFailure(now, failure)
 	case t.hasHealthyPath:
 		// A hedged attempt lost the race, which says nothing about the next one.
-	case t.ownerRefusalCount > 0 && t != t.manager.current && failure.Stage == rendezvous.StageBridge:
+	case t.isOwnerSuspect && t != t.manager.current && failure.Stage == rendezvous.StageBridge:
 		// The dead owner of an old session must not delay the current one.
 		t.postponeOwnerRetry(now)
 	default:
 		t.manager.backoff.recordFailure(now, failure)
 	}
-}
-
-// recordOwnerRefusal notes a path that did not reach the owner. A relay can forge
-// that, so it only redirects new streams, and only if no path works.
-func (t *tunnel) recordOwnerRefusal(now time.Time) {
-	if t.identity != nil && !t.hasHealthyPath {
-		t.ownerRefusalCount++
-		t.postponeOwnerRetry(now)
-	}
-}
-
-func (t *tunnel) postponeOwnerRetry(now time.Time) {
-	t.ownerRetryTime = now.Add(clampToResumeWindow(getExponentialDelay(minRetryDelay, maxOwnerRetryDelay, t.failureCount), t.getResumeTimeLeft()))
 }
 
 // getResumeTimeLeft is positive while streams break unless a path is found in time.

@@ -13,8 +13,9 @@ clients:
     link: {delay: 50ms, up: 5Mbit, down: 20Mbit}
     traffic:
       - {kind: chat, interval: 1s}
-      - {kind: download, name: later, size: 1kB, start: 9s}
+      - {kind: download, name: later, size: 1kB, start: 8.5s}
 timeline:
   - {at: 8s, action: blackhole, target: bridge-1}
 expect:
   traffic.later.completed: {min: 9}
+  traffic.later.time.max_s: {max: 5}

@@ -1,0 +1,130 @@
+package tunnel
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// A session's owner is suspect while no path works and an attach was refused, or
+// stalls while streams wait to open. Either may be a relay's doing, so suspicion only
+// redirects new streams to a second session. The first one then retries through that
+// session's relay, and takes new streams again if it recovers.
+
+const (
+	// minAttachStallDelay is the least time without a reply after which an attach has
+	// stalled. Above it the delay is two thirds of the last setup, over two round trips.
+	minAttachStallDelay = 400 * time.Millisecond
+	// maxOwnerRetryDelay bounds the wait between attaches to a suspect owner.
+	maxOwnerRetryDelay = 5 * time.Second
+	// freshMatchInterval separates attaches through a relay of the session's own, in
+	// case only the second session's bridge cannot reach the owner.
+	freshMatchInterval = 25 * time.Second
+	// silentMatchTimeout frees the slots that lead to an owner which was reported
+	// unreachable. Healthy lossy paths are silent for up to 3 s.
+	silentMatchTimeout = 4 * time.Second
+)
+
+// countStalledAttaches counts matches whose relay answers, and whose bridge does not.
+func (t *tunnel) countStalledAttaches(now time.Time) (count int) {
+	delay := max(minAttachStallDelay, t.manager.setupDuration*2/3)
+	for _, m := range t.takeCensus().pending {
+		if !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > delay {
+			count++
+		}
+	}
+	return count
+}
+
+// checkOwner updates isOwnerSuspect from the last stats.
+func (t *tunnel) checkOwner(now time.Time) {
+	switch {
+	case t.hasHealthyPath:
+		t.isOwnerSuspect, t.ownerRefusalCount, t.failureCount, t.ownerRetryTime = false, 0, 0, time.Time{}
+	case t.ownerRefusalCount > 0:
+		t.isOwnerSuspect = true
+		for _, m := range t.matches {
+			hasLiveLink := slices.ContainsFunc(m.links, func(link *link) bool { return link.stats.SuspectDuration < silentMatchTimeout })
+			if m.isConnected && !hasLiveLink {
+				m.cancel()
+			}
+		}
+	case t.hasConnected && t.pendingOpenCount > 0 && t.countStalledAttaches(now) > 0:
+		t.isOwnerSuspect = true
+	}
+}
+
+// recordOwnerRefusal notes a path that a bridge node did not pass to the owner.
+func (t *tunnel) recordOwnerRefusal(now time.Time) {
+	if t.identity != nil && !t.hasHealthyPath {
+		t.ownerRefusalCount++
+		t.postponeOwnerRetry(now)
+	}
+}
+
+func (t *tunnel) postponeOwnerRetry(now time.Time) {
+	delay := getExponentialDelay(minRetryDelay, maxOwnerRetryDelay, t.failureCount)
+	t.ownerRetryTime = now.Add(clampToResumeWindow(delay, t.getResumeTimeLeft()))
+}
+
+// retrySuspectOwner is requestUrgentMatch for a session that has been replaced. A
+// failed bridge leaves thousands of these, so they must not compete for slots.
+func (t *tunnel) retrySuspectOwner(now time.Time, c census) {
+	if now.Before(t.ownerRetryTime) || slices.ContainsFunc(c.pending, func(m *match) bool { return m.isBorrowed }) {
+		return
+	}
+	var lender *match
+	if current := t.manager.current; current != nil {
+		if index := slices.IndexFunc(current.matches, func(m *match) bool { return m.findHealthyLink() != nil }); index >= 0 {
+			lender = current.matches[index]
+		}
+	}
+	interval := freshMatchInterval
+	if lender == nil {
+		interval = clampToResumeWindow(maxOwnerRetryDelay, t.getResumeTimeLeft())
+	}
+	switch {
+	case len(c.pending) == 0 && now.Sub(t.lastRequestTime) > interval && !now.Before(t.manager.backoff.getRetryTime(t.getResumeTimeLeft())):
+		request := t.newRequest(signaling.KindResume)
+		request.RequiresMapping = t.manager.backoff.requiresMapping(now, t.getResumeTimeLeft())
+		t.startMatch(request)
+	case lender != nil:
+		t.borrowMatch(now, lender)
+	}
+}
+
+// borrowMatch attaches over an extra carrier of another session's match.
+func (t *tunnel) borrowMatch(now time.Time, lender *match) {
+	via := lender.findHealthyLink().carrier
+	m := t.addMatch(signaling.KindResume)
+	m.grant, m.answerTime, m.isBorrowed = lender.grant, now, true
+	t.manager.workers.Go(func() {
+		err := t.runCarrier(m, func(ctx context.Context) (*carrier.Conn, error) {
+			return t.manager.dialer.ConnectExtraCarrier(ctx, via)
+		})
+		t.manager.update(func() {
+			if err != nil {
+				t.failureCount++
+				t.postponeOwnerRetry(time.Now())
+			}
+			t.endCarrier(m, nil)
+		})
+	})
+}
+
+// chooseOtherBridge returns a route hint for a session that avoids some owners,
+// because the brokers take seconds to notice that one is gone.
+func (t *tunnel) chooseOtherBridge() string {
+	others := slices.DeleteFunc(slices.Clone(t.manager.store.Current().Bridges), func(bridge directory.Endpoint) bool {
+		return slices.Contains(t.avoidedOwners, bridge.Name)
+	})
+	if len(t.avoidedOwners) == 0 || len(others) == 0 {
+		return ""
+	}
+	return others[rand.N(len(others))].Name
+}
