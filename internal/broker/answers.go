@@ -81,39 +81,51 @@ func (b *Broker) applyVerdict(verdict verdictMessage) {
 
 // finishedOffer is what a node remembers of an offer for the client's retry.
 type finishedOffer struct {
-	match   signaling.MatchID
 	encoded []byte
-	// isFinal means that this node gave the answer to a client while all nodes
-	// agreed on the home. Only then does it cancel other answers, since the client
-	// may otherwise be using the one that another home chose.
-	isFinal bool
+	// losers are the other matches that this node made, if its choice is certain
+	// to be the one that the client got. Only these are cancelled.
+	losers []signaling.MatchID
 }
 
 // acceptAnswer runs on the offer's home and reports whether the answer lost.
 func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
-	isDeclined, isStable := answer.encoded == nil, b.isMembershipStable()
+	isDeclined := answer.encoded == nil
 	o := b.offers[answer.offer]
 	switch {
 	case o != nil && isDeclined:
 		b.handleDecline(o, answer.match)
 	case o != nil:
-		b.finishedOffers.put(answer.offer, finishedOffer{answer.match, answer.encoded, isStable}, b.now)
+		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match)}, b.now)
 		b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
 	case !isDeclined:
 		finished, found := b.finishedOffers.get(answer.offer, b.now)
-		if finished.isFinal && isStable && finished.match != answer.match {
+		if !found {
+			finished = finishedOffer{encoded: answer.encoded}
+		} else if b.mayBeReplaced() {
+			finished.losers = nil
+		} else if slices.Contains(finished.losers, answer.match) {
 			return true
 		}
-		if !found {
-			finished = finishedOffer{match: answer.match, encoded: answer.encoded}
-		}
-		finished.isFinal = finished.isFinal && isStable
 		b.finishedOffers.put(answer.offer, finished, b.now)
 	}
 	// The client may be waiting at another node that took itself for the home.
-	if !answer.isBroadcast && (o == nil || !isStable) {
+	if !answer.isBroadcast && (o == nil || !b.isMembershipStable()) {
 		answer.isBroadcast, answer.verdictKey = true, 0
 		b.broadcast(answer)
 	}
 	return false
+}
+
+// listLosers returns nothing if a request for the offer may have moved to another
+// home, which may have chosen another of these matches.
+func (b *Broker) listLosers(o *offer, winner signaling.MatchID) (losers []signaling.MatchID) {
+	if b.mayBeReplaced() || slices.ContainsFunc(o.sinks, func(sink resultSink) bool { return sink.peer != nil && b.isRecentlyLost(sink.peer) }) {
+		return nil
+	}
+	for _, a := range o.attempts {
+		if a.match != winner {
+			losers = append(losers, a.match)
+		}
+	}
+	return losers
 }

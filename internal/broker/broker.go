@@ -55,7 +55,10 @@ type Broker struct {
 	// mutex guards the fields below. Take it with lock and release it with unlock.
 	mutex sync.Mutex
 	// now is the clock when the mutex was taken.
-	now            instant
+	now instant
+	// rejoinedAt is when links should work again after a pause. A hand-out before it
+	// could not be announced to a node that has taken over the offer.
+	rejoinedAt     instant
 	random         *rand.Rand
 	lastRequestKey uint64
 	peers          []*peer
@@ -242,7 +245,11 @@ func (b *Broker) newRequestKey() uint64 {
 
 func (b *Broker) lock() {
 	b.mutex.Lock()
-	b.now = b.readClock()
+	previous := b.now
+	// Heartbeats take the mutex often, so a long gap means that the process was paused.
+	if b.now = b.readClock(); b.now-previous > peerTimeout && len(b.peers) > 0 {
+		b.rejoinedAt = b.now + joinTimeout
+	}
 }
 
 // unlock gives new slots to waiting offers, releases the mutex, and then seals

@@ -45,7 +45,7 @@ type testCluster struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	nodes  []*testNode
-	// isCut is indexed by sender and receiver. Bytes sent over a cut link are lost.
+	// isCut is indexed by sender and receiver.
 	isCut        map[[2]int]bool
 	addressCount uint32
 }
@@ -130,15 +130,15 @@ func (c *testCluster) isLinkCut(sender, receiver int) bool {
 	return c.isCut[[2]int{sender, receiver}]
 }
 
-// lossyConn discards whole writes while its link is cut.
-type lossyConn struct {
+// interruptibleConn holds writes back while its link is cut, as TCP does.
+type interruptibleConn struct {
 	net.Conn
+	ctx   context.Context
 	isCut func() bool
 }
 
-func (c lossyConn) Write(data []byte) (int, error) {
-	if c.isCut() {
-		return len(data), nil
+func (c interruptibleConn) Write(data []byte) (int, error) {
+	for c.isCut() && sleep(c.ctx, 10*time.Millisecond) {
 	}
 	return c.Conn.Write(data)
 }
@@ -155,7 +155,7 @@ func (c *testCluster) maintainLink(node *testNode, index, target int) {
 			defer far.Close()
 			receiver.readFromPeer(getNodeName(index), far)
 		})
-		node.writeToPeer(node.ctx, getNodeName(target), lossyConn{near, func() bool { return c.isLinkCut(index, target) }})
+		node.writeToPeer(node.ctx, getNodeName(target), interruptibleConn{near, node.ctx, func() bool { return c.isLinkCut(index, target) }})
 		stop()
 		_ = near.Close()
 	}

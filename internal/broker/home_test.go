@@ -283,3 +283,16 @@ func TestResumeIsHedgedEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestSurvivingHomeStillCancelsLosers(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		slow := c.startRelay(relayOptions{class: nat.Symmetric, capacity: 1, node: 2, answerDelay: 1500 * time.Millisecond})
+		c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 2})
+		c.getNode(0).kill()
+		time.Sleep(100 * time.Millisecond)
+		c.newClient(nat.Open, 1).requireMatch(signaling.KindNew)
+		if time.Sleep(time.Second); !slow.wasCancelled(slow.listOffers()[0].Match) {
+			c.t.Error("the late answer was not cancelled")
+		}
+	})
+}

@@ -38,12 +38,13 @@ type message interface {
 // heartbeatMessage carries the sender's clock and slot counts, and echoes the
 // last clock reading that it got from the receiver.
 type heartbeatMessage struct {
-	sentAt, echo timestamp
-	status       nodeStatus
+	sentAt, echo    timestamp
+	hasLostReceiver bool
+	status          nodeStatus
 }
 
 func (m *heartbeatMessage) appendTo(output []byte) []byte {
-	output = m.echo.appendTo(m.sentAt.appendTo(append(output, typeHeartbeat)))
+	output = signaling.AppendBool(m.echo.appendTo(m.sentAt.appendTo(append(output, typeHeartbeat))), m.hasLostReceiver)
 	output = binary.BigEndian.AppendUint32(signaling.AppendBool(signaling.AppendBool(output, m.status.isDraining), m.status.hasLostPeer), m.status.onlySite)
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
@@ -54,7 +55,7 @@ func (m *heartbeatMessage) appendTo(output []byte) []byte {
 }
 
 func readHeartbeat(d *signaling.Decoder) *heartbeatMessage {
-	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), nodeStatus{isDraining: d.ReadBool(), hasLostPeer: d.ReadBool(), onlySite: d.ReadUint32()}}
+	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), d.ReadBool(), nodeStatus{isDraining: d.ReadBool(), hasLostPeer: d.ReadBool(), onlySite: d.ReadUint32()}}
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
 			*field = int(d.ReadUint32())

@@ -57,6 +57,8 @@ type peer struct {
 	// echoedAt is when this node sent the last heartbeat that the peer echoed.
 	echoedAt instant
 	lostAt   instant
+	// hasLostThisNode is what the peer's last heartbeat said of this node.
+	hasLostThisNode bool
 	// lastHeartbeat is the peer's clock in its last heartbeat, for the echo.
 	lastHeartbeat timestamp
 	status        nodeStatus
@@ -93,11 +95,18 @@ func (b *Broker) findHome(id signaling.OfferID) (home *peer) {
 	return home
 }
 
-// hasLostPeer reports whether a peer has recently stopped being live, or is overdue.
-func (b *Broker) hasLostPeer() bool {
-	return slices.ContainsFunc(b.peers, func(p *peer) bool {
-		return (p.lostAt != 0 && b.now-p.lostAt < offerTimeout) || (p.isLive && b.now-p.echoedAt > peerTimeout)
-	})
+// isRecentlyLost reports whether p has recently stopped being live, or is overdue.
+func (b *Broker) isRecentlyLost(p *peer) bool {
+	return (p.lostAt != 0 && b.now-p.lostAt < offerTimeout) || (p.isLive && b.now-p.echoedAt > peerTimeout)
+}
+
+func (b *Broker) hasLostPeer() bool { return slices.ContainsFunc(b.peers, b.isRecentlyLost) }
+
+// mayBeReplaced reports whether other nodes may have taken over this node's offers:
+// a peer says that it lost this node, or this node has just lost every peer.
+func (b *Broker) mayBeReplaced() bool {
+	return slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && p.hasLostThisNode }) ||
+		(b.hasLostPeer() && !slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && !b.isRecentlyLost(p) }))
 }
 
 // isMembershipStable reports whether every offer in progress has had only one home.
@@ -135,7 +144,7 @@ func (b *Broker) applyHeartbeat(p *peer, heartbeat *heartbeatMessage) {
 	if isNewClock {
 		b.losePeer(p)
 	}
-	p.lastHeartbeat, p.status, b.hasSupplyChanged = heartbeat.sentAt, heartbeat.status, true
+	p.lastHeartbeat, p.status, p.hasLostThisNode, b.hasSupplyChanged = heartbeat.sentAt, heartbeat.status, heartbeat.hasLostReceiver, true
 	b.isStatusUrgent = b.isStatusUrgent || isNewClock
 	if heartbeat.echo.boot != b.boot {
 		return
@@ -186,7 +195,7 @@ func (b *Broker) sendUrgentStatus() {
 	}
 	heartbeat := &heartbeatMessage{sentAt: timestamp{b.boot, b.now}, status: b.getStatus()}
 	for _, peer := range b.peers {
-		heartbeat.echo = peer.lastHeartbeat
+		heartbeat.echo, heartbeat.hasLostReceiver = peer.lastHeartbeat, b.isRecentlyLost(peer)
 		b.send(peer, heartbeat)
 	}
 }

@@ -159,6 +159,10 @@ func (b *Broker) listStrictnessLevels(avoided []signaling.Domain, kind signaling
 
 // continueSearch runs steps until one hands the offer out, asks a peer or waits.
 func (b *Broker) continueSearch(o *offer, total *supply) {
+	if b.now < b.rejoinedAt {
+		b.scheduleOffer(o, b.rejoinedAt)
+		return
+	}
 	for s := &o.search; len(s.steps) > 0; s.steps, s.hasTriedLocally, s.triedPeers = s.steps[1:], false, nil {
 		current := s.steps[0]
 		if current.isWait {
