@@ -9,10 +9,18 @@ import (
 // frames are reinjected), suspect (it is also silent, and the client is told),
 // and closed. Probes ensure that a silent path has such a frame.
 
-func (p *pathState) getLateTime() instant { return p.getReplyTime() + p.getLateMargin() }
+func (p *pathState) getLateTime() instant { return p.getReplyTime(p.progressAt) + p.getLateMargin() }
+
+// recordProgress credits size acknowledged bytes, the oldest of which was
+// expected at expectedAt. A path that delivers less than 1/minProgressDivisor of
+// its rate falls behind, and becomes late like a silent one.
+func (p *pathState) recordProgress(now, expectedAt instant, size int) {
+	p.progressAt = min(now, max(p.progressAt, expectedAt)+minProgressDivisor*p.getTransmitTime(size))
+	p.acknowledgedAt, p.deliveredAt, p.isLate = now, now, false
+}
 
 func (p *pathState) getSuspectTime() instant {
-	return max(p.getReplyTime(), p.receivedAt) + p.getSuspectMargin()
+	return max(p.getReplyTime(p.acknowledgedAt), p.receivedAt) + p.getSuspectMargin()
 }
 
 func (e *engine) getCloseTime(path *pathState) instant {

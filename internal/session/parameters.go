@@ -41,6 +41,9 @@ const (
 	// maxLateMargin bounds how far earlier gaps on a lossy path can postpone
 	// reinjection, and therefore bounds the stall.
 	maxLateMargin = 450 * time.Millisecond
+	// minProgressDivisor tolerates the halved rate of SCTP after one loss, but not
+	// its much lower rate after a timeout.
+	minProgressDivisor = 3
 	// overdueFactor times its expected delay passes before a frame is reinjected
 	// from a path that is slow but not silent. With 1, loss recovery alone caused 8% duplicates.
 	overdueFactor = 1.5

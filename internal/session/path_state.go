@@ -57,6 +57,8 @@ type pathState struct {
 	racedCount     int
 	bytesInFlight  int
 	acknowledgedAt instant
+	// progressAt is acknowledgedAt, or earlier if the path has fallen behind its rate.
+	progressAt instant
 	// deliveredAt is acknowledgedAt, or the end of a later idle period.
 	deliveredAt instant
 	sendMeter   rateMeter
@@ -105,18 +107,18 @@ func (p *pathState) estimateDelay(now instant) time.Duration {
 	return delay
 }
 
-// getReplyTime returns when the next acknowledgement is expected. The path
-// must have a record.
-func (p *pathState) getReplyTime() instant {
+// getReplyTime returns when the next acknowledgement is expected, if the previous
+// one arrived at previousAt. The path must have a record.
+func (p *pathState) getReplyTime(previousAt instant) instant {
 	oldest := p.records.get(0)
-	return max(p.acknowledgedAt, oldest.sentAt+p.getMinRTT()) + p.getTransmitTime(oldest.size)
+	return max(previousAt, oldest.sentAt+p.getMinRTT()) + p.getTransmitTime(oldest.size)
 }
 
 // measureGap records the time before size bytes arrived, if it was more than
-// three times what they need at the path's average rate.
+// twice what they need at the path's average rate.
 func (p *pathState) measureGap(now instant, size int) {
 	gap := min(now-p.receivedAt, time.Second)
-	if gap.Seconds()*p.receiveMeter.getRate(now) > 3*float64(max(size, packetSize)) {
+	if gap.Seconds()*p.receiveMeter.getRate(now) > 2*float64(max(size, packetSize)) {
 		p.gapMeter.add(now, int(gap.Microseconds()))
 	}
 }

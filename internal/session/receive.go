@@ -141,13 +141,14 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 		return nil
 	}
 	if path.isVerified {
-		path.addGap(e.now, e.now-path.getReplyTime())
+		path.addGap(e.now, e.now-path.getReplyTime(path.acknowledgedAt))
 	} else {
 		// The first record is the hello, and the peer's own hello preceded this frame.
 		path.isVerified, e.events.hasStateChange = true, true
 		e.reconsiderReservedPath()
 	}
 	var newest record
+	expectedAt := path.records.get(0).sentAt + path.getMinRTT()
 	size := 0
 	for path.records.count > 0 && path.records.get(0).endPosition <= position {
 		newest = path.records.pop()
@@ -160,7 +161,7 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 	path.bytesInFlight -= size
 	path.deliveredBytes += uint64(size)
 	path.sendMeter.add(e.now, size)
+	path.recordProgress(e.now, expectedAt, size)
 	path.addSample(e.now, &newest)
-	path.acknowledgedAt, path.deliveredAt, path.isLate = e.now, e.now, false
 	return nil
 }

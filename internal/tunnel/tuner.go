@@ -31,7 +31,7 @@ const (
 	sufficientPathRate = 1 << 20
 	// minLossGapShare separates a download that is limited by loss, which pauses
 	// in every round trip, from one through a slow relay, which arrives evenly.
-	minLossGapShare = 0.4
+	minLossGapShare = 0.33
 	// narrowLinkRate, in bytes per second, is a rate at which surplus paths cost
 	// over a tenth of the transfer in handshakes and losses.
 	narrowLinkRate = 100 << 10

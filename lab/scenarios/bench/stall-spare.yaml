@@ -1,7 +1,7 @@
 # The headline number with one loss at a time, 45% of them silent. Each session has relays in two of three sites,
 # and every 12 s all relays of one site are lost and replaced.
 seed: 1
-duration: 290s
+duration: 195s
 servers:
   link: {delay: 5ms}
 relays:
