@@ -26,6 +26,9 @@ func newPublishCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := opened.CheckIsCurrent(command.Context()); err != nil {
+				return err
+			}
 			changes, err := opened.Sign()
 			if err != nil {
 				return err

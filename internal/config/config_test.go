@@ -57,7 +57,7 @@ func TestFilesSavedOnWindowsLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, encoded := range []string{text, "\ufeff" + text, wide} {
+	for _, encoded := range []string{text, "\ufeff" + text, wide, "# comment\r" + strings.ReplaceAll(text, "\n", "")} {
 		if actual, _, err := loadSample(t, encoded); err != nil || actual.Capacity != 3 || actual.Listen != "é" {
 			t.Errorf("%q: loaded %+v, %v", encoded, actual, err)
 		}

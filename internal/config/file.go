@@ -12,14 +12,14 @@ import (
 )
 
 // ReadText returns a file's text as UTF-8. It honours the byte order marks that
-// Windows editors write.
+// Windows editors write, and turns every kind of line ending into a line feed.
 func ReadText(path string) (string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
 	}
 	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(content))
-	return text, err
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), err
 }
 
 // ReadFile decodes a TOML file into target. An unknown key is an error, and
