@@ -37,5 +37,7 @@ The first design waited for another node to say "owner unreachable", and then re
 
 In `owner-loss.yaml` (nine clients, CPU 41%) the slowest new connection went from 6.67 to 2.65 s, and the matches from 58 to 30.
 
+That left the clients for which no slot was free, since they held the scarce ones themselves: in `owner-loss-full-pool.yaml`, four of twelve had no new connection after 21 s. SCTP acknowledgements separate a dead relay from a dead bridge. A client that is refused now gives back a relay that acknowledges but leads nowhere, and all twelve connect within 3.6 s. It keeps a relay that does not acknowledge, because that may be a lossy path and the only one it will get.
+
 ## Opens move, streams do not
 An open that no bridge has answered carries no application bytes, so it is repeated on a new session when its own breaks, drains or is unreachable. At worst the destination sees one empty connection. An accepted stream never moves.

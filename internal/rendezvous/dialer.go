@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -224,7 +223,7 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 }
 
 // Connect opens the match's first carrier. Its error is a *Failure.
-func (m *Match) Connect(ctx context.Context) (*carrier.Conn, error) {
+func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
 	conn, err := connectOffer(ctx, m.offer, m.answer.Descriptor)
 	if err == nil {
 		return conn, nil
@@ -258,28 +257,3 @@ func (m *Match) ReportFailure(failure *Failure) {
 	m.dialer.signaling.ReportOutcome(m.answer, result)
 }
 
-// ConnectExtraCarrier opens another carrier through the relay of via.
-func (d *Dialer) ConnectExtraCarrier(ctx context.Context, via *carrier.Conn) (*carrier.Conn, error) {
-	requestContext, cancel := context.WithTimeout(ctx, StageTimeout)
-	defer cancel()
-	offer, err := rtc.NewOffer(requestContext, d.rtcConfig)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := via.RequestExtraCarrier(requestContext, offer.Descriptor())
-	if err != nil {
-		_ = offer.Close()
-		return nil, err
-	}
-	return connectOffer(ctx, offer, answer)
-}
-
-func connectOffer(ctx context.Context, offer *rtc.Offer, answer carrier.Descriptor) (*carrier.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, StageTimeout)
-	defer cancel()
-	hop, err := offer.Connect(ctx, answer)
-	if err != nil {
-		return nil, err
-	}
-	return carrier.NewConn(hop, carrier.Options{IsClient: true}), nil
-}

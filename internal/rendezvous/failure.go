@@ -44,6 +44,12 @@ func (f *Failure) GetRetryAfter() time.Duration {
 	return 0
 }
 
+// IsShortOfRelays reports whether the broker had no suitable slot.
+func (f *Failure) IsShortOfRelays() bool {
+	refusal, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
+	return isRefused && refusal.Reason == signaling.ReasonNoRelay
+}
+
 // IndicatesBlockedUDP reports whether no UDP packet was answered during the attempt,
 // although the network works for TCP or did so before.
 func (f *Failure) IndicatesBlockedUDP() bool {

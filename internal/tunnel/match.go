@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/path"
 	"pathfrost.org/pathfrost/internal/rendezvous"
 	"pathfrost.org/pathfrost/internal/session"
@@ -58,7 +57,7 @@ type match struct {
 
 // link is a carrier with the path that runs over it.
 type link struct {
-	carrier *carrier.Conn
+	carrier *rendezvous.Carrier
 	path    *session.Path
 	// stats is from the last reconciliation.
 	stats     session.PathStats
@@ -135,10 +134,10 @@ func (t *tunnel) startMatch(request rendezvous.Request) {
 }
 
 // startExtraCarrier asks for another carrier over via. The caller holds the Manager's mutex.
-func (t *tunnel) startExtraCarrier(m *match, via *carrier.Conn) {
+func (t *tunnel) startExtraCarrier(m *match, via *rendezvous.Carrier) {
 	m.pendingCarrierCount++
 	t.manager.workers.Go(func() {
-		err := t.runCarrier(m, func(ctx context.Context) (*carrier.Conn, error) {
+		err := t.runCarrier(m, func(ctx context.Context) (*rendezvous.Carrier, error) {
 			return t.manager.dialer.ConnectExtraCarrier(ctx, via)
 		})
 		t.manager.update(func() {
@@ -154,7 +153,7 @@ func (t *tunnel) startExtraCarrier(m *match, via *carrier.Conn) {
 // runCarrier connects a carrier and runs a path over it until that ends. It
 // returns nil if the path was ever verified, and leaves the carrier counted as
 // pending for endCarrier.
-func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*carrier.Conn, error)) error {
+func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*rendezvous.Carrier, error)) error {
 	conn, err := connect(m.ctx)
 	if err != nil {
 		return err
@@ -223,7 +222,7 @@ func getCloseReason(err error) string {
 }
 
 // openPath attaches conn to the session, which it creates if it is the first.
-func (t *tunnel) openPath(ctx context.Context, conn *carrier.Conn) (*path.Conn, error) {
+func (t *tunnel) openPath(ctx context.Context, conn *rendezvous.Carrier) (*path.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, rendezvous.StageTimeout)
 	defer cancel()
 	select {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/rendezvous"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -28,17 +28,45 @@ const (
 	// silentMatchTimeout frees the slots that lead to an owner which was reported
 	// unreachable. Healthy lossy paths are silent for up to 3 s.
 	silentMatchTimeout = 4 * time.Second
+	// yieldDelay is how long a path through a live relay may be suspect while no other
+	// slot is free. It outlasts two retransmissions by that relay.
+	yieldDelay = 1200 * time.Millisecond
 )
 
-// countStalledAttaches counts matches whose relay answers, and whose bridge does not.
-func (t *tunnel) countStalledAttaches(now time.Time) (count int) {
+// isAttachStalled reports whether the relay of m has connected, and no bridge replies.
+func (t *tunnel) isAttachStalled(now time.Time, m *match) bool {
 	delay := max(minAttachStallDelay, t.manager.setupDuration*2/3)
-	for _, m := range t.takeCensus().pending {
-		if !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > delay {
+	return !m.isConnected && !m.isReleased && !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > delay
+}
+
+func (t *tunnel) countStalledAttaches(now time.Time) (count int) {
+	for _, m := range t.matches {
+		if t.isAttachStalled(now, m) {
 			count++
 		}
 	}
 	return count
+}
+
+// isSilentBeyondRelay reports whether every path of m has been suspect for longer
+// than duration, although its relay has acknowledged what the client sent.
+func (m *match) isSilentBeyondRelay(duration time.Duration) bool {
+	return !m.isReleased && len(m.links) > 0 && !slices.ContainsFunc(m.links, func(link *link) bool {
+		return !link.stats.Suspect || link.stats.SuspectDuration < duration || !link.carrier.IsAcknowledged()
+	})
+}
+
+// yieldUselessSlots gives back live relays that lead to no working bridge. When the
+// pool is empty, these are the only slots that the client can get.
+func (t *tunnel) yieldUselessSlots(now time.Time) {
+	for _, m := range t.matches {
+		if m.isSilentBeyondRelay(yieldDelay) || (t.isOwnerSuspect && t.isAttachStalled(now, m)) {
+			t.isOwnerSuspect = t.isOwnerSuspect || t.pendingOpenCount > 0
+			t.failureCount++
+			m.isReleased = true
+			m.cancel()
+		}
+	}
 }
 
 // checkOwner updates isOwnerSuspect from the last stats.
@@ -56,6 +84,9 @@ func (t *tunnel) checkOwner(now time.Time) {
 		}
 	case t.hasConnected && t.pendingOpenCount > 0 && t.countStalledAttaches(now) > 0:
 		t.isOwnerSuspect = true
+	}
+	if failure := t.manager.backoff.lastFailure; failure != nil && failure.IsShortOfRelays() && !t.hasHealthyPath {
+		t.yieldUselessSlots(now)
 	}
 }
 
@@ -104,7 +135,7 @@ func (t *tunnel) borrowMatch(now time.Time, lender *match) {
 	m := t.addMatch(signaling.KindResume)
 	m.grant, m.answerTime, m.isBorrowed = lender.grant, now, true
 	t.manager.workers.Go(func() {
-		err := t.runCarrier(m, func(ctx context.Context) (*carrier.Conn, error) {
+		err := t.runCarrier(m, func(ctx context.Context) (*rendezvous.Carrier, error) {
 			return t.manager.dialer.ConnectExtraCarrier(ctx, via)
 		})
 		t.manager.update(func() {
@@ -117,13 +148,13 @@ func (t *tunnel) borrowMatch(now time.Time, lender *match) {
 	})
 }
 
-// chooseOtherBridge returns a route hint for a session that avoids some owners,
-// because the brokers take seconds to notice that one is gone.
-func (t *tunnel) chooseOtherBridge() string {
+// chooseOtherBridge returns a route hint that is none of avoided, because the brokers
+// take seconds to notice that a bridge is gone.
+func (t *tunnel) chooseOtherBridge(avoided ...string) string {
 	others := slices.DeleteFunc(slices.Clone(t.manager.store.Current().Bridges), func(bridge directory.Endpoint) bool {
-		return slices.Contains(t.avoidedOwners, bridge.Name)
+		return slices.Contains(avoided, bridge.Name)
 	})
-	if len(t.avoidedOwners) == 0 || len(others) == 0 {
+	if len(avoided) == 0 || len(others) == 0 {
 		return ""
 	}
 	return others[rand.N(len(others))].Name

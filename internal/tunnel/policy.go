@@ -174,9 +174,12 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	if t.hasConnected || t.isSuccessor {
 		request.Kind = signaling.KindResume
 	}
+	// Only another node can say that the owner is unreachable, and a relay that dials
+	// a dead one keeps its slot for seconds.
 	if t.failureCount > 0 || len(c.pending) > 0 {
-		// Only another node can say that the owner is unreachable.
 		request.OwnerHint = ""
+	} else if slices.ContainsFunc(t.matches, func(m *match) bool { return m.isSilentBeyondRelay(0) }) {
+		request.OwnerHint = t.chooseOtherBridge(t.identity.Owner)
 	}
 	t.startMatch(request)
 }
@@ -206,7 +209,7 @@ func (t *tunnel) newRequest(kind signaling.Kind) rendezvous.Request {
 	if t.identity != nil {
 		request.OwnerHint = t.identity.Owner
 	} else {
-		request.OwnerHint = t.chooseOtherBridge()
+		request.OwnerHint = t.chooseOtherBridge(t.avoidedOwners...)
 	}
 	// A broker that cannot avoid every site avoids the first, so healthy ones lead.
 	healthy := slices.DeleteFunc(slices.Clone(t.matches), func(m *match) bool { return m.findHealthyLink() == nil })

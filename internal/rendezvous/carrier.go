@@ -1,0 +1,54 @@
+package rendezvous
+
+import (
+	"context"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/carrier/rtc"
+)
+
+// Carrier is an open data channel to a relay.
+type Carrier struct {
+	*carrier.Conn
+	hop flusher
+}
+
+// flusher is the part of a data channel that waits for the peer's acknowledgements.
+type flusher interface {
+	Flush(ctx context.Context) error
+}
+
+// IsAcknowledged reports whether the relay has received everything written. If a
+// path is silent nevertheless, the fault is probably beyond the relay. One
+// goroutine at a time may call it.
+func (c *Carrier) IsAcknowledged() bool {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return c.hop.Flush(ended) == nil
+}
+
+// ConnectExtraCarrier opens another carrier through the relay of via.
+func (d *Dialer) ConnectExtraCarrier(ctx context.Context, via *Carrier) (*Carrier, error) {
+	requestContext, cancel := context.WithTimeout(ctx, StageTimeout)
+	defer cancel()
+	offer, err := rtc.NewOffer(requestContext, d.rtcConfig)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := via.RequestExtraCarrier(requestContext, offer.Descriptor())
+	if err != nil {
+		_ = offer.Close()
+		return nil, err
+	}
+	return connectOffer(ctx, offer, answer)
+}
+
+func connectOffer(ctx context.Context, offer *rtc.Offer, answer carrier.Descriptor) (*Carrier, error) {
+	ctx, cancel := context.WithTimeout(ctx, StageTimeout)
+	defer cancel()
+	hop, err := offer.Connect(ctx, answer)
+	if err != nil {
+		return nil, err
+	}
+	return &Carrier{carrier.NewConn(hop, carrier.Options{IsClient: true}), hop.(flusher)}, nil
+}
