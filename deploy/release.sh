@@ -15,6 +15,7 @@ build_package() {
   cp -r README.md docs "$root/usr/share/doc/pathfrost/"
   mkdir -p "$root/usr/share/pathfrost" "$root/DEBIAN"
   cp -r deploy/deployment.toml deploy/monitoring deploy/nginx "$root/usr/share/pathfrost/"
+  ln -s ../../pathfrost "$root/usr/share/doc/pathfrost/deploy" # The documents link to ../deploy.
   cat > "$root/DEBIAN/control" <<CONTROL
 Package: pathfrost
 Version: $version

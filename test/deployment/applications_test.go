@@ -78,10 +78,8 @@ func TestApplicationsWorkAndNothingRecordsUsersOrDestinations(t *testing.T) {
 				--disable-background-networking --disable-component-update --disable-dev-shm-usage --ignore-certificate-errors --dump-dom https://`+originName+"/page"), "script ran")
 		},
 		"check and status": func(t *testing.T) {
-			t.Log(s.operator.runScript(t, "pathfrost check pamir"))
-			status := s.operator.runScript(t, "pathfrost status pamir")
-			t.Log(status)
-			expectText(t, status, "2 of 2 peers", "1 sessions", "port-restricted 1 4", "port-restricted port-restricted", "100.0%", "new matched")
+			s.operator.runScript(t, "pathfrost check pamir")
+			s.waitForStatus(t, "2 of 2 peers", "1 sessions", "port-restricted 1 4", "port-restricted port-restricted", "100.0%", "new matched")
 		},
 	})
 	if count := leakCount.Load(); count > 0 {

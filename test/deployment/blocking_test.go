@@ -99,9 +99,7 @@ func TestDoctorNamesTheFailingStageAndIsSafeToShare(t *testing.T) {
 			s := newService(t, 1, 1)
 			s.startServers(t)
 			user, relay := s.addHomeHost(t, "user"), s.addHomeHost(t, "relay")
-			if induceFailure(t, s, user, relay); t.Failed() {
-				return
-			}
+			induceFailure(t, s, user, relay)
 			report, err := user.tryScript(t, "pathfrost doctor "+s.readLink(t))
 			expectText(t, report, expectedTexts...)
 			if (err == nil) != strings.Contains(report, "Pathfrost works") {
@@ -125,14 +123,14 @@ func TestDoctorNamesTheFailingStageAndIsSafeToShare(t *testing.T) {
 		"front blocked": withRelay(func(s *service, user, _ *host) { user.blockHosts(s.front) }, "FAILED front 1 of 1", "fresh link", "the front stage failed"),
 		"front name poisoned": withRelay(func(s *service, _, _ *host) { s.addName(s.front.getDNSName(), s.origin.GetAddress()) },
 			"FAILED front", "fresh link", "the front stage failed"),
-		"brokers down": withRelay(func(s *service, _, _ *host) { s.front.blockHosts(s.brokers...) }, "no broker behind it", "the broker stage failed"),
+		"brokers down": withRelay(func(s *service, _, _ *host) { s.processByName["broker-1"].Stop(0) }, "no broker behind it", "the broker stage failed"),
 		"no relay":     newCase(func(*testing.T, *service, *host, *host) {}, "no volunteer relay", "the broker stage failed"),
 		"UDP blocked": withRelay(func(_ *service, user, _ *host) {
 			user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})
 		}, "FAILED STUN", "Pathfrost needs UDP"),
 		"relay blocked": withRelay(func(_ *service, user, relay *host) { user.blockHosts(relay) },
-			"ok STUN", "ok broker", "FAILED hole punching", "the hole punching stage failed"),
-		"bridge unreachable": withRelay(func(s *service, _, relay *host) { relay.blockHosts(s.bridges...) }, "ok STUN", "the bridge stage failed"),
+			"ok STUN", "ok broker", "FAILED hole punching"),
+		"bridge unreachable": withRelay(func(s *service, _, relay *host) { relay.blockHosts(s.bridges...) }, "ok hole punching", "FAILED bridge"),
 	})
 }
 

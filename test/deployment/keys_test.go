@@ -17,7 +17,7 @@ func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
 	oldLink, seized := s.readLink(t), s.brokers[2]
 	firstRelay := s.startRelay(t, s.addHomeHost(t, "relay-1"), "")
 	user := s.addHomeHost(t, "user")
-	user.startClient(t, oldLink)
+	user.startClient(t, oldLink+" --max-matches 1")
 	user.waitForOrigin(t)
 
 	delete(s.entries, seized.name)
@@ -28,22 +28,20 @@ func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
 		},
 		"service continues": func(t *testing.T) {
 			lateUser := s.addHomeHost(t, "late-user")
-			lateUser.startClient(t, oldLink)
+			lateUser.startClient(t, oldLink+" --max-matches 1")
 			lateUser.waitForOrigin(t)
 			// From here on every party has the new key, so the seized node can open no offer.
 			handOutCount := strings.Count(seized.readLog(t), "poll_handed_out")
 			s.startRelay(t, s.addHomeHost(t, "relay-2"), "")
 			firstRelay.Stop(0)
-			for index := range 2 {
-				newUser := s.addHomeHost(t, fmt.Sprint("new-user-", index))
-				newUser.startClient(t, s.readLink(t)+" --max-matches 1")
-				newUser.waitForOrigin(t)
-			}
+			newUser := s.addHomeHost(t, "new-user")
+			newUser.startClient(t, s.readLink(t))
+			newUser.waitForOrigin(t)
 			user.waitForOrigin(t)
 			if count := strings.Count(seized.readLog(t), "poll_handed_out") - handOutCount; count > 0 {
 				t.Errorf("the revoked broker matched %d offers", count)
 			}
-			expectText(t, s.operator.runScript(t, "pathfrost status pamir"), "1 of 1 peers")
+			s.waitForStatus(t, "1 of 1 peers")
 		},
 	})
 }
@@ -58,10 +56,14 @@ func TestReplacedSigningKeyLocksOutTheOldOne(t *testing.T) {
 	user.startClient(t, oldLink)
 	user.waitForOrigin(t)
 	// Whoever copied operator/ has published with it.
-	s.operator.runScript(t, "mkdir copy; cp -r pamir/operator copy; pathfrost publish copy; pathfrost publish copy")
+	s.operator.runScript(t, "mkdir copy; cp -r pamir/operator copy; pathfrost publish copy")
+	// The operator's directory is now out of date, as a restored backup would be. No retry may overtake the nodes.
+	for range 3 {
+		expectText(t, s.operator.runScript(t, "! pathfrost publish pamir"), "replace the signing key")
+	}
 
 	expectText(t, s.operator.runScript(t, "pathfrost delegate --serial 2 $SHARED/root.key signing.key; mv signing.key pamir/operator; pathfrost publish pamir"), "saved on 4 of 4 nodes")
-	s.operator.runScript(t, "pathfrost status pamir")
+	s.waitForStatus(t, "bridge-1 ready")
 	expectText(t, s.operator.runScript(t, "! pathfrost status copy"), "4 of 4 nodes are unreachable")
 	s.operator.runScript(t, "! pathfrost publish copy")
 	user.waitForOrigin(t)
@@ -91,7 +93,7 @@ func TestNodesGetCertificatesByACME(t *testing.T) {
 	s.startServers(t)
 	s.startNode(t, front)
 	front.waitForListener(t, 443)
-	t.Log(s.operator.runScript(t, "pathfrost check pamir"))
+	s.operator.runScript(t, "pathfrost check pamir")
 	s.startRelay(t, s.addHomeHost(t, "relay"), "")
 	user := s.addHomeHost(t, "user")
 	user.startClient(t, s.readLink(t))

@@ -6,11 +6,13 @@
 package deployment_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,10 +22,14 @@ import (
 // waitTimeout bounds each wait and command. It allows for a loaded two-core host.
 const waitTimeout = 90 * time.Second
 
+const minParallelTestCount = 4
+
 // packageRoot is the directory into which TestMain extracts the package.
 var packageRoot string
 
 func TestMain(m *testing.M) {
+	// The tests mostly wait, so even two cores run this many at once. -parallel overrides it.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(minParallelTestCount, runtime.GOMAXPROCS(0))))
 	var err error
 	if packageRoot, err = os.MkdirTemp("", "pathfrost-package"); err == nil {
 		err = installPackage()

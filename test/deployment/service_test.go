@@ -37,14 +37,15 @@ type service struct {
 	// front is the first front, which is nginx.
 	front *host
 	// entries holds the text of deployment.toml for each node name.
-	entries map[string]string
+	entries       map[string]string
+	processByName map[string]*process.Process
 	// originRoutes is served on ports 80 and 443 of the origin.
 	originRoutes *http.ServeMux
 }
 
 // newService creates the hosts and their entries, and starts only the origin.
 func newService(t *testing.T, brokerCount, bridgeCount int) *service {
-	s := &service{internet: newInternet(t), entries: map[string]string{}, originRoutes: http.NewServeMux()}
+	s := &service{internet: newInternet(t), entries: map[string]string{}, processByName: map[string]*process.Process{}, originRoutes: http.NewServeMux()}
 	s.operator = s.addHomeHost(t, "operator")
 	for index := range brokerCount {
 		broker := s.addNode(t, "broker", index+1)
@@ -130,34 +131,48 @@ func (s *service) startServers(t *testing.T) {
 }
 
 // startNode moves a node's directory to its host and starts it.
-func (s *service) startNode(t testing.TB, node *host) *process.Process {
+func (s *service) startNode(t testing.TB, node *host) {
 	requireNoError(t, os.Rename(s.operator.getPath("pamir/"+node.name), node.getPath("node")))
 	role, _, _ := strings.Cut(node.name, "-")
-	return node.startScript(t, "exec pathfrost "+role+" --config node/config.toml")
+	s.processByName[node.name] = node.startScript(t, "exec pathfrost "+role+" --config node/config.toml")
 }
 
-// startNginx installs the packaged files with the replacements that front.conf
-// lists, and then edits, which are pairs of old and new text.
-func (s *service) startNginx(t testing.TB, front *host, edits ...string) *process.Process {
-	examples := filepath.Join(packageRoot, "usr/share/pathfrost/nginx")
-	// One small worker, in place of one for each core with 60 MB each.
-	writeFile(t, front.getPath("nginx.conf"), replaceAll(t, readFile(t, examples+"/nginx.conf"),
-		"worker_processes auto", "worker_processes 1", "worker_connections 131072", "worker_connections 512", "worker_rlimit_nofile 262144", "worker_rlimit_nofile 1024"))
+// startNginx installs front.conf with the replacements that it lists, and then
+// edits, which are pairs of old and new text.
+func (s *service) startNginx(t testing.TB, front *host, edits ...string) {
 	replacements := []string{"broker.example.net", brokerHostHeader, "/etc/ssl/front.", s.getPath("server.")}
 	for index := range 3 {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:", index+1), s.brokers[index%len(s.brokers)].GetAddress().String()+":")
 	}
-	writeFile(t, front.getPath("conf.d/front.conf"), replaceAll(t, readFile(t, examples+"/front.conf"), append(replacements, edits...)...))
-	started := front.startScript(t, `mkdir -p log lib; chmod 755 lib; mount --bind log /var/log/nginx; mount --bind lib /var/lib/nginx; mount -t tmpfs none /run
-		mount --bind nginx.conf /etc/nginx/nginx.conf; mount --bind conf.d /etc/nginx/conf.d; exec nginx -g 'daemon off;'`)
-	front.waitForListener(t, 443)
-	return started
+	front.startNginxFile(t, "front.conf", append(replacements, edits...)...)
+}
+
+// startNginxFile runs the system's nginx with the packaged nginx.conf and one other
+// packaged file. The host's directory "html" is /var/www/html.
+func (h *host) startNginxFile(t testing.TB, fileName string, edits ...string) {
+	examples := filepath.Join(packageRoot, "usr/share/pathfrost/nginx")
+	// One small worker, in place of one for each core with 60 MB each.
+	writeFile(t, h.getPath("nginx.conf"), replaceAll(t, readFile(t, filepath.Join(examples, "nginx.conf")),
+		"worker_processes auto", "worker_processes 1", "worker_connections 131072", "worker_connections 512", "worker_rlimit_nofile 262144", "worker_rlimit_nofile 1024"))
+	writeFile(t, h.getPath("conf.d/"+fileName), replaceAll(t, readFile(t, filepath.Join(examples, fileName)), edits...))
+	h.startScript(t, `umask 022; mkdir -p log lib html; mount --bind log /var/log/nginx; mount --bind lib /var/lib/nginx; mount --bind html /var/www/html
+		mount --bind nginx.conf /etc/nginx/nginx.conf; mount --bind conf.d /etc/nginx/conf.d; mount -t tmpfs none /run; exec nginx -g 'daemon off;'`)
+	h.waitForListener(t, 443)
 }
 
 func (s *service) publish(t testing.TB) string {
 	t.Helper()
 	writeFile(t, s.operator.getPath("pamir/operator/deployment.toml"), s.formatSpec())
 	return s.operator.runScript(t, "pathfrost publish pamir")
+}
+
+// waitForStatus retries, because a relay is in no broker's count between two polls.
+func (s *service) waitForStatus(t testing.TB, expectedTexts ...string) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("`pathfrost status` shows %q", expectedTexts), func() bool {
+		status, err := s.operator.tryScript(t, "pathfrost status pamir")
+		return err == nil && !slices.ContainsFunc(expectedTexts, func(expected string) bool { return !containsText(status, expected) })
+	})
 }
 
 func (s *service) readLink(t testing.TB) string {
