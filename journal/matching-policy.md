@@ -23,7 +23,7 @@ order and equalled the maximum everywhere, because symmetric clients then draine
 
 ## Wrong classes
 
-With 10% of hosts mislabelled, 97.7 to 98.0% of matches carry data, against 76.6% for random pairs. With 5% colliding routers
+With 10% of hosts mislabelled, 97.7 to 98.1% of matches carry data, against 76.6% for random pairs. With 5% colliding routers
 and 5% relays that never connect as well, it is 95.0 to 95.5% against 68.8%.
 
 A client's history travels in its offers, and it can only ask for safer relays, so it needs no verification. A relay's record is
@@ -38,8 +38,9 @@ at the brokers and counts distinct client prefixes, because one client can also 
 
 The simulation missed a lag that the lab showed: 85.6% there. A real client asks again after 2.5 s and reports a failure after
 8 s, so one mislabelled client burned 4 to 6 matches. Counting an overdue match as failed, and giving a relay that has never
-connected one client at a time, gave 92.2%. In that scenario a client has about three matches, and 5 clients and 4 relays had
-an optimistic label. One failure per client and two per relay is already 4.4% of its 295 matches.
+connected one client at a time, gave 92.2%; reporting overdue matches to the broker gave 94.3%. In that scenario a client has about three matches, and 5 clients and 4 relays had
+an optimistic label. One failure per client and two per relay is already 4% of its 300 matches. Lowering a relay's class after one
+failure would bring that floor to 3%, and was rejected: one client could then strip the pool of open relays.
 
 ## Prefix shares
 
@@ -54,4 +55,4 @@ Drawing prefixes, not relays, gave 1,000 relays in 1 of 50 prefixes 27 of 1,000 
 A refusal after N relays cannot tell a censor from a CGNAT with thousands of users, and sessions are free, so a limit per
 ticket alone does nothing. Past its budget a prefix is confined to a keyed sixteenth of the relay prefixes instead. That needs no
 record of what was disclosed, is the same on every node, and keeps serving the CGNAT. 1,500 offers from one address found
-484 to 518 of 4,200 relays; unconfined draws would find about 1,260.
+484 to 537 of 4,200 relays; unconfined draws would find about 1,260.

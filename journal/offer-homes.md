@@ -15,6 +15,10 @@ five ways, all found by the load generator.
 | One match in 70 s, handed out 1.7 s after its offer | The resumed home kept searching for an offer that had moved, and its relay answered after the new home had refused. | The node that moves an offer withdraws it from the old home. That left 1 to 5 a run, where the paused node had received the request itself, so hand-outs are also announced to all nodes. The last one was a hand-out 38 ms after a resume, while links were down; a node now waits 500 ms after a pause. |
 | Hand-outs milliseconds before the 5 s deadline | The search ran until the deadline. | No search in the last 500 ms. |
 
+A partition that leaves all nodes reachable from the fronts lost 3 matches in 30 s: an answer reaches an isolated home on one
+post in three. Having an isolated node refuse offers was rejected, because it cannot tell a partition from two dead peers.
+The reply now says that the answer is undelivered, and the relay posts it again at once.
+
 Making unflagged offers wait before *matching* was rejected: it adds 1.5 s to a third of all offers just when a site loss and
 a node loss coincide.
 

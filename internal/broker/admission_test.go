@@ -86,6 +86,7 @@ func (c *testCluster) enumerate(relays map[netip.Addr]*testRelay, address netip.
 }
 
 func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
+	t.Parallel()
 	const relayCount, offerCount = disclosureSubsetInverse*minSubsetRelays + 200, 1500
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relays := map[netip.Addr]*testRelay{}

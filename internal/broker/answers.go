@@ -45,9 +45,7 @@ func (b *Broker) routeAnswer(answer *checkedAnswer, p *poll) {
 	}
 	home := b.findHome(answer.offer)
 	if home == nil || b.offers[answer.offer] != nil {
-		if b.acceptAnswer(answer.answerMessage) {
-			b.cancelMatch(p, answer.match)
-		}
+		b.addVerdict(p, answer.match, b.acceptAnswer(answer.answerMessage))
 		return
 	}
 	if p.verdictKey == 0 {
@@ -59,23 +57,34 @@ func (b *Broker) routeAnswer(answer *checkedAnswer, p *poll) {
 	b.send(home, answer.answerMessage)
 }
 
-func (b *Broker) cancelMatch(p *poll, match signaling.MatchID) {
-	if !slices.Contains(p.reply.Cancelled, match) {
+// verdict is what became of an answer at its offer's home.
+type verdict uint8
+
+const (
+	verdictAccepted verdict = iota
+	verdictCancelled
+	// verdictUndelivered means that the offer may be at a node that is out of reach.
+	verdictUndelivered
+	verdictCount = 3
+)
+
+// addVerdict completes p if its relay has to act.
+func (b *Broker) addVerdict(p *poll, match signaling.MatchID, v verdict) {
+	if v == verdictCancelled && !slices.Contains(p.reply.Cancelled, match) {
 		p.reply.Cancelled = append(p.reply.Cancelled, match)
 	}
-	b.completePoll(p)
+	if v != verdictAccepted {
+		p.reply.HasUndeliveredAnswer = p.reply.HasUndeliveredAnswer || v == verdictUndelivered
+		b.completePoll(p)
+	}
 }
 
-func (b *Broker) applyVerdict(verdict verdictMessage) {
-	p := b.pollsAwaitingVerdict[verdict.key]
-	if p == nil {
-		return
-	}
-	p.awaitedVerdictCount--
-	if verdict.isCancelled {
-		b.cancelMatch(p, verdict.match)
-	} else if p.capacity == 0 && p.awaitedVerdictCount == 0 {
-		b.completePoll(p)
+func (b *Broker) applyVerdict(m verdictMessage) {
+	if p := b.pollsAwaitingVerdict[m.key]; p != nil {
+		b.addVerdict(p, m.match, m.verdict)
+		if p.awaitedVerdictCount--; p.capacity == 0 && p.awaitedVerdictCount == 0 {
+			b.completePoll(p)
+		}
 	}
 }
 
@@ -85,17 +94,19 @@ type finishedOffer struct {
 	// losers are the other matches that this node made, if its choice is certain
 	// to be the one that the client got. Only these are cancelled.
 	losers []signaling.MatchID
+	// wasHome means that the offer was waiting here.
+	wasHome bool
 }
 
-// acceptAnswer runs on the offer's home and reports whether the answer lost.
-func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
+// acceptAnswer runs on the offer's home.
+func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 	isDeclined := answer.encoded == nil
 	o := b.offers[answer.offer]
 	switch {
 	case o != nil && isDeclined:
 		b.handleDecline(o, answer.match)
 	case o != nil:
-		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match)}, b.now)
+		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match), true}, b.now)
 		b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
 	case !isDeclined:
 		finished, found := b.finishedOffers.get(answer.offer, b.now)
@@ -104,16 +115,19 @@ func (b *Broker) acceptAnswer(answer answerMessage) (isCancelled bool) {
 		} else if b.mayBeReplaced() {
 			finished.losers = nil
 		} else if slices.Contains(finished.losers, answer.match) {
-			return true
+			return verdictCancelled
 		}
 		b.finishedOffers.put(answer.offer, finished, b.now)
+		if !finished.wasHome && b.countLivePeers() < b.getKeys().brokerCount-1 {
+			v = verdictUndelivered
+		}
 	}
 	// The client may be waiting at another node that took itself for the home.
 	if !answer.isBroadcast && (o == nil || !b.isMembershipStable()) {
 		answer.isBroadcast, answer.verdictKey = true, 0
 		b.broadcast(answer)
 	}
-	return false
+	return v
 }
 
 // listLosers returns nothing if a request for the offer may have moved to another

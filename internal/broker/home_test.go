@@ -193,12 +193,7 @@ func TestEveryOfferIsServedUnderPartition(t *testing.T) {
 					c.setCut(cut[0], cut[1], true)
 				}
 				for range 30 {
-					client := c.newClient(nat.Symmetric, anyNode)
-					answer, err := client.send(signaling.KindNew)
-					for attempt := 0; err != nil && attempt < 3; attempt++ {
-						requireRefusal(c.t, err, signaling.ReasonNoAnswer)
-						answer, err = client.send(signaling.KindNew)
-					}
+					answer, err := c.newClient(nat.Symmetric, anyNode).send(signaling.KindNew)
 					if err != nil || !findRelay(relays, answer).connect(answer.Match) {
 						c.t.Fatalf("client got %v, expected a match that its relay holds", err)
 					}

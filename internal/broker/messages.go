@@ -217,19 +217,19 @@ func (m answerMessage) appendTo(output []byte) []byte {
 }
 
 func (m answerMessage) apply(b *Broker, sender *peer) {
-	if isCancelled := b.acceptAnswer(m); m.verdictKey != 0 {
-		b.send(sender, verdictMessage{m.verdictKey, m.match, isCancelled})
+	if v := b.acceptAnswer(m); m.verdictKey != 0 {
+		b.send(sender, verdictMessage{m.verdictKey, m.match, v})
 	}
 }
 
 type verdictMessage struct {
-	key         uint64
-	match       signaling.MatchID
-	isCancelled bool
+	key     uint64
+	match   signaling.MatchID
+	verdict verdict
 }
 
 func (m verdictMessage) appendTo(output []byte) []byte {
-	return signaling.AppendBool(m.match.AppendTo(appendKey(output, typeVerdict, m.key)), m.isCancelled)
+	return append(m.match.AppendTo(appendKey(output, typeVerdict, m.key)), uint8(m.verdict))
 }
 
 func (m verdictMessage) apply(b *Broker, _ *peer) { b.applyVerdict(m) }
@@ -284,7 +284,7 @@ func parseMessage(encoded []byte) (m message, err error) {
 	case typeAnswer:
 		m = answerMessage{d.ReadUint64(), d.ReadID(), d.ReadID(), d.ReadBool(), d.ReadLongBytes()}
 	case typeVerdict:
-		m = verdictMessage{d.ReadUint64(), d.ReadID(), d.ReadBool()}
+		m = verdictMessage{d.ReadUint64(), d.ReadID(), verdict(d.ReadBelow(verdictCount))}
 	case typeReturned:
 		m = returnedMessage{d.ReadID()}
 	case typeOutcome:

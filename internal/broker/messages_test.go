@@ -22,7 +22,7 @@ func listSampleMessages() []message {
 			filter{avoidPrefix, []signaling.Domain{domain}, []relayID{5}, 6, 4, true}}},
 		claimResultMessage{1, true, handOutResult{match, 2, domain}},
 		answerMessage{1, offer, match, true, []byte{1}},
-		verdictMessage{1, match, true},
+		verdictMessage{1, match, verdictUndelivered},
 		returnedMessage{match},
 		handedOutMessage{offer},
 		withdrawalMessage{1, offer},

@@ -176,12 +176,13 @@ func TestExcludedRelayIsToldWhy(t *testing.T) {
 }
 
 func TestOnePrefixGetsOnlyItsShare(t *testing.T) {
-	const honestCount, matchCount = 49, 1000
+	t.Parallel()
+	const honestCount, floodRelayCount, matchCount = 49, 1000, 1000
 	// Symmetric relays come first for open clients, so that class alone would get every match.
 	for _, floodClass := range []nat.Class{nat.PortRestricted, nat.Symmetric} {
 		runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
 			relays := c.startRelays(honestCount, relayOptions{class: nat.PortRestricted, capacity: 4})
-			flood := c.startRelays(1000, relayOptions{class: floodClass, capacity: 4, address: c.newAddress()})
+			flood := c.startRelays(floodRelayCount, relayOptions{class: floodClass, capacity: 4, address: c.newAddress()})
 			if count := c.readMetric(0, "relays"); count != honestCount+maxPollsPerPrefix {
 				c.t.Errorf("node holds %v polls, expected %d", count, honestCount+maxPollsPerPrefix)
 			}

@@ -201,6 +201,7 @@ func (s *simulation) getRandomMatching(seed uint64) (size int) {
 }
 
 func TestMatchesCarryDataDespiteWrongClasses(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                        string
 		collisionShare, brokenShare float64
@@ -231,6 +232,7 @@ func TestMatchesCarryDataDespiteWrongClasses(t *testing.T) {
 }
 
 func TestServedClientsApproachMaximumMatching(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name          string
 		relayCount    int

@@ -21,6 +21,9 @@ const (
 	maxRelayRetryAfter = time.Hour
 	// maxRelayAttempts allows one more request after a key rotation.
 	maxRelayAttempts = 2
+	// maxRedeliveries bounds the immediate reposts of an undelivered answer. Each
+	// may reach another node, and five find one node of three 9 times in 10.
+	maxRedeliveries = 5
 )
 
 // PollResult is the reply to a poll.
@@ -37,6 +40,8 @@ type PollResult struct {
 	Age time.Duration
 	// Class is the class that the broker believes the relay to have.
 	Class nat.Class
+
+	hasUndeliveredAnswer bool
 }
 
 // Relay is a relay's end of signaling. It registers when it needs to, starts no
@@ -143,6 +148,11 @@ func (r *Relay) send(ctx context.Context, poll Poll) (result PollResult, err err
 			break
 		}
 	}
+	for count := 0; err == nil && result.hasUndeliveredAnswer && len(result.Offers) == 0 && count < maxRedeliveries; count++ {
+		// A failure ends the loop; the periodic repost follows.
+		reposted, _ := r.sendOnce(ctx, Poll{Answers: poll.Answers})
+		result.Cancelled, result.hasUndeliveredAnswer = append(result.Cancelled, reposted.Cancelled...), reposted.hasUndeliveredAnswer
+	}
 	return result, err
 }
 
@@ -170,7 +180,10 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	// The monotonic clock stops while some hosts sleep, and the wall clock can
 	// step. The larger interval errs toward dropping one poll's offers.
 	now := time.Now()
-	result := PollResult{Cancelled: reply.Cancelled, Class: reply.Class, Age: max(now.Sub(sentAt), now.Round(0).Sub(sentAt.Round(0)))}
+	result := PollResult{
+		Cancelled: reply.Cancelled, Class: reply.Class, hasUndeliveredAnswer: reply.HasUndeliveredAnswer,
+		Age: max(now.Sub(sentAt), now.Round(0).Sub(sentAt.Round(0))),
+	}
 	acceptedCount := min(len(reply.Offers), poll.FreeSlots)
 	if result.Age > MaxPollAge {
 		acceptedCount = 0

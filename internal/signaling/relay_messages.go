@@ -79,6 +79,9 @@ type RelayReply struct {
 	Cancelled []MatchID
 	// Directory is the signed directory, if the requester's is older.
 	Directory []byte
+	// HasUndeliveredAnswer means that the brokers are partitioned, and that a posted
+	// answer may belong on another side.
+	HasUndeliveredAnswer bool
 }
 
 // AppendTo appends the encoding that ParseRegistration reads.
@@ -156,7 +159,7 @@ func (r *RelayReply) AppendTo(output []byte) []byte {
 		output = AppendLongBytes(offer.Match.AppendTo(append(output, offer.Offer[:]...)), offer.Descriptor.Marshal())
 		return AppendShortBytes(AppendShortBytes(output, offer.Bridge), offer.MatchToken)
 	})
-	return AppendLongBytes(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory)
+	return AppendBool(AppendLongBytes(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory), r.HasUndeliveredAnswer)
 }
 
 // ParseRelayReply decodes a reply. Its byte slices alias plaintext.
@@ -167,6 +170,7 @@ func ParseRelayReply(plaintext []byte) (*RelayReply, error) {
 		return RelayOffer{d.ReadID(), d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadShortBytes()}
 	})
 	r.Cancelled, r.Directory = ReadList(d, MaxAnswers, (*Decoder).ReadMatchID), d.ReadLongBytes()
+	r.HasUndeliveredAnswer = d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("relay reply is truncated or has a field out of range")
 	}

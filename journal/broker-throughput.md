@@ -1,0 +1,47 @@
+# Broker throughput and memory
+
+**Problem.** One node should make twice the matches per second of Snowflake's broker, in half the memory per held poll, over
+HTTP/1.1, although each offer costs a key exchange. 24,000 matches a second on 4 cores is 166 µs each.
+
+Figures here are CPU time on a shared 32-vCPU AMD EPYC host at 40 to 85% load, where the same code varies by a factor of two from
+minute to minute. Variants were therefore compared by running both at once. Cluster figures are in `docs/performance/broker.md`.
+
+## Roofline
+
+A match is two requests and two replies. From a profile at 10,300 matches a second, with the host at 57%:
+
+| Part | µs per match | Avoidable |
+|---|---|---|
+| X25519 | 32 | only without a key exchange per offer |
+| HPKE key schedule: 9 HMACs and 8 KB of allocation in `crypto/hpke` | 20 | only by writing our own |
+| Two reads and two writes on loopback TCP | 42 | only by multiplexing, as HTTP/2 does |
+| **Floor** | **94** | |
+| Pool, limiters and timers: about 35 map operations, mostly cache misses | 35 | in part |
+| Symmetric sealing and parsing | 20 | little |
+| Scheduler and collector | 18 | in part |
+| The rest, with refusals | 20 | |
+| **Measured** | **187** | |
+
+Snowflake's broker does no cryptography and three `net/http` requests. On the cluster it took 260 to 400 µs a match, and X25519
+alone took about 55 µs there, so half of Snowflake's cost is near our floor.
+
+## Changes
+
+| Change | Gain alone |
+|---|---|
+| A handler that returns at once and responds later, in our own server | 12 to 13 KiB per HTTP/1.1 poll, against Snowflake's 26.5 on `net/http`; 1.9 KiB over HTTP/2 on the cluster |
+| CIRCL's X25519 through `ecdh.KeyExchanger` | 56 to 34 µs per exchange |
+| Collector headroom that follows the allocation rate, from 50% when idle | 9.9 KiB per poll; its CPU gain was lost in the noise |
+| Requests on pooled goroutines, waits on fresh ones | 7.8 KiB, and 1 to 3% of CPU time. The guess that cold stacks were the cost was wrong. Replaced by the next row. |
+| One epoll loop per core, a header parser without a map, pooled reply buffers | 4.4 KiB and 22% of CPU time |
+
+The first admission rule refused a request when the queue's oldest job was 20 ms old. One collector cycle was enough for that:
+16% of 8,000 offers a second were refused at 1.8 of 4 cores. A queue must now stand for 100 ms first.
+
+At low rates the cost per match doubles, because each request wakes a sleeping thread.
+
+## Not tried
+
+- A credential for returning clients, like a relay's, would remove the key exchange from resumes, spares and retries, which are
+  most real offers. It would let a front tell new clients from returning ones, and the operator's load needs under one core a node.
+- AVX-512 IFMA can do several X25519 operations at once, but it would be our own cryptographic code.
