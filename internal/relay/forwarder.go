@@ -134,7 +134,7 @@ func (f *forwarder) copyMessages(ctx context.Context, way direction, source, des
 // classifyHopError drops the text of a network error, which may hold an address.
 func classifyHopError(err error, closed endReason) error {
 	if errors.Is(err, carrier.ErrProtocol) {
-		return endProtocolViolation
+		return err
 	}
 	return closed
 }

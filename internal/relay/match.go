@@ -178,8 +178,11 @@ func (m *match) runCarrier(offer carrier.Descriptor, sendAnswer func(context.Con
 		return m.getEndReason(reason)
 	}
 	err = (&forwarder{match: m, client: client, bridge: dial.conn, endpoint: dial.endpoint}).run(m.ctx)
-	reason, _ := errors.AsType[endReason](err)
-	return cmp.Or(reason, endProtocolViolation)
+	if reason, isReason := errors.AsType[endReason](err); isReason {
+		return reason
+	}
+	m.relay.config.OnEvent("protocol_violation", "match", m.offer.Match.String(), "error", err.Error())
+	return endProtocolViolation
 }
 
 // getEndReason prefers the reason for which the whole match was cancelled.

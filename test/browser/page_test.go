@@ -248,3 +248,22 @@ func TestEmbedHasConsentPerSiteAndOneRelayPerSite(t *testing.T) {
 		secondFrame.waitForState("off")
 	})
 }
+
+// The page's data channel here claims a huge send queue, as Firefox's does under
+// load. It must keep a carrier that drains and close one that does not.
+func TestSendQueueIsBoundedByWhatReallyLeaves(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		v, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), noLimits)
+		evaluate[any](p, `!Object.defineProperty(RTCDataChannel.prototype, "bufferedAmount", {get: () => 1e9})`)
+		application := b.startApplication(b.addHomeHost(network.PortRestricted), "--max-matches", "1")
+		download(t, application, 10e6)
+		if count := v.countEvents("protocol_violation"); count != 0 {
+			t.Fatalf("%d healthy carriers were closed", count)
+		}
+		v.isViolationExpected = true
+		evaluate[any](p, `RTCPeerConnection.prototype.getStats = async () => new Map([[0, {type: "candidate-pair", bytesSent: 1e12}]])`)
+		download(t, application, 10e6)
+		waitUntil(t, "a stalled carrier to be closed", func() bool { return v.countEvents("protocol_violation") > 0 })
+	})
+}

@@ -32,6 +32,8 @@ type volunteer struct {
 	*browser.Browser
 	t    testing.TB
 	name string
+	// isViolationExpected keeps a protocol_violation event from failing the test.
+	isViolationExpected bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -54,7 +56,7 @@ func (b *testbed) startBrowser(browserName string, host *network.Host) *voluntee
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		for _, text := range v.console {
-			if strings.Contains(text, "panic") || strings.Contains(text, "released function") {
+			if strings.Contains(text, "panic") || (strings.Contains(text, "protocol_violation") && !v.isViolationExpected) || strings.Contains(text, "released function") {
 				b.t.Errorf("console: %s", text)
 			}
 		}

@@ -32,6 +32,8 @@ type hop struct {
 	setClosed       context.CancelCauseFunc
 	removeListeners []func()
 	closeOnce       sync.Once
+	// backlog is nil for a WebSocket.
+	backlog *backlogEstimator
 
 	// mutex guards the receive queue.
 	mutex       sync.Mutex
@@ -118,17 +120,31 @@ func (h *hop) popMessage() ([]byte, bool) {
 	return message, true
 }
 
-// WriteMessage never blocks: the browser queues the message.
+// WriteMessage does not wait for the peer: the browser queues the message.
 func (h *hop) WriteMessage(message []byte) error {
 	if err := context.Cause(h.closed); err != nil {
 		return err
 	}
-	if h.channel.Get("bufferedAmount").Int() > maxQueuedBytes {
-		return fmt.Errorf("%w: over %d bytes are credited but unsent", carrier.ErrProtocol, maxQueuedBytes)
+	if err := h.checkSendQueue(len(message)); err != nil {
+		return err
 	}
 	array := h.uint8Array.New(len(message))
 	js.CopyBytesToJS(array, message)
 	return catchException(func() { h.channel.Call("send", array) })
+}
+
+// checkSendQueue fails if the peer returns credit for data that it has not received.
+func (h *hop) checkSendQueue(byteCount int) (err error) {
+	queuedBytes := h.channel.Get("bufferedAmount").Int()
+	if h.backlog != nil && queuedBytes > maxQueuedBytes {
+		queuedBytes, err = h.backlog.addWrite(h.closed, byteCount)
+	} else if h.backlog != nil {
+		h.backlog.reset()
+	}
+	if queuedBytes > maxQueuedBytes {
+		return fmt.Errorf("%w: over %d bytes are credited but unsent", carrier.ErrProtocol, maxQueuedBytes)
+	}
+	return err
 }
 
 // Flush uses the channel's closing handshake, which follows all queued messages.

@@ -69,6 +69,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
 	answer := &peer{connection: connection, hop: newHop(channel), deferredCandidates: offer.FormatDeferredCandidates()}
+	answer.hop.backlog = &backlogEstimator{connection: connection}
 	answer.removeListener = addListener(connection, "connectionstatechange", func(js.Value) {
 		if state := connection.Get("connectionState").String(); state == "failed" || state == "closed" {
 			answer.hop.setClosed(errICEFailed)
