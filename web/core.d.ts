@@ -6,6 +6,7 @@ type CoreState =
   | "waiting"
   | "relaying"
   | "broker_unreachable"
+  | "bridge_unreachable"
   | "udp_blocked"
   | "excluded"
   | "prefix_full"
@@ -33,7 +34,7 @@ interface Status {
   natClass: string;
   /** Matches that are connected now. */
   clientCount: number;
-  /** Matches that have connected since the relay started. */
+  /** Matches that have reached a bridge since the relay started. */
   servedCount: number;
   relayedBytes: number;
   usage: Usage;

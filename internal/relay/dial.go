@@ -48,6 +48,9 @@ func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
 		if dial.conn == nil {
 			dial.failure = endBridgeUnreachable
 		}
+		if dial.conn != nil || ctx.Err() == nil {
+			m.relay.recordBridgeDial(dial.conn != nil)
+		}
 	}()
 	return dial
 }
@@ -67,6 +70,35 @@ func (m *match) dialBridge(ctx context.Context, bridge directory.Endpoint) carri
 		m.relay.config.OnEvent("bridge_dial_failed", "bridge", bridge.Name)
 	}
 	return nil
+}
+
+// recordBridgeDial pauses the relay after unreachableFailureCount consecutive
+// failures, since each further match would cost a client an attempt.
+func (r *Relay) recordBridgeDial(isSuccess bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previousReason := r.findPauseReason()
+	if r.bridgeFailureCount++; isSuccess {
+		r.bridgeFailureCount = 0
+	}
+	if r.findPauseReason() != previousReason {
+		r.interruptPoll()
+		r.config.OnChange()
+	}
+}
+
+// checkBridge dials a random bridge without a token, to end that pause.
+func (r *Relay) checkBridge(ctx context.Context) {
+	bridges := r.config.Store.Current().Bridges
+	if len(bridges) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if conn, err := r.config.Platform.DialBridge(ctx, bridges[rand.N(len(bridges))]); err == nil {
+		_ = conn.Close()
+		r.recordBridgeDial(true)
+	}
 }
 
 // getFailure returns "" while the dial is in progress or if it succeeded.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -42,7 +43,7 @@ type fixture struct {
 	brokerError error
 	answers     []*fakeAnswer
 	dials       []fakeDial
-	deadBridge  string
+	deadBridge  string // a name prefix
 	probeError  error
 	probeCount  int
 	endReasons  []string
@@ -162,7 +163,7 @@ func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer
 func (f *fixture) DialBridge(_ context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if bridge.Name == f.deadBridge {
+	if f.deadBridge != "" && strings.HasPrefix(bridge.Name, f.deadBridge) {
 		return nil, errors.New("connection refused")
 	}
 	relayEnd, bridgeEnd := carriertest.NewPipe()

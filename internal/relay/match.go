@@ -66,6 +66,7 @@ type match struct {
 	bandwidthMutexes [directionCount]chan struct{}
 	byteCount        atomic.Int64
 	outcomeOnce      sync.Once
+	servedOnce       sync.Once
 
 	// relay.mutex guards the fields below.
 	answer      *signaling.RelayAnswer
@@ -141,7 +142,6 @@ func (m *match) markConnected() {
 	defer r.mutex.Unlock()
 	if !m.isConnected {
 		m.isConnected = true
-		r.servedCount++
 		r.config.OnEvent("match_connected", "match", m.offer.Match.String())
 		r.config.OnChange()
 	}
@@ -177,6 +177,11 @@ func (m *match) runCarrier(offer carrier.Descriptor, sendAnswer func(context.Con
 	if reason := dial.getFailure(); reason != "" {
 		return m.getEndReason(reason)
 	}
+	m.servedOnce.Do(func() {
+		m.relay.mutex.Lock()
+		defer m.relay.mutex.Unlock()
+		m.relay.servedCount++
+	})
 	err = (&forwarder{match: m, client: client, bridge: dial.conn, endpoint: dial.endpoint}).run(m.ctx)
 	if reason, isReason := errors.AsType[endReason](err); isReason {
 		return reason

@@ -55,17 +55,22 @@ func (p *poller) runStep(ctx context.Context, interrupt context.CancelFunc) erro
 	r.mutex.Lock()
 	// A lowered capacity is advertised once the matches beyond it have drained.
 	poll := signaling.Poll{FreeSlots: r.countFreeSlots(), Capacity: max(r.limits.Capacity, len(r.matches))}
-	isPaused, isWaiting := r.findPauseReason() != "", r.brokerState == StateWaiting
+	pauseReason, isWaiting := r.findPauseReason(), r.brokerState == StateWaiting
 	// A registration is never interrupted by a freed slot: brokerState is not StateWaiting.
 	r.interruptPoll, r.isPollIdle = interrupt, poll.FreeSlots == 0
-	if isWaiting && !isPaused {
+	if isWaiting && pauseReason == "" {
 		poll.Answers = append(r.listPendingAnswers(), p.declined...)
 		poll.Outcomes, r.outcomes, p.declined = r.outcomes, nil, nil
 	}
 	r.mutex.Unlock()
 
 	switch {
-	case isPaused:
+	case pauseReason == StateBridgeUnreachable:
+		// The broker's reply may bring a directory with other bridges.
+		_, _ = r.signaler.PostAnswers(ctx, nil, nil)
+		r.checkBridge(ctx)
+		return sleep(ctx, maxBackoff/2+rand.N(maxBackoff/2)) // A successful check interrupts it.
+	case pauseReason != "":
 		defer r.config.OnChange()
 		return sleep(ctx, pauseCheckInterval)
 	case !isWaiting:

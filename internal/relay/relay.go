@@ -75,15 +75,16 @@ type Relay struct {
 	// interruptPoll ends the poll or the delay in progress.
 	interruptPoll context.CancelFunc
 	// isPollIdle is true unless the broker may be holding a poll with free slots.
-	isPollIdle    bool
-	brokerState   State // StateStarting, StateWaiting or the reason for not polling
-	natClass      nat.Class
-	provenAddress netip.Addr
-	isUDPBlocked  bool
-	isDraining    bool
-	usage         Usage
-	relayedBytes  int64
-	servedCount   int
+	isPollIdle         bool
+	brokerState        State // StateStarting, StateWaiting or the reason for not polling
+	natClass           nat.Class
+	provenAddress      netip.Addr
+	isUDPBlocked       bool
+	bridgeFailureCount int // consecutive carriers that reached no bridge
+	isDraining         bool
+	usage              Usage
+	relayedBytes       int64
+	servedCount        int
 }
 
 // New returns a Relay that does nothing until Run.
@@ -207,6 +208,8 @@ func (r *Relay) findPauseReason() State {
 		return StateDailyLimit
 	case r.isUDPBlocked:
 		return StateUDPBlocked
+	case r.bridgeFailureCount >= unreachableFailureCount:
+		return StateBridgeUnreachable
 	}
 	return ""
 }

@@ -307,3 +307,23 @@ func TestRevokedBridgeLosesItsCarriers(t *testing.T) {
 		f.expectEndReason(endBridgeRevoked)
 	})
 }
+
+func TestUnreachableBridgesPausePollingUntilOneAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.deadBridge = "bridge-"
+		for range unreachableFailureCount {
+			f.sendOffers(newOffer())
+			f.advanceTime(setupTimeout)
+		}
+		f.advanceTime(time.Hour)
+		f.expectStatus(StateBridgeUnreachable, 0)
+		if servedCount := f.relay.GetStatus().ServedCount; f.heldPolls != 0 || servedCount != 0 {
+			t.Fatalf("%d held polls and %d clients served, expected none", f.heldPolls, servedCount)
+		}
+		f.locked(func() { f.deadBridge = "" })
+		f.advanceTime(maxBackoff)
+		f.connectClient()
+		f.expectStatus(StateRelaying, 1)
+	})
+}

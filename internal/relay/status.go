@@ -19,6 +19,8 @@ const (
 	StateRelaying State = "relaying"
 	// StateBrokerUnreachable means that requests fail through every front.
 	StateBrokerUnreachable State = "broker_unreachable"
+	// StateBridgeUnreachable means that several carriers in a row reached no bridge.
+	StateBridgeUnreachable State = "bridge_unreachable"
 	// StateUDPBlocked means that neither STUN nor the prober got a UDP packet through.
 	StateUDPBlocked State = "udp_blocked"
 	// StateExcluded means that the operator uses no relay in this country or network.

@@ -13,7 +13,7 @@ func registerMetrics(registry *prometheus.Registry, getStatus func() relay.Statu
 	state := describe("state", "Always 1, labelled with the current state and NAT class.", "state", "nat_class")
 	matches := describe("matches", "Slots in use, pending matches included.")
 	clients := describe("clients", "Matches whose client is connected.")
-	served := describe("clients_served_total", "Matches whose client connected.")
+	served := describe("clients_served_total", "Matches that joined a client to a bridge.")
 	relayed := describe("bytes_total", "Bytes forwarded in either direction.")
 	today := describe("daily_bytes", "Bytes counted towards the daily limit.")
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {

@@ -4,6 +4,7 @@ package native
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -131,7 +132,11 @@ func (r *Relay) reportStatus(ctx context.Context) {
 		}
 		isChanged := status.State != last.State || status.NATClass != last.NATClass
 		if isChanged || isSummaryDue {
-			r.options.Logger.Info(describeState(status.State), "nat_class", status.NATClass.String(), "clients", status.ClientCount,
+			level := slog.LevelInfo
+			if slices.Contains([]relay.State{relay.StateBrokerUnreachable, relay.StateBridgeUnreachable, relay.StateUDPBlocked, relay.StateExcluded}, status.State) {
+				level = slog.LevelWarn
+			}
+			r.options.Logger.Log(ctx, level, describeState(status.State), "nat_class", status.NATClass.String(), "clients", status.ClientCount,
 				"clients_served", status.ServedCount, "megabytes_today", status.Usage.Bytes/1e6)
 		}
 		if isChanged && r.options.OnStatus != nil {
@@ -147,6 +152,7 @@ func describeState(state relay.State) string {
 		relay.StateWaiting:           "ready, waiting for clients",
 		relay.StateRelaying:          "relaying",
 		relay.StateBrokerUnreachable: "idle: no front reaches a broker; retrying (--log-level debug shows why)",
+		relay.StateBridgeUnreachable: "idle: no bridge can be reached; check the firewall and the clock",
 		relay.StateUDPBlocked:        "idle: this network blocks UDP; retesting regularly",
 		relay.StateExcluded:          "idle: the operator uses no relays in this country or network",
 		relay.StatePrefixFull:        "idle: this network already has its share of relays",

@@ -49,6 +49,7 @@ export default {
     draining: { title: "Stopping", detail: "The people you were helping are moving to other volunteers." },
     stopped: { title: "Stopped", detail: "Nothing is being shared." },
     broker_unreachable: { title: "Cannot reach Pathfrost", detail: "You may be offline, or an ad blocker may be in the way. This page keeps trying." },
+    bridge_unreachable: { title: "Cannot reach Pathfrost's servers", detail: "A firewall, or a wrong date on this device, may be in the way. This page keeps trying." },
     udp_blocked: { title: "Your network blocks direct connections", detail: "A firewall, a VPN or a browser setting blocks WebRTC. This page checks again regularly." },
     excluded: { title: "Not used from your location", detail: "The operator does not use volunteers in your country or network, because taking part could put you or others at risk. Nothing is shared." },
     prefix_full: { title: "Enough volunteers on your network", detail: "Pathfrost limits how many volunteers it uses from one network. This page checks again regularly." },
