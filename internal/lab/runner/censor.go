@@ -83,6 +83,12 @@ func listSTUNAddresses(probe *node) (addresses []netip.AddrPort) {
 	return addresses
 }
 
+// listProbeAddresses returns the two addresses from which a probe host tests filtering.
+func listProbeAddresses(probe *node) []string {
+	addresses := probe.host.ListAddresses()
+	return []string{addresses[0].String(), addresses[1].String()}
+}
+
 // newClassificationBlocker returns a filter that leaves a host its STUN mapping
 // but not its class: a relay cannot reach the probers, and a client can reach
 // only one STUN address.

@@ -81,8 +81,7 @@ func (s *pathfrostSystem) prepare() (err error) {
 		spec.Fronts, spec.TrustedFronts = append(spec.Fronts, front), append(spec.TrustedFronts, n.host.GetAddress().String()+"/32")
 	}
 	for _, n := range s.listNodes(string(scenario.Probe)) {
-		addresses := n.host.ListAddresses()
-		probe := deployment.Probe{Node: describe(n, "https"), ProbeAddresses: []string{addresses[0].String(), addresses[1].String()}}
+		probe := deployment.Probe{Node: describe(n, "https"), ProbeAddresses: listProbeAddresses(n)}
 		for _, address := range listSTUNAddresses(n) {
 			probe.STUNListen = append(probe.STUNListen, address.String())
 		}

@@ -2,8 +2,10 @@ package runner
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +14,9 @@ import (
 	"strings"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/stunserver"
+	"pathfrost.org/pathfrost/internal/nat/probe"
 )
 
 const (
@@ -51,14 +54,35 @@ func (s *snowflakeSystem) prepare() error {
 	getAddress := func(role scenario.Role) string { return s.listNodes(string(role))[0].host.GetAddress().String() }
 	s.brokerURL = "http://" + net.JoinHostPort(getAddress(scenario.Broker), brokerPort) + "/"
 	s.serverAddress, s.serverPattern = net.JoinHostPort(getAddress(scenario.Bridge), snowflakeServerPort), "^"+getAddress(scenario.Bridge)+"$"
-	probe := s.listNodes(string(scenario.Probe))[0]
-	addresses := listSTUNAddresses(probe)
-	s.stunURL = "stun:" + addresses[0].String()
-	if err := probe.host.Do(func() error { return stunserver.Start(s.ctx, addresses[0], addresses[1]) }); err != nil {
+	if err := s.startSTUNServer(); err != nil {
 		return err
 	}
 	bridgeList := fmt.Appendf(nil, `{"displayName":"lab","webSocketAddress":"ws://%s/","fingerprint":%q}`+"\n", s.serverAddress, snowflakeFingerprint)
 	return os.WriteFile(s.getPath("bridges.jsonl"), bridgeList, 0o644)
+}
+
+// startSTUNServer runs Pathfrost's RFC 5780 server, with which Snowflake's client classifies its NAT.
+func (s *snowflakeSystem) startSTUNServer() error {
+	server := s.listNodes(string(scenario.Probe))[0]
+	config := probe.Config{STUNListen: []string{listSTUNAddresses(server)[0].String()}, ProbeAddresses: listProbeAddresses(server)}
+	s.stunURL = "stun:" + config.STUNListen[0]
+	service, err := probe.NewService(config, probe.Environment{Network: namespaceNetwork{server.host.Namespace}})
+	if err == nil {
+		s.update(func() { s.cleanups = append(s.cleanups, service.Close) })
+	}
+	return err
+}
+
+// namespaceNetwork is a stunsocket.Network whose sockets are all in one namespace.
+type namespaceNetwork struct{ *network.Namespace }
+
+func (n namespaceNetwork) Dial(protocol, address string) (net.Conn, error) {
+	return n.DialContext(context.Background(), protocol, address)
+}
+
+func (namespaceNetwork) ResolveUDPAddr(_, address string) (*net.UDPAddr, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	return net.UDPAddrFromAddrPort(parsed), err
 }
 
 func (s *snowflakeSystem) newCommand(n *node) (*exec.Cmd, error) {
