@@ -18,8 +18,8 @@ import (
 
 const (
 	// minAttachStallDelay is the least time without a reply after which an attach has
-	// stalled. Above it the delay is two thirds of the last setup, over two round trips.
-	minAttachStallDelay = 400 * time.Millisecond
+	// stalled. Above it the delay is attachStallRoundTrips; a reply takes one.
+	minAttachStallDelay, attachStallRoundTrips = 400 * time.Millisecond, 2
 	// maxOwnerRetryDelay bounds the wait between attaches to a suspect owner.
 	maxOwnerRetryDelay = 5 * time.Second
 	// freshMatchInterval separates attaches through a relay of the session's own, in
@@ -35,7 +35,7 @@ const (
 
 // isAttachStalled reports whether the relay of m has connected, and no bridge replies.
 func (t *tunnel) isAttachStalled(now time.Time, m *match) bool {
-	delay := max(minAttachStallDelay, t.manager.setupDuration*2/3)
+	delay := max(minAttachStallDelay, attachStallRoundTrips*t.roundTrip)
 	return !m.isConnected && !m.isReleased && !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > delay
 }
 

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,8 +39,10 @@ type tunnel struct {
 	lastGroup  uint64
 	lastPathID int
 	// stats is from the last reconciliation, at statsTime.
-	stats          session.Stats
-	statsTime      time.Time
+	stats     session.Stats
+	statsTime time.Time
+	// roundTrip is the largest minimum round trip of the last paths.
+	roundTrip      time.Duration
 	hasHealthyPath bool
 	hasConnected   bool
 	// isSuccessor is set if the session replaces one whose owner left, which
@@ -131,6 +134,9 @@ func (t *tunnel) refreshStats(now time.Time) {
 		t.lastInteractiveTime = now
 	}
 	t.hasHealthyPath = slices.ContainsFunc(t.stats.Paths, session.PathStats.IsHealthy)
+	if t.hasHealthyPath {
+		t.roundTrip = slices.MaxFunc(t.stats.Paths, func(a, b session.PathStats) int { return cmp.Compare(a.MinRTT, b.MinRTT) }).MinRTT
+	}
 	var carryingPaths []*session.Path
 	for _, m := range t.matches {
 		var rate float64
