@@ -204,6 +204,7 @@ func (m *Manager) reconcile() (interval time.Duration, isClosed bool) {
 	} else {
 		m.replaceCurrent()
 	}
+	m.moveOpens()
 	m.tunnels = slices.DeleteFunc(m.tunnels, func(t *tunnel) bool {
 		err := t.session.Err()
 		if err != nil && t.hasConnected {
@@ -264,8 +265,21 @@ func (m *Manager) replaceCurrent() {
 	default:
 		return
 	}
-	if !previous.hasHealthyPath {
+	if !previous.hasConnected {
 		previous.markReplaced()
+	}
+}
+
+// moveOpens gives up the unanswered opens of sessions without a path, but only once
+// the current one works: each may already have been dialed.
+func (m *Manager) moveOpens() {
+	if m.current == nil || !m.current.hasHealthyPath {
+		return
+	}
+	for _, t := range m.tunnels {
+		if !t.hasHealthyPath {
+			t.markReplaced()
+		}
 	}
 }
 
