@@ -68,7 +68,6 @@ func newNode(address string, logger *slog.Logger, hasResponsivePeer func() bool)
 		DisableCompression: true,
 		ReadIdleTimeout:    connectionPingInterval,
 		PingTimeout:        silenceTimeout,
-		WriteByteTimeout:   silenceTimeout,
 	}}
 	n.connections.Store(new([]*http2.ClientConn))
 	n.startResponsivePeriod()
@@ -167,7 +166,7 @@ func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := n.transport.NewClientConn(socket)
+	conn, err := n.transport.NewClientConn(newBatchingConn(socket))
 	if err == nil {
 		err = conn.Ping(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/token"
 )
@@ -37,15 +39,17 @@ const (
 // TuneGarbageCollector trades memory for steadier timing, in a process that only
 // runs a generator.
 func TuneGarbageCollector() {
-	debug.SetGCPercent(generatorGCPercent)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(generatorGCPercent)
+	}
 	debug.SetMemoryLimit(generatorMemoryLimit)
 }
 
 // GeneratorOptions selects one shard of a scenario's load.
 //
 // Sessions must see their relays die, so if the scenario has sessions, shard 0
-// runs them and all relays, and only surges and offers are divided. Without
-// sessions the relays are divided too.
+// runs them and all relays, and the other shards divide the surges. Without
+// sessions everything is divided.
 type GeneratorOptions struct {
 	DeploymentDirectory    string
 	StartTime              time.Time
@@ -184,6 +188,16 @@ func (g *generator) getShare(total int) int {
 	return (total + g.options.ShardCount - 1 - g.options.ShardIndex) / g.options.ShardCount
 }
 
+// getSurgeShare spares the shard that runs the sessions, whose timing matters most.
+func (g *generator) getSurgeShare(total int) int {
+	if g.scenario.Clients.SessionCount == 0 || g.options.ShardCount == 1 {
+		return g.getShare(total)
+	} else if g.hasSessions() {
+		return 0
+	}
+	return (total + g.options.ShardCount - 1 - g.options.ShardIndex) / (g.options.ShardCount - 1)
+}
+
 func (g *generator) getTime() time.Duration { return time.Since(g.startTime) }
 
 func (g *generator) sleepUntil(offset time.Duration) bool { return sleep(g.ctx, offset-g.getTime()) }
@@ -222,7 +236,7 @@ func (g *generator) runEvenly(start, duration time.Duration, count int, action f
 func (g *generator) runEvent(event Event) {
 	switch {
 	case event.Action == ActionSurge:
-		g.runEvenly(event.At, event.Duration, g.getShare(event.Clients), func(int) { g.startSession() })
+		g.runEvenly(event.At, event.Duration, g.getSurgeShare(event.Clients), func(int) { g.startSession() })
 	case event.Action == ActionOffers:
 		g.sendBenchmarkOffers(event)
 	case event.Action == ActionRelayFlood && g.options.ShardIndex == 0:
@@ -249,7 +263,20 @@ func (g *generator) sendBenchmarkOffers(event Event) {
 func (g *generator) loseSite(event Event) {
 	g.mutex.Lock()
 	relays := slices.SortedFunc(maps.Keys(g.relays), func(a, b *relay) int { return cmp.Or(len(b.matches)-len(a.matches), a.index-b.index) })
-	lostRelays, survivors := relays[:min(event.Relays, len(relays))], relays[min(event.Relays, len(relays)):]
+	var classSizes, lostCounts [nat.ClassCount]int
+	for _, candidate := range relays {
+		classSizes[candidate.class]++
+	}
+	var lostRelays, survivors []*relay
+	for _, candidate := range relays {
+		hasClassShare := lostCounts[candidate.class]*len(relays) >= classSizes[candidate.class]*event.Relays
+		if len(lostRelays) == event.Relays || event.HasSameClassMix && hasClassShare {
+			survivors = append(survivors, candidate)
+		} else {
+			lostRelays = append(lostRelays, candidate)
+			lostCounts[candidate.class]++
+		}
+	}
 	for _, shuffled := range [][]*relay{lostRelays, survivors} {
 		g.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 	}

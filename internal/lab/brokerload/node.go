@@ -125,19 +125,20 @@ func (n *node) startBroker() (err error) {
 	}
 	command.Stdout, command.Stderr = n.options.Log, n.options.Log
 	n.child, err = n.group.Start(process.Entry{Role: "broker", Name: n.getName()}, command, func() error {
-		if n.options.namespace != nil {
-			if err := n.options.namespace.Enter(); err != nil {
-				return err
-			}
-		}
-		return pinThread(n.options.cpuOffset, n.scenario.Brokers.Cores)
+		return placeThread(n.options.namespace, n.options.cpuOffset, n.scenario.Brokers.Cores)
 	})
 	return err
 }
 
-// pinThread restricts the calling thread, and the process that it forks, to
-// coreCount of its CPUs, counting back from the last after skipping offset.
-func pinThread(offset, coreCount int) error {
+// placeThread moves the calling thread, and so the process that it forks, into
+// namespace unless that is nil. It restricts it to coreCount of its CPUs unless
+// that is 0, counting back from the last after skipping offset.
+func placeThread(namespace *network.Namespace, offset, coreCount int) error {
+	if namespace != nil {
+		if err := namespace.Enter(); err != nil {
+			return err
+		}
+	}
 	if coreCount == 0 {
 		return nil
 	}

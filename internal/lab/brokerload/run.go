@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -219,7 +220,7 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 		command := exec.Command(options.LabBinary, "broker-load", "generate", scenarioPath, deploymentDirectory,
 			"--start", startTime.Format(time.RFC3339Nano), "--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
 		command.Stdout, command.Stderr = options.Output, options.Output
-		return runGeneratorProcess(ctx, command, placement.generator)
+		return runGeneratorProcess(ctx, command, placement.generator, scenario.Brokers.Count*scenario.Brokers.Cores)
 	})
 	for _, started := range nodes {
 		parts.Go(func() error { return started.runTimeline(ctx, startTime) })
@@ -236,11 +237,9 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 	return result, err
 }
 
-func runGeneratorProcess(ctx context.Context, command *exec.Cmd, namespace *network.Namespace) error {
-	var prepareThread func() error
-	if namespace != nil {
-		prepareThread = namespace.Enter
-	}
+// runGeneratorProcess keeps the generator off the brokers' CPUs, if there are others.
+func runGeneratorProcess(ctx context.Context, command *exec.Cmd, namespace *network.Namespace, brokerCoreCount int) error {
+	prepareThread := func() error { return placeThread(namespace, brokerCoreCount, max(runtime.NumCPU()-brokerCoreCount, 0)) }
 	var group process.Group
 	child, err := group.Start(process.Entry{Role: "generator", Name: "generator"}, command, prepareThread)
 	if err != nil {

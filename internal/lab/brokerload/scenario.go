@@ -134,6 +134,8 @@ type Event struct {
 	Clients     int           `yaml:"clients"`
 	Rate        int           `yaml:"rate"`
 	MaxInFlight int           `yaml:"max_in_flight"`
+	// HasSameClassMix makes a lost site take the same share of each NAT class.
+	HasSameClassMix bool `yaml:"same_class_mix"`
 	// Node counts from 1.
 	Node     int           `yaml:"node"`
 	IsOneWay bool          `yaml:"one_way"`
