@@ -19,7 +19,9 @@ func newBrokerLoadCommand() *cobra.Command {
 
 Make a deployment with "init" and copy it to every machine. Start "node" on each
 broker's machine and "generate" on each load machine, all with the same --start.
-Then collect their result files and pass them to "report".`,
+Then collect their result files and pass them to "report".
+
+Run "generate" with GODEBUG=gcshrinkstackoff=1, or its garbage collector may stall it.`,
 	}
 	command.AddCommand(&cobra.Command{
 		Use: "init DEPLOYMENT HOST...", Short: "Write keys and configuration for one broker on each host", Args: cobra.MinimumNArgs(2),

@@ -24,8 +24,13 @@ import (
 	"pathfrost.org/pathfrost/internal/process"
 )
 
-// startDelay lets the generator start, and the brokers link up, before the load.
-const startDelay = 2 * time.Second
+const (
+	// startDelay lets the generator start, and the brokers link up, before the load.
+	startDelay = 2 * time.Second
+	// generatorEnvironment stops the collector from moving stacks. With thousands
+	// of goroutines waiting for one mutex, that made one collection take 31 s.
+	generatorEnvironment = "GODEBUG=gcshrinkstackoff=1"
+)
 
 // Options says where a run on one machine finds its programs.
 type Options struct {
@@ -220,6 +225,7 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 		command := exec.Command(options.LabBinary, "broker-load", "generate", scenarioPath, deploymentDirectory,
 			"--start", startTime.Format(time.RFC3339Nano), "--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
 		command.Stdout, command.Stderr = options.Output, options.Output
+		command.Env = append(os.Environ(), generatorEnvironment)
 		return runGeneratorProcess(ctx, command, placement.generator, scenario.Brokers.Count*scenario.Brokers.Cores)
 	})
 	for _, started := range nodes {
