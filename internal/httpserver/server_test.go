@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -163,5 +164,23 @@ func TestInvalidOptionsNameTheKey(t *testing.T) {
 		if _, err := Listen(options, nil, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), key) {
 			t.Errorf("got %v, expected an error with %q", err, key)
 		}
+	}
+}
+
+func TestFailedACMEOrderIsLoggedOnce(t *testing.T) {
+	authority := httptest.NewServer(http.NotFoundHandler())
+	defer authority.Close()
+	var output bytes.Buffer
+	tlsConfig, err := TLSConfig{ACMEDomains: []string{"site.example"}, ACMEDirectoryURL: authority.URL}.Load(t.TempDir(), slog.New(slog.NewTextHandler(&output, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"visitor-chosen.example", "site.example", "site.example"} {
+		if _, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{ServerName: name}); err == nil {
+			t.Errorf("%s got a certificate", name)
+		}
+	}
+	if text := output.String(); strings.Count(text, "ACME gave no certificate") != 1 || !strings.Contains(text, "404") {
+		t.Errorf("expected one report with the authority's status, got %s", text)
 	}
 }

@@ -7,15 +7,21 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/time/rate"
 )
 
-// certificateReloadInterval is how soon a renewed certificate file is served.
-const certificateReloadInterval = time.Minute
+const (
+	// certificateReloadInterval is how soon a renewed certificate file is served.
+	certificateReloadInterval = time.Minute
+	// acmeReportInterval keeps every visitor from logging the same failed order.
+	acmeReportInterval = time.Minute
+)
 
 // TLSConfig is the [tls] table: a certificate from files, or from ACME.
 type TLSConfig struct {
@@ -59,7 +65,16 @@ func (c TLSConfig) Load(stateDirectory string, logger *slog.Logger) (*tls.Config
 			Email:      c.ACMEEmail,
 			Client:     &acme.Client{DirectoryURL: c.ACMEDirectoryURL},
 		}
-		return manager.TLSConfig(), nil
+		tlsConfig, reports := manager.TLSConfig(), &rate.Sometimes{Interval: acmeReportInterval}
+		tlsConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			certificate, err := manager.GetCertificate(hello)
+			// The error log drops failed handshakes, so this is the operator's only sign.
+			if err != nil && slices.Contains(c.ACMEDomains, hello.ServerName) {
+				reports.Do(func() { logger.Error("ACME gave no certificate", "error", err) })
+			}
+			return certificate, err
+		}
+		return tlsConfig, nil
 	}
 	files := &certificateFiles{config: c, logger: logger}
 	if err := files.loadCertificate(); err != nil {

@@ -1,9 +1,10 @@
 # One node on 4 cores beside Snowflake's broker, over HTTP/1.1 keep-alive. The
-# first window measures memory; each later one offers a higher rate.
+# first window measures memory; each later one offers a higher rate. The generator
+# needs about 12 further cores to saturate Pathfrost.
 name: broker-compare
 kind: broker
 seed: 1
-duration: 50s
+duration: 55s
 ramp: 10s
 transport: http1
 compare_runs: 3
@@ -17,6 +18,7 @@ events:
   - {at: 35s, action: offers, rate: 20000, duration: 5s, max_in_flight: 2000}
   - {at: 40s, action: offers, rate: 26000, duration: 5s, max_in_flight: 2000}
   - {at: 45s, action: offers, rate: 34000, duration: 5s, max_in_flight: 2000}
+  - {at: 50s, action: offers, rate: 48000, duration: 5s, max_in_flight: 2000}
 windows:
   - {name: idle, from: 12s, to: 25s}
   - {name: rate_08000, from: 26s, to: 30s}
@@ -24,6 +26,7 @@ windows:
   - {name: rate_20000, from: 36s, to: 40s}
   - {name: rate_26000, from: 41s, to: 45s}
   - {name: rate_34000, from: 46s, to: 50s}
+  - {name: rate_48000, from: 51s, to: 55s}
 expect:
   ratio.matches_per_s: {min: 2}
   ratio.kib_per_held_poll: {max: 0.5}

@@ -1,4 +1,6 @@
-# The 8,000 most loaded relays vanish in 3 s, and 30,000 clients return.
+# The 8,000 most loaded relays vanish in 3 s, and 30,000 clients return. They
+# include about 40% of the open relays, which leaves fewer open slots than there
+# are symmetric clients; site-loss-same-mix.yaml has no such shortage.
 name: site-loss
 kind: broker
 seed: 1

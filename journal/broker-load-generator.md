@@ -1,0 +1,49 @@
+# Load-testing the broker
+
+## Problem
+The broker's promises must hold for 60,000 relays and 800,000 clients, and a test that is slower than the broker reports its own
+queues as the broker's faults.
+
+## Design
+- **The real requester code.** Each simulated host is a `signaling.Relay` or `signaling.Client` on the front's own balancer. A
+  hand-written HTTP/2 client with pre-sealed offers would be several times cheaper, but would test another client. Not built; it
+  is what a saturating comparison on a small machine needs.
+- **Relays accept anything.** A real relay declines offers beyond its capacity and drops stale ones, so checks of P4 and P5 could
+  never fail. The simulated relay takes them all. A unit test breaks each promise once and expects the report.
+- **No channel between machines.** Parts share a scenario and a start time. The descriptor's fingerprint field carries the offer
+  ID and timings, so a match across two generators is still checked. A partition is blackhole routes that each node adds itself.
+- **Sessions stay in one process**, since they must see their relays die. This is the limit in a site loss: 11,000 offers a second
+  leave that generator up to 0.9 s behind.
+
+## What the generator got wrong
+| Symptom | Cause | Change, and its gain |
+|---|---|---|
+| Arrivals 15 s late in a site loss, on a busy host | Each arrival waited its own turn at one mutex | All due arrivals share a turn. 0.2 s on the next run, on a quiet machine |
+| Four polls "36 s old" after a pause | The age included a registration stuck on the paused node | Register first |
+| 5,000 broken promises in a surge, 3,800 in a node kill | One collection took 31 s, 73% of it in `runtime.adjustsudogs`. Our reading: moving the stack of a goroutine that waits for a mutex walks the list of all waiters | `GODEBUG=gcshrinkstackoff=1`: collections of 0.5 s, and 0 violations. Huge pages went in with it |
+| 1.2 s late with the collector off | Page faults on fresh memory were about 40% of CPU time in these virtual machines | Huge pages and touching memory first: 0.18 s late, and resume p99 from 4.8 to 1.0 s |
+| Pathfrost at 0.8 times Snowflake, using 2.4 of 4 cores | The generator, which pays for sealing, ran on the broker's cores | Pin it to the others. The ratio stayed near 1 until the broker changed |
+| Snowflake made no match | It rejects an answer without `a=candidate` | |
+| P7 "broken" by a hand-out 8 ms before the offer's timeout | No relay could have answered | Such a hand-out no longer counts |
+
+Wrong guess: that one packet per HTTP/2 frame was the main cost. Batching the balancer's writes gave 9,000 against 9,300 matches a
+second on one node, and 19,300 against 21,200 on three, which is within the noise of these machines.
+
+## What it found in the broker
+- Pauses of 1 to 2 s lost 13 matched offers a run: the client waited at the fallback home while answers went back to the first.
+  `kill -9` and a 45 s pause did not show it.
+- After a crash, 19,000 losing hand-outs were never cancelled; 1,600 after the fix.
+- In a partition the front still reaches every node, so an answer finds its isolated home only one time in three.
+- Under a site loss, a reposted answer can take longer than the 1.5 s for which a retried offer waits.
+- With `net/http`'s parser and the standard X25519, a match cost as much CPU as Snowflake's (265 against 260 to 320 µs). With
+  epoll loops and CIRCL it costs about half.
+
+## The most loaded relays are the open ones
+Open relays are 10% of the pool and carry 18% of the sessions, so "the 8,000 most loaded" takes 41% of them, and fewer open slots
+remain than symmetric clients. No broker can then serve 99% in 2.5 s. The literal scenario is kept, and a second one takes the same
+share of each class, as a real site would.
+
+## The front is the next limit
+`pathfrost front` keeps a `net/http` handler and an HTTP/2 client stream for each poll: 42 KB, against the broker's 2. At 6,000
+offers a second one front fell behind, took its own delay for stalled brokers, and resent 98,000 requests. It has a limit on
+requests but none on CPU time. Not fixed; the generator's 300 connections to it may have contributed.
