@@ -19,6 +19,10 @@ A partition that leaves all nodes reachable from the fronts lost 3 matches in 30
 post in three. Having an isolated node refuse offers was rejected, because it cannot tell a partition from two dead peers.
 The reply now says that the answer is undelivered, and the relay posts it again at once.
 
+A kill during a site loss lost 11 matches whose repost was queued for up to a second, so a refusal now waits 2.5 s. Matching
+anew still starts at 1.5 s. The guarantee remains a timed one: on a host that stalled every process for several seconds, up
+to 103 offers a run expired before their answers arrived.
+
 Making unflagged offers wait before *matching* was rejected: it adds 1.5 s to a third of all offers just when a site loss and
 a node loss coincide.
 

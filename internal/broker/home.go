@@ -23,6 +23,8 @@ const (
 	// recoveryDelay is how long a retried offer waits for an earlier relay to post
 	// its answer again.
 	recoveryDelay = signaling.AnswerRepostInterval + 500*time.Millisecond
+	// refusalDelay is the same wait when no other relay is free. It allows one late or lost post.
+	refusalDelay = recoveryDelay + signaling.AnswerRepostInterval
 	// answerMemory outlasts a client's retries and a relay's setup deadline.
 	answerMemory      = 15 * time.Second
 	maxFinishedOffers = 1 << 17
@@ -93,11 +95,12 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 	case o.bridge == "":
 		b.refuseOffer(o, signaling.ReasonNoBridge)
 	case request.IsRetry:
+		o.refuseAfter = b.now + refusalDelay
 		b.scheduleOffer(o, b.now+recoveryDelay)
 	default:
 		// A front repeats a request unchanged when a node fails, so IsRetry may be missing.
 		if !b.isMembershipStable() {
-			o.refuseAfter = b.now + recoveryDelay
+			o.refuseAfter = b.now + refusalDelay
 		}
 		b.startSearch(o, true)
 	}
@@ -121,7 +124,7 @@ func (b *Broker) scheduleOffer(o *offer, at instant) {
 
 func (b *Broker) handleOfferTimer(o *offer) {
 	if o.search.claimKey != 0 {
-		o.refuseAfter = b.now + recoveryDelay // The slow peer may still hand the offer out.
+		o.refuseAfter = b.now + refusalDelay // The slow peer may still hand the offer out.
 	}
 	switch {
 	case b.now >= o.deadline:

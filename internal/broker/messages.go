@@ -195,7 +195,7 @@ func (m handedOutMessage) appendTo(output []byte) []byte {
 
 func (m handedOutMessage) apply(b *Broker, _ *peer) {
 	if o := b.offers[m.offer]; o != nil {
-		o.refuseAfter = b.now + recoveryDelay
+		o.refuseAfter = b.now + refusalDelay
 	}
 }
 

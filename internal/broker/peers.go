@@ -133,7 +133,7 @@ func (b *Broker) losePeer(p *peer) {
 	for key, o := range b.claims {
 		if o.search.claimPeer == p {
 			// The peer may have handed the offer out, and that relay may still answer.
-			o.refuseAfter = b.now + recoveryDelay
+			o.refuseAfter = b.now + refusalDelay
 			b.applyClaimResult(claimResultMessage{key: key})
 		}
 	}
