@@ -1,0 +1,120 @@
+//go:build lab
+
+package promises
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base32"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// The burst exceeds both a broker's admission queue and its limit for one prefix.
+	burstConnectionCount  = 1000
+	requestsPerConnection = 6
+	// refusalTimeout is "quickly": twice the longest documented queue delay.
+	refusalTimeout = 2 * time.Second
+)
+
+// brokerReply is the outcome of one request of a burst.
+type brokerReply struct {
+	Latency    time.Duration
+	Error      string
+	Reason     byte // 0 unless refused
+	RetryAfter uint32
+}
+
+// sendOfferBurst posts offers with a valid envelope and a random payload, as in
+// docs/protocol/signaling.md. Each one that is admitted costs public-key work.
+func (r *run) sendOfferBurst(random *rand.Rand, broker *node) {
+	link, err := os.ReadFile(filepath.Join(broker.logDirectory, "../deployment/link.txt"))
+	var decoded []byte
+	if err == nil {
+		decoded, err = base32.StdEncoding.DecodeString(strings.ToUpper(strings.TrimPrefix(strings.TrimSpace(string(link)), "pathfrost://")))
+	}
+	if err != nil {
+		r.t.Error(err)
+		return
+	}
+	const brokerKeyOffset, claimSize, payloadSize = 1 + 2 + 32 + 8, 52, 32 + 512 + 16
+	header := append(append([]byte{1, 1}, decoded[brokerKeyOffset:brokerKeyOffset+4]...), claimSize)
+	address := broker.Address + ":8000"
+	start := make(chan struct{})
+	var senders sync.WaitGroup
+	for range burstConnectionCount {
+		conn, err := broker.namespace.dial(address)
+		if err != nil {
+			r.t.Error(err)
+			break
+		}
+		key := random.Uint64()
+		senders.Go(func() {
+			defer conn.Close()
+			<-start
+			_ = conn.SetDeadline(time.Now().Add(time.Minute))
+			for index := range requestsPerConnection {
+				body := append(bytes.Clone(header), make([]byte, claimSize+payloadSize)...)
+				fillContent(body[len(header):], key, index*len(body))
+				started := time.Now()
+				reply, err := postOffer(conn, address, body)
+				if reply.Latency = time.Since(started); err != nil {
+					reply.Error = err.Error()
+				}
+				r.mutex.Lock()
+				r.history.Replies = append(r.history.Replies, reply)
+				r.mutex.Unlock()
+			}
+		})
+	}
+	close(start)
+	senders.Wait()
+}
+
+func postOffer(conn io.ReadWriter, address string, body []byte) (brokerReply, error) {
+	request, err := http.NewRequest(http.MethodPost, "http://"+address+"/v1/client", bytes.NewReader(body))
+	if err != nil {
+		return brokerReply{}, err
+	}
+	if err := request.Write(conn); err != nil {
+		return brokerReply{}, err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		return brokerReply{}, err
+	}
+	defer response.Body.Close()
+	const refusedType, headerSize = 2, 18
+	reply, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK || len(reply) < headerSize+5 || reply[1] != refusedType {
+		return brokerReply{}, err
+	}
+	return brokerReply{Reason: reply[headerSize], RetryAfter: binary.BigEndian.Uint32(reply[headerSize+1:])}, err
+}
+
+func checkBurst(v *verdict, h *history) {
+	const overloaded = 1
+	for _, reply := range h.Replies {
+		if reply.Error != "" || reply.Latency > refusalTimeout+h.Slack {
+			v.addViolation(slowRefusal, "%+v", reply)
+		}
+		if reply.Reason == 0 {
+			continue
+		}
+		v.addSample("P6.burst_refusal_s", reply.Latency.Seconds())
+		if reply.Reason == overloaded {
+			v.counts["P6.burst_overloaded"]++
+		}
+		if reply.RetryAfter == 0 {
+			v.addViolation(missingHint, "%+v", reply)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+//go:build lab
+
+package promises
+
+import (
+	"slices"
+	"time"
+)
+
+// breakWindow is the interval in which one cause may break a stream.
+type breakWindow struct {
+	earliest, applicationDeadline, destinationDeadline time.Time
+	fault                                              *faultRecord // set for an outage
+	isMandatory                                        bool
+}
+
+func getLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+// affectsSession reports whether the fault separates the stream's client from its owner.
+// The owner of a stream that was never dialed is unknown, so any bridge may be it.
+func (f *faultRecord) affectsSession(stream *streamRecord) bool {
+	switch f.Role {
+	case "client":
+		return f.Node == stream.Client
+	case "bridge":
+		return f.Node == stream.Owner || stream.DialCount == 0
+	default:
+		return f.Role == "relay" && f.Node == ""
+	}
+}
+
+// findBreakWindows lists the documented causes for which the stream may fail.
+func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
+	var windows []breakWindow
+	longestReport := resumeWindow + idleDetection + destinationDelay
+	for _, aborted := range []time.Time{stream.Application.Aborted, stream.Destination.Aborted} {
+		if !aborted.IsZero() {
+			windows = append(windows, breakWindow{earliest: aborted, applicationDeadline: aborted.Add(longestReport), destinationDeadline: aborted.Add(longestReport)})
+		}
+	}
+	detection := activeDetection
+	if slices.Contains(h.IdleClients, stream.Client) {
+		detection = idleDetection
+	}
+	for index := range h.Faults {
+		fault := &h.Faults[index]
+		if !fault.affectsSession(stream) || stream.Started.After(fault.Ended.Add(idleDetection)) {
+			continue
+		}
+		window := breakWindow{earliest: fault.Started, applicationDeadline: fault.Applied.Add(resumeWindow + detection)}
+		window.destinationDeadline = window.applicationDeadline.Add(destinationDelay)
+		isExit := fault.Action == kill || fault.Action == terminate
+		switch {
+		case isExit && fault.Role == "client":
+			if stream.Started.After(fault.Ended) {
+				continue
+			}
+			window.applicationDeadline = getLater(fault.Applied, stream.Started).Add(resetDrain + activeDetection)
+		case fault.Action == kill && fault.Role == "bridge":
+			if stream.Destination.Connected.After(fault.Ended) {
+				continue
+			}
+			window.destinationDeadline = fault.Applied.Add(activeDetection)
+		case fault.Action == terminate && fault.Role == "bridge":
+			if fault.Ended.Before(fault.Started.Add(drainTimeout)) || stream.Destination.Connected.After(fault.Ended) {
+				continue
+			}
+			window.earliest = fault.Started.Add(drainTimeout)
+			window.applicationDeadline = window.applicationDeadline.Add(drainTimeout + resetDrain)
+			window.destinationDeadline = window.earliest.Add(resetDrain + activeDetection)
+		case fault.Ended.Sub(fault.Started) > max(survivableOutage, *shortOutage+time.Second):
+			window.fault, window.earliest = fault, fault.Started.Add(resumeWindow)
+			window.isMandatory = fault.Ended.After(window.applicationDeadline.Add(h.Slack))
+			// A paused process can report only after it resumes, and may then still find the session alive.
+			if afterResume := fault.Ended.Add(idleDetection); fault.Action == pause && fault.Role == "client" {
+				window.applicationDeadline, window.isMandatory = getLater(window.applicationDeadline, afterResume), false
+			} else if fault.Action == pause {
+				window.destinationDeadline = getLater(window.destinationDeadline, afterResume)
+			}
+		default:
+			continue
+		}
+		if stream.Application.Connected.IsZero() || stream.Application.Connected.After(fault.Started) {
+			window.applicationDeadline = getLater(window.applicationDeadline, stream.Started.Add(openTimeout))
+			window.fault, window.isMandatory = nil, false
+		}
+		if stream.Destination.Connected.After(fault.Applied) {
+			// The dial came during or after the fault, and the application may have given up on it.
+			window.destinationDeadline = getLater(window.destinationDeadline, window.applicationDeadline.Add(destinationDelay))
+		}
+		windows = append(windows, window)
+	}
+	return windows
+}
+
+// checkBreak requires a cause for every failure, and a report inside that cause's window.
+func checkBreak(v *verdict, h *history, stream *streamRecord) {
+	windows := findBreakWindows(h, stream)
+	for side, end := range map[string]*endpointRecord{"application": &stream.Application, "destination": &stream.Destination} {
+		if end.Failed.IsZero() {
+			continue
+		}
+		var deadline time.Time
+		for _, window := range windows {
+			if end.Failed.Before(window.earliest) {
+				continue
+			}
+			if side == "application" {
+				deadline = getLater(deadline, window.applicationDeadline)
+			} else {
+				deadline = getLater(deadline, window.destinationDeadline)
+			}
+			if window.fault != nil && window.fault.Action != pause && len(windows) == 1 && end.isErrorImmediate() {
+				v.addSample("outage."+side+"_report_s", end.Failed.Sub(window.fault.Started).Seconds())
+			}
+		}
+		if deadline.IsZero() {
+			v.addViolation(earlyBreak, "at the %s: %v", side, stream)
+		} else if end.isErrorImmediate() && end.Failed.After(deadline.Add(h.Slack)) {
+			v.addViolation(lateReport, "%v late at the %s: %v", end.Failed.Sub(deadline), side, stream)
+		}
+	}
+	for _, window := range windows {
+		if window.isMandatory && stream.Application.ReceivedEOF.After(window.fault.Ended) && stream.Destination.SentFIN.After(window.fault.Applied) {
+			v.addViolation(lateReport, "survived %+v: %v", *window.fault, stream)
+		}
+	}
+	for _, fault := range h.Faults {
+		if duration := fault.Ended.Sub(fault.Started); duration >= *shortOutage && fault.affectsSession(stream) &&
+			stream.Destination.Connected.Before(fault.Started) && stream.Application.ReceivedEOF.After(fault.Ended) {
+			v.addSample("outage.survived", duration.Seconds())
+		}
+	}
+}
+
+// isErrorImmediate reports whether Failed is the time at which the socket was reset.
+func (e *endpointRecord) isErrorImmediate() bool {
+	return e.IsReadError && e.Plan.ReadDelay+e.Plan.ReadInterval == 0 && !e.Plan.IsReaderBlocked
+}

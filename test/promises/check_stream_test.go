@@ -1,0 +1,201 @@
+//go:build lab
+
+package promises
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// These bounds come from docs/reliability.md.
+const (
+	resumeWindow     = 60 * time.Second
+	activeDetection  = 5 * time.Second
+	idleDetection    = 15 * time.Second
+	destinationDelay = 15 * time.Second // after the client's deadline
+	openTimeout      = 76 * time.Second // 75 s from the request, which follows the record's start
+	resetDrain       = 5 * time.Second  // delivery of buffered bytes before a reset
+	ownerFailover    = 10 * time.Second // "within seconds"
+	// survivableOutage leaves time to reconnect within resumeWindow.
+	survivableOutage = 57 * time.Second
+)
+
+// The names of the checks.
+const (
+	wrongBytes      = "P1 wrong, repeated or reordered bytes"
+	duplicateDial   = "P1 destination dialed twice by one session"
+	repeatedRequest = "P1 request or EOF delivered twice"
+	earlyBreak      = "P1 stream broke early or without cause"
+	falseEOF        = "P2 clean EOF on a truncated stream"
+	lateReport      = "P2 break reported late"
+	hang            = "P2 stream neither ended nor failed"
+	lostBytes       = "P3 bytes lost with no error at either end"
+	lostReply       = "P3 bytes before a reset not delivered"
+	slowOpen        = "new stream not opened soon after its owner was lost"
+	overCapacity    = "P4 capacity exceeded"
+	stalePoll       = "P5 stale poll handed out"
+	slowRefusal     = "P6 no quick reply"
+	missingHint     = "P6 refusal without a retry hint"
+	lostMatch       = "P7 answered offer lost"
+	leakedAddress   = "address in a log"
+	processFailure  = "panic in a log"
+)
+
+type verdict struct {
+	violations     map[string][]string
+	counts         map[string]int
+	minima, maxima map[string]float64
+}
+
+func (v *verdict) addViolation(check, format string, arguments ...any) {
+	v.violations[check] = append(v.violations[check], fmt.Sprintf(format, arguments...))
+}
+
+func (v *verdict) addSample(name string, value float64) {
+	if v.counts[name]++; v.counts[name] == 1 {
+		v.minima[name], v.maxima[name] = value, value
+	}
+	v.minima[name], v.maxima[name] = min(v.minima[name], value), max(v.maxima[name], value)
+}
+
+func (v *verdict) formatFigures() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Fprintf(&text, "\n%s count=%d", name, v.counts[name])
+		if maximum, hasSamples := v.maxima[name]; hasSamples {
+			fmt.Fprintf(&text, " min=%.2f max=%.2f", v.minima[name], maximum)
+		}
+	}
+	return text.String()
+}
+
+func checkHistory(h *history) *verdict {
+	v := &verdict{violations: map[string][]string{}, counts: map[string]int{"faults": len(h.Faults)}, minima: map[string]float64{}, maxima: map[string]float64{}}
+	for _, stream := range h.Streams {
+		checkContent(v, stream)
+		checkDials(v, h, stream)
+		checkBreak(v, h, stream)
+		checkReplyBeforeAbort(v, h, stream)
+		checkOpenAfterOwnerLoss(v, h, stream)
+	}
+	checkCapacity(v, h)
+	checkServedClients(v, h)
+	checkFreshness(v, h)
+	checkOffers(v, h)
+	checkBurst(v, h)
+	checkLogText(v, h)
+	return v
+}
+
+func (e *endpointRecord) String() string {
+	return fmt.Sprintf("{sent %d/%d, received %d, FIN %s, abort %s, EOF %s, error %s %q}", e.SentCount, e.Plan.ByteCount,
+		e.ReceivedCount, formatTime(e.SentFIN), formatTime(e.Aborted), formatTime(e.ReceivedEOF), formatTime(e.Failed), e.Error)
+}
+
+func (s *streamRecord) String() string {
+	return fmt.Sprintf("stream %d (%s, %s, %s, owner %q, started %s) application %v destination %v",
+		s.ID, s.Kind, s.Protocol, s.Client, s.Owner, formatTime(s.Started), &s.Application, &s.Destination)
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return "-"
+	}
+	return instant.UTC().Format("15:04:05.000")
+}
+
+// checkContent applies the rules that no fault excuses.
+func checkContent(v *verdict, stream *streamRecord) {
+	application, destination := &stream.Application, &stream.Destination
+	isAborted := !application.Aborted.IsZero() || !destination.Aborted.IsZero()
+	hasFailed := !application.Failed.IsZero() || !destination.Failed.IsZero()
+	isTimeout := application.IsTimeout || destination.IsTimeout
+	if isTimeout {
+		v.addViolation(hang, "%v", stream)
+	}
+	for _, ends := range [][2]*endpointRecord{{application, destination}, {destination, application}} {
+		sender, receiver := ends[0], ends[1]
+		v.counts["bytes"] += receiver.ReceivedCount
+		if receiver.HasWrongBytes || receiver.ReceivedCount > sender.SentCount {
+			v.addViolation(wrongBytes, "%v", stream)
+		}
+		isTruncated := receiver.ReceivedCount < sender.Plan.ByteCount
+		if !receiver.ReceivedEOF.IsZero() && (isTruncated || sender.SentFIN.IsZero() || receiver.ReceivedEOF.Before(sender.SentFIN)) {
+			v.addViolation(falseEOF, "%v", stream)
+		}
+		if isTruncated && !isAborted && !hasFailed && !isTimeout {
+			v.addViolation(lostBytes, "%v", stream)
+		}
+	}
+	switch {
+	case isAborted:
+		v.counts["streams.aborted"]++
+	case hasFailed:
+		v.counts["streams.broken"]++
+	default:
+		v.counts["streams.complete"]++
+		if stream.Kind == "chat" {
+			v.addSample("chat.longest_gap_s", application.LongestGap.Seconds())
+		}
+	}
+}
+
+// checkDials allows a further connection only where an unanswered open moved
+// to another session. That connection must carry nothing and end in a reset.
+func checkDials(v *verdict, h *history, stream *streamRecord) {
+	for _, dial := range stream.OtherDials {
+		v.counts["streams.moved_opens"]++
+		var check string
+		switch {
+		case dial.hasReceivedAnything() || strings.HasSuffix(dial.Error, "EOF"):
+			check = repeatedRequest
+		case dial.IsTimeout:
+			check = hang
+		case dial.Owner == stream.Owner && !slices.ContainsFunc(h.Events, func(e event) bool {
+			// The client logs a session shortly before it can take streams.
+			return e.Message == "session_created" && strings.HasPrefix(e.process, stream.Client+".") &&
+				e.Time.After(stream.Started.Add(-time.Second)) && e.Time.Before(getLater(dial.Connected, stream.Destination.Connected))
+		}):
+			check = duplicateDial
+		default:
+			continue
+		}
+		v.addViolation(check, "%s also dialed %v: %v", dial.Owner, &dial.endpointRecord, stream)
+	}
+}
+
+// checkReplyBeforeAbort applies only without faults, which may let a reset overtake unacknowledged bytes.
+func checkReplyBeforeAbort(v *verdict, h *history, stream *streamRecord) {
+	if len(h.Faults) > 0 || !strings.HasPrefix(stream.Kind, replyThenAbort) {
+		return
+	}
+	sender, receiver := &stream.Application, &stream.Destination
+	if sender.Aborted.IsZero() {
+		sender, receiver = receiver, sender
+	}
+	v.counts["P3.replies_before_reset"]++
+	if receiver.ReceivedCount < sender.SentCount {
+		v.addViolation(lostReply, "%v", stream)
+	}
+}
+
+// checkOpenAfterOwnerLoss requires new streams to open while only bridges have faults.
+func checkOpenAfterOwnerLoss(v *verdict, h *history, stream *streamRecord) {
+	if !h.HasOnlyBridgeFaults || !stream.Application.Aborted.IsZero() || !stream.Destination.Aborted.IsZero() ||
+		!slices.ContainsFunc(h.Faults, func(fault faultRecord) bool {
+			return stream.Started.After(fault.Applied) && stream.Started.Before(fault.Ended)
+		}) {
+		return
+	}
+	delay := getLater(stream.Application.Connected, stream.Application.Failed).Sub(stream.Started)
+	if !stream.Destination.Connected.IsZero() {
+		delay = stream.Destination.Connected.Sub(stream.Started)
+	}
+	v.addSample("owner_loss.open_s", delay.Seconds())
+	if delay > ownerFailover+h.Slack {
+		v.addViolation(slowOpen, "%v: %v", delay, stream)
+	}
+}

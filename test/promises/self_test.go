@@ -1,0 +1,210 @@
+//go:build lab
+
+package promises
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"testing"
+	"time"
+)
+
+func requireViolations(t *testing.T, h *history, expected string) {
+	t.Helper()
+	violations := checkHistory(h).violations
+	if expected == "" && len(violations) > 0 {
+		t.Fatalf("expected no violation, got %v", violations)
+	}
+	if expected != "" && len(violations[expected]) == 0 {
+		t.Fatalf("expected %q, got %q", expected, slices.Sorted(maps.Keys(violations)))
+	}
+}
+
+// serveDefectiveProxy serves one SOCKS5 exchange. deliver passes the whole response to the application.
+func serveDefectiveProxy(listener net.Listener, deliver func(application, destination *net.TCPConn, response []byte)) error {
+	application, err := listener.Accept()
+	if err != nil {
+		return err
+	}
+	defer application.Close()
+	var request [3 + 10]byte
+	if _, err := io.ReadFull(application, request[:]); err != nil {
+		return err
+	}
+	destination, err := net.DialTCP("tcp", nil, &net.TCPAddr{IP: request[7:11], Port: int(binary.BigEndian.Uint16(request[11:]))})
+	if err != nil {
+		return err
+	}
+	defer destination.Close()
+	// The recorder reports any error below as a violation.
+	_, _ = application.Write([]byte{5, 0, 5, 0, 0, 1, 0, 0, 0, 0, 0, 0})
+	_, _ = io.Copy(destination, application)
+	_ = destination.CloseWrite()
+	response, _ := io.ReadAll(destination)
+	deliver(application.(*net.TCPConn), destination, response)
+	return nil
+}
+
+// TestRecorderDetectsDefectiveProxy runs the real recorder against a proxy with one defect.
+func TestRecorderDetectsDefectiveProxy(t *testing.T) {
+	t.Parallel()
+	hangContext, endHang := context.WithCancel(t.Context())
+	t.Cleanup(endHang)
+	rewrite := func(change func([]byte) []byte) func(_, _ *net.TCPConn, _ []byte) {
+		return func(application, _ *net.TCPConn, response []byte) { _, _ = application.Write(change(response)) }
+	}
+	redial := func(linger int) func(_, _ *net.TCPConn, _ []byte) {
+		return func(_, destination *net.TCPConn, _ []byte) {
+			if conn, err := net.DialTCP("tcp", nil, destination.RemoteAddr().(*net.TCPAddr)); err == nil {
+				_ = conn.SetLinger(linger)
+				_ = conn.Close()
+			}
+		}
+	}
+	for name, defect := range map[string]struct {
+		expected string
+		deliver  func(application, destination *net.TCPConn, response []byte)
+	}{
+		"none":     {"", rewrite(slices.Clone)},
+		"flip":     {wrongBytes, rewrite(func(data []byte) []byte { data[1000] ^= 1; return data })},
+		"repeat":   {wrongBytes, rewrite(func(data []byte) []byte { return slices.Concat(data[:1024], data[512:]) })},
+		"reorder":  {wrongBytes, rewrite(func(data []byte) []byte { return slices.Concat(data[1024:], data[:1024]) })},
+		"truncate": {falseEOF, rewrite(func(data []byte) []byte { return data[:len(data)-1] })},
+		"discard":  {lostBytes, rewrite(func([]byte) []byte { return nil })},
+		"reset":    {earlyBreak, func(application, _ *net.TCPConn, _ []byte) { _ = application.SetLinger(0) }},
+		"hang":     {hang, func(_, _ *net.TCPConn, _ []byte) { endHang(); time.Sleep(5 * time.Second) }},
+		"redial":   {duplicateDial, redial(0)},
+		"replay":   {repeatedRequest, redial(-1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener, err := net.Listen("tcp4", "127.0.0.1:0")
+			requireNoError(t, err)
+			defer listener.Close()
+			result := make(chan error, 1)
+			go func() { result <- serveDefectiveProxy(listener, defect.deliver) }()
+			r := &recorder{ctx: t.Context(), origin: &node{Address: "127.0.0.1"}, reportError: t.Error}
+			if defect.expected == hang {
+				r.ctx = hangContext
+			}
+			r.runStream(&node{Address: listener.Addr().String()}, planExchange(name))
+			requireNoError(t, <-result)
+			r.listeners.Wait()
+			requireViolations(t, &history{Streams: r.streams}, defect.expected)
+		})
+	}
+}
+
+func getTime(seconds float64) time.Time {
+	return time.Unix(1e9, 0).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// TestBreakWindows checks both sides of each time bound. Every fault starts at time 0.
+func TestBreakWindows(t *testing.T) {
+	for _, c := range []struct {
+		action                                       action
+		role, node                                   string
+		duration, applicationError, destinationError float64
+		expected                                     string
+	}{
+		{dropAll, "client", "client-1", 100, 62, 78, ""},
+		{dropAll, "client", "client-1", 100, 59.9, 78, earlyBreak},
+		{dropAll, "client", "client-1", 100, 62, 59.9, earlyBreak},
+		{dropAll, "client", "client-1", 100, 65.1, 78, lateReport},
+		{dropAll, "client", "client-1", 100, 62, 80.1, lateReport},
+		{dropAll, "client", "client-1", 50, 62, 78, earlyBreak},
+		{dropAll, "client", "client-2", 100, 62, 78, earlyBreak},
+		{kill, "relay", "relay-1", 100, 62, 78, earlyBreak},
+		{kill, "broker", "broker-1", 100, 62, 78, earlyBreak},
+		{kill, "bridge", "bridge-1", 5, 7, 0.1, ""},
+		{kill, "bridge", "bridge-1", 5, 7, 6, lateReport},
+		{kill, "bridge", "bridge-2", 5, 7, 0.1, earlyBreak},
+		{terminate, "bridge", "bridge-1", 13, 12.5, 12.5, ""},
+		{terminate, "bridge", "bridge-1", 13, 11, 11, earlyBreak},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			stream := &streamRecord{
+				Client: "client-1", Owner: "bridge-1", DialCount: 1, Started: getTime(-9),
+				Application: endpointRecord{Connected: getTime(-8), Failed: getTime(c.applicationError), IsReadError: true},
+				Destination: endpointRecord{Connected: getTime(-8), Failed: getTime(c.destinationError), IsReadError: true},
+			}
+			fault := faultRecord{c.action, c.role, c.node, getTime(0), getTime(0), getTime(c.duration)}
+			requireViolations(t, &history{Streams: []*streamRecord{stream}, Faults: []faultRecord{fault}}, c.expected)
+		})
+	}
+}
+
+func TestSignalingChecksFail(t *testing.T) {
+	newEvent := func(seconds float64, process, message, match string) event {
+		return event{Time: getTime(seconds), process: process, Message: message, Offer: "offer", Match: match, Capacity: 1, RetryAfter: 500}
+	}
+	newHistory := func() *history {
+		return &history{
+			HasStableSignaling: true,
+			Faults:             []faultRecord{{kill, "broker", "broker-1", getTime(20.2), getTime(20.2), getTime(40)}},
+			Replies:            []brokerReply{{Reason: 1, RetryAfter: 500}},
+			Events: []event{
+				newEvent(0, "relay-1", "relay_started", ""),
+				newEvent(1, "relay-1", "poll_sent", ""),
+				newEvent(20, "client-1", "offer_sent", ""),
+				newEvent(20.1, "broker-1", "poll_handed_out", "first"),
+				newEvent(20.2, "relay-1", "match_started", "first"),
+				newEvent(21, "client-1", "offer_matched", "first"),
+			},
+		}
+	}
+	requireViolations(t, newHistory(), "")
+	for name, c := range map[string]struct {
+		expected string
+		change   func(*history)
+	}{
+		"second match": {overCapacity, func(h *history) { h.Events = append(h.Events, newEvent(20.3, "relay-1", "match_started", "second")) }},
+		"two clients on one slot": {overCapacity, func(h *history) {
+			h.ScarceSlotCount = 1
+			active := endpointRecord{ActiveSeconds: []int64{1e9 + 25, 1e9 + 26, 1e9 + 27, 1e9 + 28}}
+			h.Streams = []*streamRecord{{Client: "client-1", Application: active}, {Client: "client-2", Application: active}}
+		}},
+		"old poll":            {stalePoll, func(h *history) { h.Events[1].Time = getTime(-10) }},
+		"old reported age":    {stalePoll, func(h *history) { h.Events[3].PollAge = 30001 }},
+		"late reply":          {slowRefusal, func(h *history) { h.Events[5].Time = getTime(29) }},
+		"late burst reply":    {slowRefusal, func(h *history) { h.Replies[0].Latency = 3 * time.Second }},
+		"no hint":             {missingHint, func(h *history) { h.Events[5].Message, h.Events[5].RetryAfter = "offer_refused", 0 }},
+		"no hint in burst":    {missingHint, func(h *history) { h.Replies[0].RetryAfter = 0 }},
+		"failed after answer": {lostMatch, func(h *history) { h.Events[5].Message = "offer_failed" }},
+		"matched anew": {lostMatch, func(h *history) {
+			h.Events = append(h.Events[:5], newEvent(22, "broker-2", "poll_handed_out", "second"), newEvent(23, "client-1", "offer_matched", "second"))
+		}},
+		"address": {leakedAddress, func(h *history) { h.Events[0].line = `{"error":"dial 198.18.1.10:80"}` }},
+		"panic":   {processFailure, func(h *history) { h.Events[0].line = "panic: index out of range" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory()
+			c.change(h)
+			requireViolations(t, h, c.expected)
+		})
+	}
+}
+
+func TestStreamChecksFail(t *testing.T) {
+	requireViolations(t, &history{Streams: []*streamRecord{{
+		Kind: replyThenAbort, Destination: endpointRecord{SentCount: 5, Aborted: getTime(0)},
+	}}}, lostReply)
+	requireViolations(t, &history{
+		HasOnlyBridgeFaults: true,
+		Faults:              []faultRecord{{pause, "bridge", "bridge-1", getTime(0), getTime(0), getTime(50)}},
+		Streams:             []*streamRecord{{Started: getTime(1), Application: endpointRecord{Connected: getTime(12)}}},
+	}, slowOpen)
+	requireViolations(t, &history{
+		Faults: []faultRecord{{dropAll, "client", "client-1", getTime(0), getTime(0), getTime(82)}},
+		Streams: []*streamRecord{{
+			Client: "client-1", Started: getTime(-9),
+			Application: endpointRecord{Connected: getTime(-8), ReceivedEOF: getTime(84)},
+			Destination: endpointRecord{SentFIN: getTime(83)},
+		}},
+	}, lateReport)
+}

@@ -1,0 +1,216 @@
+//go:build lab
+
+package promises
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// Each stream listens on its own port, so a second dial is visible even if it carries no byte.
+	firstPort = 10000
+	portCount = 20000
+	// lateDialTimeout keeps a listener open after its application has finished.
+	lateDialTimeout = 10 * time.Second
+)
+
+// protocol is how the application talks to the proxy.
+type protocol string
+
+const (
+	socks            protocol = "socks5"
+	socksPipelined   protocol = "socks5-pipelined" // sends content without waiting for the reply
+	connect          protocol = "connect"
+	connectPipelined protocol = "connect-pipelined"
+	plainHTTP        protocol = "http" // a POST whose response ends at EOF
+)
+
+type streamPlan struct {
+	Kind                     string
+	Protocol                 protocol
+	Application, Destination endpointPlan
+}
+
+// streamRecord is the history of one application connection.
+type streamRecord struct {
+	ID                       int
+	Kind                     string
+	Protocol                 protocol
+	Client                   string
+	Owner                    string // the bridge whose address dialed the destination
+	Started                  time.Time
+	DialCount                int
+	Application, Destination endpointRecord
+	OtherDials               []*dialRecord // connections to the destination that the application did not get
+}
+
+// dialRecord is one connection to a stream's destination.
+type dialRecord struct {
+	Owner string
+	endpointRecord
+}
+
+func (d *dialRecord) hasReceivedAnything() bool {
+	return d.HasPreamble || d.ReceivedCount > 0 || !d.ReceivedEOF.IsZero()
+}
+
+// assignDials makes Destination the connection that the application's bytes
+// reached, or else the last one before the proxy's reply.
+func (s *streamRecord) assignDials(dials []*dialRecord) {
+	if s.DialCount = len(dials); s.DialCount == 0 {
+		return
+	}
+	index := slices.IndexFunc(dials, (*dialRecord).hasReceivedAnything)
+	if index < 0 {
+		index = len(dials) - 1
+		for index > 0 && !s.Application.Connected.IsZero() && dials[index].Connected.After(s.Application.Connected) {
+			index--
+		}
+	}
+	s.Owner, s.Destination = dials[index].Owner, dials[index].endpointRecord
+	s.OtherDials = slices.Delete(dials, index, index+1)
+}
+
+// recorder runs both ends of streams. Read streams only after listeners.Wait.
+type recorder struct {
+	ctx            context.Context // ends at the drain timeout
+	origin         *node
+	bridgeNames    map[string]string // by IP address
+	unblockReaders chan struct{}
+	listeners      sync.WaitGroup
+	reportError    func(...any)
+
+	mutex   sync.Mutex // guards streams
+	streams []*streamRecord
+}
+
+// runStream returns when the application's end has finished, and reports whether it saw no error.
+func (r *recorder) runStream(client *node, plan streamPlan) bool {
+	stream := &streamRecord{Kind: plan.Kind, Protocol: plan.Protocol, Client: client.Name, Started: time.Now()}
+	stream.Application.Plan, stream.Destination.Plan = plan.Application, plan.Destination
+	r.mutex.Lock()
+	stream.ID = len(r.streams)
+	r.streams = append(r.streams, stream)
+	r.mutex.Unlock()
+
+	address := netip.AddrPortFrom(netip.MustParseAddr(r.origin.Address), 0)
+	if r.origin.namespace.file != nil {
+		address = netip.AddrPortFrom(address.Addr(), uint16(firstPort+stream.ID%portCount))
+	}
+	var listener net.Listener
+	if err := r.origin.namespace.run(func() (err error) {
+		// Without keepalives, only the product can end a connection.
+		listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp4", address.String())
+		return err
+	}); err != nil {
+		r.reportError(err)
+		return false
+	}
+	r.listeners.Go(func() { r.serveDestination(listener, stream) })
+	r.runApplication(client, listener.Addr().(*net.TCPAddr).AddrPort(), stream)
+	timeout := lateDialTimeout
+	if stream.Application.Connected.IsZero() || plan.Application.Ending != halfClose {
+		timeout = 3 * lateDialTimeout
+	}
+	time.AfterFunc(timeout, func() { _ = listener.Close() })
+	return stream.Application.Failed.IsZero()
+}
+
+func (r *recorder) serveDestination(listener net.Listener, stream *streamRecord) {
+	var dials []*dialRecord
+	var destinations sync.WaitGroup
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			destinations.Wait()
+			stream.assignDials(dials)
+			return
+		}
+		dial := &dialRecord{r.bridgeNames[conn.RemoteAddr().(*net.TCPAddr).IP.String()], endpointRecord{Plan: stream.Destination.Plan, Connected: time.Now()}}
+		dials = append(dials, dial)
+		destination := &endpoint{
+			conn: conn.(*net.TCPConn), record: &dial.endpointRecord, unblockReader: r.unblockReaders,
+			sendKey: uint64(2 * stream.ID), receiveKey: uint64(2*stream.ID + 1), expectedCount: stream.Application.Plan.ByteCount,
+		}
+		if stream.Protocol == plainHTTP {
+			destination.isLengthDelimited = true
+			destination.readPreamble = func() error { return readHTTPHead(conn, "POST / ") }
+			destination.sendPreamble = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"
+		}
+		destinations.Go(func() { destination.run(r.ctx) })
+	}
+}
+
+func (r *recorder) runApplication(client *node, destination netip.AddrPort, stream *streamRecord) {
+	application := &endpoint{
+		record: &stream.Application, unblockReader: r.unblockReaders,
+		sendKey: uint64(2*stream.ID + 1), receiveKey: uint64(2 * stream.ID), expectedCount: stream.Destination.Plan.ByteCount,
+	}
+	conn, err := client.namespace.dial(client.Address)
+	if err != nil {
+		application.recordError(err, true)
+		return
+	}
+	defer conn.Close()
+	application.conn = conn
+	application.readPreamble = func() error { return readHTTPHead(conn, " 200") }
+	switch stream.Protocol {
+	case socks, socksPipelined:
+		request := append([]byte{5, 1, 0, 5, 1, 0, 1}, destination.Addr().Unmap().AsSlice()...)
+		application.sendPreamble = string(binary.BigEndian.AppendUint16(request, destination.Port()))
+		application.readPreamble = func() error { return readSOCKSReplies(conn) }
+	case connect, connectPipelined:
+		application.sendPreamble = fmt.Sprintf("CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", destination)
+	case plainHTTP:
+		application.sendPreamble = fmt.Sprintf("POST http://%s/ HTTP/1.0\r\nHost: %[1]s\r\nContent-Length: %d\r\n\r\n", destination, stream.Application.Plan.ByteCount)
+	}
+	if stream.Protocol == socks || stream.Protocol == connect {
+		stop := context.AfterFunc(r.ctx, application.resetSocket)
+		if _, err = io.WriteString(conn, application.sendPreamble); err == nil {
+			err = application.readPreamble()
+		}
+		if stream.Application.IsTimeout = !stop(); err != nil {
+			application.recordError(err, true)
+			return
+		}
+		application.sendPreamble, application.readPreamble = "", nil
+	}
+	application.run(r.ctx)
+}
+
+// readSOCKSReplies reads the method selection and a reply with an IPv4 address.
+func readSOCKSReplies(conn io.Reader) error {
+	var replies [2 + 10]byte
+	if _, err := io.ReadFull(conn, replies[:]); err != nil {
+		return fmt.Errorf("SOCKS5 reply: %w", err)
+	}
+	if string(replies[:6]) != "\x05\x00\x05\x00\x00\x01" {
+		return fmt.Errorf("SOCKS5 reply %d (% x)", replies[3], replies)
+	}
+	return nil
+}
+
+// readHTTPHead reads no byte beyond the head.
+func readHTTPHead(conn io.Reader, expectedInFirstLine string) error {
+	var head strings.Builder
+	for !strings.HasSuffix(head.String(), "\r\n\r\n") {
+		var character [1]byte
+		if _, err := io.ReadFull(conn, character[:]); err != nil {
+			return fmt.Errorf("HTTP head: %w", err)
+		}
+		head.WriteByte(character[0])
+	}
+	if firstLine, _, _ := strings.Cut(head.String(), "\r\n"); !strings.Contains(firstLine, expectedInFirstLine) {
+		return fmt.Errorf("HTTP head starts with %q", firstLine)
+	}
+	return nil
+}
