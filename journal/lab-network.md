@@ -34,13 +34,14 @@ Cost, with 24 clients at 100 kB/s and about 11,000 packets/s, variants run side 
 | The same two, with timers rounded up to 1 ms | 0.84; 0.70 | 58% |
 
 The guess was that timer wake-ups dominate and rounding would batch them. It gained 4-8%, and was dropped. Fewer
-threads gain more, but would cap fast links. The cost per packet also falls with load: 80 µs here, 45-65 µs at full size.
-It includes the receiver's whole kernel path, which runs inside the write to the TUN device.
+threads gain more, but would cap fast links. A packet costs about 80 µs here and 45-80 µs at full size.
+That includes the receiver's whole kernel path, which runs inside the write to the TUN device.
 
 ## Knowing when a run is wrong
 The first two full-size runs shared the host with other benchmarks, at 90-93% CPU. They showed stalls of 11-31 s and
 offers unanswered for over 10 s. Host load only hints at the cause, so the links now count packets delivered over 10 ms
-late: 35% in the second run, and 4% in a shorter one at 76% CPU, which broke no promise. Reports print that share.
+late: 35% in the second run, and 4% in a shorter one at 76% CPU, which broke no promise. A full run at 67% had 2.3%.
+Reports print that share, because mean load can mislead: runs at 65% with bursts from other work had 20%.
 
 ## Check against an independent measurement
 Snowflake had been measured earlier with another emulator and another traffic generator.
