@@ -123,14 +123,16 @@ func TestRelayDialsNoBridgeOutsideItsDirectory(t *testing.T) {
 	bridgePacketCount := relay.countPackets(func(packet *network.Packet) bool { return packet.GetRemote().Addr() == s.bridges[0].GetAddress() })
 	writeFile(t, relay.getPath("state/directory.bin"), string(opened.Manifest.Directory.Signed))
 	started := s.startRelay(t, relay, "")
-	user.startClient(t, oldLink)
-	waitUntil(t, "the relay has been given two offers", func() bool { return strings.Count(s.brokers[0].readLog(t), "poll_handed_out") >= 2 })
+	client := user.startClient(t, oldLink)
+	waitUntil(t, "the relay refuses an offer", func() bool { return strings.Contains(relay.readLog(t), "reason=unknown_bridge") })
 	if count := bridgePacketCount.Load(); count > 0 {
 		t.Errorf("the relay exchanged %d packets with a bridge that its directory does not list", count)
 	}
 
-	started.Stop(0)
+	client.Stop(0)
+	started.Stop(waitTimeout)
 	relay.startScript(t, "exec pathfrost relay "+oldLink)
+	user.startClient(t, oldLink)
 	user.waitForOrigin(t)
 	if bridgePacketCount.Load() == 0 {
 		t.Error("the packet filter missed the connection of a relay whose directory lists the bridge")
