@@ -39,5 +39,7 @@ In `owner-loss.yaml` (nine clients, CPU 41%) the slowest new connection went fro
 
 That left the clients for which no slot was free, since they held the scarce ones themselves: in `owner-loss-full-pool.yaml`, four of twelve had no new connection after 21 s. SCTP acknowledgements separate a dead relay from a dead bridge. A client that is refused now gives back a relay that acknowledges but leads nowhere, and all twelve connect within 3.6 s. It keeps a relay that does not acknowledge, because that may be a lossy path and the only one it will get.
 
+With 400 clients and carriers on random bridges, the second session's own relay dials the dead node one time in four, until the brokers notice after 3 s. A stalled create therefore starts the next match at once, and later carriers wait for it only until it has stalled; a fixed wait of 1 s had added that second. p99 went from 7.3 s (CPU 67%) to 4.95 s (CPU 39%), so part of that gain may be the host's. Three runs at a load average above 200 gave 7 to 11 s. What remains is a client whose only slot leads to the dead node: its relay tries another after 5 s.
+
 ## Opens move, streams do not
 An open that no bridge has answered carries no application bytes, so it is repeated on a new session when its own breaks, drains or is unreachable. At worst the destination sees one empty connection. An accepted stream never moves. Moving opens at the first suspicion was a mistake: when the old session recovered first, they were dialed twice on it for nothing. They now move only once another session works, which costs one round trip.

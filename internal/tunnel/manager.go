@@ -261,7 +261,7 @@ func (m *Manager) replaceCurrent() {
 			avoidedOwners = append(avoidedOwners, previous.identity.Owner)
 		}
 		m.startTunnel(avoidedOwners)
-		m.current.isSuccessor = hasLostOwner
+		m.current.isSuccessor, m.current.roundTrip = hasLostOwner, previous.roundTrip
 	default:
 		return
 	}

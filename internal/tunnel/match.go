@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// createWaitTimeout is how long a second carrier waits for the first one's
-	// create to finish, so that it can attach instead of creating a second session.
-	createWaitTimeout = time.Second
 	// A path that goes silent within cutPathAge and cutPathBytes was probably cut.
 	// Censors let about 16 KB pass, enough for every handshake and probe.
 	cutPathAge, cutPathBytes = 30 * time.Second, 64 << 10
@@ -161,7 +158,7 @@ func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*rendezvous
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
 	t.manager.update(func() { m.handshakeTime = time.Now() })
-	pathConn, err := t.openPath(m.ctx, conn)
+	pathConn, err := t.openPath(m, conn)
 	if err != nil {
 		return t.handlePathError(err)
 	}
@@ -222,14 +219,19 @@ func getCloseReason(err error) string {
 }
 
 // openPath attaches conn to the session, which it creates if it is the first.
-func (t *tunnel) openPath(ctx context.Context, conn *rendezvous.Carrier) (*path.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, rendezvous.StageTimeout)
+func (t *tunnel) openPath(m *match, conn *rendezvous.Carrier) (*path.Conn, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, rendezvous.StageTimeout)
 	defer cancel()
+	var wait time.Duration
+	t.manager.update(func() {
+		wait = time.Until(t.createWaitDeadline)
+		if wait <= 0 {
+			t.createWaitDeadline = time.Now().Add(t.getStallDelay(m))
+		}
+	})
 	select {
-	case t.createSlot <- struct{}{}:
-		defer func() { <-t.createSlot }()
 	case <-t.created:
-	case <-time.After(createWaitTimeout):
+	case <-time.After(wait):
 	}
 	current := t.manager.store.Current()
 	select {

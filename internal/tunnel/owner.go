@@ -33,10 +33,18 @@ const (
 	yieldDelay = 1200 * time.Millisecond
 )
 
+// getStallDelay returns how long the path handshake of m may take.
+func (t *tunnel) getStallDelay(m *match) time.Duration {
+	if t.roundTrip == 0 {
+		// Opening the data channel took at least two round trips to the relay.
+		return max(minAttachStallDelay, 2*m.handshakeTime.Sub(m.answerTime))
+	}
+	return max(minAttachStallDelay, attachStallRoundTrips*t.roundTrip)
+}
+
 // isAttachStalled reports whether the relay of m has connected, and no bridge replies.
 func (t *tunnel) isAttachStalled(now time.Time, m *match) bool {
-	delay := max(minAttachStallDelay, attachStallRoundTrips*t.roundTrip)
-	return !m.isConnected && !m.isReleased && !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > delay
+	return !m.isConnected && !m.isReleased && !m.handshakeTime.IsZero() && len(m.links) == 0 && now.Sub(m.handshakeTime) > t.getStallDelay(m)
 }
 
 func (t *tunnel) countStalledAttaches(now time.Time) (count int) {

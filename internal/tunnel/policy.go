@@ -158,12 +158,15 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	}
 	hedgeFactor := 1.0
 	switch {
-	case t.countStalledAttaches(now) > 1:
+	case t.identity != nil && t.countStalledAttaches(now) > 1:
 		hedgeFactor = lateHedgeFactor
 	case len(c.pending) > 1 || t.failureCount > 0:
 		hedgeFactor = earlyHedgeFactor
 	}
 	for _, m := range c.pending {
+		if t.isSuccessor && t.identity == nil && t.isAttachStalled(now, m) {
+			continue // The brokers may have sent its relay to the failed bridge too.
+		}
 		// A spare that has no answer yet may still be refused.
 		if !t.isOverdue(now, m, hedgeFactor) && (m.grant != nil || m.kind != signaling.KindSpare) {
 			return

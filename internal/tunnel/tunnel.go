@@ -23,16 +23,18 @@ type tunnel struct {
 	// ctx ends with the tunnel, and with it every match.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// createSlot is held by the carrier that is creating the session, and created
-	// is closed once identity is set.
-	createSlot chan struct{}
-	created    chan struct{}
+	// created is closed once identity is set.
+	created chan struct{}
 
 	// replaced ends when streams that are still opening should move to another
 	// session. It is renewed if the tunnel becomes the current one again.
 	replaced         context.Context
 	markReplaced     context.CancelFunc
 	pendingOpenCount int
+
+	// createWaitDeadline is when a create in progress has stalled. Until then other
+	// carriers wait for it, so that they attach instead of creating a second session.
+	createWaitDeadline time.Time
 
 	identity   *path.Identity
 	matches    []*match
@@ -73,7 +75,7 @@ type tunnel struct {
 }
 
 func newTunnel(manager *Manager, avoidedOwners []string) *tunnel {
-	t := &tunnel{manager: manager, avoidedOwners: avoidedOwners, createSlot: make(chan struct{}, 1), created: make(chan struct{})}
+	t := &tunnel{manager: manager, avoidedOwners: avoidedOwners, created: make(chan struct{})}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.session = session.New(session.Config{IsClient: true, Metered: manager.config.Metered, HandleControl: t.handleControl, OnChange: manager.wake})
 	return t
