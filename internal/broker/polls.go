@@ -70,10 +70,12 @@ func (p *poll) getScore(client nat.Class) int {
 	return p.freeSlots + p.quality
 }
 
-// isOnTrial reports whether the relay has a match in progress and none that worked.
-// Further clients would fail with it before the first one's outcome is known.
-func (p *poll) isOnTrial() bool {
-	return p.freeSlots < p.capacity && !slices.Contains(p.hasConnected[:], true)
+// isOnTrial reports whether the relay has a match in progress and none that worked,
+// or for a symmetric client, none that showed it to be open. Further clients would
+// fail with it before the first one's outcome is known.
+func (p *poll) isOnTrial(client nat.Class) bool {
+	hasConnected := p.hasConnected[client] || (client != nat.Symmetric && slices.Contains(p.hasConnected[:], true))
+	return p.freeSlots < p.capacity && !hasConnected
 }
 
 // Cancel implements longpoll.Canceler: the relay or its front has gone.

@@ -222,7 +222,7 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 			continue
 		}
 		candidate, score := polls[index], 0
-		if !candidate.isOnTrial() && !pl.isAboveMean(candidate.domain.Prefix, now) {
+		if !candidate.isOnTrial(c.clientClass) && !pl.isAboveMean(candidate.domain.Prefix, now) {
 			if score = candidate.getScore(c.clientClass); isExploring {
 				return candidate
 			}

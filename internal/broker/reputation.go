@@ -63,9 +63,11 @@ type reputation struct {
 	lastFailureAt      instant
 }
 
+// expireFailures keeps those with symmetric clients: a relay that is not open does
+// not become so, and one that was demoted by an outage is tried again as Unknown.
 func (r *reputation) expireFailures(now instant) {
 	if now-r.lastFailureAt > failureMemory {
-		r.connectionFailures, r.failures = [nat.ClassCount]tagSet{}, tagSet{}
+		r.connectionFailures, r.failures = [nat.ClassCount]tagSet{nat.Symmetric: r.connectionFailures[nat.Symmetric]}, tagSet{}
 	}
 }
 
