@@ -56,11 +56,11 @@ func NewService(config Config, environment Environment) (*Service, error) {
 	}
 	s := &Service{
 		environment:  environment,
-		limiter:      newPrefixLimiter(measurementsPerSecond, measurementBurst),
+		limiter:      newPrefixLimiter(measurementsPerSecond, measurementBurst, config.AllowPrivateCandidates),
 		measurements: newCounter("pathfrost_probe_measurements_total", "Relay measurements, by NAT class or cause of failure."),
 		stun: &stunServer{
 			network: environment.Network, addresses: addresses, sockets: make(map[netip.AddrPort]*stunsocket.Socket),
-			limiter:  newPrefixLimiter(stunRequestsPerSecond, stunRequestBurst),
+			limiter:  newPrefixLimiter(stunRequestsPerSecond, stunRequestBurst, config.AllowPrivateCandidates),
 			requests: newCounter("pathfrost_probe_stun_requests_total", "Packets received by the STUN server."),
 		},
 	}
