@@ -8,8 +8,8 @@ clients: {sessions: 800}
 events:
   - {at: 8s, action: site_loss, relays: 80, clients: 300, duration: 1s}
 windows:
-  - {name: arrival, from: 2s, to: 4s}
-  - {name: loss, from: 8s, to: 11s}
+  - {name: arrival, from: 0s, to: 8s}
+  - {name: loss, from: 8s, to: 13s}
 expect:
   arrival.served_share.port-restricted: {min: 1}
   arrival.served_share.symmetric: {min: 1}

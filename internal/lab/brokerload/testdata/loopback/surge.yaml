@@ -10,7 +10,7 @@ events:
   - {at: 0s, action: relay_flood, relays: 100, duration: 2s}
   - {at: 8s, action: surge, clients: 2400, duration: 6s}
 windows:
-  - {name: arrival, from: 2s, to: 4s}
+  - {name: arrival, from: 0s, to: 8s}
   - {name: surge, from: 8s, to: 20s}
 expect:
   arrival.served_share.port-restricted: {min: 1}
