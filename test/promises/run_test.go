@@ -96,6 +96,28 @@ func (r *run) startMixedLoad(client *node, maximumGap time.Duration, bulkSize in
 	}
 }
 
+// logResourceUse logs the memory and descriptors of nodes that are never
+// restarted, once per tenth of the load. A long run shows whether they grow.
+func (r *run) logResourceUse(nodes []*node) {
+	const sampleCount = 10
+	interval := time.Until(r.loadEnd) / sampleCount
+	samples := map[*node]string{}
+	for range sampleCount {
+		time.Sleep(interval)
+		for _, n := range nodes {
+			// A process that has exited gives zeros here, and fails the scenario at its end.
+			statistics, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", n.PID))
+			descriptors, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID))
+			var virtualPages, residentPages int
+			_, _ = fmt.Sscan(string(statistics), &virtualPages, &residentPages)
+			samples[n] += fmt.Sprintf(" %d/%d", residentPages*os.Getpagesize()>>20, len(descriptors))
+		}
+	}
+	for _, n := range nodes {
+		r.t.Logf("%s resident MiB/descriptors:%s", n.Name, samples[n])
+	}
+}
+
 // exchangeOnEachClient shows that every client has a working session.
 func (r *run) exchangeOnEachClient(kind string) {
 	r.forEachNode(r.nodes["client"], func(client *node) error {

@@ -78,6 +78,7 @@ func startRelayAndSignalingFaults(r *run) {
 }
 
 func startChurn(r *run) {
+	r.startTask(func(*rand.Rand) { r.logResourceUse(slices.Concat(r.nodes["bridge"], r.nodes["client"])) })
 	startRelayAndSignalingFaults(r)
 	r.repeatFaults(r.nodes["bridge"], 8*time.Second, 8*time.Second, pause, dropAll, dropIncoming, dropOutgoing, dropPeers)
 	r.repeatFaults(r.nodes["client"], 8*time.Second, 8*time.Second, pause, dropAll, dropIncoming, dropOutgoing, dropLarge)

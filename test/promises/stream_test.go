@@ -5,6 +5,7 @@ package promises
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -87,6 +90,7 @@ type recorder struct {
 	bridgeNames    map[string]string // by IP address
 	unblockReaders chan struct{}
 	listeners      sync.WaitGroup
+	portIndex      atomic.Uint64
 	reportError    func(...any)
 
 	mutex   sync.Mutex // guards streams
@@ -102,16 +106,8 @@ func (r *recorder) runStream(client *node, plan streamPlan) bool {
 	r.streams = append(r.streams, stream)
 	r.mutex.Unlock()
 
-	address := netip.AddrPortFrom(netip.MustParseAddr(r.origin.Address), 0)
-	if r.origin.namespace.file != nil {
-		address = netip.AddrPortFrom(address.Addr(), uint16(firstPort+stream.ID%portCount))
-	}
-	var listener net.Listener
-	if err := r.origin.namespace.run(func() (err error) {
-		// Without keepalives, only the product can end a connection.
-		listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp4", address.String())
-		return err
-	}); err != nil {
+	listener, err := r.listenOnNextPort()
+	if err != nil {
 		r.reportError(err)
 		return false
 	}
@@ -123,6 +119,22 @@ func (r *recorder) runStream(client *node, plan streamPlan) bool {
 	}
 	time.AfterFunc(timeout, func() { _ = listener.Close() })
 	return stream.Application.Failed.IsZero()
+}
+
+// listenOnNextPort takes ports in rotation, so that a late dial cannot reach another stream's listener.
+func (r *recorder) listenOnNextPort() (listener net.Listener, err error) {
+	for range portCount {
+		address := fmt.Sprintf("%s:%d", r.origin.Address, firstPort+r.portIndex.Add(1)%portCount)
+		err = r.origin.namespace.run(func() (err error) {
+			// Without keepalives, only the product can end a connection.
+			listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp4", address)
+			return err
+		})
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return listener, err
 }
 
 func (r *recorder) serveDestination(listener net.Listener, stream *streamRecord) {
