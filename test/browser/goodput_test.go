@@ -18,7 +18,9 @@ import (
 // window.isPlain is set, forwards their messages before the core sees them.
 // Signaling, the client and the bridge are thus the same for both forwarders.
 const plainForwarder = `((extraOfferType) => {
-	const channels = [], sockets = [];
+	let channels, sockets;
+	// A NAT test or a failed dial would shift the pairing, so each run starts anew.
+	window.startRun = (isPlain) => { window.isPlain = isPlain; channels = []; sockets = []; };
 	const addForwarder = (source, sources, destinations) => {
 		const index = sources.push(source) - 1, queue = [];
 		const flushQueue = () => {
@@ -59,12 +61,14 @@ func BenchmarkGoodput(b *testing.B) {
 				goodputs := map[bool][]float64{}
 				for b.Loop() {
 					for _, isPlain := range []bool{false, true} {
-						evaluate[any](p, fmt.Sprint("window.isPlain = ", isPlain))
+						evaluate[any](p, fmt.Sprintf("startRun(%t)", isPlain))
 						clientHost := bed.addHost(network.HostConfig{Link: network.Link{Delay: 50 * time.Millisecond, Up: 5 * mbit, Down: profile.clientDown}})
 						application := bed.startApplication(clientHost, "--max-matches", "1")
 						download(b, application, 1)
 						monitor, startCPUTime, start := report.NewCPUMonitor(), v.getCPUTime(), time.Now()
-						download(b, application, profile.size)
+						if !<-startDownload(b, application, profile.size, 0) {
+							b.Fatal("the download was broken or had a wrong byte")
+						}
 						seconds, load := time.Since(start).Seconds(), report.New("", 0)
 						monitor.Stop(load)
 						goodputs[isPlain] = append(goodputs[isPlain], float64(profile.size)/mbit/seconds)

@@ -25,7 +25,7 @@ var (
 )
 
 // startDownload reports on the channel whether every byte arrived and was right.
-func startDownload(t *testing.T, application *traffic.Application, size int64, bytesPerSecond float64) <-chan bool {
+func startDownload(t testing.TB, application *traffic.Application, size int64, bytesPerSecond float64) <-chan bool {
 	result, done := make(chan bool, 1), make(chan struct{})
 	go func() {
 		defer close(done)

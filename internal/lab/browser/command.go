@@ -115,8 +115,10 @@ func runRelay(ctx context.Context, settings RelayConfig, eventLog io.Writer) err
 		case <-ctx.Done():
 			closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), exitTimeout)
 			defer cancel()
-			defer time.Sleep(closeGracePeriod)
-			return tab.Close(closeContext)
+			// This fails if the browser got the signal too, and then the tab is gone anyway.
+			_ = tab.Close(closeContext)
+			time.Sleep(closeGracePeriod)
+			return nil
 		}
 	}
 	return err
