@@ -10,6 +10,7 @@ import (
 
 // Stall is one sample of the headline number.
 type Stall struct {
+	Client  string
 	Time    time.Time
 	Seconds float64
 	// Groups are the figure prefixes to which the sample contributes.
@@ -24,7 +25,7 @@ func AnalyzeShard(record *Record) ([]Stall, []history.Violation) {
 	for _, client := range a.nodesByRole[scenario.Client] {
 		for _, sample := range a.listStallSamples(client) {
 			at := record.Start.Add(time.Duration(float64(sample.Time) * float64(time.Second)))
-			stalls = append(stalls, Stall{Time: at, Seconds: float64(sample.Stall), Groups: sample.listGroups()})
+			stalls = append(stalls, Stall{Client: client.Name, Time: at, Seconds: float64(sample.Stall), Groups: sample.listGroups()})
 		}
 	}
 	return stalls, a.History.Check()

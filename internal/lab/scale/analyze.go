@@ -59,12 +59,17 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 	stalls, violations := analysis.AnalyzeShard(record)
 	h.addViolations(violations)
 	lastLoss := record.End.Add(-stallMargin)
+	// The outage of a session that loses its owner would extend its last stalls.
+	losesOwner := map[string]bool{}
 	if fault, exists := h.plan.findBridgeFault(); exists {
 		lastLoss = h.Start.Add(fault.At - stallMargin)
+		for _, u := range users {
+			losesOwner[u.name] = h.isOwnedBy(u, fault)
+		}
 	}
 	for _, stall := range stalls {
 		for _, group := range stall.Groups {
-			if !strings.Contains(group, ".by_") && stall.Time.Before(lastLoss) {
+			if !strings.Contains(group, ".by_") && stall.Time.Before(lastLoss) && !losesOwner[stall.Client] {
 				h.addSample(h.findPhaseAt(stall.Time)+"."+group, "s", stall.Seconds)
 			}
 		}
