@@ -20,7 +20,7 @@ import (
 const (
 	// The burst exceeds both a broker's admission queue and its limit for one prefix.
 	burstConnectionCount  = 1000
-	requestsPerConnection = 6
+	requestsPerConnection = 7
 	// refusalTimeout is "quickly": twice the longest documented queue delay.
 	refusalTimeout = 2 * time.Second
 )
@@ -59,9 +59,12 @@ func (r *run) sendOfferBurst(random *rand.Rand, broker *node) {
 		key := random.Uint64()
 		senders.Go(func() {
 			defer conn.Close()
-			<-start
-			_ = conn.SetDeadline(time.Now().Add(time.Minute))
 			for index := range requestsPerConnection {
+				// The first request goes at once, because the broker closes a new connection that stays silent.
+				if index == 1 {
+					<-start
+				}
+				_ = conn.SetDeadline(time.Now().Add(time.Minute))
 				body := append(bytes.Clone(header), make([]byte, claimSize+payloadSize)...)
 				fillContent(body[len(header):], key, index*len(body))
 				started := time.Now()

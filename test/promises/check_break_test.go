@@ -52,6 +52,10 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		if !fault.affectsSession(stream) || stream.Started.After(fault.Ended.Add(idleDetection)) {
 			continue
 		}
+		if fault.Role == "client" && fault.Action == pause && stream.DialCount == 0 && stream.Started.Before(fault.Applied) {
+			// The proxy may have accepted the connection and not read its request.
+			windows = append(windows, breakWindow{earliest: getLater(stream.Started.Add(requestTimeout), fault.Ended.Add(-time.Second)), applicationDeadline: fault.Ended.Add(activeDetection)})
+		}
 		window := breakWindow{earliest: fault.Started, applicationDeadline: fault.Applied.Add(resumeWindow + detection)}
 		window.destinationDeadline = window.applicationDeadline.Add(destinationDelay)
 		isExit := fault.Action == kill || fault.Action == terminate

@@ -17,6 +17,7 @@ const (
 	idleDetection    = 15 * time.Second
 	destinationDelay = 15 * time.Second // after the client's deadline
 	openTimeout      = 76 * time.Second // 75 s from the request, which follows the record's start
+	requestTimeout   = 30 * time.Second // from the proxy's accept to its reading of the request
 	resetDrain       = 5 * time.Second  // delivery of buffered bytes before a reset
 	ownerFailover    = 10 * time.Second // "within seconds"
 	// survivableOutage leaves time to reconnect within resumeWindow.

@@ -20,7 +20,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed")
 	seedCount       = flag.Uint64("seeds", 1, "number of consecutive seeds for each scenario")
-	networkCount    = flag.Int("networks", 9, "networks that run at the same time")
+	networkCount    = flag.Int("networks", 10, "networks that run at the same time")
 	loadDuration    = flag.Duration("duration", 45*time.Second, "duration of the load in scenarios with repeated faults")
 	slack           = flag.Duration("slack", 5*time.Second, "added to each upper time bound for scheduling delay on a loaded host")
 	shortOutage     = flag.Duration("short-outage", 50*time.Second, "duration of the outages that every stream must survive")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -53,6 +54,7 @@ func listScenarios() []scenario {
 		{"pool-outage", standard, outageStart + *shortOutage + 3*time.Second, startPoolOutage, []string{"outage.survived", "P5.poll_age_s"}},
 		{"scarcity", formatTopology("{name: scarce, count: 2, capacity: {1: 1, 2: 1}}, {count: 3}", 6, clientLink), 35 * time.Second, startScarcity, []string{"P4.scarce_clients_served", "P6.refusal_s", "P6.burst_refusal_s"}},
 		{"late-readers", formatTopology("{count: 4}", 6, "config: {idle_timeout: 1s}"), *loadDuration, startLateReaders, []string{"streams.complete"}},
+		{"dial-crashes", strings.Replace(formatTopology("{count: 4}", 3, ""), "delay: 2ms", "delay: 20ms", 1), *loadDuration / 2, startDialCrashes, []string{"streams.broken"}},
 		{"broker-crashes", formatTopology("{count: 5, link: {delay: 60ms}}", 4, "config: {idle_timeout: 1s}"), *loadDuration, startBrokerCrashes, []string{"P7.matches_across_crash"}},
 	}
 }
@@ -207,4 +209,25 @@ func startLateReaders(r *run) {
 		})
 	}
 	r.repeatFaults(r.nodes["bridge"], 10*time.Second, 0, terminate)
+}
+
+// startDialCrashes kills bridges that have connections which they have yet to
+// see: each is paused first, and its kernel completes the dials in progress.
+func startDialCrashes(r *run) {
+	for _, client := range r.nodes["client"] {
+		for range 4 {
+			r.repeatStreams(client, 20*time.Millisecond, func(*rand.Rand) streamPlan { return planExchange("exchange") })
+		}
+	}
+	r.startTask(func(random *rand.Rand) {
+		for time.Until(r.loadEnd) > 4*time.Second {
+			time.Sleep(drawDuration(random, 2*time.Second, 3*time.Second))
+			bridge := drawOne(random, r.nodes["bridge"]...)
+			if err := bridge.process.Signal(syscall.SIGSTOP); err != nil {
+				r.t.Error(err)
+			}
+			time.Sleep(100 * time.Millisecond)
+			r.injectFault(kill, 0, bridge)
+		}
+	})
 }
