@@ -22,6 +22,8 @@ type bootID [16]byte
 type ownerInfo struct {
 	name   string
 	bootID bootID
+	// publicKey is set only by verifyOwner.
+	publicKey ed25519.PublicKey
 	// uptime is in seconds.
 	uptime uint32
 }
@@ -55,5 +57,5 @@ func verifyOwner(state tls.ConnectionState, current *directory.Directory) (owner
 	if len(stamp) != len(bootID{})+4 {
 		return ownerInfo{}, fmt.Errorf("%w: the certificate has no boot ID", ErrMalformed)
 	}
-	return ownerInfo{name: endpoint.Name, bootID: bootID(stamp), uptime: binary.BigEndian.Uint32(stamp[len(bootID{}):])}, nil
+	return ownerInfo{name: endpoint.Name, publicKey: endpoint.PublicKey, bootID: bootID(stamp), uptime: binary.BigEndian.Uint32(stamp[len(bootID{}):])}, nil
 }

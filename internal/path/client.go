@@ -2,6 +2,7 @@ package path
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
@@ -21,6 +22,7 @@ type Identity struct {
 	// Owner names the bridge node that owns the session.
 	Owner string
 
+	ownerKey    ed25519.PublicKey
 	sessionID   SessionID
 	secret      Secret
 	bootID      bootID
@@ -28,6 +30,13 @@ type Identity struct {
 	// isConfirmed is set by the first accepting verdict. Until then the create
 	// request may have been lost, and every path repeats it.
 	isConfirmed atomic.Bool
+}
+
+// IsOwnerRevoked reports whether current no longer lists the key that created the
+// session. The name alone may have passed to a new node.
+func (i *Identity) IsOwnerRevoked(current *directory.Directory) bool {
+	endpoint, isListed := current.FindBridge(i.Owner)
+	return !isListed || !endpoint.PublicKey.Equal(i.ownerKey)
 }
 
 // Conn is the client's end of a path. It carries session frames at once; Read
@@ -59,7 +68,7 @@ func Create(ctx context.Context, carrier net.Conn, current *directory.Directory,
 	rand.Read(identity.secret[:])
 	preamble := Preamble{Avoid: avoid[max(0, len(avoid)-MaxAvoidedOwners):]}
 	conn, err := dialOwner(ctx, carrier, current, preamble, identity, func(owner ownerInfo) error {
-		identity.Owner, identity.bootID, identity.firstUptime = owner.name, owner.bootID, owner.uptime
+		identity.Owner, identity.ownerKey, identity.bootID, identity.firstUptime = owner.name, owner.publicKey, owner.bootID, owner.uptime
 		return nil
 	})
 	if err != nil {
@@ -73,7 +82,7 @@ func Create(ctx context.Context, carrier net.Conn, current *directory.Directory,
 // here if the owner was restarted or revoked, and by Conn.AwaitVerdict if the
 // session has ended.
 func Attach(ctx context.Context, carrier net.Conn, current *directory.Directory, identity *Identity) (*Conn, error) {
-	if _, isListed := current.FindBridge(identity.Owner); !isListed {
+	if identity.IsOwnerRevoked(current) {
 		_ = carrier.Close()
 		return nil, fmt.Errorf("%w: node %s was removed from the directory", ErrUnknownSession, identity.Owner)
 	}

@@ -235,3 +235,14 @@ func FuzzReadReplyAndRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOwnerNameWithAnotherKeyIsRevoked(t *testing.T) {
+	current, next := &directory.Directory{}, &directory.Directory{}
+	_, identity, _ := createSession(t, newOwner("bridge-1", current), current)
+	newOwner("bridge-1", next)
+	clientEnd, ownerEnd := newCarrier(t)
+	_ = ownerEnd.Close()
+	if _, err := Attach(t.Context(), clientEnd, next, identity); !errors.Is(err, ErrUnknownSession) {
+		t.Fatalf("Attach returned %v, expected ErrUnknownSession", err)
+	}
+}
