@@ -256,4 +256,3 @@ func (m *Match) ReportFailure(failure *Failure) {
 	}
 	m.dialer.signaling.ReportOutcome(m.answer, result)
 }
-
