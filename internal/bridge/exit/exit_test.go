@@ -265,3 +265,11 @@ func FuzzResolveTargets(f *testing.F) {
 		}
 	})
 }
+
+func TestCloudHostServiceIsDenied(t *testing.T) {
+	for _, address := range parseAddresses("168.63.129.16", "64:ff9b::a83f:8110") {
+		if (&policy{denyList: &DenyList{}}).allowsAddress(netip.AddrPortFrom(address, 80)) {
+			t.Errorf("the default policy allows %s", address)
+		}
+	}
+}

@@ -7,6 +7,10 @@ import (
 	"pathfrost.org/pathfrost/internal/netpolicy"
 )
 
+// azureHostService is a public address at which Azure serves each virtual machine
+// its own configuration. Other clouds use ranges that are not public.
+var azureHostService = netip.MustParseAddr("168.63.129.16")
+
 // OwnNodes holds the cluster's addresses, which streams must not reach.
 type OwnNodes struct {
 	// Addresses are denied on every port unless Config.AllowedPrefixes covers them.
@@ -38,5 +42,5 @@ func (p *policy) allowsAddress(target netip.AddrPort) bool {
 	if slices.ContainsFunc(p.allowedPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
 		return true
 	}
-	return netpolicy.IsPublic(address) && !slices.Contains(p.ownNodes.Addresses, embedded)
+	return netpolicy.IsPublic(address) && embedded != azureHostService && !slices.Contains(p.ownNodes.Addresses, embedded)
 }
