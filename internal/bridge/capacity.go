@@ -22,6 +22,13 @@ const fairStreamCount = 64
 // reservedDescriptors covers listeners, node links and files.
 const reservedDescriptors = 512
 
+// Connections without a valid token may hold an eighth of the descriptors, and at
+// most maxPendingConnections, which is several seconds of the largest surge.
+const (
+	pendingDescriptorDivisor = 8
+	maxPendingConnections    = 8192
+)
+
 // capacity tracks the descriptors and memory that admission depends on.
 type capacity struct {
 	descriptorLimit, memoryLimit int64

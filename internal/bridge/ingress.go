@@ -38,11 +38,11 @@ func (n *node) countConnection(conn net.Conn, state http.ConnState) {
 		if !n.capacity.acquireDescriptor(carrierThreshold) {
 			n.metrics.countRefusal(refusalOverloaded)
 			_ = socket.Close()
-		} else if n.pending.addSocket(socket) {
+		} else if n.pending.Add(socket) {
 			n.metrics.countRefusal(refusalEvicted)
 		}
 	case http.StateClosed:
-		n.pending.removeSocket(socket)
+		n.pending.Remove(socket)
 		n.capacity.releaseDescriptor()
 	case http.StateHijacked:
 		n.capacity.releaseDescriptor()
@@ -82,7 +82,7 @@ func (n *node) routeCarrier(hop *ingressHop) refusal {
 	timer := time.AfterFunc(tokenTimeout, func() { _ = hop.socket.Close() })
 	defer timer.Stop()
 	encodedToken, err := carrier.ReadToken(hop)
-	n.pending.removeSocket(hop.socket)
+	n.pending.Remove(hop.socket)
 	if err != nil {
 		return refusalNoToken
 	}

@@ -26,6 +26,7 @@ import (
 	"pathfrost.org/pathfrost/internal/httpserver"
 	"pathfrost.org/pathfrost/internal/openfiles"
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/pending"
 	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
@@ -62,7 +63,7 @@ type node struct {
 	capacity      *capacity
 	bufferBudget  *session.MemoryBudget
 	forwardBudget *forward.Budget
-	pending       *pendingConnections
+	pending       *pending.Set
 	streamCount   atomic.Int64
 	// handshakeCount counts the carriers that may be about to create a session.
 	handshakeCount atomic.Int64
@@ -123,7 +124,7 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 		bufferBudget:  session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
 		forwardBudget: &forward.Budget{LimitBytes: memoryLimit / forwardBudgetDivisor},
 	}
-	n.pending = newPendingConnections(n.capacity.descriptorLimit)
+	n.pending = pending.NewSet(int(min(n.capacity.descriptorLimit/pendingDescriptorDivisor+1, maxPendingConnections)))
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.metrics = newMetrics(roleTelemetry.Registry, n)
 	n.reporter = feedback.NewReporter(member, n.getLoad)

@@ -116,7 +116,7 @@ func TestSilentConnectionsDoNotKeepRelaysOut(t *testing.T) {
 		requireNoError(t, err)
 		defer conn.Close()
 		waitUntil(t, "the oldest connections are closed", func() bool {
-			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.pending.maxCount))
+			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.pending.MaxCount()))
 		})
 	}
 	c.newClient().addPath("bridge-1")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -140,4 +141,43 @@ func FuzzParseManifest(f *testing.F) {
 			t.Fatal("a directory that the operator did not sign was accepted")
 		}
 	})
+}
+
+func TestSilentConnectionsDoNotBlockPublication(t *testing.T) {
+	c := startCluster(t)
+	node := c.Nodes["broker-1"].Node
+	for range 1100 {
+		conn, err := net.Dial("tcp", node.LinkAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	certificate, err := cluster.NewCertificate(c.Signer.PrivateKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Sign(t, "bridge-1")
+	if err := cluster.Publish(t.Context(), certificate, node, c.Manifest); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOneMemberHoldsBoundedLinks(t *testing.T) {
+	c := startCluster(t)
+	openLink := func(name string) error {
+		conn, err := c.Nodes[name].Member.Dial(t.Context(), "broker-1", "echo")
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		return exchangeEcho(conn)
+	}
+	linkCount := 0
+	for linkCount < 300 && openLink("probe-1") == nil {
+		linkCount++
+	}
+	if err := openLink("bridge-1"); linkCount > 128 || err != nil {
+		t.Fatalf("one member held %d links, expected at most 128; link of another member: %v", linkCount, err)
+	}
 }

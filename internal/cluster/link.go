@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/pending"
 )
 
 const (
@@ -18,8 +20,11 @@ const (
 	// holds a descriptor.
 	handshakeTimeout = 5 * time.Second
 	// maxUnauthenticatedLinks bounds the descriptors and memory that strangers can
-	// hold. Further connections wait in the kernel's accept queue.
+	// hold. Each further connection replaces an older one.
 	maxUnauthenticatedLinks = 512
+	// maxLinksPerPeer keeps a seized node from taking every descriptor before it is
+	// revoked. Two bridges have eight forwarding links.
+	maxLinksPerPeer = 128
 	// acceptRetryDelay keeps the accept loop from spinning while descriptors are short.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -102,7 +107,7 @@ func (m *Member) Serve(ctx context.Context, listener net.Listener, handlers map[
 		NextProtos:             append(slices.Sorted(maps.Keys(allHandlers)), publishProtocol),
 		SessionTicketsDisabled: true,
 	}
-	unauthenticated := make(chan struct{}, maxUnauthenticatedLinks)
+	unauthenticated := pending.NewSet(maxUnauthenticatedLinks)
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -115,11 +120,11 @@ func (m *Member) Serve(ctx context.Context, listener net.Listener, handlers map[
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		unauthenticated <- struct{}{}
+		unauthenticated.Add(socket)
 		workers.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 			link := m.authenticateLink(tls.Server(socket, tlsConfig))
-			<-unauthenticated
+			unauthenticated.Remove(socket)
 			if link == nil {
 				_ = socket.Close()
 				return
@@ -159,6 +164,16 @@ func (m *Member) registerLink(conn *tls.Conn) (*Conn, error) {
 	if !isMember {
 		_ = conn.NetConn().Close()
 		return nil, ErrNotMember
+	}
+	linkCount := 0
+	for other := range m.links {
+		if other.Peer.PublicKey.Equal(peer.PublicKey) {
+			linkCount++
+		}
+	}
+	if linkCount >= maxLinksPerPeer {
+		_ = conn.NetConn().Close()
+		return nil, fmt.Errorf("node %s already has %d links with this node", peer.Name, linkCount)
 	}
 	link := &Conn{Conn: conn, Peer: peer, member: m}
 	m.links[link] = struct{}{}
