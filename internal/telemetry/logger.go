@@ -17,7 +17,7 @@ const ListenKey = "listen"
 
 // addressPattern matches every IP address and some other text; scrubAddresses
 // parses each match. IPv4 comes first, so that "a.b.c.d:port" is not read as IPv6.
-var addressPattern = regexp.MustCompile(`(?:\d{1,3}\.){3}\d{1,3}|(?:[0-9a-fA-F]{0,4}:){2,8}(?:(?:\d{1,3}\.){3}\d{1,3}|[0-9a-fA-F]{1,4})?`)
+var addressPattern = regexp.MustCompile(`(?:\d{1,3}\.){3}\d{1,3}|(?:[0-9a-fA-F]{0,4}:){2,9}(?:(?:\d{1,3}\.){3}\d{1,3}|[0-9a-fA-F]{1,4})?`)
 
 // NewLogger returns a logger that replaces IP addresses, other than loopback, in
 // messages and attributes. That is a second line of defence: callers must still
@@ -49,13 +49,23 @@ func scrubAddresses(text string) string {
 	if !strings.ContainsAny(text, ".:") {
 		return text
 	}
-	return addressPattern.ReplaceAllStringFunc(text, func(match string) string {
-		// A colon after an IPv6 address, as in "dial 2001:db8::1: refused", is part of the match.
-		for _, candidate := range []string{match, strings.TrimSuffix(match, ":")} {
-			if address, err := netip.ParseAddr(candidate); err == nil && !address.IsLoopback() && !address.IsUnspecified() {
-				return "[address]" + match[len(candidate):]
+	return addressPattern.ReplaceAllStringFunc(text, scrubMatch)
+}
+
+// scrubMatch also tries match without its first and last colon-separated field: in
+// "peer:2001:db8::1: refused", both colons around the address are part of the match.
+func scrubMatch(match string) string {
+	for _, start := range []int{0, strings.IndexByte(match, ':') + 1} {
+		for _, end := range []int{len(match), max(strings.LastIndexByte(match, ':'), start)} {
+			address, err := netip.ParseAddr(match[start:end])
+			if err != nil {
+				continue
 			}
+			if address.IsLoopback() || address.IsUnspecified() {
+				return match
+			}
+			return match[:start] + "[address]" + match[end:]
 		}
-		return match
-	})
+	}
+	return match
 }

@@ -37,3 +37,15 @@ func TestScrubAddressesKeepsOtherText(t *testing.T) {
 		t.Fatalf("scrubAddresses(%q) = %q", text, actual)
 	}
 }
+
+func TestScrubAddressesFindsIPv6BetweenColons(t *testing.T) {
+	for text, expected := range map[string]string{
+		"peer:2001:db8::1":               "peer:[address]",
+		"peer:2001:db8:1:2:3:4:5:6":      "peer:[address]",
+		"2001:db8:1:2:3:4:5:6:443 reset": "[address]:443 reset",
+	} {
+		if actual := scrubAddresses(text); actual != expected {
+			t.Errorf("scrubAddresses(%q) = %q, expected %q", text, actual, expected)
+		}
+	}
+}
