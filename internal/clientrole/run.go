@@ -11,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/proxy"
+	"pathfrost.org/pathfrost/internal/splice"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
@@ -18,7 +19,7 @@ import (
 // pasted links from it.
 func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
 	logger := roleTelemetry.Logger
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := (&net.ListenConfig{Control: splice.PrepareResetOnClose}).Listen(ctx, "tcp", config.Listen)
 	if err != nil {
 		return fmt.Errorf("listen: %w; if Pathfrost is not running already, choose another port with --listen", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -41,33 +42,36 @@ func (c connector) connect(ctx context.Context, target netip.AddrPort) (*net.TCP
 	if c.upstream != nil {
 		return c.connectThroughUpstream(ctx, target)
 	}
-	dialer := net.Dialer{KeepAlive: keepAlivePeriod}
+	var source netip.Addr
 	if len(c.sourceAddresses) > 0 {
 		index := slices.IndexFunc(c.sourceAddresses, func(source netip.Addr) bool { return source.Is4() == target.Addr().Is4() })
 		if index < 0 {
 			return nil, errNoSourceAddress
 		}
-		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: c.sourceAddresses[index].AsSlice()}, deferPortChoice
+		source = c.sourceAddresses[index]
 	}
-	return dialResetting(ctx, &dialer, target.String())
+	return dialResetting(ctx, source, target.String())
 }
 
-func dialResetting(ctx context.Context, dialer *net.Dialer, address string) (*net.TCPConn, error) {
+// dialResetting returns a socket that resets when it is closed. source may be zero.
+func dialResetting(ctx context.Context, source netip.Addr, address string) (*net.TCPConn, error) {
+	dialer := net.Dialer{KeepAlive: keepAlivePeriod, Control: splice.PrepareResetOnClose}
+	if source.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+		dialer.Control = func(network, address string, socket syscall.RawConn) error {
+			return errors.Join(splice.PrepareResetOnClose(network, address, socket), deferPortChoice(network, address, socket))
+		}
+	}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	socket := conn.(*net.TCPConn)
-	if err := splice.ResetOnClose(socket); err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
-	return socket, nil
+	return conn.(*net.TCPConn), nil
 }
 
 // connectThroughUpstream gives the proxy the checked address, never the name.
 func (c connector) connectThroughUpstream(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
-	socket, err := dialResetting(ctx, &net.Dialer{KeepAlive: keepAlivePeriod}, c.upstream.Host)
+	socket, err := dialResetting(ctx, netip.Addr{}, c.upstream.Host)
 	if err != nil {
 		return nil, errors.Join(errUpstreamUnreachable, err)
 	}

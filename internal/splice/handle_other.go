@@ -1,0 +1,5 @@
+//go:build !windows
+
+package splice
+
+type socketHandle = int

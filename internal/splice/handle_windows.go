@@ -1,0 +1,5 @@
+package splice
+
+import "syscall"
+
+type socketHandle = syscall.Handle
