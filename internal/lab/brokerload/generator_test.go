@@ -43,9 +43,13 @@ func (b *faultyBroker) SendOffer(_ context.Context, offer signaling.Offer) (sign
 }
 
 func refuseAfter(delay, hint time.Duration) func(signaling.Offer) (signaling.Answer, error) {
+	return refuseWithReason(signaling.ReasonNoRelay, delay, hint)
+}
+
+func refuseWithReason(reason signaling.Reason, delay, hint time.Duration) func(signaling.Offer) (signaling.Answer, error) {
 	return func(signaling.Offer) (signaling.Answer, error) {
 		time.Sleep(delay)
-		return signaling.Answer{}, &signaling.RefusedError{Reason: signaling.ReasonNoRelay, RetryAfter: hint}
+		return signaling.Answer{}, &signaling.RefusedError{Reason: reason, RetryAfter: hint}
 	}
 }
 
@@ -62,6 +66,7 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 		"no hint":        {&faultyBroker{reply: refuseAfter(0, 0)}, nil, "violations.P6.count"},
 		"slow refusal":   {&faultyBroker{reply: refuseAfter(11*time.Second, time.Second)}, nil, "violations.P6.count"},
 		"lost match":     {&faultyBroker{offerCount: 1, pollDelay: time.Second, reply: refuseAfter(2*time.Second, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
+		"early timeout":  {&faultyBroker{offerCount: 1, pollDelay: time.Second, reply: refuseWithReason(signaling.ReasonNoAnswer, 1050*time.Millisecond, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
 		"foreign answer": {&faultyBroker{reply: func(signaling.Offer) (signaling.Answer, error) { return signaling.Answer{}, nil }}, nil, "wrong_answers"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,8 +19,6 @@ const (
 	ticketCount = 8
 	// ignoredHintDelay is the retry delay of a client that ignores hints.
 	ignoredHintDelay = time.Second
-	// answerTransitTime is ample for an answer to reach its offer's home.
-	answerTransitTime = 100 * time.Millisecond
 	// connectFailureDelay is how long a client tries a relay that is gone.
 	connectFailureDelay = 2 * time.Second
 )
@@ -144,12 +142,10 @@ func (g *generator) finishOffer(s *session, record offerRecord, answer signaling
 	delete(g.pendingOffers, record.id)
 	defer func() { g.offers = append(g.offers, record) }()
 	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
-	// P7 covers an offer from the moment that a prompt, live relay has it, unless
-	// the broker waited out its timeout before that relay's answer could arrive.
-	hasTimedOut := isRefused && refusal.Reason == signaling.ReasonNoAnswer
+	// P7 covers an offer from the moment that a prompt, live relay has it, however
+	// soon and for whatever reason the broker then refuses it.
 	if index := slices.IndexFunc(handOuts, func(m *match) bool {
-		isTooLate := hasTimedOut && m.handOutTime+m.relay.answerDelay+answerTransitTime > record.end
-		return !m.relay.isDead && m.relay.answerDelay < slowAnswerDelay && !isTooLate
+		return !m.relay.isDead && m.relay.answerDelay < slowAnswerDelay
 	}); index >= 0 {
 		record.handOutTime = handOuts[index].handOutTime
 	}
