@@ -1,8 +1,8 @@
 // Timers for the Go runtime, which imports them in place of the window's.
 //
-// A hidden tab runs its own timers once a second at best. The bandwidth limit
-// would then forward in bursts with one-second gaps, which clients take for a
-// failing relay. A worker's timers keep their resolution.
+// A hidden tab runs its own timers once a second at best. With one STUN server
+// down, that delays each answer until the broker has tried another relay. A
+// worker's timers keep their resolution (journal/browser-relay.md).
 
 const worker = new Worker(new URL("timer-worker.js", import.meta.url));
 /** @type {Map<number, () => void>} */

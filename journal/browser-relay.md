@@ -1,0 +1,50 @@
+# The relay in a web page
+
+## Problem
+Most relays are pages. They need the native relay's logic, in at most 1.5 MB, in a tab that is hidden most of the time.
+
+## Size
+The core is Go compiled to js/wasm, without net/http, crypto/tls, slog or JSON. An empty program is 0.54 MB with gzip, and the core 1.43 MB,
+which left no room for the 55 kB page. Most of the rest is the standard library's HPKE, which links the NIST curves and ML-KEM.
+
+| Compiler flags | gzip bytes |
+|---|---|
+| default | 1,426,977 |
+| no inlining in crypto | 1,407,724 |
+| no bounds checks (rejected: peers control the input) | 1,383,863 |
+| no inlining (chosen) | 1,352,429 |
+
+Goodput with that build matches a plain JavaScript forwarder within the noise, so a zero-copy path was not built. The page inflates the module
+itself with `DecompressionStream`: a static host would otherwise send 5 MB unless configured.
+
+## Timers in a worker
+The Go runtime's `setTimeout` is shadowed by one that runs in a worker. The guess was that the bandwidth limit needs it. That was wrong:
+without the worker a hidden page still forwarded 8.0 Mbit/s under a limit of 8 in both browsers, probably because every network event runs
+Go's due timers. It is needed where no event follows. With one of two STUN servers down, gathering ends on a 20 ms timer, and launch to first
+byte through a hidden Chromium page took 1.02, 1.02 and 1.19 s without the worker, and 0.26, 0.28 and 0.26 s with it. The broker tries
+another relay after 1 s.
+
+## Chromium's 500 peer connections
+Over 2,000 consecutive matches Chromium collected closed connections by itself, and the uncollected count was at most 101 at the samples.
+That depends on its heuristics: with 500 closed connections made at once, every match failed for the 20 s observed. A failed constructor now
+runs Go's collector, allocates an untouched 256 MiB buffer to provoke V8's, and tries again. The same test then passed 5 times of 5.
+
+## Firefox's bufferedAmount
+The page closed a carrier when `bufferedAmount` passed 4 MiB, twice the credit window, which only a peer that credits unreceived data should
+reach. On the `fat` profile Firefox reached it with honest peers, after 19 to 54 MB; one sample showed 146 kB buffered with 32 kB not yet
+handed to SCTP. The downloads still completed, on new matches, so it first showed only as goodput (24.3 against 27.0 Mbit/s, within the noise).
+Above the limit the page now compares bytes written with UDP bytes sent, from `getStats`. Headers and retransmissions count as sent, so a
+hostile client can still grow the queue by a few percent of what it really receives. Browser tests now fail on any protocol violation.
+
+## Gathering timeout
+800 ms was chosen to answer before the broker's 1 s hedge. In one long Firefox run the browser paused for over a second, and the match in
+progress never connected, most likely because the timer fired before the candidate event. An answer without an address wins the match and costs
+the client 8 s, while a late one only loses to another relay. The timeout is now 2 s, and 600 ms after a gathering that STUN did not answer.
+The broker gave that relay no further offer for 80 s. The test's clients had carried no traffic, so no bridge had confirmed the relay; with
+100 kB per match it did not recur in 1,900 Firefox matches.
+
+## Test harness
+- One small JSON client drives both browsers, since the DevTools protocol and WebDriver BiDi frame commands alike, and Firefox has no Go library.
+- Browsers died at random. The parent-death signal follows the forking thread, which the Go runtime had retired.
+- Chromium sometimes failed to load the page with `ERR_NETWORK_CHANGED`: a new namespace's interface reports carrier up to a second late.
+- Firefox ignores loopback ICE candidates, so it cannot relay in the demo without a preference. Chromium gathers nothing on a host that has only loopback.
