@@ -87,7 +87,7 @@ func (e *httpExchange) forwardRequest() error {
 		header.Set("Transfer-Encoding", "chunked")
 	}
 	var head bytes.Buffer
-	fmt.Fprintf(&head, "%s %s %s\r\nHost: %s\r\n", e.head.Method, e.head.URL.RequestURI(), e.head.Proto, e.head.URL.Host)
+	fmt.Fprintf(&head, "%s %s %s\r\nHost: %s\r\n", e.head.Method, getOriginForm(e.head.RequestURI), e.head.Proto, e.head.URL.Host)
 	if err := writeHeaderBlock(e.Stream, &head, header); err != nil {
 		return err
 	}
@@ -102,6 +102,16 @@ func (e *httpExchange) forwardRequest() error {
 		return err
 	}
 	return e.Stream.CloseWrite()
+}
+
+// getOriginForm returns the path and query of an absolute URL as they were written
+// (RFC 9110, section 7.7). URL.RequestURI may encode them differently.
+func getOriginForm(target string) string {
+	_, rest, _ := strings.Cut(target, "://")
+	if index := strings.IndexAny(rest, "/?"); index >= 0 {
+		return "/" + strings.TrimPrefix(rest[index:], "/")
+	}
+	return "/"
 }
 
 func (e *httpExchange) forwardBody(isChunked bool) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 
 	"pathfrost.org/pathfrost/internal/session"
 )
@@ -14,6 +15,16 @@ const (
 	tlsHandshakeRecord = 0x16
 	connectReply       = "HTTP/1.1 200 Connection established\r\n\r\n"
 )
+
+// errWebPageRequest is a request that a page made to the proxy's own port. It gets
+// a reset, like a closed port: any response would show the page that a proxy runs.
+var errWebPageRequest = errors.New("a web page requested the proxy's port")
+
+// isFromWebPage is false for an address that the user typed. A browser omits
+// Sec-Fetch-Site if a page reaches the port through a DNS name.
+func isFromWebPage(head *http.Request) bool {
+	return strings.HasPrefix(head.UserAgent(), "Mozilla/") && head.Header.Get("Sec-Fetch-Site") != "none"
+}
 
 func formatHTTPError(status int, reason string) []byte {
 	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\n"+
@@ -57,6 +68,8 @@ func readHTTPRequest(in *input) (*request, error) {
 	case head.URL.Scheme == "http":
 		parsed.destination = net.JoinHostPort(head.URL.Hostname(), cmp.Or(head.URL.Port(), "80"))
 		parsed.exchange = &httpExchange{head: head, in: in}
+	case head.URL.Scheme == "" && isFromWebPage(head):
+		return nil, errWebPageRequest
 	case head.URL.Scheme == "":
 		return nil, newHTTPRequestError("this port is a proxy, not a web site: enter its address in the application's proxy settings")
 	default:

@@ -278,3 +278,26 @@ func FuzzRewriteResponseHead(f *testing.F) {
 		}
 	})
 }
+
+func TestRequestTargetIsForwardedUnchanged(t *testing.T) {
+	address, _ := startProxyToOrigin(t, startOrigin(t, func(socket *net.TCPConn) {
+		_, _ = io.WriteString(socket, "HTTP/1.1 200 OK\r\n\r\n")
+		echoBytes(socket)
+	}))
+	for target, expected := range map[string]string{"/a%2Fb|c^d?e=%2F|": "/a%2Fb|c^d?e=%2F|", "//a": "//a", "?a=/": "/?a=/", "": "/"} {
+		received, err := exchangeBytes(t, address, "GET http://host.test"+target+" HTTP/1.1\r\n\r\n")
+		if err != nil || !strings.Contains(received, "GET "+expected+" HTTP/1.1\r\n") {
+			t.Errorf("target %q: received %q, error %v, expected %q", target, received, err, expected)
+		}
+	}
+}
+
+func TestWebPageGetsNoResponseFromTheProxyPort(t *testing.T) {
+	address, _ := startProxyToOrigin(t, startOrigin(t, echoBytes))
+	for fetchSite, hasResponse := range map[string]bool{"cross-site": false, "": false, "none": true} {
+		received, _ := exchangeBytes(t, address, "GET / HTTP/1.1\r\nHost: "+address+"\r\nUser-Agent: Mozilla/5.0\r\nSec-Fetch-Site: "+fetchSite+"\r\n\r\n")
+		if (received != "") != hasResponse {
+			t.Errorf("Sec-Fetch-Site %s: received %q, expected a response: %t", fetchSite, received, hasResponse)
+		}
+	}
+}
