@@ -44,14 +44,6 @@ func CloseCleanly(socket *net.TCPConn) error {
 	return errors.Join(socket.SetLinger(-1), socket.Close())
 }
 
-// Abort closes socket with a reset, once the peer has received the queued bytes
-// or drainTimeout has passed.
-func Abort(socket *net.TCPConn) {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	drainAndResetSocket(ctx, socket)
-}
-
 func drainAndResetSocket(ctx context.Context, socket *net.TCPConn) {
 	waitUntilSent(ctx, socket)
 	_ = ResetOnClose(socket)

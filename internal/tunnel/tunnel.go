@@ -115,7 +115,7 @@ func (t *tunnel) syncWithDirectory() {
 		return
 	}
 	current := t.manager.store.Current()
-	if _, isListed := current.FindBridge(t.identity.Owner); !isListed {
+	if t.identity.IsOwnerRevoked(current) {
 		t.session.Abort(path.ErrUnknownSession)
 		return
 	}
