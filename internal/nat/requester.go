@@ -31,6 +31,9 @@ const (
 	// because a host is matched badly while its class is unknown.
 	minRetryDelay = 2 * time.Second
 	maxRetryDelay = 2 * time.Minute
+	// maxProbesPerAttempt keeps a failure from multiplying the load on probes that
+	// are already overloaded.
+	maxProbesPerAttempt = 2
 )
 
 // ErrNoProbe means that the directory lists no prober, or has not arrived yet.
@@ -67,14 +70,14 @@ func (r Requester) Run(ctx context.Context, retest <-chan struct{}) {
 	})
 }
 
-// RequestProof tries the probes in random order until one measures the class.
+// RequestProof tries up to maxProbesPerAttempt random probes until one measures the class.
 func (r Requester) RequestProof(ctx context.Context) (*Proof, error) {
 	probes := r.GetProbes()
 	if len(probes) == 0 {
 		return nil, ErrNoProbe
 	}
 	var failures []error
-	for _, index := range rand.Perm(len(probes)) {
+	for _, index := range rand.Perm(len(probes))[:min(len(probes), maxProbesPerAttempt)] {
 		proof, err := r.requestFromProbe(ctx, probes[index])
 		if err == nil {
 			return proof, nil

@@ -30,7 +30,7 @@ func (h *host) runServers(ctx context.Context) error {
 		role      string
 		addresses []string
 	}{
-		{"front", h.hosts.Fronts}, {"probe", h.hosts.Probes}, {"broker", h.hosts.Brokers}, {"bridge", h.hosts.Bridges},
+		{"probe", h.hosts.Probes}, {"front", h.hosts.Fronts}, {"broker", h.hosts.Brokers}, {"bridge", h.hosts.Bridges},
 		{"relay", h.hosts.Relays}, {"client", h.hosts.Clients},
 	} {
 		for index, address := range entry.addresses {
