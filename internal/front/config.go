@@ -20,6 +20,17 @@ const (
 	// visitorDescriptorPercent of the open-file limit may go to visitors, so that
 	// a surge leaves the front able to dial the brokers.
 	visitorDescriptorPercent = 90
+	// siteDescriptorPercent may go to the site's open files, and
+	// brokerDescriptorPercent to connections that carry requestsPerDescriptor each.
+	siteDescriptorPercent   = 4
+	brokerDescriptorPercent = 4
+	requestsPerDescriptor   = 250
+	// clientRequestDivisor gives clients a quarter of max_requests, which holds a
+	// site loss. The rest is kept for relays.
+	clientRequestDivisor = 4
+	// keepAlivePercent of the connections may be open before clients lose theirs
+	// after each reply. Idle clients would otherwise lock relays out.
+	keepAlivePercent = 80
 )
 
 // Config is the front's configuration.
@@ -32,7 +43,7 @@ type Config struct {
 	SiteDirectory  string               `toml:"site_directory" help:"static site to serve for all other requests; empty serves a placeholder page"`
 	TrustedProxies []string             `toml:"trusted_proxies" help:"CIDR prefixes of proxies before this front whose X-Forwarded-For is believed"`
 	MaxConnections int                  `toml:"max_connections" help:"open connections; further ones are closed at once"`
-	MaxRequests    int                  `toml:"max_requests" help:"requests waiting for a broker; further ones get status 503"`
+	MaxRequests    int                  `toml:"max_requests" help:"requests waiting for a broker; further ones are refused with a retry hint"`
 	TLS            httpserver.TLSConfig `toml:"tls"`
 }
 

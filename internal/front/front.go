@@ -5,16 +5,20 @@ package front
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/openfiles"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
 // Front is a front whose listeners are open.
 type Front struct {
 	*httpserver.Server
-	balancer *upstream.Balancer
+	handler *handler
+	probe   *delayProbe
 }
 
 // Listen validates settings, opens the listeners and starts to monitor the
@@ -30,24 +34,39 @@ func Listen(settings Config, roleTelemetry *telemetry.Telemetry) (*Front, error)
 	// Validate has checked both lists.
 	trustedProxies, _ := httpserver.ParseTrustedProxies("trusted_proxies", settings.TrustedProxies)
 	brokerAddresses, _ := upstream.ParseURLs(settings.Brokers)
+	probe := &delayProbe{startTime: time.Now()}
+	serverOptions, descriptorLimit := settings.getServerOptions(), openfiles.GetLimit()
+	maxRequests := int64(min(settings.MaxRequests, descriptorLimit/100*brokerDescriptorPercent*requestsPerDescriptor))
 	handler := &handler{
 		brokerHost:     normalizeHost(settings.BrokerHost),
 		site:           site,
 		trustedProxies: trustedProxies,
-		maxRequests:    int64(settings.MaxRequests),
+		admission:      newAdmission(probe.getDelay, roleTelemetry.Registry),
+		requests:       requestLimit{maxCount: maxRequests},
+		clientRequests: requestLimit{maxCount: max(maxRequests/clientRequestDivisor, 1)},
+		siteRequests:   requestLimit{maxCount: int64(descriptorLimit / 100 * siteDescriptorPercent)},
 	}
-	server, err := httpserver.Listen(settings.getServerOptions(), handler, roleTelemetry.Logger)
+	server, err := httpserver.Listen(serverOptions, handler, roleTelemetry.Logger)
 	if err != nil {
 		return nil, err
 	}
+	if server.HTTP.TLSConfig != nil {
+		server.HTTP.TLSConfig.GetConfigForClient = handler.admission.admitHandshake
+	}
+	handler.isShortOfConnections = func() bool { return server.CountConnections()*100 > serverOptions.MaxConnections*keepAlivePercent }
 	handler.balancer = upstream.New(brokerAddresses, roleTelemetry.Logger)
 	handler.registerMetrics(roleTelemetry.Registry)
-	return &Front{Server: server, balancer: handler.balancer}, nil
+	return &Front{Server: server, handler: handler, probe: probe}, nil
 }
 
 // Serve answers requests until ctx ends.
 func (f *Front) Serve(ctx context.Context) error {
-	defer f.balancer.Close()
+	defer f.handler.balancer.Close()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	probes.Go(func() { f.probe.measureDelays(ctx) })
 	return f.Server.Serve(ctx)
 }
 

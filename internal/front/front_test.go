@@ -76,12 +76,15 @@ func newTestSite(t *testing.T) *testSite {
 }
 
 // startFront returns a function that stops the front and returns its log and metrics.
-func (s *testSite) startFront(t *testing.T) (stop func() string) {
+func (s *testSite) startFront(t *testing.T, adjustments ...func(*Front)) (stop func() string) {
 	var output bytes.Buffer
 	// This logger does not scrub, so the test sees what the front passes to it.
 	roleTelemetry := telemetry.New(slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	front, err := Listen(s.settings, roleTelemetry)
 	requireNoError(t, err)
+	for _, adjustFront := range adjustments {
+		adjustFront(front)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
 	go func() { result <- front.Serve(ctx) }()

@@ -22,8 +22,10 @@ const (
 	signalingPathPrefix = "/v1/"
 	// brokerTimeout is longer than any poll that a broker may hold.
 	brokerTimeout = 35 * time.Second
-	// retryAfterSeconds is the hint that goes with the front's own refusals.
+	// retryAfterSeconds is the hint that goes with the front's error statuses.
 	retryAfterSeconds = "2"
+	routeClient       = "client"
+	routeRelay        = "relay"
 )
 
 // handler routes each request to the brokers or to the site.
@@ -32,10 +34,24 @@ type handler struct {
 	site           http.Handler
 	trustedProxies httpserver.TrustedProxies
 	balancer       *upstream.Balancer
-	maxRequests    int64
-	requestCount   atomic.Int64
+	admission      *admission
 	responses      *prometheus.CounterVec
+	// requests wait for a broker, and include clientRequests.
+	requests, clientRequests, siteRequests requestLimit
+	isShortOfConnections                   func() bool
 }
+
+// requestLimit bounds concurrent requests.
+type requestLimit struct {
+	maxCount int64
+	count    atomic.Int64
+}
+
+// acquireSlot reports whether the request is within the limit. The caller must
+// call releaseSlot in either case.
+func (l *requestLimit) acquireSlot() bool { return l.count.Add(1) <= l.maxCount }
+
+func (l *requestLimit) releaseSlot() { l.count.Add(-1) }
 
 func (h *handler) registerMetrics(registry *prometheus.Registry) {
 	h.responses = prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -44,7 +60,7 @@ func (h *handler) registerMetrics(registry *prometheus.Registry) {
 	registry.MustRegister(
 		h.responses,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_front_requests", Help: "Requests waiting for a broker."},
-			func() float64 { return float64(h.requestCount.Load()) }),
+			func() float64 { return float64(h.requests.count.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_front_responsive_brokers", Help: "Broker nodes that answer health checks."},
 			func() float64 { return float64(h.balancer.CountResponsiveNodes()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "pathfrost_front_retries_total", Help: "Requests sent again to another broker node."},
@@ -63,16 +79,27 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		// A page cannot set the Host header, so relays are routed by path. Their
 		// POST has no custom header, so a browser sends no preflight.
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		h.serveSignaling(writer, request, "relay")
+		h.serveSignaling(writer, request, routeRelay)
 	case strings.HasPrefix(path, signalingPathPrefix) && request.Method == http.MethodPost && normalizeHost(request.Host) == h.brokerHost:
-		h.serveSignaling(writer, request, "client")
+		h.serveSignaling(writer, request, routeClient)
 	default:
-		h.site.ServeHTTP(writer, request)
+		h.serveSite(writer, request)
 	}
 }
 
+func (h *handler) serveSite(writer http.ResponseWriter, request *http.Request) {
+	defer h.siteRequests.releaseSlot()
+	if h.siteRequests.acquireSlot() && h.admission.hasCPUTime(classSite) {
+		h.site.ServeHTTP(writer, request)
+		return
+	}
+	h.admission.recordRefusal(classSite)
+	writer.Header().Set("Retry-After", retryAfterSeconds)
+	writer.WriteHeader(http.StatusServiceUnavailable)
+}
+
 func (h *handler) serveSignaling(writer http.ResponseWriter, request *http.Request, route string) {
-	response := h.forwardRequest(writer, request)
+	response := h.forwardRequest(writer, request, route)
 	if request.Context().Err() != nil {
 		// A peer that half-closes may still be reading, and must not get an empty 200.
 		panic(http.ErrAbortHandler)
@@ -84,6 +111,9 @@ func (h *handler) serveSignaling(writer http.ResponseWriter, request *http.Reque
 	if retryAfter := response.Header.Get("Retry-After"); retryAfter != "" {
 		header.Set("Retry-After", retryAfter)
 	}
+	if route == routeClient && h.isShortOfConnections() {
+		header.Set("Connection", "close")
+	}
 	h.responses.WithLabelValues(route, strconv.Itoa(response.StatusCode)).Inc()
 	writer.WriteHeader(response.StatusCode)
 	_, _ = writer.Write(response.Body)
@@ -91,16 +121,28 @@ func (h *handler) serveSignaling(writer http.ResponseWriter, request *http.Reque
 
 // forwardRequest returns a broker's response or the front's own refusal. Only the
 // path, the body and the sender's address reach the broker.
-func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Request) *upstream.Response {
+func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Request, route string) *upstream.Response {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, signaling.MaxRequestSize))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return &upstream.Response{StatusCode: http.StatusRequestEntityTooLarge}
 	} else if err != nil {
 		return &upstream.Response{StatusCode: http.StatusBadRequest}
 	}
-	defer h.requestCount.Add(-1)
-	if h.requestCount.Add(1) > h.maxRequests {
-		return newRefusal(http.StatusServiceUnavailable)
+	// A body without an envelope, such as that of pathfrost check, counts as an offer.
+	envelope, envelopeErr := signaling.ParseEnvelope(body)
+	class, isAdmitted := classifyRequest(route, envelope.Type), h.requests.acquireSlot()
+	defer h.requests.releaseSlot()
+	if class == classOffer {
+		isAdmitted = h.clientRequests.acquireSlot() && isAdmitted
+		defer h.clientRequests.releaseSlot()
+	}
+	if !isAdmitted || !h.admission.hasCPUTime(class) {
+		hint := h.admission.recordRefusal(class)
+		if envelopeErr != nil {
+			return newRefusal(http.StatusServiceUnavailable)
+		}
+		// Requesters follow the hint of this reply, but repeat a request at once after an error status.
+		return &upstream.Response{StatusCode: http.StatusOK, Body: envelope.MakeRefusal(signaling.Refusal{Reason: signaling.ReasonOverloaded, RetryAfter: hint})}
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), brokerTimeout)
 	defer cancel()
@@ -113,6 +155,17 @@ func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Reque
 		return newRefusal(http.StatusBadGateway)
 	}
 	return response
+}
+
+func classifyRequest(route string, requestType signaling.RequestType) workClass {
+	switch {
+	case route == routeRelay && requestType == signaling.TypePoll:
+		return classPoll
+	case route == routeRelay && requestType == signaling.TypeRegistration:
+		return classRegistration
+	default:
+		return classOffer
+	}
 }
 
 func newRefusal(statusCode int) *upstream.Response {

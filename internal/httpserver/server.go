@@ -87,6 +87,7 @@ type Server struct {
 	HTTP *http.Server
 
 	tlsListener, plainListener net.Listener
+	limiter                    *connectionLimiter
 }
 
 // New returns an http.Server with this package's limits and error log, for a
@@ -116,6 +117,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	server := &Server{HTTP: New(handler, logger)}
 	server.HTTP.HTTP2.MaxConcurrentStreams = options.MaxStreams
 	limiter := &connectionLimiter{maxCount: int64(options.MaxConnections)}
+	server.limiter = limiter
 	wrapListener := limiter.wrapListener
 	if options.WrapListener != nil {
 		wrapListener = func(listener net.Listener) net.Listener { return options.WrapListener(limiter.wrapListener(listener)) }
@@ -149,6 +151,9 @@ func (s *Server) TLSAddr() net.Addr { return s.tlsListener.Addr() }
 
 // PlainAddr returns the address of the cleartext listener, which must exist.
 func (s *Server) PlainAddr() net.Addr { return s.plainListener.Addr() }
+
+// CountConnections returns the open connections, or 0 without MaxConnections.
+func (s *Server) CountConnections() int { return int(s.limiter.openCount.Load()) }
 
 // Serve answers requests until ctx ends or a listener fails. It then gives
 // requests in progress two seconds and closes every connection that was not

@@ -99,7 +99,7 @@ func (n *node) monitorHealth(ctx context.Context) {
 		}
 		n.period.Load().end()
 		n.closeConnections()
-		if !waitHealthInterval(ctx) {
+		if !waitDuration(ctx, healthInterval) {
 			return
 		}
 	}
@@ -110,7 +110,7 @@ func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
 	var roundTrip time.Duration
 	for {
 		startTime := time.Now()
-		stallTimer := time.AfterFunc(stallTimeout+roundTrip, n.period.Load().end)
+		stopStallTimeout := startTimeout(stallTimeout+roundTrip, n.period.Load().end)
 		err := n.sendPing(ctx, conn)
 		if err != nil && !errors.Is(err, context.Canceled) {
 			// A server closes a connection that carries no request at its idle
@@ -121,14 +121,14 @@ func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
 				conn = replacement
 			}
 		}
-		stallTimer.Stop()
+		stopStallTimeout()
 		if err != nil {
 			return
 		}
 		if roundTrip = time.Since(startTime); !n.isResponsive() {
 			n.startResponsivePeriod()
 		}
-		if !waitHealthInterval(ctx) {
+		if !waitDuration(ctx, healthInterval) {
 			return
 		}
 	}
@@ -138,30 +138,22 @@ func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
 func (n *node) sendPing(ctx context.Context, conn *http2.ClientConn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(silenceTimeout, cancel).Stop()
-	defer time.AfterFunc(downTimeout, func() {
+	defer startTimeout(silenceTimeout, cancel)()
+	defer startTimeout(downTimeout, func() {
 		if n.hasResponsivePeer() {
 			cancel()
 		}
-	}).Stop()
+	})()
 	return conn.Ping(ctx)
-}
-
-func waitHealthInterval(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(healthInterval):
-		return true
-	}
 }
 
 // dialConnection returns once the node has answered a PING. The kernel of a
 // paused process still accepts connections, and until the node's SETTINGS arrive
 // its stream limit is unknown.
 func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer startTimeout(silenceTimeout, cancel)()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
 	if err != nil {
 		return nil, err

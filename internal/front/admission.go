@@ -1,0 +1,140 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// delayProbeInterval is the pause between measurements of the scheduling delay.
+	delayProbeInterval = 10 * time.Millisecond
+	// Whatever the delay, each core admits this much of each workClass. The burst
+	// covers a collector cycle, and the rate keeps a front on a busy host serving.
+	minAdmissionsPerSecond = 50
+	admissionBurst         = 250
+	// A retry hint is drawn from half its bound to the bound. The bound is
+	// minHintBound plus the time for which offers have been refused, up to
+	// maxHintBound, which is the longest unsealed hint that requesters follow.
+	minHintBound = 2 * time.Second
+	maxHintBound = 10 * time.Second
+)
+
+var errOverloaded = errors.New("the front is overloaded")
+
+// workClass is what the front can tell about a request without opening it.
+type workClass int
+
+const (
+	// classOffer includes all else that a client sends.
+	classOffer workClass = iota
+	classHandshake
+	classSite
+	classRegistration
+	classPoll
+	workClassCount
+)
+
+func (c workClass) String() string {
+	return [workClassCount]string{"offer", "handshake", "site", "registration", "poll"}[c]
+}
+
+// getMaxDelay returns the scheduling delay beyond which the class is refused.
+// Polls go last, because they carry the answers to offers already admitted.
+func (c workClass) getMaxDelay() time.Duration {
+	switch c {
+	case classPoll:
+		return time.Second
+	case classRegistration:
+		return 200 * time.Millisecond
+	default:
+		return 50 * time.Millisecond
+	}
+}
+
+// admission refuses work while the process is short of CPU time. A limit on
+// requests cannot do that: a held poll costs no CPU time, and an overloaded
+// process queues its work in the scheduler, before any handler counts it.
+type admission struct {
+	getDelay   func() time.Duration
+	allowances [workClassCount]*rate.Limiter
+	refusals   *prometheus.CounterVec
+	startTime  time.Time
+	// overloadStart and lastRefusal are durations since startTime.
+	overloadStart, lastRefusal atomic.Int64
+}
+
+func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) *admission {
+	a := &admission{getDelay: getDelay, startTime: time.Now(), refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "pathfrost_front_refusals_total", Help: "Requests and TLS handshakes refused in overload, by class.",
+	}, []string{"class"})}
+	a.lastRefusal.Store(-int64(maxHintBound))
+	coreCount := runtime.GOMAXPROCS(0)
+	for class := range workClassCount {
+		a.allowances[class] = rate.NewLimiter(rate.Limit(minAdmissionsPerSecond*coreCount), admissionBurst*coreCount)
+		a.refusals.WithLabelValues(class.String())
+	}
+	registry.MustRegister(a.refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "pathfrost_front_scheduling_delay_seconds", Help: "How long runnable work waits for a core.",
+	}, func() float64 { return a.getDelay().Seconds() }))
+	return a
+}
+
+func (a *admission) hasCPUTime(class workClass) bool {
+	return a.getDelay() <= class.getMaxDelay() || a.allowances[class].Allow()
+}
+
+// recordRefusal counts a refusal and returns its retry hint.
+func (a *admission) recordRefusal(class workClass) time.Duration {
+	a.refusals.WithLabelValues(class.String()).Inc()
+	bound := minHintBound
+	if class == classOffer {
+		now := int64(time.Since(a.startTime))
+		if now-a.lastRefusal.Swap(now) > int64(minHintBound) {
+			a.overloadStart.Store(now)
+		}
+		bound = min(bound+time.Duration(max(now-a.overloadStart.Load(), 0)), maxHintBound)
+	}
+	return bound/2 + rand.N(bound/2)
+}
+
+// admitHandshake is a tls.Config.GetConfigForClient. It runs after the
+// ClientHello has arrived and before any public-key work.
+func (a *admission) admitHandshake(*tls.ClientHelloInfo) (*tls.Config, error) {
+	if a.hasCPUTime(classHandshake) {
+		return nil, nil
+	}
+	a.recordRefusal(classHandshake)
+	return nil, errOverloaded
+}
+
+// delayProbe measures how long a runnable goroutine waits for a core.
+type delayProbe struct {
+	startTime time.Time
+	lastDelay atomic.Int64
+	// dueTime, since startTime, is when the measurement in progress ends on an idle core.
+	dueTime atomic.Int64
+}
+
+// getDelay includes the measurement in progress, which overload delays too.
+func (p *delayProbe) getDelay() time.Duration {
+	return max(time.Duration(p.lastDelay.Load()), time.Since(p.startTime)-time.Duration(p.dueTime.Load()))
+}
+
+func (p *delayProbe) measureDelays(ctx context.Context) {
+	for ctx.Err() == nil {
+		dueTime := time.Since(p.startTime) + delayProbeInterval
+		p.dueTime.Store(int64(dueTime))
+		time.Sleep(delayProbeInterval)
+		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
+		runtime.Gosched()
+		p.lastDelay.Store(int64(time.Since(p.startTime) - dueTime))
+	}
+}

@@ -1,0 +1,185 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+)
+
+// startDelayedFront starts a front with no allowances, whose scheduling delay is the returned value.
+func (s *testSite) startDelayedFront(t *testing.T) *atomic.Int64 {
+	delay := new(atomic.Int64)
+	stop := s.startFront(t, func(front *Front) {
+		front.handler.admission.getDelay = func() time.Duration { return time.Duration(delay.Load()) }
+		for class := range workClassCount {
+			front.handler.admission.allowances[class] = rate.NewLimiter(0, 0)
+		}
+	})
+	t.Cleanup(func() { stop() })
+	return delay
+}
+
+// postEnvelope reports whether a broker got a request of requestType.
+func postEnvelope(t *testing.T, sender *transport.Transport, path string, requestType signaling.RequestType) (isForwarded bool) {
+	t.Helper()
+	body, _, err := signaling.SealToBroker(signaling.TypeOffer, [32]byte{9}, nil, nil)
+	requireNoError(t, err)
+	body[1] = byte(requestType)
+	requireNoError(t, sender.Post(t.Context(), path, body, func(reply []byte) error {
+		isForwarded = strings.HasPrefix(string(reply), "broker ")
+		return nil
+	}))
+	return isForwarded
+}
+
+func TestOverloadShedsOffersFirstAndPollsLast(t *testing.T) {
+	site := newTestSite(t)
+	delay := site.startDelayedFront(t)
+	sender := transport.NewClient(directory.NewStore(site.GetLink(), nil, nil), transport.Options{})
+	defer sender.Close()
+	for _, step := range []struct {
+		delay time.Duration
+		// expected is for an offer, a registration, a poll, and a poll on the client route.
+		expected [4]bool
+	}{
+		{0, [4]bool{true, true, true, true}},
+		{100 * time.Millisecond, [4]bool{false, true, true, false}},
+		{500 * time.Millisecond, [4]bool{false, false, true, false}},
+		{2 * time.Second, [4]bool{}},
+		{0, [4]bool{true, true, true, true}},
+	} {
+		delay.Store(int64(step.delay))
+		actual := [4]bool{
+			postEnvelope(t, sender, signaling.ClientPath, signaling.TypeOffer),
+			postEnvelope(t, sender, signaling.RelayPath, signaling.TypeRegistration),
+			postEnvelope(t, sender, signaling.RelayPath, signaling.TypePoll),
+			postEnvelope(t, sender, signaling.ClientPath, signaling.TypePoll),
+		}
+		if actual != step.expected {
+			t.Errorf("delay %v: forwarded %v, expected %v", step.delay, actual, step.expected)
+		}
+	}
+}
+
+func TestOverloadRefusesHandshakesAndGivesConnectedClientAHint(t *testing.T) {
+	site := newTestSite(t)
+	delay := site.startDelayedFront(t)
+	store := directory.NewStore(site.GetLink(), nil, nil)
+	sender := transport.NewClient(store, transport.Options{})
+	defer sender.Close()
+	requireNoError(t, sender.Preconnect(t.Context()))
+	delay.Store(int64(100 * time.Millisecond))
+
+	descriptor := carrier.Descriptor{Ufrag: "abcdefgh", Password: strings.Repeat("p", 22), Fingerprint: [32]byte{1}}
+	_, err := signaling.NewClient(sender, store).SendOffer(t.Context(), signaling.Offer{ID: signaling.NewOfferID(), Descriptor: descriptor})
+	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); !isRefused || refusal.Reason != signaling.ReasonOverloaded || refusal.RetryAfter < minHintBound/2 {
+		t.Errorf("got %v, expected an overload refusal with a hint", err)
+	}
+	dialer := tls.Dialer{Config: site.client.Transport.(*http.Transport).TLSClientConfig}
+	if conn, err := dialer.DialContext(t.Context(), "tcp", site.settings.Listen); err == nil {
+		_ = conn.Close()
+		t.Error("a TLS handshake succeeded in overload")
+	}
+	delay.Store(0)
+	conn, err := dialer.DialContext(t.Context(), "tcp", site.settings.Listen)
+	requireNoError(t, err)
+	_ = conn.Close()
+}
+
+func TestClientsCannotTakeRelaysRequestSlots(t *testing.T) {
+	site := newTestSite(t)
+	site.settings.MaxRequests = clientRequestDivisor
+	var front *Front
+	defer site.startFront(t, func(listening *Front) { front = listening })()
+	sender := transport.NewClient(directory.NewStore(site.GetLink(), nil, nil), transport.Options{})
+	defer sender.Close()
+	go func() { _ = sender.Post(context.Background(), signaling.ClientPath, []byte("hold"), nil) }()
+	for front.handler.clientRequests.count.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if postEnvelope(t, sender, signaling.ClientPath, signaling.TypeOffer) || !postEnvelope(t, sender, signaling.RelayPath, signaling.TypePoll) {
+		t.Error("expected the offer to be refused and the poll to be forwarded")
+	}
+}
+
+func TestClientLosesKeepAliveWhenConnectionsRunShort(t *testing.T) {
+	site := newTestSite(t)
+	site.settings.MaxConnections = 1
+	defer site.startFront(t)()
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: site.client.Transport.(*http.Transport).TLSClientConfig}}
+	for _, path := range []string{signaling.RelayPath, signaling.ClientPath} {
+		request, err := http.NewRequest(http.MethodPost, site.Spec.Fronts[0].URL+path, nil)
+		requireNoError(t, err)
+		request.Host = site.settings.BrokerHost
+		response, err := client.Do(request)
+		requireNoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		if response.Close != (path == signaling.ClientPath) {
+			t.Errorf("%s: Connection: close is %v", path, response.Close)
+		}
+	}
+}
+
+func TestLastingOverloadKeepsServingAndLengthensHints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(func() time.Duration { return time.Minute }, prometheus.NewRegistry())
+		var hint time.Duration
+		for range 20 {
+			if !a.hasCPUTime(classOffer) {
+				t.Fatal("no offer was admitted after one second")
+			}
+			for a.hasCPUTime(classOffer) {
+			}
+			hint = a.recordRefusal(classOffer)
+			time.Sleep(time.Second)
+		}
+		if hint < maxHintBound/2 || hint > maxHintBound {
+			t.Errorf("hint after 20 s of overload is %v", hint)
+		}
+		time.Sleep(time.Minute)
+		if hint = a.recordRefusal(classOffer); hint > minHintBound {
+			t.Errorf("hint at the start of the next overload is %v", hint)
+		}
+	})
+}
+
+// More runnable goroutines than cores must show as a delay. A slow host only adds to it.
+func TestProbeDetectsRunQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	probe := &delayProbe{startTime: time.Now()}
+	goroutines.Go(func() { probe.measureDelays(ctx) })
+	for range 30 {
+		goroutines.Go(func() {
+			for ctx.Err() == nil {
+			}
+		})
+	}
+	for time.Duration(probe.lastDelay.Load()) <= classOffer.getMaxDelay() {
+		if ctx.Err() != nil {
+			t.Fatal("the probe measured no delay behind 30 runnable goroutines")
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
