@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -79,7 +80,21 @@ func allocateAddress(t testing.TB) string {
 	var ports deployment.PortAllocator
 	address := ports.AllocateAddress()
 	requireNoError(t, ports.Release())
+	reserveAddresses(t, address)
 	return address
+}
+
+// reserveAddresses holds the UDP port of each TCP address, so that no PortAllocator
+// of a concurrent test takes it while its process restarts.
+func reserveAddresses(t testing.TB, addresses ...string) {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		if socket, err := net.ListenPacket("udp", address[strings.LastIndex(address, "/")+1:]); err == nil {
+			t.Cleanup(func() { _ = socket.Close() })
+		}
+	}
 }
 
 // testCluster is a loopback cluster and the events that its processes logged.
@@ -104,6 +119,9 @@ func startCluster(t testing.TB, brokerCount, bridgeCount int, edit func(*deploym
 	requireNoError(t, err)
 	cluster, err := demo.NewCluster(executable, stateDirectory, spec)
 	requireNoError(t, errors.Join(err, ports.Release()))
+	for _, node := range slices.Concat(spec.Brokers, spec.Bridges, []deployment.Node{spec.Probes[0].Node}) {
+		reserveAddresses(t, node.URL, node.BrowserURL, node.LinkAddress, fmt.Sprint(node.Settings["metrics_listen"]))
+	}
 	c := &testCluster{Cluster: cluster, t: t, signedDirectories: cluster.Deployment.Manifest.Directory.Signed}
 	c.OnEvent = func(event demo.Event) {
 		c.mutex.Lock()
