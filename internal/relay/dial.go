@@ -3,20 +3,26 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/directory"
 )
 
-// dialTimeout leaves time within setupTimeout to try a second bridge. It covers
-// TCP, TLS and the upgrade with two lost packets.
-const dialTimeout = 5 * time.Second
+const (
+	// dialTimeout covers TCP, TLS and the upgrade with two lost packets.
+	dialTimeout = 5 * time.Second
+	// secondDialDelay is when another bridge is dialed beside a silent one. It covers
+	// three round trips of 500 ms, and both dials end before a client gives up at 8 s.
+	secondDialDelay = 1500 * time.Millisecond
+)
 
 // bridgeDial is a WebSocket dial that runs beside ICE.
 type bridgeDial struct {
 	done chan struct{}
-	// One of conn and failure is set before done is closed.
+	// The fields below are set before done is closed.
 	conn    carrier.MessageConn
 	failure endReason
 	// endpoint is the bridge that conn leads to.
@@ -34,42 +40,54 @@ func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
 		close(dial.done)
 		return dial
 	}
+	// Every node accepts the token and forwards to the session's owner.
+	bridges := []directory.Endpoint{bridge}
+	if others := slices.DeleteFunc(slices.Clone(current.Bridges), func(e directory.Endpoint) bool { return e.Name == bridge.Name }); len(others) > 0 {
+		bridges = append(bridges, others[rand.N(len(others))])
+	}
 	go func() {
 		defer close(dial.done)
-		dial.conn, dial.endpoint = m.dialBridge(ctx, bridge), bridge
-		// Every node accepts the token and forwards to the session's owner.
-		if count := len(current.Bridges); dial.conn == nil && count > 1 && ctx.Err() == nil {
-			other := current.Bridges[rand.N(count-1)]
-			if other.Name == bridge.Name {
-				other = current.Bridges[count-1]
-			}
-			dial.conn, dial.endpoint = m.dialBridge(ctx, other), other
-		}
-		if dial.conn == nil {
+		dial.conn, dial.endpoint = m.relay.dialFirstBridge(ctx, bridges)
+		if dial.conn == nil || dial.conn.WriteMessage(carrier.Message{Type: carrier.TypeToken, Payload: m.offer.MatchToken}.Marshal()) != nil {
 			dial.failure = endBridgeUnreachable
 		}
-		if dial.conn != nil || ctx.Err() == nil {
-			m.relay.recordBridgeDial(dial.conn != nil)
+		if dial.failure == "" || ctx.Err() == nil {
+			m.relay.recordBridgeDial(dial.failure == "")
 		}
 	}()
 	return dial
 }
 
-// dialBridge returns a connection on which the match token was sent, or nil.
-func (m *match) dialBridge(ctx context.Context, bridge directory.Endpoint) carrier.MessageConn {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := m.relay.config.Platform.DialBridge(dialContext, bridge)
-	if err == nil {
-		if err = conn.WriteMessage(carrier.Message{Type: carrier.TypeToken, Payload: m.offer.MatchToken}.Marshal()); err == nil {
-			return conn
+// dialFirstBridge returns the first connection that opens, or nil. Each dial
+// starts when the one before it fails, or after secondDialDelay.
+func (r *Relay) dialFirstBridge(ctx context.Context, bridges []directory.Endpoint) (winner carrier.MessageConn, endpoint directory.Endpoint) {
+	race, endRace := context.WithCancel(ctx)
+	defer endRace()
+	var group sync.WaitGroup
+	var mutex sync.Mutex // guards winner and endpoint
+	for _, bridge := range bridges {
+		attempt, endAttempt := context.WithTimeout(race, dialTimeout)
+		group.Go(func() {
+			defer endAttempt()
+			conn, err := r.config.Platform.DialBridge(attempt, bridge)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err == nil && winner == nil:
+				winner, endpoint = conn, bridge
+				endRace()
+			case err == nil:
+				_ = conn.Close()
+			case race.Err() == nil:
+				r.config.OnEvent("bridge_dial_failed", "bridge", bridge.Name)
+			}
+		})
+		if _ = sleep(attempt, secondDialDelay); race.Err() != nil {
+			break
 		}
-		_ = conn.Close()
 	}
-	if ctx.Err() == nil {
-		m.relay.config.OnEvent("bridge_dial_failed", "bridge", bridge.Name)
-	}
-	return nil
+	group.Wait()
+	return winner, endpoint
 }
 
 // recordBridgeDial pauses the relay after unreachableFailureCount consecutive

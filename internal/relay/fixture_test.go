@@ -33,6 +33,8 @@ type fixture struct {
 	drain   context.CancelFunc
 	stopped chan struct{}
 	replies chan pollReply
+	// silentBridge never completes a dial. Set it before the first offer.
+	silentBridge string
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -160,7 +162,11 @@ func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer
 	return answer, nil
 }
 
-func (f *fixture) DialBridge(_ context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+func (f *fixture) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+	if bridge.Name == f.silentBridge {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.deadBridge != "" && strings.HasPrefix(bridge.Name, f.deadBridge) {

@@ -176,6 +176,24 @@ func TestDeadBridgeIsReplacedBeforeICEConnects(t *testing.T) {
 	})
 }
 
+func TestSilentBridgeIsRacedByAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.silentBridge = "bridge-1"
+		f.sendOffers(newOffer())
+		if len(f.dials) != 0 {
+			t.Fatalf("dials = %v before the delay, expected none", f.dials)
+		}
+		f.advanceTime(secondDialDelay)
+		client, bridge := f.connectLastCarrier()
+		start := time.Now()
+		_ = client.WriteMessage(newDataMessage(1))
+		if readMessage(t, bridge); time.Since(start) != 0 {
+			t.Fatalf("forwarding waited %s for the silent bridge", time.Since(start))
+		}
+	})
+}
+
 func TestDrainAnnouncesExitAndWaitsForClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{Limits: Limits{Capacity: 3}})
