@@ -5,6 +5,10 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
+// confirmationRate bounds the matches per second that one bridge confirms, so that a
+// seized one can neither hold the mutex nor flush the reputations. It covers a site loss.
+const confirmationRate = 4096
+
 // bridgeState is a bridge's last report.
 type bridgeState struct {
 	load       feedback.Load
@@ -16,7 +20,11 @@ func (b *Broker) handleBridgeReport(name string, report feedback.Report) feedbac
 	b.lock()
 	defer b.unlock()
 	b.bridges[name] = bridgeState{report.Load, b.now}
+	bridgeKey := hashName(name)
 	for _, id := range report.ConfirmedMatches {
+		if !b.bridgeConfirmations.take(bridgeKey, b.now) {
+			break
+		}
 		// Every broker gets the report, so none passes it on.
 		if match, isValid := keys.decodeMatchID(id); isValid {
 			b.metrics.outcomes[witnessBridge][match.clientClass][match.relayClass][signaling.ResultCarriedData].Inc()

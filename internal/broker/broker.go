@@ -69,6 +69,7 @@ type Broker struct {
 	sequences            expiringMap[relayID, uint32]
 	reputations          expiringMap[relayID, reputation]
 	prefixPolls          rateLimiter
+	bridgeConfirmations  rateLimiter
 	pollsAwaitingVerdict map[uint64]*poll
 	returningPolls       map[signaling.MatchID]returningPoll
 	returningTotals      [nat.ClassCount]returningPoll
@@ -113,6 +114,7 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		sequences:            newExpiringMap[relayID, uint32](signaling.MaxPollAge, maxSequences),
 		reputations:          newExpiringMap[relayID, reputation](reputationMemory, maxReputations),
 		prefixPolls:          newPrefixLimiter(settings),
+		bridgeConfirmations:  newRateLimiter(time.Second/confirmationRate, confirmationRate),
 		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
 		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
 		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
