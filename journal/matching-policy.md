@@ -42,6 +42,10 @@ connected one client at a time, gave 92.2%; reporting overdue matches to the bro
 an optimistic label. One failure per client and two per relay is already 4% of its 300 matches. Lowering a relay's class after one
 failure would bring that floor to 3%, and was rejected: one client could then strip the pool of open relays.
 
+A ten-minute run was expected to amortize that, and gave 93.8%. Relays' failures expired after five minutes, so each false open
+relay failed two to four more clients. Failures with symmetric clients are now kept, and such a relay is demoted to unknown, which
+symmetric clients still try if an outage has left no open relay. Nine minutes then gave 95.5%.
+
 ## Prefix shares
 
 Drawing prefixes, not relays, gave 1,000 relays in 1 of 50 prefixes 27 of 1,000 matches. Two things defeated it:
