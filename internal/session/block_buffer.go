@@ -14,7 +14,7 @@ var blockPool = sync.Pool{New: func() any { return new(block) }}
 // blockBuffer stores bytes by stream offset. Blocks are allocated on write, so
 // gaps and an empty buffer cost nothing. The caller tracks which bytes are valid.
 type blockBuffer struct {
-	budget *MemoryBudget
+	budget *sessionBudget
 	// blocks holds consecutive blocks from number firstBlock; nil is a gap.
 	blocks     queue[*block]
 	firstBlock uint64

@@ -2,11 +2,20 @@ package session
 
 import "sync/atomic"
 
+const (
+	// A session's share is 1/shareDivisor of the limit, so that the last quarter of
+	// the budget outlasts 256 sessions that take all they can.
+	shareDivisor = 1024
+	// minShareBytes is one stream's initial window in each direction.
+	minShareBytes = 2 * InitialWindow
+)
+
 // MemoryBudget bounds the stream buffers of all sessions of a node. Buffers are
 // charged when they are allocated. Above half of the limit no buffer or window
-// grows beyond InitialWindow; above three quarters new streams are rejected; at
-// the limit a stream that needs memory is reset with CodeLimit. It is safe for
-// concurrent use. A nil budget is unlimited.
+// grows beyond InitialWindow. Above three quarters only sessions within their
+// share get streams and memory, and at the limit none does. A stream that is
+// refused memory is reset with CodeLimit. It is safe for concurrent use. A nil
+// budget is unlimited.
 type MemoryBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -20,21 +29,44 @@ func NewMemoryBudget(limitBytes int64) *MemoryBudget {
 // UsedBytes returns the size of the allocated buffers.
 func (b *MemoryBudget) UsedBytes() int64 { return b.usedBytes.Load() }
 
-func (b *MemoryBudget) allowsGrowth() bool { return b == nil || b.UsedBytes() < b.limitBytes/2 }
+// IsShort reports whether sessions above their share are being refused.
+func (b *MemoryBudget) IsShort() bool { return b.UsedBytes() >= b.limitBytes/4*3 }
 
-func (b *MemoryBudget) allowsStream() bool { return b == nil || b.UsedBytes() < b.limitBytes/4*3 }
+// GetShareBytes returns what a session may hold while the budget is short.
+func (b *MemoryBudget) GetShareBytes() int64 { return max(b.limitBytes/shareDivisor, minShareBytes) }
 
-// reserveBlock charges one block, or reports false at the limit.
-func (b *MemoryBudget) reserveBlock() bool {
-	if b != nil && b.usedBytes.Add(blockSize) > b.limitBytes {
+// sessionBudget is one session's use of a MemoryBudget. The engine's driver
+// serializes access. With a nil node it is unlimited.
+type sessionBudget struct {
+	node      *MemoryBudget
+	usedBytes int64
+}
+
+func (b *sessionBudget) allowsGrowth() bool {
+	return b.node == nil || b.node.UsedBytes() < b.node.limitBytes/2
+}
+
+// hasRoom reports whether the session may take another stream or block.
+func (b *sessionBudget) hasRoom() bool {
+	return b.node == nil || !b.node.IsShort() || (b.usedBytes < b.node.GetShareBytes() && b.node.UsedBytes() < b.node.limitBytes)
+}
+
+// reserveBlock charges one block, or reports false if there is no room for it.
+func (b *sessionBudget) reserveBlock() bool {
+	if !b.hasRoom() {
+		return false
+	}
+	b.usedBytes += blockSize
+	if b.node != nil && b.node.usedBytes.Add(blockSize) > b.node.limitBytes {
 		b.releaseBlock()
 		return false
 	}
 	return true
 }
 
-func (b *MemoryBudget) releaseBlock() {
-	if b != nil {
-		b.usedBytes.Add(-blockSize)
+func (b *sessionBudget) releaseBlock() {
+	b.usedBytes -= blockSize
+	if b.node != nil {
+		b.node.usedBytes.Add(-blockSize)
 	}
 }

@@ -17,7 +17,7 @@ type engine struct {
 	isClient  bool
 	isMetered bool
 	limits    Limits
-	budget    *MemoryBudget
+	budget    *sessionBudget
 	now       instant
 	// err is set when the session has ended.
 	err error
@@ -70,7 +70,7 @@ type events struct {
 func newEngine(config *Config) *engine {
 	e := &engine{
 		isClient: config.IsClient, isMetered: config.Metered,
-		limits: config.Limits.withDefaults(), budget: config.Budget,
+		limits: config.Limits.withDefaults(), budget: &sessionBudget{node: config.Budget},
 		streams:       make(map[uint64]*streamState),
 		usedStreamIDs: rangeSet{prefix: controlStreamID + 1},
 		sweepAt:       never, backlogAt: never,
@@ -78,7 +78,7 @@ func newEngine(config *Config) *engine {
 		duplicationMeter: tokenBucket{tokens: duplicationBurst},
 	}
 	// The control stream is outside the budget, because it cannot be reset.
-	e.control = newStreamState(controlStreamID, nil)
+	e.control = newStreamState(controlStreamID, &sessionBudget{})
 	e.control.isOpen = true
 	return e
 }
@@ -206,7 +206,7 @@ func (e *engine) getSortedStreams() []*streamState {
 func (e *engine) getStats() Stats {
 	stats := Stats{
 		StreamCount: len(e.streams), NeedsPath: e.err == nil, IdleDuration: e.now - e.activeAt,
-		Bulk: e.isBulk, Interactive: e.isInteractive, Counters: e.counters,
+		Bulk: e.isBulk, Interactive: e.isInteractive, BufferedBytes: e.budget.usedBytes, Counters: e.counters,
 	}
 	if e.isBulk {
 		stats.BulkDuration = max(e.bulkAt-e.bulkStartedAt, 0)

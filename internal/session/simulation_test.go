@@ -298,7 +298,7 @@ func (s *faultSchedule) checkInvariants() {
 	}
 	for _, endpoint := range []*simulatedEndpoint{s.client, s.server} {
 		limit := 2 * (len(s.applications)*(InitialWindow+2*blockSize) + endpoint.limits.SessionBufferBytes)
-		if used := endpoint.budget.UsedBytes(); used > int64(limit) {
+		if used := endpoint.budget.usedBytes; used > int64(limit) {
 			s.reportViolation("memory: %d bytes in use, limit %d", used, limit)
 		}
 		if endpoint.err != nil && (s.brokenAt == never || s.now < ResumeWindow || errors.Is(endpoint.err, ErrProtocol)) {
@@ -337,7 +337,7 @@ func (s *faultSchedule) checkOutcome() {
 		if s.brokenAt != never && e.endedAt > s.brokenAt+ResumeWindow+20*time.Second {
 			s.reportViolation("P2: the session outlived an outage that began at %v", s.brokenAt)
 		}
-		totals := [...]int{len(e.streams), int(e.budget.UsedBytes()), e.sendableBytes, e.backlogBytes, e.gapCount, e.windowGrowthBytes}
+		totals := [...]int{len(e.streams), int(e.budget.usedBytes), e.sendableBytes, e.backlogBytes, e.gapCount, e.windowGrowthBytes}
 		if totals != [len(totals)]int{} {
 			s.reportViolation("memory: streams, buffer, sendable, backlog, gap and window totals are %v, expected zeros", totals)
 		}

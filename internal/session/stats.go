@@ -9,6 +9,8 @@ type Stats struct {
 	Paths []PathStats
 	// StreamCount is the number of streams that are not yet complete.
 	StreamCount int
+	// BufferedBytes is the memory of the streams, as charged to Config.Budget.
+	BufferedBytes int64
 	// NeedsPath is true if every path is suspect or retiring, or there is
 	// none. The client should start a rendezvous at once.
 	NeedsPath bool

@@ -59,7 +59,7 @@ type streamState struct {
 	sendableBytes, backlogBytes, sendBufferBytes, windowGrowthBytes int
 }
 
-func newStreamState(id uint64, budget *MemoryBudget) *streamState {
+func newStreamState(id uint64, budget *sessionBudget) *streamState {
 	return &streamState{
 		id: id, sendLimit: InitialWindow, receiveLimit: InitialWindow, lingerDeadline: never,
 		sendBuffer: blockBuffer{budget: budget}, receiveBuffer: blockBuffer{budget: budget},
@@ -87,7 +87,7 @@ func (e *engine) notify(stream *streamState) {
 }
 
 func (e *engine) allowsStream() bool {
-	return len(e.streams) < e.limits.MaxStreams && e.budget.allowsStream()
+	return len(e.streams) < e.limits.MaxStreams && e.budget.hasRoom()
 }
 
 func (e *engine) addStream(id uint64) *streamState {
