@@ -25,6 +25,9 @@ const (
 	maxRouteCount = 4 * carrier.MaxCandidates
 	// maxEarlyPacketCount holds a ClientHello of two fragments, sent twice.
 	maxEarlyPacketCount = 4
+	// maxEarlyDataCount bounds the data packets to an address that has answered no
+	// check, since a check's source can be forged. It covers a handshake with retries.
+	maxEarlyDataCount = 32
 	// pendingCheckCount is how many unanswered checks of a route stay valid:
 	// at least 1.6 s of them, above any usable round trip.
 	pendingCheckCount = 16
@@ -50,18 +53,20 @@ type Config struct {
 	DeferredSocket *stunsocket.Socket
 }
 
-// route is a candidate pair. Agent.mutex guards all but its first two fields.
+// route is a candidate pair. Agent.mutex guards all but its first four fields.
 type route struct {
 	socket *stunsocket.Socket
 	remote netip.AddrPort
+	// isValid is set once a check is answered.
+	isValid atomic.Bool
+	// earlyDataCount counts the data packets written before that.
+	earlyDataCount atomic.Int64
 	// startDelay is the time from Start to the first scheduled check.
 	startDelay time.Duration
 	// isListed is true if the peer's descriptor has the remote address.
 	isListed bool
 	// peerUfrag is set once an authentic check or response arrives.
-	peerUfrag string
-	// isValid is set once a check is answered.
-	isValid           bool
+	peerUfrag         string
 	pendingChecks     []pendingCheck
 	earlyPackets      [][]byte // received before Start
 	hasTriggeredCheck bool
@@ -191,7 +196,7 @@ func (a *Agent) findOrAddRoute(socket *stunsocket.Socket, remote netip.AddrPort)
 // one. A check from a listed address is enough, which saves a round trip. Any
 // other source may be forged and must first answer a check.
 func (a *Agent) updateSelection(r *route) {
-	if !r.isValid && (!r.isListed || r.peerUfrag == "") {
+	if !r.isValid.Load() && (!r.isListed || r.peerUfrag == "") {
 		return
 	}
 	if a.selected.Load() == nil {

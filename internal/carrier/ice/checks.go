@@ -96,7 +96,7 @@ func (a *Agent) sendSetupChecks(elapsed time.Duration) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	selected := a.selected.Load()
-	if selected != nil && selected.isValid && (a.isNominationAcknowledged || !a.config.IsControlling) {
+	if selected != nil && selected.isValid.Load() && (a.isNominationAcknowledged || !a.config.IsControlling) {
 		return false
 	}
 	for _, r := range a.routes {

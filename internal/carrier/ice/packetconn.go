@@ -20,7 +20,7 @@ func (a *Agent) WriteTo(packet []byte, _ net.Addr) (int, error) {
 		return 0, net.ErrClosed
 	default:
 	}
-	if selected := a.selected.Load(); selected != nil {
+	if selected := a.selected.Load(); selected != nil && (selected.isValid.Load() || selected.earlyDataCount.Add(1) <= maxEarlyDataCount) {
 		a.packetCount.Add(1)
 		selected.socket.Send(packet, selected.remote)
 	}

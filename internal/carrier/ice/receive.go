@@ -61,7 +61,7 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 	if !a.config.IsControlling && message.Contains(stun.AttrUseCandidate) {
 		a.nominated = r
 	}
-	if !r.isValid && (!r.hasTriggeredCheck || r == a.nominated) {
+	if !r.isValid.Load() && (!r.hasTriggeredCheck || r == a.nominated) {
 		r.hasTriggeredCheck = true
 		a.sendCheck(r)
 	}
@@ -82,7 +82,8 @@ func (a *Agent) handleResponse(r *route, message *stun.Message) {
 	a.isNominationAcknowledged = a.isNominationAcknowledged || r.pendingChecks[index].isNominating
 	a.roundTrip = time.Since(r.pendingChecks[index].sendTime)
 	r.pendingChecks = slices.Delete(r.pendingChecks, index, index+1)
-	r.peerUfrag, r.isValid = a.remote.Ufrag, true
+	r.peerUfrag = a.remote.Ufrag
+	r.isValid.Store(true)
 	a.updateSelection(r)
 	if r == a.selected.Load() {
 		a.lastConsentTime = time.Now()
