@@ -129,6 +129,9 @@ const (
 	sweepInterval = 5 * time.Second
 	// lingerTimeout bounds the wait of a closed stream for the peer's FIN.
 	lingerTimeout = 60 * time.Second
+	// lateReadTimeout bounds how long a complete stream waits for its reader after
+	// its session has ended. It matches common server timeouts for a blocked peer.
+	lateReadTimeout = 5 * time.Minute
 	// maxControlBacklog bounds the unacknowledged control messages.
 	maxControlBacklog = 1 << 20
 )

@@ -31,6 +31,8 @@ type Stream struct {
 
 	// The session's mutex guards the fields below.
 	reader, writer waitQueue
+	failedAt       time.Time
+	lateReadTimer  *time.Timer
 }
 
 var _ net.Conn = (*Stream)(nil)
@@ -72,20 +74,45 @@ func newStream(session *Session, state *streamState) *Stream {
 // wake acts on a change of the engine's state.
 func (s *Stream) wake() {
 	state := s.state
-	if state.err != nil {
+	if state.err != nil && s.failedAt.IsZero() {
+		s.failedAt = time.Now()
+	}
+	if s.lateReadTimer != nil {
+		s.lateReadTimer.Stop()
+	}
+	switch {
+	case state.err != nil && s.isAwaitingLateReader():
+		s.lateReadTimer = time.AfterFunc(sweepInterval, s.wakeWithLock)
+	case state.err != nil:
 		s.cancel(state.err)
-	} else if state.isClosed {
+	case state.isClosed:
 		s.cancel(net.ErrClosed)
 	}
 	s.reader.Broadcast()
 	s.writer.Broadcast()
 }
 
+func (s *Stream) wakeWithLock() {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	s.wake()
+}
+
+// isAwaitingLateReader reports whether the session ended after a FIN in each
+// direction. The sender may have seen a clean end, so the unread data must not be
+// dropped as a broken stream's is, unless the node needs the memory.
+func (s *Stream) isAwaitingLateReader() bool {
+	state, budget := s.state, s.session.config.Budget
+	return errors.Is(state.err, ErrBroken) && state.isFINWritten && state.isFullyReceived() && !state.isClosed &&
+		time.Since(s.failedAt) < lateReadTimeout && (budget == nil || !budget.IsShort())
+}
+
 // Destination returns the "host:port" that the client asked for, unvalidated.
 func (s *Stream) Destination() string { return s.state.destination }
 
 // Context is cancelled by a reset, a broken session or a local Close, but not
-// by the peer's FIN. context.Cause returns the error.
+// by the peer's FIN. If the session ends after a FIN in each direction, that is
+// postponed by up to five minutes. context.Cause returns the error.
 func (s *Stream) Context() context.Context { return s.ctx }
 
 // Accept tells the client that the destination is connected. The first Write or
