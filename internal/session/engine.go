@@ -19,6 +19,8 @@ type engine struct {
 	limits    Limits
 	budget    *sessionBudget
 	now       instant
+	// deadline is the last result of advance.
+	deadline instant
 	// err is set when the session has ended.
 	err error
 
@@ -85,6 +87,10 @@ func newEngine(config *Config) *engine {
 
 // advance runs the timers and the scheduler, and returns the next deadline.
 func (e *engine) advance() instant {
+	// A process that was paused for a whole window must not start another.
+	if e.now-e.deadline >= ResumeWindow+resumeGrace {
+		e.fail(ErrResumeTimeout)
+	}
 	if e.err == nil {
 		e.checkPaths()
 	}
@@ -103,6 +109,7 @@ func (e *engine) advance() instant {
 	for _, path := range e.paths {
 		deadline = min(deadline, e.sendDueFrames(path), e.getHealthDeadline(path))
 	}
+	e.deadline = deadline
 	return deadline
 }
 

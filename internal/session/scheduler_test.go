@@ -249,3 +249,12 @@ func TestSeveralPathsKeepUpWithTheBestOne(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseCountsAgainstTheResumeWindow(t *testing.T) {
+	for pause, expected := range map[time.Duration]error{55 * time.Second: nil, 75 * time.Second: ErrResumeTimeout} {
+		s := newConnectedSimulator(1, goodLink)
+		s.server.now = s.now + pause
+		s.server.advance()
+		requireError(t, "session paused for "+pause.String(), s.server.err, expected)
+	}
+}
