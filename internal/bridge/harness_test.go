@@ -34,6 +34,9 @@ import (
 // waitTimeout only bounds a failing test.
 const waitTimeout = 30 * time.Second
 
+// unansweredName is a destination whose name server never responds.
+const unansweredName = "unanswered.test"
+
 // originName resolves to the loopback origin. No test uses the system's resolver.
 const originName = "origin.test"
 
@@ -64,9 +67,11 @@ func readCounter(counter prometheus.Metric) int {
 // testCluster is a set of in-process bridges and an echoing origin.
 type testCluster struct {
 	*clustertest.Cluster
-	t             *testing.T
-	nodes         map[string]*testNode
-	editConfig    func(*Config)
+	t          *testing.T
+	nodes      map[string]*testNode
+	editConfig func(*Config)
+	// bufferLimit, unless 0, replaces a node's share of memory_limit_mib for streams.
+	bufferLimit   int64
 	openFileLimit int64
 	// destination reaches the origin, which reports how each connection ended.
 	destination string
@@ -125,7 +130,10 @@ func (c *testCluster) startNode(name string) *testNode {
 	c.editConfig(&settings)
 	exitConfig, err := settings.getExitConfig()
 	requireNoError(c.t, err)
-	exitConfig.Resolve = func(_ context.Context, domain string) ([]netip.Addr, error) {
+	exitConfig.Resolve = func(ctx context.Context, domain string) ([]netip.Addr, error) {
+		if domain == unansweredName {
+			<-ctx.Done()
+		}
 		if domain == originName {
 			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
 		}
@@ -135,6 +143,9 @@ func (c *testCluster) startNode(name string) *testNode {
 	logWriter := &lockedWriter{output: &started.log}
 	logger := slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	started.node = newNode(settings, c.Nodes[name].Member, telemetry.New(logger), exitConfig, c.openFileLimit)
+	if c.bufferLimit > 0 {
+		started.bufferLimit, started.bufferBudget = c.bufferLimit, session.NewMemoryBudget(c.bufferLimit)
+	}
 	server, err := started.listen()
 	requireNoError(c.t, err)
 	started.url = "ws://" + server.PlainAddr().String()

@@ -61,6 +61,7 @@ type node struct {
 	tokenKeys  atomic.Pointer[tokenKeys]
 
 	capacity      *capacity
+	bufferLimit   int64
 	bufferBudget  *session.MemoryBudget
 	forwardBudget *forward.Budget
 	pending       *pending.Set
@@ -68,6 +69,8 @@ type node struct {
 	// handshakeCount counts the carriers that may be about to create a session.
 	handshakeCount atomic.Int64
 
+	// evictionTime belongs to the maintenance goroutine.
+	evictionTime time.Time
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
 	// ctx ends after the drain, and closes every carrier.
@@ -121,6 +124,7 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 		exit:       exit.New(exitConfig), resolve: exitConfig.Resolve,
 		sessions: newSessionTable(), matches: newMatchTable(),
 		capacity:      newCapacity(openFileLimit, memoryLimit),
+		bufferLimit:   memoryLimit / bufferBudgetDivisor,
 		bufferBudget:  session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
 		forwardBudget: &forward.Budget{LimitBytes: memoryLimit / forwardBudgetDivisor},
 	}
@@ -199,6 +203,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 		now := time.Now()
 		n.capacity.sampleMemory()
+		n.evictLargestSessions(now)
 		n.sessions.expireTombstones(now)
 		n.matches.expireEntries(now)
 		pathCount, scarcity := 0, n.reporter.GetScarcity()

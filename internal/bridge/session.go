@@ -112,6 +112,8 @@ func (s *ownedSession) removeIfEnded() {
 		reason = "timeout"
 	case errors.Is(err, session.ErrProtocol):
 		reason = "protocol"
+	case errors.Is(err, errMemoryShort):
+		reason = "memory"
 	case !errors.Is(err, session.ErrPeerClosed):
 		reason = "drained"
 	}
