@@ -13,7 +13,7 @@ five ways, all found by the load generator.
 | 613 answers given to clients were cancelled at their relay, on a CPU-starved host | Both homes picked a winner and cancelled the other's. | At first nothing was cancelled for 5 s after any node lost a peer. A kill during a site loss then left 19,000 losers holding slots until their setup deadline. Now a home cancels only its own hand-outs, and refrains only if it is the node that was lost. |
 | Refusals without the 1.5 s wait | Fronts repeat the same bytes, so the retry flag is absent. The first guess, to wait only if the lost node had the higher hash, missed offers that a false suspicion had moved to the node that then died. | While membership is unstable, any offer waits before a refusal. It is still matched at once. |
 | One match in 70 s, handed out 1.7 s after its offer | The resumed home kept searching for an offer that had moved, and its relay answered after the new home had refused. | The node that moves an offer withdraws it from the old home. That left 1 to 5 a run, where the paused node had received the request itself, so hand-outs are also announced to all nodes. The last one was a hand-out 38 ms after a resume, while links were down; a node now waits 500 ms after a pause. |
-| Hand-outs milliseconds before the 5 s deadline | The search ran until the deadline. | No search in the last 500 ms. |
+| Hand-outs milliseconds before the 5 s deadline | The search ran until the deadline. | No search in the last 1.5 s. The first limit, 500 ms, still lost relays that took that long to answer. |
 
 A partition that leaves all nodes reachable from the fronts lost 3 matches in 30 s: an answer reaches an isolated home on one
 post in three. Having an isolated node refuse offers was rejected, because it cannot tell a partition from two dead peers.

@@ -80,10 +80,12 @@ type Broker struct {
 	forwardedRequests map[uint64]*clientRequest
 	offers            map[signaling.OfferID]*offer
 	finishedOffers    expiringMap[signaling.OfferID, finishedOffer]
-	claims            map[uint64]*offer
-	waitQueues        [nat.ClassCount][signaling.KindCount]list.List
-	demand            demand
-	answerLatency     latencyEstimate
+	// slowRefusals keeps a retry after a lost reply from waiting as long again.
+	slowRefusals  expiringMap[signaling.OfferID, signaling.Reason]
+	claims        map[uint64]*offer
+	waitQueues    [nat.ClassCount][signaling.KindCount]list.List
+	demand        demand
+	answerLatency latencyEstimate
 
 	// The work that unlock does.
 	hasSupplyChanged, isStatusUrgent bool
@@ -117,6 +119,7 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		bridgeConfirmations:  newRateLimiter(time.Second/confirmationRate, confirmationRate),
 		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
 		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
+		slowRefusals:   newExpiringMap[signaling.OfferID, signaling.Reason](answerMemory, maxFinishedOffers),
 		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
 	}
 	b.replyBuffers.New = func() any { return &replyBuffers{} }

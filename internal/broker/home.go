@@ -76,6 +76,10 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 		b.deliverResult(sink, offerResult{encodedAnswer: finished.encoded})
 		return
 	}
+	if reason, found := b.slowRefusals.get(request.ID, b.now); found {
+		b.deliverResult(sink, offerResult{refusal: signaling.Refusal{Reason: reason, RetryAfter: b.getRetryHint(request.Kind)}})
+		return
+	}
 	o := b.offers[request.ID]
 	limit := maxActiveOffers
 	if request.Kind != signaling.KindResume {
@@ -129,7 +133,7 @@ func (b *Broker) handleOfferTimer(o *offer) {
 	switch {
 	case b.now >= o.deadline:
 		b.refuseOffer(o, signaling.ReasonNoAnswer)
-	case len(o.attempts) >= maxAttempts, o.deadline-b.now < hedgeDelay/2:
+	case len(o.attempts) >= maxAttempts:
 		b.stopSearch(o)
 		b.scheduleOffer(o, o.deadline)
 	default:
@@ -192,6 +196,9 @@ func (b *Broker) getRetryHint(kind signaling.Kind) time.Duration {
 
 func (b *Broker) refuseOffer(o *offer, reason signaling.Reason) {
 	hint := b.getRetryHint(o.request.Kind)
+	if age := b.now - (o.deadline - offerTimeout); age > recoveryDelay {
+		b.slowRefusals.put(o.request.ID, reason, b.now)
+	}
 	// A confined offer is refused for its subset, which says nothing of the pool.
 	if reason == signaling.ReasonNoRelay && !o.search.wasConfined {
 		b.demand.addRefusal(o.request.Kind, &o.search.preference, hint, b.now)

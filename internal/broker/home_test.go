@@ -146,12 +146,16 @@ func TestSilentRelaysEndInRefusal(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relays := c.startRelays(2*maxAttempts, relayOptions{class: nat.Open, capacity: 4, node: anyNode, isSilent: true})
 		startedAt := time.Now()
-		c.newClient(nat.Open, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoAnswer)
+		// The first refusal is lost, and the retry must not start the search again.
+		client := c.newClient(nat.Open, anyNode)
+		var replyCount atomic.Int32
+		client.transport.isReplyLost = func() bool { return replyCount.Add(1) == 1 }
+		client.requireRefusal(signaling.KindNew, signaling.ReasonNoAnswer)
 		offerCount := 0
 		for _, relay := range relays {
 			offerCount += len(relay.listOffers())
 		}
-		if offerCount != maxAttempts || time.Since(startedAt) > offerTimeout+2*oneWayDelay {
+		if offerCount != maxAttempts || time.Since(startedAt) > offerTimeout+200*time.Millisecond {
 			c.t.Errorf("%d relays got the offer in %s, expected %d within %s", offerCount, time.Since(startedAt), maxAttempts, offerTimeout)
 		}
 	})

@@ -159,6 +159,10 @@ func (b *Broker) listStrictnessLevels(avoided []signaling.Domain, kind signaling
 
 // continueSearch runs steps until one hands the offer out, asks a peer or waits.
 func (b *Broker) continueSearch(o *offer, total *supply) {
+	if o.deadline-b.now < recoveryDelay {
+		b.scheduleOffer(o, o.deadline) // A further relay's answer could come too late.
+		return
+	}
 	if b.now < b.rejoinedAt {
 		b.scheduleOffer(o, b.rejoinedAt)
 		return
