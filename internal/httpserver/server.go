@@ -116,7 +116,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	}
 	server := &Server{HTTP: New(handler, logger)}
 	server.HTTP.HTTP2.MaxConcurrentStreams = options.MaxStreams
-	limiter := &connectionLimiter{maxCount: int64(options.MaxConnections)}
+	limiter := newConnectionLimiter(options.MaxConnections)
 	server.limiter = limiter
 	wrapListener := limiter.wrapListener
 	if options.WrapListener != nil {
@@ -153,7 +153,11 @@ func (s *Server) TLSAddr() net.Addr { return s.tlsListener.Addr() }
 func (s *Server) PlainAddr() net.Addr { return s.plainListener.Addr() }
 
 // CountConnections returns the open connections, or 0 without MaxConnections.
-func (s *Server) CountConnections() int { return int(s.limiter.openCount.Load()) }
+func (s *Server) CountConnections() int {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	return s.limiter.openCount
+}
 
 // Serve answers requests until ctx ends or a listener fails. It then gives
 // requests in progress two seconds and closes every connection that was not

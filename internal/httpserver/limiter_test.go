@@ -1,0 +1,47 @@
+package httpserver
+
+import (
+	"net"
+	"testing"
+)
+
+// fakeConn has no descriptor.
+type fakeConn struct {
+	net.Conn
+	source   string
+	isClosed bool
+}
+
+func (c *fakeConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.source)} }
+
+func (c *fakeConn) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func TestOnePublicPrefixCannotHoldEveryConnection(t *testing.T) {
+	const maxCount = 640
+	// A private source is a reverse proxy, whose connections are all genuine.
+	for source, isDisplaced := range map[string]bool{"198.18.1.1": true, "10.0.0.1": false} {
+		limiter := newConnectionLimiter(maxCount)
+		var admitted []net.Conn
+		for range maxCount + 10 {
+			if conn := limiter.admit(&fakeConn{source: source}); conn != nil {
+				admitted = append(admitted, conn)
+			}
+		}
+		other := limiter.admit(&fakeConn{source: "198.18.2.1"})
+		if len(admitted) != maxCount || (other != nil) != isDisplaced || limiter.openCount != maxCount {
+			t.Fatalf("source %s: %d admitted, %d open, other prefix admitted: %t", source, len(admitted), limiter.openCount, other != nil)
+		}
+		if other != nil {
+			admitted = append(admitted, other)
+		}
+		for _, conn := range admitted {
+			_ = conn.Close()
+		}
+		if count := limiter.openCount + len(limiter.byPrefix) + len(limiter.largePrefixes); count != 0 {
+			t.Errorf("source %s: %d entries remain after Close", source, count)
+		}
+	}
+}
