@@ -24,7 +24,7 @@ queues as the broker's faults.
 | 1.2 s late with the collector off | Page faults on fresh memory were about 40% of CPU time in these virtual machines | Huge pages and touching memory first: 0.18 s late, and resume p99 from 4.8 to 1.0 s |
 | Pathfrost at 0.8 times Snowflake, using 2.4 of 4 cores | The generator, which pays for sealing, ran on the broker's cores | Pin it to the others. The ratio stayed near 1 until the broker changed |
 | Snowflake made no match | It rejects an answer without `a=candidate` | |
-| P7 "broken" by a hand-out 8 ms before the offer's timeout | No relay could have answered | Such a hand-out no longer counts |
+| P7 "broken" by a hand-out 8 ms before the offer's timeout | No relay could have answered | Exempted, then restored: the exemption trusted the broker's `no_answer` at any offer age, and so passed a broker that gave up 50 ms after a hand-out. The broker now stops handing out before its deadline |
 
 Wrong guess: that one packet per HTTP/2 frame was the main cost. Batching the balancer's writes gave 9,000 against 9,300 matches a
 second on one node, and 19,300 against 21,200 on three, which is within the noise of these machines.
@@ -35,6 +35,8 @@ second on one node, and 19,300 against 21,200 on three, which is within the nois
 - After a crash, 19,000 losing hand-outs were never cancelled; 1,600 after the fix.
 - In a partition the front still reaches every node, so an answer finds its isolated home only one time in three.
 - Under a site loss, a reposted answer can take longer than the 1.5 s for which a retried offer waits.
+- A `no_answer` refusal comes after 5 s. When that reply was dropped, the retry got another 5 s, so the client waited 10.1 s
+  against P6's 10 s. With 60 relays, a half-life of 200 ms, silent exits and half the replies dropped, 102 of 399 refusals did.
 - With `net/http`'s parser and the standard X25519, a match cost as much CPU as Snowflake's (265 against 260 to 320 µs). With
   epoll loops and CIRCL it costs about half.
 
@@ -46,4 +48,4 @@ share of each class, as a real site would.
 ## The front is the next limit
 `pathfrost front` keeps a `net/http` handler and an HTTP/2 client stream for each poll: 42 KB, against the broker's 2. At 6,000
 offers a second one front fell behind, took its own delay for stalled brokers, and resent 98,000 requests. It has a limit on
-requests but none on CPU time. Not fixed; the generator's 300 connections to it may have contributed.
+requests but none on CPU time. See [front-overload.md](front-overload.md).

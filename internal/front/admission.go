@@ -16,11 +16,14 @@ import (
 const (
 	// delayProbeInterval is the pause between measurements of the scheduling delay.
 	delayProbeInterval = 10 * time.Millisecond
+	// delayDecayPercent of the previous delay is the least that the next counts as.
+	// One short measurement would otherwise admit all that waits in socket buffers.
+	delayDecayPercent = 90
 	// Whatever the delay, each core admits this much of each workClass. The burst
 	// covers a collector cycle, and the rate keeps a front on a busy host serving.
 	minAdmissionsPerSecond = 50
 	admissionBurst         = 250
-	// A retry hint is drawn from half its bound to the bound. The bound is
+	// A retry hint is drawn from half its bound to the bound. An offer's bound is
 	// minHintBound plus the time for which offers have been refused, up to
 	// maxHintBound, which is the longest unsealed hint that requesters follow.
 	minHintBound = 2 * time.Second
@@ -51,11 +54,11 @@ func (c workClass) String() string {
 func (c workClass) getMaxDelay() time.Duration {
 	switch c {
 	case classPoll:
-		return time.Second
+		return 3 * time.Second
 	case classRegistration:
 		return 200 * time.Millisecond
 	default:
-		return 50 * time.Millisecond
+		return 30 * time.Millisecond
 	}
 }
 
@@ -94,13 +97,14 @@ func (a *admission) hasCPUTime(class workClass) bool {
 // recordRefusal counts a refusal and returns its retry hint.
 func (a *admission) recordRefusal(class workClass) time.Duration {
 	a.refusals.WithLabelValues(class.String()).Inc()
-	bound := minHintBound
+	// A refused relay that returned early would cost more than its 20 s poll.
+	bound := maxHintBound
 	if class == classOffer {
 		now := int64(time.Since(a.startTime))
 		if now-a.lastRefusal.Swap(now) > int64(minHintBound) {
 			a.overloadStart.Store(now)
 		}
-		bound = min(bound+time.Duration(max(now-a.overloadStart.Load(), 0)), maxHintBound)
+		bound = min(minHintBound+time.Duration(max(now-a.overloadStart.Load(), 0)), maxHintBound)
 	}
 	return bound/2 + rand.N(bound/2)
 }
@@ -135,6 +139,6 @@ func (p *delayProbe) measureDelays(ctx context.Context) {
 		time.Sleep(delayProbeInterval)
 		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
 		runtime.Gosched()
-		p.lastDelay.Store(int64(time.Since(p.startTime) - dueTime))
+		p.lastDelay.Store(max(int64(time.Since(p.startTime)-dueTime), p.lastDelay.Load()*delayDecayPercent/100))
 	}
 }

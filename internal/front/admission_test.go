@@ -62,7 +62,7 @@ func TestOverloadShedsOffersFirstAndPollsLast(t *testing.T) {
 		{0, [4]bool{true, true, true, true}},
 		{100 * time.Millisecond, [4]bool{false, true, true, false}},
 		{500 * time.Millisecond, [4]bool{false, false, true, false}},
-		{2 * time.Second, [4]bool{}},
+		{4 * time.Second, [4]bool{}},
 		{0, [4]bool{true, true, true, true}},
 	} {
 		delay.Store(int64(step.delay))
@@ -155,6 +155,9 @@ func TestLastingOverloadKeepsServingAndLengthensHints(t *testing.T) {
 			t.Errorf("hint after 20 s of overload is %v", hint)
 		}
 		time.Sleep(time.Minute)
+		if hint = a.recordRefusal(classPoll); hint < maxHintBound/2 {
+			t.Errorf("hint of a poll is %v", hint)
+		}
 		if hint = a.recordRefusal(classOffer); hint > minHintBound {
 			t.Errorf("hint at the start of the next overload is %v", hint)
 		}
