@@ -1,8 +1,8 @@
 GO ?= go
 VERSION ?= 0.1.0
 DIST ?= dist
-# The long process tests wait in real time, so they run side by side on any machine.
-TEST_FLAGS ?= -timeout 30m
+# The test cache cannot see changes to the binary that the process tests build.
+TEST_FLAGS ?= -timeout 30m -count 1
 
 .PHONY: build generate demo test test-race test-lab bench lint cross-compile release clean
 

@@ -28,8 +28,9 @@ type interceptor struct {
 	// fault rewrites the next large data message in faultDirection, once.
 	fault          func(message []byte) [][]byte
 	faultDirection string
-	carriers       map[*websocket.Conn]bool
-	carrierCount   int
+	// faultyCarrier is the relay's side of the carrier that the last fault hit.
+	faultyCarrier *websocket.Conn
+	carriers      map[*websocket.Conn]bool
 }
 
 func startInterceptedCluster(t *testing.T) (*testCluster, *interceptor) {
@@ -62,11 +63,11 @@ func (i *interceptor) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	defer func() { _ = bridge.CloseNow() }()
-	i.update(func() { i.carriers[relay] = true; i.carrierCount++ })
+	i.update(func() { i.carriers[relay] = true })
 	defer i.update(func() { delete(i.carriers, relay) })
 	select {
-	case <-runAsync(func() error { return i.copyMessages(bridge, relay, "upstream") }):
-	case <-runAsync(func() error { return i.copyMessages(relay, bridge, "downstream") }):
+	case <-runAsync(func() error { return i.copyMessages(relay, bridge, relay, "upstream") }):
+	case <-runAsync(func() error { return i.copyMessages(relay, relay, bridge, "downstream") }):
 	}
 }
 
@@ -76,7 +77,7 @@ func (i *interceptor) update(change func()) {
 	change()
 }
 
-func (i *interceptor) copyMessages(output, input *websocket.Conn, direction string) error {
+func (i *interceptor) copyMessages(relay, output, input *websocket.Conn, direction string) error {
 	input.SetReadLimit(carrier.MaxMessageSize)
 	for {
 		_, message, err := input.Read(context.Background())
@@ -86,7 +87,7 @@ func (i *interceptor) copyMessages(output, input *websocket.Conn, direction stri
 		messages := [][]byte{message}
 		i.update(func() {
 			if i.fault != nil && i.faultDirection == direction && len(message) > 1000 && message[0] == byte(carrier.TypeData) {
-				messages, i.fault = i.fault(message), nil
+				messages, i.fault, i.faultyCarrier = i.fault(message), nil, relay
 			}
 		})
 		for _, message := range messages {
@@ -115,13 +116,12 @@ func TestTamperingCostsOnlyAPath(t *testing.T) {
 	partIndex := 0
 	for name, fault := range faults {
 		for _, direction := range []string{"upstream", "downstream"} {
-			closedCount := len(c.listEvents("client", "path_closed"))
 			i.update(func() { i.fault, i.faultDirection = fault, direction })
 			parts.release(partIndex)
 			partIndex++
-			waitUntil(t, fmt.Sprintf("%s %s closes a path", direction, name), func() (isApplied bool) {
-				i.update(func() { isApplied = i.fault == nil })
-				return isApplied && len(c.listEvents("client", "path_closed")) > closedCount
+			waitUntil(t, fmt.Sprintf("%s %s closes its carrier", direction, name), func() (isClosed bool) {
+				i.update(func() { isClosed = i.fault == nil && !i.carriers[i.faultyCarrier] })
+				return isClosed
 			})
 		}
 	}
