@@ -55,6 +55,9 @@ const (
 	growthGain = 2.0
 	steadyGain = 1.4
 	sharedGain = 1.2
+	// minHeadroom above a short RTT, up to four RTTs in all, covers a frame's
+	// duration, jitter and loss recovery, which do not shrink with the RTT.
+	minHeadroom = 100 * time.Millisecond
 	// capSlack covers scheduling delay on paths with a very short RTT.
 	capSlack = 10 * time.Millisecond
 	// minRatePeriod is the least duration of one period of the maximum filter.
@@ -164,6 +167,7 @@ func (e *estimator) getCap(isShared bool, lowestRTT time.Duration) int {
 		floor = initialCap + int(e.deliveredBytes)
 	}
 	seconds := gain*min(e.getMinRTT(), lowestRTT+maxRTTSpread).Seconds() + (e.getAcknowledgementDelay() + capSlack).Seconds()
+	seconds = max(seconds, min(e.getMinRTT()+minHeadroom, 4*e.getMinRTT(), lowestRTT+maxRTTSpread).Seconds())
 	return max(floor, int(e.getMaxRate()*seconds))
 }
 

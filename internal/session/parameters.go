@@ -45,7 +45,7 @@ const (
 	// its much lower rate after a timeout.
 	minProgressDivisor = 3
 	// overdueFactor times its expected delay passes before a frame is reinjected
-	// from a path that is slow but not silent. With 1, loss recovery alone caused 8% duplicates.
+	// from a path that is slow but not silent. With 1, loss recovery alone caused 10% duplicates.
 	overdueFactor = 1.5
 	// A suspect path can start a rendezvous, which costs a relay slot, so its
 	// margin is larger than that for reinjection.

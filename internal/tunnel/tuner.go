@@ -32,6 +32,8 @@ const (
 	// minLossGapShare separates a download that is limited by loss, which pauses
 	// in every round trip, from one through a slow relay, which arrives evenly.
 	minLossGapShare = 0.33
+	// minGapRoundTrip is three frame times. Shorter pauses cannot be seen.
+	minGapRoundTrip = 120 * time.Millisecond
 	// narrowLinkRate, in bytes per second, is a rate at which surplus paths cost
 	// over a tenth of the transfer in handshakes and losses.
 	narrowLinkRate = 100 << 10
@@ -200,8 +202,11 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 		t.nextTrial[trialFewerMatches] = o.now
 		if rate < narrowLinkRate {
 			t.target = t.previous
-			t.postponeTrial(o.now, trialMoreMatches)
-			t.postponeTrial(o.now, trialMoreCarriers)
+			// Rates there are too noisy for frequent trials, and each takes seconds of the link.
+			for _, kind := range []trialKind{trialMoreMatches, trialMoreCarriers} {
+				t.interval[kind] = maxTrialInterval
+				t.postponeTrial(o.now, kind)
+			}
 			return
 		}
 	case kind == trialStart:
@@ -237,7 +242,8 @@ func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
 func (t *tuner) startTrial(o observation, rate float64) {
 	isDue := func(kind trialKind) bool { return !o.now.Before(t.nextTrial[kind]) }
 	pathRate := rate / float64(o.pathCount)
-	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate && !o.isEven
+	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate &&
+		(!o.isEven || o.roundTrip < minGapRoundTrip)
 	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
 	t.previous, t.baseline = t.target, rate
 	switch {

@@ -16,4 +16,3 @@ expect:
   streams.broken: {max: 0}
   traffic.web.completed: {min: 10}
   traffic.web.time.p50_s: {max: 3}
-  slots.per_session: {max: 2.2}

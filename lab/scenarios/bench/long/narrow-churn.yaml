@@ -1,4 +1,4 @@
-# A download on a 200 kbit/s client link while relays vanish with a half-life of five minutes. It takes about 40 minutes.
+# A download on a 200 kbit/s client link while relays vanish with a half-life of five minutes. It takes about 45 minutes.
 seed: 1
 duration: 60m
 servers:

@@ -1,0 +1,38 @@
+# Detecting a lost path
+
+## Problem
+45% of relay losses are silent, and a healthy lossy path is silent for an RTT after every packet loss. Reacting late is the stall;
+reacting early costs bytes, or a relay slot.
+
+## Each mechanism alone
+`stall-spare` with 14 downloads at 100 kB/s, 58 s, about 50 samples per run, three seeds, host CPU 40-50%. Seconds.
+
+| Build | Silent p50 | p90 of all | Worst signalled | Cost | Visible to a censor |
+|---|---|---|---|---|---|
+| Everything | 0.44, 0.41, 0.45 | 0.53, 0.52, 0.56 | 0.34, 0.31, 0.28 | | |
+| No reinjection before a path closes | 6.4, 7.0, 3.5 | 8.5, 9.9, 9.1 | 11 | no measurable bytes | nothing new |
+| No warm-up copies on a new spare | 0.49, 0.45, 0.46 | 0.60, 0.67, 0.54 | 0.42, 0.66, 0.45 | 32 KiB per spare | a short burst |
+| No STREAM_ACK | 0.47, 0.51, 0.53 | 0.56, 0.61, 0.70 | 0.67, 0.41, 0.29 | about 7 bytes per acknowledgement | nothing new |
+| No spare (`stall-single`) | 2.49, 2.46, 2.49 | 2.55, 2.53, 2.54 | | one slot | a second peer, which also discloses a second relay |
+
+Warm-up and STREAM_ACK address one effect: after a loss the spare began in slow start, and spent its first round trips on data that
+had arrived but whose acknowledgement was lost. Each gains about 0.05-0.1 s, close to the spread between runs.
+
+## What was tried
+- **Receiver's detection.** Probing after 250 ms with a 400 ms margin gave a no-spare p99 of 3.6-5.2 s at a relay half-life of 45 s.
+  150 ms and 300 ms detect in 0.62 s. The p99 is 2.8 s at a half-life of 5 min; the two scenarios differ, so this is not that
+  change's gain alone. The gap is 1.75 s, and the new carrier's slow start adds 0.7 s under the stall's definition.
+- **Reinjection from a slow path.** Reinjecting at the expected delay plus the margin duplicated 10% of a lossy download and 18% of a
+  slow one, since every loss doubles the delay for a while. Factors of 0.8 and 1.5 gave 1.26-1.28 and 1.14 relay bytes per byte on
+  lossy, and a worst bulk stall of 1.10-1.35 and 1.46-1.71 s. We chose 1.5.
+- **A trickle counts as silence.** The guess was that long bulk stalls come from a path that delivers very little after an SCTP
+  timeout. A path below a third of its rate is now late. The p99 of `stall-bulk` stayed at 1.7-1.95 s, so the guess is unconfirmed.
+  The longest gap there is 0.8 s, and signalled losses are as bad as silent ones, which points at the replacement path's slow start
+  overflowing its relay's queue, not at detection. A smaller cap (gains 1.15 and 1.6) gave 0.93-1.37 s in 58 s runs, but cost 2 s on `slow`.
+- **Idle probes.** Two paths probed every 10 s would exceed 250 B/s beside Chromium's ICE checks, so a spare is probed every 20 s.
+
+## Wrong guesses about the benchmark
+- With two sites, the replacement for a lost relay landed in the survivor's site, because the request avoided both and the broker
+  then avoided neither. Stalls of 2-4 s followed.
+- Losing one random active relay every 700 ms hit the same session twice within its recovery in 6% of samples, which merged into
+  stalls of 4-7 s. Losses now come in waves 12 s apart, and `stall` keeps the independent ones.
