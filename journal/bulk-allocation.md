@@ -22,4 +22,9 @@ each match discloses a relay. The client changes one number at a time and compar
   bursts (0.4-0.9), which saves the useless trial on slow. Doubling the frame size then hid the pauses, and lossy took 25-33 s until
   the threshold changed from three frame times to two. The two constants depend on each other.
 - **Frequent trials on a narrow link.** The 50 MB download at 200 kbit/s took 63 matches for about 20 losses, because noise exceeds
-  the required gain there. After a narrow link is recognized, trials for more capacity now wait four minutes.
+  the required gain there. It completed in 2,750 s with 2.5 slots and a median stall of 2.9 s. Longer trial intervals did not
+  help, because the narrow link was often not recognized: runs of 200 s held 2.8-4.4 slots and got 12.5-17 kB/s. Never expanding a
+  transfer below 28 KiB/s gives 2.1 slots and 19 kB/s over 60 s. The full download was not repeated. The cost is that a session
+  whose two relays are both that slow waits four minutes before it tries a third.
+- **The pause signal at short round trips.** Below about 120 ms a pause is no longer than a frame, so lossy links got no extra carriers.
+  The signal is now ignored there.

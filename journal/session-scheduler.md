@@ -26,7 +26,8 @@ Time against the best single path in the simulation, p90 and worst, for 5 MB:
 | After packet-aligned frames and warm-up copies | 1.15 | 1.27 |
 | The window also grows while the reader waits for a gap | 1.03 | 1.13 |
 | Cap of a new path from measurements only | 1.01 | 1.11 |
-| Lower gains and larger frames (current) | 1.02 | 1.16 |
+| Lower gains and larger frames | 1.02 | 1.16 |
+| Headroom for short round trips (current) | 1.02 | 1.15 |
 
 The fifth step came from the lab, not the simulation, whose paths share no bottleneck. A new path took the other paths' queue for its
 RTT, multiplied it by an assumed 100 kB/s, and got a cap of 300 kB on a 400 kbit/s link. Several paths against one went from 0.75
@@ -47,6 +48,14 @@ retransmissions after queue overflows. We did not confirm that with a capture.
 
 Frames of 40 ms instead of 20 ms, with acknowledgements after a third of the RTT instead of a fifth, cut relay bytes on slow from
 1.21-1.22 to 1.15-1.17 and the download from 30.3-31.7 s to 29.1-29.8 s.
+
+## Random links in the lab
+Eighteen drawn client links with four unequal relays each, 30 s, one run each at 79-88% host CPU, against the best relay alone: the
+throughput ratio was 0.87 to 2.65, below 0.9 once (a 380 kbit/s link). The same runs showed that tuning on the 170 ms profile had cut
+single paths with short round trips and loss: 7.3, 4.0 and 7.2 Mbit/s had become 3.6, 2.2 and 2.1. At least 100 ms of headroom in the
+cap, with extra carriers allowed again, gave 9.7, 4.2 and 3.8. In that rerun of eight links the ratio was 0.68 to 2.22; the 0.68 is a
+36 Mbit/s relay beside two of 0.3 Mbit/s, and was not diagnosed. A 220 kbit/s link with a one-packet queue and reordering gets only
+20-50 kbit/s with any number of paths.
 
 ## Left open
 - On a narrow client link, striping gains nothing and reinjection wastes about a tenth of the link. Keeping bulk data on one path

@@ -34,6 +34,10 @@ const (
 	minLossGapShare = 0.33
 	// minGapRoundTrip is three frame times. Shorter pauses cannot be seen.
 	minGapRoundTrip = 120 * time.Millisecond
+	// A transfer that stays below minExpansionRate (bytes per second) for
+	// slowStartTimeout takes no more matches: on a 200 kbit/s link they cost 40% of it.
+	minExpansionRate = 28 << 10
+	slowStartTimeout = 8 * time.Second
 	// narrowLinkRate, in bytes per second, is a rate at which surplus paths cost
 	// over a tenth of the transfer in handshakes and losses.
 	narrowLinkRate = 100 << 10
@@ -107,6 +111,7 @@ type observation struct {
 // so it changes one number at a time and compares the session's rate before and
 // after. It has no goroutines and no clock. The zero value is ready.
 type tuner struct {
+	hasBacklog   bool
 	isActive     bool
 	lastBulkTime time.Time
 	startDelay   time.Duration
@@ -137,10 +142,8 @@ func (t *tuner) update(o observation) allocation {
 		t.lastBulkTime = o.now
 	}
 	switch {
-	case !t.isActive && o.isBulk && o.bulkDuration >= max(t.startDelay, bulkStartDelay):
-		t.isActive, t.trial, t.isWarming = true, trialStart, false
-		t.previous, t.target, t.baseline = allocation{o.minMatches, 1}, allocation{o.maxMatches, 1}, 0
-		t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
+	case !t.isActive:
+		t.considerStart(o)
 	case t.isActive && o.now.Sub(t.lastBulkTime) > bulkReleaseDelay:
 		t.isActive = false
 		if t.trial == trialStart {
@@ -165,6 +168,35 @@ func (t *tuner) update(o observation) allocation {
 		limit = max(limit, 2)
 	}
 	return allocation{min(max(t.target.matches, o.minMatches), limit), t.target.carriers}
+}
+
+// considerStart activates the tuner once a backlog has lasted long enough.
+func (t *tuner) considerStart(o observation) {
+	if !o.isBulk || !t.hasBacklog {
+		t.hasBacklog, t.startTime, t.startBytes = o.isBulk, o.now, o.frameBytes
+		return
+	}
+	isSlow := float64(o.frameBytes-t.startBytes) < minExpansionRate*o.now.Sub(t.startTime).Seconds()
+	if o.bulkDuration < max(t.startDelay, bulkStartDelay) || (isSlow && o.bulkDuration < slowStartTimeout) {
+		return
+	}
+	t.isActive, t.hasBacklog, t.trial, t.isWarming = true, false, trialStart, false
+	t.previous, t.target, t.baseline = allocation{o.minMatches, 1}, allocation{o.maxMatches, 1}, 0
+	t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
+	if isSlow && o.maxMatches > 1 {
+		t.trial = trialNone
+		t.settleOnNarrowLink(o.now)
+	}
+}
+
+// settleOnNarrowLink returns to the allocation before the transfer. Rates on such
+// a link are too noisy for frequent trials, and each takes seconds of its capacity.
+func (t *tuner) settleOnNarrowLink(now time.Time) {
+	t.target = t.previous
+	for _, kind := range []trialKind{trialMoreMatches, trialMoreCarriers, trialReplacement} {
+		t.interval[kind] = maxTrialInterval
+		t.postponeTrial(now, kind)
+	}
 }
 
 // measureRate returns bytes per second once a set of paths has been stable for long enough.
@@ -201,12 +233,7 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 		// be too high, so except on a narrow link another trial decides.
 		t.nextTrial[trialFewerMatches] = o.now
 		if rate < narrowLinkRate {
-			t.target = t.previous
-			// Rates there are too noisy for frequent trials, and each takes seconds of the link.
-			for _, kind := range []trialKind{trialMoreMatches, trialMoreCarriers} {
-				t.interval[kind] = maxTrialInterval
-				t.postponeTrial(o.now, kind)
-			}
+			t.settleOnNarrowLink(o.now)
 			return
 		}
 	case kind == trialStart:
