@@ -104,13 +104,20 @@ func (b *Balancer) CountResponsiveNodes() int {
 // RetryCount returns how many times a request was sent again to another node.
 func (b *Balancer) RetryCount() uint64 { return b.retryCount.Load() }
 
-// Send tries each node at most once, and returns the first response that is not
-// a 502, 503 or 504, or else the last response. Its errors have no addresses.
+// Send returns the first response that is not a 502, 503 or 504, or else the last
+// response. It tries each node once, and then once more those that gave no
+// response, since a stall may have ended. Its errors have no addresses.
 func (b *Balancer) Send(ctx context.Context, request Request) (*Response, error) {
 	var lastResponse *Response
 	isTried := make([]bool, len(b.nodes))
-	for attemptIndex := range b.nodes {
+	hasResponded, isSecondRound := make([]bool, len(b.nodes)), false
+	for attemptIndex := 0; ; attemptIndex++ {
 		index := b.selectNode(isTried)
+		if index < 0 && !isSecondRound {
+			isSecondRound = true
+			copy(isTried, hasResponded)
+			index = b.selectNode(isTried)
+		}
 		if index < 0 {
 			break
 		}
@@ -118,7 +125,7 @@ func (b *Balancer) Send(ctx context.Context, request Request) (*Response, error)
 			b.retryCount.Add(1)
 		}
 		isTried[index] = true
-		response, err := b.sendToNode(ctx, b.nodes[index], request, attemptIndex == len(b.nodes)-1)
+		response, err := b.sendToNode(ctx, b.nodes[index], request, attemptIndex >= len(b.nodes)-1)
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return nil, ctx.Err()
@@ -126,7 +133,7 @@ func (b *Balancer) Send(ctx context.Context, request Request) (*Response, error)
 		case response.StatusCode < http.StatusBadGateway || response.StatusCode > http.StatusGatewayTimeout:
 			return response, nil
 		default:
-			lastResponse = response
+			lastResponse, hasResponded[index] = response, true
 		}
 	}
 	if lastResponse == nil {

@@ -201,3 +201,23 @@ func TestRequestsOutlastAStallOfEveryNode(t *testing.T) {
 	}
 	expectEcho(t, balancer, "/")
 }
+
+func TestRequestReturnsToNodeThatItLeftInAStall(t *testing.T) {
+	balancer, nodes := startCluster(t, 2)
+	for range 4 * minConnections {
+		expectEcho(t, balancer, "/")
+	}
+	nodes[0].isPaused.Store(true)
+	// The rotation sends half of these to the paused node first.
+	const requestCount = 4
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for range requestCount {
+		requests.Go(func() { expectEcho(t, balancer, "/hold") })
+	}
+	waitUntil(t, "the other node holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
+	nodes[0].isPaused.Store(false)
+	waitUntil(t, "the paused node is back", balancer.nodes[0].isResponsive)
+	close(nodes[0].release)
+	_ = nodes[1].server.Close()
+}
