@@ -28,14 +28,14 @@ test-lab: build
 
 # ARGS go to `pathfrost-lab bench`, for example --snowflake DIRECTORY or --baseline BINARY.
 bench: build
-	bin/pathfrost-lab bench $(ARGS) $(addprefix lab/scenarios/,good.yaml lossy.yaml slow.yaml) lab/scenarios/bench/*.yaml
+	bin/pathfrost-lab bench $(ARGS) lab/scenarios/bench/*.yaml
 	bin/pathfrost-lab bridge-load --duration 5s
 
 lint:
 	$(GO) vet -tags lab ./...
-	GOOS=js GOARCH=wasm $(GO) vet ./cmd/pathfrost-web/...
+	GOOS=js GOARCH=wasm $(GO) vet ./cmd/pathfrost-web/... ./internal/relay/wasm/...
 	golangci-lint run
-	GOOS=js GOARCH=wasm golangci-lint run $$(GOOS=js GOARCH=wasm $(GO) list -deps -f '{{if and .Module .Module.Main}}{{.Dir}}{{end}}' ./cmd/pathfrost-web) --tests=false
+	GOOS=js GOARCH=wasm golangci-lint run ./cmd/pathfrost-web/... ./internal/relay/wasm/...
 	cd web && npm ci && npx tsc -p .
 
 cross-compile:

@@ -1,7 +1,7 @@
 # Users grow tenfold in 60 s while relays keep vanishing, for `pathfrost-lab scale`.
 # Every newcomer is a real client, so this is a tenth of the operator's size.
 seed: 1
-duration: 170s
+duration: 140s
 relays:
   - name: volunteers
     count: 6000
