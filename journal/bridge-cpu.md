@@ -2,8 +2,8 @@
 
 ## Problem
 The targets are 5 CPU s/GB in bulk, 40 at 300 sessions of 30 kB/s, and 90 KiB per idle session. The first working bridge
-measured 6.3, 274 and 83 to 96 with `pathfrost-lab bridge-load`. The host is a 32-core AMD EPYC virtual machine shared with
-other work; its load is given with each figure. A busy host makes the bridge look cheaper, probably because a wake-up of a
+measured 6.3, 274 and 83 to 96 with `pathfrost-lab bridge-load`. The host is a shared 32-core AMD EPYC virtual
+machine; its load is given with each figure. A busy host makes the bridge look cheaper, probably because a wake-up of a
 running core costs less than that of a halted one.
 
 ## Roofline

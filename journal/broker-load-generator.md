@@ -47,5 +47,5 @@ share of each class, as a real site would.
 
 ## The front is the next limit
 `pathfrost front` keeps a `net/http` handler and an HTTP/2 client stream for each poll: 42 KB, against the broker's 2. At 6,000
-offers a second one front fell behind, took its own delay for stalled brokers, and resent 98,000 requests. It has a limit on
+offers a second one front fell behind, took its own delay for stalled brokers, and resent 98,000 requests. It had a limit on
 requests but none on CPU time. See [front-overload.md](front-overload.md).

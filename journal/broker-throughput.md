@@ -4,7 +4,7 @@
 HTTP/1.1, although each offer costs a key exchange. 24,000 matches a second on 4 cores is 166 µs each.
 
 Figures here are CPU time on a shared 32-vCPU AMD EPYC host at 40 to 85% load, where the same code varies by a factor of two from
-minute to minute. Variants were therefore compared by running both at once. Cluster figures are in `docs/performance/broker.md`.
+minute to minute. Variants were therefore compared by running both at once. Figures from separate machines are in `docs/performance/broker.md`.
 
 ## Roofline
 
@@ -22,14 +22,14 @@ A match is two requests and two replies. From a profile at 10,300 matches a seco
 | The rest, with refusals | 20 | |
 | **Measured** | **187** | |
 
-Snowflake's broker does no cryptography and three `net/http` requests. On the cluster it took 260 to 400 µs a match, and X25519
+Snowflake's broker does no cryptography and three `net/http` requests. On separate machines it took 260 to 400 µs a match, and X25519
 alone took about 55 µs there, so half of Snowflake's cost is near our floor.
 
 ## Changes
 
 | Change | Gain alone |
 |---|---|
-| A handler that returns at once and responds later, in our own server | 12 to 13 KiB per HTTP/1.1 poll, against Snowflake's 26.5 on `net/http`; 1.9 KiB over HTTP/2 on the cluster |
+| A handler that returns at once and responds later, in our own server | 12 to 13 KiB per HTTP/1.1 poll, against Snowflake's 26.5 on `net/http`; 1.9 KiB over HTTP/2 on separate machines |
 | CIRCL's X25519 through `ecdh.KeyExchanger` | 56 to 34 µs per exchange |
 | Collector headroom that follows the allocation rate, from 50% when idle | 9.9 KiB per poll; its CPU gain was lost in the noise |
 | Requests on pooled goroutines, waits on fresh ones | 7.8 KiB, and 1 to 3% of CPU time. The guess that cold stacks were the cost was wrong. Replaced by the next row. |

@@ -5,7 +5,7 @@ Open relays are scarce, so classes must be right, and a relay must not be able t
 class must not delay its first offer.
 
 ## Relays
-The earlier experiment had the page offer, and the prober send checks from a second port and from a second address. Three things changed.
+A prototype had the page offer, and the prober send checks from a second port and from a second address. Three things changed.
 
 - **The relay answers.** It then needs no code beyond what it runs for a client. The prober's offer holds no state.
 - **No second-address test.** Full cone and address-restricted are both open, so another port of the same address decides the class. A

@@ -3,7 +3,7 @@
 **Problem.** An offer, its relay's poll, the answer and the client's retry can each reach a different node, and any node can
 crash or pause between two of them. A match that a relay has answered must survive, without consensus.
 
-The starting design held for crashes: a home by rendezvous hash, a relay that posts its answer again every second, and a retry
+The first design held for crashes: a home by rendezvous hash, a relay that posts its answer again every second, and a retry
 that waits 1.5 s for that. The unit tests kill a node under all 27 placements of client, home and relay. Pauses broke it in
 five ways, all found by the load generator.
 

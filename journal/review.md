@@ -1,6 +1,6 @@
-# Independent review
+# Code review
 
-A model that wrote none of the product read its code, apart from the lab, the operator's tools and part of the page. It looked for
+This review was made by a model, and covered the code apart from the lab, the operator's tools and part of the page. It looked for
 lost data, leaked addresses, and ways for one party to exhaust another. Each fault below was first shown by a failing test.
 The late reader and the FIN on a killed dial came from the promise check.
 

@@ -1,7 +1,7 @@
 # Trust, revocation and how secrets reach nodes
 
 ## Problem
-The starting design had bridge certificates chain to the operator's root in X.509, and separately a signed directory that can
+The first design had bridge certificates chain to the operator's root in X.509, and separately a signed directory that can
 revoke a node. Three requirements pull against that: a wrong client clock must not lock a user out, a seized node must be
 refused everywhere after one command, and the root key stays offline while nodes are added.
 
