@@ -21,6 +21,7 @@ The late reader and the FIN on a killed dial came from the promise check.
 | The HTTP proxy re-encoded targets (RFC 9110, section 7.7) | `/a%2Fb\|c` became `/a/b%7Cc` | The target is copied |
 | The exit allowed Azure's host service, which has a public address | The policy accepted it; nothing was dialed | Denied by default |
 | The log scrubber missed IPv6 addresses next to a colon | `peer:2001:db8::1` was kept | The outer fields are tried too |
+| Two demos that started together could pick the same port, between its release and its node's bind | 1 of 81 starts, three at a time | The demo holds each port's unused protocol until it exits |
 
 ### Options for the buffer budget
 

@@ -92,7 +92,8 @@ func runCluster(ctx context.Context, options Options, output io.Writer) error {
 	var ports deployment.PortAllocator
 	spec := deployment.NewLoopbackSpec(options.BrokerCount, options.BridgeCount, &ports)
 	webAddress := ports.AllocateAddress()
-	if err := ports.Release(); err != nil {
+	defer func() { _ = ports.Release() }()
+	if err := ports.ReleaseToNodes(); err != nil {
 		return err
 	}
 	cluster, err := NewCluster(executable, options.StateDirectory, spec)

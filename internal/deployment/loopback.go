@@ -16,40 +16,55 @@ const (
 	maxPortAttempts                  = 1000
 )
 
-// PortAllocator picks distinct free loopback ports. The zero value is ready.
+// PortAllocator picks distinct free loopback ports. It reserves each for both TCP and
+// UDP, so the protocol that a node does not use can keep other allocators away. The
+// zero value is ready.
 type PortAllocator struct {
-	reservations []io.Closer
-	err          error
+	// reservations are what the nodes will bind, and locks the other protocol.
+	reservations, locks []io.Closer
+	err                 error
 }
 
-// AllocateAddress returns a host:port that is free for TCP and UDP, and reserves
-// it until Release. After a failure it returns "", and Release returns the error.
-func (a *PortAllocator) AllocateAddress() string {
+// AllocateAddress reserves a host:port for a TCP listener. After a failure it
+// returns "", and Release returns the error.
+func (a *PortAllocator) AllocateAddress() string { return a.allocate(&a.reservations, &a.locks) }
+
+func (a *PortAllocator) allocateUDPAddress() string { return a.allocate(&a.locks, &a.reservations) }
+
+func (a *PortAllocator) allocate(listeners, sockets *[]io.Closer) string {
 	var err error
 	for range maxPortAttempts {
 		address := fmt.Sprintf("%s:%d", loopbackHost, minLoopbackPort+rand.IntN(maxLoopbackPort-minLoopbackPort))
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err != nil {
+		// UDP comes first, so that testing a locked port cannot make its node's bind fail.
+		var socket net.PacketConn
+		if socket, err = net.ListenPacket("udp", address); err != nil {
 			continue
 		}
-		a.reservations = append(a.reservations, listener)
-		var socket net.PacketConn
-		if socket, err = net.ListenPacket("udp", address); err == nil {
-			a.reservations = append(a.reservations, socket)
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", address); err == nil {
+			*listeners, *sockets = append(*listeners, listener), append(*sockets, socket)
 			return address
 		}
+		_ = socket.Close()
 	}
 	a.err = fmt.Errorf("find a free loopback port: %w", err)
 	return ""
 }
 
-// Release frees the ports for their nodes to bind.
-func (a *PortAllocator) Release() error {
+// ReleaseToNodes frees the ports for their nodes to bind. No other allocator picks
+// them until Release.
+func (a *PortAllocator) ReleaseToNodes() error {
 	for _, reservation := range a.reservations {
 		a.err = errors.Join(a.err, reservation.Close())
 	}
 	a.reservations = nil
 	return a.err
+}
+
+// Release frees the ports for anyone.
+func (a *PortAllocator) Release() error {
+	a.reservations, a.locks = append(a.reservations, a.locks...), nil
+	return a.ReleaseToNodes()
 }
 
 // NewLoopbackSpec describes a cluster on this machine. It allows loopback
@@ -75,7 +90,7 @@ func NewLoopbackSpec(brokerCount, bridgeCount int, ports *PortAllocator) Spec {
 		Fronts:        []Front{{Node: newNode("front", 0, "https", "http"), Host: "broker.invalid"}},
 		Probes: []Probe{{
 			Node:       newNode("probe", 0, "https", "http"),
-			STUNListen: []string{ports.AllocateAddress()},
+			STUNListen: []string{ports.allocateUDPAddress()},
 		}},
 		Settings: map[string]Settings{
 			"broker": MergeSettings(allowPrivate, Settings{"random_bridges": true}),
