@@ -17,9 +17,10 @@ func TestLargestSessionIsEvictedAndOthersContinue(t *testing.T) {
 	large.addPath("bridge-1")
 	stream := small.openStream()
 
-	// Data waits in the session while its stream dials.
+	// Data waits in the session while its stream dials. The total stays below three
+	// quarters of the budget, where resets of single streams could end the shortage first.
 	payload := make([]byte, session.InitialWindow/2)
-	for range budgetBytes / session.InitialWindow {
+	for range budgetBytes / 16 * 11 / session.InitialWindow {
 		upload, err := large.StartStream(unansweredName + ":80")
 		if err != nil {
 			break // The session has already been evicted.

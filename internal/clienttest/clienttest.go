@@ -46,11 +46,12 @@ type Cluster struct {
 func Start(t testing.TB, bridgeCount int) *Cluster {
 	t.Helper()
 	var ports deployment.PortAllocator
+	t.Cleanup(func() { _ = ports.Release() })
 	spec := deployment.NewLoopbackSpec(1, bridgeCount, &ports)
 	spec.Settings["bridge"]["drain_timeout"] = drainTimeout.String()
 	generated, err := deployment.Generate(spec, t.TempDir())
 	if err == nil {
-		err = ports.Release()
+		err = ports.ReleaseToNodes()
 	}
 	if err != nil {
 		t.Fatal(err)

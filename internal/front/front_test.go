@@ -52,7 +52,8 @@ func newTestSite(t *testing.T) *testSite {
 	spec := deployment.NewLoopbackSpec(2, 1, &ports)
 	generated, err := deployment.Generate(spec, t.TempDir())
 	requireNoError(t, err)
-	requireNoError(t, ports.Release())
+	t.Cleanup(func() { _ = ports.Release() })
+	requireNoError(t, ports.ReleaseToNodes())
 	site := &testSite{Deployment: generated, settings: DefaultConfig()}
 	requireNoError(t, config.LoadFile(generated.GetConfigPath(spec.Fronts[0].Name), &site.settings))
 	for _, broker := range spec.Brokers {

@@ -70,7 +70,8 @@ func hasResult(prometheusAddress, query string) bool {
 func TestEveryQueryHasDataOnARunningCluster(t *testing.T) {
 	var ports deployment.PortAllocator
 	socksAddress, prometheusAddress := ports.AllocateAddress(), ports.AllocateAddress()
-	requireNoError(t, ports.Release())
+	t.Cleanup(func() { _ = ports.Release() })
+	requireNoError(t, ports.ReleaseToNodes())
 	stateDirectory := t.TempDir()
 	var group process.Group
 	defer group.Stop(10 * time.Second)

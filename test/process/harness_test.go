@@ -16,7 +16,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -79,22 +78,14 @@ func receive[T any](t testing.TB, description string, channel <-chan T) (value T
 func allocateAddress(t testing.TB) string {
 	var ports deployment.PortAllocator
 	address := ports.AllocateAddress()
-	requireNoError(t, ports.Release())
-	reserveAddresses(t, address)
+	releasePorts(t, &ports)
 	return address
 }
 
-// reserveAddresses holds the UDP port of each TCP address, so that no PortAllocator
-// of a concurrent test takes it while its process restarts.
-func reserveAddresses(t testing.TB, addresses ...string) {
-	for _, address := range addresses {
-		if address == "" {
-			continue
-		}
-		if socket, err := net.ListenPacket("udp", address[strings.LastIndex(address, "/")+1:]); err == nil {
-			t.Cleanup(func() { _ = socket.Close() })
-		}
-	}
+// releasePorts lets nodes bind the ports, and keeps concurrent tests off them.
+func releasePorts(t testing.TB, ports *deployment.PortAllocator) {
+	t.Cleanup(func() { _ = ports.Release() })
+	requireNoError(t, ports.ReleaseToNodes())
 }
 
 // testCluster is a loopback cluster and the events that its processes logged.
@@ -118,10 +109,8 @@ func startCluster(t testing.TB, brokerCount, bridgeCount int, edit func(*deploym
 	stateDirectory, err := os.MkdirTemp("", "pathfrost-test-")
 	requireNoError(t, err)
 	cluster, err := demo.NewCluster(executable, stateDirectory, spec)
-	requireNoError(t, errors.Join(err, ports.Release()))
-	for _, node := range slices.Concat(spec.Brokers, spec.Bridges, []deployment.Node{spec.Probes[0].Node}) {
-		reserveAddresses(t, node.URL, node.BrowserURL, node.LinkAddress, fmt.Sprint(node.Settings["metrics_listen"]))
-	}
+	releasePorts(t, &ports)
+	requireNoError(t, err)
 	c := &testCluster{Cluster: cluster, t: t, signedDirectories: cluster.Deployment.Manifest.Directory.Signed}
 	c.OnEvent = func(event demo.Event) {
 		c.mutex.Lock()

@@ -30,7 +30,7 @@ func (c *testCluster) runCommand(name string) (string, error) {
 func (c *testCluster) publish(edit func(spec *deployment.Spec, unused deployment.Spec)) {
 	var ports deployment.PortAllocator
 	edit(&c.Deployment.Spec, deployment.NewLoopbackSpec(1, 1, &ports))
-	requireNoError(c.t, ports.Release())
+	releasePorts(c.t, &ports)
 	text, err := toml.Marshal(c.Deployment.Spec)
 	requireNoError(c.t, err)
 	requireNoError(c.t, os.WriteFile(filepath.Join(c.Deployment.GetOperatorDirectory(), deployment.SpecFileName), text, 0o600))

@@ -183,7 +183,7 @@ func checkOffers(v *verdict, h *history) {
 			continue
 		}
 		v.counts["P7.matches_across_crash"]++
-		if offer.outcome.Message != "offer_matched" || offer.handOuts[offer.outcome.Match].Sub(offer.answered.Time) > rematchDelay+h.Slack {
+		if offer.outcome.Message != "offer_matched" || offer.handOuts[offer.outcome.Match].Sub(offer.answered.Time) > rematchDelay {
 			v.addViolation(lostMatch, "%s then %s", offer.answered.line, offer.outcome.line)
 		}
 	}

@@ -38,7 +38,8 @@ func checkDemo(t *testing.T, executable string) {
 	stateDirectory := t.TempDir()
 	var ports deployment.PortAllocator
 	address := ports.AllocateAddress()
-	requireNoError(t, ports.Release())
+	t.Cleanup(func() { _ = ports.Release() })
+	requireNoError(t, ports.ReleaseToNodes())
 	command := exec.Command(executable, "demo", "--socks", address, "--state-dir", stateDirectory)
 	command.Dir, command.Stderr = stateDirectory, t.Output()
 	var group process.Group
