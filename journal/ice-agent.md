@@ -44,6 +44,10 @@ could not reach a port-restricted relay.
   colliding client, with no detection. It costs one more STUN transaction for each offer, and such a client connects in 1.38 s instead of
   0.27 s. With it disabled, exactly the three pairs of a colliding client with a non-colliding port-restricted relay fail.
 
+The offer first waited only 30 ms for the second socket's mapping. A colliding client then failed once in the matrix test on a
+busy host, although the other clients of that relay connected on time; jitter above 30 ms is the likely cause, and mobile links have
+that much too. The wait is now 200 ms, which only an offer that lost a STUN packet pays in full.
+
 Two colliding routers still cannot connect, as in the earlier measurements.
 
 ## A wrong guess

@@ -2,7 +2,7 @@
 
 ## Design of the harness
 The headline number joins a relay's loss, on one host, with a client's deliveries, on another.
-- Ship every delivery record to one place: about 5 GB for 80,000 sessions. Rejected.
+- Ship every delivery record to one place: gigabytes for 80,000 sessions. Rejected.
 - Treat every closed path as a loss, on the client's host alone: simple, but it counts idle spares and healthy closes, and lacks
   the time of a silent loss. Rejected.
 - Chosen: after the run each client host asks the relay hosts for the relays that answered its offers, runs the lab's own analysis

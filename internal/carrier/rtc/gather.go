@@ -11,9 +11,9 @@ import (
 )
 
 // deferredGatherTimeout is how long an offer waits for the mapping of its second
-// socket after that of its first. Both requests leave together, so a longer wait
-// means a lost packet, and most offers never use the second socket.
-const deferredGatherTimeout = 30 * time.Millisecond
+// socket after that of its first. Both requests leave together, so it covers
+// jitter; only an offer that lost a packet waits this long.
+const deferredGatherTimeout = 200 * time.Millisecond
 
 // gatherCandidates sets p.agent, p.hasMapping and the candidates of p.local.
 func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
