@@ -98,7 +98,8 @@ func publishNewFront(t *testing.T, cluster *clienttest.Cluster) string {
 	old := cluster.Spec.Fronts[0]
 	cluster.Spec.Fronts = []deployment.Front{{Node: deployment.Node{Name: "front-new", URL: "https://" + ports.AllocateAddress()}, Host: old.Host}}
 	cluster.PublishSpec()
-	if err := ports.Release(); err != nil {
+	t.Cleanup(func() { _ = ports.Release() })
+	if err := ports.ReleaseToNodes(); err != nil {
 		t.Fatal(err)
 	}
 	cluster.StartFront("front-new")

@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {
@@ -33,14 +35,14 @@ func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {
 func TestCoalescedFlowDeliversItsTail(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	client := c.newClient()
 	client.addPath("bridge-1")
 	stream, err := client.OpenStream(t.Context(), listener.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	origin, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer origin.Close()
 	const segmentCount, segmentSize = 150, 400
 	for range segmentCount {
@@ -51,5 +53,5 @@ func TestCoalescedFlowDeliversItsTail(t *testing.T) {
 	_, _ = origin.Write([]byte{1})
 	_ = stream.SetDeadline(time.Now().Add(waitTimeout))
 	_, err = io.ReadFull(stream, make([]byte, segmentCount*segmentSize+1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/session"
 )
 
@@ -28,7 +29,7 @@ func TestLargestSessionIsEvictedAndOthersContinue(t *testing.T) {
 		_, _ = upload.Write(payload)
 		_, _ = upload.Write(payload[session.MaxDestinationLength:])
 	}
-	waitUntil(t, "the largest session is evicted", func() bool { return errors.Is(large.Err(), session.ErrPeerClosed) })
+	require.WaitUntil(t, waitTimeout, "the largest session is evicted", func() bool { return errors.Is(large.Err(), session.ErrPeerClosed) })
 	startEcho(t, stream, 16<<10)()
 	startEcho(t, small.openStream(), 16<<10)()
 }

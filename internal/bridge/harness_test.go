@@ -26,6 +26,7 @@ import (
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/control"
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/telemetry"
 	"pathfrost.org/pathfrost/internal/token"
@@ -41,22 +42,6 @@ const unansweredName = "unanswered.test"
 const originName = "origin.test"
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 func readCounter(counter prometheus.Metric) int {
 	var metric clientmodel.Metric
@@ -96,7 +81,7 @@ func newCluster(t *testing.T, bridgeCount int) *testCluster {
 		nodes: map[string]*testNode{}, editConfig: func(*Config) {}, openFileLimit: 10_000, originErrs: make(chan error, 2000),
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	c.destination = strings.Replace(listener.Addr().String(), "127.0.0.1", originName, 1)
 	go func() {
@@ -129,7 +114,7 @@ func (c *testCluster) startNode(name string) *testNode {
 	settings.AllowDestinations = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
 	c.editConfig(&settings)
 	exitConfig, err := settings.getExitConfig()
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	exitConfig.Resolve = func(ctx context.Context, domain string) ([]netip.Addr, error) {
 		if domain == unansweredName {
 			<-ctx.Done()
@@ -147,7 +132,7 @@ func (c *testCluster) startNode(name string) *testNode {
 		started.bufferLimit, started.bufferBudget = c.bufferLimit, session.NewMemoryBudget(c.bufferLimit)
 	}
 	server, err := started.listen()
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	started.url = "ws://" + server.PlainAddr().String()
 	var ctx context.Context
 	ctx, started.drain = context.WithCancel(context.Background())
@@ -160,10 +145,10 @@ func (c *testCluster) startNode(name string) *testNode {
 	c.t.Cleanup(func() {
 		started.stop()
 		<-started.done
-		waitUntil(c.t, name+" has released everything", func() bool {
+		require.WaitUntil(c.t, waitTimeout, name+" has released everything", func() bool {
 			return started.capacity.descriptorCount.Load() == 0 && started.forwardBudget.GetUsedBytes() == 0 && started.bufferBudget.UsedBytes() == 0
 		})
-		requireNoError(c.t, started.telemetry.WriteMetrics(logWriter))
+		require.NoError(c.t, started.telemetry.WriteMetrics(logWriter))
 		logWriter.mutex.Lock()
 		defer logWriter.mutex.Unlock()
 		if strings.Contains(started.log.String(), originName) {
@@ -192,7 +177,7 @@ func (c *testCluster) issueToken() []byte {
 
 func (c *testCluster) dialHop(ingress string, matchToken []byte) carrier.MessageConn {
 	hop, err := bridgetest.DialHop(c.t.Context(), c.nodes[ingress].url, nil, matchToken)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = hop.Close() })
 	return hop
 }
@@ -239,14 +224,14 @@ func (c *testClient) connect(carrierConn net.Conn, avoid ...string) (_ *session.
 func (c *testClient) addPath(ingress string, avoid ...string) *session.Path {
 	c.cluster.t.Helper()
 	added, err := c.connect(c.cluster.dialCarrier(ingress), avoid...)
-	requireNoError(c.cluster.t, err)
+	require.NoError(c.cluster.t, err)
 	return added
 }
 
 func (c *testClient) openStream() *session.Stream {
 	c.cluster.t.Helper()
 	stream, err := c.OpenStream(c.cluster.t.Context(), c.cluster.destination)
-	requireNoError(c.cluster.t, err)
+	require.NoError(c.cluster.t, err)
 	return stream
 }
 
@@ -285,7 +270,7 @@ func startEcho(t *testing.T, stream *session.Stream, byteCount int) (requireEcho
 	return func() {
 		t.Helper()
 		workers.Wait()
-		requireNoError(t, errors.Join(writeErr, readErr))
+		require.NoError(t, errors.Join(writeErr, readErr))
 		if !bytes.Equal(actual, expected) {
 			t.Fatal("the echo differs from what was sent")
 		}
@@ -295,11 +280,11 @@ func startEcho(t *testing.T, stream *session.Stream, byteCount int) (requireEcho
 // requireCleanEnd checks a half-close in each direction.
 func (c *testCluster) requireCleanEnd(stream *session.Stream) {
 	c.t.Helper()
-	requireNoError(c.t, stream.CloseWrite())
+	require.NoError(c.t, stream.CloseWrite())
 	if rest, err := io.ReadAll(stream); err != nil || len(rest) > 0 {
 		c.t.Fatalf("%d extra bytes, error %v", len(rest), err)
 	}
-	requireNoError(c.t, errors.Join(<-c.originErrs, stream.Close()))
+	require.NoError(c.t, errors.Join(<-c.originErrs, stream.Close()))
 }
 
 func (c *testCluster) requireReset(stream *session.Stream) {

@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/token"
 )
@@ -40,7 +41,7 @@ func TestDrainFinishesStreamsAndMovesNewSessions(t *testing.T) {
 	startEcho(t, stream, 500_000)()
 
 	c.nodes["bridge-2"].drain()
-	waitUntil(t, "every node refuses new sessions", func() bool {
+	require.WaitUntil(t, waitTimeout, "every node refuses new sessions", func() bool {
 		_, err := c.newClient().connect(c.dialCarrier("bridge-1"))
 		return errors.Is(err, path.ErrDraining)
 	})
@@ -84,7 +85,7 @@ func TestDescriptorsAreRefusedInOrderOfValue(t *testing.T) {
 	if _, err := c.newClient().connect(c.dialCarrier("bridge-1")); !errors.Is(err, path.ErrOverloaded) {
 		t.Errorf("error is %v, expected ErrOverloaded", err)
 	}
-	waitUntil(t, "the refused carrier is closed", func() bool { return node.capacity.descriptorCount.Load() == 25 })
+	require.WaitUntil(t, waitTimeout, "the refused carrier is closed", func() bool { return node.capacity.descriptorCount.Load() == 25 })
 	client.openStream()
 	stream := client.openStream()
 	client.requireOpenError(c.destination, session.CodeLimit)
@@ -113,14 +114,14 @@ func TestSilentConnectionsDoNotKeepRelaysOut(t *testing.T) {
 	established := client.addPath("bridge-1")
 	for index := range 150 {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(node.url, "ws://"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer conn.Close()
-		waitUntil(t, "the oldest connections are closed", func() bool {
+		require.WaitUntil(t, waitTimeout, "the oldest connections are closed", func() bool {
 			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.pending.MaxCount()))
 		})
 	}
 	c.newClient().addPath("bridge-1")
-	requireNoError(t, established.Err())
+	require.NoError(t, established.Err())
 }
 
 func TestDrainWaitsForHandshakeInProgress(t *testing.T) {
@@ -130,7 +131,7 @@ func TestDrainWaitsForHandshakeInProgress(t *testing.T) {
 		node.drain()
 		time.Sleep(10 * drainPollInterval)
 	}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	awaitMessage[control.Draining](client)
 	startEcho(t, client.openStream(), 1000)()
 }
@@ -150,7 +151,7 @@ func (c *hookedConn) Write(data []byte) (int, error) {
 
 func TestMemoryUseStopsNewSessions(t *testing.T) {
 	c := startCluster(t, 1, func(settings *Config) { settings.MemoryLimitMiB = 1 })
-	waitUntil(t, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].getAdmissionStatus() == path.StatusOverloaded })
+	require.WaitUntil(t, waitTimeout, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].getAdmissionStatus() == path.StatusOverloaded })
 }
 
 func TestDialRateLimit(t *testing.T) {
@@ -161,7 +162,7 @@ func TestDialRateLimit(t *testing.T) {
 	var streams []*session.Stream
 	for range 20 {
 		stream, err := client.StartStream(c.destination)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		streams = append(streams, stream)
 	}
 	other.openStream()
@@ -187,7 +188,7 @@ func TestStreamLimit(t *testing.T) {
 
 func TestExitVerdictsAndDenyListReload(t *testing.T) {
 	fileName := filepath.Join(t.TempDir(), "deny.txt")
-	requireNoError(t, os.WriteFile(fileName, []byte("other.test\n"), 0o600))
+	require.NoError(t, os.WriteFile(fileName, []byte("other.test\n"), 0o600))
 	c := startCluster(t, 1, func(settings *Config) { settings.DenyListFile = fileName })
 	client, metrics := c.newClient(), c.nodes["bridge-1"].metrics
 	client.addPath("bridge-1")
@@ -196,10 +197,10 @@ func TestExitVerdictsAndDenyListReload(t *testing.T) {
 	client.requireOpenError(c.Nodes["broker-1"].LinkAddress, session.CodeDenied)
 	stream := client.openStream()
 
-	requireNoError(t, os.WriteFile(fileName, []byte(originName+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(fileName, []byte(originName+"\n"), 0o600))
 	c.requireReset(stream)
-	requireNoError(t, os.WriteFile(fileName, []byte(originName+":80\n"), 0o600))
-	waitUntil(t, "the invalid file is reported", func() bool { return readCounter(metrics.denyListInvalid) == 1 })
+	require.NoError(t, os.WriteFile(fileName, []byte(originName+":80\n"), 0o600))
+	require.WaitUntil(t, waitTimeout, "the invalid file is reported", func() bool { return readCounter(metrics.denyListInvalid) == 1 })
 	client.requireOpenError(c.destination, session.CodeDenied)
 	if c.dialCount.Load() != 1 {
 		t.Errorf("the origin was dialed %d times", c.dialCount.Load())
@@ -222,8 +223,8 @@ func TestTicketsAndDirectoryFollowPublications(t *testing.T) {
 		}
 	}
 	requireTickets()
-	requireNoError(t, client.SendControl([]byte{0xee}))
-	requireNoError(t, client.SendControl(control.Marshal(control.Hello{})))
+	require.NoError(t, client.SendControl([]byte{0xee}))
+	require.NoError(t, client.SendControl(control.Marshal(control.Hello{})))
 	requireDirectory()
 	c.Publish(t)
 	requireDirectory()
@@ -247,27 +248,27 @@ func TestScarcityClosesSparesAndMatchesAreConfirmed(t *testing.T) {
 			})
 		}})
 	}()
-	waitUntil(t, "the owner has a link to the broker", func() bool { return c.nodes["bridge-1"].reporter.GetScarcity()[nat.Unknown] == 1 })
+	require.WaitUntil(t, waitTimeout, "the owner has a link to the broker", func() bool { return c.nodes["bridge-1"].reporter.GetScarcity()[nat.Unknown] == 1 })
 	newClient := func(class nat.Class) *testClient {
 		client := c.newClient()
-		requireNoError(t, client.SendControl(control.Marshal(control.Hello{Class: uint8(class)})))
+		require.NoError(t, client.SendControl(control.Marshal(control.Hello{Class: uint8(class)})))
 		// Each of the two matches has two carriers.
 		for _, ingress := range []string{"bridge-1", "bridge-2"} {
 			matchToken := c.issueToken()
 			for range 2 {
 				_, err := client.connect(carrier.NewConn(c.dialHop(ingress, matchToken), carrier.Options{IsClient: true}))
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
 		return client
 	}
 	scarce, unaffected := newClient(nat.Symmetric), newClient(nat.Open)
 	stream := scarce.openStream()
-	waitUntil(t, "all matches are confirmed", func() bool { return confirmedCount.Load() >= 4 })
+	require.WaitUntil(t, waitTimeout, "all matches are confirmed", func() bool { return confirmedCount.Load() >= 4 })
 	isScarce.Store(true)
 	for !awaitMessage[control.Scarcity](scarce).IsScarce {
 	}
-	waitUntil(t, "the spare is closed", func() bool { return len(scarce.Stats().Paths) == 2 })
+	require.WaitUntil(t, waitTimeout, "the spare is closed", func() bool { return len(scarce.Stats().Paths) == 2 })
 	time.Sleep(2 * maintenanceInterval)
 	startEcho(t, stream, 1000)()
 	if len(scarce.Stats().Paths) != 2 || len(unaffected.Stats().Paths) != 4 || confirmedCount.Load() != 4 {
@@ -303,7 +304,7 @@ func TestValidateNamesTheKey(t *testing.T) {
 	} {
 		settings := DefaultConfig()
 		settings.StateDirectory, settings.PlainListen, settings.LinkListen = "state", ":1", ":2"
-		requireNoError(t, settings.Validate())
+		require.NoError(t, settings.Validate())
 		edit(&settings)
 		if err := settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), key+":") || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s: error is %v", key, err)

@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/token"
 )
@@ -36,7 +37,7 @@ func TestStreamSurvivesPathsOnRandomNodes(t *testing.T) {
 		t.Errorf("%d forwarded carriers, %d dials", receivedCount, c.dialCount.Load())
 	}
 	for name, node := range c.nodes {
-		waitUntil(t, name+" has closed the old carriers", func() bool { return readCounter(node.metrics.carriers) <= 1 })
+		require.WaitUntil(t, waitTimeout, name+" has closed the old carriers", func() bool { return readCounter(node.metrics.carriers) <= 1 })
 	}
 }
 
@@ -102,11 +103,11 @@ func TestTamperingCostsOnePath(t *testing.T) {
 					_ = current.Close()
 					hop := &tamperingHop{MessageConn: c.dialHop(ingress, c.issueToken()), isUpstream: isUpstream, tamper: tamper}
 					tampered, err := victim.connect(carrier.NewConn(hop, carrier.Options{IsClient: true}))
-					requireNoError(t, err)
+					require.NoError(t, err)
 					startEcho(t, stream, 1000)()
 					hop.isArmed.Store(true)
 					requireEcho := startEcho(t, stream, 200_000)
-					waitUntil(t, "the tampered path closes", func() bool { return tampered.Err() != nil })
+					require.WaitUntil(t, waitTimeout, "the tampered path closes", func() bool { return tampered.Err() != nil })
 					if !errors.Is(tampered.Err(), session.ErrPathLost) {
 						t.Errorf("the path ended with %v", tampered.Err())
 					}
@@ -116,7 +117,7 @@ func TestTamperingCostsOnePath(t *testing.T) {
 			}
 			c.requireCleanEnd(stream)
 			startEcho(t, bystanderStream, 1000)()
-			requireNoError(t, bystanderPath.Err())
+			require.NoError(t, bystanderPath.Err())
 		})
 	}
 }
@@ -139,11 +140,11 @@ func TestReplayedCarrierCreatesNothing(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	recorder := &recordingConn{Conn: c.dialCarrier("bridge-1"), maxWriteCount: 2}
 	conn, _, err := path.Create(t.Context(), recorder, c.Manifest.Directory, nil)
-	requireNoError(t, err)
-	requireNoError(t, conn.AwaitVerdict())
+	require.NoError(t, err)
+	require.NoError(t, conn.AwaitVerdict())
 	_, _ = c.dialCarrier("bridge-1").Write(slices.Concat(recorder.writes...))
 	metrics := c.nodes["bridge-1"].metrics
-	waitUntil(t, "the replay is refused", func() bool { return readCounter(metrics.refusals.WithLabelValues(string(refusalHandshake))) == 1 })
+	require.WaitUntil(t, waitTimeout, "the replay is refused", func() bool { return readCounter(metrics.refusals.WithLabelValues(string(refusalHandshake))) == 1 })
 	if count := readCounter(metrics.sessionsCreated); count != 1 {
 		t.Errorf("%d sessions were created", count)
 	}
@@ -153,7 +154,7 @@ func TestLostCreateRequestIsRepeated(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client := c.newClient()
 	conn, identity, err := path.Create(t.Context(), &recordingConn{Conn: c.dialCarrier("bridge-1"), maxWriteCount: 1}, c.Manifest.Directory, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, client.identity = conn.Close(), identity
 	client.addPath("bridge-2")
 	startEcho(t, client.openStream(), 1000)()
@@ -164,10 +165,10 @@ func TestEndedSessionIsNeverCreatedAgain(t *testing.T) {
 	client, sessions := c.newClient(), c.nodes["bridge-1"].sessions
 	// The client never reads the verdict, so it goes on sending create requests.
 	_, identity, err := path.Create(t.Context(), c.dialCarrier("bridge-1"), c.Manifest.Directory, nil)
-	requireNoError(t, err)
-	waitUntil(t, "the session exists", func() bool { return sessions.countSessions() == 1 })
+	require.NoError(t, err)
+	require.WaitUntil(t, waitTimeout, "the session exists", func() bool { return sessions.countSessions() == 1 })
 	sessions.listSessions()[0].session.Abort(nil)
-	waitUntil(t, "the session has ended", func() bool { return sessions.countSessions() == 0 })
+	require.WaitUntil(t, waitTimeout, "the session has ended", func() bool { return sessions.countSessions() == 0 })
 	client.identity = identity
 	if _, err := client.connect(c.dialCarrier("bridge-2")); !errors.Is(err, path.ErrUnknownSession) {
 		t.Fatalf("error is %v, expected ErrUnknownSession", err)
@@ -190,9 +191,9 @@ func TestLostOwnerResetsDestinationsAndIsReported(t *testing.T) {
 	}
 	var err error
 	c.Nodes["bridge-1"].Listener, err = net.Listen("tcp", c.Nodes["bridge-1"].LinkAddress)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.startNode("bridge-1")
-	waitUntil(t, "the restarted owner answers", func() bool {
+	require.WaitUntil(t, waitTimeout, "the restarted owner answers", func() bool {
 		_, err := client.connect(c.dialCarrier("bridge-2"))
 		return errors.Is(err, path.ErrUnknownSession)
 	})
@@ -203,7 +204,7 @@ func TestRevokedNodeGetsNoCarriers(t *testing.T) {
 	client, oldToken, oldDirectory := c.newClient(), c.issueToken(), c.Manifest.Directory
 	forwarded := client.addPath("bridge-2", "bridge-2")
 	c.Publish(t, "bridge-1")
-	waitUntil(t, "the forwarded path closes", func() bool { return forwarded.Err() != nil })
+	require.WaitUntil(t, waitTimeout, "the forwarded path closes", func() bool { return forwarded.Err() != nil })
 	if _, err := path.Attach(t.Context(), c.dialCarrier("bridge-2"), oldDirectory, client.identity); !errors.Is(err, path.ErrOwnerUnreachable) {
 		t.Errorf("error is %v, expected ErrOwnerUnreachable", err)
 	}
@@ -226,7 +227,7 @@ func TestInvalidCarriersAreRefusedByReason(t *testing.T) {
 		_ = hop.WriteMessage(append([]byte{byte(carrier.TypeData)}, test.data...))
 		_, _ = hop.ReadMessage()
 		_ = hop.Close()
-		waitUntil(t, string(reason)+" is counted", func() bool {
+		require.WaitUntil(t, waitTimeout, string(reason)+" is counted", func() bool {
 			return readCounter(c.nodes["bridge-1"].metrics.refusals.WithLabelValues(string(reason))) == 1
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -119,7 +120,7 @@ type resultMessage struct {
 
 func (m resultMessage) appendTo(output []byte) []byte {
 	output = append(m.result.refusal.AppendTo(appendKey(output, typeResult, m.key)), m.result.disclosedCount)
-	return signaling.AppendLongBytes(output, m.result.encodedAnswer)
+	return lengthprefix.AppendLong(output, m.result.encodedAnswer)
 }
 
 func readResult(d *signaling.Decoder) resultMessage {
@@ -138,8 +139,8 @@ type claimMessage struct {
 
 func (m claimMessage) appendTo(output []byte) []byte {
 	c := &m.claim
-	output = signaling.AppendLongBytes(append(appendKey(output, typeClaim, m.key), c.offer[:]...), c.descriptor.Marshal())
-	output = binary.BigEndian.AppendUint16(signaling.AppendShortBytes(output, c.bridge), c.clientTag)
+	output = lengthprefix.AppendLong(append(appendKey(output, typeClaim, m.key), c.offer[:]...), c.descriptor.Marshal())
+	output = binary.BigEndian.AppendUint16(lengthprefix.AppendShort(output, c.bridge), c.clientTag)
 	output = append(output, uint8(c.clientClass), uint8(c.kind), uint8(c.tier.class), uint8(c.tier.rank))
 	output = signaling.AppendList(append(output, uint8(c.filter.strictness)), c.filter.avoidDomains, signaling.Domain.AppendTo)
 	output = signaling.AppendList(output, c.filter.excludedRelays, func(relay relayID, output []byte) []byte {
@@ -213,7 +214,7 @@ type answerMessage struct {
 
 func (m answerMessage) appendTo(output []byte) []byte {
 	output = m.match.AppendTo(append(appendKey(output, typeAnswer, m.verdictKey), m.offer[:]...))
-	return signaling.AppendLongBytes(signaling.AppendBool(output, m.isBroadcast), m.encoded)
+	return lengthprefix.AppendLong(signaling.AppendBool(output, m.isBroadcast), m.encoded)
 }
 
 func (m answerMessage) apply(b *Broker, sender *peer) {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/netpolicy"
 )
 
@@ -159,20 +160,16 @@ func (d Descriptor) Marshal() []byte {
 		flags |= flagMasksHelloTime
 	}
 	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
-	encoded = appendLengthPrefixed(encoded, []byte(d.Ufrag))
-	encoded = appendLengthPrefixed(encoded, []byte(d.Password))
+	encoded = lengthprefix.AppendShort(encoded, d.Ufrag)
+	encoded = lengthprefix.AppendShort(encoded, d.Password)
 	encoded = append(encoded, d.Fingerprint[:]...)
 	encoded = append(encoded, uint8(len(d.Candidates)))
 	for _, candidate := range d.Candidates {
 		port := candidate.Address.Port()
-		encoded = appendLengthPrefixed(append(encoded, uint8(candidate.Type)), candidate.Address.Addr().AsSlice())
+		encoded = lengthprefix.AppendShort(append(encoded, uint8(candidate.Type)), candidate.Address.Addr().AsSlice())
 		encoded = append(encoded, uint8(port>>8), uint8(port))
 	}
-	return appendLengthPrefixed(encoded, d.SCTPInit)
-}
-
-func appendLengthPrefixed(encoded, field []byte) []byte {
-	return append(append(encoded, uint8(len(field))), field...)
+	return lengthprefix.AppendShort(encoded, d.SCTPInit)
 }
 
 // ParseDescriptor decodes and validates a descriptor. The result does not

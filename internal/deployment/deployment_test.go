@@ -9,36 +9,30 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/require"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newSpec(t testing.TB) Spec {
 	var ports PortAllocator
 	spec := NewLoopbackSpec(2, 2, &ports)
-	requireNoError(t, ports.Release())
+	require.NoError(t, ports.Release())
 	return spec
 }
 
 func generateDeployment(t *testing.T) *Deployment {
 	generated, err := Generate(newSpec(t), t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// Every later step must work with the root key offline.
-	requireNoError(t, os.Rename(filepath.Join(generated.Path, RootKeyFileName), filepath.Join(generated.Path, "offline.key")))
+	require.NoError(t, os.Rename(filepath.Join(generated.Path, RootKeyFileName), filepath.Join(generated.Path, "offline.key")))
 	opened, err := Open(generated.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return opened
 }
 
 func openSecrets(t *testing.T, d *Deployment, name string) cluster.Secrets {
 	member, err := cluster.OpenOffline(filepath.Join(d.Path, name), slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	requireNoError(t, member.Update(d.Manifest.Signed))
+	require.NoError(t, err)
+	require.NoError(t, member.Update(d.Manifest.Signed))
 	return member.View().Secrets
 }
 
@@ -57,7 +51,7 @@ func TestSignRotatesOnlyTheSecretsOfRevokedNodes(t *testing.T) {
 		before := openSecrets(t, d, "broker-1")
 		step.edit()
 		changes, err := d.Sign()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		after := openSecrets(t, d, "broker-1")
 		if !reflect.DeepEqual(changes, step.expected) || (before.BrokerSecret != after.BrokerSecret) != step.rotatesBrokerKey || (before.BridgeSecret != after.BridgeSecret) != step.rotatesBridgeKey {
 			t.Fatalf("changes %+v, expected %+v with the stated rotation", changes, step)
@@ -76,10 +70,10 @@ func TestNewSigningKeyNeedsAHigherSerialAndSupersedesTheOld(t *testing.T) {
 		if serial == 0 {
 			continue
 		}
-		requireNoError(t, os.Remove(signingKeyPath))
-		requireNoError(t, Delegate(filepath.Join(d.Path, "offline.key"), uint32(serial), signingKeyPath))
+		require.NoError(t, os.Remove(signingKeyPath))
+		require.NoError(t, Delegate(filepath.Join(d.Path, "offline.key"), uint32(serial), signingKeyPath))
 		replaced, err := Open(d.Path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := replaced.Sign(); (err == nil) != isAccepted {
 			t.Fatalf("serial %d: error %v", serial, err)
 		}
@@ -97,7 +91,7 @@ func TestGenerateNeverOverwritesKeys(t *testing.T) {
 
 func TestTLSSettingsKeepTheDerivedNamesUnlessFilesAreGiven(t *testing.T) {
 	spec, err := ReadSpec("../../deploy/deployment.toml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	spec.Settings = map[string]Settings{"front": {"tls": map[string]any{"acme_email": "a@example.org"}}}
 	spec.Fronts[0].RelayURL = "https://relays.example.org"
 	spec.Bridges[0].Settings = Settings{"tls": Settings{"certificate_file": "a.pem", "key_file": "b.pem"}}

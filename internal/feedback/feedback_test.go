@@ -12,17 +12,12 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timeout while waiting until " + description)
-		}
-	}
-}
+// waitTimeout allows for a loaded two-core host.
+const waitTimeout = 30 * time.Second
 
 func TestEveryBrokerGetsReportsAndRevokedOneStopsCounting(t *testing.T) {
 	deployment := clustertest.New(t, clustertest.Options{Brokers: 2, Bridges: 1})
@@ -44,13 +39,13 @@ func TestEveryBrokerGetsReportsAndRevokedOneStopsCounting(t *testing.T) {
 	}
 	reporter := NewReporter(deployment.Nodes["bridge-1"].Member, func() Load { return load })
 	workers.Go(func() { reporter.Run(t.Context()) })
-	waitUntil(t, "both brokers reply", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 255} })
+	require.WaitUntil(t, waitTimeout, "both brokers reply", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 255} })
 	reporter.ConfirmMatch(match)
 	if first, second := <-confirmed, <-confirmed; first != load || second != load {
 		t.Errorf("brokers got loads %+v and %+v, expected %+v", first, second, load)
 	}
 	deployment.Publish(t, "broker-2")
-	waitUntil(t, "only broker-1 counts", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 1} })
+	require.WaitUntil(t, waitTimeout, "only broker-1 counts", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 1} })
 }
 
 func TestScarcityCoversNoneToAllSessions(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -60,7 +61,7 @@ func (r *Report) marshal() []byte {
 	for _, match := range r.ConfirmedMatches {
 		body = match.AppendTo(body)
 	}
-	return signaling.AppendLongBytes(nil, body)
+	return lengthprefix.AppendLong(nil, body)
 }
 
 func readReport(input io.Reader) (Report, error) {

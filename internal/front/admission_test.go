@@ -19,6 +19,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 )
@@ -40,9 +41,9 @@ func (s *testSite) startDelayedFront(t *testing.T) *atomic.Int64 {
 func postEnvelope(t *testing.T, sender *transport.Transport, path string, requestType signaling.RequestType) (isForwarded bool) {
 	t.Helper()
 	body, _, err := signaling.SealToBroker(signaling.TypeOffer, [32]byte{9}, nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	body[1] = byte(requestType)
-	requireNoError(t, sender.Post(t.Context(), path, body, func(reply []byte) error {
+	require.NoError(t, sender.Post(t.Context(), path, body, func(reply []byte) error {
 		isForwarded = strings.HasPrefix(string(reply), "broker ")
 		return nil
 	}))
@@ -84,7 +85,7 @@ func TestOverloadRefusesHandshakesAndGivesConnectedClientAHint(t *testing.T) {
 	store := directory.NewStore(site.GetLink(), nil, nil)
 	sender := transport.NewClient(store, transport.Options{})
 	defer sender.Close()
-	requireNoError(t, sender.Preconnect(t.Context()))
+	require.NoError(t, sender.Preconnect(t.Context()))
 	delay.Store(int64(100 * time.Millisecond))
 
 	descriptor := carrier.Descriptor{Ufrag: "abcdefgh", Password: strings.Repeat("p", 22), Fingerprint: [32]byte{1}}
@@ -99,7 +100,7 @@ func TestOverloadRefusesHandshakesAndGivesConnectedClientAHint(t *testing.T) {
 	}
 	delay.Store(0)
 	conn, err := dialer.DialContext(t.Context(), "tcp", site.settings.Listen)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_ = conn.Close()
 }
 
@@ -126,12 +127,12 @@ func TestClientLosesKeepAliveWhenConnectionsRunShort(t *testing.T) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: site.client.Transport.(*http.Transport).TLSClientConfig}}
 	for _, path := range []string{signaling.RelayPath, signaling.ClientPath} {
 		request, err := http.NewRequest(http.MethodPost, site.Spec.Fronts[0].URL+path, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.Host = site.settings.BrokerHost
 		response, err := client.Do(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = io.Copy(io.Discard, response.Body)
-		requireNoError(t, errors.Join(err, response.Body.Close()))
+		require.NoError(t, errors.Join(err, response.Body.Close()))
 		if response.Close != (path == signaling.ClientPath) {
 			t.Errorf("%s: Connection: close is %v", path, response.Close)
 		}

@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -26,13 +27,6 @@ import (
 // visitorAddress is the source of the tests' connections, so that a leak of it
 // can be told from the servers' own addresses.
 const visitorAddress = "127.0.0.77"
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func dialAsVisitor(ctx context.Context, network, address string) (net.Conn, error) {
 	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(visitorAddress)}}).DialContext(ctx, network, address)
@@ -51,14 +45,14 @@ func newTestSite(t *testing.T) *testSite {
 	var ports deployment.PortAllocator
 	spec := deployment.NewLoopbackSpec(2, 1, &ports)
 	generated, err := deployment.Generate(spec, t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = ports.Release() })
-	requireNoError(t, ports.ReleaseToNodes())
+	require.NoError(t, ports.ReleaseToNodes())
 	site := &testSite{Deployment: generated, settings: DefaultConfig()}
-	requireNoError(t, config.LoadFile(generated.GetConfigPath(spec.Fronts[0].Name), &site.settings))
+	require.NoError(t, config.LoadFile(generated.GetConfigPath(spec.Fronts[0].Name), &site.settings))
 	for _, broker := range spec.Brokers {
 		listener, err := net.Listen("tcp", strings.TrimPrefix(broker.URL, "http://"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
 			if string(body) == "hold" {
@@ -71,7 +65,7 @@ func newTestSite(t *testing.T) *testSite {
 		site.brokers = append(site.brokers, server)
 	}
 	roots, err := httpserver.NewRootPool(generated.GetLink().Bootstrap.WebRoot)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	site.client = &http.Client{Transport: &http.Transport{DialContext: dialAsVisitor, TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true, ForceAttemptHTTP2: true}}
 	return site
 }
@@ -82,7 +76,7 @@ func (s *testSite) startFront(t *testing.T, adjustments ...func(*Front)) (stop f
 	// This logger does not scrub, so the test sees what the front passes to it.
 	roleTelemetry := telemetry.New(slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	front, err := Listen(s.settings, roleTelemetry)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, adjustFront := range adjustments {
 		adjustFront(front)
 	}
@@ -91,8 +85,8 @@ func (s *testSite) startFront(t *testing.T, adjustments ...func(*Front)) (stop f
 	go func() { result <- front.Serve(ctx) }()
 	return func() string {
 		cancel()
-		requireNoError(t, <-result)
-		requireNoError(t, roleTelemetry.WriteMetrics(&output))
+		require.NoError(t, <-result)
+		require.NoError(t, roleTelemetry.WriteMetrics(&output))
 		return output.String()
 	}
 }
@@ -100,17 +94,17 @@ func (s *testSite) startFront(t *testing.T, adjustments ...func(*Front)) (stop f
 func (s *testSite) sendRequest(t *testing.T, method, host, path, body string) (status int, header http.Header, reply string) {
 	t.Helper()
 	request, err := http.NewRequest(method, s.Spec.Fronts[0].URL+path, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Host = host
 	request.Header = http.Header{httpserver.ForwardedForHeader: {"198.51.100.9"}, "Cookie": {"secret"}}
 	response, err := s.client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.ProtoAtLeast(2, 0) == s.isHTTP1Only {
 		t.Errorf("got %s with isHTTP1Only %v", response.Proto, s.isHTTP1Only)
 	}
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, response.Header, string(content)
 }
 
@@ -142,7 +136,7 @@ func (s *testSite) checkFrontBehaviour(t *testing.T) {
 	}
 	// A failed handshake is what servers usually log with an address.
 	conn, err := dialAsVisitor(t.Context(), "tcp", s.settings.Listen)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, _ = conn.Write([]byte("\x16\x03\x01\x00\x04\x01\x00\x00\x00"))
 	_, _ = io.ReadAll(conn)
 	_ = conn.Close()
@@ -151,14 +145,14 @@ func (s *testSite) checkFrontBehaviour(t *testing.T) {
 	store, options := directory.NewStore(s.GetLink(), nil, nil), transport.Options{DialContext: dialAsVisitor}
 	for path, sender := range map[string]*transport.Transport{signaling.ClientPath: transport.NewClient(store, options), signaling.RelayPath: transport.NewRelay(store, options)} {
 		for range 10 {
-			requireNoError(t, sender.Post(t.Context(), path, []byte("sealed"), func(reply []byte) error {
+			require.NoError(t, sender.Post(t.Context(), path, []byte("sealed"), func(reply []byte) error {
 				if !bytes.HasPrefix(reply, []byte("broker "+path)) {
 					return fmt.Errorf("unexpected reply %q", reply)
 				}
 				return nil
 			}))
 		}
-		requireNoError(t, sender.Close())
+		require.NoError(t, sender.Close())
 	}
 	_ = s.brokers[1].Close()
 	if status, header, _ := s.sendRequest(t, "POST", "site.example", "/v1/relay", "sealed"); status != http.StatusBadGateway || header.Get("Access-Control-Allow-Origin") != "*" {
@@ -209,9 +203,9 @@ func TestRequestBeyondLimitIsRefusedWithHint(t *testing.T) {
 func TestSiteDirectoryHidesListingsAndDotFiles(t *testing.T) {
 	site := newTestSite(t)
 	site.settings.SiteDirectory = t.TempDir()
-	requireNoError(t, os.Mkdir(filepath.Join(site.settings.SiteDirectory, "images"), 0o755))
+	require.NoError(t, os.Mkdir(filepath.Join(site.settings.SiteDirectory, "images"), 0o755))
 	for _, name := range []string{"index.html", ".secret", "images/a.txt"} {
-		requireNoError(t, os.WriteFile(filepath.Join(site.settings.SiteDirectory, name), []byte("content"), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(site.settings.SiteDirectory, name), []byte("content"), 0o644))
 	}
 	defer site.startFront(t)()
 	for path, expected := range map[string]int{"/": 200, "/images/a.txt": 200, "/images/": 404, "/.secret": 404, "/v1/relay": 404} {

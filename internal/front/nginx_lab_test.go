@@ -20,18 +20,19 @@ import (
 	"pathfrost.org/pathfrost/internal/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 )
 
 func startProcess(t *testing.T, listenAddress string, command *exec.Cmd) *process.Process {
 	child, err := new(process.Group).Start(process.Entry{}, command, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { child.Stop(5 * time.Second) })
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
 		conn, err := net.Dial("tcp", listenAddress)
 		if err == nil {
-			requireNoError(t, conn.Close())
+			require.NoError(t, conn.Close())
 			return child
 		}
 		if time.Now().After(deadline) {
@@ -46,8 +47,8 @@ func startProcess(t *testing.T, listenAddress string, command *exec.Cmd) *proces
 func (s *testSite) startNginx(t *testing.T, hasHTTP2 bool) {
 	s.isHTTP1Only = !hasHTTP2
 	root := t.TempDir()
-	requireNoError(t, os.Mkdir(filepath.Join(root, "conf.d"), 0o755))
-	requireNoError(t, os.WriteFile(filepath.Join(root, "index.html"), []byte("site"), 0o644))
+	require.NoError(t, os.Mkdir(filepath.Join(root, "conf.d"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "index.html"), []byte("site"), 0o644))
 	temporaryPaths := ""
 	for _, name := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		temporaryPaths += fmt.Sprintf("%s_temp_path %s;", name, filepath.Join(root, name))
@@ -64,14 +65,14 @@ func (s *testSite) startNginx(t *testing.T, hasHTTP2 bool) {
 	)
 	for source, destination := range map[string]string{"nginx.conf": "", "front.conf": "conf.d", "bridge.conf": "conf.d"} {
 		content, err := os.ReadFile(filepath.Join("../../deploy/nginx", source))
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(root, destination, source), []byte(replacer.Replace(string(content))), 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(root, destination, source), []byte(replacer.Replace(string(content))), 0o644))
 	}
 	output, err := os.Create(filepath.Join(root, "stderr.log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
-		requireNoError(t, output.Close())
-		requireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, output.Close())
+		require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
 			}
@@ -114,7 +115,7 @@ func TestNginxCarriesSealedSignaling(t *testing.T) {
 	runWithEachHTTPVersion(t, func(t *testing.T, site *testSite, hasHTTP2 bool) {
 		var brokers []*process.Process
 		for index, node := range site.Spec.Brokers {
-			requireNoError(t, site.brokers[index].Close())
+			require.NoError(t, site.brokers[index].Close())
 			brokers = append(brokers, startProcess(t, strings.TrimPrefix(node.URL, "http://"), exec.Command(binary, "broker", "--config", site.GetConfigPath(node.Name))))
 		}
 		site.startNginx(t, hasHTTP2)
@@ -129,7 +130,7 @@ func TestNginxCarriesSealedSignaling(t *testing.T) {
 		poll := signaling.Poll{FreeSlots: signaling.MaxSlots, Capacity: signaling.MaxSlots}
 		for isHeld := false; !isHeld; {
 			result, err := relay.Poll(ctx, poll)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			isHeld = result.Age >= signaling.MaxPollHold
 		}
 
@@ -161,7 +162,7 @@ func TestNginxCarriesSealedSignaling(t *testing.T) {
 			// The relay's poll may be on the paused node, so a refusal is a valid reply.
 			_, err := client.SendOffer(ctx, signaling.Offer{ID: signaling.NewOfferID(), Descriptor: carriertest.NewDescriptor(address)})
 			if _, isRefused := errors.AsType[*signaling.RefusedError](err); !isRefused {
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
 		brokers[0].Signal(os.Kill)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/nat"
 )
 
@@ -91,7 +92,7 @@ func (o *Offer) validate() error {
 func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = append(append(output, r.ID[:]...), uint8(r.Kind), uint8(r.Class))
 	output = binary.BigEndian.AppendUint64(AppendBool(output, r.IsRetry), r.DirectoryVersion)
-	output = AppendShortBytes(AppendLongBytes(output, r.Descriptor.Marshal()), r.OwnerHint)
+	output = lengthprefix.AppendShort(lengthprefix.AppendLong(output, r.Descriptor.Marshal()), r.OwnerHint)
 	output = AppendList(output, r.AvoidDomains, Domain.AppendTo)
 	for _, history := range r.History {
 		output = AppendBool(append(output, history.FailureCount), history.HasConnected)
@@ -129,7 +130,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 // AppendTo appends the encoding that Decoder.ReadAnswer reads.
 func (a *Answer) AppendTo(output []byte) []byte {
 	output = a.Domain.AppendTo(append(a.Match.AppendTo(output), uint8(a.RelayClass)))
-	return AppendLongBytes(output, a.Descriptor.Marshal())
+	return lengthprefix.AppendLong(output, a.Descriptor.Marshal())
 }
 
 // ReadAnswer is the inverse of Answer.AppendTo.
@@ -140,7 +141,7 @@ func (d *Decoder) ReadAnswer() Answer {
 // AppendHeader appends every field but Answer. Unless the offer is refused, the
 // output of Answer.AppendTo follows; brokers pass that on without decoding it.
 func (r *OfferReply) AppendHeader(output []byte) []byte {
-	return AppendLongBytes(AppendShortBytes(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
+	return lengthprefix.AppendLong(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
 }
 
 // ParseOfferReply decodes a reply. Its byte slices alias plaintext.

@@ -10,19 +10,6 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 )
 
-// The encoders append to a slice, where cryptobyte.Builder would allocate for
-// each nested field: they run several times per match on the broker.
-
-// AppendShortBytes appends field after a one-byte length. It must fit.
-func AppendShortBytes[T ~string | ~[]byte](output []byte, field T) []byte {
-	return append(append(output, uint8(len(field))), field...)
-}
-
-// AppendLongBytes appends field after a two-byte length. It must fit.
-func AppendLongBytes(output, field []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(output, uint16(len(field))), field...)
-}
-
 // AppendBool appends 1 for true and 0 for false.
 func AppendBool(output []byte, value bool) []byte {
 	if value {
@@ -107,10 +94,10 @@ func (d *Decoder) ReadID() (id [16]byte) {
 	return id
 }
 
-// ReadShortBytes is the inverse of AppendShortBytes. An empty field is nil.
+// ReadShortBytes is the inverse of lengthprefix.AppendShort. An empty field is nil.
 func (d *Decoder) ReadShortBytes() []byte { return d.readBytes(int(d.ReadUint8())) }
 
-// ReadLongBytes is the inverse of AppendLongBytes. An empty field is nil.
+// ReadLongBytes is the inverse of lengthprefix.AppendLong. An empty field is nil.
 func (d *Decoder) ReadLongBytes() []byte { return d.readBytes(int(d.ReadUint16())) }
 
 func (d *Decoder) readBytes(size int) (field []byte) {

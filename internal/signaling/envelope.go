@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 )
 
 // A request is a clear header, which is also the associated data, and a payload:
@@ -157,7 +159,7 @@ func (k *ReplyKey) openReply(reply []byte) (replyType uint8, payload []byte, err
 }
 
 func makeHeader(requestType RequestType, keyID KeyID, claim []byte) []byte {
-	return AppendShortBytes(append([]byte{protocolVersion, uint8(requestType)}, keyID[:]...), claim)
+	return lengthprefix.AppendShort(append([]byte{protocolVersion, uint8(requestType)}, keyID[:]...), claim)
 }
 
 // SealToBroker returns an offer or a registration, and the key of its replies.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/nat"
 )
 
@@ -87,7 +88,7 @@ type RelayReply struct {
 // AppendTo appends the encoding that ParseRegistration reads.
 func (r *Registration) AppendTo(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(append(output, r.Secret[:]...), r.DirectoryVersion)
-	return AppendShortBytes(AppendShortBytes(append(output, uint8(r.Class)), r.Site), r.Proof)
+	return lengthprefix.AppendShort(lengthprefix.AppendShort(append(output, uint8(r.Class)), r.Site), r.Proof)
 }
 
 // ParseRegistration decodes a registration. Proof aliases plaintext.
@@ -116,7 +117,7 @@ func (a RelayAnswer) AppendTo(output []byte) []byte {
 	if a.IsDeclined {
 		return output
 	}
-	return AppendLongBytes(output, a.Descriptor.Marshal())
+	return lengthprefix.AppendLong(output, a.Descriptor.Marshal())
 }
 
 // ReadRelayAnswer is the inverse of RelayAnswer.AppendTo.
@@ -154,12 +155,12 @@ func ParsePollRequest(plaintext []byte) (*PollRequest, error) {
 
 // AppendTo appends the encoding that ParseRelayReply reads.
 func (r *RelayReply) AppendTo(output []byte) []byte {
-	output = append(AppendShortBytes(r.Refusal.AppendTo(output), r.Credential), uint8(r.Class))
+	output = append(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Credential), uint8(r.Class))
 	output = AppendList(output, r.Offers, func(offer RelayOffer, output []byte) []byte {
-		output = AppendLongBytes(offer.Match.AppendTo(append(output, offer.Offer[:]...)), offer.Descriptor.Marshal())
-		return AppendShortBytes(AppendShortBytes(output, offer.Bridge), offer.MatchToken)
+		output = lengthprefix.AppendLong(offer.Match.AppendTo(append(output, offer.Offer[:]...)), offer.Descriptor.Marshal())
+		return lengthprefix.AppendShort(lengthprefix.AppendShort(output, offer.Bridge), offer.MatchToken)
 	})
-	return AppendBool(AppendLongBytes(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory), r.HasUndeliveredAnswer)
+	return AppendBool(lengthprefix.AppendLong(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory), r.HasUndeliveredAnswer)
 }
 
 // ParseRelayReply decodes a reply. Its byte slices alias plaintext.

@@ -37,6 +37,10 @@ func findRole(packagePath string) string {
 	return ""
 }
 
+func isTestSupport(packagePath string) bool {
+	return strings.HasSuffix(packagePath, "test") || packagePath == "internal/require"
+}
+
 // parseProduct returns the files of each package, for every platform. It omits
 // commands, tests, packages that support tests, and the lab.
 func parseProduct(t *testing.T) (map[string][]*ast.File, *token.FileSet) {
@@ -46,7 +50,7 @@ func parseProduct(t *testing.T) (map[string][]*ast.File, *token.FileSet) {
 		err := filepath.WalkDir(filepath.Join(moduleRoot, root), func(name string, _ fs.DirEntry, err error) error {
 			packagePath := strings.TrimPrefix(filepath.ToSlash(filepath.Dir(name)), moduleRoot+"/")
 			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") ||
-				strings.HasSuffix(packagePath, "test") || findRole(packagePath) == "lab" {
+				isTestSupport(packagePath) || findRole(packagePath) == "lab" {
 				return err
 			}
 			file, err := parser.ParseFile(positions, name, nil, 0)
@@ -72,7 +76,7 @@ func TestRolesDoNotImportEachOther(t *testing.T) {
 				importPath, _ := strconv.Unquote(spec.Path.Value)
 				imported, isLocal := strings.CutPrefix(importPath, modulePath)
 				role := findRole(imported)
-				if isLocal && (strings.HasSuffix(imported, "test") || (role != "" && role != findRole(packagePath))) {
+				if isLocal && (isTestSupport(imported) || (role != "" && role != findRole(packagePath))) {
 					t.Errorf("%s: imports %s, which is test code or belongs to another role", positions.Position(spec.Pos()), imported)
 				}
 			}

@@ -3,15 +3,15 @@
 package browser
 
 import (
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/demo/demotest"
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/process"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/traffic"
 )
 
@@ -20,25 +20,13 @@ func TestDemoPageRelaysForTheDemoClient(t *testing.T) {
 	t.Parallel()
 	b := &testbed{t: t, network: network.New(1)}
 	t.Cleanup(b.network.Close)
-	host, stateDirectory := b.addHomeHost(network.PortRestricted), t.TempDir()
-	demo := exec.Command(binaryPath, "demo", "--relays", "1", "--relay-half-life", "0", "--socks", proxyAddress, "--state-dir", stateDirectory)
-	_, err := b.processes.Start(process.Entry{}, demo, host.Enter)
-	check(t, err)
+	host := b.addHomeHost(network.PortRestricted)
 	t.Cleanup(func() { b.processes.Stop(10 * time.Second) })
-	waitUntil(t, "a web entry in processes.json", func() bool {
-		entries, _ := process.ReadTable(stateDirectory)
-		for _, entry := range entries {
-			switch entry.Role {
-			case "web":
-				b.pageURL = entry.URL
-			case "relay":
-				check(t, syscall.Kill(entry.PID, syscall.SIGSTOP)) // The page is then the only relay.
-			}
-		}
-		return b.pageURL != ""
-	})
+	demo := demotest.Start(t, binaryPath, host.Enter, "--relays", "1", "--relay-half-life", "0", "--socks", proxyAddress)
+	b.pageURL = demo.ListEntries("web")[0].URL
+	require.NoError(t, syscall.Kill(demo.ListEntries("relay")[0].PID, syscall.SIGSTOP)) // The page is then the only relay.
 	listener, err := host.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	require.NoError(t, err)
 	origin := traffic.NewOrigin(listener)
 	t.Cleanup(func() { origin.Close() })
 

@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/traffic"
 )
@@ -39,7 +40,7 @@ func startDownload(t testing.TB, application *traffic.Application, size int64, b
 func (b *testbed) startFixedOrigin(size int) string {
 	host := b.addHost(network.HostConfig{})
 	listener, err := host.Listen("tcp", host.GetAddress().String()+":80")
-	check(b.t, err)
+	require.NoError(b.t, err)
 	b.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -59,11 +60,11 @@ func TestDownloadSurvivesClosedNavigatedFrozenAndKilledTabs(t *testing.T) {
 			router network.RouterType
 			inject func(*volunteer, *page)
 		}{
-			{"close", network.PortRestricted, func(_ *volunteer, p *page) { check(t, p.Close(newWaitContext(t))) }},
-			{"navigate", network.FullCone, func(_ *volunteer, p *page) { check(t, p.Navigate(newWaitContext(t), "about:blank")) }},
+			{"close", network.PortRestricted, func(_ *volunteer, p *page) { require.NoError(t, p.Close(newWaitContext(t))) }},
+			{"navigate", network.FullCone, func(_ *volunteer, p *page) { require.NoError(t, p.Navigate(newWaitContext(t), "about:blank")) }},
 			{"freeze", network.PortRandom, func(v *volunteer, p *page) {
 				if p.isChromium {
-					check(t, p.SetFrozen(newWaitContext(t), true))
+					require.NoError(t, p.SetFrozen(newWaitContext(t), true))
 				} else {
 					v.signalAll(syscall.SIGSTOP)
 					t.Cleanup(func() { v.signalAll(syscall.SIGCONT) })
@@ -105,9 +106,9 @@ func TestPageRecoversFromFreezeSleepAndNetworkChange(t *testing.T) {
 		host, clientHost := b.addHomeHost(network.PortRestricted), b.addHomeHost(network.PortRestricted)
 		v, p := b.startVolunteer(browserName, host, noLimits)
 		if p.isChromium {
-			check(t, p.SetFrozen(newWaitContext(t), true))
-			check(t, p.SetFrozen(newWaitContext(t), false))
-			check(t, b.connectClient(clientHost).Close())
+			require.NoError(t, p.SetFrozen(newWaitContext(t), true))
+			require.NoError(t, p.SetFrozen(newWaitContext(t), false))
+			require.NoError(t, b.connectClient(clientHost).Close())
 		}
 
 		// The offer that arrives during the sleep is on a stale poll at wake-up (P5).
@@ -115,9 +116,9 @@ func TestPageRecoversFromFreezeSleepAndNetworkChange(t *testing.T) {
 		v.signalAll(syscall.SIGSTOP)
 		duringSleep := b.startClient(clientHost)
 		time.Sleep(signaling.MaxPollAge + time.Second)
-		check(t, duringSleep.Close())
+		require.NoError(t, duringSleep.Close())
 		v.signalAll(syscall.SIGCONT)
-		check(t, b.connectClient(clientHost).Close())
+		require.NoError(t, b.connectClient(clientHost).Close())
 		for _, recorded := range v.listEvents() {
 			if recorded.PollAgeMs > signaling.MaxPollAge.Milliseconds() {
 				t.Errorf("the page took an offer from a poll aged %d ms", recorded.PollAgeMs)
@@ -125,11 +126,11 @@ func TestPageRecoversFromFreezeSleepAndNetworkChange(t *testing.T) {
 		}
 
 		classifiedCount := v.countEvents("nat_classified")
-		check(t, host.ChangeAddress())
+		require.NoError(t, host.ChangeAddress())
 		start := time.Now()
-		check(t, b.connectClient(clientHost).Close())
+		require.NoError(t, b.connectClient(clientHost).Close())
 		t.Logf("matched %s after the address change", time.Since(start).Round(time.Millisecond))
-		waitUntil(t, "a new NAT test", func() bool { return v.countEvents("nat_classified") > classifiedCount })
+		require.WaitUntil(t, waitTimeout, "a new NAT test", func() bool { return v.countEvents("nat_classified") > classifiedCount })
 	})
 }
 
@@ -188,11 +189,11 @@ func TestMemoryStaysFlatOverConsecutiveMatches(t *testing.T) {
 			// Traffic makes the bridge confirm the relay, as it does for a real client.
 			connected := b.connectClient(clientHost)
 			conn, err := connected.DialContext(newWaitContext(t), "tcp", originAddress)
-			check(t, err)
+			require.NoError(t, err)
 			if count, err := io.Copy(io.Discard, conn); err != nil || count != bytesPerMatch {
 				t.Fatalf("match %d carried %d bytes with error %v, expected %d", index, count, err, bytesPerMatch)
 			}
-			check(t, connected.Close())
+			require.NoError(t, connected.Close())
 			if (index+1)%(*matchCount/10) == 0 {
 				coreBytes = evaluate[int](p, "coreMemory.buffer.byteLength")
 				if index < *matchCount/2 {
@@ -229,7 +230,7 @@ func TestPageWorksAtChromiumPeerConnectionLimit(t *testing.T) {
 	})()`) {
 		t.Log("this Chromium allows more than 500 peer connections")
 	}
-	check(t, b.connectClient(b.addHomeHost(network.PortRestricted)).Close())
+	require.NoError(t, b.connectClient(b.addHomeHost(network.PortRestricted)).Close())
 	if count := v.countEvents("answer_failed"); count != 0 {
 		t.Errorf("%d answers failed", count)
 	}

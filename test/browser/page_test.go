@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // maxDownloadBytes is the budget for everything that the page loads.
@@ -64,7 +65,7 @@ func TestOptInIsExplicitRememberedAndRevocable(t *testing.T) {
 			t.Errorf("the page loaded %d bytes, expected the core and at most %d", totalBytes, maxDownloadBytes)
 		}
 
-		check(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug&lang=fa"))
+		require.NoError(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug&lang=fa"))
 		p.waitUntil(`document.dir === "rtl" && document.querySelector("[role=switch]").ariaChecked === "true"`)
 		connected := b.connectClient(b.addHomeHost(network.PortRestricted))
 		defer connected.Close()
@@ -74,7 +75,7 @@ func TestOptInIsExplicitRememberedAndRevocable(t *testing.T) {
 		// No script runs after pagehide, so only a synchronous close leaves this record.
 		p.waitUntil(isClassified)
 		evaluate[any](p, recordClose)
-		check(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug"))
+		require.NoError(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug"))
 		p.waitUntil(`document.dir === "ltr" && document.body.dataset.state === "relaying"`)
 		if !evaluate[bool](p, `"closed" in sessionStorage`) {
 			t.Error("the peer connection was not closed on pagehide")
@@ -84,8 +85,8 @@ func TestOptInIsExplicitRememberedAndRevocable(t *testing.T) {
 		if !evaluate[bool](p, `(document.querySelector("[role=switch]").click(), "closed" in sessionStorage)`) {
 			t.Error("the peer connection outlived the click on the switch")
 		}
-		waitUntil(t, "the client to lose its relay", func() bool { return connected.Status().RelayCount == 0 })
-		check(t, p.Navigate(newWaitContext(t), b.pageURL))
+		require.WaitUntil(t, waitTimeout, "the client to lose its relay", func() bool { return connected.Status().RelayCount == 0 })
+		require.NoError(t, p.Navigate(newWaitContext(t), b.pageURL))
 		p.waitUntil(`location.search === "" && document.body.dataset.state === "off"`)
 	})
 }
@@ -108,12 +109,12 @@ func TestCapacityHoldsInThePage(t *testing.T) {
 			}
 			return count
 		}
-		waitUntil(t, "four clients", func() bool { return countConnected() == relay.MaxCapacity })
+		require.WaitUntil(t, waitTimeout, "four clients", func() bool { return countConnected() == relay.MaxCapacity })
 		p.waitUntil(`document.getElementById("client-count").textContent === "4"`)
 		p.selectOption("capacity", "2")
-		waitUntil(t, "two clients", func() bool { return countConnected() == 2 })
+		require.WaitUntil(t, waitTimeout, "two clients", func() bool { return countConnected() == 2 })
 		p.selectOption("capacity", "3")
-		waitUntil(t, "three clients", func() bool { return countConnected() == 3 })
+		require.WaitUntil(t, waitTimeout, "three clients", func() bool { return countConnected() == 3 })
 
 		matchCount, peakCount := 0, 0
 		for _, recorded := range v.listEvents() {
@@ -148,7 +149,7 @@ func TestNATClassOfEveryRouter(t *testing.T) {
 			if class := evaluate[string](p, "document.body.dataset.natClass"); class != expectedClasses[router] {
 				t.Errorf("router %s has class %s, expected %s", router, class, expectedClasses[router])
 			}
-			check(t, b.connectClient(openClient).Close())
+			require.NoError(t, b.connectClient(openClient).Close())
 			p.clickSwitch()
 			v.Close()
 		}
@@ -177,7 +178,7 @@ func TestDailyLimitSurvivesReloadAndMeteredPauses(t *testing.T) {
 		result := startDownload(t, application, 5e6, 0)
 		p.waitForState(relay.StateDailyLimit)
 		p.saveScreenshots("daily-limit")
-		check(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug&reloaded"))
+		require.NoError(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug&reloaded"))
 		p.waitUntil(`location.search.includes("reloaded") && document.body.dataset.state === "daily_limit"`)
 		p.selectOption("dailyBytes", "0")
 		if !<-result {
@@ -199,10 +200,10 @@ func (b *testbed) startSite() (hostName, url string) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'none'; frame-src "+b.pageURL)
 		fmt.Fprintf(writer, `<!doctype html><iframe src="%sembed.html?debug" title="Pathfrost" width="340" height="290" frameborder="0"></iframe>`, b.pageURL)
 	}))
-	check(b.t, server.Listener.Close())
+	require.NoError(b.t, server.Listener.Close())
 	var err error
 	server.Listener, err = host.Listen("tcp", netip.AddrPortFrom(host.GetAddress(), 443).String())
-	check(b.t, err)
+	require.NoError(b.t, err)
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.StartTLS()
 	b.t.Cleanup(server.Close)
@@ -237,8 +238,8 @@ func TestEmbedHasConsentPerSiteAndOneRelayPerSite(t *testing.T) {
 		if count := v.countEvents("relay_started"); count != 1 {
 			t.Fatalf("%d relays run in two tabs of one site, expected 1", count)
 		}
-		check(t, firstTab.Close(newWaitContext(t)))
-		waitUntil(t, "the second tab to take over", func() bool { return v.countEvents("relay_started") == 2 })
+		require.NoError(t, firstTab.Close(newWaitContext(t)))
+		require.WaitUntil(t, waitTimeout, "the second tab to take over", func() bool { return v.countEvents("relay_started") == 2 })
 		download(t, application, 1e6)
 
 		secondFrame.clickSwitch()
@@ -264,6 +265,6 @@ func TestSendQueueIsBoundedByWhatReallyLeaves(t *testing.T) {
 		v.isViolationExpected = true
 		evaluate[any](p, `RTCPeerConnection.prototype.getStats = async () => new Map([[0, {type: "candidate-pair", bytesSent: 1e12}]])`)
 		download(t, application, 10e6)
-		waitUntil(t, "a stalled carrier to be closed", func() bool { return v.countEvents("protocol_violation") > 0 })
+		require.WaitUntil(t, waitTimeout, "a stalled carrier to be closed", func() bool { return v.countEvents("protocol_violation") > 0 })
 	})
 }

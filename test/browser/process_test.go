@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // listProcesses returns the browser's main process and its descendants.
 func (v *volunteer) listProcesses() []procfs.ProcStat {
 	all, err := procfs.AllProcs()
-	check(v.t, err)
+	require.NoError(v.t, err)
 	var tree []procfs.ProcStat
 	childrenByPID := map[int][]procfs.ProcStat{}
 	for _, process := range all {

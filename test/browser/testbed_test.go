@@ -21,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/traffic"
 	"pathfrost.org/pathfrost/internal/web"
 )
@@ -102,7 +103,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 	}
 	var err error
 	b.deployment, err = deployment.Generate(spec, t.TempDir())
-	check(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { b.processes.Stop(0) })
 	for _, name := range []string{"bridge-1", "bridge-2", "probe", "broker", "front"} {
 		b.startRole(b.servers, name)
@@ -117,7 +118,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 
 	originHost := b.addHost(network.HostConfig{})
 	listener, err := originHost.Listen("tcp", netip.AddrPortFrom(originHost.GetAddress(), 80).String())
-	check(t, err)
+	require.NoError(t, err)
 	b.origin = traffic.NewOrigin(listener)
 	t.Cleanup(func() { b.origin.Close() })
 	return b
@@ -127,7 +128,7 @@ func (b *testbed) addHost(config network.HostConfig) *network.Host {
 	b.hostCount++
 	config.Name = fmt.Sprint("host-", b.hostCount)
 	host, err := b.network.AddHost(config)
-	check(b.t, err)
+	require.NoError(b.t, err)
 	return host
 }
 
@@ -142,7 +143,7 @@ func (b *testbed) startRole(host *network.Host, name string, arguments ...string
 	var output strings.Builder
 	command.Stderr = &output
 	started, err := b.processes.Start(process.Entry{Role: role, Name: name}, command, host.Enter)
-	check(b.t, err)
+	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
 		if started.Stop(0); b.t.Failed() && (role == "client" || strings.Contains(output.String(), "ERROR")) {
 			b.t.Logf("%s:\n%s", name, output.String()[max(0, output.Len()-4000):])
@@ -152,7 +153,7 @@ func (b *testbed) startRole(host *network.Host, name string, arguments ...string
 }
 
 func (b *testbed) waitForListener(host *network.Host, address string) {
-	waitUntil(b.t, "a listener on "+address, func() bool {
+	require.WaitUntil(b.t, waitTimeout, "a listener on "+address, func() bool {
 		conn, err := host.DialContext(b.t.Context(), "tcp", address)
 		return err == nil && conn.Close() == nil
 	})
@@ -178,7 +179,7 @@ func (b *testbed) startClient(host *network.Host) *client.Client {
 	started, err := client.New(client.Config{
 		Link: b.deployment.GetLink().String(), MaxMatches: 1, Network: hostNetwork{host: host}, DialFront: host.DialContext,
 	})
-	check(b.t, err)
+	require.NoError(b.t, err)
 	return started
 }
 
@@ -212,24 +213,8 @@ func (n hostNetwork) Dial(network, address string) (net.Conn, error) {
 	return n.host.DialContext(context.Background(), network, address)
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newWaitContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting for %s", description)
-		}
-	}
 }

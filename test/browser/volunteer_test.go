@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory for Chromium screenshots of the page's states")
@@ -46,11 +47,11 @@ func (b *testbed) startBrowser(browserName string, host *network.Host) *voluntee
 	// A browser's child processes may write to the profile for a moment after it
 	// exits, which would fail the cleanup of t.TempDir.
 	profileDirectory, err := os.MkdirTemp(filepath.Dir(binaryPath), "profile")
-	check(b.t, err)
+	require.NoError(b.t, err)
 	v.Browser, err = browser.Launch(b.t.Context(), browser.Options{
 		Name: browserName, ProfileDirectory: profileDirectory, Namespace: host.Namespace, OnConsole: v.recordMessage,
 	})
-	check(b.t, err)
+	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
 		v.Close()
 		v.mutex.Lock()
@@ -103,7 +104,7 @@ func (v *volunteer) countEvents(name string) (count int) {
 
 func (v *volunteer) openPage(url string) *page {
 	tab, err := v.OpenTab(newWaitContext(v.t), url)
-	check(v.t, err)
+	require.NoError(v.t, err)
 	return &page{Tab: tab, t: v.t, isChromium: v.name == browser.Chromium}
 }
 
@@ -118,12 +119,12 @@ func (p *page) getFrame() *page { return &page{Tab: p.GetFrame(), t: p.t} }
 
 func (p *page) optIn(limits relay.Limits) {
 	p.t.Helper()
-	check(p.t, p.OptIn(newWaitContext(p.t), limits))
+	require.NoError(p.t, p.OptIn(newWaitContext(p.t), limits))
 }
 
 func (p *page) clickSwitch() {
 	p.t.Helper()
-	check(p.t, p.ClickSwitch(newWaitContext(p.t)))
+	require.NoError(p.t, p.ClickSwitch(newWaitContext(p.t)))
 }
 
 func (p *page) waitForState(states ...relay.State) {
@@ -135,12 +136,12 @@ func (p *page) waitForState(states ...relay.State) {
 
 func (p *page) waitUntil(condition string) {
 	p.t.Helper()
-	check(p.t, p.WaitUntil(newWaitContext(p.t), condition))
+	require.NoError(p.t, p.WaitUntil(newWaitContext(p.t), condition))
 }
 
 func (p *page) callDevTools(method string, parameters browser.Parameters, result any) {
 	p.t.Helper()
-	check(p.t, p.CallDevTools(newWaitContext(p.t), method, parameters, result))
+	require.NoError(p.t, p.CallDevTools(newWaitContext(p.t), method, parameters, result))
 }
 
 // selectOption changes a limit as a user would.
@@ -150,7 +151,7 @@ func (p *page) selectOption(id, value string) {
 
 func evaluate[T any](p *page, expression string) (result T) {
 	p.t.Helper()
-	check(p.t, p.Evaluate(newWaitContext(p.t), expression, &result))
+	require.NoError(p.t, p.Evaluate(newWaitContext(p.t), expression, &result))
 	return result
 }
 
@@ -167,6 +168,6 @@ func (p *page) saveScreenshots(name string) {
 		p.callDevTools("Emulation.setDeviceMetricsOverride", browser.Parameters{"width": width, "height": 860, "deviceScaleFactor": 1, "mobile": false}, nil)
 		var screenshot struct{ Data []byte }
 		p.callDevTools("Page.captureScreenshot", browser.Parameters{"captureBeyondViewport": true}, &screenshot)
-		check(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+"-"+scheme+".png"), screenshot.Data, 0o644))
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+"-"+scheme+".png"), screenshot.Data, 0o644))
 	}
 }

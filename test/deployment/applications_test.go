@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // destinationLabel is in every destination's name, also in the encoding of DNS.
@@ -52,7 +53,7 @@ func TestApplicationsWorkAndNothingRecordsUsersOrDestinations(t *testing.T) {
 		"git": func(t *testing.T) {
 			s.origin.runScript(t, "git init -q --bare project.git; git -C project.git config http.receivepack true")
 			git, err := exec.LookPath("git")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			s.originRoutes.Handle("/project.git/", &cgi.Handler{Path: git, Args: []string{"http-backend"}, Env: []string{"GIT_HTTP_EXPORT_ALL=1", "GIT_PROJECT_ROOT=" + s.origin.directory}})
 			runApplication(t, `git config --global http.proxy socks5h://127.0.0.1:1080; url=https://`+originName+`/project.git
 				git init -q first; cd first; head -c 800000 /dev/urandom > data; git add data; git -c user.name=a -c user.email=a@b.test commit -qm data
@@ -106,7 +107,7 @@ func TestApplicationsWorkAndNothingRecordsUsersOrDestinations(t *testing.T) {
 	logging := s.addHost(t, network.HostConfig{Name: "logging"})
 	s.startNginx(t, logging, "access_log off", "access_log /var/log/nginx/access.log")
 	runApplication(t, "curl -s https://"+logging.getDNSName())
-	waitUntil(t, "the search finds the user in an access log", func() bool { return len(findLeaks(t, logging.directory, privateTexts)) > 0 })
+	require.WaitUntil(t, waitTimeout, "the search finds the user in an access log", func() bool { return len(findLeaks(t, logging.directory, privateTexts)) > 0 })
 }
 
 // findLeaks returns each line of a file under directory that holds one of privateTexts.
@@ -116,7 +117,7 @@ func findLeaks(t testing.TB, directory string, privateTexts []string) (leaks []s
 		patterns = append(patterns, regexp.QuoteMeta(text)+`(\D|$)`)
 	}
 	pattern := regexp.MustCompile(strings.Join(patterns, "|"))
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

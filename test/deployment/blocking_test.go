@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func (h *host) blockHosts(blocked ...*host) {
@@ -40,20 +41,20 @@ func TestClientsRecoverFromABlockOfTheOnlyFront(t *testing.T) {
 	// script gives the client a terminal, into which the test pastes.
 	command := newcomer.newCommand(context.Background(), "exec script -qfec 'pathfrost client' output.log")
 	terminal, err := command.StdinPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writeFile(t, newcomer.getPath("output.log"), "")
 	started, err := new(process.Group).Start(process.Entry{}, command, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { started.Stop(waitTimeout) })
 	newcomer.waitForLog(t, "Paste the pathfrost:// link")
 	_, err = io.WriteString(terminal, oldLink+"\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newcomer.waitForLog(t, "no front can be reached")
 
 	s.entries[newFront.name] = newEntry
 	expectText(t, s.publish(t), "added front-2")
 	s.startNode(t, newFront)
-	waitUntil(t, "the connected client has saved the new front", func() bool {
+	require.WaitUntil(t, waitTimeout, "the connected client has saved the new front", func() bool {
 		return strings.Contains(readFile(t, connected.getPath(".config/pathfrost/client/directory.bin")), newFront.getDNSName())
 	})
 	// The user's only relay goes away, so the next one must come through the new front.
@@ -66,7 +67,7 @@ func TestClientsRecoverFromABlockOfTheOnlyFront(t *testing.T) {
 
 	newLink := s.readLink(t)
 	_, err = io.WriteString(terminal, newLink[:100]+"\n"+newLink[100:]+"\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	newcomer.waitForOrigin(t)
 
 	s.operator.runScript(t, "pathfrost web --config pamir/web/config.toml --export site")

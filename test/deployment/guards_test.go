@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // deniedText is how curl reports the SOCKS5 reply "not allowed by ruleset".
@@ -62,10 +63,10 @@ func TestExitRefusesPrivateDestinationsAndTheDenyList(t *testing.T) {
 	})
 	for _, entry := range []string{strings.ToUpper(destinationDomain[1:]), s.origin.GetAddress().String() + "/32", "port 70-80"} {
 		download := user.startScript(t, "exec "+curlCommand+"http://"+originName+"/endless")
-		waitUntil(t, "the download has started", func() bool { return len(isStreaming) > 0 })
+		require.WaitUntil(t, waitTimeout, "the download has started", func() bool { return len(isStreaming) > 0 })
 		<-isStreaming
 		writeFile(t, denyListPath, entry+"\r\n")
-		waitUntil(t, "the deny list ends the download", func() bool {
+		require.WaitUntil(t, waitTimeout, "the deny list ends the download", func() bool {
 			select {
 			case <-download.Done():
 				return true
@@ -78,7 +79,7 @@ func TestExitRefusesPrivateDestinationsAndTheDenyList(t *testing.T) {
 		}
 		expectText(t, user.runScript(t, "! "+curlCommand+"http://"+originName), deniedText)
 		writeFile(t, denyListPath, "")
-		waitUntil(t, "the origin is allowed again", func() bool {
+		require.WaitUntil(t, waitTimeout, "the origin is allowed again", func() bool {
 			_, err := user.tryScript(t, curlCommand+"http://"+originName)
 			return err == nil
 		})
@@ -112,19 +113,19 @@ func TestRelayDialsNoBridgeOutsideItsDirectory(t *testing.T) {
 	s := newService(t, 1, 1)
 	s.startServers(t)
 	opened, err := deployment.Open(s.operator.getPath("pamir"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	oldLink := s.readLink(t)
 	successor := s.addHost(t, network.HostConfig{Name: "bridge-2"})
 	opened.Spec.Bridges[0].Name, opened.Spec.Bridges[0].URL = successor.name, "wss://"+successor.getDNSName()
 	_, err = opened.Sign()
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	relay, user := s.addHomeHost(t, "relay"), s.addHomeHost(t, "user")
 	bridgePacketCount := relay.countPackets(func(packet *network.Packet) bool { return packet.GetRemote().Addr() == s.bridges[0].GetAddress() })
 	writeFile(t, relay.getPath("state/directory.bin"), string(opened.Manifest.Directory.Signed))
 	started := s.startRelay(t, relay, "")
 	client := user.startClient(t, oldLink)
-	waitUntil(t, "the relay refuses an offer", func() bool { return strings.Contains(relay.readLog(t), "reason=unknown_bridge") })
+	require.WaitUntil(t, waitTimeout, "the relay refuses an offer", func() bool { return strings.Contains(relay.readLog(t), "reason=unknown_bridge") })
 	if count := bridgePacketCount.Load(); count > 0 {
 		t.Errorf("the relay exchanged %d packets with a bridge that its directory does not list", count)
 	}

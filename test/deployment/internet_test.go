@@ -25,6 +25,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 const (
@@ -58,13 +59,13 @@ func newInternet(t *testing.T) *internet {
 	t.Cleanup(i.network.Close)
 	i.nameServer = i.addHost(t, network.HostConfig{Name: "dns"})
 	socket, err := i.nameServer.ListenPacket("udp", ":53")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	go i.serveNames(socket)
 	writeFile(t, i.getPath("resolv.conf"), fmt.Sprintln("nameserver", i.nameServer.GetAddress()))
 
 	i.authorityKey, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	i.authority = &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Lab CA"}, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 		NotBefore: time.Now().AddDate(-20, 0, 0), NotAfter: time.Now().AddDate(20, 0, 0),
@@ -79,7 +80,7 @@ func (i *internet) getPath(name string) string { return filepath.Join(i.director
 // issueCertificate writes pathPrefix.crt and pathPrefix.key, valid for all lab names for 90 days.
 func (i *internet) issueCertificate(t testing.TB, pathPrefix string, notBefore time.Time) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	i.writeCertificate(t, pathPrefix, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Lab server"}, DNSNames: []string{"*" + serviceDomain, "*" + destinationDomain},
 		NotBefore: notBefore, NotAfter: notBefore.AddDate(0, 0, 90), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
@@ -88,9 +89,9 @@ func (i *internet) issueCertificate(t testing.TB, pathPrefix string, notBefore t
 
 func (i *internet) writeCertificate(t testing.TB, pathPrefix string, template *x509.Certificate, key *ecdsa.PrivateKey) {
 	certificate, err := x509.CreateCertificate(rand.Reader, template, i.authority, key.Public(), i.authorityKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writeFile(t, pathPrefix+".crt", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})))
 	writeFile(t, pathPrefix+".key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})))
 }
@@ -128,9 +129,9 @@ func (i *internet) serveNames(socket net.PacketConn) {
 
 func (i *internet) addHost(t testing.TB, config network.HostConfig) *host {
 	added, err := i.network.AddHost(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	h := &host{Host: added, internet: i, name: config.Name, directory: filepath.Join(i.directory, "hosts", config.Name)}
-	requireNoError(t, os.MkdirAll(h.directory, 0o755))
+	require.NoError(t, os.MkdirAll(h.directory, 0o755))
 	i.addName(h.getDNSName(), h.GetAddress())
 	return h
 }
@@ -177,12 +178,12 @@ func (h *host) runScript(t testing.TB, script string) string {
 // startScript runs a script that ends in exec until the test ends, with its output in the host's log.
 func (h *host) startScript(t testing.TB, script string) *process.Process {
 	log, err := os.OpenFile(h.getPath("output.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	command := h.newCommand(context.Background(), script)
 	command.Stdout, command.Stderr = log, log
 	started, err := new(process.Group).Start(process.Entry{Name: h.name}, command, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		// Only nginx needs time to stop: a killed master would leave its workers.
 		gracePeriod := time.Duration(0)
@@ -201,12 +202,12 @@ func (h *host) readLog(t testing.TB) string { return readFile(t, h.getPath("outp
 
 func (h *host) waitForLog(t testing.TB, expected string) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("%s logs %q", h.name, expected), func() bool { return strings.Contains(h.readLog(t), expected) })
+	require.WaitUntil(t, waitTimeout, fmt.Sprintf("%s logs %q", h.name, expected), func() bool { return strings.Contains(h.readLog(t), expected) })
 }
 
 func (h *host) waitForListener(t testing.TB, port int) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("%s listens on port %d", h.name, port), func() bool {
+	require.WaitUntil(t, waitTimeout, fmt.Sprintf("%s listens on port %d", h.name, port), func() bool {
 		conn, err := h.DialContext(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", port))
 		return err == nil && conn.Close() == nil
 	})

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // waitTimeout bounds each wait and command. It allows for a loaded two-core host.
@@ -53,26 +55,19 @@ func installPackage() error {
 	return nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func readFile(t testing.TB, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
 // writeFile replaces the file atomically, creates its directory, and returns path.
 func writeFile(t testing.TB, path, content string) string {
 	t.Helper()
-	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	requireNoError(t, os.WriteFile(path+".new", []byte(content), 0o600))
-	requireNoError(t, os.Rename(path+".new", path))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(t, os.WriteFile(path+".new", []byte(content), 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
 	return path
 }
 
@@ -98,15 +93,6 @@ func expectText(t testing.TB, text string, expectedTexts ...string) {
 	for _, expected := range expectedTexts {
 		if !containsText(text, expected) {
 			t.Errorf("expected %q in:\n%s", expected, text)
-		}
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 const (
@@ -73,7 +74,7 @@ func newService(t *testing.T, brokerCount, bridgeCount int) *service {
 // serveHTTP serves handler until the test ends, with TLS if the port is 443.
 func (h *host) serveHTTP(t testing.TB, address string, handler http.Handler) {
 	listener, err := h.Listen("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := &http.Server{Handler: handler}
 	t.Cleanup(func() { server.Close() })
 	go func() {
@@ -132,7 +133,7 @@ func (s *service) startServers(t *testing.T) {
 
 // startNode moves a node's directory to its host and starts it.
 func (s *service) startNode(t testing.TB, node *host) {
-	requireNoError(t, os.Rename(s.operator.getPath("pamir/"+node.name), node.getPath("node")))
+	require.NoError(t, os.Rename(s.operator.getPath("pamir/"+node.name), node.getPath("node")))
 	role, _, _ := strings.Cut(node.name, "-")
 	s.processByName[node.name] = node.startScript(t, "exec pathfrost "+role+" --config node/config.toml")
 }
@@ -169,7 +170,7 @@ func (s *service) publish(t testing.TB) string {
 // waitForStatus retries, because a relay is in no broker's count between two polls.
 func (s *service) waitForStatus(t testing.TB, expectedTexts ...string) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("`pathfrost status` shows %q", expectedTexts), func() bool {
+	require.WaitUntil(t, waitTimeout, fmt.Sprintf("`pathfrost status` shows %q", expectedTexts), func() bool {
 		status, err := s.operator.tryScript(t, "pathfrost status pamir")
 		return err == nil && !slices.ContainsFunc(expectedTexts, func(expected string) bool { return !containsText(status, expected) })
 	})
@@ -196,7 +197,7 @@ func (h *host) startClient(t testing.TB, arguments string) *process.Process {
 // waitForOrigin retries until the origin's page arrives through the host's client.
 func (h *host) waitForOrigin(t testing.TB) {
 	t.Helper()
-	waitUntil(t, h.name+" gets the origin's page", func() bool {
+	require.WaitUntil(t, waitTimeout, h.name+" gets the origin's page", func() bool {
 		output, _ := h.tryScript(t, curlCommand+"--max-time 10 https://"+originName)
 		return output == originText
 	})

@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestExportedSiteRelaysWithFrontAndBridgeBehindNginx(t *testing.T) {
@@ -27,19 +28,19 @@ func TestExportedSiteRelaysWithFrontAndBridgeBehindNginx(t *testing.T) {
 	bridge.startNginxFile(t, "bridge.conf", "bridge.example.net", bridge.getDNSName(), "/etc/ssl/bridge.", s.getPath("server."))
 	site := s.addHost(t, network.HostConfig{Name: "site"})
 	s.operator.runScript(t, "umask 022; pathfrost web --config pamir/web/config.toml --export site")
-	requireNoError(t, os.Rename(s.operator.getPath("site"), site.getPath("html")))
+	require.NoError(t, os.Rename(s.operator.getPath("site"), site.getPath("html")))
 	s.startNginx(t, site)
 
 	volunteer, user := s.addHomeHost(t, "volunteer"), s.addHomeHost(t, "user")
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	chromium, err := browser.Launch(ctx, browser.Options{Name: browser.Chromium, ProfileDirectory: volunteer.directory, Namespace: volunteer.Namespace})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer chromium.Close()
 	tab, err := chromium.OpenTab(ctx, "https://"+site.GetAddress().String())
-	requireNoError(t, err)
-	requireNoError(t, tab.OptIn(ctx, relay.Limits{Capacity: 4}))
-	requireNoError(t, tab.WaitForState(ctx, relay.StateWaiting))
+	require.NoError(t, err)
+	require.NoError(t, tab.OptIn(ctx, relay.Limits{Capacity: 4}))
+	require.NoError(t, tab.WaitForState(ctx, relay.StateWaiting))
 	user.startClient(t, s.readLink(t))
 	user.waitForOrigin(t)
 

@@ -20,18 +20,13 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/demo"
+	"pathfrost.org/pathfrost/internal/demo/demotest"
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 const monitoringDirectory = "../../deploy/monitoring/"
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestPromtoolAcceptsTheRulesAndEachOneFires(t *testing.T) {
 	for _, arguments := range [][]string{{"check", "config", monitoringDirectory + "prometheus.yml"}, {"test", "rules", "alerts_test.yml"}} {
@@ -44,16 +39,16 @@ func TestPromtoolAcceptsTheRulesAndEachOneFires(t *testing.T) {
 // listQueries returns the dashboard's queries and every selector in the alert rules.
 func listQueries(t *testing.T) (queries []string) {
 	content, err := os.ReadFile(monitoringDirectory + "dashboard.json")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	requireNoError(t, json.Unmarshal(content, &dashboard))
+	require.NoError(t, json.Unmarshal(content, &dashboard))
 	for _, panel := range dashboard.Panels {
 		queries = append(queries, panel.Targets[0].Expr)
 	}
 	rules, err := os.ReadFile(monitoringDirectory + "alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return append(queries, regexp.MustCompile(`(pathfrost_\w+|\bup)(\{[^}]*\})?`).FindAllString(string(rules), -1)...)
 }
 
@@ -71,40 +66,35 @@ func TestEveryQueryHasDataOnARunningCluster(t *testing.T) {
 	var ports deployment.PortAllocator
 	socksAddress, prometheusAddress := ports.AllocateAddress(), ports.AllocateAddress()
 	t.Cleanup(func() { _ = ports.Release() })
-	requireNoError(t, ports.ReleaseToNodes())
-	stateDirectory := t.TempDir()
-	var group process.Group
-	defer group.Stop(10 * time.Second)
-	_, err := group.Start(process.Entry{Name: "demo"},
-		exec.Command("../../bin/pathfrost", "demo", "--socks", socksAddress, "--relay-half-life", "4s", "--state-dir", stateDirectory), nil)
-	requireNoError(t, err)
-	deadline := time.Now().Add(3 * time.Minute)
-	var entries []process.Entry
-	for ; len(entries) == 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		entries, _ = process.ReadTable(stateDirectory)
-	}
+	require.NoError(t, ports.ReleaseToNodes())
+	executable, err := filepath.Abs("../../bin/pathfrost")
+	require.NoError(t, err)
+	child := demotest.Start(t, executable, nil, "--socks", socksAddress, "--relay-half-life", "4s")
+	stateDirectory, deadline := child.StateDirectory, time.Now().Add(3*time.Minute)
 	running, err := deployment.Open(filepath.Join(stateDirectory, "demo-deployment"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var targets []string
 	for _, node := range slices.Concat(running.Spec.Brokers, running.Spec.Bridges) {
 		targets = append(targets, fmt.Sprintf("%q", node.Settings["metrics_listen"]))
 	}
 	configPath := filepath.Join(stateDirectory, "prometheus.yml")
-	requireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
+	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
 		"scrape_configs: [{job_name: pathfrost, scrape_interval: 1s, static_configs: [{targets: [%s]}]}]", strings.Join(targets, ", ")), 0o600))
+	var group process.Group
+	defer group.Stop(10 * time.Second)
 	_, err = group.Start(process.Entry{Name: "prometheus"}, exec.Command("prometheus", "--config.file", configPath,
 		"--storage.tsdb.path", filepath.Join(stateDirectory, "data"), "--web.listen-address", prometheusAddress), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
-	fileURL := entries[slices.IndexFunc(entries, func(entry process.Entry) bool { return entry.Role == "origin" })].URL
+	fileURL := child.ListEntries("origin")[0].URL
 	for queries := listQueries(t); len(queries) > 0; time.Sleep(time.Second) {
 		if time.Now().After(deadline) {
 			t.Fatalf("no data for:\n%s", strings.Join(queries, "\n"))
 		}
 		response, err := demo.NewProxyClient(socksAddress).Get(fileURL)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, _ = io.CopyN(io.Discard, response.Body, 500_000)
-		requireNoError(t, response.Body.Close())
+		require.NoError(t, response.Body.Close())
 		queries = slices.DeleteFunc(queries, func(query string) bool { return hasResult(prometheusAddress, query) })
 	}
 	if hasResult(prometheusAddress, "pathfrost_no_such_metric") {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // newContent returns size pseudo-random bytes that depend on name.
@@ -88,5 +89,5 @@ func checkTransfer(t testing.TB, client *process.Process) {
 	t.Helper()
 	parts := newGate(1)
 	parts.release(0)
-	requireNoError(t, receive(t, "a transfer", startDuplexTransfer(t, client, parts, 200_000)))
+	require.NoError(t, receive(t, "a transfer", startDuplexTransfer(t, client, parts, 200_000)))
 }

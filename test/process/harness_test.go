@@ -26,6 +26,7 @@ import (
 	"pathfrost.org/pathfrost/internal/demo"
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // waitTimeout ends a test that hangs. It is not a speed target.
@@ -49,22 +50,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func receive[T any](t testing.TB, description string, channel <-chan T) (value T) {
 	t.Helper()
 	select {
@@ -85,7 +70,7 @@ func allocateAddress(t testing.TB) string {
 // releasePorts lets nodes bind the ports, and keeps concurrent tests off them.
 func releasePorts(t testing.TB, ports *deployment.PortAllocator) {
 	t.Cleanup(func() { _ = ports.Release() })
-	requireNoError(t, ports.ReleaseToNodes())
+	require.NoError(t, ports.ReleaseToNodes())
 }
 
 // testCluster is a loopback cluster and the events that its processes logged.
@@ -107,10 +92,10 @@ func startCluster(t testing.TB, brokerCount, bridgeCount int, edit func(*deploym
 		edit(&spec, &ports)
 	}
 	stateDirectory, err := os.MkdirTemp("", "pathfrost-test-")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster, err := demo.NewCluster(executable, stateDirectory, spec)
 	releasePorts(t, &ports)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c := &testCluster{Cluster: cluster, t: t, signedDirectories: cluster.Deployment.Manifest.Directory.Signed}
 	c.OnEvent = func(event demo.Event) {
 		c.mutex.Lock()
@@ -126,7 +111,7 @@ func startCluster(t testing.TB, brokerCount, bridgeCount int, edit func(*deploym
 			_ = os.RemoveAll(stateDirectory)
 		}
 	})
-	requireNoError(t, c.StartServers(t.Context()))
+	require.NoError(t, c.StartServers(t.Context()))
 	return c
 }
 
@@ -145,15 +130,15 @@ func (c *testCluster) listEvents(role, message string) []demo.Event {
 func (c *testCluster) startRelays(count int, arguments ...string) {
 	for range count {
 		_, err := c.StartRelay(arguments...)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 	}
 }
 
 // startClient returns once the client has a session.
 func (c *testCluster) startClient(name string, arguments ...string) *process.Process {
 	client, err := c.StartClient(name, allocateAddress(c.t), arguments...)
-	requireNoError(c.t, err)
-	waitUntil(c.t, name+" has a session", func() bool {
+	require.NoError(c.t, err)
+	require.WaitUntil(c.t, waitTimeout, name+" has a session", func() bool {
 		return slices.ContainsFunc(c.listEvents("client", "session_created"), func(event demo.Event) bool { return event.Source.Name == name })
 	})
 	return client
@@ -181,7 +166,7 @@ func (c *testCluster) killRelays() {
 // waitForCarryingRelay returns the running relay of the oldest path that is still
 // attached, other than the excluded relays.
 func (c *testCluster) waitForCarryingRelay(excluded map[*process.Process]bool) (relay *process.Process) {
-	waitUntil(c.t, "a live relay carries the session", func() bool {
+	require.WaitUntil(c.t, waitTimeout, "a live relay carries the session", func() bool {
 		relayByMatch := map[string]string{}
 		for _, event := range c.listEvents("relay", "match_started") {
 			relayByMatch[event.Match] = event.Source.Name
@@ -203,7 +188,7 @@ func (c *testCluster) waitForCarryingRelay(excluded map[*process.Process]bool) (
 // exit has to resolve it.
 func listenAsDestination(t testing.TB) (net.Listener, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener, fmt.Sprint(destinationName, ":", listener.Addr().(*net.TCPAddr).Port)
 }
@@ -240,9 +225,9 @@ func dialThroughProxy(client *process.Process, destination string) (*net.TCPConn
 func openStream(t testing.TB, client *process.Process) (application, destination *net.TCPConn) {
 	listener, address := listenAsDestination(t)
 	application, err := dialThroughProxy(client, address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	accepted, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = application.Close(), accepted.Close() })
 	return application, accepted.(*net.TCPConn)
 }

@@ -14,16 +14,17 @@ import (
 	"github.com/prometheus/common/model"
 
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // readResources returns the goroutine and descriptor counts of one process.
 func readResources(t *testing.T, metricsAddress string) [2]float64 {
 	response, err := http.Get("http://" + metricsAddress + "/metrics")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return [2]float64{families["go_goroutines"].Metric[0].Gauge.GetValue(), families["process_open_fds"].Metric[0].Gauge.GetValue()}
 }
 
@@ -65,11 +66,11 @@ func TestNoLeaksAfter1000RelayChanges(t *testing.T) {
 		})
 		time.Sleep(20 * time.Millisecond)
 		for _, stream := range streams {
-			requireNoError(t, stream[1].SetDeadline(time.Now().Add(waitTimeout)))
+			require.NoError(t, stream[1].SetDeadline(time.Now().Add(waitTimeout)))
 			_, err := stream[0].Write(make([]byte, 20_000))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, err = io.ReadFull(stream[1], make([]byte, 20_000))
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	// readAverages returns the mean counts per process of each role.
@@ -91,7 +92,7 @@ func TestNoLeaksAfter1000RelayChanges(t *testing.T) {
 	}
 	var after map[string][2]float64
 	defer func() { t.Logf("goroutines and descriptors per process: before %v, after %v", before, after) }()
-	waitUntil(t, "goroutines and descriptors are released", func() bool {
+	require.WaitUntil(t, waitTimeout, "goroutines and descriptors are released", func() bool {
 		time.Sleep(500 * time.Millisecond)
 		after = readAverages()
 		for role, counts := range after {

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestMalformedInputDisturbsNoSession(t *testing.T) {
@@ -36,15 +38,15 @@ func TestMalformedInputDisturbsNoSession(t *testing.T) {
 		garbage, _ := io.ReadAll(newContent(fmt.Sprint(index), int64(index*index)))
 		for _, address := range addresses {
 			conn, err := net.Dial("tcp", address)
-			requireNoError(t, err)
-			requireNoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+			require.NoError(t, err)
+			require.NoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
 			_, _ = conn.Write(append([]byte("\x05\x01\x00\x05\x01\x00"[:index%7]), garbage...))
-			requireNoError(t, conn.Close())
+			require.NoError(t, conn.Close())
 		}
 		for _, path := range []string{"/v1/client", "/v1/relay"} {
 			response, err := http.Post(spec.Brokers[0].URL+path, "application/octet-stream", bytes.NewReader(garbage))
-			requireNoError(t, err)
-			requireNoError(t, response.Body.Close())
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
 			if response.StatusCode >= 500 {
 				t.Errorf("%s answered %d bytes of garbage with status %d", path, len(garbage), response.StatusCode)
 			}
@@ -52,7 +54,7 @@ func TestMalformedInputDisturbsNoSession(t *testing.T) {
 	}
 
 	parts.release(1)
-	requireNoError(t, receive(t, "the transfer", result))
+	require.NoError(t, receive(t, "the transfer", result))
 	checkTransfer(t, c.startClient("second-client"))
 	if len(c.List()) != processCount+1 {
 		t.Errorf("%d processes are running, expected %d", len(c.List()), processCount+1)
@@ -62,7 +64,7 @@ func TestMalformedInputDisturbsNoSession(t *testing.T) {
 func TestCommandsNameTheCauseOfBadInput(t *testing.T) {
 	t.Parallel()
 	configPath := filepath.Join(t.TempDir(), "config.toml")
-	requireNoError(t, os.WriteFile(configPath, []byte("lisen = '127.0.0.1:1'\n"), 0o600))
+	require.NoError(t, os.WriteFile(configPath, []byte("lisen = '127.0.0.1:1'\n"), 0o600))
 	busy, _ := listenAsDestination(t)
 	for expected, arguments := range map[string][]string{
 		"link must start with":       {"client", "https://example.invalid"},

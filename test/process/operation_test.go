@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // runCommand runs an operator's command on the cluster's deployment directory.
@@ -32,19 +33,19 @@ func (c *testCluster) publish(edit func(spec *deployment.Spec, unused deployment
 	edit(&c.Deployment.Spec, deployment.NewLoopbackSpec(1, 1, &ports))
 	releasePorts(c.t, &ports)
 	text, err := toml.Marshal(c.Deployment.Spec)
-	requireNoError(c.t, err)
-	requireNoError(c.t, os.WriteFile(filepath.Join(c.Deployment.GetOperatorDirectory(), deployment.SpecFileName), text, 0o600))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.Deployment.GetOperatorDirectory(), deployment.SpecFileName), text, 0o600))
 	if output, err := c.runCommand("publish"); err != nil {
 		c.t.Fatalf("publish: %v\n%s", err, output)
 	}
 	published, err := deployment.Open(c.Deployment.Path)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.signedDirectories = slices.Concat(c.signedDirectories, published.Manifest.Directory.Signed)
 }
 
 func (c *testCluster) startServer(role, name string) {
 	_, err := c.StartServer(c.t.Context(), role, name)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 func (c *testCluster) listOwners(clientName string) (owners []string) {
@@ -71,7 +72,7 @@ func TestPublishedFrontReachesAClientThroughItsSession(t *testing.T) {
 		spec.Fronts[0].Name = "front-2"
 	})
 	c.startServer("front", "front-2")
-	waitUntil(t, "the client has saved the new directory", func() bool {
+	require.WaitUntil(t, waitTimeout, "the client has saved the new directory", func() bool {
 		saved, _ := os.ReadFile(filepath.Join(c.Deployment.Path, "client", "directory.bin"))
 		return strings.Contains(string(saved), c.Deployment.Spec.Fronts[0].URL)
 	})
@@ -79,14 +80,14 @@ func TestPublishedFrontReachesAClientThroughItsSession(t *testing.T) {
 	// Only the new front can now give the client a relay, also after a restart with the old link.
 	c.killRelays()
 	link, err := os.ReadFile(filepath.Join(c.Deployment.Path, deployment.LinkFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.startRelays(2, "--link", string(link))
 	parts.release(1)
-	requireNoError(t, receive(t, "the transfer", result))
+	require.NoError(t, receive(t, "the transfer", result))
 	client.Stop(waitTimeout)
 	restarted, err := c.StartClient("client", client.Address)
-	requireNoError(t, err)
-	waitUntil(t, "the restarted client has a session", func() bool { return len(c.listOwners("client")) == 2 })
+	require.NoError(t, err)
+	require.WaitUntil(t, waitTimeout, "the restarted client has a session", func() bool { return len(c.listOwners("client")) == 2 })
 	checkTransfer(t, restarted)
 }
 
@@ -111,7 +112,7 @@ func TestRevokedNodesAreRefusedAndANewBridgeTakesOver(t *testing.T) {
 		t.Errorf("a new client's owners are %v, expected bridge-2", owners)
 	}
 	// The running client leaves the revoked bridge without a relay change to prompt it.
-	requireNoError(t, receive(t, "the reset of the stream on the revoked bridge", runAsync(func() error { return expectReset(application) })))
+	require.NoError(t, receive(t, "the reset of the stream on the revoked bridge", runAsync(func() error { return expectReset(application) })))
 	checkTransfer(t, client)
 	if owners := c.listOwners("client"); !slices.Equal(owners, []string{"bridge-1", "bridge-2"}) {
 		t.Errorf("the running client's owners are %v, expected bridge-1 and then bridge-2", owners)
@@ -147,11 +148,11 @@ func TestRollingRestartBreaksNoStream(t *testing.T) {
 		child := c.findProcess(node.Name)
 		child.Signal(syscall.SIGTERM)
 		drainStart := time.Now()
-		requireNoError(t, receive(t, node.Name+" to drain", runAsync(child.Wait)))
+		require.NoError(t, receive(t, node.Name+" to drain", runAsync(child.Wait)))
 		t.Logf("%s drained in %s", node.Name, time.Since(drainStart).Round(time.Millisecond))
 		c.startServer(child.Role, child.Name)
 		expected := transferCount.Load() + 12
-		waitUntil(t, "more transfers are complete", func() bool { return transferCount.Load() >= expected })
+		require.WaitUntil(t, waitTimeout, "more transfers are complete", func() bool { return transferCount.Load() >= expected })
 	}
 	if len(c.listOwners("client-0")) < 2 {
 		t.Error("the session did not move, although every bridge restarted")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestStreamResumesAfter55SecondsWithoutRelays(t *testing.T) {
@@ -25,7 +26,7 @@ func TestStreamResumesAfter55SecondsWithoutRelays(t *testing.T) {
 	time.Sleep(55 * time.Second)
 	c.startRelays(2)
 	parts.release(2)
-	requireNoError(t, receive(t, "the transfer", result))
+	require.NoError(t, receive(t, "the transfer", result))
 }
 
 // startEndlessStream returns both ends of a stream in mid-transfer. Only the
@@ -34,9 +35,9 @@ func TestStreamResumesAfter55SecondsWithoutRelays(t *testing.T) {
 func startEndlessStream(t *testing.T, client *process.Process) (application, destination net.Conn) {
 	application, destination = openStream(t, client)
 	_, err := io.Copy(destination, newContent("endless", 100_000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = io.ReadFull(application, make([]byte, 50_000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return application, destination
 }
 
@@ -49,10 +50,10 @@ func TestBothEndsAreResetAfter85SecondsWithoutRelays(t *testing.T) {
 	outageStart := time.Now()
 	c.killRelays()
 	_, err := io.Copy(destination, newContent("undelivered", 10_000))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var results []<-chan error
 	for _, conn := range []net.Conn{application, destination} {
-		requireNoError(t, conn.SetDeadline(outageStart.Add(85*time.Second)))
+		require.NoError(t, conn.SetDeadline(outageStart.Add(85*time.Second)))
 		results = append(results, runAsync(func() error {
 			err := expectReset(conn)
 			if elapsed := time.Since(outageStart); err == nil && elapsed < 60*time.Second {
@@ -62,7 +63,7 @@ func TestBothEndsAreResetAfter85SecondsWithoutRelays(t *testing.T) {
 		}))
 	}
 	for _, result := range results {
-		requireNoError(t, receive(t, "a reset", result))
+		require.NoError(t, receive(t, "a reset", result))
 	}
 	time.Sleep(time.Until(outageStart.Add(85 * time.Second)))
 	c.startRelays(2)
@@ -76,9 +77,9 @@ func TestKilledOwnerResetsBothEnds(t *testing.T) {
 	client := c.startClient("client")
 	application, destination := startEndlessStream(t, client)
 	c.findProcess(c.listEvents("client", "session_created")[0].Owner).Signal(os.Kill)
-	requireNoError(t, receive(t, "the destination's reset", runAsync(func() error { return expectReset(destination) })))
+	require.NoError(t, receive(t, "the destination's reset", runAsync(func() error { return expectReset(destination) })))
 	checkTransfer(t, client)
-	requireNoError(t, receive(t, "the application's reset", runAsync(func() error { return expectReset(application) })))
+	require.NoError(t, receive(t, "the application's reset", runAsync(func() error { return expectReset(application) })))
 }
 
 func TestRestartedOwnerResetsTheApplication(t *testing.T) {
@@ -91,8 +92,8 @@ func TestRestartedOwnerResetsTheApplication(t *testing.T) {
 	owner.Signal(os.Kill)
 	<-owner.Done()
 	_, err := c.StartServer(t.Context(), "bridge", "bridge-1")
-	requireNoError(t, err)
-	requireNoError(t, receive(t, "the application's reset", runAsync(func() error { return expectReset(application) })))
+	require.NoError(t, err)
+	require.NoError(t, receive(t, "the application's reset", runAsync(func() error { return expectReset(application) })))
 	checkTransfer(t, client)
 }
 
@@ -104,6 +105,6 @@ func TestKilledClientResetsBothEnds(t *testing.T) {
 	application, destination := startEndlessStream(t, client)
 	client.Signal(os.Kill)
 	for _, conn := range []net.Conn{application, destination} {
-		requireNoError(t, receive(t, "a reset", runAsync(func() error { return expectReset(conn) })))
+		require.NoError(t, receive(t, "a reset", runAsync(func() error { return expectReset(conn) })))
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // destinationName is the only name by which tests reach a destination.
@@ -57,7 +59,7 @@ func checkPrivacy(t testing.TB, stateDirectory string, signedDirectories []byte)
 
 func TestFindLeaksDetectsAddressesAndDestinations(t *testing.T) {
 	stateDirectory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(stateDirectory, "node.log"), []byte(`{"listen":"127.0.0.1:1080"}
+	require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "node.log"), []byte(`{"listen":"127.0.0.1:1080"}
 {"error":"read tcp 127.0.0.1:40000: reset"}
 {"error":"lookup localhost"}`), 0o600))
 	if leaks, err := findLeaks(stateDirectory, nil); err != nil || len(leaks) != 2 {

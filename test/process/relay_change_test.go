@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestTransfersSurviveRelayChanges(t *testing.T) {
@@ -58,7 +59,7 @@ func runRelayChanges(t *testing.T, clientArguments []string) {
 		"--output", filepath.Join(outputDirectory, "#1"), fmt.Sprintf("%s/[1-%d]", origin, streamCount))
 	upload := newCurl(t, client, "--upload-file", "-", origin+"/upload")
 	uploadInput, err := upload.StdinPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	application, destination := openStream(t, client)
 	results := []<-chan error{
 		runAsync(download.Run), runAsync(streams.Run), runAsync(upload.Run),
@@ -74,7 +75,7 @@ func runRelayChanges(t *testing.T, clientArguments []string) {
 			return errors.Join(verifyContent(destination, "request", smallSize), parts.writeContent(t, destination, "reply", smallSize), destination.Close())
 		}),
 	}
-	waitUntil(t, "every request has arrived", func() bool { return requestCount.Load() == streamCount+2 })
+	require.WaitUntil(t, waitTimeout, "every request has arrived", func() bool { return requestCount.Load() == streamCount+2 })
 
 	removed := map[*process.Process]bool{}
 	for index := range changeCount {
@@ -87,7 +88,7 @@ func runRelayChanges(t *testing.T, clientArguments []string) {
 	}
 	parts.release(changeCount)
 	for _, result := range results {
-		requireNoError(t, receive(t, "a transfer", result))
+		require.NoError(t, receive(t, "a transfer", result))
 	}
 
 	sizeByName := map[string]int64{"download": downloadSize}
@@ -96,8 +97,8 @@ func runRelayChanges(t *testing.T, clientArguments []string) {
 	}
 	for name, size := range sizeByName {
 		file, err := os.Open(filepath.Join(outputDirectory, name))
-		requireNoError(t, err)
-		requireNoError(t, errors.Join(verifyContent(file, "/"+name, size), file.Close()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(verifyContent(file, "/"+name, size), file.Close()))
 	}
 	var ingressNames []string
 	for _, event := range c.listEvents("bridge", "carrier_forwarded") {
@@ -129,14 +130,14 @@ func TestRequestArrivesOnceWhenItsReplyIsLost(t *testing.T) {
 	var reply []byte
 	request := newCurl(t, client, "--data", "payment", origin)
 	result := runAsync(func() (err error) { reply, err = request.Output(); return err })
-	waitUntil(t, "the request has arrived", func() bool { return requestCount.Load() > 0 })
+	require.WaitUntil(t, waitTimeout, "the request has arrived", func() bool { return requestCount.Load() > 0 })
 	select {
 	case <-result:
 		t.Fatal("the reply passed a stopped relay")
 	case <-time.After(time.Second):
 	}
 	c.startRelays(1)
-	requireNoError(t, receive(t, "the reply", result))
+	require.NoError(t, receive(t, "the reply", result))
 	checkTransfer(t, client)
 	if string(reply) != "reply" || requestCount.Load() != 1 {
 		t.Fatalf("reply %q after %d requests, expected one request", reply, requestCount.Load())
@@ -161,7 +162,7 @@ func BenchmarkSilentRelayLoss(b *testing.B) {
 		buffer := make([]byte, 1<<20)
 		for last, steadySince := time.Now(), time.Now(); time.Since(steadySince) < 2*time.Second; last = time.Now() {
 			_, err := application.Read(buffer)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			if gap := time.Since(last); gap > 100*time.Millisecond {
 				longest, steadySince = max(longest, gap), time.Now()
 			}

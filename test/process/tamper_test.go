@@ -17,6 +17,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // interceptor terminates the relays' WebSockets in front of the only bridge, which
@@ -42,7 +43,7 @@ func startInterceptedCluster(t *testing.T) (*testCluster, *interceptor) {
 		bridge.Settings["listen"] = ports.AllocateAddress()
 	})
 	listener, err := net.Listen("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := &http.Server{Handler: i}
 	t.Cleanup(func() { _ = server.Close() })
 	bridgeDirectory := filepath.Join(c.Deployment.Path, "bridge-1")
@@ -119,14 +120,14 @@ func TestTamperingCostsOnlyAPath(t *testing.T) {
 			i.update(func() { i.fault, i.faultDirection = fault, direction })
 			parts.release(partIndex)
 			partIndex++
-			waitUntil(t, fmt.Sprintf("%s %s closes its carrier", direction, name), func() (isClosed bool) {
+			require.WaitUntil(t, waitTimeout, fmt.Sprintf("%s %s closes its carrier", direction, name), func() (isClosed bool) {
 				i.update(func() { isClosed = i.fault == nil && !i.carriers[i.faultyCarrier] })
 				return isClosed
 			})
 		}
 	}
 	parts.release(partIndex)
-	requireNoError(t, receive(t, "the transfer", result))
+	require.NoError(t, receive(t, "the transfer", result))
 	if sessionCount := len(c.listEvents("client", "session_created")); sessionCount != 1 {
 		t.Errorf("the client created %d sessions, expected 1", sessionCount)
 	}

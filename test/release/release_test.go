@@ -10,21 +10,13 @@ import (
 	"io"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/demo"
+	"pathfrost.org/pathfrost/internal/demo/demotest"
 	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func runCommand(t *testing.T, name string, arguments ...string) {
 	t.Helper()
@@ -35,27 +27,16 @@ func runCommand(t *testing.T, name string, arguments ...string) {
 
 // checkDemo downloads the demo's file, and requires the volunteer page.
 func checkDemo(t *testing.T, executable string) {
-	stateDirectory := t.TempDir()
 	var ports deployment.PortAllocator
 	address := ports.AllocateAddress()
 	t.Cleanup(func() { _ = ports.Release() })
-	requireNoError(t, ports.ReleaseToNodes())
-	command := exec.Command(executable, "demo", "--socks", address, "--state-dir", stateDirectory)
-	command.Dir, command.Stderr = stateDirectory, t.Output()
-	var group process.Group
-	defer group.Stop(10 * time.Second)
-	_, err := group.Start(process.Entry{Name: "demo"}, command, nil)
-	requireNoError(t, err)
-	entries, err := process.ReadTable(stateDirectory)
-	for deadline := time.Now().Add(2 * time.Minute); err != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		entries, err = process.ReadTable(stateDirectory)
-	}
-	requireNoError(t, err)
-	if !slices.ContainsFunc(entries, func(entry process.Entry) bool { return entry.Role == "web" }) {
+	require.NoError(t, ports.ReleaseToNodes())
+	running := demotest.Start(t, executable, nil, "--socks", address)
+	if len(running.ListEntries("web")) == 0 {
 		t.Error("the demo has no volunteer page")
 	}
-	response, err := demo.NewProxyClient(address).Get(entries[slices.IndexFunc(entries, func(entry process.Entry) bool { return entry.Role == "origin" })].URL)
-	requireNoError(t, err)
+	response, err := demo.NewProxyClient(address).Get(running.ListEntries("origin")[0].URL)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	digest := sha256.New()
 	_, err = io.Copy(digest, response.Body)
@@ -68,7 +49,7 @@ func checkDemo(t *testing.T, executable string) {
 // generated files, which other tests use.
 func TestDemoRunsFromAGitCloneAndFromItsPackage(t *testing.T) {
 	source, err := filepath.Abs("../..")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clone, root := t.TempDir(), t.TempDir()
 	runCommand(t, "git", "clone", "--quiet", "file://"+source, clone)
 	runCommand(t, "make", "-C", clone, "build")
@@ -81,7 +62,7 @@ func TestDemoRunsFromAGitCloneAndFromItsPackage(t *testing.T) {
 	runCommand(t, "dpkg-deb", "--extract", filepath.Join(clone, "dist/pathfrost_9.9.9_amd64.deb"), root)
 	installed := filepath.Join(root, "usr/bin/pathfrost")
 	binary, err := elf.Open(installed)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer binary.Close()
 	if binary.Section(".interp") != nil {
 		t.Error("the packaged binary is not static")

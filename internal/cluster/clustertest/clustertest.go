@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // Options sizes a cluster. Nodes are named broker-1, bridge-1, probe-1 and so on.
@@ -50,9 +51,9 @@ type Cluster struct {
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	rootPublic, rootPrivate, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signingPublic, signingPrivate, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c := &Cluster{
 		RootKey:       rootPublic,
 		Signer:        directory.Signer{Delegation: directory.NewDelegation(rootPrivate, 1, signingPublic), PrivateKey: signingPrivate},
@@ -65,9 +66,9 @@ func New(t testing.TB, options Options) *Cluster {
 	c.addNodes(t, cluster.RoleProbe, options.Probes)
 	c.Sign(t)
 	for _, node := range c.Nodes {
-		requireNoError(t, os.WriteFile(filepath.Join(node.StateDirectory, cluster.ManifestFileName), c.Manifest.Signed, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(node.StateDirectory, cluster.ManifestFileName), c.Manifest.Signed, 0o600))
 		node.Member, err = cluster.OpenOffline(node.StateDirectory, slog.New(slog.DiscardHandler))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return c
 }
@@ -75,13 +76,13 @@ func New(t testing.TB, options Options) *Cluster {
 func (c *Cluster) addNodes(t testing.TB, role cluster.Role, count int) {
 	for index := range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		identity := cluster.NewIdentity(fmt.Sprintf("%s-%d", role, index+1), c.RootKey)
 		node := &Node{Node: identity.GetNode(role, listener.Addr().String()), StateDirectory: t.TempDir(), Listener: listener}
 		text, err := identity.Marshal()
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(node.StateDirectory, cluster.KeyFileName), text, 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(node.StateDirectory, cluster.KeyFileName), text, 0o600))
 		c.Nodes[node.Name] = node
 		c.listed = append(c.listed, node.Node)
 	}
@@ -109,9 +110,9 @@ func (c *Cluster) Sign(t testing.TB, revokedNames ...string) {
 	}
 	c.sequence++
 	signed, err := cluster.SignManifest(c.Signer, c.sequence, public, c.listed, c.Secrets)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.Manifest, err = cluster.ParseManifest(c.RootKey, signed)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // Publish calls Sign and gives the result to every member that is still listed.
@@ -119,7 +120,7 @@ func (c *Cluster) Publish(t testing.TB, revokedNames ...string) {
 	t.Helper()
 	c.Sign(t, revokedNames...)
 	for _, node := range c.listed {
-		requireNoError(t, c.Nodes[node.Name].Member.Update(c.Manifest.Signed))
+		require.NoError(t, c.Nodes[node.Name].Member.Update(c.Manifest.Signed))
 	}
 }
 
@@ -131,11 +132,4 @@ func (c *Cluster) GetLink() *directory.Link {
 // NewStore returns a store that already holds the current directory.
 func (c *Cluster) NewStore() *directory.Store {
 	return directory.NewStore(c.GetLink(), c.Manifest.Directory.Signed, nil)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

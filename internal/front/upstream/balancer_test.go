@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 const testTimeout = 30 * time.Second
@@ -90,17 +91,8 @@ func startCluster(t *testing.T, nodeCount int) (*Balancer, []*fakeNode) {
 	}
 	balancer := New(addresses, slog.New(slog.DiscardHandler))
 	t.Cleanup(balancer.Close)
-	waitUntil(t, "all nodes are responsive", func() bool { return balancer.CountResponsiveNodes() == nodeCount })
+	require.WaitUntil(t, testTimeout, "all nodes are responsive", func() bool { return balancer.CountResponsiveNodes() == nodeCount })
 	return balancer, nodes
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 func expectEcho(t *testing.T, balancer *Balancer, path string) {
@@ -138,10 +130,10 @@ func TestHeldRequestsSurviveTheLossOfTheirNode(t *testing.T) {
 			for range requestCount {
 				requests.Go(func() { expectEcho(t, balancer, "/hold") })
 			}
-			waitUntil(t, "all requests are held", func() bool { return nodes[0].heldCount.Load()+nodes[1].heldCount.Load() >= requestCount })
+			require.WaitUntil(t, testTimeout, "all requests are held", func() bool { return nodes[0].heldCount.Load()+nodes[1].heldCount.Load() >= requestCount })
 			time.Sleep(maxMovedRequestAge)
 			injectFault(nodes[0])
-			waitUntil(t, "the survivor holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
+			require.WaitUntil(t, testTimeout, "the survivor holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
 			close(nodes[1].release)
 			requests.Wait()
 		})
@@ -162,7 +154,7 @@ func TestNewRequestLeavesStalledNodeBeforeItIsDown(t *testing.T) {
 	}
 	countBefore := nodes[0].requestCount.Load()
 	nodes[0].isPaused.Store(false)
-	waitUntil(t, "the resumed node gets requests", func() bool {
+	require.WaitUntil(t, testTimeout, "the resumed node gets requests", func() bool {
 		expectEcho(t, balancer, "/")
 		return nodes[0].requestCount.Load() > countBefore+1
 	})
@@ -187,9 +179,9 @@ func TestOutageIsRefusedAndRestartNoticed(t *testing.T) {
 	if _, err := balancer.Send(t.Context(), Request{Path: "/"}); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("got %v, expected ErrUnavailable", err)
 	}
-	waitUntil(t, "the node is down", func() bool { return !balancer.nodes[0].isUsable() })
+	require.WaitUntil(t, testTimeout, "the node is down", func() bool { return !balancer.nodes[0].isUsable() })
 	nodes[0].start(t)
-	waitUntil(t, "the node is back", func() bool { return balancer.CountResponsiveNodes() == 1 })
+	require.WaitUntil(t, testTimeout, "the node is back", func() bool { return balancer.CountResponsiveNodes() == 1 })
 	expectEcho(t, balancer, "/")
 }
 
@@ -215,9 +207,9 @@ func TestRequestReturnsToNodeThatItLeftInAStall(t *testing.T) {
 	for range requestCount {
 		requests.Go(func() { expectEcho(t, balancer, "/hold") })
 	}
-	waitUntil(t, "the other node holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
+	require.WaitUntil(t, testTimeout, "the other node holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
 	nodes[0].isPaused.Store(false)
-	waitUntil(t, "the paused node is back", balancer.nodes[0].isResponsive)
+	require.WaitUntil(t, testTimeout, "the paused node is back", balancer.nodes[0].isResponsive)
 	close(nodes[0].release)
 	_ = nodes[1].server.Close()
 }

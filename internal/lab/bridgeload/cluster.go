@@ -34,6 +34,7 @@ const startTimeout = 15 * time.Second
 // bridgeCluster is one bridge process, or an ingress and an owner.
 type bridgeCluster struct {
 	processes        process.Group
+	ports            deployment.PortAllocator
 	directory        *directory.Directory
 	roots            *x509.CertPool
 	keys             *token.Keys
@@ -45,11 +46,10 @@ type bridgeCluster struct {
 
 // start runs bridgeCount bridges with default limits. The caller calls stop.
 func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount int, stateDirectory string) error {
-	var ports deployment.PortAllocator
-	spec := deployment.NewLoopbackSpec(1, bridgeCount+1, &ports)
+	spec := deployment.NewLoopbackSpec(1, bridgeCount+1, &c.ports)
 	spec.Settings["bridge"]["drain_timeout"], spec.Settings["bridge"]["log_level"] = "0s", "warn"
 	generated, err := deployment.Generate(spec, stateDirectory)
-	if err := errors.Join(err, ports.Release()); err != nil {
+	if err := errors.Join(err, c.ports.ReleaseToNodes()); err != nil {
 		return err
 	}
 	c.directory = generated.Manifest.Directory
@@ -89,6 +89,7 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 
 func (c *bridgeCluster) stop() {
 	c.processes.Stop(0)
+	_ = c.ports.Release()
 	if c.links != nil {
 		c.links.Close()
 	}

@@ -14,12 +14,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/resources"
 	"pathfrost.org/pathfrost/internal/process"
 )
 
@@ -255,24 +255,20 @@ func (n *node) listSamplingSteps() (steps []step) {
 			if n.child == nil {
 				return nil
 			}
-			proc, err := procfs.NewProc(n.child.PID)
-			if err != nil {
-				return err
-			}
-			stat, err := proc.Stat()
+			used, err := resources.ReadProcess(n.child.PID)
 			if errors.Is(err, os.ErrNotExist) {
 				return n.checkRunning()
 			} else if err != nil {
 				return err
 			}
-			if stat.PID != lastPID {
-				lastPID, lastCPUTime = stat.PID, 0
+			if n.child.PID != lastPID {
+				lastPID, lastCPUTime = n.child.PID, 0
 			}
-			memory := float64(stat.ResidentMemory()) / mebibyte
+			memory := float64(used.ResidentBytes) / mebibyte
 			initialMemory = cmp.Or(initialMemory, memory)
 			for _, window := range n.scenario.Windows {
 				if window.contains(at - sampleInterval) {
-					n.result.Totals[window.Name+".broker_cores"] += (stat.CPUTime() - lastCPUTime) / (window.To - window.From).Seconds()
+					n.result.Totals[window.Name+".broker_cores"] += (used.CPUSeconds - lastCPUTime) / (window.To - window.From).Seconds()
 					n.result.addPeak(window.Name+".broker_peak_rss_mib", memory)
 					if growth := memory - initialMemory - peakMemory[window.Name]; growth > 0 {
 						peakMemory[window.Name] += growth
@@ -280,7 +276,7 @@ func (n *node) listSamplingSteps() (steps []step) {
 					}
 				}
 			}
-			lastCPUTime = stat.CPUTime()
+			lastCPUTime = used.CPUSeconds
 			return nil
 		}})
 	}

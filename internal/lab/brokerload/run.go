@@ -155,12 +155,11 @@ type layout struct {
 
 // prepareLayout generates the deployment. A comparison shares one namespace's
 // loopback, and a partition needs a namespace for each node.
-func prepareLayout(scenario *Scenario, closedNetwork *network.Network, deploymentDirectory string) (layout, error) {
+func prepareLayout(scenario *Scenario, closedNetwork *network.Network, ports *deployment.PortAllocator, deploymentDirectory string) (layout, error) {
 	result := layout{nodes: make([]*network.Namespace, scenario.Brokers.Count)}
 	if scenario.CompareRuns == 0 && !scenario.hasAction(ActionPartition) {
-		var ports deployment.PortAllocator
 		err := generateDeployment(deploymentDirectory, scenario.Brokers.Count, func(int, int) string { return ports.AllocateAddress() })
-		return result, errors.Join(ports.Release(), err)
+		return result, errors.Join(ports.ReleaseToNodes(), err)
 	}
 	generatorHost, err := closedNetwork.AddHost(network.HostConfig{Name: "generator"})
 	if err != nil {
@@ -191,7 +190,9 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 	closedNetwork := network.New(scenario.Seed)
 	defer closedNetwork.Close()
 	deploymentDirectory := filepath.Join(runDirectory, "deployment")
-	placement, err := prepareLayout(scenario, closedNetwork, deploymentDirectory)
+	var ports deployment.PortAllocator
+	defer func() { _ = ports.Release() }()
+	placement, err := prepareLayout(scenario, closedNetwork, &ports, deploymentDirectory)
 	if err != nil {
 		return nil, err
 	}

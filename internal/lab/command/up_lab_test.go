@@ -3,7 +3,6 @@
 package command
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"os"
@@ -21,19 +20,11 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	for !condition() {
-		if !traffic.Sleep(ctx, 100*time.Millisecond) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+// waitTimeout allows for a loaded two-core host.
+const waitTimeout = 2 * time.Minute
 
 func TestUpServesOnlyThroughTheProxyAndLeavesNothingAfterACrash(t *testing.T) {
 	t.Parallel()
@@ -44,7 +35,7 @@ func TestUpServesOnlyThroughTheProxyAndLeavesNothingAfterACrash(t *testing.T) {
 		t.Fatal(err)
 	}
 	var entries []process.Entry
-	waitUntil(t, "processes.json exists", func() bool {
+	require.WaitUntil(t, waitTimeout, "processes.json exists", func() bool {
 		entries, _ = process.ReadTable(stateDirectory)
 		return entries != nil
 	})
@@ -73,7 +64,7 @@ func TestUpServesOnlyThroughTheProxyAndLeavesNothingAfterACrash(t *testing.T) {
 	listener.Close()
 	_, _ = lab.Process.Signal(syscall.SIGKILL), lab.Wait()
 	for _, entry := range entries {
-		waitUntil(t, entry.Name+" has exited", func() bool {
+		require.WaitUntil(t, waitTimeout, entry.Name+" has exited", func() bool {
 			child, _ := procfs.NewProc(entry.PID)
 			status, err := child.Stat()
 			return child.PID == 0 || err != nil || status.State == "Z"

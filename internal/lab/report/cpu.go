@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"pathfrost.org/pathfrost/internal/lab/resources"
 )
 
 // cpuSampleInterval is long enough for tick-based accounting to be accurate.
@@ -24,31 +24,22 @@ func NewCPUMonitor() *CPUMonitor {
 	go func() {
 		var points []Point
 		start := time.Now()
-		lastIdle, lastTotal := readCPUSeconds()
+		previous := resources.ReadHostCPU()
 		for isStopped := false; !isStopped; {
 			select {
 			case <-monitor.stop:
 				isStopped = true
 			case <-time.After(cpuSampleInterval):
 			}
-			idle, total := readCPUSeconds()
-			if total > lastTotal && (!isStopped || len(points) == 0) {
-				points = append(points, Point{time.Since(start).Seconds(), 100 * (1 - (idle-lastIdle)/(total-lastTotal))})
+			current := resources.ReadHostCPU()
+			if percent, isValid := current.GetPercentSince(previous); isValid && (!isStopped || len(points) == 0) {
+				points = append(points, Point{time.Since(start).Seconds(), percent})
 			}
-			lastIdle, lastTotal = idle, total
+			previous = current
 		}
 		monitor.samples <- points
 	}()
 	return monitor
-}
-
-// readCPUSeconds returns zeros if /proc/stat is unreadable, which yields no samples.
-func readCPUSeconds() (idle, total float64) {
-	filesystem, _ := procfs.NewDefaultFS()
-	statistics, _ := filesystem.Stat()
-	cpu := statistics.CPUTotal
-	idle = cpu.Idle + cpu.Iowait
-	return idle, idle + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 }
 
 // Stop adds host.cores, host.cpu_mean_percent, host.cpu_peak_percent and a chart to report.

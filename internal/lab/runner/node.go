@@ -12,10 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/resources"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/process"
 )
@@ -231,11 +230,8 @@ func readUsage(host *network.Host, child *process.Process) analysis.Usage {
 	if usage.SentBytes, usage.ReceivedBytes = host.GetByteCounts(); child == nil {
 		return usage
 	}
-	if target, err := procfs.NewProc(child.PID); err == nil {
-		if status, err := target.Stat(); err == nil {
-			usage.CPUSeconds, usage.ResidentBytes = status.CPUTime(), int64(status.ResidentMemory())
-		}
-	}
+	used, _ := resources.ReadProcess(child.PID)
+	usage.CPUSeconds, usage.ResidentBytes = used.CPUSeconds, used.ResidentBytes
 	return usage
 }
 

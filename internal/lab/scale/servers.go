@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"pathfrost.org/pathfrost/internal/lab/resources"
 	"pathfrost.org/pathfrost/internal/process"
 )
 
@@ -104,16 +105,16 @@ func (h *host) forEachPhase(ctx context.Context, measure func(phase string, seco
 }
 
 func (h *host) measureProcess(ctx context.Context, role string, pid int) {
-	var previous procfs.ProcStat
+	var previous resources.Process
 	h.forEachPhase(ctx, func(phase string, seconds float64) {
 		measured, err := procfs.NewProc(pid)
 		if err != nil {
 			return // A fault ended the process.
 		}
-		current, _ := measured.Stat()
+		current, _ := resources.ReadProcess(pid)
 		if descriptorCount, _ := measured.FileDescriptorsLen(); phase != "" {
-			h.addTotal(phase+".cost."+role+".cores", (current.CPUTime()-previous.CPUTime())/seconds)
-			h.addTotal(phase+".cost."+role+".memory_gib", float64(current.ResidentMemory())/(1<<30))
+			h.addTotal(phase+".cost."+role+".cores", (current.CPUSeconds-previous.CPUSeconds)/seconds)
+			h.addTotal(phase+".cost."+role+".memory_gib", float64(current.ResidentBytes)/(1<<30))
 			h.addTotal(phase+".cost."+role+".descriptors", float64(descriptorCount))
 		}
 		previous = current
@@ -127,20 +128,21 @@ func (h *host) measureHost(ctx context.Context, role string) {
 		h.addFailure(err)
 		return
 	}
-	var previousCPU procfs.CPUStat
+	var previousCPU resources.HostCPU
 	var previousDevices procfs.NetDev
 	h.forEachPhase(ctx, func(phase string, seconds float64) {
-		statistics, _ := system.Stat()
+		cpu := resources.ReadHostCPU()
 		devices, _ := system.NetDev()
 		if phase != "" {
-			idleSeconds := statistics.CPUTotal.Idle + statistics.CPUTotal.Iowait - previousCPU.Idle - previousCPU.Iowait
-			h.addSample(phase+".host."+role+".cpu", "percent", 100*(1-idleSeconds/seconds/float64(len(statistics.CPU))))
+			if percent, isValid := cpu.GetPercentSince(previousCPU); isValid {
+				h.addSample(phase+".host."+role+".cpu", "percent", percent)
+			}
 			var sentBytes uint64
 			for name, device := range devices {
 				sentBytes = max(sentBytes, device.TxBytes-previousDevices[name].TxBytes)
 			}
 			h.addTotal(phase+".host."+role+".sent_mbit", 8*float64(sentBytes)/seconds/1e6)
 		}
-		previousCPU, previousDevices = statistics.CPUTotal, devices
+		previousCPU, previousDevices = cpu, devices
 	})
 }

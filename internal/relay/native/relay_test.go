@@ -27,6 +27,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/relay/native"
+	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -68,19 +69,12 @@ func newTestbed(t *testing.T) *testbed {
 	}
 	var err error
 	b.brokerKey, err = hpke.NewDHKEMPrivateKey(cluster.DeriveBrokerKey(nodes.Secrets.BrokerSecret))
-	check(t, err)
+	require.NoError(t, err)
 	b.router, err = vnet.NewRouter(&vnet.RouterConfig{CIDR: "198.18.0.0/15", LoggerFactory: logging.NewDefaultLoggerFactory()})
-	check(t, err)
-	check(t, b.router.Start())
+	require.NoError(t, err)
+	require.NoError(t, b.router.Start())
 	t.Cleanup(func() { _ = b.router.Stop() })
 	return b
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // Post implements signaling.Transport. The credential is the relay's key itself.
@@ -127,8 +121,8 @@ func (b *testbed) Post(ctx context.Context, _ string, body []byte, validate func
 func (b *testbed) addHost() *vnet.Net {
 	b.lastAddress = b.lastAddress.Next()
 	host, err := vnet.NewNet(&vnet.NetConfig{StaticIPs: []string{b.lastAddress.String()}})
-	check(b.t, err)
-	check(b.t, b.router.AddNet(host))
+	require.NoError(b.t, err)
+	require.NoError(b.t, b.router.AddNet(host))
 	return host
 }
 
@@ -136,7 +130,7 @@ func (b *testbed) addHost() *vnet.Net {
 func (b *testbed) startRelay(settings native.Config) (_ *native.Relay, stop func()) {
 	settings.Link, settings.NATClass = b.link, nat.Open
 	started, err := native.New(settings, native.Options{Network: b.addHost(), Transport: b})
-	check(b.t, err)
+	require.NoError(b.t, err)
 	ctx, cancel := context.WithCancel(b.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { started.Run(ctx) })
@@ -152,12 +146,12 @@ func (b *testbed) connectClient() *carrier.Conn {
 	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute)
 	defer cancel()
 	offer, err := rtc.NewOffer(ctx, rtc.Config{Discovery: discovery.New(discovery.Config{Network: b.addHost()})})
-	check(b.t, err)
+	require.NoError(b.t, err)
 	id, answers := signaling.MatchID(signaling.NewOfferID()), make(chan carrier.Descriptor, 1)
 	b.answers.Store(id, answers)
 	b.offers <- signaling.RelayOffer{Match: id, Descriptor: offer.Descriptor(), Bridge: "bridge-1", MatchToken: []byte("token")}
 	hop, err := offer.Connect(ctx, <-answers)
-	check(b.t, err)
+	require.NoError(b.t, err)
 	conn := carrier.NewConn(hop, carrier.Options{IsClient: true})
 	b.t.Cleanup(func() { _ = conn.Close() })
 	echo := make([]byte, len(id))
@@ -180,7 +174,7 @@ func TestThousandsOfRelaysShareOneProcess(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	for range clientCount {
-		check(t, b.connectClient().Close())
+		require.NoError(t, b.connectClient().Close())
 	}
 	servedCount := 0
 	for _, started := range relays {
