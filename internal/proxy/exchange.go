@@ -1,10 +1,8 @@
 package proxy
 
 import (
-	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -35,9 +33,12 @@ type httpExchange struct {
 	// pendingHead is the unread part of a rewritten response head.
 	pendingHead  bytes.Buffer
 	hasFinalHead bool
+	// sentCount is the length of the next head's prefix that the application already has.
+	sentCount int
 }
 
-func (e *httpExchange) start(stream Stream) Stream {
+func (e *httpExchange) start(stream Stream, sentCount int) Stream {
+	e.sentCount = sentCount
 	var requestReader *io.PipeReader
 	requestReader, e.requestWriter = io.Pipe()
 	e.in.source = io.LimitedReader{R: requestReader, N: math.MaxInt64}
@@ -87,7 +88,7 @@ func (e *httpExchange) forwardRequest() error {
 		header.Set("Transfer-Encoding", "chunked")
 	}
 	var head bytes.Buffer
-	fmt.Fprintf(&head, "%s %s %s\r\nHost: %s\r\n", e.head.Method, getOriginForm(e.head.RequestURI), e.head.Proto, e.head.URL.Host)
+	fmt.Fprintf(&head, "%s %s %s\r\nHost: %s\r\n", e.head.Method, getOriginForm(e.head), e.head.Proto, e.head.URL.Host)
 	if err := writeHeaderBlock(e.Stream, &head, header); err != nil {
 		return err
 	}
@@ -106,10 +107,13 @@ func (e *httpExchange) forwardRequest() error {
 
 // getOriginForm returns the path and query of an absolute URL as they were written
 // (RFC 9110, section 7.7). URL.RequestURI may encode them differently.
-func getOriginForm(target string) string {
-	_, rest, _ := strings.Cut(target, "://")
+func getOriginForm(head *http.Request) string {
+	_, rest, _ := strings.Cut(head.RequestURI, "://")
 	if index := strings.IndexAny(rest, "/?"); index >= 0 {
 		return "/" + strings.TrimPrefix(rest[index:], "/")
+	}
+	if head.Method == http.MethodOptions {
+		return "*" // RFC 9112, section 3.2.4
 	}
 	return "/"
 }
@@ -146,40 +150,11 @@ func (e *httpExchange) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		e.response.source.N = math.MaxInt64
+		e.pendingHead.Next(e.sentCount)
+		e.sentCount = 0
 	}
 	if e.pendingHead.Len() > 0 {
 		return e.pendingHead.Read(buffer)
 	}
 	return e.response.Read(buffer)
-}
-
-var errMalformedResponse = errors.New("HTTP response head is malformed, truncated or too large")
-
-// rewriteResponseHead copies one response head. It reports whether the bytes that
-// follow are opaque: a body, or another protocol after status 101.
-func rewriteResponseHead(output *bytes.Buffer, reader *bufio.Reader) (isFinal bool, err error) {
-	statusLine, err := reader.ReadString('\n')
-	fields := strings.Fields(statusLine)
-	if err != nil || len(fields) < 2 || !strings.HasPrefix(fields[0], "HTTP/") {
-		return false, errMalformedResponse
-	}
-	isInformational := fields[1][0] == '1'
-	output.WriteString(statusLine)
-	for {
-		line, err := reader.ReadString('\n')
-		if err != nil {
-			return false, errMalformedResponse
-		}
-		if strings.TrimRight(line, "\r\n") == "" {
-			break
-		}
-		if name, _, _ := strings.Cut(line, ":"); isInformational || !isConnectionHeader(name) {
-			output.WriteString(line)
-		}
-	}
-	if !isInformational {
-		output.WriteString("Connection: close\r\n")
-	}
-	output.WriteString("\r\n")
-	return !isInformational || fields[1] == "101", nil
 }

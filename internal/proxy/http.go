@@ -8,11 +8,14 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"pathfrost.org/pathfrost/internal/session"
 )
 
 const (
 	tlsHandshakeRecord = 0x16
+	httpName           = "HTTP/"
 	connectReply       = "HTTP/1.1 200 Connection established\r\n\r\n"
 )
 
@@ -61,7 +64,13 @@ func readHTTPRequest(in *input) (*request, error) {
 	if err != nil || head.ProtoMajor != 1 {
 		return nil, newHTTPRequestError("request is neither SOCKS5 nor valid HTTP/1")
 	}
-	parsed := &request{formatFailure: formatHTTPFailure}
+	for name := range head.Header {
+		// RFC 9112, section 5.1. The parser keeps a name that ends in a space.
+		if !httpguts.ValidHeaderFieldName(name) {
+			return nil, newHTTPRequestError("HTTP request has an invalid field name")
+		}
+	}
+	parsed := &request{replyPrefix: []byte(httpName), formatFailure: formatHTTPFailure}
 	switch {
 	case head.Method == http.MethodConnect:
 		parsed.destination, parsed.successReply = head.URL.Host, []byte(connectReply)

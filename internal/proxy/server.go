@@ -43,7 +43,7 @@ type Stream interface {
 }
 
 // DialFunc opens a stream to "host:port". A *session.OpenError selects the reply
-// code; the text of any error is shown to HTTP applications.
+// code; the text of any error is shown to HTTP applications. ctx covers only the call.
 type DialFunc func(ctx context.Context, destination string) (Stream, error)
 
 // Serve accepts connections until ctx ends, then resets those that are open and
@@ -81,6 +81,8 @@ type request struct {
 	destination string
 	// successReply precedes the destination's bytes.
 	successReply []byte
+	// replyPrefix starts every reply, whether of success or failure.
+	replyPrefix []byte
 	// formatFailure returns the reply for a failed dial.
 	formatFailure func(dialErr error) []byte
 	// exchange is set for plain HTTP.
@@ -140,15 +142,15 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, dial DialFunc, lo
 	}
 	_ = socket.SetDeadline(time.Time{})
 
-	stream, err := dial(ctx, parsed.destination)
+	stream, sentCount, err := dialWhileConnected(ctx, socket, in, parsed, dial)
 	if err != nil {
-		refuseConnection(socket, parsed.formatFailure(err))
+		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
 		return
 	}
 	if parsed.exchange != nil {
-		stream = parsed.exchange.start(stream)
+		stream = parsed.exchange.start(stream, sentCount)
 	} else {
-		err = startTunnel(socket, stream, parsed.successReply, in)
+		err = startTunnel(socket, stream, parsed.successReply[sentCount:], in)
 	}
 	resetStream := func() { stream.Reset(session.CodeAborted) }
 	if err != nil {

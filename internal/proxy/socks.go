@@ -100,7 +100,9 @@ func readSOCKSRequest(reader *bufio.Reader, output io.Writer) (*request, error) 
 	if err := ValidateDestination(destination); err != nil {
 		return nil, newSOCKSRequestError(replyGeneralFailure, "SOCKS %v", err)
 	}
-	return &request{destination: destination, successReply: formatSOCKSReply(replySucceeded), formatFailure: formatSOCKSFailure}, nil
+	return &request{
+		destination: destination, successReply: formatSOCKSReply(replySucceeded), replyPrefix: []byte{socksVersion}, formatFailure: formatSOCKSFailure,
+	}, nil
 }
 
 // negotiateMethod accepts any user name and password, because applications that
@@ -119,6 +121,10 @@ func negotiateMethod(reader *bufio.Reader, output io.Writer) error {
 	}
 	if _, err := output.Write([]byte{socksVersion, methodPassword}); err != nil {
 		return err
+	}
+	if version, err := reader.Peek(1); err == nil && version[0] != passwordVersion {
+		reason := fmt.Sprintf("SOCKS password request has version %d, expected %d", version[0], passwordVersion)
+		return &requestError{reason, []byte{passwordVersion, replyGeneralFailure}}
 	}
 	if _, err := readVersionedField(reader); err != nil {
 		return err

@@ -2,4 +2,8 @@
 
 package splice
 
+import "syscall"
+
 type socketHandle = int
+
+const socketErrorOption = syscall.SO_ERROR

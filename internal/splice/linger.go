@@ -2,6 +2,7 @@ package splice
 
 import (
 	"errors"
+	"net"
 	"os"
 	"syscall"
 )
@@ -15,4 +16,22 @@ func PrepareResetOnClose(_, _ string, socket syscall.RawConn) error {
 		optionErr = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 	})
 	return errors.Join(err, os.NewSyscallError("setsockopt", optionErr))
+}
+
+// TakeSocketError returns the error that ended the connection, without reading from
+// it. The kernel reports that error once, so the caller must not use socket after it.
+func TakeSocketError(socket *net.TCPConn) error {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var code int
+	var optionErr error
+	err = rawSocket.Control(func(descriptor uintptr) {
+		code, optionErr = syscall.GetsockoptInt(socketHandle(descriptor), syscall.SOL_SOCKET, socketErrorOption)
+	})
+	if code != 0 {
+		return syscall.Errno(code)
+	}
+	return errors.Join(err, os.NewSyscallError("getsockopt", optionErr))
 }
