@@ -57,9 +57,9 @@ type Config struct {
 type route struct {
 	socket *stunsocket.Socket
 	remote netip.AddrPort
-	// isValid is set once a check is answered.
+	// isValid is set when a check is answered, and cleared when consent expires.
 	isValid atomic.Bool
-	// earlyDataCount counts the data packets written before that.
+	// earlyDataCount counts the data packets written before the first response.
 	earlyDataCount atomic.Int64
 	// startDelay is the time from Start to the first scheduled check.
 	startDelay time.Duration
@@ -70,6 +70,10 @@ type route struct {
 	pendingChecks     []pendingCheck
 	earlyPackets      [][]byte // received before Start
 	hasTriggeredCheck bool
+	// consentTime is when the newest answered check was sent.
+	consentTime time.Time
+	// unansweredTime is when the first check since the last response was sent, or zero.
+	unansweredTime time.Time
 }
 
 // Agent connects to one peer and is then a net.PacketConn to it.
@@ -82,6 +86,8 @@ type Agent struct {
 	closed      chan struct{}
 	closeOnce   sync.Once
 	selected    atomic.Pointer[route]
+	// nominationChanged wakes maintainRoute.
+	nominationChanged chan struct{}
 	// packetCount counts data packets sent since the last keepalive decision.
 	packetCount atomic.Int64
 
@@ -93,7 +99,6 @@ type Agent struct {
 	isNominationAcknowledged bool
 	lastCheckTime            time.Time     // of the last check received on the selected route
 	roundTrip                time.Duration // of the last answered check
-	lastConsentTime          time.Time
 	err                      error
 }
 
@@ -102,7 +107,7 @@ type Agent struct {
 func NewAgent(config Config) *Agent {
 	a := &Agent{
 		config: config, credentials: NewCredentials(), incoming: packetio.NewBuffer(),
-		connected: make(chan struct{}), closed: make(chan struct{}), roundTrip: assumedRoundTrip,
+		connected: make(chan struct{}), closed: make(chan struct{}), nominationChanged: make(chan struct{}, 1), roundTrip: assumedRoundTrip,
 	}
 	_, _ = rand.Read(a.tieBreaker[:]) // It never fails.
 	a.incoming.SetLimitSize(receiveQueueSize)
@@ -194,16 +199,16 @@ func (a *Agent) findOrAddRoute(socket *stunsocket.Socket, remote netip.AddrPort)
 
 // updateSelection selects r if it is the first usable route or the nominated
 // one. A check from a listed address is enough, which saves a round trip. Any
-// other source may be forged and must first answer a check.
+// other source may be forged and must first answer a check, as must a route that
+// replaces a valid one (RFC 8445, section 7.3.1.5).
 func (a *Agent) updateSelection(r *route) {
 	if !r.isValid.Load() && (!r.isListed || r.peerUfrag == "") {
 		return
 	}
-	if a.selected.Load() == nil {
+	if selected := a.selected.Load(); selected == nil {
 		a.selected.Store(r)
-		a.lastConsentTime = time.Now()
 		close(a.connected)
-	} else if r == a.nominated {
+	} else if r == a.nominated && (r.isValid.Load() || !selected.isValid.Load()) {
 		a.selected.Store(r)
 	}
 }

@@ -25,13 +25,21 @@ const (
 	// the shortest common NAT timeout of 20 s.
 	keepaliveInterval = 5 * time.Second
 	// peerSilenceTimeout is when an idle offerer starts its own keepalives. Until
-	// then its responses refresh the mappings, at half the traffic.
+	// then its responses refresh the mappings, with less traffic.
 	peerSilenceTimeout = 8 * time.Second
 	// busyPacketCount is the data per keepaliveInterval beside which a keepalive
 	// costs little. A busy offerer sends them, as a browser would.
 	busyPacketCount = 32
-	// consentTimeout is RFC 7675's.
+	// consentTimeout is RFC 7675's. After it no data is sent until a check is answered.
 	consentTimeout = 30 * time.Second
+	// consentRenewalAge is when an idle offerer asks for consent. It leaves 5 s for
+	// retries, and keeps an idle session with two browser relays under 250 bytes a second.
+	consentRenewalAge = 24 * time.Second
+	// responseTimeout ends the agent. It counts from the first unanswered check, so
+	// that an idle offerer outlasts the same outages as a busy one.
+	responseTimeout = consentTimeout - keepaliveInterval
+	// consentRetryInterval is Chromium's interval on an unstable route.
+	consentRetryInterval = 900 * time.Millisecond
 )
 
 // ErrNoRoute means that no check succeeded within checkTimeout.
@@ -54,6 +62,9 @@ func (a *Agent) sendCheck(r *route) {
 		r.pendingChecks = slices.Delete(r.pendingChecks, 0, 1)
 	}
 	r.pendingChecks = append(r.pendingChecks, pendingCheck{message.TransactionID, isNominating, time.Now()})
+	if r.unansweredTime.IsZero() {
+		r.unansweredTime = time.Now()
+	}
 	r.socket.Send(message.Raw, r.remote)
 }
 
@@ -76,19 +87,7 @@ func (a *Agent) sendChecks() error {
 			return nil
 		}
 	}
-	for isFirst := true; ; isFirst = false {
-		select {
-		case <-time.After(keepaliveInterval*4/5 + rand.N(keepaliveInterval*2/5)):
-		case <-a.closed:
-			return nil
-		}
-		if isFirst {
-			a.closeUnusedSocket()
-		}
-		if !a.sendKeepalive() {
-			return ErrConsentExpired
-		}
-	}
+	return a.maintainRoute()
 }
 
 // sendSetupChecks returns false once the selected route is valid and nominated.
@@ -116,15 +115,66 @@ func (a *Agent) closeUnusedSocket() {
 	}
 }
 
-// sendKeepalive returns false if consent has expired.
-func (a *Agent) sendKeepalive() bool {
+// maintainRoute keeps consent for the selected route.
+func (a *Agent) maintainRoute() error {
+	keepalive := time.NewTimer(addJitter(keepaliveInterval))
+	defer keepalive.Stop()
+	renewalAge := addJitter(consentRenewalAge)
+	for isKeepaliveDue := false; ; {
+		delay, err := a.sendDueChecks(isKeepaliveDue, renewalAge)
+		if err != nil {
+			return err
+		}
+		isKeepaliveDue = false
+		select {
+		case <-time.After(delay):
+		case <-a.nominationChanged:
+		case <-keepalive.C:
+			isKeepaliveDue = true
+			keepalive.Reset(addJitter(keepaliveInterval))
+			a.closeUnusedSocket()
+		case <-a.closed:
+			return nil
+		}
+	}
+}
+
+// addJitter varies interval by up to a fifth of keepaliveInterval, as RFC 7675 requires.
+func addJitter(interval time.Duration) time.Duration {
+	return interval - keepaliveInterval/5 + rand.N(keepaliveInterval*2/5)
+}
+
+// sendDueChecks returns the delay until it must run again. Only a response is
+// consent: the peer's own checks may have a forged source.
+func (a *Agent) sendDueChecks(isKeepaliveDue bool, renewalAge time.Duration) (time.Duration, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	isIdle := a.packetCount.Swap(0) < busyPacketCount
-	if a.config.IsControlling && isIdle && time.Since(a.lastCheckTime) < peerSilenceTimeout {
-		a.lastConsentTime = time.Now()
-		return true
+	selected := a.selected.Load()
+	if !selected.unansweredTime.IsZero() && time.Since(selected.unansweredTime) >= responseTimeout {
+		return 0, ErrConsentExpired
 	}
-	a.sendCheck(a.selected.Load())
-	return time.Since(a.lastConsentTime) < consentTimeout
+	age := time.Since(selected.consentTime)
+	if age >= consentTimeout {
+		selected.earlyDataCount.Store(maxEarlyDataCount)
+		selected.isValid.Store(false)
+	}
+	if isKeepaliveDue && a.config.IsControlling {
+		isKeepaliveDue = a.packetCount.Swap(0) >= busyPacketCount || time.Since(a.lastCheckTime) >= peerSilenceTimeout
+	}
+	if isKeepaliveDue || age >= renewalAge {
+		a.sendCheck(selected)
+	}
+	delay := renewalAge - age
+	if delay <= 0 {
+		delay = consentRetryInterval
+	}
+	if age < consentTimeout {
+		delay = min(delay, consentTimeout-age)
+	}
+	// The peer sends no more checks for an acknowledged nomination, so none triggers ours.
+	if r := a.nominated; r != nil && r != selected && len(r.pendingChecks) < pendingCheckCount {
+		a.sendCheck(r)
+		delay = min(delay, slowCheckInterval)
+	}
+	return delay, nil
 }

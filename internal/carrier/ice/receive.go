@@ -58,8 +58,12 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 	if !isStarted {
 		return
 	}
-	if !a.config.IsControlling && message.Contains(stun.AttrUseCandidate) {
+	if !a.config.IsControlling && message.Contains(stun.AttrUseCandidate) && a.nominated != r {
 		a.nominated = r
+		select {
+		case a.nominationChanged <- struct{}{}:
+		default:
+		}
 	}
 	if !r.isValid.Load() && (!r.hasTriggeredCheck || r == a.nominated) {
 		r.hasTriggeredCheck = true
@@ -79,13 +83,15 @@ func (a *Agent) handleResponse(r *route, message *stun.Message) {
 	if index < 0 || !IsAuthentic(message, a.remote.Password) {
 		return
 	}
-	a.isNominationAcknowledged = a.isNominationAcknowledged || r.pendingChecks[index].isNominating
-	a.roundTrip = time.Since(r.pendingChecks[index].sendTime)
+	check := r.pendingChecks[index]
+	a.isNominationAcknowledged = a.isNominationAcknowledged || check.isNominating
+	a.roundTrip = time.Since(check.sendTime)
+	r.unansweredTime = time.Time{}
+	if check.sendTime.After(r.consentTime) {
+		r.consentTime = check.sendTime
+	}
 	r.pendingChecks = slices.Delete(r.pendingChecks, index, index+1)
 	r.peerUfrag = a.remote.Ufrag
 	r.isValid.Store(true)
 	a.updateSelection(r)
-	if r == a.selected.Load() {
-		a.lastConsentTime = time.Now()
-	}
 }

@@ -146,8 +146,8 @@ func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 			return byteCount.Add(int64(headerSize+len(payload))) > 0
 		})
 		time.Sleep(idleTime)
-		if rate := float64(byteCount.Load()) / idleTime.Seconds(); rate > 50 {
-			t.Errorf("an idle carrier costs %.0f bytes/s, expected at most 50", rate)
+		if rate := float64(byteCount.Load()) / idleTime.Seconds(); rate > 55 {
+			t.Errorf("an idle carrier costs %.0f bytes/s, expected at most 55", rate)
 		}
 		checkTransfer(t, relay, client, 100)
 

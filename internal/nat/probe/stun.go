@@ -12,7 +12,7 @@ import (
 )
 
 // A /24 of a busy carrier-grade NAT stays under this rate, and a forged source
-// gets at most 42 kB/s.
+// gets at most 48 kB/s.
 const (
 	stunRequestsPerSecond = 500
 	stunRequestBurst      = 2000
@@ -100,13 +100,20 @@ func (s *stunServer) answerRequest(sockets grid, index int, packet []byte, sourc
 	if !isValid || request.Type != stun.BindingRequest {
 		return "malformed"
 	}
+	if request.Contains(stun.AttrFingerprint) && stun.Fingerprint.Check(request) != nil {
+		return "malformed"
+	}
 	if !s.limiter.allow(source.Addr()) {
 		return "rate_limited"
 	}
 	transactionID := stun.NewTransactionIDSetter(request.TransactionID)
+	unknown := listUnknownAttributes(request)
 	senderIndex, isSupported := selectSender(sockets, index, request)
 	if !isSupported {
-		response := stun.MustBuild(transactionID, stun.BindingError, stun.CodeUnknownAttribute, stun.UnknownAttributes{stun.AttrChangeRequest})
+		unknown = append(unknown, stun.AttrChangeRequest)
+	}
+	if len(unknown) > 0 {
+		response := stun.MustBuild(transactionID, stun.BindingError, stun.CodeUnknownAttribute, unknown)
 		sockets[index].Send(response.Raw, source)
 		return "unsupported"
 	}
@@ -114,11 +121,30 @@ func (s *stunServer) answerRequest(sockets grid, index int, packet []byte, sourc
 	if otherSocket := sockets[index^(gridPortBit|gridIPBit)]; otherSocket != nil {
 		origin, other := s.addresses.getPublic(sockets[senderIndex].GetAddress()), s.addresses.getPublic(otherSocket.GetAddress())
 		setters = append(setters,
+			&stun.MappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())},
 			&stun.ResponseOrigin{IP: origin.Addr().AsSlice(), Port: int(origin.Port())},
 			&stun.OtherAddress{IP: other.Addr().AsSlice(), Port: int(other.Port())})
 	}
 	sockets[senderIndex].Send(stun.MustBuild(setters...).Raw, source)
 	return "answered"
+}
+
+// listUnknownAttributes returns the comprehension-required attributes that the server
+// does not implement (RFC 8489, section 6.3.1). Those of the base protocol are known,
+// and a server without authentication ignores them.
+func listUnknownAttributes(request *stun.Message) (unknown stun.UnknownAttributes) {
+	for _, attribute := range request.Attributes {
+		switch attribute.Type {
+		case stun.AttrChangeRequest, stun.AttrMappedAddress, stun.AttrXORMappedAddress, stun.AttrErrorCode, stun.AttrUnknownAttributes,
+			stun.AttrUsername, stun.AttrUserhash, stun.AttrRealm, stun.AttrNonce, stun.AttrPasswordAlgorithm,
+			stun.AttrMessageIntegrity, stun.AttrMessageIntegritySHA256:
+		default:
+			if attribute.Type.Required() {
+				unknown = append(unknown, attribute.Type)
+			}
+		}
+	}
+	return unknown
 }
 
 // selectSender applies CHANGE-REQUEST to the index of the receiving socket.
