@@ -139,6 +139,11 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		b.handleFrontCheck(request, responder)
 		return nil
 	}
+	// A front asks for itself, with no forwarded address.
+	if string(request.Body) == signaling.PassKeyRequest && request.Client == request.Peer && b.trustedFronts.Contains(request.Peer) {
+		responder.Respond(http.StatusOK, b.getKeys().tokens.PassKey[:])
+		return nil
+	}
 	address := request.Client
 	envelope, err := signaling.ParseEnvelope(request.Body)
 	if err != nil {

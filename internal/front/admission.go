@@ -2,10 +2,9 @@ package front
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,14 +22,16 @@ const (
 	// covers a collector cycle, and the rate keeps a front on a busy host serving.
 	minAdmissionsPerSecond = 50
 	admissionBurst         = 250
-	// A retry hint is drawn from half its bound to the bound. An offer's bound is
-	// minHintBound plus the time for which offers have been refused, up to
-	// maxHintBound, which is the longest unsealed hint that requesters follow.
-	minHintBound = 2 * time.Second
-	maxHintBound = 10 * time.Second
+	// A retry hint is drawn from half its bound to the bound. A new offer's bound is
+	// minHintBound plus the time that the refused offers before it take to return
+	// at retriesPerSecond for each core, up to the longest hint that clients follow.
+	minHintBound     = 2 * time.Second
+	maxHintBound     = 30 * time.Second
+	retriesPerSecond = 400
+	// relayHintBound is long because a refused relay that returned early would
+	// cost more than its 20 s poll.
+	relayHintBound = 10 * time.Second
 )
-
-var errOverloaded = errors.New("the front is overloaded")
 
 // workClass is what the front can tell about a request without opening it.
 type workClass int
@@ -41,12 +42,16 @@ const (
 	classHandshake
 	classSite
 	classRegistration
+	// classResume is an offer with a valid pass.
+	classResume
+	// classKnownHandshake has a valid pass, or comes from a known relay or a trusted proxy.
+	classKnownHandshake
 	classPoll
 	workClassCount
 )
 
 func (c workClass) String() string {
-	return [workClassCount]string{"offer", "handshake", "site", "registration", "poll"}[c]
+	return [workClassCount]string{"offer", "handshake", "site", "registration", "resume", "known_handshake", "poll"}[c]
 }
 
 // getMaxDelay returns the scheduling delay beyond which the class is refused.
@@ -55,6 +60,8 @@ func (c workClass) getMaxDelay() time.Duration {
 	switch c {
 	case classPoll:
 		return 3 * time.Second
+	case classResume, classKnownHandshake:
+		return time.Second
 	case classRegistration:
 		return 200 * time.Millisecond
 	default:
@@ -66,25 +73,28 @@ func (c workClass) getMaxDelay() time.Duration {
 // requests cannot do that: a held poll costs no CPU time, and an overloaded
 // process queues its work in the scheduler, before any handler counts it.
 type admission struct {
-	getDelay   func() time.Duration
-	allowances [workClassCount]*rate.Limiter
-	refusals   *prometheus.CounterVec
-	startTime  time.Time
-	// overloadStart and lastRefusal are durations since startTime.
-	overloadStart, lastRefusal atomic.Int64
+	getDelay      func() time.Duration
+	allowances    [workClassCount]*rate.Limiter
+	refusals      [workClassCount]prometheus.Counter
+	retryInterval time.Duration
+
+	// mutex guards backlogEnd, which is when the refused offers would all have
+	// returned, at one per retryInterval.
+	mutex      sync.Mutex
+	backlogEnd time.Time
 }
 
 func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) *admission {
-	a := &admission{getDelay: getDelay, startTime: time.Now(), refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "pathfrost_front_refusals_total", Help: "Requests and TLS handshakes refused in overload, by class.",
-	}, []string{"class"})}
-	a.lastRefusal.Store(-int64(maxHintBound))
+	}, []string{"class"})
 	coreCount := runtime.GOMAXPROCS(0)
+	a := &admission{getDelay: getDelay, retryInterval: time.Second / time.Duration(retriesPerSecond*coreCount)}
 	for class := range workClassCount {
 		a.allowances[class] = rate.NewLimiter(rate.Limit(minAdmissionsPerSecond*coreCount), admissionBurst*coreCount)
-		a.refusals.WithLabelValues(class.String())
+		a.refusals[class] = refusals.WithLabelValues(class.String())
 	}
-	registry.MustRegister(a.refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	registry.MustRegister(refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "pathfrost_front_scheduling_delay_seconds", Help: "How long runnable work waits for a core.",
 	}, func() float64 { return a.getDelay().Seconds() }))
 	return a
@@ -96,27 +106,20 @@ func (a *admission) hasCPUTime(class workClass) bool {
 
 // recordRefusal counts a refusal and returns its retry hint.
 func (a *admission) recordRefusal(class workClass) time.Duration {
-	a.refusals.WithLabelValues(class.String()).Inc()
-	// A refused relay that returned early would cost more than its 20 s poll.
-	bound := maxHintBound
-	if class == classOffer {
-		now := int64(time.Since(a.startTime))
-		if now-a.lastRefusal.Swap(now) > int64(minHintBound) {
-			a.overloadStart.Store(now)
-		}
-		bound = min(minHintBound+time.Duration(max(now-a.overloadStart.Load(), 0)), maxHintBound)
+	a.refusals[class].Inc()
+	bound := relayHintBound
+	switch class {
+	case classResume:
+		bound = minHintBound
+	case classOffer:
+		a.mutex.Lock()
+		now := time.Now()
+		bound = min(minHintBound+max(a.backlogEnd.Sub(now), 0)+a.retryInterval, maxHintBound)
+		a.backlogEnd = now.Add(bound - minHintBound)
+		a.mutex.Unlock()
+	default:
 	}
 	return bound/2 + rand.N(bound/2)
-}
-
-// admitHandshake is a tls.Config.GetConfigForClient. It runs after the
-// ClientHello has arrived and before any public-key work.
-func (a *admission) admitHandshake(*tls.ClientHelloInfo) (*tls.Config, error) {
-	if a.hasCPUTime(classHandshake) {
-		return nil, nil
-	}
-	a.recordRefusal(classHandshake)
-	return nil, errOverloaded
 }
 
 // delayProbe measures how long a runnable goroutine waits for a core.

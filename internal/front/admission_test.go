@@ -139,7 +139,7 @@ func TestClientLosesKeepAliveWhenConnectionsRunShort(t *testing.T) {
 	}
 }
 
-func TestLastingOverloadKeepsServingAndLengthensHints(t *testing.T) {
+func TestLastingOverloadKeepsServingAndHintsFollowTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(func() time.Duration { return time.Minute }, prometheus.NewRegistry())
 		var hint time.Duration
@@ -149,17 +149,22 @@ func TestLastingOverloadKeepsServingAndLengthensHints(t *testing.T) {
 			}
 			for a.hasCPUTime(classOffer) {
 			}
-			hint = a.recordRefusal(classOffer)
+			for range 3 * time.Second / a.retryInterval {
+				hint = a.recordRefusal(classOffer)
+			}
 			time.Sleep(time.Second)
 		}
 		if hint < maxHintBound/2 || hint > maxHintBound {
 			t.Errorf("hint after 20 s of overload is %v", hint)
 		}
+		if hint = a.recordRefusal(classResume); hint > minHintBound {
+			t.Errorf("hint of a resume behind that backlog is %v", hint)
+		}
 		time.Sleep(time.Minute)
-		if hint = a.recordRefusal(classPoll); hint < maxHintBound/2 {
+		if hint = a.recordRefusal(classPoll); hint < relayHintBound/2 {
 			t.Errorf("hint of a poll is %v", hint)
 		}
-		if hint = a.recordRefusal(classOffer); hint > minHintBound {
+		if hint = a.recordRefusal(classOffer); hint > minHintBound+a.retryInterval {
 			t.Errorf("hint at the start of the next overload is %v", hint)
 		}
 	})

@@ -26,7 +26,7 @@ const (
 	brokerDescriptorPercent = 4
 	requestsPerDescriptor   = 250
 	// clientRequestDivisor gives clients a quarter of max_requests, which holds a
-	// site loss. The rest is kept for relays.
+	// site loss, and resuming sessions another. The rest is kept for relays.
 	clientRequestDivisor = 4
 	// keepAlivePercent of the connections may be open before clients lose theirs
 	// after each reply. Idle clients would otherwise lock relays out.

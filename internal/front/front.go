@@ -5,6 +5,7 @@ package front
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -44,14 +45,17 @@ func Listen(settings Config, roleTelemetry *telemetry.Telemetry) (*Front, error)
 		admission:      newAdmission(probe.getDelay, roleTelemetry.Registry),
 		requests:       requestLimit{maxCount: maxRequests},
 		clientRequests: requestLimit{maxCount: max(maxRequests/clientRequestDivisor, 1)},
+		resumeRequests: requestLimit{maxCount: max(maxRequests/clientRequestDivisor, 1)},
+		priorities:     newPriorities(),
 		siteRequests:   requestLimit{maxCount: int64(descriptorLimit / 100 * siteDescriptorPercent)},
 	}
+	serverOptions.WrapListener = func(listener net.Listener) net.Listener { return helloListener{listener} }
 	server, err := httpserver.Listen(serverOptions, handler, roleTelemetry.Logger)
 	if err != nil {
 		return nil, err
 	}
 	if server.HTTP.TLSConfig != nil {
-		server.HTTP.TLSConfig.GetConfigForClient = handler.admission.admitHandshake
+		server.HTTP.TLSConfig.GetConfigForClient = handler.admitHandshake
 	}
 	handler.isShortOfConnections = func() bool { return server.CountConnections()*100 > serverOptions.MaxConnections*keepAlivePercent }
 	handler.balancer = upstream.New(brokerAddresses, roleTelemetry.Logger)
@@ -67,6 +71,7 @@ func (f *Front) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	probes.Go(func() { f.probe.measureDelays(ctx) })
+	probes.Go(func() { f.handler.priorities.refreshPassKey(ctx, f.handler.balancer) })
 	return f.Server.Serve(ctx)
 }
 

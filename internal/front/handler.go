@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	signalingPathPrefix = "/v1/"
 	// brokerTimeout is longer than any poll that a broker may hold.
 	brokerTimeout = 35 * time.Second
 	// retryAfterSeconds is the hint that goes with the front's error statuses.
@@ -35,10 +34,11 @@ type handler struct {
 	trustedProxies httpserver.TrustedProxies
 	balancer       *upstream.Balancer
 	admission      *admission
+	priorities     *priorities
 	responses      *prometheus.CounterVec
-	// requests wait for a broker, and include clientRequests.
-	requests, clientRequests, siteRequests requestLimit
-	isShortOfConnections                   func() bool
+	// requests wait for a broker, and include clientRequests and resumeRequests.
+	requests, clientRequests, resumeRequests, siteRequests requestLimit
+	isShortOfConnections                                   func() bool
 }
 
 // requestLimit bounds concurrent requests.
@@ -80,7 +80,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		// POST has no custom header, so a browser sends no preflight.
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
 		h.serveSignaling(writer, request, routeRelay)
-	case strings.HasPrefix(path, signalingPathPrefix) && request.Method == http.MethodPost && normalizeHost(request.Host) == h.brokerHost:
+	case path == signaling.ClientPath && request.Method == http.MethodPost && normalizeHost(request.Host) == h.brokerHost:
 		h.serveSignaling(writer, request, routeClient)
 	default:
 		h.serveSite(writer, request)
@@ -130,13 +130,21 @@ func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Reque
 	}
 	// A body without an envelope, such as that of pathfrost check, counts as an offer.
 	envelope, envelopeErr := signaling.ParseEnvelope(body)
-	class, isAdmitted := classifyRequest(route, envelope.Type), h.requests.acquireSlot()
+	class, source := classifyRequest(route, envelope.Type), h.trustedProxies.GetClientAddress(request)
+	hasSlot := h.requests.acquireSlot()
 	defer h.requests.releaseSlot()
+	isAdmitted := hasSlot
 	if class == classOffer {
-		isAdmitted = h.clientRequests.acquireSlot() && isAdmitted
+		isAdmitted = h.clientRequests.acquireSlot() && hasSlot
 		defer h.clientRequests.releaseSlot()
 	}
-	if !isAdmitted || !h.admission.hasCPUTime(class) {
+	isAdmitted = isAdmitted && h.admission.hasCPUTime(class)
+	if !isAdmitted && class == classOffer && h.priorities.usePass(envelope.GetPass(), source) {
+		class = classResume
+		isAdmitted = h.resumeRequests.acquireSlot() && hasSlot && h.admission.hasCPUTime(class)
+		defer h.resumeRequests.releaseSlot()
+	}
+	if !isAdmitted {
 		hint := h.admission.recordRefusal(class)
 		if envelopeErr != nil {
 			return newRefusal(http.StatusServiceUnavailable)
@@ -146,13 +154,14 @@ func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Reque
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), brokerTimeout)
 	defer cancel()
-	response, err := h.balancer.Send(ctx, upstream.Request{
-		Path: request.URL.Path, ClientAddress: h.trustedProxies.GetClientAddress(request), Body: body,
-	})
+	response, err := h.balancer.Send(ctx, upstream.Request{Path: request.URL.Path, ClientAddress: source, Body: body})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return newRefusal(http.StatusGatewayTimeout)
 	} else if err != nil {
 		return newRefusal(http.StatusBadGateway)
+	}
+	if (class == classPoll || class == classRegistration) && signaling.IsSealedReply(response.Body) {
+		h.priorities.addRelay(source)
 	}
 	return response
 }

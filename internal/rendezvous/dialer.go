@@ -64,6 +64,7 @@ func NewDialer(config Config) *Dialer {
 	d.fronts = transport.NewClient(config.Store, transport.Options{
 		StateDirectory: config.StateDirectory, Logger: config.Logger, DialContext: config.DialContext,
 		OnResult: func(frontURL string, isSuccess bool) { d.signaling.CountFrontResult(frontURL, isSuccess) },
+		TakePass: func() (signaling.Pass, bool) { return d.signaling.TakeHandshakePass() },
 	})
 	signalingTransport, network := config.Transport, config.Network
 	if signalingTransport == nil {

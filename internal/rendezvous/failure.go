@@ -110,7 +110,9 @@ func (f *Failure) describe() (problem, advice string) {
 
 func (f *Failure) describeBroker() (problem, advice string) {
 	refusal, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
-	if !isRefused {
+	if !isRefused && errors.Is(f.Cause, transport.ErrHandshakeRefused) {
+		return "the fronts are overloaded", adviceWait
+	} else if !isRefused {
 		return "a front answers, but no broker behind it does", adviceWait + " If this lasts for hours, get a fresh link."
 	}
 	switch refusal.Reason {
@@ -128,7 +130,7 @@ func (f *Failure) describeBroker() (problem, advice string) {
 // getSignalingStage tells a blocked front from a broker that fails behind it.
 func getSignalingStage(err error) Stage {
 	transportErr, isTransportError := errors.AsType[*transport.Error](err)
-	if !isTransportError {
+	if !isTransportError || errors.Is(err, transport.ErrHandshakeRefused) {
 		return StageBroker
 	}
 	for _, front := range transportErr.Fronts {

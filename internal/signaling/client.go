@@ -37,7 +37,7 @@ type Client struct {
 
 	// mutex guards the fields below.
 	mutex          sync.Mutex
-	tickets        [][TicketSize]byte
+	tickets        []heldTicket
 	class          nat.Class
 	history        [nat.ClassCount]ClassHistory
 	failedPrefixes []uint32
@@ -45,6 +45,11 @@ type Client struct {
 	pendingMatches []pendingMatch
 	outcomes       []Outcome
 	stageCounts    []StageCount
+}
+
+type heldTicket struct {
+	claim          [TicketSize]byte
+	wasInHandshake bool
 }
 
 // pendingMatch is an answer whose outcome is not known yet.
@@ -71,12 +76,12 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 	}
 	request := c.makeRequest(offer)
 	ticket, hasTicket := c.takeTicket(offer.Kind)
-	reply, err := c.sendWithRetries(ctx, request, ticket)
+	reply, err := c.sendWithRetries(ctx, request, ticket.claim)
 	if err != nil {
 		// The ticket may be unspent, and the reports unseen.
 		c.restoreReports(request)
 		if hasTicket {
-			c.addTicket(ticket[:])
+			c.holdTicket(ticket)
 		}
 		return Answer{}, err
 	}
@@ -92,6 +97,12 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, claim [TicketSize]byte) (*OfferReply, error) {
 	if request.Kind == KindSpare {
 		claim = ToggleSpareClaim(claim)
+		// Without its pass, a spare looks like a new session to a front.
+		_, _ = rand.Read(claim[SealedTicketSize:]) // crypto/rand.Read never fails.
+	}
+	maxUnsealedHint := maxUnsealedOfferRetryAfter
+	if request.Kind == KindResume {
+		maxUnsealedHint = unsealedRetryAfterStep
 	}
 	for attemptCount := 1; ; attemptCount++ {
 		current := c.store.Current()
@@ -100,7 +111,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, cla
 		if err != nil {
 			return nil, err
 		}
-		plaintext, err := c.exchange(ctx, ClientPath, sealed, replyKey)
+		plaintext, err := c.exchange(ctx, ClientPath, sealed, replyKey, maxUnsealedHint)
 		if err == nil {
 			return ParseOfferReply(plaintext)
 		}
@@ -123,7 +134,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, cla
 // which differ in one bit. A broker can thus give spares the lowest priority
 // before it opens them, and a front cannot tell them apart.
 func ToggleSpareClaim(claim [TicketSize]byte) [TicketSize]byte {
-	claim[TicketSize-1] ^= 1
+	claim[SealedTicketSize-1] ^= 1
 	return claim
 }
 
@@ -138,16 +149,20 @@ func (c *Client) SetTickets(tickets [][]byte) {
 }
 
 func (c *Client) addTicket(ticket []byte) {
+	if len(ticket) == TicketSize {
+		c.holdTicket(heldTicket{claim: [TicketSize]byte(ticket)})
+	}
+}
+
+func (c *Client) holdTicket(ticket heldTicket) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(ticket) == TicketSize {
-		c.tickets = keepLast(append(c.tickets, [TicketSize]byte(ticket)), maxTickets)
-	}
+	c.tickets = keepLast(append(c.tickets, ticket), maxTickets)
 }
 
 // takeTicket returns the oldest ticket, or random bytes that look like one. A
 // spare never takes the last ticket.
-func (c *Client) takeTicket(kind Kind) (ticket [TicketSize]byte, hasTicket bool) {
+func (c *Client) takeTicket(kind Kind) (ticket heldTicket, hasTicket bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if (kind == KindResume && len(c.tickets) > 0) || (kind == KindSpare && len(c.tickets) > 1) {
@@ -155,7 +170,7 @@ func (c *Client) takeTicket(kind Kind) (ticket [TicketSize]byte, hasTicket bool)
 		c.tickets = slices.Delete(c.tickets, 0, 1)
 		return ticket, true
 	}
-	_, _ = rand.Read(ticket[:]) // crypto/rand.Read never fails.
+	_, _ = rand.Read(ticket.claim[:]) // crypto/rand.Read never fails.
 	return ticket, false
 }
 

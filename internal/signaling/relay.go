@@ -224,7 +224,7 @@ func (r *Relay) getState(ctx context.Context) (*relayState, error) {
 }
 
 func (r *Relay) exchangeReply(ctx context.Context, request []byte, replyKey ReplyKey) (*RelayReply, error) {
-	plaintext, err := r.exchange(ctx, RelayPath, request, replyKey)
+	plaintext, err := r.exchange(ctx, RelayPath, request, replyKey, unsealedRetryAfterStep)
 	if err != nil {
 		return nil, err
 	}

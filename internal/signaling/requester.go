@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,11 +15,14 @@ import (
 const (
 	// minRetryAfter keeps a faulty hint from causing a busy loop.
 	minRetryAfter = 100 * time.Millisecond
-	// maxUnsealedRetryAfter bounds the delay that a front can cause by forging a refusal.
-	maxUnsealedRetryAfter = 10 * time.Second
+	// A front can forge a refusal, so the first unsealed hint in a row is followed
+	// for one unsealedRetryAfterStep, the second for two, and so on. Relays and
+	// resuming sessions stay at one step; other offers stop at maxUnsealedOfferRetryAfter.
+	unsealedRetryAfterStep     = 10 * time.Second
+	maxUnsealedOfferRetryAfter = 30 * time.Second
 	// unsealedRefusalsPerFront is how many consecutive unauthenticated refusals
-	// make a front count as failed, so that a forger cannot keep a requester.
-	unsealedRefusalsPerFront = 4
+	// make a front count as failed, so that a forger keeps a requester for at most 30 s.
+	unsealedRefusalsPerFront = 3
 )
 
 // errKeyChanged means that the store now holds another broker key, so the
@@ -33,8 +37,9 @@ type requester struct {
 	unsealedRefusalCount atomic.Uint32
 }
 
-// exchange posts request and returns the plaintext of the sealed reply.
-func (r *requester) exchange(ctx context.Context, path string, request []byte, replyKey ReplyKey) ([]byte, error) {
+// exchange posts request and returns the plaintext of the sealed reply. It clamps
+// the hint of an unsealed refusal to maxUnsealedHint.
+func (r *requester) exchange(ctx context.Context, path string, request []byte, replyKey ReplyKey, maxUnsealedHint time.Duration) ([]byte, error) {
 	var (
 		mutex       sync.Mutex // guards plaintext and unsealedErr
 		plaintext   []byte
@@ -56,8 +61,14 @@ func (r *requester) exchange(ctx context.Context, path string, request []byte, r
 			if refusal.Reason != ReasonOverloaded && refusal.Reason != ReasonRateLimited {
 				return errors.New("unsealed refusal is truncated or has a reason that must be sealed")
 			}
-			unsealedErr = newRefusedError(refusal, maxUnsealedRetryAfter)
-			if r.unsealedRefusalCount.Add(1)%unsealedRefusalsPerFront == 0 {
+			refusalCount := r.unsealedRefusalCount.Add(1)
+			limit := min(time.Duration(refusalCount), maxUnsealedHint/unsealedRetryAfterStep) * unsealedRetryAfterStep
+			if refusal.RetryAfter > limit {
+				// Clamping alone would remove the hint's jitter.
+				refusal.RetryAfter = limit - rand.N(limit/4)
+			}
+			unsealedErr = newRefusedError(refusal, limit)
+			if refusalCount%unsealedRefusalsPerFront == 0 {
 				return fmt.Errorf("front returned %d unsealed refusals in a row", unsealedRefusalsPerFront)
 			}
 		case replyWrongKey:

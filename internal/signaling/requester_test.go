@@ -129,12 +129,16 @@ func TestForgedRefusalsAreClampedAndCannotKeepClient(t *testing.T) {
 	client.SetTickets([][]byte{ticket})
 	for range unsealedRefusalsPerFront {
 		_, err := client.SendOffer(t.Context(), newTestOffer(KindResume))
-		if refusal, _ := errors.AsType[*RefusedError](err); refusal == nil || refusal.RetryAfter != maxUnsealedRetryAfter || !bytes.Equal(lastClaim, ticket) {
+		if refusal, _ := errors.AsType[*RefusedError](err); refusal == nil || refusal.RetryAfter > unsealedRetryAfterStep || !bytes.Equal(lastClaim, ticket) {
 			t.Fatalf("error is %v, expected a clamped refusal that leaves the ticket unspent", err)
 		}
 	}
 	if rejectedCount != 1 {
 		t.Errorf("the front failed %d times, expected 1", rejectedCount)
+	}
+	_, err := client.SendOffer(t.Context(), newTestOffer(KindNew))
+	if refusal, _ := errors.AsType[*RefusedError](err); refusal == nil || refusal.RetryAfter <= 2*unsealedRetryAfterStep || refusal.RetryAfter > maxUnsealedOfferRetryAfter {
+		t.Errorf("error is %v, expected a new session to follow a longer hint after several refusals", err)
 	}
 	reason = ReasonExcludedCountry
 	if _, err := client.SendOffer(t.Context(), newTestOffer(KindSpare)); errors.As(err, new(*RefusedError)) || bytes.HasPrefix(lastClaim, ticket[:8]) {

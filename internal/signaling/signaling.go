@@ -35,8 +35,10 @@ const (
 	// AnswerRepostInterval is how often a relay posts an answer again until ICE
 	// connects. A retried offer waits a little longer than this for it.
 	AnswerRepostInterval = time.Second
-	// TicketSize is the size of a resume ticket.
-	TicketSize = CipherOverhead + 12
+	// TicketSize is the size of a resume ticket: a part that only brokers and
+	// bridges can open, and a Pass.
+	TicketSize       = SealedTicketSize + PassSize
+	SealedTicketSize = CipherOverhead + 12
 	// MaxAvoidDomains covers a session's relays and as many recent failures.
 	MaxAvoidDomains = 8
 	// MaxOutcomes bounds the outcomes in one request.

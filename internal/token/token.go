@@ -25,14 +25,19 @@ var (
 )
 
 // Keys issues and verifies tokens under one secret. It is safe for concurrent use.
-type Keys struct{ match, ticket signaling.Cipher }
+type Keys struct {
+	match, ticket signaling.Cipher
+	// PassKey is the only key that fronts get.
+	PassKey signaling.PassKey
+}
 
 // NewKeys derives the keys from cluster.View.BridgeSecret. Call it again when the
 // secret changes; that invalidates every token.
 func NewKeys(bridgeSecret [32]byte) *Keys {
 	return &Keys{
-		match:  signaling.NewCipher(signaling.DeriveKey(bridgeSecret, "match token")),
-		ticket: signaling.NewCipher(signaling.DeriveKey(bridgeSecret, "resume ticket")),
+		match:   signaling.NewCipher(signaling.DeriveKey(bridgeSecret, "match token")),
+		ticket:  signaling.NewCipher(signaling.DeriveKey(bridgeSecret, "resume ticket")),
+		PassKey: signaling.PassKey(signaling.DeriveKey(bridgeSecret, "front pass")),
 	}
 }
 
@@ -73,13 +78,17 @@ type Ticket struct {
 // every call. A renewed ticket keeps IssuedAt, so a bridge replaces a session's
 // tickets well within Lifetime.
 func (k *Keys) IssueTicket(ticket Ticket) []byte {
-	return k.ticket.Seal(nil, appendTime(binary.BigEndian.AppendUint64(make([]byte, 0, 12), ticket.Session), ticket.IssuedAt), nil)
+	plaintext, pass := appendTime(binary.BigEndian.AppendUint64(make([]byte, 0, 12), ticket.Session), ticket.IssuedAt), k.PassKey.IssuePass()
+	return append(k.ticket.Seal(make([]byte, 0, signaling.TicketSize), plaintext, nil), pass[:]...)
 }
 
 // VerifyTicket returns the content of a ticket, ErrInvalid or ErrExpired. The
-// caller enforces single use.
+// caller enforces single use. The pass is not checked, since a spare replaces it.
 func (k *Keys) VerifyTicket(encoded []byte, now time.Time) (Ticket, error) {
-	plaintext, _ := k.ticket.Open(nil, encoded, nil) // A failure leaves the decoder empty.
+	if len(encoded) != signaling.TicketSize {
+		return Ticket{}, ErrInvalid
+	}
+	plaintext, _ := k.ticket.Open(nil, encoded[:signaling.SealedTicketSize], nil) // A failure leaves the decoder empty.
 	decoder := signaling.NewDecoder(plaintext)
 	session := decoder.ReadUint64()
 	issuedAt, err := readIssueTime(decoder, now)

@@ -4,11 +4,9 @@
 package upstream
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -17,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -33,10 +30,12 @@ var ErrUnavailable = errors.New("no broker node is reachable")
 
 // Request is one signaling POST.
 type Request struct {
+	// Path is a valid HTTP/2 :path value of under 8 KiB.
 	Path string
-	// ClientAddress is sent as X-Forwarded-For.
+	// ClientAddress, if valid, is sent as X-Forwarded-For.
 	ClientAddress netip.Addr
-	Body          []byte
+	// Body has at most signaling.MaxRequestSize bytes.
+	Body []byte
 }
 
 // Response is a broker's whole response.
@@ -108,6 +107,9 @@ func (b *Balancer) RetryCount() uint64 { return b.retryCount.Load() }
 // response. It tries each node once, and then once more those that gave no
 // response, since a stall may have ended. Its errors have no addresses.
 func (b *Balancer) Send(ctx context.Context, request Request) (*Response, error) {
+	if len(request.Body) > signaling.MaxRequestSize {
+		return nil, fmt.Errorf("request body has %d bytes, limit %d", len(request.Body), signaling.MaxRequestSize)
+	}
 	var lastResponse *Response
 	isTried := make([]bool, len(b.nodes))
 	hasResponded, isSecondRound := make([]bool, len(b.nodes)), false
@@ -160,34 +162,35 @@ func (b *Balancer) selectNode(isTried []bool) int {
 }
 
 func (b *Balancer) sendToNode(ctx context.Context, target *node, request Request, isLastAttempt bool) (*Response, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if !isLastAttempt {
-		startTime := time.Now()
-		defer context.AfterFunc(target.getResponsivePeriod(), func() {
-			if time.Since(startTime) < maxMovedRequestAge && b.CountResponsiveNodes() > 0 && !target.isResponsive() {
+	period, startTime := target.getResponsivePeriod(), time.Now()
+	shouldMove := func() bool {
+		return !isLastAttempt && time.Since(startTime) < maxMovedRequestAge && b.CountResponsiveNodes() > 0 && !target.isResponsive()
+	}
+	started := target.startStream(request)
+	if started == nil {
+		dialContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(period, func() {
+			if shouldMove() {
 				cancel()
 			}
 		})()
+		var err error
+		if started, err = target.dialAndStartStream(dialContext, request); err != nil {
+			return nil, err
+		}
 	}
-	httpRequest := (&http.Request{
-		Method: http.MethodPost,
-		URL:    &url.URL{Scheme: "http", Host: target.address, Path: request.Path},
-		// The empty User-Agent suppresses the header.
-		Header:        http.Header{httpserver.ForwardedForHeader: {request.ClientAddress.String()}, "User-Agent": {""}},
-		ContentLength: int64(len(request.Body)),
-	}).WithContext(ctx)
-	if len(request.Body) > 0 {
-		httpRequest.Body = io.NopCloser(bytes.NewReader(request.Body))
+	for stalled := period.Done(); ; stalled = nil {
+		select {
+		case <-started.done:
+			return &started.response, started.err
+		case <-ctx.Done():
+		case <-stalled:
+			if !shouldMove() {
+				continue
+			}
+		}
+		started.cancel()
+		return nil, context.Canceled
 	}
-	response, err := target.roundTrip(httpRequest)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), signaling.MaxReplySize)+bytes.MinRead))
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, signaling.MaxReplySize)); err != nil {
-		return nil, err
-	}
-	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: body.Bytes()}, nil
 }

@@ -1,4 +1,3 @@
-//nolint:staticcheck // http.ClientConn, which replaces http2.ClientConn, cannot send a PING.
 package upstream
 
 import (
@@ -6,13 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 const (
@@ -50,7 +46,6 @@ type responsivePeriod struct {
 type node struct {
 	address   string
 	logger    *slog.Logger
-	transport *http2.Transport
 	period    atomic.Pointer[responsivePeriod]
 	isDown    atomic.Bool
 	nextIndex atomic.Uint64
@@ -59,17 +54,12 @@ type node struct {
 
 	// connections is replaced, never modified, while dialMutex is held.
 	dialMutex   sync.Mutex
-	connections atomic.Pointer[[]*http2.ClientConn]
+	connections atomic.Pointer[[]*connection]
 }
 
 func newNode(address string, logger *slog.Logger, hasResponsivePeer func() bool) *node {
-	n := &node{address: address, logger: logger, hasResponsivePeer: hasResponsivePeer, transport: &http2.Transport{
-		AllowHTTP:          true,
-		DisableCompression: true,
-		ReadIdleTimeout:    connectionPingInterval,
-		PingTimeout:        silenceTimeout,
-	}}
-	n.connections.Store(new([]*http2.ClientConn))
+	n := &node{address: address, logger: logger, hasResponsivePeer: hasResponsivePeer}
+	n.connections.Store(new([]*connection))
 	n.startResponsivePeriod()
 	n.period.Load().end()
 	return n
@@ -105,8 +95,8 @@ func (n *node) monitorHealth(ctx context.Context) {
 	}
 }
 
-func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
-	defer func() { _ = conn.Close() }()
+func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
+	defer func() { conn.close() }()
 	var roundTrip time.Duration
 	for {
 		startTime := time.Now()
@@ -115,9 +105,9 @@ func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
 		if err != nil && !errors.Is(err, context.Canceled) {
 			// A server closes a connection that carries no request at its idle
 			// timeout, so only a failed dial shows that the node is down.
-			var replacement *http2.ClientConn
+			var replacement *connection
 			if replacement, err = n.dialConnection(ctx); err == nil {
-				_ = conn.Close()
+				conn.close()
 				conn = replacement
 			}
 		}
@@ -135,7 +125,7 @@ func (n *node) pingUntilDown(ctx context.Context, conn *http2.ClientConn) {
 }
 
 // sendPing returns context.Canceled if the node is to be declared down.
-func (n *node) sendPing(ctx context.Context, conn *http2.ClientConn) error {
+func (n *node) sendPing(ctx context.Context, conn *connection) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer startTimeout(silenceTimeout, cancel)()
@@ -144,13 +134,13 @@ func (n *node) sendPing(ctx context.Context, conn *http2.ClientConn) error {
 			cancel()
 		}
 	})()
-	return conn.Ping(ctx)
+	return conn.ping(ctx)
 }
 
 // dialConnection returns once the node has answered a PING. The kernel of a
 // paused process still accepts connections, and until the node's SETTINGS arrive
 // its stream limit is unknown.
-func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
+func (n *node) dialConnection(ctx context.Context) (*connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer startTimeout(silenceTimeout, cancel)()
@@ -158,61 +148,61 @@ func (n *node) dialConnection(ctx context.Context) (*http2.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := n.transport.NewClientConn(newBatchingConn(socket))
-	if err == nil {
-		err = conn.Ping(ctx)
-	}
-	if err != nil {
-		_ = socket.Close()
+	conn := newConnection(socket, n.address)
+	if err := conn.ping(ctx); err != nil {
+		conn.close()
 		return nil, err
 	}
 	return conn, nil
 }
 
+// watchConnection closes conn if a PING has no reply within silenceTimeout.
+func watchConnection(conn *connection) {
+	for err := error(nil); err == nil; {
+		select {
+		case <-conn.closed:
+			return
+		case <-time.After(connectionPingInterval):
+		}
+		stopTimeout := startTimeout(silenceTimeout, conn.close)
+		err = conn.ping(context.Background())
+		stopTimeout()
+	}
+}
+
 func (n *node) closeConnections() {
 	for _, conn := range *n.connections.Load() {
-		_ = conn.Close()
+		conn.close()
 	}
 }
 
-func (n *node) roundTrip(request *http.Request) (*http.Response, error) {
-	conn := n.reserveStream()
-	if conn == nil {
-		var err error
-		if conn, err = n.addConnection(request.Context()); err != nil {
-			return nil, err
-		}
-	}
-	return conn.RoundTrip(request)
-}
-
-// reserveStream takes the connections in rotation. It returns nil if another
+// startStream takes the connections in rotation. It returns nil if another
 // connection is needed.
-func (n *node) reserveStream() *http2.ClientConn {
+func (n *node) startStream(request Request) *stream {
 	connections := *n.connections.Load()
 	if len(connections) < minConnections {
 		return nil
 	}
 	startIndex := int(n.nextIndex.Add(1) % uint64(len(connections)))
 	for offset := range connections {
-		if conn := connections[(startIndex+offset)%len(connections)]; conn.ReserveNewRequest() {
-			return conn
+		if started := connections[(startIndex+offset)%len(connections)].startStream(request); started != nil {
+			return started
 		}
 	}
 	return nil
 }
 
-// addConnection returns a connection with one stream reserved.
-func (n *node) addConnection(ctx context.Context) (*http2.ClientConn, error) {
+// dialAndStartStream adds a connection, unless another request just has.
+func (n *node) dialAndStartStream(ctx context.Context, request Request) (*stream, error) {
 	n.dialMutex.Lock()
 	defer n.dialMutex.Unlock()
-	if conn := n.reserveStream(); conn != nil {
-		return conn, nil
+	if started := n.startStream(request); started != nil {
+		return started, nil
 	}
 	if n.isDown.Load() {
 		return nil, ErrUnavailable
 	}
-	connections := slices.DeleteFunc(slices.Clone(*n.connections.Load()), func(conn *http2.ClientConn) bool { return conn.State().Closed })
+	connections := slices.DeleteFunc(slices.Clone(*n.connections.Load()), (*connection).isClosed)
 	if len(connections) >= maxConnections {
 		return nil, errNodeFull
 	}
@@ -220,12 +210,14 @@ func (n *node) addConnection(ctx context.Context) (*http2.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
+	go watchConnection(conn)
+	started := conn.startStream(request)
 	connections = append(connections, conn)
 	n.connections.Store(&connections)
 	// The monitor may have closed the others during the dial.
-	if n.isDown.Load() || !conn.ReserveNewRequest() {
-		_ = conn.Close()
+	if n.isDown.Load() || started == nil {
+		conn.close()
 		return nil, ErrUnavailable
 	}
-	return conn, nil
+	return started, nil
 }

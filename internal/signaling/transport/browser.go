@@ -46,8 +46,8 @@ func newBrowserHeader(origin string) http.Header {
 }
 
 // handshakeAsBrowser runs TLS with Chrome's ClientHello, which offers HTTP/2
-// and HTTP/1.1.
-func handshakeAsBrowser(ctx context.Context, conn net.Conn, serverName string, webRoot []byte) (*utls.UConn, error) {
+// and HTTP/1.1. A pass that is not empty replaces the start of the random session ID.
+func handshakeAsBrowser(ctx context.Context, conn net.Conn, serverName string, webRoot, pass []byte) (*utls.UConn, error) {
 	tlsConn := utls.UClient(conn, &utls.Config{
 		ServerName: serverName,
 		// verifyChain replaces the built-in verification.
@@ -56,6 +56,12 @@ func handshakeAsBrowser(ctx context.Context, conn net.Conn, serverName string, w
 			return verifyChain(state.PeerCertificates, serverName, webRoot)
 		},
 	}, utls.HelloChrome_133)
+	if len(pass) > 0 {
+		if err := tlsConn.BuildHandshakeState(); err != nil {
+			return nil, err
+		}
+		copy(tlsConn.HandshakeState.Hello.SessionId, pass)
+	}
 	return tlsConn, tlsConn.HandshakeContext(ctx)
 }
 

@@ -41,7 +41,7 @@ type connection struct {
 
 // dialConnection connects to target. A URL with the scheme http gets HTTP/1.1
 // without TLS.
-func (t *Transport) dialConnection(target route) (*connection, *FrontError) {
+func (t *Transport) dialConnection(target route, pass []byte) (*connection, *FrontError) {
 	ctx, cancel := context.WithTimeout(t.lifetime, connectTimeout)
 	defer cancel()
 	parsed, err := url.Parse(target.baseURL)
@@ -57,7 +57,7 @@ func (t *Transport) dialConnection(target route) (*connection, *FrontError) {
 	}
 	stream, protocol := socket, ""
 	if parsed.Scheme == "https" {
-		tlsConn, err := handshakeAsBrowser(ctx, socket, parsed.Hostname(), t.store.Current().WebRoot)
+		tlsConn, err := handshakeAsBrowser(ctx, socket, parsed.Hostname(), t.store.Current().WebRoot, pass)
 		if err != nil {
 			_ = socket.Close()
 			return nil, newFrontError(target, StageTLS, err)

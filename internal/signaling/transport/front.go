@@ -18,6 +18,7 @@ type front struct {
 	mutex       sync.Mutex
 	connections []*connection
 	pendingDial *pendingDial
+	backoff     handshakeBackoff
 }
 
 // pendingDial outlives the requests that wait for it, so that a slow handshake
@@ -65,7 +66,7 @@ func (f *front) getConnection(ctx context.Context, claim func(*connection) bool)
 
 func (f *front) completeDial(dial *pendingDial) {
 	defer close(dial.done)
-	dial.connection, dial.err = f.transport.dialConnection(f.route)
+	dial.connection, dial.err = f.dialWithBackoff()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.pendingDial == dial {
@@ -109,5 +110,5 @@ func (f *front) closeConnections() {
 	for _, existing := range f.connections {
 		existing.close()
 	}
-	f.connections, f.pendingDial = nil, nil
+	f.connections, f.pendingDial, f.backoff = nil, nil, handshakeBackoff{}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/google/renameio/v2/maybe"
 
 	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
@@ -47,6 +48,9 @@ type Options struct {
 	// OnResult, if set, is told of each valid reply and each failure of a front,
 	// by its URL in the directory. signaling.Client.CountFrontResult fits.
 	OnResult func(frontURL string, isSuccess bool)
+	// TakePass, if set, returns a pass for one handshake with a front that is
+	// refusing handshakes. signaling.Client.TakeHandshakePass fits.
+	TakePass func() (pass signaling.Pass, hasPass bool)
 	// DialContext opens TCP connections. Nil means a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -109,6 +113,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	}
 	if options.OnResult == nil {
 		options.OnResult = func(string, bool) {}
+	}
+	if options.TakePass == nil {
+		options.TakePass = func() (signaling.Pass, bool) { return signaling.Pass{}, false }
 	}
 	if options.DialContext == nil {
 		options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive()}).DialContext

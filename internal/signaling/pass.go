@@ -1,0 +1,71 @@
+package signaling
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+)
+
+const (
+	// PassSize is a random nonce and its truncated MAC.
+	PassSize      = passNonceSize + 8
+	passNonceSize = 12
+	// PassKeyRequest is the body with which a front asks a broker for the PassKey.
+	// It is not a valid envelope.
+	PassKeyRequest = "pathfrost pass key 1"
+)
+
+// Pass is the last part of a resume ticket. It proves to a front that its holder
+// has a session, and holds nothing else, so two passes cannot be linked. Without
+// the PassKey it looks random.
+type Pass [PassSize]byte
+
+// PassKey issues and verifies passes. It opens no ticket and no message.
+type PassKey Key
+
+// IssuePass returns a new valid Pass.
+func (k *PassKey) IssuePass() (pass Pass) {
+	_, _ = rand.Read(pass[:passNonceSize]) // crypto/rand.Read never fails.
+	copy(pass[passNonceSize:], k.computeMAC(pass))
+	return pass
+}
+
+// VerifyPass reports whether pass was issued under k.
+func (k *PassKey) VerifyPass(pass Pass) bool {
+	return hmac.Equal(pass[passNonceSize:], k.computeMAC(pass))
+}
+
+func (k *PassKey) computeMAC(pass Pass) []byte {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(pass[:passNonceSize])
+	return mac.Sum(nil)[:PassSize-passNonceSize]
+}
+
+// GetPass returns the unverified pass of an offer, or the zero Pass if its claim
+// has another size than a ticket.
+func (e *Envelope) GetPass() Pass {
+	if len(e.Claim) != TicketSize {
+		return Pass{}
+	}
+	return Pass(e.Claim[SealedTicketSize:])
+}
+
+// IsSealedReply reports whether a broker opened the request that reply answers.
+// It reads only the clear header.
+func IsSealedReply(reply []byte) bool {
+	return len(reply) >= replyHeaderSize && reply[0] == protocolVersion && reply[1] == replySealed
+}
+
+// TakeHandshakePass returns the pass of a ticket for one TLS handshake with an
+// overloaded front. A censor sees it there, so no pass is returned twice.
+func (c *Client) TakeHandshakePass() (pass Pass, hasPass bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.tickets {
+		if held := &c.tickets[len(c.tickets)-1-index]; !held.wasInHandshake {
+			held.wasInHandshake = true
+			return Pass(held.claim[SealedTicketSize:]), true
+		}
+	}
+	return Pass{}, false
+}
