@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -119,7 +120,7 @@ func startClient(t testing.TB, cluster *clienttest.Cluster, config client.Config
 		if t.Failed() {
 			t.Logf("status: %+v", status)
 			for _, event := range log.events {
-				t.Log(event)
+				fmt.Fprintln(t.Output(), event)
 			}
 		}
 	})

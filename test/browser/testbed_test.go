@@ -146,7 +146,7 @@ func (b *testbed) startRole(host *network.Host, name string, arguments ...string
 	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
 		if started.Stop(0); b.t.Failed() && (role == "client" || strings.Contains(output.String(), "ERROR")) {
-			b.t.Logf("%s:\n%s", name, output.String()[max(0, output.Len()-4000):])
+			fmt.Fprintf(b.t.Output(), "%s:\n%s\n", name, output.String()[max(0, output.Len()-4000):])
 		}
 	})
 	return started

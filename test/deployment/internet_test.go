@@ -192,7 +192,7 @@ func (h *host) startScript(t testing.TB, script string) *process.Process {
 		}
 		if started.Stop(gracePeriod); t.Failed() {
 			text := h.readLog(t)
-			t.Logf("end of %s's log:\n%s", h.name, text[max(0, len(text)-1000):])
+			fmt.Fprintf(t.Output(), "end of %s's log:\n%s\n", h.name, text[max(0, len(text)-4000):])
 		}
 	})
 	return started
