@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ func newInitCommand() *cobra.Command {
 		}
 		if err := errors.Join(err, ports.Release()); err != nil {
 			return err
+		}
+		if err := spec.ValidateSettings(getDefaultsByRole()); err != nil {
+			return fmt.Errorf("%s: %w", *specPath, err)
 		}
 		created, err := deployment.Generate(spec, arguments[0])
 		if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -25,6 +26,9 @@ func newPublishCommand() *cobra.Command {
 			opened, err := deployment.Open(arguments[0])
 			if err != nil {
 				return err
+			}
+			if err := opened.Spec.ValidateSettings(getDefaultsByRole()); err != nil {
+				return fmt.Errorf("%s: %w", filepath.Join(opened.GetOperatorDirectory(), deployment.SpecFileName), err)
 			}
 			if err := opened.CheckIsCurrent(command.Context()); err != nil {
 				return err

@@ -9,14 +9,29 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/internal/bridge"
+	"pathfrost.org/pathfrost/internal/broker"
+	"pathfrost.org/pathfrost/internal/clientrole"
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/front"
+	"pathfrost.org/pathfrost/internal/nat/probe"
+	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/web"
 )
 
 // roleConfig is a role's configuration struct, which embeds config.Common.
 type roleConfig interface {
 	GetCommon() config.Common
 	Validate() error
+}
+
+// getDefaultsByRole returns the configuration of every role that deployment.toml can set keys for.
+func getDefaultsByRole() map[string]any {
+	return map[string]any{
+		"bridge": bridge.DefaultConfig(), "broker": broker.DefaultConfig(), "client": clientrole.DefaultConfig(), "front": front.DefaultConfig(),
+		"probe": probe.DefaultConfig(), "relay": native.DefaultConfig(), "web": web.DefaultConfig(),
+	}
 }
 
 // newRoleCommand returns a command that loads and validates a configuration,

@@ -69,6 +69,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"\ncapacty = 1":     `config.toml:2: unknown key "capacty"`,
 		"capacity = 'many'": "capacity",
 		"timeout = 'soon'":  "timeout",
+		"Timeout = 30":      "timeout",
 		"timeout = 30":      "timeout",
 		"listen = “a”":      "listen",
 	} {
@@ -79,6 +80,22 @@ func TestErrorsNameTheKey(t *testing.T) {
 	t.Setenv("PATHFROST_METERED", "perhaps")
 	if _, _, err := loadSample(t, ""); err == nil || !strings.Contains(err.Error(), "PATHFROST_METERED") {
 		t.Errorf("error %v does not name the variable", err)
+	}
+}
+
+func TestValidateTableNamesTheKey(t *testing.T) {
+	for expected, table := range map[string]map[string]any{
+		"capacty: unknown key":     {"capacty": int64(1), "listen": ""},
+		"tls.keyfile: unknown key": {"tls": map[string]any{"keyfile": "a.key"}},
+		"capacity: ":               {"capacity": "many"},
+		"timeout: ":                {"timeout": int64(30)},
+	} {
+		if err := ValidateTable(table, sample{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%v: error %v, expected it to start with %q", table, err, expected)
+		}
+	}
+	if err := ValidateTable(map[string]any{"timeout": "30s", "log_level": "debug", "tls": map[string]any{"key_file": "a.key"}}, sample{}); err != nil {
+		t.Error(err)
 	}
 }
 

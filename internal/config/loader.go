@@ -1,14 +1,22 @@
 package config
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
 )
+
+// ErrUnknownKey is returned by ValidateTable.
+var ErrUnknownKey = errors.New("unknown key")
 
 // Bind registers --config and one flag for each field of the struct type T. Call
 // the returned function after flag parsing to get the merged configuration.
@@ -51,13 +59,10 @@ func LoadFile(path string, target any) error {
 			return err
 		}
 	}
+	if err := parseIntegers(document, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	for _, setting := range listFields(reflect.ValueOf(target).Elem(), "") {
-		// The decoder would store `timeout = 30` as 30 nanoseconds.
-		if number, isNumber := findValue(document, setting.key).(int64); isNumber {
-			if err := setting.Set(fmt.Sprint(number)); err != nil {
-				return fmt.Errorf("%s: %s: %w", path, setting.key, err)
-			}
-		}
 		if setting.isPath() && setting.value.String() != "" && !filepath.IsAbs(setting.value.String()) {
 			setting.value.SetString(filepath.Join(filepath.Dir(path), setting.value.String()))
 		}
@@ -65,12 +70,49 @@ func LoadFile(path string, target any) error {
 	return nil
 }
 
-// findValue returns the value at a dotted key, or nil.
+// ValidateTable returns an error that starts with the offending key unless a file
+// with the content of table would load into the struct type of defaults.
+func ValidateTable(table map[string]any, defaults any) error {
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		text, err := toml.Marshal(map[string]any{key: table[key]})
+		if err != nil {
+			return fmt.Errorf("%s: %w", key, err)
+		}
+		target := reflect.New(reflect.TypeOf(defaults)).Interface()
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+		if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+			return fmt.Errorf("%s: %w", strings.Join(unknown.Errors[0].Key(), "."), ErrUnknownKey)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", key, err)
+		}
+	}
+	return parseIntegers(table, reflect.New(reflect.TypeOf(defaults)).Interface())
+}
+
+// parseIntegers sets each field that has an integer in document as a flag would.
+// The decoder would store `timeout = 30` as 30 nanoseconds.
+func parseIntegers(document map[string]any, target any) error {
+	for _, setting := range listFields(reflect.ValueOf(target).Elem(), "") {
+		if number, isNumber := findValue(document, setting.key).(int64); isNumber {
+			if err := setting.Set(fmt.Sprint(number)); err != nil {
+				return fmt.Errorf("%s: %w", setting.key, err)
+			}
+		}
+	}
+	return nil
+}
+
+// findValue returns the value at a dotted key, or nil. Like the decoder, it ignores case.
 func findValue(table map[string]any, key string) any {
 	name, rest, isNested := strings.Cut(key, ".")
-	if !isNested {
-		return table[name]
+	for candidate, value := range table {
+		if !strings.EqualFold(candidate, name) {
+			continue
+		}
+		if nested, _ := value.(map[string]any); isNested {
+			return findValue(nested, rest)
+		}
+		return value
 	}
-	nested, _ := table[name].(map[string]any)
-	return findValue(nested, rest)
+	return nil
 }

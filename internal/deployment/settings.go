@@ -2,6 +2,8 @@ package deployment
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"net/netip"
@@ -10,6 +12,7 @@ import (
 	"strings"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/config"
 )
 
 // trimURL removes the trailing slash that a browser adds to a copied URL.
@@ -53,6 +56,27 @@ func (s server) getSettings(spec Spec) Settings {
 		settings["tls"] = s.getTLSSettings(spec)
 	}
 	return settings
+}
+
+// ValidateSettings checks the key names and value types of every settings table
+// against the role's configuration struct in defaultsByRole. The caller supplies
+// the structs, because this package imports no role.
+func (s Spec) ValidateSettings(defaultsByRole map[string]any) error {
+	var problems []error
+	validate := func(tableKey, role string, table Settings) {
+		if err := config.ValidateTable(table, defaultsByRole[role]); errors.Is(err, config.ErrUnknownKey) {
+			problems = append(problems, fmt.Errorf("%s.%w; the keys are the flags of `pathfrost %s --help`, with underscores", tableKey, err, role))
+		} else if err != nil {
+			problems = append(problems, fmt.Errorf("%s.%w", tableKey, err))
+		}
+	}
+	for _, role := range slices.Sorted(maps.Keys(s.Settings)) {
+		validate("settings."+role, role, s.Settings[role])
+	}
+	for _, server := range s.listServers() {
+		validate(server.key+".settings", string(server.role), server.Settings)
+	}
+	return errors.Join(problems...)
 }
 
 // getTLSSettings returns the [tls] table. A key such as acme_email is added to the
