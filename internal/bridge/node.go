@@ -179,6 +179,7 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	workers.Go(func() { watcher.run(ctx, viewChanged) })
 	workers.Go(func() { n.reporter.Run(ctx) })
 	workers.Go(func() { n.runMaintenance(ctx) })
+	n.telemetry.SetReadinessCheck(server.HasCertificates)
 	n.telemetry.SetReady(true)
 	n.logger.Info("bridge is ready", "name", n.member.Name(), "descriptor_limit", n.capacity.descriptorLimit)
 

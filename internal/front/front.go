@@ -81,6 +81,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 	if err != nil {
 		return err
 	}
+	roleTelemetry.SetReadinessCheck(front.HasCertificates)
 	roleTelemetry.SetReady(true)
 	defer context.AfterFunc(ctx, func() { roleTelemetry.SetReady(false) })()
 	return front.Serve(ctx)

@@ -88,6 +88,8 @@ type Server struct {
 
 	tlsListener, plainListener net.Listener
 	limiter                    *connectionLimiter
+	// acme is nil unless the certificates come from ACME.
+	acme *acmeCertificates
 }
 
 // New returns an http.Server with this package's limits and error log, for a
@@ -123,8 +125,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		wrapListener = func(listener net.Listener) net.Listener { return options.WrapListener(limiter.wrapListener(listener)) }
 	}
 	if options.Listen != "" {
-		var err error
-		if server.HTTP.TLSConfig, err = options.TLS.Load(options.StateDirectory, logger); err != nil {
+		if err := server.configureTLS(options, logger); err != nil {
 			return nil, err
 		}
 		listener, err := net.Listen("tcp", options.Listen)
@@ -169,6 +170,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 	if s.plainListener != nil {
 		group.Go(func() error { return s.HTTP.Serve(s.plainListener) })
+	}
+	if s.acme != nil {
+		go s.acme.obtainAll(ctx)
 	}
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)

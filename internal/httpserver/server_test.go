@@ -17,8 +17,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 // writeCertificate writes a self-signed key pair for name and returns its DER.
@@ -171,10 +174,7 @@ func TestFailedACMEOrderIsLoggedOnce(t *testing.T) {
 	authority := httptest.NewServer(http.NotFoundHandler())
 	defer authority.Close()
 	var output bytes.Buffer
-	tlsConfig, err := TLSConfig{ACMEDomains: []string{"site.example"}, ACMEDirectoryURL: authority.URL}.Load(t.TempDir(), slog.New(slog.NewTextHandler(&output, nil)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	tlsConfig := newACMECertificates(TLSConfig{ACMEDomains: []string{"site.example"}, ACMEDirectoryURL: authority.URL}, t.TempDir(), slog.New(slog.NewTextHandler(&output, nil))).newTLSConfig()
 	for _, name := range []string{"visitor-chosen.example", "site.example", "site.example"} {
 		if _, err := tlsConfig.GetCertificate(&tls.ClientHelloInfo{ServerName: name}); err == nil {
 			t.Errorf("%s got a certificate", name)
@@ -182,5 +182,21 @@ func TestFailedACMEOrderIsLoggedOnce(t *testing.T) {
 	}
 	if text := output.String(); strings.Count(text, "ACME gave no certificate") != 1 || !strings.Contains(text, "404") {
 		t.Errorf("expected one report with the authority's status, got %s", text)
+	}
+}
+
+func TestServerOrdersCertificatesBeforeAnyVisitor(t *testing.T) {
+	var requestCount atomic.Int64
+	authority := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		http.NotFound(writer, request)
+	}))
+	defer authority.Close()
+	server := startServer(t, Options{
+		Listen: "127.0.0.1:0", StateDirectory: t.TempDir(), TLS: TLSConfig{ACMEDomains: []string{"site.example"}, ACMEDirectoryURL: authority.URL},
+	}, nil, slog.New(slog.DiscardHandler))
+	require.WaitUntil(t, time.Minute, "the authority gets a request", func() bool { return requestCount.Load() > 0 })
+	if server.HasCertificates() {
+		t.Error("HasCertificates is true although the authority issued nothing")
 	}
 }

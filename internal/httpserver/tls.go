@@ -6,22 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/crypto/acme"
-	"golang.org/x/crypto/acme/autocert"
-	"golang.org/x/time/rate"
 )
 
-const (
-	// certificateReloadInterval is how soon a renewed certificate file is served.
-	certificateReloadInterval = time.Minute
-	// acmeReportInterval keeps every visitor from logging the same failed order.
-	acmeReportInterval = time.Minute
-)
+// certificateReloadInterval is how soon a renewed certificate file is served.
+const certificateReloadInterval = time.Minute
 
 // TLSConfig is the [tls] table: a certificate from files, or from ACME.
 type TLSConfig struct {
@@ -48,40 +38,24 @@ func (c TLSConfig) Validate() error {
 	return nil
 }
 
-// Load returns the server's TLS configuration. ACME uses the TLS-ALPN-01
-// challenge and keeps its account and certificates in stateDirectory/acme.
-func (c TLSConfig) Load(stateDirectory string, logger *slog.Logger) (*tls.Config, error) {
-	if err := c.Validate(); err != nil {
-		return nil, err
+// configureTLS takes the certificates from the source that options name.
+func (s *Server) configureTLS(options Options, logger *slog.Logger) error {
+	if len(options.TLS.ACMEDomains) == 0 {
+		files := &certificateFiles{config: options.TLS, logger: logger}
+		s.HTTP.TLSConfig = &tls.Config{GetCertificate: files.getCertificate, MinVersion: tls.VersionTLS12}
+		return files.loadCertificate()
 	}
-	if len(c.ACMEDomains) > 0 {
-		if stateDirectory == "" {
-			return nil, errors.New("state_directory: required with tls.acme_domains")
-		}
-		manager := &autocert.Manager{
-			Prompt:     autocert.AcceptTOS,
-			Cache:      autocert.DirCache(filepath.Join(stateDirectory, "acme")),
-			HostPolicy: autocert.HostWhitelist(c.ACMEDomains...),
-			Email:      c.ACMEEmail,
-			Client:     &acme.Client{DirectoryURL: c.ACMEDirectoryURL},
-		}
-		tlsConfig, reports := manager.TLSConfig(), &rate.Sometimes{Interval: acmeReportInterval}
-		tlsConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			certificate, err := manager.GetCertificate(hello)
-			// The error log drops failed handshakes, so this is the operator's only sign.
-			if err != nil && slices.Contains(c.ACMEDomains, hello.ServerName) {
-				reports.Do(func() { logger.Error("ACME gave no certificate", "error", err) })
-			}
-			return certificate, err
-		}
-		return tlsConfig, nil
+	if options.StateDirectory == "" {
+		return errors.New("state_directory: required with tls.acme_domains")
 	}
-	files := &certificateFiles{config: c, logger: logger}
-	if err := files.loadCertificate(); err != nil {
-		return nil, err
-	}
-	return &tls.Config{GetCertificate: files.getCertificate, MinVersion: tls.VersionTLS12}, nil
+	s.acme = newACMECertificates(options.TLS, options.StateDirectory, logger)
+	s.HTTP.TLSConfig = s.acme.newTLSConfig()
+	return nil
 }
+
+// HasCertificates is false until ACME has given a certificate for every name.
+// Serve orders them.
+func (s *Server) HasCertificates() bool { return s.acme == nil || s.acme.hasAll() }
 
 // certificateFiles serves a key pair that another program renews in place.
 type certificateFiles struct {

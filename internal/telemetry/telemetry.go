@@ -26,6 +26,8 @@ type Telemetry struct {
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
 	isReady  atomic.Bool
+	// readinessCheck is nil until SetReadinessCheck.
+	readinessCheck atomic.Pointer[func() bool]
 }
 
 // New returns a Telemetry that is not ready. A nil logger discards.
@@ -38,7 +40,7 @@ func New(logger *slog.Logger) *Telemetry {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_ready", Help: "1 while the process accepts new work."}, func() float64 {
-			if t.isReady.Load() {
+			if t.checkReadiness() {
 				return 1
 			}
 			return 0
@@ -51,13 +53,22 @@ func New(logger *slog.Logger) *Telemetry {
 // open until it starts to drain.
 func (t *Telemetry) SetReady(isReady bool) { t.isReady.Store(isReady) }
 
+// SetReadinessCheck keeps the role from being ready while check returns false,
+// whatever SetReady says.
+func (t *Telemetry) SetReadinessCheck(check func() bool) { t.readinessCheck.Store(&check) }
+
+func (t *Telemetry) checkReadiness() bool {
+	check := t.readinessCheck.Load()
+	return t.isReady.Load() && (check == nil || (*check)())
+}
+
 // Serve answers /metrics, /healthz and /readyz on listener until ctx ends.
 func (t *Telemetry) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(t.Registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !t.isReady.Load() {
+		if !t.checkReadiness() {
 			http.Error(writer, "starting or draining", http.StatusServiceUnavailable)
 		}
 	})

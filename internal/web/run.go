@@ -65,6 +65,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 	if err != nil {
 		return err
 	}
+	roleTelemetry.SetReadinessCheck(server.HasCertificates)
 	roleTelemetry.SetReady(true)
 	return server.Serve(ctx)
 }

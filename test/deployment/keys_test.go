@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/require"
 )
 
 func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
@@ -88,11 +89,24 @@ func TestNodesGetCertificatesByACME(t *testing.T) {
 	s.addName("relays"+serviceDomain, front.GetAddress())
 	delete(s.entries, s.front.name)
 	for name, entry := range s.entries {
-		s.entries[name] = strings.Replace(entry, certificateSetting, fmt.Sprintf("settings.tls.acme_directory_url = 'https://%s/dir'\n", authority.getDNSName()), 1)
+		s.entries[name] = strings.Replace(entry, certificateSetting, fmt.Sprintf("settings.tls.acme_directory_url = 'https://%s/dir'\n", authority.getDNSName()), 1) +
+			"settings.metrics_listen = '127.0.0.1:9100'\n"
 	}
-	s.startServers(t)
-	s.startNode(t, front)
-	front.waitForListener(t, 443)
+	s.runInit(t)
+	// One node at a time, because Pebble 2.4 deadlocks on about 1% of concurrent orders.
+	issuedCount := 0
+	for index, node := range []*host{s.brokers[0], s.bridges[0], s.probe, front} {
+		s.startNode(t, node)
+		require.WaitUntil(t, waitTimeout, node.name+" is ready", func() bool {
+			_, err := node.tryScript(t, "curl -sf http://127.0.0.1:9100/readyz")
+			return err == nil
+		})
+		// Nobody has visited the node, and it is ready only with a certificate for each name.
+		issuedCount += []int{0, 1, 1, 2}[index]
+		if count := strings.Count(authority.readLog(t), "Issued certificate"); count != issuedCount {
+			t.Fatalf("%s is ready after %d certificates, expected %d; its log:\n%s", node.name, count, issuedCount, node.readLog(t))
+		}
+	}
 	s.operator.runScript(t, "pathfrost check pamir")
 	s.startRelay(t, s.addHomeHost(t, "relay"), "")
 	user := s.addHomeHost(t, "user")

@@ -117,10 +117,14 @@ func (s *service) formatSpec() string {
 	return fmt.Sprintf("trusted_fronts = [%s]\n%s", strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
 }
 
-// startServers runs `init`, and starts the brokers, the bridges, the probe and the first front.
-func (s *service) startServers(t *testing.T) {
+func (s *service) runInit(t testing.TB) {
 	writeFile(t, s.operator.getPath("deployment.toml"), s.formatSpec())
 	s.operator.runScript(t, "pathfrost init --spec deployment.toml pamir; mv pamir/root.key $SHARED")
+}
+
+// startServers runs `init`, and starts the brokers, the bridges, the probe and the first front.
+func (s *service) startServers(t *testing.T) {
+	s.runInit(t)
 	nodes := slices.Concat(s.brokers, s.bridges, []*host{s.probe})
 	for _, node := range nodes {
 		s.startNode(t, node)
@@ -128,6 +132,8 @@ func (s *service) startServers(t *testing.T) {
 	s.startNginx(t, s.front)
 	for _, node := range nodes {
 		node.waitForListener(t, 7000)
+		// Bridges and brokers open their public port after the link port.
+		node.waitForLog(t, "listening")
 	}
 }
 

@@ -44,6 +44,7 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 			cluster.StatusProtocol: cluster.NewStatusHandler(roleTelemetry.WriteMetrics),
 		})
 	})
+	roleTelemetry.SetReadinessCheck(server.HasCertificates)
 	roleTelemetry.SetReady(true)
 	defer roleTelemetry.SetReady(false)
 	roleTelemetry.Logger.Info("probe started", telemetry.ListenKey, strings.Join(service.ListSTUNServers(), ","))

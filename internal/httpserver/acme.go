@@ -1,0 +1,104 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/acme"
+	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// acmeRequestTimeout ends an order whose authority hangs, which would otherwise
+	// block every handshake for that name for five minutes.
+	acmeRequestTimeout = 30 * time.Second
+	// acmeReportInterval keeps every visitor from logging the same failed order.
+	acmeReportInterval = time.Minute
+	// The delay after a failed order doubles between these bounds. autocert remembers
+	// a failure for one minute, and Let's Encrypt allows five per name and hour.
+	minACMERetryDelay = 65 * time.Second
+	maxACMERetryDelay = 16 * time.Minute
+)
+
+// acmeCertificates obtains and renews certificates with the TLS-ALPN-01 challenge.
+type acmeCertificates struct {
+	manager *autocert.Manager
+	logger  *slog.Logger
+	reports rate.Sometimes
+	domains []string
+	// isObtained has the indexes of domains.
+	isObtained []atomic.Bool
+}
+
+// newACMECertificates keeps the account and the certificates in stateDirectory/acme.
+func newACMECertificates(config TLSConfig, stateDirectory string, logger *slog.Logger) *acmeCertificates {
+	return &acmeCertificates{
+		manager: &autocert.Manager{
+			Prompt:     autocert.AcceptTOS,
+			Cache:      autocert.DirCache(filepath.Join(stateDirectory, "acme")),
+			HostPolicy: autocert.HostWhitelist(config.ACMEDomains...),
+			Email:      config.ACMEEmail,
+			Client:     &acme.Client{DirectoryURL: config.ACMEDirectoryURL, HTTPClient: &http.Client{Timeout: acmeRequestTimeout}},
+		},
+		logger: logger, reports: rate.Sometimes{Interval: acmeReportInterval},
+		domains: config.ACMEDomains, isObtained: make([]atomic.Bool, len(config.ACMEDomains)),
+	}
+}
+
+func (a *acmeCertificates) newTLSConfig() *tls.Config {
+	config := a.manager.TLSConfig()
+	config.GetCertificate = a.getCertificate
+	return config
+}
+
+func (a *acmeCertificates) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	certificate, err := a.manager.GetCertificate(hello)
+	index := slices.Index(a.domains, hello.ServerName)
+	switch {
+	case index < 0 || slices.Contains(hello.SupportedProtos, acme.ALPNProto):
+	case err != nil:
+		// The error log drops failed handshakes, so this is the operator's only sign.
+		a.reports.Do(func() { a.logger.Error("ACME gave no certificate", "name", a.domains[index], "error", err) })
+	case !a.isObtained[index].Swap(true):
+		a.logger.Info("certificate is available", "name", a.domains[index], "expiry", certificate.Leaf.NotAfter)
+	}
+	return certificate, err
+}
+
+func (a *acmeCertificates) hasAll() bool {
+	for index := range a.isObtained {
+		if !a.isObtained[index].Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// obtainAll loads or orders each certificate in turn until it has all or ctx ends,
+// so that no visitor's handshake waits for the authority. autocert takes no context,
+// so an order in progress outlives ctx.
+func (a *acmeCertificates) obtainAll(ctx context.Context) {
+	for delay := minACMERetryDelay; ; delay = min(2*delay, maxACMERetryDelay) {
+		for _, domain := range a.domains {
+			if ctx.Err() != nil {
+				return
+			}
+			// The cipher suite selects the ECDSA certificate, which current clients get.
+			_, _ = a.getCertificate(&tls.ClientHelloInfo{ServerName: domain, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
+		}
+		if a.hasAll() {
+			return
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
