@@ -7,3 +7,6 @@ import "os/exec"
 // configureChild leaves the child in the terminal's process group, because only
 // Linux has a parent-death signal.
 func configureChild(*exec.Cmd) {}
+
+// BorrowThread calls function. Only Linux has thread state to restore.
+func BorrowThread(function func() error) error { return function() }

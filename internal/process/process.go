@@ -82,7 +82,7 @@ type Group struct {
 
 // Start starts command and lists it as entry, with the PID filled in. On Linux the
 // child is killed if this process dies. If prepareThread is not nil, it runs on
-// the thread that forks, which is never reused: it may enter a network namespace.
+// the thread that forks, and may change what BorrowThread restores.
 func (g *Group) Start(entry Entry, command *exec.Cmd, prepareThread func() error) (*Process, error) {
 	child := &Process{Entry: entry, command: command, done: make(chan struct{})}
 	started := make(chan error)
@@ -90,8 +90,9 @@ func (g *Group) Start(entry Entry, command *exec.Cmd, prepareThread func() error
 		// The parent-death signal fires when the forking thread ends, so that
 		// thread must live as long as the child.
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		defer close(child.done)
-		err := g.startChild(child, prepareThread)
+		err := BorrowThread(func() error { return g.startChild(child, prepareThread) })
 		started <- err
 		if err == nil {
 			child.err = command.Wait()

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -87,10 +86,12 @@ func listenInNamespace(t *testing.T, entry process.Entry) net.Listener {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		runtime.LockOSThread()
-		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
-			listener, err = net.Listen("tcp", entry.Address+":0")
-		}
+		err = process.BorrowThread(func() (err error) {
+			if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
+				listener, err = net.Listen("tcp", entry.Address+":0")
+			}
+			return err
+		})
 	}()
 	if <-done; err != nil {
 		t.Fatal(err)

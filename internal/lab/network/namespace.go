@@ -7,11 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"pathfrost.org/pathfrost/internal/process"
 )
 
 const (
@@ -52,20 +53,12 @@ func newNamespace() (*Namespace, error) {
 func runOnThread(enter, function func() error) error {
 	result := make(chan error, 1)
 	go func() {
-		runtime.LockOSThread()
-		original, err := os.Open(threadNamespacePath)
-		if err != nil {
-			result <- err
-			return
-		}
-		defer original.Close()
-		if err = enter(); err == nil {
-			err = function()
-		}
-		if unix.Setns(int(original.Fd()), unix.CLONE_NEWNET) == nil {
-			runtime.UnlockOSThread()
-		}
-		result <- err
+		result <- process.BorrowThread(func() error {
+			if err := enter(); err != nil {
+				return err
+			}
+			return function()
+		})
 	}()
 	return <-result
 }
@@ -74,8 +67,8 @@ func writeSysctl(key, value string) error {
 	return os.WriteFile("/proc/sys/"+key, []byte(value), 0)
 }
 
-// Enter moves the calling thread into the namespace. The thread must be locked and
-// never reused, as in the prepareThread argument of process.Group.Start.
+// Enter moves the calling thread into the namespace. Call it only within
+// process.BorrowThread, as in the prepareThread argument of process.Group.Start.
 func (n *Namespace) Enter() error { return unix.Setns(int(n.file.Fd()), unix.CLONE_NEWNET) }
 
 // Do runs function inside the namespace. Sockets that it creates stay there;
