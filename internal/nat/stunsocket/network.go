@@ -14,12 +14,20 @@ type Network interface {
 	ResolveUDPAddr(network, address string) (*net.UDPAddr, error)
 }
 
+// socketBufferSize holds 100 ms of packets at 80 Mbit/s. Linux's default holds 90
+// packets, so a brief pause of the reader would halve the sender's congestion window.
+const socketBufferSize = 1 << 20
+
 // HostNetwork is the operating system's network.
 type HostNetwork struct{}
 
 // ListenPacket implements Network.
 func (HostNetwork) ListenPacket(network, address string) (net.PacketConn, error) {
-	return net.ListenPacket(network, address)
+	conn, err := net.ListenPacket(network, address)
+	if udpConn, isUDP := conn.(*net.UDPConn); isUDP {
+		_ = udpConn.SetReadBuffer(socketBufferSize) // A system with a lower limit keeps that.
+	}
+	return conn, err
 }
 
 // Dial implements Network.
