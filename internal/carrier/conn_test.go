@@ -157,6 +157,7 @@ func TestClientReceivesRelayMessages(t *testing.T) {
 func FuzzParseMessage(f *testing.F) {
 	f.Add([]byte{7, 0, 1, 0, 1})
 	f.Add(carrier.Message{Type: carrier.TypeCredit, Credit: 1}.Marshal())
+	f.Add(carrier.Message{Type: carrier.TypePacingRate, PacingRate: carrier.MinPacingRate}.Marshal())
 	f.Add(carrier.Message{Type: carrier.TypeExtraOffer, Descriptor: new(carriertest.NewDescriptor())}.Marshal())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		message, err := carrier.ParseMessage(encoded)

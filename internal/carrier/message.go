@@ -19,6 +19,9 @@ const (
 	// MaxCarriersPerMatch bounds the carriers open at once in one match, the
 	// first included. Goodput under loss was measured to scale up to four.
 	MaxCarriersPerMatch = 4
+	// MinPacingRate, in bytes per second, keeps the delay after one message below a
+	// second. MaxPacingRate is far above what WindowSize allows on the internet.
+	MinPacingRate, MaxPacingRate = 64 << 10, 1 << 30
 	// WebSocketPath follows a bridge's URL in the relay's WebSocket request.
 	WebSocketPath = "/v1/carrier"
 )
@@ -63,6 +66,10 @@ const (
 	// before the stream bytes. ParseMessage reports it as TypeData, so a relay
 	// must forward the message that it received.
 	typePaddedData
+
+	// TypePacingRate asks the relay to send this carrier's messages no faster than
+	// a uint32 count of bytes per second. 0 removes the limit.
+	TypePacingRate
 )
 
 const (
@@ -78,6 +85,8 @@ type Message struct {
 	Payload []byte
 	// Credit is set for TypeCredit.
 	Credit int
+	// PacingRate is set for TypePacingRate.
+	PacingRate int
 	// RequestID pairs an extra answer with its offer.
 	RequestID uint8
 	// Descriptor is set for an extra offer or answer, and nil for a refusal.
@@ -90,6 +99,8 @@ func (m Message) Marshal() []byte {
 	switch m.Type {
 	case TypeCredit:
 		return binary.BigEndian.AppendUint32(encoded, uint32(m.Credit))
+	case TypePacingRate:
+		return binary.BigEndian.AppendUint32(encoded, uint32(m.PacingRate))
 	case TypeExtraOffer, TypeExtraAnswer:
 		encoded = append(encoded, m.RequestID)
 		if m.Descriptor != nil {
@@ -130,6 +141,12 @@ func ParseMessage(encoded []byte) (Message, error) {
 			return Message{}, fmt.Errorf("%w: credit is %d, expected 1 to %d", ErrProtocol, credit, WindowSize)
 		}
 		message.Credit = int(credit)
+	case TypePacingRate:
+		rate := binary.BigEndian.Uint32(body)
+		if rate != 0 && (rate < MinPacingRate || rate > MaxPacingRate) {
+			return Message{}, fmt.Errorf("%w: pacing rate is %d, expected 0 or %d to %d", ErrProtocol, rate, MinPacingRate, MaxPacingRate)
+		}
+		message.PacingRate = int(rate)
 	case TypeExtraOffer, TypeExtraAnswer:
 		message.RequestID = body[0]
 		if len(body) > 1 {
@@ -149,7 +166,7 @@ func (t MessageType) getBodyLimits() (minSize, maxSize int, isKnown bool) {
 	switch t {
 	case TypeData:
 		return 1, MaxDataSize, true
-	case TypeCredit:
+	case TypeCredit, TypePacingRate:
 		return 4, 4, true
 	case TypeToken:
 		return 1, MaxTokenSize, true

@@ -42,6 +42,7 @@ type forwarder struct {
 	endpoint directory.Endpoint
 	// hasBridgeTraffic is set by each message from the bridge and cleared by the idle check.
 	hasBridgeTraffic atomic.Bool
+	pacer            pacer
 
 	// mutex guards windows.
 	mutex   sync.Mutex
@@ -105,11 +106,21 @@ func (f *forwarder) copyMessages(ctx context.Context, way direction, source, des
 		if err != nil {
 			return err
 		}
-		if way == toClient {
+		switch {
+		case way == toClient:
 			f.hasBridgeTraffic.Store(true)
 			f.match.reportOutcome(signaling.ResultCarriedData)
-		} else if message.Type == carrier.TypeExtraOffer {
+			if err := f.pacer.waitToSend(ctx, len(encoded)); err != nil {
+				return err
+			}
+		case message.Type == carrier.TypeExtraOffer:
 			if err := f.match.handleExtraOffer(ctx, f.client, message); err != nil {
+				return err
+			}
+			continue
+		case message.Type == carrier.TypePacingRate:
+			f.pacer.bytesPerSecond.Store(int64(message.PacingRate))
+			if err := f.match.chargeBytes(ctx, way, len(encoded)); err != nil {
 				return err
 			}
 			continue

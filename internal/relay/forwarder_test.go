@@ -41,6 +41,7 @@ func TestProtocolViolationEndsCarrier(t *testing.T) {
 		"unearned credit":   {carrier.Message{Type: carrier.TypeCredit, Credit: 1}.Marshal()},
 		"second token":      {carrier.Message{Type: carrier.TypeToken, Payload: []byte("x")}.Marshal()},
 		"exit announcement": {carrier.Message{Type: carrier.TypeExit}.Marshal()},
+		"tiny pacing rate":  {carrier.Message{Type: carrier.TypePacingRate, PacingRate: carrier.MinPacingRate - 1}.Marshal()},
 		"unknown type":      {{0xff}},
 	} {
 		for _, isFromClient := range []bool{true, false} {
@@ -156,5 +157,37 @@ func TestExtraOffersAreRateLimited(t *testing.T) {
 		if len(f.answers) != 1+extraOfferBurst {
 			t.Fatalf("%d peer connections, expected %d", len(f.answers), 1+extraOfferBurst)
 		}
+	})
+}
+
+func TestClientSetsAndRemovesPacingRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		client, bridge := f.connectClient()
+		for _, step := range []struct {
+			pacingRate int
+			expected   time.Duration
+		}{{100_000, time.Second}, {0, 0}} {
+			_ = client.WriteMessage(carrier.Message{Type: carrier.TypePacingRate, PacingRate: step.pacingRate}.Marshal())
+			f.advanceTime(time.Second)
+			const messageCount = 11
+			start := time.Now()
+			go func() {
+				for range messageCount {
+					_ = bridge.WriteMessage(newDataMessage(10_000))
+				}
+			}()
+			for range messageCount {
+				readMessage(t, client)
+			}
+			if elapsed := time.Since(start); (elapsed - step.expected).Abs() > pacingBurstDuration {
+				t.Errorf("at a pacing rate of %d the messages took %v, expected %v", step.pacingRate, elapsed, step.expected)
+			}
+		}
+		_ = bridge.WriteMessage(carrier.Message{Type: carrier.TypePacingRate}.Marshal())
+		if count, _ := discardMessages(bridge); count != 0 {
+			t.Errorf("%d pacing rates reached the bridge", count)
+		}
+		f.expectEndReason(endProtocolViolation)
 	})
 }

@@ -10,13 +10,18 @@ import (
 // Carrier is an open data channel to a relay.
 type Carrier struct {
 	*carrier.Conn
-	hop flusher
+	hop dataChannel
 }
 
-// flusher is the part of a data channel that waits for the peer's acknowledgements.
-type flusher interface {
+// dataChannel is what a client's hop offers beyond carrier.MessageConn.
+type dataChannel interface {
 	Flush(ctx context.Context) error
+	SetShaping(isEnabled bool)
 }
+
+// SetShaping says whether a bulk download is in progress, during which the relay's
+// sender is kept from overflowing the link's queue.
+func (c *Carrier) SetShaping(isEnabled bool) { c.hop.SetShaping(isEnabled) }
 
 // IsAcknowledged reports whether the relay has received everything written. If a
 // path is silent nevertheless, the fault is probably beyond the relay. One
@@ -50,5 +55,5 @@ func connectOffer(ctx context.Context, offer *rtc.Offer, answer carrier.Descript
 	if err != nil {
 		return nil, err
 	}
-	return &Carrier{carrier.NewConn(hop, carrier.Options{IsClient: true}), hop.(flusher)}, nil
+	return &Carrier{carrier.NewConn(hop, carrier.Options{IsClient: true}), hop.(dataChannel)}, nil
 }

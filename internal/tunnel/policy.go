@@ -91,6 +91,9 @@ func (t *tunnel) reconcileMatches(now time.Time) (isBusy bool) {
 			carrierCount = min(carrierCount+1, carrier.MaxCarriersPerMatch)
 		}
 		t.reconcileCarriers(now, m, carrierCount)
+		for _, link := range m.links {
+			link.carrier.SetShaping(t.stats.Bulk)
+		}
 	}
 	return t.stats.Bulk || t.tuner.isActive || len(t.matches) > len(c.usable) ||
 		slices.ContainsFunc(t.stats.Paths, func(stats session.PathStats) bool { return !stats.IsHealthy() })

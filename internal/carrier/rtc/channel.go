@@ -63,27 +63,31 @@ func generateSCTPInit() ([]byte, error) { return sctp.GenerateOutOfBandToken(get
 // channel is the negotiated data channel with ID 0, which is plain SCTP stream 0.
 type channel struct {
 	agent       *ice.Agent
-	transport   net.Conn
+	transport   *shaper
 	association *sctp.Association
 	stream      *sctp.Stream
 	readBuffer  []byte
 	isClosed    atomic.Bool
 	closeOnce   sync.Once
+	// writeMutex lets one writer at a time wait for the receive window.
+	writeMutex sync.Mutex
 }
 
 func (p *peer) openChannel(ctx context.Context, remote carrier.Descriptor) (*channel, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	transport, err := p.handshakeDTLS(ctx, remote)
+	dtlsConn, err := p.handshakeDTLS(ctx, remote)
 	if err != nil {
 		return nil, fmt.Errorf("DTLS: %w", err)
 	}
+	transport := newShaper(dtlsConn, p.agent.GetRoundTrip)
 	association, err := p.openAssociation(ctx, transport, remote.SCTPInit)
 	if err != nil {
 		_ = transport.Close() // err is the cause.
 		return nil, fmt.Errorf("SCTP: %w", err)
 	}
 	c := &channel{agent: p.agent, transport: transport, association: association, readBuffer: make([]byte, initialReadBufferSize)}
+	transport.sendMessage = c.WriteMessage
 	if c.stream, err = association.OpenStream(0, sctp.PayloadTypeWebRTCBinary); err != nil {
 		_ = c.Close()
 		return nil, fmt.Errorf("SCTP: %w", err)
@@ -124,13 +128,36 @@ func (c *channel) ReadMessage() ([]byte, error) {
 }
 
 // WriteMessage implements carrier.MessageConn. It blocks while the previous
-// message waits for the congestion window.
+// message waits for the congestion window, or this one for the receive window.
 func (c *channel) WriteMessage(message []byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.waitForReceiveWindow(len(message))
 	if _, err := c.stream.WriteSCTP(message, sctp.PayloadTypeWebRTCBinary); err != nil {
 		return c.explainError(err)
 	}
 	return nil
 }
+
+// waitForReceiveWindow keeps data out of pion while the peer's window is the limit.
+// Pion raises its congestion window whenever data is pending, and a window far
+// above the bytes in flight would not slow it down after a loss.
+func (c *channel) waitForReceiveWindow(size int) {
+	for {
+		if buffered := c.stream.BufferedAmount(); buffered == 0 || buffered+uint64(size) <= uint64(c.transport.peerWindow.Load()) {
+			return
+		}
+		select {
+		case <-c.transport.packetHandled:
+		case <-c.agent.Closed():
+			return
+		}
+	}
+}
+
+// SetShaping turns the limits on the relay's sender on or off. They suit only a
+// transfer that fills the link: any other flow would be held near its past rate.
+func (c *channel) SetShaping(isEnabled bool) { c.transport.setEnabled(isEnabled) }
 
 // explainError finds the layer that ended the channel. An ABORT, which is how a
 // browser closes, is io.EOF; its text is the peer's and must not reach a log.

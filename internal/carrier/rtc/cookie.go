@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 const (
 	sctpPort       = 5000
 	sctpHeaderSize = 12
+	checksumOffset = 8
 
 	chunkTypeInit       = 1
 	chunkTypeInitAck    = 2
@@ -121,7 +121,7 @@ func buildSCTPPacket(verificationTag uint32, chunk []byte) []byte {
 	binary.BigEndian.PutUint16(packet[2:], sctpPort)
 	binary.BigEndian.PutUint32(packet[4:], verificationTag)
 	copy(packet[sctpHeaderSize:], chunk)
-	binary.LittleEndian.PutUint32(packet[8:], crc32.Checksum(packet, crc32.MakeTable(crc32.Castagnoli)))
+	setChecksum(packet)
 	return packet
 }
 
