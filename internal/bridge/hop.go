@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"pathfrost.org/pathfrost/internal/bridge/batch"
+	"pathfrost.org/pathfrost/internal/batch"
 	"pathfrost.org/pathfrost/internal/carrier"
 )
 

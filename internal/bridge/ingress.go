@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/bridge/batch"
+	"pathfrost.org/pathfrost/internal/batch"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/ws"

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathfrost.org/pathfrost/internal/bridge/batch"
+	"pathfrost.org/pathfrost/internal/batch"
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/carrier/ws"

@@ -6,7 +6,7 @@ import (
 	"net"
 	"sync"
 
-	"pathfrost.org/pathfrost/internal/bridge/batch"
+	"pathfrost.org/pathfrost/internal/batch"
 )
 
 const (

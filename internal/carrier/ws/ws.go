@@ -50,7 +50,7 @@ func Dial(ctx context.Context, baseURL string, roots *x509.CertPool) (*Conn, err
 	wrapDial := func(dial dialFunc) dialFunc {
 		// net/http detaches its own context from ctx, and would dial on after Dial returns.
 		return func(_ context.Context, network, address string) (_ net.Conn, err error) {
-			if transport.Conn, err = dial(ctx, network, address); err != nil {
+			if transport.Conn.Conn, err = dial(ctx, network, address); err != nil {
 				return nil, err
 			}
 			return transport, nil
