@@ -71,6 +71,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"timeout = 'soon'":  "timeout",
 		"Timeout = 30":      "timeout",
 		"timeout = 30":      "timeout",
+		"listen =\u00a0'a'": "config.toml:1: U+00A0 is allowed only within quotes",
 		"listen = “a”":      "listen",
 	} {
 		if _, _, err := loadSample(t, text); err == nil || !strings.Contains(err.Error(), expected) {

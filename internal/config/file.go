@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -35,11 +36,24 @@ func ReadFile(path string, target any) error {
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
+		line, column := malformed.Position()
+		// The decoder would name only the first byte of a pasted no-break space or curly quote.
+		if character := findCharacter(text, line, column); character >= utf8.RuneSelf {
+			err = fmt.Errorf("%#U is allowed only within quotes: retype this line in ASCII", character)
+		}
 		return fmt.Errorf("%s:%d: %w\n%s", path, line, err, malformed.String())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// findCharacter returns the character at a line and byte column that count from 1, or 0.
+func findCharacter(text string, line, column int) rune {
+	if lines := strings.Split(text, "\n"); line >= 1 && line <= len(lines) && column >= 1 && column <= len(lines[line-1]) {
+		character, _ := utf8.DecodeRuneInString(lines[line-1][column-1:])
+		return character
+	}
+	return 0
 }
