@@ -117,6 +117,7 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 	if exitConfig.Resolve == nil {
 		exitConfig.Resolve = exit.ResolveDomain
 	}
+	exitConfig.IsTestNetwork = member.View().Directory.IsTestNetwork
 	memoryLimit := int64(config.MemoryLimitMiB) << 20
 	n := &node{
 		config: config, member: member, telemetry: roleTelemetry, logger: roleTelemetry.Logger,

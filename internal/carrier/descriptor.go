@@ -135,6 +135,15 @@ func (d Descriptor) FilterCandidates(allowPrivate bool) Descriptor {
 	return d
 }
 
+// FilterTestCandidates returns d without its candidates in test ranges, unless
+// allowTestRanges is set. It does not modify d.
+func (d Descriptor) FilterTestCandidates(allowTestRanges bool) Descriptor {
+	d.Candidates = slices.DeleteFunc(slices.Clone(d.Candidates), func(candidate Candidate) bool {
+		return !allowTestRanges && netpolicy.IsInTestRange(candidate.Address.Addr())
+	})
+	return d
+}
+
 // AddCandidate appends candidate, unless it is invalid, its address is already
 // listed, or d has MaxCandidates. In the last case a server-reflexive candidate
 // replaces a host candidate, since it is the one that works across a NAT.

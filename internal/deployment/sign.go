@@ -113,7 +113,7 @@ func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.N
 }
 
 func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certificate) directory.Directory {
-	public := directory.Directory{STUNServers: d.Spec.listSTUNServers()}
+	public := directory.Directory{STUNServers: d.Spec.listSTUNServers(), IsTestNetwork: d.Spec.TestNetwork}
 	if authority != nil {
 		public.WebRoot = authority.Leaf.Raw
 	}

@@ -37,11 +37,14 @@ type Spec struct {
 	TrustedFronts []string `toml:"trusted_fronts"`
 	// PrivateCA issues TLS certificates from a new authority that the link
 	// carries, in place of ACME. Browsers do not trust it.
-	PrivateCA bool    `toml:"private_ca,omitempty"`
-	Fronts    []Front `toml:"fronts"`
-	Brokers   []Node  `toml:"brokers"`
-	Bridges   []Node  `toml:"bridges"`
-	Probes    []Probe `toml:"probes,omitempty"`
+	PrivateCA bool `toml:"private_ca,omitempty"`
+	// TestNetwork makes clients, relays and bridges treat 198.18.0.0/15 and the
+	// documentation ranges as public.
+	TestNetwork bool    `toml:"test_network,omitempty"`
+	Fronts      []Front `toml:"fronts"`
+	Brokers     []Node  `toml:"brokers"`
+	Bridges     []Node  `toml:"bridges"`
+	Probes      []Probe `toml:"probes,omitempty"`
 	// Settings apply to every config.toml of a role: front, broker, bridge,
 	// probe, client, relay or web.
 	Settings map[string]Settings `toml:"settings,omitempty"`

@@ -20,7 +20,10 @@ import (
 // reply or session control message. About 300 bridges fit.
 const MaxSignedSize = 32 << 10
 
-const directoryContext = "pathfrost directory v1\x00"
+const (
+	directoryContext = "pathfrost directory v1\x00"
+	flagTestNetwork  = 0x01
+)
 
 // Directory is immutable once parsed.
 type Directory struct {
@@ -35,8 +38,10 @@ type Directory struct {
 	// WebRoot is an optional DER certificate authority that is trusted, beside
 	// the system's roots, for the URLs in this directory.
 	WebRoot []byte
-	Bridges []Endpoint
-	Probes  []Endpoint
+	// IsTestNetwork makes the ranges of netpolicy.IsInTestRange count as public.
+	IsTestNetwork bool
+	Bridges       []Endpoint
+	Probes        []Endpoint
 	// Signed is the document that this value was parsed from; nil in a link.
 	Signed []byte
 }
@@ -125,15 +130,23 @@ func (d *Directory) addBootstrap(builder *cryptobyte.Builder) {
 	})
 	AddList(builder, d.STUNServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(d.WebRoot) })
+	var flags uint8
+	if d.IsTestNetwork {
+		flags |= flagTestNetwork
+	}
+	builder.AddUint8(flags)
 }
 
 func (d *Directory) readBootstrap(input *cryptobyte.String) bool {
-	return input.CopyBytes(d.BrokerKey[:]) &&
+	var flags uint8
+	isComplete := input.CopyBytes(d.BrokerKey[:]) &&
 		ReadList(input, &d.Fronts, func(input *cryptobyte.String, front *Front) bool {
 			return ReadStrings(input, &front.URL, &front.Host, &front.RelayURL, &front.BrowserURL)
 		}) &&
 		ReadList(input, &d.STUNServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) }) &&
-		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&d.WebRoot))
+		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&d.WebRoot)) && input.ReadUint8(&flags)
+	d.IsTestNetwork = flags&flagTestNetwork != 0 // Other flags are for later releases.
+	return isComplete
 }
 
 func addEndpoint(builder *cryptobyte.Builder, endpoint Endpoint) {

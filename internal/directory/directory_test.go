@@ -25,7 +25,7 @@ func newSigner(root ed25519.PrivateKey, serial uint32) Signer {
 func newSample() *Directory {
 	return &Directory{
 		Fronts:      []Front{{URL: "https://cdn.example", Host: "broker.example", RelayURL: "https://relay.example"}},
-		STUNServers: []string{"stun.example:3478"}, BrokerKey: [32]byte{1}, WebRoot: []byte{2, 3},
+		STUNServers: []string{"stun.example:3478"}, BrokerKey: [32]byte{1}, WebRoot: []byte{2, 3}, IsTestNetwork: true,
 		Bridges: []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
 	}
 }

@@ -29,7 +29,7 @@ type Link struct {
 	// MinVersion is the directory version that the link was made from. Older
 	// directories are refused.
 	MinVersion uint64
-	// Bootstrap has only Fronts, STUNServers, BrokerKey and WebRoot.
+	// Bootstrap has only Fronts, STUNServers, BrokerKey, WebRoot and IsTestNetwork.
 	Bootstrap *Directory
 }
 
@@ -37,6 +37,7 @@ type Link struct {
 func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
 	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &Directory{
 		Fronts: current.Fronts, STUNServers: current.STUNServers, BrokerKey: current.BrokerKey, WebRoot: current.WebRoot,
+		IsTestNetwork: current.IsTestNetwork,
 	}}
 }
 

@@ -2,11 +2,12 @@
 // filter and per-prefix limits.
 package netpolicy
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
-// nonPublicPrefixes complements netip's own predicates. The benchmarking range
-// 198.18.0.0/15 and the documentation ranges are absent on purpose: closed test
-// networks use them as their public address space.
+// nonPublicPrefixes complements netip's own predicates.
 var nonPublicPrefixes = []netip.Prefix{
 	netip.MustParsePrefix("0.0.0.0/8"),      // "this network"; Linux connects it to loopback
 	netip.MustParsePrefix("100.64.0.0/10"),  // CGNAT
@@ -14,6 +15,13 @@ var nonPublicPrefixes = []netip.Prefix{
 	netip.MustParsePrefix("240.0.0.0/4"),    // reserved
 	netip.MustParsePrefix("2001::/32"),      // Teredo
 	netip.MustParsePrefix("64:ff9b:1::/48"), // local-use NAT64
+}
+
+// testPrefixes are the ranges for benchmarks and documentation.
+var testPrefixes = []netip.Prefix{
+	netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("2001:2::/48"),
+	netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"),
+	netip.MustParsePrefix("2001:db8::/32"), netip.MustParsePrefix("3fff::/20"),
 }
 
 var (
@@ -37,7 +45,9 @@ func Normalize(address netip.Addr) netip.Addr {
 }
 
 // IsPublic reports whether address, after Normalize, is a unicast address outside
-// the loopback, private, link-local, CGNAT, multicast and reserved ranges.
+// the loopback, private, link-local, CGNAT, multicast and reserved ranges. That
+// includes the test ranges, so that per-prefix limits cover them: before sending to
+// an address that a peer names, also call IsInTestRange.
 func IsPublic(address netip.Addr) bool {
 	address = Normalize(address)
 	if !address.IsGlobalUnicast() || address.IsPrivate() || (address.Is6() && !globalUnicastPrefix.Contains(address)) {
@@ -49,6 +59,14 @@ func IsPublic(address netip.Addr) bool {
 		}
 	}
 	return true
+}
+
+// IsInTestRange reports whether address, after Normalize, is in a benchmarking or
+// documentation range. A closed test network uses these as its public addresses. On
+// the internet they are private: VPN clients and some companies route them internally.
+func IsInTestRange(address netip.Addr) bool {
+	address = Normalize(address)
+	return slices.ContainsFunc(testPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
 // GetPrefix returns the /24 (IPv4) or /48 (IPv6) that contains address: the unit

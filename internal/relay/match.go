@@ -199,12 +199,17 @@ func (m *match) getEndReason(carrierReason endReason) endReason {
 // answerOffer keeps private addresses out of both descriptors, so that a client
 // can neither reach nor learn the volunteer's local network.
 func (r *Relay) answerOffer(ctx context.Context, offer carrier.Descriptor) (Answer, carrier.Descriptor, error) {
-	answer, err := r.config.Platform.NewAnswer(ctx, offer.FilterCandidates(r.config.AllowPrivateCandidates))
+	answer, err := r.config.Platform.NewAnswer(ctx, r.filterCandidates(offer))
 	if err != nil {
 		r.config.OnEvent("answer_failed", "error", err.Error())
 		return nil, carrier.Descriptor{}, err
 	}
-	return answer, answer.Descriptor().FilterCandidates(r.config.AllowPrivateCandidates), nil
+	return answer, r.filterCandidates(answer.Descriptor()), nil
+}
+
+func (r *Relay) filterCandidates(descriptor carrier.Descriptor) carrier.Descriptor {
+	allowPrivate := r.config.AllowPrivateCandidates
+	return descriptor.FilterCandidates(allowPrivate).FilterTestCandidates(allowPrivate || r.config.Store.Current().IsTestNetwork)
 }
 
 // handleExtraOffer starts another carrier in this match or refuses it. Only a

@@ -151,6 +151,18 @@ func TestPrivateCandidatesAreDroppedBothWays(t *testing.T) {
 	}
 }
 
+func TestCandidatesInTestRangesAreDroppedOnTheInternet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.relay.config.Store.Current().IsTestNetwork = false
+		f.sendOffers(newOffer())
+		// The fixture records only the offers that still have a candidate.
+		if answer := f.getLastPoll().Answers[0].Descriptor; len(f.answers) > 0 || len(answer.Candidates) > 0 {
+			t.Fatalf("%d offers kept a candidate and the answer has %v, expected none", len(f.answers), answer.Candidates)
+		}
+	})
+}
+
 func TestUnlistedBridgeIsNeverDialed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})

@@ -40,12 +40,17 @@ func (d *Dialer) ConnectExtraCarrier(ctx context.Context, via *Carrier) (*Carrie
 	if err != nil {
 		return nil, err
 	}
-	answer, err := via.RequestExtraCarrier(requestContext, offer.Descriptor())
+	answer, err := via.RequestExtraCarrier(requestContext, d.filterCandidates(offer.Descriptor()))
 	if err != nil {
 		_ = offer.Close()
 		return nil, err
 	}
-	return connectOffer(ctx, offer, answer)
+	return connectOffer(ctx, offer, d.filterCandidates(answer))
+}
+
+// filterCandidates complements package rtc, which removes only private addresses.
+func (d *Dialer) filterCandidates(descriptor carrier.Descriptor) carrier.Descriptor {
+	return descriptor.FilterTestCandidates(d.config.AllowPrivate || d.config.Store.Current().IsTestNetwork)
 }
 
 func connectOffer(ctx context.Context, offer *rtc.Offer, answer carrier.Descriptor) (*Carrier, error) {

@@ -178,7 +178,7 @@ func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, erro
 	}
 	answer, err := d.sendOffer(ctx, signaling.Offer{
 		IsReachable: offer.IsReachable,
-		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: offer.Descriptor(),
+		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: d.filterCandidates(offer.Descriptor()),
 		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains,
 	})
 	if err != nil {
@@ -225,7 +225,7 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 
 // Connect opens the match's first carrier. Its error is a *Failure.
 func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
-	conn, err := connectOffer(ctx, m.offer, m.answer.Descriptor)
+	conn, err := connectOffer(ctx, m.offer, m.dialer.filterCandidates(m.answer.Descriptor))
 	if err == nil {
 		return conn, nil
 	}

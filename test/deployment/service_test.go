@@ -114,7 +114,7 @@ func (s *service) formatSpec() string {
 	for _, name := range slices.Sorted(maps.Keys(s.entries)) {
 		entries = append(entries, s.entries[name])
 	}
-	return fmt.Sprintf("trusted_fronts = [%s]\n%s", strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
+	return fmt.Sprintf("test_network = true\ntrusted_fronts = [%s]\n%s", strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
 }
 
 func (s *service) runInit(t testing.TB) {

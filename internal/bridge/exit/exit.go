@@ -37,7 +37,9 @@ type Config struct {
 	// AllowedPrefixes are exceptions to the default refusal of non-public
 	// addresses and of the cluster's nodes.
 	AllowedPrefixes []netip.Prefix
-	DeniedPorts     []uint16
+	// IsTestNetwork makes the ranges of netpolicy.IsInTestRange count as public.
+	IsTestNetwork bool
+	DeniedPorts   []uint16
 	// SourceAddresses, if any, are the only local addresses that are dialed from.
 	SourceAddresses []netip.Addr
 	// Upstream, if set, is the socks5:// proxy that makes every connection.
@@ -83,7 +85,7 @@ func New(config Config) *Exit {
 		config.Connect = connector{config.SourceAddresses, config.Upstream}.connect
 	}
 	exit := &Exit{config: config, connections: map[*Connection]struct{}{}}
-	exit.policy.Store(&policy{allowedPrefixes: config.AllowedPrefixes, deniedPorts: config.DeniedPorts, denyList: &DenyList{}})
+	exit.policy.Store(&policy{allowedPrefixes: config.AllowedPrefixes, allowsTestRanges: config.IsTestNetwork, deniedPorts: config.DeniedPorts, denyList: &DenyList{}})
 	return exit
 }
 

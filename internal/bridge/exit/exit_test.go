@@ -29,6 +29,7 @@ func parseAddresses(texts ...string) (addresses []netip.Addr) {
 type fakeNetwork struct {
 	mutex            sync.Mutex
 	dialed, resolved []string
+	isInternet       bool
 }
 
 func (n *fakeNetwork) newExit(t *testing.T, allowed []netip.Prefix, denyList string) *Exit {
@@ -38,7 +39,7 @@ func (n *fakeNetwork) newExit(t *testing.T, allowed []netip.Prefix, denyList str
 		"listed.test": parseAddresses("198.19.1.1"), "notblocked.test": parseAddresses("198.18.0.3"),
 	}
 	exit := New(Config{
-		AllowedPrefixes: allowed, DeniedPorts: []uint16{25},
+		AllowedPrefixes: allowed, IsTestNetwork: !n.isInternet, DeniedPorts: []uint16{25},
 		Resolve: func(_ context.Context, domain string) ([]netip.Addr, error) {
 			n.resolved = append(n.resolved, domain)
 			if addresses, found := records[domain]; found {
@@ -97,6 +98,13 @@ func TestDefaultPolicy(t *testing.T) {
 			t.Errorf("%q: error is %v", destination, err)
 		}
 	}
+}
+
+func TestTestRangesAreDeniedOnTheInternet(t *testing.T) {
+	network := &fakeNetwork{isInternet: true}
+	requireDenied(t, network.newExit(t, nil, ""), network, `public.test:80 198.19.255.1:80 192.0.2.1:80 198.51.100.1:80 203.0.113.1:80
+		[2001:db8::1]:80 [2001:2::1]:80 [3fff::1]:80 [::ffff:198.18.0.1]:80 [64:ff9b::198.18.0.1]:80`)
+	requireDialed(t, network.newExit(t, []netip.Prefix{netip.MustParsePrefix("198.18.0.0/24")}, ""), network, map[string]string{"public.test:80": "198.18.0.1:80"})
 }
 
 func TestAllowedPrefixesAreNarrow(t *testing.T) {

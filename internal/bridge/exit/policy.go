@@ -21,10 +21,11 @@ type OwnNodes struct {
 
 // policy decides which destinations may be dialed. It is immutable.
 type policy struct {
-	allowedPrefixes []netip.Prefix
-	deniedPorts     []uint16
-	denyList        *DenyList
-	ownNodes        OwnNodes
+	allowedPrefixes  []netip.Prefix
+	allowsTestRanges bool
+	deniedPorts      []uint16
+	denyList         *DenyList
+	ownNodes         OwnNodes
 }
 
 // allowsName makes the checks that need no DNS query. domain is empty for a literal address.
@@ -42,5 +43,6 @@ func (p *policy) allowsAddress(target netip.AddrPort) bool {
 	if slices.ContainsFunc(p.allowedPrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
 		return true
 	}
-	return netpolicy.IsPublic(address) && embedded != azureHostService && !slices.Contains(p.ownNodes.Addresses, embedded)
+	return netpolicy.IsPublic(address) && (p.allowsTestRanges || !netpolicy.IsInTestRange(address)) &&
+		embedded != azureHostService && !slices.Contains(p.ownNodes.Addresses, embedded)
 }

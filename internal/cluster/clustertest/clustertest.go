@@ -96,7 +96,9 @@ func (c *Cluster) Sign(t testing.TB, revokedNames ...string) {
 		c.listed = slices.DeleteFunc(c.listed, func(node cluster.Node) bool { return slices.Contains(revokedNames, node.Name) })
 		c.Secrets = cluster.Secrets{BrokerSecret: cluster.NewKey(), BridgeSecret: cluster.NewKey()}
 	}
-	public := directory.Directory{Fronts: []directory.Front{{URL: "https://front.invalid", Host: "broker.invalid", RelayURL: "https://front.invalid"}}}
+	public := directory.Directory{
+		Fronts: []directory.Front{{URL: "https://front.invalid", Host: "broker.invalid", RelayURL: "https://front.invalid"}}, IsTestNetwork: true,
+	}
 	for _, node := range c.listed {
 		switch node.Role {
 		case cluster.RoleBridge:

@@ -62,7 +62,7 @@ func (s *pathfrostSystem) getSettings(role scenario.Role) deployment.Settings {
 }
 
 func (s *pathfrostSystem) prepare() (err error) {
-	spec := deployment.Spec{PrivateCA: true}
+	spec := deployment.Spec{PrivateCA: true, TestNetwork: true}
 	describe := func(n *node, scheme string) deployment.Node {
 		address := n.host.GetAddress().String()
 		return deployment.Node{Name: n.name, URL: scheme + "://" + address, LinkAddress: net.JoinHostPort(address, linkPort), Settings: s.getSettings(n.role)}

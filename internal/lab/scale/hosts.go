@@ -51,7 +51,7 @@ func Prepare(hosts Hosts, settings map[string]deployment.Settings, outputDirecto
 		return nodes
 	}
 	spec := deployment.Spec{
-		PrivateCA: true, TrustedFronts: prefixes[:len(hosts.Fronts)],
+		PrivateCA: true, TestNetwork: true, TrustedFronts: prefixes[:len(hosts.Fronts)],
 		Brokers: listNodes("broker", "http", hosts.Brokers), Bridges: listNodes("bridge", "wss", hosts.Bridges),
 		Settings: map[string]deployment.Settings{
 			"broker": {"allow_private_candidates": true, "random_bridges": true},

@@ -11,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netpolicy"
 )
 
 const (
@@ -49,7 +50,8 @@ func hasAlternate(b binding) bool {
 	other, server := b.other.Addr(), b.server.Addr()
 	return other.IsValid() && b.other != b.server && other.Is4() == server.Is4() &&
 		(other.IsGlobalUnicast() || other.IsLoopback()) &&
-		other.IsPrivate() == server.IsPrivate() && other.IsLoopback() == server.IsLoopback()
+		netpolicy.IsPublic(other) == netpolicy.IsPublic(server) && netpolicy.IsInTestRange(other) == netpolicy.IsInTestRange(server) &&
+		other.IsLoopback() == server.IsLoopback()
 }
 
 // classifyMapping compares what two destinations observe of one socket.
