@@ -16,7 +16,7 @@ const (
 	// not yet seen.
 	maxCarriersPerToken = carrier.MaxCarriersPerMatch + 2
 	// A token stays valid for a day, so its rate of new carriers is limited too:
-	// each carrier can cost a handshake and start a session.
+	// each carrier can cost a handshake.
 	tokenCarrierBurst    = 4 * carrier.MaxCarriersPerMatch
 	tokenCarrierInterval = 2 * time.Second
 )

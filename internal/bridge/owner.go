@@ -83,7 +83,7 @@ func (n *node) serveCarrier(hop batchingHop, match signaling.MatchID) refusal {
 		n.handshakeCount.Add(-1)
 		return refusalHandshake
 	}
-	owned, status := n.findOrCreateSession(request)
+	owned, status := n.findOrCreateSession(request, match)
 	n.handshakeCount.Add(-1)
 	if err := pathConn.WriteVerdict(status); err != nil || status != path.StatusAccepted {
 		return refuseAfter(err, status)
@@ -109,10 +109,10 @@ func (n *node) getAdmissionStatus() path.Status {
 
 // findOrCreateSession creates a session even while draining, because its client
 // may already have sent stream data.
-func (n *node) findOrCreateSession(request path.Request) (*ownedSession, path.Status) {
+func (n *node) findOrCreateSession(request path.Request, match signaling.MatchID) (*ownedSession, path.Status) {
 	maxSessions := n.config.MaxSessions
 	if n.capacity.getUsedPercent() >= newStreamThreshold {
 		maxSessions = 0
 	}
-	return n.sessions.findOrCreate(request, maxSessions, n.newSession)
+	return n.sessions.findOrCreate(request, match, maxSessions, n.newSession)
 }

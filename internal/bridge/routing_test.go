@@ -255,6 +255,25 @@ func TestTokenLimitsCarriers(t *testing.T) {
 	}
 }
 
+func TestTokenLimitsOpenSessions(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	matchToken := c.issueToken()
+	connect := func(client *testClient) error {
+		_, err := client.connect(carrier.NewConn(c.dialHop("bridge-1", matchToken), carrier.Options{IsClient: true}))
+		return err
+	}
+	first, third := c.newClient(), c.newClient()
+	require.NoError(t, errors.Join(connect(first), connect(c.newClient())))
+	if connect(third) == nil {
+		t.Fatal("one token created 3 open sessions")
+	}
+	require.NoError(t, connect(first))
+	third.addPath("bridge-1")
+	require.NoError(t, first.Close())
+	require.WaitUntil(t, waitTimeout, "the first session is removed", func() bool { return c.nodes["bridge-1"].sessions.countSessions() == 2 })
+	require.NoError(t, connect(c.newClient()))
+}
+
 // FuzzPreviewReader checks that routing leaves every message for the owner, in order.
 func FuzzPreviewReader(f *testing.F) {
 	seed, _ := path.Preamble{Owner: "bridge-1"}.Marshal()

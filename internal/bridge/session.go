@@ -41,6 +41,8 @@ type ownedSession struct {
 	createTime  time.Time
 	session     *session.Session
 	dialLimiter *rate.Limiter
+	// firstMatch created the session. The sessionTable's mutex guards it.
+	firstMatch signaling.MatchID
 	// ticketSession stands for the session at the brokers. Its low byte is the
 	// session's rank in giving up spares.
 	ticketSession uint64

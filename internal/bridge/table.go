@@ -7,13 +7,20 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
+
+// maxSessionsPerMatch bounds the open sessions that one match token has created, since
+// it stays valid for a day. A client needs one, and may have abandoned another.
+const maxSessionsPerMatch = 2
 
 // sessionTable holds the sessions that this node owns.
 type sessionTable struct {
 	// mutex guards the fields below.
 	mutex    sync.RWMutex
 	sessions map[path.SessionID]*ownedSession
+	// sessionCounts is keyed by the match that created each of sessions.
+	sessionCounts map[signaling.MatchID]int
 	// tombstones holds, for each ended session whose create request could still be
 	// repeated, the time at which that stops.
 	tombstones map[path.SessionID]time.Time
@@ -21,10 +28,14 @@ type sessionTable struct {
 }
 
 func newSessionTable() *sessionTable {
-	return &sessionTable{sessions: map[path.SessionID]*ownedSession{}, tombstones: map[path.SessionID]time.Time{}}
+	return &sessionTable{
+		sessions: map[path.SessionID]*ownedSession{}, sessionCounts: map[signaling.MatchID]int{}, tombstones: map[path.SessionID]time.Time{},
+	}
 }
 
-func (t *sessionTable) findOrCreate(request path.Request, maxSessions int, newSession func(path.SessionID, path.Secret) *ownedSession) (*ownedSession, path.Status) {
+func (t *sessionTable) findOrCreate(
+	request path.Request, match signaling.MatchID, maxSessions int, newSession func(path.SessionID, path.Secret) *ownedSession,
+) (*ownedSession, path.Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if owned, found := t.sessions[request.SessionID]; found {
@@ -36,11 +47,12 @@ func (t *sessionTable) findOrCreate(request path.Request, maxSessions int, newSe
 	if _, hasEnded := t.tombstones[request.SessionID]; hasEnded || request.NewSecret == nil || t.isClosed {
 		return nil, path.StatusUnknownSession
 	}
-	if len(t.sessions) >= maxSessions {
+	if len(t.sessions) >= maxSessions || t.sessionCounts[match] >= maxSessionsPerMatch {
 		return nil, path.StatusOverloaded
 	}
 	owned := newSession(request.SessionID, *request.NewSecret)
-	t.sessions[request.SessionID] = owned
+	t.sessions[request.SessionID], owned.firstMatch = owned, match
+	t.sessionCounts[match]++
 	return owned, path.StatusAccepted
 }
 
@@ -52,6 +64,9 @@ func (t *sessionTable) removeSession(owned *ownedSession) bool {
 		return false
 	}
 	delete(t.sessions, owned.id)
+	if t.sessionCounts[owned.firstMatch]--; t.sessionCounts[owned.firstMatch] == 0 {
+		delete(t.sessionCounts, owned.firstMatch)
+	}
 	t.tombstones[owned.id] = owned.createTime.Add(path.MaxCreateAge + handshakeTimeout)
 	return true
 }

@@ -11,11 +11,11 @@ const (
 )
 
 // MemoryBudget bounds the stream buffers of all sessions of a node. Buffers are
-// charged when they are allocated. Above half of the limit no buffer or window
-// grows beyond InitialWindow. Above three quarters only sessions within their
-// share get streams and memory, and at the limit none does. A stream that is
-// refused memory is reset with CodeLimit. It is safe for concurrent use. A nil
-// budget is unlimited.
+// charged when they are allocated. Above half of the limit a session's buffers and
+// windows grow only within its share, and above eleven sixteenths none grows beyond
+// InitialWindow. Above three quarters only sessions within their share get streams
+// and memory, and at the limit none does. A stream that is refused memory is reset
+// with CodeLimit. It is safe for concurrent use. A nil budget is unlimited.
 type MemoryBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -42,8 +42,17 @@ type sessionBudget struct {
 	usedBytes int64
 }
 
-func (b *sessionBudget) allowsGrowth() bool {
-	return b.node == nil || b.node.UsedBytes() < b.node.limitBytes/2
+// limitGrowth returns how much of sessionBytes the session may use in each direction.
+// Small sessions grow past the level at which a bridge evicts the largest, so that no
+// session can hold the budget at a level where the others are slow and it is safe.
+func (b *sessionBudget) limitGrowth(sessionBytes int) int {
+	switch {
+	case b.node == nil || b.node.UsedBytes() < b.node.limitBytes/2:
+		return sessionBytes
+	case b.node.UsedBytes() < b.node.limitBytes/16*11:
+		return min(sessionBytes, int(b.node.GetShareBytes()/2))
+	}
+	return 0
 }
 
 // hasRoom reports whether the session may take another stream or block.

@@ -31,3 +31,24 @@ func TestLargeSessionsDoNotExhaustTheBudgetOfOthers(t *testing.T) {
 			other.streams[1] != nil, other.streams[2] != nil, budget.UsedBytes())
 	}
 }
+
+func TestSmallSessionsGrowWhileAnotherHoldsHalfOfTheBudget(t *testing.T) {
+	const limitBytes = 1536 << 20
+	for sixteenths, expectsGrowth := range map[int64]bool{9: true, 10: true, 11: false} {
+		budget := NewMemoryBudget(limitBytes)
+		budget.usedBytes.Store(limitBytes / 16 * sixteenths)
+		e, path := newGreetedEngine(Config{Budget: budget})
+		e.receive(path, encodeOpen(1))
+		stream := e.streams[1]
+		e.acceptStream(stream)
+		// A byte behind a gap asks for twice the window.
+		e.receive(path, encodeData(1, InitialWindow-1, 0, "x"))
+		e.updateWindow(stream)
+		e.receive(path, encodeFrames(frame{kind: frameWindow, streamID: 1, offset: 1 << 20}))
+		e.appendData(stream, make([]byte, InitialWindow))
+		stream.sentOffset = stream.writeOffset
+		if window, room := stream.receiveLimit-stream.readOffset, e.getWriteRoom(stream); (window > InitialWindow) != expectsGrowth || (room > 0) != expectsGrowth {
+			t.Errorf("at %d/16 of the budget the window is %d and the write room %d; expected growth: %t", sixteenths, window, room, expectsGrowth)
+		}
+	}
+}

@@ -106,7 +106,7 @@ func (e *engine) consumeData(stream *streamState, end uint64) {
 // at most half of what the others have left of the session's limit.
 func (e *engine) updateWindow(stream *streamState) {
 	growth := 0
-	if e.budget.allowsGrowth() && stream != e.control {
+	if stream != e.control {
 		growth = int(stream.readMeter.getRate(e.now) * windowDuration.Seconds())
 		if stream.isOpen && stream.readOffset == stream.received.prefix {
 			// The reader waits for a gap on one path, which must not idle the others.
@@ -115,7 +115,7 @@ func (e *engine) updateWindow(stream *streamState) {
 		growth = min(
 			growth,
 			e.limits.StreamBufferBytes-InitialWindow,
-			(e.limits.SessionBufferBytes-e.windowGrowthBytes+stream.windowGrowthBytes)/2,
+			max(e.budget.limitGrowth(e.limits.SessionBufferBytes)-e.windowGrowthBytes+stream.windowGrowthBytes, 0)/2,
 		)
 	}
 	window := uint64(InitialWindow + growth)

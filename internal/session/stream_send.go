@@ -37,7 +37,7 @@ func (e *engine) appendData(stream *streamState, data []byte) {
 // stream with a blocked reader holds none of the session's shared memory.
 func (e *engine) getWriteRoom(stream *streamState) int {
 	room := InitialWindow - stream.sendBufferBytes
-	if !e.budget.allowsGrowth() || stream.sendLimit <= stream.writeOffset {
+	if stream.sendLimit <= stream.writeOffset {
 		return max(room, 0)
 	}
 	rate := 0.0
@@ -49,7 +49,7 @@ func (e *engine) getWriteRoom(stream *streamState) int {
 		backlogLimit-int(stream.writeOffset-stream.sentOffset),
 		int(min(stream.sendLimit-stream.writeOffset, uint64(e.limits.StreamBufferBytes))),
 		e.limits.StreamBufferBytes-stream.sendBufferBytes,
-		e.limits.SessionBufferBytes-e.sendBufferBytes,
+		e.budget.limitGrowth(e.limits.SessionBufferBytes)-e.sendBufferBytes,
 	))
 }
 
