@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/fstest"
 
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
@@ -43,11 +44,16 @@ type volunteer struct {
 }
 
 func (b *testbed) startBrowser(browserName string, host *network.Host) *volunteer {
+	return b.startBrowserWithProfile(browserName, host, fstest.MapFS{})
+}
+
+func (b *testbed) startBrowserWithProfile(browserName string, host *network.Host, profile fstest.MapFS) *volunteer {
 	v := &volunteer{t: b.t, name: browserName}
 	// A browser's child processes may write to the profile for a moment after it
 	// exits, which would fail the cleanup of t.TempDir.
 	profileDirectory, err := os.MkdirTemp(filepath.Dir(binaryPath), "profile")
 	require.NoError(b.t, err)
+	require.NoError(b.t, os.CopyFS(profileDirectory, profile))
 	v.Browser, err = browser.Launch(b.t.Context(), browser.Options{
 		Name: browserName, ProfileDirectory: profileDirectory, Namespace: host.Namespace, OnConsole: v.recordMessage,
 	})

@@ -10,8 +10,12 @@ const locale = await loadLocale([readSettings().language, new URLSearchParams(lo
 
 const view = new View(locale, (changes) => {
   updateSettings(changes);
-  if (changes.language) location.reload();
-  else applySettings();
+  if (!changes.language) return applySettings();
+  // The URL keeps the choice if the settings cannot be saved.
+  const url = new URL(location.href);
+  url.searchParams.set("lang", changes.language);
+  history.replaceState(null, "", url);
+  location.reload();
 });
 const runner = new Runner((status, isOtherTab) => view.drawStatus(status, isOtherTab));
 

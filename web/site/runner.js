@@ -26,8 +26,24 @@ const logEvent = (name, attributes) => console.debug(JSON.stringify({ time: new 
 /** A crashed core cannot close its connections; unloading the page does. */
 const handleCrash = () => setTimeout(() => location.reload(), MIN_RELOAD_INTERVAL_MS - performance.now());
 
+/**
+ * A browser that blocks this site's data also denies the lock, and Firefox the channel.
+ * Tabs then share no settings either, so each one that is opted in runs its own relay.
+ * @param {unknown} error
+ */
+const isSiteDataBlocked = (error) => error instanceof DOMException && error.name === "SecurityError";
+
+function openChannel() {
+  try {
+    return new BroadcastChannel(`pathfrost ${site}`);
+  } catch (error) {
+    if (isSiteDataBlocked(error)) return undefined;
+    throw error;
+  }
+}
+
 export class Runner {
-  #channel = new BroadcastChannel(`pathfrost ${site}`);
+  #channel = openChannel();
   /** @type {Promise<import("./loader.js").Deployment> | undefined} */
   #deployment;
   /** @type {AbortController | undefined} set from start to stop */
@@ -42,10 +58,10 @@ export class Runner {
   constructor(onStatus) {
     this.#onStatus = onStatus;
     // A message is a Status, or null to request one.
-    this.#channel.onmessage = ({ data }) => {
+    this.#channel?.addEventListener("message", ({ data }) => {
       if (this.#relay && !data) this.#publishStatus();
       else if (!this.#relay && data && this.#cancellation) onStatus(data, true);
-    };
+    });
   }
 
   /** Queues for the site's lock and runs the core while holding it. If already started, applies the saved limits. */
@@ -54,10 +70,13 @@ export class Runner {
     if (this.#cancellation) return;
     const { signal } = (this.#cancellation = new AbortController());
     this.#onStatus(createIdleStatus("starting"), false);
-    this.#channel.postMessage(null);
-    navigator.locks.request(`pathfrost ${site}`, { signal }, () => this.#runCore(signal)).catch((error) => {
-      if (!signal.aborted) this.#handleFailure(error);
-    });
+    this.#channel?.postMessage(null);
+    navigator.locks
+      .request(`pathfrost ${site}`, { signal }, () => this.#runCore(signal))
+      .catch((error) => (isSiteDataBlocked(error) ? this.#runCore(signal) : Promise.reject(error)))
+      .catch((error) => {
+        if (!signal.aborted) this.#handleFailure(error);
+      });
   }
 
   /** Closes every connection before it returns. */
@@ -104,7 +123,7 @@ export class Runner {
     if (!this.#relay) return;
     const status = this.#relay.getStatus();
     writeUsage(status.usage);
-    this.#channel.postMessage(status);
+    this.#channel?.postMessage(status);
     this.#onStatus(status, false);
     clearTimeout(this.#timer);
     if (status.clientCount > 0) this.#timer = setTimeout(() => this.#publishStatus(), SAMPLE_INTERVAL_MS);
