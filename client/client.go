@@ -47,7 +47,7 @@ type Config struct {
 	// IdleTimeout is how long a relay is kept while no connection is open. The
 	// default is three minutes.
 	IdleTimeout time.Duration
-	// NATClass overrides the measured class: "open", "port-restricted" or "symmetric".
+	// NATClass overrides the measured class until hole punching fails: "open", "port-restricted" or "symmetric".
 	NATClass string
 	// AllowPrivateCandidates permits relays at private and loopback addresses. It
 	// is for closed test networks.

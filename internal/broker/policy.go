@@ -147,7 +147,8 @@ func (s *supply) listUsableClasses(client nat.Class, history *[nat.ClassCount]si
 		return []nat.Class{nat.Open}
 	case client == nat.Symmetric:
 		return []nat.Class{nat.Open, nat.Unknown}
-	case s.hasOpenSlotsAbove(surplusInverse):
+	case s[nat.Open].dependentBacklog == 0 && s[nat.Open].getUnreservedSlots() > 0:
+		// The client's first connection shows its class, so this costs one slot.
 		return []nat.Class{nat.Open, nat.PortRestricted, nat.Unknown}
 	case s[nat.Open].capacity+s[nat.PortRestricted].capacity > 0:
 		return []nat.Class{nat.PortRestricted, nat.Open, nat.Unknown}
@@ -182,7 +183,14 @@ func (s *supply) getPreference(request *signaling.OfferRequest, randomBits uint3
 	if p.penalties[nat.Symmetric] > 0 && !history[nat.PortRestricted].HasConnected && s.hasOpenSlotsAbove(surplusInverse) {
 		p.penalties[nat.PortRestricted] = max(p.penalties[nat.PortRestricted], 1)
 	}
-	slices.SortStableFunc(p.classes, func(a, b nat.Class) int { return cmp.Compare(p.penalties[a], p.penalties[b]) })
+	slices.SortStableFunc(p.classes, func(a, b nat.Class) int {
+		if p.penalties[a] == p.penalties[b] && p.penalties[a] > 0 {
+			// Value matters less than success now: the least restrictive class comes first.
+			restrictiveness := [nat.ClassCount]int{nat.PortRestricted: 1, nat.Unknown: 2, nat.Symmetric: 3}
+			return cmp.Compare(restrictiveness[a], restrictiveness[b])
+		}
+		return cmp.Compare(p.penalties[a], p.penalties[b])
+	})
 	p.isDependent = p.classes[0] == nat.Open && (client == nat.Symmetric || (p.penalties[nat.PortRestricted] > 0 && s[nat.Open].capacity > 0))
 	if slices.ContainsFunc(p.classes, func(class nat.Class) bool { return p.penalties[class] == 0 && s[class].capacity > 0 }) {
 		p.classes = slices.DeleteFunc(p.classes, func(class nat.Class) bool {

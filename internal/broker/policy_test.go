@@ -2,6 +2,7 @@ package broker
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,25 @@ func TestClientGetsLeastValuableRelayThatWorks(t *testing.T) {
 			}
 			c.newClient(client, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
 		})
+	}
+}
+
+func TestUncertainClientGetsRelayMostLikelyToWork(t *testing.T) {
+	var s supply
+	for class := range s {
+		s[class].capacity, s[class].freeSlots[rankNormal] = 40, 20
+	}
+	failed := signaling.OfferRequest{Offer: signaling.Offer{Class: nat.Open}}
+	failed.History[nat.Symmetric].FailureCount = 1
+	if actual, expected := s.getPreference(&failed, 0).classes, []nat.Class{nat.Open, nat.PortRestricted, nat.Unknown, nat.Symmetric}; !slices.Equal(actual, expected) {
+		t.Errorf("after a failure with a symmetric relay the order is %v, expected %v", actual, expected)
+	}
+	s[nat.Open].freeSlots[rankNormal] = 2
+	for backlog, expected := range []nat.Class{nat.Open, nat.PortRestricted} {
+		s[nat.Open].dependentBacklog = backlog
+		if actual := s.getPreference(&signaling.OfferRequest{}, 0).classes[0]; actual != expected {
+			t.Errorf("with %d symmetric clients waiting, an unknown client tries %s first, expected %s", backlog, actual, expected)
+		}
 	}
 }
 

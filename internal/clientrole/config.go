@@ -22,7 +22,7 @@ type Config struct {
 	Metered                bool            `toml:"metered" help:"save data: use one relay and send nothing twice"`
 	MaxMatches             int             `toml:"max_matches" help:"most relays in use at a time, 1 to 4"`
 	IdleTimeout            config.Duration `toml:"idle_timeout" help:"how long a relay is kept while no connection is open"`
-	NATClass               string          `toml:"nat_class" help:"override the measured NAT class: open, port-restricted or symmetric"`
+	NATClass               string          `toml:"nat_class" help:"override the measured NAT class until hole punching fails: open, port-restricted or symmetric"`
 	AllowPrivateCandidates bool            `toml:"allow_private_candidates" help:"accept relays at private addresses; for closed test networks"`
 }
 

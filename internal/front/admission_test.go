@@ -25,14 +25,14 @@ import (
 )
 
 // startDelayedFront starts a front with no allowances, whose scheduling delay is the returned value.
-func (s *testSite) startDelayedFront(t *testing.T) *atomic.Int64 {
+func (s *testSite) startDelayedFront(t *testing.T, adjustments ...func(*Front)) *atomic.Int64 {
 	delay := new(atomic.Int64)
-	stop := s.startFront(t, func(front *Front) {
+	stop := s.startFront(t, append(adjustments, func(front *Front) {
 		front.handler.admission.getDelay = func() time.Duration { return time.Duration(delay.Load()) }
 		for class := range workClassCount {
 			front.handler.admission.allowances[class] = rate.NewLimiter(0, 0)
 		}
-	})
+	})...)
 	t.Cleanup(func() { stop() })
 	return delay
 }

@@ -73,14 +73,14 @@ func TestRepeatMeasurementRetriesRenewsAndRetests(t *testing.T) {
 			t.Helper()
 			start := time.Now()
 			results <- result
-			if delay := time.Since(start); delay > maxDelay || delay < maxDelay*3/4 {
-				t.Errorf("the measurement came after %v, expected 75%% to 100%% of %v", delay, maxDelay)
+			if delay := time.Since(start); delay > maxDelay || delay < maxDelay/3 {
+				t.Errorf("the measurement came after %v, expected a third to all of %v", delay, maxDelay)
 			}
 		}
 		failure := errors.New("no response")
 		checkDelay(failure, 0)
-		checkDelay(failure, 2*time.Second)
-		checkDelay(nil, 4*time.Second)
+		checkDelay(failure, 3*time.Second)
+		checkDelay(nil, 6*time.Second)
 		checkDelay(nil, nat.ProofLifetime/4)
 		retest <- struct{}{}
 		checkDelay(nil, 0)

@@ -25,8 +25,8 @@ const (
 const (
 	// measurementTimeout covers two requests, gathering and the prober's tests.
 	measurementTimeout = 15 * time.Second
-	// retestInterval renews a proof three times within ProofLifetime.
-	retestInterval = ProofLifetime / 4
+	// RetestInterval renews a proof three times within ProofLifetime.
+	RetestInterval = ProofLifetime / 4
 	// The retry delay doubles between these bounds. The first retry is early
 	// because a host is matched badly while its class is unknown.
 	minRetryDelay = 2 * time.Second
@@ -38,6 +38,10 @@ const (
 
 // ErrNoProbe means that the directory lists no prober, or has not arrived yet.
 var ErrNoProbe = errors.New("the directory lists no probe")
+
+// ErrNoCandidate means that the relay found no public address: UDP or STUN is
+// blocked, or the STUN servers are overloaded.
+var ErrNoCandidate = errors.New("no STUN server responded, and the host has no public address")
 
 // Requester has a relay's class measured by a prober. It needs only what a web
 // page can do, so native and browser relays share it.
@@ -59,9 +63,13 @@ type Requester struct {
 // Run measures until ctx ends, on the schedule of RepeatMeasurement. Signal
 // retest after a network change, and when the first directory arrives.
 func (r Requester) Run(ctx context.Context, retest <-chan struct{}) {
+	probeCount := maxProbesPerAttempt
 	RepeatMeasurement(ctx, retest, func() error {
-		proof, err := r.RequestProof(ctx)
+		proof, err := r.requestFromProbes(ctx, probeCount)
+		// A retry draws another probe anyway.
+		probeCount = 1
 		if err == nil {
+			probeCount = maxProbesPerAttempt
 			r.OnProof(proof)
 		} else if r.OnError != nil && ctx.Err() == nil {
 			r.OnError(err)
@@ -72,17 +80,24 @@ func (r Requester) Run(ctx context.Context, retest <-chan struct{}) {
 
 // RequestProof tries up to maxProbesPerAttempt random probes until one measures the class.
 func (r Requester) RequestProof(ctx context.Context) (*Proof, error) {
+	return r.requestFromProbes(ctx, maxProbesPerAttempt)
+}
+
+func (r Requester) requestFromProbes(ctx context.Context, probeCount int) (*Proof, error) {
 	probes := r.GetProbes()
 	if len(probes) == 0 {
 		return nil, ErrNoProbe
 	}
 	var failures []error
-	for _, index := range rand.Perm(len(probes))[:min(len(probes), maxProbesPerAttempt)] {
+	for _, index := range rand.Perm(len(probes))[:min(len(probes), probeCount)] {
 		proof, err := r.requestFromProbe(ctx, probes[index])
 		if err == nil {
 			return proof, nil
 		}
 		failures = append(failures, fmt.Errorf("probe %s: %w", probes[index].Name, err))
+		if errors.Is(err, ErrNoCandidate) {
+			break
+		}
 	}
 	return nil, errors.Join(failures...)
 }
@@ -103,6 +118,10 @@ func (r Requester) requestFromProbe(ctx context.Context, probe directory.Endpoin
 		return nil, err
 	}
 	defer peer.Close()
+	if len(answer.Candidates) == 0 {
+		// The prober would have nothing to compare with, after 5 s of checks.
+		return nil, ErrNoCandidate
+	}
 	if response, err = r.Post(ctx, probe, AnswerPath, MarshalAnswerRequest(offer.Ufrag, answer)); err != nil {
 		return nil, err
 	}
@@ -137,17 +156,18 @@ func ParseAnswerRequest(body []byte) (offerUfrag string, answer carrier.Descript
 }
 
 // RepeatMeasurement calls measure until ctx ends: at once, on each signal of
-// retest, about retestInterval after a success, and with backoff after a failure.
+// retest, about RetestInterval after a success, and with backoff after a failure.
 func RepeatMeasurement(ctx context.Context, retest <-chan struct{}, measure func() error) {
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		delay := retestInterval
+		delay := RetestInterval - rand.N(RetestInterval/4)
 		if measure() == nil {
 			retryDelay = minRetryDelay
 		} else {
-			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+			// The wide jitter separates hosts that started together.
+			delay, retryDelay = retryDelay/2+rand.N(retryDelay), min(2*retryDelay, maxRetryDelay)
 		}
 		select {
-		case <-time.After(delay - rand.N(delay/4)):
+		case <-time.After(delay):
 		case <-retest:
 			retryDelay = minRetryDelay
 		case <-ctx.Done():

@@ -21,6 +21,10 @@ const firstClassTimeout = 800 * time.Millisecond
 // addresses at once.
 const addressRetestInterval = 5 * time.Minute
 
+// overdueSetupTimeout after its answer, a match has probably failed. It is far
+// below setupTimeout, so that the class is corrected before the next match.
+const overdueSetupTimeout = 2500 * time.Millisecond
+
 // probeStatusNoPacket is the prober's response when it saw no usable UDP packet.
 const probeStatusNoPacket StatusError = 422
 
@@ -29,12 +33,26 @@ const probeStatusNoPacket StatusError = 422
 func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 	if r.config.NATClass != nat.Unknown {
 		r.setClass(r.config.NATClass, nil, false)
+		group.Go(func() {
+			select {
+			case <-r.setupFailed:
+				<-r.retest // The first measurement answers this request.
+				r.newRequester(func() {}).Run(ctx, r.retest)
+			case <-ctx.Done():
+			}
+		})
 		return
 	}
 	firstResult, endWait := context.WithTimeout(ctx, firstClassTimeout)
 	defer endWait()
+	group.Go(func() { r.newRequester(endWait).Run(ctx, r.retest) })
+	<-firstResult.Done()
+}
+
+// newRequester calls onResult after each measurement, failed ones included.
+func (r *Relay) newRequester(onResult func()) nat.Requester {
 	hasMapping := false
-	requester := nat.Requester{
+	return nat.Requester{
 		GetProbes: func() []directory.Endpoint { return r.config.Store.Current().Probes },
 		Post:      r.config.Platform.PostToProbe,
 		Answer: func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error) {
@@ -50,21 +68,19 @@ func (r *Relay) startClassifier(ctx context.Context, group *sync.WaitGroup) {
 			r.provenAddress = proof.Address
 			r.mutex.Unlock()
 			r.setClass(proof.Class, proof.Marshal(), false)
-			endWait()
+			onResult()
 		},
 		OnError: func(err error) {
 			r.config.OnEvent("nat_classification_failed", "error", err.Error())
 			// Any other failure says nothing about this host, so the class stays.
-			if status, _ := errors.AsType[StatusError](err); status == probeStatusNoPacket && !hasMapping {
+			if status, _ := errors.AsType[StatusError](err); (status == probeStatusNoPacket || errors.Is(err, nat.ErrNoCandidate)) && !hasMapping {
 				r.setClass(nat.Unknown, nil, true)
 			} else {
 				r.resumeAfterUDPBlock(hasMapping)
 			}
-			endWait()
+			onResult()
 		},
 	}
-	group.Go(func() { requester.Run(ctx, r.retest) })
-	<-firstResult.Done()
 }
 
 // HasMapping reports whether descriptor has an address that a STUN server observed.
@@ -113,6 +129,21 @@ func (r *Relay) checkMappedAddress(answer carrier.Descriptor) {
 	}
 	if hasOtherAddress && r.addressRetests.Allow() {
 		r.requestRetest()
+	}
+}
+
+// retestIfUnconnected has the prober measure again unless setup ends within
+// overdueSetupTimeout. The prober decides, so no client can demote the relay by
+// failing on purpose; the rate limit at most doubles the probes' load.
+func (r *Relay) retestIfUnconnected(setup context.Context) {
+	if sleep(setup, overdueSetupTimeout) != nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if (r.natClass == nat.Open || r.natClass == nat.PortRestricted) && r.failureRetests.Allow() {
+		r.requestRetest()
+		r.signalSetupFailure()
 	}
 }
 

@@ -191,7 +191,9 @@ func (f *fixture) PostToProbe(_ context.Context, _ directory.Endpoint, path stri
 // Descriptor has a server-reflexive candidate only for a client's offer.
 func (a *fakeAnswer) Descriptor() carrier.Descriptor {
 	if len(a.offer.Candidates) == 0 {
-		return carriertest.NewDescriptor()
+		descriptor := carriertest.NewDescriptor(publicAddress)
+		descriptor.Candidates[0].Type = carrier.Host
+		return descriptor
 	}
 	return carriertest.NewDescriptor(publicAddress, privateAddress)
 }

@@ -125,6 +125,7 @@ func (m *match) publishAnswer(setup context.Context, descriptor carrier.Descript
 	r.mutex.Unlock()
 	close(m.answered)
 	r.checkMappedAddress(descriptor)
+	m.group.Go(func() { r.retestIfUnconnected(setup) })
 	m.group.Go(func() {
 		for sleep(setup, signaling.AnswerRepostInterval) == nil {
 			// Posts overlap, because one may hang on a paused node.

@@ -32,7 +32,8 @@ type Config struct {
 	Usage Usage
 	// AllowPrivateCandidates permits ICE packets to loopback and private ranges.
 	AllowPrivateCandidates bool
-	// NATClass, unless Unknown, replaces the prober's measurement.
+	// NATClass, unless Unknown, replaces the prober's measurement until a match fails
+	// to connect.
 	NATClass nat.Class
 	// OnEvent, if set, receives debug events with alternating attribute keys and
 	// values, which are strings or ints. It must not block or call the Relay.
@@ -60,9 +61,12 @@ type Relay struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	// matchGroup has one goroutine per slot in use.
-	matchGroup     sync.WaitGroup
-	retest         chan struct{}
-	addressRetests *rate.Limiter
+	matchGroup                     sync.WaitGroup
+	retest                         chan struct{}
+	addressRetests, failureRetests *rate.Limiter
+	// signalSetupFailure closes setupFailed, at the first match that does not connect.
+	setupFailed        <-chan struct{}
+	signalSetupFailure func()
 
 	// mutex guards the fields below and each match's shared fields.
 	mutex  sync.Mutex
@@ -103,12 +107,15 @@ func New(config Config) (*Relay, error) {
 		signaler:       signaling.NewRelay(config.Transport, config.Store, config.Site),
 		bandwidth:      newBandwidthLimiter(config.Limits.BitsPerSecond),
 		retest:         make(chan struct{}, 1),
+		failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 		addressRetests: rate.NewLimiter(rate.Every(addressRetestInterval), 1),
 		limits:         config.Limits,
 		interruptPoll:  func() {},
 		brokerState:    StateStarting,
 		usage:          config.Usage,
 	}
+	setupFailed := make(chan struct{})
+	r.setupFailed, r.signalSetupFailure = setupFailed, sync.OnceFunc(func() { close(setupFailed) })
 	r.lifetime, r.endLifetime = context.WithCancelCause(context.Background())
 	return r, nil
 }

@@ -312,6 +312,25 @@ func TestClassOverrideSkipsProber(t *testing.T) {
 	})
 }
 
+func TestUnconnectedMatchesCauseOneRetestThatReplacesOverride(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{NATClass: nat.Open, Limits: Limits{Capacity: 4}})
+		f.connectClient()
+		f.advanceTime(overdueSetupTimeout)
+		if f.probeCount != 0 {
+			t.Fatalf("%d NAT tests after a match that connected, expected 0", f.probeCount)
+		}
+		for range 3 {
+			f.sendOffers(newOffer())
+			f.advanceTime(overdueSetupTimeout)
+			// The second offer's answer has another address than the proof, which is a retest of its own.
+			if f.class != nat.PortRestricted || f.probeCount > 2 {
+				t.Fatalf("class %s after %d NAT tests, expected port-restricted after at most 2", f.class, f.probeCount)
+			}
+		}
+	})
+}
+
 func TestNewPublicAddressCausesOneRetest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{Limits: Limits{Capacity: 2}})

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
@@ -38,7 +39,8 @@ type Config struct {
 	Logger *slog.Logger
 	// StateDirectory remembers the front and the STUN servers that last worked.
 	StateDirectory string
-	// Class overrides the measured NAT class unless it is nat.Unknown.
+	// Class, unless nat.Unknown, overrides the measured NAT class. Once hole punching
+	// has failed, the more restrictive of the two applies.
 	Class        nat.Class
 	AllowPrivate bool
 	// Network opens UDP sockets; nil is the host's network.
@@ -51,11 +53,12 @@ type Config struct {
 
 // Dialer is safe for concurrent use.
 type Dialer struct {
-	config    Config
-	usage     Usage
-	fronts    *transport.Transport
-	signaling *signaling.Client
-	rtcConfig rtc.Config
+	config                Config
+	usage                 Usage
+	fronts                *transport.Transport
+	signaling             *signaling.Client
+	rtcConfig             rtc.Config
+	hasFailedHolePunching atomic.Bool
 }
 
 // NewDialer returns a Dialer that has sent nothing.
@@ -100,10 +103,11 @@ func (d *Dialer) Run(ctx context.Context, onNetworkChange func()) {
 
 // GetClass returns the NAT class that offers state.
 func (d *Dialer) GetClass() nat.Class {
-	if d.config.Class != nat.Unknown {
+	if d.config.Class != nat.Unknown && !d.hasFailedHolePunching.Load() {
 		return d.config.Class
 	}
-	return d.rtcConfig.Discovery.GetClass()
+	// The values of nat.Class rise from Unknown to the most restrictive.
+	return max(d.config.Class, d.rtcConfig.Discovery.GetClass())
 }
 
 // GetUsage returns the counters of the Dialer and of all its carriers.
@@ -225,8 +229,16 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 
 // Connect opens the match's first carrier. Its error is a *Failure.
 func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
+	discoverer := m.dialer.rtcConfig.Discovery
+	defer time.AfterFunc(signaling.OverdueAge, func() {
+		if !m.offer.IsReachable() {
+			m.dialer.hasFailedHolePunching.Store(true)
+			discoverer.RequestRetest()
+		}
+	}).Stop()
 	conn, err := connectOffer(ctx, m.offer, m.dialer.filterCandidates(m.answer.Descriptor))
 	if err == nil {
+		discoverer.CompareMappings(m.offer.GetMappings())
 		return conn, nil
 	}
 	failure := &Failure{Stage: StageHolePunching, LacksMapping: !m.HasMapping, Cause: err}

@@ -24,9 +24,9 @@ const (
 	maxTickets = 16
 	// failureMemory is how long failures steer matching after the last one.
 	failureMemory = 10 * time.Minute
-	// A match with no outcome between these ages counts as failed in the next
-	// offer: a client asks again long before hole punching times out.
-	minOverdueAge = 1500 * time.Millisecond
+	// OverdueAge is when a match with no outcome starts to count as failed in the next
+	// offer, until maxOverdueAge: a client asks again long before hole punching times out.
+	OverdueAge    = 1500 * time.Millisecond
 	maxOverdueAge = 15 * time.Second
 )
 
@@ -250,7 +250,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
 	for _, pending := range c.pendingMatches {
-		if age := time.Since(pending.answeredAt); age < minOverdueAge || age > maxOverdueAge {
+		if age := time.Since(pending.answeredAt); age < OverdueAge || age > maxOverdueAge {
 			continue
 		}
 		request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)

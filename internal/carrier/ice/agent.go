@@ -65,6 +65,8 @@ type route struct {
 	startDelay time.Duration
 	// isListed is true if the peer's descriptor has the remote address.
 	isListed bool
+	// mapped is the local address as the peer observed it in an answered check.
+	mapped netip.AddrPort
 	// peerUfrag is set once an authentic check or response arrives.
 	peerUfrag         string
 	pendingChecks     []pendingCheck
@@ -145,6 +147,17 @@ func (a *Agent) GetRoundTrip() time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.roundTrip
+}
+
+// GetPeerMapping returns the address of Config.Socket as the peer observed it, or
+// the zero value if the selected route has not shown that.
+func (a *Agent) GetPeerMapping() netip.AddrPort {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if selected := a.selected.Load(); selected != nil && selected.socket == a.config.Socket {
+		return selected.mapped
+	}
+	return netip.AddrPort{}
 }
 
 // Start begins checks to the peer. It may be called once.

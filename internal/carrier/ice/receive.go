@@ -91,7 +91,7 @@ func (a *Agent) handleResponse(r *route, message *stun.Message) {
 		r.consentTime = check.sendTime
 	}
 	r.pendingChecks = slices.Delete(r.pendingChecks, index, index+1)
-	r.peerUfrag = a.remote.Ufrag
+	r.peerUfrag, r.mapped = a.remote.Ufrag, stunsocket.ReadMappedAddress(message)
 	r.isValid.Store(true)
 	a.updateSelection(r)
 }

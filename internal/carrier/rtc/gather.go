@@ -15,7 +15,7 @@ import (
 // jitter; only an offer that lost a packet waits this long.
 const deferredGatherTimeout = 200 * time.Millisecond
 
-// gatherCandidates sets p.agent, p.hasMapping and the candidates of p.local.
+// gatherCandidates sets p.agent, p.mapped and the candidates of p.local.
 func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	socket, err := config.Discovery.OpenSocket()
 	if err != nil {
@@ -34,9 +34,9 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	}
 
 	addresses := config.Discovery.Gather(ctx, socket)
-	p.hasMapping = addresses.Mapped.IsValid()
+	p.mapped = addresses.Mapped
 	p.local.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: addresses.Mapped})
-	if len(addresses.Local) == 0 && !p.hasMapping {
+	if len(addresses.Local) == 0 && !p.HasMapping() {
 		addresses.Local = []netip.AddrPort{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), socket.GetAddress().Port())}
 	}
 	// A loopback STUN server means that the peer is on this host too.

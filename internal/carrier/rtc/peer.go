@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/carrier"
@@ -37,7 +38,8 @@ type peer struct {
 	agent       *ice.Agent
 	certificate tls.Certificate
 	local       carrier.Descriptor
-	hasMapping  bool
+	// mapped is what a STUN server observed of the first socket, if any did.
+	mapped netip.AddrPort
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -124,7 +126,13 @@ func newPeer(ctx context.Context, config Config, isOfferer bool) (*peer, error) 
 func (p *peer) Descriptor() carrier.Descriptor { return p.local }
 
 // HasMapping reports whether a STUN server responded.
-func (p *peer) HasMapping() bool { return p.hasMapping }
+func (p *peer) HasMapping() bool { return p.mapped.IsValid() }
+
+// GetMappings returns the first socket's address as a STUN server and the
+// connected peer observed it. Either may be the zero value.
+func (p *peer) GetMappings() (byServer, byPeer netip.AddrPort) {
+	return p.mapped, p.agent.GetPeerMapping()
+}
 
 // IsReachable reports whether hole punching has succeeded.
 func (p *peer) IsReachable() bool {

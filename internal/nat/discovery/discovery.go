@@ -3,7 +3,9 @@
 package discovery
 
 import (
+	"cmp"
 	"errors"
+	"hash/maphash"
 	"io/fs"
 	"log/slog"
 	"net/netip"
@@ -13,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
@@ -37,6 +41,9 @@ type Config struct {
 	StateDirectory string
 	// Network is nil for the operating system's network.
 	Network stunsocket.Network
+	// IsUncensored is for relays. They query at most two servers at a time, where a
+	// client scans the list for one that is not blocked.
+	IsUncensored bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -47,6 +54,9 @@ type Discoverer struct {
 	config Config
 	// addressChanged signals that STUN reported another public address.
 	addressChanged chan struct{}
+	// retest signals Run to classify again.
+	retest         chan struct{}
+	failureRetests *rate.Limiter
 	// classified is closed when the first classification has a result or fails.
 	classified     chan struct{}
 	classifiedOnce sync.Once
@@ -58,7 +68,12 @@ type Discoverer struct {
 	publicAddress     netip.Addr
 	addressChangeTime time.Time
 	isSTUNFailing     bool
-	class             nat.Class
+	// orderSeed selects this host's order of the servers that are not preferred.
+	orderSeed  maphash.Seed
+	scanBudget *rate.Limiter
+	class      nat.Class
+	// isClassStale means that the network has changed since class was measured.
+	isClassStale bool
 }
 
 // New returns a Discoverer. It starts no goroutine and sends nothing.
@@ -74,8 +89,10 @@ func New(config Config) *Discoverer {
 	}
 	d := &Discoverer{
 		config: config, addressChanged: make(chan struct{}, 1), classified: make(chan struct{}),
-		resolvedServers: make(map[string]netip.AddrPort),
+		resolvedServers: make(map[string]netip.AddrPort), orderSeed: maphash.MakeSeed(),
+		retest: make(chan struct{}, 1), failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 	}
+	d.resetScanBudget()
 	if config.StateDirectory != "" {
 		saved, err := os.ReadFile(filepath.Join(config.StateDirectory, stateFileName))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -92,10 +109,16 @@ func (d *Discoverer) OpenSocket() (*stunsocket.Socket, error) {
 }
 
 // listServers returns the configured servers, those that responded last first.
+// The order of a long list is random, or every host would query its first entries.
 func (d *Discoverer) listServers() []string {
 	servers := slices.Clone(d.config.GetServers())
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if len(servers) > preferredServerCount {
+		slices.SortFunc(servers, func(a, b string) int {
+			return cmp.Compare(maphash.String(d.orderSeed, a), maphash.String(d.orderSeed, b))
+		})
+	}
 	getRank := func(server string) int {
 		if index := slices.Index(d.preferredServers, server); index >= 0 {
 			return index
@@ -104,6 +127,13 @@ func (d *Discoverer) listServers() []string {
 	}
 	slices.SortStableFunc(servers, func(a, b string) int { return getRank(a) - getRank(b) })
 	return servers
+}
+
+// recordSilence makes the next query try other servers beside the preferred one.
+func (d *Discoverer) recordSilence() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.orderSeed, d.preferredServers = maphash.MakeSeed(), d.preferredServers[:min(len(d.preferredServers), 1)]
 }
 
 // recordSuccess makes the servers of bindings the preferred ones.

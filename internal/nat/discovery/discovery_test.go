@@ -3,8 +3,10 @@ package discovery_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,10 +48,11 @@ func TestGatherFailsOverAndRemembersAcrossRestart(t *testing.T) {
 		internet, stateDirectory := nattest.New(t, roundTrip), t.TempDir()
 		host, working := internet.AddHost(nat.PortRestricted), internet.AddProbe(false).ListSTUNServers()
 		internet.Start()
-		discoverer := newDiscoverer(host, stateDirectory, []string{"unknown.invalid:3478"}, listSilentServers(), working)
-		checkGather(t, discoverer, true, 500*time.Millisecond+roundTrip)
+		discoverer := newDiscoverer(host, stateDirectory, listSilentServers()[:1], working)
+		checkGather(t, discoverer, true, 250*time.Millisecond+roundTrip)
 		checkGather(t, discoverer, true, roundTrip)
 		checkGather(t, newDiscoverer(host, stateDirectory, listSilentServers(), working), true, roundTrip)
+		checkGather(t, newDiscoverer(host, "", []string{"unknown.invalid:3478"}, working), true, roundTrip)
 
 		// A remembered server that the directory no longer lists is not used.
 		blocked := newDiscoverer(host, stateDirectory, listSilentServers())
@@ -115,6 +118,74 @@ func TestRunRetriesAfterFailure(t *testing.T) {
 		if expected := []nat.Class{nat.Unknown, nat.PortRestricted, nat.Open}; !slices.Equal(classes, expected) {
 			t.Errorf("classes are %v, expected %v", classes, expected)
 		}
+	})
+}
+
+func TestSilentServersAreScannedWithinBudget(t *testing.T) {
+	const serverCount, gatherCount = 16, 100
+	// A client's 26 scans, and one more per 10 s, come on top of two servers per gathering.
+	for isUncensored, expected := range map[bool][2]int{true: {2, 2 * gatherCount}, false: {8, 2*gatherCount + 33}} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				servers []string
+				mutex   sync.Mutex // guards queries
+				queries = map[[2]netip.AddrPort]bool{}
+			)
+			for index := range serverCount {
+				servers = append(servers, fmt.Sprintf("198.19.0.%d:3478", index+1))
+			}
+			internet := nattest.New(t, roundTrip)
+			discoverer := discovery.New(discovery.Config{Network: internet.AddHost(nat.Open), GetServers: func() []string { return servers }, IsUncensored: isUncensored})
+			internet.SetFilter(func(source, destination netip.AddrPort, _ []byte) bool {
+				mutex.Lock()
+				defer mutex.Unlock()
+				queries[[2]netip.AddrPort{source, destination}] = true
+				return false
+			})
+			internet.Start()
+			checkGather(t, discoverer, false, 2*time.Second)
+			mutex.Lock()
+			firstCount := len(queries)
+			mutex.Unlock()
+			for range gatherCount - 1 {
+				checkGather(t, discoverer, false, 600*time.Millisecond)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			queriedServers := map[netip.AddrPort]bool{}
+			for query := range queries {
+				queriedServers[query[1]] = true
+			}
+			if firstCount != expected[0] || len(queries) > expected[1] || len(queriedServers) < serverCount-2 {
+				t.Errorf("IsUncensored %v: %d queries at first and %d in all, to %d servers; expected %d and at most %d, to nearly all",
+					isUncensored, firstCount, len(queries), len(queriedServers), expected[0], expected[1])
+			}
+		})
+	}
+}
+
+func TestPeerSettlesUnknownClassAndRetestCorrectsWrongOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet := nattest.New(t, roundTrip)
+		discoverer := newDiscoverer(internet.AddHost(nat.Symmetric), "", internet.AddProbe(true).ListSTUNServers())
+		start := time.Now()
+		internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return time.Since(start) > time.Minute })
+		internet.Start()
+		go discoverer.Run(t.Context(), discovery.Callbacks{})
+		expectClassAfter := func(delay time.Duration, expected nat.Class) {
+			t.Helper()
+			if time.Sleep(delay); discoverer.GetClass() != expected {
+				t.Fatalf("class is %v, expected %v", discoverer.GetClass(), expected)
+			}
+		}
+		mapped := netip.MustParseAddrPort("198.18.0.2:1000")
+		discoverer.CompareMappings(mapped, netip.MustParseAddrPort("10.0.0.1:1000"))
+		expectClassAfter(10*time.Second, nat.Unknown)
+		discoverer.CompareMappings(mapped, mapped)
+		// The measurements that fail meanwhile do not erase the class.
+		expectClassAfter(50*time.Second+time.Millisecond, nat.PortRestricted)
+		discoverer.RequestRetest()
+		expectClassAfter(5*time.Second, nat.Symmetric)
 	})
 }
 

@@ -31,14 +31,17 @@ type Callbacks struct {
 }
 
 // Run keeps the class current until ctx ends: it classifies at once, retries
-// after a failure, and retests when the local or public address changes.
+// after a failure, and retests when the local or public address changes. A failed
+// measurement keeps the class unless the address has changed.
 func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
-	retest := make(chan struct{}, 1)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() {
 		d.watch(ctx, func(isLocal bool) {
-			signal(retest)
+			d.mutex.Lock()
+			d.isClassStale = true
+			d.mutex.Unlock()
+			signal(d.retest)
 			if isLocal && callbacks.OnNetworkChange != nil {
 				callbacks.OnNetworkChange()
 			}
@@ -51,17 +54,43 @@ func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
 		}
 		isFirst = false
 	}
-	nat.RepeatMeasurement(ctx, retest, func() error {
+	nat.RepeatMeasurement(ctx, d.retest, func() error {
+		d.mutex.Lock()
+		wasStale := d.isClassStale
+		d.isClassStale = false
+		d.mutex.Unlock()
 		class, err := d.classify(ctx, func() {
 			if d.GetClass() == nat.Unknown { // A retest keeps the old class until it ends.
 				publishClass(nat.PortRestricted)
 			}
 		})
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && (err == nil || isFirst || wasStale) {
 			publishClass(class)
 		}
 		return err
 	})
+}
+
+// RequestRetest has Run classify again, because hole punching has failed. It does
+// so at most once per nat.RetestInterval, which at most doubles the load on servers.
+func (d *Discoverer) RequestRetest() {
+	if d.GetClass() != nat.Unknown && d.failureRetests.Allow() {
+		signal(d.retest)
+	}
+}
+
+// CompareMappings lets a peer stand in for a second STUN server. It sets a class
+// that is Unknown from the addresses of one socket that a server and a peer observed.
+func (d *Discoverer) CompareMappings(byServer, byPeer netip.AddrPort) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case d.class != nat.Unknown || !byServer.IsValid():
+	case byPeer == byServer:
+		d.class = nat.PortRestricted
+	case byPeer.Addr() == byServer.Addr():
+		d.class = nat.Symmetric
+	}
 }
 
 func (d *Discoverer) swapClass(class nat.Class) (previous nat.Class) {
@@ -129,6 +158,7 @@ func (d *Discoverer) forgetNetwork() {
 	defer d.mutex.Unlock()
 	clear(d.resolvedServers)
 	d.publicAddress, d.isSTUNFailing = netip.Addr{}, false
+	d.resetScanBudget()
 }
 
 // recordPublicAddress needs d.mutex.

@@ -8,13 +8,21 @@ import (
 	"time"
 
 	"github.com/pion/stun/v4"
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 )
 
-// staggerInterval is how long a server may be silent before the next is also
-// queried. It is above most round trips, so one query is the usual cost.
-const staggerInterval = 250 * time.Millisecond
+const (
+	// staggerInterval is how long a server may be silent before the next is also
+	// queried. It is above most round trips, so one query is the usual cost.
+	staggerInterval = 250 * time.Millisecond
+	// A query beside preferredServerCount silent ones is a scan, which multiplies
+	// the load when all servers are slow. The burst covers a client's first
+	// classification of 16 servers, and the two gatherings of its first offer.
+	scanBurst    = 26
+	scanInterval = 10 * time.Second
+)
 
 // binding is one STUN server's view of a socket.
 type binding struct {
@@ -26,14 +34,14 @@ type binding struct {
 }
 
 // queryServers queries initialCount servers at once, and one more at each
-// failure and each staggerInterval, until isEnough accepts the bindings, all
-// servers have responded or failed, or ctx ends.
+// failure and, within the scan budget, each staggerInterval, until isEnough
+// accepts the bindings, all servers have responded or failed, or ctx ends.
 func (d *Discoverer) queryServers(ctx context.Context, socket *stunsocket.Socket, initialCount int, isEnough func([]binding) bool) []binding {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	servers := d.listServers()
 	results := make(chan *binding, len(servers))
-	pendingCount := 0
+	pendingCount, isStaggered := 0, false
 	startQuery := func() {
 		if len(servers) > 0 {
 			go func(serverName string) { results <- d.queryServer(ctx, socket, serverName) }(servers[0])
@@ -60,14 +68,30 @@ func (d *Discoverer) queryServers(ctx context.Context, socket *stunsocket.Socket
 				startQuery()
 			}
 		case <-ticker.C:
-			startQuery()
+			isStaggered = true
+			if len(servers) > 0 && (pendingCount < preferredServerCount || d.allowScan()) {
+				startQuery()
+			}
 		case <-ctx.Done():
 		}
 	}
 	if len(bindings) > 0 {
 		d.recordSuccess(bindings)
+	} else if isStaggered {
+		d.recordSilence()
 	}
 	return bindings
+}
+
+func (d *Discoverer) allowScan() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !d.config.IsUncensored && d.scanBudget.Allow()
+}
+
+// resetScanBudget needs d.mutex.
+func (d *Discoverer) resetScanBudget() {
+	d.scanBudget = rate.NewLimiter(rate.Every(scanInterval), scanBurst)
 }
 
 // queryServer returns nil if the server fails. It resolves the name again after
@@ -121,11 +145,7 @@ func requestBinding(ctx context.Context, socket *stunsocket.Socket, server netip
 }
 
 func parseBinding(message *stun.Message, server netip.AddrPort) (binding, error) {
-	var mapped stun.XORMappedAddress
-	if err := mapped.GetFrom(message); err != nil {
-		return binding{}, err
-	}
-	result := binding{server: server, mapped: stunsocket.ToAddrPort(&net.UDPAddr{IP: mapped.IP, Port: mapped.Port})}
+	result := binding{server: server, mapped: stunsocket.ReadMappedAddress(message)}
 	if !result.mapped.IsValid() || result.mapped.Port() == 0 {
 		return binding{}, errors.New("STUN response has an invalid mapped address")
 	}

@@ -181,6 +181,15 @@ func NewMappedAddress(address netip.AddrPort) stun.Setter {
 	return &stun.XORMappedAddress{IP: address.Addr().AsSlice(), Port: int(address.Port())}
 }
 
+// ReadMappedAddress returns the XOR-MAPPED-ADDRESS of message, or the zero value.
+func ReadMappedAddress(message *stun.Message) netip.AddrPort {
+	var mapped stun.XORMappedAddress
+	if mapped.GetFrom(message) != nil {
+		return netip.AddrPort{}
+	}
+	return ToAddrPort(&net.UDPAddr{IP: mapped.IP, Port: mapped.Port})
+}
+
 // NewChangeRequest returns the CHANGE-REQUEST attribute of RFC 5780.
 func NewChangeRequest(flags byte) stun.Setter {
 	return stun.RawAttribute{Type: stun.AttrChangeRequest, Value: []byte{0, 0, 0, flags}}

@@ -64,6 +64,7 @@ func New(settings Config, options Options) (*Relay, error) {
 	r := &Relay{options: options, usageFile: newUsageFile(settings.StateDirectory), changed: make(chan struct{}, 1)}
 	r.discoverer = discovery.New(discovery.Config{
 		GetServers:     func() []string { return store.Current().STUNServers },
+		IsUncensored:   true,
 		StateDirectory: settings.StateDirectory, Network: options.Network, Logger: options.Logger,
 	})
 	if options.Transport == nil {

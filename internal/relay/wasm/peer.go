@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall/js"
 	"time"
@@ -51,7 +53,9 @@ type peer struct {
 // NewAnswer implements relay.Platform.
 func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (relay.Answer, error) {
 	var iceServers []any
-	servers := p.store.Current().STUNServers
+	// With a fixed order, every page would query the same three servers.
+	servers := slices.Clone(p.store.Current().STUNServers)
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	for _, server := range servers[:min(len(servers), maxSTUNServers)] {
 		iceServers = append(iceServers, object{"urls": "stun:" + server})
 	}

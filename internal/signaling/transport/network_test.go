@@ -40,6 +40,8 @@ type testFront struct {
 	lastHello               atomic.Pointer[tls.ClientHelloInfo]
 	dialCount, requestCount atomic.Int64
 	dialDelay               atomic.Int64
+	// isRefusing fails each handshake with an alert.
+	isRefusing atomic.Bool
 	// epoch increases when the existing connections start to drop every byte.
 	epoch atomic.Int64
 }
@@ -105,6 +107,9 @@ func (n *testNetwork) addFront(name, protocol string) *testFront {
 	}), slog.New(slog.DiscardHandler))
 	tlsConfig := &tls.Config{NextProtos: []string{protocol}, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		front.lastHello.Store(hello)
+		if front.isRefusing.Load() {
+			return nil, errors.New("overloaded")
+		}
 		return &n.certificate, nil
 	}}
 	go func() { _ = server.Serve(tls.NewListener(front, tlsConfig)) }()

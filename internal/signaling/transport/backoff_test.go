@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+func TestRefusedHandshakesBackOffHoweverOftenCallerRetries(t *testing.T) {
+	for _, hasPass := range []bool{false, true} {
+		runWithTwoFronts(t, func(t *testing.T, network *testNetwork, first, second *testFront, _ bool) {
+			first.isRefusing.Store(true)
+			second.isRefusing.Store(true)
+			transport := network.newTransport(NewClient, "")
+			transport.options.TakePass = func() (signaling.Pass, bool) { return signaling.Pass{}, hasPass }
+			for range 600 {
+				if err := postNonce(t.Context(), transport); !errors.Is(err, ErrHandshakeRefused) {
+					t.Fatalf("got %v, expected ErrHandshakeRefused", err)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			// The shortest delays are 1, 2, 4, 8, 15 and 15 s.
+			minCount, maxCount := int64(5), int64(7)
+			if hasPass {
+				minCount, maxCount = minCount+12, maxCount+12
+			}
+			if count := first.dialCount.Load(); count < minCount || count > maxCount {
+				t.Errorf("%d handshakes in a minute with hasPass %v, expected %d to %d", count, hasPass, minCount, maxCount)
+			}
+			second.isRefusing.Store(false)
+			time.Sleep(maxHandshakeBackoff)
+			expectSuccessAfter(t, transport, 0)
+		})
+	}
+}
