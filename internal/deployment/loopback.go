@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
 const (
@@ -54,6 +55,10 @@ func (a *PortAllocator) allocate(listeners, sockets *[]io.Closer) string {
 // ReleaseToNodes frees the ports for their nodes to bind. No other allocator picks
 // them until Release.
 func (a *PortAllocator) ReleaseToNodes() error {
+	// A child that another goroutine has forked holds a copy of each socket until it
+	// executes its program, which would make a node's bind fail.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for _, reservation := range a.reservations {
 		a.err = errors.Join(a.err, reservation.Close())
 	}

@@ -68,7 +68,7 @@ func (b *testbed) startBrowserWithProfile(browserName string, host *network.Host
 			}
 		}
 		if b.t.Failed() {
-			b.t.Logf("console:\n%s", strings.Join(v.console[max(0, len(v.console)-60):], "\n"))
+			fmt.Fprintf(b.t.Output(), "console:\n%s\n", strings.Join(v.console[max(0, len(v.console)-60):], "\n"))
 		}
 	})
 	return v

@@ -37,7 +37,7 @@ func TestApplicationsWorkAndNothingRecordsUsersOrDestinations(t *testing.T) {
 	// Applications keep their own files out of the client's directory, which is searched below.
 	runApplication := func(t *testing.T, script string) string {
 		t.Helper()
-		return user.runScript(t, fmt.Sprintf("export HOME='%s'; cd; %s", t.TempDir(), script))
+		return user.runScript(t, fmt.Sprintf("export HOME='%s'; cd; %s", createHomeDirectory(t), script))
 	}
 
 	runSubtests(t, map[string]func(*testing.T){

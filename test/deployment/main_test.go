@@ -55,6 +55,15 @@ func installPackage() error {
 	return nil
 }
 
+// createHomeDirectory returns a directory that TestMain removes. A browser's child
+// processes may write for a moment after it exits, which would fail the cleanup of t.TempDir.
+func createHomeDirectory(t testing.TB) string {
+	t.Helper()
+	directory, err := os.MkdirTemp(packageRoot, "home")
+	require.NoError(t, err)
+	return directory
+}
+
 func readFile(t testing.TB, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)

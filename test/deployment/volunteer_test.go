@@ -34,7 +34,7 @@ func TestExportedSiteRelaysWithFrontAndBridgeBehindNginx(t *testing.T) {
 	volunteer, user := s.addHomeHost(t, "volunteer"), s.addHomeHost(t, "user")
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	chromium, err := browser.Launch(ctx, browser.Options{Name: browser.Chromium, ProfileDirectory: volunteer.directory, Namespace: volunteer.Namespace})
+	chromium, err := browser.Launch(ctx, browser.Options{Name: browser.Chromium, ProfileDirectory: createHomeDirectory(t), Namespace: volunteer.Namespace})
 	require.NoError(t, err)
 	defer chromium.Close()
 	tab, err := chromium.OpenTab(ctx, "https://"+site.GetAddress().String())

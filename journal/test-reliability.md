@@ -1,0 +1,51 @@
+# Test reliability
+
+## The problem
+`TestNodesGetCertificatesByACME` failed once in CI, after 24.54 s, on 32 cores. Only the end of the output was kept, and it held
+Pebble's log and not the test's message.
+
+## Guesses
+
+| Guess | Experiment | Result |
+|---|---|---|
+| A first handshake waits for the authority longer than `pathfrost check` does | The test alone, 410 runs, up to 20 at once on 4 cores | 6 failures, but after 36 to 42 s and with no certificate issued. Not the CI failure |
+| The bridge opens port 443 after its link port, for which the test waited | Reading | Possible, but the window is about a millisecond. The test now waits for both |
+| Creating a namespace fails under concurrency (an interrupted netlink dump) | 2,560 hosts with routers, from 16 goroutines | No failure |
+| Another test's cleanup kills `pathfrost check` | The whole package, 4 runs; then a test of `process.Group` alone | `signal: killed` in another test of the first run, and at once in the small test |
+
+Running the failed test alone was the wrong first step: the cause needs other tests in the same process.
+
+## The parent-death signal follows the thread
+Linux sends `Pdeathsig` when the *thread* that forked ends. `process.Group.Start` locked a goroutine to a thread and let the
+runtime discard that thread when the child exited. The thread was an ordinary one, from which other goroutines had forked
+`Namespace.Command` children earlier. Those got SIGKILL. A command is exposed for as long as it runs, and `pathfrost check` runs for
+22 s. This fits the CI failure (certificates issued, then an end before the test's timeouts), though its message is lost.
+
+| Option | Verdict |
+|---|---|
+| Fork every such command from a locked thread | Each caller of `exec.Cmd` would have to know |
+| Park the thread for ever | Leaks one thread per child; runs with churn start thousands |
+| Restore the thread's namespace and affinity, and unlock it (`process.BorrowThread`) | Chosen |
+
+## Pebble hangs on concurrent orders
+In the 6 failures above, Pebble 2.4.0 stopped answering all three nodes in the middle of their first requests. Its source has a
+lock cycle that fits: the authorization handler holds an authorization and reads the store, a new order holds the store and reads
+every authorization, and a third request waits to write the store. No stack dump confirmed it. The test now starts one node at a
+time, and a node orders its names in turn.
+
+That needed a change that operators gain from too. Nodes ordered a certificate during the first visitor's handshake, and were ready
+whether or not ACME worked. Now they order at start, repeat a failed order, and are ready only with every certificate.
+
+## A fork holds released ports
+Between fork and exec a child holds a copy of every socket, so a port that `PortAllocator` has just closed may still be bound. With
+8 goroutines forking on saturated cores, 15 of 1,500 immediate binds failed. Closing under `syscall.ForkLock` leaves 4, from the
+moment between the parent's wake-up and the kernel's close-on-exec. Nodes that are processes bind far later than that.
+
+## The report
+`go test -json` cannot tell `t.Error` from `t.Log`, but text written to `t.Output()` has no `file.go:line` prefix. Tests write node
+logs there, and `.ci/report.jq` ends a failed run with the prefixed messages, panics and race reports only.
+
+## The systemd unit
+It was started under systemd 252 as process 1 of new PID, mount, network and cgroup namespaces, with stub targets: seven roles, the
+front on port 443, then `check`, `publish`, a download, a restart and a SIGKILL. All worked. `DynamicUser` gave every instance the
+same user, named after the template, so the unit now sets `User`. No automated test starts it.
