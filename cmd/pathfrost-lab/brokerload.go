@@ -19,6 +19,7 @@ func newBrokerLoadCommand() *cobra.Command {
 
 Make a deployment with "init" and copy it to every machine. Start "node" on each
 broker's machine and "generate" on each load machine, all with the same --start.
+Allow 30 s for "generate" to map its memory; without --start it prints a time of its own.
 Then collect their result files and pass them to "report".
 
 Run "generate" with GODEBUG=gcshrinkstackoff=1, or its garbage collector may stall it.`,
@@ -37,7 +38,7 @@ func newBrokerPartCommand(name, short string, run func(command *cobra.Command, s
 	command := &cobra.Command{Use: name + " SCENARIO.yaml DEPLOYMENT", Short: short, Args: cobra.ExactArgs(2)}
 	startTime := command.Flags().Time("start", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load starts")
 	resultPath := command.Flags().String("result", "", "file to write the result to")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("start"), command.MarkFlagRequired("result")))
+	cobra.CheckErr(command.MarkFlagRequired("result"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		scenario, err := brokerload.ReadScenario(arguments[0])
 		if err != nil {
@@ -59,6 +60,7 @@ func newBrokerNodeCommand() *cobra.Command {
 			options.DeploymentDirectory, options.Index = deploymentDirectory, number-1
 			return brokerload.RunNode(command.Context(), scenario, options, startTime)
 		})
+	cobra.CheckErr(command.MarkFlagRequired("start"))
 	command.Flags().IntVar(&number, "node", 1, "position of this host in the arguments of init, from 1")
 	command.Flags().StringVar(&options.Binary, "binary", "bin/pathfrost", "the pathfrost executable")
 	command.Flags().BoolVar(&options.IsDedicatedHost, "dedicated-host", false, "let the scenario change this machine's routes and clock")
@@ -69,8 +71,8 @@ func newBrokerGenerateCommand() *cobra.Command {
 	options := brokerload.GeneratorOptions{Logger: slog.Default()}
 	command := newBrokerPartCommand("generate", "Send one shard of the load",
 		func(command *cobra.Command, scenario *brokerload.Scenario, deploymentDirectory string, startTime time.Time) (*brokerload.Result, error) {
-			options.DeploymentDirectory, options.StartTime = deploymentDirectory, startTime
-			brokerload.TuneGarbageCollector()
+			brokerload.PrepareHeap(scenario)
+			options.DeploymentDirectory, options.StartTime, options.StartTimeOutput = deploymentDirectory, startTime, command.OutOrStdout()
 			return brokerload.RunGenerator(command.Context(), scenario, options)
 		})
 	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this generator, from 0")

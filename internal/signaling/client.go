@@ -63,7 +63,7 @@ type pendingMatch struct {
 
 // NewClient returns a Client that applies directory updates to store.
 func NewClient(transport Transport, store *directory.Store) *Client {
-	return &Client{requester: requester{transport: transport, store: store}}
+	return &Client{requester: requester{transport: transport, store: store, encapsulate: encapsulateKey}}
 }
 
 // SendOffer returns a live relay's answer, a *RefusedError, or the transport's
@@ -107,7 +107,7 @@ func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, cla
 	for attemptCount := 1; ; attemptCount++ {
 		current := c.store.Current()
 		request.DirectoryVersion = current.Version
-		sealed, replyKey, err := SealToBroker(TypeOffer, current.BrokerKey, claim[:], request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
+		sealed, replyKey, err := c.encapsulate.sealRequest(TypeOffer, current.BrokerKey, claim[:], request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
 		if err != nil {
 			return nil, err
 		}

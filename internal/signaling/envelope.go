@@ -27,7 +27,6 @@ const (
 	requestTagSize      = 16
 	replyHeaderSize     = 2 + requestTagSize
 	encapsulatedKeySize = 32
-	hpkeInfo            = "pathfrost signaling v1"
 	exporterContext     = "symmetric key"
 
 	// clientPaddingUnit hides the candidate count, and whether a reply is a match.
@@ -38,6 +37,9 @@ const (
 	// relayPaddingUnit is smaller, because only the front observes relays.
 	relayPaddingUnit = 128
 )
+
+// HPKEInfo is the info parameter of every HPKE context.
+const HPKEInfo = "pathfrost signaling v1"
 
 // RequestType selects the plaintext of a request.
 type RequestType uint8
@@ -104,7 +106,7 @@ type ReplyKey struct {
 
 // OpenWithPrivateKey opens an offer or a registration.
 func (e *Envelope) OpenWithPrivateKey(privateKey hpke.PrivateKey) ([]byte, ReplyKey, error) {
-	recipient, err := hpke.NewRecipient(e.payload[:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(hpkeInfo))
+	recipient, err := hpke.NewRecipient(e.payload[:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(HPKEInfo))
 	if err != nil {
 		return nil, ReplyKey{}, ErrAuthentication
 	}
@@ -162,13 +164,30 @@ func makeHeader(requestType RequestType, keyID KeyID, claim []byte) []byte {
 	return lengthprefix.AppendShort(append([]byte{protocolVersion, uint8(requestType)}, keyID[:]...), claim)
 }
 
-// SealToBroker returns an offer or a registration, and the key of its replies.
-func SealToBroker(requestType RequestType, brokerKey [32]byte, claim, plaintext []byte) ([]byte, ReplyKey, error) {
+// Sender is the HPKE context that seals one request.
+type Sender interface {
+	Seal(associatedData, plaintext []byte) ([]byte, error)
+	Export(exporterContext string, length int) ([]byte, error)
+}
+
+// Encapsulator does the public-key work of one request.
+type Encapsulator func(brokerKey [32]byte) (encapsulatedKey []byte, sender Sender, err error)
+
+func encapsulateKey(brokerKey [32]byte) ([]byte, Sender, error) {
 	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(brokerKey[:])
 	if err != nil {
-		return nil, ReplyKey{}, fmt.Errorf("broker key: %w", err)
+		return nil, nil, err
 	}
-	encapsulatedKey, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(hpkeInfo))
+	return hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(HPKEInfo))
+}
+
+// SealToBroker returns an offer or a registration, and the key of its replies.
+func SealToBroker(requestType RequestType, brokerKey [32]byte, claim, plaintext []byte) ([]byte, ReplyKey, error) {
+	return Encapsulator(encapsulateKey).sealRequest(requestType, brokerKey, claim, plaintext)
+}
+
+func (encapsulate Encapsulator) sealRequest(requestType RequestType, brokerKey [32]byte, claim, plaintext []byte) ([]byte, ReplyKey, error) {
+	encapsulatedKey, sender, err := encapsulate(brokerKey)
 	if err != nil {
 		return nil, ReplyKey{}, fmt.Errorf("broker key: %w", err)
 	}

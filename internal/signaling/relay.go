@@ -70,7 +70,7 @@ type relayState struct {
 // store. The site is its failure domain, such as the embedding page's origin, and
 // is empty for a relay that fails alone.
 func NewRelay(transport Transport, store *directory.Store, site string) *Relay {
-	relay := &Relay{requester: requester{transport: transport, store: store}}
+	relay := &Relay{requester: requester{transport: transport, store: store, encapsulate: encapsulateKey}}
 	relay.registration.Site = site[:min(len(site), MaxNameLength)]
 	_, _ = rand.Read(relay.registration.Secret[:]) // crypto/rand.Read never fails.
 	return relay
@@ -203,7 +203,7 @@ func (r *Relay) getState(ctx context.Context) (*relayState, error) {
 		return state, nil
 	}
 	registration.DirectoryVersion = current.Version
-	sealed, replyKey, err := SealToBroker(TypeRegistration, current.BrokerKey, nil, registration.AppendTo(nil))
+	sealed, replyKey, err := r.encapsulate.sealRequest(TypeRegistration, current.BrokerKey, nil, registration.AppendTo(nil))
 	if err != nil {
 		return nil, err
 	}

@@ -31,11 +31,16 @@ var errKeyChanged = errors.New("broker key changed")
 
 // requester is the part that Client and Relay share.
 type requester struct {
-	transport Transport
-	store     *directory.Store
+	transport   Transport
+	store       *directory.Store
+	encapsulate Encapsulator
 	// unsealedRefusalCount counts refusals since the last sealed reply.
 	unsealedRefusalCount atomic.Uint32
 }
+
+// SetEncapsulator replaces the key exchange, for a load generator that reuses
+// its keys. Call it before the first request.
+func (r *requester) SetEncapsulator(encapsulate Encapsulator) { r.encapsulate = encapsulate }
 
 // exchange posts request and returns the plaintext of the sealed reply. It clamps
 // the hint of an unsealed refusal to maxUnsealedHint.

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,21 +28,9 @@ import (
 const (
 	// sampleInterval is how often gauges are read and spares are released.
 	sampleInterval = 500 * time.Millisecond
-	// A collection scans the stack of every simulated relay, and shows up as the
-	// broker's latency. These settings make it rare; the largest scenario needs
-	// about half of generatorMemoryLimit.
-	generatorGCPercent   = 400
-	generatorMemoryLimit = 20 << 30
+	// startDelay lets the generator connect, and the brokers link up, before the load.
+	startDelay = 2 * time.Second
 )
-
-// TuneGarbageCollector trades memory for steadier timing, in a process that only
-// runs a generator.
-func TuneGarbageCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(generatorGCPercent)
-	}
-	debug.SetMemoryLimit(generatorMemoryLimit)
-}
 
 // GeneratorOptions selects one shard of a scenario's load.
 //
@@ -51,8 +38,10 @@ func TuneGarbageCollector() {
 // runs them and all relays, and the other shards divide the surges. Without
 // sessions everything is divided.
 type GeneratorOptions struct {
-	DeploymentDirectory    string
+	DeploymentDirectory string
+	// StartTime of zero means startDelay from now, and is written to StartTimeOutput.
 	StartTime              time.Time
+	StartTimeOutput        io.Writer
 	ShardIndex, ShardCount int
 	// FrontURL, if set, sends the load through the plain_listen of a running front
 	// that trusts this host as a proxy. Otherwise the generator is the front.
@@ -69,6 +58,7 @@ type generator struct {
 	// startTime has a monotonic reading.
 	startTime     time.Time
 	store         *directory.Store
+	encapsulate   signaling.Encapsulator
 	sender        sender
 	http1Sender   *http1Sender
 	tokenKeys     *token.Keys
@@ -81,6 +71,9 @@ type generator struct {
 	relays     map[*relay]struct{}
 	relayCount int
 	sessions   map[*session]struct{}
+	// openSlotDeficit is the symmetric sessions less the open slots that a broker
+	// could give them: all those of live relays, unless the scenario abandoned them.
+	openSlotDeficit int
 	// pendingOffers lists, for each offer in flight, the relays of this
 	// generator that were handed it.
 	pendingOffers map[signaling.OfferID][]*match
@@ -100,6 +93,12 @@ func newGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOptions) (*Result, error) {
 	if options.ShardIndex < 0 || options.ShardIndex >= options.ShardCount {
 		return nil, fmt.Errorf("shard %d of %d does not exist; shards count from 0", options.ShardIndex, options.ShardCount)
+	}
+	if options.StartTime.IsZero() {
+		options.StartTime = time.Now().Add(startDelay)
+		if _, err := fmt.Fprintln(options.StartTimeOutput, options.StartTime.Format(time.RFC3339Nano)); err != nil {
+			return nil, err
+		}
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
@@ -158,18 +157,21 @@ func (g *generator) connectToDeployment() (closeSenders func(), err error) {
 		return nil, err
 	}
 	g.store = directory.NewStore(opened.GetLink(), bridge.View().Directory.Signed, nil)
+	if g.encapsulate, err = precomputeEncapsulations(g.store.Current().BrokerKey); err != nil {
+		return nil, err
+	}
 	g.tokenKeys = token.NewKeys(bridge.View().BridgeSecret)
 	g.reporter = feedback.NewReporter(bridge, func() feedback.Load { return feedback.Load{} })
 	g.http1Sender = newHTTP1Sender(addresses)
 	if g.scenario.Transport == transportHTTP1 {
 		g.sender = g.http1Sender
-		return g.http1Sender.transport.CloseIdleConnections, nil
+		return g.http1Sender.closeIdleConnections, nil
 	}
 	balancer := upstream.New(addresses, g.options.Logger)
 	g.sender = balancer
 	return func() {
 		balancer.Close()
-		g.http1Sender.transport.CloseIdleConnections()
+		g.http1Sender.closeIdleConnections()
 	}, nil
 }
 
@@ -285,6 +287,13 @@ func (g *generator) loseSite(event Event) {
 		returningCount += len(lost.matches)
 		g.result.Totals["lost_relays."+lost.class.String()]++
 	}
+	for _, candidate := range relays {
+		for _, held := range candidate.matches {
+			if held.session != nil && candidate.class == nat.Open {
+				g.result.Totals["open_slots_before_loss."+held.session.class.String()]++
+			}
+		}
+	}
 	g.result.Totals["lost_matches"] += float64(returningCount)
 	var abandoned []*match
 	for _, survivor := range survivors {
@@ -297,6 +306,9 @@ func (g *generator) loseSite(event Event) {
 	go g.runEvenly(event.At, event.Duration, len(abandoned), func(index int) {
 		if lost := abandoned[index]; lost.session != nil {
 			g.handleMatchLoss(lost.session, lost)
+			if lost.isAbandoned = true; lost.relay.class == nat.Open {
+				g.openSlotDeficit++
+			}
 			g.runLockedAfter(setupTimeout, func() { g.releaseSlot(lost) })
 		}
 	})

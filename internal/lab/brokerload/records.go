@@ -3,10 +3,13 @@ package brokerload
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/resources"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -24,6 +27,7 @@ type records struct {
 	unsentTimes    []time.Duration
 	counts         eventCounts
 	lastOfferError error
+	lastCPUSeconds float64
 	// result collects gauges during the run, and the rest at its end.
 	result *Result
 }
@@ -31,7 +35,7 @@ type records struct {
 type offerRecord struct {
 	id         signaling.OfferID
 	start, end time.Duration
-	// handOutTime is 0 unless a prompt, live relay received the offer.
+	// handOutTime is 0 unless a live relay received the offer.
 	handOutTime time.Duration
 	// brokerTime is the latency of a match without the time spent at relays. It
 	// includes sealing and HTTP in the generator, so it is an upper bound.
@@ -90,8 +94,14 @@ func (g *generator) sampleGauges(sampleTime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.releaseScarceSpares()
+	used, _ := resources.ReadProcess(os.Getpid()) // Without /proc the figure is 0.
+	defer func() { g.lastCPUSeconds = used.CPUSeconds }()
 	for _, window := range g.scenario.Windows {
+		if window.contains(sampleTime - sampleInterval) {
+			g.result.Totals[window.Name+".generator_cores"] += (used.CPUSeconds - g.lastCPUSeconds) / (window.To - window.From).Seconds()
+		}
 		if window.contains(sampleTime) {
+			g.result.addPeak(window.Name+".open_slot_deficit", float64(g.openSlotDeficit))
 			weight := float64(sampleInterval) / float64(window.To-window.From)
 			g.result.Totals[window.Name+".held_polls"] += weight * float64(g.heldPollCount.Load())
 			g.result.Totals[window.Name+".sessions"] += weight * float64(len(g.sessions))
@@ -186,6 +196,7 @@ func (g *generator) summarizeWaits(window Window) {
 	prefix := window.Name + "."
 	totals := g.result.Totals
 	totals[prefix+"missed_windows"], totals[prefix+"open_resumes"] = 0, 0
+	var symmetricLengths []time.Duration
 	for _, wait := range g.waits {
 		if !window.contains(wait.start) {
 			continue
@@ -200,12 +211,22 @@ func (g *generator) summarizeWaits(window Window) {
 		}
 		g.result.getHistogram(prefix + "resume_time").addSample(length)
 		g.result.getHistogram(prefix + "resume_time_" + class).addSample(length)
+		if wait.class == nat.Symmetric {
+			symmetricLengths = append(symmetricLengths, length)
+		} else {
+			g.result.getHistogram(prefix + "servable_resume_time").addSample(length)
+		}
 		if length > history.ReconnectWindow {
 			totals[prefix+"missed_windows"]++
 			totals[prefix+"missed_windows_"+class]++
 		} else if wait.end == 0 {
 			totals[prefix+"open_resumes"]++
 		}
+	}
+	// No broker can serve the sessions beyond the open slots that exist.
+	slices.Sort(symmetricLengths)
+	for _, length := range symmetricLengths[:max(len(symmetricLengths)-int(g.result.Peaks[prefix+"open_slot_deficit"]), 0)] {
+		g.result.getHistogram(prefix + "servable_resume_time").addSample(length)
 	}
 }
 

@@ -65,6 +65,8 @@ type match struct {
 	handOutTime, endTime time.Duration
 	pollAge              time.Duration
 	hasSlot, isCancelled bool
+	// isAbandoned means that a site loss made its session leave without notice.
+	isAbandoned bool
 }
 
 // startRelay starts one relay of the population, or of a flood. The caller holds g.mutex.
@@ -88,9 +90,12 @@ func (g *generator) startRelay(isFlood bool) {
 	} else {
 		protocol := signaling.NewRelay(transport, g.store, g.random.drawSite())
 		protocol.SetClass(r.class, nil)
+		protocol.SetEncapsulator(g.encapsulate)
 		r.protocol = protocol
 	}
-	g.relays[r] = struct{}{}
+	if g.relays[r] = struct{}{}; r.class == nat.Open {
+		g.openSlotDeficit -= settings.Capacity
+	}
 	if settings.HalfLife > 0 && !isFlood {
 		isSilent := g.random.drawBool(settings.SilentShare)
 		g.runLockedAfter(g.random.drawLifetime(time.Duration(float64(settings.HalfLife)/math.Ln2)), func() {
@@ -109,7 +114,9 @@ func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 		return false
 	}
 	r.isDead, r.cancelFullPoll = true, nil
-	delete(g.relays, r)
+	if delete(g.relays, r); r.class == nat.Open {
+		g.openSlotDeficit += g.scenario.Relays.Capacity
+	}
 	detectionDelay := silentLossDelay
 	if !isSilent {
 		r.disconnect()
@@ -130,6 +137,9 @@ func (g *generator) releaseSlot(released *match) {
 	if index := slices.Index(r.matches, released); index >= 0 {
 		r.matches = slices.Delete(r.matches, index, index+1)
 		released.session, released.endTime = nil, g.getTime()
+		if released.isAbandoned && r.class == nat.Open {
+			g.openSlotDeficit--
+		}
 		if r.cancelFullPoll != nil {
 			r.cancelFullPoll()
 		}

@@ -1,6 +1,7 @@
 package brokerload
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -25,8 +26,6 @@ import (
 )
 
 const (
-	// startDelay lets the generator start, and the brokers link up, before the load.
-	startDelay = 2 * time.Second
 	// generatorEnvironment stops the collector from moving stacks. With thousands
 	// of goroutines waiting for one mutex, that made one collection take 31 s.
 	generatorEnvironment = "GODEBUG=gcshrinkstackoff=1"
@@ -110,6 +109,9 @@ func (r *Result) fillReport(scenario *Scenario, prefix string, output *report.Re
 	output.Violations = append(output.Violations, r.Violations...)
 	if count := r.Totals["wrong_answers"]; count > 0 {
 		output.Failures = append(output.Failures, fmt.Sprintf("%.0f answers belonged to another offer or came from a relay that cannot connect", count))
+	}
+	if count := r.Totals["cancelled_winners"]; count > 0 {
+		output.Failures = append(output.Failures, fmt.Sprintf("%.0f answers were given to their client and cancelled at their relay", count))
 	}
 }
 
@@ -215,20 +217,27 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 		nodes = append(nodes, started)
 	}
 
-	startTime := time.Now().Add(startDelay)
 	scenarioPath, resultPath := filepath.Join(runDirectory, "scenario.yaml"), filepath.Join(runDirectory, "generator.json")
 	if err := os.WriteFile(scenarioPath, scenarioText, 0o644); err != nil {
 		return nil, err
 	}
 	parts, ctx := errgroup.WithContext(ctx)
+	startTimeInput, startTimeOutput := io.Pipe()
+	defer startTimeInput.Close()
 	parts.Go(func() error {
+		defer startTimeOutput.Close()
 		// The generator is a process so that all of its sockets are in its namespace.
 		command := exec.Command(options.LabBinary, "broker-load", "generate", scenarioPath, deploymentDirectory,
-			"--start", startTime.Format(time.RFC3339Nano), "--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
-		command.Stdout, command.Stderr = options.Output, options.Output
+			"--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
+		command.Stdout, command.Stderr = startTimeOutput, options.Output
 		command.Env = append(os.Environ(), generatorEnvironment)
 		return runGeneratorProcess(ctx, command, placement.generator, scenario.Brokers.Count*scenario.Brokers.Cores)
 	})
+	line, _ := bufio.NewReader(startTimeInput).ReadString('\n')
+	startTime, err := time.Parse(time.RFC3339Nano+"\n", line)
+	if err != nil {
+		return nil, cmp.Or(parts.Wait(), err)
+	}
 	for _, started := range nodes {
 		parts.Go(func() error { return started.runTimeline(ctx, startTime) })
 	}

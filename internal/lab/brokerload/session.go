@@ -72,7 +72,9 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	if g.options.IsSnowflake {
 		s.protocol = snowflakeClient{transport}
 	} else {
-		s.protocol = signaling.NewClient(transport, g.store)
+		protocol := signaling.NewClient(transport, g.store)
+		protocol.SetEncapsulator(g.encapsulate)
+		s.protocol = protocol
 	}
 	return s
 }
@@ -142,11 +144,9 @@ func (g *generator) finishOffer(s *session, record offerRecord, answer signaling
 	delete(g.pendingOffers, record.id)
 	defer func() { g.offers = append(g.offers, record) }()
 	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
-	// P7 covers an offer from the moment that a prompt, live relay has it, however
-	// soon and for whatever reason the broker then refuses it.
-	if index := slices.IndexFunc(handOuts, func(m *match) bool {
-		return !m.relay.isDead && m.relay.answerDelay < slowAnswerDelay
-	}); index >= 0 {
+	// P7 covers an offer from the moment that a live relay has it, however slow the
+	// relay is, and however soon and for whatever reason the broker then refuses it.
+	if index := slices.IndexFunc(handOuts, func(m *match) bool { return !m.relay.isDead }); index >= 0 {
 		record.handOutTime = handOuts[index].handOutTime
 	}
 	switch {
@@ -217,7 +217,9 @@ func (g *generator) endWait(s *session) {
 
 // establishSession does the bridge's part, and schedules the session's end.
 func (g *generator) establishSession(s *session) {
-	s.isEstablished, g.sessions[s] = true, struct{}{}
+	if s.isEstablished, g.sessions[s] = true, struct{}{}; s.class == nat.Symmetric {
+		g.openSlotDeficit++
+	}
 	ticket := token.Ticket{Session: g.random.Uint64(), IssuedAt: time.Now()}
 	tickets := make([][]byte, ticketCount)
 	for index := range tickets {
@@ -236,7 +238,9 @@ func (g *generator) scheduleSessionEnd(s *session, delay time.Duration) {
 			return
 		}
 		s.isEnded = true
-		delete(g.sessions, s)
+		if delete(g.sessions, s); s.class == nat.Symmetric {
+			g.openSlotDeficit--
+		}
 		for _, path := range s.paths {
 			g.releaseSlot(path.match)
 		}

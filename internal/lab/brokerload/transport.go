@@ -1,19 +1,15 @@
 package brokerload
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
-	"pathfrost.org/pathfrost/internal/httpserver"
 )
 
 const (
@@ -22,8 +18,6 @@ const (
 	// The timeouts are those of the real signaling transport.
 	clientRequestTimeout = 12 * time.Second
 	relayRequestTimeout  = 28 * time.Second
-	// maxIdleConnections keeps every HTTP/1.1 connection open.
-	maxIdleConnections = 1 << 20
 )
 
 var errReplyLost = errors.New("the scenario dropped this reply")
@@ -31,43 +25,6 @@ var errReplyLost = errors.New("the scenario dropped this reply")
 // sender stands where a front does: upstream.Balancer, or http1Sender.
 type sender interface {
 	Send(ctx context.Context, request upstream.Request) (*upstream.Response, error)
-}
-
-// http1Sender takes the nodes in rotation over keep-alive connections, and moves
-// on only after an error. It has no health checks.
-type http1Sender struct {
-	addresses []string
-	transport *http.Transport
-	nextIndex atomic.Uint64
-}
-
-func newHTTP1Sender(addresses []string) *http1Sender {
-	return &http1Sender{addresses: addresses, transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}}
-}
-
-func (s *http1Sender) Send(ctx context.Context, request upstream.Request) (response *upstream.Response, err error) {
-	startIndex := int(s.nextIndex.Add(1) % uint64(len(s.addresses)))
-	for offset := range s.addresses {
-		if response, err = s.sendToNode(ctx, s.addresses[(startIndex+offset)%len(s.addresses)], request); err == nil {
-			break
-		}
-	}
-	return response, err
-}
-
-func (s *http1Sender) sendToNode(ctx context.Context, address string, request upstream.Request) (*upstream.Response, error) {
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+request.Path, bytes.NewReader(request.Body))
-	if err != nil {
-		return nil, err
-	}
-	httpRequest.Header = http.Header{httpserver.ForwardedForHeader: {request.ClientAddress.String()}, "User-Agent": {""}}
-	response, err := s.transport.RoundTrip(httpRequest)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	return &upstream.Response{StatusCode: response.StatusCode, Body: body}, err
 }
 
 // deliveryDelayKey is the context key of a time.Duration for which a request is
