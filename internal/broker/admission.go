@@ -34,6 +34,8 @@ const (
 	// minCongestedDuration. A collector cycle or a scheduling delay is shorter.
 	minCongestedLength   = 64
 	minCongestedDuration = 100 * time.Millisecond
+	// starvationDelay is when a queued job overtakes those of a higher priority.
+	starvationDelay = time.Second
 )
 
 // priority orders public-key work. Polls of known relays need none, and skip it.
@@ -50,17 +52,17 @@ const (
 
 // getQueueLimits returns how many jobs may be ahead of a new one, and how long
 // the oldest of its priority may have waited. The resume queue holds the sessions
-// of a lost site; the others keep a refusal within 50 ms.
+// of a lost site; the others hold a burst, and keep a refusal within 50 ms once they stand.
 func (p priority) getQueueLimits() (maxLength int, maxDelay time.Duration) {
 	switch p {
 	case priorityResume:
 		return 16384, time.Second
 	case priorityRegistration:
-		return 4096, 200 * time.Millisecond
+		return 8192, 200 * time.Millisecond
 	case priorityNew:
-		return 2048, 20 * time.Millisecond
+		return 4096, 20 * time.Millisecond
 	}
-	return 256, 10 * time.Millisecond
+	return 2048, 10 * time.Millisecond
 }
 
 // job is a request that waits for public-key work.
@@ -75,6 +77,8 @@ type job struct {
 	// ticketKey identifies a valid ticket; 0 if the claim is none.
 	ticketKey uint64
 	ticket    token.Ticket
+	// waivedRefusal applies unless the job turns out to repeat an offer that a relay has.
+	waivedRefusal signaling.Refusal
 }
 
 // spentTicket binds a ticket to the first offer that used it.
@@ -103,13 +107,16 @@ type admission struct {
 	hasJob sync.Cond
 	queues [priorityCount][]*job
 	// shortAt is when each queue last had fewer than minCongestedLength jobs.
-	shortAt [priorityCount]instant
+	shortAt       [priorityCount]instant
+	lastArrivalAt instant
 	// refused counts the requests that admission turned away, for the retry hints.
 	refused demand
 
 	prefixRequests, prefixClaims, sessionClaims rateLimiter
 	prefixDisclosures, sessionDisclosures       rateLimiter
 	spentTickets                                expiringMap[uint64, spentTicket]
+	// handedOutOffers is keyed by claim tag.
+	handedOutOffers expiringMap[uint64, handedOutOffer]
 }
 
 func newPrefixLimiter(settings Config) rateLimiter {
@@ -123,6 +130,7 @@ func newAdmission(settings Config) *admission {
 		prefixDisclosures:  newRateLimiter(prefixDisclosureInterval, settings.DisclosureBurst),
 		sessionDisclosures: newRateLimiter(sessionDisclosureInterval, sessionDisclosureBurst),
 		spentTickets:       newExpiringMap[uint64, spentTicket](token.Lifetime, maxSpentTickets),
+		handedOutOffers:    newExpiringMap[uint64, handedOutOffer](answerMemory, maxFinishedOffers),
 	}
 	a.hasJob.L = &a.mutex
 	return a
@@ -151,9 +159,25 @@ func (j *job) readClaim() {
 // enqueue queues j, or returns a refusal. It does no public-key work.
 func (a *admission) enqueue(j *job, isMemoryShort bool) signaling.Refusal {
 	j.readClaim()
-	now := j.arrivedAt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.lastArrivalAt = j.arrivedAt
+	refusal := a.checkLimits(j, isMemoryShort)
+	queuePriority := j.priority
+	if refusal.Reason != signaling.ReasonNone {
+		if !a.takeRepeat(j) {
+			return refusal
+		}
+		j.waivedRefusal, queuePriority = refusal, priorityResume
+	}
+	a.queues[queuePriority] = append(a.queues[queuePriority], j)
+	a.hasJob.Signal()
+	return signaling.Refusal{}
+}
+
+// checkLimits charges j to its rate limits, and may lower its priority.
+func (a *admission) checkLimits(j *job, isMemoryShort bool) signaling.Refusal {
+	now := j.arrivedAt
 	if j.ticketKey != 0 {
 		spent, _ := a.spentTickets.get(j.ticketKey, now)
 		if spent.useCount >= maxTicketUses {
@@ -180,8 +204,6 @@ func (a *admission) enqueue(j *job, isMemoryShort bool) signaling.Refusal {
 	if isSlow || aheadCount >= maxLength || (isMemoryShort && j.priority != priorityResume) {
 		return a.refuse(j, signaling.ReasonOverloaded)
 	}
-	a.queues[j.priority] = append(queue, j)
-	a.hasJob.Signal()
 	return signaling.Refusal{}
 }
 
@@ -212,12 +234,17 @@ func (a *admission) dequeue(ctx context.Context) *job {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for {
+		chosen := -1
 		for index, queue := range a.queues {
-			if len(queue) > 0 {
-				first := queue[0]
-				queue[0], a.queues[index] = nil, queue[1:]
-				return first
+			if len(queue) > 0 && (chosen < 0 || a.lastArrivalAt-queue[0].arrivedAt > starvationDelay) {
+				chosen = index
 			}
+		}
+		if chosen >= 0 {
+			queue := a.queues[chosen]
+			first := queue[0]
+			queue[0], a.queues[chosen] = nil, queue[1:]
+			return first
 		}
 		if ctx.Err() != nil {
 			return nil

@@ -20,7 +20,7 @@ func (b *Broker) checkAnswers(keys *keyring, p *poll, posted []signaling.RelayAn
 		if !isValid || match.relay != p.credential.relay || match.offerTag != getOfferTag(answer.Offer) {
 			continue
 		}
-		message := answerMessage{offer: answer.Offer, match: answer.Match}
+		message := answerMessage{offer: answer.Offer, match: answer.Match, postCount: answer.PostCount}
 		if !answer.IsDeclined {
 			message.encoded = (&signaling.Answer{
 				Match: answer.Match, RelayClass: match.relayClass, Domain: p.domain,
@@ -82,7 +82,7 @@ func (b *Broker) addVerdict(p *poll, match signaling.MatchID, v verdict) {
 func (b *Broker) applyVerdict(m verdictMessage) {
 	if p := b.pollsAwaitingVerdict[m.key]; p != nil {
 		b.addVerdict(p, m.match, m.verdict)
-		if p.awaitedVerdictCount--; p.capacity == 0 && p.awaitedVerdictCount == 0 {
+		if p.awaitedVerdictCount--; (p.capacity == 0 || len(p.matches) > 0) && p.awaitedVerdictCount == 0 {
 			b.completePoll(p)
 		}
 	}
@@ -94,7 +94,7 @@ type finishedOffer struct {
 	// losers are the other matches that this node made, if its choice is certain
 	// to be the one that the client got. Only these are cancelled.
 	losers []signaling.MatchID
-	// wasHome means that the offer was waiting here.
+	// wasHome means that the answer went from here to a request for the offer.
 	wasHome bool
 }
 
@@ -106,7 +106,10 @@ func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 	case o != nil && isDeclined:
 		b.handleDecline(o, answer.match)
 	case o != nil:
-		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match), true}, b.now)
+		if !o.hasLiveSink() {
+			v = b.getDeliveryVerdict(answer, false)
+		}
+		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match), o.hasLiveSink()}, b.now)
 		b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
 	case !isDeclined:
 		finished, found := b.finishedOffers.get(answer.offer, b.now)
@@ -114,13 +117,12 @@ func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 			finished = finishedOffer{encoded: answer.encoded}
 		} else if b.mayBeReplaced() {
 			finished.losers = nil
-		} else if slices.Contains(finished.losers, answer.match) {
+		} else if slices.Contains(finished.losers, answer.match) && (answer.postCount == 1 || b.isClusterWhole()) {
+			// No other node can have this answer, so none can give it to the client.
 			return verdictCancelled
 		}
 		b.finishedOffers.put(answer.offer, finished, b.now)
-		if !finished.wasHome && b.countLivePeers() < b.getKeys().brokerCount-1 {
-			v = verdictUndelivered
-		}
+		v = b.getDeliveryVerdict(answer, finished.wasHome)
 	}
 	// The client may be waiting at another node that took itself for the home.
 	if !answer.isBroadcast && (o == nil || !b.isMembershipStable()) {
@@ -128,6 +130,24 @@ func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 		b.broadcast(answer)
 	}
 	return v
+}
+
+const (
+	// overduePostCount is reached 2 s after an answer whose client has not connected.
+	// The reply may have been lost, and the client may be asking another node.
+	overduePostCount = 3
+	// maxRedeliveredPostCount ends the search for a node that is down. So many posts
+	// miss a reachable node of three less than once in a million.
+	maxRedeliveredPostCount = 40
+)
+
+// getDeliveryVerdict has the relay spread an answer over a partition, which this
+// node cannot tell from a peer that is down.
+func (b *Broker) getDeliveryVerdict(answer answerMessage, wasHome bool) verdict {
+	if b.hasMissingPeer() && (!wasHome || answer.postCount >= overduePostCount) && answer.postCount < maxRedeliveredPostCount {
+		return verdictUndelivered
+	}
+	return verdictAccepted
 }
 
 // listLosers returns nothing if a request for the offer may have moved to another

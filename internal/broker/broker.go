@@ -58,7 +58,9 @@ type Broker struct {
 	now instant
 	// rejoinedAt is when links should work again after a pause. A hand-out before it
 	// could not be announced to a node that has taken over the offer.
-	rejoinedAt     instant
+	rejoinedAt instant
+	// unstableAt is when a peer was last missing, here or on another node.
+	unstableAt     instant
 	random         *rand.Rand
 	lastRequestKey uint64
 	peers          []*peer
@@ -166,11 +168,15 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 	j := &job{keys: keys, address: address, source: keys.hashAddress(address), responder: responder, arrivedAt: b.readClock()}
 	j.envelope, _ = signaling.ParseEnvelope(slices.Clone(request.Body)) // The server reuses the body.
 	if refusal := b.admission.enqueue(j, b.isMemoryShort.Load()); refusal.Reason != signaling.ReasonNone {
-		b.metrics.admissionRefusals[j.priority][refusal.Reason].Inc()
-		b.metrics.refusalSeconds.Observe((b.readClock() - j.arrivedAt).Seconds())
-		responder.Respond(http.StatusOK, envelope.MakeRefusal(refusal))
+		b.refuseJob(j, refusal)
 	}
 	return nil
+}
+
+func (b *Broker) refuseJob(j *job, refusal signaling.Refusal) {
+	b.metrics.admissionRefusals[j.priority][refusal.Reason].Inc()
+	b.metrics.refusalSeconds.Observe((b.readClock() - j.arrivedAt).Seconds())
+	j.responder.Respond(http.StatusOK, j.envelope.MakeRefusal(refusal))
 }
 
 // handleWrongKey sends the directory, within the prefix's rate limit, since it is

@@ -18,13 +18,21 @@ const (
 	earlyHedgeCount     = 2
 	// maxAttempts bounds the relays that one offer occupies and is disclosed to.
 	maxAttempts = 4
-	// offerTimeout bounds an offer at its home, well within a CDN's timeout.
-	offerTimeout = 5 * time.Second
+	// maxHedgeDelay applies when every answer is slow, as behind an overloaded front,
+	// where hedges would only add to the load.
+	maxHedgeDelay = 2 * time.Second
+	// searchTimeout is how long an offer may be given to further relays.
+	searchTimeout = 3500 * time.Millisecond
 	// recoveryDelay is how long a retried offer waits for an earlier relay to post
-	// its answer again.
+	// its answer again, before it is given to another.
 	recoveryDelay = signaling.AnswerRepostInterval + 500*time.Millisecond
-	// refusalDelay is the same wait when no other relay is free. It allows one late or lost post.
-	refusalDelay = recoveryDelay + signaling.AnswerRepostInterval
+	// answerTimeout is how long an offer is not refused after a relay may have
+	// received it. It allows a slow relay to lose its first post.
+	answerTimeout = maxHedgeDelay + recoveryDelay
+	// offerTimeout bounds an offer at its home, well within a CDN's timeout.
+	offerTimeout = searchTimeout + answerTimeout
+	// searchInterval paces the searches of an offer that waits for an answer.
+	searchInterval = hedgeDelay / 4
 	// answerMemory outlasts a client's retries and a relay's setup deadline.
 	answerMemory      = 15 * time.Second
 	maxFinishedOffers = 1 << 17
@@ -53,10 +61,10 @@ type attempt struct {
 // Broker.mutex guards it.
 type offer struct {
 	admittedOffer
-	bridge   string
-	sinks    []resultSink
-	attempts []attempt
-	deadline instant
+	bridge      string
+	sinks       []resultSink
+	attempts    []attempt
+	submittedAt instant
 	// refuseAfter delays a refusal while a relay that a lost home chose may still answer.
 	refuseAfter instant
 	// waitDeadline ends the current wait for returning slots.
@@ -73,6 +81,8 @@ type offer struct {
 func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 	request := admitted.request
 	if finished, found := b.finishedOffers.get(request.ID, b.now); found {
+		finished.wasHome = true
+		b.finishedOffers.put(request.ID, finished, b.now)
 		b.deliverResult(sink, offerResult{encodedAnswer: finished.encoded})
 		return
 	}
@@ -86,25 +96,30 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 		limit /= 2
 	}
 	if o != nil && len(o.sinks) < maxSinks {
-		o.sinks = append(o.sinks, sink)
+		wasIdle := !o.hasLiveSink()
+		if o.sinks = append(o.sinks, sink); wasIdle {
+			b.scheduleOffer(o, b.now+recoveryDelay)
+		}
 		return
 	}
-	if o != nil || len(b.offers) >= limit {
+	wasHandedOut := b.admission.wasHandedOut(admitted.claimTag, request.ID, b.now)
+	if o != nil || (len(b.offers) >= limit && !wasHandedOut) {
 		b.deliverResult(sink, offerResult{refusal: signaling.Refusal{Reason: signaling.ReasonOverloaded, RetryAfter: b.getRetryHint(request.Kind)}})
 		return
 	}
-	o = &offer{admittedOffer: admitted, bridge: b.chooseBridge(request.OwnerHint), sinks: []resultSink{sink}, deadline: b.now + offerTimeout}
+	o = &offer{admittedOffer: admitted, bridge: b.chooseBridge(request.OwnerHint), sinks: []resultSink{sink}, submittedAt: b.now}
 	b.offers[request.ID] = o
 	switch {
 	case o.bridge == "":
 		b.refuseOffer(o, signaling.ReasonNoBridge)
-	case request.IsRetry:
-		o.refuseAfter = b.now + refusalDelay
+	case request.IsRetry || wasHandedOut:
+		o.refuseAfter = b.now + answerTimeout
 		b.scheduleOffer(o, b.now+recoveryDelay)
 	default:
-		// A front repeats a request unchanged when a node fails, so IsRetry may be missing.
+		// A front repeats a request unchanged when a node fails, and that node's
+		// announcement of a hand-out may have been lost with it.
 		if !b.isMembershipStable() {
-			o.refuseAfter = b.now + refusalDelay
+			o.refuseAfter = b.now + answerTimeout
 		}
 		b.startSearch(o, true)
 	}
@@ -112,7 +127,7 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 
 // scheduleOffer replaces the offer's timer.
 func (b *Broker) scheduleOffer(o *offer, at instant) {
-	o.wakeAt = min(at, o.deadline)
+	o.wakeAt = min(at, o.submittedAt+offerTimeout)
 	if o.timer != nil {
 		o.timer.Reset(o.wakeAt - b.now)
 		return
@@ -128,18 +143,21 @@ func (b *Broker) scheduleOffer(o *offer, at instant) {
 
 func (b *Broker) handleOfferTimer(o *offer) {
 	if o.search.claimKey != 0 {
-		o.refuseAfter = b.now + refusalDelay // The slow peer may still hand the offer out.
+		o.refuseAfter = b.now + answerTimeout // The slow peer may still hand the offer out.
 	}
-	switch {
-	case b.now >= o.deadline:
-		b.refuseOffer(o, signaling.ReasonNoAnswer)
-	case len(o.attempts) >= maxAttempts:
-		b.stopSearch(o)
-		b.scheduleOffer(o, o.deadline)
-	default:
-		// An offer that has waited in vain for returning slots does not wait again.
-		b.startSearch(o, o.search.waitQueue == nil)
-	}
+	// An offer that has waited in vain for returning slots does not wait again.
+	b.startSearch(o, o.search.waitQueue == nil)
+}
+
+// mayHandOut reports whether the offer can still be given to a further relay.
+func (o *offer) mayHandOut(now instant) bool {
+	return len(o.attempts) < maxAttempts && now-o.submittedAt <= searchTimeout && o.hasLiveSink()
+}
+
+// hasLiveSink is false once every request for the offer is on a lost peer, which
+// takes it to another home.
+func (o *offer) hasLiveSink() bool {
+	return slices.ContainsFunc(o.sinks, func(sink resultSink) bool { return sink.peer == nil || sink.peer.isLive })
 }
 
 // addAttempt records a hand-out, and hedges if no answer follows.
@@ -148,14 +166,18 @@ func (b *Broker) addAttempt(o *offer, result handOutResult) {
 		b.metrics.hedges.Inc()
 	}
 	o.attempts = append(o.attempts, attempt{handOutResult: result, startedAt: b.now})
-	delay := hedgeDelay
+	minDelay := hedgeDelay
 	if o.request.Kind == signaling.KindResume && len(o.attempts) <= earlyHedgeCount {
-		delay = min(max(b.answerLatency.getUpperBound(), minResumeHedgeDelay), hedgeDelay)
+		minDelay = minResumeHedgeDelay
 	}
-	b.scheduleOffer(o, b.now+delay)
+	b.scheduleOffer(o, b.now+b.getHedgeDelay(minDelay))
 	if slices.Contains(o.earlyDeclines, result.match) {
 		b.handleDecline(o, result.match)
 	}
+}
+
+func (b *Broker) getHedgeDelay(minDelay time.Duration) time.Duration {
+	return min(max(b.answerLatency.getUpperBound(), minDelay), maxHedgeDelay)
 }
 
 func (b *Broker) handleDecline(o *offer, match signaling.MatchID) {
@@ -167,21 +189,25 @@ func (b *Broker) handleDecline(o *offer, match signaling.MatchID) {
 		return
 	}
 	o.attempts[index].isDeclined = true
-	if len(o.attempts) >= maxAttempts {
-		b.handleEmptySearch(o)
-	} else if index == len(o.attempts)-1 && o.search.claimKey == 0 {
+	if (index == len(o.attempts)-1 || !o.mayHandOut(b.now)) && o.search.claimKey == 0 {
 		b.startSearch(o, true)
 	}
 }
 
 // handleEmptySearch refuses the offer, unless a relay may still answer it.
 func (b *Broker) handleEmptySearch(o *offer) {
-	switch {
-	case slices.ContainsFunc(o.attempts, func(a attempt) bool { return !a.isDeclined }):
-		b.scheduleOffer(o, b.now+hedgeDelay/4)
-	case b.now < o.refuseAfter:
-		b.scheduleOffer(o, min(b.now+hedgeDelay/4, o.refuseAfter))
-	case len(o.attempts) >= maxAttempts:
+	refuseAt, isUnanswered := o.refuseAfter, len(o.attempts) >= maxAttempts
+	for _, a := range o.attempts {
+		if !a.isDeclined {
+			refuseAt, isUnanswered = max(refuseAt, a.startedAt+answerTimeout), true
+		}
+	}
+	switch refuseAt = min(refuseAt, o.submittedAt+offerTimeout); {
+	case b.now < refuseAt && o.mayHandOut(b.now):
+		b.scheduleOffer(o, min(b.now+searchInterval, refuseAt))
+	case b.now < refuseAt:
+		b.scheduleOffer(o, refuseAt)
+	case isUnanswered:
 		b.refuseOffer(o, signaling.ReasonNoAnswer)
 	case o.request.Kind == signaling.KindSpare:
 		b.refuseOffer(o, signaling.ReasonNoSurplus)
@@ -196,7 +222,7 @@ func (b *Broker) getRetryHint(kind signaling.Kind) time.Duration {
 
 func (b *Broker) refuseOffer(o *offer, reason signaling.Reason) {
 	hint := b.getRetryHint(o.request.Kind)
-	if age := b.now - (o.deadline - offerTimeout); age > recoveryDelay {
+	if age := b.now - o.submittedAt; age > recoveryDelay && o.hasLiveSink() {
 		b.slowRefusals.put(o.request.ID, reason, b.now)
 	}
 	// A confined offer is refused for its subset, which says nothing of the pool.
@@ -225,10 +251,10 @@ func (b *Broker) finishOffer(o *offer, result offerResult) {
 	}
 	for _, a := range o.attempts {
 		if bytes.HasPrefix(result.encodedAnswer, a.match[:]) {
-			b.answerLatency.addSample(min(b.now-a.startedAt, hedgeDelay))
+			b.answerLatency.addSample(min(b.now-a.startedAt, maxHedgeDelay))
 			break
 		}
-		if match, isValid := b.getKeys().decodeMatchID(a.match); isValid && (a.isDeclined || b.now-a.startedAt >= hedgeDelay) {
+		if match, isValid := b.getKeys().decodeMatchID(a.match); isValid && (a.isDeclined || b.now-a.startedAt >= b.getHedgeDelay(hedgeDelay)) {
 			b.reportOutcome(signaling.Outcome{Match: a.match, Result: signaling.ResultNoData}, match, witnessBroker)
 		}
 	}

@@ -38,6 +38,7 @@ type admittedOffer struct {
 	clientTag uint16
 	// subsetKey is not 0 if the client's disclosure budget is spent.
 	subsetKey uint64
+	claimTag  uint64
 }
 
 // offerResult is a home's decision.
@@ -58,6 +59,10 @@ func (b *Broker) handleOffer(job *job) error {
 	if err != nil {
 		return err
 	}
+	if job.waivedRefusal.Reason != signaling.ReasonNone && !b.admission.wasHandedOut(job.getClaimTag(), request.ID, b.readClock()) {
+		b.refuseJob(job, job.waivedRefusal)
+		return nil
+	}
 	c := &clientRequest{responder: job.responder, replyKey: replyKey, arrivedAt: job.arrivedAt}
 	c.grant = b.admission.grantOffer(job, request, b.readClock())
 	request.Kind = c.grant.kind
@@ -70,7 +75,7 @@ func (b *Broker) handleOffer(job *job) error {
 			request.Descriptor.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: netip.AddrPortFrom(job.address, placeholderPort)})
 		}
 	}
-	c.offer = admittedOffer{request: request, clientTag: uint16(mixBits(job.source.clientKey))}
+	c.offer = admittedOffer{request: request, clientTag: uint16(mixBits(job.source.clientKey)), claimTag: job.getClaimTag()}
 	if c.grant.isConfined {
 		c.offer.subsetKey = job.source.clientKey | 1
 		b.metrics.confinedOffers.Inc()

@@ -75,7 +75,7 @@ type offerMessage struct {
 
 func (m offerMessage) appendTo(output []byte) []byte {
 	output = binary.BigEndian.AppendUint16(appendKey(output, typeOffer, m.key), m.offer.clientTag)
-	output = append(binary.BigEndian.AppendUint64(output, m.offer.subsetKey), 0, 0)
+	output = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(output, m.offer.subsetKey), m.offer.claimTag), 0, 0)
 	start := len(output)
 	output = m.offer.request.AppendTo(output)
 	binary.BigEndian.PutUint16(output[start-2:], uint16(len(output)-start))
@@ -83,7 +83,7 @@ func (m offerMessage) appendTo(output []byte) []byte {
 }
 
 func readOffer(d *signaling.Decoder) offerMessage {
-	m := offerMessage{d.ReadUint64(), admittedOffer{clientTag: d.ReadUint16(), subsetKey: d.ReadUint64()}}
+	m := offerMessage{d.ReadUint64(), admittedOffer{clientTag: d.ReadUint16(), subsetKey: d.ReadUint64(), claimTag: d.ReadUint64()}}
 	var err error
 	m.offer.request, err = signaling.ParseOfferRequest(d.ReadLongBytes())
 	d.Require(err == nil)
@@ -132,14 +132,11 @@ func readResult(d *signaling.Decoder) resultMessage {
 func (m resultMessage) apply(b *Broker, _ *peer) { b.applyResult(m) }
 
 // claimMessage asks a peer for a slot. It replies with a claimResultMessage.
-type claimMessage struct {
-	key   uint64
-	claim claim
-}
+type claimMessage struct{ claim claim }
 
 func (m claimMessage) appendTo(output []byte) []byte {
 	c := &m.claim
-	output = lengthprefix.AppendLong(append(appendKey(output, typeClaim, m.key), c.offer[:]...), c.descriptor.Marshal())
+	output = lengthprefix.AppendLong(append(binary.BigEndian.AppendUint64(appendKey(output, typeClaim, c.key), c.claimTag), c.offer[:]...), c.descriptor.Marshal())
 	output = binary.BigEndian.AppendUint16(lengthprefix.AppendShort(output, c.bridge), c.clientTag)
 	output = append(output, uint8(c.clientClass), uint8(c.kind), uint8(c.tier.class), uint8(c.tier.rank))
 	output = signaling.AppendList(append(output, uint8(c.filter.strictness)), c.filter.avoidDomains, signaling.Domain.AppendTo)
@@ -150,8 +147,8 @@ func (m claimMessage) appendTo(output []byte) []byte {
 }
 
 func readClaim(d *signaling.Decoder) claimMessage {
-	m := claimMessage{d.ReadUint64(), claim{
-		d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadUint16(), d.ReadClass(), signaling.Kind(d.ReadBelow(signaling.KindCount)),
+	m := claimMessage{claim{
+		d.ReadUint64(), d.ReadUint64(), d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadUint16(), d.ReadClass(), signaling.Kind(d.ReadBelow(signaling.KindCount)),
 		tier{d.ReadClass(), rank(d.ReadBelow(rankCount))},
 		filter{
 			strictness(d.ReadBelow(strictnessCount)), signaling.ReadList(d, maxFilterDomains, (*signaling.Decoder).ReadDomain),
@@ -170,7 +167,7 @@ func (m claimMessage) apply(b *Broker, sender *peer) {
 		b.isStatusUrgent = true
 		b.sendUrgentStatus()
 	}
-	b.send(sender, claimResultMessage{m.key, isGranted, result})
+	b.send(sender, claimResultMessage{m.claim.key, isGranted, result})
 }
 
 type claimResultMessage struct {
@@ -186,17 +183,21 @@ func (m claimResultMessage) appendTo(output []byte) []byte {
 
 func (m claimResultMessage) apply(b *Broker, _ *peer) { b.applyClaimResult(m) }
 
-// handedOutMessage tells every node, while membership is unstable, that a relay has
-// the offer. A second home then waits for that answer instead of refusing.
-type handedOutMessage struct{ offer signaling.OfferID }
+// handedOutMessage tells every node that a relay has the offer. A repeat of its
+// request is then admitted, and a second home waits for that answer instead of refusing.
+type handedOutMessage struct {
+	claimKey, claimTag uint64
+	offer              signaling.OfferID
+}
 
 func (m handedOutMessage) appendTo(output []byte) []byte {
-	return append(append(output, typeHandedOut), m.offer[:]...)
+	return append(binary.BigEndian.AppendUint64(appendKey(output, typeHandedOut, m.claimKey), m.claimTag), m.offer[:]...)
 }
 
 func (m handedOutMessage) apply(b *Broker, _ *peer) {
-	if o := b.offers[m.offer]; o != nil {
-		o.refuseAfter = b.now + refusalDelay
+	b.admission.recordHandOut(m.claimTag, m.offer, b.now)
+	if o := b.offers[m.offer]; o != nil && o.search.lastClaimKey != m.claimKey {
+		o.refuseAfter = b.now + answerTimeout
 	}
 }
 
@@ -208,13 +209,15 @@ type answerMessage struct {
 	match      signaling.MatchID
 	// isBroadcast means that the home is passing the answer to every node.
 	isBroadcast bool
+	// postCount is signaling.RelayAnswer.PostCount.
+	postCount uint8
 	// encoded is a signaling.Answer; nil if the relay declined.
 	encoded []byte
 }
 
 func (m answerMessage) appendTo(output []byte) []byte {
 	output = m.match.AppendTo(append(appendKey(output, typeAnswer, m.verdictKey), m.offer[:]...))
-	return lengthprefix.AppendLong(signaling.AppendBool(output, m.isBroadcast), m.encoded)
+	return lengthprefix.AppendLong(append(signaling.AppendBool(output, m.isBroadcast), m.postCount), m.encoded)
 }
 
 func (m answerMessage) apply(b *Broker, sender *peer) {
@@ -275,7 +278,7 @@ func parseMessage(encoded []byte) (m message, err error) {
 	case typeWithdrawal:
 		m = withdrawalMessage{d.ReadUint64(), d.ReadID()}
 	case typeHandedOut:
-		m = handedOutMessage{d.ReadID()}
+		m = handedOutMessage{d.ReadUint64(), d.ReadUint64(), d.ReadID()}
 	case typeResult:
 		m = readResult(d)
 	case typeClaim:
@@ -283,7 +286,7 @@ func parseMessage(encoded []byte) (m message, err error) {
 	case typeClaimResult:
 		m = claimResultMessage{d.ReadUint64(), d.ReadBool(), handOutResult{d.ReadID(), relayID(d.ReadUint64()), d.ReadDomain()}}
 	case typeAnswer:
-		m = answerMessage{d.ReadUint64(), d.ReadID(), d.ReadID(), d.ReadBool(), d.ReadLongBytes()}
+		m = answerMessage{d.ReadUint64(), d.ReadID(), d.ReadID(), d.ReadBool(), d.ReadUint8(), d.ReadLongBytes()}
 	case typeVerdict:
 		m = verdictMessage{d.ReadUint64(), d.ReadID(), verdict(d.ReadBelow(verdictCount))}
 	case typeReturned:

@@ -100,6 +100,8 @@ func (b *Broker) isRecentlyLost(p *peer) bool {
 	return (p.lostAt != 0 && b.now-p.lostAt < offerTimeout) || (p.isLive && b.now-p.echoedAt > peerTimeout)
 }
 
+func (b *Broker) hasMissingPeer() bool { return b.countLivePeers() < b.getKeys().brokerCount-1 }
+
 func (b *Broker) hasLostPeer() bool { return slices.ContainsFunc(b.peers, b.isRecentlyLost) }
 
 // mayBeReplaced reports whether other nodes may have taken over this node's offers:
@@ -112,6 +114,14 @@ func (b *Broker) mayBeReplaced() bool {
 // isMembershipStable reports whether every offer in progress has had only one home.
 func (b *Broker) isMembershipStable() bool {
 	return !b.hasLostPeer() && !slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && p.status.hasLostPeer })
+}
+
+// isClusterWhole reports whether every node has had the same view of the homes for
+// as long as a relay posts an answer. Half of peerTimeout ends it here before a peer
+// can have lost this node.
+func (b *Broker) isClusterWhole() bool {
+	return !b.hasMissingPeer() && (b.unstableAt == 0 || b.now-b.unstableAt > answerMemory) &&
+		b.isMembershipStable() && !slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && b.now-p.echoedAt > peerTimeout/2 })
 }
 
 func (b *Broker) getPeer(name string) *peer {
@@ -133,7 +143,7 @@ func (b *Broker) losePeer(p *peer) {
 	for key, o := range b.claims {
 		if o.search.claimPeer == p {
 			// The peer may have handed the offer out, and that relay may still answer.
-			o.refuseAfter = b.now + refusalDelay
+			o.refuseAfter = b.now + answerTimeout
 			b.applyClaimResult(claimResultMessage{key: key})
 		}
 	}

@@ -14,8 +14,7 @@ import (
 const (
 	// maxHandOutAge leaves 5 s of signaling.MaxPollAge for the reply to reach the relay.
 	maxHandOutAge = signaling.MaxPollAge - 5*time.Second
-	// verdictTimeout bounds the wait for the homes of posted answers. A relay that
-	// misses a cancellation gets it when it posts the answer again.
+	// verdictTimeout bounds the wait for the homes of posted answers.
 	verdictTimeout = 500 * time.Millisecond
 	// returnTimeout is how long a consumed poll's other slots are expected back.
 	returnTimeout = hedgeDelay
@@ -281,15 +280,19 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 	}, b.now)
 	p.reply.Offers = append(p.reply.Offers, signaling.RelayOffer{Offer: claim.offer, Match: match, Descriptor: claim.descriptor, Bridge: claim.bridge})
 	p.matches = append(p.matches, token.Match{ID: match, RelayClass: p.tier.class, IsSpare: claim.kind == signaling.KindSpare})
-	b.completePoll(p)
+	if p.awaitedVerdictCount == 0 {
+		b.completePoll(p)
+	} else if len(p.matches) == 1 {
+		p.timer.Reset(verdictTimeout) // The reply waits for any cancellation, which frees a slot.
+	}
 	b.metrics.handOuts[claim.clientClass][p.tier.class].Inc()
 	if b.isDebugEnabled {
 		b.logger.Debug("poll_handed_out", "offer", claim.offer.String(), "match", match.String(),
 			"poll_age_ms", (b.now - p.sentAt).Milliseconds(), "client_class", claim.clientClass.String(), "relay_class", p.tier.class.String())
 	}
-	if !b.isMembershipStable() {
-		b.broadcast(handedOutMessage{claim.offer})
-	}
+	announcement := handedOutMessage{claim.key, claim.claimTag, claim.offer}
+	announcement.apply(b, nil)
+	b.broadcast(announcement)
 	if b.getShareRank(p) > claim.tier.rank {
 		for _, other := range b.pool.listBucket(p.domain.Prefix, claim.tier) {
 			b.rankAgain(other)

@@ -77,7 +77,7 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 		})
 		return nil
 	})
-	b.waitUntil(joinTimeout, func() bool { return b.countLivePeers() >= b.getKeys().brokerCount-1 })
+	b.waitUntil(joinTimeout, func() bool { return !b.hasMissingPeer() })
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
 			Handler: b, Paths: []string{signaling.ClientPath, signaling.RelayPath},
@@ -141,6 +141,9 @@ func (b *Broker) checkPeers() {
 	b.lock()
 	defer b.unlock()
 	b.isStatusUrgent = true
+	if len(b.peers) > 0 && (!b.isMembershipStable() || b.hasMissingPeer()) {
+		b.unstableAt = b.now
+	}
 	for _, peer := range b.peers {
 		if b.now-peer.echoedAt > peerTimeout {
 			b.losePeer(peer)

@@ -20,14 +20,16 @@ const (
 
 // claim asks a node for one slot of a tier.
 type claim struct {
-	offer       signaling.OfferID
-	descriptor  carrier.Descriptor
-	bridge      string
-	clientTag   uint16
-	clientClass nat.Class
-	kind        signaling.Kind
-	tier        tier
-	filter      filter
+	// key tells this claim from those of another home of the offer.
+	key, claimTag uint64
+	offer         signaling.OfferID
+	descriptor    carrier.Descriptor
+	bridge        string
+	clientTag     uint16
+	clientClass   nat.Class
+	kind          signaling.Kind
+	tier          tier
+	filter        filter
 }
 
 // handOutResult is the slot that a claim got.
@@ -56,6 +58,8 @@ type search struct {
 	filter          filter
 	wasConfined     bool
 
+	// lastClaimKey is the key of the newest claim, here or at a peer.
+	lastClaimKey uint64
 	// claimKey is the key in Broker.claims while a claim is at claimPeer.
 	claimKey  uint64
 	claimPeer *peer
@@ -159,8 +163,8 @@ func (b *Broker) listStrictnessLevels(avoided []signaling.Domain, kind signaling
 
 // continueSearch runs steps until one hands the offer out, asks a peer or waits.
 func (b *Broker) continueSearch(o *offer, total *supply) {
-	if o.deadline-b.now < recoveryDelay {
-		b.scheduleOffer(o, o.deadline) // A further relay's answer could come too late.
+	if !o.mayHandOut(b.now) {
+		b.handleEmptySearch(o)
 		return
 	}
 	if b.now < b.rejoinedAt {
@@ -188,9 +192,9 @@ func (b *Broker) continueSearch(o *offer, total *supply) {
 		}
 		if peer := b.findRichestPeer(&request, s.triedPeers); peer != nil {
 			peer.status.supply[current.tier.class].freeSlots[current.tier.rank]--
-			s.triedPeers, s.claimPeer, s.claimKey = append(s.triedPeers, peer), peer, b.newRequestKey()
+			s.triedPeers, s.claimPeer, s.claimKey = append(s.triedPeers, peer), peer, request.key
 			b.claims[s.claimKey] = o
-			b.send(peer, claimMessage{s.claimKey, request})
+			b.send(peer, claimMessage{request})
 			b.scheduleOffer(o, b.now+hedgeDelay)
 			return
 		}
@@ -199,7 +203,9 @@ func (b *Broker) continueSearch(o *offer, total *supply) {
 }
 
 func (b *Broker) makeClaim(o *offer, current step, total *supply) claim {
+	o.search.lastClaimKey = b.newRequestKey()
 	request := claim{
+		key: o.search.lastClaimKey, claimTag: o.claimTag,
 		offer: o.request.ID, descriptor: o.request.Descriptor, bridge: o.bridge, clientTag: o.clientTag, clientClass: o.request.Class,
 		kind: o.request.Kind, tier: current.tier, filter: o.search.filter,
 	}

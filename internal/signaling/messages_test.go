@@ -60,7 +60,7 @@ func FuzzParseRegistration(f *testing.F) {
 }
 
 func FuzzParsePollRequest(f *testing.F) {
-	answers := []RelayAnswer{{OfferID{1}, MatchID{2}, false, newTestDescriptor()}, {Offer: OfferID{3}, IsDeclined: true}}
+	answers := []RelayAnswer{{OfferID{1}, MatchID{2}, false, newTestDescriptor(), 2}, {Offer: OfferID{3}, IsDeclined: true}}
 	fuzzMessage(f, &PollRequest{Poll{1, 4, answers, []Outcome{{MatchID{4}, ResultNoConnection}}}, 5, 6, true}, (*PollRequest).AppendTo, ParsePollRequest)
 }
 

@@ -22,8 +22,8 @@ const (
 	// maxRelayAttempts allows one more request after a key rotation.
 	maxRelayAttempts = 2
 	// maxRedeliveries bounds the immediate reposts of an undelivered answer. Each
-	// may reach another node, and five find one node of three 9 times in 10.
-	maxRedeliveries = 5
+	// may reach another node, and twelve posts find one node of three 99 times in 100.
+	maxRedeliveries = 11
 )
 
 // PollResult is the reply to a poll.
@@ -56,6 +56,13 @@ type Relay struct {
 	state    *relayState
 	sequence uint32
 	hasIPv6  bool
+	// postedAnswers has the most recently posted last.
+	postedAnswers []postedAnswer
+}
+
+type postedAnswer struct {
+	match     MatchID
+	postCount uint8
 }
 
 // relayState is the result of one registration.
@@ -163,6 +170,7 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	r.mutex.Lock()
 	r.sequence++
+	poll.Answers = r.countPosts(poll.Answers)
 	request := PollRequest{Poll: poll, Sequence: r.sequence, DirectoryVersion: r.store.Current().Version, HasIPv6: r.hasIPv6}
 	credential := state.credential
 	r.mutex.Unlock()
@@ -190,6 +198,23 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	result.Offers, result.Discarded = reply.Offers[:acceptedCount], reply.Offers[acceptedCount:]
 	return result, r.applyReply(reply.Directory, reply.Refusal, maxRelayRetryAfter)
+}
+
+// countPosts returns a copy of answers with PostCount set. The caller holds r.mutex.
+func (r *Relay) countPosts(answers []RelayAnswer) []RelayAnswer {
+	answers = slices.Clone(answers)
+	for answerIndex, answer := range answers {
+		if answer.IsDeclined {
+			continue
+		}
+		posted := postedAnswer{answer.Match, 1}
+		if index := slices.IndexFunc(r.postedAnswers, func(p postedAnswer) bool { return p.match == answer.Match }); index >= 0 {
+			posted.postCount = addSaturating(r.postedAnswers[index].postCount, 1)
+			r.postedAnswers = slices.Delete(r.postedAnswers, index, index+1)
+		}
+		r.postedAnswers, answers[answerIndex].PostCount = keepLast(append(r.postedAnswers, posted), 2*MaxAnswers), posted.postCount
+	}
+	return answers
 }
 
 // getState returns the current registration, and makes one if there is none for

@@ -41,6 +41,8 @@ type RelayAnswer struct {
 	// tries another at once. Descriptor is then unused.
 	IsDeclined bool
 	Descriptor carrier.Descriptor
+	// PostCount includes this post. Relay sets it.
+	PostCount uint8
 }
 
 // Poll is what a relay tells the broker.
@@ -80,7 +82,7 @@ type RelayReply struct {
 	Cancelled []MatchID
 	// Directory is the signed directory, if the requester's is older.
 	Directory []byte
-	// HasUndeliveredAnswer means that the brokers are partitioned, and that a posted
+	// HasUndeliveredAnswer means that the brokers may be partitioned, and that a posted
 	// answer may belong on another side.
 	HasUndeliveredAnswer bool
 }
@@ -117,14 +119,14 @@ func (a RelayAnswer) AppendTo(output []byte) []byte {
 	if a.IsDeclined {
 		return output
 	}
-	return lengthprefix.AppendLong(output, a.Descriptor.Marshal())
+	return lengthprefix.AppendLong(append(output, a.PostCount), a.Descriptor.Marshal())
 }
 
 // ReadRelayAnswer is the inverse of RelayAnswer.AppendTo.
 func (d *Decoder) ReadRelayAnswer() RelayAnswer {
 	answer := RelayAnswer{Offer: d.ReadID(), Match: d.ReadID(), IsDeclined: d.ReadBool()}
 	if !answer.IsDeclined {
-		answer.Descriptor = d.ReadDescriptor()
+		answer.PostCount, answer.Descriptor = d.ReadUint8(), d.ReadDescriptor()
 	}
 	return answer
 }
