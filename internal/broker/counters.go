@@ -41,6 +41,11 @@ func (m *expiringMap[K, V]) put(key K, value V, now instant) {
 	m.current[key] = value
 }
 
+func (m *expiringMap[K, V]) remove(key K) {
+	delete(m.current, key)
+	delete(m.previous, key)
+}
+
 func (m *expiringMap[K, V]) expire(now instant) {
 	age := now - m.rotatedAt
 	if age < m.period {

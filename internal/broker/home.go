@@ -86,7 +86,7 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 		b.deliverResult(sink, offerResult{encodedAnswer: finished.encoded})
 		return
 	}
-	if reason, found := b.slowRefusals.get(request.ID, b.now); found {
+	if reason, found := b.slowRefusals.get(request.ID, b.now); found && b.isMembershipStable() {
 		b.deliverResult(sink, offerResult{refusal: signaling.Refusal{Reason: reason, RetryAfter: b.getRetryHint(request.Kind)}})
 		return
 	}
@@ -96,8 +96,11 @@ func (b *Broker) submitOffer(admitted admittedOffer, sink resultSink) {
 		limit /= 2
 	}
 	if o != nil && len(o.sinks) < maxSinks {
-		wasIdle := !o.hasLiveSink()
-		if o.sinks = append(o.sinks, sink); wasIdle {
+		// Another home may have had the offer meanwhile, and taken its answer.
+		hadOtherHome := !o.hasLiveSink() || (request.IsRetry && !b.isClusterWhole())
+		if o.sinks = append(o.sinks, sink); hadOtherHome {
+			b.stopSearch(o)
+			o.submittedAt, o.refuseAfter = b.now, b.now+answerTimeout
 			b.scheduleOffer(o, b.now+recoveryDelay)
 		}
 		return

@@ -196,6 +196,7 @@ func (m handedOutMessage) appendTo(output []byte) []byte {
 
 func (m handedOutMessage) apply(b *Broker, _ *peer) {
 	b.admission.recordHandOut(m.claimTag, m.offer, b.now)
+	b.slowRefusals.remove(m.offer)
 	if o := b.offers[m.offer]; o != nil && o.search.lastClaimKey != m.claimKey {
 		o.refuseAfter = b.now + answerTimeout
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -61,7 +62,19 @@ type peer struct {
 	hasLostThisNode bool
 	// lastHeartbeat is the peer's clock in its last heartbeat, for the echo.
 	lastHeartbeat timestamp
+	// status is lowered by each claim; reportedSlots is not.
 	status        nodeStatus
+	reportedSlots availableSlots
+}
+
+// availableSlots is the part of a supply that a waiting offer depends on.
+type availableSlots [nat.ClassCount]struct{ free, returning int }
+
+func (s *supply) listAvailableSlots() (slots availableSlots) {
+	for class := range s {
+		slots[class].free, slots[class].returning = s[class].freeSlots[rankNormal], s[class].returningSlots
+	}
+	return slots
 }
 
 type outboundLink struct {
@@ -154,7 +167,10 @@ func (b *Broker) applyHeartbeat(p *peer, heartbeat *heartbeatMessage) {
 	if isNewClock {
 		b.losePeer(p)
 	}
-	p.lastHeartbeat, p.status, p.hasLostThisNode, b.hasSupplyChanged = heartbeat.sentAt, heartbeat.status, heartbeat.hasLostReceiver, true
+	// A denied claim brings a heartbeat. If that woke the waiting offers, they would claim again without end.
+	b.hasSupplyChanged = b.hasSupplyChanged || heartbeat.status.supply.listAvailableSlots() != p.reportedSlots
+	p.lastHeartbeat, p.status, p.hasLostThisNode = heartbeat.sentAt, heartbeat.status, heartbeat.hasLostReceiver
+	p.reportedSlots = p.status.supply.listAvailableSlots()
 	b.isStatusUrgent = b.isStatusUrgent || isNewClock
 	if heartbeat.echo.boot != b.boot {
 		return
@@ -162,7 +178,7 @@ func (b *Broker) applyHeartbeat(p *peer, heartbeat *heartbeatMessage) {
 	p.echoedAt = heartbeat.echo.at
 	b.observeClock(heartbeat.sentAt, heartbeat.echo.at)
 	if !p.isLive && p.link != nil && b.now-p.echoedAt < peerTimeout {
-		p.isLive, b.isStatusUrgent = true, true
+		p.isLive, b.isStatusUrgent, b.hasSupplyChanged = true, true, true
 		b.logger.Info("broker peer is reachable", "node", p.name)
 	}
 }

@@ -156,6 +156,8 @@ func (r *Relay) send(ctx context.Context, poll Poll) (result PollResult, err err
 		}
 	}
 	for count := 0; err == nil && result.hasUndeliveredAnswer && len(result.Offers) == 0 && count < maxRedeliveries; count++ {
+		// A cancelled answer must not reach a node that would give it to the client.
+		poll.Answers = slices.DeleteFunc(slices.Clone(poll.Answers), func(answer RelayAnswer) bool { return slices.Contains(result.Cancelled, answer.Match) })
 		// A failure ends the loop; the periodic repost follows.
 		reposted, _ := r.sendOnce(ctx, Poll{Answers: poll.Answers})
 		result.Cancelled, result.hasUndeliveredAnswer = append(result.Cancelled, reposted.Cancelled...), reposted.hasUndeliveredAnswer
