@@ -65,12 +65,15 @@ const (
 	verdictCancelled
 	// verdictUndelivered means that the offer may be at a node that is out of reach.
 	verdictUndelivered
-	verdictCount = 3
+	// verdictCancelledIfPostedOnce is for a cluster in which the offer may have another home.
+	verdictCancelledIfPostedOnce
+	verdictCount = 4
 )
 
 // addVerdict completes p if its relay has to act.
 func (b *Broker) addVerdict(p *poll, match signaling.MatchID, v verdict) {
-	if v == verdictCancelled && !slices.Contains(p.reply.Cancelled, match) {
+	p.reply.MayHaveOtherHome = p.reply.MayHaveOtherHome || v == verdictCancelledIfPostedOnce
+	if (v == verdictCancelled || v == verdictCancelledIfPostedOnce) && !slices.Contains(p.reply.Cancelled, match) {
 		p.reply.Cancelled = append(p.reply.Cancelled, match)
 	}
 	if v != verdictAccepted {
@@ -117,9 +120,10 @@ func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 			finished = finishedOffer{encoded: answer.encoded}
 		} else if b.mayBeReplaced() {
 			finished.losers = nil
-		} else if slices.Contains(finished.losers, answer.match) && (answer.postCount == 1 || b.isClusterWhole()) {
-			// No other node can have this answer, so none can give it to the client.
+		} else if isLoser := slices.Contains(finished.losers, answer.match); isLoser && b.isClusterWhole() {
 			return verdictCancelled
+		} else if isLoser && answer.postCount == 1 {
+			return verdictCancelledIfPostedOnce
 		}
 		b.finishedOffers.put(answer.offer, finished, b.now)
 		v = b.getDeliveryVerdict(answer, finished.wasHome)

@@ -153,6 +153,11 @@ func (b *Broker) losePeer(p *peer) {
 	p.isLive, p.lostAt, b.hasSupplyChanged, b.isStatusUrgent = false, b.now, true, true
 	b.logger.Warn("broker peer is unreachable", "node", p.name)
 	b.rerouteOffers(p)
+	for _, held := range b.pollsAwaitingVerdict {
+		if held.awaitedVerdictCount > 0 {
+			b.completePoll(held) // Its relay posts the answer again at once.
+		}
+	}
 	for key, o := range b.claims {
 		if o.search.claimPeer == p {
 			// The peer may have handed the offer out, and that relay may still answer.

@@ -317,6 +317,7 @@ func (b *Broker) detachPoll(p *poll) {
 	}
 	if p.verdictKey != 0 {
 		delete(b.pollsAwaitingVerdict, p.verdictKey)
+		p.reply.HasUndeliveredAnswer = p.reply.HasUndeliveredAnswer || (p.awaitedVerdictCount > 0 && !b.isClusterWhole())
 	}
 	if len(p.matches) > 0 && p.freeSlots > 0 {
 		returning := returningPoll{p.tier.class, p.freeSlots, p.capacity, b.now + returnTimeout}

@@ -22,7 +22,7 @@ func (j *job) getClaimTag() uint64 {
 	if j.envelope.Type != signaling.TypeOffer || len(claim) < 8 {
 		return 0
 	}
-	return binary.BigEndian.Uint64(claim[len(claim)-8:])
+	return binary.BigEndian.Uint64(claim)
 }
 
 func (a *admission) recordHandOut(claimTag uint64, id signaling.OfferID, now instant) {

@@ -66,7 +66,7 @@ func FuzzParsePollRequest(f *testing.F) {
 
 func FuzzParseRelayReply(f *testing.F) {
 	offers := []RelayOffer{{OfferID{1}, MatchID{2}, newTestDescriptor(), "bridge-1", []byte{3}}}
-	fuzzMessage(f, &RelayReply{Refusal{ReasonPrefixFull, time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}, true}, (*RelayReply).AppendTo, ParseRelayReply)
+	fuzzMessage(f, &RelayReply{Refusal{ReasonPrefixFull, time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}, true, true}, (*RelayReply).AppendTo, ParseRelayReply)
 }
 
 func FuzzEnvelope(f *testing.F) {

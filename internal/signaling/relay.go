@@ -61,8 +61,9 @@ type Relay struct {
 }
 
 type postedAnswer struct {
-	match     MatchID
-	postCount uint8
+	match       MatchID
+	postCount   uint8
+	isCancelled bool
 }
 
 // relayState is the result of one registration.
@@ -156,8 +157,6 @@ func (r *Relay) send(ctx context.Context, poll Poll) (result PollResult, err err
 		}
 	}
 	for count := 0; err == nil && result.hasUndeliveredAnswer && len(result.Offers) == 0 && count < maxRedeliveries; count++ {
-		// A cancelled answer must not reach a node that would give it to the client.
-		poll.Answers = slices.DeleteFunc(slices.Clone(poll.Answers), func(answer RelayAnswer) bool { return slices.Contains(result.Cancelled, answer.Match) })
 		// A failure ends the loop; the periodic repost follows.
 		reposted, _ := r.sendOnce(ctx, Poll{Answers: poll.Answers})
 		result.Cancelled, result.hasUndeliveredAnswer = append(result.Cancelled, reposted.Cancelled...), reposted.hasUndeliveredAnswer
@@ -185,6 +184,7 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	r.mutex.Lock()
 	state.credential = bytes.Clone(reply.Credential)
+	reply.Cancelled = r.acceptCancellations(reply)
 	r.mutex.Unlock()
 
 	// The monotonic clock stops while some hosts sleep, and the wall clock can
@@ -202,21 +202,36 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	return result, r.applyReply(reply.Directory, reply.Refusal, maxRelayRetryAfter)
 }
 
-// countPosts returns a copy of answers with PostCount set. The caller holds r.mutex.
-func (r *Relay) countPosts(answers []RelayAnswer) []RelayAnswer {
-	answers = slices.Clone(answers)
-	for answerIndex, answer := range answers {
-		if answer.IsDeclined {
-			continue
-		}
-		posted := postedAnswer{answer.Match, 1}
-		if index := slices.IndexFunc(r.postedAnswers, func(p postedAnswer) bool { return p.match == answer.Match }); index >= 0 {
-			posted.postCount = addSaturating(r.postedAnswers[index].postCount, 1)
+func (r *Relay) findPostedAnswer(match MatchID) int {
+	return slices.IndexFunc(r.postedAnswers, func(p postedAnswer) bool { return p.match == match })
+}
+
+// countPosts returns answers with PostCount set. It omits cancelled ones, which
+// another node could give to the client. The caller holds r.mutex.
+func (r *Relay) countPosts(answers []RelayAnswer) (counted []RelayAnswer) {
+	for _, answer := range answers {
+		posted := postedAnswer{match: answer.Match}
+		if index := r.findPostedAnswer(answer.Match); index >= 0 {
+			posted = r.postedAnswers[index]
 			r.postedAnswers = slices.Delete(r.postedAnswers, index, index+1)
 		}
-		r.postedAnswers, answers[answerIndex].PostCount = keepLast(append(r.postedAnswers, posted), 2*MaxAnswers), posted.postCount
+		posted.postCount = addSaturating(posted.postCount, 1)
+		r.postedAnswers = keepLast(append(r.postedAnswers, posted), 2*MaxAnswers)
+		if answer.PostCount = posted.postCount; !posted.isCancelled {
+			counted = append(counted, answer)
+		}
 	}
-	return answers
+	return counted
+}
+
+// acceptCancellations returns the cancellations of reply that are safe. The caller holds r.mutex.
+func (r *Relay) acceptCancellations(reply *RelayReply) (accepted []MatchID) {
+	for _, match := range reply.Cancelled {
+		if index := r.findPostedAnswer(match); index >= 0 && (!reply.MayHaveOtherHome || r.postedAnswers[index].postCount == 1) {
+			r.postedAnswers[index].isCancelled, accepted = true, append(accepted, match)
+		}
+	}
+	return accepted
 }
 
 // getState returns the current registration, and makes one if there is none for

@@ -85,6 +85,9 @@ type RelayReply struct {
 	// HasUndeliveredAnswer means that the brokers may be partitioned, and that a posted
 	// answer may belong on another side.
 	HasUndeliveredAnswer bool
+	// MayHaveOtherHome voids the cancellation of any answer that was posted more than
+	// once, since another post may have reached a node that gave it to the client.
+	MayHaveOtherHome bool
 }
 
 // AppendTo appends the encoding that ParseRegistration reads.
@@ -162,7 +165,8 @@ func (r *RelayReply) AppendTo(output []byte) []byte {
 		output = lengthprefix.AppendLong(offer.Match.AppendTo(append(output, offer.Offer[:]...)), offer.Descriptor.Marshal())
 		return lengthprefix.AppendShort(lengthprefix.AppendShort(output, offer.Bridge), offer.MatchToken)
 	})
-	return AppendBool(lengthprefix.AppendLong(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory), r.HasUndeliveredAnswer)
+	output = lengthprefix.AppendLong(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory)
+	return AppendBool(AppendBool(output, r.HasUndeliveredAnswer), r.MayHaveOtherHome)
 }
 
 // ParseRelayReply decodes a reply. Its byte slices alias plaintext.
@@ -173,7 +177,7 @@ func ParseRelayReply(plaintext []byte) (*RelayReply, error) {
 		return RelayOffer{d.ReadID(), d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadShortBytes()}
 	})
 	r.Cancelled, r.Directory = ReadList(d, MaxAnswers, (*Decoder).ReadMatchID), d.ReadLongBytes()
-	r.HasUndeliveredAnswer = d.ReadBool()
+	r.HasUndeliveredAnswer, r.MayHaveOtherHome = d.ReadBool(), d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("relay reply is truncated or has a field out of range")
 	}
