@@ -46,9 +46,14 @@ type engine struct {
 	// Totals over streams.
 	sendableBytes, backlogBytes, sendBufferBytes, windowGrowthBytes, gapCount int
 
-	controlFrames                              queue[frame]
-	retransmissions                            queue[record]
-	interactiveQueue, sparseQueue, bulkQueue   queue[*streamState]
+	controlFrames                            queue[frame]
+	retransmissions                          queue[record]
+	interactiveQueue, sparseQueue, bulkQueue queue[*streamState]
+	sendableAt, saturatedAt                  instant
+	// scheduleAt is when a path's pacing or a postponed reinjection needs the scheduler.
+	scheduleAt instant
+	// reinjectionCredit is the bytes that a saturated session may copy from open paths.
+	reinjectionCredit                          float64
 	sparseRun                                  int
 	duplicationMeter                           tokenBucket
 	activeAt, backlogAt, bulkAt, bulkStartedAt instant
@@ -75,7 +80,7 @@ func newEngine(config *Config) *engine {
 		limits: config.Limits.withDefaults(), budget: &sessionBudget{node: config.Budget},
 		streams:       make(map[uint64]*streamState),
 		usedStreamIDs: rangeSet{prefix: controlStreamID + 1},
-		sweepAt:       never, backlogAt: never,
+		sweepAt:       never, backlogAt: never, sendableAt: never, saturatedAt: longAgo,
 		bulkAt: longAgo, sentInteractiveAt: longAgo, interactiveAt: longAgo,
 		duplicationMeter: tokenBucket{tokens: duplicationBurst},
 	}
@@ -105,7 +110,7 @@ func (e *engine) advance() instant {
 		e.fail(newProtocolError("more than %d control frames wait for acknowledgements", maxQueuedControlFrames))
 		return never
 	}
-	deadline := min(e.sweepAt, e.updateTrafficClass(), e.getResumeDeadline())
+	deadline := min(e.sweepAt, e.scheduleAt, e.updateTrafficClass(), e.getResumeDeadline())
 	for _, path := range e.paths {
 		deadline = min(deadline, e.sendDueFrames(path), e.getHealthDeadline(path))
 	}

@@ -14,6 +14,10 @@ const (
 	longAgo instant = -never
 )
 
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}
+
 // rateMeter is a byte count that decays with a time constant of one second. In
 // a steady state it equals the rate in bytes per second.
 type rateMeter struct {
@@ -55,6 +59,13 @@ const (
 	growthGain = 2.0
 	steadyGain = 1.4
 	sharedGain = 1.2
+	// growthRoundTrips without a queue precede growthGain. Single samples below the
+	// threshold made the cap oscillate, and the RTT with it from 260 to 520 ms.
+	growthRoundTrips = 4
+	// New data is paced at a multiple of the rate that the cap implies, because
+	// carriers do not pace, and a burst overflows a relay's queue.
+	steadyPacingGain = 1.1
+	growthPacingGain = 1.8
 	// minHeadroom above a short RTT, up to four RTTs in all, covers a frame's
 	// duration, jitter and loss recovery, which do not shrink with the RTT.
 	minHeadroom = 100 * time.Millisecond
@@ -78,6 +89,13 @@ const (
 type estimator struct {
 	hasSample, isStarted   bool
 	smoothedRTT, latestRTT time.Duration
+	// sampleSentAt and sampledAt are the ends of latestRTT, and queuedAt is
+	// sampledAt of the last sample after startup that showed a queue.
+	sampleSentAt, sampledAt, queuedAt instant
+	// wasSaturated is from the last acknowledged data.
+	wasSaturated bool
+	// startupOffset is deliveredBytes at the beginning of startup.
+	startupOffset uint64
 
 	// Index 0 is the current period and index 1 the previous one.
 	minRTTs          [2]time.Duration
@@ -96,8 +114,8 @@ type estimator struct {
 func newEstimator() estimator {
 	return estimator{
 		minRTTs: [2]time.Duration{initialRTT, initialRTT}, smoothedRTT: initialRTT,
-		averageRate: initialRate,
-		queueDelay:  minQueueSample / initialRate, queueBytes: minQueueSample,
+		averageRate: initialRate, queuedAt: longAgo,
+		queueDelay: minQueueSample / initialRate, queueBytes: minQueueSample,
 	}
 }
 
@@ -112,10 +130,14 @@ func (e *estimator) addSample(now instant, sample *record) {
 	if !e.hasSample {
 		e.hasSample, e.smoothedRTT, e.minRTTs = true, rtt, [2]time.Duration{rtt, rtt}
 	}
-	e.latestRTT = rtt
+	e.latestRTT, e.sampleSentAt, e.sampledAt = rtt, sample.sentAt, now
+	if sample.kind == frameData {
+		e.wasSaturated = sample.wasSaturated
+	}
 	e.smoothedRTT += (rtt - e.smoothedRTT) / 8
 	e.minRTTs[0] = min(e.minRTTs[0], rtt)
-	if sample.bytesAhead < minCap {
+	// On a narrow link even minCap is a queue.
+	if sample.bytesAhead < minCap && (!sample.wasSaturated || sample.bytesAhead < minQueueSample) {
 		e.emptySampleCount++
 		if e.emptySampleCount >= minRTTSampleCount && now-e.minRTTPeriodAt >= minRTTPeriod {
 			e.minRTTs = [2]time.Duration{rtt, e.minRTTs[0]}
@@ -123,8 +145,14 @@ func (e *estimator) addSample(now instant, sample *record) {
 		}
 	}
 
-	e.isStarted = e.isStarted || e.deliveredBytes >= maxStartupBytes ||
-		(e.deliveredBytes >= minStartupBytes && rtt > 2*e.getMinRTT()+lateSlack)
+	startupBytes := e.getStartupBytes()
+	if startupBytes == 0 {
+		return // The sample is from before restartStartup.
+	}
+	e.isStarted = e.isStarted || startupBytes >= maxStartupBytes || (startupBytes >= minStartupBytes && rtt > e.getDoubledRTT())
+	if startupBytes >= maxStartupBytes && e.hasQueue() {
+		e.queuedAt = now
+	}
 	if size := float64(sample.bytesAhead + sample.size); size >= minQueueSample {
 		e.queueDelay += ((rtt - e.getMinRTT()).Seconds() - e.queueDelay) / 4
 		e.queueBytes += (size - e.queueBytes) / 4
@@ -143,6 +171,22 @@ func (e *estimator) addSample(now instant, sample *record) {
 	}
 }
 
+// restartStartup forgets the rate. Startup begins after bytesInFlight more bytes.
+func (e *estimator) restartStartup(bytesInFlight int) {
+	e.startupOffset, e.isStarted = e.deliveredBytes+uint64(bytesInFlight), false
+	e.maxRates, e.queuedAt = [2]float64{}, longAgo
+}
+
+func (e *estimator) getStartupBytes() uint64 {
+	return e.deliveredBytes - min(e.startupOffset, e.deliveredBytes)
+}
+
+func (e *estimator) getDoubledRTT() time.Duration { return 2*e.getMinRTT() + lateSlack }
+
+func (e *estimator) isGrowing() bool {
+	return !e.hasQueue() && e.sampledAt-e.queuedAt > growthRoundTrips*e.getMinRTT()
+}
+
 func (e *estimator) hasQueue() bool {
 	return e.latestRTT > e.getMinRTT()*5/4+e.getAcknowledgementDelay()
 }
@@ -156,19 +200,31 @@ func (e *estimator) addGap(now instant, gap time.Duration) {
 
 // getCap returns the limit on unacknowledged bytes.
 func (e *estimator) getCap(isShared bool, lowestRTT time.Duration) int {
+	floor := minCap
+	if !e.isStarted {
+		floor = initialCap + int(e.getStartupBytes())
+	}
+	return max(floor, int(e.getMaxRate()*e.getCapDuration(isShared, lowestRTT).Seconds()))
+}
+
+// getCapDuration returns the RTT at which the cap neither grows nor shrinks.
+func (e *estimator) getCapDuration(isShared bool, lowestRTT time.Duration) time.Duration {
 	gain := steadyGain
 	if isShared {
 		gain = sharedGain
-	} else if !e.hasQueue() {
+	} else if e.isGrowing() {
 		gain = growthGain
 	}
-	floor := minCap
-	if !e.isStarted {
-		floor = initialCap + int(e.deliveredBytes)
+	rtt, maxRTT := e.getMinRTT(), lowestRTT+maxRTTSpread
+	duration := time.Duration(gain*float64(min(rtt, maxRTT))) + e.getAcknowledgementDelay() + capSlack
+	return max(duration, min(rtt+minHeadroom, 4*rtt, maxRTT))
+}
+
+func (e *estimator) getPacingGain() float64 {
+	if !e.isStarted || e.isGrowing() {
+		return growthPacingGain
 	}
-	seconds := gain*min(e.getMinRTT(), lowestRTT+maxRTTSpread).Seconds() + (e.getAcknowledgementDelay() + capSlack).Seconds()
-	seconds = max(seconds, min(e.getMinRTT()+minHeadroom, 4*e.getMinRTT(), lowestRTT+maxRTTSpread).Seconds())
-	return max(floor, int(e.getMaxRate()*seconds))
+	return steadyPacingGain
 }
 
 // getPayloadSize returns the largest payload of one frame.
@@ -183,21 +239,29 @@ func (e *estimator) getAcknowledgementDelay() time.Duration {
 
 // getTransmitTime returns the time that the path needs for size bytes.
 func (e *estimator) getTransmitTime(size int) time.Duration {
-	return min(time.Duration(float64(size)/e.averageRate*float64(time.Second)), maxTransmitTime)
+	return min(convertSeconds(float64(size)/e.averageRate), maxTransmitTime)
 }
 
 // estimateRTT returns the RTT of a frame that brings the data in flight to size bytes.
 func (e *estimator) estimateRTT(size int) time.Duration {
-	return e.getMinRTT() + time.Duration(float64(size)*e.queueDelay/e.queueBytes*float64(time.Second))
+	return e.getMinRTT() + convertSeconds(float64(size)*e.queueDelay/e.queueBytes)
 }
 
-// getLateMargin returns the silence after which data is reinjected. One packet
-// loss silences a carrier for about one RTT.
+// getRecoveryTime returns how long one packet loss silences a carrier.
+func (e *estimator) getRecoveryTime() time.Duration { return e.getMinRTT()*5/4 + lateSlack }
+
+// getLateMargin returns the silence after which data is reinjected. A saturated
+// session waits for the carrier's loss recovery. Any other has capacity for the
+// copies, and waits only as long as the path's recent gaps suggest.
 func (e *estimator) getLateMargin() time.Duration {
-	return max(e.getMinRTT()*5/4+lateSlack, min(e.longestGap*5/4, maxLateMargin))
+	margin := e.getMinRTT()/3 + lateSlack
+	if e.wasSaturated {
+		margin = e.getRecoveryTime()
+	}
+	return max(margin, min(e.longestGap*5/4, maxLateMargin))
 }
 
 // getSuspectMargin returns the silence after which the path is suspect.
 func (e *estimator) getSuspectMargin() time.Duration {
-	return max(minSuspectMargin, e.getLateMargin(), min(e.longestGap*5/4, maxSuspectMargin))
+	return max(minSuspectMargin, e.getRecoveryTime(), min(e.longestGap*5/4, maxSuspectMargin))
 }

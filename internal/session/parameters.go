@@ -47,6 +47,15 @@ const (
 	// overdueFactor times its expected delay passes before a frame is reinjected
 	// from a path that is slow but not silent. With 1, loss recovery alone caused 10% duplicates.
 	overdueFactor = 1.5
+	// A saturated session copies at most reinjectionShare of its acknowledged bytes
+	// from open paths, and keeps lateCreditShare of its credit limit for silent ones.
+	// Without credit, a path must be silent for silenceRoundTrips more.
+	reinjectionShare  = 0.03
+	lateCreditShare   = 0.1
+	silenceRoundTrips = 3
+	// carrierTimeoutMargin above the RTT exceeds a fast retransmit, and is below
+	// the least retransmission timeout of native and browser carriers.
+	carrierTimeoutMargin = 200 * time.Millisecond
 	// A suspect path can start a rendezvous, which costs a relay slot, so its
 	// margin is larger than that for reinjection.
 	minSuspectMargin = 300 * time.Millisecond
@@ -89,6 +98,8 @@ const (
 	maxAcknowledgementDelay = 60 * time.Millisecond
 	// acknowledgementBytes of unacknowledged input end the delay.
 	acknowledgementBytes = 32 << 10
+	// pacingBurst of data may leave at once, which bounds the rate of timer events.
+	pacingBurst = 10 * time.Millisecond
 	// maxOutputBytes bounds the frames that wait for a blocked connection.
 	maxOutputBytes = 256 << 10
 

@@ -18,10 +18,10 @@ type record struct {
 	overdueAt instant
 
 	// The state of the path when the frame was sent, for the estimator.
-	deliveredBytes uint64
-	deliveredAt    instant
-	bytesAhead     int
-	filledCap      bool
+	deliveredBytes          uint64
+	deliveredAt             instant
+	bytesAhead              int
+	filledCap, wasSaturated bool
 }
 
 // pathTier orders paths by preference. New data uses only the best tier present.
@@ -62,6 +62,8 @@ type pathState struct {
 	// deliveredAt is acknowledgedAt, or the end of a later idle period.
 	deliveredAt instant
 	sendMeter   rateMeter
+	// pacedUntil is when the new data sent so far has left at the pacing rate.
+	pacedUntil instant
 
 	// Receiving.
 	parser           frameParser
@@ -96,6 +98,12 @@ func (p *pathState) canAppend() bool {
 // isOverdue reports whether the oldest record is behind its schedule.
 func (p *pathState) isOverdue(now instant) bool {
 	return p.records.count > 0 && now >= p.records.get(0).overdueAt
+}
+
+// isCongested reports whether the path is late, or its RTT has more than doubled.
+func (p *pathState) isCongested(now instant) bool {
+	limit := p.getDoubledRTT()
+	return p.isLate || p.latestRTT > limit || (p.records.count > 0 && now-p.records.get(0).sentAt > limit)
 }
 
 // estimateDelay returns the time until a frame sent now would be acknowledged.

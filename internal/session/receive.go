@@ -141,7 +141,9 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 		return nil
 	}
 	if path.isVerified {
-		path.addGap(e.now, e.now-path.getReplyTime(path.acknowledgedAt))
+		gap := e.now - path.getReplyTime(path.acknowledgedAt)
+		path.addGap(e.now, gap)
+		e.detectCarrierTimeout(path, gap)
 	} else {
 		// The first record is the hello, and the peer's own hello preceded this frame.
 		path.isVerified, e.events.hasStateChange = true, true
@@ -161,6 +163,7 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 	path.bytesInFlight -= size
 	path.deliveredBytes += uint64(size)
 	path.sendMeter.add(e.now, size)
+	e.addReinjectionCredit(size)
 	path.recordProgress(e.now, expectedAt, size)
 	path.addSample(e.now, &newest)
 	return nil

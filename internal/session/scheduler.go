@@ -10,7 +10,7 @@ import (
 // bypass the paths' caps. Streams of one class take turns, a frame at a time.
 
 func (e *engine) schedule() {
-	e.lowestRTT = maxMinRTT
+	e.scheduleAt, e.lowestRTT = never, maxMinRTT
 	for _, path := range e.paths {
 		e.lowestRTT = min(e.lowestRTT, path.getMinRTT())
 	}
@@ -23,6 +23,23 @@ func (e *engine) schedule() {
 	} else if e.backlogAt = min(e.backlogAt, e.now); e.now >= e.backlogAt+bulkDelay {
 		e.bulkAt = e.now
 	}
+	if e.sendableBytes == 0 {
+		e.sendableAt = never
+	} else if e.sendableAt = min(e.sendableAt, e.now); e.now >= e.sendableAt+bulkDelay {
+		e.saturatedAt = e.now
+	}
+}
+
+// isSaturated reports whether data has recently waited for room on the paths.
+// Unlike isBulk, it concerns only this direction and ignores the peer's window.
+func (e *engine) isSaturated() bool { return e.now < e.saturatedAt+bulkHold }
+
+// hasReached reports whether at has come. If not, the scheduler runs again then.
+func (e *engine) hasReached(at instant) bool {
+	if e.now < at {
+		e.scheduleAt = min(e.scheduleAt, at)
+	}
+	return e.now >= at
 }
 
 func (e *engine) getTier(path *pathState) pathTier {
@@ -74,6 +91,10 @@ func (e *engine) findFastestPath(isEligible func(*pathState) bool) *pathState {
 
 func (e *engine) hasBulkRoom(path *pathState) bool {
 	return path != e.reservedPath && path.bytesInFlight < e.getCap(path)
+}
+
+func (e *engine) hasPacedRoom(path *pathState) bool {
+	return e.hasBulkRoom(path) && e.hasReached(path.pacedUntil-pacingBurst)
 }
 
 func (e *engine) hasInteractiveRoom(path *pathState) bool {
@@ -138,48 +159,6 @@ func (e *engine) duplicateFrame(first *pathState, f frame, stream *streamState) 
 	}
 }
 
-// scheduleReinjection takes one step towards resending data of a closed or
-// late path. Records of a late path are queued one at a time, when another path
-// has room, so that a path that recovers has caused few duplicates.
-func (e *engine) scheduleReinjection() bool {
-	if e.retransmissions.count > 0 {
-		target := e.findFastestPath(e.isReinjectionTarget)
-		if target == nil {
-			target = e.findFastestPath(e.hasBulkRoom)
-		}
-		if target != nil {
-			e.sendRetransmission(target)
-		}
-		return target != nil
-	}
-	var source *pathState
-	bestTier, oldestSentAt := e.getBestTier(), never
-	isTarget := e.isReinjectionTarget
-	for _, path := range e.paths {
-		if path.reinjectedCount == path.records.count {
-			continue
-		}
-		oldest, tier := path.records.get(path.reinjectedCount), e.getTier(path)
-		isAbandoned := tier >= tierRetiring && tier > bestTier
-		if (isAbandoned || e.now >= oldest.overdueAt) && oldest.sentAt < oldestSentAt {
-			source, oldestSentAt = path, oldest.sentAt
-			if isAbandoned {
-				isTarget = e.hasBulkRoom
-			}
-		}
-	}
-	if source == nil || bestTier == tierLate || e.findFastestPath(isTarget) == nil {
-		return false
-	}
-	e.reinjectOldest(source)
-	return true
-}
-
-// isReinjectionTarget excludes overdue paths: if all are, the client's own link is slow.
-func (e *engine) isReinjectionTarget(path *pathState) bool {
-	return e.hasBulkRoom(path) && !path.isOverdue(e.now)
-}
-
 func (e *engine) scheduleNewData() bool {
 	streams := &e.sparseQueue
 	if streams.count == 0 || (e.sparseRun >= maxSparseRun && e.bulkQueue.count > 0) {
@@ -192,7 +171,7 @@ func (e *engine) scheduleNewData() bool {
 		streams.pop().isQueued = false
 		return true
 	}
-	path := e.findFastestPath(e.hasBulkRoom)
+	path := e.findFastestPath(e.hasPacedRoom)
 	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path) {
 		return false
 	}
@@ -201,7 +180,12 @@ func (e *engine) scheduleNewData() bool {
 	}
 	stream := streams.pop()
 	stream.interactiveRun = 0
-	e.sendNewData(path, stream, path.getPayloadSize())
+	f := e.sendNewData(path, stream, path.getPayloadSize())
+	// A flow that its application paces needs no more, and would only be delayed.
+	if e.isSaturated() && path.deliveredBytes >= provenBytes {
+		rate := float64(e.getCap(path)) / path.getCapDuration(false, e.lowestRTT).Seconds() * path.getPacingGain()
+		path.pacedUntil = max(path.pacedUntil, e.now) + convertSeconds(float64(f.length)/rate)
+	}
 	return true
 }
 
@@ -217,56 +201,6 @@ func (e *engine) wouldDelayReassembly(candidate *pathState) bool {
 		}
 	}
 	return deliverableBytes > float64(max(e.sendableBytes, 1))
-}
-
-// scheduleRace takes one step towards using an idle path for data that it would
-// deliver sooner than the path that has it. Otherwise one slow path would delay
-// the end of every transfer, and hold back a stream's window.
-func (e *engine) scheduleRace() bool {
-	if e.isMetered || e.sendableBytes > 0 || len(e.paths) < 2 {
-		return false
-	}
-	for _, source := range e.paths {
-		if source.racedCount = max(source.racedCount, source.reinjectedCount); source.racedCount == source.records.count {
-			continue
-		}
-		candidate, newest := *source.records.get(source.racedCount), source.records.get(source.records.count-1)
-		if candidate.kind != frameData || !candidate.trimAcknowledged() {
-			source.racedCount++
-			return true
-		}
-		target := e.findFastestPath(func(path *pathState) bool {
-			return candidate.pathMask&path.mask == 0 && e.isReinjectionTarget(path)
-		})
-		if target == nil {
-			continue
-		}
-		// A spare that has never carried data would start with the carrier's initial
-		// congestion window when it is needed. Copies of a steady flow open that window.
-		isWarmUp := target.sentPosition < provenBytes && !source.hasQueue() && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
-		if !isWarmUp && !e.wouldWinRace(source, newest, target) {
-			continue
-		}
-		source.records.get(source.racedCount).pathMask |= target.mask
-		source.racedCount++
-		if isWarmUp || e.wouldWinRace(source, &candidate, target) {
-			e.counters.ReinjectedBytes += candidate.length
-			e.sendCopy(target, candidate.frame, candidate.stream, candidate.pathMask)
-		}
-		return true
-	}
-	return false
-}
-
-// wouldWinRace reports whether a copy on target would clearly arrive before the
-// original on source. Any copy may win against a path that is not yet measured.
-func (e *engine) wouldWinRace(source *pathState, original *record, target *pathState) bool {
-	if source.deliveredBytes < provenBytes && original.bytesAhead >= minQueueSample {
-		return true
-	}
-	sourceDelay := original.sentAt + source.estimateRTT(original.bytesAhead+original.size) - source.getMinRTT()/2 - e.now
-	targetDelay := target.estimateDelay(e.now) - target.getMinRTT()/2
-	return sourceDelay > targetDelay*5/4+target.getMinRTT()/2
 }
 
 func (p *pathState) sharesRelay(other *pathState) bool {

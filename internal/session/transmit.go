@@ -1,7 +1,5 @@
 package session
 
-import "time"
-
 // sendFrame appends f to path's output and returns its size.
 func (e *engine) sendFrame(path *pathState, f *frame, stream *streamState) int {
 	size := path.appendFrame(f, stream)
@@ -21,11 +19,10 @@ func (e *engine) sendRecord(path *pathState, f frame, stream *streamState) {
 	if path.records.count == 0 {
 		path.deliveredAt = e.now
 	}
-	expectedDelay := max(path.estimateDelay(e.now), path.smoothedRTT)
 	size := e.sendFrame(path, &f, stream)
 	path.records.push(record{
 		frame: f, stream: stream, pathMask: path.mask, endPosition: path.sentPosition, size: size,
-		sentAt: e.now, overdueAt: e.now + time.Duration(overdueFactor*float64(expectedDelay+path.getLateMargin())),
+		sentAt: e.now, overdueAt: e.now + e.getOverdueDelay(path, size), wasSaturated: e.isSaturated(),
 		deliveredBytes: path.deliveredBytes, deliveredAt: path.deliveredAt,
 		bytesAhead: path.bytesInFlight, filledCap: 4*(path.bytesInFlight+size) >= 3*e.getCap(path),
 	})
