@@ -67,7 +67,7 @@ func (r *requester) exchange(ctx context.Context, path string, request []byte, r
 				return errors.New("unsealed refusal is truncated or has a reason that must be sealed")
 			}
 			refusalCount := r.unsealedRefusalCount.Add(1)
-			limit := min(time.Duration(refusalCount), maxUnsealedHint/unsealedRetryAfterStep) * unsealedRetryAfterStep
+			limit := min(time.Duration(min(refusalCount, unsealedRefusalsPerFront))*unsealedRetryAfterStep, maxUnsealedHint)
 			if refusal.RetryAfter > limit {
 				// Clamping alone would remove the hint's jitter.
 				refusal.RetryAfter = limit - rand.N(limit/4)

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -34,4 +35,19 @@ func TestRefusedHandshakesBackOffHoweverOftenCallerRetries(t *testing.T) {
 			expectSuccessAfter(t, transport, 0)
 		})
 	}
+}
+
+func TestLatePingKeepsConnectionThatCannotBeReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, time.Now())
+		front := network.addFront("a.front.example", "h2")
+		transport := network.newTransport(NewClient, "")
+		expectSuccessAfter(t, transport, 0)
+		front.isRefusing.Store(true)
+		front.resumeTime.Store(time.Now().Add(2 * time.Second).UnixNano())
+		expectSuccessAfter(t, transport, 2*time.Second)
+		synctest.Wait()
+		expectSuccessAfter(t, transport, 0)
+		expectCount(t, "connections", &front.dialCount, 2)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -37,6 +38,9 @@ type connection struct {
 	// pingDelay is how long a PING may take before the connection is suspect:
 	// twice the handshake, which is about four round trips.
 	pingDelay time.Duration
+	// isSuspect keeps new requests off an HTTP/2 connection whose PING is late. It
+	// is retired only once another exists, since an overloaded front may refuse that.
+	isSuspect atomic.Bool
 }
 
 // dialConnection connects to target. A URL with the scheme http gets HTTP/1.1
@@ -86,14 +90,14 @@ func (t *Transport) dialConnection(target route, pass []byte) (*connection, *Fro
 // so reserves it for the next roundTrip.
 func (c *connection) reserveRequest() bool {
 	if c.http2 != nil {
-		return c.http2.ReserveNewRequest()
+		return !c.isSuspect.Load() && c.http2.ReserveNewRequest()
 	}
 	return c.http1.Reserve() == nil
 }
 
 func (c *connection) isAvailable() bool {
 	if c.http2 != nil {
-		return c.http2.CanTakeNewRequest()
+		return !c.isSuspect.Load() && c.http2.CanTakeNewRequest()
 	}
 	return c.http1.Available() > 0
 }
@@ -120,6 +124,7 @@ func (c *connection) checkLiveness(ctx context.Context) bool {
 		c.close()
 		return false
 	}
+	c.isSuspect.Store(false)
 	return true
 }
 

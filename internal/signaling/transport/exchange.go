@@ -100,7 +100,11 @@ func (e *exchange) queueRedial(suspect *attempt) bool {
 	if conn == nil || suspect.isRedial || conn.http2 != nil && suspect.isConfirmed && conn.isAvailable() {
 		return false
 	}
-	suspect.front.retireStaleConnections(conn)
+	if conn.http2 != nil && !suspect.isConfirmed {
+		conn.isSuspect.Store(true)
+	} else {
+		suspect.front.retireStaleConnections(conn)
+	}
 	e.queue = slices.Insert(e.queue, 0, &attempt{front: suspect.front, isRedial: true})
 	return true
 }

@@ -75,6 +75,11 @@ func (f *front) completeDial(dial *pendingDial) {
 	if dial.err != nil {
 		return
 	}
+	for _, existing := range f.connections {
+		if existing.isSuspect.Load() {
+			existing.retire()
+		}
+	}
 	f.connections = append(f.connections, dial.connection)
 	if f.transport.lifetime.Err() != nil {
 		dial.connection.close()

@@ -40,6 +40,8 @@ type testFront struct {
 	lastHello               atomic.Pointer[tls.ClientHelloInfo]
 	dialCount, requestCount atomic.Int64
 	dialDelay               atomic.Int64
+	// resumeTime, in Unix nanoseconds, is until when the front's bytes are held back.
+	resumeTime atomic.Int64
 	// isRefusing fails each handshake with an alert.
 	isRefusing atomic.Bool
 	// epoch increases when the existing connections start to drop every byte.
@@ -134,7 +136,10 @@ func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, er
 	epoch := front.epoch.Load()
 	isAlive := func() bool { return front.epoch.Load() == epoch }
 	go forwardBytes(serverWire, clientWire, isAlive)
-	go forwardBytes(clientWire, serverWire, isAlive)
+	go forwardBytes(clientWire, serverWire, func() bool {
+		time.Sleep(time.Until(time.Unix(0, front.resumeTime.Load())))
+		return isAlive()
+	})
 	select {
 	case front.accepted <- serverEnd:
 		return clientEnd, nil
