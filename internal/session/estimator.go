@@ -135,12 +135,17 @@ func (e *estimator) addSample(now instant, sample *record) {
 		e.wasSaturated = sample.wasSaturated
 	}
 	e.smoothedRTT += (rtt - e.smoothedRTT) / 8
-	e.minRTTs[0] = min(e.minRTTs[0], rtt)
+	baseRTT := rtt
+	if sample.kind == frameData {
+		// The peer's delayed acknowledgement must not raise minRTT.
+		baseRTT = max(rtt-e.getAcknowledgementDelay(), min(rtt, e.getMinRTT()))
+	}
+	e.minRTTs[0] = min(e.minRTTs[0], baseRTT)
 	// On a narrow link even minCap is a queue.
 	if sample.bytesAhead < minCap && (!sample.wasSaturated || sample.bytesAhead < minQueueSample) {
 		e.emptySampleCount++
 		if e.emptySampleCount >= minRTTSampleCount && now-e.minRTTPeriodAt >= minRTTPeriod {
-			e.minRTTs = [2]time.Duration{rtt, e.minRTTs[0]}
+			e.minRTTs = [2]time.Duration{baseRTT, e.minRTTs[0]}
 			e.emptySampleCount, e.minRTTPeriodAt = 0, now
 		}
 	}

@@ -7,7 +7,8 @@ import (
 
 // scheduleReinjection takes one step towards resending data of a closed or
 // late path. Records of a late path are queued one at a time, when another path
-// has room, so that a path that recovers has caused few duplicates.
+// has room, so that a path that recovers has caused few duplicates. A retiring
+// path still delivers what it has, and copies would only delay new data.
 func (e *engine) scheduleReinjection() bool {
 	if e.retransmissions.count > 0 {
 		target := e.findFastestPath(e.isReinjectionTarget)
@@ -21,22 +22,20 @@ func (e *engine) scheduleReinjection() bool {
 	}
 	var source *pathState
 	var oldest *record
-	bestTier, isAbandoned := e.getBestTier(), false
-	if bestTier == tierLate {
+	if e.getBestTier() == tierLate {
 		return false
 	}
 	for _, path := range e.paths {
 		if path.reinjectedCount == path.records.count {
 			continue
 		}
-		candidate, tier := path.records.get(path.reinjectedCount), e.getTier(path)
-		isWorseTier := tier >= tierRetiring && tier > bestTier
-		if (isWorseTier || e.now >= candidate.overdueAt) && (oldest == nil || candidate.sentAt < oldest.sentAt) && e.allowsReinjection(path) {
-			source, oldest, isAbandoned = path, candidate, isWorseTier
+		candidate := path.records.get(path.reinjectedCount)
+		if (e.getTier(path) >= tierLate || e.now >= candidate.overdueAt) && (oldest == nil || candidate.sentAt < oldest.sentAt) && e.allowsReinjection(path) {
+			source, oldest = path, candidate
 		}
 	}
 	isTarget := func(target *pathState) bool {
-		if isAbandoned {
+		if e.getTier(source) >= tierLate {
 			return e.hasBulkRoom(target)
 		}
 		// A copy would wait in the same queue unless target has overtaken the original.
