@@ -103,7 +103,7 @@ type grant struct {
 // admission decides which requests get public-key work, and in which order.
 type admission struct {
 	// mutex guards the fields below. hasJob is signalled with it.
-	mutex  sync.Mutex
+	mutex  spinMutex
 	hasJob sync.Cond
 	queues [priorityCount][]*job
 	// shortAt is when each queue last had fewer than minCongestedLength jobs.

@@ -53,7 +53,7 @@ type Broker struct {
 	replyBuffers    sync.Pool
 
 	// mutex guards the fields below. Take it with lock and release it with unlock.
-	mutex sync.Mutex
+	mutex spinMutex
 	// now is the clock when the mutex was taken.
 	now instant
 	// rejoinedAt is when links should work again after a pause. A hand-out before it
