@@ -219,3 +219,21 @@ func TestPollIsRefusedWhileMemoryIsShort(t *testing.T) {
 		}
 	})
 }
+
+func TestCrowdedClassIsLoadedEvenly(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays := c.startRelays(100, relayOptions{class: nat.Open, capacity: 4})
+		for range 240 {
+			answer := c.newClient(nat.Symmetric, 0).requireMatch(signaling.KindNew)
+			findRelay(relays, answer).connect(answer.Match)
+			c.confirmMatch(answer.Match)
+		}
+		fullCount := 0
+		for _, relay := range relays {
+			fullCount += countIf(len(relay.listOffers()) == 4)
+		}
+		if fullCount > 8 {
+			c.t.Errorf("%d of 100 relays are full at a mean load of 2.4, expected at most 8", fullCount)
+		}
+	})
+}

@@ -18,6 +18,12 @@ const (
 	maxScanLength = 128
 	// choiceCount is how many acceptable polls are compared for one offer.
 	choiceCount = 3
+	// maxRedrawCount bounds the further draws that replace relays with one slot left.
+	maxRedrawCount = 6
+	// spreadScore outweighs every other part of a score, and keeps a relay's last slot
+	// for last. A full relay is slow, loses four sessions at once, and leaves the free
+	// slots on fewer polls, each of which is consumed for a round trip.
+	spreadScore = 64
 	// explorationInverse is 1 over the share of matches that ignore a relay's
 	// score, so that new relays get work.
 	explorationInverse = 4
@@ -205,9 +211,11 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 		return nil
 	}
 	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
-	remainingCount := choiceCount
+	remainingCount, redrawCount := choiceCount, 0
 	isResume := c.kind == signaling.KindResume
-	isExploring := !isResume && pl.random.IntN(explorationInverse) == 0
+	// In a class that is over half full every relay is needed, so load counts before record.
+	isCrowded := 2*pl.freeSlots[c.tier.class][c.tier.rank] < pl.capacity[c.tier.class]
+	isExploring := !isResume && !isCrowded && pl.random.IntN(explorationInverse) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		polls := buckets[(start+offset)%len(buckets)].polls
 		if scanLength++; !f.acceptsPrefix(polls[0].domain.Prefix) {
@@ -223,8 +231,16 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 		}
 		candidate, score := polls[index], 0
 		if !candidate.isOnTrial(c.clientClass) && !pl.isAboveMean(candidate.domain.Prefix, now) {
-			if score = candidate.getScore(c.clientClass); isExploring {
+			score = candidate.getScore(c.clientClass)
+			switch isLastSlot := candidate.freeSlots == 1 && candidate.capacity > 1; {
+			case !isLastSlot && isExploring:
 				return candidate
+			case !isLastSlot && isCrowded:
+				score += spreadScore * candidate.freeSlots
+			case !isLastSlot:
+				score += spreadScore
+			case redrawCount < maxRedrawCount && bestScore < spreadScore:
+				remainingCount, redrawCount = remainingCount+1, redrawCount+1
 			}
 		}
 		if isResume {

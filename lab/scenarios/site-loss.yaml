@@ -1,6 +1,6 @@
-# The 8,000 most loaded relays vanish in 3 s, and 30,000 clients return. They
-# include about 40% of the open relays, which leaves fewer open slots than there
-# are symmetric clients; site-loss-same-mix.yaml has no such shortage.
+# The 8,000 most loaded relays vanish in 3 s, and 30,000 clients return. Open
+# relays carry twice the load of others, so 30% of them or more are lost. If that
+# leaves fewer open slots than symmetric clients, loss.open_slot_deficit counts them.
 name: site-loss
 kind: broker
 seed: 1
