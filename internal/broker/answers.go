@@ -113,7 +113,11 @@ func (b *Broker) acceptAnswer(answer answerMessage) (v verdict) {
 			v = b.getDeliveryVerdict(answer, false)
 		}
 		b.finishedOffers.put(answer.offer, finishedOffer{answer.encoded, b.listLosers(o, answer.match), o.hasLiveSink()}, b.now)
-		b.finishOffer(o, offerResult{encodedAnswer: answer.encoded})
+		result := offerResult{encodedAnswer: answer.encoded}
+		if len(o.attempts) > 0 {
+			result.relayWait = max(b.now-o.attempts[0].startedAt-answer.queueDelay, 0)
+		}
+		b.finishOffer(o, result)
 	case !isDeclined:
 		finished, found := b.finishedOffers.get(answer.offer, b.now)
 		if !found {

@@ -47,6 +47,8 @@ type offerResult struct {
 	encodedAnswer []byte
 	// disclosedCount is how many relays were given the offer.
 	disclosedCount uint8
+	// relayWait is from the first hand-out until the answer's arrival at a node.
+	relayWait time.Duration
 }
 
 // handleOffer runs on a public-key worker.
@@ -93,7 +95,6 @@ func (b *Broker) handleOffer(job *job) error {
 	}
 	request.Outcomes, request.StageCounts = nil, nil
 	b.routeOffer(c)
-	b.metrics.dispatchSeconds.Observe((b.now - c.arrivedAt).Seconds())
 	return nil
 }
 
@@ -150,7 +151,9 @@ func (b *Broker) sendOfferReply(c *clientRequest) {
 		ticket = keys.tokens.IssueTicket(c.grant.ticket)
 	}
 	b.metrics.offers[request.Kind][request.Class][refusal.Reason].Inc()
-	if refusal.Reason != signaling.ReasonNone {
+	if refusal.Reason == signaling.ReasonNone {
+		b.metrics.matchSeconds.Observe((now - c.arrivedAt - c.result.relayWait).Seconds())
+	} else {
 		b.metrics.refusalSeconds.Observe((now - c.arrivedAt).Seconds())
 		if b.isDebugEnabled {
 			b.logger.Debug("offer_refused", "offer", request.ID.String(), "reason", refusal.Reason.String(),

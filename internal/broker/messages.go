@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -120,11 +121,11 @@ type resultMessage struct {
 
 func (m resultMessage) appendTo(output []byte) []byte {
 	output = append(m.result.refusal.AppendTo(appendKey(output, typeResult, m.key)), m.result.disclosedCount)
-	return lengthprefix.AppendLong(output, m.result.encodedAnswer)
+	return appendDuration(lengthprefix.AppendLong(output, m.result.encodedAnswer), m.result.relayWait)
 }
 
 func readResult(d *signaling.Decoder) resultMessage {
-	m := resultMessage{d.ReadUint64(), offerResult{refusal: d.ReadRefusal(), disclosedCount: d.ReadUint8(), encodedAnswer: d.ReadLongBytes()}}
+	m := resultMessage{d.ReadUint64(), offerResult{refusal: d.ReadRefusal(), disclosedCount: d.ReadUint8(), encodedAnswer: d.ReadLongBytes(), relayWait: readDuration(d)}}
 	d.Require(m.result.refusal.Reason <= signaling.ReasonNoBridge)
 	return m
 }
@@ -214,11 +215,13 @@ type answerMessage struct {
 	postCount uint8
 	// encoded is a signaling.Answer; nil if the relay declined.
 	encoded []byte
+	// queueDelay is how long the answer was on the node that received it.
+	queueDelay time.Duration
 }
 
 func (m answerMessage) appendTo(output []byte) []byte {
 	output = m.match.AppendTo(append(appendKey(output, typeAnswer, m.verdictKey), m.offer[:]...))
-	return lengthprefix.AppendLong(append(signaling.AppendBool(output, m.isBroadcast), m.postCount), m.encoded)
+	return appendDuration(lengthprefix.AppendLong(append(signaling.AppendBool(output, m.isBroadcast), m.postCount), m.encoded), m.queueDelay)
 }
 
 func (m answerMessage) apply(b *Broker, sender *peer) {
@@ -268,6 +271,14 @@ func appendKey(output []byte, messageType uint8, key uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(output, messageType), key)
 }
 
+func appendDuration(output []byte, duration time.Duration) []byte {
+	return binary.BigEndian.AppendUint32(output, uint32(duration.Microseconds()))
+}
+
+func readDuration(d *signaling.Decoder) time.Duration {
+	return time.Duration(d.ReadUint32()) * time.Microsecond
+}
+
 // parseMessage returns nil for an unknown type. The result aliases encoded.
 func parseMessage(encoded []byte) (m message, err error) {
 	d := signaling.NewDecoder(encoded)
@@ -287,7 +298,7 @@ func parseMessage(encoded []byte) (m message, err error) {
 	case typeClaimResult:
 		m = claimResultMessage{d.ReadUint64(), d.ReadBool(), handOutResult{d.ReadID(), relayID(d.ReadUint64()), d.ReadDomain()}}
 	case typeAnswer:
-		m = answerMessage{d.ReadUint64(), d.ReadID(), d.ReadID(), d.ReadBool(), d.ReadUint8(), d.ReadLongBytes()}
+		m = answerMessage{d.ReadUint64(), d.ReadID(), d.ReadID(), d.ReadBool(), d.ReadUint8(), d.ReadLongBytes(), readDuration(d)}
 	case typeVerdict:
 		m = verdictMessage{d.ReadUint64(), d.ReadID(), verdict(d.ReadBelow(verdictCount))}
 	case typeReturned:

@@ -17,11 +17,11 @@ func listSampleMessages() []message {
 	return []message{
 		&heartbeatMessage{timestamp{1, 2}, timestamp{3, 4}, true, nodeStatus{true, true, 5, supply{nat.Open: {[rankCount]int{1, 2, 3}, 4, 5, 6, 7, 8, 9, 10}}}},
 		offerMessage{1, admittedOffer{&signaling.OfferRequest{Offer: signaling.Offer{ID: offer, Descriptor: descriptor}, IsRetry: true}, 2, 3, 4}},
-		resultMessage{1, offerResult{signaling.Refusal{Reason: signaling.ReasonNoRelay, RetryAfter: time.Second}, []byte{1}, 2}},
+		resultMessage{1, offerResult{signaling.Refusal{Reason: signaling.ReasonNoRelay, RetryAfter: time.Second}, []byte{1}, 2, time.Second}},
 		claimMessage{claim{1, 7, offer, descriptor, "bridge-1", 2, nat.Open, signaling.KindSpare, tier{nat.Symmetric, rankLastResort},
 			filter{avoidPrefix, []signaling.Domain{domain}, []relayID{5}, 6, 4, true}}},
 		claimResultMessage{1, true, handOutResult{match, 2, domain}},
-		answerMessage{1, offer, match, true, 2, []byte{1}},
+		answerMessage{1, offer, match, true, 2, []byte{1}, time.Millisecond},
 		verdictMessage{1, match, verdictUndelivered},
 		returnedMessage{match},
 		handedOutMessage{1, 2, offer},

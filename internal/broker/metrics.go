@@ -29,7 +29,7 @@ type metrics struct {
 	stages            *prometheus.CounterVec
 
 	hedges, stalePolls, confinedOffers, badRequests, wrongKeyRequests prometheus.Counter
-	dispatchSeconds, refusalSeconds                                   prometheus.Histogram
+	matchSeconds, refusalSeconds                                      prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -39,7 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	newHistogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + name, Help: help, Buckets: []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, 1, 2.5},
+			Name: metricPrefix + name, Help: help, Buckets: []float64{.0001, .00025, .0005, .001, .002, .003, .005, .007, .01, .015, .02, .03, .04, .05, .1, .25, 1, 2.5},
 		})
 	}
 	m := &metrics{
@@ -49,7 +49,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		confinedOffers:   newCounters("confined_offers_total", "Offers confined to their prefix's subset of relays by the disclosure limit.").WithLabelValues(),
 		badRequests:      newCounters("bad_requests_total", "Requests that were malformed or failed authentication.").WithLabelValues(),
 		wrongKeyRequests: newCounters("wrong_key_requests_total", "Requests sealed to another broker key.").WithLabelValues(),
-		dispatchSeconds:  newHistogram("offer_dispatch_seconds", "Time from an offer's arrival until it is opened and routed."),
+		matchSeconds:     newHistogram("match_seconds", "Time from an offer's arrival to its answer, less the wait for relays."),
 		refusalSeconds:   newHistogram("refusal_seconds", "Time from an offer's arrival to its refusal."),
 	}
 	m.resolveOfferCounters(

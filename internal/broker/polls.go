@@ -145,7 +145,7 @@ func verifyProof(keys *keyring, encoded []byte) *nat.Proof {
 
 // handlePoll needs only symmetric cryptography, so it never waits in a queue.
 func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address netip.Addr, responder longpoll.Responder) (*poll, error) {
-	p := &poll{broker: b, responder: responder}
+	p, arrivedAt := &poll{broker: b, responder: responder}, b.readClock()
 	if !keys.openCredential(envelope.Claim, &p.credential) {
 		return nil, signaling.ErrAuthentication
 	}
@@ -181,6 +181,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 		b.holdPoll(p, request.Sequence)
 	}
 	for index := range answers {
+		answers[index].queueDelay = b.now - arrivedAt
 		b.routeAnswer(&answers[index], p)
 	}
 	if p.capacity == 0 && p.awaitedVerdictCount > 0 {

@@ -16,3 +16,6 @@ expect:
   three_nodes.broker_latency.p99_ms: {max: 10}
   two_nodes.sessions: {min: 79000}
   two_nodes.broker_latency.p99_ms: {max: 10}
+  # An upper bound: it adds the generator's queueing and four network crossings.
+  three_nodes.observed_broker_latency.p99_ms: {max: 10}
+  two_nodes.observed_broker_latency.p99_ms: {max: 10}

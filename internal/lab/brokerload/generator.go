@@ -288,6 +288,7 @@ func (g *generator) loseSite(event Event) {
 		g.result.Totals["lost_relays."+lost.class.String()]++
 	}
 	for _, candidate := range relays {
+		g.result.Totals[fmt.Sprintf("relays_before_loss.%s.%d_matches", candidate.class, len(candidate.matches))]++
 		for _, held := range candidate.matches {
 			if held.session != nil && candidate.class == nat.Open {
 				g.result.Totals["open_slots_before_loss."+held.session.class.String()]++

@@ -60,8 +60,9 @@ type node struct {
 	deployment *deployment.Deployment
 	group      process.Group
 	// child is nil while the scenario has the broker killed.
-	child  *process.Process
-	result *Result
+	child    *process.Process
+	isPaused bool
+	result   *Result
 	// undoSteps reverse the changes to the host that are in force, by event index.
 	undoSteps map[int]func() error
 }
@@ -94,12 +95,8 @@ func startNode(ctx context.Context, scenario *Scenario, options NodeOptions) (*n
 	if err := n.startBroker(); err != nil {
 		return nil, err
 	}
-	dial := new(net.Dialer).DialContext
-	if options.namespace != nil {
-		dial = options.namespace.DialContext
-	}
 	for deadline := time.Now().Add(startTimeout); ; {
-		conn, err := dial(ctx, "tcp", n.getAddress())
+		conn, err := n.dial(ctx, "tcp", n.getAddress())
 		if err == nil {
 			return n, conn.Close()
 		}
@@ -108,6 +105,13 @@ func startNode(ctx context.Context, scenario *Scenario, options NodeOptions) (*n
 			return nil, fmt.Errorf("start %s: %w", n.getName(), err)
 		}
 	}
+}
+
+func (n *node) dial(ctx context.Context, protocol, address string) (net.Conn, error) {
+	if n.options.namespace != nil {
+		return n.options.namespace.DialContext(ctx, protocol, address)
+	}
+	return new(net.Dialer).DialContext(ctx, protocol, address)
 }
 
 func (n *node) getName() string { return n.deployment.Spec.Brokers[n.options.Index].Name }
@@ -183,7 +187,7 @@ func (n *node) runTimeline(ctx context.Context, startTime time.Time) error {
 			_ = undo()
 		}
 	}()
-	steps := n.listSamplingSteps()
+	steps := append(n.listSamplingSteps(), n.listHistogramSteps(ctx)...)
 	for index, event := range n.scenario.Events {
 		if !event.Action.isFault() {
 			continue
@@ -236,7 +240,8 @@ func (n *node) injectFault(event Event) (undo func() error, err error) {
 		return nil, fmt.Errorf("cannot %s %s at %v: it is not running", event.Action, n.getName(), event.At)
 	case event.Action == ActionPause:
 		child.Signal(syscall.SIGSTOP)
-		return func() error { child.Signal(syscall.SIGCONT); return nil }, nil
+		n.isPaused = true
+		return func() error { child.Signal(syscall.SIGCONT); n.isPaused = false; return nil }, nil
 	}
 	child.Signal(syscall.SIGKILL)
 	<-child.Done()

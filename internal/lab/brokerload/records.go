@@ -172,11 +172,11 @@ func (g *generator) summarizeOffers(window Window) {
 		switch offer.outcome {
 		case history.Matched:
 			g.result.getHistogram(prefix + "match_latency").addSample(offer.end - offer.start)
-			g.result.getHistogram(prefix + "broker_latency").addSample(offer.brokerTime)
+			g.result.getHistogram(prefix + "observed_broker_latency").addSample(offer.brokerTime)
 		case history.Refused:
 			counts["refusals"]++
 			refusalCounts[refusalKey{offer.kind, offer.refusal.Reason}]++
-			g.result.getHistogram(prefix + "refusal_latency").addSample(offer.end - offer.start)
+			g.result.getHistogram(prefix + "observed_refusal_latency").addSample(offer.end - offer.start)
 			g.result.getHistogram(prefix + "retry_hint").addSample(offer.refusal.RetryAfter)
 		default:
 			failedCount++

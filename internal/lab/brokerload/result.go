@@ -23,8 +23,10 @@ const (
 // Histogram counts durations in logarithmic buckets, so that shards can be merged.
 type Histogram map[int]int
 
-func (h Histogram) addSample(sample time.Duration) {
-	h[int(math.Ceil(math.Log(float64(max(sample, 1)))/math.Log(bucketRatio)))]++
+func (h Histogram) addSample(sample time.Duration) { h.addSamples(sample, 1) }
+
+func (h Histogram) addSamples(sample time.Duration, count int) {
+	h[int(math.Ceil(math.Log(float64(max(sample, 1)))/math.Log(bucketRatio)))] += count
 }
 
 func (h Histogram) countSamples() (count int) {
