@@ -28,8 +28,8 @@ test-lab: build
 
 # ARGS go to `pathfrost-lab bench`, for example --snowflake DIRECTORY or --baseline BINARY.
 bench: build
-	bin/pathfrost-lab bench $(ARGS) lab/scenarios/bench/*.yaml
-	bin/pathfrost-lab bridge-load --duration 5s
+	bin/pathfrost-lab bench $(ARGS) lab/scenarios/bench/*.yaml; status=$$?; \
+		bin/pathfrost-lab bridge-load --duration 5s && exit $$status
 
 lint:
 	$(GO) vet -tags lab ./...

@@ -16,6 +16,8 @@ def select_messages:
     else $line | test("^    ") | not end;
     select(.) | $line[:max_line_length]);
 
+def remove_repeats: reduce .[] as $line ([]; if last == $line then . else . + [$line] end);
+
 def limit_lines($count):
   if length <= $count then . else .[:$count - 1] + ["    (\(length - $count + 1) more lines in the full output)"] end;
 
@@ -27,7 +29,7 @@ def limit_lines($count):
     isTest: (.[0].Test != null),
     events: .
   } | select(.result != "pass" and (.isTest or (.result | IN("fail", "build-fail"))))
-    | .lines = [.events | map(.Output // "") | add | split("\n") | select_messages])
+    | .lines = [.events | map(.Output // "") | add | split("\n") | select_messages] | .lines |= remove_repeats)
 # Entries without messages, such as the parent of a failed subtest, come last.
 | sort_by(.lines == [])
 | (map(select(.lines != [])) | length) as $count

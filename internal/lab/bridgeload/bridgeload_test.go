@@ -39,3 +39,13 @@ func TestRunMeasuresRealProcesses(t *testing.T) {
 		t.Fatalf("result %+v, error %v", result, err)
 	}
 }
+
+func TestOnlyAFigureAboveItsTargetIsAMiss(t *testing.T) {
+	scenario := Scenario{Name: "bulk", MaxCPUSecondsPerGB: 5}
+	if err := scenario.checkTargets(NodeResult{CPUSecondsPerGB: 5, KiBPerSession: 1000}); err != nil {
+		t.Error(err)
+	}
+	if scenario.checkTargets(NodeResult{CPUSecondsPerGB: 5.1}) == nil {
+		t.Error("5.1 CPU s/GB met a target of 5")
+	}
+}

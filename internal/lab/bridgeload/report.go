@@ -2,6 +2,7 @@ package bridgeload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -11,7 +12,8 @@ import (
 const rowFormat = "%-10s %-9s %8v %8v %7v %13v %13v %13v %9v %9v %5v\n"
 
 // RunAll runs the named scenarios, or all, repeatCount times on each route in
-// turn, and prints one row per run. A forwarded row gives ingress+owner.
+// turn, and prints one row per run. A forwarded row gives ingress+owner. After the
+// last row it returns an error if any run missed a target.
 func RunAll(ctx context.Context, output io.Writer, names []string, options Options, routes []string, repeatCount int) error {
 	scenarios, err := selectScenarios(names)
 	if err != nil {
@@ -23,6 +25,7 @@ func RunAll(ctx context.Context, output io.Writer, names []string, options Optio
 		}
 	}
 	_, _ = fmt.Fprintf(output, rowFormat, "scenario", "route", "sessions", "setups/s", "Mbit/s", "CPU s/GB", "cores", "KiB/session", "ping p50", "ping p99", "host")
+	var misses []error
 	for _, scenario := range scenarios {
 		for index := range repeatCount * len(routes) {
 			route := routes[index%len(routes)]
@@ -30,6 +33,9 @@ func RunAll(ctx context.Context, output io.Writer, names []string, options Optio
 			result, err := Run(ctx, scenario, options)
 			if err != nil {
 				return fmt.Errorf("scenario %s, %s: %w", scenario.Name, route, err)
+			}
+			if !options.IsForwarded {
+				misses = append(misses, scenario.checkTargets(result.Nodes[0]))
 			}
 			formatNodes := func(format string, getValue func(NodeResult) float64) string {
 				var values []string
@@ -45,5 +51,5 @@ func RunAll(ctx context.Context, output io.Writer, names []string, options Optio
 				result.PingMedian.Round(time.Microsecond), result.PingP99.Round(time.Microsecond), fmt.Sprintf("%.0f%%", result.HostCPUPercent))
 		}
 	}
-	return nil
+	return errors.Join(misses...)
 }

@@ -1,6 +1,7 @@
 package bridgeload
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -16,17 +17,19 @@ type Scenario struct {
 	// Rates has one entry per active session, in bytes per second; zero is unpaced.
 	Rates    []uint32
 	IsUpload bool
+	// MaxCPUSecondsPerGB and MaxKiBPerSession are the targets of the direct route; zero means none.
+	MaxCPUSecondsPerGB, MaxKiBPerSession float64
 }
 
 // listScenarios returns the loads that docs/performance/bridge.md reports.
 func listScenarios() []Scenario {
 	return []Scenario{
-		{Name: "bulk", Rates: []uint32{0}},
+		{Name: "bulk", Rates: []uint32{0}, MaxCPUSecondsPerGB: 5},
 		{Name: "upload", Rates: []uint32{0}, IsUpload: true},
-		{Name: "paced", Rates: slices.Repeat([]uint32{30_000}, 300)},
+		{Name: "paced", Rates: slices.Repeat([]uint32{30_000}, 300), MaxCPUSecondsPerGB: 40},
 		{Name: "paced-3000", Rates: slices.Repeat([]uint32{30_000}, 3000)},
-		{Name: "idle-300", IdleSessions: 300},
-		{Name: "idle-5000", IdleSessions: 5000},
+		{Name: "idle-300", IdleSessions: 300, MaxKiBPerSession: 90},
+		{Name: "idle-5000", IdleSessions: 5000, MaxKiBPerSession: 90},
 		// A limit of 20,000 open files admits 15,000 carriers and 500 streams.
 		{Name: "capacity", BareSessions: 14_500, LinkedSessions: 5000, Rates: listUnevenRates(500, 1.05e9/8)},
 	}
@@ -65,4 +68,15 @@ func listUnevenRates(sessionCount int, totalRate float64) []uint32 {
 
 func (s Scenario) countSessions() int {
 	return s.IdleSessions + s.BareSessions + s.LinkedSessions + len(s.Rates)
+}
+
+// checkTargets returns an error for each target that a direct run missed.
+func (s Scenario) checkTargets(node NodeResult) error {
+	checkTarget := func(actual, target float64, unit string) error {
+		if target > 0 && actual > target {
+			return fmt.Errorf("scenario %s: %.1f %s misses the target of %g", s.Name, actual, unit, target)
+		}
+		return nil
+	}
+	return errors.Join(checkTarget(node.CPUSecondsPerGB, s.MaxCPUSecondsPerGB, "CPU s/GB"), checkTarget(node.KiBPerSession, s.MaxKiBPerSession, "KiB per session"))
 }
