@@ -320,16 +320,15 @@ func (b *Broker) getTotalSupply() supply {
 	return total
 }
 
-// hasOtherSite reports whether any node holds a poll from outside site.
+// hasOtherSite reports whether any node has relays from outside site.
 func (b *Broker) hasOtherSite(site uint32) bool {
-	isOther := func(status *nodeStatus) bool {
-		return status.onlySite != site && slices.ContainsFunc(status.supply[:], func(s classSupply) bool { return s.capacity > 0 })
-	}
+	isOther := func(status *nodeStatus) bool { return status.hasRelays && status.onlySite != site }
 	return isOther(new(b.getStatus())) || slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && isOther(&p.status) })
 }
 
 func (b *Broker) getStatus() nodeStatus {
-	return nodeStatus{b.isDraining.Load(), b.hasLostPeer(), b.pool.getOnlySite(), b.getLocalSupply()}
+	onlySite, hasRelays := b.pool.describeSites(b.now)
+	return nodeStatus{b.isDraining.Load(), b.hasLostPeer(), hasRelays, onlySite, b.getLocalSupply()}
 }
 
 func (b *Broker) countLivePeers() (count int) {

@@ -47,7 +47,8 @@ type heartbeatMessage struct {
 
 func (m *heartbeatMessage) appendTo(output []byte) []byte {
 	output = signaling.AppendBool(m.echo.appendTo(m.sentAt.appendTo(append(output, typeHeartbeat))), m.hasLostReceiver)
-	output = binary.BigEndian.AppendUint32(signaling.AppendBool(signaling.AppendBool(output, m.status.isDraining), m.status.hasLostPeer), m.status.onlySite)
+	output = signaling.AppendBool(signaling.AppendBool(output, m.status.isDraining), m.status.hasLostPeer)
+	output = binary.BigEndian.AppendUint32(signaling.AppendBool(output, m.status.hasRelays), m.status.onlySite)
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
 			output = binary.BigEndian.AppendUint32(output, uint32(*field))
@@ -57,7 +58,7 @@ func (m *heartbeatMessage) appendTo(output []byte) []byte {
 }
 
 func readHeartbeat(d *signaling.Decoder) *heartbeatMessage {
-	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), d.ReadBool(), nodeStatus{isDraining: d.ReadBool(), hasLostPeer: d.ReadBool(), onlySite: d.ReadUint32()}}
+	m := &heartbeatMessage{readTimestamp(d), readTimestamp(d), d.ReadBool(), nodeStatus{isDraining: d.ReadBool(), hasLostPeer: d.ReadBool(), hasRelays: d.ReadBool(), onlySite: d.ReadUint32()}}
 	for class := range m.status.supply {
 		for _, field := range m.status.supply[class].listFields() {
 			*field = int(d.ReadUint32())

@@ -15,7 +15,7 @@ func listSampleMessages() []message {
 	descriptor := carriertest.NewDescriptor(netip.MustParseAddrPort("192.0.2.1:4000"))
 	offer, match, domain := signaling.OfferID{1}, signaling.MatchID{2}, signaling.Domain{Site: 3, Prefix: 4}
 	return []message{
-		&heartbeatMessage{timestamp{1, 2}, timestamp{3, 4}, true, nodeStatus{true, true, 5, supply{nat.Open: {[rankCount]int{1, 2, 3}, 4, 5, 6, 7, 8, 9, 10}}}},
+		&heartbeatMessage{timestamp{1, 2}, timestamp{3, 4}, true, nodeStatus{true, true, true, 5, supply{nat.Open: {[rankCount]int{1, 2, 3}, 4, 5, 6, 7, 8, 9, 10}}}},
 		offerMessage{1, admittedOffer{&signaling.OfferRequest{Offer: signaling.Offer{ID: offer, Descriptor: descriptor}, IsRetry: true}, 2, 3, 4}},
 		resultMessage{1, offerResult{signaling.Refusal{Reason: signaling.ReasonNoRelay, RetryAfter: time.Second}, []byte{1}, 2, time.Second}},
 		claimMessage{claim{1, 7, offer, descriptor, "bridge-1", 2, nat.Open, signaling.KindSpare, tier{nat.Symmetric, rankLastResort},

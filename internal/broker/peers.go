@@ -40,7 +40,8 @@ type nodeStatus struct {
 	isDraining bool
 	// hasLostPeer means that it has recently moved offers away from their home.
 	hasLostPeer bool
-	// onlySite is the site of all its polls, or 0.
+	hasRelays   bool
+	// onlySite is the site of all its held and just consumed polls, or 0.
 	onlySite uint32
 	supply   supply
 }

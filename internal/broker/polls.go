@@ -272,6 +272,7 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 	b.pool.remove(p)
 	p.freeSlots--
 	b.pool.countMatch(p.domain.Prefix, b.now)
+	b.pool.recordMatchedSite(p.domain.Site, b.now)
 	if p.freeSlots > 0 {
 		b.pool.add(p)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -235,5 +236,25 @@ func TestCrowdedClassIsLoadedEvenly(t *testing.T) {
 		if fullCount > 8 {
 			c.t.Errorf("%d of 100 relays are full at a mean load of 2.4, expected at most 8", fullCount)
 		}
+	})
+}
+
+func TestSpareAvoidsSurvivingSiteWhileBurstHoldsOtherPolls(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		options := relayOptions{class: nat.Open, capacity: 4, node: anyNode, site: "surviving", answerDelay: 300 * time.Millisecond}
+		c.startRelays(12, options)
+		first := c.newClient(nat.Open, anyNode).requireMatch(signaling.KindNew)
+		options.site = "other"
+		c.startRelays(3, options)
+		var clients sync.WaitGroup
+		for range 8 {
+			clients.Go(func() {
+				if answer, err := c.newClient(nat.Open, anyNode).send(signaling.KindSpare, first.Domain); err == nil && answer.Domain.Site == first.Domain.Site {
+					c.t.Error("a spare is on the site of its session's first relay")
+				}
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		clients.Wait()
 	})
 }

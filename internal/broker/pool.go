@@ -117,6 +117,14 @@ type siteUsage struct {
 	usedSlots [nat.ClassCount]int
 }
 
+// siteMemory is how long a site counts as present after a match consumed its poll.
+const siteMemory = maxHedgeDelay
+
+type matchedSite struct {
+	site      uint32
+	expiresAt instant
+}
+
 // pool holds the polls that wait on this node. The caller serializes access.
 type pool struct {
 	random      *rand.Rand
@@ -133,6 +141,8 @@ type pool struct {
 
 	prefixMatches expiringMap[uint32, decayingCount]
 	totalMatches  decayingCount
+	// matchedSites are the last two distinct sites that got a match, the newest first.
+	matchedSites [2]matchedSite
 }
 
 func newPool(random *rand.Rand) *pool {
@@ -309,6 +319,28 @@ func (pl *pool) getOnlySite() uint32 {
 		}
 	}
 	return 0
+}
+
+func (pl *pool) recordMatchedSite(site uint32, now instant) {
+	if pl.matchedSites[0].site != site {
+		pl.matchedSites[1] = pl.matchedSites[0]
+	}
+	pl.matchedSites[0] = matchedSite{site, now + siteMemory}
+}
+
+// describeSites is getOnlySite with the sites whose polls a burst has just consumed.
+func (pl *pool) describeSites(now instant) (onlySite uint32, hasRelays bool) {
+	onlySite, hasRelays = pl.getOnlySite(), len(pl.sites) > 0
+	for _, matched := range pl.matchedSites {
+		switch {
+		case now >= matched.expiresAt:
+		case !hasRelays:
+			onlySite, hasRelays = matched.site, true
+		case matched.site != onlySite:
+			onlySite = 0
+		}
+	}
+	return onlySite, hasRelays
 }
 
 // getLargestSiteUsage returns, by class, the most slots in use on one site.
