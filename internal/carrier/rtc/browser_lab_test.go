@@ -3,6 +3,7 @@
 package rtc_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -151,7 +152,9 @@ func (b *testbed) openControlSocket(t testing.TB, name string, host *network.Hos
 	}
 	command := host.Command(context.Background(), os.Args[0], "-test.run=^TestRunBrowserInChildProcess$")
 	command.Env = append(os.Environ(), browserNameVariable+"="+name, browserURLVariable+"="+server.URL+"/relay.html", "HOME="+profileDirectory)
-	command.Stderr = os.Stderr
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	command.WaitDelay = time.Second // A browser's helper may keep the output open.
 	input, err := command.StdinPipe()
 	if err == nil {
 		err = command.Start()
@@ -159,13 +162,25 @@ func (b *testbed) openControlSocket(t testing.TB, name string, host *network.Hos
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _, _ = input.Close(), command.Wait(), os.RemoveAll(profileDirectory) })
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = command.Wait() // The output has the cause.
+	}()
+	t.Cleanup(func() {
+		_ = input.Close()
+		if <-exited; t.Failed() {
+			t.Logf("output of the process that ran %s:\n%s", name, &output)
+		}
+		_ = os.RemoveAll(profileDirectory)
+	})
 	select {
 	case socket := <-sockets:
 		t.Cleanup(func() { _ = socket.CloseNow() })
 		return socket
+	case <-exited:
 	case <-time.After(2 * time.Minute):
-		t.Fatalf("%s did not open the page", name)
-		return nil
 	}
+	t.Fatalf("%s did not open the page", name)
+	return nil
 }
