@@ -33,6 +33,10 @@ type engine struct {
 	// isConnected is true while a verified path is not suspect.
 	isConnected         bool
 	connectionChangedAt instant
+	// isConfirmed is true while such a path is confirmed. The resume window counts
+	// from confirmedAt, the last time that it was true.
+	isConfirmed bool
+	confirmedAt instant
 
 	// streams holds the incomplete streams, except control.
 	streams map[uint64]*streamState
@@ -105,7 +109,9 @@ func (e *engine) advance() instant {
 	if e.now >= e.sweepAt {
 		e.sweepStreams()
 	}
-	e.schedule()
+	if e.allowsStreamFrames() {
+		e.schedule()
+	}
 	if e.controlFrames.count > maxQueuedControlFrames {
 		e.fail(newProtocolError("more than %d control frames wait for acknowledgements", maxQueuedControlFrames))
 		return never

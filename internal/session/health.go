@@ -36,13 +36,6 @@ func (e *engine) getCloseTime(path *pathState) instant {
 	return closeAt
 }
 
-func (e *engine) getResumeDeadline() instant {
-	if e.isConnected {
-		return never
-	}
-	return e.connectionChangedAt + ResumeWindow + resumeGrace
-}
-
 // getHealthDeadline returns the time of the next change in checkPaths.
 func (e *engine) getHealthDeadline(path *pathState) instant {
 	if path.records.count == 0 {
@@ -88,13 +81,6 @@ func (e *engine) checkPaths() {
 	e.updateConnection()
 	if e.now >= e.getResumeDeadline() {
 		e.fail(ErrResumeTimeout)
-	}
-}
-
-func (e *engine) updateConnection() {
-	isConnected := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isVerified && !path.isSuspect })
-	if isConnected != e.isConnected {
-		e.isConnected, e.connectionChangedAt = isConnected, e.now
 	}
 }
 

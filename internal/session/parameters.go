@@ -68,9 +68,6 @@ const (
 	// acknowledgementTimeout closes a path that acknowledges nothing, even if
 	// it is the only one or still delivers frames.
 	acknowledgementTimeout = 25 * time.Second
-	// resumeGrace lets a path that connects at the end of ResumeWindow finish
-	// its handshake and probe.
-	resumeGrace = 2 * time.Second
 	// flushTimeout bounds the wait for a final frame to reach the peer.
 	flushTimeout = time.Second
 

@@ -82,6 +82,10 @@ type pathState struct {
 	// Health.
 	isVerified, isLate, isSuspect, isRetiring bool
 	suspectAt                                 instant
+	// isConfirmed is true once both endpoints have verified the path. confirmPosition
+	// is the end of the client's ping that shows it.
+	isConfirmed     bool
+	confirmPosition uint64
 	// retireAt is when a retiring path closes even if it has records.
 	retireAt instant
 }

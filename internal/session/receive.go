@@ -44,7 +44,7 @@ func (e *engine) handleFrame(path *pathState, piece *framePiece) error {
 		}
 		return nil
 	case framePing:
-		path.acknowledgeAt = e.now
+		e.handlePing(path)
 		return nil
 	case frameRetire:
 		path.isRetiring, path.acknowledgeAt, e.events.hasStateChange = true, e.now, true
@@ -166,5 +166,6 @@ func (e *engine) handleAck(path *pathState, position uint64) error {
 	e.addReinjectionCredit(size)
 	path.recordProgress(e.now, expectedAt, size)
 	path.addSample(e.now, &newest)
+	e.advanceConfirmation(path, position)
 	return nil
 }

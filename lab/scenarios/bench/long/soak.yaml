@@ -1,6 +1,6 @@
 # Idle chat sessions under relay churn. Sample the processes' memory while it runs.
 seed: 1
-duration: 90m
+duration: 2h
 servers: {brokers: 3, bridges: 3, link: {delay: 5ms}}
 config: {broker: {random_bridges: true}}
 relays:
