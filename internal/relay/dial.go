@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// dialTimeout covers TCP, TLS and the upgrade with two lost packets.
-	dialTimeout = 5 * time.Second
+	// dialTimeout covers TCP, TLS and the upgrade through a congested bridge's queues. A dial
+	// that is given up has cost the bridge its handshake, and causes another.
+	dialTimeout = 10 * time.Second
 	// secondDialDelay is when another bridge is dialed beside a silent one. It covers
-	// three round trips of 500 ms, and both dials end before a client gives up at 8 s.
+	// three round trips of 500 ms.
 	secondDialDelay = 1500 * time.Millisecond
 )
 

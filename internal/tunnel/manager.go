@@ -194,6 +194,7 @@ func (m *Manager) reconcile() (interval time.Duration, isClosed bool) {
 	for _, t := range m.tunnels {
 		t.syncWithDirectory()
 		t.refreshStats(now)
+		t.checkBridgeSilence(now)
 		t.checkOwner(now)
 		if t.stats.StreamCount > 0 || (t.hasConnected && m.lastUseTime.IsZero()) {
 			m.lastUseTime = now

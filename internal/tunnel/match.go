@@ -33,7 +33,8 @@ type match struct {
 	// grant and answerTime are set when the broker has answered.
 	grant      *rendezvous.Match
 	answerTime time.Time
-	// handshakeTime is when the latest data channel opened.
+	// handshakeTime is when the data channel of latestCarrier opened.
+	latestCarrier *rendezvous.Carrier
 	handshakeTime time.Time
 	// isBorrowed is set if the slot is that of another session, which reports on it.
 	isBorrowed bool
@@ -120,6 +121,7 @@ func (t *tunnel) addMatch(kind signaling.Kind) *match {
 func (t *tunnel) startMatch(request rendezvous.Request) {
 	m := t.addMatch(request.Kind)
 	t.lastRequestTime = time.Now()
+	t.budget.chargeRequest(t.lastRequestTime)
 	t.manager.workers.Go(func() {
 		grant, err := t.manager.dialer.RequestMatch(m.ctx, request)
 		if err == nil {
@@ -157,7 +159,7 @@ func (t *tunnel) runCarrier(m *match, connect func(context.Context) (*rendezvous
 	}
 	defer conn.Close()
 	defer context.AfterFunc(m.ctx, func() { _ = conn.Close() })()
-	t.manager.update(func() { m.handshakeTime = time.Now() })
+	t.manager.update(func() { m.latestCarrier, m.handshakeTime = conn, time.Now() })
 	pathConn, err := t.openPath(m, conn)
 	if err != nil {
 		return t.handlePathError(err)
@@ -220,8 +222,15 @@ func getCloseReason(err error) string {
 
 // openPath attaches conn to the session, which it creates if it is the first.
 func (t *tunnel) openPath(m *match, conn *rendezvous.Carrier) (*path.Conn, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, rendezvous.StageTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, slowAttachTimeout)
 	defer cancel()
+	defer time.AfterFunc(rendezvous.StageTimeout, func() {
+		t.manager.update(func() {
+			if !conn.IsAcknowledged() {
+				cancel()
+			}
+		})
+	}).Stop()
 	var wait time.Duration
 	t.manager.update(func() {
 		wait = time.Until(t.createWaitDeadline)

@@ -93,7 +93,7 @@ func (t *tunnel) checkOwner(now time.Time) {
 	case t.hasConnected && t.pendingOpenCount > 0 && t.countStalledAttaches(now) > 0:
 		t.isOwnerSuspect = true
 	}
-	if failure := t.manager.backoff.lastFailure; failure != nil && failure.IsShortOfRelays() && !t.hasHealthyPath {
+	if failure := t.manager.backoff.lastFailure; failure != nil && failure.IsShortOfRelays() && !t.hasHealthyPath && t.allowsUrgentRequest(now) {
 		t.yieldUselessSlots(now)
 	}
 }

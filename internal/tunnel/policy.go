@@ -156,7 +156,8 @@ func (t *tunnel) isOverdue(now time.Time, m *match, factor float64) bool {
 // requestUrgentMatch is for a session that has no healthy path.
 func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	resumeTimeLeft := t.getResumeTimeLeft()
-	if now.Before(t.manager.backoff.getRetryTime(resumeTimeLeft)) || now.Before(t.ownerRetryTime) || len(c.pending) >= maxPendingMatches {
+	if now.Before(t.manager.backoff.getRetryTime(resumeTimeLeft)) || now.Before(t.ownerRetryTime) ||
+		len(c.pending) >= maxPendingMatches || !t.allowsUrgentRequest(now) {
 		return
 	}
 	hedgeFactor := 1.0
@@ -193,7 +194,7 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 // requestSpares sends one request at a time, because each must name the domains
 // of the earlier answers. The connections then proceed in parallel.
 func (t *tunnel) requestSpares(now time.Time, c census, targetCount int) {
-	if t.isScarce || !t.hasTickets || now.Before(t.spareBackoff.retryTime) || len(c.pending) >= maxPendingMatches {
+	if t.isScarce || !t.hasTickets || now.Before(t.spareBackoff.retryTime) || len(c.pending) >= maxPendingMatches || !t.allowsSpareRequest(now) {
 		return
 	}
 	count := len(c.usable)
@@ -245,7 +246,7 @@ func (t *tunnel) reconcileCarriers(now time.Time, m *match, targetCount int) {
 			}
 		}
 	}
-	for activeCount+m.pendingCarrierCount < targetCount && len(m.links)+m.pendingCarrierCount < carrier.MaxCarriersPerMatch && now.After(m.extraRetryTime) {
+	for !t.budget.isInForce(now) && activeCount+m.pendingCarrierCount < targetCount && len(m.links)+m.pendingCarrierCount < carrier.MaxCarriersPerMatch && now.After(m.extraRetryTime) {
 		t.startExtraCarrier(m, via.carrier)
 	}
 }

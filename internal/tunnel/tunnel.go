@@ -65,6 +65,9 @@ type tunnel struct {
 	lastRequestTime                 time.Time
 	ownerRetryTime                  time.Time
 	spareBackoff                    spareBackoff
+	budget                          requestBudget
+	// isBridgeSilent is set while a match waits for a bridge behind a live relay.
+	isBridgeSilent bool
 
 	tuner tuner
 	// interactiveMatch gets one more carrier while a stream is interactive.
@@ -75,7 +78,7 @@ type tunnel struct {
 }
 
 func newTunnel(manager *Manager, avoidedOwners []string) *tunnel {
-	t := &tunnel{manager: manager, avoidedOwners: avoidedOwners, created: make(chan struct{})}
+	t := &tunnel{manager: manager, avoidedOwners: avoidedOwners, created: make(chan struct{}), budget: newRequestBudget()}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.session = session.New(session.Config{IsClient: true, Metered: manager.config.Metered, HandleControl: t.handleControl, OnChange: manager.wake})
 	return t

@@ -40,6 +40,8 @@ func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 type Channel struct {
 	link *link
 	id   uint64
+	// hasInput is true once a message has arrived.
+	hasInput atomic.Bool
 
 	// mutex guards the fields below, and is the lock of readable.
 	mutex    sync.Mutex
@@ -62,6 +64,7 @@ func newChannel(link *link, id uint64) *Channel {
 
 // deliverMessage never blocks.
 func (c *Channel) deliverMessage(payload []byte) {
+	c.hasInput.Store(true)
 	var message []byte
 	if len(payload) > pooledSize/2 && len(payload) <= pooledSize {
 		message = bufferPool.Get().(*[pooledSize]byte)[:0]

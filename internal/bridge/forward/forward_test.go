@@ -141,19 +141,64 @@ func TestFrozenPeerIsDetectedAndRedialed(t *testing.T) {
 		}
 		pair.isFrozen.Store(true)
 		start := time.Now()
-		if _, err := channel.ReadMessage(); err == nil || time.Since(start) > 5*time.Second {
+		unanswered, _ := pair.openChannel(t)
+		if _, err := unanswered.ReadMessage(); err == nil || time.Since(start) > 5*time.Second {
 			t.Errorf("error %v after %v", err, time.Since(start))
 		}
-		synctest.Wait() // The other link times out at the same instant.
+		time.Sleep(5*time.Second - time.Since(start)) // The other link has stalled by then too.
 		if _, err := pair.ingress.Open("owner", nil, false); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("error is %v, expected ErrUnreachable", err)
 		}
 		pair.isFrozen.Store(false)
 		pair.refusesSessions.Store(true)
 		time.Sleep(time.Second)
+		synctest.Wait() // A status is due at this instant.
 		if _, err := pair.ingress.Open("owner", nil, true); !errors.Is(err, ErrNoSessions) {
 			t.Errorf("error is %v, expected ErrNoSessions", err)
 		}
+		pair.openChannel(t)
+	})
+}
+
+func TestWorkingChannelOutlastsAStallButNotALongSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t, 1<<30)
+		channel, ownerEnd := pair.openChannel(t)
+		for _, stall := range []time.Duration{0, 20 * time.Second, 20 * time.Second} {
+			pair.isFrozen.Store(true)
+			time.Sleep(stall)
+			pair.isFrozen.Store(false)
+			_ = ownerEnd.WriteMessage([]byte{1})
+			if _, err := channel.ReadMessage(); err != nil {
+				t.Fatalf("after a stall of %v: %v", stall, err)
+			}
+		}
+		pair.openChannel(t)
+		pair.isFrozen.Store(true)
+		start := time.Now()
+		if _, err := channel.ReadMessage(); !errors.Is(err, ErrUnreachable) || time.Since(start) > 26*time.Second {
+			t.Errorf("error %v after %v", err, time.Since(start))
+		}
+	})
+}
+
+func TestSlowDialServesLaterCarriers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t, 1<<30)
+		dial := pair.ingress.options.Dial
+		pair.ingress.options.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+			select {
+			case <-time.After(2 * dialWait):
+				return dial(ctx, name)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		start := time.Now()
+		if _, err := pair.ingress.Open("owner", nil, false); !errors.Is(err, ErrUnreachable) || time.Since(start) > dialWait {
+			t.Errorf("error %v after %v", err, time.Since(start))
+		}
+		time.Sleep(dialWait + time.Second)
 		pair.openChannel(t)
 	})
 }

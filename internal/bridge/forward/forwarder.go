@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,8 +13,12 @@ const (
 	// LinksPerPeer spreads one peer's channels, so that a lost packet delays a
 	// quarter of them and encryption can use four cores.
 	LinksPerPeer = 4
-	// dialTimeout allows one SYN retransmission before "owner unreachable".
-	dialTimeout = 3 * time.Second
+	// maxLinksPerPeer includes the links that replaced stalled ones.
+	maxLinksPerPeer = 2 * LinksPerPeer
+	// dialWait allows one SYN retransmission before "owner unreachable".
+	dialWait = 3 * time.Second
+	// dialTimeout lets the handshake finish through congested queues, for later carriers.
+	dialTimeout = 10 * time.Second
 	// redialDelay makes the carriers for a dead node fail at once, without a dial each.
 	redialDelay = 250 * time.Millisecond
 )
@@ -51,7 +56,7 @@ type Forwarder struct {
 type peer struct {
 	links     []*link
 	nextIndex int
-	// dialed is non-nil during a dial and is closed at its end.
+	// dialed is non-nil during the first dialWait of a dial, and is then closed.
 	dialed       chan struct{}
 	lastFailTime time.Time
 }
@@ -104,37 +109,42 @@ func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed <-chan str
 		target = &peer{}
 		f.peers[nodeName] = target
 	}
-	liveLinks := target.links[:0]
-	for _, candidate := range target.links {
-		select {
-		case <-candidate.done:
-		default:
-			liveLinks = append(liveLinks, candidate)
+	target.links = slices.DeleteFunc(target.links, (*link).hasEnded)
+	for range target.links {
+		target.nextIndex = (target.nextIndex + 1) % len(target.links)
+		if candidate := target.links[target.nextIndex]; !candidate.isStalled.Load() {
+			chosen = candidate
+			break
 		}
 	}
-	target.links = liveLinks
-	if len(liveLinks) < LinksPerPeer && target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
+	needsLink := chosen == nil || len(target.links) < LinksPerPeer
+	if needsLink && target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
 		target.dialed = make(chan struct{})
 		f.workers.Go(func() { f.addLink(nodeName, target) })
-	}
-	if len(liveLinks) > 0 {
-		target.nextIndex = (target.nextIndex + 1) % len(liveLinks)
-		chosen = liveLinks[target.nextIndex]
 	}
 	return chosen, target.dialed
 }
 
 func (f *Forwarder) addLink(nodeName string, target *peer) {
+	endWait := sync.OnceFunc(func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		close(target.dialed)
+		target.dialed = nil
+	})
+	defer endWait()
+	defer time.AfterFunc(dialWait, endWait).Stop()
 	added := f.dialLink(nodeName)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if added != nil {
-		target.links = append(target.links, added)
-	} else {
+	if added == nil {
 		target.lastFailTime = time.Now()
+		return
 	}
-	close(target.dialed)
-	target.dialed = nil
+	if target.links = append(target.links, added); len(target.links) > maxLinksPerPeer {
+		closeAbruptly(target.links[0].conn)
+		target.links = slices.Delete(target.links, 0, 1)
+	}
 }
 
 // dialLink returns a link whose peer has sent its status, or nil.

@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +43,12 @@ const (
 const (
 	// statusInterval is also how stale a peer's TakesSessions can be.
 	statusInterval = time.Second
-	// silenceTimeout ends a link to a frozen or partitioned node. It is short
-	// because clients move new streams only after learning of that.
-	silenceTimeout = 4 * time.Second
+	// stallTimeout of silence makes a link refuse new carriers. It is short because
+	// clients move new streams after such a refusal.
+	stallTimeout = 4 * time.Second
+	// silenceTimeout ends a link. It outlasts TCP's backoff under congestion, when
+	// closing would make all of the link's carriers repeat their handshakes.
+	silenceTimeout = 25 * time.Second
 	// readBufferSize holds several TLS records.
 	readBufferSize = 64 << 10
 )
@@ -60,6 +65,8 @@ type link struct {
 	// ready is closed by the peer's first status frame, and done when the link ends.
 	ready, done       chan struct{}
 	peerTakesSessions atomic.Bool
+	// isStalled is true from stallTimeout of silence until the next byte.
+	isStalled atomic.Bool
 
 	// mutex guards channels, which is nil once the link has ended, and lastID.
 	mutex    sync.Mutex
@@ -92,6 +99,15 @@ func (l *link) run() {
 	}
 }
 
+func (l *link) hasEnded() bool {
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
 func (l *link) sendStatus() {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
@@ -110,7 +126,7 @@ func (l *link) sendStatus() {
 }
 
 func (l *link) readFrames() error {
-	reader := bufio.NewReaderSize(&silenceReader{conn: l.conn}, readBufferSize)
+	reader := bufio.NewReaderSize(&silenceReader{link: l}, readBufferSize)
 	markReady := sync.OnceFunc(func() { close(l.ready) })
 	for {
 		header, err := reader.Peek(frameHeaderSize)
@@ -153,7 +169,7 @@ func (l *link) readFrames() error {
 func (l *link) openChannel(header []byte) (*Channel, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.channels == nil {
+	if l.channels == nil || l.isStalled.Load() {
 		return nil, net.ErrClosed
 	}
 	l.lastID++
@@ -177,27 +193,15 @@ func (l *link) removeChannel(id uint64) *Channel {
 	return channel
 }
 
-// silenceReader fails a read after about silenceTimeout without bytes.
-type silenceReader struct {
-	conn     net.Conn
-	deadline lazyDeadline
-}
-
-func (r *silenceReader) Read(buffer []byte) (int, error) {
-	if err := r.deadline.extend(r.conn.SetReadDeadline); err != nil {
-		return 0, err
+// markStalled refuses the carriers that still wait for the owner's first message.
+func (l *link) markStalled() {
+	l.mutex.Lock()
+	l.isStalled.Store(true)
+	channels := slices.Collect(maps.Values(l.channels))
+	l.mutex.Unlock()
+	for _, channel := range channels {
+		if !channel.hasInput.Load() && !l.isAccepted {
+			channel.endInput(ErrUnreachable)
+		}
 	}
-	return r.conn.Read(buffer)
-}
-
-// lazyDeadline keeps a deadline at least silenceTimeout ahead, without resetting
-// a timer on every call.
-type lazyDeadline struct{ expiry time.Time }
-
-func (d *lazyDeadline) extend(setDeadline func(time.Time) error) error {
-	if time.Until(d.expiry) >= silenceTimeout {
-		return nil
-	}
-	d.expiry = time.Now().Add(silenceTimeout + statusInterval/2)
-	return setDeadline(d.expiry)
 }

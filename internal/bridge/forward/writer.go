@@ -114,7 +114,7 @@ func (w *frameWriter) flushOnce() {
 }
 
 func (w *frameWriter) writeFrames(frames []byte) (err error) {
-	if err := w.deadline.extend(w.conn.SetWriteDeadline); err != nil {
+	if err := w.deadline.extend(w.conn.SetWriteDeadline, silenceTimeout); err != nil {
 		return err
 	}
 	// Only an accepted link has such a socket, and that is the direction of downloads.

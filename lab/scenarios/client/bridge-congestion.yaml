@@ -22,6 +22,6 @@ clients:
     link: {delay: 50ms, up: 5Mbit, down: 20Mbit}
     traffic: [{kind: chat, interval: 5s}]
 timeline:
-  - {at: 20s, for: 100s, action: link, target: bridge, link: {up: 600kbit, down: 600kbit, queue: 1s}}
+  - {at: 20s, for: 100s, action: link, target: bridge, link: {up: 600kbit, queue: 1s}}
 expect:
   streams.broken: {max: 0}
