@@ -61,6 +61,8 @@ func (t *tunnel) checkBridgeSilence(now time.Time) {
 	t.isBridgeSilent = slices.ContainsFunc(t.matches, func(m *match) bool { return t.isWaitingForBridge(now, m) })
 	if t.isBridgeSilent {
 		t.budget.silenceTime = now
+	} else if t.hasHealthyPath && !t.budget.isInForce(now) {
+		t.detourCount = 0
 	}
 }
 

@@ -86,7 +86,7 @@ func (m *match) isUsable() bool {
 // reportIfCut withdraws the success of a match whose paths all went silent early.
 // The brokers would otherwise prefer its relay, which a bridge has seen working.
 func (m *match) reportIfCut() {
-	if !m.isConnected || m.isReleased || m.isCut || m.isBorrowed || len(m.links) == 0 {
+	if !m.isConnected || m.isReleased || m.isCut || m.isBorrowed || len(m.links) == 0 || m.isSilentBeyondRelay(0) {
 		return
 	}
 	for _, link := range m.links {

@@ -24,7 +24,7 @@ const (
 	maxOwnerRetryDelay = 5 * time.Second
 	// freshMatchInterval separates attaches through a relay of the session's own, in
 	// case only the second session's bridge cannot reach the owner.
-	freshMatchInterval = 25 * time.Second
+	freshMatchInterval = 15 * time.Second
 	// silentMatchTimeout frees the slots that lead to an owner which was reported
 	// unreachable. Healthy lossy paths are silent for up to 3 s.
 	silentMatchTimeout = 4 * time.Second
@@ -114,9 +114,11 @@ func (t *tunnel) postponeOwnerRetry(now time.Time) {
 // retrySuspectOwner is requestUrgentMatch for a session that has been replaced. A
 // failed bridge leaves thousands of these, so they must not compete for slots.
 func (t *tunnel) retrySuspectOwner(now time.Time, c census) {
-	if now.Before(t.ownerRetryTime) || slices.ContainsFunc(c.pending, func(m *match) bool { return m.isBorrowed }) {
+	if now.Before(t.ownerRetryTime) {
 		return
 	}
+	isBorrowing := slices.ContainsFunc(c.pending, func(m *match) bool { return m.isBorrowed })
+	isRequesting := slices.ContainsFunc(c.pending, func(m *match) bool { return !m.isBorrowed })
 	var lender *match
 	if current := t.manager.current; current != nil {
 		if index := slices.IndexFunc(current.matches, func(m *match) bool { return m.findHealthyLink() != nil }); index >= 0 {
@@ -128,11 +130,11 @@ func (t *tunnel) retrySuspectOwner(now time.Time, c census) {
 		interval = clampToResumeWindow(maxOwnerRetryDelay, t.getResumeTimeLeft())
 	}
 	switch {
-	case len(c.pending) == 0 && now.Sub(t.lastRequestTime) > interval && !now.Before(t.manager.backoff.getRetryTime(t.getResumeTimeLeft())):
+	case !isRequesting && now.Sub(t.lastRequestTime) > interval && !now.Before(t.manager.backoff.getRetryTime(t.getResumeTimeLeft())):
 		request := t.newRequest(signaling.KindResume)
 		request.RequiresMapping = t.manager.backoff.requiresMapping(now, t.getResumeTimeLeft())
 		t.startMatch(request)
-	case lender != nil:
+	case lender != nil && !isBorrowing:
 		t.borrowMatch(now, lender)
 	}
 }

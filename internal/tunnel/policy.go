@@ -181,12 +181,14 @@ func (t *tunnel) requestUrgentMatch(now time.Time, c census) {
 	if t.hasConnected || t.isSuccessor {
 		request.Kind = signaling.KindResume
 	}
-	// Only another node can say that the owner is unreachable, and a relay that dials
-	// a dead one keeps its slot for seconds.
-	if t.failureCount > 0 || len(c.pending) > 0 {
+	// Only another node can say that the owner is unreachable. Every second such request
+	// still names the owner, because congestion starves forwarded carriers first.
+	if t.identity != nil && (t.isBridgeSilent || t.failureCount > 0 || len(c.pending) > 0) {
+		if t.detourCount++; t.detourCount%2 == 1 {
+			request.OwnerHint = t.chooseOtherBridge(t.identity.Owner)
+		}
+	} else if t.failureCount > 0 || len(c.pending) > 0 {
 		request.OwnerHint = ""
-	} else if slices.ContainsFunc(t.matches, func(m *match) bool { return m.isSilentBeyondRelay(0) }) {
-		request.OwnerHint = t.chooseOtherBridge(t.identity.Owner)
 	}
 	t.startMatch(request)
 }

@@ -68,6 +68,8 @@ type tunnel struct {
 	budget                          requestBudget
 	// isBridgeSilent is set while a match waits for a bridge behind a live relay.
 	isBridgeSilent bool
+	// detourCount counts the requests of one incident that might have avoided the owner.
+	detourCount int
 
 	tuner tuner
 	// interactiveMatch gets one more carrier while a stream is interactive.

@@ -1,9 +1,8 @@
-# The bridges' links carry less than their sessions ask for, for 100 s. Every path is late and
-# no relay is at fault, so new matches cannot help. No stream may break.
+# For 100 s the bridges can send less than half of what their sessions ask for. Every path is late
+# and no relay is at fault, so new matches cannot help. No stream may break.
 seed: 1
 duration: 150s
 servers: {bridges: 3, link: {delay: 5ms}}
-config: {broker: {random_bridges: true}}
 relays:
   - count: 50
     link: {delay: 15ms, up: 5Mbit, down: 50Mbit}
