@@ -111,6 +111,8 @@ func (e *engine) advance() instant {
 	}
 	if e.allowsStreamFrames() {
 		e.schedule()
+	} else {
+		e.scheduleAt = never
 	}
 	if e.controlFrames.count > maxQueuedControlFrames {
 		e.fail(newProtocolError("more than %d control frames wait for acknowledgements", maxQueuedControlFrames))
