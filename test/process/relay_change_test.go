@@ -157,14 +157,18 @@ func BenchmarkSilentRelayLoss(b *testing.B) {
 			}
 		}
 	}()
-	// measureGap reads until data has flowed without a gap for two seconds.
+	// The bridge reads a paced flow every 100 ms, so shorter gaps than this are normal.
+	const maxSteadyGap = 250 * time.Millisecond
+	// measureGap reads until data has flowed steadily for two seconds.
 	measureGap := func() (longest time.Duration) {
 		buffer := make([]byte, 1<<20)
+		require.NoError(b, application.SetReadDeadline(time.Now().Add(time.Minute)))
 		for last, steadySince := time.Now(), time.Now(); time.Since(steadySince) < 2*time.Second; last = time.Now() {
 			_, err := application.Read(buffer)
 			require.NoError(b, err)
-			if gap := time.Since(last); gap > 100*time.Millisecond {
-				longest, steadySince = max(longest, gap), time.Now()
+			gap := time.Since(last)
+			if longest = max(longest, gap); gap > maxSteadyGap {
+				steadySince = time.Now()
 			}
 		}
 		return longest
