@@ -92,8 +92,8 @@ type estimator struct {
 	// sampleSentAt and sampledAt are the ends of latestRTT, and queuedAt is
 	// sampledAt of the last sample after startup that showed a queue.
 	sampleSentAt, sampledAt, queuedAt instant
-	// wasSaturated is from the last acknowledged data.
-	wasSaturated bool
+	// awaitsRecovery is set by the scheduler while it cannot afford needless copies.
+	awaitsRecovery bool
 	// startupOffset is deliveredBytes at the beginning of startup.
 	startupOffset uint64
 
@@ -131,9 +131,6 @@ func (e *estimator) addSample(now instant, sample *record) {
 		e.hasSample, e.smoothedRTT, e.minRTTs = true, rtt, [2]time.Duration{rtt, rtt}
 	}
 	e.latestRTT, e.sampleSentAt, e.sampledAt = rtt, sample.sentAt, now
-	if sample.kind == frameData {
-		e.wasSaturated = sample.wasSaturated
-	}
 	e.smoothedRTT += (rtt - e.smoothedRTT) / 8
 	baseRTT := rtt
 	if sample.kind == frameData {
@@ -163,7 +160,8 @@ func (e *estimator) addSample(now instant, sample *record) {
 		e.queueBytes += (size - e.queueBytes) / 4
 	}
 
-	interval := max(now-sample.deliveredAt, rtt)
+	// Acknowledgements can arrive faster than their data was sent.
+	interval := max(now-sample.deliveredAt, rtt, sample.sendInterval)
 	rate := float64(e.deliveredBytes-sample.deliveredBytes) / interval.Seconds()
 	// A sample measures capacity only if the path was busy. Otherwise it is a lower bound.
 	wasBusy := sample.filledCap || (sample.bytesAhead >= minCap/2 && e.hasQueue())
@@ -255,12 +253,11 @@ func (e *estimator) estimateRTT(size int) time.Duration {
 // getRecoveryTime returns how long one packet loss silences a carrier.
 func (e *estimator) getRecoveryTime() time.Duration { return e.getMinRTT()*5/4 + lateSlack }
 
-// getLateMargin returns the silence after which data is reinjected. A saturated
-// session waits for the carrier's loss recovery. Any other has capacity for the
-// copies, and waits only as long as the path's recent gaps suggest.
+// getLateMargin returns the silence after which data is reinjected. If copies are
+// affordable, it covers only the delayed acknowledgement and the path's recent gaps.
 func (e *estimator) getLateMargin() time.Duration {
 	margin := e.getMinRTT()/3 + lateSlack
-	if e.wasSaturated {
+	if e.awaitsRecovery {
 		margin = e.getRecoveryTime()
 	}
 	return max(margin, min(e.longestGap*5/4, maxLateMargin))

@@ -18,8 +18,10 @@ type record struct {
 	overdueAt instant
 
 	// The state of the path when the frame was sent, for the estimator.
-	deliveredBytes          uint64
-	deliveredAt             instant
+	deliveredBytes uint64
+	deliveredAt    instant
+	// sendInterval is the time in which the bytes ahead and this frame were sent.
+	sendInterval            time.Duration
 	bytesAhead              int
 	filledCap, wasSaturated bool
 }
@@ -61,7 +63,9 @@ type pathState struct {
 	progressAt instant
 	// deliveredAt is acknowledgedAt, or the end of a later idle period.
 	deliveredAt instant
-	sendMeter   rateMeter
+	// busyAt is the end of the last idle period.
+	busyAt    instant
+	sendMeter rateMeter
 	// pacedUntil is when the new data sent so far has left at the pacing rate.
 	pacedUntil instant
 

@@ -11,9 +11,10 @@ import (
 // path still delivers what it has, and copies would only delay new data.
 func (e *engine) scheduleReinjection() bool {
 	if e.retransmissions.count > 0 {
-		target := e.findFastestPath(e.isReinjectionTarget)
+		pending := e.retransmissions.get(0)
+		target := e.findFastestPath(func(path *pathState) bool { return e.hasRoomForCopy(path, pending) && !path.isOverdue(e.now) })
 		if target == nil {
-			target = e.findFastestPath(e.hasBulkRoom)
+			target = e.findFastestPath(func(path *pathState) bool { return e.hasRoomForCopy(path, pending) })
 		}
 		if target != nil {
 			e.sendRetransmission(target)
@@ -35,11 +36,9 @@ func (e *engine) scheduleReinjection() bool {
 		}
 	}
 	isTarget := func(target *pathState) bool {
-		if e.getTier(source) >= tierLate {
-			return e.hasBulkRoom(target)
-		}
 		// A copy would wait in the same queue unless target has overtaken the original.
-		return e.isReinjectionTarget(target) && (target.sampleSentAt > oldest.sentAt || !target.hasQueue())
+		isFaster := !target.isOverdue(e.now) && (target.sampleSentAt > oldest.sentAt || !target.hasQueue())
+		return (isFaster || e.getTier(source) >= tierLate) && e.hasRoomForCopy(target, oldest)
 	}
 	if source == nil || e.findFastestPath(isTarget) == nil {
 		return false
@@ -51,9 +50,13 @@ func (e *engine) scheduleReinjection() bool {
 	return true
 }
 
-// isReinjectionTarget excludes overdue paths: if all are, the client's own link is slow.
-func (e *engine) isReinjectionTarget(path *pathState) bool {
-	return e.hasBulkRoom(path) && !path.isOverdue(e.now)
+// hasRoomForCopy gives a copy the same room as its stream's new frames. Otherwise
+// a steady flow of interactive frames could keep its own missing data waiting.
+func (e *engine) hasRoomForCopy(path *pathState, original *record) bool {
+	if original.kind == frameData && original.length <= interactiveBytes && original.stream.sendMeter.getRate(e.now) < sparseBytes {
+		return e.hasInteractiveRoom(path)
+	}
+	return e.hasBulkRoom(path)
 }
 
 // allowsReinjection limits copies that may prove unnecessary. In a saturated
@@ -130,7 +133,7 @@ func (e *engine) scheduleRace() bool {
 			return true
 		}
 		target := e.findFastestPath(func(path *pathState) bool {
-			return candidate.pathMask&path.mask == 0 && e.isReinjectionTarget(path)
+			return candidate.pathMask&path.mask == 0 && e.hasBulkRoom(path) && !path.isOverdue(e.now)
 		})
 		if target == nil {
 			continue

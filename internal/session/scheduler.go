@@ -11,8 +11,9 @@ import (
 
 func (e *engine) schedule() {
 	e.scheduleAt, e.lowestRTT = never, maxMinRTT
+	awaitsRecovery := e.isSaturated() && e.reinjectionCredit < e.getCreditLimit()/2
 	for _, path := range e.paths {
-		e.lowestRTT = min(e.lowestRTT, path.getMinRTT())
+		e.lowestRTT, path.awaitsRecovery = min(e.lowestRTT, path.getMinRTT()), awaitsRecovery
 	}
 	e.updateReservedPath()
 	e.scheduleInteractive()

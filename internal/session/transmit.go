@@ -16,14 +16,17 @@ func (e *engine) sendRecord(path *pathState, f frame, stream *streamState) {
 	if f.kind == frameData {
 		f.flags = f.flags&flagFIN | e.getTrafficFlags()
 	}
+	var sendInterval instant
 	if path.records.count == 0 {
-		path.deliveredAt = e.now
+		path.deliveredAt, path.busyAt = e.now, e.now
+	} else {
+		sendInterval = e.now - max(path.sampleSentAt, path.busyAt)
 	}
 	size := e.sendFrame(path, &f, stream)
 	path.records.push(record{
 		frame: f, stream: stream, pathMask: path.mask, endPosition: path.sentPosition, size: size,
 		sentAt: e.now, overdueAt: e.now + e.getOverdueDelay(path, size), wasSaturated: e.isSaturated(),
-		deliveredBytes: path.deliveredBytes, deliveredAt: path.deliveredAt,
+		deliveredBytes: path.deliveredBytes, deliveredAt: path.deliveredAt, sendInterval: sendInterval,
 		bytesAhead: path.bytesInFlight, filledCap: 4*(path.bytesInFlight+size) >= 3*e.getCap(path),
 	})
 	path.bytesInFlight += size
