@@ -1,4 +1,5 @@
-# The headline number on the good profile, with 45% silent losses. Target for stall.spare_held.p99_s: 1 s.
+# Independent relay losses at a half-life of 45 s, 45% of them silent. A spare counts as held even if it is lost before
+# the session recovers, so the stall is listed without a limit here; stall-spare checks the target of 1 s.
 seed: 1
 duration: 300s
 servers:
@@ -33,3 +34,5 @@ expect:
   streams.broken: {max: 0}
   served.share: {min: 1}
   stall.count: {min: 500}
+  stall.spare_held.p99_s: {min: 0}
+  stall.by_kind.close.p99_s: {min: 0}

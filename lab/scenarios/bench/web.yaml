@@ -1,4 +1,4 @@
-# Web pages of 20 small objects on the good profile.
+# Web pages of 20 small objects on the good profile. The limit on the median is a regression guard, not a target.
 seed: 1
 duration: 400s
 servers:
