@@ -11,10 +11,10 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// A session's owner is suspect while no path works and an attach was refused, or
-// stalls while streams wait to open. Either may be a relay's doing, so suspicion only
-// redirects new streams to a second session. The first one then retries through that
-// session's relay, and takes new streams again if it recovers.
+// A session's owner is suspect while no path works and an attach was refused, or while
+// streams wait to open and live relays bring no reply. Either may be a relay's doing, so
+// suspicion only redirects new streams to a second session. The first one then retries
+// through that session's relay, and takes new streams again if it recovers.
 
 const (
 	// minAttachStallDelay is the least time without a reply after which an attach has
@@ -28,6 +28,9 @@ const (
 	// silentMatchTimeout frees the slots that lead to an owner which was reported
 	// unreachable. Healthy lossy paths are silent for up to 3 s.
 	silentMatchTimeout = 4 * time.Second
+	// singleMatchSilence makes one live relay's silence as telling as that of two. It
+	// outlasts a retransmission by that relay.
+	singleMatchSilence = 500 * time.Millisecond
 	// yieldDelay is how long a path through a live relay may be suspect while no other
 	// slot is free. It outlasts two retransmissions by that relay.
 	yieldDelay = 1200 * time.Millisecond
@@ -64,6 +67,19 @@ func (m *match) isSilentBeyondRelay(duration time.Duration) bool {
 	})
 }
 
+// isSilentBeyondRelays reports whether the session's live relays point to its owner.
+func (t *tunnel) isSilentBeyondRelays() bool {
+	silentCount := 0
+	for _, m := range t.matches {
+		if m.isSilentBeyondRelay(singleMatchSilence) {
+			return true
+		} else if m.isSilentBeyondRelay(0) {
+			silentCount++
+		}
+	}
+	return silentCount > 1
+}
+
 // yieldUselessSlots gives back live relays that lead to no working bridge. When the
 // pool is empty, these are the only slots that the client can get.
 func (t *tunnel) yieldUselessSlots(now time.Time) {
@@ -90,7 +106,7 @@ func (t *tunnel) checkOwner(now time.Time) {
 				m.cancel()
 			}
 		}
-	case t.hasConnected && t.pendingOpenCount > 0 && t.countStalledAttaches(now) > 0:
+	case t.hasConnected && t.pendingOpenCount > 0 && (t.countStalledAttaches(now) > 0 || t.isSilentBeyondRelays()):
 		t.isOwnerSuspect = true
 	}
 	if failure := t.manager.backoff.lastFailure; failure != nil && failure.IsShortOfRelays() && !t.hasHealthyPath && t.allowsUrgentRequest(now) {
