@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -57,12 +58,17 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	defer workers.Wait()
 	workers.Go(func() { reportStatus(ctx, running, roleTelemetry) })
 	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
-	proxy.Serve(ctx, listener.(*net.TCPListener), func(ctx context.Context, destination string) (proxy.Stream, error) {
+	ServeProxy(ctx, listener.(*net.TCPListener), running, logger)
+	return nil
+}
+
+// ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.
+func ServeProxy(ctx context.Context, listener *net.TCPListener, running *client.Client, logger *slog.Logger) {
+	proxy.Serve(ctx, listener, func(ctx context.Context, destination string) (proxy.Stream, error) {
 		conn, err := running.DialContext(ctx, "tcp", destination)
 		if err != nil {
 			return nil, err
 		}
 		return conn.(*client.Conn), nil
 	}, logger)
-	return nil
 }

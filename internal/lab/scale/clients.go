@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/clientrole"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/proxy"
 	"pathfrost.org/pathfrost/internal/traffic"
 )
 
@@ -104,13 +104,7 @@ func (h *host) startClient(ctx context.Context, u *user, random *rand.Rand) (str
 	}
 	go func() {
 		defer running.Close()
-		proxy.Serve(ctx, listener, func(ctx context.Context, destination string) (proxy.Stream, error) {
-			conn, err := running.DialContext(ctx, "tcp", destination)
-			if err != nil {
-				return nil, err
-			}
-			return conn.(*client.Conn), nil
-		}, logger)
+		clientrole.ServeProxy(ctx, listener, running, logger)
 	}()
 	return listener.Addr().String(), nil
 }
