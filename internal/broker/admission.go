@@ -112,9 +112,9 @@ type admission struct {
 	// refused counts the requests that admission turned away, for the retry hints.
 	refused demand
 
-	prefixRequests, prefixClaims, sessionClaims rateLimiter
-	prefixDisclosures, sessionDisclosures       rateLimiter
-	spentTickets                                expiringMap[uint64, spentTicket]
+	prefixRequests, prefixClaims, prefixPolls, sessionClaims rateLimiter
+	prefixDisclosures, sessionDisclosures                    rateLimiter
+	spentTickets                                             expiringMap[uint64, spentTicket]
 	// handedOutOffers is keyed by claim tag.
 	handedOutOffers expiringMap[uint64, handedOutOffer]
 }
@@ -125,7 +125,7 @@ func newPrefixLimiter(settings Config) rateLimiter {
 
 func newAdmission(settings Config) *admission {
 	a := &admission{
-		prefixRequests: newPrefixLimiter(settings), prefixClaims: newPrefixLimiter(settings),
+		prefixRequests: newPrefixLimiter(settings), prefixClaims: newPrefixLimiter(settings), prefixPolls: newPrefixLimiter(settings),
 		sessionClaims:      newRateLimiter(sessionClaimInterval, sessionClaimBurst),
 		prefixDisclosures:  newRateLimiter(prefixDisclosureInterval, settings.DisclosureBurst),
 		sessionDisclosures: newRateLimiter(sessionDisclosureInterval, sessionDisclosureBurst),
@@ -212,6 +212,12 @@ func (a *admission) allowRequest(from source, now instant) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return !from.isPublic || a.prefixRequests.take(from.clientKey, now)
+}
+
+func (a *admission) allowPoll(from source, now instant) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return !from.isPublic || a.prefixPolls.take(from.clientKey, now)
 }
 
 func (a *admission) refuse(j *job, reason signaling.Reason) signaling.Refusal {

@@ -70,7 +70,6 @@ type Broker struct {
 	pool                 *pool
 	sequences            expiringMap[relayID, uint32]
 	reputations          expiringMap[relayID, reputation]
-	prefixPolls          rateLimiter
 	bridgeConfirmations  rateLimiter
 	pollsAwaitingVerdict map[uint64]*poll
 	returningPolls       map[signaling.MatchID]returningPoll
@@ -117,7 +116,6 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 		pool:                 newPool(random),
 		sequences:            newExpiringMap[relayID, uint32](signaling.MaxPollAge, maxSequences),
 		reputations:          newExpiringMap[relayID, reputation](reputationMemory, maxReputations),
-		prefixPolls:          newPrefixLimiter(settings),
 		bridgeConfirmations:  newRateLimiter(time.Second/confirmationRate, confirmationRate),
 		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
 		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},

@@ -82,9 +82,10 @@ func (l *rateLimiter) hasToken(key uint64, now instant) bool {
 
 // take removes one token if the bucket has one.
 func (l *rateLimiter) take(key uint64, now instant) bool {
-	hasToken := l.hasToken(key, now)
+	fullAt, _ := l.fullAt.get(key, now)
+	hasToken := fullAt+l.interval-now <= l.burstDuration
 	if hasToken {
-		l.adjust(key, 1, now)
+		l.fullAt.put(key, max(fullAt, now)+l.interval, now)
 	}
 	return hasToken
 }

@@ -36,6 +36,9 @@ type poll struct {
 	credential       credential
 	directoryVersion uint64
 	domain           signaling.Domain
+	prefix           *prefixState
+	// isHeld means that the poll is in the pool.
+	isHeld bool
 	// sentAt is the earliest instant at which the relay can have sent the poll.
 	sentAt              instant
 	freeSlots, capacity int
@@ -164,10 +167,11 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 		p.reply.Refusal = signaling.Refusal{Reason: reason, RetryAfter: addJitter(exclusionRetryAfter)}
 	}
 	answers := b.checkAnswers(keys, p, request.Answers)
+	isAllowed := b.admission.allowPoll(from, arrivedAt)
 
 	b.lock()
 	defer b.unlock()
-	if from.isPublic && !b.prefixPolls.take(from.clientKey, b.now) {
+	if !isAllowed {
 		p.reply.Refusal = signaling.Refusal{Reason: signaling.ReasonRateLimited, RetryAfter: addJitter(relayRetryAfter)}
 		b.completePoll(p)
 		return p, nil
@@ -216,9 +220,9 @@ func (b *Broker) holdPoll(p *poll, sequence uint32) {
 		b.pool.remove(previous)
 		b.completePoll(previous)
 	}
-	switch {
+	switch p.prefix = b.pool.getPrefix(p.domain.Prefix, b.now); {
 	case p.reply.Refusal.Reason != signaling.ReasonNone:
-	case b.pool.prefixSizes[p.domain.Prefix] >= maxPollsPerPrefix:
+	case p.prefix.pollCount >= maxPollsPerPrefix:
 		p.reply.Refusal = signaling.Refusal{Reason: signaling.ReasonPrefixFull, RetryAfter: addJitter(relayRetryAfter)}
 	case b.isMemoryShort.Load() || !p.responder.CanHold():
 		p.reply.Refusal = signaling.Refusal{Reason: signaling.ReasonOverloaded, RetryAfter: addJitter(relayRetryAfter)}
@@ -254,7 +258,7 @@ func (b *Broker) getShareRank(p *poll) rank {
 	if p.domain.Prefix == uint32(p.credential.relay) {
 		return rankNormal
 	}
-	return b.pool.getShareRank(p.domain.Prefix, b.now)
+	return b.pool.getShareRank(p.prefix, b.now)
 }
 
 // rankAgain updates the tier of a held poll.
@@ -271,7 +275,7 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 	}
 	b.pool.remove(p)
 	p.freeSlots--
-	b.pool.countMatch(p.domain.Prefix, b.now)
+	b.pool.countMatch(p.prefix, b.now)
 	b.pool.recordMatchedSite(p.domain.Site, b.now)
 	if p.freeSlots > 0 {
 		b.pool.add(p)
@@ -296,7 +300,7 @@ func (b *Broker) handOut(claim *claim) (result handOutResult, found bool) {
 	announcement.apply(b, nil)
 	b.broadcast(announcement)
 	if b.getShareRank(p) > claim.tier.rank {
-		for _, other := range b.pool.listBucket(p.domain.Prefix, claim.tier) {
+		for _, other := range slices.Clone(p.prefix.getBucket(claim.tier).polls) {
 			b.rankAgain(other)
 		}
 	}

@@ -101,14 +101,41 @@ func (f *filter) acceptsSite(site uint32) bool {
 // bucket holds the polls with free slots of one prefix in one tier. A search
 // draws buckets, not polls, so every prefix gets the same share of matches.
 type bucket struct {
-	polls []*poll
+	prefix *prefixState
+	tier   tier
+	polls  []*poll
 	// index is the bucket's position in its tier's slice.
 	index int
+	next  *bucket
 }
 
-type bucketKey struct {
-	prefix uint32
-	tier   tier
+// prefixState is what the pool keeps for a prefix while it holds a poll of it. It is
+// one allocation in the usual case of one poll, since matching is bound by cache misses.
+type prefixState struct {
+	id        uint32
+	pollCount int
+	// matches is a copy of the entry in pool.prefixMatches.
+	matches     decayingCount
+	firstBucket bucket
+	firstPoll   [1]*poll
+}
+
+// getBucket returns the bucket of t, or else an empty one.
+func (s *prefixState) getBucket(t tier) *bucket {
+	var empty *bucket
+	for b := &s.firstBucket; b != nil; b = b.next {
+		if len(b.polls) == 0 {
+			empty = b
+		} else if b.tier == t {
+			return b
+		}
+	}
+	if empty == nil {
+		empty = &bucket{prefix: s, next: s.firstBucket.next}
+		s.firstBucket.next = empty
+	}
+	empty.tier = t
+	return empty
 }
 
 // siteUsage describes the held polls of one volunteer site.
@@ -127,12 +154,11 @@ type matchedSite struct {
 
 // pool holds the polls that wait on this node. The caller serializes access.
 type pool struct {
-	random      *rand.Rand
-	byRelay     map[relayID]*poll
-	prefixSizes map[uint32]int
-	sites       map[uint32]siteUsage
-	buckets     map[bucketKey]*bucket
-	tiers       [nat.ClassCount][rankCount][]*bucket
+	random   *rand.Rand
+	byRelay  map[relayID]*poll
+	prefixes map[uint32]*prefixState
+	sites    map[uint32]siteUsage
+	tiers    [nat.ClassCount][rankCount][]*bucket
 
 	freeSlots     [nat.ClassCount][rankCount]int
 	capacity      [nat.ClassCount]int
@@ -147,45 +173,60 @@ type pool struct {
 
 func newPool(random *rand.Rand) *pool {
 	return &pool{
-		random: random, byRelay: map[relayID]*poll{}, prefixSizes: map[uint32]int{}, sites: map[uint32]siteUsage{},
-		buckets: map[bucketKey]*bucket{}, prefixMatches: newExpiringMap[uint32, decayingCount](2*decayPeriod, maxLimiterKeys),
+		random: random, byRelay: map[relayID]*poll{}, prefixes: map[uint32]*prefixState{}, sites: map[uint32]siteUsage{},
+		prefixMatches: newExpiringMap[uint32, decayingCount](2*decayPeriod, maxLimiterKeys),
 	}
+}
+
+// getPrefix returns the value for poll.prefix. It is valid until the pool changes,
+// or for as long as that poll is held.
+func (pl *pool) getPrefix(id uint32, now instant) *prefixState {
+	s := pl.prefixes[id]
+	if s == nil {
+		s = &prefixState{id: id}
+		s.firstBucket.prefix, s.firstBucket.polls = s, s.firstPoll[:0]
+		s.matches, _ = pl.prefixMatches.get(id, now)
+	}
+	return s
 }
 
 // add holds p, whose relay must have no other poll here. Its tier and free slots
 // must not change until remove.
 func (pl *pool) add(p *poll) {
-	pl.byRelay[p.credential.relay] = p
+	pl.byRelay[p.credential.relay], p.isHeld = p, true
+	if p.prefix.pollCount++; p.prefix.pollCount == 1 {
+		pl.prefixes[p.prefix.id] = p.prefix
+	}
 	pl.count(p, 1)
 	if !p.isMatchable() {
 		return
 	}
-	key := bucketKey{p.domain.Prefix, p.tier}
-	b := pl.buckets[key]
-	if b == nil {
+	b := p.prefix.getBucket(p.tier)
+	if len(b.polls) == 0 {
 		buckets := &pl.tiers[p.tier.class][p.tier.rank]
-		b = &bucket{index: len(*buckets)}
-		pl.buckets[key], *buckets = b, append(*buckets, b)
+		b.index, *buckets = len(*buckets), append(*buckets, b)
 	}
 	b.polls = append(b.polls, p)
 }
 
 // remove does nothing if p is not held.
 func (pl *pool) remove(p *poll) {
-	if pl.byRelay[p.credential.relay] != p {
+	if !p.isHeld {
 		return
 	}
+	p.isHeld = false
 	delete(pl.byRelay, p.credential.relay)
+	if p.prefix.pollCount--; p.prefix.pollCount == 0 {
+		delete(pl.prefixes, p.prefix.id)
+	}
 	pl.count(p, -1)
 	if !p.isMatchable() {
 		return
 	}
-	key := bucketKey{p.domain.Prefix, p.tier}
-	b := pl.buckets[key]
+	b := p.prefix.getBucket(p.tier)
 	if b.polls = slices.DeleteFunc(b.polls, func(other *poll) bool { return other == p }); len(b.polls) > 0 {
 		return
 	}
-	delete(pl.buckets, key)
 	buckets := &pl.tiers[p.tier.class][p.tier.rank]
 	last := (*buckets)[len(*buckets)-1]
 	(*buckets)[b.index], last.index = last, b.index
@@ -195,9 +236,6 @@ func (pl *pool) remove(p *poll) {
 func (pl *pool) count(p *poll, sign int) {
 	class := p.tier.class
 	pl.relayCount[class] += sign
-	if pl.prefixSizes[p.domain.Prefix] += sign; pl.prefixSizes[p.domain.Prefix] == 0 {
-		delete(pl.prefixSizes, p.domain.Prefix)
-	}
 	usage := pl.sites[p.domain.Site]
 	usage.pollCount += sign
 	if p.tier.rank != rankBlocked {
@@ -221,14 +259,15 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 		return nil
 	}
 	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
-	remainingCount, redrawCount := choiceCount, 0
+	remainingCount, redrawCount, meanMatches := choiceCount, 0, pl.getMeanMatches(now)
 	isResume := c.kind == signaling.KindResume
 	// In a class that is over half full every relay is needed, so load counts before record.
 	isCrowded := 2*pl.freeSlots[c.tier.class][c.tier.rank] < pl.capacity[c.tier.class]
 	isExploring := !isResume && !isCrowded && pl.random.IntN(explorationInverse) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
-		polls := buckets[(start+offset)%len(buckets)].polls
-		if scanLength++; !f.acceptsPrefix(polls[0].domain.Prefix) {
+		drawn := buckets[(start+offset)%len(buckets)]
+		polls := drawn.polls
+		if scanLength++; !f.acceptsPrefix(drawn.prefix.id) {
 			continue
 		}
 		index := slices.IndexFunc(polls, func(p *poll) bool {
@@ -240,7 +279,7 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 			continue
 		}
 		candidate, score := polls[index], 0
-		if !candidate.isOnTrial(c.clientClass) && !pl.isAboveMean(candidate.domain.Prefix, now) {
+		if !candidate.isOnTrial(c.clientClass) && !drawn.prefix.isAboveMean(meanMatches, now) {
 			score = candidate.getScore(c.clientClass)
 			switch isLastSlot := candidate.freeSlots == 1 && candidate.capacity > 1; {
 			case !isLastSlot && isExploring:
@@ -265,26 +304,25 @@ func (pl *pool) find(c *claim, now instant) (best *poll) {
 }
 
 // countMatch charges one match to a prefix's share.
-func (pl *pool) countMatch(prefix uint32, now instant) {
-	count, _ := pl.prefixMatches.get(prefix, now)
-	pl.prefixMatches.put(prefix, count.increment(now), now)
+func (pl *pool) countMatch(prefix *prefixState, now instant) {
+	prefix.matches = prefix.matches.increment(now)
+	pl.prefixMatches.put(prefix.id, prefix.matches, now)
 	pl.totalMatches = pl.totalMatches.increment(now)
 }
 
 func (pl *pool) getMeanMatches(now instant) float64 {
-	return pl.totalMatches.get(now) / float64(max(len(pl.prefixSizes), pl.prefixMatches.estimateCount(), 1))
+	return pl.totalMatches.get(now) / float64(max(len(pl.prefixes), pl.prefixMatches.estimateCount(), 1))
 }
 
 // isAboveMean reports whether a prefix has had more than an equal share of recent
 // matches. Its score then counts for nothing, however many idle relays it has.
-func (pl *pool) isAboveMean(prefix uint32, now instant) bool {
-	count, _ := pl.prefixMatches.get(prefix, now)
-	return count.value > 1 && count.get(now) > pl.getMeanMatches(now)+1
+func (s *prefixState) isAboveMean(mean float64, now instant) bool {
+	return s.matches.value > mean+1 && s.matches.get(now) > mean+1
 }
 
 // getShareRank returns the best rank that a prefix's recent matches allow.
-func (pl *pool) getShareRank(prefix uint32, now instant) rank {
-	count, _ := pl.prefixMatches.get(prefix, now)
+func (pl *pool) getShareRank(prefix *prefixState, now instant) rank {
+	count := prefix.matches
 	if count.value <= shareBurst {
 		return rankNormal
 	}
@@ -296,14 +334,6 @@ func (pl *pool) getShareRank(prefix uint32, now instant) rank {
 		return rankLastResort
 	}
 	return rankNormal
-}
-
-// listBucket returns a copy of the matchable polls of one prefix in one tier.
-func (pl *pool) listBucket(prefix uint32, t tier) []*poll {
-	if b := pl.buckets[bucketKey{prefix, t}]; b != nil {
-		return slices.Clone(b.polls)
-	}
-	return nil
 }
 
 // getMatchRate returns the recent matches per second on this node.
