@@ -93,8 +93,7 @@ type estimator struct {
 	// sampledAt of the last sample after startup that showed a queue.
 	sampleSentAt, sampledAt, queuedAt instant
 	// awaitsRecovery is set by the scheduler while it cannot afford needless copies.
-	awaitsRecovery             bool
-	hasPingSample, isSuspended bool
+	awaitsRecovery bool
 	// startupOffset is deliveredBytes at the beginning of startup.
 	startupOffset uint64
 
@@ -133,7 +132,6 @@ func (e *estimator) addSample(now instant, sample *record) {
 	}
 	e.latestRTT, e.sampleSentAt, e.sampledAt = rtt, sample.sentAt, now
 	e.smoothedRTT += (rtt - e.smoothedRTT) / 8
-	e.hasPingSample = sample.kind == framePing
 	baseRTT := rtt
 	if sample.kind == frameData {
 		// The peer's delayed acknowledgement must not raise minRTT.
@@ -141,7 +139,7 @@ func (e *estimator) addSample(now instant, sample *record) {
 	}
 	e.minRTTs[0] = min(e.minRTTs[0], baseRTT)
 	// On a narrow link even minCap is a queue.
-	if sample.bytesAhead < minCap && !e.isSuspended && (!sample.wasSaturated || sample.bytesAhead < minQueueSample) {
+	if sample.bytesAhead < minCap && (!sample.wasSaturated || sample.bytesAhead < minQueueSample) {
 		e.emptySampleCount++
 		if e.emptySampleCount >= minRTTSampleCount && now-e.minRTTPeriodAt >= minRTTPeriod {
 			e.minRTTs = [2]time.Duration{baseRTT, e.minRTTs[0]}

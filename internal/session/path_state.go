@@ -69,10 +69,6 @@ type pathState struct {
 	// pacedUntil is when the new data sent so far has left at the pacing rate.
 	pacedUntil instant
 
-	// Suspension.
-	sharingProbeAt, independentUntil instant
-	clearCount                       int
-
 	// Receiving.
 	parser           frameParser
 	hasHello         bool

@@ -16,7 +16,6 @@ func (e *engine) schedule() {
 		e.lowestRTT, path.awaitsRecovery = min(e.lowestRTT, path.getMinRTT()), awaitsRecovery
 	}
 	e.updateReservedPath()
-	e.updateSuspensions()
 	e.scheduleInteractive()
 	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() || e.scheduleRace() {
 	}
@@ -92,7 +91,7 @@ func (e *engine) findFastestPath(isEligible func(*pathState) bool) *pathState {
 }
 
 func (e *engine) hasBulkRoom(path *pathState) bool {
-	return path != e.reservedPath && !path.isSuspended && path.bytesInFlight < e.getCap(path)
+	return path != e.reservedPath && path.bytesInFlight < e.getCap(path)
 }
 
 func (e *engine) hasPacedRoom(path *pathState) bool {
@@ -198,7 +197,7 @@ func (e *engine) wouldDelayReassembly(candidate *pathState) bool {
 	delay, tier := candidate.estimateDelay(e.now), e.getTier(candidate)
 	deliverableBytes := 0.0
 	for _, path := range e.paths {
-		if path != e.reservedPath && !path.isSuspended && e.getTier(path) == tier {
+		if path != e.reservedPath && e.getTier(path) == tier {
 			deliverableBytes += max(delay-path.estimateDelay(e.now), 0).Seconds() * path.averageRate
 		}
 	}
