@@ -60,3 +60,26 @@ A refusal after N relays cannot tell a censor from a CGNAT with thousands of use
 ticket alone does nothing. Past its budget a prefix is confined to a keyed sixteenth of the relay prefixes instead. That needs no
 record of what was disclosed, is the same on every node, and keeps serving the CGNAT. 1,500 offers from one address found
 484 to 537 of 4,200 relays; unconfined draws would find about 1,260.
+
+## Spreading load
+
+**Problem.** `site-loss` had a p99 of 5 to 12 s, and the explanation was capacity. The generator now counts it: with 2,522 open
+relays lost, symmetric sessions exceeded the open slots by 614, which is 2% of the returning clients. No port-restricted client
+held an open slot, and the others' p99 was 0.87 s; the earlier 2.8 s had been the generator's own queueing.
+
+But the shortage was partly the broker's doing. A proven relay outscored an idle one, and a resume preferred the newest poll, which
+is the relay that was just matched. Both pack sessions onto few relays.
+
+| Policy | Sessions on the 8,000 most loaded | Open relays among them | Open slots short | p99 |
+|---|---|---|---|---|
+| By record | 29,600 | 2,440 to 2,560 | 47, 614 | 9.0 s; 2.1, 2.6, 11.4, 11.8 s with a kill |
+| A relay's last slot comes last | 24,200 | 2,240 | 257 | 5.0 s |
+| And least loaded first in a class over half full | 24,200 | 2,020 to 2,100 | 0 | 0.56 s; 0.46, 0.47, 1.7 s with a kill |
+
+The scenario still returns 30,000 clients, by making others abandon their slots. The share of matches that carry data did not fall
+(98.3% and 95.8% in the simulation). The margin is about 700 open slots, and it depends on the scenario's way of choosing victims:
+open relays must average 2.4 sessions against 1.2 for the others. Least loaded first in every class would put no other relay at 3,
+and lose all of the 40% or more of open relays that are; it was not tried, since it also ignores the record where there is a choice.
+
+Not built: purging the polls of a site that has gone silent. The scenario's victims are spread over all sites, and a resume already
+avoids the site that it lost. A dead poll costs one 300 ms hedge, for about 4% of the resumes.

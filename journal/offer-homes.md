@@ -34,3 +34,35 @@ Letting the count expire after 1 s was rejected, because a pool that had just fi
 **Hedging.** With 1 s for every kind, about 20% of resumes in the no-spare stall scenario took 1.25 or 2.25 s instead of
 0.25 s, because the chosen relay had vanished silently. Resumes now hedge twice at the smoothed answer time plus two
 deviations, at least 300 ms, and prefer the newest of three polls.
+
+## P7 by construction, not by timing alone
+
+The fixes above each closed one observed case. Full-size runs still lost 3 offers in partitions and 11 in a site loss with a
+kill, and a run with real clients lost 522. A seeded simulation on a virtual clock (`faults_test.go`: kills, five kinds of cut,
+a third of first replies lost, relays that take 0.1, 1.2 and 2 s) shows in a second what took a 200 s run, and a trace per offer
+gave each cause. It also confirmed that a delivered answer could be cancelled, in about 1 seed of 100.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| 522 answered offers refused as `overloaded` just after a kill | Admission sheds before it opens a request, so it could not know a repeat | Every hand-out is announced with 8 bytes of the offer's claim, which retries share. Such a request is admitted, and refused after opening if its offer ID differs, so that the claim buys nothing else |
+| A relay that takes 2 s lost an offer handed out at 3.5 s | The 5 s deadline counted from the offer's arrival. The generator's check exempted such relays | A refusal waits 3.5 s after the last hand-out. The worst case is 7 s, and one silent relay in an empty pool costs 3.5 s instead of 5 |
+| Lost reply, then a retry on the other side of a partition | The first home called each repost accepted, so it reached the retry one time in three | From its third post an answer is spread over all sides, up to 40 posts. Spreading from the first post was rejected: with one node dead it would cost that for every match |
+| 5 of 60 seeds: a retry joined the abandoned offer at its first home, and was refused with it | The join kept the old deadline | A retry restarts the offer's clock, and a home stops handing out once all its requests are on lost peers |
+| A refusal repeated from memory although another home had since matched the offer | | An announcement erases it |
+| An answer sent into a link that had just been cut | The verdict timed out, which the relay read as accepted | It counts as undelivered |
+| Cancelled and delivered | One home cancelled a loser while a repost took the same answer to a second home | See below |
+| The simulation hung at one virtual instant | A denied claim brings a heartbeat, which woke waiting offers, which claimed again. On a real network this was a busy loop at one round trip per turn | A heartbeat wakes offers only if its counts changed |
+
+**Cancelling.** No node can know what the other side of a partition has delivered, but the relay knows how often it has posted. The
+first version let the broker cancel only a first post. It failed 3 of 500 seeds: a first post sat in a cut link while the second was
+delivered. The relay now voids the cancellation if it has posted again by then, and never posts a cancelled answer. A whole cluster
+cancels unconditionally, so that a slow front does not leave losers holding slots. A poll's reply waits for the verdicts on its
+answers; before, a poll that was matched again at once dropped them. 600 seeds then passed.
+
+What remains: a request that a front duplicates to two homes, and an announcement that dies with its node while the repeat is also shed.
+
+**Hedges under overload.** With a starved generator every answer took over 1 s, so each offer went to four relays: 300,000 hand-outs
+for 125,000 matches, and the run never recovered. The delay now follows the answer time up to 2 s.
+
+**Starvation.** Strict priority could leave a queued spare unanswered for as long as new sessions saturated the workers. A job that
+has waited 1 s now goes first. This came from reading the code, not from a run.

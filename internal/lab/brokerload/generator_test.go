@@ -17,8 +17,10 @@ type faultyBroker struct {
 	snowflakeRelay
 	pollDelay  time.Duration
 	offerCount int
-	hasReplied atomic.Bool
-	reply      func(offer signaling.Offer) (signaling.Answer, error)
+	// answerDelay is that of the relay.
+	answerDelay time.Duration
+	hasReplied  atomic.Bool
+	reply       func(offer signaling.Offer) (signaling.Answer, error)
 }
 
 func (b *faultyBroker) Poll(ctx context.Context, _ signaling.Poll) (result signaling.PollResult, _ error) {
@@ -67,6 +69,7 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 		"slow refusal":   {&faultyBroker{reply: refuseAfter(11*time.Second, time.Second)}, nil, "violations.P6.count"},
 		"lost match":     {&faultyBroker{offerCount: 1, pollDelay: time.Second, reply: refuseAfter(2*time.Second, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
 		"early timeout":  {&faultyBroker{offerCount: 1, pollDelay: time.Second, reply: refuseWithReason(signaling.ReasonNoAnswer, 1050*time.Millisecond, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
+		"slow relay":     {&faultyBroker{offerCount: 1, pollDelay: time.Second, answerDelay: slowAnswerDelay, reply: refuseAfter(2*time.Second, time.Second)}, []Event{{Action: ActionKill, At: time.Second}}, "violations.P7.count"},
 		"foreign answer": {&faultyBroker{reply: func(signaling.Offer) (signaling.Answer, error) { return signaling.Answer{}, nil }}, nil, "wrong_answers"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,7 +77,7 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				g := newGenerator(ctx, &Scenario{Duration: time.Minute, Relays: Relays{Capacity: 4}, Events: testCase.events}, GeneratorOptions{StartTime: time.Now().Add(-time.Millisecond)})
-				r := &relay{protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1)}
+				r := &relay{protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1), answerDelay: testCase.broker.answerDelay}
 				r.ctx, r.disconnect = context.WithCancel(ctx)
 				g.mutex.Lock()
 				g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(time.Duration) {})
@@ -102,5 +105,17 @@ func TestMergedHistogramQuantilesAreWithinOnePercent(t *testing.T) {
 		if figures[name] < expected || figures[name] > expected*bucketRatio {
 			t.Errorf("%s: got %v, expected %v", name, figures[name], expected)
 		}
+	}
+}
+
+func TestServableResumeTimeOmitsOnlyTheOpenSlotDeficit(t *testing.T) {
+	window := Window{Name: "loss", To: time.Minute}
+	g := newGenerator(t.Context(), &Scenario{Duration: time.Minute}, GeneratorOptions{})
+	g.waits = []waitRecord{{0, 9 * time.Second, nat.Symmetric, true}, {0, 3 * time.Second, nat.Symmetric, true}, {0, 2 * time.Second, nat.Open, true}}
+	g.result.addPeak("loss.open_slot_deficit", 1)
+	g.summarizeWaits(window)
+	figures := g.result.computeFigures(g.scenario)
+	if figures["loss.resume_time.count"] != 3 || figures["loss.servable_resume_time.count"] != 2 || int(figures["loss.servable_resume_time.max_ms"]/1000) != 3 {
+		t.Errorf("expected all but the wait of 9 s to be servable, got %v", figures)
 	}
 }
