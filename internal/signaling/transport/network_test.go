@@ -126,10 +126,12 @@ func (n *testNetwork) addFront(name, protocol string) *testFront {
 func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	front := n.fronts[address]
 	front.dialCount.Add(1)
-	select {
-	case <-time.After(time.Duration(front.dialDelay.Load())):
-	case <-ctx.Done():
-		return nil, &net.OpError{Op: "dial", Source: &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)}, Err: ctx.Err()}
+	if delay := time.Duration(front.dialDelay.Load()); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, &net.OpError{Op: "dial", Source: &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)}, Err: ctx.Err()}
+		}
 	}
 	clientEnd, clientWire := net.Pipe()
 	serverEnd, serverWire := net.Pipe()
