@@ -64,6 +64,7 @@ code, or for the test ranges with the filter disabled. Only the check of the pag
 - **Consent.** The first fix closed the agent 30 s after the last response. With a check every 20 s, an outage of 10 s could then
   close an idle path, where an existing test requires 20 s. Now data stops at 30 s, and the agent closes after 25 s of unanswered checks.
   An idle native carrier costs about 9 bytes a second more, by calculation, so the limit in its test went from 50 to 55.
+  `bench/idle` with two relays gave 175, 241 and 164 bytes a second (native, Chromium, Firefox; one run each, 45% CPU); the target is 250.
 - **Tokens.** A short lifetime for creating sessions was rejected on paper. It needs a clock comparison and a flag on forwarded
   carriers, and gains nothing: a session can be created while its token is fresh and then kept open. Filling a default node
   now takes about 12,000 tokens, up from several hundred.
