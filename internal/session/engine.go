@@ -96,10 +96,7 @@ func newEngine(config *Config) *engine {
 
 // advance runs the timers and the scheduler, and returns the next deadline.
 func (e *engine) advance() instant {
-	// A process that was paused for a whole window must not start another.
-	if e.now-e.deadline >= ResumeWindow+resumeGrace {
-		e.fail(ErrResumeTimeout)
-	}
+	e.checkPause()
 	if e.err == nil {
 		e.checkPaths()
 	}

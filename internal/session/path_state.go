@@ -87,7 +87,7 @@ type pathState struct {
 	isVerified, isLate, isSuspect, isRetiring bool
 	suspectAt                                 instant
 	// isConfirmed is true once both endpoints have verified the path. confirmPosition
-	// is the end of the client's ping that shows it.
+	// is the end of the ping whose acknowledgement shows it.
 	isConfirmed     bool
 	confirmPosition uint64
 	// retireAt is when a retiring path closes even if it has records.

@@ -20,6 +20,8 @@ const (
 	// confirmationGrace replaces it once the peer's hello has arrived on a new path.
 	// It covers two round trips through congested queues.
 	confirmationGrace = 10 * time.Second
+	// minPause is more than a loaded host delays a timer.
+	minPause = 2 * time.Second
 )
 
 // advanceConfirmation follows a path's confirmation at the client. Its ping comes
@@ -27,19 +29,40 @@ const (
 // when the server reads the ping, and the client knows so from the reply.
 func (e *engine) advanceConfirmation(path *pathState, position uint64) {
 	switch {
-	case !e.isClient:
-	case path.confirmPosition == 0:
-		e.sendRecord(path, frame{kind: framePing}, nil)
-		path.confirmPosition = path.sentPosition
-	case position >= path.confirmPosition:
-		path.isConfirmed = true
+	case path.confirmPosition > 0:
+		path.isConfirmed = position >= path.confirmPosition
+	case e.isClient:
+		e.requestConfirmation(path)
+	}
+}
+
+func (e *engine) requestConfirmation(path *pathState) {
+	e.sendRecord(path, frame{kind: framePing}, nil)
+	path.isConfirmed, path.confirmPosition = false, path.sentPosition
+}
+
+// checkPause counts a pause of the process against the window, as the peer does. What the
+// sockets received meanwhile is no evidence that a path still works.
+func (e *engine) checkPause() {
+	switch pause := e.now - e.deadline; {
+	case pause >= ResumeWindow+resumeGrace:
+		e.fail(ErrResumeTimeout)
+	case pause >= minPause:
+		if e.isConfirmed {
+			e.isConfirmed, e.confirmedAt = false, e.deadline
+		}
+		for _, path := range e.paths {
+			if path.isVerified {
+				e.requestConfirmation(path)
+			}
+		}
 	}
 }
 
 // handlePing is the server's part of the confirmation.
 func (e *engine) handlePing(path *pathState) {
 	path.acknowledgeAt = e.now
-	path.isConfirmed = path.isConfirmed || (!e.isClient && path.isVerified)
+	path.isConfirmed = path.isConfirmed || (!e.isClient && path.isVerified && path.confirmPosition == 0)
 }
 
 func (e *engine) updateConnection() {
@@ -57,7 +80,8 @@ func (e *engine) getResumeDeadline() instant {
 	if e.isConnected {
 		return never
 	}
-	if e.confirmedAt > 0 && slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.hasHello && !path.isConfirmed }) {
+	isArriving := func(path *pathState) bool { return path.addedAt > e.confirmedAt && path.hasHello }
+	if e.confirmedAt > 0 && slices.ContainsFunc(e.paths, isArriving) {
 		return e.confirmedAt + ResumeWindow + confirmationGrace
 	}
 	return e.confirmedAt + ResumeWindow + resumeGrace

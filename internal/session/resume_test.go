@@ -66,3 +66,22 @@ func TestPathThatArrivesAtTheEndOfTheClientsWindowIsAccepted(t *testing.T) {
 		t.Fatalf("the download did not complete: client: %v; server: %v", s.client.err, s.server.err)
 	}
 }
+
+func TestInputThatWaitedThroughAPauseDoesNotRestartTheWindow(t *testing.T) {
+	for _, pause := range []time.Duration{5 * time.Second, 40 * time.Second, 61 * time.Second} {
+		s := newConnectedSimulator(1, goodLink)
+		s.startDownload(1<<30, 100e3)
+		s.runFor(5 * time.Second)
+		s.paths[0].dropSilently()
+		pausedAt := s.now
+		// The server's timers do not run, and a ping waits in its socket.
+		s.server.timerDeadline = never
+		s.now += pause
+		s.events = nil
+		s.server.apply(func() { s.server.receive(s.server.paths[0], (&frame{kind: framePing}).appendHeader(nil)) })
+		s.runFor(3 * ResumeWindow)
+		if elapsed := s.server.endedAt - pausedAt; elapsed < ResumeWindow || elapsed > ResumeWindow+5*time.Second {
+			t.Errorf("with a pause of %v the session broke %v after the outage began", pause, elapsed)
+		}
+	}
+}

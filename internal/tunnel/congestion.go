@@ -68,8 +68,12 @@ func (t *tunnel) checkBridgeSilence(now time.Time) {
 
 // allowsUrgentRequest exempts a session that has nothing left to wait for.
 func (t *tunnel) allowsUrgentRequest(now time.Time) bool {
+	return !t.isBridgeSilent || t.budget.hasRequests(now, 1) || t.isResumeWindowEnding()
+}
+
+func (t *tunnel) isResumeWindowEnding() bool {
 	timeLeft := t.getResumeTimeLeft()
-	return !t.isBridgeSilent || t.budget.hasRequests(now, 1) || (timeLeft > 0 && timeLeft < finalResumePeriod)
+	return timeLeft > 0 && timeLeft < finalResumePeriod
 }
 
 // allowsSpareRequest leaves one request for an outage.

@@ -25,6 +25,8 @@ const (
 	// freshMatchInterval separates attaches through a relay of the session's own, in
 	// case only the second session's bridge cannot reach the owner.
 	freshMatchInterval = 15 * time.Second
+	// minFreshMatchInterval applies at the end of the resume window.
+	minFreshMatchInterval = time.Second
 	// silentMatchTimeout frees the slots that lead to an owner which was reported
 	// unreachable. Healthy lossy paths are silent for up to 3 s.
 	silentMatchTimeout = 4 * time.Second
@@ -134,7 +136,9 @@ func (t *tunnel) retrySuspectOwner(now time.Time, c census) {
 		return
 	}
 	isBorrowing := slices.ContainsFunc(c.pending, func(m *match) bool { return m.isBorrowed })
-	isRequesting := slices.ContainsFunc(c.pending, func(m *match) bool { return !m.isBorrowed })
+	timeLeft := t.getResumeTimeLeft()
+	mayRequest := !slices.ContainsFunc(c.pending, func(m *match) bool { return !m.isBorrowed }) ||
+		(t.isResumeWindowEnding() && len(c.pending) < maxPendingMatches)
 	var lender *match
 	if current := t.manager.current; current != nil {
 		if index := slices.IndexFunc(current.matches, func(m *match) bool { return m.findHealthyLink() != nil }); index >= 0 {
@@ -143,12 +147,15 @@ func (t *tunnel) retrySuspectOwner(now time.Time, c census) {
 	}
 	interval := freshMatchInterval
 	if lender == nil {
-		interval = clampToResumeWindow(maxOwnerRetryDelay, t.getResumeTimeLeft())
+		interval = clampToResumeWindow(maxOwnerRetryDelay, timeLeft)
+	} else if timeLeft > 0 {
+		// A relay grants few extra carriers, so borrowing alone can miss an owner that returns late.
+		interval = min(interval, max(timeLeft/3, minFreshMatchInterval))
 	}
 	switch {
-	case !isRequesting && now.Sub(t.lastRequestTime) > interval && !now.Before(t.manager.backoff.getRetryTime(t.getResumeTimeLeft())):
+	case mayRequest && now.Sub(t.lastRequestTime) > interval && !now.Before(t.manager.backoff.getRetryTime(timeLeft)):
 		request := t.newRequest(signaling.KindResume)
-		request.RequiresMapping = t.manager.backoff.requiresMapping(now, t.getResumeTimeLeft())
+		request.RequiresMapping = t.manager.backoff.requiresMapping(now, timeLeft)
 		t.startMatch(request)
 	case lender != nil && !isBorrowing:
 		t.borrowMatch(now, lender)
