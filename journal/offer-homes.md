@@ -57,9 +57,15 @@ gave each cause. It also confirmed that a delivered answer could be cancelled, i
 first version let the broker cancel only a first post. It failed 3 of 500 seeds: a first post sat in a cut link while the second was
 delivered. The relay now voids the cancellation if it has posted again by then, and never posts a cancelled answer. A whole cluster
 cancels unconditionally, so that a slow front does not leave losers holding slots. A poll's reply waits for the verdicts on its
-answers; before, a poll that was matched again at once dropped them. 600 seeds then passed.
+answers; before, a poll that was matched again at once dropped them. 600 seeds then passed, and 1,198 of another
+1,200. In those two, several posts in a row missed the home, which now waits the whole 7 s while a node is missing.
 
-What remains: a request that a front duplicates to two homes, and an announcement that dies with its node while the repeat is also shed.
+**Overload at size.** `broker-faults-overload` kills nodes that are shedding 5,000 offers a second. It lost 1,403 answered offers
+before the announcements, and 1 with them: handed out as its node was killed. Waiting for the peers to acknowledge each announcement
+would add a round trip to every match, so queues instead stop shedding for 1 s after a node is lost.
+
+What remains: a request that a front duplicates to two homes, and a repeat that is shed before the node has read either the
+announcement or the end of its link.
 
 **Hedges under overload.** With a starved generator every answer took over 1 s, so each offer went to four relays: 300,000 hand-outs
 for 125,000 matches, and the run never recovered. The delay now follows the answer time up to 2 s.

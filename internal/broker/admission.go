@@ -107,8 +107,8 @@ type admission struct {
 	hasJob sync.Cond
 	queues [priorityCount][]*job
 	// shortAt is when each queue last had fewer than minCongestedLength jobs.
-	shortAt       [priorityCount]instant
-	lastArrivalAt instant
+	shortAt                       [priorityCount]instant
+	lastArrivalAt, failoverEndsAt instant
 	// refused counts the requests that admission turned away, for the retry hints.
 	refused demand
 
@@ -201,6 +201,9 @@ func (a *admission) checkLimits(j *job, isMemoryShort bool) signaling.Refusal {
 		a.shortAt[j.priority] = now
 	}
 	isSlow := now-a.shortAt[j.priority] > minCongestedDuration && now-queue[0].arrivedAt > maxDelay
+	if now < a.failoverEndsAt {
+		isSlow, maxLength = false, max(maxLength, failoverQueueLength)
+	}
 	if isSlow || aheadCount >= maxLength || (isMemoryShort && j.priority != priorityResume) {
 		return a.refuse(j, signaling.ReasonOverloaded)
 	}

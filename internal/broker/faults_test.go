@@ -152,3 +152,20 @@ func TestQueuedSpareIsNotStarved(t *testing.T) {
 		}
 	})
 }
+
+func TestCongestedQueueAdmitsRequestsDuringFailover(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		a := newAdmission(c.settings)
+		isAdmitted := func(arrivedAt instant) bool {
+			return a.enqueue(&job{keys: c.getNode(0).getKeys(), arrivedAt: arrivedAt}, false).Reason == signaling.ReasonNone
+		}
+		for range minCongestedLength {
+			isAdmitted(0)
+		}
+		wasAdmittedBefore := isAdmitted(time.Second)
+		a.startFailover(time.Second)
+		if during, after := isAdmitted(time.Second), isAdmitted(time.Second+failoverPeriod); wasAdmittedBefore || !during || after {
+			c.t.Errorf("admitted before, during and after the failover: %t, %t, %t; expected only during", wasAdmittedBefore, during, after)
+		}
+	})
+}

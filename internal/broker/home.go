@@ -200,9 +200,13 @@ func (b *Broker) handleDecline(o *offer, match signaling.MatchID) {
 // handleEmptySearch refuses the offer, unless a relay may still answer it.
 func (b *Broker) handleEmptySearch(o *offer) {
 	refuseAt, isUnanswered := o.refuseAfter, len(o.attempts) >= maxAttempts
+	timeout := answerTimeout
+	if !b.isClusterWhole() {
+		timeout = offerTimeout // Several posts of an answer may miss this node.
+	}
 	for _, a := range o.attempts {
 		if !a.isDeclined {
-			refuseAt, isUnanswered = max(refuseAt, a.startedAt+answerTimeout), true
+			refuseAt, isUnanswered = max(refuseAt, a.startedAt+timeout), true
 		}
 	}
 	switch refuseAt = min(refuseAt, o.submittedAt+offerTimeout); {

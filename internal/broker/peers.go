@@ -153,6 +153,7 @@ func (b *Broker) losePeer(p *peer) {
 	}
 	p.isLive, p.lostAt, b.hasSupplyChanged, b.isStatusUrgent = false, b.now, true, true
 	b.logger.Warn("broker peer is unreachable", "node", p.name)
+	b.admission.startFailover(b.now)
 	b.rerouteOffers(p)
 	for _, held := range b.pollsAwaitingVerdict {
 		if held.awaitedVerdictCount > 0 {

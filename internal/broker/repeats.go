@@ -2,12 +2,19 @@ package broker
 
 import (
 	"encoding/binary"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// maxWaivedRefusals covers a client's retries of one offer and a front's repeat.
-const maxWaivedRefusals = 4
+const (
+	// maxWaivedRefusals covers a client's retries of one offer and a front's repeat.
+	maxWaivedRefusals = 4
+	// A lost node's last announcements may be lost with it. So for failoverPeriod, in
+	// which the fronts repeat its requests, a queue takes failoverQueueLength jobs.
+	failoverPeriod      = time.Second
+	failoverQueueLength = 8192
+)
 
 // handedOutOffer lets admission recognize, before it opens a request, the repeat
 // of an offer that a relay has. Refusing that would lose a match.
@@ -31,6 +38,12 @@ func (a *admission) recordHandOut(claimTag uint64, id signaling.OfferID, now ins
 	if known, _ := a.handedOutOffers.get(claimTag, now); known.id != id && claimTag != 0 {
 		a.handedOutOffers.put(claimTag, handedOutOffer{id: id}, now)
 	}
+}
+
+func (a *admission) startFailover(now instant) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.failoverEndsAt = now + failoverPeriod
 }
 
 func (a *admission) wasHandedOut(claimTag uint64, id signaling.OfferID, now instant) bool {

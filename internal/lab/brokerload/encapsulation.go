@@ -18,11 +18,12 @@ const encapsulationCount = 1024
 // broker caches nothing of a key exchange, so its work is unchanged. Reuse gives
 // up secrecy, which simulated hosts do not need.
 func precomputeEncapsulations(brokerKey [32]byte) (signaling.Encapsulator, error) {
-	publicKey, err := hpke.KEM_X25519_HKDF_SHA256.Scheme().UnmarshalBinaryPublicKey(brokerKey[:])
+	const kem = hpke.KEM_X25519_HKDF_SHA256 //nolint:staticcheck // Deprecated as not post-quantum; it is the KEM of the protocol.
+	publicKey, err := kem.Scheme().UnmarshalBinaryPublicKey(brokerKey[:])
 	if err != nil {
 		return nil, err
 	}
-	sender, err := hpke.NewSuite(hpke.KEM_X25519_HKDF_SHA256, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305).NewSender(publicKey, []byte(signaling.HPKEInfo))
+	sender, err := hpke.NewSuite(kem, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305).NewSender(publicKey, []byte(signaling.HPKEInfo))
 	if err != nil {
 		return nil, err
 	}
