@@ -163,5 +163,9 @@ func (e *engine) wouldWinRace(source *pathState, original *record, target *pathS
 	}
 	sourceDelay := original.sentAt + source.estimateRTT(original.bytesAhead+original.size) - source.getMinRTT()/2 - e.now
 	targetDelay := target.estimateDelay(e.now) - target.getMinRTT()/2
+	if e.isSaturated() && !target.hasQueue() {
+		// A transfer ends only once, so its last frames need no margin against needless copies.
+		return sourceDelay > targetDelay
+	}
 	return sourceDelay > targetDelay*5/4+target.getMinRTT()/2
 }

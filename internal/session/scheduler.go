@@ -173,7 +173,7 @@ func (e *engine) scheduleNewData() bool {
 		return true
 	}
 	path := e.findFastestPath(e.hasPacedRoom)
-	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path) {
+	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path, *streams.get(0)) {
 		return false
 	}
 	if e.sparseRun++; streams == &e.bulkQueue {
@@ -193,8 +193,13 @@ func (e *engine) scheduleNewData() bool {
 // wouldDelayReassembly reports whether the paths that are faster than
 // candidate, although full now, would deliver all sendable data before
 // candidate delivers one frame (earliest completion first).
-func (e *engine) wouldDelayReassembly(candidate *pathState) bool {
+func (e *engine) wouldDelayReassembly(candidate *pathState, stream *streamState) bool {
 	delay, tier := candidate.estimateDelay(e.now), e.getTier(candidate)
+	// A waiting writer has more data than is sendable. A backlog that has already
+	// lasted for delay will probably last as long again.
+	if stream.isWriterWaiting && e.now-e.sendableAt >= delay {
+		return false
+	}
 	deliverableBytes := 0.0
 	for _, path := range e.paths {
 		if path != e.reservedPath && e.getTier(path) == tier {
