@@ -65,7 +65,7 @@ const (
 	// New data is paced at a multiple of the rate that the cap implies, because
 	// carriers do not pace, and a burst overflows a relay's queue.
 	steadyPacingGain = 1.1
-	growthPacingGain = 1.8
+	growthPacingGain = 2.5
 	// minHeadroom above a short RTT, up to four RTTs in all, covers a frame's
 	// duration, jitter and loss recovery, which do not shrink with the RTT.
 	minHeadroom = 100 * time.Millisecond

@@ -250,6 +250,14 @@ func TestSeveralPathsKeepUpWithTheBestOne(t *testing.T) {
 	}
 }
 
+func TestLongDownloadUsesAWidePathWithALongRoundTrip(t *testing.T) {
+	wide, short := linkProfile{delay: 220 * time.Millisecond, rate: 5e6}, linkProfile{delay: 17 * time.Millisecond, rate: 200e3}
+	alone, _ := timeDownload(1, 5e6, wide)
+	if together, _ := timeDownload(1, 5e6, wide, short); together > alone*5/4 {
+		t.Errorf("both paths took %v and the wide one alone %v, expected at most 1.25 times that", together, alone)
+	}
+}
+
 func TestPauseCountsAgainstTheResumeWindow(t *testing.T) {
 	for pause, expected := range map[time.Duration]error{55 * time.Second: nil, 75 * time.Second: ErrResumeTimeout} {
 		s := newConnectedSimulator(1, goodLink)
