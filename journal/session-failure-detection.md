@@ -29,10 +29,35 @@ had arrived but whose acknowledgement was lost. Each gains about 0.05-0.1 s, clo
   timeout. A path below a third of its rate is now late. The p99 of `stall-bulk` stayed at 1.7-1.95 s, so the guess is unconfirmed.
   The longest gap there is 0.8 s, and signalled losses are as bad as silent ones, which points at the replacement path's slow start
   overflowing its relay's queue, not at detection. A smaller cap (gains 1.15 and 1.6) gave 0.93-1.37 s in 58 s runs, but cost 2 s on `slow`.
+  [bulk-stalls.md](bulk-stalls.md) has the cause and the fix.
 - **Idle probes.** Two paths probed every 10 s would exceed 250 B/s beside Chromium's ICE checks, so a spare is probed every 20 s.
+
+## Toward three round trips
+The virtual-time test of [bulk-stalls.md](bulk-stalls.md), with two paths, 100 kB/s in bursts every 100 ms, and 240 or 480 losses. Each row adds
+one change. Seconds.
+
+| Change | p99 of all | Silent p50 | Announced p99 | Relay bytes per byte |
+|---|---|---|---|---|
+| Before | 0.59 | 0.44 | 0.20 | 1.189 |
+| Late after a third of the RTT + 60 ms, instead of 1.25 RTT + 60 ms, unless copies are scarce | 0.42 | 0.26 | 0.21 | 1.192 |
+| Delayed acknowledgements cannot raise the minimum RTT; it had crept from 178 to 240 ms on the less used path | 0.35 | 0.16 | 0.21 | 1.191 |
+| A margin 30 ms shorter (not kept: no gain in the tail, and less room on a busy host) | 0.35 | 0.14 | 0.19 | 1.192 |
+| A retiring path's data is not copied; the copies had filled the spare's small window | 0.35 | 0.20 | 0.10 | 1.189 |
+
+The short margin is cheap on lossy paths too, because their recent gaps raise it. A build that also paced such flows, and warmed its spare
+less, doubled the announced exits' median, so only a saturated session paces.
+
+**Audio starved its own reinjection.** Audio frames are interactive and may exceed a path's cap, but their copies could not. On a spare
+that was slow enough to stay at its cap, the missing bytes waited until a third path arrived: 5.5 and 6.8 s in 2 of 338 drawn links. Copies now
+get the same room, and the worst was 2.0 s. Eight of those links still lag by over a second at some point.
 
 ## Wrong guesses about the benchmark
 - With two sites, the replacement for a lost relay landed in the survivor's site, because the request avoided both and the broker
   then avoided neither. Stalls of 2-4 s followed.
 - Losing one random active relay every 700 ms hit the same session twice within its recovery in 6% of samples, which merged into
   stalls of 4-7 s. Losses now come in waves 12 s apart, and `stall` keeps the independent ones.
+- The announced exits' p99 rose from 0.17-0.24 s to 0.39-0.42 s between two commits, and the bridge's 100 ms read interval was suspected.
+  Both commits had it. In virtual time it gives 0.20 s against 0.19 s with reads every 20 ms, and adds 0.07 s to the p99 of all losses. The runs
+  differed in host CPU, 50% against 70%. One build gave a median stall of 0.12 s at 59% of four cores and 0.33 s at 88%.
+- A burst of spare requests consumed every poll of the other sites, and the broker then took the survivor's site for the only one. The next
+  site loss cost those sessions 1.3-2.6 s. The broker now remembers sites for 2 s.

@@ -57,7 +57,61 @@ cap, with extra carriers allowed again, gave 9.7, 4.2 and 3.8. In that rerun of 
 36 Mbit/s relay beside two of 0.3 Mbit/s, and was not diagnosed. A 220 kbit/s link with a one-packet queue and reordering gets only
 20-50 kbit/s with any number of paths.
 
+## A shared bottleneck
+The virtual-time test of [bulk-stalls.md](bulk-stalls.md) drew a client link and two to four relays, and timed a download of about 15 s over all of
+them against the best one. A lossy link's times are means of three runs. Most cases over 1.10 had a client link below 1 Mbit/s, so those
+were run apart: 158 links in the first four rows, 109 in the rest.
+
+| Build | Time ratio p90 | Worst | Over 1.10 | Client link bytes per payload byte |
+|---|---|---|---|---|
+| Paced, with no budget | 1.32 | 1.58 | 42% | 1.45 |
+| A smaller least cap on all but the busiest path, and a 6 kB initial cap | 1.25 | 1.42 | 30% | 1.35 |
+| Suspending paths whose pings meet the busiest path's queue (commit `110fde6`), with that initial cap | 1.26 | 1.63 | 34% | 1.29 |
+| No reinjection or races at all, as a bound | 1.05 | 1.11 | 2% | 1.27 |
+| Reinjection limited to 3% of the bytes, with credit that stops at zero | 1.21 | 1.36 | 23% | 1.35 |
+| **The same with debt** | 1.08 | 1.21 | 6% | 1.31 |
+
+We first blamed the queue that four least windows build, and wrote two ways to shrink it. The fourth row, which should have been the first
+experiment, showed that the queue is nearly harmless and the copies are not. Losses made paths late, and the copies caused more losses.
+Suspension fails because one ping often finds a congested link's queue empty. Without debt, any acknowledgement bought a whole frame.
+
+On 120 new links of all rates:
+
+| Build | Mean ratio | p90 | Worst | Over 1.10 |
+|---|---|---|---|---|
+| Before | 0.87 | 1.15 | 1.43 | 23 |
+| Everything, with a growth pacing gain of 1.8 | 0.83 | 1.07 | 1.18 | 8 |
+| No budget | 0.87 | 1.12 | 1.73 | 17 |
+| A copy may go to a queued path that has not overtaken the original | 0.83 | 1.09 | 1.19 | 10 |
+| Saturated samples below 8 KiB may raise the minimum RTT | 0.84 | 1.08 | 1.21 | 11 |
+| With suspension as well | 0.87 | 1.09 | 1.28 | 12 |
+| **Final** | 0.84 | 1.09 | 1.32 | 9 |
+
+The fourth and fifth rows are within the noise of the second. The budget also cut relay bytes on lossy from 1.20 to 1.17. Its cost is that a
+saturated session with no credit left reinjects three round trips later.
+
+## New seeds in the simulation
+The 100 seeds of the test hid a worse case. On 400, a 5 MB download was up to 4.7 times slower than its best path. That path was wide, with an RTT
+of 450 ms, beside a narrow one of 47 ms. The send buffer holds 500 ms of data, so the narrow path always seemed able to finish first.
+
+| Change | 5 MB: over 1.10; worst | 300 kB: over 1.10 |
+|---|---|---|
+| Before | 15; 4.68 | 22 |
+| Pacing and the budget | 7; 2.71 | 22 |
+| A backlog that has lasted a path's delay may use that path | 5 | 22 |
+| At the end of a saturated transfer, race with no margin | 6; 1.22 | 9 |
+| Growth pacing gain of 2.5 (current) | 7; 1.36 | 9 |
+
+At 20 kB, 26 of 400 remain over 1.10, the worst by 170 ms. Nothing is known of the paths then except their RTTs.
+
+## Real carriers again
+Thirty new links, four relays against the best one, 40 s including the launch, one run each, at commit `5dcc97c`: the throughput ratio
+was 0.79 to 2.35, median 0.97, and six were below 0.91. We read the logs of four, and calculated the fifth.
+
+- 0.80, 0.87 and 0.90: the client's link is the limit, and the client still opens five to eight carriers to find that out.
+- 0.79: a 200 kbit/s uplink is full of acknowledgements. Each further path adds 16 of the session's a second, about 2 kB/s of 25.
+- 0.83 and 0.86 have burst loss, where one outage early in slow start can decide a run. They were not repeated.
+
 ## Left open
-- On a narrow client link, striping gains nothing and reinjection wastes about a tenth of the link. Keeping bulk data on one path
-  when the bottleneck is shared should fix both.
+- The first two causes above.
 - One 50 Mbit/s relay gives 22-34 Mbit/s over 100 MB.
