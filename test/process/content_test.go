@@ -5,11 +5,13 @@ package process_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/process"
 	"pathfrost.org/pathfrost/internal/require"
@@ -68,16 +70,29 @@ func (g gate) writeContent(t testing.TB, output io.Writer, name string, size int
 // channel delivers the result of verifying both.
 func startDuplexTransfer(t testing.TB, client *process.Process, parts gate, size int64) <-chan error {
 	application, destination := openStream(t, client)
-	send := func(conn *net.TCPConn, name string) {
-		if parts.writeContent(t, conn, name, size) == nil {
+	// A write to a reset socket consumes the error, and the concurrent read then sees
+	// a clean EOF. The write's error tells that case from a truncated stream.
+	runEndpoint := func(conn *net.TCPConn, sentName, receivedName string) error {
+		writeResult := runAsync(func() error {
+			if err := parts.writeContent(t, conn, sentName, size); err != nil {
+				return fmt.Errorf("write %s: %w", sentName, err)
+			}
 			_ = conn.CloseWrite()
+			return nil
+		})
+		err := verifyContent(conn, receivedName, size)
+		if err != nil {
+			select {
+			case writeError := <-writeResult:
+				return errors.Join(err, writeError)
+			case <-time.After(time.Second): // The writer waits for its next part.
+			}
 		}
+		return err
 	}
-	go send(application, "upload")
-	go send(destination, "download")
-	upload := runAsync(func() error { return verifyContent(destination, "upload", size) })
+	upload := runAsync(func() error { return runEndpoint(destination, "download", "upload") })
 	return runAsync(func() error {
-		if err := verifyContent(application, "download", size); err != nil {
+		if err := runEndpoint(application, "upload", "download"); err != nil {
 			return err
 		}
 		return <-upload
