@@ -46,3 +46,69 @@ the rest with a p99 of 0.8, 0.8 and 2.2 s.
 - **Refusals are not cheap enough.** One costs about 0.1 ms, spread over `net/http`'s HTTP/2 server with no single hot spot. Beyond
   about 10,000 a second for each free core, the backlog returns. The broker's own epoll server would be the next step.
 - **Moving a request off a stalled node used up that node's only attempt.** If the other node then died, the reply was 502.
+
+# Second round: where requests queue, and who gets through
+
+## Problem
+On cores of its own the front still broke P6 in one of four runs. Its core was at 100% from the surge's start, with a scheduling
+delay of up to 2.3 s, and it refused resumes and even polls. The queue is the run queue plus the socket buffers behind it: an
+HTTP/2 connection of `net/http` takes one frame for each turn. Two things filled the core. The `x/net` client towards the brokers
+ran a second goroutine for each request, held polls included. And every refused client was back within 10 s.
+
+## Changes
+- **An HTTP/2 client on `http2.Framer`**, with one reader and one writer for each connection. `Send` is now 4% of the profile.
+- **Hints from a virtual queue**: each refusal adds 2.5 ms for each core to the bound, up to 30 s. A new session follows 10 s, then
+  20 s, then 30 s, and leaves a front after three refusals, so a forging front keeps it for 30 s, as before. Offers in the surge
+  fell from 5,600 to 4,200 a second.
+- **Passes**, below.
+
+The first two were not measured apart. Alternating runs, one core, 30,000 clients:
+
+| Version | Refusal p99 in the surge (s) | Matches a second | Resumes refused | Resume p99 (s) |
+|---|---|---|---|---|
+| Before | 2.2, 1.5, 3.4 (an earlier run: 8.2, and one P6 violation) | 339, 300, 347 | 453, 395, 409 | 19.9, 19.9, 20.1 |
+| After | 0.62, 0.49, 0.43 | 686, 773, 734 | 0 | 0.83, 0.83, 0.74 |
+
+| Also tried | Refusal p99 in the surge (s) | Matches a second | Verdict |
+|---|---|---|---|
+| Delay limit of 30 ms, kept | 0.51, 0.74 | 1,001, 796 | |
+| 10 ms | 0.47, 0.57 | 485, 684 | Fewer matches, about the same tail |
+| 3 ms | 0.57, 0.29 | 454, 435 | The same |
+| 10 ms and `GOGC=400` | 0.36, 0.74 | 1,032, 523 | Within the noise, at several times the memory |
+| 100 streams a connection, not 250 | 2.2 | 1,014 | The write scheduler's scan of all streams fell from 17% to 8% of the CPU time, but the tail was worse |
+
+What remains is `net/http`'s server: about 0.1 ms for a refusal. The broker's own server would be far cheaper, but it cannot serve a
+site, and a front must look like an ordinary web server. It was not tried.
+
+## Telling a session from a newcomer
+| Option | Verdict |
+|---|---|
+| A token or TLS session ticket that the front issues | The front could link a user's addresses |
+| A clear bit, checked later by the broker | Anyone can set it |
+| Forward everything, and have the broker refuse | A refusal costs more, and handshakes are not covered |
+| Remember the addresses of sessions | A CGNAT mixes them with newcomers. Used for relays only, since a page cannot change its ClientHello |
+| A MAC of a random nonce at the end of each ticket | Chosen. The front learns one bit |
+
+The key follows the bridge secret, so a key in `config.toml` would go stale at each revocation. The front asks a broker for it.
+Whoever can reach a broker from a trusted range with no forwarded address gets it too, and gains only priority at the front, within
+the limit for a prefix. A session can hoard passes; the same limit covers that.
+
+A client's idle connection closes after 5 minutes, so many resumes start with a handshake. The pass goes into the ClientHello's
+session ID, and only after a refusal, so that the usual ClientHello is unchanged. A throwaway generator sent 5,000 recorded
+ClientHellos a second for 8 s to one core, and 400 real clients without a connection resumed meanwhile:
+
+| | Time to reach a broker, p50 | p99 |
+|---|---|---|
+| Without tickets | 4.6 s | 15.1 s |
+| With passes, two runs | 82, 76 ms | 0.50, 0.33 s |
+
+The other handshakes were refused with a p99 of 0.14 to 0.20 s. A first generator used real clients for the flood too, and measured
+only itself: its three cores were full while the front had idle time.
+
+## How the client amplified overload
+- A refused handshake has no hint. One offer made four to each front: the preconnect and three attempts 100 ms apart. Each front now
+  has a backoff, which allows 5 to 7 handshakes in the first minute however often the caller retries.
+- A PING that was 0.5 s late retired the connection before its replacement existed. The front refused the replacement, so an
+  established client became a newcomer. A test showed this under the race detector. The connection now stays until it is replaced.
+- Clamping a long unsealed hint to exactly 10 s removed its jitter.
+- Left as it is: every third unsealed refusal repeats the offer at the next front, and a reply that is 3 s late is hedged.

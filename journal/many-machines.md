@@ -32,4 +32,3 @@ The figures are in docs/performance/scale.md.
   A per-session budget for resume offers that shrinks while old paths keep recovering is the obvious next step.
 - 379 streams were reset less than 60 s after their last byte in the saturated run, some while still delivering. One guess is that
   data arrived in one direction while no full-size acknowledgement did. The run kept no session logs, so this is unconfirmed.
-- Gathering still fans out to every STUN server when all are slow.

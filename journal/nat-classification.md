@@ -32,3 +32,27 @@ would be misclassified; outcomes correct that.
 
 Network changes are found by looking up the default routes' source addresses every second, through an unused UDP socket. Netlink and its
 equivalents would be faster, but differ on each system and are denied on Android.
+
+## Overloaded probes
+When 45,000 relays started at once, eight probes never recovered. The code showed four causes:
+
+1. Every host took the STUN servers in the directory's order, and every page the first three.
+2. A gathering added a server every 250 ms, up to eight.
+3. A relay whose gathering had failed still sent ICE checks for 5 s, about 28 packets, although the prober could only refuse it.
+4. Each retry tried two probes, with 25% jitter.
+
+`TestOverloadedProbesRecover` starts 400 relays at once, in virtual time, before eight probes that each take a fixed packet rate.
+Three runs each:
+
+| Version | Packets a second for each probe | Median time to a class | Last relay | Packets for each relay |
+|---|---|---|---|---|
+| Before | 8 | 138 to 146 s | 286 to 375 s | 295 to 304 |
+| All fixed | 8 | 52 to 56 s | 152 to 177 s | 76 to 81 |
+| Before | 2 | 19 to 20 min | Not in 30 min | 905 to 941 |
+| All fixed | 2 | 7 to 8 min | 13 to 16 min | 144 to 155 |
+
+The guess that STUN fan-out was the main load was wrong: with only 1 and 2 fixed, one run of each version had the
+last relay at about 285 s and 260 to 290 packets, because the checks outnumber it. With the
+third fix, a STUN response acts as the admission to the expensive part. The full-size start was not repeated.
+
+A client keeps a budget for scanning, because it may have to find the one server that is not blocked.
