@@ -46,6 +46,33 @@ A ten-minute run was expected to amortize that, and gave 93.8%. Relays' failures
 relay failed two to four more clients. Failures with symmetric clients are now kept, and such a relay is demoted to unknown, which
 symmetric clients still try if an outage has left no open relay. Nine minutes then gave 95.5%.
 
+### Measuring again after a failure
+
+A new run of seed 1 gave 92.8%: 20 failures in 278 matches. Three clients that were wrongly open had 9, four such relays most of the
+rest, and two pairs had colliding routers. One client got three symmetric relays in a row, because classes with equal penalties
+kept their order of value.
+
+| Change | Seed 1 | Other seeds |
+|---|---|---|
+| A host measures again when a match is overdue; an unknown client takes its first peer as a second STUN server; equal penalties sort by restrictiveness | 96.7% | |
+| Also, an unknown client takes any open slot that no symmetric client waits for, since it needs only one | 95.2%, 94.9% | 2: 97.7%, 97.2%. 3: 97.1%, 97.3%. 4: 95.5%. 5: 97.3% |
+
+The changes in the first row were not measured apart. The second row showed no gain: open slots had run out when those clients
+came. Its lower figure has two colliding pairs where the first had none, and 10 to 15% fewer matches. Runs of one seed differ by two
+or three failures, which is one point. Over the last five runs, 96.5% of 1,336 matches carried data.
+
+A relay is lowered by the prober's new proof, never by the client's report, so one client can cause one measurement in 30 minutes
+and no demotion.
+
+Nearly every optimistic host now fails exactly once, and that is the floor: 3.1% with seed 1. Ways below it:
+
+| Option | Verdict |
+|---|---|
+| Measure a configured class before its first use | Rejected: it only undoes the scenario's fault, and measured classes gain nothing |
+| Doubt an open class if the candidates show a changed port | Rejected: it would catch about half, but only because the lab's open routers all preserve ports. One socket's candidates cannot show filtering |
+| Give open clients port-restricted relays while those are plentiful | Not built. It would postpone two to four failures a run, and use slots that a site loss needs while symmetric relays idle |
+| Withhold a relay's slots during its retest | Not built. A second client reached a relay in those 3.5 s twice in five runs |
+
 ## Prefix shares
 
 Drawing prefixes, not relays, gave 1,000 relays in 1 of 50 prefixes 27 of 1,000 matches. Two things defeated it:
