@@ -49,3 +49,12 @@ logs there, and `.ci/report.jq` ends a failed run with the prefixed messages, pa
 It was started under systemd 252 as process 1 of new PID, mount, network and cgroup namespaces, with stub targets: seven roles, the
 front on port 443, then `check`, `publish`, a download, a restart and a SIGKILL. All worked. `DynamicUser` gave every instance the
 same user, named after the template, so the unit now sets `User`. No automated test starts it.
+
+## A dropped last record is silence
+`TestTamperingCostsOnePath/drop` required a TLS failure, and failed 3 of 22 runs under the race detector. If the dropped message is
+the last that the path's cap allows, no record follows, and both endpoints time out after 25 s. The test passed only when the bridge
+did so first. It now accepts a timeout only if no data message followed the drop: 36 of 36 runs passed, 18 of them with a timeout.
+
+## Failures from starved cores
+With two test loops on 4 cores, Firefox did not start within two minutes, two browser downloads ran at 0.4 Mbit/s and timed out, and
+the P7 check blamed a crash for an answer that was late before that crash. All passed on the same cores without the second loop.

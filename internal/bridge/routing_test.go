@@ -48,13 +48,19 @@ type tamperingHop struct {
 	tamper     func(message []byte) [][]byte
 	isArmed    atomic.Bool
 	unread     [][]byte
+	// isSilent is true from a dropped data message until the next one in its direction.
+	isSilent atomic.Bool
 }
 
 func (h *tamperingHop) editMessage(message []byte, isUpstream bool) [][]byte {
-	if isUpstream == h.isUpstream && message[0] == byte(carrier.TypeData) && h.isArmed.CompareAndSwap(true, false) {
-		return h.tamper(bytes.Clone(message))
+	edited := [][]byte{message}
+	if isUpstream == h.isUpstream && message[0] == byte(carrier.TypeData) {
+		if h.isArmed.CompareAndSwap(true, false) {
+			edited = h.tamper(bytes.Clone(message))
+		}
+		h.isSilent.Store(len(edited) == 0)
 	}
-	return [][]byte{message}
+	return edited
 }
 
 func (h *tamperingHop) WriteMessage(message []byte) (err error) {
@@ -108,8 +114,10 @@ func TestTamperingCostsOnePath(t *testing.T) {
 					hop.isArmed.Store(true)
 					requireEcho := startEcho(t, stream, 200_000)
 					require.WaitUntil(t, waitTimeout, "the tampered path closes", func() bool { return tampered.Err() != nil })
-					if !errors.Is(tampered.Err(), session.ErrPathLost) {
-						t.Errorf("the path ended with %v", tampered.Err())
+					// TLS detects a drop at the next record. Without one, the path is only silent,
+					// and either endpoint may time out first.
+					if err := tampered.Err(); !errors.Is(err, session.ErrPathLost) && (!hop.isSilent.Load() || !errors.Is(err, session.ErrPathTimeout)) {
+						t.Errorf("the path ended with %v", err)
 					}
 					current = victim.addPath(ingress)
 					requireEcho()
