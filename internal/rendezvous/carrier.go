@@ -2,6 +2,7 @@ package rendezvous
 
 import (
 	"context"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/carrier/rtc"
@@ -17,11 +18,16 @@ type Carrier struct {
 type dataChannel interface {
 	Flush(ctx context.Context) error
 	SetShaping(isEnabled bool)
+	GetLoad() (capacity float64, queueDelay time.Duration)
 }
 
 // SetShaping says whether a bulk download is in progress, during which the relay's
 // sender is kept from overflowing the link's queue.
 func (c *Carrier) SetShaping(isEnabled bool) { c.hop.SetShaping(isEnabled) }
+
+// GetLoad returns the download capacity in bytes per second, or 0 if it is not
+// measured, and the last queueing delay between the client and the relay.
+func (c *Carrier) GetLoad() (capacity float64, queueDelay time.Duration) { return c.hop.GetLoad() }
 
 // IsAcknowledged reports whether the relay has received everything written. If a
 // path is silent nevertheless, the fault is probably beyond the relay. One

@@ -119,14 +119,19 @@ func (t *tunnel) observe(now time.Time, c census) observation {
 		gapRate += path.GapShare * path.ReceiveRate
 	}
 	o.isEven = t.stats.ReceiveRate > t.stats.SendRate && gapRate < minLossGapShare*t.stats.ReceiveRate
+	o.receiveRate = t.stats.ReceiveRate
 	for _, m := range c.usable {
 		if m.rate < slowMatchShare*c.usable[0].rate && !t.isScarce {
 			o.slowMatchCount++
 		}
 		o.isConnecting = o.isConnecting || m.pendingCarrierCount > 0
+		var matchCapacity float64
 		for _, link := range m.links {
 			o.roundTrip = max(o.roundTrip, link.stats.MinRTT)
+			capacity, queueDelay := link.carrier.GetLoad()
+			matchCapacity, o.queueDelay = max(matchCapacity, capacity), max(o.queueDelay, queueDelay)
 		}
+		o.capacity += matchCapacity
 	}
 	return o
 }

@@ -32,6 +32,10 @@ const (
 	// minLossGapShare separates a download that is limited by loss, which pauses
 	// in every round trip, from one through a slow relay, which arrives evenly.
 	minLossGapShare = 0.33
+	// Pacing can hide those pauses. A download below maxUnderusedShare of its links'
+	// capacity, with less than maxUnderusedQueueDelay in any queue, is limited by loss too.
+	maxUnderusedShare      = 0.7
+	maxUnderusedQueueDelay = 25 * time.Millisecond
 	// minGapRoundTrip is three frame times. Shorter pauses cannot be seen.
 	minGapRoundTrip = 120 * time.Millisecond
 	// A transfer that stays below minExpansionRate (bytes per second) for
@@ -102,6 +106,10 @@ type observation struct {
 	recentRate float64
 	// isEven is true for a download whose paths rarely pause.
 	isEven bool
+	// receiveRate and capacity, the sum over the matches, are in bytes per second
+	// towards the client. queueDelay is the longest of any carrier.
+	receiveRate, capacity float64
+	queueDelay            time.Duration
 	// slowMatchCount is the number of matches below slowMatchShare.
 	slowMatchCount int
 }
@@ -228,10 +236,12 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 	}
 	switch {
 	case kind == trialNone || (kind == trialStart && o.matchCount <= o.minMatches):
-	case kind == trialStart && rate < t.baseline*minGain[kind] && o.slowMatchCount == 0:
-		// The client's own link may be the limit. Under loss the baseline can also
-		// be too high, so except on a narrow link another trial decides.
+	case kind == trialStart && rate < t.baseline*minGain[kind] && o.slowMatchCount < o.matchCount-o.minMatches:
+		// A new match carries traffic and the sum did not rise, so the client's own link
+		// may be the limit, and its uneven shares only look like slow relays. Under loss
+		// the baseline can also be too high, so except on a narrow link another trial decides.
 		t.nextTrial[trialFewerMatches] = o.now
+		t.postponeTrial(o.now, trialReplacement)
 		if rate < narrowLinkRate {
 			t.settleOnNarrowLink(o.now)
 			return
@@ -245,6 +255,10 @@ func (t *tuner) finishTrial(o observation, rate float64) {
 		return
 	case kind == trialFewerMatches:
 		t.postponeTrial(o.now, trialMoreMatches)
+		if o.matchCount <= o.minMatches {
+			// Fewer flows cost nothing, so loss is not the limit and more cannot help.
+			t.nextTrial[trialMoreCarriers] = o.now.Add(minTrialInterval)
+		}
 	case kind == trialMoreMatches && t.target.matches > o.maxMatches:
 		// Releasing the slower of the two completes the replacement.
 		t.target.matches = o.maxMatches
@@ -269,8 +283,9 @@ func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
 func (t *tuner) startTrial(o observation, rate float64) {
 	isDue := func(kind trialKind) bool { return !o.now.Before(t.nextTrial[kind]) }
 	pathRate := rate / float64(o.pathCount)
+	isUnderused := o.receiveRate < maxUnderusedShare*o.capacity && o.queueDelay < maxUnderusedQueueDelay
 	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate &&
-		(!o.isEven || o.roundTrip < minGapRoundTrip)
+		(!o.isEven || o.roundTrip < minGapRoundTrip || isUnderused)
 	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
 	t.previous, t.baseline = t.target, rate
 	switch {

@@ -129,3 +129,33 @@ func TestTunerStopsExpandingForShortTransfers(t *testing.T) {
 		t.Fatalf("ten transfers of 2 s took %d relays, expected at most 6", s.takenCount)
 	}
 }
+
+func TestTunerDoesNotReplaceRelaysThatShareTheClientLink(t *testing.T) {
+	// Four matches are no faster than two were, although only one of them is slow.
+	subject := tuner{isActive: true, trial: trialStart, baseline: 250e3, target: allocation{4, 1}}
+	subject.finishTrial(observation{
+		now: time.Unix(0, 0), minMatches: 2, maxMatches: 4, matchCount: 4, pathCount: 4, roundTrip: simulatedRoundTrip, isEven: true, slowMatchCount: 1,
+	}, 250e3)
+	if subject.trial != trialFewerMatches {
+		t.Fatalf("trial is %d, expected trialFewerMatches", subject.trial)
+	}
+}
+
+func TestTunerAddsCarriersToAnEvenDownloadOnlyIfItsLinksAreUnderused(t *testing.T) {
+	for name, test := range map[string]struct {
+		capacity   float64
+		queueDelay time.Duration
+		carriers   int
+	}{
+		"loss":        {2e6, time.Millisecond, 4},
+		"slow relays": {400e3, time.Millisecond, 1},
+		"shared link": {2e6, 60 * time.Millisecond, 1},
+	} {
+		s := newSimulation(linkModel{1e9, 90e3, []float64{500e3}, 4})
+		o := &s.observation
+		o.isEven, o.receiveRate, o.capacity, o.queueDelay = true, 360e3, test.capacity, test.queueDelay
+		if s.run(20*time.Second, true); s.carriers != test.carriers {
+			t.Errorf("%s: %d carriers, expected %d", name, s.carriers, test.carriers)
+		}
+	}
+}

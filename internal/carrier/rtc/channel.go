@@ -159,6 +159,12 @@ func (c *channel) waitForReceiveWindow(size int) {
 // transfer that fills the link: any other flow would be held near its past rate.
 func (c *channel) SetShaping(isEnabled bool) { c.transport.setEnabled(isEnabled) }
 
+// GetLoad returns the hop's capacity towards this end in bytes per second, or 0 if
+// it is not measured, and the last queueing delay. Only shaping measures them.
+func (c *channel) GetLoad() (capacity float64, queueDelay time.Duration) {
+	return c.transport.getLoad()
+}
+
 // explainError finds the layer that ended the channel. An ABORT, which is how a
 // browser closes, is io.EOF; its text is the peer's and must not reach a log.
 func (c *channel) explainError(err error) error {

@@ -78,6 +78,12 @@ func (s *shaper) setEnabled(isEnabled bool) {
 	}
 }
 
+func (s *shaper) getLoad() (capacity float64, queueDelay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.estimator.getCapacity(), max(s.roundTrips[0]-s.minRoundTrip, 0)
+}
+
 // Read implements net.Conn. SCTP calls it again only after the previous packet.
 func (s *shaper) Read(buffer []byte) (int, error) {
 	select {
