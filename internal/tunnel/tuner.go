@@ -36,6 +36,9 @@ const (
 	// capacity, with less than maxUnderusedQueueDelay in any queue, is limited by loss too.
 	maxUnderusedShare      = 0.7
 	maxUnderusedQueueDelay = 25 * time.Millisecond
+	// A new transfer that stays below clearLossShare of the capacity for
+	// clearLossDuration, longer than a slow start, takes every carrier at once.
+	clearLossShare, clearLossDuration = 0.35, 1500 * time.Millisecond
 	// minGapRoundTrip is three frame times. Shorter pauses cannot be seen.
 	minGapRoundTrip = 120 * time.Millisecond
 	// A transfer that stays below minExpansionRate (bytes per second) for
@@ -114,6 +117,22 @@ type observation struct {
 	slowMatchCount int
 }
 
+// isUnderused reports whether a download gets less than share of its links' capacity
+// although they have no queue.
+func (o observation) isUnderused(share float64) bool {
+	return o.receiveRate < share*o.capacity && o.queueDelay < maxUnderusedQueueDelay
+}
+
+// hasSmallWindows reports whether loss can explain a session's rate in bytes per second.
+func (o observation) hasSmallWindows(rate float64) bool {
+	pathRate := rate / float64(o.pathCount)
+	return pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate
+}
+
+func (o observation) isClearlyLossLimited() bool {
+	return o.isBulk && !o.isConnecting && o.recentRate >= narrowLinkRate && o.isUnderused(clearLossShare) && o.hasSmallWindows(o.recentRate)
+}
+
 // tuner finds the smallest allocation that gives a bulk transfer its full rate.
 // Neither end can see whether loss, a relay or the client's own link is the limit,
 // so it changes one number at a time and compares the session's rate before and
@@ -129,6 +148,9 @@ type tuner struct {
 	releaseCount int
 	// failedReplacementCount counts replacements in a row that gained nothing.
 	failedReplacementCount int
+
+	// lossStartTime is when the first trial was last not clearly limited by loss.
+	lossStartTime time.Time
 
 	trial trialKind
 	// previous and baseline are the allocation and the rate before the trial.
@@ -164,8 +186,15 @@ func (t *tuner) update(o observation) allocation {
 			// The time in which the new matches connect supplies the baseline.
 			t.baseline = o.recentRate
 		}
+		if t.trial != trialStart || !o.isClearlyLossLimited() {
+			t.lossStartTime = o.now
+		}
 		if rate, isComplete := t.measureRate(o); isComplete {
 			t.finishTrial(o, rate)
+		} else if o.now.Sub(t.lossStartTime) >= clearLossDuration && !o.now.Before(t.nextTrial[trialMoreCarriers]) {
+			// Under loss paths turn suspect often, and each time the measurement restarts.
+			t.trial, t.isWarming, t.previous, t.baseline = trialMoreCarriers, false, t.target, o.recentRate
+			t.target.carriers = carrier.MaxCarriersPerMatch
 		}
 	}
 	if !t.isActive {
@@ -190,7 +219,7 @@ func (t *tuner) considerStart(o observation) {
 	}
 	t.isActive, t.hasBacklog, t.trial, t.isWarming = true, false, trialStart, false
 	t.previous, t.target, t.baseline = allocation{o.minMatches, 1}, allocation{o.maxMatches, 1}, 0
-	t.nextTrial[trialFewerMatches] = o.now.Add(firstReleaseDelay)
+	t.nextTrial[trialFewerMatches], t.lossStartTime = o.now.Add(firstReleaseDelay), o.now
 	if isSlow && o.maxMatches > 1 {
 		t.trial = trialNone
 		t.settleOnNarrowLink(o.now)
@@ -282,10 +311,7 @@ func (t *tuner) postponeTrial(now time.Time, kind trialKind) {
 
 func (t *tuner) startTrial(o observation, rate float64) {
 	isDue := func(kind trialKind) bool { return !o.now.Before(t.nextTrial[kind]) }
-	pathRate := rate / float64(o.pathCount)
-	isUnderused := o.receiveRate < maxUnderusedShare*o.capacity && o.queueDelay < maxUnderusedQueueDelay
-	mayBeLossLimited := pathRate*o.roundTrip.Seconds() < lossLimitedWindow && pathRate < sufficientPathRate &&
-		(!o.isEven || o.roundTrip < minGapRoundTrip || isUnderused)
+	mayBeLossLimited := o.hasSmallWindows(rate) && (!o.isEven || o.roundTrip < minGapRoundTrip || o.isUnderused(maxUnderusedShare))
 	hasRoom := t.target.matches < o.maxMatches || (o.canOverlap && o.maxMatches == 1 && rate < slowRelayRate)
 	t.previous, t.baseline = t.target, rate
 	switch {
