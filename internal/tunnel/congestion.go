@@ -45,7 +45,8 @@ func (b *requestBudget) hasRequests(now time.Time, count float64) bool {
 	return !b.isInForce(now) || b.limiter.TokensAt(now) >= count
 }
 
-func (b *requestBudget) chargeRequest(now time.Time) {
+// chargeMatch is not called for a refused request, which costs no bridge anything.
+func (b *requestBudget) chargeMatch(now time.Time) {
 	if b.isInForce(now) {
 		b.limiter.AllowN(now, 1) // An exempt request may find the budget empty.
 	}

@@ -14,7 +14,7 @@ func countRequests(t *tunnel, now *time.Time, duration time.Duration, isAllowed 
 			t.budget.silenceTime = *now
 		}
 		if isAllowed(*now) {
-			t.budget.chargeRequest(*now)
+			t.budget.chargeMatch(*now)
 			count++
 		}
 	}

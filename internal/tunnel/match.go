@@ -121,11 +121,13 @@ func (t *tunnel) addMatch(kind signaling.Kind) *match {
 func (t *tunnel) startMatch(request rendezvous.Request) {
 	m := t.addMatch(request.Kind)
 	t.lastRequestTime = time.Now()
-	t.budget.chargeRequest(t.lastRequestTime)
 	t.manager.workers.Go(func() {
 		grant, err := t.manager.dialer.RequestMatch(m.ctx, request)
 		if err == nil {
-			t.manager.update(func() { m.grant, m.answerTime = grant, time.Now() })
+			t.manager.update(func() {
+				m.grant, m.answerTime = grant, time.Now()
+				t.budget.chargeMatch(m.answerTime)
+			})
 			err = t.runCarrier(m, grant.Connect)
 		}
 		t.manager.update(func() { t.endCarrier(m, err) })

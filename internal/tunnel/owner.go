@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/rendezvous"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -27,6 +28,9 @@ const (
 	freshMatchInterval = 15 * time.Second
 	// minFreshMatchInterval applies at the end of the resume window.
 	minFreshMatchInterval = time.Second
+	// silentMatchTimeout frees the scarce slots that lead to an owner which was reported
+	// unreachable. Healthy lossy paths are silent for up to 3 s.
+	silentMatchTimeout = 4 * time.Second
 	// singleMatchSilence makes one live relay's silence as telling as that of two. It
 	// outlasts a retransmission by that relay.
 	singleMatchSilence = 500 * time.Millisecond
@@ -92,14 +96,27 @@ func (t *tunnel) yieldUselessSlots(now time.Time) {
 	}
 }
 
+func (t *tunnel) releaseSilentMatches() {
+	for _, m := range t.matches {
+		hasLiveLink := slices.ContainsFunc(m.links, func(link *link) bool { return link.stats.SuspectDuration < silentMatchTimeout })
+		if m.isConnected && !hasLiveLink {
+			m.cancel()
+		}
+	}
+}
+
 // checkOwner updates isOwnerSuspect from the last stats.
 func (t *tunnel) checkOwner(now time.Time) {
 	switch {
 	case t.hasHealthyPath:
 		t.isOwnerSuspect, t.ownerRefusalCount, t.failureCount, t.ownerRetryTime = false, 0, 0, time.Time{}
 	case t.ownerRefusalCount > 0:
-		// The paths stay: under congestion a direct one outlasts the link between two nodes.
 		t.isOwnerSuspect = true
+		// Other clients keep their paths: under congestion a direct one outlasts the link
+		// between two nodes. A symmetric client holds the slots that are scarce.
+		if t.manager.dialer.GetClass() == nat.Symmetric {
+			t.releaseSilentMatches()
+		}
 	case t.hasConnected && t.pendingOpenCount > 0 && (t.countStalledAttaches(now) > 0 || t.isSilentBeyondRelays()):
 		t.isOwnerSuspect = true
 	}
