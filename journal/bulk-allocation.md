@@ -28,3 +28,28 @@ each match discloses a relay. The client changes one number at a time and compar
   whose two relays are both that slow waits four minutes before it tries a third.
 - **The pause signal at short round trips.** Below about 120 ms a pause is no longer than a frame, so lossy links got no extra carriers.
   The signal is now ignored there.
+
+## Recognizing loss from the carrier's capacity
+Pacing in the session hid the pauses. [Shaping](download-shaping.md) measures each hop's capacity and queueing delay, and under 1% loss a
+download gets a fifth to a quarter of the capacity with no queue. Lossy 10 MB, five seeds on four shared cores:
+
+| Step | Seconds | First extra carriers after, s |
+|---|---|---|
+| Pauses only | 23.4, 14.9, 26.8, 22.0, 18.3 | 8-24 |
+| Also when below 0.7 of the capacity with no queue | 17.7, 22.5, 18.1, 23.7, 24.0; again 16.0, 16.5, 26.0, 25.6, 15.5 | 9-18 |
+| Four carriers at once after 1.5 s below 0.35 | 12.1, 22.3, 12.3, 12.0, 12.6 | 6; once 18 |
+
+The second step alone gained nothing: the signal was right at every decision, but the first decision came late, probably because the
+measurement restarts whenever a path turns suspect. The third does not wait for it. It costs no slot, and the same 12 handshakes, now together.
+The slow, good and web scenarios took no extra carrier.
+
+Treating uneven shares of the client's own link as a shared limit, and not as slow relays, took `client/link-limited` from 3.9 to 2.9 slots
+over 50 s at the same rate (one run each).
+
+## Long runs
+- **200 kbit/s, 50 MB** (`long/narrow-churn`): 2,571 s with 2.07 slots and 24 matches before shaping, 2,583 s with 2.13 and 29 after it.
+- **A short pool** (`short-pool`): spares did not change the share served, but a newcomer waited up to 4.4-6.9 s against 1.7 s, because
+  spares are revoked only once no slot is free. Revoking below an eighth free removed those refusals in two of three seeds. It was not
+  adopted, because its cost in stalls was not measured.
+- **Chromium stalls with instant replacement.** Starting 14 browsers at the moment of each loss gave p50 0.41 s and p99 1.17 s over 679
+  samples (0.43 and 1.28 s at `d565211`). Even duplicated chat had a median of 0.36 s, against 0.12 s with native relays.
