@@ -154,8 +154,10 @@ func TestTunerAddsCarriersToAnEvenDownloadOnlyIfItsLinksAreUnderused(t *testing.
 		s := newSimulation(linkModel{1e9, 90e3, []float64{500e3}, 4})
 		o := &s.observation
 		o.isEven, o.receiveRate, o.capacity, o.queueDelay = true, 360e3, test.capacity, test.queueDelay
-		if s.run(3*time.Second, true); s.carriers != test.carriers {
-			t.Errorf("%s: %d carriers, expected %d", name, s.carriers, test.carriers)
+		for _, duration := range []time.Duration{3 * time.Second, 17 * time.Second} {
+			if s.run(duration, true); s.carriers != test.carriers {
+				t.Errorf("%s: %d carriers after another %v, expected %d", name, s.carriers, duration, test.carriers)
+			}
 		}
 	}
 }
