@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -105,6 +106,7 @@ func postOffer(conn io.ReadWriter, address string, body []byte) (brokerReply, er
 
 func checkBurst(v *verdict, h *history) {
 	const overloaded = 1
+	var latencies []time.Duration
 	for _, reply := range h.Replies {
 		if reply.Error != "" || reply.Latency > refusalTimeout+h.Slack {
 			v.addViolation(slowRefusal, "%+v", reply)
@@ -112,6 +114,7 @@ func checkBurst(v *verdict, h *history) {
 		if reply.Reason == 0 {
 			continue
 		}
+		latencies = append(latencies, reply.Latency)
 		v.addSample("P6.burst_refusal_s", reply.Latency.Seconds())
 		if reply.Reason == overloaded {
 			v.counts["P6.burst_overloaded"]++
@@ -119,5 +122,15 @@ func checkBurst(v *verdict, h *history) {
 		if reply.RetryAfter == 0 {
 			v.addViolation(missingHint, "%+v", reply)
 		}
+	}
+	if len(latencies) == 0 {
+		return
+	}
+	// A stall of the host delays one request per connection, so the median needs no slack.
+	slices.Sort(latencies)
+	median := latencies[len(latencies)/2]
+	v.addSample("P6.burst_median_refusal_s", median.Seconds())
+	if median > refusalTimeout {
+		v.addViolation(slowRefusal, "the median of %d refusals took %v", len(latencies), median)
 	}
 }

@@ -34,6 +34,14 @@ func (f *faultRecord) affectsSession(stream *streamRecord) bool {
 	}
 }
 
+// canExpireRequest reports whether the fault may have paused the proxy for
+// requestTimeout between accepting the stream and reading its request.
+func (f *faultRecord) canExpireRequest(stream *streamRecord, slack time.Duration) bool {
+	return f.Role == "client" && f.Action == pause && f.Ended.Sub(f.Started) >= requestTimeout &&
+		stream.DialCount == 0 && stream.Application.Connected.IsZero() &&
+		stream.Started.Before(f.Applied) && stream.Started.After(f.Started.Add(-reactionTimeout-slack))
+}
+
 // findBreakWindows lists the documented causes for which the stream may fail.
 func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 	var windows []breakWindow
@@ -52,9 +60,9 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		if !fault.affectsSession(stream) || stream.Started.After(fault.Ended.Add(idleDetection)) {
 			continue
 		}
-		if fault.Role == "client" && fault.Action == pause && stream.DialCount == 0 && stream.Started.Before(fault.Applied) {
-			// The proxy may have accepted the connection and not read its request.
-			windows = append(windows, breakWindow{earliest: getLater(stream.Started.Add(requestTimeout), fault.Ended.Add(-time.Second)), applicationDeadline: fault.Ended.Add(activeDetection)})
+		if fault.canExpireRequest(stream, h.Slack) {
+			// Ended is recorded after SIGCONT, so the reset can precede it.
+			windows = append(windows, breakWindow{earliest: getLater(stream.Started.Add(requestTimeout), fault.Ended.Add(-reactionTimeout-h.Slack)), applicationDeadline: fault.Ended.Add(reactionTimeout)})
 		}
 		window := breakWindow{earliest: fault.Started, applicationDeadline: fault.Applied.Add(resumeWindow + detection)}
 		window.destinationDeadline = window.applicationDeadline.Add(destinationDelay)
@@ -64,14 +72,18 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 			if stream.Started.After(fault.Ended) {
 				continue
 			}
-			window.applicationDeadline = getLater(fault.Applied, stream.Started).Add(resetDrain + activeDetection)
+			timeout := reactionTimeout
+			if fault.Action == terminate {
+				timeout = resetDrain + activeDetection
+			}
+			window.applicationDeadline = getLater(fault.Applied, stream.Started).Add(timeout)
 		case fault.Action == kill && fault.Role == "bridge":
-			if stream.Destination.Connected.After(fault.Ended) {
+			if stream.Destination.Dialed.After(fault.Ended) {
 				continue
 			}
-			window.destinationDeadline = fault.Applied.Add(activeDetection)
+			window.destinationDeadline = fault.Applied.Add(reactionTimeout)
 		case fault.Action == terminate && fault.Role == "bridge":
-			if fault.Ended.Before(fault.Started.Add(drainTimeout)) || stream.Destination.Connected.After(fault.Ended) {
+			if fault.Ended.Before(fault.Started.Add(drainTimeout)) || stream.Destination.Dialed.After(fault.Ended) {
 				continue
 			}
 			window.earliest = fault.Started.Add(drainTimeout)
@@ -80,10 +92,10 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		case fault.Ended.Sub(fault.Started) > max(survivableOutage, *shortOutage+time.Second):
 			window.fault, window.earliest = fault, fault.Started.Add(resumeWindow)
 			window.isMandatory = fault.Ended.After(window.applicationDeadline.Add(h.Slack))
-			// A paused process can report only after it resumes, and may then still find the session alive.
-			if afterResume := fault.Ended.Add(idleDetection); fault.Action == pause && fault.Role == "client" {
-				window.applicationDeadline, window.isMandatory = getLater(window.applicationDeadline, afterResume), false
-			} else if fault.Action == pause {
+			// A pause counts towards the window, but the process can report only after it resumes.
+			if afterResume := fault.Ended.Add(reactionTimeout); fault.Action == pause && fault.Role == "client" {
+				window.applicationDeadline = getLater(window.applicationDeadline, afterResume)
+			} else if fault.Action == pause && fault.Role == "bridge" {
 				window.destinationDeadline = getLater(window.destinationDeadline, afterResume)
 			}
 		default:
@@ -95,7 +107,7 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		}
 		if stream.Destination.Connected.After(fault.Applied) {
 			// The dial came during or after the fault, and the application may have given up on it.
-			window.destinationDeadline = getLater(window.destinationDeadline, window.applicationDeadline.Add(destinationDelay))
+			window.destinationDeadline = getLater(window.destinationDeadline, stream.Started.Add(lateDialReset))
 		}
 		windows = append(windows, window)
 	}
@@ -130,7 +142,15 @@ func checkBreak(v *verdict, h *history, stream *streamRecord) {
 		}
 	}
 	for _, window := range windows {
-		if window.isMandatory && stream.Application.ReceivedEOF.After(window.fault.Ended) && stream.Destination.SentFIN.After(window.fault.Applied) {
+		if !window.isMandatory {
+			continue
+		}
+		// A FIN that was sent during a client's pause can wait in its socket, and be delivered before the reset.
+		lastDeliverable := window.fault.Applied
+		if window.fault.Action == pause && window.fault.Role == "client" {
+			lastDeliverable = window.fault.Ended
+		}
+		if stream.Application.ReceivedEOF.After(window.fault.Ended) && stream.Destination.SentFIN.After(lastDeliverable) {
 			v.addViolation(lateReport, "survived %+v: %v", *window.fault, stream)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	idleDetection    = 15 * time.Second
 	destinationDelay = 15 * time.Second // after the client's deadline
 	openTimeout      = 76 * time.Second // 75 s from the request, which follows the record's start
+	lateDialReset    = 91 * time.Second // from the request, if the dial followed the start of a fault
+	reactionTimeout  = time.Second      // "at once" and "when it resumes"
 	requestTimeout   = 30 * time.Second // from the proxy's accept to its reading of the request
 	resetDrain       = 5 * time.Second  // delivery of buffered bytes before a reset
 	ownerFailover    = 10 * time.Second // "within seconds"

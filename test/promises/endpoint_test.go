@@ -50,7 +50,8 @@ type endpointPlan struct {
 type endpointRecord struct {
 	Plan          endpointPlan
 	Connected     time.Time
-	SentCount     int // includes a write that failed or is in progress
+	Dialed        time.Time // the end of the TCP handshake at a destination; its accept, in Connected, can be much later
+	SentCount     int       // includes a write that failed or is in progress
 	ReceivedCount int
 	HasPreamble   bool // a proxy's reply or an HTTP head was received
 	HasWrongBytes bool

@@ -5,6 +5,7 @@ package promises
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -100,6 +101,28 @@ func TestRecorderDetectsDefectiveProxy(t *testing.T) {
 	}
 }
 
+// TestHandshakeTimePrecedesLateAccept uses a connection that was reset in the accept queue, as by a bridge's crash.
+func TestHandshakeTimePrecedesLateAccept(t *testing.T) {
+	const acceptDelay, tickTolerance = 300 * time.Millisecond, 100 * time.Millisecond
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	dialStart := time.Now()
+	dialed, err := net.DialTCP("tcp4", nil, listener.Addr().(*net.TCPAddr))
+	requireNoError(t, err)
+	dialEnd := time.Now()
+	requireNoError(t, errors.Join(dialed.SetLinger(0), dialed.Close()))
+	time.Sleep(acceptDelay)
+	accepted, err := listener.AcceptTCP()
+	requireNoError(t, err)
+	defer accepted.Close()
+	handshakeTime, err := getHandshakeTime(accepted)
+	requireNoError(t, err)
+	if handshakeTime.Before(dialStart.Add(-*slack-tickTolerance)) || handshakeTime.After(dialEnd.Add(tickTolerance)) {
+		t.Errorf("the handshake time is %s, expected %s to %s", formatTime(handshakeTime), formatTime(dialStart), formatTime(dialEnd))
+	}
+}
+
 func getTime(seconds float64) time.Time {
 	return time.Unix(1e9, 0).Add(time.Duration(seconds * float64(time.Second)))
 }
@@ -122,7 +145,16 @@ func TestBreakWindows(t *testing.T) {
 		{kill, "relay", "relay-1", 100, 62, 78, earlyBreak},
 		{kill, "broker", "broker-1", 100, 62, 78, earlyBreak},
 		{kill, "bridge", "bridge-1", 5, 7, 0.1, ""},
-		{kill, "bridge", "bridge-1", 5, 7, 6, lateReport},
+		{kill, "bridge", "bridge-1", 5, 7, 1.1, lateReport},
+		{kill, "client", "client-1", 5, 0.1, 78, ""},
+		{kill, "client", "client-1", 5, 1.1, 78, lateReport},
+		{pause, "client", "client-1", 82, 82.9, 78, ""},
+		{pause, "client", "client-1", 82, 83.1, 78, lateReport},
+		{pause, "client", "client-1", 61, 64.9, 78, ""},
+		{pause, "client", "client-1", 61, 65.1, 78, lateReport},
+		{pause, "bridge", "bridge-1", 82, 62, 82.9, ""},
+		{pause, "bridge", "bridge-1", 82, 62, 83.1, lateReport},
+		{pause, "relay", "", 82, 62, 80.1, lateReport},
 		{kill, "bridge", "bridge-2", 5, 7, 0.1, earlyBreak},
 		{terminate, "bridge", "bridge-1", 13, 12.5, 12.5, ""},
 		{terminate, "bridge", "bridge-1", 13, 11, 11, earlyBreak},
@@ -134,6 +166,38 @@ func TestBreakWindows(t *testing.T) {
 				Destination: endpointRecord{Connected: getTime(-8), Failed: getTime(c.destinationError), IsReadError: true},
 			}
 			fault := faultRecord{c.action, c.role, c.node, getTime(0), getTime(0), getTime(c.duration)}
+			requireViolations(t, &history{Streams: []*streamRecord{stream}, Faults: []faultRecord{fault}}, c.expected)
+		})
+	}
+}
+
+// TestOpenWindows checks the bounds for a stream that was not open when a client's fault began, at time 0.
+func TestOpenWindows(t *testing.T) {
+	for name, c := range map[string]struct {
+		action                              action
+		duration, started, applicationError float64
+		dialed, destinationError            float64 // 0 without a dial
+		expected                            string
+	}{
+		"request expires in a pause": {pause, 33, -0.1, 33.1, 0, 0, ""},
+		"late reset of the request":  {pause, 33, -0.1, 34.1, 0, 0, lateReport},
+		"pause too short":            {pause, 29.9, -0.5, 30, 0, 0, earlyBreak},
+		"request read before pause":  {pause, 33, -1.1, 33.1, 0, 0, earlyBreak},
+		"accepted after pause":       {pause, 33, 0.1, 33.1, 0, 0, earlyBreak},
+		"late dial":                  {dropIncoming, 100, 1, 76, 2, 91.9, ""},
+		"late reset of a late dial":  {dropIncoming, 100, 1, 76, 2, 92.1, lateReport},
+		"late dial in a long pause":  {pause, 82, -0.1, 82.1, 0.1, 91, lateReport},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := &streamRecord{
+				Client: "client-1", Started: getTime(c.started),
+				Application: endpointRecord{Failed: getTime(c.applicationError), IsReadError: true},
+			}
+			if c.dialed != 0 {
+				stream.Owner, stream.DialCount = "bridge-1", 1
+				stream.Destination = endpointRecord{Connected: getTime(c.dialed), Failed: getTime(c.destinationError), IsReadError: true}
+			}
+			fault := faultRecord{c.action, "client", "client-1", getTime(0), getTime(0), getTime(c.duration)}
 			requireViolations(t, &history{Streams: []*streamRecord{stream}, Faults: []faultRecord{fault}}, c.expected)
 		})
 	}
@@ -172,7 +236,8 @@ func TestSignalingChecksFail(t *testing.T) {
 		"old poll":            {stalePoll, func(h *history) { h.Events[1].Time = getTime(-10) }},
 		"old reported age":    {stalePoll, func(h *history) { h.Events[3].PollAge = 30001 }},
 		"late reply":          {slowRefusal, func(h *history) { h.Events[5].Time = getTime(29) }},
-		"late burst reply":    {slowRefusal, func(h *history) { h.Replies[0].Latency = 3 * time.Second }},
+		"late burst reply":    {slowRefusal, func(h *history) { h.Replies = append(h.Replies, brokerReply{Latency: 2100 * time.Millisecond}) }},
+		"slow median refusal": {slowRefusal, func(h *history) { h.Slack, h.Replies[0].Latency = 5*time.Second, 2100*time.Millisecond }},
 		"no hint":             {missingHint, func(h *history) { h.Events[5].Message, h.Events[5].RetryAfter = "offer_refused", 0 }},
 		"no hint in burst":    {missingHint, func(h *history) { h.Replies[0].RetryAfter = 0 }},
 		"failed after answer": {lostMatch, func(h *history) { h.Events[5].Message = "offer_failed" }},
@@ -190,6 +255,18 @@ func TestSignalingChecksFail(t *testing.T) {
 	}
 }
 
+func TestCrashExcusesOnlyDialsBeforeTheRestart(t *testing.T) {
+	for dialed, expected := range map[float64]string{-0.1: "", 0.6: earlyBreak} {
+		requireViolations(t, &history{
+			Faults: []faultRecord{{kill, "bridge", "bridge-1", getTime(0), getTime(0), getTime(0.5)}},
+			Streams: []*streamRecord{{
+				Owner: "bridge-1", DialCount: 1, Started: getTime(-1),
+				Destination: endpointRecord{Dialed: getTime(dialed), Connected: getTime(0.7), Failed: getTime(0.8), IsReadError: true},
+			}},
+		}, expected)
+	}
+}
+
 func TestStreamChecksFail(t *testing.T) {
 	requireViolations(t, &history{Streams: []*streamRecord{{
 		Kind: replyThenAbort, Destination: endpointRecord{SentCount: 5, Aborted: getTime(0)},
@@ -199,12 +276,14 @@ func TestStreamChecksFail(t *testing.T) {
 		Faults:              []faultRecord{{pause, "bridge", "bridge-1", getTime(0), getTime(0), getTime(50)}},
 		Streams:             []*streamRecord{{Started: getTime(1), Application: endpointRecord{Connected: getTime(12)}}},
 	}, slowOpen)
-	requireViolations(t, &history{
-		Faults: []faultRecord{{dropAll, "client", "client-1", getTime(0), getTime(0), getTime(82)}},
-		Streams: []*streamRecord{{
-			Client: "client-1", Started: getTime(-9),
-			Application: endpointRecord{Connected: getTime(-8), ReceivedEOF: getTime(84)},
-			Destination: endpointRecord{SentFIN: getTime(83)},
-		}},
-	}, lateReport)
+	for _, action := range []action{dropAll, pause} {
+		requireViolations(t, &history{
+			Faults: []faultRecord{{action, "client", "client-1", getTime(0), getTime(0), getTime(82)}},
+			Streams: []*streamRecord{{
+				Client: "client-1", Started: getTime(-9),
+				Application: endpointRecord{Connected: getTime(-8), ReceivedEOF: getTime(84)},
+				Destination: endpointRecord{SentFIN: getTime(83)},
+			}},
+		}, lateReport)
+	}
 }

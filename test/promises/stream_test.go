@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -148,6 +150,9 @@ func (r *recorder) serveDestination(listener net.Listener, stream *streamRecord)
 			return
 		}
 		dial := &dialRecord{r.bridgeNames[conn.RemoteAddr().(*net.TCPAddr).IP.String()], endpointRecord{Plan: stream.Destination.Plan, Connected: time.Now()}}
+		if dial.Dialed, err = getHandshakeTime(conn.(*net.TCPConn)); err != nil {
+			r.reportError(err)
+		}
 		dials = append(dials, dial)
 		destination := &endpoint{
 			conn: conn.(*net.TCPConn), record: &dial.endpointRecord, unblockReader: r.unblockReaders,
@@ -160,6 +165,24 @@ func (r *recorder) serveDestination(listener net.Listener, stream *streamRecord)
 		}
 		destinations.Go(func() { destination.run(r.ctx) })
 	}
+}
+
+// getHandshakeTime returns when the kernel established conn, to within one of its
+// ticks. That is the time of the last send as long as nothing was written to conn.
+func getHandshakeTime(conn *net.TCPConn) (time.Time, error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return time.Time{}, err
+	}
+	var info *unix.TCPInfo
+	now := time.Now()
+	controlError := rawConn.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	if err := errors.Join(controlError, err); err != nil {
+		return time.Time{}, fmt.Errorf("read TCP_INFO: %w", err)
+	}
+	return now.Add(-time.Duration(info.Last_data_sent) * time.Millisecond), nil
 }
 
 func (r *recorder) runApplication(client *node, destination netip.AddrPort, stream *streamRecord) {
