@@ -16,3 +16,4 @@ expect:
   arrival.served_share.symmetric: {min: 0.15, max: 0.5}
   steady.resume_time_port-restricted.p99_ms: {max: 2500}
   steady.refusal_latency.p99_ms: {max: 50}
+  steady.observed_refusal_latency.p99_ms: {max: 50}

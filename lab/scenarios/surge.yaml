@@ -15,6 +15,8 @@ windows:
 expect:
   surge.unanswered_offers: {max: 0}
   surge.refusal_latency.p99_ms: {max: 50}
+  # An upper bound: it adds the generator's queueing and two network crossings.
+  surge.observed_refusal_latency.p99_ms: {max: 50}
   surge.missed_windows: {max: 0}
   after.unanswered_offers: {max: 0}
   after.matches_per_s: {min: 400}
