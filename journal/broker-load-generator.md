@@ -6,8 +6,8 @@ queues as the broker's faults.
 
 ## Design
 - **The real requester code.** Each simulated host is a `signaling.Relay` or `signaling.Client` on the front's own balancer. A
-  hand-written HTTP/2 client with pre-sealed offers would be several times cheaper, but would test another client. Not built; it
-  is what a saturating comparison on a small machine needs.
+  hand-written client with pre-sealed offers would be cheaper, but would test another client. Only the key exchange and the
+  HTTP/1.1 transport are replaced; see the last section.
 - **Relays accept anything.** A real relay declines offers beyond its capacity and drops stale ones, so checks of P4 and P5 could
   never fail. The simulated relay takes them all. A unit test breaks each promise once and expects the report.
 - **No channel between machines.** Parts share a scenario and a start time. The descriptor's fingerprint field carries the offer
@@ -49,3 +49,22 @@ share of each class, as a real site would.
 `pathfrost front` keeps a `net/http` handler and an HTTP/2 client stream for each poll: 42 KB, against the broker's 2. At 6,000
 offers a second one front fell behind, took its own delay for stalled brokers, and resent 98,000 requests. It had a limit on
 requests but none on CPU time. See [front-overload.md](front-overload.md).
+
+| Load through that front, on 8 cores | Result |
+|---|---|
+| 60,000 polls, 80,000 sessions | No violation. 2.3 cores and 2.6 GB; p99 198 ms, or 30 ms and 5.7 GB with `GOGC=400` |
+| 1,900 new sessions a second | No violation; p99 0.85 s |
+
+## Making it cheap enough
+On 9 shared cores the full-size site loss collapsed: arrivals 5 s late, every offer hedged, and 2,295 broken promises with a kill.
+
+- **Reused HPKE contexts.** A sender does two X25519 operations. `crypto/hpke` cannot copy a context and CIRCL can, so the generator
+  copies one of 1,024. Precomputing a fresh one for each offer would take minutes. CIRCL's copy aliases its input, sequence number included.
+- **HTTP/1.1 in the caller's goroutine**, for both brokers alike.
+- **A heap mapped in advance** on huge pages, and collected only when full. That takes seconds, so the generator now chooses the start time.
+
+They went in together, so their separate gains are unknown: the lag fell from 5.3 s to 0.13 s at p99. The full-size surge still needs
+11 cores. On 9 it ran 8 s late and did not recover, with 1,847 missed windows; that run measures the generator.
+
+The P7 check no longer exempts slow relays, and an answer that is delivered and cancelled fails the run. The brokers' own histograms
+and the generator's view are both reported and both limited: the first omits time in socket buffers, and the second adds the generator's.

@@ -40,8 +40,34 @@ The first admission rule refused a request when the queue's oldest job was 20 ms
 
 At low rates the cost per match doubles, because each request wakes a sleeping thread.
 
+## Saturating both brokers
+
+The first comparisons gave 1.1 to 1.5 times Snowflake's rate, and blamed the generator. That was half right. With a cheap generator
+the broker still stopped at 10,000 matches a second, refusing offers from a standing queue while it used 2.6 of its 4 cores. Its
+workers were asleep on the mutex: `sync.Mutex` parks after about 1 µs, and waking a thread in a virtual machine takes longer than
+a request.
+
+Variants ran in turn on 4 pinned cores, with 350 offers in flight, on a host whose other cores were busy. Each row adds to the last.
+
+| Variant | Matches a second | Cores in use | µs per match |
+|---|---|---|---|
+| Cheap generator, old broker | 10,500, 12,800, 11,600 | 2.6 to 2.9 | 245, 228, 243 |
+| Spin for up to 50 µs before parking; also the announcements of hand-outs | 19,300, 16,200, 18,700 | 3.4 to 3.8 | 196, 211, 203 |
+| Raw system calls for non-blocking reads and writes | 16,600, 21,200, 20,000 | 3.9 | 234, 182, 192 |
+| Load spreading and the match histogram, which cost time | 17,600, 17,800 | 3.9 | 223, 216 |
+| One record per prefix instead of three maps; the poll limiter outside the mutex | 19,400, 19,200 | 3.8 | 202, 197 |
+
+Only the spinning is clearly outside the noise. In the third row's profile, X25519 is 19%, the HPKE key schedule 10% and the kernel 23%,
+so the floor is half of the total. Spinning is 9%, the matching logic about 13%, and allocation and collection 12%.
+
+Two full comparisons gave ratios of 1.7, 2.4, 2.3 before the last row and 2.0, 2.3, 2.1 with it, by alternate pairs. The scenario divides
+our worst run by Snowflake's best, and got 1.73 and 1.84. Offering a fixed rate had wasted up to a fifth of the CPU on refusals, so it
+now raises the number of offers in flight instead.
+
 ## Not tried
 
 - A credential for returning clients, like a relay's, would remove the key exchange from resumes, spares and retries, which are
   most real offers. It would let a front tell new clients from returning ones, and the operator's load needs under one core a node.
 - AVX-512 IFMA can do several X25519 operations at once, but it would be our own cryptographic code.
+- HPKE's one-stage SHAKE key schedule would save about 6%, but it is a draft.
+- Sharding the pool would remove the spinning, and make every search and count visit each shard.
