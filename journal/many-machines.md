@@ -18,6 +18,8 @@ The headline number joins a relay's loss, on one host, with a client's deliverie
 | Full, first try | The hosts started 30 s late, so 45,000 relays began at once. Eight probes dropped over 90% of their UDP packets and never recovered: a failed measurement was repeated on every probe, and each gathering on every STUN server | At most two probes per attempt; 31 probes and a slower ramp. The gain of the first change alone was not measured |
 | Full, 20 bridges | The tunnel's one core per bridge host saturated; a storm of resume offers followed | None in the product |
 | Full, 38 bridges | All served, but the tunnel was still above 90% | None |
+| A twentieth, after the fixes | The bridges' hosts were at 94% CPU and a third of the payload was missing, but P1 and P2 held | Half the load |
+| A fortieth | No violation, with a real power loss. The bridges' hosts were still at 81-91% | None |
 
 The figures are in docs/performance/scale.md.
 
@@ -26,9 +28,11 @@ The figures are in docs/performance/scale.md.
   already showed 85-90% at that size.
 - That nearly doubling the bridges would halve the tunnel's load. Spread over 38 x 38 node pairs, forwarded packets probably
   batch less. This was not measured.
+- That the cost per user carries over to small bridges. 8 cores per 10,000 users suggested 8 cores for 4,000 with room to spare. With
+  five processes of 100 to 200 sessions on each host, the bridges took 2.2 cores at either load, and the rest of the host's work over 4.
 
-## Open
-- A client cannot tell a congested bridge from a dead relay, so congestion near the bridge makes every session request matches.
-  A per-session budget for resume offers that shrinks while old paths keep recovering is the obvious next step.
-- 379 streams were reset less than 60 s after their last byte in the saturated run, some while still delivering. One guess is that
-  data arrived in one direction while no full-size acknowledgement did. The run kept no session logs, so this is unconfirmed.
+## Followed up
+- Congestion near the bridges made every session request matches: [bridge-congestion.md](bridge-congestion.md).
+- 379 streams were reset less than 60 s after their last byte: [resume-window.md](resume-window.md).
+- The 569 P7 violations with 38 bridges were first put down to the saturated network. Sorted by time, 522 ended within a second of the
+  broker's kill, in a phase with 17,214 "overloaded" refusals: [offer-homes.md](offer-homes.md).
