@@ -41,7 +41,8 @@ download gets a fifth to a quarter of the capacity with no queue. Lossy 10 MB, f
 
 The second step alone gained nothing: the signal was right at every decision, but the first decision came late, probably because the
 measurement restarts whenever a path turns suspect. The third does not wait for it. It costs no slot, and the same 12 handshakes, now together.
-The slow, good and web scenarios took no extra carrier.
+The slow, good and web scenarios took no extra carrier. On an idle host it gave 12.0, 12.1 and 13.8 s with native relays, and 13.0, 13.4 and
+20.5 s with Chromium. Why about one run in five still expands late was not diagnosed.
 
 Treating uneven shares of the client's own link as a shared limit, and not as slow relays, took `client/link-limited` from 3.9 to 2.9 slots
 over 50 s at the same rate (one run each).
@@ -52,4 +53,6 @@ over 50 s at the same rate (one run each).
   spares are revoked only once no slot is free. Revoking below an eighth free removed those refusals in two of three seeds. It was not
   adopted, because its cost in stalls was not measured.
 - **Chromium stalls with instant replacement.** Starting 14 browsers at the moment of each loss gave p50 0.41 s and p99 1.17 s over 679
-  samples (0.43 and 1.28 s at `d565211`). Even duplicated chat had a median of 0.36 s, against 0.12 s with native relays.
+  samples (0.43 and 1.28 s at `d565211`). Even duplicated chat had a median of 0.36 s, against 0.12 s with native relays, which
+  pointed at the host and not at the product. With replacements spread over 9 s, 48 relays and a later scheduler (`59de05a`), p50 was
+  0.13 s and p99 0.50 s over 676 samples. Those changes were not measured apart.

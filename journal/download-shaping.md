@@ -65,5 +65,5 @@ cores, 12 MB took 39.1 s with shaping and 38.5 s without through Chromium, and 2
 - **Another TCP congestion control on the bridge** was not tried. It would remove one source of bursts, and cost lossy volunteers throughput.
 
 ## Not measured
-A competing TCP flow on the volunteer's uplink, Wi-Fi aggregation, and Firefox's goodput. Aggregation should raise the estimate, which
+A competing TCP flow on the volunteer's uplink, and Wi-Fi aggregation. Aggregation should raise the estimate, which
 loosens both limits. If two round-trip samples exceed what the window can cause, the window is sized for them, so that it does not yield.
