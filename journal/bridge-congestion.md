@@ -20,7 +20,8 @@ One run each, three labs at a time on 7 cores, 5 to 13% of packets late. The ste
 | That step, and a silent forwarding link keeps its working carriers for 25 s | the same | 335 | 27 | 6 |
 | Every second request names the owner; a replaced session asks for its own match while it borrows one | the same | 345 | 23 | 2 |
 
-The shipped scenario (600 kbit/s out, route hints), seeds 1 to 3:
+The scenario was then made easier: route hints, which are the default, and output throttled alone, so that the origin's own connections
+do not starve. The first version is `bridge-congestion-forwarded.yaml`, and still breaks 1 stream where it broke 7. The easier one, seeds 1 to 3:
 
 | Version | Resume offers | Broken streams | P1 violations | Longest wait of the median download, s |
 |---|---|---|---|---|

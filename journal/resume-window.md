@@ -31,6 +31,8 @@ Each endpoint times the window itself, and congestion makes paths fail in one di
 - That the resets came from the stopped bridge, because all that were inspected came after it. They came 60 s after the site loss.
 - That a client may send once it has verified a path (53 s in the test), and that the bridge may once it has (52 s). A path can be cut
   between an acknowledgement and the PING behind it, so the bridge waits for the PING too.
+- That 2 s of sending on suspect paths is harmless. With only the uplink cut, the client kept receiving and reported at 65.7 s, beyond the
+  65 s deadline. Suspect paths now get 0.5 s.
 - Skipping the scheduler left its pacing deadline in the past, so the timer spun. A mutation test hung on it.
 
 ## What remains

@@ -20,6 +20,9 @@ const (
 	// confirmationGrace replaces it once the peer's hello has arrived on a new path.
 	// It covers two round trips through congested queues.
 	confirmationGrace = 10 * time.Second
+	// suspectSendDuration is how long an outage's suspect paths still get data. If they
+	// deliver it, the peer's window starts that much later.
+	suspectSendDuration = 500 * time.Millisecond
 	// minPause is more than a loaded host delays a timer.
 	minPause = 2 * time.Second
 )
@@ -90,5 +93,8 @@ func (e *engine) getResumeDeadline() instant {
 // allowsStreamFrames reports whether the scheduler may run. A session that has never
 // been connected has no accepted stream to lose, and its first request must not wait.
 func (e *engine) allowsStreamFrames() bool {
-	return e.isConfirmed || e.confirmedAt == 0 || e.now < e.confirmedAt+resumeGrace
+	if e.isConfirmed || e.confirmedAt == 0 || e.now < e.confirmedAt+suspectSendDuration {
+		return true
+	}
+	return e.now < e.confirmedAt+resumeGrace && slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.isSuspect })
 }
