@@ -72,3 +72,7 @@ for 125,000 matches, and the run never recovered. The delay now follows the answ
 
 **Starvation.** Strict priority could leave a queued spare unanswered for as long as new sessions saturated the workers. A job that
 has waited 1 s now goes first. This came from reading the code, not from a run.
+
+**A crash of the race detector.** One `-race` run of the package died with a segmentation fault under `time.goFunc`, and did not recur.
+A `testing/synctest` bubble has one race context for its timers, and a `select` on a ticker that is already due uses it from another
+thread. The heartbeat and maintenance tickers were due together every 250 ms, so they are now one. That this was the cause is not proven.

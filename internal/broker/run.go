@@ -122,15 +122,16 @@ func (b *Broker) runCore(ctx context.Context) {
 	for range max(runtime.GOMAXPROCS(0)-1, 1) {
 		workers.Go(func() { b.runWorker(ctx) })
 	}
-	heartbeats, maintenance := time.NewTicker(heartbeatInterval), time.NewTicker(maintenanceInterval)
+	// One ticker serves both: selecting on a second one that is already due can crash
+	// the race detector under testing/synctest.
+	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
-	defer maintenance.Stop()
-	for {
+	for tickCount := 1; ; tickCount++ {
 		select {
 		case <-heartbeats.C:
-			b.checkPeers()
-		case <-maintenance.C:
-			b.runMaintenance()
+			if b.checkPeers(); tickCount%int(maintenanceInterval/heartbeatInterval) == 0 {
+				b.runMaintenance()
+			}
 		case <-ctx.Done():
 			return
 		}
