@@ -4,6 +4,7 @@ package promises
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -42,6 +43,17 @@ func (f *faultRecord) canExpireRequest(stream *streamRecord, slack time.Duration
 		stream.Started.Before(f.Applied) && stream.Started.After(f.Started.Add(-reactionTimeout-slack))
 }
 
+// findReadyTime returns when the restarted bridge became ready, or else Ended. An earlier
+// dial belongs to the previous process, whose handshake can be in flight at the restart.
+func (f *faultRecord) findReadyTime(h *history) time.Time {
+	for _, e := range h.Events {
+		if e.Message == "bridge is ready" && e.Time.After(f.Applied) && strings.HasPrefix(e.process, f.Node+".") {
+			return e.Time
+		}
+	}
+	return f.Ended
+}
+
 // findBreakWindows lists the documented causes for which the stream may fail.
 func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 	var windows []breakWindow
@@ -78,12 +90,12 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 			}
 			window.applicationDeadline = getLater(fault.Applied, stream.Started).Add(timeout)
 		case fault.Action == kill && fault.Role == "bridge":
-			if stream.Destination.Dialed.After(fault.Ended) {
+			if stream.Destination.Dialed.After(fault.findReadyTime(h)) {
 				continue
 			}
 			window.destinationDeadline = fault.Applied.Add(reactionTimeout)
 		case fault.Action == terminate && fault.Role == "bridge":
-			if fault.Ended.Before(fault.Started.Add(drainTimeout)) || stream.Destination.Dialed.After(fault.Ended) {
+			if fault.Ended.Before(fault.Started.Add(drainTimeout)) || stream.Destination.Dialed.After(fault.findReadyTime(h)) {
 				continue
 			}
 			window.earliest = fault.Started.Add(drainTimeout)

@@ -177,13 +177,18 @@ func checkOffers(v *verdict, h *history) {
 		if replied.Sub(offer.sent.Time) > replyTimeout+h.Slack {
 			v.addViolation(slowRefusal, "no reply for %v: %s", replied.Sub(offer.sent.Time), offer.sent.line)
 		}
-		if offer.answered == nil || offer.outcome == nil || offer.outcome.Message == "offer_cancelled" || !slices.ContainsFunc(h.Faults, func(fault faultRecord) bool {
-			return fault.Role == "broker" && fault.Action == kill && fault.Applied.After(offer.sent.Time) && fault.Started.Before(replied)
-		}) {
+		hasCrashBefore := func(instant time.Time) bool {
+			return slices.ContainsFunc(h.Faults, func(fault faultRecord) bool {
+				return fault.Role == "broker" && fault.Action == kill && fault.Applied.After(offer.sent.Time) && fault.Started.Before(instant)
+			})
+		}
+		if offer.answered == nil || offer.outcome == nil || offer.outcome.Message == "offer_cancelled" || !hasCrashBefore(replied) {
 			continue
 		}
 		v.counts["P7.matches_across_crash"]++
-		if offer.outcome.Message != "offer_matched" || offer.handOuts[offer.outcome.Match].Sub(offer.answered.Time) > rematchDelay {
+		// A crash cannot have caused a hand-out that preceded it.
+		handOutTime := offer.handOuts[offer.outcome.Match]
+		if offer.outcome.Message != "offer_matched" || handOutTime.Sub(offer.answered.Time) > rematchDelay && hasCrashBefore(handOutTime) {
 			v.addViolation(lostMatch, "%s then %s", offer.answered.line, offer.outcome.line)
 		}
 	}

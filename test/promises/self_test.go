@@ -244,6 +244,10 @@ func TestSignalingChecksFail(t *testing.T) {
 		"matched anew": {lostMatch, func(h *history) {
 			h.Events = append(h.Events[:5], newEvent(22, "broker-2", "poll_handed_out", "second"), newEvent(23, "client-1", "offer_matched", "second"))
 		}},
+		"matched anew before the crash": {"", func(h *history) {
+			h.Faults[0].Started, h.Faults[0].Applied = getTime(22.1), getTime(22.1)
+			h.Events = append(h.Events[:5], newEvent(22, "broker-2", "poll_handed_out", "second"), newEvent(23, "client-1", "offer_matched", "second"))
+		}},
 		"address": {leakedAddress, func(h *history) { h.Events[0].line = `{"error":"dial 198.18.1.10:80"}` }},
 		"panic":   {processFailure, func(h *history) { h.Events[0].line = "panic: index out of range" }},
 	} {
@@ -256,9 +260,10 @@ func TestSignalingChecksFail(t *testing.T) {
 }
 
 func TestCrashExcusesOnlyDialsBeforeTheRestart(t *testing.T) {
-	for dialed, expected := range map[float64]string{-0.1: "", 0.6: earlyBreak} {
+	for dialed, expected := range map[float64]string{-0.1: "", 0.55: "", 0.65: earlyBreak} {
 		requireViolations(t, &history{
 			Faults: []faultRecord{{kill, "bridge", "bridge-1", getTime(0), getTime(0), getTime(0.5)}},
+			Events: []event{{Time: getTime(0.6), Message: "bridge is ready", process: "bridge-1.1.log"}},
 			Streams: []*streamRecord{{
 				Owner: "bridge-1", DialCount: 1, Started: getTime(-1),
 				Destination: endpointRecord{Dialed: getTime(dialed), Connected: getTime(0.7), Failed: getTime(0.8), IsReadError: true},
