@@ -19,8 +19,13 @@ demo: build
 test: generate
 	$(GO) test $(TEST_FLAGS) ./...
 
+# Go 1.26 shares one race context between the threads that run a synctest bubble's timers,
+# which can crash the detector. Packages that use synctest therefore get one thread.
+list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
+
 test-race: generate
-	$(GO) test -race $(TEST_FLAGS) ./client/... ./internal/...
+	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
+	$(GO) test -race -cpu 1 $(TEST_FLAGS) $(call list_packages)
 
 # Runs the packages that have tests under the build tag "lab".
 test-lab: build

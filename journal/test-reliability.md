@@ -58,3 +58,10 @@ did so first. It now accepts a timeout only if no data message followed the drop
 ## Failures from starved cores
 With two test loops on 4 cores, Firefox did not start within two minutes, two browser downloads ran at 0.4 Mbit/s and timed out, and
 the P7 check blamed a crash for an answer that was late before that crash. All passed on the same cores without the second loop.
+
+## The race detector and virtual time
+Two `-race` runs, of different packages, crashed inside the detector. In Go 1.26's `runtime/time.go` all timers of a `synctest` bubble
+run in one race context, and `maybeRunChan` runs a due timer on whichever thread selects on it, so two threads can use that context at
+once. Removing coinciding timers from the product cannot cover 16 packages and their libraries. Those packages now run with `-cpu 1`
+under the detector, which still finds races by their missing order. The slowest takes 181 s instead of 80. The crash was never
+reproduced, so the cause rests on reading.
