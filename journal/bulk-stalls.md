@@ -45,6 +45,23 @@ The restart and the overdue limit cover the same rare event, so neither shows mu
 
 None of these takes a slot. Pacing replaces bursts of 30-80 kB by evenly spaced frames, which a censor can see.
 
+## In the lab
+| Host | p99 of `stall-bulk`, s |
+|---|---|
+| 32 cores at 27-32% | 0.68, 0.73, 0.61 |
+| 8 cores at 85-90% | 1.53, 0.96, 0.88 |
+| 32 cores at 80%, six scenarios whose losses coincide | 4.0, 4.4, 6.5 |
+| 4 cores at 81%, three clients | 0.73, 0.70, 3.09 |
+
+In a traced overloaded run, the lab reported stalls of 5 and 10 s while every session's client acknowledged at least 500 kB/s and kept its window
+open. The lab's own reader had probably fallen behind a socket buffer of up to 32 MB. The third row was not traced. We first blamed late pacing
+timers, but a mean lateness of 30 ms in virtual time changed nothing, and a pacer that saves unused time had a higher p99 (0.97 s).
+The 3.09 s came after the client had gone down to two matches, so one path was left for a rate set by more. Pacing costs one clean path 2-4%:
+50 MB took 89.5-89.7 s before and 91.4-93.2 s after.
+
+Left open: about 1% of `stall-single`'s samples last 4-6 s although their gap is the usual 1.5 s, mostly on a contended host. The new
+carrier then starts slowly. We did not trace it, and it may come from this work or from the download shaping.
+
 ## What failed
 - **Reinjecting at the expected delay plus one margin**, with no budget: no gain in the stall, and 1.30 bytes per byte on lossy instead of 1.20.
 - **A smaller cap** (gains 1.2 and 1.6) with a limit on the oldest frame's age: 8% less throughput and a higher p90.

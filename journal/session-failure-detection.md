@@ -50,6 +50,7 @@ less, doubled the announced exits' median, so only a saturated session paces.
 **Audio starved its own reinjection.** Audio frames are interactive and may exceed a path's cap, but their copies could not. On a spare
 that was slow enough to stay at its cap, the missing bytes waited until a third path arrived: 5.5 and 6.8 s in 2 of 338 drawn links. Copies now
 get the same room, and the worst was 2.0 s. Eight of those links still lag by over a second at some point.
+One run of `scale` then had 1 audio underrun where an earlier one had 25, but its p99 with a spare was still 3.3 s (74 samples in all).
 
 ## Wrong guesses about the benchmark
 - With two sites, the replacement for a lost relay landed in the survivor's site, because the request avoided both and the broker
@@ -59,5 +60,6 @@ get the same room, and the worst was 2.0 s. Eight of those links still lag by ov
 - The announced exits' p99 rose from 0.17-0.24 s to 0.39-0.42 s between two commits, and the bridge's 100 ms read interval was suspected.
   Both commits had it. In virtual time it gives 0.20 s against 0.19 s with reads every 20 ms, and adds 0.07 s to the p99 of all losses. The runs
   differed in host CPU, 50% against 70%. One build gave a median stall of 0.12 s at 59% of four cores and 0.33 s at 88%.
+  On an otherwise idle host the later code gave 0.18-0.28 s, with a launch of 1.33-1.34 s and new connections of 0.38 s, so none had regressed.
 - A burst of spare requests consumed every poll of the other sites, and the broker then took the survivor's site for the only one. The next
   site loss cost those sessions 1.3-2.6 s. The broker now remembers sites for 2 s.

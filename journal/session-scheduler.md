@@ -113,5 +113,4 @@ was 0.79 to 2.35, median 0.97, and six were below 0.91. We read the logs of four
 - 0.83 and 0.86 have burst loss, where one outage early in slow start can decide a run. They were not repeated.
 
 ## Left open
-- The first two causes above.
-- One 50 Mbit/s relay gives 22-34 Mbit/s over 100 MB.
+The first two causes above. The allocation has since changed for the first, and these links were not run again.
