@@ -63,3 +63,16 @@ One run of `scale` then had 1 audio underrun where an earlier one had 25, but it
   On an otherwise idle host the later code gave 0.18-0.28 s, with a launch of 1.33-1.34 s and new connections of 0.38 s, so none had regressed.
 - A burst of spare requests consumed every poll of the other sites, and the broker then took the survivor's site for the only one. The next
   site loss cost those sessions 1.3-2.6 s. The broker now remembers sites for 2 s.
+
+## The tail without a spare
+`stall-single` had a p99 of 2.8 s in three runs, and later 3.2, 4.1 and 3.4 s at 32% host CPU. In most of the worst samples bytes
+flow again after the usual 1.8 s, and then stay slow for 3 s. The guess was a regression from download shaping or pacing.
+
+| Build | p99, s | Host CPU |
+|---|---|---|
+| Shaping off | 3.3, 4.6, 4.6 | 29% |
+| Pacing at the startup gain for a path's first 128 KiB | 4.7, 4.9 | 61% |
+| `d565211`, before both, beside the last row | 5.2, 4.3 | 61% |
+
+Neither change helped, and the older code has the same tail on the same host. Five of one run's worst samples began in the same
+second, which suggests a pause of the host or the lab during the carriers' slow start. That is not confirmed.
