@@ -65,3 +65,8 @@ run in one race context, and `maybeRunChan` runs a due timer on whichever thread
 once. Removing coinciding timers from the product cannot cover 16 packages and their libraries. Those packages now run with `-cpu 1`
 under the detector, which still finds races by their missing order. The slowest takes 181 s instead of 80. The crash was never
 reproduced, so the cause rests on reading.
+
+## An unexplained browser failure
+`TestPageRecoversFromFreezeSleepAndNetworkChange/chromium` failed once, in a full CI run at `adddbb1`. After 31 s of SIGSTOP and a
+SIGCONT the page logged nothing for 90 s, not even a failed poll, so its renderer was probably dead or still stopped. The test alone
+then passed 110 of 110 runs, up to 70 at once. No thread that could deliver a parent-death signal was found by reading. Nothing was changed.
