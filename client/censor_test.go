@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/clienttest"
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/testutil/clienttest"
 )
 
 func isSTUNServer(cluster *clienttest.Cluster, peer net.Addr) bool {

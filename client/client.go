@@ -14,14 +14,14 @@ import (
 	"net"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/clientstate"
+	"pathfrost.org/pathfrost/internal/client/proxy"
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/client/state"
+	"pathfrost.org/pathfrost/internal/client/tunnel"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
-	"pathfrost.org/pathfrost/internal/proxy"
-	"pathfrost.org/pathfrost/internal/rendezvous"
-	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/tunnel"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 const (
@@ -71,7 +71,7 @@ type Transport = signaling.Transport
 
 // Client is safe for concurrent use.
 type Client struct {
-	state   *clientstate.State
+	state   *state.State
 	dialer  *rendezvous.Dialer
 	manager *tunnel.Manager
 	// stopDialer ends Dialer.Run, which then closes dialerDone.
@@ -91,18 +91,18 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("NATClass: %w", err)
 	}
-	state, err := clientstate.Open(config.StateDirectory, config.Link)
+	stored, err := state.Open(config.StateDirectory, config.Link)
 	if err != nil {
 		return nil, err
 	}
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{state: state, dialerDone: make(chan struct{})}
+	c := &Client{state: stored, dialerDone: make(chan struct{})}
 	c.dialer = rendezvous.NewDialer(rendezvous.Config{
-		Store: state.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
+		Store: stored.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
 		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: config.Transport,
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Dialer: c.dialer, Store: state.Store, Logger: logger, Metered: config.Metered,
+		Dialer: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})
 	var ctx context.Context

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/clienttest"
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/testutil/clienttest"
 )
 
 func TestInvalidConfigNamesTheCause(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"pathfrost.org/pathfrost/internal/clientstate"
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/client/state"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 var (
@@ -13,7 +13,7 @@ var (
 	// session ended. The Client opens a new session by itself.
 	ErrBroken = session.ErrBroken
 	// ErrNoLink reports that neither Config.Link nor Config.StateDirectory has a link.
-	ErrNoLink = clientstate.ErrNoLink
+	ErrNoLink = state.ErrNoLink
 )
 
 type (

@@ -16,8 +16,8 @@ import (
 	"go.uber.org/goleak"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/clienttest"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/testutil/clienttest"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/clienttest"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/testutil/clienttest"
 )
 
 // BenchmarkClientsInOneProcess connects b.N clients, each with one open connection.

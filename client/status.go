@@ -1,8 +1,8 @@
 package client
 
 import (
-	"pathfrost.org/pathfrost/internal/rendezvous"
-	"pathfrost.org/pathfrost/internal/tunnel"
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/client/tunnel"
 )
 
 // State is what a Client is doing.

@@ -11,7 +11,7 @@ The late reader and the FIN on a killed dial came from the promise check.
 | One client could reset every stream on a bridge. One byte allocates an 8 KiB block, and the next session to allocate paid for the shortage. By calculation, 24 sessions and 2 MB of frames spend the default 1.5 GiB | 4 sessions spent a 64 MiB budget; another session lost its stream and could open none | Memory is counted per session. Large sessions are refused first, and the bridge breaks the largest |
 | A stream with a FIN in each direction lost acknowledged bytes if its session ended and its reader was over 5 s late | Its context ended with the session | It waits 5 minutes, unless buffers are short |
 | A process killed between the TCP handshake and `SO_LINGER` sent a FIN | A destination read 0 bytes and a clean end | The option is set before `connect` and on the listener |
-| Silent connections to a link port blocked new links, so a seized node could block its own revocation | 1,100 connections made a publication time out | The bridge's eviction moved to `internal/pending` and serves both; it prefers the flooding prefix |
+| Silent connections to a link port blocked new links, so a seized node could block its own revocation | 1,100 connections made a publication time out | The bridge's eviction moved to `internal/netutil/pending` and serves both; it prefers the flooding prefix |
 | One member could open any number of links | 300 of 300 were accepted | 128 per peer |
 | One host with idle connections locked everyone out of a front or probe | A connection from another prefix was reset | A full server replaces a connection of a prefix that holds over 1/64 |
 | A seized bridge could flush the brokers' reputations, under their one mutex | 40,000 records at one instant | 4,096 confirmations a second per bridge |

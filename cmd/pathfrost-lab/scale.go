@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/deployment"
 	"pathfrost.org/pathfrost/internal/lab/scale"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/demo"
+	"pathfrost.org/pathfrost/internal/lab/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/clientrole"
+	"pathfrost.org/pathfrost/internal/client/app"
+	"pathfrost.org/pathfrost/internal/client/doctor"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {
@@ -15,7 +15,7 @@ func newDoctorCommand() *cobra.Command {
 		Args:  setLinkFromArguments,
 	}
 	// The client's file and environment apply, but most of its flags do not.
-	loadConfig := config.Bind(command.Flags(), clientrole.DefaultConfig())
+	loadConfig := config.Bind(command.Flags(), app.DefaultConfig())
 	for _, name := range []string{"listen", "metered", "max-matches", "idle-timeout", "nat-class", "log-level", "log-format", "metrics-listen"} {
 		command.Flags().Lookup(name).Hidden = true
 	}

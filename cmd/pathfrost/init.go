@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 )
 
 func newInitCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/operator"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/operator"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/nat/probe"
+	"pathfrost.org/pathfrost/internal/probe"
 )
 
 func newProbeCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 )
 
 // publishTimeout bounds the wait for an unreachable node.

@@ -11,10 +11,10 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge"
 	"pathfrost.org/pathfrost/internal/broker"
-	"pathfrost.org/pathfrost/internal/clientrole"
+	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/front"
-	"pathfrost.org/pathfrost/internal/nat/probe"
+	"pathfrost.org/pathfrost/internal/probe"
 	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/telemetry"
 	"pathfrost.org/pathfrost/internal/web"
@@ -29,7 +29,7 @@ type roleConfig interface {
 // getDefaultsByRole returns the configuration of every role that deployment.toml can set keys for.
 func getDefaultsByRole() map[string]any {
 	return map[string]any{
-		"bridge": bridge.DefaultConfig(), "broker": broker.DefaultConfig(), "client": clientrole.DefaultConfig(), "front": front.DefaultConfig(),
+		"bridge": bridge.DefaultConfig(), "broker": broker.DefaultConfig(), "client": app.DefaultConfig(), "front": front.DefaultConfig(),
 		"probe": probe.DefaultConfig(), "relay": native.DefaultConfig(), "web": web.DefaultConfig(),
 	}
 }

@@ -3,9 +3,9 @@ package bridge
 import (
 	"time"
 
-	"pathfrost.org/pathfrost/internal/feedback"
-	"pathfrost.org/pathfrost/internal/path"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
 // tokenKeys caches the keys of one secret, which changes when a node is revoked.

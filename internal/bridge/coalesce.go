@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // A destination that sends a steady flow in small segments costs a wake-up, four

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 // Config configures a bridge node.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/require"
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 func TestLargestSessionIsEvictedAndOthersContinue(t *testing.T) {

@@ -21,15 +21,15 @@ import (
 	"go.uber.org/goleak"
 
 	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/control"
-	"pathfrost.org/pathfrost/internal/path"
-	"pathfrost.org/pathfrost/internal/require"
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/telemetry"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // waitTimeout only bounds a failing test.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"pathfrost.org/pathfrost/internal/batch"
-	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // ingressHop is a relay's WebSocket with the resources that it holds.

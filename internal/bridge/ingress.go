@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/batch"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/carrier/ws"
-	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
+	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
 const (

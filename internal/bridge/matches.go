@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

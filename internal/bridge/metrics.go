@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"pathfrost.org/pathfrost/internal/path"
+	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
 // refusal is the reason that a carrier did not become a path.

@@ -17,18 +17,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathfrost.org/pathfrost/internal/batch"
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
-	"pathfrost.org/pathfrost/internal/carrier/ws"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/feedback"
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/openfiles"
-	"pathfrost.org/pathfrost/internal/path"
-	"pathfrost.org/pathfrost/internal/pending"
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/pending"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 const (

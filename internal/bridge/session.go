@@ -13,13 +13,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathfrost.org/pathfrost/internal/control"
-	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/path"
-	"pathfrost.org/pathfrost/internal/session"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
-	"pathfrost.org/pathfrost/internal/session"
-	"pathfrost.org/pathfrost/internal/splice"
+	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // dialBurstDuration is both the burst of a session's dial limiter, as time at its

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/path"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
 // maxSessionsPerMatch bounds the open sessions that one match token has created, since

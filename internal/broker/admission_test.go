@@ -9,7 +9,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 func TestAdmissionServesByPriorityAndRefusesTheLowestFirst(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 // BenchmarkKeyExchange is the floor of one sealed offer.

@@ -1,8 +1,8 @@
 package broker
 
 import (
-	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 )
 
 // confirmationRate bounds the matches per second that one bridge confirms, so that a

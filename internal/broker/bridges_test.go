@@ -3,7 +3,7 @@ package broker
 import (
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 )
 
 func TestOneBridgeCannotFillTheReputationTable(t *testing.T) {

@@ -25,10 +25,10 @@ import (
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/frontcheck"
-	"pathfrost.org/pathfrost/internal/httpserver"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 

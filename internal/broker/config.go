@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 // minMemoryLimitMiB covers the runtime and a small pool.

@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
-	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/telemetry"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 // forEachPlacement runs test for every choice of the client's node, the offer's

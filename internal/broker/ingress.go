@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

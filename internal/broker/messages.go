@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/lengthprefix"
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 func listSampleMessages() []message {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 )
 
 const (

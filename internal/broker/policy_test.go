@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
-	"pathfrost.org/pathfrost/internal/feedback"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 func TestClientGetsLeastValuableRelayThatWorks(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 // setupTimeout is when a testRelay frees a slot whose client never connected.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/pending"
+	"pathfrost.org/pathfrost/internal/netutil/pending"
 )
 
 const (

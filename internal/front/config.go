@@ -7,8 +7,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/front/upstream"
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 

@@ -16,13 +16,13 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 func startProcess(t *testing.T, listenAddress string, command *exec.Cmd) *process.Process {

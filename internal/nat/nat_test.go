@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 func TestClassPairs(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // The two requests of a measurement. Both are POSTs below a probe's URL.

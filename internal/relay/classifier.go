@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // firstClassTimeout is how long the first poll waits for the NAT class. After it

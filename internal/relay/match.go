@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Platform is the network stack under the core: pion and net/http natively, the

@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Config configures a Relay.

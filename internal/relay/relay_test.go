@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
 func TestOffersBeyondCapacityAreDeclined(t *testing.T) {

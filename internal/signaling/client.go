@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 )
 

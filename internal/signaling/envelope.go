@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"pathfrost.org/pathfrost/internal/lengthprefix"
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 )
 
 // A request is a clear header, which is also the associated data, and a payload:

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/lengthprefix"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Registration is the plaintext of a relay's one public-key request.

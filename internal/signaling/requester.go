@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // testOperator publishes directories and holds the current broker key.

@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	assets "pathfrost.org/pathfrost/web"
 )
 

@@ -23,12 +23,12 @@ func findRole(packagePath string) string {
 	for role, roots := range map[string][]string{
 		"bridge": {"internal/bridge"},
 		"broker": {"internal/broker"},
-		"client": {"client", "internal/clientrole", "internal/doctor", "internal/proxy", "internal/rendezvous", "internal/tunnel"},
+		"client": {"client", "mobile", "internal/client/app", "internal/client/doctor", "internal/client/proxy", "internal/client/rendezvous", "internal/client/tun", "internal/client/tunnel"},
 		"front":  {"internal/front"},
-		"probe":  {"internal/nat/probe"},
+		"probe":  {"internal/probe"},
 		"relay":  {"internal/relay"},
 		"web":    {"internal/web", "web"},
-		"lab":    {"internal/lab", "internal/traffic"},
+		"lab":    {"internal/lab"},
 	} {
 		if slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(packagePath+"/", root+"/") }) {
 			return role
@@ -38,7 +38,7 @@ func findRole(packagePath string) string {
 }
 
 func isTestSupport(packagePath string) bool {
-	return strings.HasSuffix(packagePath, "test") || packagePath == "internal/require"
+	return strings.HasSuffix(packagePath, "test") || strings.HasPrefix(packagePath, "internal/testutil/")
 }
 
 // parseProduct returns the files of each package, for every platform. It omits
@@ -61,8 +61,8 @@ func parseProduct(t *testing.T) (map[string][]*ast.File, *token.FileSet) {
 			t.Fatal(err)
 		}
 	}
-	if len(packages["internal/session"]) == 0 {
-		t.Fatal("internal/session was not found")
+	if len(packages["internal/transport/session"]) == 0 {
+		t.Fatal("internal/transport/session was not found")
 	}
 	return packages, positions
 }

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/demo/demotest"
 	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/demo/demotest"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/relay"
-	"pathfrost.org/pathfrost/internal/require"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // The demo has everything on loopback, which Firefox does not use for WebRTC by default.

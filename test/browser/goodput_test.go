@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // plainForwarder pairs each new data channel with its WebSocket and, while

@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // maxDownloadBytes is the budget for everything that the page loads.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // listProcesses returns the browser's main process and its descendants.

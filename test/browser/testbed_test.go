@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/web"
 )
 

@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // destinationLabel is in every destination's name, also in the encoding of DNS.

@@ -13,8 +13,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func (h *host) blockHosts(blocked ...*host) {

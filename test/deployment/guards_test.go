@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // deniedText is how curl reports the SOCKS5 reply "not allowed by ruleset".

@@ -19,11 +19,11 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/demo"
-	"pathfrost.org/pathfrost/internal/demo/demotest"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/lab/demo"
+	"pathfrost.org/pathfrost/internal/lab/demo/demotest"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 const monitoringDirectory = "../../deploy/monitoring/"

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // newContent returns size pseudo-random bytes that depend on name.

@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/demo"
-	"pathfrost.org/pathfrost/internal/demo/demotest"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/lab/demo"
+	"pathfrost.org/pathfrost/internal/lab/demo/demotest"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestDemoServesItsFileUnderChurnAndStopsEverything(t *testing.T) {

@@ -23,10 +23,10 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"pathfrost.org/pathfrost/internal/demo"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/lab/demo"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // waitTimeout ends a test that hangs. It is not a speed target.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestInitRefusesMistakesInSettings(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestMalformedInputDisturbsNoSession(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // runCommand runs an operator's command on the cluster's deployment directory.

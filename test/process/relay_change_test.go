@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestTransfersSurviveRelayChanges(t *testing.T) {

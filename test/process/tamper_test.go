@@ -15,9 +15,9 @@ import (
 
 	"github.com/coder/websocket"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // interceptor terminates the relays' WebSockets in front of the only bridge, which

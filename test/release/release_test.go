@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pathfrost.org/pathfrost/internal/demo"
-	"pathfrost.org/pathfrost/internal/demo/demotest"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/lab/demo"
+	"pathfrost.org/pathfrost/internal/lab/demo/demotest"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func runCommand(t *testing.T, name string, arguments ...string) {

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
-	"pathfrost.org/pathfrost/internal/splice"
+	"pathfrost.org/pathfrost/internal/netutil/splice"
 )
 
 const (

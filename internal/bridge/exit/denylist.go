@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/net/idna"
 
-	"pathfrost.org/pathfrost/internal/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
 
 // DenyList is the operator's list of refused destinations. It is immutable once

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
 
 // dialTimeout bounds resolving and connecting together. It covers four SYN

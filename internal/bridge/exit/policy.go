@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"pathfrost.org/pathfrost/internal/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
 
 // azureHostService is a public address at which Azure serves each virtual machine

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // testPair is an ingress and an owner, joined by unbuffered pipes.

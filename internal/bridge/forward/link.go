@@ -20,7 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Protocol is the name of the cluster link protocol.

@@ -6,7 +6,7 @@ import (
 	"net"
 	"sync"
 
-	"pathfrost.org/pathfrost/internal/batch"
+	"pathfrost.org/pathfrost/internal/netutil/batch"
 )
 
 const (

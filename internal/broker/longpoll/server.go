@@ -20,8 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/directory"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // Options sizes a cluster. Nodes are named broker-1, bridge-1, probe-1 and so on.

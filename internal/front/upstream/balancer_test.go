@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 const testTimeout = 30 * time.Second

@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/control"
 	"pathfrost.org/pathfrost/internal/lab/report"
-	"pathfrost.org/pathfrost/internal/path"
-	"pathfrost.org/pathfrost/internal/session"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 const (

@@ -19,13 +19,13 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/directory"
-	"pathfrost.org/pathfrost/internal/httpserver"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // startTimeout bounds the start of a bridge process on a loaded host.

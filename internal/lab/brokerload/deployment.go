@@ -5,7 +5,7 @@ import (
 	"net"
 	"strconv"
 
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 )
 
 // firstPort is a broker's HTTP port on a host of its own; its link and metrics

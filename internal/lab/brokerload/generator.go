@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/deployment"
-	"pathfrost.org/pathfrost/internal/directory"
-	"pathfrost.org/pathfrost/internal/feedback"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/token"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 const (

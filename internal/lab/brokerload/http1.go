@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 

@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Simulated addresses appear only in headers and descriptors; nothing is sent to

@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // The protocol of Snowflake's broker v2.15, so that one generator drives both

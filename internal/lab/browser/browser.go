@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
 // The supported values of Options.Name.

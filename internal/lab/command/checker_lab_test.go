@@ -53,13 +53,13 @@ func TestDeliberateFaultsFailTheRun(t *testing.T) {
 		// The sockets of a killed client close with a FIN.
 		"P2": {
 			assignments: []string{pacedDownload, "duration=20s", "timeline=[{at: 12s, action: kill, target: client}]"},
-			mutations:   []mutation{{"internal/splice/splice.go", `SetLinger\(0\)`, "SetLinger(-1)"}},
+			mutations:   []mutation{{"internal/netutil/splice/splice.go", `SetLinger\(0\)`, "SetLinger(-1)"}},
 		},
 		// A sender reports bytes as written and does not keep them.
 		"P3": {
 			assignments: []string{pacedDownload, "duration=15s"},
 			mutations: []mutation{{
-				"internal/session/stream.go", `func \(s \*Stream\) Write\(data .*`,
+				"internal/transport/session/stream.go", `func \(s \*Stream\) Write\(data .*`,
 				"$0\nif len(data) >= 1000 && time.Now().Unix()%2 == 0 { return len(data), nil }",
 			}},
 		},

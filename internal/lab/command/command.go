@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"pathfrost.org/pathfrost/internal/lab/brokerload"
+	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/report"
 	"pathfrost.org/pathfrost/internal/lab/runner"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/process"
 )
 
 // invocation holds the flags that run and up share, and the scenario once loaded.

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/process"
-	"pathfrost.org/pathfrost/internal/require"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // waitTimeout allows for a loaded two-core host.

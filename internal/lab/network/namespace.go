@@ -12,7 +12,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"pathfrost.org/pathfrost/internal/process"
+	"pathfrost.org/pathfrost/internal/lab/process"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/nat/probe"
+	"pathfrost.org/pathfrost/internal/probe"
 )
 
 const (

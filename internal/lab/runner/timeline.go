@@ -9,7 +9,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
 // minEventInterval keeps a repeating event from spinning.

@@ -8,7 +8,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
 // Defaults of a workload, and what an application does after a failure.

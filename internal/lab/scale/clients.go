@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/clientrole"
+	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/traffic"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
 const (
@@ -104,7 +104,7 @@ func (h *host) startClient(ctx context.Context, u *user, random *rand.Rand) (str
 	}
 	go func() {
 		defer running.Close()
-		clientrole.ServeProxy(ctx, listener, running, logger)
+		app.ServeProxy(ctx, listener, running, logger)
 	}()
 	return listener.Addr().String(), nil
 }

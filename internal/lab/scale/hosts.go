@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pathfrost.org/pathfrost/internal/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 )
 
 const hostsFileName = "hosts.json"

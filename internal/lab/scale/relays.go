@@ -11,14 +11,14 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
-	"pathfrost.org/pathfrost/internal/traffic"
 )
 
 const (

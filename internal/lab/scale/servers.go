@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/resources"
-	"pathfrost.org/pathfrost/internal/process"
 )
 
 // serverStopTimeout covers the bridges' short drain_timeout.

@@ -11,7 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
-	"pathfrost.org/pathfrost/internal/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
 
 const (

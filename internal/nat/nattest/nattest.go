@@ -13,9 +13,9 @@ import (
 	"github.com/pion/transport/v5/vnet"
 
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/nat/probe"
-	"pathfrost.org/pathfrost/internal/nat/probe/probetest"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/probe"
+	"pathfrost.org/pathfrost/internal/probe/probetest"
 )
 
 // Internet is the public network. Add every host before Start.

@@ -10,13 +10,13 @@ import (
 	"net/http"
 	"sync"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/carrier/rtc"
-	"pathfrost.org/pathfrost/internal/carrier/ws"
-	"pathfrost.org/pathfrost/internal/directory"
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
 // errProbeRequest replaces network errors, which contain the volunteer's address.

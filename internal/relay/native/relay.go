@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier/rtc"
-	"pathfrost.org/pathfrost/internal/clientstate"
+	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 )
 
 const (
@@ -56,11 +56,11 @@ func New(settings Config, options Options) (*Relay, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	state, err := clientstate.Open(settings.StateDirectory, settings.Link)
+	stored, err := state.Open(settings.StateDirectory, settings.Link)
 	if err != nil {
 		return nil, err
 	}
-	store := state.Store
+	store := stored.Store
 	r := &Relay{options: options, usageFile: newUsageFile(settings.StateDirectory), changed: make(chan struct{}, 1)}
 	r.discoverer = discovery.New(discovery.Config{
 		GetServers:     func() []string { return store.Current().STUNServers },

@@ -17,18 +17,18 @@ import (
 	"github.com/pion/transport/v5/vnet"
 	"go.uber.org/goleak"
 
-	"pathfrost.org/pathfrost/internal/carrier"
-	"pathfrost.org/pathfrost/internal/carrier/rtc"
-	"pathfrost.org/pathfrost/internal/carrier/ws"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/relay/native"
-	"pathfrost.org/pathfrost/internal/require"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -7,7 +7,7 @@ import (
 	"encoding/base64"
 	"syscall/js"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/relay"
 )
 

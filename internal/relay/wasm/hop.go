@@ -9,7 +9,7 @@ import (
 	"sync"
 	"syscall/js"
 
-	"pathfrost.org/pathfrost/internal/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

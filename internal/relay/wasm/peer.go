@@ -13,8 +13,8 @@ import (
 	"syscall/js"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/carrier"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	utls "github.com/refraction-networking/utls"
 
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 // The version in these headers matches the ClientHello in handshakeAsBrowser.

@@ -17,8 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
-	"pathfrost.org/pathfrost/internal/httpserver"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 const testBrokerHost = "broker.example"

@@ -20,7 +20,7 @@ import (
 
 	"github.com/google/renameio/v2/maybe"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 

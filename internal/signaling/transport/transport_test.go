@@ -16,7 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/directory"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // runWithTwoFronts runs test on a simulated clock, once for each HTTP version.

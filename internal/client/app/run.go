@@ -1,0 +1,74 @@
+package app
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/proxy"
+	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+// Run serves the proxy until ctx ends. If standard input is a terminal, it takes
+// pasted links from it.
+func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
+	logger := roleTelemetry.Logger
+	listener, err := (&net.ListenConfig{Control: splice.PrepareResetOnClose}).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w; if Pathfrost is not running already, choose another port with --listen", err)
+	}
+	defer listener.Close()
+
+	clientConfig := client.Config{
+		Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, MaxMatches: config.MaxMatches,
+		IdleTimeout: time.Duration(config.IdleTimeout), NATClass: config.NATClass,
+		AllowPrivateCandidates: config.AllowPrivateCandidates, Logger: logger,
+	}
+	links := readTerminalLinks(ctx, os.Stdin, logger)
+	running, err := client.New(clientConfig)
+	if errors.Is(err, client.ErrNoLink) && links != nil {
+		logger.Info("Paste the pathfrost:// link that you were given, then press Enter.")
+		select {
+		case clientConfig.Link = <-links:
+			running, err = client.New(clientConfig)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+
+	address := listener.Addr().(*net.TCPAddr)
+	logger.Debug("proxy_listening", telemetry.ListenKey, address.String())
+	logger.Info("Set your applications to use this SOCKS5 or HTTP proxy.", telemetry.ListenKey, address.String())
+	if !address.IP.IsLoopback() {
+		logger.Warn("The proxy has no password, and other devices can reach it.")
+	}
+	registerMetrics(roleTelemetry.Registry, running)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { reportStatus(ctx, running, roleTelemetry) })
+	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
+	ServeProxy(ctx, listener.(*net.TCPListener), running, logger)
+	return nil
+}
+
+// ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.
+func ServeProxy(ctx context.Context, listener *net.TCPListener, running *client.Client, logger *slog.Logger) {
+	proxy.Serve(ctx, listener, func(ctx context.Context, destination string) (proxy.Stream, error) {
+		conn, err := running.DialContext(ctx, "tcp", destination)
+		if err != nil {
+			return nil, err
+		}
+		return conn.(*client.Conn), nil
+	}, logger)
+}

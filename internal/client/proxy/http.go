@@ -1,0 +1,91 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+const (
+	tlsHandshakeRecord = 0x16
+	httpName           = "HTTP/"
+	connectReply       = "HTTP/1.1 200 Connection established\r\n\r\n"
+)
+
+// errWebPageRequest is a request that a page made to the proxy's own port. It gets
+// a reset, like a closed port: any response would show the page that a proxy runs.
+var errWebPageRequest = errors.New("a web page requested the proxy's port")
+
+// isFromWebPage is false for an address that the user typed. A browser omits
+// Sec-Fetch-Site if a page reaches the port through a DNS name.
+func isFromWebPage(head *http.Request) bool {
+	return strings.HasPrefix(head.UserAgent(), "Mozilla/") && head.Header.Get("Sec-Fetch-Site") != "none"
+}
+
+func formatHTTPError(status int, reason string) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\n"+
+		"Content-Length: %d\r\nConnection: close\r\n\r\n%s\n", status, http.StatusText(status), len(reason)+1, reason)
+}
+
+func formatHTTPFailure(dialErr error) []byte {
+	status := http.StatusServiceUnavailable
+	if openErr := (*session.OpenError)(nil); errors.As(dialErr, &openErr) {
+		switch openErr.Code {
+		case session.CodeDenied:
+			status = http.StatusForbidden
+		case session.CodeTimeout:
+			status = http.StatusGatewayTimeout
+		case session.CodeLimit, session.CodeDraining:
+		default:
+			status = http.StatusBadGateway
+		}
+	}
+	return formatHTTPError(status, dialErr.Error())
+}
+
+func newHTTPRequestError(reason string) error {
+	return &requestError{reason, formatHTTPError(http.StatusBadRequest, reason)}
+}
+
+func readHTTPRequest(in *input) (*request, error) {
+	head, err := http.ReadRequest(in.Reader)
+	if err != nil && in.source.N == 0 {
+		reason := fmt.Sprintf("HTTP request head exceeds %d bytes", maxHeadSize)
+		return nil, &requestError{reason, formatHTTPError(http.StatusRequestHeaderFieldsTooLarge, reason)}
+	}
+	// The parser's error is dropped because it quotes the request.
+	if err != nil || head.ProtoMajor != 1 {
+		return nil, newHTTPRequestError("request is neither SOCKS5 nor valid HTTP/1")
+	}
+	for name := range head.Header {
+		// RFC 9112, section 5.1. The parser keeps a name that ends in a space.
+		if !httpguts.ValidHeaderFieldName(name) {
+			return nil, newHTTPRequestError("HTTP request has an invalid field name")
+		}
+	}
+	parsed := &request{replyPrefix: []byte(httpName), formatFailure: formatHTTPFailure}
+	switch {
+	case head.Method == http.MethodConnect:
+		parsed.destination, parsed.successReply = head.URL.Host, []byte(connectReply)
+	case head.URL.Scheme == "http":
+		parsed.destination = net.JoinHostPort(head.URL.Hostname(), cmp.Or(head.URL.Port(), "80"))
+		parsed.exchange = &httpExchange{head: head, in: in}
+	case head.URL.Scheme == "" && isFromWebPage(head):
+		return nil, errWebPageRequest
+	case head.URL.Scheme == "":
+		return nil, newHTTPRequestError("this port is a proxy, not a web site: enter its address in the application's proxy settings")
+	default:
+		return nil, newHTTPRequestError("only http:// URLs can be forwarded: use CONNECT for other schemes")
+	}
+	if err := ValidateDestination(parsed.destination); err != nil {
+		return nil, newHTTPRequestError("HTTP " + err.Error())
+	}
+	return parsed, nil
+}

@@ -1,0 +1,198 @@
+// Package proxy serves SOCKS5, HTTP CONNECT and plain HTTP on one port. It never
+// resolves a name and never logs a destination.
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+const (
+	// handshakeTimeout bounds how long a connection without a request holds a descriptor.
+	handshakeTimeout = 30 * time.Second
+	// maxConnections is twice a session's stream limit, so that the session's own
+	// refusal, which has a reply code, comes first.
+	maxConnections = 2048
+	// maxHeadSize bounds an HTTP request or response head. Servers allow 8 to 64 KiB.
+	maxHeadSize = 64 << 10
+	// refusalTimeout bounds the discarding of input after a refusal. Closing a
+	// socket with unread input would send a reset that can overtake the reply.
+	refusalTimeout = time.Second
+	// acceptRetryDelay lets descriptors become free after Accept failed.
+	acceptRetryDelay = 100 * time.Millisecond
+	// maxHostLength is the limit of both DNS and SOCKS5.
+	maxHostLength = 255
+)
+
+// Stream is a connection to a destination.
+type Stream interface {
+	splice.Stream
+	Reset(code session.Code)
+}
+
+// DialFunc opens a stream to "host:port". A *session.OpenError selects the reply
+// code; the text of any error is shown to HTTP applications. ctx covers only the call.
+type DialFunc func(ctx context.Context, destination string) (Stream, error)
+
+// Serve accepts connections until ctx ends, then resets those that are open and
+// waits for them. It closes listener.
+func Serve(ctx context.Context, listener *net.TCPListener, dial DialFunc, logger *slog.Logger) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	slots := make(chan struct{}, maxConnections)
+	for {
+		socket, err := listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			logger.Warn("the proxy cannot accept a connection", "error", errors.Unwrap(err))
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		_ = splice.ResetOnClose(socket)
+		select {
+		case slots <- struct{}{}:
+			handlers.Go(func() {
+				defer func() { <-slots }()
+				serveConnection(ctx, socket, dial, logger)
+			})
+		default:
+			_ = socket.Close()
+		}
+	}
+}
+
+// request is a parsed request of any of the three protocols.
+type request struct {
+	destination string
+	// successReply precedes the destination's bytes.
+	successReply []byte
+	// replyPrefix starts every reply, whether of success or failure.
+	replyPrefix []byte
+	// formatFailure returns the reply for a failed dial.
+	formatFailure func(dialErr error) []byte
+	// exchange is set for plain HTTP.
+	exchange *httpExchange
+}
+
+// requestError is a malformed or unsupported request. Its text has no destination.
+type requestError struct {
+	reason string
+	reply  []byte
+}
+
+func (e *requestError) Error() string { return e.reason }
+
+// input is a connection's buffered input, whose source and limit can be replaced.
+type input struct {
+	*bufio.Reader
+	source io.LimitedReader
+}
+
+func newInput(source io.Reader) *input {
+	in := &input{source: io.LimitedReader{R: source, N: maxHeadSize}}
+	in.Reader = bufio.NewReader(&in.source)
+	return in
+}
+
+// readRequest selects the protocol by the first byte: an HTTP method is text.
+func readRequest(in *input, output io.Writer) (*request, error) {
+	first, err := in.Peek(1)
+	if err != nil {
+		return nil, err
+	}
+	switch first[0] {
+	case socksVersion:
+		return readSOCKSRequest(in.Reader, output)
+	case socks4Version:
+		return nil, &requestError{"SOCKS4 is not supported: select SOCKS5", []byte(socks4Rejection)}
+	case tlsHandshakeRecord:
+		return nil, newHTTPRequestError("the proxy does not use TLS: write its address as http:// or socks5h://")
+	default:
+		return readHTTPRequest(in)
+	}
+}
+
+func serveConnection(ctx context.Context, socket *net.TCPConn, dial DialFunc, logger *slog.Logger) {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	in := newInput(socket)
+	parsed, err := readRequest(in, socket)
+	if refusal := (*requestError)(nil); errors.As(err, &refusal) {
+		logger.Warn("the proxy refused a request", "reason", refusal.reason)
+		refuseConnection(socket, refusal.reply)
+	}
+	if err != nil {
+		return
+	}
+	_ = socket.SetDeadline(time.Time{})
+
+	stream, sentCount, err := dialWhileConnected(ctx, socket, in, parsed, dial)
+	if err != nil {
+		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
+		return
+	}
+	if parsed.exchange != nil {
+		stream = parsed.exchange.start(stream, sentCount)
+	} else {
+		err = startTunnel(socket, stream, parsed.successReply[sentCount:], in)
+	}
+	resetStream := func() { stream.Reset(session.CodeAborted) }
+	if err != nil {
+		resetStream()
+		return
+	}
+	defer context.AfterFunc(ctx, resetStream)()
+	_ = splice.Run(socket, stream, resetStream)
+}
+
+// startTunnel sends the reply and forwards bytes that followed the request.
+func startTunnel(socket *net.TCPConn, stream Stream, reply []byte, in *input) error {
+	if _, err := socket.Write(reply); err != nil {
+		return err
+	}
+	_, err := io.CopyN(stream, in, int64(in.Buffered()))
+	return err
+}
+
+func refuseConnection(socket *net.TCPConn, reply []byte) {
+	_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
+	_, _ = socket.Write(reply)
+	_ = socket.CloseWrite()
+	_, _ = io.Copy(io.Discard, socket)
+	_ = splice.CloseCleanly(socket)
+}
+
+// ValidateDestination returns an error unless destination is "host:port" with a
+// printable host and a numeric port. The error does not repeat the destination.
+func ValidateDestination(destination string) error {
+	host, port, err := net.SplitHostPort(destination)
+	if err != nil {
+		return errors.New("destination is not host:port")
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || len(port) > len("65535") {
+		return errors.New("destination port is not a number from 1 to 65535")
+	}
+	if len(host) == 0 || len(host) > maxHostLength {
+		return fmt.Errorf("destination host has %d bytes, expected 1 to %d", len(host), maxHostLength)
+	}
+	if strings.ContainsFunc(host, func(character rune) bool { return character <= ' ' || character == 0x7f }) {
+		return errors.New("destination host contains a space or a control character")
+	}
+	return nil
+}

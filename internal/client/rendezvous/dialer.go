@@ -1,0 +1,271 @@
+// Package rendezvous gets a client from nothing to an open carrier: it gathers an
+// offer, exchanges it for a relay's answer, connects, and reports the outcome.
+package rendezvous
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+)
+
+const (
+	// StageTimeout bounds opening a data channel, and again the path's handshake. It
+	// covers seven round trips of 500 ms with queueing and two retransmissions.
+	StageTimeout = 8 * time.Second
+	// offerTimeout is the lifetime of an offer: routers forget its mapping soon after.
+	offerTimeout = 20 * time.Second
+	// stunPollDelay separates the STUN queries that detect the end of an outage. A
+	// broker normally answers within it, so a working link is not polled at all.
+	stunPollDelay = 400 * time.Millisecond
+)
+
+var errNetworkRestored = errors.New("a STUN server answers again")
+
+// Config configures a Dialer. Store and Logger are required.
+type Config struct {
+	Store  *directory.Store
+	Logger *slog.Logger
+	// StateDirectory remembers the front and the STUN servers that last worked.
+	StateDirectory string
+	// Class, unless nat.Unknown, overrides the measured NAT class. Once hole punching
+	// has failed, the more restrictive of the two applies.
+	Class        nat.Class
+	AllowPrivate bool
+	// Network opens UDP sockets; nil is the host's network.
+	Network stunsocket.Network
+	// DialContext opens TCP connections to fronts; nil is the host's network.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Transport, if set, replaces the fronts.
+	Transport signaling.Transport
+}
+
+// Dialer is safe for concurrent use.
+type Dialer struct {
+	config                Config
+	usage                 Usage
+	fronts                *transport.Transport
+	signaling             *signaling.Client
+	rtcConfig             rtc.Config
+	hasFailedHolePunching atomic.Bool
+}
+
+// NewDialer returns a Dialer that has sent nothing.
+func NewDialer(config Config) *Dialer {
+	d := &Dialer{config: config}
+	d.fronts = transport.NewClient(config.Store, transport.Options{
+		StateDirectory: config.StateDirectory, Logger: config.Logger, DialContext: config.DialContext,
+		OnResult: func(frontURL string, isSuccess bool) { d.signaling.CountFrontResult(frontURL, isSuccess) },
+		TakePass: func() (signaling.Pass, bool) { return d.signaling.TakeHandshakePass() },
+	})
+	signalingTransport, network := config.Transport, config.Network
+	if signalingTransport == nil {
+		signalingTransport = d.fronts
+	}
+	if network == nil {
+		network = stunsocket.HostNetwork{}
+	}
+	d.signaling = signaling.NewClient(meteredTransport{signalingTransport, &d.usage}, config.Store)
+	d.rtcConfig = rtc.Config{AllowPrivate: config.AllowPrivate, Discovery: discovery.New(discovery.Config{
+		GetServers:     func() []string { return config.Store.Current().STUNServers },
+		StateDirectory: config.StateDirectory, Network: meteredNetwork{network, &d.usage}, Logger: config.Logger,
+	})}
+	return d
+}
+
+// Close closes the connections to the fronts.
+func (d *Dialer) Close() { _ = d.fronts.Close() }
+
+// Run keeps the NAT class current until ctx ends. It calls onNetworkChange when the
+// host has moved to another network.
+func (d *Dialer) Run(ctx context.Context, onNetworkChange func()) {
+	d.rtcConfig.Discovery.Run(ctx, discovery.Callbacks{
+		OnClass: func(nat.Class) { d.config.Logger.Debug("nat_classified", "class", d.GetClass().String()) },
+		OnNetworkChange: func() {
+			d.config.Logger.Debug("network_changed")
+			d.fronts.ResetConnections()
+			d.signaling.ResetHistory()
+			onNetworkChange()
+		},
+	})
+}
+
+// GetClass returns the NAT class that offers state.
+func (d *Dialer) GetClass() nat.Class {
+	if d.config.Class != nat.Unknown && !d.hasFailedHolePunching.Load() {
+		return d.config.Class
+	}
+	// The values of nat.Class rise from Unknown to the most restrictive.
+	return max(d.config.Class, d.rtcConfig.Discovery.GetClass())
+}
+
+// GetUsage returns the counters of the Dialer and of all its carriers.
+func (d *Dialer) GetUsage() *Usage { return &d.usage }
+
+// SetTickets replaces the resume tickets that offers spend.
+func (d *Dialer) SetTickets(tickets [][]byte) { d.signaling.SetTickets(tickets) }
+
+// Request describes the relay that a session needs.
+type Request struct {
+	Kind         signaling.Kind
+	OwnerHint    string
+	AvoidDomains []signaling.Domain
+	// RequiresMapping fails the request before it reaches a broker, unless a STUN
+	// server answers.
+	RequiresMapping bool
+}
+
+// Match is a relay slot that is not connected yet. Its owner must call Connect.
+type Match struct {
+	ID     signaling.MatchID
+	Domain signaling.Domain
+	// HasMapping is true if a STUN server answered for this match.
+	HasMapping bool
+
+	dialer *Dialer
+	offer  *rtc.Offer
+	answer signaling.Answer
+}
+
+// RequestMatch asks the brokers for a relay. Its error is a *Failure.
+func (d *Dialer) RequestMatch(ctx context.Context, request Request) (*Match, error) {
+	match, err := d.requestOnce(ctx, request)
+	if errors.Is(err, errNetworkRestored) {
+		d.fronts.ResetConnections()
+		return d.requestOnce(ctx, request)
+	}
+	return match, err
+}
+
+func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, error) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	ctx, restart := context.WithCancelCause(ctx)
+	defer restart(nil)
+	if d.config.Transport == nil && !request.RequiresMapping {
+		// TCP and TLS overlap the STUN round trip. SendOffer reports any failure.
+		workers.Go(func() { _ = d.fronts.Preconnect(ctx) })
+	}
+	offer, err := rtc.NewOffer(ctx, d.rtcConfig)
+	if err != nil {
+		return nil, &Failure{Stage: StageSTUN, Cause: err}
+	}
+	d.signaling.CountSTUNResult(offer.HasMapping())
+	if request.RequiresMapping && !offer.HasMapping() {
+		_ = offer.Close()
+		return nil, &Failure{Stage: StageSTUN, LacksMapping: true, Cause: discovery.ErrNoResponse}
+	}
+	if request.Kind == signaling.KindResume && !offer.HasMapping() {
+		// If the link is down, TCP notices its return only after a backoff of several
+		// seconds, and then sends an offer that has no public address.
+		workers.Go(func() {
+			if d.waitForSTUN(ctx) {
+				restart(errNetworkRestored)
+			}
+		})
+	}
+	if d.config.Class == nat.Unknown {
+		d.rtcConfig.Discovery.WaitForClass(ctx)
+	}
+	answer, err := d.sendOffer(ctx, signaling.Offer{
+		IsReachable: offer.IsReachable,
+		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: d.filterCandidates(offer.Descriptor()),
+		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains,
+	})
+	if err != nil {
+		_ = offer.Close()
+		return nil, &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: errors.Join(err, context.Cause(ctx))}
+	}
+	return &Match{ID: answer.Match, Domain: answer.Domain, HasMapping: offer.HasMapping(), dialer: d, offer: offer, answer: answer}, nil
+}
+
+// waitForSTUN reports whether a STUN server answered before ctx ended.
+func (d *Dialer) waitForSTUN(ctx context.Context) bool {
+	socket, err := d.rtcConfig.Discovery.OpenSocket()
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(stunPollDelay):
+		}
+		if d.rtcConfig.Discovery.Gather(ctx, socket).Mapped.IsValid() {
+			return true
+		}
+	}
+}
+
+func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signaling.Answer, error) {
+	logger := d.config.Logger.With("offer", offer.ID.String())
+	logger.Debug("offer_sent", "kind", offer.Kind.String(), "class", offer.Class.String())
+	answer, err := d.signaling.SendOffer(ctx, offer)
+	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused {
+		logger.Debug("offer_refused", "reason", refusal.Reason.String(), "retry_after_ms", refusal.RetryAfter.Milliseconds())
+	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		logger.Debug("offer_cancelled")
+	} else if err != nil {
+		logger.Debug("offer_failed", "stage", getSignalingStage(err))
+	} else {
+		logger.Debug("offer_matched", "match", answer.Match.String())
+	}
+	return answer, err
+}
+
+// Connect opens the match's first carrier. Its error is a *Failure.
+func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
+	discoverer := m.dialer.rtcConfig.Discovery
+	defer time.AfterFunc(signaling.OverdueAge, func() {
+		if !m.offer.IsReachable() {
+			m.dialer.hasFailedHolePunching.Store(true)
+			discoverer.RequestRetest()
+		}
+	}).Stop()
+	conn, err := connectOffer(ctx, m.offer, m.dialer.filterCandidates(m.answer.Descriptor))
+	if err == nil {
+		discoverer.CompareMappings(m.offer.GetMappings())
+		return conn, nil
+	}
+	failure := &Failure{Stage: StageHolePunching, LacksMapping: !m.HasMapping, Cause: err}
+	if errors.Is(err, rtc.ErrHandshake) {
+		failure.Stage = StageHandshake
+	}
+	return nil, failure
+}
+
+// ReportSuccess tells the brokers, with the next offer, that the match carried data.
+func (m *Match) ReportSuccess() {
+	m.dialer.signaling.ReportOutcome(m.answer, signaling.ResultCarriedData)
+}
+
+// ReportCut follows ReportSuccess if the match went silent after only a few kilobytes.
+func (m *Match) ReportCut() {
+	m.dialer.config.Logger.Debug("match_cut", "match", m.ID.String())
+	m.dialer.signaling.ReportOutcome(m.answer, signaling.ResultNoData)
+}
+
+// ReportFailure tells the brokers, with the next offer, that the match never carried data.
+func (m *Match) ReportFailure(failure *Failure) {
+	// A failed handshake follows successful hole punching, so it must not count
+	// against the pair of NAT classes.
+	result := signaling.ResultNoData
+	if failure.Stage == StageHolePunching {
+		result = signaling.ResultNoConnection
+	}
+	m.dialer.signaling.ReportOutcome(m.answer, result)
+}

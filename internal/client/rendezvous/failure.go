@@ -1,0 +1,143 @@
+package rendezvous
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/transport/path"
+)
+
+// Stage is a step on the way to a working path.
+type Stage string
+
+// The stages, in the order in which a user is told about them.
+const (
+	StageFront        Stage = "front"
+	StageBroker       Stage = "broker"
+	StageSTUN         Stage = "STUN"
+	StageHolePunching Stage = "hole punching"
+	StageHandshake    Stage = "relay handshake"
+	StageBridge       Stage = "bridge"
+)
+
+// Failure is a failed attempt to get a path. Its text is written for users and
+// holds no address.
+type Failure struct {
+	Stage Stage
+	// LacksMapping is true if no STUN server answered during the attempt.
+	LacksMapping bool
+	// Cause may contain addresses, and is for errors.Is and errors.As only.
+	Cause error
+}
+
+// Unwrap returns Cause.
+func (f *Failure) Unwrap() error { return f.Cause }
+
+// GetRetryAfter returns the broker's retry hint, or 0 if it did not refuse.
+func (f *Failure) GetRetryAfter() time.Duration {
+	if refusal, isRefused := errors.AsType[*signaling.RefusedError](f.Cause); isRefused {
+		return refusal.RetryAfter
+	}
+	return 0
+}
+
+// IsShortOfRelays reports whether the broker had no suitable slot.
+func (f *Failure) IsShortOfRelays() bool {
+	refusal, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
+	return isRefused && refusal.Reason == signaling.ReasonNoRelay
+}
+
+// IndicatesBlockedUDP reports whether no UDP packet was answered during the attempt,
+// although the network works for TCP or did so before.
+func (f *Failure) IndicatesBlockedUDP() bool {
+	return f.LacksMapping && (f.Stage == StageSTUN || f.Stage == StageHolePunching || f.GetRetryAfter() > 0)
+}
+
+// IsBridgeRefusal reports whether a bridge node, or a relay that imitates one, said
+// that the session's owner is unreachable or takes no path.
+func (f *Failure) IsBridgeRefusal() bool {
+	return errors.Is(f.Cause, path.ErrOwnerUnreachable) || errors.Is(f.Cause, path.ErrDraining) || errors.Is(f.Cause, path.ErrOverloaded)
+}
+
+// Error says what failed.
+func (f *Failure) Error() string {
+	problem, _ := f.describe()
+	return problem
+}
+
+// GetAdvice says what the user can try.
+func (f *Failure) GetAdvice() string {
+	_, advice := f.describe()
+	return advice
+}
+
+const (
+	adviceWait         = "Leave the client running: it keeps trying."
+	adviceAllowUDP     = "Pathfrost needs UDP. Allow it in your firewall, or try another network."
+	adviceOtherNetwork = "Try another network, such as mobile data instead of Wi-Fi."
+)
+
+func (f *Failure) describe() (problem, advice string) {
+	switch {
+	case f.Stage == StageFront:
+		return "no front can be reached: the network is down or the fronts are blocked",
+			"Check that ordinary web sites open. If they do, get a fresh link from where you got this one."
+	case f.Stage == StageBroker && f.IndicatesBlockedUDP():
+		return "UDP or STUN appears to be blocked on this network, and no relay that works without STUN is free", adviceAllowUDP
+	case f.Stage == StageBroker:
+		return f.describeBroker()
+	case f.IndicatesBlockedUDP():
+		return "UDP appears to be blocked on this network: no STUN server or relay answers", adviceAllowUDP
+	case f.Stage == StageSTUN:
+		return "no UDP socket can be opened", "Check that this device is online and that a firewall allows Pathfrost."
+	case f.Stage == StageHolePunching:
+		return "the relay cannot be reached through your router or firewall", adviceWait + " " + adviceOtherNetwork
+	case f.Stage == StageHandshake:
+		return "the relay was reached, but the encrypted handshake with it did not finish", adviceWait + " " + adviceOtherNetwork
+	case errors.Is(f.Cause, path.ErrUnsupportedVersion):
+		return "the bridge does not support this version of Pathfrost", "Update Pathfrost."
+	case errors.Is(f.Cause, path.ErrOwnerUnreachable):
+		return "the bridge that carries your connections is unreachable", adviceWait
+	case f.IsBridgeRefusal():
+		return "the bridges are full or under maintenance", adviceWait
+	default:
+		return "the relay connected, but data does not pass between it and the bridge", adviceWait + " " + adviceOtherNetwork
+	}
+}
+
+func (f *Failure) describeBroker() (problem, advice string) {
+	refusal, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
+	if !isRefused && errors.Is(f.Cause, transport.ErrHandshakeRefused) {
+		return "the fronts are overloaded", adviceWait
+	} else if !isRefused {
+		return "a front answers, but no broker behind it does", adviceWait + " If this lasts for hours, get a fresh link."
+	}
+	switch refusal.Reason {
+	case signaling.ReasonOverloaded:
+		return "the broker is overloaded", adviceWait
+	case signaling.ReasonRateLimited:
+		return "the broker has had too many requests from your network", adviceWait
+	case signaling.ReasonNoBridge:
+		return "the broker knows no bridge", "Tell the operator."
+	default:
+		return "no volunteer relay that suits your network is free", adviceWait + " Home Wi-Fi suits more relays than mobile data does."
+	}
+}
+
+// getSignalingStage tells a blocked front from a broker that fails behind it.
+func getSignalingStage(err error) Stage {
+	transportErr, isTransportError := errors.AsType[*transport.Error](err)
+	if !isTransportError || errors.Is(err, transport.ErrHandshakeRefused) {
+		return StageBroker
+	}
+	for _, front := range transportErr.Fronts {
+		status, hasStatus := errors.AsType[transport.StatusError](front.Err)
+		if hasStatus && status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout {
+			return StageBroker
+		}
+	}
+	return StageFront
+}

@@ -1,0 +1,128 @@
+package deployment
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+func newSpec(t testing.TB) Spec {
+	var ports PortAllocator
+	spec := NewLoopbackSpec(2, 2, &ports)
+	require.NoError(t, ports.Release())
+	return spec
+}
+
+func generateDeployment(t *testing.T) *Deployment {
+	generated, err := Generate(newSpec(t), t.TempDir())
+	require.NoError(t, err)
+	// Every later step must work with the root key offline.
+	require.NoError(t, os.Rename(filepath.Join(generated.Path, RootKeyFileName), filepath.Join(generated.Path, "offline.key")))
+	opened, err := Open(generated.Path)
+	require.NoError(t, err)
+	return opened
+}
+
+func openSecrets(t *testing.T, d *Deployment, name string) cluster.Secrets {
+	member, err := cluster.OpenOffline(filepath.Join(d.Path, name), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, member.Update(d.Manifest.Signed))
+	return member.View().Secrets
+}
+
+func TestSignRotatesOnlyTheSecretsOfRevokedNodes(t *testing.T) {
+	d := generateDeployment(t)
+	for _, step := range []struct {
+		edit                               func()
+		expected                           Changes
+		rotatesBrokerKey, rotatesBridgeKey bool
+	}{
+		{edit: func() { d.Spec.STUNServers = []string{"stun.example:3478"} }},
+		{edit: func() { d.Spec.Bridges[1].Name = "bridge-9" }, expected: Changes{Added: []string{"bridge-9"}, Revoked: []string{"bridge-2"}}, rotatesBridgeKey: true},
+		{edit: func() { d.Spec.Brokers = d.Spec.Brokers[:1] }, expected: Changes{Revoked: []string{"broker-2"}}, rotatesBrokerKey: true, rotatesBridgeKey: true},
+		{edit: func() {}},
+	} {
+		before := openSecrets(t, d, "broker-1")
+		step.edit()
+		changes, err := d.Sign()
+		require.NoError(t, err)
+		after := openSecrets(t, d, "broker-1")
+		if !reflect.DeepEqual(changes, step.expected) || (before.BrokerSecret != after.BrokerSecret) != step.rotatesBrokerKey || (before.BridgeSecret != after.BridgeSecret) != step.rotatesBridgeKey {
+			t.Fatalf("changes %+v, expected %+v with the stated rotation", changes, step)
+		}
+	}
+	d.Spec.Bridges[1].Name = "bridge-2"
+	if _, err := d.Sign(); err == nil {
+		t.Fatal("a revoked node's directory was reused")
+	}
+}
+
+func TestNewSigningKeyNeedsAHigherSerialAndSupersedesTheOld(t *testing.T) {
+	d := generateDeployment(t)
+	signingKeyPath := filepath.Join(d.GetOperatorDirectory(), SigningKeyFileName)
+	for serial, isAccepted := range []bool{1: false, 2: true} {
+		if serial == 0 {
+			continue
+		}
+		require.NoError(t, os.Remove(signingKeyPath))
+		require.NoError(t, Delegate(filepath.Join(d.Path, "offline.key"), uint32(serial), signingKeyPath))
+		replaced, err := Open(d.Path)
+		require.NoError(t, err)
+		if _, err := replaced.Sign(); (err == nil) != isAccepted {
+			t.Fatalf("serial %d: error %v", serial, err)
+		}
+		if isAccepted && (replaced.Manifest.Directory.Version>>32 != 2 || replaced.Manifest.Directory.BrokerKey == d.Manifest.Directory.BrokerKey) {
+			t.Fatal("the new signing key did not replace the version and the broker key")
+		}
+	}
+}
+
+func TestGenerateNeverOverwritesKeys(t *testing.T) {
+	if _, err := Generate(newSpec(t), generateDeployment(t).Path); err == nil {
+		t.Fatal("Generate wrote into an existing deployment")
+	}
+}
+
+func TestTLSSettingsKeepTheDerivedNamesUnlessFilesAreGiven(t *testing.T) {
+	spec, err := ReadSpec("../../../deploy/deployment.toml")
+	require.NoError(t, err)
+	spec.Settings = map[string]Settings{"front": {"tls": map[string]any{"acme_email": "a@example.org"}}}
+	spec.Fronts[0].RelayURL = "https://relays.example.org"
+	spec.Bridges[0].Settings = Settings{"tls": Settings{"certificate_file": "a.pem", "key_file": "b.pem"}}
+	expectedByName := map[string]Settings{
+		"front-1":  {"acme_email": "a@example.org", "acme_domains": []string{"photos.example.org", "relays.example.org"}},
+		"bridge-1": {"certificate_file": "a.pem", "key_file": "b.pem"},
+	}
+	for _, server := range spec.listServers() {
+		if actual, expected := server.getSettings(spec)["tls"], expectedByName[server.Name]; expected != nil && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: tls is %v, expected %v", server.Name, actual, expected)
+		}
+	}
+}
+
+func TestValidateNamesTheField(t *testing.T) {
+	for expected, edit := range map[string]func(*Spec){
+		"bridges[1].url":          func(s *Spec) { s.Bridges[1].URL = "https://bridge.example" },
+		"fronts[0].url":           func(s *Spec) { s.Fronts[0].URL = "https://cdn.example/path" },
+		"fronts[0].host":          func(s *Spec) { s.Fronts[0].Host = "a\r\nb" },
+		"brokers[0].name":         func(s *Spec) { s.Brokers[0].Name = "../escape" },
+		"brokers[1].name":         func(s *Spec) { s.Brokers[1].Name = "broker-1" },
+		"brokers[0].link_address": func(s *Spec) { s.Brokers[0].LinkAddress = "broker.example" },
+		"bridges[1].link_address": func(s *Spec) { s.Bridges[1].LinkAddress = s.Bridges[0].LinkAddress },
+		"probes[0].stun_listen":   func(s *Spec) { s.Probes[0].STUNListen = nil },
+		"trusted_fronts":          func(s *Spec) { s.TrustedFronts = []string{"everyone"} },
+		"settings.bridges":        func(s *Spec) { s.Settings["bridges"] = nil },
+	} {
+		spec := newSpec(t)
+		edit(&spec)
+		if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v does not name %s", err, expected)
+		}
+	}
+}

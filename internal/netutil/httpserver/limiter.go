@@ -1,0 +1,129 @@
+package httpserver
+
+import (
+	"container/list"
+	"net"
+	"net/netip"
+	"sync"
+
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+)
+
+// A public prefix is large while it holds over 1/prefixShareDivisor of the limit.
+const prefixShareDivisor = 64
+
+// connectionLimiter counts the open connections of several listeners. It closes
+// a connection beyond maxCount, where netutil.LimitListener would leave it to
+// hang in the accept queue, so that the peer moves to another node at once. If a
+// prefix is large, a connection from elsewhere replaces one of its connections
+// instead, so that a few hosts cannot lock everyone out with idle connections.
+type connectionLimiter struct {
+	maxCount int
+
+	// mutex guards the fields below, and isReleased of each connection.
+	mutex     sync.Mutex
+	openCount int
+	// byPrefix lists the *limitedConn values of each public prefix, oldest first.
+	byPrefix      map[netip.Prefix]*list.List
+	largePrefixes map[netip.Prefix]struct{}
+}
+
+func newConnectionLimiter(maxCount int) *connectionLimiter {
+	return &connectionLimiter{maxCount: maxCount, byPrefix: map[netip.Prefix]*list.List{}, largePrefixes: map[netip.Prefix]struct{}{}}
+}
+
+func (l *connectionLimiter) wrapListener(listener net.Listener) net.Listener {
+	if l.maxCount == 0 {
+		return listener
+	}
+	return limitedListener{listener, l}
+}
+
+// admit returns nil if there is no room for conn.
+func (l *connectionLimiter) admit(conn net.Conn) net.Conn {
+	address := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+	added := &limitedConn{Conn: conn, limiter: l, prefix: netpolicy.GetPrefix(address)}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isLarge := l.largePrefixes[added.prefix]; l.openCount >= l.maxCount && (isLarge || !l.evictFromLargePrefix()) {
+		return nil
+	}
+	l.openCount++
+	if netpolicy.IsPublic(address) {
+		if l.byPrefix[added.prefix] == nil {
+			l.byPrefix[added.prefix] = list.New()
+		}
+		added.element = l.byPrefix[added.prefix].PushBack(added)
+		l.updatePrefix(added.prefix)
+	}
+	return added
+}
+
+func (l *connectionLimiter) evictFromLargePrefix() (hasEvicted bool) {
+	for prefix := range l.largePrefixes {
+		newest := l.byPrefix[prefix].Back().Value.(*limitedConn)
+		l.release(newest)
+		return newest.Conn.Close() == nil
+	}
+	return false
+}
+
+// release is idempotent, and needs mutex.
+func (l *connectionLimiter) release(conn *limitedConn) {
+	if conn.isReleased {
+		return
+	}
+	conn.isReleased = true
+	l.openCount--
+	if conn.element != nil {
+		l.byPrefix[conn.prefix].Remove(conn.element)
+		l.updatePrefix(conn.prefix)
+	}
+}
+
+func (l *connectionLimiter) updatePrefix(prefix netip.Prefix) {
+	delete(l.largePrefixes, prefix)
+	switch count := l.byPrefix[prefix].Len(); {
+	case count == 0:
+		delete(l.byPrefix, prefix)
+	case count > l.maxCount/prefixShareDivisor+1:
+		l.largePrefixes[prefix] = struct{}{}
+	}
+}
+
+type limitedListener struct {
+	net.Listener
+	limiter *connectionLimiter
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if admitted := l.limiter.admit(conn); admitted != nil {
+			return admitted, nil
+		}
+		_ = conn.Close()
+	}
+}
+
+type limitedConn struct {
+	net.Conn
+	limiter *connectionLimiter
+	prefix  netip.Prefix
+	// element is nil for a source that is not public.
+	element    *list.Element
+	isReleased bool
+}
+
+func (c *limitedConn) Close() error {
+	c.limiter.mutex.Lock()
+	c.limiter.release(c)
+	c.limiter.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http end a response with a FIN before it closes.
+func (c *limitedConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }

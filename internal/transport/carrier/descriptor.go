@@ -1,0 +1,218 @@
+// Package carrier defines what both hops of a carrier share: the descriptors
+// that set up a data channel, the hop protocol, and a byte stream on top of it.
+// docs/protocol/carrier.md specifies them.
+//
+// The package is linked into the browser relay, so it uses no sockets.
+package carrier
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+)
+
+const (
+	// MaxCandidates bounds the addresses that one peer can make another send to.
+	MaxCandidates = 6
+	// MaxDescriptorSize bounds an encoded Descriptor.
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize
+
+	descriptorVersion  = 1
+	flagMasksHelloTime = 0x01
+	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
+	minUfragLength      = 4
+	minPasswordLength   = 22
+	maxCredentialLength = 64
+	// maxSCTPInitSize is twice the INIT chunk of pion or Chromium.
+	maxSCTPInitSize = 96
+)
+
+// CandidateType says how a candidate's address was found.
+type CandidateType uint8
+
+const (
+	// Host is the address of a local interface.
+	Host CandidateType = iota
+	// ServerReflexive is the address that a STUN server observed.
+	ServerReflexive
+	// Deferred is a server-reflexive address of a second socket of the offerer.
+	// The answerer sends to it only after DeferredCheckDelay, so the offerer's
+	// packet comes first. Some routers change the mapping if it comes second.
+	Deferred
+)
+
+// DeferredCheckDelay is the time from an answer's creation to the first check of
+// Deferred candidates. The answer has to reach the offerer within it.
+const DeferredCheckDelay = 1200 * time.Millisecond
+
+// Candidate is a UDP address at which a peer may be reachable.
+type Candidate struct {
+	Type    CandidateType
+	Address netip.AddrPort
+}
+
+// Descriptor is all that a peer needs to know of the other to open a data
+// channel. The offerer is ICE-controlling and the DTLS server; the answerer is
+// ICE-controlled and the DTLS client. The channel is negotiated, with ID 0.
+// A descriptor holds addresses and must never be logged.
+type Descriptor struct {
+	Ufrag    string
+	Password string
+	// Fingerprint is the SHA-256 digest of the DTLS certificate.
+	Fingerprint [32]byte
+	// Candidates may be empty: a peer can be found by the source of its checks.
+	Candidates []Candidate
+	// SCTPInit is the peer's INIT chunk, or empty. If both descriptors have
+	// one, the SCTP handshake is skipped (SNAP).
+	SCTPInit []byte
+	// MasksHelloTime is set by a native answerer, which masks the timestamp that
+	// pion puts in its ClientHello.
+	MasksHelloTime bool
+}
+
+// Validate checks every limit of the wire format. The fields of a valid
+// descriptor are safe to embed in SDP.
+func (d Descriptor) Validate() error {
+	if err := validateCredential("ufrag", d.Ufrag, minUfragLength); err != nil {
+		return err
+	}
+	if err := validateCredential("password", d.Password, minPasswordLength); err != nil {
+		return err
+	}
+	if len(d.Candidates) > MaxCandidates {
+		return fmt.Errorf("descriptor has %d candidates, limit is %d", len(d.Candidates), MaxCandidates)
+	}
+	if len(d.SCTPInit) > maxSCTPInitSize {
+		return fmt.Errorf("descriptor has an SCTP INIT of %d bytes, limit is %d", len(d.SCTPInit), maxSCTPInitSize)
+	}
+	for index, candidate := range d.Candidates {
+		if !candidate.isValid() {
+			return fmt.Errorf("descriptor candidate %d has an invalid type, address or port", index)
+		}
+	}
+	return nil
+}
+
+func validateCredential(name, value string, minLength int) error {
+	const iceCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+	if len(value) < minLength || len(value) > maxCredentialLength {
+		return fmt.Errorf("descriptor %s has length %d, expected %d to %d", name, len(value), minLength, maxCredentialLength)
+	}
+	if strings.Trim(value, iceCharacters) != "" {
+		return fmt.Errorf("descriptor %s has a character other than a letter, digit, + or /", name)
+	}
+	return nil
+}
+
+func (c Candidate) isValid() bool {
+	address := c.Address.Addr()
+	return c.Type <= Deferred && address.IsValid() && !address.Is4In6() && address.Zone() == "" && c.Address.Port() != 0
+}
+
+// IsAllowedAddress reports whether ICE packets may be sent to address. With
+// allowPrivate, for closed networks, that includes loopback and private ranges.
+func IsAllowedAddress(address netip.Addr, allowPrivate bool) bool {
+	if allowPrivate {
+		return address.IsGlobalUnicast() || address.IsLoopback()
+	}
+	return netpolicy.IsPublic(address)
+}
+
+// FilterCandidates returns d without the candidates that IsAllowedAddress
+// rejects. It does not modify d.
+func (d Descriptor) FilterCandidates(allowPrivate bool) Descriptor {
+	d.Candidates = slices.DeleteFunc(slices.Clone(d.Candidates), func(candidate Candidate) bool {
+		return !IsAllowedAddress(candidate.Address.Addr(), allowPrivate)
+	})
+	return d
+}
+
+// FilterTestCandidates returns d without its candidates in test ranges, unless
+// allowTestRanges is set. It does not modify d.
+func (d Descriptor) FilterTestCandidates(allowTestRanges bool) Descriptor {
+	d.Candidates = slices.DeleteFunc(slices.Clone(d.Candidates), func(candidate Candidate) bool {
+		return !allowTestRanges && netpolicy.IsInTestRange(candidate.Address.Addr())
+	})
+	return d
+}
+
+// AddCandidate appends candidate, unless it is invalid, its address is already
+// listed, or d has MaxCandidates. In the last case a server-reflexive candidate
+// replaces a host candidate, since it is the one that works across a NAT.
+func (d *Descriptor) AddCandidate(candidate Candidate) {
+	if !candidate.isValid() || slices.ContainsFunc(d.Candidates, func(c Candidate) bool { return c.Address == candidate.Address }) {
+		return
+	}
+	if len(d.Candidates) < MaxCandidates {
+		d.Candidates = append(d.Candidates, candidate)
+		return
+	}
+	hostIndex := slices.IndexFunc(d.Candidates, func(c Candidate) bool { return c.Type == Host })
+	if candidate.Type != Host && hostIndex >= 0 {
+		d.Candidates[hostIndex] = candidate
+	}
+}
+
+// Marshal returns the encoding that ParseDescriptor reads. ParseDescriptor
+// rejects the encoding of a descriptor that is not valid.
+func (d Descriptor) Marshal() []byte {
+	var flags uint8
+	if d.MasksHelloTime {
+		flags |= flagMasksHelloTime
+	}
+	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
+	encoded = lengthprefix.AppendShort(encoded, d.Ufrag)
+	encoded = lengthprefix.AppendShort(encoded, d.Password)
+	encoded = append(encoded, d.Fingerprint[:]...)
+	encoded = append(encoded, uint8(len(d.Candidates)))
+	for _, candidate := range d.Candidates {
+		port := candidate.Address.Port()
+		encoded = lengthprefix.AppendShort(append(encoded, uint8(candidate.Type)), candidate.Address.Addr().AsSlice())
+		encoded = append(encoded, uint8(port>>8), uint8(port))
+	}
+	return lengthprefix.AppendShort(encoded, d.SCTPInit)
+}
+
+// ParseDescriptor decodes and validates a descriptor. The result does not
+// alias encoded.
+func ParseDescriptor(encoded []byte) (Descriptor, error) {
+	var (
+		descriptor                     Descriptor
+		input                          = cryptobyte.String(encoded)
+		version, flags, candidateCount uint8
+		ufrag, password, sctpInit      cryptobyte.String
+	)
+	if !input.ReadUint8(&version) || version != descriptorVersion {
+		return Descriptor{}, fmt.Errorf("descriptor has version %d, expected %d", version, descriptorVersion)
+	}
+	isComplete := input.ReadUint8(&flags) && input.ReadUint8LengthPrefixed(&ufrag) && input.ReadUint8LengthPrefixed(&password) &&
+		input.CopyBytes(descriptor.Fingerprint[:]) && input.ReadUint8(&candidateCount)
+	for ; isComplete && candidateCount > 0; candidateCount-- {
+		var (
+			candidateType uint8
+			addressBytes  cryptobyte.String
+			port          uint16
+		)
+		isComplete = input.ReadUint8(&candidateType) && input.ReadUint8LengthPrefixed(&addressBytes) && input.ReadUint16(&port)
+		address, _ := netip.AddrFromSlice(addressBytes) // Validate rejects the zero address.
+		descriptor.Candidates = append(descriptor.Candidates, Candidate{CandidateType(candidateType), netip.AddrPortFrom(address, port)})
+	}
+	if !isComplete || !input.ReadUint8LengthPrefixed(&sctpInit) || !input.Empty() {
+		return Descriptor{}, errors.New("descriptor is truncated or has trailing bytes")
+	}
+	descriptor.Ufrag, descriptor.Password = string(ufrag), string(password)
+	descriptor.MasksHelloTime = flags&flagMasksHelloTime != 0 // Other flags are for later versions.
+	descriptor.SCTPInit = append([]byte(nil), sctpInit...)
+	if err := descriptor.Validate(); err != nil {
+		return Descriptor{}, err
+	}
+	return descriptor, nil
+}

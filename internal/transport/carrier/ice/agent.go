@@ -1,0 +1,246 @@
+// Package ice is the subset of ICE (RFC 8445) that a carrier needs: UDP, one
+// component, fixed roles, no trickle and no TURN. It sends data on the first
+// route that works instead of waiting for a nomination, and its packets look
+// like Chromium's. journal/ice-agent.md says why it is not pion's agent.
+package ice
+
+import (
+	"crypto/rand"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/transport/v5/packetio"
+
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+const (
+	// maxRouteCount bounds the routes that a peer's checks can create.
+	maxRouteCount = 4 * carrier.MaxCandidates
+	// maxEarlyPacketCount holds a ClientHello of two fragments, sent twice.
+	maxEarlyPacketCount = 4
+	// maxEarlyDataCount bounds the data packets to an address that has answered no
+	// check, since a check's source can be forged. It covers a handshake with retries.
+	maxEarlyDataCount = 32
+	// pendingCheckCount is how many unanswered checks of a route stay valid:
+	// at least 1.6 s of them, above any usable round trip.
+	pendingCheckCount = 16
+	// assumedRoundTrip stands in until a check is answered. Few paths are longer.
+	assumedRoundTrip = 500 * time.Millisecond
+	// receiveQueueSize bounds the packets that DTLS has not read yet.
+	receiveQueueSize = 1 << 20
+)
+
+// ErrConsentExpired means that the peer stopped answering checks.
+var ErrConsentExpired = errors.New("the peer stopped answering ICE checks")
+
+// Config configures an Agent.
+type Config struct {
+	// IsControlling is true for the offerer.
+	IsControlling bool
+	// AllowPrivate permits peers in private and loopback ranges.
+	AllowPrivate bool
+	// Socket carries every candidate but the deferred one.
+	Socket *stunsocket.Socket
+	// DeferredSocket is the socket of the offerer's carrier.Deferred candidate,
+	// or nil.
+	DeferredSocket *stunsocket.Socket
+}
+
+// route is a candidate pair. Agent.mutex guards all but its first four fields.
+type route struct {
+	socket *stunsocket.Socket
+	remote netip.AddrPort
+	// isValid is set when a check is answered, and cleared when consent expires.
+	isValid atomic.Bool
+	// earlyDataCount counts the data packets written before the first response.
+	earlyDataCount atomic.Int64
+	// startDelay is the time from Start to the first scheduled check.
+	startDelay time.Duration
+	// isListed is true if the peer's descriptor has the remote address.
+	isListed bool
+	// mapped is the local address as the peer observed it in an answered check.
+	mapped netip.AddrPort
+	// peerUfrag is set once an authentic check or response arrives.
+	peerUfrag         string
+	pendingChecks     []pendingCheck
+	earlyPackets      [][]byte // received before Start
+	hasTriggeredCheck bool
+	// consentTime is when the newest answered check was sent.
+	consentTime time.Time
+	// unansweredTime is when the first check since the last response was sent, or zero.
+	unansweredTime time.Time
+}
+
+// Agent connects to one peer and is then a net.PacketConn to it.
+type Agent struct {
+	config      Config
+	credentials Credentials
+	tieBreaker  [8]byte
+	incoming    *packetio.Buffer
+	connected   chan struct{}
+	closed      chan struct{}
+	closeOnce   sync.Once
+	selected    atomic.Pointer[route]
+	// nominationChanged wakes maintainRoute.
+	nominationChanged chan struct{}
+	// packetCount counts data packets sent since the last keepalive decision.
+	packetCount atomic.Int64
+
+	// mutex guards the fields below.
+	mutex                    sync.Mutex
+	remote                   Credentials // zero until Start
+	routes                   []*route
+	nominated                *route // by the peer
+	isNominationAcknowledged bool
+	lastCheckTime            time.Time     // of the last check received on the selected route
+	roundTrip                time.Duration // of the last answered check
+	err                      error
+}
+
+// NewAgent takes ownership of the sockets. It answers checks at once, so that a
+// peer can finish ICE while its descriptor is still on the way.
+func NewAgent(config Config) *Agent {
+	a := &Agent{
+		config: config, credentials: NewCredentials(), incoming: packetio.NewBuffer(),
+		connected: make(chan struct{}), closed: make(chan struct{}), nominationChanged: make(chan struct{}, 1), roundTrip: assumedRoundTrip,
+	}
+	_, _ = rand.Read(a.tieBreaker[:]) // It never fails.
+	a.incoming.SetLimitSize(receiveQueueSize)
+	for _, socket := range a.listSockets() {
+		socket.SetHandler(func(packet []byte, source netip.AddrPort) { a.handlePacket(socket, packet, source) })
+	}
+	return a
+}
+
+func (a *Agent) listSockets() []*stunsocket.Socket {
+	if a.config.DeferredSocket == nil {
+		return []*stunsocket.Socket{a.config.Socket}
+	}
+	return []*stunsocket.Socket{a.config.Socket, a.config.DeferredSocket}
+}
+
+// GetCredentials returns the local credentials.
+func (a *Agent) GetCredentials() Credentials { return a.credentials }
+
+// Connected is closed when a route is selected.
+func (a *Agent) Connected() <-chan struct{} { return a.connected }
+
+// Closed is closed when the agent has ended; Err then says why.
+func (a *Agent) Closed() <-chan struct{} { return a.closed }
+
+// Err returns nil while the agent runs.
+func (a *Agent) Err() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.err
+}
+
+// GetRoundTrip returns the round-trip time of the last answered check.
+func (a *Agent) GetRoundTrip() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.roundTrip
+}
+
+// GetPeerMapping returns the address of Config.Socket as the peer observed it, or
+// the zero value if the selected route has not shown that.
+func (a *Agent) GetPeerMapping() netip.AddrPort {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if selected := a.selected.Load(); selected != nil && selected.socket == a.config.Socket {
+		return selected.mapped
+	}
+	return netip.AddrPort{}
+}
+
+// Start begins checks to the peer. It may be called once.
+func (a *Agent) Start(peer carrier.Descriptor) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.remote = Credentials{Ufrag: peer.Ufrag, Password: peer.Password}
+	// A broker may give one offer to two relays. Only the chosen one stays.
+	a.routes = slices.DeleteFunc(a.routes, func(r *route) bool { return r.peerUfrag != peer.Ufrag })
+	for _, candidate := range peer.FilterCandidates(a.config.AllowPrivate).Candidates {
+		for _, socket := range a.listSockets() {
+			r := a.findOrAddRoute(socket, candidate.Address)
+			if r == nil {
+				continue
+			}
+			r.isListed = true
+			if candidate.Type == carrier.Deferred {
+				r.startDelay = carrier.DeferredCheckDelay
+			} else if socket == a.config.DeferredSocket {
+				r.startDelay = deferredSocketDelay
+			}
+		}
+	}
+	for _, r := range a.routes {
+		a.updateSelection(r)
+		for _, packet := range r.earlyPackets {
+			a.enqueuePacket(packet)
+		}
+		r.earlyPackets = nil
+	}
+	go func() { a.closeWithError(a.sendChecks()) }()
+}
+
+func (a *Agent) findRoute(socket *stunsocket.Socket, remote netip.AddrPort) *route {
+	for _, r := range a.routes {
+		if r.socket == socket && r.remote == remote {
+			return r
+		}
+	}
+	return nil
+}
+
+// findOrAddRoute returns nil if the route is not allowed or exceeds the limit.
+func (a *Agent) findOrAddRoute(socket *stunsocket.Socket, remote netip.AddrPort) *route {
+	r := a.findRoute(socket, remote)
+	if r == nil && len(a.routes) < maxRouteCount && carrier.IsAllowedAddress(remote.Addr(), a.config.AllowPrivate) {
+		r = &route{socket: socket, remote: remote}
+		a.routes = append(a.routes, r)
+	}
+	return r
+}
+
+// updateSelection selects r if it is the first usable route or the nominated
+// one. A check from a listed address is enough, which saves a round trip. Any
+// other source may be forged and must first answer a check, as must a route that
+// replaces a valid one (RFC 8445, section 7.3.1.5).
+func (a *Agent) updateSelection(r *route) {
+	if !r.isValid.Load() && (!r.isListed || r.peerUfrag == "") {
+		return
+	}
+	if selected := a.selected.Load(); selected == nil {
+		a.selected.Store(r)
+		close(a.connected)
+	} else if r == a.nominated && (r.isValid.Load() || !selected.isValid.Load()) {
+		a.selected.Store(r)
+	}
+}
+
+// Close implements net.PacketConn. It closes the sockets.
+func (a *Agent) Close() error {
+	a.closeWithError(net.ErrClosed)
+	return nil
+}
+
+func (a *Agent) closeWithError(err error) {
+	a.closeOnce.Do(func() {
+		a.mutex.Lock()
+		a.err = err
+		a.mutex.Unlock()
+		close(a.closed)
+		_ = a.incoming.Close() // It never fails.
+		for _, socket := range a.listSockets() {
+			socket.Close()
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package ice
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// scriptedPeer is an agent's whole network, in memory, with a peer at two addresses.
+type scriptedPeer struct {
+	stunsocket.HostNetwork
+	net.PacketConn
+	agent       *Agent
+	credentials Credentials
+	addresses   [2]netip.AddrPort
+	incoming    chan datagram
+	closed      chan struct{}
+	closeOnce   sync.Once
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// lossCounts is how many more checks to each address get no response.
+	lossCounts  map[netip.AddrPort]int
+	checkCount  int
+	dataAddress netip.AddrPort
+	dataCount   int
+}
+
+type datagram struct {
+	packet []byte
+	source netip.AddrPort
+}
+
+const allChecks = 1 << 30
+
+// connectScriptedPeer returns with the first address selected and the second one silent.
+func connectScriptedPeer(t *testing.T, isAgentControlling bool) *scriptedPeer {
+	p := &scriptedPeer{
+		credentials: NewCredentials(), incoming: make(chan datagram, 64), closed: make(chan struct{}),
+		addresses: [2]netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")},
+	}
+	p.lossCounts = map[netip.AddrPort]int{p.addresses[1]: allChecks}
+	socket, err := stunsocket.Listen(p, "")
+	require.NoError(t, err)
+	p.agent = NewAgent(Config{IsControlling: isAgentControlling, AllowPrivate: true, Socket: socket})
+	t.Cleanup(func() { _ = p.agent.Close() })
+	p.agent.Start(carrier.Descriptor{
+		Ufrag: p.credentials.Ufrag, Password: p.credentials.Password,
+		Candidates: []carrier.Candidate{{Address: p.addresses[0]}, {Address: p.addresses[1]}},
+	})
+	<-p.agent.Connected()
+	time.Sleep(2 * fastCheckInterval)
+	return p
+}
+
+func (p *scriptedPeer) ListenPacket(string, string) (net.PacketConn, error) { return p, nil }
+
+func (p *scriptedPeer) Close() error {
+	p.closeOnce.Do(func() { close(p.closed) })
+	return nil
+}
+
+func (p *scriptedPeer) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	select {
+	case received := <-p.incoming:
+		return copy(buffer, received.packet), net.UDPAddrFromAddrPort(received.source), nil
+	case <-p.closed:
+		return 0, nil, net.ErrClosed
+	}
+}
+
+func (p *scriptedPeer) WriteTo(packet []byte, destination net.Addr) (int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	address := stunsocket.ToAddrPort(destination)
+	if message, isSTUN := stunsocket.Decode(packet); !isSTUN {
+		p.dataAddress = address
+		p.dataCount++
+	} else if message.Type == stun.BindingRequest {
+		p.checkCount++
+		if p.lossCounts[address]--; p.lossCounts[address] < 0 {
+			p.incoming <- datagram{BuildResponse(message, address, p.credentials.Password).Raw, address}
+		}
+	}
+	return len(packet), nil
+}
+
+func (p *scriptedPeer) loseChecks(addressIndex, count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lossCounts[p.addresses[addressIndex]] = count
+}
+
+func (p *scriptedPeer) sendCheck(addressIndex int) {
+	isControlling := !p.agent.config.IsControlling
+	check := Check{LocalUfrag: p.credentials.Ufrag, Remote: p.agent.GetCredentials(), IsControlling: isControlling, IsNominating: isControlling}
+	p.incoming <- datagram{check.Build().Raw, p.addresses[addressIndex]}
+	synctest.Wait()
+}
+
+func (p *scriptedPeer) sendKeepalives(duration time.Duration) {
+	for range duration / time.Second {
+		p.sendCheck(0)
+		time.Sleep(time.Second)
+	}
+	synctest.Wait()
+}
+
+func (p *scriptedPeer) isDataSent() bool {
+	_, _ = p.agent.WriteTo([]byte("data"), nil)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.dataCount > 0
+}
+
+func TestPeerChecksAreNotConsent(t *testing.T) {
+	for _, isControlling := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			peer := connectScriptedPeer(t, isControlling)
+			peer.loseChecks(0, allChecks)
+			peer.sendKeepalives(consentTimeout)
+			if peer.isDataSent() {
+				t.Errorf("IsControlling %t: data was sent after %v without a response", isControlling, consentTimeout)
+			}
+			peer.sendKeepalives(consentTimeout)
+			if err := peer.agent.Err(); !errors.Is(err, ErrConsentExpired) {
+				t.Errorf("IsControlling %t: error is %v, expected ErrConsentExpired", isControlling, err)
+			}
+		})
+	}
+}
+
+func TestIdleOffererRegainsConsentAfterLossWithFewChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lossCount, duration = 15, 10 * time.Minute
+		peer := connectScriptedPeer(t, true)
+		peer.loseChecks(0, lossCount)
+		peer.sendKeepalives(duration)
+		if !peer.isDataSent() {
+			t.Fatalf("no data is sent, and the error is %v", peer.agent.Err())
+		}
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		if limit := 4 + lossCount + int(duration/(23*time.Second)); peer.checkCount > limit {
+			t.Fatalf("%d checks were sent in %v, expected at most %d", peer.checkCount, duration, limit)
+		}
+	})
+}
+
+func TestLateNominationSurvivesLostChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packetCount = 2 * maxEarlyDataCount
+		peer := connectScriptedPeer(t, false)
+		peer.loseChecks(1, 3)
+		peer.sendCheck(1)
+		for range packetCount {
+			_, _ = peer.agent.WriteTo([]byte("data"), nil)
+			time.Sleep(2 * time.Second / packetCount)
+		}
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		if peer.dataCount != packetCount || peer.dataAddress != peer.addresses[1] {
+			t.Fatalf("%d packets were sent, the last to %v; expected %d, the last to %v", peer.dataCount, peer.dataAddress, packetCount, peer.addresses[1])
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package rtc
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// flightInterval is the first DTLS retransmission timeout. With pion's 1 s, one
+// lost packet would cost more than the rest of the setup.
+const flightInterval = 300 * time.Millisecond
+
+// replayWindow tolerates the reordering of a path with jitter at 100 Mbit/s.
+const replayWindow = 1024
+
+var errFingerprint = errors.New("the peer's certificate does not match its descriptor's fingerprint")
+
+func (p *peer) handshakeDTLS(ctx context.Context, remote carrier.Descriptor) (conn *dtls.Conn, err error) {
+	options := []dtls.Option{
+		dtls.WithLoggerFactory(newSilentLoggers()),
+		dtls.WithCertificates(p.certificate),
+		dtls.WithMTU(handshakeFragmentSize),
+		dtls.WithFlightInterval(flightInterval),
+		dtls.WithReplayProtectionWindow(replayWindow),
+		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256),
+		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256, elliptic.P384),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AES128_CM_HMAC_SHA1_80, dtls.SRTP_AEAD_AES_256_GCM, dtls.SRTP_AEAD_AES_128_GCM),
+		// The fingerprint replaces the certificate chain.
+		dtls.WithInsecureSkipVerify(true),
+		dtls.WithVerifyPeerCertificate(func(certificates [][]byte, _ [][]*x509.Certificate) error {
+			if len(certificates) == 0 || sha256.Sum256(certificates[0]) != remote.Fingerprint {
+				return errFingerprint
+			}
+			return nil
+		}),
+	}
+	if p.isOfferer {
+		conn, err = p.newDTLSServer(options, remote)
+	} else {
+		conn, err = p.newDTLSClient(options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = conn.Close() // err is the cause.
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer carrier.Descriptor) (*dtls.Conn, error) {
+	options := []dtls.ServerOption{
+		// ICE has proved the peer's address, so a cookie exchange adds nothing.
+		dtls.WithInsecureSkipVerifyHello(true),
+		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		dtls.WithServerHelloMessageHook(rewriteServerHello),
+		dtls.WithCertificateRequestMessageHook(rewriteCertificateRequest),
+	}
+	for _, option := range commonOptions {
+		options = append(options, option)
+	}
+	var transport net.PacketConn = p.agent
+	if answer.MasksHelloTime {
+		transport = newHelloMask(transport, answer.Password)
+	}
+	return dtls.ServerWithOptions(transport, transport.LocalAddr(), options...)
+}
+
+func (p *peer) newDTLSClient(commonOptions []dtls.Option) (*dtls.Conn, error) {
+	hook, err := newClientHelloHook()
+	if err != nil {
+		return nil, err
+	}
+	options := []dtls.ClientOption{dtls.WithClientHelloMessageHook(hook)}
+	for _, option := range commonOptions {
+		options = append(options, option)
+	}
+	return dtls.ClientWithOptions(newHelloMask(p.agent, p.local.Password), p.agent.LocalAddr(), options...)
+}

@@ -1,0 +1,171 @@
+//go:build lab
+
+package rtc_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/probe"
+	"pathfrost.org/pathfrost/internal/probe/probetest"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+)
+
+// The links of the lab's good profile: 130 ms between client and relay.
+var (
+	clientLink = network.Link{Delay: 50 * time.Millisecond, Up: 5 * network.Mbit, Down: 20 * network.Mbit}
+	relayLink  = network.Link{Delay: 15 * time.Millisecond, Up: 5 * network.Mbit, Down: 50 * network.Mbit}
+)
+
+// answerDelay is the time that an answer takes through the broker to the client.
+const answerDelay = 100 * time.Millisecond
+
+// namespaceNetwork opens sockets inside a lab host.
+type namespaceNetwork struct {
+	stunsocket.HostNetwork
+	host *network.Host
+}
+
+func (n namespaceNetwork) ListenPacket(protocol, address string) (net.PacketConn, error) {
+	return n.host.ListenPacket(protocol, address)
+}
+
+func (n namespaceNetwork) Dial(protocol, address string) (net.Conn, error) {
+	return n.host.DialContext(context.Background(), protocol, address)
+}
+
+// testbed is a closed network with a probe on a host of two addresses.
+type testbed struct {
+	network     *network.Network
+	server      *network.Host
+	probe       *probetest.Probe
+	stunServers []string
+}
+
+func newTestbed(t testing.TB) *testbed {
+	t.Helper()
+	b := &testbed{network: network.New(1)}
+	t.Cleanup(b.network.Close)
+	b.server = b.addHost(t, network.HostConfig{ExtraAddressCount: 1})
+	addresses := b.server.ListAddresses()
+	b.stunServers = []string{netip.AddrPortFrom(addresses[0], 3478).String()}
+	b.probe = probetest.Start(t, probe.Config{STUNListen: b.stunServers, ProbeAddresses: []string{addresses[0].String(), addresses[1].String()}},
+		namespaceNetwork{host: b.server})
+	return b
+}
+
+func (b *testbed) addHost(t testing.TB, config network.HostConfig) *network.Host {
+	t.Helper()
+	host, err := b.network.AddHost(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return host
+}
+
+// addPeer adds a host behind routers; none gives it a public address.
+func (b *testbed) addPeer(t testing.TB, link network.Link, routers ...network.RouterType) *network.Host {
+	return b.addHost(t, network.HostConfig{Routers: routers, Link: link})
+}
+
+func (b *testbed) newConfig(host *network.Host) rtc.Config {
+	return rtc.Config{Discovery: newDiscoverer(host, b.stunServers...)}
+}
+
+func newDiscoverer(host *network.Host, servers ...string) *discovery.Discoverer {
+	return discovery.New(discovery.Config{Network: namespaceNetwork{host: host}, GetServers: func() []string { return servers }})
+}
+
+// answerFunc is a relay that echoes messages. It has the type of nat.Requester.Answer.
+type answerFunc = func(context.Context, carrier.Descriptor) (carrier.Descriptor, io.Closer, error)
+
+func newNativeRelay(config rtc.Config) answerFunc {
+	return func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error) {
+		answer, err := rtc.NewAnswer(ctx, config, offer)
+		if err != nil {
+			return carrier.Descriptor{}, nil, err
+		}
+		if len(offer.SCTPInit) > 0 { // A prober's offer has none, and gets no handshake.
+			go func() {
+				conn, err := answer.Connect(context.Background())
+				for err == nil {
+					var message []byte
+					if message, err = conn.ReadMessage(); err == nil {
+						err = replyToMessage(conn, message)
+					}
+				}
+			}()
+		}
+		return answer.Descriptor(), answer, nil
+	}
+}
+
+// replyToMessage echoes, except that three bytes request messages: a count and a
+// 16-bit size. testdata/relay.html does the same.
+func replyToMessage(conn carrier.MessageConn, message []byte) (err error) {
+	count := 1
+	if len(message) == 3 {
+		count, message = int(message[0]), make([]byte, int(message[1])<<8|int(message[2]))
+	}
+	for ; count > 0 && err == nil; count-- {
+		err = conn.WriteMessage(message)
+	}
+	return err
+}
+
+// connection is an open channel to an echoing relay.
+type connection struct {
+	carrier.MessageConn
+	// Both run from the arrival of the answer: until the channel is open, and until
+	// the first echo has returned.
+	setupTime, echoTime time.Duration
+}
+
+func connectToRelay(t testing.TB, timeout time.Duration, config rtc.Config, answerOffer answerFunc) (connection, error) {
+	offer, err := rtc.NewOffer(t.Context(), config)
+	if err != nil {
+		return connection{}, err
+	}
+	t.Cleanup(func() { _ = offer.Close() })
+	answer, relay, err := answerOffer(t.Context(), offer.Descriptor())
+	if err != nil {
+		return connection{}, err
+	}
+	t.Cleanup(func() { _ = relay.Close() })
+	time.Sleep(answerDelay)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	start := time.Now()
+	conn, err := offer.Connect(ctx, answer)
+	if err != nil {
+		return connection{}, err
+	}
+	result := connection{MessageConn: conn, setupTime: time.Since(start)}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	err = result.exchangeEcho()
+	result.echoTime = time.Since(start)
+	return result, err
+}
+
+func (c connection) exchangeEcho() error {
+	expected := []byte(strings.Repeat("echo", 500))
+	if err := c.WriteMessage(expected); err != nil {
+		return err
+	}
+	actual, err := c.ReadMessage()
+	if err == nil && !slices.Equal(actual, expected) {
+		return errors.New("the echo differs from the message")
+	}
+	return err
+}

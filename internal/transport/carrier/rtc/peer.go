@@ -1,0 +1,187 @@
+// Package rtc opens the data channel between a client and a relay from two
+// descriptors: ICE, then pion's DTLS and SCTP. The client is the offerer.
+package rtc
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
+)
+
+var (
+	// ErrHolePunching means that no packet of the peer arrived.
+	ErrHolePunching = errors.New("hole punching failed")
+	// ErrHandshake means that ICE connected and DTLS or SCTP then failed.
+	ErrHandshake = errors.New("data channel handshake failed")
+)
+
+// Config is shared by all connections of one client or relay.
+type Config struct {
+	// Discovery supplies the network and the STUN servers. It is required.
+	Discovery *discovery.Discoverer
+	// AllowPrivate offers and accepts private and loopback addresses, for closed
+	// networks.
+	AllowPrivate bool
+}
+
+// peer is what an offer and an answer have in common.
+type peer struct {
+	isOfferer   bool
+	agent       *ice.Agent
+	certificate tls.Certificate
+	local       carrier.Descriptor
+	// mapped is what a STUN server observed of the first socket, if any did.
+	mapped netip.AddrPort
+
+	// mutex guards the fields below.
+	mutex        sync.Mutex
+	isConnecting bool
+	channel      *channel
+}
+
+// Offer is the client's side of a data channel.
+type Offer struct{ *peer }
+
+// Answer is the relay's side of a data channel.
+type Answer struct {
+	*peer
+	offer carrier.Descriptor
+}
+
+// NewOffer gathers candidates, which takes one STUN round trip. It succeeds
+// without STUN too. Its NAT mappings may expire after 20 s, so an older offer
+// should be replaced. ctx covers only this call.
+func NewOffer(ctx context.Context, config Config) (*Offer, error) {
+	p, err := newPeer(ctx, config, true)
+	if err != nil {
+		return nil, err
+	}
+	return &Offer{p}, nil
+}
+
+// Connect opens the data channel. It may be called once; if it fails, the offer
+// is closed. ctx covers only this call.
+func (o *Offer) Connect(ctx context.Context, answer carrier.Descriptor) (carrier.MessageConn, error) {
+	if err := errors.Join(answer.Validate(), o.beginConnect()); err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
+	o.agent.Start(answer)
+	return o.connect(ctx, answer)
+}
+
+// NewAnswer gathers candidates and starts checks to the offerer, so that the
+// relay's NAT is open when the first check arrives. ctx covers only this call.
+func NewAnswer(ctx context.Context, config Config, offer carrier.Descriptor) (*Answer, error) {
+	if err := offer.Validate(); err != nil {
+		return nil, err
+	}
+	p, err := newPeer(ctx, config, false)
+	if err != nil {
+		return nil, err
+	}
+	if len(offer.SCTPInit) == 0 {
+		p.local.SCTPInit = nil
+	}
+	p.agent.Start(offer)
+	return &Answer{p, offer}, nil
+}
+
+// Connect opens the data channel. It may be called once; if it fails, the answer
+// is closed. ctx covers only this call.
+func (a *Answer) Connect(ctx context.Context) (carrier.MessageConn, error) {
+	if err := a.beginConnect(); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a.connect(ctx, a.offer)
+}
+
+func newPeer(ctx context.Context, config Config, isOfferer bool) (*peer, error) {
+	certificate, err := generateCertificate()
+	if err != nil {
+		return nil, err
+	}
+	sctpInit, err := generateSCTPInit()
+	if err != nil {
+		return nil, err
+	}
+	p := &peer{isOfferer: isOfferer, certificate: certificate}
+	p.local = carrier.Descriptor{Fingerprint: sha256.Sum256(certificate.Certificate[0]), SCTPInit: sctpInit, MasksHelloTime: !isOfferer}
+	if err := p.gatherCandidates(ctx, config); err != nil {
+		return nil, err
+	}
+	credentials := p.agent.GetCredentials()
+	p.local.Ufrag, p.local.Password = credentials.Ufrag, credentials.Password
+	return p, nil
+}
+
+// Descriptor returns the local descriptor.
+func (p *peer) Descriptor() carrier.Descriptor { return p.local }
+
+// HasMapping reports whether a STUN server responded.
+func (p *peer) HasMapping() bool { return p.mapped.IsValid() }
+
+// GetMappings returns the first socket's address as a STUN server and the
+// connected peer observed it. Either may be the zero value.
+func (p *peer) GetMappings() (byServer, byPeer netip.AddrPort) {
+	return p.mapped, p.agent.GetPeerMapping()
+}
+
+// IsReachable reports whether hole punching has succeeded.
+func (p *peer) IsReachable() bool {
+	select {
+	case <-p.agent.Connected():
+		return true
+	default:
+		return false
+	}
+}
+
+// Close releases the sockets, and closes the data channel if it is open. It may
+// be called more than once, and during Connect.
+func (p *peer) Close() error {
+	p.mutex.Lock()
+	channel := p.channel
+	p.mutex.Unlock()
+	if channel != nil {
+		return channel.Close()
+	}
+	return p.agent.Close()
+}
+
+func (p *peer) beginConnect() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isConnecting {
+		return errors.New("rtc: Connect was called twice")
+	}
+	p.isConnecting = true
+	return nil
+}
+
+func (p *peer) connect(ctx context.Context, remote carrier.Descriptor) (carrier.MessageConn, error) {
+	select {
+	case <-p.agent.Connected():
+	case <-p.agent.Closed():
+		return nil, fmt.Errorf("%w: %w", ErrHolePunching, p.agent.Err())
+	case <-ctx.Done():
+		_ = p.agent.Close() // It never fails.
+		return nil, fmt.Errorf("%w: %w", ErrHolePunching, context.Cause(ctx))
+	}
+	channel, err := p.openChannel(ctx, remote)
+	if err != nil {
+		_ = p.agent.Close()
+		return nil, fmt.Errorf("%w: %w", ErrHandshake, err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.channel = channel
+	return channel, nil
+}

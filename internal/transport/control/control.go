@@ -1,0 +1,133 @@
+// Package control encodes the messages that a client and its session's owner
+// exchange through Session.SendControl. Each is a type byte and its fields. A
+// receiver ignores unknown types and trailing bytes, so both can be added later.
+package control
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+)
+
+// ErrUnknownType reports a message of a later release. Receivers ignore it.
+var ErrUnknownType = errors.New("unknown control message type")
+
+const (
+	typeHello = iota + 1
+	typeTickets
+	typeDirectory
+	typeDraining
+	typeScarcity
+)
+
+// Message is one of Hello, Tickets, Directory, Draining and Scarcity.
+type Message interface {
+	addTo(builder *cryptobyte.Builder)
+}
+
+// Hello goes from the client to the owner when the session starts, and again
+// whenever a field changes.
+type Hello struct {
+	// DirectoryVersion is the newest version that the client has.
+	DirectoryVersion uint64
+	// Class is the client's nat.Class. It selects the scarcity that applies to the session.
+	Class uint8
+}
+
+// Tickets gives the client fresh resume tickets, which replace all that it holds.
+type Tickets struct{ Tickets [][]byte }
+
+// Directory gives the client a signed directory newer than the one in its Hello.
+type Directory struct{ Signed []byte }
+
+// Draining tells the client to open new streams in a session on another node.
+type Draining struct {
+	// Remaining is how long existing streams may still run, in whole seconds.
+	Remaining time.Duration
+}
+
+// Scarcity tells the client whether relays for its class are short. While they
+// are, it requests no spares, and the owner closes the ones that it holds. A
+// session starts with IsScarce false.
+type Scarcity struct{ IsScarce bool }
+
+func (m Hello) addTo(builder *cryptobyte.Builder) {
+	builder.AddUint8(typeHello)
+	builder.AddUint64(m.DirectoryVersion)
+	builder.AddUint8(m.Class)
+}
+
+func (m Tickets) addTo(builder *cryptobyte.Builder) {
+	builder.AddUint8(typeTickets)
+	directory.AddList(builder, m.Tickets, func(builder *cryptobyte.Builder, ticket []byte) { directory.AddStrings(builder, string(ticket)) })
+}
+
+func (m Directory) addTo(builder *cryptobyte.Builder) {
+	builder.AddUint8(typeDirectory)
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.Signed) })
+}
+
+func (m Draining) addTo(builder *cryptobyte.Builder) {
+	builder.AddUint8(typeDraining)
+	builder.AddUint32(uint32(max(m.Remaining, 0) / time.Second))
+}
+
+func (m Scarcity) addTo(builder *cryptobyte.Builder) {
+	var flag uint8
+	if m.IsScarce {
+		flag = 1
+	}
+	builder.AddBytes([]byte{typeScarcity, flag})
+}
+
+// Marshal encodes message. It panics if a ticket exceeds 255 bytes or a directory
+// 65,535, which their own packages rule out.
+func Marshal(message Message) []byte {
+	var builder cryptobyte.Builder
+	message.addTo(&builder)
+	return builder.BytesOrPanic()
+}
+
+// Parse decodes one message, as a value that does not alias encoded.
+func Parse(encoded []byte) (Message, error) {
+	if len(encoded) == 0 {
+		return nil, errors.New("control message is empty")
+	}
+	input := cryptobyte.String(append([]byte(nil), encoded[1:]...))
+	var message Message
+	var isComplete bool
+	switch encoded[0] {
+	case typeHello:
+		var hello Hello
+		isComplete = input.ReadUint64(&hello.DirectoryVersion) && input.ReadUint8(&hello.Class)
+		message = hello
+	case typeTickets:
+		var tickets [][]byte
+		isComplete = directory.ReadList(&input, &tickets, func(input *cryptobyte.String, ticket *[]byte) bool {
+			return input.ReadUint8LengthPrefixed((*cryptobyte.String)(ticket))
+		})
+		message = Tickets{tickets}
+	case typeDirectory:
+		var signed cryptobyte.String
+		isComplete = input.ReadUint16LengthPrefixed(&signed)
+		message = Directory{signed}
+	case typeDraining:
+		var seconds uint32
+		isComplete = input.ReadUint32(&seconds)
+		message = Draining{time.Duration(seconds) * time.Second}
+	case typeScarcity:
+		var flag uint8
+		isComplete = input.ReadUint8(&flag)
+		message = Scarcity{flag != 0}
+	default:
+		return nil, fmt.Errorf("%w %d", ErrUnknownType, encoded[0])
+	}
+	if !isComplete {
+		return nil, fmt.Errorf("control message of type %d is truncated at %d bytes", encoded[0], len(encoded))
+	}
+	return message, nil
+}
