@@ -3,64 +3,123 @@ package carriertest
 
 import (
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-// pipeCapacity is how many unread messages block a writer.
-const pipeCapacity = 64
+// pipeCapacity is how many unread datagrams an end holds before it drops.
+const pipeCapacity = 4096
+
+// PipeEnd implements carrier.ClientConn and carrier.RelayConn. It works in a
+// synctest bubble.
+type PipeEnd struct {
+	peer            *PipeEnd
+	incoming        chan []byte
+	closed, exiting chan struct{}
+	closeOnce       sync.Once
+	exitOnce        sync.Once
+
+	// mutex guards the fields below.
+	mutex           sync.Mutex
+	filter          func(datagram []byte) bool
+	lastReceiveTime time.Time
+}
 
 // NewPipe returns the two ends of an in-memory hop. After one end closes, the
-// other reads the queued messages and then io.EOF.
-func NewPipe() (carrier.MessageConn, carrier.MessageConn) {
-	first := &pipeEnd{incoming: make(chan []byte, pipeCapacity), closed: make(chan struct{})}
-	first.peer = &pipeEnd{incoming: make(chan []byte, pipeCapacity), closed: make(chan struct{}), peer: first}
-	return first, first.peer
+// other reads the queued datagrams and then io.EOF.
+func NewPipe() (*PipeEnd, *PipeEnd) {
+	first, second := newPipeEnd(), newPipeEnd()
+	first.peer, second.peer = second, first
+	return first, second
 }
 
-type pipeEnd struct {
-	peer      *pipeEnd
-	incoming  chan []byte
-	closed    chan struct{}
-	closeOnce sync.Once
+func newPipeEnd() *PipeEnd {
+	return &PipeEnd{incoming: make(chan []byte, pipeCapacity), closed: make(chan struct{}), exiting: make(chan struct{}), lastReceiveTime: time.Now()}
 }
 
-func (p *pipeEnd) ReadMessage() ([]byte, error) {
+// SetFilter drops each datagram written to this end for which shouldDeliver
+// returns false. It may modify or keep the datagram. nil delivers everything.
+func (p *PipeEnd) SetFilter(shouldDeliver func(datagram []byte) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.filter = shouldDeliver
+}
+
+// ReadDatagrams implements carrier.Conn.
+func (p *PipeEnd) ReadDatagrams() (datagrams [][]byte, err error) {
 	select {
-	case message := <-p.incoming:
-		return message, nil
+	case datagram := <-p.incoming:
+		datagrams = append(datagrams, datagram)
 	case <-p.closed:
 		return nil, net.ErrClosed
 	case <-p.peer.closed:
-		if len(p.incoming) > 0 {
-			return <-p.incoming, nil
-		}
+	}
+	for range len(p.incoming) {
+		datagrams = append(datagrams, <-p.incoming)
+	}
+	if len(datagrams) == 0 {
 		return nil, io.EOF
 	}
+	return datagrams, nil
 }
 
-func (p *pipeEnd) WriteMessage(message []byte) error {
-	// The first pass gives closure priority over free capacity.
+// WriteDatagrams implements carrier.Conn. It panics on a datagram of invalid size.
+func (p *PipeEnd) WriteDatagrams(datagrams [][]byte) error {
 	select {
 	case <-p.closed:
+		return net.ErrClosed
 	case <-p.peer.closed:
+		return io.ErrClosedPipe
 	default:
-		select {
-		case p.peer.incoming <- slices.Clone(message):
-			return nil
-		case <-p.closed:
-		case <-p.peer.closed:
+	}
+	p.mutex.Lock()
+	shouldDeliver := p.filter
+	p.mutex.Unlock()
+	for _, datagram := range datagrams {
+		if len(datagram) == 0 || len(datagram) > carrier.MaxDatagramSize {
+			panic(fmt.Sprintf("datagram has %d bytes, expected 1 to %d", len(datagram), carrier.MaxDatagramSize))
+		}
+		if datagram = slices.Clone(datagram); shouldDeliver == nil || shouldDeliver(datagram) {
+			p.recordReceive() // The peer's SACK.
+			p.peer.recordReceive()
+			select {
+			case p.peer.incoming <- slices.Clone(datagram):
+			default:
+			}
 		}
 	}
-	return io.ErrClosedPipe
+	return nil
 }
 
-func (p *pipeEnd) Close() error {
+func (p *PipeEnd) recordReceive() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastReceiveTime = time.Now()
+}
+
+// GetLastReceiveTime implements carrier.ClientConn. A write that passes the filter
+// counts as acknowledged.
+func (p *PipeEnd) GetLastReceiveTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastReceiveTime
+}
+
+// Exiting implements carrier.ClientConn.
+func (p *PipeEnd) Exiting() <-chan struct{} { return p.exiting }
+
+// AnnounceExit implements carrier.RelayConn.
+func (p *PipeEnd) AnnounceExit() { p.exitOnce.Do(func() { close(p.peer.exiting) }) }
+
+// Close implements carrier.Conn.
+func (p *PipeEnd) Close() error {
 	p.closeOnce.Do(func() { close(p.closed) })
 	return nil
 }
