@@ -32,7 +32,7 @@ func (d Descriptor) FormatSDP(sdpType SDPType) string {
 		"m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "c=IN IP4 0.0.0.0", "a=mid:0",
 		"a=ice-ufrag:" + d.Ufrag, "a=ice-pwd:" + d.Password,
 		"a=fingerprint:sha-256 " + strings.ReplaceAll(fmt.Sprintf("% X", d.Fingerprint[:]), " ", ":"),
-		"a=setup:" + setup, "a=sctp-port:5000", "a=max-message-size:" + strconv.Itoa(MaxMessageSize),
+		"a=setup:" + setup, "a=sctp-port:5000", "a=max-message-size:" + strconv.Itoa(MaxDatagramSize),
 	}
 	if len(d.SCTPInit) > 0 {
 		lines = append(lines, "a=sctp-init:"+base64.StdEncoding.EncodeToString(d.SCTPInit))
