@@ -22,9 +22,10 @@ const (
 	typeDirectory
 	typeDraining
 	typeScarcity
+	typeOverload
 )
 
-// Message is one of Hello, Tickets, Directory, Draining and Scarcity.
+// Message is one of Hello, Tickets, Directory, Draining, Scarcity and Overload.
 type Message interface {
 	addTo(builder *cryptobyte.Builder)
 }
@@ -55,6 +56,11 @@ type Draining struct {
 // session starts with IsScarce false.
 type Scarcity struct{ IsScarce bool }
 
+// Overload tells the client whether the owner is the bottleneck. While it is, another
+// relay would not help, and the client keeps the ones that it has. A session starts
+// with IsOverloaded false.
+type Overload struct{ IsOverloaded bool }
+
 func (m Hello) addTo(builder *cryptobyte.Builder) {
 	builder.AddUint8(typeHello)
 	builder.AddUint64(m.DirectoryVersion)
@@ -76,12 +82,16 @@ func (m Draining) addTo(builder *cryptobyte.Builder) {
 	builder.AddUint32(uint32(max(m.Remaining, 0) / time.Second))
 }
 
-func (m Scarcity) addTo(builder *cryptobyte.Builder) {
+func (m Scarcity) addTo(builder *cryptobyte.Builder) { addFlag(builder, typeScarcity, m.IsScarce) }
+
+func (m Overload) addTo(builder *cryptobyte.Builder) { addFlag(builder, typeOverload, m.IsOverloaded) }
+
+func addFlag(builder *cryptobyte.Builder, messageType uint8, isSet bool) {
 	var flag uint8
-	if m.IsScarce {
+	if isSet {
 		flag = 1
 	}
-	builder.AddBytes([]byte{typeScarcity, flag})
+	builder.AddBytes([]byte{messageType, flag})
 }
 
 // Marshal encodes message. It panics if a ticket exceeds 255 bytes or a directory
@@ -123,6 +133,10 @@ func Parse(encoded []byte) (Message, error) {
 		var flag uint8
 		isComplete = input.ReadUint8(&flag)
 		message = Scarcity{flag != 0}
+	case typeOverload:
+		var flag uint8
+		isComplete = input.ReadUint8(&flag)
+		message = Overload{flag != 0}
 	default:
 		return nil, fmt.Errorf("%w %d", ErrUnknownType, encoded[0])
 	}

@@ -1,19 +1,29 @@
 package path
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+const (
+	// The hello is repeated after firstHelloTimeout, and then at intervals that grow by
+	// half. A needless repetition costs under 4 kB and no public-key work, and a late one
+	// delays the user's first byte.
+	firstHelloTimeout = 450 * time.Millisecond
+	maxHelloTimeout   = 2 * time.Second
+	// fragmentTimeout is the wait for the rest of a flight, which is sent in one burst.
+	fragmentTimeout = 100 * time.Millisecond
 )
 
 // Identity is what a client needs to add paths to a session. It is safe for
@@ -22,13 +32,13 @@ type Identity struct {
 	// Owner names the bridge node that owns the session.
 	Owner string
 
-	ownerKey    ed25519.PublicKey
-	sessionID   SessionID
-	secret      Secret
-	bootID      bootID
-	firstUptime uint32
-	// isConfirmed is set by the first accepting verdict. Until then the create
-	// request may have been lost, and every path repeats it.
+	ownerKey                  ed25519.PublicKey
+	attachKeys                attachKeys
+	sendSecret, receiveSecret secret
+	pathCount                 atomic.Uint64
+	// finished completes the owner's handshake. Any path may be the first to arrive, so
+	// each carries it until isConfirmed, which the owner's first packet sets.
+	finished    []byte
 	isConfirmed atomic.Bool
 }
 
@@ -39,122 +49,224 @@ func (i *Identity) IsOwnerRevoked(current *directory.Directory) bool {
 	return !isListed || !endpoint.PublicKey.Equal(i.ownerKey)
 }
 
-// Conn is the client's end of a path. It carries session frames at once; Read
-// fails with the verdict's error if the owner refuses the path.
-type Conn struct {
-	tlsConn
-	readVerdict func() error
+// Channel is the client's end of one path. Its methods are safe for concurrent use.
+type Channel struct {
+	mux    *Mux
+	number uint8
+	// hellos passes the bodies of hellos to Create. It is nil for Attach.
+	hellos chan []byte
+	done   chan struct{}
+	// isAnswered is set by the owner's first authentic packet.
+	isAnswered atomic.Bool
+
+	// mutex guards the fields below. Those but path and err are constant after bindIdentity.
+	mutex        sync.Mutex
+	identity     *Identity
+	identifier   identifier
+	attachSignal [][]byte
+	protection   *protection
+	isJoined     bool
+	path         *session.Path
+	err          error
 }
 
-// AwaitVerdict blocks until the owner accepts the path, refuses it or the path
-// fails. It may be called concurrently with Read, and repeatedly. Only
-// ErrUnknownSession ends the session; any other error costs this path alone.
-func (c *Conn) AwaitVerdict() error { return c.readVerdict() }
-
-// Read implements net.Conn.
-func (c *Conn) Read(buffer []byte) (int, error) {
-	if err := c.readVerdict(); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(buffer)
-}
-
-// Create starts a new session over carrier, in one round trip, on a node that the
-// bridge chooses: one that is not among the last MaxAvoidedOwners names of avoid,
-// if it can. It closes carrier on failure. ctx bounds only this call.
-func Create(ctx context.Context, carrier net.Conn, current *directory.Directory, avoid []string) (*Conn, *Identity, error) {
-	identity := &Identity{}
-	rand.Read(identity.sessionID[:])
-	rand.Read(identity.secret[:])
-	preamble := Preamble{Avoid: avoid[max(0, len(avoid)-MaxAvoidedOwners):]}
-	conn, err := dialOwner(ctx, carrier, current, preamble, identity, func(owner ownerInfo) error {
-		identity.Owner, identity.ownerKey, identity.bootID, identity.firstUptime = owner.name, owner.publicKey, owner.bootID, owner.uptime
-		return nil
-	})
+// Create starts a new session in one round trip, on a node that the bridge chooses:
+// one that is not among the last MaxAvoidedOwners names of avoid, if it can. It
+// retransmits until ctx ends, which bounds only this call. The Mux stays open on failure.
+func (m *Mux) Create(ctx context.Context, current *directory.Directory, avoid []string) (*Identity, *Channel, error) {
+	channel, err := m.openChannel(make(chan []byte, 2*maxFragmentCount))
 	if err != nil {
 		return nil, nil, err
 	}
-	return conn, identity, nil
+	header := Header{Channel: channel.number, Kind: KindHello}
+	for _, name := range avoid[max(0, len(avoid)-MaxAvoidedOwners):] {
+		if endpoint, isListed := current.FindBridge(name); isListed {
+			header.Avoid = append(header.Avoid, GetNodeID(endpoint.PublicKey))
+		}
+	}
+	identity, err := channel.runHandshake(ctx, current, header)
+	if err != nil {
+		_ = channel.Close()
+		return nil, nil, err
+	}
+	channel.bindIdentity(identity)
+	return identity, channel, nil
 }
 
-// Attach adds carrier to the session of identity, in one round trip. It closes
-// carrier on failure. ctx bounds only this call. ErrUnknownSession is returned
-// here if the owner was restarted or revoked, and by Conn.AwaitVerdict if the
-// session has ended.
-func Attach(ctx context.Context, carrier net.Conn, current *directory.Directory, identity *Identity) (*Conn, error) {
-	if identity.IsOwnerRevoked(current) {
-		_ = carrier.Close()
-		return nil, fmt.Errorf("%w: node %s was removed from the directory", ErrUnknownSession, identity.Owner)
+// Attach opens a channel to the session of identity. It sends nothing and does not
+// block; a refusal ends the path that Join returns.
+func (m *Mux) Attach(identity *Identity) (*Channel, error) {
+	channel, err := m.openChannel(nil)
+	if err == nil {
+		channel.bindIdentity(identity)
 	}
-	return dialOwner(ctx, carrier, current, Preamble{Owner: identity.Owner}, identity, func(owner ownerInfo) error {
-		if owner.name != identity.Owner {
-			return fmt.Errorf("the path reached node %s, expected %s", owner.name, identity.Owner)
-		}
-		if owner.bootID != identity.bootID {
-			return fmt.Errorf("%w: node %s was restarted", ErrUnknownSession, identity.Owner)
-		}
-		return nil
-	})
+	return channel, err
 }
 
-// dialOwner calls checkOwner only after the handshake has proved the owner's key.
-func dialOwner(ctx context.Context, carrier net.Conn, current *directory.Directory, preamble Preamble, identity *Identity, checkOwner func(ownerInfo) error) (_ *Conn, err error) {
-	stopWatching := context.AfterFunc(ctx, func() { _ = carrier.Close() })
-	defer func() {
-		if !stopWatching() && !errors.Is(err, ErrUnknownSession) {
-			err = fmt.Errorf("path handshake: %w", context.Cause(ctx))
-		}
-		if err != nil {
-			_ = carrier.Close()
-		}
-	}()
-	transport := &handshakeConn{Conn: carrier, isBuffering: true, expectsReply: true}
-	if transport.pending, err = preamble.Marshal(); err != nil {
-		return nil, fmt.Errorf("encode preamble: %w", err)
-	}
-	var owner ownerInfo
+func (c *Channel) runHandshake(ctx context.Context, current *directory.Directory, header Header) (*Identity, error) {
+	var owner directory.Endpoint
 	config := newTLSConfig()
 	config.InsecureSkipVerify = true // VerifyConnection pins the key, which replaces chain verification.
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		owner, err = verifyOwner(state, current)
+		owner, err = findOwner(state, current)
 		return err
 	}
-	conn := tls.Client(transport, config)
-	if err := conn.Handshake(); err != nil {
-		return nil, fmt.Errorf("path handshake: %w", err)
-	}
-	if err := checkOwner(owner); err != nil {
+	h, err := startHandshake(tls.QUICClient(&tls.QUICConfig{TLSConfig: config}))
+	if err != nil {
 		return nil, err
 	}
-	if err := identity.writeRequest(conn); err != nil {
-		return nil, fmt.Errorf("write path request: %w", err)
-	}
-	if err := transport.stopBuffering(); err != nil {
-		return nil, fmt.Errorf("write path request: %w", err)
-	}
-	return &Conn{tlsConn{conn}, sync.OnceValue(func() error { return identity.readVerdict(conn) })}, nil
-}
-
-func (i *Identity) writeRequest(conn *tls.Conn) error {
-	message := request{Kind: requestKindCreate, SessionID: i.sessionID, Credential: i.secret, FirstUptime: i.firstUptime}
-	if i.isConfirmed.Load() {
-		exporter, err := exportKeyingMaterial(conn)
-		if err != nil {
-			return err
-		}
-		message.Kind, message.Credential = requestKindAttach, computeProof(i.secret, exporter)
-	}
-	return binary.Write(conn, binary.BigEndian, message)
-}
-
-func (i *Identity) readVerdict(conn io.Reader) error {
-	var verdict [1]byte
-	if _, err := io.ReadFull(conn, verdict[:]); err != nil {
-		return fmt.Errorf("read path verdict: %w", err)
-	}
-	err := Status(verdict[0]).getVerdictError()
+	defer h.close()
+	flight, err := c.exchangeFlights(ctx, splitFlight(header, h.marshalClientFlight()))
 	if err == nil {
-		i.isConfirmed.Store(true)
+		err = h.handleServerFlight(flight)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{
+		Owner: owner.Name, ownerKey: owner.PublicKey,
+		attachKeys: newAttachKeys(h.writeSecrets[tls.QUICEncryptionLevelHandshake]), finished: h.output[tls.QUICEncryptionLevelHandshake],
+		sendSecret: h.writeSecrets[tls.QUICEncryptionLevelApplication], receiveSecret: h.readSecrets[tls.QUICEncryptionLevelApplication],
+	}, nil
+}
+
+// exchangeFlights repeats hello until the owner's flight is complete.
+func (c *Channel) exchangeFlights(ctx context.Context, hello [][]byte) ([]byte, error) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var assembler flightAssembler
+	for timeout := firstHelloTimeout; ; {
+		select {
+		case <-timer.C:
+			_ = c.mux.conn.WriteDatagrams(hello) // The reader reports the end of the carrier.
+			timer.Reset(timeout)
+			timeout = min(timeout*3/2, maxHelloTimeout)
+		case body := <-c.hellos:
+			if assembler.fragments == nil {
+				timer.Reset(fragmentTimeout)
+			}
+			if flight, err := assembler.addFragment(body); flight != nil || err != nil {
+				return flight, err
+			}
+		case <-c.done:
+			return nil, fmt.Errorf("path handshake: %w", c.Err())
+		case <-ctx.Done():
+			return nil, fmt.Errorf("path handshake: %w", context.Cause(ctx))
+		}
+	}
+}
+
+func (c *Channel) bindIdentity(identity *Identity) {
+	id, finished := pathID(identity.pathCount.Add(1)-1), identity.finished
+	if identity.isConfirmed.Load() {
+		finished = nil
+	}
+	header := Header{Channel: c.number, Kind: KindAttach, Owner: GetNodeID(identity.ownerKey)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.identity, c.identifier = identity, identity.attachKeys.encodeIdentifier(id)
+	c.attachSignal = [][]byte{identity.attachKeys.marshalAttach(header, id, finished)}
+	c.protection = newProtection(c.number, id, identity.sendSecret, identity.receiveSecret)
+}
+
+// Join makes the channel a path of target, once. The path's error then wraps the
+// reason for which the channel ended. It closes the channel on failure.
+func (c *Channel) Join(target *session.Session) (*session.Path, error) {
+	c.mutex.Lock()
+	wasJoined := c.isJoined
+	c.isJoined = true
+	c.mutex.Unlock()
+	if wasJoined {
+		return nil, errors.New("the channel has already joined a session")
+	}
+	// The answer to the first packet must not arrive before the path is known.
+	c.mux.deliveryMutex.Lock()
+	defer c.mux.deliveryMutex.Unlock()
+	path, err := addPath(target, clientWriter{c})
+	if err != nil {
+		_ = c.Close()
+		return nil, err
+	}
+	c.mutex.Lock()
+	c.path, err = path, c.err
+	c.mutex.Unlock()
+	if err != nil {
+		path.Fail(err)
+	}
+	return path, nil
+}
+
+// clientWriter implements session.PacketWriter.
+type clientWriter struct{ *Channel }
+
+// WritePackets repeats the attach signal until the owner has answered.
+func (w clientWriter) WritePackets(packets []session.Packet) {
+	if !w.isAnswered.Load() {
+		_ = w.mux.conn.WriteDatagrams(w.attachSignal) // The reader reports the end of the carrier.
+	}
+	w.protection.sealer.writePackets(w.mux.conn, packets)
+}
+
+// Err returns why the channel ended, or nil while it is open.
+func (c *Channel) Err() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
+
+// Close ends the channel and tells the bridge. The carrier stays open.
+func (c *Channel) Close() error {
+	if c.end(net.ErrClosed) {
+		_ = c.mux.conn.WriteDatagrams([][]byte{MarshalClose(c.number, StatusClosed)}) // Otherwise the owner's path times out.
+	}
+	return nil
+}
+
+// end reports whether the channel was open.
+func (c *Channel) end(cause error) bool {
+	c.mutex.Lock()
+	wasOpen, path := c.err == nil, c.path
+	if wasOpen {
+		c.err = cause
+	}
+	c.mutex.Unlock()
+	if wasOpen {
+		close(c.done)
+		c.mux.removeChannel(c.number)
+		if path != nil {
+			path.Fail(cause)
+		}
+	}
+	return wasOpen
+}
+
+// receiveDatagrams handles packets first, since a close signal may follow the
+// session's last frames.
+func (c *Channel) receiveDatagrams(datagrams [][]byte) {
+	c.mutex.Lock()
+	identity, identifier, path := c.identity, c.identifier, c.path
+	c.mutex.Unlock()
+	if path != nil {
+		opener := &c.protection.opener
+		opener.deliverPackets(path, datagrams)
+		if opener.window.next > 0 && !c.isAnswered.Swap(true) {
+			identity.isConfirmed.Store(true)
+		}
+	}
+	for _, datagram := range datagrams {
+		switch header, err := ParseHeader(datagram); {
+		case err != nil:
+			c.end(err)
+		case header.Kind == KindHello:
+			select {
+			case c.hellos <- bytes.Clone(header.body):
+			default:
+			}
+		case header.Kind != KindClose:
+		case identity != nil && isUnknownSessionSigned(header, identity.ownerKey, identifier):
+			c.end(ErrUnknownSession)
+		default:
+			c.end(header.Status.getError())
+		}
+	}
 }

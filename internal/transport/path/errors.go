@@ -5,30 +5,37 @@ import (
 	"fmt"
 )
 
-// Refusals in the clear reply. A relay can forge them, so they cost one path and
+// Reasons in a close signal. A relay can forge them, so they cost one channel and
 // never end a session.
 var (
+	// ErrChannelClosed reports that the other end has stopped using the path.
+	ErrChannelClosed = errors.New("the peer closed the path")
+	// ErrReleased reports that the path was retired, and that its carrier will close.
+	ErrReleased = errors.New("the bridge node released the relay")
 	// ErrOwnerUnreachable reports that the ingress node could not reach the owner.
 	ErrOwnerUnreachable = errors.New("the bridge node that owns the session is unreachable")
 	// ErrDraining reports that no reachable bridge node takes new sessions.
 	ErrDraining = errors.New("the bridge node is draining and takes no new sessions")
-	// ErrOverloaded reports that the bridge node is at a session or path limit.
+	// ErrOverloaded reports that the bridge node is at a session, path or rate limit.
 	ErrOverloaded = errors.New("the bridge node is at its capacity")
 	// ErrUnsupportedVersion reports that the two ends share no protocol version.
 	ErrUnsupportedVersion = errors.New("the path protocol version is not supported")
 )
 
-// ErrUnknownSession reports that the session has ended at its owner, or that the
-// owner was restarted or revoked. It is authenticated: the session never resumes.
-var ErrUnknownSession = errors.New("the session is unknown to its bridge node")
+var (
+	// ErrUnknownSession reports that the session has ended at its owner, or that the
+	// owner was restarted. The owner has signed it: the session never resumes.
+	ErrUnknownSession = errors.New("the session is unknown to its bridge node")
+	// ErrMalformed reports bytes that do not follow the path protocol.
+	ErrMalformed = errors.New("malformed path message")
+	// ErrTooManyChannels reports that a carrier is at ChannelCount or MaxOpenChannels.
+	ErrTooManyChannels = errors.New("the carrier has no free channel")
+)
 
-// ErrMalformed reports bytes that do not follow the path protocol.
-var ErrMalformed = errors.New("malformed path message")
-
-// Status is the outcome in a clear reply or in an authenticated verdict.
+// Status is the reason in a close signal.
 type Status uint8
 
-// The values are fixed by the protocol.
+// The values are fixed by the protocol. StatusAccepted is never sent.
 const (
 	StatusAccepted Status = iota
 	StatusUnsupportedVersion
@@ -36,13 +43,14 @@ const (
 	StatusDraining
 	StatusOverloaded
 	StatusUnknownSession
+	StatusClosed
+	StatusReleased
+	StatusMalformed
 )
 
-// getReplyError maps an unauthenticated status, which must never end a session.
-func (s Status) getReplyError() error {
+// getError maps an unauthenticated status, which must never end a session.
+func (s Status) getError() error {
 	switch s {
-	case StatusAccepted:
-		return nil
 	case StatusUnsupportedVersion:
 		return ErrUnsupportedVersion
 	case StatusOwnerUnreachable:
@@ -51,15 +59,11 @@ func (s Status) getReplyError() error {
 		return ErrDraining
 	case StatusOverloaded:
 		return ErrOverloaded
+	case StatusClosed:
+		return ErrChannelClosed
+	case StatusReleased:
+		return ErrReleased
 	default:
-		return fmt.Errorf("%w: unexpected status %d", ErrMalformed, s)
+		return fmt.Errorf("%w: the channel was closed with status %d", ErrMalformed, s)
 	}
-}
-
-// getVerdictError maps a status that was read inside TLS.
-func (s Status) getVerdictError() error {
-	if s == StatusUnknownSession {
-		return ErrUnknownSession
-	}
-	return s.getReplyError()
 }

@@ -2,79 +2,170 @@ package path
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"fmt"
-	"net"
+	"encoding/binary"
+	"errors"
 	"sync"
-	"time"
 )
 
-// Server is the owner's end of the handshake. Each Server has its own boot ID, so
-// it must live exactly as long as the session table. It is safe for concurrent use.
-type Server struct {
-	key       ed25519.PrivateKey
-	startTime time.Time
-	config    *tls.Config
+// A session's identifiers are indexed from indexedBelow before its next path ID, and
+// indexedCount in all. Any other identifier is found by trying every session's key.
+const (
+	indexedBelow = 2
+	indexedCount = 10
+)
 
-	// mutex guards info and the certificate that states it.
-	mutex       sync.Mutex
-	info        ownerInfo
-	certificate *tls.Certificate
+var errReplayed = errors.New("the path ID was already used")
+
+// Server is the owner's end of the protocol, and holds the keys of its sessions. S is
+// the owner's type for a session. Keys exist only in memory, and each handshake makes
+// new ones, so no session can be created twice. It is safe for concurrent use.
+type Server[S any] struct {
+	key    ed25519.PrivateKey
+	config *tls.QUICConfig
+
+	// mutex guards the fields below. It is taken after a sessionKeys' mutex.
+	mutex    sync.RWMutex
+	sessions map[*sessionKeys[S]]struct{}
+	// index is keyed by the start of an identifier. It is only a cache.
+	index map[uint64]*sessionKeys[S]
+}
+
+// sessionKeys is the owner's counterpart of an Identity.
+type sessionKeys[S any] struct {
+	attachKeys attachKeys
+
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	session S
+	// handshake waits for the client's Finished, and is then nil.
+	handshake                 *handshake
+	sendSecret, receiveSecret secret
+	usedIDs                   replayWindow
+	indexed                   [indexedCount]uint64
+	isRemoved                 bool
 }
 
 // NewServer returns a Server for the node that the directory lists with name and
 // the public half of key.
-func NewServer(name string, key ed25519.PrivateKey) *Server {
-	server := &Server{key: key, startTime: time.Now(), config: newTLSConfig(), info: ownerInfo{name: name}}
-	rand.Read(server.info.bootID[:])
-	server.config.GetCertificate = server.getCertificate
-	return server
+func NewServer[S any](name string, key ed25519.PrivateKey) (*Server[S], error) {
+	certificate, err := newCertificate(name, key)
+	if err != nil {
+		return nil, err
+	}
+	config := newTLSConfig()
+	config.Certificates = []tls.Certificate{certificate}
+	return &Server[S]{
+		key: key, config: &tls.QUICConfig{TLSConfig: config},
+		sessions: map[*sessionKeys[S]]struct{}{}, index: map[uint64]*sessionKeys[S]{},
+	}, nil
 }
 
-// getCertificate signs at most one certificate a second.
-func (s *Server) getCertificate(*tls.ClientHelloInfo) (_ *tls.Certificate, err error) {
+// acceptHello does the public-key work of a new session, and returns the answering
+// flight. The session can be found before the client can have its keys, so "unknown
+// session" is never signed for one that is about to exist.
+func (s *Server[S]) acceptHello(flight []byte, host Host[S]) ([]byte, Status) {
+	h, err := startHandshake(tls.QUICServer(s.config))
+	if err != nil {
+		return nil, StatusClosed
+	}
+	if _, err := h.handleHello(flight); err != nil {
+		h.close()
+		return nil, StatusMalformed
+	}
+	keys := &sessionKeys[S]{attachKeys: newAttachKeys(h.readSecrets[tls.QUICEncryptionLevelHandshake]), handshake: h}
+	answer := h.marshalServerFlight()
+	created, status := host.CreateSession(func() { s.removeSession(keys) })
+	if status != StatusAccepted {
+		s.removeSession(keys)
+		return nil, status
+	}
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	keys.session = created
+	s.updateIndex(keys)
+	return answer, StatusAccepted
+}
+
+func (s *Server[S]) removeSession(keys *sessionKeys[S]) {
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if keys.handshake != nil {
+		keys.handshake.close()
+	}
+	keys.handshake, keys.isRemoved = nil, true
+	s.updateIndex(keys)
+}
+
+// updateIndex makes the server's maps agree with keys, whose mutex the caller holds.
+func (s *Server[S]) updateIndex(keys *sessionKeys[S]) {
+	previous := keys.indexed
+	for offset := range keys.indexed {
+		encoded := keys.attachKeys.encodeIdentifier(pathID(max(keys.usedIDs.next, indexedBelow) - indexedBelow + uint64(offset)))
+		keys.indexed[offset] = binary.BigEndian.Uint64(encoded[:])
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if uptime := uint32(time.Since(s.startTime) / time.Second); s.certificate == nil || uptime != s.info.uptime {
-		s.info.uptime = uptime
-		s.certificate, err = s.info.newCertificate(s.key)
+	for _, prefix := range previous {
+		delete(s.index, prefix)
 	}
-	return s.certificate, err
+	if keys.isRemoved {
+		delete(s.sessions, keys)
+		return
+	}
+	s.sessions[keys] = struct{}{}
+	for _, prefix := range keys.indexed {
+		s.index[prefix] = keys
+	}
 }
 
-// ServerConn is the owner's end of a path. The owner calls WriteVerdict before it
-// writes any session frame.
-type ServerConn struct{ tlsConn }
-
-// WriteVerdict answers the request.
-func (c *ServerConn) WriteVerdict(status Status) error {
-	_, err := c.Write([]byte{byte(status)})
-	return err
-}
-
-// Accept runs the handshake on a carrier whose preamble has been read, and reads
-// the request. The caller bounds its duration and closes carrier on failure.
-func (s *Server) Accept(carrier net.Conn) (*ServerConn, Request, error) {
-	transport := &handshakeConn{Conn: carrier, isBuffering: true, pending: MarshalReply(StatusAccepted)}
-	conn := tls.Server(transport, s.config)
-	if err := conn.Handshake(); err != nil {
-		return nil, Request{}, fmt.Errorf("path handshake: %w", err)
-	}
-	if err := transport.stopBuffering(); err != nil {
-		return nil, Request{}, fmt.Errorf("path handshake: %w", err)
-	}
-	message, err := readRequest(conn)
-	if err != nil {
-		return nil, Request{}, err
-	}
-	parsed := Request{SessionID: message.SessionID, credential: message.Credential}
-	if message.Kind == requestKindAttach {
-		if parsed.exporter, err = exportKeyingMaterial(conn); err != nil {
-			return nil, Request{}, err
+// findIndexedSession takes constant time. nil does not mean that the session is unknown.
+func (s *Server[S]) findIndexedSession(encoded *identifier) (*sessionKeys[S], pathID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if keys := s.index[binary.BigEndian.Uint64(encoded[:])]; keys != nil {
+		if id, isOwn := keys.attachKeys.decodeIdentifier(encoded, new(identifier)); isOwn {
+			return keys, id
 		}
-	} else if time.Since(s.startTime)-time.Duration(message.FirstUptime)*time.Second < MaxCreateAge {
-		parsed.NewSecret = (*Secret)(&message.Credential)
 	}
-	return &ServerConn{tlsConn{conn}}, parsed, nil
+	return nil, 0
+}
+
+// searchSessions costs one AES block for each session. nil means that the session is unknown.
+func (s *Server[S]) searchSessions(encoded *identifier) (*sessionKeys[S], pathID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	scratch := new(identifier)
+	for keys := range s.sessions {
+		if id, isOwn := keys.attachKeys.decodeIdentifier(encoded, scratch); isOwn {
+			return keys, id
+		}
+	}
+	return nil, 0
+}
+
+// acceptAttach uses up id, and completes the handshake if this is the first path.
+func (s *Server[S]) acceptAttach(keys *sessionKeys[S], id pathID, signal *attachSignal, channel uint8) (target S, _ *protection, _ error) {
+	finished, err := keys.attachKeys.openAttach(signal, id)
+	if err != nil {
+		return target, nil, err
+	}
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if !keys.usedIDs.isFresh(uint64(id)) {
+		return target, nil, errReplayed
+	}
+	if h := keys.handshake; h != nil {
+		if err = h.handleFinished(finished); err == nil {
+			keys.sendSecret, keys.receiveSecret = h.writeSecrets[tls.QUICEncryptionLevelApplication], h.readSecrets[tls.QUICEncryptionLevelApplication]
+		}
+		h.close()
+		keys.handshake = nil
+	}
+	if keys.isRemoved || keys.sendSecret.value == nil {
+		return target, nil, errors.Join(ErrChannelClosed, err)
+	}
+	keys.usedIDs.acceptNumber(uint64(id))
+	s.updateIndex(keys)
+	return keys.session, newProtection(channel, id, keys.sendSecret, keys.receiveSecret), nil
 }
