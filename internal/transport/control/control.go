@@ -54,7 +54,11 @@ type Draining struct {
 // Scarcity tells the client whether relays for its class are short. While they
 // are, it requests no spares, and the owner closes the ones that it holds. A
 // session starts with IsScarce false.
-type Scarcity struct{ IsScarce bool }
+type Scarcity struct {
+	IsScarce bool
+	// LeavesOpenRelays asks the client to move off open relays, which another class needs.
+	LeavesOpenRelays bool
+}
 
 // Overload tells the client whether the owner is the bottleneck. While it is, another
 // relay would not help, and the client keeps the ones that it has. A session starts
@@ -82,16 +86,21 @@ func (m Draining) addTo(builder *cryptobyte.Builder) {
 	builder.AddUint32(uint32(max(m.Remaining, 0) / time.Second))
 }
 
-func (m Scarcity) addTo(builder *cryptobyte.Builder) { addFlag(builder, typeScarcity, m.IsScarce) }
+func (m Scarcity) addTo(builder *cryptobyte.Builder) {
+	addFlags(builder, typeScarcity, m.IsScarce, m.LeavesOpenRelays)
+}
 
-func (m Overload) addTo(builder *cryptobyte.Builder) { addFlag(builder, typeOverload, m.IsOverloaded) }
+func (m Overload) addTo(builder *cryptobyte.Builder) { addFlags(builder, typeOverload, m.IsOverloaded) }
 
-func addFlag(builder *cryptobyte.Builder, messageType uint8, isSet bool) {
-	var flag uint8
-	if isSet {
-		flag = 1
+// addFlags puts the first of flags in the lowest bit of one byte.
+func addFlags(builder *cryptobyte.Builder, messageType uint8, flags ...bool) {
+	var bits uint8
+	for index, isSet := range flags {
+		if isSet {
+			bits |= 1 << index
+		}
 	}
-	builder.AddBytes([]byte{messageType, flag})
+	builder.AddBytes([]byte{messageType, bits})
 }
 
 // Marshal encodes message. It panics if a ticket exceeds 255 bytes or a directory
@@ -132,11 +141,11 @@ func Parse(encoded []byte) (Message, error) {
 	case typeScarcity:
 		var flag uint8
 		isComplete = input.ReadUint8(&flag)
-		message = Scarcity{flag != 0}
+		message = Scarcity{flag&1 != 0, flag&2 != 0}
 	case typeOverload:
 		var flag uint8
 		isComplete = input.ReadUint8(&flag)
-		message = Overload{flag != 0}
+		message = Overload{flag&1 != 0}
 	default:
 		return nil, fmt.Errorf("%w %d", ErrUnknownType, encoded[0])
 	}

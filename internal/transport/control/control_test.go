@@ -12,8 +12,9 @@ var sampleMessages = []Message{
 	Tickets{[][]byte{{1, 2, 3}, {4}}},
 	Directory{[]byte("signed")},
 	Draining{90 * time.Second},
-	Scarcity{true},
-	Scarcity{false},
+	Scarcity{true, false},
+	Scarcity{false, true},
+	Overload{true},
 }
 
 func TestMessagesRoundTripAndIgnoreTrailingBytes(t *testing.T) {
