@@ -1,0 +1,214 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+)
+
+// A transfer gets more matches, or fresh ones, on trial: they stay only if its rate
+// rises. One trial covers relays that are the limit, slow relays and a censor that
+// throttles old flows, which the client cannot tell from its own link in advance.
+
+const (
+	// minStartDelay keeps the bursts of a web page from taking matches that would
+	// connect only afterwards. It doubles, up to maxStartDelay, after each transfer that
+	// ends during its first trial.
+	minStartDelay, maxStartDelay = 700 * time.Millisecond, 6 * time.Second
+	// transferEndDelay spans the pause between two transfers.
+	transferEndDelay = 2500 * time.Millisecond
+	// A rate is measured over windowRoundTrips of backlog, and at least minWindow.
+	minWindow, windowRoundTrips = 1500 * time.Millisecond, 8
+	// connectTimeout ends the wait for a trial's matches.
+	connectTimeout = 6 * time.Second
+	// minTrialGain is above the noise of a window, and below what a fourth match adds.
+	minTrialGain = 1.15
+	// A match is slow below slowShare of the fastest one's rate. A transfer may be
+	// throttled below slowShare of the client's best rate, or below throttledRate
+	// (bytes per second).
+	slowShare, throttledRate = 0.25, 32 << 10
+	// A failed trial costs handshakes and discloses relays, so the next one waits from
+	// minTrialDelay to maxTrialDelay. Drawing another slow relay is only bad luck, and
+	// waits from minRedrawDelay.
+	minRedrawDelay, minTrialDelay, maxTrialDelay = 2 * time.Second, 30 * time.Second, 4 * time.Minute
+	// holdDuration is how long a further match stays while the session needs no capacity.
+	holdDuration = 20 * time.Second
+)
+
+type capacityState int
+
+const (
+	capacityInactive capacityState = iota
+	// capacitySteady has a transfer and no trial.
+	capacitySteady
+	// capacityConnecting waits for a trial's matches, and capacityMeasuring for its result.
+	capacityConnecting
+	capacityMeasuring
+)
+
+type capacity struct {
+	state capacityState
+	// changeTime is when targetCount last changed, or the session last needed capacity.
+	changeTime, backlogTime time.Time
+	targetCount             int
+	// shortTransferCount counts transfers in a row that ended during their first trial.
+	shortTransferCount int
+	hasFinishedTrial   bool
+
+	// A window starts at windowTime, when the backlog had lasted windowBacklog.
+	windowTime    time.Time
+	windowBacklog time.Duration
+	// rate is that of the last window, and bestRate the highest since a trial failed.
+	rate, bestRate float64
+
+	// previousCount and baseline are the matches and the rate before the trial, whose
+	// own matches have IDs above lastOldID.
+	previousCount int
+	baseline      float64
+	lastOldID     MatchID
+	isRedraw      bool
+	failureCount  int
+	nextTrialTime time.Time
+}
+
+// updateCapacity returns how many matches the client should have.
+func (p *Policy) updateCapacity(minCount int) int {
+	c, observed := &p.capacity, p.getBusiestSession().observed
+	if observed.BacklogDuration > 0 {
+		c.backlogTime = p.now
+		p.scheduleAfter(busyInterval)
+	}
+	switch {
+	case c.state != capacityInactive && p.hasElapsed(c.backlogTime, transferEndDelay):
+		p.endTransfer()
+	case c.state == capacityInactive && observed.BacklogDuration > 0:
+		c.state, c.targetCount, c.hasFinishedTrial = capacitySteady, minCount, false
+		p.startWindow(observed)
+	case c.state == capacityConnecting:
+		p.awaitTrialMatches(observed)
+	case c.state == capacityMeasuring:
+		if p.measureRates(observed) {
+			p.finishTrial(minCount)
+		}
+	case c.state == capacitySteady:
+		p.considerTrial(observed, minCount)
+	}
+	return max(c.targetCount, minCount)
+}
+
+func (p *Policy) getBusiestSession() *session {
+	return slices.MaxFunc(p.sessions, func(a, b *session) int { return int(a.observed.Rate - b.observed.Rate) })
+}
+
+func (p *Policy) endTransfer() {
+	c := &p.capacity
+	if c.hasFinishedTrial {
+		c.shortTransferCount = 0
+	} else if c.state != capacitySteady {
+		c.shortTransferCount++
+	}
+	c.state, c.targetCount, c.rate = capacityInactive, 0, 0
+	for _, m := range p.matches {
+		m.rate = 0
+	}
+}
+
+func (p *Policy) startWindow(observed SessionObserved) {
+	p.capacity.windowTime, p.capacity.windowBacklog = p.now, observed.BacklogDuration
+	for _, m := range p.matches {
+		m.windowBytes = m.byteCount
+	}
+}
+
+// measureRates reports whether a window has just ended. Windows follow the backlog's
+// duration, so the end of a transfer never looks like a fall in its rate.
+func (p *Policy) measureRates(observed SessionObserved) bool {
+	c := &p.capacity
+	if observed.BacklogDuration < c.windowBacklog || observed.BacklogDuration == 0 {
+		p.startWindow(observed)
+	}
+	window := max(minWindow, windowRoundTrips*p.roundTrip)
+	if observed.BacklogDuration-c.windowBacklog < window || p.now.Sub(c.windowTime) < window {
+		return false
+	}
+	c.rate = 0
+	for _, m := range p.matches {
+		m.rate = float64(m.byteCount-m.windowBytes) / p.now.Sub(c.windowTime).Seconds()
+		c.rate += m.rate
+	}
+	c.bestRate = max(c.bestRate, c.rate)
+	p.startWindow(observed)
+	return true
+}
+
+// listSlowMatches considers only matches that were open for the whole last window.
+func (p *Policy) listSlowMatches() []*match {
+	var fastestRate float64
+	for _, m := range p.matches {
+		fastestRate = max(fastestRate, m.rate)
+	}
+	return filterItems(p.matches, func(m *match) bool {
+		return m.isHealthy() && p.now.Sub(m.openTime) > minWindow && m.rate < slowShare*fastestRate
+	})
+}
+
+func (p *Policy) considerTrial(observed SessionObserved, minCount int) {
+	c, hasNewRates := &p.capacity, p.measureRates(observed)
+	if observed.NeedsCapacity {
+		c.changeTime = p.now
+	} else if c.targetCount > minCount && p.hasElapsed(c.changeTime, holdDuration) {
+		c.targetCount, c.changeTime = c.targetCount-1, p.now
+	}
+	startDelay := backoff.Exponential{Initial: minStartDelay, Limit: maxStartDelay}.GetDelayWithJitter(c.shortTransferCount, 0)
+	if observed.BacklogDuration < startDelay || !p.hasPassed(c.nextTrialTime) || p.current.notice.IsScarce || p.isBridgeSlow() {
+		return
+	}
+	count, slowCount := max(c.targetCount, minCount), len(p.listSlowMatches())
+	c.isRedraw = false
+	switch {
+	case observed.NeedsCapacity && count < p.config.MaxMatches:
+		// One match after another would take longer than most transfers.
+		c.targetCount = p.config.MaxMatches
+	case hasNewRates && observed.NeedsCapacity && slowCount > 0:
+		c.targetCount, c.isRedraw = count+min(slowCount, 2), true
+	case hasNewRates && c.rate < max(slowShare*c.bestRate, throttledRate):
+		c.targetCount = count + 1
+	default:
+		return
+	}
+	c.state, c.changeTime, c.previousCount, c.lastOldID = capacityConnecting, p.now, count, MatchID(p.lastID)
+	c.baseline = max(c.rate, observed.Rate)
+}
+
+func (p *Policy) awaitTrialMatches(observed SessionObserved) {
+	c, healthy := &p.capacity, filterItems(p.matches, (*match).isHealthy)
+	hasNewMatch := slices.ContainsFunc(healthy, func(m *match) bool { return m.id > c.lastOldID })
+	if !hasNewMatch {
+		c.baseline = max(c.rate, observed.Rate) // A new transfer is still gaining speed.
+	}
+	if len(healthy) >= c.targetCount || p.hasElapsed(c.changeTime, connectTimeout) {
+		c.state = capacityMeasuring
+		p.startWindow(observed)
+	}
+}
+
+func (p *Policy) finishTrial(minCount int) {
+	c := &p.capacity
+	c.state, c.changeTime, c.hasFinishedTrial = capacitySteady, p.now, true
+	if c.rate < minTrialGain*c.baseline {
+		delays := backoff.Exponential{Initial: minTrialDelay, Limit: maxTrialDelay}
+		if c.isRedraw {
+			delays.Initial = minRedrawDelay
+		}
+		c.targetCount, c.bestRate = c.previousCount, c.rate
+		c.nextTrialTime = p.now.Add(delays.GetDelayWithJitter(c.failureCount, p.drawJitter()))
+		c.failureCount++
+		return
+	}
+	slow := p.listSlowMatches()
+	for _, m := range slow {
+		m.isReplaceable = true
+	}
+	c.targetCount, c.failureCount = min(max(c.targetCount-len(slow), minCount), p.config.MaxMatches), 0
+}

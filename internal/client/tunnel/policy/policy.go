@@ -1,0 +1,151 @@
+// Package policy decides when a client requests and releases matches, and which of
+// its sessions takes new streams. It has no goroutines, sockets or clock: a driver
+// passes events to Handle, and carries out the actions that Decide returns.
+//
+// A match is one relay slot with its carrier, and belongs to the client. Every
+// session has a path over every open match, since a path costs neither a slot nor
+// a handshake. A client has several sessions only while an owner drains or is lost.
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// busyInterval separates observations while a relay is silent or a rate is
+	// measured, and quietInterval otherwise while streams are open.
+	busyInterval, quietInterval = 100 * time.Millisecond, time.Second
+	// initialSetupDuration stands in for the last setup: seven round trips of 200 ms.
+	initialSetupDuration = 1400 * time.Millisecond
+)
+
+// Config configures a Policy.
+type Config struct {
+	// MaxMatches bounds the matches, apart from those being replaced. It is at least 1.
+	MaxMatches int
+	// IdleTimeout is how long a client without streams keeps its session.
+	IdleTimeout time.Duration
+	// Seed determines the jitter of retries.
+	Seed uint64
+}
+
+// Policy is the state of one client. It is not safe for concurrent use.
+type Policy struct {
+	config Config
+	random rand.PCG
+
+	now, deadline time.Time
+	actions       []Action
+	lastID        int
+
+	// Each of these is in order of creation.
+	sessions []*session
+	matches  []*match
+	paths    []*path
+
+	// primary is the session that matches are requested for, and current the one that
+	// takes new streams. They differ while a draining session stands in for a
+	// successor that cannot be created. Both are nil while the client is idle.
+	primary, current *session
+	// lostOwners drained or fell silent since a primary session last worked.
+	lostOwners []string
+	// lastStreamTime is when a stream was last open, and connectTime when the first
+	// session after launch or an idle period connected.
+	lastStreamTime, connectTime time.Time
+	isIdle, isClosed            bool
+
+	// roundTrip is the largest minimum round trip of the last healthy paths, and
+	// setupDuration the time from the last answer to its first verified path.
+	roundTrip, setupDuration time.Duration
+	outage                   outage
+	spareRetry, furtherRetry spareRetry
+	congestion               congestion
+	capacity                 capacity
+	lastReleased             releasedDomain
+	prepareTime              time.Time
+}
+
+// New returns the Policy of a client that connects at once.
+func New(config Config) *Policy {
+	p := &Policy{config: config, setupDuration: initialSetupDuration}
+	p.random.Seed(config.Seed, 0)
+	return p
+}
+
+// Handle applies an event. Events of a session or match that has ended are ignored.
+// Call Decide after one or more of them.
+func (p *Policy) Handle(now time.Time, event Event) {
+	p.now = now
+	event.applyTo(p)
+}
+
+// Decide returns the actions that are due, in order. It must be called again by
+// deadline, after fresh observations, unless deadline is zero.
+func (p *Policy) Decide(now time.Time) (actions []Action, deadline time.Time) {
+	p.now, p.deadline = now, time.Time{}
+	p.updateHealth()
+	p.updateCongestion()
+	p.selectSessions()
+	p.closeUnusedSessions()
+	if p.primary == nil {
+		for _, m := range p.matches {
+			p.retireMatch(m)
+		}
+	} else {
+		p.closeSilentMatches()
+		p.openPaths()
+		p.allocateMatches()
+	}
+	p.closeRetiredMatches()
+	if slices.ContainsFunc(p.sessions, (*session).hasStreams) {
+		p.scheduleAfter(quietInterval)
+	}
+	actions, p.actions = p.actions, nil
+	return actions, p.deadline
+}
+
+// hasPassed reports whether instant is not in the future, and otherwise makes it a
+// deadline. Every condition on time uses it, so none needs a timer of its own.
+func (p *Policy) hasPassed(instant time.Time) bool {
+	if !instant.After(p.now) {
+		return true
+	}
+	if p.deadline.IsZero() || instant.Before(p.deadline) {
+		p.deadline = instant
+	}
+	return false
+}
+
+func (p *Policy) hasElapsed(since time.Time, duration time.Duration) bool {
+	return p.hasPassed(since.Add(duration))
+}
+
+func (p *Policy) scheduleAfter(delay time.Duration) { p.hasElapsed(p.now, delay) }
+
+func (p *Policy) addAction(action Action) { p.actions = append(p.actions, action) }
+
+func (p *Policy) allocateID() int {
+	p.lastID++
+	return p.lastID
+}
+
+func (p *Policy) drawJitter() float64 { return float64(p.random.Uint64()>>11) / (1 << 53) }
+
+// findItem returns the first item that satisfies condition, or nil.
+func findItem[T any](items []*T, condition func(*T) bool) *T {
+	if index := slices.IndexFunc(items, condition); index >= 0 {
+		return items[index]
+	}
+	return nil
+}
+
+// filterItems returns a new slice of the items that satisfy condition.
+func filterItems[T any](items []*T, condition func(*T) bool) []*T {
+	return slices.DeleteFunc(slices.Clone(items), func(item *T) bool { return !condition(item) })
+}
+
+func removeItem[T any](items []*T, removed *T) []*T {
+	return slices.DeleteFunc(items, func(item *T) bool { return item == removed })
+}

@@ -1,0 +1,73 @@
+package policy
+
+// State is what a client is doing.
+type State string
+
+// The values of State.
+const (
+	// StateConnecting means that the session for new streams has not worked yet.
+	StateConnecting State = "connecting"
+	// StateConnected means that it has a healthy path.
+	StateConnected State = "connected"
+	// StateReconnecting means that it has lost its paths, and streams are waiting.
+	StateReconnecting State = "reconnecting"
+	// StateIdle means that no relay is held until the next stream is opened.
+	StateIdle State = "idle"
+	// StateClosed is final.
+	StateClosed State = "closed"
+)
+
+// BridgeState says whether the bridge, rather than the relays, limits the client.
+type BridgeState int
+
+// The values of BridgeState.
+const (
+	BridgeNormal BridgeState = iota
+	// BridgeSilent means that relays answer and no bridge does.
+	BridgeSilent
+	// BridgeOverloaded means that the owner has said so, or answers late.
+	BridgeOverloaded
+)
+
+// Status is a snapshot of a Policy after Decide.
+type Status struct {
+	State  State
+	Bridge BridgeState
+	// Current takes new streams. It is 0 while the client is idle or closed.
+	Current SessionID
+	// Failure is the last failed attempt while connecting or reconnecting, or nil.
+	Failure *Failure
+	// MatchCount counts the matches that carry sessions.
+	MatchCount, SessionCount, StreamCount int
+}
+
+// GetStatus returns the status as of the last Decide.
+func (p *Policy) GetStatus() Status {
+	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(filterItems(p.matches, (*match).isHealthy))}
+	for _, s := range p.sessions {
+		status.StreamCount += s.observed.StreamCount
+	}
+	if p.current == nil {
+		if p.isClosed {
+			status.State = StateClosed
+		}
+		return status
+	}
+	status.Current, status.State = p.current.id, StateConnected
+	if p.current.notice.IsOverloaded {
+		status.Bridge = BridgeOverloaded
+	}
+	if p.current.isHealthy() {
+		return status
+	}
+	if status.State, status.Failure = StateReconnecting, p.outage.lastFailure; p.current.state == sessionStarting {
+		status.State = StateConnecting
+	}
+	if silent := filterItems(p.matches, p.isSilentBeyondRelay); len(silent) > 0 {
+		// A shortage of other relays is then not what keeps the user waiting.
+		if status.Bridge, status.Failure = BridgeSilent, p.current.refusal; p.isBridgeSlow() {
+			status.Bridge = BridgeOverloaded
+		}
+	}
+	return status
+}
