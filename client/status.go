@@ -3,23 +3,24 @@ package client
 import (
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/client/tunnel"
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 )
 
 // State is what a Client is doing.
-type State = tunnel.State
+type State = policy.State
 
 // The values of State.
 const (
 	// StateConnecting means that new connections wait for a first relay.
-	StateConnecting = tunnel.StateConnecting
+	StateConnecting = policy.StateConnecting
 	// StateConnected means that traffic can flow.
-	StateConnected = tunnel.StateConnected
+	StateConnected = policy.StateConnected
 	// StateReconnecting means that every relay was lost and connections are paused.
-	StateReconnecting = tunnel.StateReconnecting
+	StateReconnecting = policy.StateReconnecting
 	// StateIdle means that the relays were released; the next dial reconnects.
-	StateIdle = tunnel.StateIdle
+	StateIdle = policy.StateIdle
 	// StateClosed follows Close.
-	StateClosed = tunnel.StateClosed
+	StateClosed = policy.StateClosed
 )
 
 // Stage is a step of getting connected.
@@ -46,7 +47,7 @@ type Status struct {
 	IsUDPBlocked bool
 	// NATClass is "open", "port-restricted", "symmetric" or "unknown".
 	NATClass string
-	// RelayCount counts the relays in use, and PathCount the data channels to them.
+	// RelayCount counts the relays in use, and PathCount the data channels to them: one each.
 	RelayCount, PathCount int
 	// SessionCount exceeds 1 while connections finish on a bridge that is going away.
 	SessionCount    int
@@ -66,20 +67,29 @@ func (c *Client) Status() Status {
 	usage := c.dialer.GetUsage()
 	status := Status{
 		State: current.State, Message: describeStatus(current), NATClass: c.dialer.GetClass().String(),
-		RelayCount: current.MatchCount, PathCount: current.PathCount,
+		RelayCount: current.MatchCount, PathCount: current.MatchCount,
 		SessionCount: current.SessionCount, ConnectionCount: current.StreamCount,
 		BytesSent: usage.BytesSent.Load(), BytesReceived: usage.BytesReceived.Load(),
 		DirectoryVersion: c.state.Current().Version, Changed: changed,
 	}
 	if current.Failure != nil {
 		status.FailedStage, status.IsUDPBlocked = current.Failure.Stage, current.Failure.IndicatesBlockedUDP()
+	} else if current.Bridge != policy.BridgeNormal && current.State != StateConnected {
+		status.FailedStage = StageBridge
 	}
 	return status
 }
 
 func describeStatus(status tunnel.Status) string {
-	if failure := status.Failure; failure != nil {
-		return "Not connected: " + failure.Error() + ". " + failure.GetAdvice()
+	switch {
+	case status.Failure != nil:
+		return "Not connected: " + status.Failure.Error() + ". " + status.Failure.GetAdvice()
+	case status.Bridge == policy.BridgeOverloaded && status.State == StateConnected:
+		return "Connected, but the bridge is overloaded: traffic is slow, and other relays would not help."
+	case status.Bridge == policy.BridgeOverloaded:
+		return "Not connected: the bridge is overloaded and answers late. Leave the client running: it keeps its relays."
+	case status.Bridge == policy.BridgeSilent:
+		return "Not connected: the relays answer, but the bridge behind them does not. Leave the client running: it keeps trying."
 	}
 	switch status.State {
 	case StateConnected:

@@ -158,14 +158,15 @@ func (d *doctor) checkMatch(ctx context.Context, match *rendezvous.Match) *rende
 	if failure, isFailure := errors.AsType[*rendezvous.Failure](err); isFailure {
 		return failure
 	}
-	defer conn.Close()
+	mux := path.NewMux(conn)
+	defer mux.Close()
 	d.printCheck(true, rendezvous.StageHolePunching, "a data channel to the relay is open")
 
 	ctx, cancel := context.WithTimeout(ctx, rendezvous.StageTimeout)
 	defer cancel()
-	pathConn, _, err := path.Create(ctx, conn, d.store.Current(), nil)
+	_, channel, err := mux.Create(ctx, d.store.Current(), nil)
 	if err == nil {
-		err = waitUntilVerified(ctx, pathConn)
+		err = waitUntilVerified(ctx, channel)
 	}
 	if err != nil {
 		return &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
@@ -174,8 +175,8 @@ func (d *doctor) checkMatch(ctx context.Context, match *rendezvous.Match) *rende
 	return nil
 }
 
-// waitUntilVerified runs a session over conn until its full-size probes have passed.
-func waitUntilVerified(ctx context.Context, conn io.ReadWriteCloser) error {
+// waitUntilVerified runs a session over channel until its full-size probes have passed.
+func waitUntilVerified(ctx context.Context, channel *path.Channel) error {
 	changes := make(chan struct{}, 1)
 	probe := session.New(session.Config{IsClient: true, OnChange: func() {
 		select {
@@ -184,7 +185,7 @@ func waitUntilVerified(ctx context.Context, conn io.ReadWriteCloser) error {
 		}
 	}})
 	defer probe.Close()
-	added, err := probe.AddPath(conn, session.PathOptions{})
+	added, err := channel.Join(probe)
 	if err != nil {
 		return err
 	}

@@ -1,33 +1,20 @@
 package tunnel
 
-import "pathfrost.org/pathfrost/internal/client/rendezvous"
+import (
+	"errors"
 
-// State is what a client is doing.
-type State string
-
-// The states of a Manager.
-const (
-	// StateConnecting means that the session for new streams has not worked yet.
-	StateConnecting State = "connecting"
-	// StateConnected means that it has a healthy path.
-	StateConnected State = "connected"
-	// StateReconnecting means that it has lost its paths, and streams are waiting.
-	StateReconnecting State = "reconnecting"
-	// StateIdle means that no relay is held until the next stream is opened.
-	StateIdle State = "idle"
-	// StateClosed is final.
-	StateClosed State = "closed"
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 )
 
 // Status is a snapshot of a Manager.
 type Status struct {
-	State State
+	State  policy.State
+	Bridge policy.BridgeState
 	// Failure is the last failed attempt while connecting or reconnecting, or nil.
 	Failure *rendezvous.Failure
-	// MatchCount counts the relays that carry sessions, and PathCount their carriers.
-	MatchCount, PathCount int
-	SessionCount          int
-	StreamCount           int
+	// MatchCount counts the relays that carry sessions.
+	MatchCount, SessionCount, StreamCount int
 }
 
 // GetStatus returns the status and a channel that is closed when it next changes.
@@ -38,22 +25,17 @@ func (m *Manager) GetStatus() (Status, <-chan struct{}) {
 }
 
 func (m *Manager) publishStatus() {
-	status := Status{SessionCount: len(m.tunnels), StreamCount: m.countStreams()}
-	for _, t := range m.tunnels {
-		status.MatchCount += len(t.takeCensus().usable)
-		status.PathCount += len(t.carryingPaths)
+	decided := m.policy.GetStatus()
+	m.current = m.sessions[decided.Current]
+	status := Status{
+		State: decided.State, Bridge: decided.Bridge,
+		MatchCount: decided.MatchCount, SessionCount: decided.SessionCount, StreamCount: decided.StreamCount,
 	}
-	switch {
-	case m.isClosed:
-		status.State = StateClosed
-	case m.current == nil:
-		status.State = StateIdle
-	case m.current.hasHealthyPath:
-		status.State = StateConnected
-	case m.current.hasConnected:
-		status.State, status.Failure = StateReconnecting, m.backoff.lastFailure
-	default:
-		status.State, status.Failure = StateConnecting, m.backoff.lastFailure
+	if decided.Failure == m.failure {
+		status.Failure = m.status.Failure
+	} else if m.failure = decided.Failure; m.failure != nil {
+		status.Failure = &rendezvous.Failure{Stage: rendezvous.StageBridge, LacksMapping: m.failure.LacksMapping}
+		errors.As(m.failure.Cause, &status.Failure)
 	}
 	if status != m.status {
 		close(m.changed)

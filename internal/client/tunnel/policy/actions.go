@@ -57,10 +57,8 @@ const (
 	OutcomeCarriedData Outcome = iota
 	// OutcomeCut withdraws OutcomeCarriedData: the match fell silent after a few kilobytes.
 	OutcomeCut
-	// OutcomeNoConnection means that hole punching failed.
-	OutcomeNoConnection
-	// OutcomeNoData means that the relay was reached, and no path worked over it.
-	OutcomeNoData
+	// OutcomeFailed means that the match never carried data.
+	OutcomeFailed
 	// OutcomeBridgeFailure is a failed match that must not count against its relay.
 	OutcomeBridgeFailure
 )

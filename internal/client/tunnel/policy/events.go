@@ -162,7 +162,7 @@ type OwnerNotified struct {
 	IsDraining bool
 	// IsOverloaded means that the owner is the bottleneck, so other relays cannot help.
 	IsOverloaded bool
-	// IsScarce means that other clients need the slots beyond this one's first.
+	// IsScarce means that other clients wait for slots like this one's.
 	IsScarce bool
 	// LeavesOpenRelays means that other clients need the slots of open relays.
 	LeavesOpenRelays bool
@@ -178,9 +178,6 @@ func (e OwnerNotified) applyTo(p *Policy) {
 		for _, m := range p.matches {
 			m.isReplaceable = m.isReplaceable || m.state == matchVerified
 		}
-	}
-	if s.notice.IsScarce && !e.IsScarce {
-		p.spareRetry = spareRetry{}
 	}
 	s.notice = e
 }

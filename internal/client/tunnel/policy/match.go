@@ -159,11 +159,9 @@ func (p *Policy) recordSuccess(m *match) {
 // failMatch records a match that never carried data.
 func (p *Policy) failMatch(m *match, failure *Failure) {
 	if m.isGranted() {
-		outcome := OutcomeNoData
+		outcome := OutcomeFailed
 		isBridgeAtFault := m.refusal != nil || p.isBridgeSlow() || slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerSuspect })
-		if failure.Stage == StageHolePunching {
-			outcome = OutcomeNoConnection
-		} else if failure.Stage == StageBridge && isBridgeAtFault {
+		if failure.Stage == StageBridge && isBridgeAtFault {
 			outcome = OutcomeBridgeFailure // A crash must not demote every relay that its clients try.
 		}
 		p.addAction(ReportMatch{m.id, outcome})

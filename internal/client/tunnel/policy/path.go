@@ -13,6 +13,9 @@ const (
 	minStallDelay, stallRoundTrips = 400 * time.Millisecond, 2
 	// maxPathRetryDelay keeps the retries within a bridge's limit of channels per carrier.
 	maxPathRetryDelay = 3 * time.Second
+	// returnedSlotDelay, and up to as much again, lets a waiting client take a slot that
+	// the owner took back before this one asks for a spare.
+	returnedSlotDelay = time.Second
 )
 
 // PathState is the state of one session's path over one match.
@@ -71,8 +74,15 @@ func (p *Policy) observePath(observed *path, observation PathObservation) {
 			p.recordSuccess(m)
 		}
 	case PathRetiring:
-		p.retireUnusedMatch(m) // The owner takes the slot back.
+		p.returnSlot(m)
 	}
+}
+
+// returnSlot follows the owner's retirement of a path over m.
+func (p *Policy) returnSlot(m *match) {
+	p.retireUnusedMatch(m)
+	retryTime := p.now.Add(time.Duration((1 + p.drawJitter()) * float64(returnedSlotDelay)))
+	p.spareRetry.retryTime, p.furtherRetry.retryTime = retryTime, retryTime
 }
 
 func (p *Policy) retireUnusedMatch(m *match) {
@@ -151,7 +161,7 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 	ended.failureCount++
 	switch event.Reason {
 	case PathRetired:
-		p.retireUnusedMatch(m)
+		p.returnSlot(m)
 	case PathRefused:
 		s.refusal = &Failure{Stage: StageBridge, Cause: event.Cause}
 		m.refusal = s.refusal

@@ -122,9 +122,12 @@ func (p *Policy) requestForStrandedSession() {
 	}
 }
 
-func (p *Policy) shouldReplace(m *match) bool {
-	return m.isReplaceable || (m.grant.IsOpenRelay && p.current.notice.LeavesOpenRelays)
+// shouldLeave reports whether other clients need the slot of m more than a spare does.
+func (p *Policy) shouldLeave(m *match) bool {
+	return m.grant.IsOpenRelay && p.current.notice.LeavesOpenRelays
 }
+
+func (p *Policy) shouldReplace(m *match) bool { return m.isReplaceable || p.shouldLeave(m) }
 
 // retireSurplus keeps targetCount healthy matches, and any on which a session depends.
 // A suspect match neither displaces a healthy one nor is given up before it is judged.
@@ -134,7 +137,7 @@ func (p *Policy) retireSurplus(targetCount int) {
 	slices.SortStableFunc(healthy, func(a, b *match) int { return cmp.Compare(b.rate, a.rate) })
 	preferred := filterItems(healthy, func(m *match) bool { return !p.shouldReplace(m) })
 	for index, m := range append(preferred, filterItems(healthy, p.shouldReplace)...) {
-		if index >= targetCount {
+		if index >= targetCount || (len(preferred) > 0 && p.shouldLeave(m)) {
 			p.retireUnusedMatch(m)
 		}
 	}
@@ -155,12 +158,6 @@ func (p *Policy) requestSpare(minCount, targetCount int) {
 			!p.hasElapsed(m.suspectTime, replacementRoundTrips*p.roundTrip))
 	})
 	keptCount := len(held) - len(filterItems(held, p.shouldReplace))
-	if notice.IsScarce {
-		// Only a move to a relay of another class frees a slot that is needed.
-		if minCount, targetCount = 1, 1; !notice.LeavesOpenRelays {
-			return
-		}
-	}
 	request := p.newRequest(signaling.KindSpare, p.primary)
 	request.IsFurther, request.AvoidsOpenRelays = keptCount >= minCount, notice.LeavesOpenRelays
 	// A spare leaves one request of the budget for an outage.

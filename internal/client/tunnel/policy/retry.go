@@ -162,13 +162,17 @@ func (p *Policy) getSpareRetry(isFurther bool) *spareRetry {
 }
 
 func (r *spareRetry) recordFailure(now time.Time, failure *Failure, jitter float64) {
+	if failure.RetryAfter > 0 {
+		r.retryTime = now.Add(failure.RetryAfter) // The hint follows the client's position in line.
+		return
+	}
 	delays := backoff.Exponential{Initial: minRetryDelay, Limit: maxMatchDelay}
 	if failure.Stage <= StageSignaling {
 		delays.Limit = maxSignalingDelay
 	}
 	// Requests that were sent together and fail together count once.
 	if !now.Before(r.retryTime) {
-		r.retryTime = now.Add(max(failure.RetryAfter, delays.GetDelayWithJitter(r.failureCount, jitter)))
+		r.retryTime = now.Add(delays.GetDelayWithJitter(r.failureCount, jitter))
 		r.failureCount++
 	}
 }

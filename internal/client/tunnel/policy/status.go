@@ -63,7 +63,9 @@ func (p *Policy) GetStatus() Status {
 	if status.State, status.Failure = StateReconnecting, p.outage.lastFailure; p.current.state == sessionStarting {
 		status.State = StateConnecting
 	}
-	if silent := filterItems(p.matches, p.isSilentBeyondRelay); len(silent) > 0 {
+	if findItem(p.matches, func(m *match) bool {
+		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, minRecoveredSilence)
+	}) != nil {
 		// A shortage of other relays is then not what keeps the user waiting.
 		if status.Bridge, status.Failure = BridgeSilent, p.current.refusal; p.isBridgeSlow() {
 			status.Bridge = BridgeOverloaded

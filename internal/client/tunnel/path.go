@@ -1,0 +1,136 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+var errCreateSuperseded = errors.New("another carrier created the session first")
+
+// clientPath is one session's channel on one carrier. The Manager's mutex guards the
+// fields after cancel.
+type clientPath struct {
+	cancel context.CancelFunc
+
+	// joined and logger are nil during the handshake.
+	joined     *session.Path
+	logger     *slog.Logger
+	isVerified bool
+}
+
+func (m *Manager) startPath(action policy.OpenPath) {
+	s, via := m.sessions[action.Session], m.matches[action.Match]
+	ctx, cancel := context.WithCancel(s.ctx)
+	started, identity := &clientPath{cancel: cancel}, s.identity
+	m.paths[action.PathID] = started
+	m.workers.Go(func() {
+		defer cancel()
+		joined, err := m.joinSession(ctx, action, s, identity, via.mux)
+		if err == nil {
+			m.update(func() {
+				m.pathCount++
+				started.joined = joined
+				started.logger = m.config.Logger.With("match", via.grant.ID.String(), "path", m.pathCount, "owner", s.identity.Owner)
+			})
+			defer context.AfterFunc(ctx, func() { _ = joined.Close() })()
+			<-joined.Done()
+			err = joined.Err()
+		}
+		if errors.Is(err, path.ErrUnknownSession) {
+			s.Abort(err)
+		}
+		m.update(func() {
+			if started.isVerified {
+				started.logger.Debug("path_closed", "reason", getCloseReason(err))
+			}
+			delete(m.paths, action.PathID)
+			m.handle(newPathEnded(action.PathID, err))
+		})
+	})
+}
+
+// joinSession attaches a channel of mux to s, which it creates if identity is nil.
+func (m *Manager) joinSession(ctx context.Context, action policy.OpenPath, s *clientSession, identity *path.Identity, mux *path.Mux) (*session.Path, error) {
+	if identity != nil {
+		channel, err := mux.Attach(identity)
+		if err != nil {
+			return nil, err
+		}
+		return channel.Join(s.Session)
+	}
+	identity, channel, err := mux.Create(ctx, m.config.Store.Current(), action.AvoidedOwners)
+	if err != nil {
+		return nil, err
+	}
+	m.update(func() {
+		if s.identity != nil {
+			err = errCreateSuperseded
+			return
+		}
+		s.identity = identity
+		m.config.Logger.Debug("session_created", "owner", identity.Owner)
+		m.handle(policy.SessionCreated{PathID: action.PathID, Owner: identity.Owner})
+	})
+	if err != nil {
+		_ = channel.Close()
+		return nil, err
+	}
+	return channel.Join(s.Session)
+}
+
+func (m *Manager) observePath(matchID policy.MatchID, open *clientPath, stats session.PathStats) policy.PathObservation {
+	if stats.Verified && !open.isVerified {
+		open.isVerified = true
+		open.logger.Debug("path_attached")
+	}
+	observation := policy.PathObservation{Match: matchID, RoundTrip: stats.MinRTT, ByteCount: stats.BytesSent + stats.BytesReceived}
+	switch {
+	case !stats.Verified:
+		observation.State = policy.PathOpening
+	case stats.Retiring:
+		observation.State = policy.PathRetiring
+	case stats.Suspect:
+		observation.State = policy.PathSuspect
+	default:
+		observation.State = policy.PathHealthy
+	}
+	return observation
+}
+
+func newPathEnded(id policy.PathID, err error) policy.PathEnded {
+	failure := &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
+	event := policy.PathEnded{PathID: id, Cause: failure}
+	switch {
+	case isRetirement(err):
+		event.Reason = policy.PathRetired
+	case failure.IsBridgeRefusal() || errors.Is(err, path.ErrUnsupportedVersion):
+		event.Reason = policy.PathRefused
+	}
+	return event
+}
+
+func isRetirement(err error) bool {
+	return errors.Is(err, session.ErrPathRetired) || errors.Is(err, path.ErrReleased)
+}
+
+// getCloseReason names the cause without its text, which may hold addresses.
+func getCloseReason(err error) string {
+	switch {
+	case errors.Is(err, session.ErrPathTimeout):
+		return "timeout"
+	case isRetirement(err):
+		return "retired"
+	case errors.Is(err, session.ErrPathLost):
+		return "lost"
+	case errors.Is(err, session.ErrProtocol):
+		return "protocol"
+	default:
+		return "closed"
+	}
+}

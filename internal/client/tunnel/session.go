@@ -1,0 +1,150 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
+	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+// recentStreamAge covers the interval between two observations of a session.
+const recentStreamAge = 2 * time.Second
+
+// clientSession is a session with what its owner has said. The Manager's mutex
+// guards the fields after cancel.
+type clientSession struct {
+	*session.Session
+	// ctx ends after the session, and with it every handshake.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// identity is nil until the session is created.
+	identity       *path.Identity
+	notice         policy.OwnerNotified
+	sentHello      control.Hello
+	lastStreamTime time.Time
+
+	// opens ends when the streams that are still opening should move to another session.
+	opens            context.Context
+	cancelOpens      context.CancelFunc
+	pendingOpenCount int
+}
+
+func (s *clientSession) moveOpens() {
+	s.cancelOpens()
+	s.opens, s.cancelOpens = context.WithCancel(context.Background())
+}
+
+func (m *Manager) startSession(id policy.SessionID) {
+	s := &clientSession{notice: policy.OwnerNotified{Session: id}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.opens, s.cancelOpens = context.WithCancel(context.Background())
+	s.Session = session.New(session.Config{
+		IsClient: true, Metered: m.config.Metered, OnChange: m.wake,
+		HandleControl: func(encoded []byte) { m.handleControl(s, encoded) },
+	})
+	m.sessions[id] = s
+}
+
+// closeSession tells the owner, without blocking.
+func (m *Manager) closeSession(s *clientSession) {
+	delete(m.sessions, s.notice.Session)
+	m.workers.Go(func() {
+		_ = s.Close()
+		s.cancel()
+	})
+}
+
+func (m *Manager) handleControl(s *clientSession, encoded []byte) {
+	message, err := control.Parse(encoded)
+	if err != nil && !errors.Is(err, control.ErrUnknownType) {
+		m.config.Logger.Warn("the bridge sent a malformed control message", "error", err)
+	}
+	switch message := message.(type) {
+	case control.Directory:
+		if _, err := m.config.Store.Update(message.Signed); err != nil {
+			m.config.Logger.Debug("directory_update_failed", "error", err)
+		}
+	case control.Tickets:
+		m.config.Dialer.SetTickets(message.Tickets)
+		m.update(func() { s.notice.HasTickets = true })
+	case control.Draining:
+		m.update(func() { s.notice.IsDraining = true })
+	case control.Scarcity:
+		m.update(func() { s.notice.IsScarce, s.notice.LeavesOpenRelays = message.IsScarce, message.LeavesOpenRelays })
+	case control.Overload:
+		s.SetPeerOverloaded(message.IsOverloaded)
+		m.update(func() { s.notice.IsOverloaded = message.IsOverloaded })
+	}
+}
+
+// syncWithDirectory keeps the owner informed, and ends the session if it was revoked.
+func (m *Manager) syncWithDirectory(s *clientSession) {
+	current := m.config.Store.Current()
+	if s.identity.IsOwnerRevoked(current) {
+		s.Abort(path.ErrUnknownSession)
+		return
+	}
+	hello := control.Hello{DirectoryVersion: current.Version, Class: uint8(m.config.Dialer.GetClass())}
+	if hello != s.sentHello && s.SendControl(control.Marshal(hello)) == nil {
+		s.sentHello = hello
+	}
+}
+
+func (m *Manager) observeSession(s *clientSession) {
+	if s.identity != nil {
+		m.syncWithDirectory(s)
+	}
+	id := s.notice.Session
+	if err := s.Err(); err != nil {
+		m.logBrokenSession(s, err)
+		m.handle(policy.SessionEnded{Session: id})
+		return
+	}
+	stats := s.Stats()
+	if stats.StreamCount > 0 {
+		s.lastStreamTime = time.Now()
+	}
+	observed := policy.SessionObserved{
+		Session: id, StreamCount: stats.StreamCount, PendingOpenCount: s.pendingOpenCount,
+		ResumeTimeLeft: stats.ResumeTimeLeft, IdleDuration: stats.IdleDuration,
+		NeedsCapacity: stats.NeedsCapacity, Rate: stats.SendRate + stats.ReceiveRate,
+	}
+	if observed.ResumeTimeLeft == 0 {
+		observed.ResumeTimeLeft = session.ResumeWindow
+	}
+	if stats.Bulk {
+		observed.BacklogDuration = stats.BulkDuration
+	}
+	for pathID, open := range m.paths {
+		if pathID.Session == id && open.joined != nil {
+			// A path that is not listed has closed, and its goroutine is about to say so.
+			pathStats := session.PathStats{Verified: open.isVerified, Suspect: true}
+			if index := slices.IndexFunc(stats.Paths, func(other session.PathStats) bool { return other.Path == open.joined }); index >= 0 {
+				pathStats = stats.Paths[index]
+			}
+			observed.Paths = append(observed.Paths, m.observePath(pathID.Match, open, pathStats))
+		}
+	}
+	m.handle(s.notice)
+	m.handle(observed)
+}
+
+func (m *Manager) logBrokenSession(s *clientSession, err error) {
+	if !s.notice.HasTickets {
+		return // It never worked.
+	}
+	reason := "the bridge ended the session"
+	if errors.Is(err, session.ErrResumeTimeout) {
+		reason = "no relay carried the session for " + session.ResumeWindow.String()
+	}
+	m.config.Logger.Debug("session_broken", "owner", s.identity.Owner, "reason", reason)
+	if time.Since(s.lastStreamTime) < recentStreamAge {
+		m.config.Logger.Warn("Open connections were reset because " + reason + ". New connections use a new session.")
+	}
+}
