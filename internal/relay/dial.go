@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -22,9 +22,10 @@ const (
 
 // bridgeDial is a WebSocket dial that runs beside ICE.
 type bridgeDial struct {
-	done chan struct{}
+	cancel context.CancelFunc
+	done   chan struct{}
 	// The fields below are set before done is closed.
-	conn    carrier.MessageConn
+	conn    BridgeConn
 	failure endReason
 	// endpoint is the bridge that conn leads to.
 	endpoint directory.Endpoint
@@ -32,8 +33,9 @@ type bridgeDial struct {
 
 // startBridgeDial dials the bridge that the broker named. The name is only looked
 // up in the signed directory, so no broker can point a relay at another host.
-func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
-	dial := &bridgeDial{done: make(chan struct{})}
+func (m *match) startBridgeDial() *bridgeDial {
+	ctx, cancel := context.WithCancel(m.ctx)
+	dial := &bridgeDial{cancel: cancel, done: make(chan struct{})}
 	current := m.relay.config.Store.Current()
 	bridge, isListed := current.FindBridge(m.offer.Bridge)
 	if !isListed {
@@ -49,7 +51,7 @@ func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
 	go func() {
 		defer close(dial.done)
 		dial.conn, dial.endpoint = m.relay.dialFirstBridge(ctx, bridges)
-		if dial.conn == nil || dial.conn.WriteMessage(carrier.Message{Type: carrier.TypeToken, Payload: m.offer.MatchToken}.Marshal()) != nil {
+		if dial.conn == nil || dial.conn.WriteToken(m.offer.MatchToken) != nil {
 			dial.failure = endBridgeUnreachable
 		}
 		if dial.failure == "" || ctx.Err() == nil {
@@ -59,15 +61,16 @@ func (m *match) startBridgeDial(ctx context.Context) *bridgeDial {
 	return dial
 }
 
-// dialFirstBridge returns the first connection that opens, or nil. Each dial
+// dialFirstBridge returns the first connection that opens within dialTimeout, or nil.
+// Each dial
 // starts when the one before it fails, or after secondDialDelay.
-func (r *Relay) dialFirstBridge(ctx context.Context, bridges []directory.Endpoint) (winner carrier.MessageConn, endpoint directory.Endpoint) {
-	race, endRace := context.WithCancel(ctx)
+func (r *Relay) dialFirstBridge(ctx context.Context, bridges []directory.Endpoint) (winner BridgeConn, endpoint directory.Endpoint) {
+	race, endRace := context.WithTimeout(ctx, dialTimeout)
 	defer endRace()
 	var group sync.WaitGroup
 	var mutex sync.Mutex // guards winner and endpoint
 	for _, bridge := range bridges {
-		attempt, endAttempt := context.WithTimeout(race, dialTimeout)
+		attempt, endAttempt := context.WithCancel(race)
 		group.Go(func() {
 			defer endAttempt()
 			conn, err := r.config.Platform.DialBridge(attempt, bridge)
@@ -79,11 +82,11 @@ func (r *Relay) dialFirstBridge(ctx context.Context, bridges []directory.Endpoin
 				endRace()
 			case err == nil:
 				_ = conn.Close()
-			case race.Err() == nil:
+			case winner == nil && ctx.Err() == nil:
 				r.config.OnEvent("bridge_dial_failed", "bridge", bridge.Name)
 			}
 		})
-		if _ = sleep(attempt, secondDialDelay); race.Err() != nil {
+		if _ = backoff.Sleep(attempt, secondDialDelay); race.Err() != nil {
 			break
 		}
 	}
@@ -130,8 +133,9 @@ func (d *bridgeDial) getFailure() endReason {
 	}
 }
 
-// close waits for the dial, whose context must have ended.
+// close ends the dial or its connection.
 func (d *bridgeDial) close() {
+	d.cancel()
 	<-d.done
 	if d.conn != nil {
 		_ = d.conn.Close()

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,67 +17,47 @@ const (
 	// silent. It exceeds the 75 s after which a bridge gives up a session, and a
 	// live session has traffic every few seconds.
 	idleTimeout = 90 * time.Second
-	// flushTimeout bounds the delivery of a bridge's last messages, which may say
-	// why it closed. It covers one SCTP retransmission.
-	flushTimeout = 2 * time.Second
+	// exitInterval repeats the exit announcement, which may be lost.
+	exitInterval = 250 * time.Millisecond
 )
 
-// direction indexes per-direction state.
-type direction int
-
-const (
-	toBridge direction = iota
-	toClient
-	directionCount
-)
-
-// forwarder copies the messages of one carrier. It holds one message per
-// direction, so a slow receiver pushes back on the sender.
+// forwarder copies the datagrams of one carrier.
 type forwarder struct {
 	match  *match
-	client ClientHop
-	bridge carrier.MessageConn
+	client carrier.RelayConn
+	bridge carrier.Conn
 	// endpoint is the directory entry that bridge was dialed from.
 	endpoint directory.Endpoint
-	// hasBridgeTraffic is set by each message from the bridge and cleared by the idle check.
+	share    bandwidthShare
+	// hasBridgeTraffic is set by each datagram from the bridge and cleared by the idle check.
 	hasBridgeTraffic atomic.Bool
-	pacer            pacer
-
-	// mutex guards windows.
-	mutex   sync.Mutex
-	windows [directionCount]carrier.Window
 }
 
 // run forwards until a hop or ctx ends, closes both hops and returns the cause.
 func (f *forwarder) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	var group sync.WaitGroup
-	group.Go(func() { cancel(f.copyMessages(ctx, toBridge, f.client, f.bridge)) })
-	group.Go(func() {
-		err := f.copyMessages(ctx, toClient, f.bridge, f.client)
-		if errors.Is(err, endBridgeClosed) {
-			flushContext, cancelFlush := context.WithTimeout(ctx, flushTimeout)
-			_ = f.client.Flush(flushContext) // The hop is closed next in any case.
-			cancelFlush()
-		}
-		cancel(err)
-	})
+	relay := f.match.relay
+	f.share.destinations = [directionCount]carrier.Conn{toBridge: f.bridge, toClient: f.client}
+	var upload, download sync.WaitGroup
+	upload.Go(func() { cancel(f.copyDatagrams(toBridge, f.client, endClientClosed)) })
+	download.Go(func() { cancel(f.copyDatagrams(toClient, f.bridge, endBridgeClosed)) })
 
-	store := f.match.relay.config.Store
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
+	var nextExit <-chan time.Time
 	for exiting := f.match.exiting; ctx.Err() == nil; {
-		directoryChanged := store.Changed()
-		if listed, _ := store.Current().FindBridge(f.endpoint.Name); !listed.PublicKey.Equal(f.endpoint.PublicKey) {
+		directoryChanged := relay.config.Store.Changed()
+		if listed, _ := relay.config.Store.Current().FindBridge(f.endpoint.Name); !listed.PublicKey.Equal(f.endpoint.PublicKey) {
 			cancel(endBridgeRevoked)
 		}
 		select {
 		case <-directoryChanged:
 		case <-exiting:
-			exiting = nil
-			// A write error ends a copy loop too.
-			group.Go(func() { _ = f.client.WriteMessage(carrier.Message{Type: carrier.TypeExit}.Marshal()) })
+			exiting, nextExit = nil, time.After(0)
+		case <-nextExit:
+			f.client.AnnounceExit()
+			nextExit = time.After(exitInterval)
 		case <-idleCheck.C:
 			if !f.hasBridgeTraffic.Swap(false) {
 				cancel(endIdle)
@@ -86,80 +65,39 @@ func (f *forwarder) run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	_ = f.client.Close() // The cause of ctx is the error that matters.
-	_ = f.bridge.Close()
-	group.Wait()
+	_ = f.bridge.Close() // The cause of ctx is the error that matters.
+	download.Wait()
+	relay.bandwidth.flushToClient(&f.share)
+	_ = f.client.Close()
+	upload.Wait()
 	return context.Cause(ctx)
 }
 
-func (f *forwarder) copyMessages(ctx context.Context, way direction, source, destination carrier.MessageConn) error {
-	sourceClosed, destinationClosed := endClientClosed, endBridgeClosed
-	if way == toClient {
-		sourceClosed, destinationClosed = destinationClosed, sourceClosed
-	}
+// copyDatagrams returns sourceClosed in place of a network error, which may hold an address.
+func (f *forwarder) copyDatagrams(way direction, source carrier.Conn, sourceClosed endReason) error {
+	relay := f.match.relay
 	for {
-		encoded, err := source.ReadMessage()
-		if err != nil {
-			return classifyHopError(err, sourceClosed)
-		}
-		message, err := carrier.ParseMessage(encoded)
-		if err != nil {
+		datagrams, err := source.ReadDatagrams()
+		if errors.Is(err, carrier.ErrProtocol) {
 			return err
+		} else if err != nil {
+			return sourceClosed
 		}
-		switch {
-		case way == toClient:
+		if way == toClient {
 			f.hasBridgeTraffic.Store(true)
 			f.match.reportOutcome(signaling.ResultCarriedData)
-			if err := f.pacer.waitToSend(ctx, len(encoded)); err != nil {
-				return err
-			}
-		case message.Type == carrier.TypeExtraOffer:
-			if err := f.match.handleExtraOffer(ctx, f.client, message); err != nil {
-				return err
-			}
-			continue
-		case message.Type == carrier.TypePacingRate:
-			f.pacer.bytesPerSecond.Store(int64(message.PacingRate))
-			if err := f.match.chargeBytes(ctx, way, len(encoded)); err != nil {
-				return err
-			}
-			continue
 		}
-		if err := f.updateWindows(way, message); err != nil {
+		// A datagram that the limit drops has used the volunteer's data too.
+		var byteCount int64
+		for _, datagram := range datagrams {
+			byteCount += int64(len(datagram))
+		}
+		if err := relay.addUsage(byteCount); err != nil {
 			return err
 		}
-		if err := f.match.chargeBytes(ctx, way, len(encoded)); err != nil {
+		f.match.byteCount.Add(byteCount)
+		if err := relay.bandwidth.forward(&f.share, way, datagrams); err != nil {
 			return err
 		}
-		if err := destination.WriteMessage(encoded); err != nil {
-			err = classifyHopError(err, destinationClosed)
-			if errors.Is(err, endBridgeClosed) {
-				// The other direction still has the bridge's last messages to deliver.
-				_ = sleep(ctx, flushTimeout)
-			}
-			return err
-		}
-	}
-}
-
-// classifyHopError drops the text of a network error, which may hold an address.
-func classifyHopError(err error, closed endReason) error {
-	if errors.Is(err, carrier.ErrProtocol) {
-		return err
-	}
-	return closed
-}
-
-// updateWindows enforces the end-to-end credits.
-func (f *forwarder) updateWindows(way direction, message carrier.Message) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	switch message.Type {
-	case carrier.TypeData:
-		return f.windows[way].AddData(len(message.Payload))
-	case carrier.TypeCredit:
-		return f.windows[toClient-way].AddCredit(message.Credit)
-	default:
-		return fmt.Errorf("%w: unexpected message type %d", carrier.ErrProtocol, message.Type)
 	}
 }

@@ -5,27 +5,16 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (
 	// MaxCapacity is the most matches that any relay serves at a time (P4).
 	MaxCapacity = signaling.MaxSlots
-	// MinBitsPerSecond keeps the delay of one full message to about a second.
+	// MinBitsPerSecond gives each of four matches several datagrams a second.
 	// Clients treat a slower relay as lost.
 	MinBitsPerSecond = 200_000
 
-	// burstDuration is how much unused bandwidth may be saved. It absorbs timer
-	// jitter without filling a home router's queue.
-	burstDuration = 100 * time.Millisecond
-	// A message of up to smallMessageSize may run smallMessageAdvance ahead of
-	// the limit, so that acknowledgements and chat do not queue behind other
-	// clients' downloads. It is charged in full.
-	smallMessageSize    = 512
-	smallMessageAdvance = 500 * time.Millisecond
 	// maxDrainReserveBytes bounds the part of the daily limit that is kept for
 	// clients to move away: five seconds at 13 Mbit/s.
 	maxDrainReserveBytes = 8 << 20
@@ -73,37 +62,6 @@ func (u *Usage) advanceTo(now time.Time) {
 	if today := year*10000 + int(month)*100 + day; today != u.Day {
 		*u = Usage{Day: today}
 	}
-}
-
-// bandwidthLimiter delays messages to hold a relay to its bandwidth limit.
-type bandwidthLimiter struct {
-	bucket *rate.Limiter
-}
-
-func newBandwidthLimiter(bitsPerSecond int64) bandwidthLimiter {
-	limiter := bandwidthLimiter{rate.NewLimiter(rate.Inf, 0)}
-	limiter.setRate(bitsPerSecond)
-	return limiter
-}
-
-func (b bandwidthLimiter) setRate(bitsPerSecond int64) {
-	if bitsPerSecond == 0 {
-		b.bucket.SetLimit(rate.Inf)
-		return
-	}
-	bytesPerSecond := float64(bitsPerSecond) / 8
-	b.bucket.SetBurst(max(carrier.MaxMessageSize, int(bytesPerSecond*burstDuration.Seconds())))
-	b.bucket.SetLimit(rate.Limit(bytesPerSecond))
-}
-
-// waitToSend blocks until a message of byteCount bytes is within the limit.
-func (b bandwidthLimiter) waitToSend(ctx context.Context, byteCount int) error {
-	now := time.Now()
-	delay := b.bucket.ReserveN(now, byteCount).DelayFrom(now)
-	if byteCount <= smallMessageSize {
-		delay -= smallMessageAdvance
-	}
-	return sleep(ctx, delay)
 }
 
 // sleep returns the cause of ctx if it ends within duration.

@@ -15,7 +15,7 @@ type Platform interface {
 	// the core has already filtered, and gathers the local candidates.
 	NewAnswer(ctx context.Context, offer carrier.Descriptor) (Answer, error)
 	// DialBridge opens the WebSocket to a bridge of the signed directory.
-	DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error)
+	DialBridge(ctx context.Context, bridge directory.Endpoint) (BridgeConn, error)
 	// PostToProbe returns the body of a successful response from a NAT prober.
 	// Any other response is a StatusError.
 	PostToProbe(ctx context.Context, probe directory.Endpoint, path string, body []byte) ([]byte, error)
@@ -25,17 +25,16 @@ type Platform interface {
 type Answer interface {
 	Descriptor() carrier.Descriptor
 	// Connect waits until the data channel is open.
-	Connect(ctx context.Context) (ClientHop, error)
+	Connect(ctx context.Context) (carrier.RelayConn, error)
 	// Close ends the peer connection and its data channel.
 	Close() error
 }
 
-// ClientHop is a data channel.
-type ClientHop interface {
-	carrier.MessageConn
-	// Flush waits until Close would discard no written message. The hop may be
-	// unusable afterwards.
-	Flush(ctx context.Context) error
+// BridgeConn is the WebSocket to a bridge.
+type BridgeConn interface {
+	carrier.Conn
+	// WriteToken sends the match token, before any datagram.
+	WriteToken(token []byte) error
 }
 
 // StatusError is an HTTP status other than 200.

@@ -56,7 +56,7 @@ type signaler interface {
 type Relay struct {
 	config    Config
 	signaler  signaler
-	bandwidth bandwidthLimiter
+	bandwidth *bandwidthLimiter
 	// lifetime is the parent of every match's context. Close ends it.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc

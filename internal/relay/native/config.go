@@ -25,9 +25,13 @@ type Config struct {
 	AllowPrivateCandidates bool      `toml:"allow_private_candidates" help:"connect to clients at private and loopback addresses; for demos only"`
 }
 
-// DefaultConfig has full capacity and no other limit: unlike a page, a native
+// defaultMaxMbit bounds what a client without congestion control can take from the
+// volunteer's own traffic. It is far above what a mobile client uses.
+const defaultMaxMbit = 50
+
+// DefaultConfig has full capacity and no daily limit: unlike a page, a native
 // relay is installed on purpose, usually on a server.
-func DefaultConfig() Config { return Config{Capacity: relay.MaxCapacity} }
+func DefaultConfig() Config { return Config{Capacity: relay.MaxCapacity, MaxMbit: defaultMaxMbit} }
 
 // GetLimits converts the limits to the core's units.
 func (c Config) GetLimits() relay.Limits {

@@ -38,20 +38,10 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 	if err != nil {
 		return nil, err
 	}
-	return answer{created}, nil
+	return created, nil
 }
 
-type answer struct{ *rtc.Answer }
-
-func (a answer) Connect(ctx context.Context) (relay.ClientHop, error) {
-	conn, err := a.Answer.Connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return conn.(relay.ClientHop), nil
-}
-
-func (p *platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+func (p *platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (relay.BridgeConn, error) {
 	roots, err := p.getRoots()
 	if err != nil {
 		return nil, err

@@ -6,55 +6,64 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"syscall/js"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-const (
-	// maxQueuedBytes bounds each of a hop's two queues. A page can neither pause
-	// reads nor block writes, so a peer that exceeds it loses the hop. The credit
-	// window keeps a correct peer below half of it.
-	maxQueuedBytes = 2 * carrier.WindowSize
-	// messageOverheadBytes is the memory of a queued message beyond its content.
-	messageOverheadBytes = 32
-)
-
-// hop is a WebSocket or an RTCDataChannel; they have the same events and methods.
+// hop is what a WebSocket and an RTCDataChannel have in common. Each call into
+// JavaScript costs about as much as copying a datagram, so the per-message paths
+// reuse their values.
 type hop struct {
+	*carrier.ReceiveQueue
 	channel         js.Value
-	uint8Array      js.Value // the constructor, cached for the per-message path
-	arrayBuffer     js.Value // likewise
+	send            js.Value // channel.send, bound
+	uint8Array      js.Value // the constructor
 	opened          chan struct{}
-	readable        chan struct{}
-	closed          context.Context // its cause is what reads and writes return
-	setClosed       context.CancelCauseFunc
+	closed          context.Context
+	endContext      context.CancelCauseFunc
 	removeListeners []func()
 	closeOnce       sync.Once
-	// backlog is nil for a WebSocket.
-	backlog *backlogEstimator
-
-	// mutex guards the receive queue.
-	mutex       sync.Mutex
-	queue       [][]byte
-	queuedBytes int
+	// message holds the message being received, and is as long as the size limit.
+	message []byte
 }
 
-func newHop(channel js.Value) *hop {
+// newHop calls handleMessage with each binary message, which is valid during the call.
+func newHop(channel js.Value, maxMessageSize int, handleMessage func(message []byte) error) *hop {
 	h := &hop{
-		channel: channel, uint8Array: js.Global().Get("Uint8Array"), arrayBuffer: js.Global().Get("ArrayBuffer"),
-		opened: make(chan struct{}), readable: make(chan struct{}, 1),
+		ReceiveQueue: carrier.NewReceiveQueue(), channel: channel, send: channel.Get("send").Call("bind", channel),
+		uint8Array: js.Global().Get("Uint8Array"), opened: make(chan struct{}), message: make([]byte, maxMessageSize+1),
 	}
-	h.closed, h.setClosed = context.WithCancelCause(context.Background())
+	h.closed, h.endContext = context.WithCancelCause(context.Background())
 	channel.Set("binaryType", "arraybuffer")
 	setOpened := sync.OnceFunc(func() { close(h.opened) })
 	h.removeListeners = []func(){
 		addListener(channel, "open", func(js.Value) { setOpened() }),
-		addListener(channel, "message", h.handleMessage),
 		addListener(channel, "close", func(js.Value) { h.setClosed(io.EOF) }),
+		addListener(channel, "message", func(event js.Value) {
+			message, err := h.copyMessage(event.Get("data"))
+			if err == nil {
+				err = handleMessage(message)
+			}
+			if err != nil {
+				h.setClosed(err)
+			}
+		}),
 	}
 	return h
+}
+
+func (h *hop) copyMessage(data js.Value) ([]byte, error) {
+	if data.Type() != js.TypeObject {
+		return nil, fmt.Errorf("%w: text message", carrier.ErrProtocol)
+	}
+	size := js.CopyBytesToGo(h.message, h.uint8Array.New(data))
+	if size == 0 || size == len(h.message) {
+		return nil, fmt.Errorf("%w: message is empty or exceeds %d bytes", carrier.ErrProtocol, len(h.message)-1)
+	}
+	return h.message[:size], nil
 }
 
 func (h *hop) waitUntilOpen(ctx context.Context) error {
@@ -68,111 +77,110 @@ func (h *hop) waitUntilOpen(ctx context.Context) error {
 	}
 }
 
-func (h *hop) handleMessage(event js.Value) {
-	data := event.Get("data")
-	if !data.InstanceOf(h.arrayBuffer) {
-		h.abort(fmt.Errorf("%w: text message", carrier.ErrProtocol))
-		return
-	}
-	array := h.uint8Array.New(data)
-	size := array.Length()
-	h.mutex.Lock()
-	h.queuedBytes += size + messageOverheadBytes
-	isAccepted := size <= carrier.MaxMessageSize && h.queuedBytes <= maxQueuedBytes
-	if isAccepted {
-		h.queue = append(h.queue, copyBytes(array))
-	}
-	h.mutex.Unlock()
-	if !isAccepted {
-		h.abort(fmt.Errorf("%w: message of %d bytes exceeds the size limit or the receive queue", carrier.ErrProtocol, size))
-	}
-	select {
-	case h.readable <- struct{}{}:
-	default:
-	}
-}
+// getSendSpace returns how many more bytes the browser may queue.
+func (h *hop) getSendSpace() int { return carrier.MaxQueueSize - h.channel.Get("bufferedAmount").Int() }
 
-// ReadMessage returns the messages received before the peer closed, then io.EOF.
-func (h *hop) ReadMessage() ([]byte, error) {
-	for {
-		if message, isFound := h.popMessage(); isFound {
-			return message, nil
-		}
-		if err := context.Cause(h.closed); err != nil {
-			return nil, err
-		}
-		select {
-		case <-h.readable:
-		case <-h.closed.Done():
-		}
-	}
-}
-
-func (h *hop) popMessage() ([]byte, bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.queue) == 0 {
-		return nil, false
-	}
-	message := h.queue[0]
-	h.queue[0], h.queue = nil, h.queue[1:]
-	h.queuedBytes -= len(message) + messageOverheadBytes
-	return message, true
-}
-
-// WriteMessage does not wait for the peer: the browser queues the message.
-func (h *hop) WriteMessage(message []byte) error {
-	if err := context.Cause(h.closed); err != nil {
+// runSends fails if the hop has ended or the browser throws.
+func (h *hop) runSends(sendMessages func()) error {
+	if err := h.Err(); err != nil {
 		return err
 	}
-	if err := h.checkSendQueue(len(message)); err != nil {
-		return err
-	}
-	array := h.uint8Array.New(len(message))
-	js.CopyBytesToJS(array, message)
-	return catchException(func() { h.channel.Call("send", array) })
+	return catchException(sendMessages)
 }
 
-// checkSendQueue fails if the peer returns credit for data that it has not received.
-func (h *hop) checkSendQueue(byteCount int) (err error) {
-	queuedBytes := h.channel.Get("bufferedAmount").Int()
-	if h.backlog != nil && queuedBytes > maxQueuedBytes {
-		queuedBytes, err = h.backlog.addWrite(h.closed, byteCount)
-	} else if h.backlog != nil {
-		h.backlog.reset()
-	}
-	if queuedBytes > maxQueuedBytes {
-		return fmt.Errorf("%w: over %d bytes are credited but unsent", carrier.ErrProtocol, maxQueuedBytes)
-	}
-	return err
+func (h *hop) setClosed(cause error) {
+	h.End(cause)
+	h.endContext(cause)
 }
 
-// Flush uses the channel's closing handshake, which follows all queued messages.
-// bufferedAmount does not count those that SCTP still has to deliver.
-func (h *hop) Flush(ctx context.Context) error {
-	h.channel.Call("close")
-	select {
-	case <-h.closed.Done():
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
+// Close implements carrier.Conn.
 func (h *hop) Close() error {
-	h.abort(io.ErrClosedPipe)
-	return nil
-}
-
-func (h *hop) abort(cause error) {
-	h.setClosed(cause)
+	h.setClosed(net.ErrClosed)
 	h.closeOnce.Do(func() {
 		for _, remove := range h.removeListeners {
 			remove()
 		}
 		h.channel.Call("close")
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.queue = nil
 	})
+	return nil
+}
+
+// webSocket implements relay.BridgeConn.
+type webSocket struct {
+	*hop
+	// mutex guards outgoing.
+	mutex    sync.Mutex
+	outgoing carrier.Queue
+}
+
+func newWebSocket(socket js.Value) *webSocket {
+	w := new(webSocket)
+	var datagrams [][]byte
+	w.hop = newHop(socket, carrier.MaxBatchSize, func(batch []byte) (err error) {
+		datagrams, err = carrier.ParseBatch(datagrams[:0], batch)
+		w.Push(datagrams...)
+		return err
+	})
+	return w
+}
+
+func (w *webSocket) WriteToken(token []byte) error {
+	return w.runSends(func() { w.send.Invoke(newUint8Array(token)) })
+}
+
+func (w *webSocket) WriteDatagrams(datagrams [][]byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.runSends(func() {
+		if w.getSendSpace() <= 0 {
+			return
+		}
+		for _, datagram := range datagrams {
+			w.outgoing.Push(datagram)
+		}
+		for batch := w.outgoing.PopBatch(); batch != nil; batch = w.outgoing.PopBatch() {
+			w.send.Invoke(newUint8Array(batch))
+		}
+	})
+}
+
+// dataChannel implements carrier.RelayConn.
+type dataChannel struct {
+	*hop
+	// mutex guards fullArray, which send copies before it returns.
+	mutex     sync.Mutex
+	fullArray js.Value
+}
+
+func newDataChannel(channel js.Value) *dataChannel {
+	d := new(dataChannel)
+	d.hop = newHop(channel, carrier.MaxDatagramSize, func(datagram []byte) error {
+		d.Push(datagram)
+		return nil
+	})
+	d.fullArray = d.uint8Array.New(carrier.MaxDatagramSize)
+	return d
+}
+
+func (d *dataChannel) WriteDatagrams(datagrams [][]byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.runSends(func() {
+		space := d.getSendSpace()
+		for _, datagram := range datagrams {
+			if space -= len(datagram); space < 0 {
+				return
+			}
+			array := d.fullArray
+			if len(datagram) < carrier.MaxDatagramSize {
+				array = array.Call("subarray", 0, len(datagram))
+			}
+			js.CopyBytesToJS(array, datagram)
+			d.send.Invoke(array)
+		}
+	})
+}
+
+func (d *dataChannel) AnnounceExit() {
+	_ = d.runSends(func() { d.send.Invoke(carrier.ExitMessage) }) // The reader reports a closed channel.
 }

@@ -42,7 +42,7 @@ var errICEFailed = errors.New("peer connection failed")
 // peer is an RTCPeerConnection with its one data channel.
 type peer struct {
 	connection     js.Value
-	hop            *hop
+	hop            *dataChannel
 	descriptor     carrier.Descriptor
 	removeListener func()
 	// deferredCandidates are the offer's candidates that Connect adds late.
@@ -62,7 +62,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 	var connection, channel js.Value
 	createConnection := func() {
 		connection = js.Global().Get("RTCPeerConnection").New(object{"iceServers": iceServers})
-		channel = connection.Call("createDataChannel", "", object{"negotiated": true, "id": 0})
+		channel = connection.Call("createDataChannel", "", object{"negotiated": true, "id": 0, "ordered": false, "maxRetransmits": 0})
 	}
 	err := catchException(createConnection)
 	for attempt := 0; err != nil && attempt < maxCollectionAttempts; attempt++ {
@@ -72,8 +72,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	answer := &peer{connection: connection, hop: newHop(channel), deferredCandidates: offer.FormatDeferredCandidates()}
-	answer.hop.backlog = &backlogEstimator{connection: connection}
+	answer := &peer{connection: connection, hop: newDataChannel(channel), deferredCandidates: offer.FormatDeferredCandidates()}
 	answer.removeListener = addListener(connection, "connectionstatechange", func(js.Value) {
 		if state := connection.Get("connectionState").String(); state == "failed" || state == "closed" {
 			answer.hop.setClosed(errICEFailed)
@@ -137,7 +136,7 @@ func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor, timeout 
 
 func (p *peer) Descriptor() carrier.Descriptor { return p.descriptor }
 
-func (p *peer) Connect(ctx context.Context) (relay.ClientHop, error) {
+func (p *peer) Connect(ctx context.Context) (carrier.RelayConn, error) {
 	defer time.AfterFunc(carrier.DeferredCheckDelay, func() {
 		for _, candidate := range p.deferredCandidates {
 			if state := p.connection.Get("iceConnectionState").String(); state != "connected" && state != "completed" {

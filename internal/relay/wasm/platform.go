@@ -30,14 +30,14 @@ type platform struct {
 	isSTUNFailing atomic.Bool
 }
 
-func (*platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
+func (*platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (relay.BridgeConn, error) {
 	var socket js.Value
 	if err := catchException(func() {
 		socket = js.Global().Get("WebSocket").New(cmp.Or(bridge.BrowserURL, bridge.URL) + carrier.WebSocketPath)
 	}); err != nil {
 		return nil, err
 	}
-	conn := newHop(socket)
+	conn := newWebSocket(socket)
 	if err := conn.waitUntilOpen(ctx); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}

@@ -13,6 +13,8 @@ const (
 	MinDatagramSize = 904
 	// MaxTokenSize bounds the match token, which is a relay's first WebSocket message.
 	MaxTokenSize = 512
+	// ExitMessage is the string message on the data channel with which a relay announces its exit.
+	ExitMessage = "exit"
 	// WebSocketPath follows a bridge's URL in the relay's WebSocket request.
 	WebSocketPath = "/v1/carrier"
 )
@@ -38,8 +40,7 @@ type Conn interface {
 // ClientConn is the client's end of the hop to a relay.
 type ClientConn interface {
 	Conn
-	// Exiting is closed when the relay announces that it will stop soon. It advances
-	// only while a goroutine calls ReadDatagrams.
+	// Exiting is closed when the relay announces that it will stop soon.
 	Exiting() <-chan struct{}
 	// GetLastReceiveTime returns when the last packet of the relay arrived, a SACK
 	// included. A live relay acknowledges a write within a round trip plus

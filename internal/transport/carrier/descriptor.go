@@ -1,5 +1,5 @@
 // Package carrier defines what both hops of a carrier share: the descriptors
-// that set up a data channel, the hop protocol, and a byte stream on top of it.
+// that set up a data channel, the datagram pipe, and its batches and queues.
 // docs/protocol/carrier.md specifies them.
 //
 // The package is linked into the browser relay, so it uses no sockets.

@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"io"
 	"net"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
+	"github.com/pion/logging"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -25,7 +27,7 @@ var errFingerprint = errors.New("the peer's certificate does not match its descr
 
 func (p *peer) handshakeDTLS(ctx context.Context, remote carrier.Descriptor) (conn *dtls.Conn, err error) {
 	options := []dtls.Option{
-		dtls.WithLoggerFactory(newSilentLoggers()),
+		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}),
 		dtls.WithCertificates(p.certificate),
 		dtls.WithMTU(handshakeFragmentSize),
 		dtls.WithFlightInterval(flightInterval),

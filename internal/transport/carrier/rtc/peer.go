@@ -1,5 +1,5 @@
 // Package rtc opens the data channel between a client and a relay from two
-// descriptors: ICE, then pion's DTLS and SCTP. The client is the offerer.
+// descriptors: ICE, pion's DTLS, then package sctp. The client is the offerer.
 package rtc
 
 import (
@@ -30,6 +30,8 @@ type Config struct {
 	// AllowPrivate offers and accepts private and loopback addresses, for closed
 	// networks.
 	AllowPrivate bool
+	// SCTPPolicy is a client's, and may be nil.
+	SCTPPolicy *SCTPPolicy
 }
 
 // peer is what an offer and an answer have in common.
@@ -37,6 +39,7 @@ type peer struct {
 	isOfferer   bool
 	agent       *ice.Agent
 	certificate tls.Certificate
+	sctpPolicy  *SCTPPolicy
 	local       carrier.Descriptor
 	// mapped is what a STUN server observed of the first socket, if any did.
 	mapped netip.AddrPort
@@ -69,7 +72,7 @@ func NewOffer(ctx context.Context, config Config) (*Offer, error) {
 
 // Connect opens the data channel. It may be called once; if it fails, the offer
 // is closed. ctx covers only this call.
-func (o *Offer) Connect(ctx context.Context, answer carrier.Descriptor) (carrier.MessageConn, error) {
+func (o *Offer) Connect(ctx context.Context, answer carrier.Descriptor) (carrier.ClientConn, error) {
 	if err := errors.Join(answer.Validate(), o.beginConnect()); err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
@@ -87,16 +90,13 @@ func NewAnswer(ctx context.Context, config Config, offer carrier.Descriptor) (*A
 	if err != nil {
 		return nil, err
 	}
-	if len(offer.SCTPInit) == 0 {
-		p.local.SCTPInit = nil
-	}
 	p.agent.Start(offer)
 	return &Answer{p, offer}, nil
 }
 
 // Connect opens the data channel. It may be called once; if it fails, the answer
 // is closed. ctx covers only this call.
-func (a *Answer) Connect(ctx context.Context) (carrier.MessageConn, error) {
+func (a *Answer) Connect(ctx context.Context) (carrier.RelayConn, error) {
 	if err := a.beginConnect(); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -108,12 +108,8 @@ func newPeer(ctx context.Context, config Config, isOfferer bool) (*peer, error) 
 	if err != nil {
 		return nil, err
 	}
-	sctpInit, err := generateSCTPInit()
-	if err != nil {
-		return nil, err
-	}
-	p := &peer{isOfferer: isOfferer, certificate: certificate}
-	p.local = carrier.Descriptor{Fingerprint: sha256.Sum256(certificate.Certificate[0]), SCTPInit: sctpInit, MasksHelloTime: !isOfferer}
+	p := &peer{isOfferer: isOfferer, certificate: certificate, sctpPolicy: config.SCTPPolicy}
+	p.local = carrier.Descriptor{Fingerprint: sha256.Sum256(certificate.Certificate[0]), MasksHelloTime: !isOfferer}
 	if err := p.gatherCandidates(ctx, config); err != nil {
 		return nil, err
 	}
@@ -166,7 +162,7 @@ func (p *peer) beginConnect() error {
 	return nil
 }
 
-func (p *peer) connect(ctx context.Context, remote carrier.Descriptor) (carrier.MessageConn, error) {
+func (p *peer) connect(ctx context.Context, remote carrier.Descriptor) (hop, error) {
 	select {
 	case <-p.agent.Connected():
 	case <-p.agent.Closed():

@@ -1,5 +1,5 @@
-// Package ws is the hop between a relay and a bridge: a WebSocket with one
-// binary message for each hop message.
+// Package ws is the hop between a relay and a bridge: a WebSocket that carries the
+// match token and then one binary message for each batch of datagrams.
 package ws
 
 import (
@@ -11,34 +11,38 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 
+	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // Path is where a bridge accepts carriers.
 const Path = carrier.WebSocketPath
 
-// maxFrameHeaderSize is that of a masked frame with a 64-bit length.
-const maxFrameHeaderSize = 14
+// closeTimeout bounds the writes that follow Close. They take longer only if the
+// peer has stopped reading.
+const closeTimeout = 100 * time.Millisecond
 
-// buffer holds a frame, or a message and the byte that shows it to be too large.
-type buffer [carrier.MaxMessageSize + maxFrameHeaderSize]byte
+// buffer holds a message and the byte that shows it to be too large.
+type buffer [carrier.MaxBatchSize + 1]byte
 
 var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
 
-// Conn implements carrier.MessageConn. It holds no message buffer while it waits
-// for a message, and its errors have no addresses.
+// Conn implements carrier.Conn. It holds no message buffer while it waits for a
+// message, and its errors have no addresses.
 type Conn struct {
-	socket *websocket.Conn
-	// transport is nil on a bridge, which batches below TLS.
-	transport *batchConn
-	// writeMutex serializes batches.
-	writeMutex sync.Mutex
-	// message backs the result of the last ReadMessage.
-	message *buffer
+	webSocket *websocket.Conn
+	socket    socket
+	sendQueue *carrier.SendQueue
+	closeOnce sync.Once
+	// message and datagrams back the result of the last read.
+	message   *buffer
+	datagrams [][]byte
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -46,11 +50,13 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // Dial connects to the bridge at baseURL. A nil roots means the system's roots.
 // ctx covers only this call.
 func Dial(ctx context.Context, baseURL string, roots *x509.CertPool) (*Conn, error) {
-	transport := new(batchConn)
+	// The batch is above TLS: a WebSocket client masks 4 KiB at a time, and each piece
+	// would cost a TLS record.
+	transport := new(batch.Conn)
 	wrapDial := func(dial dialFunc) dialFunc {
 		// net/http detaches its own context from ctx, and would dial on after Dial returns.
 		return func(_ context.Context, network, address string) (_ net.Conn, err error) {
-			if transport.Conn.Conn, err = dial(ctx, network, address); err != nil {
+			if transport.Conn, err = dial(ctx, network, address); err != nil {
 				return nil, err
 			}
 			return transport, nil
@@ -64,37 +70,60 @@ func Dial(ctx context.Context, baseURL string, roots *x509.CertPool) (*Conn, err
 		// A relay dials only the bridges that the directory lists.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	socket, _, err := websocket.Dial(ctx, baseURL+Path, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
+	webSocket, _, err := websocket.Dial(ctx, baseURL+Path, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
 	if err != nil {
 		return nil, fmt.Errorf("dial bridge: %w", removeAddresses(err))
 	}
-	return newConn(socket, transport), nil
+	return newConn(webSocket, transport), nil
 }
 
 // Accept upgrades a relay's request, or writes an error response. It accepts any
 // Origin: pages on any site may be relays, and the match token authorizes them.
-// The Conn stays open after the handler returns.
+// The Conn stays open after the handler returns. Behind a batch.Listener each
+// message takes one system call.
 func Accept(writer http.ResponseWriter, request *http.Request) (*Conn, error) {
-	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	hijacked := &hijacker{ResponseWriter: writer}
+	webSocket, err := websocket.Accept(hijacked, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return nil, removeAddresses(err)
 	}
-	return newConn(socket, nil), nil
+	return newConn(webSocket, hijacked.conn), nil
 }
 
-func newConn(socket *websocket.Conn, transport *batchConn) *Conn {
-	// ReadMessage enforces the limit without waiting to send a close frame.
-	socket.SetReadLimit(-1)
-	return &Conn{socket: socket, transport: transport}
+func newConn(webSocket *websocket.Conn, transport net.Conn) *Conn {
+	// readMessage enforces the limit without waiting to send a close frame.
+	webSocket.SetReadLimit(-1)
+	c := &Conn{webSocket: webSocket, socket: newSocket(transport)}
+	c.sendQueue = carrier.NewSendQueue(c.writeMessage)
+	return c
 }
 
-// ReadMessage implements carrier.MessageConn.
-func (c *Conn) ReadMessage() ([]byte, error) {
+// WriteToken sends the match token. A relay calls it before WriteDatagrams.
+func (c *Conn) WriteToken(token []byte) error { return c.writeMessage(token) }
+
+// ReadToken returns a copy of the match token. A bridge calls it before ReadDatagrams.
+func (c *Conn) ReadToken() ([]byte, error) {
+	token, err := c.readMessage(carrier.MaxTokenSize)
+	return slices.Clone(token), err
+}
+
+// ReadDatagrams implements carrier.Conn.
+func (c *Conn) ReadDatagrams() ([][]byte, error) {
+	clear(c.datagrams)
+	message, err := c.readMessage(carrier.MaxBatchSize)
+	if err != nil {
+		return nil, err
+	}
+	c.datagrams, err = carrier.ParseBatch(c.datagrams[:0], message)
+	return c.datagrams, err
+}
+
+func (c *Conn) readMessage(maxSize int) ([]byte, error) {
 	if c.message != nil {
 		bufferPool.Put(c.message)
 		c.message = nil
 	}
-	messageType, reader, err := c.socket.Reader(context.Background())
+	messageType, reader, err := c.webSocket.Reader(context.Background())
 	if err != nil {
 		return nil, removeAddresses(err)
 	}
@@ -102,35 +131,39 @@ func (c *Conn) ReadMessage() ([]byte, error) {
 		return nil, fmt.Errorf("%w: WebSocket message is not binary", carrier.ErrProtocol)
 	}
 	c.message = bufferPool.Get().(*buffer)
-	for size := 0; size <= carrier.MaxMessageSize; {
-		count, err := reader.Read(c.message[size:])
-		size += count
-		// Only the bare io.EOF ends a message; a wrapped one ends the connection.
-		if err == io.EOF && size <= carrier.MaxMessageSize { //nolint:errorlint // See above.
+	for size := 0; ; {
+		count, err := reader.Read(c.message[size : maxSize+1])
+		switch size += count; {
+		case size > maxSize:
+			return nil, fmt.Errorf("%w: message exceeds %d bytes", carrier.ErrProtocol, maxSize)
+		case err == io.EOF: //nolint:errorlint // Only the bare io.EOF ends a message; a wrapped one ends the connection.
 			return c.message[:size], nil
-		}
-		if err != nil && size <= carrier.MaxMessageSize {
+		case err != nil:
 			return nil, removeAddresses(err)
 		}
 	}
-	return nil, fmt.Errorf("%w: message exceeds %d bytes", carrier.ErrProtocol, carrier.MaxMessageSize)
 }
 
-// WriteMessage implements carrier.MessageConn.
-func (c *Conn) WriteMessage(message []byte) error {
-	write := func() error { return c.socket.Write(context.Background(), websocket.MessageBinary, message) }
-	if c.transport == nil {
-		return removeAddresses(write())
-	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return removeAddresses(c.transport.writeBatch(write))
+// WriteDatagrams implements carrier.Conn.
+func (c *Conn) WriteDatagrams(datagrams [][]byte) error { return c.sendQueue.WriteDatagrams(datagrams) }
+
+func (c *Conn) writeMessage(message []byte) error {
+	return removeAddresses(c.socket.joinWrites(func() error {
+		return c.webSocket.Write(context.Background(), websocket.MessageBinary, message)
+	}))
 }
 
-// Close implements carrier.MessageConn. It skips the closing handshake, which a
-// vanished peer would never finish.
+// Close implements carrier.Conn, and never blocks. It skips the closing handshakes
+// of WebSocket and TLS, which a vanished peer would never finish.
 func (c *Conn) Close() error {
-	_ = c.socket.CloseNow() // It fails only if already closed.
+	c.closeOnce.Do(func() {
+		// These calls fail only if the socket is already closed.
+		_ = c.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+		c.sendQueue.Shutdown(net.ErrClosed, func() {
+			_ = c.socket.Close()
+			_ = c.webSocket.CloseNow()
+		})
+	})
 	return nil
 }
 

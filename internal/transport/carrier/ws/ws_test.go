@@ -1,7 +1,6 @@
 package ws_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/x509"
@@ -16,7 +15,9 @@ import (
 	"github.com/coder/websocket"
 	"go.uber.org/goleak"
 
+	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
@@ -48,41 +49,48 @@ func connectPair(t *testing.T) (relay, bridge *ws.Conn) {
 	return relay, <-accepted
 }
 
-func TestMessagesArriveThenEOF(t *testing.T) {
+func TestTokenAndDatagramsArriveThenEOF(t *testing.T) {
 	relay, bridge := connectPair(t)
-	for _, size := range []int{1, 4096, carrier.MaxMessageSize} {
-		for _, pair := range [][2]*ws.Conn{{relay, bridge}, {bridge, relay}} {
-			expected := make([]byte, size)
-			_, _ = rand.Read(expected)
-			if err := pair[0].WriteMessage(expected); err != nil {
-				t.Fatal(err)
-			}
-			if actual, err := pair[1].ReadMessage(); err != nil || !bytes.Equal(actual, expected) {
-				t.Fatalf("read %d bytes with error %v, expected the %d bytes written", len(actual), err, size)
-			}
-		}
+	require.NoError(t, relay.WriteToken([]byte("token")))
+	if token, err := bridge.ReadToken(); err != nil || string(token) != "token" {
+		t.Fatalf("token is %q with error %v", token, err)
 	}
+	expected := [][]byte{{1}}
+	for range 50 { // More than one batch.
+		datagram := make([]byte, carrier.MaxDatagramSize)
+		_, _ = rand.Read(datagram)
+		expected = append(expected, datagram)
+	}
+	require.NoError(t, bridge.WriteDatagrams(expected))
+	carriertest.ExpectDatagrams(t, relay, expected...)
+	require.NoError(t, relay.WriteDatagrams(expected[:2]))
 	_ = relay.Close()
-	if _, err := bridge.ReadMessage(); !errors.Is(err, io.EOF) {
+	carriertest.ExpectDatagrams(t, bridge, expected[:2]...)
+	if _, err := bridge.ReadDatagrams(); !errors.Is(err, io.EOF) {
 		t.Errorf("error is %v, expected io.EOF", err)
 	}
 }
 
-func TestCloseUnblocksWriter(t *testing.T) {
-	relay, _ := connectPair(t)
-	started, failed := make(chan struct{}), make(chan error)
-	go func() {
-		message := make([]byte, carrier.MaxMessageSize)
-		err := relay.WriteMessage(message)
-		for close(started); err == nil; {
-			err = relay.WriteMessage(message)
+// TestMain fails if Close leaves the blocked writer.
+func TestWritesToStalledPeerAreDroppedAndNeverBlock(t *testing.T) {
+	relay, bridge := connectPair(t)
+	const writtenBytes = 256 << 20
+	datagrams := [][]byte{make([]byte, 1024)}
+	for range writtenBytes / 1024 {
+		require.NoError(t, bridge.WriteDatagrams(datagrams))
+	}
+	_ = bridge.Close()
+	if err := bridge.WriteDatagrams(datagrams); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("error is %v, expected net.ErrClosed", err)
+	}
+	receivedBytes := 0
+	for err := error(nil); err == nil; receivedBytes += 1024 * len(datagrams) {
+		if datagrams, err = relay.ReadDatagrams(); err != nil && strings.Contains(err.Error(), "127.0.0.1") {
+			t.Errorf("error %q has an address", err)
 		}
-		failed <- err
-	}()
-	<-started
-	_ = relay.Close()
-	if err := <-failed; !errors.Is(err, net.ErrClosed) || strings.Contains(err.Error(), "127.0.0.1") {
-		t.Errorf("error is %q, expected net.ErrClosed without an address", err)
+	}
+	if receivedBytes == 0 || receivedBytes > writtenBytes/16 {
+		t.Errorf("%d bytes were queued, expected 1 to %d", receivedBytes, writtenBytes/16)
 	}
 }
 
@@ -90,7 +98,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	for name, message := range map[string]struct {
 		messageType websocket.MessageType
 		size        int
-	}{"text": {websocket.MessageText, 1}, "oversized": {websocket.MessageBinary, carrier.MaxMessageSize + 1}} {
+	}{"text": {websocket.MessageText, 1}, "oversized": {websocket.MessageBinary, carrier.MaxBatchSize + 1}, "empty datagram": {websocket.MessageBinary, 2}} {
 		server, accepted := startBridge(t)
 		page, _, err := websocket.Dial(t.Context(), server.URL, &websocket.DialOptions{ //nolint:bodyclose // Dial closes it.
 			HTTPClient: server.Client(), HTTPHeader: http.Header{"Origin": {"https://volunteer.example"}},
@@ -101,7 +109,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		if err := page.Write(t.Context(), message.messageType, make([]byte, message.size)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := (<-accepted).ReadMessage(); !errors.Is(err, carrier.ErrProtocol) {
+		if _, err := (<-accepted).ReadDatagrams(); !errors.Is(err, carrier.ErrProtocol) {
 			t.Errorf("%s: error is %v, expected ErrProtocol", name, err)
 		}
 		_ = page.CloseNow()

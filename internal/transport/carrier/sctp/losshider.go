@@ -1,0 +1,132 @@
+package sctp
+
+import "time"
+
+// journal/datagram-carrier.md has the measurements behind these values.
+const (
+	// After burstPacketCount chunks a SACK waits only burstSACKDelay, so that the delay
+	// uses little of the browser's window.
+	burstPacketCount = 8
+	burstSACKDelay   = 30 * time.Millisecond
+
+	// A pause after tailPacketCount chunks is probed probeCount times, probeInterval apart
+	// and so within dcSCTP's least timeout of 400 ms. A probe covers probeLength lost chunks.
+	tailPacketCount = 4
+	probeCount      = 2
+	probeInterval   = 150 * time.Millisecond
+	probeLength     = 8
+
+	// A run of optimistic SACKs has at least one full packet of them, and at most ten.
+	minRunLength, maxRunLength = 46, 460
+	minRunInterval             = 25 * time.Millisecond
+	// optimisticGapBlock reports the second TSN after the cumulative one. dcSCTP takes no
+	// round-trip sample from a SACK with a gap block, so its timeout stays above the real
+	// round trip.
+	optimisticGapBlock = "\x00\x02\x00\x02"
+)
+
+// lossHider keeps dcSCTP's congestion control out of the way of the session's. It
+// acknowledges the highest TSN received, whatever was lost before it. It also relies
+// on dcSCTP ignoring a SACK for a TSN that it has not sent:
+//
+//   - Probe SACKs acknowledge the TSNs after the highest, in case the end of a burst
+//     was lost. A timeout would shrink the window to one packet.
+//   - Optimistic SACKs acknowledge TSNs one by one before they arrive. Each widens a
+//     full window by one packet. dcSCTP fragments a datagram when its window is full,
+//     which is the signal to send them.
+type lossHider struct {
+	getRoundTrip func() time.Duration
+	// highest has arrived, and acknowledged was in the last ordinary SACK.
+	highest, acknowledged tsn
+	lastDataTime          time.Time
+	// burstLength counts the chunks since the last pause of probeInterval.
+	burstLength     int
+	remainingProbes int
+	deadline        time.Time
+
+	// isRunDue requests optimistic SACKs. The last run was sent at runTime, when the
+	// highest TSN was runStart, and went up to runEnd.
+	isRunDue         bool
+	runTime          time.Time
+	runStart, runEnd tsn
+}
+
+func newLossHider(highest tsn, getRoundTrip func() time.Duration) *lossHider {
+	return &lossHider{getRoundTrip: getRoundTrip, highest: highest, acknowledged: highest, runStart: highest, runEnd: highest}
+}
+
+func (h *lossHider) addData(now time.Time, number tsn, isFragment bool) {
+	if !number.isAfter(h.highest) {
+		return
+	}
+	if h.highest == h.acknowledged {
+		h.deadline = now.Add(sackDelay)
+	}
+	if now.Sub(h.lastDataTime) >= probeInterval {
+		h.burstLength = 0
+	}
+	h.highest, h.lastDataTime, h.burstLength = number, now, h.burstLength+1
+	if h.remainingProbes = 0; h.burstLength >= tailPacketCount {
+		h.remainingProbes = probeCount
+	}
+	if h.highest-h.acknowledged >= burstPacketCount {
+		h.deadline = getEarlier(h.deadline, now.Add(burstSACKDelay))
+	}
+	if isFragment && now.Sub(h.runTime) >= max(h.getRoundTrip()/2, minRunInterval) {
+		h.isRunDue, h.deadline = true, now
+	}
+}
+
+// skipTo follows a timeout, after which the window is one packet until the restart.
+func (h *lossHider) skipTo(now time.Time, cumulative tsn) {
+	h.addData(now, cumulative, true)
+	h.deadline = now
+}
+
+func (h *lossHider) getDeadline() time.Time { return h.deadline }
+
+func (h *lossHider) writeSACKs(now time.Time, writer *packetWriter) {
+	isProbe := h.highest == h.acknowledged
+	switch {
+	case h.isRunDue:
+		h.writeOptimisticSACKs(now, writer)
+	case !isProbe:
+		writer.addSACK(h.highest, nil)
+	case isDue(h.deadline, now):
+		writer.addSACK(h.highest, nil)
+		if h.remainingProbes > 0 {
+			h.remainingProbes--
+			for offset := range tsn(probeLength) {
+				writer.addSACK(h.highest+1+offset, nil)
+			}
+		}
+	default:
+		if now.Sub(h.lastDataTime) >= probeInterval {
+			// After an outage this makes the browser send before its timer expires.
+			writer.addSACK(h.highest, nil)
+		}
+		return
+	}
+	if h.acknowledged, h.deadline = h.highest, (time.Time{}); h.remainingProbes > 0 {
+		h.deadline = now.Add(probeInterval)
+	}
+}
+
+// writeOptimisticSACKs goes beyond the last run by as many TSNs as arrive in a round
+// trip, so that the window can double.
+func (h *lossHider) writeOptimisticSACKs(now time.Time, writer *packetWriter) {
+	roundTrip, elapsed := h.getRoundTrip(), now.Sub(h.runTime)
+	length := max(minRunLength, tsn(float64(h.highest-h.runStart)*min(1, roundTrip.Seconds()/elapsed.Seconds())))
+	if h.runEnd.isAfter(h.highest) && elapsed < 2*roundTrip {
+		length += h.runEnd - h.highest
+	}
+	h.isRunDue, h.runTime, h.runStart, h.runEnd = false, now, h.highest, h.highest+min(length, maxRunLength)
+	first := h.highest - min(h.highest-h.acknowledged, minRunLength)
+	for number := first + 1; number != h.runEnd; number++ {
+		if number.isAfter(h.highest) {
+			writer.addSACK(number, []byte(optimisticGapBlock))
+		} else {
+			writer.addSACK(number, nil)
+		}
+	}
+}
