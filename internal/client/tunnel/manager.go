@@ -213,12 +213,8 @@ func (m *Manager) execute(action policy.Action) {
 	case policy.OpenPath:
 		m.startPath(action)
 	case policy.RetirePath:
-		if retired := m.paths[action.PathID]; retired != nil {
-			retired.joined.Retire()
-		}
+		m.paths[action.PathID].joined.Retire()
 	case policy.ClosePath:
-		if closed := m.paths[action.PathID]; closed != nil {
-			closed.cancel()
-		}
+		m.paths[action.PathID].cancel()
 	}
 }

@@ -218,5 +218,7 @@ func (p *Policy) removeMatch(m *match, failure *Failure) {
 		p.lastReleased = releasedDomain{m.grant.Domain, p.now}
 	}
 	p.matches = removeItem(p.matches, m)
-	p.paths = slices.DeleteFunc(p.paths, func(other *path) bool { return other.match == m })
+	p.withdrawActions(CloseMatch{m.id})
+	m.state = matchClosing
+	p.abandonPaths(func(other *path) bool { return other.match == m })
 }

@@ -149,6 +149,7 @@ func (p *Policy) abandonPaths(isAbandoned func(*path) bool) {
 
 func (p *Policy) endPath(ended *path, event PathEnded) {
 	s, m, wasClosing := ended.session, ended.match, ended.state == pathClosing
+	p.withdrawActions(RetirePath{event.PathID}, ClosePath{event.PathID})
 	if ended.state = pathWaiting; s.state == sessionClosed || !m.takesPaths() {
 		p.paths = removeItem(p.paths, ended)
 		return

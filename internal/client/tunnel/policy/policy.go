@@ -126,6 +126,11 @@ func (p *Policy) scheduleAfter(delay time.Duration) { p.hasElapsed(p.now, delay)
 
 func (p *Policy) addAction(action Action) { p.actions = append(p.actions, action) }
 
+// withdrawActions removes actions that an event has made needless before Decide returns them.
+func (p *Policy) withdrawActions(needless ...Action) {
+	p.actions = slices.DeleteFunc(p.actions, func(action Action) bool { return slices.Contains(needless, action) })
+}
+
 func (p *Policy) allocateID() int {
 	p.lastID++
 	return p.lastID
