@@ -3,7 +3,6 @@
 package rtc_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,15 +52,16 @@ func TestIdleCarrierIsCheapAndKeepsItsMappings(t *testing.T) {
 }
 
 // BenchmarkLabSetup reports the time from the answer's arrival to an open channel,
-// between two port-restricted hosts that are 130 ms apart.
+// and the client's bytes, between two port-restricted hosts that are 350 ms apart.
 func BenchmarkLabSetup(b *testing.B) {
 	for _, kind := range listRelayKinds() {
 		for _, loss := range []float64{0, 0.03} {
 			b.Run(fmt.Sprintf("%s/loss=%v", kind, loss), func(b *testing.B) {
 				lab, link := newTestbed(b), clientLink
-				link.Loss = loss
+				link.Delay, link.Loss = 160*time.Millisecond, loss
 				relay := lab.startRelay(b, kind, lab.addPeer(b, relayLink, network.PortRestricted))
-				config := lab.newConfig(lab.addPeer(b, link, network.PortRestricted))
+				host := lab.addPeer(b, link, network.PortRestricted)
+				config := lab.newConfig(host)
 				var setupTimes, echoTimes []time.Duration
 				for b.Loop() {
 					conn, err := connectToRelay(b, 15*time.Second, config, relay)
@@ -71,6 +71,7 @@ func BenchmarkLabSetup(b *testing.B) {
 					setupTimes, echoTimes = append(setupTimes, conn.setupTime), append(echoTimes, conn.echoTime)
 					_ = conn.Close()
 				}
+				b.ReportMetric(float64(countWireBytes(host))/float64(b.N)-2*carrier.MaxDatagramSize, "bytes")
 				slices.Sort(setupTimes)
 				slices.Sort(echoTimes)
 				b.ReportMetric(float64(setupTimes[b.N/2].Milliseconds()), "open-median-ms")
@@ -81,52 +82,3 @@ func BenchmarkLabSetup(b *testing.B) {
 	}
 }
 
-// BenchmarkLabDownload reports goodput and the IP bytes on the client's link, both
-// ways, for each payload byte. One iteration is 20 s.
-func BenchmarkLabDownload(b *testing.B) {
-	for _, kind := range listRelayKinds() {
-		for _, messageSize := range []int{1160, 4096, 14 * 1160} {
-			for _, loss := range []float64{0, 0.01} {
-				b.Run(fmt.Sprintf("%s/size=%d/loss=%v", kind, messageSize, loss), func(b *testing.B) {
-					lab, link := newTestbed(b), clientLink
-					link.Loss = loss
-					clientHost := lab.addPeer(b, link)
-					conn, err := connectToRelay(b, 15*time.Second, lab.newConfig(clientHost), lab.startRelay(b, kind, lab.addPeer(b, relayLink)))
-					if err != nil {
-						b.Fatal(err)
-					}
-					before, payloadBytes := countWireBytes(clientHost), 0
-					for b.Loop() {
-						count, err := download(conn, messageSize, 20*time.Second)
-						if err != nil {
-							b.Fatal(err)
-						}
-						payloadBytes += count
-					}
-					b.ReportMetric(float64(payloadBytes)/b.Elapsed().Seconds()/network.Mbit, "Mbit/s")
-					b.ReportMetric(float64(countWireBytes(clientHost)-before)/float64(payloadBytes), "wire/payload")
-				})
-			}
-		}
-	}
-}
-
-// download keeps up to two requests of about 64 kB outstanding, 1.6 times the
-// bandwidth-delay product, as a session's scheduler would.
-func download(conn carrier.MessageConn, messageSize int, duration time.Duration) (payloadBytes int, err error) {
-	messageCount := 64 << 10 / messageSize
-	request := []byte{byte(messageCount), byte(messageSize >> 8), byte(messageSize)}
-	outstandingCount := 0
-	for start := time.Now(); err == nil && (outstandingCount > 0 || time.Since(start) < duration); {
-		if outstandingCount <= messageCount && time.Since(start) < duration {
-			err, outstandingCount = conn.WriteMessage(request), outstandingCount+messageCount
-			continue
-		}
-		var message []byte
-		if message, err = conn.ReadMessage(); err == nil && len(message) != messageSize {
-			err = errors.New("a message has the wrong size")
-		}
-		payloadBytes, outstandingCount = payloadBytes+len(message), outstandingCount-1
-	}
-	return payloadBytes, err
-}

@@ -86,5 +86,5 @@ func (p *peer) newDTLSClient(commonOptions []dtls.Option) (*dtls.Conn, error) {
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	return dtls.ClientWithOptions(newHelloMask(p.agent, p.local.Password), p.agent.LocalAddr(), options...)
+	return dtls.ClientWithOptions(newHelloMask(&helloSplitter{PacketConn: p.agent}, p.local.Password), p.agent.LocalAddr(), options...)
 }

@@ -143,6 +143,7 @@ const (
 	recordEpochOffset    = 3
 	handshakeTypeOffset  = 13
 	fragmentOffsetOffset = 19
+	helloBodyOffset      = 25
 	helloRandomOffset    = 27
 )
 

@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/probe"
 	"pathfrost.org/pathfrost/internal/probe/probetest"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -96,37 +97,18 @@ func newNativeRelay(config rtc.Config) answerFunc {
 		if err != nil {
 			return carrier.Descriptor{}, nil, err
 		}
-		if len(offer.SCTPInit) > 0 { // A prober's offer has none, and gets no handshake.
-			go func() {
-				conn, err := answer.Connect(context.Background())
-				for err == nil {
-					var message []byte
-					if message, err = conn.ReadMessage(); err == nil {
-						err = replyToMessage(conn, message)
-					}
-				}
-			}()
-		}
+		go func() {
+			if conn, err := answer.Connect(context.Background()); err == nil {
+				serveRequests(conn)
+			}
+		}()
 		return answer.Descriptor(), answer, nil
 	}
 }
 
-// replyToMessage echoes, except that three bytes request messages: a count and a
-// 16-bit size. testdata/relay.html does the same.
-func replyToMessage(conn carrier.MessageConn, message []byte) (err error) {
-	count := 1
-	if len(message) == 3 {
-		count, message = int(message[0]), make([]byte, int(message[1])<<8|int(message[2]))
-	}
-	for ; count > 0 && err == nil; count-- {
-		err = conn.WriteMessage(message)
-	}
-	return err
-}
-
 // connection is an open channel to an echoing relay.
 type connection struct {
-	carrier.MessageConn
+	carrier.ClientConn
 	// Both run from the arrival of the answer: until the channel is open, and until
 	// the first echo has returned.
 	setupTime, echoTime time.Duration
@@ -151,7 +133,7 @@ func connectToRelay(t testing.TB, timeout time.Duration, config rtc.Config, answ
 	if err != nil {
 		return connection{}, err
 	}
-	result := connection{MessageConn: conn, setupTime: time.Since(start)}
+	result := connection{ClientConn: conn, setupTime: time.Since(start)}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	err = result.exchangeEcho()
 	result.echoTime = time.Since(start)
@@ -159,13 +141,29 @@ func connectToRelay(t testing.TB, timeout time.Duration, config rtc.Config, answ
 }
 
 func (c connection) exchangeEcho() error {
-	expected := []byte(strings.Repeat("echo", 500))
-	if err := c.WriteMessage(expected); err != nil {
-		return err
-	}
-	actual, err := c.ReadMessage()
+	expected := []byte(strings.Repeat("echo", carrier.MaxDatagramSize/4))
+	actual, err := c.exchange(expected)
 	if err == nil && !slices.Equal(actual, expected) {
-		return errors.New("the echo differs from the message")
+		return errors.New("the echo differs from the datagram")
 	}
 	return err
+}
+
+// exchange repeats request until a datagram with the same first byte arrives.
+func (c connection) exchange(request []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for c.WriteDatagrams([][]byte{request}) == nil && backoff.Sleep(ctx, 500*time.Millisecond) == nil {
+		}
+	}()
+	for {
+		datagrams, err := c.ReadDatagrams()
+		if err != nil {
+			return nil, err
+		}
+		if index := slices.IndexFunc(datagrams, func(datagram []byte) bool { return datagram[0] == request[0] }); index >= 0 {
+			return datagrams[index], nil
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package rtc_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +16,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
@@ -36,7 +37,7 @@ func useLoopback(descriptor carrier.Descriptor) carrier.Descriptor {
 }
 
 type connectResult struct {
-	conn    carrier.MessageConn
+	conn    carrier.Conn
 	err     error
 	endTime time.Time
 }
@@ -67,7 +68,7 @@ func connectPair(t testing.TB, clientConfig, relayConfig rtc.Config, editOffer, 
 	return client, relay
 }
 
-func connectLoopback(t testing.TB) (client, relay carrier.MessageConn) {
+func connectLoopback(t testing.TB) (client, relay carrier.Conn) {
 	t.Helper()
 	clientResult, relayResult := connectPair(t, newConfig(), newConfig(), useLoopback, useLoopback)
 	if err := errors.Join(clientResult.err, relayResult.err); err != nil {
@@ -76,60 +77,39 @@ func connectLoopback(t testing.TB) (client, relay carrier.MessageConn) {
 	return clientResult.conn, relayResult.conn
 }
 
-func checkTransfer(t testing.TB, sender, receiver carrier.MessageConn, sizes ...int) {
+func checkTransfer(t testing.TB, sender, receiver carrier.Conn, sizes ...int) {
 	t.Helper()
+	var expected [][]byte
 	for _, size := range sizes {
-		expected := make([]byte, size)
-		_, _ = rand.Read(expected)
-		if err := sender.WriteMessage(expected); err != nil {
-			t.Fatal(err)
-		}
-		actual, err := receiver.ReadMessage()
-		if err != nil || !bytes.Equal(actual, expected) {
-			t.Fatalf("read %d bytes with error %v, expected the %d bytes written", len(actual), err, size)
-		}
+		datagram := make([]byte, size)
+		_, _ = rand.Read(datagram)
+		expected = append(expected, datagram)
 	}
+	require.NoError(t, sender.WriteDatagrams(expected))
+	carriertest.ExpectDatagrams(t, receiver, expected...)
 }
 
-func TestMessagesArriveWithAndWithoutSNAP(t *testing.T) {
-	for name, editOffer := range map[string]func(carrier.Descriptor) carrier.Descriptor{
-		"SNAP": useLoopback,
-		"SCTP handshake": func(offer carrier.Descriptor) carrier.Descriptor {
-			offer.SCTPInit = nil
-			return useLoopback(offer)
-		},
-		"offer without candidates": func(offer carrier.Descriptor) carrier.Descriptor {
-			offer.Candidates = nil
-			return offer
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			client, relay := connectPair(t, newConfig(), newConfig(), editOffer, useLoopback)
-			if err := errors.Join(client.err, relay.err); err != nil {
-				t.Fatal(err)
-			}
-			checkTransfer(t, client.conn, relay.conn, 1, 2049, carrier.MaxMessageSize, 7)
-			checkTransfer(t, relay.conn, client.conn, carrier.MaxMessageSize, 1)
-		})
-	}
+func TestDatagramsArriveEvenIfOfferHasNoCandidates(t *testing.T) {
+	client, relay := connectPair(t, newConfig(), newConfig(), func(offer carrier.Descriptor) carrier.Descriptor {
+		offer.Candidates = nil
+		return offer
+	}, useLoopback)
+	require.NoError(t, errors.Join(client.err, relay.err))
+	checkTransfer(t, client.conn, relay.conn, 1, 2, carrier.MaxDatagramSize, 7)
+	checkTransfer(t, relay.conn, client.conn, carrier.MaxDatagramSize, 1)
 }
 
-func TestCloseAfterFlushDeliversMessageThenEOF(t *testing.T) {
+func TestExitAndLastDatagramArriveBeforeEOF(t *testing.T) {
 	client, relay := connectLoopback(t)
-	if err := relay.WriteMessage(make([]byte, carrier.MaxMessageSize)); err != nil {
-		t.Fatal(err)
-	}
-	if err := relay.(interface{ Flush(context.Context) error }).Flush(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	relay.(carrier.RelayConn).AnnounceExit()
+	require.NoError(t, relay.WriteDatagrams([][]byte{{1}}))
 	_ = relay.Close()
-	if message, err := client.ReadMessage(); err != nil || len(message) != carrier.MaxMessageSize {
-		t.Fatalf("read %d bytes with error %v, expected the flushed message", len(message), err)
-	}
-	if _, err := client.ReadMessage(); !errors.Is(err, io.EOF) {
+	<-client.(carrier.ClientConn).Exiting()
+	carriertest.ExpectDatagrams(t, client, []byte{1})
+	if _, err := client.ReadDatagrams(); !errors.Is(err, io.EOF) {
 		t.Errorf("client error is %v, expected io.EOF", err)
 	}
-	if _, err := relay.ReadMessage(); !errors.Is(err, net.ErrClosed) {
+	if _, err := relay.ReadDatagrams(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("relay error is %v, expected net.ErrClosed", err)
 	}
 }
@@ -195,16 +175,11 @@ func BenchmarkSetup(b *testing.B) {
 
 func BenchmarkTransfer(b *testing.B) {
 	client, relay := connectLoopback(b)
-	message := make([]byte, 16<<10)
-	b.SetBytes(int64(len(message)))
-	go func() {
-		for relay.WriteMessage(message) == nil {
-		}
-	}()
+	burst := slices.Repeat([][]byte{make([]byte, carrier.MaxDatagramSize)}, 32)
+	b.SetBytes(int64(len(burst) * carrier.MaxDatagramSize))
 	for b.Loop() {
-		if _, err := client.ReadMessage(); err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, relay.WriteDatagrams(burst))
+		carriertest.ExpectDatagrams(b, client, burst...)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/nattest"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
@@ -36,34 +37,27 @@ func startInternet(t *testing.T, roundTrip time.Duration, classes ...nat.Class) 
 
 func keepDescriptor(descriptor carrier.Descriptor) carrier.Descriptor { return descriptor }
 
-func removeSCTPInit(descriptor carrier.Descriptor) carrier.Descriptor {
-	descriptor.SCTPInit = nil
-	return descriptor
-}
-
-func connectVirtualPair(t *testing.T, configs []rtc.Config, editOffer func(carrier.Descriptor) carrier.Descriptor) (client, relay carrier.MessageConn) {
+func connectVirtualPair(t *testing.T, configs []rtc.Config) (client, relay carrier.Conn) {
 	t.Helper()
-	clientResult, relayResult := connectPair(t, configs[0], configs[1], editOffer, keepDescriptor)
+	clientResult, relayResult := connectPair(t, configs[0], configs[1], keepDescriptor, keepDescriptor)
 	if err := errors.Join(clientResult.err, relayResult.err); err != nil {
 		t.Fatal(err)
 	}
 	return clientResult.conn, relayResult.conn
 }
 
-func TestSetupRoundTrips(t *testing.T) {
-	for expectedCount, editOffer := range map[int]func(carrier.Descriptor) carrier.Descriptor{2: keepDescriptor, 3: removeSCTPInit} {
-		synctest.Test(t, func(t *testing.T) {
-			_, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
-			var start time.Time
-			client, _ := connectPair(t, configs[0], configs[1], editOffer, func(answer carrier.Descriptor) carrier.Descriptor {
-				start = time.Now()
-				return answer
-			})
-			if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > time.Duration(expectedCount)*usualRoundTrip {
-				t.Errorf("the channel opened after %v with error %v, expected at most %d round trips", elapsed, client.err, expectedCount)
-			}
+func TestSetupTakesTwoRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
+		var start time.Time
+		client, _ := connectPair(t, configs[0], configs[1], keepDescriptor, func(answer carrier.Descriptor) carrier.Descriptor {
+			start = time.Now()
+			return answer
 		})
-	}
+		if elapsed := client.endTime.Sub(start); client.err != nil || elapsed > 2*usualRoundTrip {
+			t.Errorf("the channel opened after %v with error %v, expected at most %v", elapsed, client.err, 2*usualRoundTrip)
+		}
+	})
 }
 
 func TestCompatibleClassesConnect(t *testing.T) {
@@ -81,65 +75,69 @@ func TestCompatibleClassesConnect(t *testing.T) {
 	}
 }
 
+// checkSetupWithFilter connects through shouldDeliver, and then sends datagrams without loss.
+func checkSetupWithFilter(t *testing.T, maxDuration time.Duration, shouldDeliver func(payload []byte) bool) {
+	internet, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
+	internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool { return shouldDeliver(payload) })
+	start := time.Now()
+	client, relay := connectVirtualPair(t, configs)
+	if elapsed := time.Since(start); elapsed > maxDuration {
+		t.Errorf("the setup took %v, expected at most %v", elapsed, maxDuration)
+	}
+	internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool { return len(payload) <= smallPayloadSize })
+	checkTransfer(t, client, relay, 100, carrier.MinDatagramSize, 100)
+	checkTransfer(t, relay, client, carrier.MinDatagramSize)
+}
+
+// smallPayloadSize fills an IPv4 packet of 1,000 bytes.
+const smallPayloadSize = 1000 - 28
+
 // Each run drops one packet: the first, then the second, and so on.
 func TestSetupSurvivesLossOfAnyPacket(t *testing.T) {
-	for _, editOffer := range []func(carrier.Descriptor) carrier.Descriptor{keepDescriptor, removeSCTPInit} {
-		for droppedIndex := range 50 {
-			synctest.Test(t, func(t *testing.T) {
-				internet, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
-				index := -1
-				internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { index++; return index != droppedIndex })
-				start := time.Now()
-				client, relay := connectVirtualPair(t, configs, editOffer)
-				checkTransfer(t, client, relay, 100)
-				checkTransfer(t, relay, client, 100)
-				if elapsed := time.Since(start); elapsed > 2*time.Second {
-					t.Errorf("without packet %d the first exchange took %v", droppedIndex, elapsed)
-				}
-			})
-		}
+	for droppedIndex := range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			index := -1
+			checkSetupWithFilter(t, 1500*time.Millisecond, func([]byte) bool { index++; return index != droppedIndex })
+		})
 	}
 }
 
-func TestMessagesSurviveRandomLoss(t *testing.T) {
-	for seed := range uint64(10) {
+func TestSetupSurvivesRandomLossAndSmallMTU(t *testing.T) {
+	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
-			internet, configs := startInternet(t, usualRoundTrip, nat.Symmetric, nat.Open)
 			random := rand.New(rand.NewPCG(seed, 0))
-			internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return random.IntN(20) != 0 })
-			client, relay := connectVirtualPair(t, configs, keepDescriptor)
-			checkTransfer(t, relay, client, carrier.MaxMessageSize, 1, 5000)
+			checkSetupWithFilter(t, 4*time.Second, func(payload []byte) bool { return random.IntN(20) != 0 && len(payload) <= smallPayloadSize })
 		})
 	}
 }
 
-// The peer delays its acknowledgement of a single packet. A timeout before it
-// arrives would also shrink the congestion window for the next transfer.
-func TestDelayedAcknowledgementCausesNoRetransmission(t *testing.T) {
-	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 400 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			internet, configs := startInternet(t, roundTrip, nat.Open, nat.Open)
-			client, relay := connectVirtualPair(t, configs, keepDescriptor)
-			for range 20 { // Prompt acknowledgements make the estimated variance small.
-				checkTransfer(t, relay, client, 2000)
-				time.Sleep(time.Second)
-			}
-			var dataPacketCount atomic.Int64
-			internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool {
-				return len(payload) < 1000 || dataPacketCount.Add(1) > 0
-			})
-			checkTransfer(t, relay, client, 1000)
-			if time.Sleep(5 * time.Second); dataPacketCount.Load() != 1 {
-				t.Errorf("at a round trip of %v one message took %d packets", roundTrip, dataPacketCount.Load())
-			}
+func TestRelayProvesLivenessOnlyWhenItSendsNothingElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet, configs := startInternet(t, usualRoundTrip, nat.Open, nat.Open)
+		client, relay := connectVirtualPair(t, configs)
+		time.Sleep(time.Second)
+		var packetCount atomic.Int64
+		internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool {
+			return stunsocket.IsSTUN(payload) || packetCount.Add(1) > 0
 		})
-	}
+		checkTransfer(t, client, relay, 100)
+		checkTransfer(t, relay, client, 100)
+		if time.Sleep(time.Second); packetCount.Load() != 2 {
+			t.Errorf("a request and its reply took %d packets, expected 2", packetCount.Load())
+		}
+		start := time.Now()
+		checkTransfer(t, client, relay, 100)
+		time.Sleep(10 * time.Second)
+		if delay := client.(carrier.ClientConn).GetLastReceiveTime().Sub(start); delay <= 0 || delay > usualRoundTrip+carrier.MaxAcknowledgementDelay {
+			t.Errorf("the last packet arrived %v after an unanswered write", delay)
+		}
+	})
 }
 
 func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		internet, configs := startInternet(t, usualRoundTrip, nat.PortRestricted, nat.PortRestricted)
-		client, relay := connectVirtualPair(t, configs, keepDescriptor)
+		client, relay := connectVirtualPair(t, configs)
 		const idleTime, headerSize = 10 * time.Minute, 28
 		var byteCount atomic.Int64
 		internet.SetFilter(func(_, _ netip.AddrPort, payload []byte) bool {
@@ -153,8 +151,8 @@ func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 
 		internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return false })
 		start := time.Now()
-		for _, conn := range []carrier.MessageConn{client, relay} {
-			if _, err := conn.ReadMessage(); !errors.Is(err, ice.ErrConsentExpired) || time.Since(start) < 20*time.Second || time.Since(start) > 45*time.Second {
+		for _, conn := range []carrier.Conn{client, relay} {
+			if _, err := conn.ReadDatagrams(); !errors.Is(err, ice.ErrConsentExpired) || time.Since(start) < 20*time.Second || time.Since(start) > 45*time.Second {
 				t.Errorf("error is %v after %v, expected ErrConsentExpired after 20 to 45 s", err, time.Since(start))
 			}
 		}
