@@ -305,7 +305,7 @@ func (s *simulation) injectFault() {
 	default:
 		s.openStream()
 	}
-	s.hasChanged = true
+	s.decide()
 }
 
 // The simulation checks every action. After the faults the client must settle at two

@@ -156,8 +156,12 @@ func (s *simulation) advance() {
 			s.hasChanged = s.hasChanged || model.pendingOpenCount > 0
 			model.healthyTime, model.pendingOpenCount = s.now, 0
 		} else if s.now.Sub(model.healthyTime) > resumeWindow {
-			s.brokenCount += model.streamCount
+			s.brokenCount += model.streamCount - model.pendingOpenCount
 			s.handle(SessionEnded{id})
+			for range model.pendingOpenCount {
+				s.openStream()
+			}
+			return
 		}
 	}
 	if s.hasChanged || (!s.deadline.IsZero() && !s.now.Before(s.deadline)) {
