@@ -158,6 +158,7 @@ func (s *simulation) advance() {
 		} else if s.now.Sub(model.healthyTime) > resumeWindow {
 			s.brokenCount += model.streamCount - model.pendingOpenCount
 			s.handle(SessionEnded{id})
+			s.decide()
 			for range model.pendingOpenCount {
 				s.openStream()
 			}
