@@ -1,0 +1,24 @@
+//go:build lab
+
+package command
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+// Every file in lab/scenarios/regression must keep the promises and meet its own expectations.
+func TestRegressionScenarios(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(repositoryRoot, "lab/scenarios/regression/*.yaml"))
+	require.NoError(t, err)
+	scenarioNames := map[string]string{}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		scenarioNames[name] = "regression/" + name
+	}
+	runSubtests(t, scenarioNames, func(t *testing.T, scenarioName string) { runScenario(t, true, scenarioName) })
+}
