@@ -16,7 +16,8 @@ import (
 
 const (
 	manifestContext = "pathfrost manifest v1\x00"
-	// maxManifestSize covers the largest directory and the largest node list.
+	// maxManifestSize covers the largest directory, the largest node list and a deny list
+	// of about 7,000 entries.
 	maxManifestSize = 256 << 10
 )
 
@@ -41,6 +42,8 @@ type Node struct {
 	SealingKey Key
 	// LinkAddress is the host:port at which other nodes reach this one.
 	LinkAddress string
+	// Settings is a TOML document with keys from ListPublishedKeys; see ApplySettings.
+	Settings string
 
 	sealedSecrets string
 }
@@ -111,11 +114,16 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 		builder.AddBytes(node.PublicKey)
 		builder.AddBytes(node.SealingKey[:])
 	})
+	addSettings(&builder, nodes)
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
 	}
-	return signer.Sign(manifestContext, sequence, payload), nil
+	signed := signer.Sign(manifestContext, sequence, payload)
+	if len(signed) > maxManifestSize {
+		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d: move a long deny_list to deny_list_file", len(signed), maxManifestSize)
+	}
+	return signed, nil
 }
 
 // ParseManifest verifies a signed manifest against rootKey and decodes it.
@@ -127,7 +135,8 @@ func ParseManifest(rootKey ed25519.PublicKey, signed []byte) (*Manifest, error) 
 	}
 	manifest := &Manifest{SigningKey: document.SigningKey, Signed: signed}
 	var signedDirectory cryptobyte.String
-	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) {
+	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
+		!readSettings(&document.Payload, manifest.Nodes) {
 		return nil, errors.New("manifest: payload is malformed")
 	}
 	if manifest.Directory, err = directory.Parse(rootKey, signedDirectory); err != nil {

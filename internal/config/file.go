@@ -30,7 +30,12 @@ func ReadFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
+	return decodeText(path, text, target)
+}
+
+// decodeText is ReadFile for a document in memory; path names it in errors.
+func decodeText(path, text string, target any) error {
+	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -116,3 +116,22 @@ func findValue(table map[string]any, key string) any {
 	}
 	return nil
 }
+
+// Overlay returns base, a configuration struct, with the keys of the TOML document
+// text replaced. It does not modify the lists of base. An unknown key is an error.
+func Overlay[T any](base T, text string) (T, error) {
+	var decoded T
+	var document map[string]any
+	for _, output := range []any{&decoded, &document} {
+		if err := decodeText("document", text, output); err != nil {
+			return base, err
+		}
+	}
+	decodedFields := listFields(reflect.ValueOf(&decoded).Elem(), "")
+	for index, setting := range listFields(reflect.ValueOf(&base).Elem(), "") {
+		if findValue(document, setting.key) != nil {
+			setting.value.Set(decodedFields[index].value)
+		}
+	}
+	return base, nil
+}

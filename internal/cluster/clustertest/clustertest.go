@@ -126,6 +126,15 @@ func (c *Cluster) Publish(t testing.TB, revokedNames ...string) {
 	}
 }
 
+// SetSettings gives every node of role the TOML document text at the next Sign or Publish.
+func (c *Cluster) SetSettings(role cluster.Role, text string) {
+	for index := range c.listed {
+		if c.listed[index].Role == role {
+			c.listed[index].Settings = text
+		}
+	}
+}
+
 // GetLink returns the link for the current manifest.
 func (c *Cluster) GetLink() *directory.Link {
 	return directory.NewLink(c.RootKey, c.Manifest.Directory)

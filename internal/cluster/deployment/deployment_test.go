@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
@@ -123,6 +125,53 @@ func TestValidateNamesTheField(t *testing.T) {
 		edit(&spec)
 		if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v does not name %s", err, expected)
+		}
+	}
+}
+
+func TestSwitchesAndAddressesReachTheLink(t *testing.T) {
+	d := generateDeployment(t)
+	if switches := d.Manifest.Directory.Switches; switches != (directory.Switches{}) {
+		t.Fatalf("default switches are %+v", switches)
+	}
+	specPath := filepath.Join(d.GetOperatorDirectory(), SpecFileName)
+	text, err := os.ReadFile(specPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(specPath, append([]byte(`port_prediction = false
+birthday_punching = true
+browser_sctp = false
+stun_servers = ["stun.test:3478"]
+doh_servers = ["https://doh.test/dns-query"]
+addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.2"]}
+`), text...), 0o600))
+	d, err = Open(d.Path)
+	require.NoError(t, err)
+	_, err = d.Sign()
+	require.NoError(t, err)
+	link, err := directory.ParseLink(d.GetLink().String())
+	require.NoError(t, err)
+	actual := fmt.Sprint(link.Bootstrap.Switches, link.Bootstrap.FindAddresses("stun.test."), link.Bootstrap.DoHServers)
+	if expected := "{true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
+		t.Errorf("the link has %s, expected %s", actual, expected)
+	}
+}
+
+func TestPublishedSettingsReplaceOnlyTheirKeys(t *testing.T) {
+	d := generateDeployment(t)
+	d.Spec.Settings["bridge"] = Settings{"deny_ports": []int{25, 465}}
+	d.Spec.Bridges[1].Settings["deny_ports"] = []int{}
+	_, err := d.Sign()
+	require.NoError(t, err)
+	type bridgeConfig struct {
+		DenyPorts   []uint16 `toml:"deny_ports"`
+		MaxSessions int      `toml:"max_sessions"`
+	}
+	for name, expected := range map[string]string{"bridge-1": "{[25 465] 7} {[1 2] 7}", "bridge-2": "{[] 7} {[1 2] 7}"} {
+		node, _ := d.Manifest.FindNode(name)
+		local := bridgeConfig{DenyPorts: []uint16{1, 2}, MaxSessions: 7}
+		merged, err := cluster.ApplySettings(&cluster.View{Manifest: d.Manifest, Self: node}, local)
+		if actual := fmt.Sprint(merged, local); err != nil || actual != expected {
+			t.Errorf("%s: merged and local settings are %s with error %v, expected %s", name, actual, err, expected)
 		}
 	}
 }

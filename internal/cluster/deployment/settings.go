@@ -58,6 +58,15 @@ func (s server) getSettings(spec Spec) Settings {
 	return settings
 }
 
+// getPublishedSettings returns the server's settings that travel in the manifest.
+func (s server) getPublishedSettings(spec Spec) Settings {
+	settings := s.getSettings(spec)
+	maps.DeleteFunc(settings, func(key string, _ any) bool {
+		return !slices.Contains(cluster.ListPublishedKeys(s.role), strings.ToLower(key))
+	})
+	return settings
+}
+
 // ValidateSettings checks the key names and value types of every settings table
 // against the role's configuration struct in defaultsByRole. The caller supplies
 // the structs, because this package imports no role.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
@@ -90,6 +92,10 @@ func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.N
 		_, statError := os.Stat(filepath.Join(d.Path, server.Name))
 		hasDirectory := statError == nil
 		node, isKnown := previous.FindNode(server.Name)
+		publishedSettings, err := toml.Marshal(server.getPublishedSettings(d.Spec))
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s.settings: %w", server.key, err)
+		}
 		switch {
 		case isKnown && node.Role != server.role:
 			return nil, nil, fmt.Errorf("%s.name: %q is a %s; a node cannot change its role", server.key, server.Name, node.Role)
@@ -99,13 +105,15 @@ func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.N
 				added = append(added, newNode{server: server})
 			}
 		case isKnown:
-			node.LinkAddress = server.LinkAddress
+			node.LinkAddress, node.Settings = server.LinkAddress, string(publishedSettings)
 			nodes = append(nodes, node)
 		case hasDirectory:
 			return nil, nil, fmt.Errorf("%s.name: new node %q needs new keys, but its directory exists in %s: choose another name or remove it", server.key, server.Name, d.Path)
 		default:
 			identity := cluster.NewIdentity(server.Name, d.RootKey)
-			nodes = append(nodes, identity.GetNode(server.role, server.LinkAddress))
+			node = identity.GetNode(server.role, server.LinkAddress)
+			node.Settings = string(publishedSettings)
+			nodes = append(nodes, node)
 			added = append(added, newNode{server: server, identity: &identity})
 		}
 	}
@@ -113,7 +121,14 @@ func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.N
 }
 
 func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certificate) directory.Directory {
-	public := directory.Directory{STUNServers: d.Spec.listSTUNServers(), IsTestNetwork: d.Spec.TestNetwork}
+	public := directory.Directory{
+		STUNServers: d.Spec.listSTUNServers(), IsTestNetwork: d.Spec.TestNetwork, Hosts: d.Spec.listHosts(), DoHServers: d.Spec.DoHServers,
+		Switches: directory.Switches{
+			DisablePortPrediction:  d.Spec.PortPrediction != nil && !*d.Spec.PortPrediction,
+			EnableBirthdayPunching: d.Spec.BirthdayPunching,
+			DisableBrowserSCTP:     d.Spec.BrowserSCTP != nil && !*d.Spec.BrowserSCTP,
+		},
+	}
 	if authority != nil {
 		public.WebRoot = authority.Leaf.Raw
 	}

@@ -40,11 +40,20 @@ type Spec struct {
 	PrivateCA bool `toml:"private_ca,omitempty"`
 	// TestNetwork makes clients, relays and bridges treat 198.18.0.0/15 and the
 	// documentation ranges as public.
-	TestNetwork bool    `toml:"test_network,omitempty"`
-	Fronts      []Front `toml:"fronts"`
-	Brokers     []Node  `toml:"brokers"`
-	Bridges     []Node  `toml:"bridges"`
-	Probes      []Probe `toml:"probes,omitempty"`
+	TestNetwork bool `toml:"test_network,omitempty"`
+	// PortPrediction, BirthdayPunching and BrowserSCTP set directory.Switches. Nil
+	// means the default, which is true.
+	PortPrediction   *bool `toml:"port_prediction,omitempty"`
+	BirthdayPunching bool  `toml:"birthday_punching,omitempty"`
+	BrowserSCTP      *bool `toml:"browser_sctp,omitempty"`
+	// DoHServers are the URLs of DNS over HTTPS servers. There is no default.
+	DoHServers []string `toml:"doh_servers,omitempty"`
+	// Addresses maps the host names of fronts, STUN servers and DoHServers to IP addresses.
+	Addresses map[string][]netip.Addr `toml:"addresses,omitempty"`
+	Fronts    []Front                 `toml:"fronts"`
+	Brokers   []Node                  `toml:"brokers"`
+	Bridges   []Node                  `toml:"bridges"`
+	Probes    []Probe                 `toml:"probes,omitempty"`
 	// Settings apply to every config.toml of a role: front, broker, bridge,
 	// probe, client, relay or web.
 	Settings map[string]Settings `toml:"settings,omitempty"`
@@ -161,6 +170,7 @@ func (s Spec) Validate() error {
 	for _, address := range s.listSTUNServers() {
 		problems = append(problems, config.ValidateHostPort("stun_servers", address))
 	}
+	problems = append(problems, s.validateResolution())
 	for index, front := range s.Fronts {
 		if parsed, err := url.Parse("//" + front.Host); front.Host == "" || err != nil || parsed.Host != front.Host {
 			problems = append(problems, fmt.Errorf("fronts[%d].host: %q is not a host name", index, front.Host))

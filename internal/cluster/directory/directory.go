@@ -20,9 +20,14 @@ import (
 // reply or session control message. About 300 bridges fit.
 const MaxSignedSize = 32 << 10
 
+const directoryContext = "pathfrost directory v1\x00"
+
+// Bits of the flags byte. A clear bit is the default.
 const (
-	directoryContext = "pathfrost directory v1\x00"
-	flagTestNetwork  = 0x01
+	flagTestNetwork = 1 << iota
+	flagDisablePortPrediction
+	flagEnableBirthdayPunching
+	flagDisableBrowserSCTP
 )
 
 // Directory is immutable once parsed.
@@ -40,10 +45,29 @@ type Directory struct {
 	WebRoot []byte
 	// IsTestNetwork makes the ranges of netpolicy.IsInTestRange count as public.
 	IsTestNetwork bool
-	Bridges       []Endpoint
-	Probes        []Endpoint
+	Switches      Switches
+	// Hosts has the addresses of host names in Fronts, STUNServers and DoHServers,
+	// for networks whose DNS is poisoned.
+	Hosts []Host
+	// DoHServers are the URLs of DNS over HTTPS servers (RFC 8484).
+	DoHServers []string
+	Bridges    []Endpoint
+	Probes     []Endpoint
 	// Signed is the document that this value was parsed from; nil in a link.
 	Signed []byte
+}
+
+// Switches turn techniques on or off for all clients and relays. The zero value
+// holds the defaults.
+type Switches struct {
+	// DisablePortPrediction stops symmetric clients from announcing predicted ports.
+	DisablePortPrediction bool
+	// EnableBirthdayPunching lets symmetric clients reach port-restricted relays by
+	// probing many ports. It is off by default because the probes resemble a port scan.
+	EnableBirthdayPunching bool
+	// DisableBrowserSCTP turns off the carrier's techniques that depend on a browser's
+	// SCTP implementation: hiding loss, probe SACKs and restarts.
+	DisableBrowserSCTP bool
 }
 
 // Front is one route to the brokers.
@@ -88,6 +112,7 @@ func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
 	d.addBootstrap(&builder)
 	AddList(&builder, d.Bridges, addEndpoint)
 	AddList(&builder, d.Probes, addEndpoint)
+	d.addResolution(&builder)
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode directory: %w", err)
@@ -109,7 +134,8 @@ func Parse(rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
 	}
 	parsed := &Directory{Version: document.Version, Signed: signed}
 	input := &document.Payload
-	if !parsed.readBootstrap(input) || !ReadList(input, &parsed.Bridges, readEndpoint) || !ReadList(input, &parsed.Probes, readEndpoint) {
+	if !parsed.readBootstrap(input) || !ReadList(input, &parsed.Bridges, readEndpoint) || !ReadList(input, &parsed.Probes, readEndpoint) ||
+		!parsed.readResolution(input) {
 		return nil, errors.New("directory: payload is malformed")
 	}
 	return parsed, nil
@@ -131,10 +157,21 @@ func (d *Directory) addBootstrap(builder *cryptobyte.Builder) {
 	AddList(builder, d.STUNServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(d.WebRoot) })
 	var flags uint8
-	if d.IsTestNetwork {
-		flags |= flagTestNetwork
+	for bit, isSet := range d.getFlagFields() {
+		if *isSet {
+			flags |= bit
+		}
 	}
 	builder.AddUint8(flags)
+}
+
+func (d *Directory) getFlagFields() map[uint8]*bool {
+	return map[uint8]*bool{
+		flagTestNetwork:            &d.IsTestNetwork,
+		flagDisablePortPrediction:  &d.Switches.DisablePortPrediction,
+		flagEnableBirthdayPunching: &d.Switches.EnableBirthdayPunching,
+		flagDisableBrowserSCTP:     &d.Switches.DisableBrowserSCTP,
+	}
 }
 
 func (d *Directory) readBootstrap(input *cryptobyte.String) bool {
@@ -145,7 +182,9 @@ func (d *Directory) readBootstrap(input *cryptobyte.String) bool {
 		}) &&
 		ReadList(input, &d.STUNServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) }) &&
 		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&d.WebRoot)) && input.ReadUint8(&flags)
-	d.IsTestNetwork = flags&flagTestNetwork != 0 // Other flags are for later releases.
+	for bit, isSet := range d.getFlagFields() { // Other bits are for later releases.
+		*isSet = flags&bit != 0
+	}
 	return isComplete
 }
 

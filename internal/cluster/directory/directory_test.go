@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
@@ -26,7 +27,10 @@ func newSample() *Directory {
 	return &Directory{
 		Fronts:      []Front{{URL: "https://cdn.example", Host: "broker.example", RelayURL: "https://relay.example"}},
 		STUNServers: []string{"stun.example:3478"}, BrokerKey: [32]byte{1}, WebRoot: []byte{2, 3}, IsTestNetwork: true,
-		Bridges: []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
+		Switches:   Switches{EnableBirthdayPunching: true, DisableBrowserSCTP: true},
+		Hosts:      []Host{{Name: "cdn.example", Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}}},
+		DoHServers: []string{"https://doh.example/dns-query"},
+		Bridges:    []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
 	}
 }
 

@@ -29,16 +29,15 @@ type Link struct {
 	// MinVersion is the directory version that the link was made from. Older
 	// directories are refused.
 	MinVersion uint64
-	// Bootstrap has only Fronts, STUNServers, BrokerKey, WebRoot and IsTestNetwork.
+	// Bootstrap is that directory without its Version, Bridges, Probes and Signed.
 	Bootstrap *Directory
 }
 
 // NewLink returns the link for a parsed directory.
 func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
-	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &Directory{
-		Fronts: current.Fronts, STUNServers: current.STUNServers, BrokerKey: current.BrokerKey, WebRoot: current.WebRoot,
-		IsTestNetwork: current.IsTestNetwork,
-	}}
+	bootstrap := *current
+	bootstrap.Version, bootstrap.Bridges, bootstrap.Probes, bootstrap.Signed = 0, nil, nil, nil
+	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &bootstrap}
 }
 
 // String returns the pasteable text: the scheme, then base32 of format version,
@@ -50,6 +49,7 @@ func (l *Link) String() string {
 		builder.AddBytes(l.RootKey)
 		builder.AddUint64(l.MinVersion)
 		l.Bootstrap.addBootstrap(builder)
+		l.Bootstrap.addResolution(builder)
 	})
 	// The fields come from a parsed directory, so they fit their length prefixes.
 	encoded := builder.BytesOrPanic()
@@ -92,7 +92,8 @@ func ParseLink(text string) (*Link, error) {
 		return nil, fmt.Errorf("link has format version %d, and this release reads version %d: update Pathfrost", version, formatVersion)
 	}
 	link := &Link{Bootstrap: &Directory{}}
-	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) {
+	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) ||
+		!link.Bootstrap.readResolution(&body) {
 		return nil, errors.New("link body is malformed")
 	}
 	if len(link.Bootstrap.Fronts) == 0 {

@@ -1,0 +1,55 @@
+package directory
+
+import (
+	"net/netip"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// Host is the operator's signed answer for one host name.
+type Host struct {
+	Name      string
+	Addresses []netip.Addr
+}
+
+// NormalizeHostName returns name in lower case and without a trailing dot.
+func NormalizeHostName(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
+
+// FindAddresses returns the signed addresses of hostName, or nil. The caller must not modify them.
+func (d *Directory) FindAddresses(hostName string) []netip.Addr {
+	for _, host := range d.Hosts {
+		if host.Name == NormalizeHostName(hostName) {
+			return host.Addresses
+		}
+	}
+	return nil
+}
+
+// addResolution encodes Hosts and DoHServers, which end both a directory and a link.
+// It omits them if both are empty.
+func (d *Directory) addResolution(builder *cryptobyte.Builder) {
+	if len(d.Hosts)+len(d.DoHServers) == 0 {
+		return
+	}
+	AddList(builder, d.Hosts, func(builder *cryptobyte.Builder, host Host) {
+		AddStrings(builder, host.Name)
+		AddList(builder, host.Addresses, func(builder *cryptobyte.Builder, address netip.Addr) { AddStrings(builder, string(address.AsSlice())) })
+	})
+	AddList(builder, d.DoHServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
+}
+
+func (d *Directory) readResolution(input *cryptobyte.String) bool {
+	return input.Empty() ||
+		ReadList(input, &d.Hosts, func(input *cryptobyte.String, host *Host) bool {
+			return ReadStrings(input, &host.Name) && ReadList(input, &host.Addresses, readAddress)
+		}) && ReadList(input, &d.DoHServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) })
+}
+
+func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {
+	var octets cryptobyte.String
+	if input.ReadUint8LengthPrefixed(&octets) {
+		*address, isValid = netip.AddrFromSlice(octets)
+	}
+	return isValid
+}

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathfrost.org/pathfrost/internal/config"
+)
+
+// ListPublishedKeys returns the configuration keys of a role that travel in the
+// manifest. The role must apply them at start and after each Member.Changed.
+func ListPublishedKeys(role Role) []string {
+	switch role {
+	case RoleBroker:
+		return []string{"excluded_countries", "excluded_prefixes", "front_secret_hashes", "trusted_fronts"}
+	case RoleBridge:
+		return []string{"allow_destinations", "deny_list", "deny_ports", "exit_canaries", "session_max_mbit"}
+	}
+	return nil
+}
+
+// ApplySettings returns local, a role's configuration struct, with the keys that the
+// manifest sets for this node replaced. It does not modify local.
+func ApplySettings[C any](view *View, local C) (C, error) {
+	merged, err := config.Overlay(local, view.Self.Settings)
+	if err != nil {
+		return local, fmt.Errorf("settings in manifest version %d: %w", view.Directory.Version, err)
+	}
+	return merged, nil
+}
+
+// addSettings encodes each distinct Node.Settings once, because most nodes of a
+// role share theirs, and then one index for each node.
+func addSettings(builder *cryptobyte.Builder, nodes []Node) {
+	var texts []string
+	builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) {
+		for _, node := range nodes {
+			if !slices.Contains(texts, node.Settings) {
+				texts = append(texts, node.Settings)
+				builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes([]byte(node.Settings)) })
+			}
+		}
+	})
+	for _, node := range nodes {
+		builder.AddUint16(uint16(slices.Index(texts, node.Settings)))
+	}
+}
+
+// readSettings accepts a manifest that ends before the settings.
+func readSettings(input *cryptobyte.String, nodes []Node) bool {
+	if input.Empty() {
+		return true
+	}
+	var list, text cryptobyte.String
+	if !input.ReadUint24LengthPrefixed(&list) {
+		return false
+	}
+	var texts []string
+	for !list.Empty() {
+		if !list.ReadUint24LengthPrefixed(&text) {
+			return false
+		}
+		texts = append(texts, string(text))
+	}
+	for nodeIndex := range nodes {
+		var textIndex uint16
+		if !input.ReadUint16(&textIndex) || int(textIndex) >= len(texts) {
+			return false
+		}
+		nodes[nodeIndex].Settings = texts[textIndex]
+	}
+	return true
+}
