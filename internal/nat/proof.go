@@ -28,7 +28,7 @@ const (
 var (
 	// ErrProofSignature means that the probe's key did not sign the proof.
 	ErrProofSignature = errors.New("NAT proof has an invalid signature")
-	// ErrProofExpired means that the proof's issue time is outside ProofLifetime.
+	// ErrProofExpired means that the proof's issue time is outside its lifetime.
 	ErrProofExpired = errors.New("NAT proof is expired or issued in the future")
 )
 
@@ -53,10 +53,14 @@ func (p *Proof) Sign(key ed25519.PrivateKey) {
 // Verify checks the signature against the key of the probe named p.ProbeName,
 // and the issue time against now.
 func (p *Proof) Verify(key ed25519.PublicKey, now time.Time) error {
-	if age := now.Sub(p.IssuedAt); age > ProofLifetime || age < -maxClockSkew {
+	return verifyStatement(key, p.appendFields([]byte(proofContext)), p.Signature[:], now.Sub(p.IssuedAt), ProofLifetime)
+}
+
+func verifyStatement(key ed25519.PublicKey, message, signature []byte, age, lifetime time.Duration) error {
+	if age > lifetime || age < -maxClockSkew {
 		return ErrProofExpired
 	}
-	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, p.appendFields([]byte(proofContext)), p.Signature[:]) {
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, message, signature) {
 		return ErrProofSignature
 	}
 	return nil

@@ -23,10 +23,12 @@ const (
 	// MaxCandidates bounds the addresses that one peer can make another send to.
 	MaxCandidates = 6
 	// MaxDescriptorSize bounds an encoded Descriptor.
-	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize + maxGuessesSize
 
 	descriptorVersion  = 1
 	flagMasksHelloTime = 0x01
+	flagIPv6Only       = 0x02
+	flagHasGuesses     = 0x04
 	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
 	minUfragLength      = 4
 	minPasswordLength   = 22
@@ -76,6 +78,10 @@ type Descriptor struct {
 	// MasksHelloTime is set by a native answerer, which masks the timestamp that
 	// pion puts in its ClientHello.
 	MasksHelloTime bool
+	// IsIPv6Only is set by a peer that cannot send to IPv4 addresses, even through NAT64.
+	IsIPv6Only bool
+	// Guesses is set only by an offerer behind a symmetric NAT.
+	Guesses Guesses
 }
 
 // Validate checks every limit of the wire format. The fields of a valid
@@ -98,7 +104,7 @@ func (d Descriptor) Validate() error {
 			return fmt.Errorf("descriptor candidate %d has an invalid type, address or port", index)
 		}
 	}
-	return nil
+	return d.Guesses.validate()
 }
 
 func validateCredential(name, value string, minLength int) error {
@@ -168,6 +174,12 @@ func (d Descriptor) Marshal() []byte {
 	if d.MasksHelloTime {
 		flags |= flagMasksHelloTime
 	}
+	if d.IsIPv6Only {
+		flags |= flagIPv6Only
+	}
+	if d.Guesses.Count > 0 {
+		flags |= flagHasGuesses
+	}
 	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
 	encoded = lengthprefix.AppendShort(encoded, d.Ufrag)
 	encoded = lengthprefix.AppendShort(encoded, d.Password)
@@ -178,7 +190,11 @@ func (d Descriptor) Marshal() []byte {
 		encoded = lengthprefix.AppendShort(append(encoded, uint8(candidate.Type)), candidate.Address.Addr().AsSlice())
 		encoded = append(encoded, uint8(port>>8), uint8(port))
 	}
-	return lengthprefix.AppendShort(encoded, d.SCTPInit)
+	encoded = lengthprefix.AppendShort(encoded, d.SCTPInit)
+	if d.Guesses.Count > 0 {
+		encoded = d.Guesses.appendTo(encoded)
+	}
+	return encoded
 }
 
 // ParseDescriptor decodes and validates a descriptor. The result does not
@@ -205,10 +221,12 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		address, _ := netip.AddrFromSlice(addressBytes) // Validate rejects the zero address.
 		descriptor.Candidates = append(descriptor.Candidates, Candidate{CandidateType(candidateType), netip.AddrPortFrom(address, port)})
 	}
-	if !isComplete || !input.ReadUint8LengthPrefixed(&sctpInit) || !input.Empty() {
+	isComplete = isComplete && input.ReadUint8LengthPrefixed(&sctpInit) && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
+	if !isComplete || !input.Empty() {
 		return Descriptor{}, errors.New("descriptor is truncated or has trailing bytes")
 	}
 	descriptor.Ufrag, descriptor.Password = string(ufrag), string(password)
+	descriptor.IsIPv6Only = flags&flagIPv6Only != 0
 	descriptor.MasksHelloTime = flags&flagMasksHelloTime != 0 // Other flags are for later versions.
 	descriptor.SCTPInit = append([]byte(nil), sctpInit...)
 	if err := descriptor.Validate(); err != nil {

@@ -1,0 +1,133 @@
+package nat
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// Families is a set of IP address families.
+type Families uint8
+
+// The address families. The values are part of the wire format.
+const (
+	IPv4 Families = 1 << iota
+	IPv6
+)
+
+// GetFamilies returns the families in which the peer of descriptor can connect. IPv4
+// needs no candidate: a peer without STUN still reaches an open one.
+func GetFamilies(descriptor carrier.Descriptor) (families Families) {
+	if !descriptor.IsIPv6Only {
+		families |= IPv4
+	}
+	if slices.ContainsFunc(descriptor.Candidates, func(c carrier.Candidate) bool { return c.Address.Addr().Is6() }) {
+		families |= IPv6
+	}
+	return families
+}
+
+// Method is how a client and a relay connect. Later methods cost more, so a broker
+// uses one only if no relay is free for an earlier one.
+type Method uint8
+
+const (
+	// MethodNone means that the pair is known to fail.
+	MethodNone Method = iota
+	// MethodIPv6 needs no NAT traversal.
+	MethodIPv6
+	// MethodDirect is ordinary hole punching over IPv4.
+	MethodDirect
+	// MethodPrediction has a port-restricted relay guess a few ports of a symmetric NAT
+	// that allocates sequentially or from a block.
+	MethodPrediction
+	// MethodBirthday has it guess among all ports, while the client opens many mappings.
+	MethodBirthday
+	// MethodUncertain is ordinary hole punching where a class is Unknown. It may fail.
+	MethodUncertain
+	// MethodCount is the number of methods, for arrays indexed by Method.
+	MethodCount = 6
+)
+
+// String returns the name used in logs and metrics.
+func (m Method) String() string {
+	if m >= MethodCount {
+		return fmt.Sprintf("Method(%d)", uint8(m))
+	}
+	return [MethodCount]string{"none", "ipv6", "direct", "prediction", "birthday", "uncertain"}[m]
+}
+
+// UsesGuesses reports whether the method is probabilistic, so that a failure says
+// nothing about the relay or its class.
+func (m Method) UsesGuesses() bool { return m == MethodPrediction || m == MethodBirthday }
+
+const (
+	// MaxPredictionGuessCount is the most guesses of MethodPrediction.
+	MaxPredictionGuessCount = 64
+	// GuessDelay is the time from an answer's creation to the first guess, in which the
+	// answer usually reaches the client and the client opens its mappings.
+	GuessDelay = 400 * time.Millisecond
+	// GuessInterval is Chromium's interval between checks. Guesses added faster queue up,
+	// and Chromium sends them even after it has connected.
+	GuessInterval = time.Second / 16
+)
+
+// GetGuessMethod returns the method that guesses ask for, or MethodNone.
+func GetGuessMethod(guesses carrier.Guesses) Method {
+	switch {
+	case guesses.Count == 0:
+		return MethodNone
+	case guesses.Count <= MaxPredictionGuessCount:
+		return MethodPrediction
+	}
+	return MethodBirthday
+}
+
+// GuessPolicy holds the directory's switches. The zero value is the default.
+type GuessPolicy struct {
+	DisablesPrediction, EnablesBirthday bool
+}
+
+// Allows reports whether method is a guessing method that is switched on.
+func (p GuessPolicy) Allows(method Method) bool {
+	return (method == MethodPrediction && !p.DisablesPrediction) || (method == MethodBirthday && p.EnablesBirthday)
+}
+
+// Profile is all that decides which peers a host can reach. It is comparable.
+type Profile struct {
+	// Class describes the host's IPv4 NAT.
+	Class    Class
+	Families Families
+	// GuessMethod is MethodPrediction or MethodBirthday for a client whose offer has
+	// guesses that the directory allows, and MethodNone otherwise.
+	GuessMethod Method
+}
+
+// GetClientProfile returns the profile of the client that made offer. It does not
+// verify the address proof: the relay does, and a client that forges one only fails.
+func GetClientProfile(class Class, offer carrier.Descriptor, policy GuessPolicy) Profile {
+	profile := Profile{Class: class, Families: GetFamilies(offer)}
+	if method := GetGuessMethod(offer.Guesses); policy.Allows(method) {
+		profile.GuessMethod = method
+	}
+	return profile
+}
+
+// SelectMethod returns the cheapest method by which the pair can connect.
+func SelectMethod(client, relay Profile) Method {
+	switch common := client.Families & relay.Families; {
+	case common&IPv6 != 0:
+		return MethodIPv6
+	case common&IPv4 == 0:
+		return MethodNone
+	case IsCompatible(client.Class, relay.Class):
+		return MethodDirect
+	case client.Class == Symmetric && relay.Class == PortRestricted:
+		return client.GuessMethod
+	case CanConnect(client.Class, relay.Class):
+		return MethodUncertain
+	}
+	return MethodNone
+}
