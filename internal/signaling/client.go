@@ -86,7 +86,7 @@ func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 		return Answer{}, err
 	}
 	c.addTicket(reply.Ticket)
-	if reply.Refusal.Reason == ReasonNone {
+	if reply.Refusal.Reason == ReasonNone && !reply.Answer.Method.UsesGuesses() {
 		c.mutex.Lock()
 		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, reply.Answer.Domain.Prefix, time.Now(), offer.IsReachable}), MaxOutcomes)
 		c.mutex.Unlock()
@@ -183,6 +183,9 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
 	c.pendingMatches = slices.DeleteFunc(c.pendingMatches, func(pending pendingMatch) bool { return pending.match == answer.Match })
 	c.addStageCount(newStageCount(StageHolePunching, 0, result != ResultNoConnection))
+	if answer.Method.UsesGuesses() && result == ResultNoConnection {
+		return // Guessing can fail with any relay.
+	}
 	history := &c.history[answer.RelayClass]
 	if result == ResultNoConnection {
 		history.FailureCount = addSaturating(history.FailureCount, 1)

@@ -25,6 +25,15 @@ type Offer struct {
 	// that was just lost, with a healthy relay first. A spare is never granted in one of their prefixes; for
 	// other kinds they are a preference.
 	AvoidDomains []Domain
+	// IsFurther marks a KindSpare offer for a session's third or fourth match, which
+	// ranks below a first spare.
+	IsFurther bool
+	// AvoidsOpenRelay marks a KindSpare offer that replaces a match on an open relay. It
+	// ranks above a first spare, and is never given an open relay.
+	AvoidsOpenRelay bool
+	// ProofSecret shows that the address proof in Descriptor is this client's own. It
+	// never reaches a relay.
+	ProofSecret nat.ProofSecret
 	// IsReachable, if set, reports whether hole punching for this offer has succeeded.
 	// A match that is then overdue says nothing of NAT classes. It is not sent.
 	IsReachable func() bool
@@ -37,6 +46,8 @@ type Answer struct {
 	// RelayClass is the class that the broker believes the relay to have.
 	RelayClass nat.Class
 	Domain     Domain
+	// Method is how the broker expects the pair to connect.
+	Method nat.Method
 }
 
 // ClassHistory is a client's recent experience with one class of relays.
@@ -93,6 +104,7 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = append(append(output, r.ID[:]...), uint8(r.Kind), uint8(r.Class))
 	output = binary.BigEndian.AppendUint64(AppendBool(output, r.IsRetry), r.DirectoryVersion)
 	output = lengthprefix.AppendShort(lengthprefix.AppendLong(output, r.Descriptor.Marshal()), r.OwnerHint)
+	output = append(AppendBool(AppendBool(output, r.IsFurther), r.AvoidsOpenRelay), r.ProofSecret[:]...)
 	output = AppendList(output, r.AvoidDomains, Domain.AppendTo)
 	for _, history := range r.History {
 		output = AppendBool(append(output, history.FailureCount), history.HasConnected)
@@ -112,6 +124,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	r := &OfferRequest{Offer: Offer{ID: d.ReadID(), Kind: Kind(d.ReadBelow(KindCount)), Class: d.ReadClass()}}
 	r.IsRetry, r.DirectoryVersion = d.ReadBool(), d.ReadUint64()
 	r.Descriptor, r.OwnerHint = d.ReadDescriptor(), string(d.ReadShortBytes())
+	r.IsFurther, r.AvoidsOpenRelay, r.ProofSecret = d.ReadBool(), d.ReadBool(), d.ReadID()
 	r.AvoidDomains = ReadList(d, MaxAvoidDomains, (*Decoder).ReadDomain)
 	for class := range r.History {
 		r.History[class] = ClassHistory{d.ReadUint8(), d.ReadBool()}
@@ -124,18 +137,21 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	if !d.IsValid() {
 		return nil, errors.New("offer request is truncated or has a field out of range")
 	}
+	if err := r.ProofSecret.CheckOffer(r.Descriptor); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 
 // AppendTo appends the encoding that Decoder.ReadAnswer reads.
 func (a *Answer) AppendTo(output []byte) []byte {
-	output = a.Domain.AppendTo(append(a.Match.AppendTo(output), uint8(a.RelayClass)))
+	output = a.Domain.AppendTo(append(a.Match.AppendTo(output), uint8(a.RelayClass), uint8(a.Method)))
 	return lengthprefix.AppendLong(output, a.Descriptor.Marshal())
 }
 
 // ReadAnswer is the inverse of Answer.AppendTo.
 func (d *Decoder) ReadAnswer() Answer {
-	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Domain: d.ReadDomain(), Descriptor: d.ReadDescriptor()}
+	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Method: nat.Method(d.ReadBelow(nat.MethodCount)), Domain: d.ReadDomain(), Descriptor: d.ReadDescriptor()}
 }
 
 // AppendHeader appends every field but Answer. Unless the offer is refused, the

@@ -2,6 +2,7 @@ package signaling
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -127,14 +128,24 @@ func (d *Decoder) ReadDescriptor() carrier.Descriptor {
 	return descriptor
 }
 
-// AppendTo appends the reason and the hint in milliseconds.
+// AppendDuration appends a non-negative duration as 32 bits of milliseconds, rounded down.
+func AppendDuration(output []byte, duration time.Duration) []byte {
+	return binary.BigEndian.AppendUint32(output, uint32(min(max(duration.Milliseconds(), 0), math.MaxUint32)))
+}
+
+// ReadDuration is the inverse of AppendDuration.
+func (d *Decoder) ReadDuration() time.Duration {
+	return time.Duration(d.ReadUint32()) * time.Millisecond
+}
+
+// AppendTo appends the reason, the hint and the expected wait.
 func (r Refusal) AppendTo(output []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(output, uint8(r.Reason)), uint32(r.RetryAfter.Milliseconds()))
+	return AppendDuration(AppendDuration(append(output, uint8(r.Reason)), r.RetryAfter), r.ExpectedWait)
 }
 
 // ReadRefusal is the inverse of Refusal.AppendTo. It accepts reasons of a later release.
 func (d *Decoder) ReadRefusal() Refusal {
-	return Refusal{Reason(d.ReadUint8()), time.Duration(d.ReadUint32()) * time.Millisecond}
+	return Refusal{Reason(d.ReadUint8()), d.ReadDuration(), d.ReadDuration()}
 }
 
 // AppendTo appends the site and the prefix.

@@ -46,13 +46,13 @@ func fuzzMessage[M any](f *testing.F, sample *M, encode func(*M, []byte) []byte,
 
 func FuzzParseOfferRequest(f *testing.F) {
 	fuzzMessage(f, &OfferRequest{
-		Offer{OfferID{1}, KindSpare, nat.Symmetric, newTestDescriptor(), "bridge-1", []Domain{{2, 3}}, nil}, true, 4,
+		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsFurther: true, AvoidDomains: []Domain{{2, 3}}}, true, 4,
 		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}},
 	}, (*OfferRequest).AppendTo, ParseOfferRequest)
 }
 
 func FuzzParseOfferReply(f *testing.F) {
-	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}}, []byte{4}, []byte{5}}, encodeOfferReply, ParseOfferReply)
+	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect}, []byte{4}, []byte{5}}, encodeOfferReply, ParseOfferReply)
 }
 
 func FuzzParseRegistration(f *testing.F) {
@@ -66,7 +66,7 @@ func FuzzParsePollRequest(f *testing.F) {
 
 func FuzzParseRelayReply(f *testing.F) {
 	offers := []RelayOffer{{OfferID{1}, MatchID{2}, newTestDescriptor(), "bridge-1", []byte{3}}}
-	fuzzMessage(f, &RelayReply{Refusal{ReasonPrefixFull, time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}, true, true}, (*RelayReply).AppendTo, ParseRelayReply)
+	fuzzMessage(f, &RelayReply{Refusal{Reason: ReasonPrefixFull, RetryAfter: time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}, true, true}, (*RelayReply).AppendTo, ParseRelayReply)
 }
 
 func FuzzEnvelope(f *testing.F) {

@@ -113,5 +113,5 @@ func (r *requester) applyReply(signedDirectory []byte, refusal Refusal, maxRetry
 }
 
 func newRefusedError(refusal Refusal, maxRetryAfter time.Duration) *RefusedError {
-	return &RefusedError{refusal.Reason, min(max(refusal.RetryAfter, minRetryAfter), maxRetryAfter)}
+	return &RefusedError{refusal.Reason, min(max(refusal.RetryAfter, minRetryAfter), maxRetryAfter), refusal.ExpectedWait}
 }

@@ -123,7 +123,7 @@ func TestForgedRefusalsAreClampedAndCannotKeepClient(t *testing.T) {
 	client := NewClient(validatingTransport{&rejectedCount, func(request []byte) []byte {
 		envelope, _ := ParseEnvelope(request)
 		lastClaim = envelope.Claim
-		return envelope.MakeRefusal(Refusal{reason, time.Hour})
+		return envelope.MakeRefusal(Refusal{Reason: reason, RetryAfter: time.Hour})
 	}}, newTestOperator().newStore())
 	ticket := bytes.Repeat([]byte{1}, TicketSize)
 	client.SetTickets([][]byte{ticket})

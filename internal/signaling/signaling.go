@@ -177,20 +177,25 @@ const (
 	ReasonExcludedNetwork
 	// ReasonPrefixFull means that the relay's address prefix has its share of relays.
 	ReasonPrefixFull
+	// ReasonBridgeOverloaded means that the session's bridge is overloaded, or for a new
+	// session that every bridge is. Another relay would not help.
+	ReasonBridgeOverloaded
 	// ReasonCount is the number of reasons.
-	ReasonCount = 10
+	ReasonCount = 11
 )
 
 // String returns the name used in logs and metrics.
 func (r Reason) String() string {
 	return getName(r, "none", "overloaded", "rate_limited", "no_relay", "no_surplus", "no_answer",
-		"no_bridge", "excluded_country", "excluded_network", "prefix_full")
+		"no_bridge", "excluded_country", "excluded_network", "prefix_full", "bridge_overloaded")
 }
 
 // Refusal is a reason with a retry hint. The zero value is no refusal.
 type Refusal struct {
 	Reason     Reason
 	RetryAfter time.Duration
+	// ExpectedWait estimates the time until the client's turn comes, or is 0 if unknown.
+	ExpectedWait time.Duration
 }
 
 // RefusedError is a broker's refusal. RetryAfter is already jittered and clamped.

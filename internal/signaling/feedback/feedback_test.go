@@ -63,7 +63,7 @@ func TestScarcityCoversNoneToAllSessions(t *testing.T) {
 }
 
 func FuzzReadReport(f *testing.F) {
-	f.Add((&Report{Load{1, true}, []signaling.MatchID{{1}}}).marshal())
+	f.Add((&Report{Load{1, true, true}, []signaling.MatchID{{1}}}).marshal())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if report, err := readReport(bytes.NewReader(encoded)); err == nil {
 			if again, err := readReport(bytes.NewReader(report.marshal())); err != nil || !reflect.DeepEqual(again, report) {

@@ -36,6 +36,9 @@ type Load struct {
 	// IsDraining means that the bridge takes no new sessions, because it is
 	// stopping or full.
 	IsDraining bool
+	// IsOverloaded means that the bridge's CPU or link is its sessions' bottleneck. It gets
+	// no new sessions, and further matches for its sessions are held back.
+	IsOverloaded bool
 }
 
 // Report is a bridge's message.
@@ -57,7 +60,7 @@ func (s Scarcity) IsScarce(clientClass nat.Class, sessionRank uint8) bool {
 
 func (r *Report) marshal() []byte {
 	body := signaling.AppendBool(binary.BigEndian.AppendUint32(nil, uint32(r.SessionCount)), r.IsDraining)
-	body = binary.BigEndian.AppendUint16(body, uint16(len(r.ConfirmedMatches)))
+	body = binary.BigEndian.AppendUint16(signaling.AppendBool(body, r.IsOverloaded), uint16(len(r.ConfirmedMatches)))
 	for _, match := range r.ConfirmedMatches {
 		body = match.AppendTo(body)
 	}
@@ -74,7 +77,7 @@ func readReport(input io.Reader) (Report, error) {
 		return Report{}, err
 	}
 	decoder := signaling.NewDecoder(body)
-	report := Report{Load: Load{int(decoder.ReadUint32()), decoder.ReadBool()}}
+	report := Report{Load: Load{int(decoder.ReadUint32()), decoder.ReadBool(), decoder.ReadBool()}}
 	for count := decoder.ReadUint16(); count > 0 && decoder.IsValid(); count-- {
 		report.ConfirmedMatches = append(report.ConfirmedMatches, decoder.ReadID())
 	}
