@@ -114,10 +114,6 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Conn is a connection through Pathfrost. Close and CloseWrite send a clean end
-// after the bytes already written; Reset aborts.
-type Conn = session.Stream
-
 // DialContext connects to address, a "host:port" whose name the exit resolves.
 // network must be "tcp". The result is a *Conn. It fits http.Transport.DialContext.
 //
@@ -130,9 +126,17 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 	if err := proxy.ValidateDestination(address); err != nil {
 		return nil, err
 	}
+	stream, err := c.openStream(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{stream}, nil
+}
+
+func (c *Client) openStream(ctx context.Context, destination string) (*session.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, err := c.manager.OpenStream(ctx, address)
+	stream, err := c.manager.OpenStream(ctx, destination)
 	if err == nil {
 		return stream, nil
 	}

@@ -32,7 +32,7 @@ func TestResponseHeadIsNormalized(t *testing.T) {
 			_, _ = io.Copy(io.Discard, socket)
 			_, _ = io.WriteString(socket, test.response)
 		}))
-		if received, err := exchangeBytes(t, address, plainRequest); err != nil || received != test.expected {
+		if received, err := exchangeBytes(t, address, "GET http://h/ HTTP/1.1\r\nConnection: close\r\n\r\n"); err != nil || received != test.expected {
 			t.Errorf("%s: received %q, error %v, expected %q", test.name, received, err, test.expected)
 		}
 	}

@@ -62,7 +62,7 @@ func readHTTPRequest(in *input) (*request, error) {
 	}
 	// The parser's error is dropped because it quotes the request.
 	if err != nil || head.ProtoMajor != 1 {
-		return nil, newHTTPRequestError("request is neither SOCKS5 nor valid HTTP/1")
+		return nil, newHTTPRequestError("request is neither SOCKS nor valid HTTP/1")
 	}
 	for name := range head.Header {
 		// RFC 9112, section 5.1. The parser keeps a name that ends in a space.
@@ -76,7 +76,7 @@ func readHTTPRequest(in *input) (*request, error) {
 		parsed.destination, parsed.successReply = head.URL.Host, []byte(connectReply)
 	case head.URL.Scheme == "http":
 		parsed.destination = net.JoinHostPort(head.URL.Hostname(), cmp.Or(head.URL.Port(), "80"))
-		parsed.exchange = &httpExchange{head: head, in: in}
+		parsed.head = head
 	case head.URL.Scheme == "" && isFromWebPage(head):
 		return nil, errWebPageRequest
 	case head.URL.Scheme == "":

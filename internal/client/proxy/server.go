@@ -1,4 +1,4 @@
-// Package proxy serves SOCKS5, HTTP CONNECT and plain HTTP on one port. It never
+// Package proxy serves SOCKS5, SOCKS4a, HTTP CONNECT and plain HTTP on one port. It never
 // resolves a name and never logs a destination.
 package proxy
 
@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -76,7 +77,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, dial DialFunc, logger
 	}
 }
 
-// request is a parsed request of any of the three protocols.
+// request is a parsed request of any protocol.
 type request struct {
 	destination string
 	// successReply precedes the destination's bytes.
@@ -85,8 +86,8 @@ type request struct {
 	replyPrefix []byte
 	// formatFailure returns the reply for a failed dial.
 	formatFailure func(dialErr error) []byte
-	// exchange is set for plain HTTP.
-	exchange *httpExchange
+	// head is set for plain HTTP.
+	head *http.Request
 }
 
 // requestError is a malformed or unsupported request. Its text has no destination.
@@ -119,7 +120,7 @@ func readRequest(in *input, output io.Writer) (*request, error) {
 	case socksVersion:
 		return readSOCKSRequest(in.Reader, output)
 	case socks4Version:
-		return nil, &requestError{"SOCKS4 is not supported: select SOCKS5", []byte(socks4Rejection)}
+		return readSOCKS4Request(in.Reader)
 	case tlsHandshakeRecord:
 		return nil, newHTTPRequestError("the proxy does not use TLS: write its address as http:// or socks5h://")
 	default:
@@ -147,8 +148,8 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, dial DialFunc, lo
 		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
 		return
 	}
-	if parsed.exchange != nil {
-		stream = parsed.exchange.start(stream, sentCount)
+	if parsed.head != nil {
+		stream = startHTTPConnection(parsed, stream, in, sentCount, dial)
 	} else {
 		err = startTunnel(socket, stream, parsed.successReply[sentCount:], in)
 	}

@@ -106,6 +106,7 @@ func exchangeBytes(t *testing.T, address, text string) (string, error) {
 const (
 	socksGreeting    = "\x05\x01\x00"
 	socksNameRequest = socksGreeting + "\x05\x01\x00\x03\x09host.test\x01\xbb"
+	socks4aRequest   = "\x04\x01\x01\xbb\x00\x00\x00\x01\x00host.test\x00"
 	connectRequest   = "CONNECT host.test:443 HTTP/1.1\r\nHost: host.test:443\r\n\r\n"
 )
 
@@ -119,6 +120,8 @@ func TestTunnelCarriesEarlyDataAndHalfClose(t *testing.T) {
 		{socksGreeting + "\x05\x01\x00\x04\x20\x01\x0d\xb8" + strings.Repeat("\x00", 11) + "\x01\x00\x50", getSOCKSReply(0), "[2001:db8::1]:80"},
 		{"\x05\x01\x02\x01\x01u\x01p\x05\x01\x00\x03\x01h\x00\x16", "\x05\x02\x01\x00" + string(formatSOCKSReply(0)), "h:22"},
 		{connectRequest, connectReply, "host.test:443"},
+		{"\x04\x01\x00\x50\xc0\x00\x02\x01user\x00", socks4Success, "192.0.2.1:80"},
+		{socks4aRequest, socks4Success, "host.test:443"},
 	} {
 		payload := strings.Repeat("early data ", 1000)
 		received, err := exchangeBytes(t, address, test.request+payload)
@@ -169,7 +172,9 @@ func TestMalformedRequestIsRefusedWithoutDialing(t *testing.T) {
 		{socksGreeting + "\x05\x01\x00\x03\x00\x00\x50", getSOCKSReply(1)},
 		{socksGreeting + "\x05\x01\x00\x03\x02h\n\x00\x50", getSOCKSReply(1)},
 		{socksGreeting + "\x05\x01\x00\x03\x01h\x00\x00", getSOCKSReply(1)},
-		{"\x04\x01\x00\x50\xc0\x00\x02\x01\x00", socks4Rejection},
+		{"\x04\x02\x00\x50\xc0\x00\x02\x01\x00", socks4Rejection},
+		{"\x04\x01\x00\x50\x00\x00\x00\x01\x00\x00", socks4Rejection},
+		{"\x04\x01\x00\x50\x00\x00\x00\x01\x00" + strings.Repeat("h", 9000), socks4Rejection},
 		{"\x16\x03\x01", "HTTP/1.1 400"},
 		{"garbage\r\n\r\n", "HTTP/1.1 400"},
 		{"GET / HTTP/1.1\r\nHost: h\r\n\r\n", "HTTP/1.1 400"},
@@ -205,12 +210,12 @@ func TestPlainHTTPForwardsBodiesAndDropsProxyHeaders(t *testing.T) {
 		}
 		received, err := io.ReadAll(response.Body)
 		_ = response.Body.Close()
-		if err != nil || string(received) != payload || !response.Close {
+		if err != nil || string(received) != payload || response.Close {
 			t.Fatalf("received %d of %d bytes, Close %v, error %v", len(received), len(payload), response.Close, err)
 		}
-		if destination := <-destinations; destination != "host.test:80" {
-			t.Errorf("dialed %q, expected host.test:80", destination)
-		}
+	}
+	if destination := <-destinations; destination != "host.test:80" || len(destinations) > 0 {
+		t.Errorf("dialed %q and %d more, expected only host.test:80", destination, len(destinations))
 	}
 }
 
@@ -253,7 +258,7 @@ func TestTruncatedHTTPResponseEndsInReset(t *testing.T) {
 }
 
 func FuzzReadRequest(f *testing.F) {
-	for _, seed := range []string{socksNameRequest, connectRequest, "\x05\x01\x02\x01\x00\x00", "POST http://h:1/ HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"} {
+	for _, seed := range []string{socksNameRequest, socks4aRequest, connectRequest, "\x05\x01\x02\x01\x00\x00", "POST http://h:1/ HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -267,14 +272,18 @@ func FuzzReadRequest(f *testing.F) {
 	})
 }
 
-func FuzzRewriteResponseHead(f *testing.F) {
-	f.Add([]byte("HTTP/1.1 200 OK\r\nConnection: keep-alive\r\n\r\nbody"))
-	f.Add([]byte("HTTP/1.1 100 Continue\n\n"))
+// A reusable response is complete: forwarding it again consumes all of it and changes nothing.
+func FuzzForwardResponse(f *testing.F) {
+	f.Add([]byte("HTTP/1.1 200 OK\r\nConnection: keep-alive\r\nContent-Length: 4\r\n\r\nbody"))
+	f.Add([]byte("HTTP/1.1 100 Continue\n\nHTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n1;a\nb\n0\nA: b\n\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var output bytes.Buffer
-		_, err := rewriteResponseHead(&output, bufio.NewReader(bytes.NewReader(data)))
-		if err == nil && !bytes.HasSuffix(output.Bytes(), []byte("\n\r\n")) {
-			t.Fatalf("head %q has no empty line", output.Bytes())
+		var first, second bytes.Buffer
+		if isReusable, err := forwardResponse(&first, newInput(bytes.NewReader(data)), &exchange{}); err != nil || !isReusable || first.Len() > maxHeadSize {
+			return
+		}
+		isReusable, err := forwardResponse(&second, newInput(bytes.NewReader(first.Bytes())), &exchange{})
+		if err != nil || !isReusable || strings.Join(strings.Fields(first.String()), " ") != strings.Join(strings.Fields(second.String()), " ") {
+			t.Fatalf("%q became %q, error %v", &first, &second, err)
 		}
 	})
 }

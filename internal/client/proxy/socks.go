@@ -40,11 +40,6 @@ const (
 	replyAddressUnsupported = 8
 )
 
-const (
-	socks4Version   = 4
-	socks4Rejection = "\x00\x5b\x00\x00\x00\x00\x00\x00"
-)
-
 // formatSOCKSReply reports the bound address as 0.0.0.0:0, since it is the exit's.
 func formatSOCKSReply(code byte) []byte {
 	return []byte{socksVersion, code, 0, addressIPv4, 0, 0, 0, 0, 0, 0}

@@ -1,0 +1,217 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync"
+
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+// maxPipelinedRequests bounds the requests of one connection that await a response.
+// Further ones are read when responses have arrived.
+const maxPipelinedRequests = 128
+
+// httpConnection is a Stream that carries the plain HTTP requests of one application
+// connection. Write takes the bytes after the first request's head, and Read yields
+// the responses.
+//
+// Consecutive requests for one destination share a stream, and are forwarded without
+// waiting for their responses. A request for another destination waits for those
+// responses, and then replaces the stream. When an origin closes its stream, the
+// application sees a close too, and repeats unanswered requests as it would without
+// a proxy. The proxy itself never repeats one.
+type httpConnection struct {
+	dial   DialFunc
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	in             *input
+	requestReader  *io.PipeReader
+	requestWriter  *io.PipeWriter
+	responseReader *io.PipeReader
+	responseWriter *io.PipeWriter
+	// sentCount is the length of the first response's prefix that the application has.
+	sentCount int
+	// requestsDone is closed when forwardRequests has returned requestErr.
+	requestsDone chan struct{}
+	requestErr   error
+
+	// mutex guards stream, which only forwardRequests replaces.
+	mutex  sync.Mutex
+	stream Stream
+}
+
+// startHTTPConnection forwards first on stream, and then the requests that follow it in in.
+func startHTTPConnection(first *request, stream Stream, in *input, sentCount int, dial DialFunc) *httpConnection {
+	c := &httpConnection{dial: dial, in: in, stream: stream, sentCount: sentCount, requestsDone: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.requestReader, c.requestWriter = io.Pipe()
+	c.responseReader, c.responseWriter = io.Pipe()
+	in.source = io.LimitedReader{R: c.requestReader, N: math.MaxInt64}
+	go func() {
+		defer close(c.requestsDone)
+		c.requestErr = c.forwardRequests(first, stream)
+		if c.requestErr != nil && c.getStream().Context().Err() == nil {
+			c.getStream().Reset(session.CodeAborted)
+		}
+		_ = c.requestReader.CloseWithError(c.requestErr)
+	}()
+	return c
+}
+
+func (c *httpConnection) Write(data []byte) (int, error) { return c.requestWriter.Write(data) }
+
+func (c *httpConnection) Read(buffer []byte) (int, error) {
+	if _, err := io.CopyN(io.Discard, c.responseReader, int64(c.sentCount)); err != nil {
+		return 0, errMalformedResponse
+	}
+	c.sentCount = 0
+	return c.responseReader.Read(buffer)
+}
+
+// CloseWrite fails if the last request is incomplete.
+func (c *httpConnection) CloseWrite() error {
+	_ = c.requestWriter.Close()
+	<-c.requestsDone
+	return c.requestErr
+}
+
+func (c *httpConnection) Close() error {
+	c.cancel(net.ErrClosed)
+	return c.getStream().Close()
+}
+
+func (c *httpConnection) Reset(code session.Code) {
+	c.cancel(net.ErrClosed)
+	c.getStream().Reset(code)
+	_ = c.requestWriter.CloseWithError(net.ErrClosed)
+	_ = c.responseWriter.CloseWithError(net.ErrClosed)
+}
+
+func (c *httpConnection) Drain(ctx context.Context) error { return c.getStream().Drain(ctx) }
+
+func (c *httpConnection) Context() context.Context { return c.ctx }
+
+func (c *httpConnection) getStream() Stream {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stream
+}
+
+// replaceStream dials destination, and makes the result the stream that Reset aborts.
+func (c *httpConnection) replaceStream(destination string) (Stream, error) {
+	stream, err := c.dial(c.ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream = stream; c.ctx.Err() != nil {
+		stream.Reset(session.CodeAborted)
+	}
+	return stream, nil
+}
+
+// forwardRequests returns at the end of the application's input.
+func (c *httpConnection) forwardRequests(current *request, stream Stream) error {
+	for {
+		if current.head == nil {
+			return c.runTunnel(stream, current.successReply)
+		}
+		origin := c.newOrigin(stream)
+		next, err := c.forwardToOrigin(origin, current)
+		refusal, isRefused := errors.AsType[*requestError](err)
+		if next == nil && !isRefused {
+			return err
+		}
+		if !origin.release() {
+			return c.discardRequests()
+		}
+		if isRefused {
+			return c.refuseRequest(refusal.reply)
+		}
+		if stream, err = c.replaceStream(next.destination); err != nil {
+			return c.refuseRequest(formatHTTPFailure(err))
+		}
+		current = next
+	}
+}
+
+// forwardToOrigin returns the first request that needs another stream, or nil at the
+// end of the application's input.
+func (c *httpConnection) forwardToOrigin(origin *originConnection, current *request) (*request, error) {
+	for destination := current.destination; current.head != nil && current.destination == destination; {
+		exchange := newExchange(current.head)
+		if !origin.enqueue(exchange) {
+			return nil, c.discardRequests()
+		}
+		if err := writeRequest(origin.stream, current.head, exchange); err != nil {
+			return nil, err
+		}
+		if exchange.isUpgrade {
+			if origin.waitForResponse(exchange); exchange.hasSwitchedProtocol {
+				return nil, c.copyInput(origin.stream)
+			}
+		}
+		if exchange.isLast {
+			return nil, errors.Join(c.discardRequests(), origin.stream.CloseWrite())
+		}
+		c.in.source.N = maxHeadSize
+		if err := skipEmptyLines(c.in.Reader); errors.Is(err, io.EOF) {
+			return nil, origin.stream.CloseWrite()
+		} else if err != nil {
+			return nil, err
+		}
+		var err error
+		current, err = readHTTPRequest(c.in)
+		if c.in.source.N = math.MaxInt64; err != nil {
+			return nil, err
+		}
+	}
+	return current, nil
+}
+
+// runTunnel serves a CONNECT that follows other requests.
+func (c *httpConnection) runTunnel(stream Stream, reply []byte) error {
+	c.watchStream(stream)
+	go func() {
+		_, err := c.responseWriter.Write(reply)
+		if err == nil {
+			_, err = io.Copy(c.responseWriter, stream)
+		}
+		_ = c.responseWriter.CloseWithError(err)
+	}()
+	return c.copyInput(stream)
+}
+
+// watchStream passes a failure of stream on to Context, until stop is called.
+func (c *httpConnection) watchStream(stream Stream) (stop func() bool) {
+	return context.AfterFunc(stream.Context(), func() { c.cancel(context.Cause(stream.Context())) })
+}
+
+func (c *httpConnection) copyInput(stream Stream) error {
+	if _, err := io.Copy(stream, c.in); err != nil {
+		return err
+	}
+	return stream.CloseWrite()
+}
+
+func (c *httpConnection) refuseRequest(reply []byte) error {
+	// The application may not read before it has written a whole body.
+	go func() {
+		_, err := c.responseWriter.Write(reply)
+		_ = c.responseWriter.CloseWithError(err)
+	}()
+	return c.discardRequests()
+}
+
+// discardRequests drops what follows the last request that gets a response.
+func (c *httpConnection) discardRequests() error {
+	c.in.source.N = math.MaxInt64
+	_, err := io.Copy(io.Discard, c.in)
+	return err
+}
