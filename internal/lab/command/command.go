@@ -55,11 +55,12 @@ func (i *invocation) load(path string) (err error) {
 	if i.content, i.header, err = readScenario(path, i.assignments); err != nil {
 		return err
 	}
-	if i.options.LabBinary, err = os.Executable(); err != nil {
+	executable, err := os.Executable()
+	if err != nil {
 		return err
 	}
-	i.options.Binary = cmp.Or(i.options.Binary, i.header.Binary, filepath.Join(filepath.Dir(i.options.LabBinary), "pathfrost"))
-	if _, err := exec.LookPath(i.options.Binary); err != nil {
+	i.options.Binary = cmp.Or(i.options.Binary, i.header.Binary, filepath.Join(filepath.Dir(executable), "pathfrost"))
+	if i.options.Binary, err = exec.LookPath(i.options.Binary); err != nil {
 		return fmt.Errorf("find the pathfrost command (run `make build` or pass --binary): %w", err)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -68,4 +69,26 @@ func connectNamespaces(router, inner *Namespace, innerDevice string) error {
 		pair.Name, pair.PeerName, pair.PeerNamespace = lanDevice, innerDevice, netlink.NsFd(inner.file.Fd())
 		return netlink.LinkAdd(pair)
 	})
+}
+
+// createTUN creates a TUN device in namespace. Closing the file removes it.
+func createTUN(namespace *Namespace, name string) (device *os.File, err error) {
+	err = namespace.Do(func() error {
+		request, err := unix.NewIfreq(name)
+		if err != nil {
+			return err
+		}
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return os.NewSyscallError("open /dev/net/tun", err)
+		}
+		if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+			_ = unix.Close(descriptor)
+			return os.NewSyscallError("ioctl TUNSETIFF", err)
+		}
+		device = os.NewFile(uintptr(descriptor), name)
+		return nil
+	})
+	return device, err
 }

@@ -12,12 +12,17 @@ type HostConfig struct {
 	// Routers are listed from the host outwards. None gives the host a public
 	// address, and two are a double NAT.
 	Routers []RouterType
+	// RouterOptions apply to the last of Routers.
+	RouterOptions RouterOptions
 	// CGNAT, if set, lies beyond Link.
 	CGNAT *CGNAT
 	Link  Link
 	// IPv6 adds a global address, behind a stateful firewall if there is a router.
 	// It is ignored behind a CGNAT.
 	IPv6 bool
+	// NAT64 leaves the host only IPv6, and translates packets for NAT64Prefix to
+	// IPv4 before the first router. It needs a router and no CGNAT.
+	NAT64 bool
 	// ExtraAddressCount adds IPv4 addresses to a host that has no router.
 	ExtraAddressCount int
 }
@@ -36,6 +41,10 @@ type Host struct {
 	devices    []string
 	// ports[0] is the access link.
 	ports []*port
+	// translator is nil without NAT64.
+	translator *translator
+	// poolSize is the number of addresses in the subnet of each public address.
+	poolSize int
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -48,10 +57,24 @@ type Host struct {
 }
 
 // AddHost creates a host and its routers.
-func (n *Network) AddHost(config HostConfig) (*Host, error) { return n.addHost(config, hostDevice) }
+func (n *Network) AddHost(config HostConfig) (*Host, error) {
+	if config.NAT64 && (len(config.Routers) == 0 || config.CGNAT != nil) {
+		return nil, fmt.Errorf("create host %s: NAT64 needs a router and no CGNAT", config.Name)
+	}
+	config.IPv6 = config.IPv6 || config.NAT64
+	if len(config.Routers) == 0 {
+		return n.addHost(config, hostDevice, 1)
+	}
+	outermost := config.Routers[len(config.Routers)-1]
+	host, err := n.addHost(config, hostDevice, getPoolSize(outermost, config.RouterOptions))
+	if err != nil {
+		return nil, err
+	}
+	return host, host.startBackgroundFlows(outermost, config.RouterOptions)
+}
 
-func (n *Network) addHost(config HostConfig, deviceName string) (*Host, error) {
-	host := &Host{network: n, config: config, segment: &n.public}
+func (n *Network) addHost(config HostConfig, deviceName string, poolSize int) (*Host, error) {
+	host := &Host{network: n, config: config, segment: &n.public, poolSize: poolSize}
 	if config.CGNAT != nil {
 		host.segment, host.config.IPv6 = &config.CGNAT.inside, false
 	}
@@ -76,10 +99,13 @@ func (h *Host) create() error {
 			return err
 		}
 		h.Namespace, h.namespaces = namespace, append(h.namespaces, namespace)
-		if depth > 0 {
-			if err := connectNamespaces(h.namespaces[depth-1], namespace, device); err != nil {
-				return err
-			}
+		if h.config.NAT64 && depth == len(h.config.Routers) {
+			h.translator, err = newTranslator(h.namespaces[depth-1], namespace)
+		} else if depth > 0 {
+			err = connectNamespaces(h.namespaces[depth-1], namespace, device)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	accessPort, err := newPort(h.namespaces[0], h.devices[0], h.network.NewRandom(h.config.Name))
@@ -102,8 +128,11 @@ func (h *Host) ChangeAddress() error {
 	var outward []netip.Prefix
 	for range 1 + h.config.ExtraAddressCount {
 		ipv4, ipv6 := h.network.allocateAddresses(h.config.CGNAT != nil)
-		h.addresses, h.routedKeys = append(h.addresses, ipv4), append(h.routedKeys, ipv4)
-		outward = append(outward, netip.PrefixFrom(ipv4, ipv4.BitLen()))
+		for index := range h.poolSize {
+			address := getPoolAddress(ipv4, index)
+			h.addresses, h.routedKeys = append(h.addresses, address), append(h.routedKeys, address)
+			outward = append(outward, netip.PrefixFrom(address, address.BitLen()))
+		}
 		if h.config.IPv6 {
 			h.ipv6Address = ipv6
 		}
@@ -150,7 +179,15 @@ func (h *Host) configureLAN(depth int, wanAddress netip.Addr) (innerAddresses []
 		innerRoutes = append(innerRoutes, newDefaultRoute(gateway.Addr(), gateway.Addr()))
 	}
 	if err = configureDevice(lanDevice, gateways, lanRoutes); err == nil {
-		err = configureRouter(h.config.Routers[len(h.config.Routers)-1-depth], wanAddress)
+		config := router{routerType: h.config.Routers[len(h.config.Routers)-1-depth], addresses: []netip.Addr{wanAddress}}
+		if depth == 0 {
+			config.options, config.addresses = h.config.RouterOptions, h.addresses
+		}
+		err = config.configure()
+	}
+	if h.config.NAT64 && depth == len(h.config.Routers)-1 {
+		h.translator.setAddresses(innerAddresses[0].Addr(), innerAddresses[1].Addr())
+		innerAddresses, innerRoutes = innerAddresses[1:], innerRoutes[1:]
 	}
 	if err == nil && h.changeCount > 0 {
 		err = clearConnections()
@@ -168,8 +205,8 @@ func (h *Host) removeRoutes() {
 // GetAddress returns the IPv4 address that other hosts see.
 func (h *Host) GetAddress() netip.Addr { return h.ListAddresses()[0] }
 
-// ListAddresses returns the addresses that other hosts see: GetAddress, the extra
-// addresses and, last, the IPv6 address if there is one.
+// ListAddresses returns the addresses that other hosts see: GetAddress, the pooled or
+// extra addresses and, last, the IPv6 address if there is one.
 func (h *Host) ListAddresses() []netip.Addr {
 	if h.config.CGNAT != nil {
 		return h.config.CGNAT.router.ListAddresses()
@@ -182,6 +219,15 @@ func (h *Host) ListAddresses() []netip.Addr {
 	}
 	return addresses
 }
+
+// GetRouter returns the namespace of HostConfig.Routers[index]. Its devices are "lan" and "wan".
+func (h *Host) GetRouter(index int) *Namespace { return h.namespaces[len(h.config.Routers)-1-index] }
+
+// HasNAT64 reports whether the host reaches IPv4 only through NAT64Prefix.
+func (h *Host) HasNAT64() bool { return h.config.NAT64 }
+
+// Done is closed when the host closes.
+func (h *Host) Done() <-chan struct{} { return h.ports[0].done }
 
 // GetLink returns the current parameters of the access link.
 func (h *Host) GetLink() Link {
@@ -215,6 +261,9 @@ func (h *Host) Close() {
 		h.mutex.Unlock()
 		for _, port := range h.ports {
 			port.close()
+		}
+		if h.translator != nil {
+			h.translator.close()
 		}
 		for _, namespace := range h.namespaces {
 			namespace.close()

@@ -3,6 +3,7 @@ package network
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,6 +18,8 @@ const maxPacketsInFlight = 1 << 15
 // Jitter, Queue and Loss apply to each direction separately.
 type Link struct {
 	Delay time.Duration
+	// IPv4Delay and IPv6Delay are added to Delay for packets of that family.
+	IPv4Delay, IPv6Delay time.Duration
 	// Jitter is the maximum of a uniform extra delay. Packets keep their order.
 	Jitter time.Duration
 	// Up and Down are rates in bytes per second, IP headers included; 0 is unlimited.
@@ -95,7 +98,8 @@ type delayLine struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	shaper shaper
-	queue  []Packet
+	// queue is sorted by Time.
+	queue []Packet
 }
 
 func newDelayLine(seed uint64) *delayLine {
@@ -115,7 +119,17 @@ func (l *delayLine) send(packet Packet) {
 	if packet.Time, ok = l.shaper.schedule(packet.Time, len(packet.Data)); !ok || len(l.queue) >= maxPacketsInFlight {
 		return
 	}
-	if l.queue = append(l.queue, packet); len(l.queue) == 1 {
+	if packet.Source.Addr().Is4() {
+		packet.Time = packet.Time.Add(l.shaper.link.IPv4Delay)
+	} else {
+		packet.Time = packet.Time.Add(l.shaper.link.IPv6Delay)
+	}
+	// Only a packet of the faster family goes before the end.
+	index := len(l.queue)
+	for index > 0 && l.queue[index-1].Time.After(packet.Time) {
+		index--
+	}
+	if l.queue = slices.Insert(l.queue, index, packet); index == 0 {
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -126,19 +140,34 @@ func (l *delayLine) send(packet Packet) {
 // run delivers packets at their scheduled times until done is closed.
 func (l *delayLine) run(done <-chan struct{}, deliver func(Packet)) {
 	var batch []Packet
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-done:
 			return
 		case <-l.wake:
+		case <-timer.C:
 		}
-		l.mutex.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		l.mutex.Unlock()
+		batch = l.takeDuePackets(batch[:0], timer)
 		for _, packet := range batch {
-			time.Sleep(time.Until(packet.Time))
 			deliver(packet)
 		}
 		clear(batch)
 	}
+}
+
+// takeDuePackets appends the packets that are due to batch, and sets timer for the next one.
+func (l *delayLine) takeDuePackets(batch []Packet, timer *time.Timer) []Packet {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	for len(l.queue) > 0 && !l.queue[0].Time.After(now) {
+		batch, l.queue[0] = append(batch, l.queue[0]), Packet{}
+		l.queue = l.queue[1:]
+	}
+	if len(l.queue) > 0 {
+		timer.Reset(l.queue[0].Time.Sub(now))
+	}
+	return batch
 }

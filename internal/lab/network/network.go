@@ -27,6 +27,11 @@ const PublicPrefix = "198.18.0.0/15"
 const (
 	publicSubnetCount = 512 // /24 subnets in PublicPrefix
 	firstHostOctet    = 10
+	cgnatFirstOctet   = 100
+	// poolOctetStride leaves room for the other hosts of a subnet between pooled addresses.
+	poolOctetStride = 28
+	// transitHopCount is the number of routers between two hosts' outermost ones.
+	transitHopCount = 8
 )
 
 // Network is a set of hosts. It is safe for concurrent use.
@@ -44,7 +49,7 @@ type Network struct {
 // New returns an empty network. The seed determines loss and jitter.
 func New(seed uint64) *Network {
 	removeStaleNames()
-	return &Network{seed: seed, hosts: map[*Host]struct{}{}}
+	return &Network{seed: seed, public: segment{hopCount: transitHopCount}, hosts: map[*Host]struct{}{}}
 }
 
 // NewRandom returns a generator determined by the network's seed and by name.
@@ -61,9 +66,20 @@ func (n *Network) allocateAddresses(isBehindCGNAT bool) (ipv4, ipv6 netip.Addr) 
 	high, low := byte(n.addressCount>>8), byte(n.addressCount)
 	ipv4 = netip.AddrFrom4([4]byte{198, 18 + high%2, low, byte(firstHostOctet + n.addressCount/publicSubnetCount)})
 	if isBehindCGNAT {
-		ipv4 = netip.AddrFrom4([4]byte{100, 65, high, low})
+		ipv4 = netip.AddrFrom4([4]byte{cgnatFirstOctet, 65, high, low})
 	}
 	return ipv4, netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, high, low, 15: 2})
+}
+
+// getPoolAddress returns an address of the pool that begins at first. Public pools lie in one /24.
+func getPoolAddress(first netip.Addr, index int) netip.Addr {
+	octets := first.As4()
+	if octets[0] == cgnatFirstOctet {
+		octets[1] += byte(index)
+	} else {
+		octets[3] += byte(index * poolOctetStride)
+	}
+	return netip.AddrFrom4(octets)
 }
 
 // lateThreshold is well above timer error and well below an emulated round trip.
@@ -103,22 +119,26 @@ type CGNAT struct {
 	inside segment
 }
 
-// AddCGNAT creates a carrier-grade NAT with one public address.
-func (n *Network) AddCGNAT(name string, routerType RouterType) (*CGNAT, error) {
-	router, err := n.addHost(HostConfig{Name: name}, wanDevice)
+// AddCGNAT creates a carrier-grade NAT on the public segment.
+func (n *Network) AddCGNAT(name string, routerType RouterType, options RouterOptions) (*CGNAT, error) {
+	host, err := n.addHost(HostConfig{Name: name}, wanDevice, getPoolSize(routerType, options))
 	if err != nil {
 		return nil, err
 	}
-	cgnat := &CGNAT{router: router}
-	if cgnat.inside.gateway, err = newPort(router.Namespace, lanDevice, n.NewRandom(name)); err != nil {
+	cgnat := &CGNAT{router: host}
+	if cgnat.inside.gateway, err = newPort(host.Namespace, lanDevice, n.NewRandom(name)); err != nil {
 		return nil, err
 	}
-	router.ports = append(router.ports, cgnat.inside.gateway)
+	host.ports = append(host.ports, cgnat.inside.gateway)
 	cgnat.inside.gateway.start(&cgnat.inside, &n.timing)
-	return cgnat, router.Do(func() error {
+	err = host.Do(func() error {
 		if err := configureDevice(lanDevice, []netip.Prefix{netip.MustParsePrefix("100.64.0.1/10")}, nil); err != nil {
 			return err
 		}
-		return configureRouter(routerType, router.GetAddress())
+		return router{routerType, options, host.ListAddresses()}.configure()
 	})
+	if err != nil {
+		return nil, err
+	}
+	return cgnat, host.startBackgroundFlows(routerType, options)
 }

@@ -85,16 +85,17 @@ func TestRouterMappingAndFiltering(t *testing.T) {
 		{name: "port-collision", routers: []RouterType{PortCollision}},
 		{name: "sym-random", routers: []RouterType{SymmetricRandom}, isSymmetric: true},
 		{name: "sym-sequential", routers: []RouterType{SymmetricSequential}, isSymmetric: true},
+		{name: "sym-block", routers: []RouterType{SymmetricBlock}, isSymmetric: true},
 		{name: "double", routers: []RouterType{AddressRestricted, FullCone}, passesOtherPort: true},
 		{name: "cgnat", routers: []RouterType{FullCone}, cgnat: SymmetricSequential, isSymmetric: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			network := newTestNetwork(t)
-			config := HostConfig{Name: "host", Routers: test.routers}
+			config := HostConfig{Name: "host", Routers: test.routers, RouterOptions: RouterOptions{BlockSize: maxBlockSize}}
 			if test.cgnat != "" {
 				var err error
-				if config.CGNAT, err = network.AddCGNAT("cgnat", test.cgnat); err != nil {
+				if config.CGNAT, err = network.AddCGNAT("cgnat", test.cgnat, RouterOptions{}); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -56,6 +56,13 @@ func (p *Packet) GetRemote() netip.AddrPort {
 	return p.Source
 }
 
+func (p *Packet) getTimeToLive() int {
+	if p.Source.Addr().Is4() {
+		return int(p.Data[8])
+	}
+	return int(p.Data[7])
+}
+
 // parsePacket decodes the headers of data. Other protocols, and fragments after
 // the first, have port 0 and no payload.
 func parsePacket(data []byte) (packet Packet, ok bool) {

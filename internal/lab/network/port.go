@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -26,6 +24,8 @@ type segment struct {
 	// gateway receives packets for unknown addresses. The public network has
 	// none, so no packet can leave the lab.
 	gateway *port
+	// hopCount is the time to live that a packet must exceed to cross the segment.
+	hopCount int
 }
 
 func getRouteKey(address netip.Addr) netip.Addr {
@@ -36,6 +36,9 @@ func getRouteKey(address netip.Addr) netip.Addr {
 }
 
 func (s *segment) forward(from *port, packet Packet) {
+	if packet.getTimeToLive() <= s.hopCount {
+		return
+	}
 	destination := s.gateway
 	if value, found := s.ports.Load(getRouteKey(packet.Destination.Addr())); found {
 		destination = value.(*port)
@@ -60,27 +63,8 @@ type port struct {
 
 // newPort creates the TUN device deviceName in namespace.
 func newPort(namespace *Namespace, deviceName string, random *rand.Rand) (*port, error) {
-	p := &port{
-		up: newDelayLine(random.Uint64()), down: newDelayLine(random.Uint64()),
-		done: make(chan struct{}),
-	}
-	return p, namespace.Do(func() error {
-		request, err := unix.NewIfreq(deviceName)
-		if err != nil {
-			return err
-		}
-		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-		descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-		if err != nil {
-			return os.NewSyscallError("open /dev/net/tun", err)
-		}
-		if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
-			_ = unix.Close(descriptor)
-			return os.NewSyscallError("ioctl TUNSETIFF", err)
-		}
-		p.device = os.NewFile(uintptr(descriptor), deviceName)
-		return nil
-	})
+	device, err := createTUN(namespace, deviceName)
+	return &port{device: device, up: newDelayLine(random.Uint64()), down: newDelayLine(random.Uint64()), done: make(chan struct{})}, err
 }
 
 func (p *port) start(attached *segment, timing *timingCounters) {

@@ -1,7 +1,10 @@
 package network
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/bits"
 	"net/netip"
 	"os/exec"
 	"strings"
@@ -29,20 +32,64 @@ const (
 	SymmetricRandom RouterType = "sym-random"
 	// SymmetricSequential maps each destination to the next port.
 	SymmetricSequential RouterType = "sym-sequential"
+	// SymmetricBlock maps each destination to a random port of the subscriber's block.
+	SymmetricBlock RouterType = "sym-block"
 	// UDPBlocked forwards no UDP.
 	UDPBlocked RouterType = "blocked"
 )
 
-// ListRouterTypes returns every type, from the most permissive to the least.
+// ListRouterTypes returns the types that need no options, from the most permissive to the least.
 func ListRouterTypes() []RouterType {
 	return []RouterType{FullCone, AddressRestricted, PortRestricted, PortRandom, PortCollision, SymmetricRandom, SymmetricSequential, UDPBlocked}
+}
+
+// IsSymmetric reports whether the type's mapping depends on the destination.
+func (t RouterType) IsSymmetric() bool {
+	return t == SymmetricRandom || t == SymmetricSequential || t == SymmetricBlock
+}
+
+// RouterOptions refine a router. The zero value is the plain type.
+type RouterOptions struct {
+	// BlockSize is the number of ports in a block of SymmetricBlock; 0 means 512.
+	BlockSize int `yaml:"block_size"`
+	// BackgroundFlowRate is the mean number of flows per second that other
+	// subscribers open. Each takes the next port of SymmetricSequential.
+	BackgroundFlowRate float64 `yaml:"background_flows"`
+	// MappingLimit is the number of flows that one subscriber may have; 0 is unlimited.
+	MappingLimit int `yaml:"mapping_limit"`
+	// AddressCount above 1 makes a symmetric router draw each UDP flow's address
+	// from a pool of that size ("arbitrary pooling" in RFC 4787).
+	AddressCount int `yaml:"addresses"`
+}
+
+// Validate reports every option that is out of range.
+func (o RouterOptions) Validate() error {
+	checkRange := func(name string, value, limit float64) error {
+		if value >= 0 && value <= limit {
+			return nil
+		}
+		return fmt.Errorf("%s: %v is not between 0 and %v", name, value, limit)
+	}
+	return errors.Join(
+		checkRange("block_size", float64(o.BlockSize), maxBlockSize), checkRange("background_flows", o.BackgroundFlowRate, maxBackgroundFlowRate),
+		checkRange("mapping_limit", float64(o.MappingLimit), mappedPortCount), checkRange("addresses", float64(o.AddressCount), maxPoolSize),
+	)
 }
 
 const (
 	// udpTimeoutSeconds is the short binding lifetime of common home routers.
 	udpTimeoutSeconds = "30"
-	// Sequential routers cycle through this range.
-	firstSequentialPort, sequentialPortCount = 20000, 1000
+	// Blocks lie in this range.
+	firstMappedPort, mappedPortCount = 1024, 64512
+	defaultBlockSize, maxBlockSize   = 512, 16384
+	// maxBlockCount bounds a router's rules. Further subscribers share blocks.
+	maxBlockCount = 32
+	// Sequential routers cycle through this range. Each port is a map element.
+	firstSequentialPort, sequentialPortCount = 20000, 32768
+	// elementsPerLoad fit in the netlink buffer of an unprivileged nft.
+	elementsPerLoad       = 4096
+	maxBackgroundFlowRate = 10000
+	maxPoolSize           = 8
 )
 
 // IPv6 is not translated: every type gives it the same stateful firewall.
@@ -75,52 +122,106 @@ add rule ip router translated oifname "wan" meta l4proto udp update @ports { ct 
 add rule ip router postrouting oifname "wan" meta l4proto udp snat to $WAN : udp sport map @ports
 `
 	// A map is needed because numgen used directly as a port is byte-swapped.
-	sequentialRulesFormat = `add map ip router pool { typeof numgen inc mod %[1]d : udp sport; }
-add element ip router pool { %[2]s }
-add rule ip router postrouting oifname "wan" meta l4proto udp snat to $WAN : numgen inc mod %[1]d map @pool
+	portMapRulesFormat = `add map ip router pool { typeof numgen inc mod %d : udp sport; }
 `
+	mappingLimitRulesFormat = `add set inet firewall subscribers { type ipv4_addr; flags dynamic; size 65535; }
+insert rule inet firewall forward iifname "lan" ct state new add @subscribers { ip saddr ct count over %d } drop
+`
+	// A background packet is dropped once it has taken a port. That leaves no
+	// connection, so each packet counts as a new flow.
+	backgroundRules  = "add rule ip router translated ip daddr " + backgroundDestination + " drop\n"
 	dropUDPRules     = "insert rule inet firewall forward meta l4proto udp drop\n"
 	acceptInputRules = "flush chain ip router input\n"
 	preserveRules    = "add rule ip router postrouting oifname \"wan\" masquerade\n"
 	randomRules      = "add rule ip router postrouting oifname \"wan\" masquerade fully-random\n"
 )
 
-func (t RouterType) getRules() (string, error) {
-	switch t {
-	case FullCone:
-		return mappingRules + anySourceRules + preserveRules, nil
-	case AddressRestricted:
-		return mappingRules + knownAddressRules + preserveRules, nil
-	case PortRestricted:
-		return preserveRules, nil
-	case PortRandom:
-		return reusePortRules + randomRules, nil
-	case PortCollision:
-		return acceptInputRules + preserveRules, nil
-	case SymmetricRandom:
-		return randomRules, nil
-	case SymmetricSequential:
-		elements := make([]string, sequentialPortCount)
-		for index := range elements {
-			elements[index] = fmt.Sprintf("%d : %d", index, firstSequentialPort+index)
-		}
-		return fmt.Sprintf(sequentialRulesFormat, sequentialPortCount, strings.Join(elements, ", ")) + preserveRules, nil
-	case UDPBlocked:
-		return dropUDPRules + preserveRules, nil
-	}
-	return "", fmt.Errorf("unknown router type %q: expected one of %v", t, ListRouterTypes())
+// router is the configuration of one router.
+type router struct {
+	routerType RouterType
+	options    RouterOptions
+	// addresses are those of the WAN device; all but the first are the pool.
+	addresses []netip.Addr
 }
 
-// configureRouter makes the current namespace a router with no NAT state.
-func configureRouter(routerType RouterType, wanAddress netip.Addr) error {
-	rules, err := routerType.getRules()
+func (r router) getRules() (string, error) {
+	rules, isKnown := map[RouterType]string{
+		FullCone:          mappingRules + anySourceRules + preserveRules,
+		AddressRestricted: mappingRules + knownAddressRules + preserveRules,
+		PortRestricted:    preserveRules,
+		PortRandom:        reusePortRules + randomRules,
+		PortCollision:     acceptInputRules + preserveRules,
+		UDPBlocked:        dropUDPRules + preserveRules,
+	}[r.routerType]
+	if r.routerType.IsSymmetric() {
+		rules = r.getSymmetricRules() + randomRules
+	} else if !isKnown {
+		return "", fmt.Errorf("unknown router type %q: expected one of %v", r.routerType, ListRouterTypes())
+	}
+	if r.options.MappingLimit > 0 {
+		rules += fmt.Sprintf(mappingLimitRulesFormat, r.options.MappingLimit)
+	}
+	return fmt.Sprintf("define WAN = %s\n%s%s", r.addresses[0], baseRules, rules), nil
+}
+
+func (r router) getSymmetricRules() string {
+	var rules strings.Builder
+	// portsByMatch holds the port expression for the packets that each match selects.
+	portsByMatch := map[string]string{}
+	switch r.routerType {
+	case SymmetricSequential:
+		fmt.Fprintf(&rules, portMapRulesFormat+backgroundRules, sequentialPortCount)
+		portsByMatch[""] = fmt.Sprintf("numgen inc mod %d map @pool", sequentialPortCount)
+	case SymmetricBlock:
+		// The low bits of the subscriber's address select its block, and the WAN
+		// address varies the blocks between routers.
+		size := cmp.Or(r.options.BlockSize, defaultBlockSize)
+		blockCount := mappedPortCount / size
+		usedCount := min(maxBlockCount, 1<<(bits.Len(uint(blockCount))-1))
+		for index := range usedCount {
+			first := firstMappedPort + (int(r.addresses[0].As4()[2])*usedCount+index)%blockCount*size
+			portsByMatch[fmt.Sprintf("ip saddr & 0.0.0.%d == 0.0.0.%d", usedCount-1, index)] = fmt.Sprintf("%d-%d fully-random", first, first+size-1)
+		}
+	default:
+		portsByMatch[""] = fmt.Sprintf("%d-%d fully-random", firstMappedPort, firstMappedPort+mappedPortCount-1)
+	}
+	for match, ports := range portsByMatch {
+		for index, address := range r.addresses {
+			fmt.Fprintf(&rules, "add rule ip router postrouting oifname \"wan\" meta l4proto udp %s numgen random mod %d == 0 snat to %s : %s\n",
+				match, len(r.addresses)-index, address, ports)
+		}
+	}
+	return rules.String()
+}
+
+// getPoolSize returns the number of WAN addresses that the router needs.
+func getPoolSize(routerType RouterType, options RouterOptions) int {
+	if routerType.IsSymmetric() {
+		return max(1, options.AddressCount)
+	}
+	return 1
+}
+
+// configure makes the current namespace a router with no NAT state.
+func (r router) configure() error {
+	rules, err := r.getRules()
 	if err != nil {
 		return err
 	}
-	command := exec.Command("nft", "-f", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf("define WAN = %s\n%s%s", wanAddress, baseRules, rules))
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("load the nftables rules of router type %s: %w: %s", routerType, err, output)
+	scripts := []string{rules}
+	for first := 0; r.routerType == SymmetricSequential && first < sequentialPortCount; first += elementsPerLoad {
+		elements := make([]string, elementsPerLoad)
+		for index := range elements {
+			elements[index] = fmt.Sprintf("%d : %d", first+index, firstSequentialPort+first+index)
+		}
+		scripts = append(scripts, "add element ip router pool { "+strings.Join(elements, ", ")+" }")
+	}
+	for _, script := range scripts {
+		command := exec.Command("nft", "-f", "-")
+		command.Stdin = strings.NewReader(script)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("load the nftables rules of router type %s: %w: %s", r.routerType, err, output)
+		}
 	}
 	for key, value := range map[string]string{
 		"net/ipv4/ip_forward":                           "1",

@@ -75,18 +75,21 @@ func newNode(ctx context.Context, p *position, name string) *node {
 
 func (l *lab) createHost(n *node) (err error) {
 	config := network.HostConfig{
-		Name: n.record.Name, Routers: n.nat.Routers, IPv6: n.hasIPv6,
+		Name: n.record.Name, Routers: n.nat.Routers, IPv6: n.hasIPv6, NAT64: n.cohort.NAT64,
 		Link: n.cohort.Link.Draw(l.newRandom("link", n.record.Name), network.Link{}),
 	}
 	if n.role == scenario.Probe {
 		config.ExtraAddressCount = probeExtraAddressCount
 	}
-	if n.getCGNAT != nil {
-		if config.CGNAT, err = n.getCGNAT(); err != nil {
-			return err
-		}
+	if n.getCGNAT == nil {
+		config.RouterOptions = n.cohort.Router
+	} else if config.CGNAT, err = n.getCGNAT(); err != nil {
+		return err
 	}
 	host, err := l.network.AddHost(config)
+	if err == nil && l.resolver != nil {
+		err = l.resolver.Attach(host)
+	}
 	if err != nil {
 		return err
 	}

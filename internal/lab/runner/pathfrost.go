@@ -7,13 +7,16 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -37,7 +40,7 @@ const (
 
 type pathfrostSystem struct {
 	*lab
-	deployment *deployment.Deployment
+	deployment *launcher.Deployment
 }
 
 func (s *pathfrostSystem) getServerCount(role scenario.Role) int {
@@ -61,33 +64,63 @@ func (s *pathfrostSystem) getSettings(role scenario.Role) deployment.Settings {
 	return settings
 }
 
-func (s *pathfrostSystem) prepare() (err error) {
-	spec := deployment.Spec{PrivateCA: true, TestNetwork: true}
-	describe := func(n *node, scheme string) deployment.Node {
-		address := n.host.GetAddress().String()
-		return deployment.Node{Name: n.name, URL: scheme + "://" + address, LinkAddress: net.JoinHostPort(address, linkPort), Settings: s.getSettings(n.role)}
+// describeServer returns a server's entry in deployment.toml. It has only keys
+// that every release knows, so that any binary can be measured.
+func (s *pathfrostSystem) describeServer(n *node) deployment.Settings {
+	address := n.host.GetAddress().String()
+	entry := deployment.Settings{"name": n.name, "url": "https://" + s.getHostName(n), "link_address": net.JoinHostPort(address, linkPort), "settings": s.getSettings(n.role)}
+	switch n.role {
+	case scenario.Broker:
+		entry["url"] = "http://" + net.JoinHostPort(address, brokerPort)
+	case scenario.Bridge:
+		entry["url"] = "wss://" + s.getHostName(n)
+	case scenario.Front:
+		entry["host"] = "broker.invalid"
+		delete(entry, "link_address")
+	case scenario.Probe:
+		entry["probe_addresses"], entry["stun_listen"] = listProbeAddresses(n), listSTUNAddresses(n)
 	}
-	for _, n := range s.listNodes(string(scenario.Broker)) {
-		broker := describe(n, "http")
-		broker.URL += ":" + brokerPort
-		spec.Brokers = append(spec.Brokers, broker)
+	additions, _ := s.scenario.Deployment[string(n.role)+"s"].(scenario.Settings)
+	for key, value := range additions {
+		entry[key] = replaceAddressVariable(value, address)
 	}
-	for _, n := range s.listNodes(string(scenario.Bridge)) {
-		spec.Bridges = append(spec.Bridges, describe(n, "wss"))
-	}
-	for _, n := range s.listNodes(string(scenario.Front)) {
-		front := deployment.Front{Node: describe(n, "https"), Host: "broker.invalid"}
-		front.LinkAddress = ""
-		spec.Fronts, spec.TrustedFronts = append(spec.Fronts, front), append(spec.TrustedFronts, n.host.GetAddress().String()+"/32")
-	}
-	for _, n := range s.listNodes(string(scenario.Probe)) {
-		probe := deployment.Probe{Node: describe(n, "https"), ProbeAddresses: listProbeAddresses(n)}
-		for _, address := range listSTUNAddresses(n) {
-			probe.STUNListen = append(probe.STUNListen, address.String())
+	return entry
+}
+
+// replaceAddressVariable replaces $ADDRESS in a string or a list of strings.
+func replaceAddressVariable(value any, address string) any {
+	switch value := value.(type) {
+	case string:
+		return strings.ReplaceAll(value, "$ADDRESS", address)
+	case []any:
+		replaced := make([]any, len(value))
+		for index, element := range value {
+			replaced[index] = replaceAddressVariable(element, address)
 		}
-		spec.Probes = append(spec.Probes, probe)
+		return replaced
 	}
-	s.deployment, err = deployment.Generate(spec, s.getPath(deploymentDirectoryName))
+	return value
+}
+
+func (s *pathfrostSystem) prepare() (err error) {
+	var trustedFronts []string
+	for _, front := range s.listNodes(string(scenario.Front)) {
+		trustedFronts = append(trustedFronts, front.host.GetAddress().String()+"/32")
+	}
+	spec := deployment.Settings{"private_ca": true, "test_network": true, "trusted_fronts": trustedFronts}
+	if s.scenario.DNS {
+		spec["stun_servers"] = s.listSTUNNames()
+	}
+	maps.Copy(spec, s.scenario.Deployment)
+	for _, role := range []scenario.Role{scenario.Broker, scenario.Bridge, scenario.Front, scenario.Probe} {
+		var entries []deployment.Settings
+		for _, n := range s.listNodes(string(role)) {
+			entries = append(entries, s.describeServer(n))
+		}
+		spec[string(role)+"s"] = entries
+	}
+	// The operator works inside the lab, where the servers' names resolve.
+	s.deployment, err = launcher.Initialize(s.originHost.Command(s.ctx, s.options.Binary), spec, s.getPath(deploymentDirectoryName))
 	return err
 }
 
@@ -96,7 +129,7 @@ func (s *pathfrostSystem) newCommand(n *node) (*exec.Cmd, error) {
 		s.background.Go(func() { waitUntilServing(n) })
 		return exec.Command(s.options.Binary, string(n.role), "--config", s.deployment.GetConfigPath(n.name)), nil
 	}
-	settings := deployment.Settings{"link": s.deployment.GetLink().String(), "state_directory": "."}
+	settings := deployment.Settings{"link": s.deployment.Link, "state_directory": "."}
 	if n.role == scenario.Client {
 		settings["listen"], n.proxyAddress = proxyAddress, proxyAddress
 	} else {
@@ -123,7 +156,7 @@ func (s *pathfrostSystem) newCommand(n *node) (*exec.Cmd, error) {
 	}
 	command := exec.Command(s.options.Binary, string(n.role), "--config", configPath)
 	if n.role == scenario.Relay && n.implementation != scenario.NativeRelay {
-		command = exec.Command(s.options.LabBinary, "browser-relay", "--browser", n.implementation, "--config", configPath)
+		command = exec.Command(filepath.Join(filepath.Dir(s.options.Binary), "pathfrost-lab"), "browser-relay", "--browser", n.implementation, "--config", configPath)
 	}
 	return command, os.WriteFile(configPath, content, 0o600)
 }

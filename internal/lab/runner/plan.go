@@ -53,8 +53,7 @@ func (l *lab) planServers() (servers []*node) {
 }
 
 func (l *lab) hasIPv6() bool {
-	return slices.ContainsFunc(l.scenario.Clients, func(c scenario.ClientCohort) bool { return slices.Contains(c.IPv6.ListValues(), true) }) ||
-		slices.ContainsFunc(l.scenario.Relays, func(c scenario.RelayCohort) bool { return slices.Contains(c.IPv6.ListValues(), true) })
+	return slices.ContainsFunc(l.scenario.ListCohorts(), func(c scenario.Cohort) bool { return c.NAT64 || slices.Contains(c.IPv6.ListValues(), true) })
 }
 
 // planCohort returns count more positions of cohort.
@@ -75,7 +74,7 @@ func (l *lab) planCohort(role scenario.Role, cohort *scenario.Cohort, count int)
 		if members := cgnatMembers[p.nat.CGNAT]; len(members)%cohort.HostsPerCGNAT != 0 {
 			p.getCGNAT = members[len(members)-1].getCGNAT
 		} else if p.nat.CGNAT != "" {
-			p.getCGNAT = sync.OnceValues(func() (*network.CGNAT, error) { return l.network.AddCGNAT("cgnat-"+p.name, p.nat.CGNAT) })
+			p.getCGNAT = sync.OnceValues(func() (*network.CGNAT, error) { return l.network.AddCGNAT("cgnat-"+p.name, p.nat.CGNAT, cohort.Router) })
 		}
 		positions[index], cgnatMembers[p.nat.CGNAT] = p, append(cgnatMembers[p.nat.CGNAT], p)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/dns"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/report"
@@ -39,9 +40,9 @@ const SnowflakeSystem = "snowflake"
 
 // Options are the inputs of a run that its scenario does not hold.
 type Options struct {
-	// Binary is the pathfrost command, and LabBinary the pathfrost-lab command,
-	// which launches browser relays.
-	Binary, LabBinary string
+	// Binary is the pathfrost command. Browser relays are launched by the
+	// pathfrost-lab command beside it, which embeds the page of the same version.
+	Binary string
 	// SnowflakeDirectory, if set, holds Snowflake's broker, proxy, server and
 	// client commands, which then run in place of Pathfrost.
 	SnowflakeDirectory string
@@ -53,11 +54,13 @@ type Options struct {
 
 // lab is one running scenario.
 type lab struct {
-	scenario   *scenario.Scenario
-	options    Options
-	system     system
-	network    *network.Network
-	censor     censor.Censor
+	scenario *scenario.Scenario
+	options  Options
+	system   system
+	network  *network.Network
+	censor   censor.Censor
+	// resolver is nil unless the scenario has DNS or NAT64.
+	resolver   *dns.Resolver
 	processes  process.Group
 	originHost *network.Host
 	// isInteractive is true for Up: namespaces have names, and there is no traffic or churn.
@@ -104,6 +107,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	result.Set("lab.packets", float64(packetCount))
 	result.SetRatio("lab.late_packet_share", float64(latePacketCount), float64(packetCount))
 	result.Summary = append(result.Summary, "lab.late_packet_share")
+	l.addDNSFigures(result)
 	hostSummary, hostCharts := result.Summary, result.Charts
 	result.Summary, result.Charts = nil, nil
 	l.mutex.Lock()
@@ -166,12 +170,16 @@ func (l *lab) start() (err error) {
 	if l.originHost, err = l.network.AddHost(network.HostConfig{Name: "origin"}); err != nil {
 		return err
 	}
+	if err := l.startResolver(); err != nil {
+		return err
+	}
 	servers := l.planServers()
 	for _, server := range servers {
 		if err := l.createHost(server); err != nil {
 			return err
 		}
 	}
+	l.addDNSRecords(servers)
 	if err := l.system.prepare(); err != nil {
 		return err
 	}

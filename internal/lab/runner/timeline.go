@@ -12,8 +12,12 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
-// minEventInterval keeps a repeating event from spinning.
-const minEventInterval = 10 * time.Millisecond
+const (
+	// minEventInterval keeps a repeating event from spinning.
+	minEventInterval = 10 * time.Millisecond
+	// defaultStarvedCPU is what the lowest priority gets beside one busy process.
+	defaultStarvedCPU = 0.015
+)
 
 // fault is one occurrence of an event.
 type fault struct {
@@ -66,6 +70,12 @@ func (l *lab) applyEvent(f fault) {
 		l.addArrivals(f.Target, f.Count)
 	case scenario.Censor:
 		l.undoAfter(f, l.addCensorRule(f))
+	case scenario.PoisonDNS:
+		l.undoAfter(f, l.poisonDNS(f))
+	case scenario.Starve:
+		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+			l.undoAfter(f, l.starveNode(n, f))
+		}
 	case scenario.ChangeLink:
 		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
 			l.undoAfter(f, l.changeLink(n, f))
@@ -147,6 +157,15 @@ func (l *lab) partitionNode(n *node, f fault) (undo func()) {
 		removeFilter()
 		endFault()
 	}
+}
+
+// starveNode excuses nothing: a slow node must keep every promise.
+func (l *lab) starveNode(n *node, f fault) (undo func()) {
+	restore, err := l.processes.Starve(n.process, f.CPU.Draw(f.random, defaultStarvedCPU))
+	if l.recordFailure(err); err != nil {
+		return func() {}
+	}
+	return func() { l.recordFailure(restore()) }
 }
 
 func (l *lab) markImpaired(n *node, f fault) {

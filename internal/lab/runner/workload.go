@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ func (l *lab) runClient(client *node) {
 		return
 	}
 	application := &traffic.Application{Client: client.record.Name, Origin: l.origin, Dial: client.host.DialContext, ProxyAddress: client.proxyAddress}
+	if l.scenario.DNS && l.options.SnowflakeDirectory == "" {
+		application.Destination = net.JoinHostPort(originName, originPort)
+	}
 	var workloads sync.WaitGroup
 	for index, workload := range client.clientCohort.Traffic {
 		workloads.Go(func() {

@@ -31,11 +31,12 @@ func (n *NAT) UnmarshalText(text []byte) error {
 	if *n = (NAT{text: string(text)}); n.text == noNAT {
 		return nil
 	}
+	types := append(network.ListRouterTypes(), network.SymmetricBlock)
 	for part := range strings.SplitSeq(n.text, "+") {
 		name, isShared := strings.CutPrefix(part, cgnatPrefix)
 		routerType := network.RouterType(name)
-		if n.CGNAT != "" || !slices.Contains(network.ListRouterTypes(), routerType) {
-			return fmt.Errorf(`nat: %q is not "none" or a chain such as "port+cgnat:sym-random" of the types %v`, text, network.ListRouterTypes())
+		if n.CGNAT != "" || !slices.Contains(types, routerType) {
+			return fmt.Errorf(`nat: %q is not "none" or a chain such as "port+cgnat:sym-random" of the types %v`, text, types)
 		}
 		if isShared {
 			n.CGNAT = routerType
@@ -56,7 +57,7 @@ func (n NAT) GetClass() nat.Class {
 	switch {
 	case n.hasRouter(network.UDPBlocked):
 		return nat.Unknown
-	case n.hasRouter(network.SymmetricRandom, network.SymmetricSequential):
+	case n.hasRouter(network.SymmetricRandom, network.SymmetricSequential, network.SymmetricBlock):
 		return nat.Symmetric
 	case n.hasRouter(network.PortRestricted, network.PortRandom, network.PortCollision):
 		return nat.PortRestricted

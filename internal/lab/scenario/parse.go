@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,7 @@ type validator struct {
 	problems []error
 	// targets lists every valid event target, and cohorts those that can have arrivals.
 	targets, cohorts []string
+	hasDNS           bool
 }
 
 func (v *validator) require(isValid bool, format string, arguments ...any) {
@@ -102,6 +104,11 @@ func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 	v.require(!strings.ContainsAny(cohort.Name, "/. "), "%s.name: %q contains a slash, dot or space", key, cohort.Name)
 	v.require(cohort.Count >= 0 && cohort.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, cohort.Count, maxCohortSize)
 	v.require(cohort.HostsPerCGNAT > 0, "%s.hosts_per_cgnat: %d is not positive", key, cohort.HostsPerCGNAT)
+	err := cohort.Router.Validate()
+	v.require(err == nil, "%s.router.%v", key, err)
+	lacksOwnRouter := func(n NAT) bool { return len(n.Routers) == 0 || n.CGNAT != "" }
+	nats := cohort.NAT.ListValues()
+	v.require(!cohort.NAT64 || (len(nats) > 0 && !slices.ContainsFunc(nats, lacksOwnRouter)), "%s.nat64 needs a nat such as port or sym-random, without cgnat", key)
 	requireOneOf(v, key+".class", cohort.Class.ListValues(), MeasuredClass, WrongClass, UnknownClass)
 	v.cohorts = append(v.cohorts, cohort.Name)
 	v.addGroup(cohort.Name, min(cohort.Count, maxCohortSize))
@@ -110,13 +117,18 @@ func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 func (v *validator) checkEvent(key string, event Event) {
 	actions := event.Action.ListValues()
 	v.require(len(actions) > 0, "%s.action is missing", key)
-	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, Partition, Censor, Arrive)...)
+	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, Partition, Censor, PoisonDNS, Starve, Arrive)...)
 	requireOneOf(v, key+".protocol", []string{event.Protocol}, "", "tcp", "udp")
 	v.require(event.Count >= 0 && event.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, event.Count, maxCohortSize)
-	isCensorTarget := slices.Equal(actions, []Action{Censor}) && (event.Target == TargetAll || event.Target == TargetSTUN)
+	isCensorTarget := (slices.Equal(actions, []Action{Censor}) || slices.Equal(actions, []Action{PoisonDNS})) && (event.Target == TargetAll || event.Target == TargetSTUN)
 	v.require(isCensorTarget || slices.Contains(v.targets, event.Target), "%s.target: %q is no role, cohort, node or site", key, event.Target)
 	if slices.Contains(actions, Partition) {
 		v.require(slices.Contains(v.targets, event.Peer), "%s.peer: %q is no role, cohort, node or site", key, event.Peer)
+	}
+	if slices.Contains(actions, PoisonDNS) {
+		_, err := netip.ParseAddr(event.Answer)
+		v.require(err == nil || event.Answer == AnswerNXDomain || event.Answer == AnswerDrop, "%s.answer: %q is not an IP address, %s or %s", key, event.Answer, AnswerNXDomain, AnswerDrop)
+		v.require(v.hasDNS, "%s: poison-dns needs the top-level key dns: true", key)
 	}
 	if slices.Contains(actions, Arrive) {
 		v.require(slices.Contains(v.cohorts, event.Target) && event.Count > 0, "%s: arrive needs a cohort as target and a count", key)
@@ -124,7 +136,7 @@ func (v *validator) checkEvent(key string, event Event) {
 }
 
 func (s *Scenario) validate() error {
-	v := &validator{targets: []string{TargetActive}}
+	v := &validator{targets: []string{TargetActive}, hasDNS: s.DNS}
 	v.require(s.Duration > 0, "duration: a positive value such as 60s is required")
 	v.require(min(s.Servers.Brokers, s.Servers.Bridges, s.Servers.Fronts, s.Servers.Probes) > 0, "servers: every count must be at least 1")
 	for _, role := range ListRoles() {

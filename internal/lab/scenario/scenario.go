@@ -52,8 +52,13 @@ type Scenario struct {
 	// Warmup passes between the relays' first polls and time 0.
 	Warmup time.Duration `yaml:"warmup"`
 	// Duration ends the run, unless all traffic has finished earlier.
-	Duration    time.Duration              `yaml:"duration"`
-	Servers     Servers                    `yaml:"servers"`
+	Duration time.Duration `yaml:"duration"`
+	Servers  Servers       `yaml:"servers"`
+	// DNS gives the fronts, bridges, probes, STUN servers and the origin names.
+	DNS bool `yaml:"dns"`
+	// Deployment holds further keys of deployment.toml. A table under the key of
+	// a list of servers is added to each of them.
+	Deployment  Settings                   `yaml:"deployment"`
 	Config      map[Role]Settings          `yaml:"config"`
 	Environment map[Role]map[string]string `yaml:"environment"`
 	Relays      []RelayCohort              `yaml:"relays"`
@@ -61,6 +66,17 @@ type Scenario struct {
 	Timeline    []Event                    `yaml:"timeline"`
 	// SnowflakeMaxPeers is the -max flag of Snowflake's client.
 	SnowflakeMaxPeers int `yaml:"snowflake_max_peers"`
+}
+
+// ListCohorts returns the cohorts of relays and of clients.
+func (s *Scenario) ListCohorts() (cohorts []Cohort) {
+	for _, relays := range s.Relays {
+		cohorts = append(cohorts, relays.Cohort)
+	}
+	for _, clients := range s.Clients {
+		cohorts = append(cohorts, clients.Cohort)
+	}
+	return cohorts
 }
 
 // Servers describes the operator's nodes.
@@ -79,19 +95,22 @@ func (s Servers) GetCount(role Role) int {
 
 // Link is a distribution of access links.
 type Link struct {
-	Delay  Distribution[Time]     `yaml:"delay"`
-	Jitter Distribution[Time]     `yaml:"jitter"`
-	Up     Distribution[Rate]     `yaml:"up"`
-	Down   Distribution[Rate]     `yaml:"down"`
-	Queue  Distribution[Time]     `yaml:"queue"`
-	Loss   Distribution[Fraction] `yaml:"loss"`
-	Burst  Distribution[Time]     `yaml:"burst"`
+	Delay     Distribution[Time]     `yaml:"delay"`
+	IPv4Delay Distribution[Time]     `yaml:"ipv4_delay"`
+	IPv6Delay Distribution[Time]     `yaml:"ipv6_delay"`
+	Jitter    Distribution[Time]     `yaml:"jitter"`
+	Up        Distribution[Rate]     `yaml:"up"`
+	Down      Distribution[Rate]     `yaml:"down"`
+	Queue     Distribution[Time]     `yaml:"queue"`
+	Loss      Distribution[Fraction] `yaml:"loss"`
+	Burst     Distribution[Time]     `yaml:"burst"`
 }
 
 // Draw returns a link that takes its unset parameters from base.
 func (l Link) Draw(random *rand.Rand, base network.Link) network.Link {
 	return network.Link{
 		Delay: DrawDuration(l.Delay, random, base.Delay), Jitter: DrawDuration(l.Jitter, random, base.Jitter),
+		IPv4Delay: DrawDuration(l.IPv4Delay, random, base.IPv4Delay), IPv6Delay: DrawDuration(l.IPv6Delay, random, base.IPv6Delay),
 		Up: l.Up.Draw(random, base.Up), Down: l.Down.Draw(random, base.Down), Queue: DrawDuration(l.Queue, random, base.Queue),
 		Loss: l.Loss.Draw(random, base.Loss), Burst: DrawDuration(l.Burst, random, base.Burst),
 	}
@@ -112,14 +131,17 @@ const (
 
 // Cohort is a group of hosts drawn from the same distributions.
 type Cohort struct {
-	Name          string           `yaml:"name"`
-	Count         int              `yaml:"count"`
-	NAT           Mix[NAT]         `yaml:"nat"`
-	HostsPerCGNAT int              `yaml:"hosts_per_cgnat"`
-	IPv6          Mix[bool]        `yaml:"ipv6"`
-	Class         Mix[ClassSource] `yaml:"class"`
-	Link          Link             `yaml:"link"`
-	Config        Settings         `yaml:"config"`
+	Name          string   `yaml:"name"`
+	Count         int      `yaml:"count"`
+	NAT           Mix[NAT] `yaml:"nat"`
+	HostsPerCGNAT int      `yaml:"hosts_per_cgnat"`
+	// Router applies to the outermost router of each host.
+	Router network.RouterOptions `yaml:"router"`
+	IPv6   Mix[bool]             `yaml:"ipv6"`
+	NAT64  bool                  `yaml:"nat64"`
+	Class  Mix[ClassSource]      `yaml:"class"`
+	Link   Link                  `yaml:"link"`
+	Config Settings              `yaml:"config"`
 }
 
 // RelayCohort is a group of relays.
@@ -192,6 +214,8 @@ const (
 	ChangeAddress Action = "change-address"
 	Partition     Action = "partition"
 	Censor        Action = "censor"
+	PoisonDNS     Action = "poison-dns"
+	Starve        Action = "starve"
 	Arrive        Action = "arrive"
 )
 
@@ -202,14 +226,20 @@ func ListLossActions() []Action {
 
 // Targets with a special meaning. Any other target is a role, a cohort, a node or a site.
 const (
-	// TargetAll makes a censor rule apply to every address.
+	// TargetAll makes a censor rule or DNS poisoning apply to every address.
 	TargetAll = "all"
-	// TargetSTUN makes a censor rule apply to the STUN servers.
+	// TargetSTUN makes them apply to the STUN servers.
 	TargetSTUN = "stun"
 	// TargetActive is the relays that carry a client's traffic at the moment.
 	TargetActive = "active"
 	// SitePrefix starts a target that names a relay site.
 	SitePrefix = "site:"
+)
+
+// The values of Event.Answer other than an address.
+const (
+	AnswerNXDomain = "nxdomain"
+	AnswerDrop     = "drop"
 )
 
 // Event is one entry of the timeline.
@@ -237,6 +267,10 @@ type Event struct {
 	MaxFlowSize   Distribution[Size] `yaml:"max_flow_size"`
 	// StockFingerprints makes Censor cut only flows with a default handshake of Go or pion.
 	StockFingerprints bool `yaml:"stock_fingerprints"`
+	// Answer is what PoisonDNS returns: an IP address, AnswerNXDomain or AnswerDrop.
+	Answer string `yaml:"answer"`
+	// CPU is the share of one core that Starve leaves to a node.
+	CPU Distribution[Fraction] `yaml:"cpu"`
 	// Undeclared hides the fault from the checker, to test that the checker can fail.
 	Undeclared bool `yaml:"undeclared"`
 }

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -42,6 +43,8 @@ type Application struct {
 	// Dial reaches ProxyAddress.
 	Dial         DialFunc
 	ProxyAddress string
+	// Destination is the origin's host:port. The default is its listening address.
+	Destination string
 }
 
 // RunStream runs one stream to its end, and reports whether it completed.
@@ -54,7 +57,7 @@ func (a *Application) RunStream(ctx context.Context, request Request) bool {
 		socket, err = a.Dial(ctx, network, address)
 		return socket, err
 	}))
-	if _, err := dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", a.Origin.listener.Addr().String()); err != nil {
+	if _, err := dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", cmp.Or(a.Destination, a.Origin.listener.Addr().String())); err != nil {
 		return false
 	}
 	return stream.run(socket.(*net.TCPConn))

@@ -1,0 +1,173 @@
+// Package dns gives the hosts of an emulated network a resolver, with DNS64 and poisoning.
+//
+//	program ─ stub on the host's loopback ─ routers ─ link ─ Resolver
+//
+// The stub listens at the addresses in this machine's /etc/resolv.conf, so any
+// program in the host's namespace uses it with no further setup.
+package dns
+
+import (
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/lab/network"
+)
+
+const (
+	dnsPort          = 53
+	recordTTLSeconds = 60
+	maxMessageSize   = 1500
+)
+
+// Poison replaces the answers to some queries.
+type Poison struct {
+	// Match selects queries by their public source address and their name, which
+	// is in lower case and has no final dot.
+	Match func(source netip.Addr, name string) bool
+	// Answer is the name's only address. The zero value denies that the name exists.
+	Answer netip.Addr
+	// IsDropped leaves the query without a reply.
+	IsDropped bool
+}
+
+// Resolver answers A and AAAA queries over UDP. It is safe for concurrent use.
+type Resolver struct {
+	// address and dns64Address are the two services of the resolver's host.
+	address, dns64Address netip.AddrPort
+
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	records     map[string][]netip.Addr
+	poisons     []*Poison
+	queryCounts map[netip.Addr]int
+}
+
+// NewResolver adds a host that serves DNS until the network closes.
+func NewResolver(internet *network.Network) (*Resolver, error) {
+	host, err := internet.AddHost(network.HostConfig{Name: "resolver", ExtraAddressCount: 1})
+	if err != nil {
+		return nil, err
+	}
+	addresses := host.ListAddresses()
+	r := &Resolver{
+		address: netip.AddrPortFrom(addresses[0], dnsPort), dns64Address: netip.AddrPortFrom(addresses[1], dnsPort),
+		records: map[string][]netip.Addr{}, queryCounts: map[netip.Addr]int{},
+	}
+	// Hosts discover the NAT64 prefix from this name (RFC 7050).
+	r.SetRecord("ipv4only.arpa", netip.MustParseAddr("192.0.0.170"), netip.MustParseAddr("192.0.0.171"))
+	for _, address := range []netip.AddrPort{r.address, r.dns64Address} {
+		err := serveQueries(host, address, func(query []byte, source netip.Addr) []byte {
+			return r.answerQuery(query, source, address == r.dns64Address)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// SetRecord sets the addresses of a name, which is in lower case and has no final dot.
+func (r *Resolver) SetRecord(name string, addresses ...netip.Addr) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.records[name] = addresses
+}
+
+// AddPoison applies poison until remove is called.
+func (r *Resolver) AddPoison(poison Poison) (remove func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.poisons = append(r.poisons, &poison)
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.poisons = slices.DeleteFunc(r.poisons, func(other *Poison) bool { return other == &poison })
+	}
+}
+
+// GetQueryCounts returns the number of queries from each public address.
+func (r *Resolver) GetQueryCounts() map[netip.Addr]int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.queryCounts)
+}
+
+func (r *Resolver) findAddresses(source netip.Addr, name string) (addresses []netip.Addr, isDropped bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queryCounts[source]++
+	for _, poison := range r.poisons {
+		if poison.Match(source, name) {
+			return slices.DeleteFunc([]netip.Addr{poison.Answer}, func(a netip.Addr) bool { return !a.IsValid() }), poison.IsDropped
+		}
+	}
+	return r.records[name], false
+}
+
+// answerQuery returns nil if there is no reply.
+func (r *Resolver) answerQuery(query []byte, source netip.Addr, isDNS64 bool) []byte {
+	var message dnsmessage.Message
+	if message.Unpack(query) != nil || len(message.Questions) != 1 {
+		return nil
+	}
+	question := message.Questions[0]
+	addresses, isDropped := r.findAddresses(source, strings.TrimSuffix(strings.ToLower(question.Name.String()), "."))
+	if isDropped {
+		return nil
+	}
+	reply := dnsmessage.Message{Header: dnsmessage.Header{ID: message.ID, Response: true, RecursionDesired: true, RecursionAvailable: true}, Questions: message.Questions}
+	if len(addresses) == 0 {
+		reply.RCode = dnsmessage.RCodeNameError
+	}
+	isSynthesized := isDNS64 && !slices.ContainsFunc(addresses, netip.Addr.Is6)
+	for _, address := range addresses {
+		record := dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET, TTL: recordTTLSeconds}}
+		switch {
+		case question.Type == dnsmessage.TypeA && address.Is4():
+			record.Body = &dnsmessage.AResource{A: address.As4()}
+		case question.Type == dnsmessage.TypeAAAA && address.Is6():
+			record.Body = &dnsmessage.AAAAResource{AAAA: address.As16()}
+		case question.Type == dnsmessage.TypeAAAA && isSynthesized:
+			record.Body = &dnsmessage.AAAAResource{AAAA: network.MapToNAT64(address).As16()}
+		default:
+			continue
+		}
+		reply.Answers = append(reply.Answers, record)
+	}
+	packed, _ := reply.Pack() // A name that cannot be packed gets no reply.
+	return packed
+}
+
+// serveQueries calls answer for each datagram, concurrently, until host closes.
+func serveQueries(host *network.Host, address netip.AddrPort, answer func(query []byte, source netip.Addr) []byte) error {
+	listener, err := host.ListenPacket("udp", address.String())
+	if err != nil {
+		return err
+	}
+	socket := listener.(*net.UDPConn)
+	go func() {
+		<-host.Done()
+		_ = socket.Close()
+	}()
+	go func() {
+		for {
+			query := make([]byte, maxMessageSize)
+			size, source, err := socket.ReadFromUDPAddrPort(query)
+			if err != nil {
+				return
+			}
+			go func() {
+				if reply := answer(query[:size], source.Addr()); reply != nil {
+					_, _ = socket.WriteToUDPAddrPort(reply, source)
+				}
+			}()
+		}
+	}()
+	return nil
+}
