@@ -63,14 +63,6 @@ func analyzeLoss(stream history.Stream, share float64) map[string]report.Figure 
 func TestStallDefinition(t *testing.T) {
 	broken := newDip(40, 0, 0)
 	broken.Down.Ending = history.Reset
-	chat := history.Stream{Client: "client", Start: getTime(0), Opened: getTime(0), End: getTime(40)}
-	for sent := 0.0; sent < 39; sent += 0.125 {
-		replied := sent + 0.25
-		if replied > 20 {
-			replied = max(replied, 22.125)
-		}
-		chat.Messages = append(chat.Messages, history.Message{Sent: getTime(sent), Replied: getTime(replied)})
-	}
 	for name, test := range map[string]struct {
 		stream   history.Stream
 		expected float64
@@ -82,7 +74,7 @@ func TestStallDefinition(t *testing.T) {
 		"5 s trickle, then a burst":  {newDip(25, 10_000, 1e9), 5},
 		"silent until the end":       {newDip(40, 0, 0), 20},
 		"broken":                     {broken, math.Inf(1)},
-		"chat":                       {chat, 2},
+		"chat":                       {newChat(0.125, 20, 22.125), 2},
 	} {
 		figures := analyzeLoss(test.stream, 1)
 		if actual := float64(figures["stall.no_spare.silent.p99_s"]); figures["stall.count"] != 1 || (actual != test.expected && math.Abs(actual-test.expected) > 0.021) {
@@ -193,5 +185,70 @@ func TestBadMatchesAreCounted(t *testing.T) {
 		if actual := result.Figures[name]; actual != expected {
 			t.Errorf("%s is %v, expected %v", name, actual, expected)
 		}
+	}
+}
+
+// newChat returns a 40 s chat with a round trip of 0.25 s, whose replies are held between two times.
+func newChat(interval, holdStart, holdEnd float64) history.Stream {
+	chat := history.Stream{Client: "client", Start: getTime(0), Opened: getTime(0), End: getTime(40)}
+	for sent := 0.0; sent < 39; sent += interval {
+		replied := sent + 0.25
+		if replied > holdStart {
+			replied = max(replied, holdEnd)
+		}
+		chat.Messages = append(chat.Messages, history.Message{Sent: getTime(sent), Replied: getTime(replied)})
+	}
+	return chat
+}
+
+func TestLaterLossIsChargedOnlyToAStallInProgress(t *testing.T) {
+	broken := newDip(40, 0, 0)
+	broken.Down.Ending = history.Reset
+	for name, test := range map[string]struct {
+		stream                   history.Stream
+		loss, nextLoss, expected float64
+	}{
+		"harmless, then a gap":      {newDip(23, 0, 1e9), 14, 20, 0.01},
+		"bytes in flight at a loss": {newDip(23, 0, 1e9), 14, 19.9, 0.01},
+		"harmless, then broken":     {broken, 14, 20, 0.01},
+		"harmless, then a chat":     {newChat(0.125, 20, 23), 14, 20, 0},
+		"gap across both":           {newDip(25, 0, 1e9), 20, 22, 5},
+		"broken across both":        {broken, 20, 22, math.Inf(1)},
+		"chat across both":          {newChat(0.125, 20, 25.125), 20, 22, 5},
+	} {
+		w := window{loss: getTime(test.loss), horizon: getTime(test.loss + 10), recovered: getTime(test.loss + 1), nextLoss: getTime(test.nextLoss)}
+		if actual, traffic := measureSession([]*history.Stream{&test.stream}, w); traffic == "" || (actual.length != test.expected && math.Abs(actual.length-test.expected) > 0.021) {
+			t.Errorf("%s: a stall of %v s in the traffic %q, expected %v s", name, actual.length, traffic, test.expected)
+		}
+	}
+}
+
+func TestChatSentAfterTheLossIsASample(t *testing.T) {
+	if figures := analyzeLoss(newChat(7, 20, 24.25), 1); figures["stall.count"] != 1 || figures["stall.max_s"] != 3 {
+		t.Errorf("%v samples up to %v s, expected one of 3 s", figures["stall.count"], figures["stall.max_s"])
+	}
+	chat := newChat(7, 40, 40)
+	if _, isExposed := measureChat(&chat, window{loss: getTime(15), horizon: getTime(25), recovered: getTime(16)}); isExposed {
+		t.Error("a message sent after the recovery produced a sample")
+	}
+}
+
+func TestRelayWithASmallShareOfAFastSessionCarriesIt(t *testing.T) {
+	loss := Loss{Shares: map[string]float64{"striped": 0.05, "probed": 0.05}, Rates: map[string]float64{"striped": 20_000, "probed": 1000}}
+	if !loss.IsCarrying("striped") || loss.IsCarrying("probed") {
+		t.Errorf("carrying at 20 kB/s: %v, at 1 kB/s: %v; expected only the first", loss.IsCarrying("striped"), loss.IsCarrying("probed"))
+	}
+}
+
+func TestControlSeesOrdinaryPausesButNotTheLoss(t *testing.T) {
+	stream := newDownload(func(seconds float64) int64 {
+		if seconds > 20 || math.Mod(seconds, 5) > 4 {
+			return 0
+		}
+		return 100_000
+	})
+	figures := analyzeLoss(stream, 1)
+	if figures["stall.control.count"] == 0 || figures["stall.control.min_s"] < 1 || figures["stall.control.max_s"] > 2 || figures["stall.count"] != 1 {
+		t.Errorf("%v control samples from %v to %v s, expected pauses of 1 to 2 s", figures["stall.control.count"], figures["stall.control.min_s"], figures["stall.control.max_s"])
 	}
 }

@@ -17,6 +17,8 @@ type match struct {
 	clientClass, relayClass string
 	// These are the client's view; each is zero if it did not happen.
 	accepted, attached, failed, released time.Time
+	// closed is when the last path through the match closed.
+	closed time.Time
 }
 
 func (m *match) isAttached(at time.Time) bool { return isWithin(at, m.attached, m.released) }
@@ -60,6 +62,9 @@ func (m *match) applyEvent(node *Node, event Event) {
 		m.client, m.accepted = node, event.Time
 	case "client path_attached":
 		m.client, m.attached = node, getEarliest(m.attached, event.Time)
+		m.closed = time.Time{}
+	case "client path_closed":
+		m.closed = event.Time
 	case "client match_failed":
 		m.failed, m.released = event.Time, event.Time
 	case "client match_ended":

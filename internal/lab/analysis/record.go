@@ -69,19 +69,31 @@ type Event struct {
 	RetryAfterMS float64   `json:"retry_after_ms"`
 }
 
-// Loss is a relay leaving service.
+// Loss is a relay leaving service, or being cut off from clients or bridges.
 type Loss struct {
-	Time  time.Time
-	Relay *Node
-	Kind  scenario.Action
-	// Shares holds, for each client that was exchanging packets with the relay's
-	// address, that address's fraction of the client's recent UDP bytes.
-	Shares map[string]float64
+	// End is zero if the loss is permanent.
+	Time, End time.Time
+	Relay     *Node
+	Kind      scenario.Action
+	// Clients, if not nil, names the only clients that lose the relay.
+	Clients []string
+	// Rates holds, for each client that was exchanging packets with the relay's
+	// address, their recent UDP bytes per second. Shares holds the same as a
+	// fraction of all of the client's.
+	Rates, Shares map[string]float64
 }
 
-// MinCarryingShare separates a relay that carries a session's data from an idle
-// spare, which sees only probes.
-const MinCarryingShare = 0.1
+// A relay carries a session's data if it has MinCarryingShare of the client's
+// bytes, or more bytes per second than the probes of an idle spare.
+const (
+	MinCarryingShare = 0.1
+	minCarryingRate  = 4000
+)
+
+// IsCarrying reports whether the relay was more than an idle spare of the client.
+func (l Loss) IsCarrying(client string) bool {
+	return l.Shares[client] >= MinCarryingShare || l.Rates[client] >= minCarryingRate
+}
 
 // Task is one run of a workload: a transfer, a chat or a whole web page.
 type Task struct {
@@ -150,6 +162,13 @@ func getEarliest(times ...time.Time) (earliest time.Time) {
 		}
 	}
 	return earliest
+}
+
+func getLatest(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
 }
 
 // isWithin reports whether start <= at < end; a zero start never matches and a zero end is open.

@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -17,6 +16,8 @@ const (
 	// attributionWindow is how long after a loss a stall may begin and still be
 	// its effect. It covers deep queues and a relay that drains before it exits.
 	attributionWindow = 10 * time.Second
+	// incidentWindow is how close two losses must be to share their effect.
+	incidentWindow = time.Second
 	// maxStallLength bounds the search; a session breaks well before it.
 	maxStallLength = 3 * time.Minute
 )
@@ -28,10 +29,60 @@ type stall struct {
 	gap float64
 }
 
+// window is the time in which a stall is charged to one loss.
+type window struct {
+	loss time.Time
+	// horizon is the latest beginning of a stall.
+	horizon time.Time
+	// recovered is when the session had given up the lost path and had another.
+	// A chat message sent before then is exposed to the loss.
+	recovered time.Time
+	// nextLoss is the session's next incident, or zero. It ends the stall, unless
+	// that has already lasted for incidentWindow: then both losses are charged.
+	nextLoss time.Time
+	// isControl makes nextLoss end every stall, because no loss may be charged to the control.
+	isControl bool
+}
+
+// getOverlapHorizon returns the latest beginning of a stall that may continue past nextLoss.
+func (w window) getOverlapHorizon() time.Time {
+	if w.nextLoss.IsZero() {
+		return w.horizon
+	} else if w.isControl {
+		return time.Time{}
+	}
+	return getEarliest(w.horizon, w.nextLoss.Add(-incidentWindow))
+}
+
+// measureInterval returns the length in seconds of the longest interval of the
+// window that ends by end and whose mean rate is at most maxRate.
+func (w window) measureInterval(deliveries []history.Delivery, end time.Time, maxRate float64) float64 {
+	cut := getEarliest(w.nextLoss, end)
+	earlier := sliceDeliveries(deliveries, w.loss, cut)
+	longest := findLongestInterval(earlier, w.loss, w.horizon, cut, maxRate)
+	if cut.Before(end) && !w.isControl && isStalledAtEnd(earlier, w.loss, w.getOverlapHorizon(), cut, maxRate) {
+		return max(longest, findLongestInterval(sliceDeliveries(deliveries, w.loss, end), w.loss, w.getOverlapHorizon(), end, maxRate))
+	}
+	return longest
+}
+
+// isStalledAtEnd reports whether an interval that begins between start and horizon
+// and lasts until end has a mean rate of at most maxRate.
+func isStalledAtEnd(deliveries []history.Delivery, start, horizon, end time.Time, maxRate float64) bool {
+	var laterBytes float64
+	for _, delivery := range slices.Backward(deliveries) {
+		if !delivery.Time.After(horizon) && laterBytes <= maxRate*end.Sub(delivery.Time).Seconds() {
+			return true
+		}
+		laterBytes += float64(delivery.ByteCount)
+	}
+	return laterBytes <= maxRate*end.Sub(start).Seconds()
+}
+
 // measureTransfers returns the stall of the flows that getFlow selects, taken
-// together, or false if none of them was active at the loss. Stalls that begin
-// after horizon belong to another cause.
-func measureTransfers(streams []*history.Stream, getFlow func(*history.Stream) *history.Flow, loss, horizon time.Time) (stall, bool) {
+// together, or false if none of them was active at the loss.
+func measureTransfers(streams []*history.Stream, getFlow func(*history.Stream) *history.Flow, w window) (stall, bool) {
+	loss := w.loss
 	// The busy period is the run of overlapping flows that contains the loss.
 	var start, end time.Time
 	var deliveries []history.Delivery
@@ -66,7 +117,7 @@ func measureTransfers(streams []*history.Stream, getFlow func(*history.Stream) *
 	}
 	rate := float64(earlierBytes) / max(min(loss.Sub(start), referenceWindow), time.Millisecond).Seconds()
 	later, end := deliveries[len(earlier):], getEarliest(end, loss.Add(maxStallLength))
-	return stall{findLongestInterval(later, loss, horizon, end, rate*stalledFraction), findLongestInterval(later, loss, horizon, end, 0)}, true
+	return stall{w.measureInterval(later, end, rate*stalledFraction), w.measureInterval(later, end, 0)}, true
 }
 
 // sliceDeliveries returns the deliveries at or after start and before end.
@@ -109,21 +160,29 @@ func getLatency(stream *history.Stream, message history.Message) float64 {
 }
 
 // measureChat returns the worst latency after the loss, less the median before
-// it, or false if no message was in flight.
-func measureChat(stream *history.Stream, loss, horizon time.Time) (stall, bool) {
+// it, or false if no message was in flight before the session had recovered.
+func measureChat(stream *history.Stream, w window) (result stall, isExposed bool) {
 	var earlier []float64
-	worst, isPending := math.Inf(-1), false
+	var later []history.Message
 	for _, message := range stream.Messages {
 		switch replied := getEarliest(message.Replied, stream.End); {
-		case message.Sent.After(horizon) || replied.Before(loss.Add(-referenceWindow)):
-		case replied.Before(loss):
+		case message.Sent.After(getEarliest(w.horizon, w.nextLoss)) || replied.Before(w.loss.Add(-referenceWindow)):
+		case replied.Before(w.loss):
 			earlier = append(earlier, getLatency(stream, message))
 		default:
-			worst, isPending = max(worst, getLatency(stream, message)), isPending || !message.Sent.After(loss)
+			later, isExposed = append(later, message), isExposed || !message.Sent.After(w.recovered)
 		}
 	}
+	median := 0.0
 	if slices.Sort(earlier); len(earlier) > 0 {
-		worst -= earlier[len(earlier)/2]
+		median = earlier[len(earlier)/2]
 	}
-	return stall{length: max(worst, 0)}, isPending
+	for _, message := range later {
+		added := getLatency(stream, message) - median
+		if addedAtNextLoss := w.nextLoss.Sub(message.Sent).Seconds() - median; !w.nextLoss.IsZero() && (w.isControl || addedAtNextLoss < incidentWindow.Seconds()) {
+			added = min(added, addedAtNextLoss)
+		}
+		result.length = max(result.length, added)
+	}
+	return result, isExposed
 }

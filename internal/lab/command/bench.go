@@ -139,7 +139,19 @@ func (b *benchmark) runOnce(ctx context.Context, row benchmarkRow, variant varia
 	return &result, errors.Join(json.Unmarshal(content, &result), os.WriteFile(basePath+".txt", text, 0o644))
 }
 
-// writeTable prints, in Markdown, every run's value of each expected figure.
+// listFigureNames returns the expected figures, those that the scenario lists for
+// display, and those by which to judge them.
+func (row benchmarkRow) listFigureNames() []string {
+	names := slices.AppendSeq(slices.Clone(row.header.Show), maps.Keys(row.header.Expect))
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "stall.") }) {
+		names = append(names, "stall.count", "stall.control.p90_s", "stall.control.p99_s")
+	}
+	slices.Sort(names)
+	return append(slices.Compact(names), "violations.count", "host.cpu_mean_percent", "lab.late_packet_share")
+}
+
+// writeTable prints, in Markdown, every run's value of each figure. A stall figure
+// also gets its value over the samples of all runs.
 func writeTable(output io.Writer, rows []benchmarkRow, variants []variant) error {
 	var table strings.Builder
 	addLine := func(cells ...string) { table.WriteString("| " + strings.Join(cells, " | ") + " |\n") }
@@ -150,9 +162,13 @@ func writeTable(output io.Writer, rows []benchmarkRow, variants []variant) error
 	addLine(headings...)
 	addLine(slices.Repeat([]string{"---"}, len(headings))...)
 	for _, row := range rows {
-		for _, name := range append(slices.Sorted(maps.Keys(row.header.Expect)), "violations.count", "host.cpu_mean_percent", "lab.late_packet_share") {
+		var pooled []map[string]report.Figure
+		for _, results := range row.reports {
+			pooled = append(pooled, report.Pool(results))
+		}
+		for _, name := range row.listFigureNames() {
 			cells := []string{row.header.Name, name, row.header.Expect[name].String()}
-			for _, results := range row.reports {
+			for variantIndex, results := range row.reports {
 				values := slices.Repeat([]string{"-"}, len(results))
 				for index, result := range results {
 					if result == nil {
@@ -162,7 +178,11 @@ func writeTable(output io.Writer, rows []benchmarkRow, variants []variant) error
 						values[index] = value.String()
 					}
 				}
-				cells = append(cells, strings.Join(values, ", "))
+				cell := strings.Join(values, ", ")
+				if value, isPooled := pooled[variantIndex][name]; isPooled {
+					cell += "; pooled " + value.String()
+				}
+				cells = append(cells, cell)
 			}
 			addLine(cells...)
 		}

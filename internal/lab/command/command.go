@@ -129,6 +129,7 @@ func (i *invocation) runAndReport(ctx context.Context, output io.Writer, reportP
 	if err != nil {
 		return err
 	}
+	result.Summary = append(result.Summary, i.header.Show...)
 	// Expectations describe Pathfrost.
 	if result.Scenario = i.header.Name; result.System != runner.SnowflakeSystem {
 		result.CheckExpectations(i.header.Expect)

@@ -15,6 +15,9 @@ func TestRegressionScenarios(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(repositoryRoot, "lab/scenarios/regression/*.yaml"))
 	require.NoError(t, err)
+	if len(paths) == 0 {
+		t.Fatal("no scenario was found")
+	}
 	scenarioNames := map[string]string{}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".yaml")

@@ -63,6 +63,8 @@ type Report struct {
 	// Failures are unmet expectations and processes that exited by themselves.
 	Failures []string `json:"failures"`
 	Charts   []Chart  `json:"charts"`
+	// Samples holds, by figure prefix, the seconds of the distributions that Pool joins.
+	Samples map[string][]Figure `json:"samples,omitempty"`
 	// Details holds raw samples for further analysis.
 	Details map[string]any `json:"details,omitempty"`
 }
@@ -71,7 +73,7 @@ type Report struct {
 func New(scenario string, seed uint64) *Report {
 	return &Report{
 		Scenario: scenario, System: "pathfrost", Seed: seed, Figures: map[string]Figure{},
-		Violations: []history.Violation{}, Failures: []string{}, Details: map[string]any{},
+		Violations: []history.Violation{}, Failures: []string{}, Samples: map[string][]Figure{}, Details: map[string]any{},
 	}
 }
 
@@ -103,6 +105,35 @@ func (r *Report) AddDistribution(prefix, unit string, samples []float64) {
 	for name, fraction := range map[string]float64{"min": 0, "p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1} {
 		r.Set(prefix+"."+name+"_"+unit, GetPercentile(samples, fraction))
 	}
+}
+
+// AddPoolableDistribution is AddDistribution in seconds, and keeps the samples for Pool.
+func (r *Report) AddPoolableDistribution(prefix string, samples []float64) {
+	r.AddDistribution(prefix, "s", samples)
+	for _, sample := range samples {
+		r.Samples[prefix] = append(r.Samples[prefix], Figure(sample))
+	}
+}
+
+// Pool returns the figures of the poolable distributions of several runs, taken
+// together. It skips nil reports.
+func Pool(reports []*Report) map[string]Figure {
+	samples := map[string][]float64{}
+	for _, r := range reports {
+		if r == nil {
+			continue
+		}
+		for prefix, values := range r.Samples {
+			for _, value := range values {
+				samples[prefix] = append(samples[prefix], float64(value))
+			}
+		}
+	}
+	pooled := New("", 0)
+	for prefix, values := range samples {
+		pooled.AddDistribution(prefix, "s", values)
+	}
+	return pooled.Figures
 }
 
 // SetViolations records the first violations and the count for each promise.

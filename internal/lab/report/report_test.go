@@ -40,3 +40,12 @@ func TestOutputKeepsInfinityAndEscapesText(t *testing.T) {
 		t.Errorf("error %v, page %s", err, page.String())
 	}
 }
+
+func TestPoolJoinsTheSamplesOfAllRuns(t *testing.T) {
+	first, second := New("first", 1), New("second", 2)
+	first.AddPoolableDistribution("stall", []float64{1, 2, 3, 4})
+	second.AddPoolableDistribution("stall", []float64{9})
+	if pooled := Pool([]*Report{first, nil, second}); pooled["stall.count"] != 5 || pooled["stall.p50_s"] != 3 || pooled["stall.max_s"] != 9 {
+		t.Errorf("pooled figures %v, expected 5 samples with a median of 3 and a maximum of 9", pooled)
+	}
+}

@@ -63,6 +63,14 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	for _, n := range affected {
 		l.markImpaired(n, f)
 	}
+	// A rule that is in force before the first client starts takes no relay from it.
+	if (f.At.IsSet() || f.Every.IsSet()) && rule.Protocol != network.TCP && !f.StockFingerprints {
+		relays := selectRole(affected, scenario.Relay)
+		if f.Target == scenario.TargetAll {
+			relays = l.listNodes(string(scenario.Relay))
+		}
+		l.recordCut(f, relays, l.listNodes(string(scenario.Client)))
+	}
 	endFault := func() {}
 	if rule.Protocol != network.UDP && slices.ContainsFunc(affected, func(n *node) bool { return n.role != scenario.Relay }) {
 		endFault = l.declareFault(f, history.SignalingOutage, nil)

@@ -2,10 +2,10 @@ package runner
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
@@ -49,7 +49,7 @@ func endsProcess(action scenario.Action) bool {
 // loseNode takes a running node out of service, for f.duration or for good.
 func (l *lab) loseNode(n *node, f fault) {
 	isStopped := endsProcess(f.action) || f.duration == 0
-	if l.markImpaired(n, f); !l.recordLoss(n, f.action, isStopped) {
+	if l.markImpaired(n, f); !l.recordLoss(n, f, isStopped) {
 		return
 	}
 	endOutage := l.declareOutage(n, f)
@@ -80,21 +80,54 @@ func (l *lab) loseNode(n *node, f fault) {
 }
 
 // recordLoss returns false if the node had already left service.
-func (l *lab) recordLoss(n *node, action scenario.Action, isStopped bool) bool {
+func (l *lab) recordLoss(n *node, f fault, isStopped bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !n.record.Stopped.IsZero() {
 		return false
 	}
-	now := time.Now()
+	if n.role == scenario.Relay {
+		l.addLossLocked(n, f, nil)
+	}
 	if isStopped {
-		n.record.Stopped, n.record.Usage = now, append(n.record.Usage, readUsage(n.host, n.process))
+		n.record.Stopped, n.record.Usage = time.Now(), append(n.record.Usage, readUsage(n.host, n.process))
 		n.cancel()
 	}
-	if n.role == scenario.Relay {
-		l.record.Losses = append(l.record.Losses, analysis.Loss{Time: now, Relay: &n.record, Kind: action, Shares: l.getSharesLocked(n)})
-	}
 	return true
+}
+
+// addLossLocked records that clients lose relay; nil means every client.
+func (l *lab) addLossLocked(relay *node, f fault, clients []*node) {
+	loss := l.describeLossLocked(relay)
+	if loss.Kind = f.action; f.duration > 0 {
+		loss.End = loss.Time.Add(f.duration)
+	}
+	for _, client := range clients {
+		loss.Clients = append(loss.Clients, client.record.Name)
+	}
+	l.record.Losses = append(l.record.Losses, loss)
+}
+
+// recordCut records the relay losses of a fault that separates two sets of nodes:
+// a relay is lost to the clients on the other side, and to all if a bridge is there.
+func (l *lab) recordCut(f fault, first, second []*node) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, sides := range [][2][]*node{{first, second}, {second, first}} {
+		relays, clients := selectRole(sides[0], scenario.Relay), selectRole(sides[1], scenario.Client)
+		if len(selectRole(sides[1], scenario.Bridge)) > 0 {
+			clients = nil
+		} else if len(clients) == 0 {
+			continue
+		}
+		for _, relay := range relays {
+			l.addLossLocked(relay, f, clients)
+		}
+	}
+}
+
+func selectRole(nodes []*node, role scenario.Role) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.role != role })
 }
 
 // applyLoss returns nil for an action that cannot be undone.

@@ -11,8 +11,8 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 )
 
-// peerMemory is the time constant of a peerMeter: a few round trips.
-const peerMemory = time.Second
+// peerTimeConstant is the decay time of a peerMeter: a few round trips.
+const peerTimeConstant = time.Second
 
 // peerMeter tells, from packets alone, which relays carry a client's traffic. It
 // keeps an exponentially decaying count of UDP bytes for each remote address.
@@ -28,7 +28,7 @@ type decayingCount struct {
 }
 
 func (c decayingCount) getValue(now time.Time) float64 {
-	return c.value * math.Exp(-max(0, now.Sub(c.updated).Seconds())/peerMemory.Seconds())
+	return c.value * math.Exp(-max(0, now.Sub(c.updated).Seconds())/peerTimeConstant.Seconds())
 }
 
 func newPeerMeter() *peerMeter { return &peerMeter{counts: map[netip.Addr]decayingCount{}} }
@@ -43,8 +43,9 @@ func (m *peerMeter) observePacket(packet *network.Packet) bool {
 	return true
 }
 
-// getShare returns the fraction of recent bytes that were exchanged with addresses.
-func (m *peerMeter) getShare(addresses []netip.Addr) float64 {
+// getRate returns the recent bytes per second that were exchanged with addresses,
+// and their fraction of all.
+func (m *peerMeter) getRate(addresses []netip.Addr) (rate, share float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// The floor makes the share of a long-silent client tend to 0.
@@ -55,25 +56,26 @@ func (m *peerMeter) getShare(addresses []netip.Addr) float64 {
 	for _, address := range addresses {
 		selected += m.counts[address].getValue(now)
 	}
-	return selected / total
+	return selected / peerTimeConstant.Seconds(), selected / total
 }
 
-// getSharesLocked returns the relay's share of each client's traffic, where that is not 0.
-func (l *lab) getSharesLocked(relay *node) map[string]float64 {
-	shares, addresses := map[string]float64{}, relay.host.ListAddresses()
+// describeLossLocked returns the traffic that losing the relay now would affect.
+func (l *lab) describeLossLocked(relay *node) analysis.Loss {
+	loss := analysis.Loss{Time: time.Now(), Relay: &relay.record, Rates: map[string]float64{}, Shares: map[string]float64{}}
+	addresses := relay.host.ListAddresses()
 	for _, client := range l.nodes {
 		if client.role == scenario.Client {
-			if share := client.peers.getShare(addresses); share > 0 {
-				shares[client.record.Name] = share
+			if rate, share := client.peers.getRate(addresses); share > 0 {
+				loss.Rates[client.record.Name], loss.Shares[client.record.Name] = rate, share
 			}
 		}
 	}
-	return shares
+	return loss
 }
 
 func (l *lab) isCarryingLocked(n *node) bool {
 	if n.role == scenario.Relay {
-		for _, share := range l.getSharesLocked(n) {
+		for _, share := range l.describeLossLocked(n).Shares {
 			if share >= analysis.MinCarryingShare {
 				return true
 			}

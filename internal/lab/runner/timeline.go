@@ -138,6 +138,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 	if changed.Loss >= 1 {
 		l.markImpaired(n, f)
 		endFault = l.declareOutage(n, f)
+		l.recordCut(f, selectRole([]*node{n}, scenario.Relay), l.listNodes(string(scenario.Client)))
 	}
 	n.host.SetLink(changed)
 	return func() {
@@ -149,6 +150,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 func (l *lab) partitionNode(n *node, f fault) (undo func()) {
 	l.markImpaired(n, f)
 	endFault := l.declareOutage(n, f)
+	l.recordCut(f, []*node{n}, l.listNodes(f.Peer))
 	removeFilter := n.host.AddFilter(func(packet *network.Packet) bool {
 		peer := l.findNode(packet.GetRemote().Addr())
 		return peer == nil || !peer.isSelected(f.Peer) || (f.OneWay && !packet.IsOutbound)

@@ -17,6 +17,8 @@ type Header struct {
 	Kind   string              `yaml:"kind"`
 	Seed   uint64              `yaml:"seed"`
 	Expect report.Expectations `yaml:"expect"`
+	// Show lists figures to print that have no expectation.
+	Show []string `yaml:"show"`
 	// Binary is the path of the pathfrost command.
 	Binary string `yaml:"binary"`
 }
