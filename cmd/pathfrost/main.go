@@ -24,7 +24,7 @@ func main() {
 	}
 	root.SetOut(os.Stdout)
 	root.AddCommand(
-		newClientCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
+		newClientCommand(), newBrowserCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
 		newInitCommand(), newPublishCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newDemoCommand(),
 	)

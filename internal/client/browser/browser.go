@@ -1,0 +1,121 @@
+// Package browser starts a web browser whose every packet goes to the local proxy.
+//
+// A proxy setting alone does not achieve that: WebRTC and WebTransport send UDP
+// directly, names in them go to the local resolver, and a browser that is already
+// running ignores new flags. Each browser therefore gets a profile of its own.
+package browser
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+)
+
+// The values of Options.Name.
+const (
+	Firefox = "firefox"
+	// Chromium includes Chrome and Edge.
+	Chromium = "chromium"
+)
+
+// ErrNotInstalled reports that no supported browser was found.
+var ErrNotInstalled = errors.New("no browser found: install Firefox, Chromium, Chrome or Edge")
+
+// Options configures NewCommand.
+type Options struct {
+	// Name is Firefox, Chromium, or empty for the first one that is installed.
+	Name string
+	// Proxy is the address of the SOCKS5 proxy.
+	Proxy netip.AddrPort
+	// StateDirectory gets a subdirectory for the profile.
+	StateDirectory string
+	// URL is the first page, if any.
+	URL string
+}
+
+// NewCommand prepares the profile and returns the command that opens a window.
+func NewCommand(options Options) (*exec.Cmd, error) {
+	if options.StateDirectory == "" {
+		return nil, errors.New("state_directory: it is empty, and the browser needs a directory for its profile")
+	}
+	// The browser would take a URL that starts with a hyphen for a flag.
+	if options.URL != "" && !strings.HasPrefix(options.URL, "https://") && !strings.HasPrefix(options.URL, "http://") {
+		options.URL = "https://" + options.URL
+	}
+	name, executable, err := findExecutable(options.Name)
+	if err != nil {
+		return nil, err
+	}
+	// A running Chromium keeps the proxy that it started with, so each port has its profile.
+	profileName := fmt.Sprintf("%s-%d", name, options.Proxy.Port())
+	profileDirectory, err := filepath.Abs(filepath.Join(getProfileParent(executable, options.StateDirectory), profileName))
+	if err == nil {
+		err = os.MkdirAll(profileDirectory, 0o700)
+	}
+	arguments := listChromiumArguments(profileDirectory, options.Proxy)
+	if name == Firefox && err == nil {
+		arguments = []string{"--profile", profileDirectory}
+		err = os.WriteFile(filepath.Join(profileDirectory, "user.js"), formatFirefoxPreferences(options.Proxy), 0o600)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create the browser's profile: %w", err)
+	}
+	if options.URL != "" {
+		arguments = append(arguments, options.URL)
+	}
+	return exec.Command(executable, arguments...), nil
+}
+
+// getProfileParent avoids hidden directories for a snap package, which cannot read them.
+func getProfileParent(executable, stateDirectory string) string {
+	snapName := strings.TrimSuffix(filepath.Base(executable), "-browser")
+	if _, err := os.Stat(filepath.Join("/snap/bin", snapName)); err == nil {
+		return filepath.Join(os.Getenv("HOME"), "snap", snapName, "common", "pathfrost")
+	}
+	return filepath.Join(stateDirectory, "browser")
+}
+
+func findExecutable(requestedName string) (name, executable string, err error) {
+	if requestedName != "" && requestedName != Firefox && requestedName != Chromium {
+		return "", "", fmt.Errorf("browser is %q, expected %s or %s", requestedName, Firefox, Chromium)
+	}
+	for _, name := range []string{Firefox, Chromium} {
+		for _, candidate := range listExecutables(name) {
+			if executable, err := exec.LookPath(candidate); err == nil && (requestedName == "" || requestedName == name) {
+				return name, executable, nil
+			}
+		}
+	}
+	return "", "", ErrNotInstalled
+}
+
+func listExecutables(name string) (candidates []string) {
+	switch runtime.GOOS {
+	case "windows":
+		for _, relativePath := range map[string][]string{
+			Firefox:  {`Mozilla Firefox\firefox.exe`},
+			Chromium: {`Google\Chrome\Application\chrome.exe`, `Chromium\Application\chrome.exe`, `Microsoft\Edge\Application\msedge.exe`},
+		}[name] {
+			for _, variable := range []string{"ProgramFiles", "ProgramFiles(x86)", "LocalAppData"} {
+				if parent := os.Getenv(variable); parent != "" {
+					candidates = append(candidates, filepath.Join(parent, relativePath))
+				}
+			}
+		}
+	case "darwin":
+		for _, application := range map[string][]string{Firefox: {"firefox"}, Chromium: {"Chromium", "Google Chrome", "Microsoft Edge"}}[name] {
+			candidates = append(candidates, fmt.Sprintf("/Applications/%[1]s.app/Contents/MacOS/%[1]s", application))
+		}
+	default:
+		return map[string][]string{
+			Firefox:  {"firefox", "firefox-esr"},
+			Chromium: {"chromium", "chromium-browser", "google-chrome", "microsoft-edge"},
+		}[name]
+	}
+	return candidates
+}
