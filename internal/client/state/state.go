@@ -1,5 +1,8 @@
-// Package state keeps a client's link and newest directory across restarts.
-// Neither says anything about the user or the destinations.
+// Package state keeps the links and the newest directories of a client or a relay
+// across restarts. They say nothing about the user or the destinations.
+//
+// link.txt and directory.bin hold the default link and its directory. Every other link
+// that was given is in links/, with its operator's directory, until RemoveLink.
 package state
 
 import (
@@ -7,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2/maybe"
 
@@ -24,43 +28,54 @@ var ErrNoLink = errors.New("no link: pass the pathfrost:// link that you were gi
 // State is a directory store whose changes are saved.
 type State struct {
 	*directory.Store
-	stateDirectory string
-	isReadOnly     bool
+	files files
+	link  atomic.Pointer[directory.Link]
 }
 
-// Open uses linkText, or the saved link if linkText is empty or is an older link of
-// the same operator. An empty stateDirectory keeps everything in memory.
+// Open uses linkText, or the default link if linkText is empty or is an older link of
+// the same operator. Another operator's link becomes the default once it has worked, or
+// at once if the default never has. An empty stateDirectory keeps everything in memory.
 func Open(stateDirectory, linkText string) (*State, error) {
-	return load(&State{stateDirectory: stateDirectory}, linkText)
+	return load(files{path: stateDirectory}, linkText)
 }
 
 // OpenReadOnly is Open for a State that saves nothing.
 func OpenReadOnly(stateDirectory, linkText string) (*State, error) {
-	return load(&State{stateDirectory: stateDirectory, isReadOnly: true}, linkText)
+	return load(files{path: stateDirectory, isReadOnly: true}, linkText)
 }
 
-func load(state *State, linkText string) (*State, error) {
-	// A missing or damaged file is the same as no saved link.
-	link, _ := directory.ParseLink(string(state.readFile(linkFileName)))
+func load(stored files, linkText string) (*State, error) {
+	link := stored.readDefaultLink()
 	if linkText != "" {
 		given, err := directory.ParseLink(linkText)
 		if err != nil {
 			return nil, err
 		}
 		if link == nil || !link.RootKey.Equal(given.RootKey) || given.MinVersion > link.MinVersion {
-			link = given
-			if err := state.writeFile(linkFileName, []byte(link.String())); err != nil {
+			if err := stored.addLink(given); err != nil {
 				return nil, err
 			}
+			link = given
 		}
 	}
 	if link == nil {
 		return nil, ErrNoLink
 	}
-	state.Store = directory.NewStore(link, state.readFile(directoryFileName), func(signed []byte) error {
-		return state.writeFile(directoryFileName, signed)
+	state := &State{files: stored}
+	state.link.Store(link)
+	state.Store = directory.NewStore(link, stored.findDirectory(link), func(signed []byte) error {
+		return stored.setDefault(state.link.Load(), signed)
 	})
 	return state, nil
+}
+
+// GetLink returns the newest link of the operator, for passing on to another user.
+func (s *State) GetLink() *directory.Link {
+	link := s.link.Load()
+	if current := s.Current(); current.Version > 0 {
+		return directory.NewLink(link.RootKey, current)
+	}
+	return link
 }
 
 // ReplaceLink adopts a link of the same operator. It reports false, and changes
@@ -74,24 +89,33 @@ func (s *State) ReplaceLink(linkText string) (isNewer bool, err error) {
 	if err := s.SetLink(link); err != nil || s.Current() == previous {
 		return false, err
 	}
-	return true, s.writeFile(linkFileName, []byte(link.String()))
+	s.link.Store(link)
+	return true, s.files.addLink(link)
 }
 
-func (s *State) readFile(name string) []byte {
-	if s.stateDirectory == "" {
+// files is a state directory. With an empty path it is always empty.
+type files struct {
+	path       string
+	isReadOnly bool
+}
+
+// read returns nil for a missing file.
+func (f files) read(name string) []byte {
+	if f.path == "" {
 		return nil
 	}
-	content, _ := os.ReadFile(filepath.Join(s.stateDirectory, name))
+	content, _ := os.ReadFile(filepath.Join(f.path, name))
 	return content
 }
 
-func (s *State) writeFile(name string, content []byte) error {
-	if s.stateDirectory == "" || s.isReadOnly {
+func (f files) write(name string, content []byte) error {
+	if f.path == "" || f.isReadOnly {
 		return nil
 	}
-	err := os.MkdirAll(s.stateDirectory, 0o700)
+	path := filepath.Join(f.path, name)
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
 	if err == nil {
-		err = maybe.WriteFile(filepath.Join(s.stateDirectory, name), content, 0o600)
+		err = maybe.WriteFile(path, content, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("state_directory: %w", err)

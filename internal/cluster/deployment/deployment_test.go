@@ -175,3 +175,14 @@ func TestPublishedSettingsReplaceOnlyTheirKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestProofServersArePublicAddresses(t *testing.T) {
+	spec := Spec{Probes: []Probe{
+		{STUNListen: []string{"[2001:db8::1]:3478", "192.0.2.1:3478", "192.0.2.2:3478"}},
+		{STUNListen: []string{"10.0.0.2:443"}, ProbeAddresses: []string{"10.0.0.1", "10.0.0.2"}, Node: Node{Settings: Settings{"public_addresses": []any{"192.0.2.3", "192.0.2.4"}}}},
+		{STUNListen: []string{"0.0.0.0:3478"}, ProbeAddresses: []string{"192.0.2.5"}},
+	}}
+	if actual, expected := fmt.Sprint(spec.listProofServers()), "[192.0.2.1:3478 192.0.2.4:443 192.0.2.5:3478]"; actual != expected {
+		t.Errorf("proof servers are %s, expected %s", actual, expected)
+	}
+}

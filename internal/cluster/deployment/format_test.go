@@ -32,7 +32,7 @@ func TestReleasedDirectoryAndLinkOpenWhole(t *testing.T) {
 	secrets, err := d.ReadSecrets()
 	require.NoError(t, err)
 	expected := d.buildDirectory(d.Manifest.Nodes, authority)
-	expected.Version, expected.Signed = 1<<32|1, actual.Signed
+	expected.Version, expected.Signed, expected.ProofServers = 1<<32|1, actual.Signed, nil
 	expected.BrokerKey = [32]byte(cluster.DeriveBrokerKey(secrets.BrokerSecret).PublicKey().Bytes())
 	if !reflect.DeepEqual(*actual, expected) || len(actual.Bridges) != 2 || len(d.Manifest.Nodes) != 5 {
 		t.Errorf("directory is %+v, expected %+v", actual, expected)

@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
 
+	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // maxAddressesPerHost keeps the link short enough for a chat message.
-const maxAddressesPerHost = 8
+const maxAddressesPerHost = 4
 
 // listHosts returns Addresses in the directory's form, sorted by name.
 func (s Spec) listHosts() (hosts []directory.Host) {
@@ -42,6 +45,32 @@ func (s Spec) listResolvedNames() (names []string) {
 		names = append(names, directory.NormalizeHostName(name))
 	}
 	return names
+}
+
+// listProofServers returns the public form of each probe's first IPv4 stun_listen.
+func (s Spec) listProofServers() (servers []string) {
+	for _, probe := range s.Probes {
+		publicAddresses := getStrings(MergeSettings(s.Settings[string(cluster.RoleProbe)], probe.Settings)["public_addresses"])
+		for _, text := range probe.STUNListen {
+			listen, err := netip.ParseAddrPort(text)
+			if err != nil || !listen.Addr().Is4() {
+				continue
+			}
+			// Without probe_addresses, the probe's one address is that of stun_listen.
+			host, index := listen.Addr().String(), 0
+			if len(probe.ProbeAddresses) > 0 && !listen.Addr().IsUnspecified() {
+				index = slices.Index(probe.ProbeAddresses, host)
+			}
+			if index >= 0 && index < len(publicAddresses) {
+				host = publicAddresses[index]
+			} else if listen.Addr().IsUnspecified() && len(probe.ProbeAddresses) > 0 {
+				host = probe.ProbeAddresses[0]
+			}
+			servers = append(servers, net.JoinHostPort(host, strconv.Itoa(int(listen.Port()))))
+			break
+		}
+	}
+	return servers
 }
 
 func (s Spec) validateResolution() error {

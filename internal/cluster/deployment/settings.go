@@ -111,6 +111,16 @@ func getTable(value any) Settings {
 	return table
 }
 
+// getStrings returns the items of value if it is a list, and otherwise nil.
+func getStrings(value any) []string {
+	texts, _ := value.([]string)
+	items, _ := value.([]any)
+	for _, item := range items {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	return texts
+}
+
 // listTLSHosts returns the names and addresses that the server's certificate must cover.
 func (s server) listTLSHosts() (hosts []string) {
 	for _, text := range []string{s.URL, s.BrowserURL, s.relayURL} {

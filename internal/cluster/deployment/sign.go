@@ -129,6 +129,9 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 			DisableBrowserSCTP:     d.Spec.BrowserSCTP != nil && !*d.Spec.BrowserSCTP,
 		},
 	}
+	if !public.Switches.DisablePortPrediction || public.Switches.EnableBirthdayPunching {
+		public.ProofServers = d.Spec.listProofServers()
+	}
 	if authority != nil {
 		public.WebRoot = authority.Leaf.Raw
 	}

@@ -51,8 +51,11 @@ type Directory struct {
 	Hosts []Host
 	// DoHServers are the URLs of DNS over HTTPS servers (RFC 8484).
 	DoHServers []string
-	Bridges    []Endpoint
-	Probes     []Endpoint
+	// ProofServers are the ip:port pairs of the probes that sign proofs of a client's
+	// address. It is empty if Switches allow neither technique that needs a proof.
+	ProofServers []string
+	Bridges      []Endpoint
+	Probes       []Endpoint
 	// Signed is the document that this value was parsed from; nil in a link.
 	Signed []byte
 }
@@ -154,7 +157,7 @@ func (d *Directory) addBootstrap(builder *cryptobyte.Builder) {
 	AddList(builder, d.Fronts, func(builder *cryptobyte.Builder, front Front) {
 		AddStrings(builder, front.URL, front.Host, front.RelayURL, front.BrowserURL)
 	})
-	AddList(builder, d.STUNServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
+	addStringList(builder, d.STUNServers)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(d.WebRoot) })
 	var flags uint8
 	for bit, isSet := range d.getFlagFields() {
@@ -180,7 +183,7 @@ func (d *Directory) readBootstrap(input *cryptobyte.String) bool {
 		ReadList(input, &d.Fronts, func(input *cryptobyte.String, front *Front) bool {
 			return ReadStrings(input, &front.URL, &front.Host, &front.RelayURL, &front.BrowserURL)
 		}) &&
-		ReadList(input, &d.STUNServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) }) &&
+		readStringList(input, &d.STUNServers) &&
 		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&d.WebRoot)) && input.ReadUint8(&flags)
 	for bit, isSet := range d.getFlagFields() { // Other bits are for later releases.
 		*isSet = flags&bit != 0

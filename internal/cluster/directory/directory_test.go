@@ -27,10 +27,11 @@ func newSample() *Directory {
 	return &Directory{
 		Fronts:      []Front{{URL: "https://cdn.example", Host: "broker.example", RelayURL: "https://relay.example"}},
 		STUNServers: []string{"stun.example:3478"}, BrokerKey: [32]byte{1}, WebRoot: []byte{2, 3}, IsTestNetwork: true,
-		Switches:   Switches{EnableBirthdayPunching: true, DisableBrowserSCTP: true},
-		Hosts:      []Host{{Name: "cdn.example", Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}}},
-		DoHServers: []string{"https://doh.example/dns-query"},
-		Bridges:    []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
+		Switches:     Switches{EnableBirthdayPunching: true, DisableBrowserSCTP: true},
+		Hosts:        []Host{{Name: "cdn.example", Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}}},
+		ProofServers: []string{"192.0.2.9:3478"},
+		DoHServers:   []string{"https://doh.example/dns-query"},
+		Bridges:      []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
 	}
 }
 
@@ -141,6 +142,7 @@ func TestParseLinkNamesTheCause(t *testing.T) {
 	for pasted, expected := range map[string]string{
 		"https://example.org":             "must start with",
 		text[:len(text)-20]:               "incomplete",
+		text[:50] + "0" + text[51:70]:     "changed",
 		text[:50] + "abcdefg" + text[57:]: "checksum",
 	} {
 		if _, err := ParseLink(pasted); err == nil || !strings.Contains(err.Error(), expected) {

@@ -45,3 +45,11 @@ func ReadList[T any](input *cryptobyte.String, items *[]T, readItem func(*crypto
 	}
 	return true
 }
+
+func addStringList(builder *cryptobyte.Builder, values []string) {
+	AddList(builder, values, func(builder *cryptobyte.Builder, value string) { AddStrings(builder, value) })
+}
+
+func readStringList(input *cryptobyte.String, values *[]string) bool {
+	return ReadList(input, values, func(input *cryptobyte.String, value *string) bool { return ReadStrings(input, value) })
+}

@@ -20,7 +20,14 @@ const (
 	linkChecksumSize = 4
 	// base32 encodes groups of 5 bytes as 8 characters.
 	groupBytes, groupCharacters = 5, 8
+	// maxLinkProofServers keeps the link short; the first reply brings the others.
+	maxLinkProofServers = 2
 )
+
+// ErrIncompleteLink reports text that can be the start of a link.
+var ErrIncompleteLink = errors.New("link is incomplete: copy all of it and paste it again")
+
+var errChangedLink = errors.New("link has a wrong checksum: a character is changed or missing, so copy it again")
 
 // Link is what a user pastes: enough to reach a broker and verify the directory.
 // Clients and relays use the same link.
@@ -37,6 +44,7 @@ type Link struct {
 func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
 	bootstrap := *current
 	bootstrap.Version, bootstrap.Bridges, bootstrap.Probes, bootstrap.Signed = 0, nil, nil, nil
+	bootstrap.ProofServers = bootstrap.ProofServers[:min(len(bootstrap.ProofServers), maxLinkProofServers)]
 	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &bootstrap}
 }
 
@@ -67,6 +75,8 @@ func ParseLink(text string) (*Link, error) {
 	if !found {
 		return nil, errors.New("link must start with " + linkScheme)
 	}
+	// These digits are not in the alphabet, and are mistyped letters unless they follow the link.
+	hasMistypedLetter := strings.ContainsAny(text, "0189")
 	text = strings.Map(func(character rune) rune {
 		if strings.ContainsRune(linkAlphabet, character) {
 			return character
@@ -83,10 +93,13 @@ func ParseLink(text string) (*Link, error) {
 	var body cryptobyte.String
 	var checksum []byte
 	if !input.ReadUint8(&version) || !input.ReadUint16LengthPrefixed(&body) || !input.ReadBytes(&checksum, linkChecksumSize) {
-		return nil, errors.New("link is incomplete: copy all of it and paste it again")
+		if hasMistypedLetter {
+			return nil, errChangedLink
+		}
+		return nil, ErrIncompleteLink
 	}
 	if !bytes.Equal(checksum, computeChecksum(encoded[:len(encoded)-len(input)-linkChecksumSize])) {
-		return nil, errors.New("link has a wrong checksum: a character is changed or missing, so copy it again")
+		return nil, errChangedLink
 	}
 	if version != formatVersion {
 		return nil, fmt.Errorf("link has format version %d, and this release reads version %d: update Pathfrost", version, formatVersion)

@@ -26,24 +26,25 @@ func (d *Directory) FindAddresses(hostName string) []netip.Addr {
 	return nil
 }
 
-// addResolution encodes Hosts and DoHServers, which end both a directory and a link.
-// It omits them if both are empty.
+// addResolution encodes Hosts, DoHServers and ProofServers, which end both a directory
+// and a link. It omits them if all are empty.
 func (d *Directory) addResolution(builder *cryptobyte.Builder) {
-	if len(d.Hosts)+len(d.DoHServers) == 0 {
+	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 {
 		return
 	}
 	AddList(builder, d.Hosts, func(builder *cryptobyte.Builder, host Host) {
 		AddStrings(builder, host.Name)
 		AddList(builder, host.Addresses, func(builder *cryptobyte.Builder, address netip.Addr) { AddStrings(builder, string(address.AsSlice())) })
 	})
-	AddList(builder, d.DoHServers, func(builder *cryptobyte.Builder, server string) { AddStrings(builder, server) })
+	addStringList(builder, d.DoHServers)
+	addStringList(builder, d.ProofServers)
 }
 
 func (d *Directory) readResolution(input *cryptobyte.String) bool {
 	return input.Empty() ||
 		ReadList(input, &d.Hosts, func(input *cryptobyte.String, host *Host) bool {
 			return ReadStrings(input, &host.Name) && ReadList(input, &host.Addresses, readAddress)
-		}) && ReadList(input, &d.DoHServers, func(input *cryptobyte.String, server *string) bool { return ReadStrings(input, server) })
+		}) && readStringList(input, &d.DoHServers) && readStringList(input, &d.ProofServers)
 }
 
 func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {

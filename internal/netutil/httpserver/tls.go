@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // certificateReloadInterval is how soon a renewed certificate file is served.
@@ -89,19 +91,5 @@ func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	return f.certificate, nil
 }
 
-// NewRootPool returns the system's roots plus webRoot, the optional DER
-// certificate authority of a directory.
-func NewRootPool(webRoot []byte) (*x509.CertPool, error) {
-	pool, err := x509.SystemCertPool()
-	if err != nil {
-		return nil, fmt.Errorf("load the system's root certificates: %w", err)
-	}
-	if len(webRoot) > 0 {
-		root, err := x509.ParseCertificate(webRoot)
-		if err != nil {
-			return nil, fmt.Errorf("parse the directory's web root: %w", err)
-		}
-		pool.AddCert(root)
-	}
-	return pool, nil
-}
+// NewRootPool is directory.NewRootPool.
+func NewRootPool(webRoot []byte) (*x509.CertPool, error) { return directory.NewRootPool(webRoot) }

@@ -4,6 +4,8 @@ package native
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +70,9 @@ func New(settings Config, options Options) (*Relay, error) {
 		StateDirectory: settings.StateDirectory, Network: options.Network, Logger: options.Logger,
 	})
 	if options.Transport == nil {
-		r.ownTransport = transport.NewRelay(store, transport.Options{StateDirectory: settings.StateDirectory, Logger: options.Logger})
+		r.ownTransport = transport.NewRelay(store, transport.Options{
+			StateDirectory: settings.StateDirectory, Logger: options.Logger, AllowPrivate: settings.AllowPrivateCandidates,
+		})
 		options.Transport = r.ownTransport
 	}
 	r.Relay, err = relay.New(relay.Config{
@@ -163,8 +167,32 @@ func describeState(state relay.State) string {
 	}[state]
 }
 
+// createDefaultStateDirectory returns a writable directory under the user's
+// configuration directory, or "" and the reason.
+func createDefaultStateDirectory() (string, error) {
+	parent, err := os.UserConfigDir()
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(parent, "pathfrost", "relay")
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	probe, err := os.MkdirTemp(path, "")
+	if err != nil {
+		return "", err
+	}
+	return path, os.Remove(probe)
+}
+
 // Run is `pathfrost relay`.
 func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetry) error {
+	if settings.StateDirectory == "" {
+		var err error
+		if settings.StateDirectory, err = createDefaultStateDirectory(); err != nil {
+			roleTelemetry.Logger.Warn("new fronts and the daily count will be forgotten at a restart: set state_directory", "error", err)
+		}
+	}
 	instance, err := New(settings, Options{Logger: roleTelemetry.Logger, OnStatus: func(status relay.Status) {
 		roleTelemetry.SetReady(status.State == relay.StateWaiting || status.State == relay.StateRelaying)
 	}})

@@ -13,12 +13,9 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-const (
-
-	// pingInterval is how often a connection is checked while a request waits
-	// on it, so that a long poll does not sit out its 20 s on a dead connection.
-	pingInterval = 5 * time.Second
-)
+// pingInterval is how often a connection is checked while a request waits
+// on it, so that a long poll does not sit out its 20 s on a dead connection.
+const pingInterval = 5 * time.Second
 
 // message is the request of one Post.
 type message struct {
@@ -59,25 +56,26 @@ type attempt struct {
 	isConfirmed      bool
 }
 
-// runAttempt sends request to target, or only connects if request is nil.
-func (t *Transport) runAttempt(ctx context.Context, target *front, request *message, report func(event)) ([]byte, *FrontError) {
+// runAttempt sends request to target, or only connects if request is nil. It returns
+// an eventFinished.
+func (t *Transport) runAttempt(ctx context.Context, target *front, request *message, report func(event)) event {
 	if request == nil {
 		_, _, err := target.getConnection(ctx, (*connection).isAvailable)
-		return nil, err
+		return event{kind: eventFinished, err: err}
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.replyTimeout)
-	defer cancel()
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.path, bytes.NewReader(request.body))
+	httpRequest, err := http.NewRequest(http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.path, bytes.NewReader(request.body))
 	if err != nil {
-		return nil, newFrontError(target.route, StageRequest, err)
+		return event{kind: eventFinished, err: newFrontError(target.route, StageRequest, err)}
 	}
 	httpRequest.Host = cmp.Or(target.route.host, httpRequest.Host)
 	httpRequest.Header = newBrowserHeader(httpRequest.URL.Scheme + "://" + httpRequest.Host)
 
 	conn, isFresh, frontError := target.getConnection(ctx, (*connection).reserveRequest)
 	if frontError != nil {
-		return nil, frontError
+		return event{kind: eventFinished, err: frontError}
 	}
+	ctx, cancel := context.WithTimeout(ctx, t.replyTimeout)
+	defer cancel()
 	if !isFresh {
 		report(event{kind: eventReused, connection: conn})
 	}
@@ -88,7 +86,8 @@ func (t *Transport) runAttempt(ctx context.Context, target *front, request *mess
 	if conn.http2 != nil {
 		go t.watchConnection(ctx, conn, isFresh, report)
 	}
-	return fetchReply(conn, httpRequest, target.route)
+	reply, frontError := fetchReply(conn, httpRequest.WithContext(ctx), target.route, signaling.MaxReplySize)
+	return event{kind: eventFinished, connection: conn, reply: reply, err: frontError}
 }
 
 // watchConnection checks conn until ctx ends. A PING in flight outlives ctx, so
@@ -107,21 +106,21 @@ func (t *Transport) watchConnection(ctx context.Context, conn *connection, isCon
 	}
 }
 
-func fetchReply(conn *connection, request *http.Request, target route) ([]byte, *FrontError) {
+func fetchReply(conn *connection, request *http.Request, target route, maxSize int) ([]byte, *FrontError) {
 	response, err := conn.roundTrip(request)
 	if err != nil {
 		return nil, newFrontError(target, StageRequest, err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	// An error page is read too, so that its HTTP/1.1 connection stays usable.
-	reply, err := io.ReadAll(io.LimitReader(response.Body, signaling.MaxReplySize+1))
+	reply, err := io.ReadAll(io.LimitReader(response.Body, int64(maxSize)+1))
 	switch {
 	case response.StatusCode != http.StatusOK:
 		return nil, newFrontError(target, StageStatus, StatusError(response.StatusCode))
 	case err != nil:
 		return nil, newFrontError(target, StageRequest, err)
-	case len(reply) > signaling.MaxReplySize:
-		return nil, newFrontError(target, StageReply, fmt.Errorf("the body is larger than %d bytes", signaling.MaxReplySize))
+	case len(reply) > maxSize:
+		return nil, newFrontError(target, StageReply, fmt.Errorf("the body is larger than %d bytes", maxSize))
 	}
 	return reply, nil
 }

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"errors"
-	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -24,43 +26,45 @@ var ErrHandshakeRefused = errors.New("the front is overloaded")
 // handshakeBackoff keeps retries and failover from multiplying the handshakes of
 // an overloaded front. The zero value allows a dial.
 type handshakeBackoff struct {
-	bound                   time.Duration
+	refusalCount            int
 	retryTime, nextPassTime time.Time
 }
 
-// isRefusal recognizes the alert of a server that declines a valid ClientHello.
+// isRefusalAlert recognizes the alert of a server that declines a valid ClientHello.
 // uTLS does not export the type of a received alert.
+func isRefusalAlert(err error) bool { return strings.HasSuffix(err.Error(), "tls: internal error") }
+
 func isRefusal(err *FrontError) bool {
-	return err != nil && err.Stage == StageTLS && strings.HasSuffix(err.Err.Error(), "tls: internal error")
+	return err != nil && slices.ContainsFunc(err.Attempts, func(failed Attempt) bool { return errors.Is(failed.Err, ErrHandshakeRefused) })
 }
 
 // dialWithBackoff dials unless the front refused a handshake recently. After a
 // refusal it dials with a pass, if it has one.
 func (f *front) dialWithBackoff() (*connection, *FrontError) {
 	f.mutex.Lock()
-	backoff := f.backoff
+	state := f.backoff
 	f.mutex.Unlock()
 	defer func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.backoff = backoff
+		f.backoff = state
 	}()
-	if time.Now().After(backoff.retryTime) {
-		conn, err := f.transport.dialConnection(f.route, nil)
+	if time.Now().After(state.retryTime) {
+		conn, err := f.transport.dialFront(f.route, nil)
 		if !isRefusal(err) {
-			backoff = handshakeBackoff{}
+			state = handshakeBackoff{}
 			return conn, err
 		}
-		backoff.bound = min(max(2*backoff.bound, minHandshakeBackoff), maxHandshakeBackoff)
-		backoff.retryTime = time.Now().Add(backoff.bound/2 + rand.N(backoff.bound/2))
+		state.retryTime = time.Now().Add(backoff.Exponential{Initial: minHandshakeBackoff, Limit: maxHandshakeBackoff}.GetDelay(state.refusalCount))
+		state.refusalCount++
 	}
-	if time.Now().After(backoff.nextPassTime) {
+	if time.Now().After(state.nextPassTime) {
 		if pass, hasPass := f.transport.options.TakePass(); hasPass {
-			conn, err := f.transport.dialConnection(f.route, pass[:])
+			conn, err := f.transport.dialFront(f.route, pass[:])
 			if !isRefusal(err) {
 				return conn, err
 			}
-			backoff.nextPassTime = time.Now().Add(passInterval)
+			state.nextPassTime = time.Now().Add(passInterval)
 		}
 	}
 	return nil, newFrontError(f.route, StageTLS, ErrHandshakeRefused)

@@ -3,19 +3,21 @@ package transport
 import (
 	"context"
 	"crypto/x509"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
 
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // The version in these headers matches the ClientHello in handshakeAsBrowser.
 const (
-	userAgent       = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/133.0.0.0 Safari/537.36"
-	userAgentBrands = `"Not(A:Brand";v="99", "Google Chrome";v="133", "Chromium";v="133"`
+	userAgent       = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
+	userAgentBrands = `"Not(A:Brand";v="99", "Google Chrome";v="156", "Chromium";v="156"`
 )
 
 // browserKeepAliveInterval is Chrome's; Go's default of 15 s would show on an
@@ -45,22 +47,71 @@ func newBrowserHeader(origin string) http.Header {
 	}
 }
 
-// handshakeAsBrowser runs TLS with Chrome's ClientHello, which offers HTTP/2
-// and HTTP/1.1. A pass that is not empty replaces the start of the random session ID.
-func handshakeAsBrowser(ctx context.Context, conn net.Conn, serverName string, webRoot, pass []byte) (*utls.UConn, error) {
+// The parts of Chromium 156's hello that uTLS's newest profile lacks.
+const (
+	// trustAnchorsExtension is from draft-ietf-tls-trust-anchor-ids. Its content names
+	// authorities of Chromium's root store.
+	trustAnchorsExtension = 0xca34
+	trustAnchorIDs        = "\x00\xb8" +
+		"\x05\x82\xdf\x13\x02\x01\x05\x82\xdf\x13\x02\x06\x05\x82\xdf\x13\x02\x0d\x05\x82\xdf\x13\x02\x0e" +
+		"\x05\x82\xdf\x13\x02\x0f\x05\x82\xdf\x13\x02\x12\x05\x82\xdf\x13\x02\x13\x05\x82\xdf\x13\x02\x14" +
+		"\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x07\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x08\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x09" +
+		"\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x0a\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x0b\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x0c" +
+		"\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x0d\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x12\x08\x83\x9a\x64\x8c\x9b\x2d\x01\x13" +
+		"\x04\xd6\x79\x09\x01\x04\xd6\x79\x09\x04\x04\xd6\x79\x09\x05\x04\xd6\x79\x09\x06\x04\xd6\x79\x09\x07\x04\xd6\x79\x09\x08" +
+		"\x04\xd6\x79\x09\x0a\x04\xd6\x79\x09\x0b\x04\xd6\x79\x09\x0c\x04\xd6\x79\x09\x0d\x04\xd6\x79\x09\x0f"
+	mldsa44, mldsa65, mldsa87 utls.SignatureScheme = 0x0904, 0x0905, 0x0906
+)
+
+func newHelloSpec(listsTrustAnchors bool) (*utls.ClientHelloSpec, error) {
+	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_133)
+	if err != nil {
+		return nil, err
+	}
+	for _, extension := range spec.Extensions {
+		if algorithms, isAlgorithms := extension.(*utls.SignatureAlgorithmsExtension); isAlgorithms {
+			grease := utls.SignatureScheme(utls.GREASE_PLACEHOLDER + 0x1010*rand.N(16))
+			algorithms.SupportedSignatureAlgorithms = slices.Insert(algorithms.SupportedSignatureAlgorithms, 0, grease, mldsa44, mldsa65, mldsa87)
+		}
+	}
+	if listsTrustAnchors {
+		// The extensions between the first and the last, which are GREASE, are shuffled.
+		var anchors utls.TLSExtension = &utls.GenericExtension{Id: trustAnchorsExtension, Data: []byte(trustAnchorIDs)}
+		spec.Extensions = slices.Insert(spec.Extensions, 1+rand.N(len(spec.Extensions)-1), anchors)
+	}
+	return &spec, nil
+}
+
+type handshakeOptions struct {
+	serverName string
+	webRoot    []byte
+	// pass, if not empty, replaces the start of the random session ID.
+	pass              []byte
+	listsTrustAnchors bool
+}
+
+// handshakeAsBrowser runs TLS with Chromium's ClientHello, which offers HTTP/2 and HTTP/1.1.
+func handshakeAsBrowser(ctx context.Context, conn net.Conn, options handshakeOptions) (*utls.UConn, error) {
 	tlsConn := utls.UClient(conn, &utls.Config{
-		ServerName: serverName,
+		ServerName: options.serverName,
 		// verifyChain replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state utls.ConnectionState) error {
-			return verifyChain(state.PeerCertificates, serverName, webRoot)
+			return verifyChain(state.PeerCertificates, options.serverName, options.webRoot)
 		},
-	}, utls.HelloChrome_133)
-	if len(pass) > 0 {
+	}, utls.HelloCustom)
+	spec, err := newHelloSpec(options.listsTrustAnchors)
+	if err == nil {
+		err = tlsConn.ApplyPreset(spec)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(options.pass) > 0 {
 		if err := tlsConn.BuildHandshakeState(); err != nil {
 			return nil, err
 		}
-		copy(tlsConn.HandshakeState.Hello.SessionId, pass)
+		copy(tlsConn.HandshakeState.Hello.SessionId, options.pass)
 	}
 	return tlsConn, tlsConn.HandshakeContext(ctx)
 }
@@ -70,7 +121,7 @@ func handshakeAsBrowser(ctx context.Context, conn net.Conn, serverName string, w
 // period, so a wrong clock locks nobody out. An expired certificate gains its
 // holder only what any front has: sealed messages.
 func verifyChain(chain []*x509.Certificate, serverName string, webRoot []byte) error {
-	roots, err := httpserver.NewRootPool(webRoot)
+	roots, err := directory.NewRootPool(webRoot)
 	if err != nil {
 		return err
 	}

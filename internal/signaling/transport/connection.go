@@ -2,22 +2,19 @@
 package transport
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"net"
 	"net/http"
-	"net/url"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
 const (
-	// connectTimeout bounds DNS, TCP and TLS together. It allows three lost
-	// packets in a row; other fronts are tried in the meantime.
-	connectTimeout = 10 * time.Second
 	// pingTimeout closes a connection. Healthy lossy links are silent for up to
 	// 3 s; a second connection is opened well before, at connection.pingDelay.
 	pingTimeout = 5 * time.Second
@@ -41,49 +38,31 @@ type connection struct {
 	// isSuspect keeps new requests off an HTTP/2 connection whose PING is late. It
 	// is retired only once another exists, since an overloaded front may refuse that.
 	isSuspect atomic.Bool
+	// hasReplied is set by the first valid reply.
+	hasReplied atomic.Bool
+
+	host   string
+	source resolver.Source
+	// address is invalid if a proxy or the application's dialer resolved host.
+	address netip.Addr
+	// failedAttempts preceded this connection in its dial.
+	failedAttempts []Attempt
 }
 
-// dialConnection connects to target. A URL with the scheme http gets HTTP/1.1
-// without TLS.
-func (t *Transport) dialConnection(target route, pass []byte) (*connection, *FrontError) {
-	ctx, cancel := context.WithTimeout(t.lifetime, connectTimeout)
-	defer cancel()
-	parsed, err := url.Parse(target.baseURL)
-	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
-		return nil, newFrontError(target, StageConnect, fmt.Errorf("%q is not an http or https URL", target.baseURL))
-	}
-	defaultPort := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
-	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
-	startTime := time.Now()
-	socket, err := t.options.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, newFrontError(target, StageConnect, err)
-	}
-	stream, protocol := socket, ""
-	if parsed.Scheme == "https" {
-		tlsConn, err := handshakeAsBrowser(ctx, socket, parsed.Hostname(), t.store.Current().WebRoot, pass)
-		if err != nil {
-			_ = socket.Close()
-			return nil, newFrontError(target, StageTLS, err)
-		}
-		stream, protocol = tlsConn, tlsConn.ConnectionState().NegotiatedProtocol
-	}
-	result := &connection{socket: socket, pingDelay: min(max(2*time.Since(startTime), minPingDelay), maxPingDelay)}
+// newConnection starts HTTP on stream, which is socket or a TLS connection over it.
+func newConnection(ctx context.Context, socket, stream net.Conn, protocol string, setupDuration time.Duration) (_ *connection, err error) {
+	result := &connection{socket: socket, pingDelay: min(max(2*setupDuration, minPingDelay), maxPingDelay)}
 	if protocol == http2.NextProtoTLS {
 		result.http2, err = (&http2.Transport{IdleConnTimeout: idleTimeout, MaxHeaderListSize: maxResponseHeaderBytes}).NewClientConn(stream)
 	} else {
-		// The scheme http stops net/http from adding its own TLS to stream.
+		// The scheme http stops net/http from adding its own TLS to stream. The address is not dialed.
 		result.http1, err = (&http.Transport{
 			DialContext:            func(context.Context, string, string) (net.Conn, error) { return stream, nil },
 			IdleConnTimeout:        idleTimeout,
 			MaxResponseHeaderBytes: maxResponseHeaderBytes,
-		}).NewClientConn(ctx, "http", address)
+		}).NewClientConn(ctx, "http", "front.invalid:80")
 	}
-	if err != nil {
-		_ = socket.Close()
-		return nil, newFrontError(target, StageRequest, err)
-	}
-	return result, nil
+	return result, err
 }
 
 // reserveRequest reports whether the connection takes one more request, and if

@@ -2,10 +2,16 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
+
+	utls "github.com/refraction-networking/utls"
+
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
 // Stage is the step at which a front failed.
@@ -33,15 +39,49 @@ type StatusError int
 
 func (e StatusError) Error() string { return fmt.Sprintf("status %d", int(e)) }
 
-// FrontError is the failure of one front. It has none of this host's addresses.
-type FrontError struct {
-	// Name is the host of the front's URL.
-	Name  string
-	Stage Stage
-	Err   error
+// Attempt is one lookup or connection that failed. It has no name or address.
+type Attempt struct {
+	Source resolver.Source
+	Stage  Stage
+	Err    error
 }
 
-func (e *FrontError) Error() string { return fmt.Sprintf("%s: %s failed: %v", e.Name, e.Stage, e.Err) }
+func (a Attempt) String() string {
+	if a.Stage == StageDNS {
+		return fmt.Sprintf("%s: %v", a.Source, a.Err)
+	}
+	return fmt.Sprintf("%s: %s failed: %v", a.Source, a.Stage, a.Err)
+}
+
+// formatAttempts joins attempts, without repeating equal neighbours.
+func formatAttempts(attempts []Attempt) string {
+	var texts []string
+	for _, failed := range attempts {
+		texts = append(texts, failed.String())
+	}
+	return strings.Join(slices.Compact(texts), "; ")
+}
+
+// FrontError is the failure of one front. It has no address, and no name but Name.
+type FrontError struct {
+	// Name is the host of the front's URL.
+	Name string
+	// Stage and Err are those of the attempt that got furthest.
+	Stage Stage
+	Err   error
+	// Attempts lists what was tried, if the front could not be connected to.
+	Attempts []Attempt
+}
+
+func (e *FrontError) Error() string { return e.Name + ": " + e.describe() }
+
+// describe is Error without the front's name.
+func (e *FrontError) describe() string {
+	if len(e.Attempts) > 0 {
+		return formatAttempts(e.Attempts)
+	}
+	return fmt.Sprintf("%s failed: %v", e.Stage, e.Err)
+}
 
 func (e *FrontError) Unwrap() error { return e.Err }
 
@@ -61,7 +101,7 @@ func (e *Error) Error() string {
 	if len(reasons) == 0 {
 		return "the directory lists no front"
 	}
-	return "no front worked: " + strings.Join(reasons, "; ")
+	return "no front worked: " + strings.Join(reasons, " | ")
 }
 
 // Unwrap returns each front's error, then Cause.
@@ -76,23 +116,54 @@ func (e *Error) Unwrap() []error {
 	return causes
 }
 
-// newFrontError strips the socket and resolver addresses from err.
 func newFrontError(failed route, stage Stage, err error) *FrontError {
-	if dnsError, ok := errors.AsType[*net.DNSError](err); ok {
-		stage, err = StageDNS, errors.New("the resolver did not answer")
-		if dnsError.IsNotFound {
-			err = errors.New("no such host")
-		}
+	return &FrontError{Name: failed.getName(), Stage: stage, Err: summarizeError(err)}
+}
+
+// newDialError needs at least one attempt.
+func newDialError(failed route, attempts []Attempt) *FrontError {
+	stages := []Stage{StageDNS, StageConnect, StageTLS, StageRequest}
+	furthest := slices.MaxFunc(attempts, func(a, b Attempt) int { return slices.Index(stages, a.Stage) - slices.Index(stages, b.Stage) })
+	return &FrontError{Name: failed.getName(), Stage: furthest.Stage, Err: furthest.Err, Attempts: attempts}
+}
+
+func newAttempt(failure resolver.Failure) Attempt {
+	if failure.IsLookup {
+		return Attempt{failure.Source, StageDNS, failure.Err}
+	}
+	stage := StageConnect
+	if staged, hasStage := errors.AsType[*stageError](failure.Err); hasStage {
+		stage = staged.stage
+	}
+	return Attempt{failure.Source, stage, summarizeError(failure.Err)}
+}
+
+// summarizeError returns the cause of err without the addresses and names that the
+// errors of net and crypto/x509 contain.
+func summarizeError(err error) error {
+	if _, isDNSError := errors.AsType[*net.DNSError](err); isDNSError {
+		return errors.New("the name could not be resolved")
+	}
+	if _, isWrongName := errors.AsType[x509.HostnameError](err); isWrongName {
+		return errors.New("another server answered, with a certificate for another name")
+	}
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+		return errors.New("the certificate's authority is not trusted, so the connection may be intercepted")
+	}
+	if _, isNotTLS := errors.AsType[utls.RecordHeaderError](err); isNotTLS {
+		return errors.New("the answer is not TLS, such as a block page or a login portal")
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errTimeout
+	}
+	if isRefusalAlert(err) {
+		return ErrHandshakeRefused
 	}
 	for {
-		opError, ok := errors.AsType[*net.OpError](err)
-		if !ok {
-			break
+		opError, isOpError := errors.AsType[*net.OpError](err)
+		if !isOpError {
+			return err
 		}
 		err = opError.Err
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errTimeout
-	}
-	return &FrontError{Name: failed.getName(), Stage: stage, Err: err}
 }

@@ -62,6 +62,7 @@ func (t *Transport) runExchange(ctx context.Context, request *message) error {
 			}
 		}
 	}
+	t.logFailure(&e.failure)
 	return &e.failure
 }
 
@@ -84,10 +85,7 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	go func() {
-		reply, err := e.transport.runAttempt(ctx, next.front, e.request, report)
-		report(event{kind: eventFinished, reply: reply, err: err})
-	}()
+	go func() { report(e.transport.runAttempt(ctx, next.front, e.request, report)) }()
 }
 
 // queueRedial makes the next attempt a new connection to the same front, if the
@@ -136,6 +134,9 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 				err = newFrontError(current.front.route, StageReply, validationError)
 			}
 		}
+		if received.connection != nil {
+			e.transport.judgeAddress(received.connection, received.reply, err)
+		}
 		if err == nil {
 			e.transport.promoteFront(current.front, e.request != nil)
 			e.reportOvertakenFronts(current.front)
@@ -171,7 +172,7 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 }
 
 func (e *exchange) recordFailure(failed *attempt, err *FrontError) {
-	e.transport.options.Logger.Debug("front_failed", "front", err.Name, "stage", string(err.Stage), "error", err.Err)
+	e.transport.options.Logger.Debug("front_failed", "front", err.Name, "stage", string(err.Stage), "error", err.describe())
 	e.transport.demoteFront(failed.front)
 	e.transport.options.OnResult(failed.front.route.baseURL, false)
 	delete(e.unresolvedFronts, failed.front)
@@ -194,6 +195,7 @@ func (e *exchange) abandonAttempts(cause error) error {
 			}
 			e.recordFailure(silent, newFrontError(silent.front.route, stage, errTimeout))
 		}
+		e.transport.logFailure(&e.failure)
 	}
 	e.failure.Cause = cause
 	return &e.failure

@@ -10,10 +10,15 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,7 +26,11 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
-const testBrokerHost = "broker.example"
+const (
+	testBrokerHost = "broker.example"
+	// sealedReplyPrefix makes an echo look like a broker's sealed reply.
+	sealedReplyPrefix = "\x01\x01"
+)
 
 // testNetwork has fronts on in-memory connections, so that tests run on
 // synctest's clock and can assert exact delays.
@@ -30,10 +39,15 @@ type testNetwork struct {
 	certificate tls.Certificate
 	fronts      map[string]*testFront
 	directory   directory.Directory
+	// records is the system's DNS. It never answers for a name with the zero address.
+	records     map[string]netip.Addr
+	lookupCount atomic.Int64
+	proxyURL    *url.URL
 }
 
 // testFront is a net.Listener. By default it echoes the request's body.
 type testFront struct {
+	address                 netip.Addr
 	accepted                chan net.Conn
 	closed                  chan struct{}
 	handler                 atomic.Pointer[http.HandlerFunc]
@@ -42,6 +56,8 @@ type testFront struct {
 	dialDelay               atomic.Int64
 	// resumeTime, in Unix nanoseconds, is until when the front's bytes are held back.
 	resumeTime atomic.Int64
+	// anchoredCertificate, if set, is sent for a hello that lists trust anchors.
+	anchoredCertificate atomic.Pointer[tls.Certificate]
 	// isRefusing fails each handshake with an alert.
 	isRefusing atomic.Bool
 	// epoch increases when the existing connections start to drop every byte.
@@ -92,8 +108,8 @@ func newCertificate(t *testing.T, notBefore time.Time) tls.Certificate {
 }
 
 func newTestNetwork(t *testing.T, notBefore time.Time) *testNetwork {
-	n := &testNetwork{t: t, certificate: newCertificate(t, notBefore), fronts: map[string]*testFront{}}
-	n.directory.WebRoot = n.certificate.Certificate[0]
+	n := &testNetwork{t: t, certificate: newCertificate(t, notBefore), fronts: map[string]*testFront{}, records: map[string]netip.Addr{}}
+	n.directory.WebRoot, n.directory.IsTestNetwork = n.certificate.Certificate[0], true
 	return n
 }
 
@@ -101,7 +117,8 @@ func newTestNetwork(t *testing.T, notBefore time.Time) *testNetwork {
 func (n *testNetwork) addFront(name, protocol string) *testFront {
 	front := &testFront{accepted: make(chan net.Conn), closed: make(chan struct{})}
 	front.setHandler(echoBody)
-	n.fronts[name+":443"] = front
+	front.address = netip.AddrFrom4([4]byte{192, 0, 2, byte(len(n.fronts) + 1)})
+	n.fronts[front.address.String()+":443"], n.records[name] = front, front.address
 	n.directory.Fronts = append(n.directory.Fronts, directory.Front{URL: "https://" + name, Host: testBrokerHost, RelayURL: "https://" + name})
 	server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		front.requestCount.Add(1)
@@ -111,6 +128,9 @@ func (n *testNetwork) addFront(name, protocol string) *testFront {
 		front.lastHello.Store(hello)
 		if front.isRefusing.Load() {
 			return nil, errors.New("overloaded")
+		}
+		if anchored := front.anchoredCertificate.Load(); anchored != nil && slices.Contains(hello.Extensions, trustAnchorsExtension) {
+			return anchored, nil
 		}
 		return &n.certificate, nil
 	}}
@@ -125,6 +145,9 @@ func (n *testNetwork) addFront(name, protocol string) *testFront {
 
 func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	front := n.fronts[address]
+	if front == nil {
+		return nil, &net.OpError{Op: "dial", Addr: &net.TCPAddr{IP: net.IPv4(203, 0, 113, 7)}, Err: syscall.ECONNREFUSED}
+	}
 	front.dialCount.Add(1)
 	if delay := time.Duration(front.dialDelay.Load()); delay > 0 {
 		select {
@@ -176,16 +199,34 @@ func forwardBytes(destination, source net.Conn, isAlive func() bool) {
 	}
 }
 
+func (n *testNetwork) getOptions(stateDirectory string) Options {
+	records := maps.Clone(n.records)
+	return Options{
+		StateDirectory: stateDirectory, DialContext: n.dial, FindProxy: func(*url.URL) (*url.URL, error) { return n.proxyURL, nil },
+		lookupHost: func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+			n.lookupCount.Add(1)
+			address, isKnown := records[host]
+			if isKnown && !address.IsValid() {
+				<-ctx.Done()
+			}
+			if !address.IsValid() {
+				return nil, &net.DNSError{Name: host, Server: "203.0.113.7:53", IsNotFound: !isKnown}
+			}
+			return []netip.Addr{address}, nil
+		},
+	}
+}
+
 func (n *testNetwork) newTransport(constructor func(*directory.Store, Options) *Transport, stateDirectory string) *Transport {
 	store := directory.NewStore(&directory.Link{Bootstrap: &n.directory}, nil, nil)
-	transport := constructor(store, Options{StateDirectory: stateDirectory, DialContext: n.dial})
+	transport := constructor(store, n.getOptions(stateDirectory))
 	n.t.Cleanup(func() { _ = transport.Close() })
 	return transport
 }
 
 // postNonce accepts only an echo of a new random body.
 func postNonce(ctx context.Context, transport *Transport) error {
-	nonce := rand.Text()
+	nonce := sealedReplyPrefix + rand.Text()
 	return transport.Post(ctx, "/v1/client", []byte(nonce), func(reply []byte) error {
 		if string(reply) != nonce {
 			return errors.New("not the reply to this request")

@@ -8,9 +8,12 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
+	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -19,9 +22,11 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2/maybe"
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
 const (
@@ -34,16 +39,18 @@ const (
 	// relayReplyTimeout is the 20 s of a long poll plus slack. A relay's request
 	// is never hedged, since silence is what a healthy poll looks like.
 	relayReplyTimeout = 28 * time.Second
+	// failureLogInterval keeps a long outage from filling the log.
+	failureLogInterval = 5 * time.Minute
 	// stateFileName holds the front that last worked.
 	stateFileName = "last-front"
 )
 
 // Options configures a Transport. The zero value is valid.
 type Options struct {
-	// StateDirectory is where the front that last worked is remembered across
-	// restarts. Empty keeps it in memory only.
+	// StateDirectory is where the front and the addresses that last worked are
+	// remembered across restarts. Empty keeps them in memory only.
 	StateDirectory string
-	// Logger gets one debug line for each failed front. Nil discards.
+	// Logger gets a debug line for each failed front, and a warning if all fail. Nil discards.
 	Logger *slog.Logger
 	// OnResult, if set, is told of each valid reply and each failure of a front,
 	// by its URL in the directory. signaling.Client.CountFrontResult fits.
@@ -51,8 +58,21 @@ type Options struct {
 	// TakePass, if set, returns a pass for one handshake with a front that is
 	// refusing handshakes. signaling.Client.TakeHandshakePass fits.
 	TakePass func() (pass signaling.Pass, hasPass bool)
-	// DialContext opens TCP connections. Nil means a net.Dialer.
+	// DialContext opens every socket: to fronts, proxies, DNS over HTTPS servers and,
+	// unless Resolver is set, the system's name servers. Nil means a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolver, if set, is the system's resolver.
+	Resolver *net.Resolver
+	// FindProxy returns the proxy to try if a server cannot be reached directly, or
+	// nil. Nil follows the environment.
+	FindProxy func(server *url.URL) (*url.URL, error)
+	// AllowPrivate accepts DNS answers in private ranges, for closed networks.
+	AllowPrivate bool
+	// IsReadOnly reads StateDirectory and writes nothing to it.
+	IsReadOnly bool
+
+	// lookupHost replaces Resolver in tests.
+	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // route is what identifies a front for one role.
@@ -82,6 +102,10 @@ type Transport struct {
 	replyTimeout time.Duration
 	lifetime     context.Context
 	endLifetime  context.CancelFunc
+	resolver     *resolver.Resolver
+	// canDialNames means that DialContext is the application's, and resolves names itself.
+	canDialNames bool
+	failureLogs  rate.Sometimes
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -117,11 +141,21 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	if options.TakePass == nil {
 		options.TakePass = func() (signaling.Pass, bool) { return signaling.Pass{}, false }
 	}
-	if options.DialContext == nil {
-		options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive()}).DialContext
+	if options.FindProxy == nil {
+		options.FindProxy = readProxyEnvironment()
 	}
-	t := &Transport{store: store, options: options, getRoute: getRoute}
+	t := &Transport{
+		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
+		failureLogs: rate.Sometimes{Interval: failureLogInterval},
+	}
+	if options.DialContext == nil {
+		t.options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive(), Resolver: options.Resolver}).DialContext
+	}
 	t.lifetime, t.endLifetime = context.WithCancel(context.Background())
+	t.resolver = resolver.New(resolver.Config{
+		Store: store, StateDirectory: options.StateDirectory, IsReadOnly: options.IsReadOnly, AllowPrivate: options.AllowPrivate,
+		LookupHost: getLookupFunction(options), ExchangeDoH: t.exchangeDoH, Lifetime: t.lifetime, Logger: options.Logger,
+	})
 	if options.StateDirectory != "" {
 		// The file is a hint: without it the directory's order applies.
 		saved, _ := os.ReadFile(filepath.Join(options.StateDirectory, stateFileName))
@@ -149,6 +183,7 @@ func (t *Transport) Preconnect(ctx context.Context) error {
 // ResetConnections closes every connection; requests in progress are sent again
 // on new ones. Call it when the host's network changes.
 func (t *Transport) ResetConnections() {
+	t.resolver.Reset()
 	for _, front := range t.getFronts() {
 		front.closeConnections()
 	}
@@ -167,6 +202,32 @@ func (t *Transport) CurrentFront() string {
 		return fronts[0].route.getName()
 	}
 	return ""
+}
+
+// GetResolver returns the resolver of the fronts' names, for use with STUN servers too.
+func (t *Transport) GetResolver() *resolver.Resolver { return t.resolver }
+
+// judgeAddress tells the resolver what a request's result says about the address of conn.
+// Only a sealed reply proves that it leads to a broker.
+func (t *Transport) judgeAddress(conn *connection, reply []byte, err *FrontError) {
+	if err == nil {
+		conn.hasReplied.Store(true)
+		if signaling.IsSealedReply(reply) {
+			t.resolver.Confirm(conn.host, conn.address)
+		}
+		return
+	}
+	// The right server sends 429 or a 5xx status when it, or a broker, is overloaded.
+	status, _ := errors.AsType[StatusError](err)
+	isOverloaded := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
+	if !conn.hasReplied.Load() && !isOverloaded && conn.address.IsValid() && conn.source != resolver.SourceLiteral {
+		t.resolver.Demote(conn.host, conn.address)
+		conn.retire()
+	}
+}
+
+func (t *Transport) logFailure(failure *Error) {
+	t.failureLogs.Do(func() { t.options.Logger.Warn("cannot reach a broker", "tried", failure.Error()) })
 }
 
 // getFronts returns the current directory's fronts in order of preference.
@@ -236,7 +297,7 @@ func (t *Transport) promoteFront(target *front, hasReplied bool) {
 		return
 	}
 	t.lastSuccess = target.route.String()
-	if t.options.StateDirectory != "" {
+	if t.options.StateDirectory != "" && !t.options.IsReadOnly {
 		if err := maybe.WriteFile(filepath.Join(t.options.StateDirectory, stateFileName), []byte(t.lastSuccess), 0o600); err != nil {
 			t.options.Logger.Warn("cannot save the working front", "error", err)
 		}

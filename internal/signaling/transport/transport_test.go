@@ -232,7 +232,7 @@ func TestPublishedFrontReplacesRemovedOne(t *testing.T) {
 		bootstrap, published := network.directory, network.directory
 		bootstrap.Fronts, published.Fronts = bootstrap.Fronts[:1], published.Fronts[1:]
 		store := directory.NewStore(&directory.Link{RootKey: rootKey, Bootstrap: &bootstrap}, nil, nil)
-		transport := NewClient(store, Options{DialContext: network.dial})
+		transport := NewClient(store, network.getOptions(""))
 		expectSuccessAfter(t, transport, 0)
 		signed, err := published.Sign(directory.Signer{Delegation: directory.NewDelegation(privateKey, 1, rootKey), PrivateKey: privateKey}, 1)
 		if err == nil {

@@ -1,0 +1,57 @@
+package signaling
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+)
+
+const (
+	// The delay between two refreshes is uniform from minRefreshDelay to three times
+	// that, so that neither a censor nor a front sees a period.
+	minRefreshDelay = 10 * time.Minute
+	// refreshTimeout lets the transport try several fronts.
+	refreshTimeout = time.Minute
+)
+
+// IsDirectoryRequest reports whether the envelope came from NewDirectoryRequest.
+func (e *Envelope) IsDirectoryRequest() bool { return e.KeyID == KeyID{} }
+
+// NewDirectoryRequest returns the arguments of a Transport.Post to ClientPath that
+// updates store. The request is random bytes with an offer's size under key ID zero,
+// which a broker answers with its signed directory, at no cost in relays or cryptography.
+func NewDirectoryRequest(store *directory.Store) (body []byte, validate func(reply []byte) error) {
+	payload := addPadding(make([]byte, encapsulatedKeySize), TypeOffer)
+	_, _ = rand.Read(payload) // crypto/rand.Read never fails.
+	replyKey := ReplyKey{requestTag: [requestTagSize]byte(payload), requestType: TypeOffer}
+	return append(makeHeader(TypeOffer, KeyID{}, make([]byte, TicketSize)), payload...), func(reply []byte) error {
+		replyType, signed, err := replyKey.openReply(reply)
+		if err != nil {
+			return err
+		}
+		if replyType != replyWrongKey {
+			return errors.New("the broker refused the directory request")
+		}
+		// A directory that was adopted but not saved still shows that the front works.
+		if isChanged, err := store.Update(signed); err != nil && !isChanged {
+			return fmt.Errorf("the broker's directory is not accepted: %w", err)
+		}
+		return nil
+	}
+}
+
+// RunDirectoryRefresh keeps an idle client's directory current until ctx ends.
+func (c *Client) RunDirectoryRefresh(ctx context.Context) {
+	for backoff.Sleep(ctx, minRefreshDelay+mathrand.N(2*minRefreshDelay)) == nil {
+		body, validate := NewDirectoryRequest(c.store)
+		requestContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+		_ = c.transport.Post(requestContext, ClientPath, body, validate) // The transport logs a failure.
+		cancel()
+	}
+}

@@ -1,0 +1,244 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+)
+
+const (
+	// addressDelay separates the attempts at two addresses, as in RFC 8305.
+	addressDelay = 300 * time.Millisecond
+	// sourceDelay is how long the known addresses may be silent before another source
+	// is used. It is above most round trips, so a working address causes no DNS query.
+	sourceDelay = time.Second
+	// claimDelay is how long an attempt that has called Claim runs alone.
+	claimDelay = 3 * time.Second
+)
+
+// Source is where a Candidate came from, as a phrase for reports.
+type Source string
+
+// The sources, in the order in which Race uses them.
+const (
+	SourceLiteral Source = "listed address"
+	SourceSaved   Source = "last working address"
+	SourceSigned  Source = "signed address"
+	SourceSystem  Source = "system DNS"
+	// SourceProxy has no address, because the proxy resolves the name.
+	SourceProxy Source = "proxy"
+	SourceDoH   Source = "DNS over HTTPS"
+	// SourceDemoted is an address that was passed to Resolver.Demote.
+	SourceDemoted Source = "address that failed before"
+)
+
+// ErrFinal, wrapped in an attempt's error, ends the Race: no other address would do better.
+var ErrFinal = errors.New("no other address is tried")
+
+// Candidate is one way to reach a host.
+type Candidate struct {
+	Source  Source
+	Address netip.Addr
+
+	// claims is unbuffered; the race receives from it while no claim is in force.
+	claims chan<- int
+	index  int
+}
+
+// Claim tells the race that the address answers. It returns once the attempt may do
+// the expensive rest, such as a TLS handshake, and holds other attempts back meanwhile.
+func (c Candidate) Claim(ctx context.Context) error {
+	select {
+	case c.claims <- c.index:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Request describes one Race.
+type Request[T any] struct {
+	// Host is a name or an IP address.
+	Host string
+	// Attempt uses one candidate. It runs concurrently, and must return once ctx ends.
+	Attempt func(ctx context.Context, candidate Candidate) (T, error)
+	// Discard, if set, releases the value of a successful attempt that did not win.
+	Discard func(T)
+	// HasProxy adds a candidate with SourceProxy.
+	HasProxy bool
+	// SkipsDoH is for reaching a DNS over HTTPS server itself.
+	SkipsDoH bool
+}
+
+// Result is the attempt that succeeded first.
+type Result[T any] struct {
+	Value     T
+	Candidate Candidate
+}
+
+// Failure is one lookup or attempt that failed, or was silent when the Race ended.
+type Failure struct {
+	Source Source
+	// IsLookup means that the source gave no usable address.
+	IsLookup bool
+	Err      error
+}
+
+// step is a lookup if its key has a host, and otherwise an attempt.
+type step struct {
+	source  Source
+	address netip.Addr
+	key     lookupKey
+}
+
+func (s step) isLookup() bool { return s.key.host != "" }
+
+// outcome ends the started step with the given index.
+type outcome[T any] struct {
+	index     int
+	value     T
+	addresses []netip.Addr
+	err       error
+}
+
+// race starts the next step when the newest one fails or has had its delay. Earlier
+// steps keep running.
+type race[T any] struct {
+	resolver *Resolver
+	request  Request[T]
+	queue    []step
+	started  []step
+	// seen holds the addresses that are queued or started.
+	seen         []netip.Addr
+	runningCount int
+	outcomes     chan outcome[T]
+	claims       chan int
+	// claimIndex is the attempt whose claim is in force, or -1.
+	claimIndex int
+	nextStart  *time.Timer
+}
+
+// Race returns the first attempt that succeeds, or nil, and the failures before it.
+// Every attempt has returned when Race does.
+func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (result *Result[T], failures []Failure) {
+	r := &race[T]{
+		resolver: resolver, request: request, outcomes: make(chan outcome[T]), claims: make(chan int),
+		claimIndex: -1, nextStart: time.NewTimer(sourceDelay),
+	}
+	defer r.nextStart.Stop()
+	r.queueSteps()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isDecided := false
+	for r.startNextStep(ctx); r.runningCount > 0; {
+		claims := r.claims
+		if r.claimIndex >= 0 || isDecided {
+			claims = nil
+		}
+		select {
+		case <-r.nextStart.C:
+			r.claimIndex = -1
+			r.startNextStep(ctx)
+		case r.claimIndex = <-claims:
+			r.nextStart.Reset(claimDelay)
+		case ended := <-r.outcomes:
+			r.runningCount--
+			endedStep := r.started[ended.index]
+			switch isWinner := ended.err == nil && !endedStep.isLookup(); {
+			case isWinner && result == nil:
+				result, isDecided = &Result[T]{ended.value, Candidate{Source: endedStep.source, Address: endedStep.address}}, true
+			case isWinner && request.Discard != nil:
+				request.Discard(ended.value)
+			case ended.err != nil && !isDecided:
+				failures = append(failures, Failure{endedStep.source, endedStep.isLookup(), ended.err})
+				isDecided = errors.Is(ended.err, ErrFinal)
+			}
+			if isDecided {
+				cancel()
+			}
+			r.continueAfter(ctx, ended)
+		}
+	}
+	return result, failures
+}
+
+func (r *race[T]) continueAfter(ctx context.Context, ended outcome[T]) {
+	answerSteps := r.makeSteps(r.started[ended.index].source, ended.addresses)
+	r.queue = append(answerSteps, r.queue...)
+	if r.claimIndex == ended.index || r.claimIndex < 0 && (len(answerSteps) > 0 || ended.index == len(r.started)-1 || r.runningCount == 0) {
+		r.claimIndex = -1
+		r.startNextStep(ctx)
+	}
+}
+
+func (r *race[T]) queueSteps() {
+	var proxySteps []step
+	if r.request.HasProxy {
+		proxySteps = []step{{source: SourceProxy}}
+	}
+	if address, err := netip.ParseAddr(r.request.Host); err == nil {
+		r.queue = append([]step{{source: SourceLiteral, address: address}}, proxySteps...)
+		return
+	}
+	host, current := directory.NormalizeHostName(r.request.Host), r.resolver.config.Store.Current()
+	saved, demoted := r.resolver.listAddresses(host)
+	demotedSteps := r.makeSteps(SourceDemoted, demoted)
+	r.queue = slices.Concat(r.makeSteps(SourceSaved, saved), r.makeSteps(SourceSigned, interleaveFamilies(current.FindAddresses(host))),
+		[]step{{source: SourceSystem, key: lookupKey{host: host}}}, proxySteps)
+	if r.resolver.config.ExchangeDoH != nil && !r.request.SkipsDoH {
+		for _, serverURL := range current.DoHServers {
+			r.queue = append(r.queue, step{source: SourceDoH, key: lookupKey{host, serverURL}})
+		}
+	}
+	r.queue = append(r.queue, demotedSteps...)
+}
+
+// makeSteps returns an attempt for each address that has none yet.
+func (r *race[T]) makeSteps(source Source, addresses []netip.Addr) (steps []step) {
+	for _, address := range addresses {
+		if !slices.Contains(r.seen, address) {
+			r.seen, steps = append(r.seen, address), append(steps, step{source: source, address: address})
+		}
+	}
+	return steps
+}
+
+func (r *race[T]) startNextStep(ctx context.Context) {
+	if len(r.queue) == 0 || ctx.Err() != nil && len(r.started) > 0 {
+		return
+	}
+	next, index := r.queue[0], len(r.started)
+	r.queue, r.started = r.queue[1:], append(r.started, next)
+	r.runningCount++
+	if next.isLookup() {
+		pending := r.resolver.startLookup(next.key)
+		select {
+		case <-pending.done:
+			r.nextStart.Stop()
+		default:
+			r.nextStart.Reset(time.Until(pending.overdueTime))
+		}
+		go func() {
+			select {
+			case <-pending.done:
+				r.outcomes <- outcome[T]{index: index, addresses: pending.addresses, err: pending.err}
+			case <-ctx.Done():
+				r.outcomes <- outcome[T]{index: index, err: ErrNoAnswer}
+			}
+		}()
+		return
+	}
+	if len(r.queue) > 0 && r.queue[0].address.IsValid() && r.queue[0].source != SourceDemoted {
+		r.nextStart.Reset(addressDelay)
+	} else {
+		r.nextStart.Reset(sourceDelay)
+	}
+	go func() {
+		value, err := r.request.Attempt(ctx, Candidate{Source: next.source, Address: next.address, claims: r.claims, index: index})
+		r.outcomes <- outcome[T]{index: index, value: value, err: err}
+	}()
+}

@@ -1,0 +1,174 @@
+// Package resolver finds a working address for a front or a STUN server on a network
+// whose DNS may be poisoned. Race tries, in this order, the addresses that last worked,
+// those in the signed directory, the system's resolver and DNS over HTTPS.
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+)
+
+const (
+	// stateFileName has one line "NAME ADDRESS" for each saved address, the newest first.
+	stateFileName = "addresses.txt"
+	// maxSavedCount bounds the saved addresses, and also the demoted ones.
+	maxSavedCount = 64
+)
+
+// Config configures a Resolver. The zero value uses only the system's resolver.
+type Config struct {
+	// Store supplies the signed addresses and the DNS over HTTPS servers.
+	Store *directory.Store
+	// StateDirectory keeps the addresses that last worked; IsReadOnly only reads them.
+	StateDirectory string
+	IsReadOnly     bool
+	// AllowPrivate accepts DNS answers in private ranges, for closed networks.
+	AllowPrivate bool
+	// LookupHost is the system's resolver. Nil means net.DefaultResolver.
+	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// ExchangeDoH sends DNS messages to a server of Directory.DoHServers and returns
+	// the responses. Nil turns DNS over HTTPS off.
+	ExchangeDoH func(ctx context.Context, serverURL string, queries [][]byte) ([][]byte, error)
+	// Lifetime ends the lookups in progress, which outlive a Race.
+	Lifetime context.Context
+	Logger   *slog.Logger
+}
+
+// record is one address of a host name.
+type record struct {
+	host    string
+	address netip.Addr
+}
+
+// Resolver is safe for concurrent use.
+type Resolver struct {
+	config Config
+
+	// mutex guards the fields below, and orders writes of the state file.
+	mutex sync.Mutex
+	// saved has at most one address of each family for a host, the newest first.
+	saved []record
+	// demoted addresses accept connections but do not deliver replies.
+	demoted []record
+	lookups map[lookupKey]*lookup
+}
+
+// New returns a Resolver that has sent nothing.
+func New(config Config) *Resolver {
+	if config.Store == nil {
+		config.Store = directory.NewStore(&directory.Link{Bootstrap: &directory.Directory{}}, nil, nil)
+	}
+	if config.LookupHost == nil {
+		config.LookupHost = net.DefaultResolver.LookupNetIP
+	}
+	if config.Lifetime == nil {
+		config.Lifetime = context.Background()
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}}
+	if config.StateDirectory != "" {
+		// The file is a hint: a missing file or a damaged line only costs a lookup.
+		text, _ := os.ReadFile(filepath.Join(config.StateDirectory, stateFileName))
+		for line := range strings.Lines(string(text)) {
+			host, addressText, _ := strings.Cut(strings.TrimSpace(line), " ")
+			if address, err := netip.ParseAddr(addressText); err == nil && len(r.saved) < maxSavedCount {
+				r.saved = append(r.saved, record{host, address})
+			}
+		}
+	}
+	return r
+}
+
+// Confirm records that the real server of host answered at address, which the next
+// Race then tries first, also after a restart.
+func (r *Resolver) Confirm(host string, address netip.Addr) {
+	confirmed := record{directory.NormalizeHostName(host), address}
+	if _, err := netip.ParseAddr(host); err == nil || !address.IsValid() {
+		return
+	}
+	// A VPN's resolver answers with test addresses that are valid only while it runs.
+	if netpolicy.IsInTestRange(address) && !r.config.Store.Current().IsTestNetwork {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.demoted = slices.DeleteFunc(r.demoted, func(other record) bool { return other == confirmed })
+	if slices.Contains(r.saved, confirmed) {
+		return
+	}
+	r.saved = prependRecord(slices.DeleteFunc(r.saved, func(other record) bool {
+		return other.host == confirmed.host && other.address.Is4() == address.Is4()
+	}), confirmed)
+	if r.config.StateDirectory == "" || r.config.IsReadOnly {
+		return
+	}
+	var text []byte
+	for _, saved := range r.saved {
+		text = fmt.Appendln(text, saved.host, saved.address)
+	}
+	if err := maybe.WriteFile(filepath.Join(r.config.StateDirectory, stateFileName), text, 0o600); err != nil {
+		r.config.Logger.Warn("cannot save the working addresses", "error", err)
+	}
+}
+
+// Demote makes Race try address last, until Confirm or Reset. It is for an address at
+// which an attempt succeeds but the service fails, such as one that a CDN has reassigned.
+func (r *Resolver) Demote(host string, address netip.Addr) {
+	demoted := record{directory.NormalizeHostName(host), address}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.demoted = prependRecord(slices.DeleteFunc(r.demoted, func(other record) bool { return other == demoted }), demoted)
+}
+
+// Reset forgets the lookups and the demotions. Call it when the host's network changes.
+func (r *Resolver) Reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.demoted = nil
+	clear(r.lookups)
+}
+
+func prependRecord(records []record, first record) []record {
+	return slices.Insert(records[:min(len(records), maxSavedCount-1)], 0, first)
+}
+
+// listAddresses returns the saved addresses of host, the newest first, and the demoted
+// ones, the oldest first.
+func (r *Resolver) listAddresses(host string) (saved, demoted []netip.Addr) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range r.saved {
+		if entry.host == host {
+			saved = append(saved, entry.address)
+		}
+	}
+	for _, entry := range slices.Backward(r.demoted) {
+		if entry.host == host {
+			demoted = append(demoted, entry.address)
+		}
+	}
+	return saved, demoted
+}
+
+// The errors of a lookup. Neither they nor other lookup errors contain an address.
+var (
+	ErrPrivateAnswer = errors.New("answered with a private address, a sign of DNS poisoning")
+	ErrNoSuchHost    = errors.New("answered that the name does not exist")
+	ErrNoAnswer      = errors.New("did not answer")
+)

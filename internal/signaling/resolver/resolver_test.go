@@ -1,0 +1,76 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+)
+
+func acceptAny(_ context.Context, candidate Candidate) (netip.Addr, error) {
+	return candidate.Address, nil
+}
+
+func TestRacesWithShortTimeoutsStillReachDoH(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dohCount := 0
+		resolver := New(Config{
+			Lifetime: t.Context(),
+			Store:    directory.NewStore(&directory.Link{Bootstrap: &directory.Directory{DoHServers: []string{"https://doh.test/"}}}, nil, nil),
+			LookupHost: func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			},
+			ExchangeDoH: func(_ context.Context, _ string, queries [][]byte) ([][]byte, error) {
+				dohCount++
+				time.Sleep(time.Second)
+				var message dnsmessage.Message
+				err := message.Unpack(queries[0])
+				message.Response = true
+				message.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: message.Questions[0].Name}, Body: &dnsmessage.AResource{A: [4]byte{192, 0, 2, 1}}}}
+				response, packErr := message.Pack()
+				return [][]byte{response}, errors.Join(err, packErr)
+			},
+		})
+		for raceIndex := range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond)
+			result, failures := Race(ctx, resolver, Request[netip.Addr]{Host: "stun.test", Attempt: acceptAny})
+			cancel()
+			if (result != nil) != (raceIndex >= 4) {
+				t.Fatalf("race %d gave %v after %v, expected an address from 3 s on", raceIndex, result, failures)
+			}
+		}
+		if dohCount != 1 {
+			t.Errorf("%d DoH exchanges, expected 1", dohCount)
+		}
+	})
+}
+
+func TestAddressOfAVirtualResolverIsUsedButNotSaved(t *testing.T) {
+	virtual := netip.MustParseAddr("198.18.0.7")
+	resolver := New(Config{LookupHost: func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{virtual}, nil }})
+	for range 2 {
+		result, _ := Race(t.Context(), resolver, Request[netip.Addr]{Host: "front.test", Attempt: acceptAny})
+		if result == nil || result.Value != virtual || result.Candidate.Source != SourceSystem {
+			t.Fatalf("result is %+v, expected %v from the system's resolver", result, virtual)
+		}
+		resolver.Confirm("front.test", virtual)
+	}
+}
+
+func FuzzParseResponse(f *testing.F) {
+	query, _ := encodeQuery("front.test", dnsmessage.TypeA)
+	query[2] |= 0x80
+	f.Add(query)
+	f.Fuzz(func(t *testing.T, response []byte) {
+		if addresses, err := parseResponse(response); err != nil && addresses != nil || len(addresses) > len(response)/4 {
+			t.Fatalf("%d bytes gave %d addresses and error %v", len(response), len(addresses), err)
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
+)
+
+const (
+	// connectTimeout bounds one TCP connection and its TLS handshake. It allows three
+	// lost packets in a row; other addresses and fronts are tried in the meantime.
+	connectTimeout = 10 * time.Second
+	// dialTimeout bounds the lookups and connections for one front.
+	dialTimeout = 15 * time.Second
+)
+
+// sourceDialer is a connection for which Options.DialContext resolved the name.
+const sourceDialer resolver.Source = "application's dialer"
+
+// dialRequest describes a connection to a front or a DNS over HTTPS server.
+type dialRequest struct {
+	// url has the scheme https, or http for HTTP/1.1 without TLS.
+	url *url.URL
+	// pass, if not empty, is sent in the handshake.
+	pass  []byte
+	isDoH bool
+}
+
+// stageError is the failure of one connection attempt.
+type stageError struct {
+	stage Stage
+	err   error
+}
+
+func (e *stageError) Error() string { return e.err.Error() }
+
+func (e *stageError) Unwrap() error { return e.err }
+
+// dialFront connects to target by the first way that works.
+func (t *Transport) dialFront(target route, pass []byte) (*connection, *FrontError) {
+	ctx, cancel := context.WithTimeout(t.lifetime, dialTimeout)
+	defer cancel()
+	parsed, err := url.Parse(target.baseURL)
+	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
+		return nil, newFrontError(target, StageConnect, errors.New("the front's URL is not http or https"))
+	}
+	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, pass: pass})
+	if conn == nil {
+		return nil, newDialError(target, attempts)
+	}
+	return conn, nil
+}
+
+// dialServer returns a connection, or nil and the attempts that failed.
+func (t *Transport) dialServer(ctx context.Context, request dialRequest) (*connection, []Attempt) {
+	proxyURL, proxyErr := t.options.FindProxy(request.url)
+	result, failures := resolver.Race(ctx, t.resolver, resolver.Request[*connection]{
+		Host: request.url.Hostname(), HasProxy: proxyURL != nil || proxyErr != nil, SkipsDoH: request.isDoH, Discard: (*connection).close,
+		Attempt: func(ctx context.Context, candidate resolver.Candidate) (*connection, error) {
+			if candidate.Source != resolver.SourceProxy {
+				return t.connectTo(ctx, request, candidate, nil)
+			}
+			if proxyErr != nil {
+				return nil, errors.New("the proxy setting is not a URL") // The setting may hold a password.
+			}
+			return t.connectTo(ctx, request, candidate, proxyURL)
+		},
+	})
+	// An application's dialer may carry only TCP, or know a resolver that Go cannot find.
+	if result == nil && t.canDialNames && !slices.ContainsFunc(failures, func(failure resolver.Failure) bool {
+		return !failure.IsLookup || failure.Source == resolver.SourceSystem && !errors.Is(failure.Err, resolver.ErrNoAnswer)
+	}) {
+		conn, err := t.connectTo(ctx, request, resolver.Candidate{Source: sourceDialer}, nil)
+		if err == nil {
+			result = &resolver.Result[*connection]{Value: conn}
+		} else {
+			failures = append(failures, resolver.Failure{Source: sourceDialer, Err: err})
+		}
+	}
+	var attempts []Attempt
+	for _, failure := range failures {
+		attempts = append(attempts, newAttempt(failure))
+	}
+	if result == nil {
+		return nil, attempts
+	}
+	result.Value.failedAttempts = attempts
+	return result.Value, nil
+}
+
+// connectTo makes one candidate's connection, through proxyURL unless that is nil.
+func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidate resolver.Candidate, proxyURL *url.URL) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	host := request.url.Hostname()
+	if candidate.Address.IsValid() {
+		host = candidate.Address.String()
+	}
+	address := net.JoinHostPort(host, getPort(request.url))
+	for listsTrustAnchors := true; ; listsTrustAnchors = false {
+		startTime := time.Now()
+		socket, err := t.dialSocket(ctx, address, proxyURL)
+		if err != nil {
+			return nil, &stageError{StageConnect, err}
+		}
+		if listsTrustAnchors && candidate.Source != sourceDialer {
+			if err := candidate.Claim(ctx); err != nil {
+				_ = socket.Close()
+				return nil, &stageError{StageTLS, err}
+			}
+		}
+		stream, protocol := socket, ""
+		if request.url.Scheme == "https" {
+			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{request.url.Hostname(), t.store.Current().WebRoot, request.pass, listsTrustAnchors})
+			if err != nil {
+				_ = socket.Close()
+				// A server may omit the certificates that the hello's trust anchors stand for.
+				if _, lacksIssuer := errors.AsType[x509.UnknownAuthorityError](err); lacksIssuer && listsTrustAnchors {
+					continue
+				}
+				if isRefusalAlert(err) && candidate.Source != resolver.SourceSystem {
+					err = fmt.Errorf("%w: %w", resolver.ErrFinal, err)
+				}
+				return nil, &stageError{StageTLS, err}
+			}
+			stream, protocol = tlsConn, tlsConn.ConnectionState().NegotiatedProtocol
+		}
+		conn, err := newConnection(ctx, socket, stream, protocol, time.Since(startTime))
+		if err != nil {
+			_ = socket.Close()
+			return nil, &stageError{StageRequest, err}
+		}
+		conn.host, conn.source, conn.address = request.url.Hostname(), candidate.Source, candidate.Address
+		return conn, nil
+	}
+}
+
+func getPort(target *url.URL) string {
+	return cmp.Or(target.Port(), map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}[target.Scheme])
+}
+
+// getLookupFunction returns the system's resolver. With a custom dialer and no custom
+// resolver, the queries go through the dialer.
+func getLookupFunction(options Options) func(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	if options.lookupHost != nil {
+		return options.lookupHost
+	}
+	if options.Resolver == nil && options.DialContext != nil {
+		return (&net.Resolver{PreferGo: true, Dial: options.DialContext}).LookupNetIP
+	}
+	return cmp.Or(options.Resolver, net.DefaultResolver).LookupNetIP
+}
