@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
@@ -29,6 +30,11 @@ func (s *ownedSession) serveStream(stream *session.Stream) {
 		n.capacity.releaseDescriptor()
 		s.streamCount.Add(-1)
 		n.streamCount.Add(-1)
+	}
+	if question, isLookup := lookup.ParseDestination(stream.Destination()); isLookup && isAdmitted {
+		defer releaseStream()
+		s.serveLookup(stream, question)
+		return
 	}
 	connection, err := (*exit.Connection)(nil), errStreamLimit
 	if isAdmitted {
@@ -54,16 +60,33 @@ func (s *ownedSession) serveStream(stream *session.Stream) {
 	}()
 }
 
-func (s *ownedSession) dialDestination(stream *session.Stream) (*exit.Connection, error) {
+// waitForDialLimiter reports whether the session may dial or resolve once more.
+func (s *ownedSession) waitForDialLimiter(stream *session.Stream) bool {
 	ctx, cancel := context.WithTimeout(stream.Context(), dialBurstDuration)
 	defer cancel()
-	if s.dialLimiter.Wait(ctx) != nil {
+	return s.dialLimiter.Wait(ctx) == nil
+}
+
+func (s *ownedSession) serveLookup(stream *session.Stream, question lookup.Question) {
+	if !s.waitForDialLimiter(stream) {
+		stream.Reject(session.CodeLimit)
+		return
+	}
+	if _, err := stream.Write(s.node.exit.Lookup(stream.Context(), question).Marshal()); err != nil {
+		stream.Reset(session.CodeAborted)
+		return
+	}
+	_ = stream.Close()
+}
+
+func (s *ownedSession) dialDestination(stream *session.Stream) (*exit.Connection, error) {
+	if !s.waitForDialLimiter(stream) {
 		return nil, errStreamLimit
 	}
 	// A dial holds up to two sockets: for two DNS queries, then for two addresses.
 	s.node.capacity.acquireDescriptor(newStreamThreshold)
 	defer s.node.capacity.releaseDescriptor()
-	return s.node.exit.Dial(stream.Context(), stream.Destination())
+	return s.node.exit.Dial(stream.Context(), exit.SessionKey(s.ticketSession), stream.Destination())
 }
 
 // classifyDialError returns the code for the client and the metric's label.
@@ -71,6 +94,8 @@ func classifyDialError(err error) (session.Code, string) {
 	switch {
 	case errors.Is(err, errStreamLimit):
 		return session.CodeLimit, "limit"
+	case errors.Is(err, exit.ErrPortsExhausted):
+		return session.CodeLimit, "ports_exhausted"
 	case errors.Is(err, exit.ErrDenied):
 		return session.CodeDenied, "denied"
 	case errors.Is(err, exit.ErrNameNotFound):

@@ -32,23 +32,13 @@ var (
 	errUpstreamUnreachable = errors.New("the upstream proxy is unreachable")
 )
 
-// connector opens sockets, directly or through an upstream proxy.
-type connector struct {
-	sourceAddresses []netip.Addr
-	upstream        *url.URL
-}
-
-func (c connector) connect(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
-	if c.upstream != nil {
-		return c.connectThroughUpstream(ctx, target)
-	}
-	var source netip.Addr
-	if len(c.sourceAddresses) > 0 {
-		index := slices.IndexFunc(c.sourceAddresses, func(source netip.Addr) bool { return source.Is4() == target.Addr().Is4() })
-		if index < 0 {
-			return nil, errNoSourceAddress
-		}
-		source = c.sourceAddresses[index]
+// connect opens one socket, directly or through the upstream proxy. source may be zero.
+func (e *Exit) connect(ctx context.Context, source netip.Addr, target netip.AddrPort) (*net.TCPConn, error) {
+	switch {
+	case e.config.Connect != nil:
+		return e.config.Connect(ctx, target)
+	case e.config.Upstream != nil:
+		return connectThroughUpstream(ctx, e.config.Upstream, target)
 	}
 	return dialResetting(ctx, source, target.String())
 }
@@ -70,12 +60,12 @@ func dialResetting(ctx context.Context, source netip.Addr, address string) (*net
 }
 
 // connectThroughUpstream gives the proxy the checked address, never the name.
-func (c connector) connectThroughUpstream(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
-	socket, err := dialResetting(ctx, netip.Addr{}, c.upstream.Host)
+func connectThroughUpstream(ctx context.Context, upstream *url.URL, target netip.AddrPort) (*net.TCPConn, error) {
+	socket, err := dialResetting(ctx, netip.Addr{}, upstream.Host)
 	if err != nil {
 		return nil, errors.Join(errUpstreamUnreachable, err)
 	}
-	dialer, err := proxy.FromURL(c.upstream, openSocket{socket})
+	dialer, err := proxy.FromURL(upstream, openSocket{socket})
 	if err == nil {
 		_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", target.String())
 	}
@@ -132,8 +122,8 @@ func raceTargets(ctx context.Context, targets []netip.AddrPort, connect func(con
 				return result.socket, result.target, nil
 			}
 			pendingCount--
-			// A refusal says more than a missing route for the other IP version.
-			if lastErr == nil || !errors.Is(classifyError(lastErr), ErrRefused) {
+			// Any other error says more than a missing route for the other IP version.
+			if lastErr == nil || errors.Is(classifyError(lastErr), ErrUnreachable) || errors.Is(classifyError(result.err), ErrRefused) {
 				lastErr = result.err
 			}
 		case <-delay:

@@ -6,6 +6,7 @@ package exit
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"net"
 	"net/netip"
 	"net/url"
@@ -30,6 +31,8 @@ var (
 	ErrRefused      = errors.New("the destination refused the connection")
 	ErrUnreachable  = errors.New("the destination is unreachable")
 	ErrTimeout      = errors.New("the destination did not answer in time")
+	// ErrPortsExhausted means that the exit needs more addresses for this destination.
+	ErrPortsExhausted = errors.New("no exit address has a free source port for the destination")
 )
 
 // Config configures an Exit. The zero value dials public addresses directly.
@@ -41,19 +44,29 @@ type Config struct {
 	IsTestNetwork bool
 	DeniedPorts   []uint16
 	// SourceAddresses, if any, are the only local addresses that are dialed from.
+	// Each session keeps one for each IP version.
 	SourceAddresses []netip.Addr
+	// Canaries are "host:port" destinations that RunCanaries expects to accept connections.
+	Canaries []string
 	// Upstream, if set, is the socks5:// proxy that makes every connection.
 	Upstream *url.URL
 
-	// Resolve and Connect replace the system's resolver and dialer when set.
+	// Resolve and Connect replace the system's resolver and dialer when set. The results
+	// of Resolve have no TTL, and are not cached.
 	Resolve func(ctx context.Context, domain string) ([]netip.Addr, error)
 	Connect func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error)
 }
 
 // Exit dials destinations. It is safe for concurrent use.
 type Exit struct {
-	config Config
-	policy atomic.Pointer[policy]
+	config      Config
+	policy      atomic.Pointer[policy]
+	nameServers nameServers
+	names       *nameCache
+	sources     []*source
+	seed        maphash.Seed
+	canaries    atomic.Pointer[[]string]
+	isUnhealthy atomic.Bool
 
 	// mutex guards connections and orders changes of policy.
 	mutex       sync.Mutex
@@ -78,24 +91,22 @@ func (c *Connection) Release() {
 
 // New returns an Exit with an empty deny list and no own nodes.
 func New(config Config) *Exit {
-	if config.Resolve == nil {
-		config.Resolve = ResolveDomain
+	exit := &Exit{
+		config: config, nameServers: nameServers{new(net.Dialer).DialContext},
+		sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), connections: map[*Connection]struct{}{},
 	}
-	if config.Connect == nil {
-		config.Connect = connector{config.SourceAddresses, config.Upstream}.connect
-	}
-	exit := &Exit{config: config, connections: map[*Connection]struct{}{}}
+	exit.names = newNameCache(exit.resolve)
+	exit.SetCanaries(config.Canaries)
 	exit.policy.Store(&policy{allowedPrefixes: config.AllowedPrefixes, allowsTestRanges: config.IsTestNetwork, deniedPorts: config.DeniedPorts, denyList: &DenyList{}})
 	return exit
 }
 
-// ResolveDomain asks the system's name servers with Go's resolver, which holds no
-// thread during a query.
-func ResolveDomain(ctx context.Context, domain string) ([]netip.Addr, error) {
-	if strings.Contains(domain, ".") {
-		domain += "." // A rooted name skips the host's search list.
+func (e *Exit) resolve(ctx context.Context, domain string) (result resolution) {
+	if e.config.Resolve == nil {
+		return e.nameServers.resolve(ctx, domain)
 	}
-	return (&net.Resolver{PreferGo: true}).LookupNetIP(ctx, "ip", domain)
+	result.addresses, result.err = e.config.Resolve(ctx, domain)
+	return result
 }
 
 // SetDenyList replaces the deny list, and resets the open connections that it denies.
@@ -133,14 +144,16 @@ func (c *Connection) isAllowedBy(current *policy) bool {
 }
 
 // Dial connects to a "host:port" destination. It returns one of this package's errors.
-func (e *Exit) Dial(ctx context.Context, destination string) (*Connection, error) {
+func (e *Exit) Dial(ctx context.Context, session SessionKey, destination string) (*Connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	domain, targets, err := e.resolveTargets(ctx, destination)
 	if err != nil {
 		return nil, err
 	}
-	socket, target, err := raceTargets(ctx, targets, e.config.Connect)
+	socket, target, err := raceTargets(ctx, targets, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+		return e.connectFromPool(ctx, session, target)
+	})
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -175,8 +188,9 @@ func (e *Exit) resolveTargets(ctx context.Context, destination string) (domain s
 	}
 	addresses := []netip.Addr{literal}
 	if domain != "" {
-		if addresses, err = e.config.Resolve(ctx, domain); err != nil {
-			return "", nil, classifyError(err)
+		result := e.names.getResolution(ctx, domain)
+		if addresses = result.addresses; result.err != nil {
+			return "", nil, classifyError(result.err)
 		}
 	}
 	current := e.policy.Load()
@@ -196,6 +210,8 @@ func classifyError(err error) error {
 	var netError net.Error
 	var dnsError *net.DNSError
 	switch {
+	case errors.Is(err, ErrPortsExhausted):
+		return ErrPortsExhausted
 	case errors.As(err, &netError) && netError.Timeout():
 		return ErrTimeout
 	case errors.As(err, &dnsError):

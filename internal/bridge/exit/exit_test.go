@@ -66,7 +66,7 @@ func (n *fakeNetwork) newExit(t *testing.T, allowed []netip.Prefix, denyList str
 func requireDenied(t *testing.T, exit *Exit, network *fakeNetwork, destinations string) {
 	t.Helper()
 	for destination := range strings.FieldsSeq(destinations) {
-		if _, err := exit.Dial(t.Context(), destination); !errors.Is(err, ErrDenied) || len(network.dialed) > 0 {
+		if _, err := exit.Dial(t.Context(), 0, destination); !errors.Is(err, ErrDenied) || len(network.dialed) > 0 {
 			t.Fatalf("%s: error %v, dialed %v", destination, err, network.dialed)
 		}
 	}
@@ -76,7 +76,7 @@ func requireDialed(t *testing.T, exit *Exit, network *fakeNetwork, expectedByDes
 	t.Helper()
 	for destination, expected := range expectedByDestination {
 		network.dialed = nil
-		if _, err := exit.Dial(t.Context(), destination); !errors.Is(err, ErrRefused) || !slices.Equal(network.dialed, []string{expected}) {
+		if _, err := exit.Dial(t.Context(), 0, destination); !errors.Is(err, ErrRefused) || !slices.Equal(network.dialed, []string{expected}) {
 			t.Errorf("%s: error %v, dialed %v, expected %s", destination, err, network.dialed, expected)
 		}
 	}
@@ -94,7 +94,7 @@ func TestDefaultPolicy(t *testing.T) {
 		"PUBLIC.test.:80": "198.18.0.1:80", "mixed.test:80": "198.18.0.2:80", "[::ffff:198.18.0.1]:80": "198.18.0.1:80", "[2001:db8::1]:80": "[2001:db8::1]:80",
 	})
 	for _, destination := range []string{"missing.test:80", "public.test", ":80", "a..b:80", "a\nb:80", "public.test:70000", "public.test:smtp"} {
-		if _, err := exit.Dial(t.Context(), destination); !errors.Is(err, ErrNameNotFound) {
+		if _, err := exit.Dial(t.Context(), 0, destination); !errors.Is(err, ErrNameNotFound) {
 			t.Errorf("%q: error is %v", destination, err)
 		}
 	}
@@ -141,7 +141,7 @@ func listenLoopback(t *testing.T) net.Listener {
 }
 
 func dialAndAccept(t *testing.T, exit *Exit, listener net.Listener, destination string) net.Conn {
-	connection, err := exit.Dial(t.Context(), destination)
+	connection, err := exit.Dial(t.Context(), 0, destination)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -174,7 +174,7 @@ func TestSourceAddress(t *testing.T) {
 		t.Errorf("source is %s, expected %s", actual, source)
 	}
 	exit := New(Config{AllowedPrefixes: loopbackPrefixes, SourceAddresses: parseAddresses("::1")})
-	if _, err := exit.Dial(t.Context(), listener.Addr().String()); !errors.Is(err, ErrUnreachable) {
+	if _, err := exit.Dial(t.Context(), 0, listener.Addr().String()); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("without a source address of the same IP version the error is %v", err)
 	}
 }
@@ -191,7 +191,7 @@ func TestSilentAddressDoesNotDelayTheNext(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		return connector{}.connect(ctx, target)
+		return dialResetting(ctx, netip.Addr{}, target.String())
 	})
 	if err != nil || target != working {
 		t.Fatalf("target %v, error %v", target, err)
@@ -223,7 +223,7 @@ func TestUpstreamProxyGetsTheCheckedAddress(t *testing.T) {
 				_, _ = conn.Write(step[1])
 			}
 		})
-		connection, err := exit.Dial(t.Context(), "origin.test:80")
+		connection, err := exit.Dial(t.Context(), 0, "origin.test:80")
 		proxy.Wait()
 		if !errors.Is(err, expectedErr) {
 			t.Fatalf("reply code %d: error is %v, expected %v", replyCode, err, expectedErr)
@@ -236,7 +236,7 @@ func TestUpstreamProxyGetsTheCheckedAddress(t *testing.T) {
 		}
 	}
 	_ = listener.Close()
-	if _, err := exit.Dial(t.Context(), "origin.test:80"); !errors.Is(err, ErrUnreachable) {
+	if _, err := exit.Dial(t.Context(), 0, "origin.test:80"); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("with the proxy down the error is %v", err)
 	}
 }

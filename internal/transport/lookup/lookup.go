@@ -1,0 +1,116 @@
+// Package lookup carries a DNS question to the exit's resolver.
+//
+// The question is the destination of a stream, "dns/TYPE/NAME", so the answer takes
+// one round trip and is recovered from loss like any data. The exit writes a DNS
+// message with a response code and answers, and closes the stream.
+package lookup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+const (
+	destinationPrefix = "dns/"
+	// MaxMessageSize is the limit of DNS over TCP.
+	MaxMessageSize = 1<<16 - 1
+)
+
+// ErrMalformed does not quote the message, which names a destination.
+var ErrMalformed = errors.New("DNS message is malformed, or is not one question of class IN")
+
+// Question asks for the records of one type.
+type Question struct {
+	Name string
+	Type dnsmessage.Type
+}
+
+// ParseDestination reports false for the destination of any other stream.
+func ParseDestination(destination string) (question Question, isLookup bool) {
+	rest, hasPrefix := strings.CutPrefix(destination, destinationPrefix)
+	typeText, name, hasName := strings.Cut(rest, "/")
+	number, err := strconv.ParseUint(typeText, 10, 16)
+	return Question{name, dnsmessage.Type(number)}, hasPrefix && hasName && err == nil
+}
+
+// Answer is the exit's reply. The names in the headers of Records are not used.
+type Answer struct {
+	Code    dnsmessage.RCode
+	Records []dnsmessage.Resource
+}
+
+// Marshal encodes the answer, or a server failure if a record cannot be encoded.
+func (a Answer) Marshal() []byte {
+	for index := range a.Records {
+		a.Records[index].Header.Name, a.Records[index].Header.Class = dnsmessage.MustNewName("."), dnsmessage.ClassINET
+	}
+	encoded, err := (&dnsmessage.Message{Header: dnsmessage.Header{RCode: a.Code}, Answers: a.Records}).Pack()
+	if err != nil || len(encoded) > MaxMessageSize {
+		return Answer{Code: dnsmessage.RCodeServerFailure}.Marshal()
+	}
+	return encoded
+}
+
+// Query is an application's DNS query.
+type Query struct{ message dnsmessage.Message }
+
+// ParseQuery parses a DNS message without a length prefix.
+func ParseQuery(encoded []byte) (*Query, error) {
+	var message dnsmessage.Message
+	if message.Unpack(encoded) != nil || message.Response || message.OpCode != 0 || len(message.Questions) != 1 || message.Questions[0].Class != dnsmessage.ClassINET {
+		return nil, ErrMalformed
+	}
+	return &Query{message}, nil
+}
+
+// GetDestination returns the destination of the stream that answers q.
+func (q *Query) GetDestination() string {
+	question := q.message.Questions[0]
+	return fmt.Sprintf("%s%d/%s", destinationPrefix, question.Type, question.Name)
+}
+
+// ReadResponse reads the exit's Answer, and returns the response for the application.
+// If isUDP, one that exceeds the query's size limit is marked as truncated instead.
+func (q *Query) ReadResponse(stream io.Reader, isUDP bool) ([]byte, error) {
+	encoded, err := io.ReadAll(io.LimitReader(stream, MaxMessageSize))
+	if err != nil {
+		return nil, err
+	}
+	var response dnsmessage.Message
+	if response.Unpack(encoded) != nil {
+		return nil, ErrMalformed
+	}
+	response = dnsmessage.Message{Questions: q.message.Questions, Answers: response.Answers, Header: dnsmessage.Header{
+		ID: q.message.ID, Response: true, RecursionDesired: q.message.RecursionDesired, RecursionAvailable: true, RCode: response.RCode,
+	}}
+	for index := range response.Answers {
+		response.Answers[index].Header.Name = q.message.Questions[0].Name
+	}
+	if encoded, err = response.Pack(); len(encoded) > q.getSizeLimit(isUDP) {
+		response.Truncated, response.Answers = true, nil
+		encoded, err = response.Pack()
+	}
+	if err != nil {
+		return nil, ErrMalformed
+	}
+	return encoded, nil
+}
+
+// getSizeLimit applies RFC 6891, section 6.2.3.
+func (q *Query) getSizeLimit(isUDP bool) int {
+	if !isUDP {
+		return MaxMessageSize
+	}
+	limit := 512
+	for _, record := range q.message.Additionals {
+		if record.Header.Type == dnsmessage.TypeOPT {
+			limit = max(limit, int(record.Header.Class))
+		}
+	}
+	return limit
+}

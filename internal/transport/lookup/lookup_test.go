@@ -1,0 +1,56 @@
+package lookup
+
+import (
+	"bytes"
+	"testing"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+const encodedQuery = "\x12\x34\x01\x00\x00\x01\x00\x00\x00\x00\x00\x00\x03wWw\x04test\x00\x00\x01\x00\x01"
+
+func newAnswer(recordCount int) (answer Answer) {
+	for index := range recordCount {
+		answer.Records = append(answer.Records, dnsmessage.Resource{Body: &dnsmessage.AResource{A: [4]byte{192, 0, 2, byte(index)}}})
+	}
+	return answer
+}
+
+func TestResponseMatchesTheQueryAndItsSizeLimit(t *testing.T) {
+	query, err := ParseQuery([]byte(encodedQuery))
+	require.NoError(t, err)
+	if question, isLookup := ParseDestination(query.GetDestination()); !isLookup || question != (Question{"wWw.test.", dnsmessage.TypeA}) {
+		t.Fatalf("the exit reads %v", question)
+	}
+	for _, test := range []struct {
+		recordCount, expectedCount int
+		isUDP                      bool
+	}{{2, 2, true}, {40, 0, true}, {40, 40, false}} {
+		encoded, err := query.ReadResponse(bytes.NewReader(newAnswer(test.recordCount).Marshal()), test.isUDP)
+		require.NoError(t, err)
+		var response dnsmessage.Message
+		require.NoError(t, response.Unpack(encoded))
+		if response.ID != 0x1234 || len(response.Answers) != test.expectedCount || response.Truncated != (test.expectedCount == 0) ||
+			(test.expectedCount > 0 && response.Answers[0].Header.Name.String() != "wWw.test.") {
+			t.Errorf("%+v: response %+v", test, response.Header)
+		}
+	}
+}
+
+func FuzzExchange(f *testing.F) {
+	f.Add([]byte(encodedQuery), newAnswer(1).Marshal())
+	f.Fuzz(func(t *testing.T, encodedQuery, encodedAnswer []byte) {
+		query, err := ParseQuery(encodedQuery)
+		if err != nil {
+			return
+		}
+		if _, isLookup := ParseDestination(query.GetDestination()); !isLookup {
+			t.Fatalf("the exit does not recognize %q", query.GetDestination())
+		}
+		if response, err := query.ReadResponse(bytes.NewReader(encodedAnswer), true); err == nil && (len(response) > query.getSizeLimit(true) || !bytes.Equal(response[:2], encodedQuery[:2])) {
+			t.Fatalf("response %x has another ID or is too large", response)
+		}
+	})
+}
