@@ -58,6 +58,15 @@ func (s server) getSettings(spec Spec) Settings {
 	return settings
 }
 
+// getPublishedSettings returns the server's settings that travel in the manifest.
+func (s server) getPublishedSettings(spec Spec) Settings {
+	settings := s.getSettings(spec)
+	maps.DeleteFunc(settings, func(key string, _ any) bool {
+		return !slices.Contains(cluster.ListPublishedKeys(s.role), strings.ToLower(key))
+	})
+	return settings
+}
+
 // ValidateSettings checks the key names and value types of every settings table
 // against the role's configuration struct in defaultsByRole. The caller supplies
 // the structs, because this package imports no role.
@@ -100,6 +109,16 @@ func getTable(value any) Settings {
 	}
 	table, _ := value.(Settings)
 	return table
+}
+
+// getStrings returns the items of value if it is a list, and otherwise nil.
+func getStrings(value any) []string {
+	texts, _ := value.([]string)
+	items, _ := value.([]any)
+	for _, item := range items {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	return texts
 }
 
 // listTLSHosts returns the names and addresses that the server's certificate must cover.

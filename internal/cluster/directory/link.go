@@ -20,7 +20,14 @@ const (
 	linkChecksumSize = 4
 	// base32 encodes groups of 5 bytes as 8 characters.
 	groupBytes, groupCharacters = 5, 8
+	// maxLinkProofServers keeps the link short; the first reply brings the others.
+	maxLinkProofServers = 2
 )
+
+// ErrIncompleteLink reports text that can be the start of a link.
+var ErrIncompleteLink = errors.New("link is incomplete: copy all of it and paste it again")
+
+var errChangedLink = errors.New("link has a wrong checksum: a character is changed or missing, so copy it again")
 
 // Link is what a user pastes: enough to reach a broker and verify the directory.
 // Clients and relays use the same link.
@@ -29,16 +36,16 @@ type Link struct {
 	// MinVersion is the directory version that the link was made from. Older
 	// directories are refused.
 	MinVersion uint64
-	// Bootstrap has only Fronts, STUNServers, BrokerKey, WebRoot and IsTestNetwork.
+	// Bootstrap is that directory without its Version, Bridges, Probes and Signed.
 	Bootstrap *Directory
 }
 
 // NewLink returns the link for a parsed directory.
 func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
-	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &Directory{
-		Fronts: current.Fronts, STUNServers: current.STUNServers, BrokerKey: current.BrokerKey, WebRoot: current.WebRoot,
-		IsTestNetwork: current.IsTestNetwork,
-	}}
+	bootstrap := *current
+	bootstrap.Version, bootstrap.Bridges, bootstrap.Probes, bootstrap.Signed = 0, nil, nil, nil
+	bootstrap.ProofServers = bootstrap.ProofServers[:min(len(bootstrap.ProofServers), maxLinkProofServers)]
+	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &bootstrap}
 }
 
 // String returns the pasteable text: the scheme, then base32 of format version,
@@ -50,6 +57,7 @@ func (l *Link) String() string {
 		builder.AddBytes(l.RootKey)
 		builder.AddUint64(l.MinVersion)
 		l.Bootstrap.addBootstrap(builder)
+		l.Bootstrap.addResolution(builder)
 	})
 	// The fields come from a parsed directory, so they fit their length prefixes.
 	encoded := builder.BytesOrPanic()
@@ -67,6 +75,8 @@ func ParseLink(text string) (*Link, error) {
 	if !found {
 		return nil, errors.New("link must start with " + linkScheme)
 	}
+	// These digits are not in the alphabet, and are mistyped letters unless they follow the link.
+	hasMistypedLetter := strings.ContainsAny(text, "0189")
 	text = strings.Map(func(character rune) rune {
 		if strings.ContainsRune(linkAlphabet, character) {
 			return character
@@ -83,16 +93,20 @@ func ParseLink(text string) (*Link, error) {
 	var body cryptobyte.String
 	var checksum []byte
 	if !input.ReadUint8(&version) || !input.ReadUint16LengthPrefixed(&body) || !input.ReadBytes(&checksum, linkChecksumSize) {
-		return nil, errors.New("link is incomplete: copy all of it and paste it again")
+		if hasMistypedLetter {
+			return nil, errChangedLink
+		}
+		return nil, ErrIncompleteLink
 	}
 	if !bytes.Equal(checksum, computeChecksum(encoded[:len(encoded)-len(input)-linkChecksumSize])) {
-		return nil, errors.New("link has a wrong checksum: a character is changed or missing, so copy it again")
+		return nil, errChangedLink
 	}
 	if version != formatVersion {
 		return nil, fmt.Errorf("link has format version %d, and this release reads version %d: update Pathfrost", version, formatVersion)
 	}
 	link := &Link{Bootstrap: &Directory{}}
-	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) {
+	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) ||
+		!link.Bootstrap.readResolution(&body) {
 		return nil, errors.New("link body is malformed")
 	}
 	if len(link.Bootstrap.Fronts) == 0 {

@@ -12,8 +12,12 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
-// minEventInterval keeps a repeating event from spinning.
-const minEventInterval = 10 * time.Millisecond
+const (
+	// minEventInterval keeps a repeating event from spinning.
+	minEventInterval = 10 * time.Millisecond
+	// defaultStarvedCPU is what the lowest priority gets beside one busy process.
+	defaultStarvedCPU = 0.015
+)
 
 // fault is one occurrence of an event.
 type fault struct {
@@ -66,6 +70,12 @@ func (l *lab) applyEvent(f fault) {
 		l.addArrivals(f.Target, f.Count)
 	case scenario.Censor:
 		l.undoAfter(f, l.addCensorRule(f))
+	case scenario.PoisonDNS:
+		l.undoAfter(f, l.poisonDNS(f))
+	case scenario.Starve:
+		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+			l.undoAfter(f, l.starveNode(n, f))
+		}
 	case scenario.ChangeLink:
 		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
 			l.undoAfter(f, l.changeLink(n, f))
@@ -128,6 +138,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 	if changed.Loss >= 1 {
 		l.markImpaired(n, f)
 		endFault = l.declareOutage(n, f)
+		l.recordCut(f, selectRole([]*node{n}, scenario.Relay), l.listNodes(string(scenario.Client)))
 	}
 	n.host.SetLink(changed)
 	return func() {
@@ -139,6 +150,7 @@ func (l *lab) changeLink(n *node, f fault) (undo func()) {
 func (l *lab) partitionNode(n *node, f fault) (undo func()) {
 	l.markImpaired(n, f)
 	endFault := l.declareOutage(n, f)
+	l.recordCut(f, []*node{n}, l.listNodes(f.Peer))
 	removeFilter := n.host.AddFilter(func(packet *network.Packet) bool {
 		peer := l.findNode(packet.GetRemote().Addr())
 		return peer == nil || !peer.isSelected(f.Peer) || (f.OneWay && !packet.IsOutbound)
@@ -147,6 +159,15 @@ func (l *lab) partitionNode(n *node, f fault) (undo func()) {
 		removeFilter()
 		endFault()
 	}
+}
+
+// starveNode excuses nothing: a slow node must keep every promise.
+func (l *lab) starveNode(n *node, f fault) (undo func()) {
+	restore, err := l.processes.Starve(n.process, f.CPU.Draw(f.random, defaultStarvedCPU))
+	if l.recordFailure(err); err != nil {
+		return func() {}
+	}
+	return func() { l.recordFailure(restore()) }
 }
 
 func (l *lab) markImpaired(n *node, f fault) {
