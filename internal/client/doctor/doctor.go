@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
@@ -17,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/path"
@@ -76,13 +76,17 @@ func (d *doctor) printCheck(isPassed bool, name any, detail string) {
 }
 
 func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failure {
-	hasFront := d.checkFronts(ctx)
-	class := d.checkSTUN(ctx)
-	if !hasFront {
-		return &rendezvous.Failure{Stage: rendezvous.StageFront}
+	fronts := transport.NewClient(d.store, transport.Options{
+		StateDirectory: config.StateDirectory, IsReadOnly: true, AllowPrivate: config.AllowPrivateCandidates,
+	})
+	defer fronts.Close()
+	reports := fronts.CheckFronts(ctx)
+	for index, report := range reports {
+		d.printCheck(report.IsWorking, fmt.Sprintf("front %d of %d", index+1, len(reports)), report.Detail)
 	}
+	class := d.checkSTUN(ctx)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
-		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates,
+		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: fronts,
 	})
 	defer dialer.Close()
 	for attemptCount := 1; ; attemptCount++ {
@@ -95,38 +99,10 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 		if isFinal || attemptCount == maxAttempts {
 			return failure
 		}
-		select {
-		case <-time.After(min(failure.GetRetryAfter(), maxRetryDelay)):
-		case <-ctx.Done():
+		if backoff.Sleep(ctx, min(failure.GetRetryAfter(), maxRetryDelay)) != nil {
+			return failure
 		}
 	}
-}
-
-// checkFronts opens a TLS connection to each front, and reports whether any works.
-func (d *doctor) checkFronts(ctx context.Context) bool {
-	current := d.store.Current()
-	results := make([]error, len(current.Fronts))
-	var checks sync.WaitGroup
-	for index := range current.Fronts {
-		checks.Go(func() {
-			only := &directory.Directory{Fronts: current.Fronts[index : index+1], WebRoot: current.WebRoot}
-			front := transport.NewClient(directory.NewStore(&directory.Link{Bootstrap: only}, nil, nil), transport.Options{})
-			defer front.Close()
-			results[index] = front.Preconnect(ctx)
-		})
-	}
-	checks.Wait()
-	for index, err := range results {
-		detail := "accepts a TLS connection"
-		if err != nil {
-			detail = "does not answer"
-		}
-		if frontErr, hasStage := errors.AsType[*transport.Error](err); hasStage && len(frontErr.Fronts) > 0 {
-			detail = "the " + string(frontErr.Fronts[0].Stage) + " failed"
-		}
-		d.printCheck(err == nil, fmt.Sprintf("front %d of %d", index+1, len(results)), detail)
-	}
-	return slices.Contains(results, nil)
 }
 
 func (d *doctor) checkSTUN(ctx context.Context) nat.Class {
