@@ -30,8 +30,8 @@ const (
 	slowShare, throttledRate = 0.25, 32 << 10
 	// A failed trial costs handshakes and discloses relays, so the next one waits from
 	// minTrialDelay to maxTrialDelay. Drawing another slow relay is only bad luck, and
-	// waits from minRedrawDelay.
-	minRedrawDelay, minTrialDelay, maxTrialDelay = 2 * time.Second, 30 * time.Second, 4 * time.Minute
+	// waits from minReplacementDelay.
+	minReplacementDelay, minTrialDelay, maxTrialDelay = 2 * time.Second, 30 * time.Second, 4 * time.Minute
 	// holdDuration is how long a further match stays while the session needs no capacity.
 	holdDuration = 20 * time.Second
 )
@@ -67,7 +67,7 @@ type capacity struct {
 	previousCount int
 	baseline      float64
 	lastOldID     MatchID
-	isRedraw      bool
+	isReplacement bool
 	failureCount  int
 	nextTrialTime time.Time
 }
@@ -165,13 +165,13 @@ func (p *Policy) considerTrial(observed SessionObserved, minCount int) {
 		return
 	}
 	count, slowCount := max(c.targetCount, minCount), len(p.listSlowMatches())
-	c.isRedraw = false
+	c.isReplacement = false
 	switch {
 	case observed.NeedsCapacity && count < p.config.MaxMatches:
 		// One match after another would take longer than most transfers.
 		c.targetCount = p.config.MaxMatches
 	case hasNewRates && observed.NeedsCapacity && slowCount > 0:
-		c.targetCount, c.isRedraw = count+min(slowCount, 2), true
+		c.targetCount, c.isReplacement = count+min(slowCount, 2), true
 	case hasNewRates && c.rate < max(slowShare*c.bestRate, throttledRate):
 		c.targetCount = count + 1
 	default:
@@ -198,8 +198,8 @@ func (p *Policy) finishTrial(minCount int) {
 	c.state, c.changeTime, c.hasFinishedTrial = capacitySteady, p.now, true
 	if c.rate < minTrialGain*c.baseline {
 		delays := backoff.Exponential{Initial: minTrialDelay, Limit: maxTrialDelay}
-		if c.isRedraw {
-			delays.Initial = minRedrawDelay
+		if c.isReplacement {
+			delays.Initial = minReplacementDelay
 		}
 		c.targetCount, c.bestRate = c.previousCount, c.rate
 		c.nextTrialTime = p.now.Add(delays.GetDelayWithJitter(c.failureCount, p.drawJitter()))

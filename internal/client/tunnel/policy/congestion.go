@@ -14,19 +14,19 @@ const (
 	requestBurst = 3
 	// requestInterval keeps a client's handshakes near 1 kB/s.
 	requestInterval = 20 * time.Second
-	// budgetMemory spans the gaps in which a congested path looks healthy.
-	budgetMemory = 10 * time.Second
+	// budgetTTL spans the gaps in which a congested path looks healthy.
+	budgetTTL = 10 * time.Second
 	// finalResumePeriod is the end of the resume window, in which no budget applies.
 	finalResumePeriod = 12 * time.Second
 	// liveRelayTimeout is longer than the interval between a silent path's probes.
 	liveRelayTimeout = 6 * time.Second
 	// A bridge that answers over the same match after minRecoveredSilence is slow, not
-	// lost. That is remembered for slowBridgeMemory, since its own notice may be late.
-	minRecoveredSilence, slowBridgeMemory = time.Second, 30 * time.Second
+	// lost. That is remembered for slowBridgeTTL, since its own notice may be late.
+	minRecoveredSilence, slowBridgeTTL = time.Second, 30 * time.Second
 	// slowBridgeSilence is how long a slow bridge may be silent before it counts as lost.
 	slowBridgeSilence = 10 * time.Second
-	// yieldDelay is how long a live relay may lead nowhere while no other slot is free.
-	yieldDelay = time.Second
+	// stalledMatchTimeout is how long a live relay may lead nowhere while no other slot is free.
+	stalledMatchTimeout = time.Second
 )
 
 type congestion struct {
@@ -53,7 +53,7 @@ func (p *Policy) isBridgeSilent() bool {
 // isBridgeSlow reports whether silence probably means overload rather than a failure.
 func (p *Policy) isBridgeSlow() bool {
 	return slices.ContainsFunc(p.sessions, func(s *session) bool { return s.notice.IsOverloaded && (s == p.primary || !p.isPrimaryHealthy()) }) ||
-		!p.hasElapsed(p.congestion.recoveryTime, slowBridgeMemory)
+		!p.hasElapsed(p.congestion.recoveryTime, slowBridgeTTL)
 }
 
 func (p *Policy) isPrimaryHealthy() bool { return p.primary != nil && p.primary.isHealthy() }
@@ -72,7 +72,7 @@ func (p *Policy) recordRecovery(m *match) {
 	}
 }
 
-func (p *Policy) isBudgetInForce() bool { return !p.hasElapsed(p.congestion.silenceTime, budgetMemory) }
+func (p *Policy) isBudgetInForce() bool { return !p.hasElapsed(p.congestion.silenceTime, budgetTTL) }
 
 // hasBudget reports whether requestCount requests could start now.
 func (p *Policy) hasBudget(requestCount int) bool {
@@ -82,8 +82,8 @@ func (p *Policy) hasBudget(requestCount int) bool {
 // chargeMatch is not called for a refused request, which costs no bridge anything.
 func (p *Policy) chargeMatch() {
 	if p.isBudgetInForce() {
-		debt := max(p.congestion.refillTime.Sub(p.now), 0) + requestInterval
-		p.congestion.refillTime = p.now.Add(min(debt, requestBurst*requestInterval))
+		refillDelay := max(p.congestion.refillTime.Sub(p.now), 0) + requestInterval
+		p.congestion.refillTime = p.now.Add(min(refillDelay, requestBurst*requestInterval))
 	}
 }
 
@@ -98,16 +98,18 @@ func (p *Policy) allowsUrgentRequest() bool {
 	return p.hasBudget(1) && (!p.isBridgeSlow() || !slices.ContainsFunc(p.matches, isAwaited))
 }
 
-// yieldUselessSlot gives back a live relay that leads to no working bridge. When the
+// releaseStalledMatch gives back a live relay that leads to no working bridge. When the
 // pool is empty, that is the only slot that the client can get.
-func (p *Policy) yieldUselessSlot() {
+func (p *Policy) releaseStalledMatch() {
 	if failure := p.outage.lastFailure; failure == nil || !failure.IsShortOfRelays || !p.isBridgeSilent() || p.isBridgeSlow() {
 		return
 	}
-	useless := findItem(p.matches, func(m *match) bool { return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, yieldDelay) })
-	if useless != nil && p.hasBudget(1) {
-		p.closeMatch(useless)
-		p.outage.lastFailure = useless.getBridgeFailure()
+	stalled := findItem(p.matches, func(m *match) bool {
+		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, stalledMatchTimeout)
+	})
+	if stalled != nil && p.hasBudget(1) {
+		p.closeMatch(stalled)
+		p.outage.lastFailure = stalled.getBridgeFailure()
 		p.outage.failureCount++
 	}
 }

@@ -43,7 +43,7 @@ type MatchGranted struct {
 func (e MatchGranted) applyTo(p *Policy) {
 	if m := p.findMatch(e.Match); m != nil && m.state == matchRequested {
 		m.state, m.grant, m.answerTime = matchConnecting, e, p.now
-		p.outage.wasDetour = m.isDetour
+		p.outage.wasRerouted = m.isRerouted
 		p.chargeMatch()
 	}
 }

@@ -42,9 +42,9 @@ type match struct {
 	state     matchState
 	kind      signaling.Kind
 	isFurther bool
-	// isDetour is set if the relay was sent to another node than the owner.
-	isDetour bool
-	grant    MatchGranted
+	// isRerouted is set if the relay was sent to another node than the owner.
+	isRerouted bool
+	grant      MatchGranted
 
 	answerTime, openTime, lastReceiveTime time.Time
 	// suspectTime is when the match counts as silent. It is zero while a path is healthy.

@@ -46,7 +46,7 @@ type Policy struct {
 	paths    []*path
 
 	// primary is the session that matches are requested for, and current the one that
-	// takes new streams. They differ while a draining session stands in for a
+	// takes new streams. They differ while a draining session is the fallback for a
 	// successor that cannot be created. Both are nil while the client is idle.
 	primary, current *session
 	// lostOwners drained or fell silent since a primary session last worked.

@@ -19,17 +19,17 @@ const (
 	lateHedgeFactor = 2
 	// maxPendingMatches bounds the slots that a client holds without using them.
 	maxPendingMatches = 4
-	// releasedDomainMemory is how long a lost or slow relay's domain is avoided: the
+	// releasedDomainTTL is how long a lost or slow relay's domain is avoided: the
 	// broker may not know yet that its whole site is gone.
-	releasedDomainMemory = 3 * time.Second
+	releasedDomainTTL = 3 * time.Second
 	// spareIdleTimeout keeps the spare between the pages that a user loads.
 	spareIdleTimeout = 30 * time.Second
 	// replacementRoundTrips is how long one of several matches may be suspect before
 	// it is replaced. A burst of loss that hides one more probe is over by then.
 	replacementRoundTrips = 2
-	// strandedRequestInterval separates the requests for a session whose owner the
+	// olderSessionInterval separates the requests for a session whose owner the
 	// other sessions' bridges cannot reach. A failed bridge leaves thousands of those.
-	strandedRequestInterval = 15 * time.Second
+	olderSessionInterval = 15 * time.Second
 	// prepareInterval is below the time for which a router keeps an offer's mapping.
 	prepareInterval = 15 * time.Second
 )
@@ -41,8 +41,8 @@ type releasedDomain struct {
 
 // allocateMatches requests what the sessions lack, and retires what they do not need.
 func (p *Policy) allocateMatches() {
-	if !p.primary.isHealthy() && p.findStandIn() == nil {
-		p.yieldUselessSlot()
+	if !p.primary.isHealthy() && p.findFallback() == nil {
+		p.releaseStalledMatch()
 		p.requestUrgentMatch()
 	} else {
 		p.outage = outage{worksWithoutSTUN: p.outage.worksWithoutSTUN}
@@ -55,7 +55,7 @@ func (p *Policy) allocateMatches() {
 		p.requestSpare(minCount, targetCount)
 		p.prepareOffer()
 	}
-	p.requestForStrandedSession()
+	p.requestForOlderSessions()
 }
 
 // isOverdue reports whether m has taken factor times longer to connect than is usual.
@@ -102,18 +102,18 @@ func (p *Policy) requestUrgentMatch() {
 	}
 	// Only another node can say that the owner is unreachable. Every second such request
 	// still names the owner, because congestion starves forwarded carriers first.
-	hasDoubt := p.isBridgeSilent() || p.outage.failureCount > 0 || len(pending) > 0 || len(filterItems(p.matches, p.isSuspect)) > 1
-	if request.OwnerHint != "" && hasDoubt && !p.outage.wasDetour {
+	isOwnerUncertain := p.isBridgeSilent() || p.outage.failureCount > 0 || len(pending) > 0 || len(filterItems(p.matches, p.isSuspect)) > 1
+	if request.OwnerHint != "" && isOwnerUncertain && !p.outage.wasRerouted {
 		request.OwnerHint, request.AvoidedBridges = "", []string{request.OwnerHint}
 	}
 	p.startMatch(request)
 }
 
-// requestForStrandedSession tries a direct route to the owner of an older session.
-func (p *Policy) requestForStrandedSession() {
+// requestForOlderSessions tries a direct route to the owner of an older session.
+func (p *Policy) requestForOlderSessions() {
 	for _, s := range p.sessions {
 		timeLeft := s.getResumeTimeLeft()
-		interval := min(strandedRequestInterval, max(timeLeft/3, time.Second))
+		interval := min(olderSessionInterval, max(timeLeft/3, time.Second))
 		isRequesting := slices.ContainsFunc(p.matches, func(m *match) bool { return m.state <= matchConnecting })
 		if s != p.primary && timeLeft > 0 && !isRequesting && p.hasElapsed(s.requestTime, interval) && p.mayRequestUrgently() {
 			s.requestTime = p.now
@@ -186,7 +186,7 @@ func (p *Policy) newRequest(kind signaling.Kind, s *session) RequestMatch {
 			request.AvoidDomains = append(request.AvoidDomains, m.grant.Domain)
 		}
 	}
-	if p.now.Sub(p.lastReleased.time) < releasedDomainMemory {
+	if p.now.Sub(p.lastReleased.time) < releasedDomainTTL {
 		request.AvoidDomains = append(request.AvoidDomains, p.lastReleased.domain)
 	}
 	return request
@@ -194,6 +194,6 @@ func (p *Policy) newRequest(kind signaling.Kind, s *session) RequestMatch {
 
 func (p *Policy) startMatch(request RequestMatch) {
 	request.Match, p.prepareTime = MatchID(p.allocateID()), time.Time{}
-	p.matches = append(p.matches, &match{id: request.Match, kind: request.Kind, isFurther: request.IsFurther, isDetour: len(request.AvoidedBridges) > 0})
+	p.matches = append(p.matches, &match{id: request.Match, kind: request.Kind, isFurther: request.IsFurther, isRerouted: len(request.AvoidedBridges) > 0})
 	p.addAction(request)
 }

@@ -67,8 +67,8 @@ type outage struct {
 	lastFailure *Failure
 	failureTime time.Time
 	delay       time.Duration
-	// wasDetour is isDetour of the last match that was granted.
-	wasDetour bool
+	// wasRerouted is isRerouted of the last match that was granted.
+	wasRerouted bool
 
 	// failureCount counts the matches that carried no data.
 	signalingFailureCount, failureCount int

@@ -134,8 +134,8 @@ func (p *Policy) selectSessions() {
 		p.startSession()
 	}
 	p.current = p.primary
-	if standIn := p.findStandIn(); standIn != nil && (p.primary.refusal != nil || p.hasElapsed(p.primary.startTime, successorTimeout)) {
-		p.current = standIn
+	if fallback := p.findFallback(); fallback != nil && (p.primary.refusal != nil || p.hasElapsed(p.primary.startTime, successorTimeout)) {
+		p.current = fallback
 	}
 	// An open of a session that once worked may have been dialed already, so it moves
 	// only to one that works.
@@ -146,8 +146,8 @@ func (p *Policy) selectSessions() {
 	}
 }
 
-// findStandIn returns a healthy draining session, if the primary one is not healthy.
-func (p *Policy) findStandIn() *session {
+// findFallback returns a healthy draining session, if the primary one is not healthy.
+func (p *Policy) findFallback() *session {
 	if p.primary == nil || p.primary.isHealthy() {
 		return nil
 	}
@@ -161,9 +161,9 @@ func (p *Policy) startSession() {
 }
 
 func (p *Policy) closeUnusedSessions() {
-	standIn := p.findStandIn()
+	fallback := p.findFallback()
 	for _, s := range slices.Clone(p.sessions) {
-		if p.isClosed || (s != p.primary && s != standIn && !s.hasStreams()) {
+		if p.isClosed || (s != p.primary && s != fallback && !s.hasStreams()) {
 			p.closeSession(s)
 		}
 	}
