@@ -32,7 +32,7 @@ func (n *node) admitToken(encodedToken []byte) (*matchEntry, refusal) {
 	if err != nil {
 		return nil, refusalInvalidToken
 	}
-	entry := n.matches.acquireCarrier(match.ID, now)
+	entry := n.matches.acquireCarrier(match, now)
 	if entry == nil {
 		return nil, refusalTokenLimit
 	}

@@ -8,20 +8,19 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 const (
-	// maxCarriersPerToken allows for two closed carriers whose end this node has
-	// not yet seen.
-	maxCarriersPerToken = carrier.MaxCarriersPerMatch + 2
-	// A token stays valid for a day, so its rate of new carriers is limited too:
-	// each carrier can cost a handshake.
-	tokenCarrierBurst    = 4 * carrier.MaxCarriersPerMatch
-	tokenCarrierInterval = 2 * time.Second
+	// maxCarriersPerToken is one, and two that have closed without this node seeing it yet.
+	maxCarriersPerToken = 3
+	// A token stays valid for a day, so its rate of new carriers and channels is limited
+	// too: each can cost public-key work.
+	tokenOpenBurst    = 17
+	tokenOpenInterval = 2 * time.Second
 )
 
-// matchTable limits the carriers that one match token opens at this node.
+// matchTable limits the carriers and channels that one match token opens at this node.
 type matchTable struct {
 	// mutex guards entries and the fields of each.
 	mutex   sync.Mutex
@@ -29,7 +28,7 @@ type matchTable struct {
 }
 
 type matchEntry struct {
-	id           signaling.MatchID
+	token.Match
 	carrierCount int
 	limiter      *rate.Limiter
 }
@@ -37,13 +36,13 @@ type matchEntry struct {
 func newMatchTable() *matchTable { return &matchTable{entries: map[signaling.MatchID]*matchEntry{}} }
 
 // acquireCarrier returns nil if the match is at a limit.
-func (t *matchTable) acquireCarrier(id signaling.MatchID, now time.Time) *matchEntry {
+func (t *matchTable) acquireCarrier(match token.Match, now time.Time) *matchEntry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry := t.entries[id]
+	entry := t.entries[match.ID]
 	if entry == nil {
-		entry = &matchEntry{id: id, limiter: rate.NewLimiter(rate.Every(tokenCarrierInterval), tokenCarrierBurst)}
-		t.entries[id] = entry
+		entry = &matchEntry{Match: match, limiter: rate.NewLimiter(rate.Every(tokenOpenInterval), tokenOpenBurst)}
+		t.entries[match.ID] = entry
 	}
 	if entry.carrierCount >= maxCarriersPerToken || !entry.limiter.AllowN(now, 1) {
 		return nil
@@ -63,6 +62,6 @@ func (t *matchTable) expireEntries(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.entries, func(_ signaling.MatchID, entry *matchEntry) bool {
-		return entry.carrierCount == 0 && entry.limiter.TokensAt(now) >= tokenCarrierBurst
+		return entry.carrierCount == 0 && entry.limiter.TokensAt(now) >= tokenOpenBurst
 	})
 }

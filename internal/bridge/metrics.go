@@ -7,7 +7,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
-// refusal is the reason that a carrier did not become a path.
+// refusal is the reason that a carrier or one of its channels did not become a path.
 type refusal string
 
 const (
@@ -22,7 +22,7 @@ const (
 	refusalOwnerUnreachable refusal = "owner_unreachable"
 	refusalDraining         refusal = "draining"
 	refusalOverloaded       refusal = "overloaded"
-	refusalHandshake        refusal = "handshake"
+	refusalHandshake        refusal = "handshake" // abandoned, replayed or not authentic
 	refusalUnknownSession   refusal = "unknown_session"
 	refusalPathLimit        refusal = "path_limit"
 )
@@ -39,6 +39,8 @@ func getRefusal(status path.Status) refusal {
 		return refusalOverloaded
 	case path.StatusUnknownSession:
 		return refusalUnknownSession
+	case path.StatusMalformed:
+		return refusalMalformed
 	default:
 		return refusalHandshake
 	}
@@ -46,9 +48,9 @@ func getRefusal(status path.Status) refusal {
 
 // nodeMetrics has only fixed label values, so it can hold no address or destination.
 type nodeMetrics struct {
-	carriers, paths, denyListEntries, denyListInvalid                   prometheus.Gauge
-	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected prometheus.Counter
-	routes, refusals, dials, sessionsEnded                              *prometheus.CounterVec
+	carriers, paths, denyListEntries, denyListInvalid, fairShare                      prometheus.Gauge
+	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected, forwardDrops prometheus.Counter
+	routes, refusals, dials, sessionsEnded                                            *prometheus.CounterVec
 }
 
 func (m *nodeMetrics) countRefusal(reason refusal) { m.refusals.WithLabelValues(string(reason)).Inc() }
@@ -74,26 +76,32 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 	addGaugeFunc("sessions", "Sessions that this node owns.", func() int64 { return int64(n.sessions.countSessions()) })
 	addGaugeFunc("streams", "Streams that are dialing or open.", n.streamCount.Load)
 	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.getLoadPercent()) })
-	addGaugeFunc("buffer_bytes", "Bytes in stream buffers and forwarding queues.", func() int64 { return n.bufferBudget.UsedBytes() + n.forwardBudget.GetUsedBytes() })
-	addGaugeFunc("draining", "1 after SIGTERM.", func() int64 {
-		if n.drainDeadline.Load() != nil {
-			return 1
-		}
-		return 0
-	})
+	addGaugeFunc("buffer_bytes", "Bytes in stream buffers.", n.bufferBudget.UsedBytes)
+	addFlagFunc := func(name, help string, isSet func() bool) {
+		addGaugeFunc(name, help, func() int64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlagFunc("draining", "1 after SIGTERM.", func() bool { return n.drainDeadline.Load() != nil })
+	addFlagFunc("overloaded", "1 while this node's CPU or link is its sessions' bottleneck.", n.isOverloaded.Load)
 	payload := newVector("payload_bytes_total", "Stream bytes, each counted once.", "direction")
 	return &nodeMetrics{
 		carriers:        newGauge("carriers", "Relays' open WebSockets."),
 		paths:           newGauge("paths", "Paths of this node's sessions."),
 		denyListEntries: newGauge("deny_list_entries", "Entries of the deny list in force."),
 		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded."),
+		fairShare:       newGauge("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0."),
+		forwardDrops:    newCounter("forward_drops_total", "Datagrams dropped because a link to another bridge was congested."),
 		sessionsCreated: newCounter("sessions_created_total", "Sessions created."),
 		sparesClosed:    newCounter("spares_closed_total", "Matches closed because relays were scarce."),
 		reinjected:      newCounter("reinjected_bytes_total", "Bytes sent again because their path was late or lost."),
 		sentBytes:       payload.WithLabelValues("download"),
 		receivedBytes:   payload.WithLabelValues("upload"),
-		routes:          newVector("carriers_total", "Carriers by route.", "route", "direct", "forwarded", "received"),
-		refusals: newVector("carrier_refusals_total", "Carriers that did not become paths.", "reason",
+		routes:          newVector("carriers_total", "Channels of carriers, by route.", "route", "direct", "forwarded", "received"),
+		refusals: newVector("carrier_refusals_total", "Carriers and channels that did not become paths.", "reason",
 			string(refusalInvalidToken), string(refusalOwnerUnreachable), string(refusalOverloaded)),
 		dials:         newVector("dials_total", "Streams by the result of their dial.", "result", "connected", "denied", "limit"),
 		sessionsEnded: newVector("sessions_ended_total", "Sessions ended.", "reason", "closed", "timeout"),

@@ -1,16 +1,18 @@
 // Package bridge is the bridge role. A node accepts relays' carriers (ingress.go),
-// forwards each to the node that owns its session (package forward), and as an
+// routes each of their channels (route.go) to the node that owns its session (package forward), and as an
 // owner runs sessions (owner.go, session.go) and dials their streams (package exit).
 package bridge
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,26 +34,26 @@ import (
 )
 
 const (
-	// maintenanceInterval is how often every session is visited.
-	maintenanceInterval = time.Second
 	// drainPollInterval is how soon a drained node notices that it is empty.
 	drainPollInterval = 50 * time.Millisecond
 	// resetTimeout bounds the wait for broken streams to reset their sockets.
 	// The end of the process resets the rest.
 	resetTimeout = 6 * time.Second
-	// The shares of memory_limit_mib for stream buffers and for forwarding queues.
-	bufferBudgetDivisor  = 4
-	forwardBudgetDivisor = 16
+	// bufferBudgetDivisor gives the share of memory_limit_mib for stream buffers.
+	bufferBudgetDivisor = 4
 )
 
 // node is one running bridge.
 type node struct {
 	config     Config
 	member     *cluster.Member
+	publicKey  ed25519.PublicKey
 	telemetry  *telemetry.Telemetry
 	logger     *slog.Logger
 	metrics    *nodeMetrics
-	pathServer *path.Server
+	pathServer *path.Server[*ownedSession]
+	tasks      *taskQueue
+	carriers   carrierSet
 	forwarder  *forward.Forwarder
 	exit       *exit.Exit
 	resolve    func(ctx context.Context, domain string) ([]netip.Addr, error)
@@ -60,20 +62,15 @@ type node struct {
 	reporter   *feedback.Reporter
 	tokenKeys  atomic.Pointer[tokenKeys]
 
-	capacity      *capacity
-	bufferLimit   int64
-	bufferBudget  *session.MemoryBudget
-	forwardBudget *forward.Budget
-	pending       *pending.Set
-	streamCount   atomic.Int64
-	// handshakeCount counts the carriers that may be about to create a session.
-	handshakeCount atomic.Int64
+	capacity     *capacity
+	bufferBudget *session.MemoryBudget
+	pending      *pending.Set
+	streamCount  atomic.Int64
 
-	// evictionTime belongs to the maintenance goroutine.
-	evictionTime time.Time
+	isOverloaded atomic.Bool
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
-	// ctx ends after the drain, and closes every carrier.
+	// ctx ends after the drain.
 	ctx  context.Context
 	stop context.CancelFunc
 }
@@ -103,7 +100,10 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 		return fmt.Errorf("link_listen: %w", err)
 	}
 	defer linkListener.Close()
-	n := newNode(config, member, roleTelemetry, exitConfig, int64(openfiles.GetLimit()))
+	n, err := newNode(config, member, roleTelemetry, exitConfig, int64(openfiles.GetLimit()))
+	if err != nil {
+		return err
+	}
 	server, err := n.listen()
 	if err != nil {
 		return err
@@ -113,7 +113,11 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	return n.serve(ctx, server, linkListener)
 }
 
-func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Telemetry, exitConfig exit.Config, openFileLimit int64) *node {
+func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Telemetry, exitConfig exit.Config, openFileLimit int64) (*node, error) {
+	pathServer, err := path.NewServer[*ownedSession](member.Name(), member.PrivateKey())
+	if err != nil {
+		return nil, err
+	}
 	if exitConfig.Resolve == nil {
 		exitConfig.Resolve = exit.ResolveDomain
 	}
@@ -121,13 +125,11 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 	memoryLimit := int64(config.MemoryLimitMiB) << 20
 	n := &node{
 		config: config, member: member, telemetry: roleTelemetry, logger: roleTelemetry.Logger,
-		pathServer: path.NewServer(member.Name(), member.PrivateKey()),
-		exit:       exit.New(exitConfig), resolve: exitConfig.Resolve,
+		publicKey: member.PrivateKey().Public().(ed25519.PublicKey), pathServer: pathServer, tasks: newTaskQueue(),
+		exit: exit.New(exitConfig), resolve: exitConfig.Resolve,
 		sessions: newSessionTable(), matches: newMatchTable(),
-		capacity:      newCapacity(openFileLimit, memoryLimit),
-		bufferLimit:   memoryLimit / bufferBudgetDivisor,
-		bufferBudget:  session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
-		forwardBudget: &forward.Budget{LimitBytes: memoryLimit / forwardBudgetDivisor},
+		capacity:     newCapacity(openFileLimit, memoryLimit),
+		bufferBudget: session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
 	}
 	n.pending = pending.NewSet(int(min(n.capacity.descriptorLimit/pendingDescriptorDivisor+1, maxPendingConnections)))
 	n.ctx, n.stop = context.WithCancel(context.Background())
@@ -137,11 +139,9 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 		Dial: func(ctx context.Context, nodeName string) (net.Conn, error) {
 			return member.Dial(ctx, nodeName, forward.Protocol)
 		},
-		HandleChannel: n.acceptChannel,
-		TakesSessions: func() bool { return n.getAdmissionStatus() == path.StatusAccepted },
-		Budget:        n.forwardBudget,
+		AcceptChannel: n.acceptForwardedChannel, TakesSessions: n.prefersSessions, CountDrop: n.metrics.forwardDrops.Inc,
 	})
-	return n
+	return n, nil
 }
 
 func (n *node) listen() (*httpserver.Server, error) {
@@ -159,6 +159,7 @@ func (n *node) listen() (*httpserver.Server, error) {
 // serve runs the node until drainSignal ends or a listener fails.
 func (n *node) serve(drainSignal context.Context, server *httpserver.Server, linkListener net.Listener) error {
 	defer n.forwarder.Close()
+	defer n.carriers.closeAll()
 	defer n.stop()
 	viewChanged := n.member.Changed()
 	watcher := &exitPolicyWatcher{node: n, resolved: map[string][]netip.Addr{}}
@@ -180,6 +181,8 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	workers.Go(func() { watcher.run(ctx, viewChanged) })
 	workers.Go(func() { n.reporter.Run(ctx) })
 	workers.Go(func() { n.runMaintenance(ctx) })
+	workers.Go(func() { n.runSlotPolicy(ctx) })
+	workers.Go(func() { n.tasks.run(ctx, n.isOverloaded.Load) })
 	n.telemetry.SetReadinessCheck(server.HasCertificates)
 	n.telemetry.SetReady(true)
 	n.logger.Info("bridge is ready", "name", n.member.Name(), "descriptor_limit", n.capacity.descriptorLimit)
@@ -194,35 +197,13 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	return group.Wait()
 }
 
-func (n *node) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		now := time.Now()
-		n.capacity.sampleMemory()
-		n.evictLargestSessions(now)
-		n.sessions.expireTombstones(now)
-		n.matches.expireEntries(now)
-		pathCount, scarcity := 0, n.reporter.GetScarcity()
-		for _, owned := range n.sessions.listSessions() {
-			pathCount += owned.maintain(now, scarcity)
-		}
-		n.metrics.paths.Set(float64(pathCount))
-	}
-}
-
 // getLoadPercent is 100 where the node stops taking sessions.
 func (n *node) getLoadPercent() int {
 	return max(100*n.sessions.countSessions()/n.config.MaxSessions, 100*n.capacity.getUsedPercent()/newSessionThreshold)
 }
 
-// drainSessions keeps serving carriers and streams, since a client may need a
-// new path to finish, until the last session ends or drain_timeout passes.
+// drainSessions keeps serving carriers and streams, new ones too, since this may be
+// the only node. It returns when every session is idle or drain_timeout has passed.
 func (n *node) drainSessions(ctx context.Context) {
 	deadline := time.Now().Add(time.Duration(n.config.DrainTimeout))
 	n.drainDeadline.Store(&deadline)
@@ -233,7 +214,9 @@ func (n *node) drainSessions(ctx context.Context) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	n.waitUntilEmpty(ctx, true)
+	waitUntil(ctx, func() bool {
+		return n.streamCount.Load() == 0 && !slices.ContainsFunc(n.sessions.listSessions(), (*ownedSession).delaysDrain)
+	})
 }
 
 // closeSessions breaks the remaining sessions, which resets their streams at both ends.
@@ -246,12 +229,11 @@ func (n *node) closeSessions() {
 	closers.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
 	defer cancel()
-	n.waitUntilEmpty(ctx, false)
+	waitUntil(ctx, func() bool { return n.sessions.countSessions() == 0 && n.streamCount.Load() == 0 })
 }
 
-func (n *node) waitUntilEmpty(ctx context.Context, isDraining bool) {
-	// Each count is read before the one that its work passes to.
-	for ctx.Err() == nil && (isDraining && n.handshakeCount.Load() > 0 || n.sessions.countSessions() > 0 || n.streamCount.Load() > 0) {
+func waitUntil(ctx context.Context, isDone func() bool) {
+	for ctx.Err() == nil && !isDone() {
 		time.Sleep(drainPollInterval)
 	}
 }

@@ -2,97 +2,109 @@ package bridge
 
 import (
 	"context"
-	"io"
-	"time"
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
 
 	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
-// handshakeTimeout bounds the path handshake: one round trip through the relay,
-// with room for retransmissions on a lossy link.
-const handshakeTimeout = 15 * time.Second
-
-// batchingHop is a relay's WebSocket or a forwarded channel.
-type batchingHop interface {
-	carrier.MessageConn
-	session.BatchWriter
+// channelOutput is where an owner sends one channel's datagrams: a relay's carrier
+// or a forwarding link.
+type channelOutput interface {
+	path.DatagramWriter
+	// Close sends closeSignal to the client.
+	Close(closeSignal []byte)
 }
 
-// batchingPath lets the session batch writes at the bottom of a path's layers.
-type batchingPath struct {
-	*path.ServerConn
-	session.BatchWriter
+// ownedChannel is a channel that ends at this node. It implements path.Host and
+// forward.Receiver.
+type ownedChannel struct {
+	*path.ServerChannel[*ownedSession]
+	channelOutput
+	node  *node
+	match token.Match
+	// isCounted is set once the channel has become a path or was counted as refused.
+	isCounted atomic.Bool
+}
+
+func (n *node) newOwnedChannel(number uint8, match token.Match, output channelOutput) *ownedChannel {
+	channel := &ownedChannel{channelOutput: output, node: n, match: match}
+	channel.ServerChannel = n.pathServer.NewChannel(number, channel)
+	return channel
+}
+
+// Schedule refuses a new session before it costs any public-key work.
+func (c *ownedChannel) Schedule(task path.Task, run func()) path.Status {
+	if status := c.node.getAdmissionStatus(); task == path.TaskHandshake && status != path.StatusAccepted {
+		return status
+	}
+	return c.node.tasks.addTask(task, run)
+}
+
+func (c *ownedChannel) CreateSession(removeKeys func()) (*ownedSession, path.Status) {
+	n := c.node
+	return n.sessions.addSession(c.match.ID, n.config.MaxSessions, func() *ownedSession { return n.newSession(c.match.ID, removeKeys) })
+}
+
+func (c *ownedChannel) AddPath(target *ownedSession, join func(*session.Session) (*session.Path, error)) error {
+	c.isCounted.Store(true)
+	err := target.addPath(c.match, join)
+	if errors.Is(err, session.ErrTooManyPaths) {
+		c.node.metrics.countRefusal(refusalPathLimit)
+	}
+	return err
+}
+
+func (c *ownedChannel) EndChannel(status path.Status, closeSignal []byte) {
+	if !c.isCounted.Swap(true) {
+		c.node.metrics.countRefusal(getRefusal(status))
+	}
+	c.Close(closeSignal)
+}
+
+// HandleClose is called when the client has closed the channel, or its carrier or link has ended.
+func (c *ownedChannel) HandleClose([]byte) { c.Fail(path.ErrChannelClosed) }
+
+// forwardHeader is what an ingress node tells the owner of a channel.
+type forwardHeader struct {
+	Match   token.Match
+	Channel uint8
+}
+
+func (h forwardHeader) marshal() []byte {
+	encoded, err := binary.Append(nil, binary.BigEndian, h)
+	if err != nil {
+		panic(err) // A field has no fixed size.
+	}
+	return encoded
 }
 
 func (n *node) serveForwardLink(_ context.Context, conn *cluster.Conn) {
 	if conn.Peer.Role == cluster.RoleBridge {
+		limitUnsentBytes(conn)
 		n.forwarder.ServeLink(conn)
 	}
 }
 
-// acceptChannel serves a forwarded carrier, whose header is its match ID. It never
-// forwards again, so routing cannot loop.
-func (n *node) acceptChannel(channel *forward.Channel, header []byte) {
-	if len(header) < len(signaling.MatchID{}) || n.capacity.getUsedPercent() >= carrierThreshold {
+// acceptForwardedChannel never forwards again, so routing cannot loop.
+func (n *node) acceptForwardedChannel(channel *forward.Channel, encodedHeader []byte) forward.Receiver {
+	var header forwardHeader
+	if _, err := binary.Decode(encodedHeader, binary.BigEndian, &header); err != nil || header.Channel >= path.ChannelCount {
+		n.metrics.countRefusal(refusalMalformed)
+		return nil
+	}
+	if n.capacity.getUsedPercent() >= carrierThreshold {
 		n.metrics.countRefusal(refusalOverloaded)
-		_ = channel.Close()
-		return
+		channel.Close(path.MarshalClose(header.Channel, path.StatusOverloaded))
+		return nil
 	}
 	n.metrics.routes.WithLabelValues("received").Inc()
-	match := signaling.MatchID(header)
-	go func() {
-		if reason := n.serveCarrier(channel, match); reason != refusalNone {
-			n.metrics.countRefusal(reason)
-			_ = channel.Close()
-		}
-	}()
-}
-
-// serveCarrier makes hop a path of one of this node's sessions, or returns why it did not.
-func (n *node) serveCarrier(hop batchingHop, match signaling.MatchID) refusal {
-	conn := carrier.NewConn(hop, carrier.Options{})
-	timer := time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() })
-	defer timer.Stop()
-	refuseAfter := func(err error, status path.Status) refusal {
-		if err == nil {
-			timer.Reset(lingerTimeout)
-			_, _ = io.Copy(io.Discard, conn)
-		}
-		return getRefusal(status)
-	}
-
-	preamble, err := path.ReadPreamble(conn)
-	if err != nil {
-		return refusalMalformed
-	}
-	// A refusal before the handshake costs no public-key work, and the client has
-	// not yet tied any stream to this node.
-	n.handshakeCount.Add(1)
-	if status := n.getAdmissionStatus(); preamble.Owner == "" && status != path.StatusAccepted {
-		n.handshakeCount.Add(-1)
-		_, err := conn.Write(path.MarshalReply(status))
-		return refuseAfter(err, status)
-	}
-	pathConn, request, err := n.pathServer.Accept(conn)
-	if err != nil {
-		n.handshakeCount.Add(-1)
-		return refusalHandshake
-	}
-	owned, status := n.findOrCreateSession(request, match)
-	n.handshakeCount.Add(-1)
-	if err := pathConn.WriteVerdict(status); err != nil || status != path.StatusAccepted {
-		return refuseAfter(err, status)
-	}
-	timer.Stop()
-	if owned.addPath(batchingPath{pathConn, hop}, match) != nil {
-		return refusalPathLimit
-	}
-	return refusalNone
+	return n.newOwnedChannel(header.Channel, header.Match, channel)
 }
 
 // getAdmissionStatus says whether a new session may start its handshake. It stops
@@ -107,12 +119,11 @@ func (n *node) getAdmissionStatus() path.Status {
 	return path.StatusAccepted
 }
 
-// findOrCreateSession creates a session even while draining, because its client
-// may already have sent stream data.
-func (n *node) findOrCreateSession(request path.Request, match signaling.MatchID) (*ownedSession, path.Status) {
-	maxSessions := n.config.MaxSessions
-	if n.capacity.getUsedPercent() >= newStreamThreshold {
-		maxSessions = 0
-	}
-	return n.sessions.findOrCreate(request, match, maxSessions, n.newSession)
+// prefersSessions reports whether other nodes should forward new sessions to this one.
+func (n *node) prefersSessions() bool {
+	return n.canOwnSession() && !n.isOverloaded.Load()
 }
+
+// canOwnSession reports whether this node keeps a new session that arrives on its own
+// carriers. An overloaded node does, since forwarding it would cost as much.
+func (n *node) canOwnSession() bool { return n.getAdmissionStatus() == path.StatusAccepted }

@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,10 +13,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/control"
-	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
@@ -28,20 +24,18 @@ const (
 	ticketCount = 8
 	// ticketInterval replaces lost tickets, well within token.Lifetime.
 	ticketInterval = time.Hour
-	// drainIdleTimeout is how long a draining node keeps a session without streams
-	// after telling its client, which needs a rendezvous to open the next one.
+	// drainIdleTimeout is how long a session without streams delays a drain after its
+	// client was told, which then creates its next session through this node's carriers.
 	drainIdleTimeout = 10 * time.Second
 )
 
 // ownedSession is a session with the state that its owner keeps beside it.
 type ownedSession struct {
 	node        *node
-	id          path.SessionID
-	secret      path.Secret
-	createTime  time.Time
+	removeKeys  func()
 	session     *session.Session
 	dialLimiter *rate.Limiter
-	// firstMatch created the session. The sessionTable's mutex guards it.
+	// firstMatch created the session.
 	firstMatch signaling.MatchID
 	// ticketSession stands for the session at the brokers. Its low byte is the
 	// session's rank in giving up spares.
@@ -50,24 +44,34 @@ type ownedSession struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// unconfirmed holds the matches not yet reported to the brokers, by path group.
-	unconfirmed map[uint64]signaling.MatchID
-	hasHello    bool
-	class       nat.Class
+	// paths holds the open paths, and those that have ended since the last maintenance.
+	paths    []ownedPath
+	hasHello bool
+	class    nat.Class
 	// The client's last known state, so that each change is sent once.
 	directoryVersion uint64
 	ticketSecret     [32]byte
 	ticketTime       time.Time
 	drainingTime     time.Time
-	isScarce         bool
+	isOverloaded     bool
+	spares           spareState
+	rateLimit        float64
 	counted          session.Counters
 }
 
-func (n *node) newSession(id path.SessionID, secret path.Secret) *ownedSession {
+// ownedPath is a path with the match whose carrier it runs on.
+type ownedPath struct {
+	path  *session.Path
+	match token.Match
+	// isConfirmed is true once the match was reported to the brokers.
+	isConfirmed bool
+}
+
+func (n *node) newSession(firstMatch signaling.MatchID, removeKeys func()) *ownedSession {
 	var random [8]byte
 	rand.Read(random[:])
 	owned := &ownedSession{
-		node: n, id: id, secret: secret, createTime: time.Now(), ticketSession: binary.BigEndian.Uint64(random[:]),
+		node: n, firstMatch: firstMatch, removeKeys: removeKeys, ticketSession: binary.BigEndian.Uint64(random[:]),
 		dialLimiter: rate.NewLimiter(rate.Limit(n.config.SessionDialRate), n.config.SessionDialRate*int(dialBurstDuration/time.Second)),
 	}
 	sessionBytes := n.config.SessionMemoryMiB << 20
@@ -80,27 +84,18 @@ func (n *node) newSession(id path.SessionID, secret path.Secret) *ownedSession {
 	return owned
 }
 
-func (s *ownedSession) addPath(conn io.ReadWriteCloser, match signaling.MatchID) error {
+func (s *ownedSession) addPath(match token.Match, join func(*session.Session) (*session.Path, error)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	group := getPathGroup(match)
-	if _, err := s.session.AddPath(conn, session.PathOptions{Group: group}); err != nil {
+	added, err := join(s.session)
+	if err != nil {
 		return err
 	}
-	// An extra carrier does not confirm its match a second time.
-	if paths := s.session.Stats().Paths; !slices.ContainsFunc(paths, func(stats session.PathStats) bool { return stats.Group == group && stats.Verified }) {
-		if s.unconfirmed == nil {
-			s.unconfirmed = map[uint64]signaling.MatchID{}
-		}
-		s.unconfirmed[group] = match
-	}
+	// A second channel on one carrier does not confirm its match again.
+	isConfirmed := slices.ContainsFunc(s.paths, func(other ownedPath) bool { return other.match.ID == match.ID && other.isConfirmed })
+	s.paths = append(s.paths, ownedPath{added, match, isConfirmed})
 	s.sendUpdatesLocked(time.Now())
 	return nil
-}
-
-// getPathGroup folds a match ID into a group, which must not be zero.
-func getPathGroup(match signaling.MatchID) uint64 {
-	return binary.BigEndian.Uint64(match[:8]) ^ binary.BigEndian.Uint64(match[8:]) | 1
 }
 
 func (s *ownedSession) removeIfEnded() {
@@ -108,14 +103,13 @@ func (s *ownedSession) removeIfEnded() {
 	if err == nil || !s.node.sessions.removeSession(s) {
 		return
 	}
+	s.removeKeys()
 	reason := "closed"
 	switch {
 	case errors.Is(err, session.ErrResumeTimeout):
 		reason = "timeout"
 	case errors.Is(err, session.ErrProtocol):
 		reason = "protocol"
-	case errors.Is(err, errMemoryShort):
-		reason = "memory"
 	case !errors.Is(err, session.ErrPeerClosed):
 		reason = "drained"
 	}
@@ -152,6 +146,9 @@ func (s *ownedSession) sendUpdatesLocked(now time.Time) {
 	if deadline := s.node.drainDeadline.Load(); deadline != nil && s.drainingTime.IsZero() && s.sendMessage(control.Draining{Remaining: deadline.Sub(now)}) {
 		s.drainingTime = now
 	}
+	if isOverloaded := s.node.isOverloaded.Load(); isOverloaded != s.isOverloaded && s.sendMessage(control.Overload{IsOverloaded: isOverloaded}) {
+		s.isOverloaded = isOverloaded
+	}
 	if keys := s.node.getTokenKeys(); keys.secret != s.ticketSecret || now.Sub(s.ticketTime) >= ticketInterval {
 		tickets := make([][]byte, ticketCount)
 		for index := range tickets {
@@ -170,33 +167,37 @@ func (s *ownedSession) sendMessage(message control.Message) bool {
 	return s.session.SendControl(control.Marshal(message)) == nil
 }
 
-// maintain does the session's periodic work and returns its number of paths.
-func (s *ownedSession) maintain(now time.Time, scarcity feedback.Scarcity) int {
+// maintain does the session's periodic work and returns its statistics.
+func (s *ownedSession) maintain(now time.Time) session.Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.session.Stats()
 	s.countBytes(stats.Counters)
-	s.confirmMatches(stats.Paths)
+	s.updatePaths(stats.Paths)
 	s.sendUpdatesLocked(now)
+	return stats
+}
 
-	isScarce := scarcity.IsScarce(s.class, uint8(s.ticketSession))
-	if isScarce != s.isScarce && s.sendMessage(control.Scarcity{IsScarce: isScarce}) {
-		s.isScarce = isScarce
+// setRateLimit caps downloads at bytesPerSecond, unless it is 0.
+func (s *ownedSession) setRateLimit(bytesPerSecond float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.rateLimit != bytesPerSecond {
+		s.rateLimit = bytesPerSecond
+		s.session.SetRateLimit(bytesPerSecond)
 	}
-	if isScarce {
-		groups := selectSpareGroups(stats.Paths)
-		for _, pathStats := range stats.Paths {
-			if slices.Contains(groups, pathStats.Group) {
-				pathStats.Path.Retire()
-			}
-		}
-		s.node.metrics.sparesClosed.Add(float64(len(groups)))
+}
+
+// delaysDrain reports whether stopping the node now could cost the client a stream.
+func (s *ownedSession) delaysDrain() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.drainingTime.IsZero() || time.Since(s.drainingTime) < drainIdleTimeout {
+		return true
 	}
 	// Without a healthy path the client may hold streams that have not arrived yet.
-	if !s.drainingTime.IsZero() && now.Sub(s.drainingTime) >= drainIdleTimeout && stats.StreamCount == 0 && !stats.NeedsPath {
-		s.session.Abort(session.ErrClosed)
-	}
-	return len(stats.Paths)
+	stats := s.session.Stats()
+	return stats.StreamCount > 0 || stats.NeedsPath
 }
 
 func (s *ownedSession) countBytes(counters session.Counters) {
@@ -210,46 +211,21 @@ func (s *ownedSession) countBytes(counters session.Counters) {
 	s.counted = counters
 }
 
-// confirmMatches reports each match once full-size frames have passed both ways.
-func (s *ownedSession) confirmMatches(paths []session.PathStats) {
-	maps.DeleteFunc(s.unconfirmed, func(group uint64, match signaling.MatchID) bool {
-		isOpen := false
-		for _, stats := range paths {
-			if stats.Group == group && stats.Verified {
-				s.node.reporter.ConfirmMatch(match)
-				return true
-			}
-			isOpen = isOpen || stats.Group == group
+// updatePaths forgets the paths that are not in open, and reports each match once
+// full-size packets have passed both ways.
+func (s *ownedSession) updatePaths(open []session.PathStats) {
+	kept := s.paths[:0]
+	for _, owned := range s.paths {
+		index := slices.IndexFunc(open, func(stats session.PathStats) bool { return stats.Path == owned.path })
+		if index < 0 {
+			continue
 		}
-		return !isOpen
-	})
-	if len(s.unconfirmed) == 0 {
-		s.unconfirmed = nil
-	}
-}
-
-// selectSpareGroups returns every match that has a healthy path, except the one
-// with the highest throughput, or the oldest among equals. Unhealthy matches are
-// left to the session, which closes them if they do not recover.
-func selectSpareGroups(paths []session.PathStats) []uint64 {
-	var groups []uint64
-	rates := map[uint64]float64{}
-	for _, stats := range paths {
-		if stats.IsHealthy() {
-			if !slices.Contains(groups, stats.Group) {
-				groups = append(groups, stats.Group)
-			}
-			rates[stats.Group] += stats.SendRate + stats.ReceiveRate
+		if open[index].Verified && !owned.isConfirmed {
+			owned.isConfirmed = true
+			s.node.reporter.ConfirmMatch(owned.match.ID)
 		}
+		kept = append(kept, owned)
 	}
-	if len(groups) == 0 {
-		return nil
-	}
-	bestIndex := 0
-	for index, group := range groups {
-		if rates[group] > rates[groups[bestIndex]] {
-			bestIndex = index
-		}
-	}
-	return slices.Delete(groups, bestIndex, bestIndex+1)
+	clear(s.paths[len(kept):])
+	s.paths = kept
 }

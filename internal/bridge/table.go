@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/path"
@@ -18,40 +17,28 @@ const maxSessionsPerMatch = 2
 type sessionTable struct {
 	// mutex guards the fields below.
 	mutex    sync.RWMutex
-	sessions map[path.SessionID]*ownedSession
+	sessions map[*ownedSession]struct{}
 	// sessionCounts is keyed by the match that created each of sessions.
 	sessionCounts map[signaling.MatchID]int
-	// tombstones holds, for each ended session whose create request could still be
-	// repeated, the time at which that stops.
-	tombstones map[path.SessionID]time.Time
-	isClosed   bool
+	isClosed      bool
 }
 
 func newSessionTable() *sessionTable {
-	return &sessionTable{
-		sessions: map[path.SessionID]*ownedSession{}, sessionCounts: map[signaling.MatchID]int{}, tombstones: map[path.SessionID]time.Time{},
-	}
+	return &sessionTable{sessions: map[*ownedSession]struct{}{}, sessionCounts: map[signaling.MatchID]int{}}
 }
 
-func (t *sessionTable) findOrCreate(
-	request path.Request, match signaling.MatchID, maxSessions int, newSession func(path.SessionID, path.Secret) *ownedSession,
-) (*ownedSession, path.Status) {
+// addSession calls newSession unless the table or match is at its limit.
+func (t *sessionTable) addSession(match signaling.MatchID, maxSessions int, newSession func() *ownedSession) (*ownedSession, path.Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if owned, found := t.sessions[request.SessionID]; found {
-		if !request.IsAuthorized(owned.secret) {
-			return nil, path.StatusUnknownSession
-		}
-		return owned, path.StatusAccepted
-	}
-	if _, hasEnded := t.tombstones[request.SessionID]; hasEnded || request.NewSecret == nil || t.isClosed {
-		return nil, path.StatusUnknownSession
+	if t.isClosed {
+		return nil, path.StatusDraining
 	}
 	if len(t.sessions) >= maxSessions || t.sessionCounts[match] >= maxSessionsPerMatch {
 		return nil, path.StatusOverloaded
 	}
-	owned := newSession(request.SessionID, *request.NewSecret)
-	t.sessions[request.SessionID], owned.firstMatch = owned, match
+	owned := newSession()
+	t.sessions[owned] = struct{}{}
 	t.sessionCounts[match]++
 	return owned, path.StatusAccepted
 }
@@ -60,21 +47,14 @@ func (t *sessionTable) findOrCreate(
 func (t *sessionTable) removeSession(owned *ownedSession) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.sessions[owned.id] != owned {
+	if _, isPresent := t.sessions[owned]; !isPresent {
 		return false
 	}
-	delete(t.sessions, owned.id)
+	delete(t.sessions, owned)
 	if t.sessionCounts[owned.firstMatch]--; t.sessionCounts[owned.firstMatch] == 0 {
 		delete(t.sessionCounts, owned.firstMatch)
 	}
-	t.tombstones[owned.id] = owned.createTime.Add(path.MaxCreateAge + handshakeTimeout)
 	return true
-}
-
-func (t *sessionTable) expireTombstones(now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.tombstones, func(_ path.SessionID, expiry time.Time) bool { return now.After(expiry) })
 }
 
 func (t *sessionTable) countSessions() int {
@@ -86,10 +66,10 @@ func (t *sessionTable) countSessions() int {
 func (t *sessionTable) listSessions() []*ownedSession {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.AppendSeq(make([]*ownedSession, 0, len(t.sessions)), maps.Values(t.sessions))
+	return slices.AppendSeq(make([]*ownedSession, 0, len(t.sessions)), maps.Keys(t.sessions))
 }
 
-// stopCreating makes every later create request fail.
+// stopCreating makes every later addSession fail.
 func (t *sessionTable) stopCreating() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -21,15 +21,15 @@ func IssueToken(keys *token.Keys) (signaling.MatchID, []byte) {
 	return match.ID, keys.IssueMatchToken(match, time.Now())
 }
 
-// DialHop opens a WebSocket to the bridge at baseURL and presents matchToken.
-func DialHop(ctx context.Context, baseURL string, roots *x509.CertPool, matchToken []byte) (carrier.MessageConn, error) {
-	hop, err := ws.Dial(ctx, baseURL, roots)
+// DialCarrier opens a WebSocket to the bridge at baseURL and presents matchToken.
+func DialCarrier(ctx context.Context, baseURL string, roots *x509.CertPool, matchToken []byte) (carrier.Conn, error) {
+	conn, err := ws.Dial(ctx, baseURL, roots)
 	if err != nil {
 		return nil, err
 	}
-	if err := hop.WriteMessage(carrier.Message{Type: carrier.TypeToken, Payload: matchToken}.Marshal()); err != nil {
-		_ = hop.Close()
+	if err := conn.WriteToken(matchToken); err != nil {
+		_ = conn.Close()
 		return nil, err
 	}
-	return hop, nil
+	return conn, nil
 }

@@ -17,9 +17,9 @@ const (
 	maxLinksPerPeer = 2 * LinksPerPeer
 	// dialWait allows one SYN retransmission before "owner unreachable".
 	dialWait = 3 * time.Second
-	// dialTimeout lets the handshake finish through congested queues, for later carriers.
+	// dialTimeout lets the handshake finish through congested queues, for later channels.
 	dialTimeout = 10 * time.Second
-	// redialDelay makes the carriers for a dead node fail at once, without a dial each.
+	// redialDelay makes the channels for a dead node fail at once, without a dial each.
 	redialDelay = 250 * time.Millisecond
 )
 
@@ -33,12 +33,13 @@ var (
 type Options struct {
 	// Dial opens an authenticated connection to the named node.
 	Dial func(ctx context.Context, nodeName string) (net.Conn, error)
-	// HandleChannel takes ownership of a channel that a peer opened. It must not
-	// block or retain header.
-	HandleChannel func(channel *Channel, header []byte)
+	// AcceptChannel returns the Receiver of a channel that a peer opened, or nil to
+	// close it. It must not block or retain header.
+	AcceptChannel func(channel *Channel, header []byte) Receiver
 	// TakesSessions reports whether this node takes new sessions.
 	TakesSessions func() bool
-	Budget        *Budget
+	// CountDrop is called for each datagram that a full queue drops.
+	CountDrop func()
 }
 
 // Forwarder holds one node's links. It is safe for concurrent use.
@@ -80,8 +81,8 @@ func (f *Forwarder) Close() {
 }
 
 // Open starts a channel to the named node, which the caller has checked to be a
-// member. Once a link exists it costs no round trip.
-func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool) (*Channel, error) {
+// member. Once a link exists it costs no round trip; until then it blocks.
+func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, receiver Receiver) (*Channel, error) {
 	chosen, dialed := f.chooseLink(nodeName)
 	if chosen == nil && dialed != nil {
 		<-dialed
@@ -93,7 +94,7 @@ func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool) (*Ch
 	if isNewSession && !chosen.peerTakesSessions.Load() {
 		return nil, ErrNoSessions
 	}
-	channel, err := chosen.openChannel(header)
+	channel, err := chosen.openChannel(header, receiver)
 	if err != nil {
 		return nil, ErrUnreachable
 	}

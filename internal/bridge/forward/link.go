@@ -1,10 +1,9 @@
-// Package forward multiplexes carriers between bridge nodes over a few shared
-// links, so that a forwarded carrier costs no handshake, descriptor or port.
+// Package forward multiplexes clients' paths between bridge nodes over a few shared
+// links, so that a forwarded path costs no handshake, descriptor or goroutine.
 //
-// A channel transports a carrier's hop messages unchanged. The hop protocol's
-// credits run from the client to the owner and bound what a channel can queue, so
-// a link needs no flow control of its own and is always read: a blocked carrier
-// delays no other, and one that overruns its queue is closed.
+// A channel transports datagrams unchanged. A link has no flow control and is always
+// read. Its sender serves the channels in turn and drops what would wait too long,
+// so a session sees a congested link as it would a router.
 package forward
 
 import (
@@ -12,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"slices"
@@ -24,15 +22,15 @@ import (
 )
 
 // Protocol is the name of the cluster link protocol.
-const Protocol = "pathfrost-forward/1"
+const Protocol = "pathfrost-forward/2"
 
 // A frame is a kind byte, a uint64 channel ID, a uint16 payload length and the payload.
 const (
 	// frameOpen starts a channel, from the dialer only. Its payload is the header.
 	frameOpen = iota + 1
-	// frameMessage holds one hop message.
-	frameMessage
-	// frameClose ends a channel after its earlier messages. It is empty.
+	// frameDatagrams holds a batch of datagrams.
+	frameDatagrams
+	// frameClose ends a channel after its earlier datagrams. Its payload is the reason.
 	frameClose
 	// frameStatus proves liveness. Its one byte is 1 if the sender takes new sessions.
 	frameStatus
@@ -43,11 +41,11 @@ const (
 const (
 	// statusInterval is also how stale a peer's TakesSessions can be.
 	statusInterval = time.Second
-	// stallTimeout of silence makes a link refuse new carriers. It is short because
+	// stallTimeout of silence makes a link refuse new channels. It is short because
 	// clients move new streams after such a refusal.
 	stallTimeout = 4 * time.Second
 	// silenceTimeout ends a link. It outlasts TCP's backoff under congestion, when
-	// closing would make all of the link's carriers repeat their handshakes.
+	// closing would end all of the link's paths.
 	silenceTimeout = 25 * time.Second
 	// readBufferSize holds several TLS records.
 	readBufferSize = 64 << 10
@@ -79,15 +77,16 @@ func newLink(conn net.Conn, options *Options, isAccepted bool) *link {
 		conn: conn, options: options, isAccepted: isAccepted,
 		ready: make(chan struct{}), done: make(chan struct{}), channels: map[uint64]*Channel{},
 	}
-	l.writer.conn, l.writer.drained.L = conn, &l.writer.mutex
+	l.writer.conn, l.writer.countDrop, l.writer.hasWork.L = conn, options.CountDrop, &l.writer.mutex
 	return l
 }
 
 // run serves the link until it fails, and then ends its channels.
 func (l *link) run() {
-	var statusSender sync.WaitGroup
-	defer statusSender.Wait()
-	statusSender.Go(l.sendStatus)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	senders.Go(l.sendStatus)
+	senders.Go(l.writer.run)
 	l.writer.fail(l.readFrames())
 	l.mutex.Lock()
 	channels := l.channels
@@ -95,7 +94,7 @@ func (l *link) run() {
 	l.mutex.Unlock()
 	close(l.done)
 	for _, channel := range channels {
-		channel.endInput(ErrUnreachable)
+		channel.receiver.HandleClose(nil)
 	}
 }
 
@@ -128,37 +127,44 @@ func (l *link) sendStatus() {
 func (l *link) readFrames() error {
 	reader := bufio.NewReaderSize(&silenceReader{link: l}, readBufferSize)
 	markReady := sync.OnceFunc(func() { close(l.ready) })
+	var datagrams [][]byte
 	for {
 		header, err := reader.Peek(frameHeaderSize)
 		if err != nil {
 			return err
 		}
 		kind, id, size := header[0], binary.BigEndian.Uint64(header[1:]), int(binary.BigEndian.Uint16(header[9:]))
-		if size > carrier.MaxMessageSize {
-			return fmt.Errorf("%w: payload of %d bytes exceeds %d", errMalformedFrame, size, carrier.MaxMessageSize)
+		if size > carrier.MaxBatchSize {
+			return fmt.Errorf("%w: payload of %d bytes exceeds %d", errMalformedFrame, size, carrier.MaxBatchSize)
 		}
 		frame, err := reader.Peek(frameHeaderSize + size)
 		if err != nil {
 			return err
 		}
 		switch payload := frame[frameHeaderSize:]; {
-		case kind == frameMessage:
+		case kind == frameDatagrams:
+			if datagrams, err = carrier.ParseBatch(datagrams[:0], payload); err != nil {
+				return err
+			}
 			if channel := l.findChannel(id); channel != nil {
-				channel.deliverMessage(payload)
+				channel.hasInput = true
+				channel.receiver.ReceiveDatagrams(datagrams)
 			}
 		case kind == frameClose:
 			if channel := l.removeChannel(id); channel != nil {
-				channel.endInput(io.EOF)
+				channel.receiver.HandleClose(payload)
 			}
 		case kind == frameStatus && size > 0:
 			l.peerTakesSessions.Store(payload[0] == 1)
 			markReady()
 		case kind == frameOpen && l.isAccepted && l.findChannel(id) == nil:
-			channel := newChannel(l, id)
+			channel := &Channel{link: l, id: id}
 			l.mutex.Lock()
 			l.channels[id] = channel
 			l.mutex.Unlock()
-			l.options.HandleChannel(channel, payload)
+			if channel.receiver = l.options.AcceptChannel(channel, payload); channel.receiver == nil {
+				channel.Close(nil)
+			}
 		default:
 			return fmt.Errorf("%w: unexpected kind %d", errMalformedFrame, kind)
 		}
@@ -166,14 +172,14 @@ func (l *link) readFrames() error {
 	}
 }
 
-func (l *link) openChannel(header []byte) (*Channel, error) {
+func (l *link) openChannel(header []byte, receiver Receiver) (*Channel, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.channels == nil || l.isStalled.Load() {
 		return nil, net.ErrClosed
 	}
 	l.lastID++
-	channel := newChannel(l, l.lastID)
+	channel := &Channel{link: l, id: l.lastID, receiver: receiver}
 	l.channels[channel.id] = channel
 	l.writer.enqueueFrame(frameOpen, channel.id, header)
 	return channel, nil
@@ -193,15 +199,16 @@ func (l *link) removeChannel(id uint64) *Channel {
 	return channel
 }
 
-// markStalled refuses the carriers that still wait for the owner's first message.
+// markStalled ends the channels that still wait for the owner's first datagram.
 func (l *link) markStalled() {
 	l.mutex.Lock()
 	l.isStalled.Store(true)
 	channels := slices.Collect(maps.Values(l.channels))
 	l.mutex.Unlock()
 	for _, channel := range channels {
-		if !channel.hasInput.Load() && !l.isAccepted {
-			channel.endInput(ErrUnreachable)
+		if !channel.hasInput && !l.isAccepted {
+			channel.Close(nil)
+			channel.receiver.HandleClose(nil)
 		}
 	}
 }

@@ -1,122 +1,200 @@
 package forward
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (
-	// maxPendingBytes is where senders of large messages wait for the link.
-	maxPendingBytes = 128 << 10
-	// Messages up to smallMessageSize wait only at twice maxPendingBytes, so that
-	// interactive frames and credits pass the waiting bulk senders.
-	smallMessageSize = 1500
+	// A channel's datagrams are dropped while its queue is older than maxQueueDelay or
+	// larger than maxChannelBytes, or all queues are larger than maxLinkBytes. A channel
+	// may always queue sparseBytes, so acknowledgements and chat pass a congested link.
+	maxQueueDelay   = 100 * time.Millisecond
+	maxChannelBytes = 1 << 20
+	maxLinkBytes    = 4 << 20
+	sparseBytes     = 2 * (carrier.MaxDatagramSize + carrier.BatchOverhead)
+	// A write is shared among the waiting channels. Its size halves when it takes longer
+	// than slowWriteDuration and otherwise doubles, so that a channel soon has its turn.
+	minWriteSize      = 4 << 10
+	maxWriteSize      = 64 << 10
+	slowWriteDuration = 20 * time.Millisecond
 )
 
-// frameWriter batches the frames of all channels. On an idle link the sender
-// writes its own frame; on a busy one, frames join the next write.
+var queuePool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// frameWriter serves the queues of a link's channels in round robin.
 type frameWriter struct {
-	conn net.Conn
-	// deadline and spare belong to the one goroutine that is flushing.
-	deadline lazyDeadline
-	spare    []byte
+	conn      net.Conn
+	countDrop func()
 
-	// mutex guards the fields below, and is the lock of drained.
-	mutex      sync.Mutex
-	drained    sync.Cond
-	pending    []byte
-	isFlushing bool
-	err        error
+	// mutex guards the fields below and the queue of each Channel. It is the lock of hasWork.
+	mutex   sync.Mutex
+	hasWork sync.Cond
+	// control holds whole frames, which precede all datagrams.
+	control []byte
+	// The channels with a queue: newlyActive have not had a turn yet, and go first.
+	newlyActive, backlogged channelList
+	queuedBytes             int
+	err                     error
 }
 
-// writeMessage blocks while the link is congested, which a write deadline bounds.
-func (w *frameWriter) writeMessage(id uint64, message []byte, isBatched bool) error {
-	limit := maxPendingBytes
-	if len(message) <= smallMessageSize {
-		limit *= 2
+// channelList is a FIFO that reuses its array.
+type channelList struct {
+	channels []*Channel
+	head     int
+}
+
+func (l *channelList) countChannels() int { return len(l.channels) - l.head }
+
+func (l *channelList) pushChannel(channel *Channel) { l.channels = append(l.channels, channel) }
+
+func (l *channelList) popChannel() *Channel {
+	channel := l.channels[l.head]
+	if l.head++; 2*l.head >= len(l.channels) {
+		count := copy(l.channels, l.channels[l.head:])
+		clear(l.channels[count:])
+		l.channels, l.head = l.channels[:count], 0
 	}
+	return channel
+}
+
+func (w *frameWriter) enqueueDatagrams(channel *Channel, datagrams [][]byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.pending) >= limit && w.err == nil {
-		w.drained.Wait()
+	if w.err != nil || channel.isClosed {
+		return net.ErrClosed
 	}
-	if w.err != nil {
-		return w.err
+	isStale := channel.queue != nil && time.Since(channel.markTime) > maxQueueDelay
+	for _, datagram := range datagrams {
+		if channel.queue == nil {
+			channel.queue, channel.markOffset, channel.markTime = queuePool.Get().(*bytes.Buffer), 0, time.Now()
+			w.newlyActive.pushChannel(channel)
+		}
+		size := carrier.BatchOverhead + len(datagram)
+		if total := channel.queue.Len() + size; total > sparseBytes && (isStale || total > maxChannelBytes || w.queuedBytes > maxLinkBytes) {
+			w.countDrop()
+			continue
+		}
+		channel.queue.Grow(size)
+		channel.queue.Write(carrier.AppendToBatch(channel.queue.AvailableBuffer(), datagram))
+		w.queuedBytes += size
 	}
-	w.appendFrame(frameMessage, id, message)
-	if !isBatched || len(w.pending) >= maxPendingBytes/2 {
-		w.startFlush()
-	}
-	return w.err
+	w.hasWork.Signal()
+	return nil
 }
 
-// flushPending sends the frames of a batch.
-func (w *frameWriter) flushPending() error {
+func (w *frameWriter) enqueueClose(channel *Channel, reason []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.startFlush()
-	return w.err
+	if channel.isClosed {
+		return
+	}
+	channel.isClosed = true
+	if channel.queue != nil {
+		channel.closeReason = bytes.Clone(reason)
+	} else {
+		w.appendControlFrame(frameClose, channel.id, reason)
+	}
 }
 
-func (w *frameWriter) startFlush() {
-	if !w.isFlushing && len(w.pending) > 0 && w.err == nil {
-		w.isFlushing = true
-		w.flushOnce()
-		if w.isFlushing {
-			go w.flushAll() // This sender has its own carrier to serve.
+func (w *frameWriter) enqueueFrame(kind byte, id uint64, payload []byte) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.appendControlFrame(kind, id, payload)
+}
+
+func (w *frameWriter) appendControlFrame(kind byte, id uint64, payload []byte) {
+	if w.err == nil {
+		w.control = appendFrame(w.control, kind, id, payload)
+		w.hasWork.Signal()
+	}
+}
+
+func appendFrame(frames []byte, kind byte, id uint64, payload []byte) []byte {
+	frames = binary.BigEndian.AppendUint64(append(frames, kind), id)
+	return append(binary.BigEndian.AppendUint16(frames, uint16(len(payload))), payload...)
+}
+
+// run writes until the link fails.
+func (w *frameWriter) run() {
+	var deadline lazyDeadline
+	var frames []byte
+	for writeSize := maxWriteSize; ; {
+		if frames = w.waitForFrames(frames[:0], writeSize); frames == nil {
+			return
+		}
+		start := time.Now()
+		if err := errors.Join(deadline.extend(w.conn.SetWriteDeadline, silenceTimeout), w.writeFrames(frames)); err != nil {
+			w.fail(err)
+		}
+		if time.Since(start) > slowWriteDuration {
+			writeSize = max(writeSize/2, minWriteSize)
+		} else if len(frames) >= writeSize/2 {
+			writeSize = min(writeSize*2, maxWriteSize)
 		}
 	}
 }
 
-// enqueueFrame never blocks. It is for the few small frames of each channel.
-func (w *frameWriter) enqueueFrame(kind byte, id uint64, payload []byte) {
+// waitForFrames appends about writeSize bytes at most. It returns nil after a failure.
+func (w *frameWriter) waitForFrames(frames []byte, writeSize int) []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	countActive := func() int { return w.newlyActive.countChannels() + w.backlogged.countChannels() }
+	for w.err == nil && len(w.control) == 0 && countActive() == 0 {
+		w.hasWork.Wait()
+	}
 	if w.err != nil {
-		return
+		return nil
 	}
-	w.appendFrame(kind, id, payload)
-	if !w.isFlushing {
-		w.isFlushing = true
-		go w.flushAll()
+	frames, w.control = append(frames, w.control...), w.control[:0]
+	quantum := min(max(writeSize/max(countActive(), 1), sparseBytes), carrier.MaxBatchSize)
+	for len(frames)+quantum/2 < writeSize && countActive() > 0 {
+		// Backlogged channels get every other turn at least.
+		if w.newlyActive.countChannels() > 0 {
+			frames = w.dequeueFrame(frames, w.newlyActive.popChannel(), quantum)
+		}
+		if w.backlogged.countChannels() > 0 {
+			frames = w.dequeueFrame(frames, w.backlogged.popChannel(), quantum)
+		}
 	}
+	return frames
 }
 
-func (w *frameWriter) appendFrame(kind byte, id uint64, payload []byte) {
-	w.pending = binary.BigEndian.AppendUint64(append(w.pending, kind), id)
-	w.pending = append(binary.BigEndian.AppendUint16(w.pending, uint16(len(payload))), payload...)
-}
-
-func (w *frameWriter) flushAll() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for w.isFlushing {
-		w.flushOnce()
+// dequeueFrame appends the whole datagrams that fit in quantum bytes.
+func (w *frameWriter) dequeueFrame(frames []byte, channel *Channel, quantum int) []byte {
+	queued, size := channel.queue.Bytes(), 0
+	for size < len(queued) {
+		end := size + carrier.BatchOverhead + int(binary.BigEndian.Uint16(queued[size:]))
+		if end > quantum {
+			break
+		}
+		size = end
 	}
-}
-
-// flushOnce releases the mutex during the write.
-func (w *frameWriter) flushOnce() {
-	frames := w.pending
-	w.pending = w.spare[:0]
-	w.drained.Broadcast()
-	w.mutex.Unlock()
-	if err := w.writeFrames(frames); err != nil {
-		w.fail(err)
+	frames = appendFrame(frames, frameDatagrams, channel.id, channel.queue.Next(size))
+	w.queuedBytes -= size
+	if channel.queue.Len() > 0 {
+		if channel.markOffset -= size; channel.markOffset <= 0 {
+			channel.markOffset, channel.markTime = channel.queue.Len(), time.Now()
+		}
+		w.backlogged.pushChannel(channel)
+		return frames
 	}
-	w.mutex.Lock()
-	w.spare = frames
-	w.isFlushing = len(w.pending) > 0 && w.err == nil
+	channel.queue.Reset()
+	queuePool.Put(channel.queue)
+	if channel.queue = nil; channel.isClosed {
+		frames = appendFrame(frames, frameClose, channel.id, channel.closeReason)
+	}
+	return frames
 }
 
 func (w *frameWriter) writeFrames(frames []byte) (err error) {
-	if err := w.deadline.extend(w.conn.SetWriteDeadline, silenceTimeout); err != nil {
-		return err
-	}
 	// Only an accepted link has such a socket, and that is the direction of downloads.
 	if socket := batch.FindConn(w.conn); socket != nil {
 		socket.BeginBatch()
@@ -132,7 +210,7 @@ func (w *frameWriter) fail(err error) {
 	if w.err == nil {
 		w.err = err
 	}
-	w.drained.Broadcast()
+	w.hasWork.Signal()
 	w.mutex.Unlock()
 	closeAbruptly(w.conn)
 }
