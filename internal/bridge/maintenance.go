@@ -31,6 +31,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 		now, sessions := time.Now(), n.sessions.listSessions()
 		n.capacity.sampleMemory()
+		n.sessions.releaseFinishedSessions()
 		n.matches.expireEntries(now)
 		isStarved, isLinkCongested := overload.IsStarved(schedulingDelay), overload.IsLinkCongested(hops.sampleHops(n.carriers.listCarriers()))
 		sample, pathCount := overload.Sample{IsCongested: isStarved || isLinkCongested}, 0

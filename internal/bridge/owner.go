@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync/atomic"
 
@@ -70,34 +69,14 @@ func (c *ownedChannel) EndChannel(status path.Status, closeSignal []byte) {
 // HandleClose is called when the client has closed the channel, or its carrier or link has ended.
 func (c *ownedChannel) HandleClose([]byte) { c.Fail(path.ErrChannelClosed) }
 
-// forwardHeader is what an ingress node tells the owner of a channel.
-type forwardHeader struct {
-	Match   token.Match
-	Channel uint8
-}
-
-func (h forwardHeader) marshal() []byte {
-	encoded, err := binary.Append(nil, binary.BigEndian, h)
-	if err != nil {
-		panic(err) // A field has no fixed size.
-	}
-	return encoded
-}
-
 func (n *node) serveForwardLink(_ context.Context, conn *cluster.Conn) {
 	if conn.Peer.Role == cluster.RoleBridge {
-		limitUnsentBytes(conn)
 		n.forwarder.ServeLink(conn)
 	}
 }
 
 // acceptForwardedChannel never forwards again, so routing cannot loop.
-func (n *node) acceptForwardedChannel(channel *forward.Channel, encodedHeader []byte) forward.Receiver {
-	var header forwardHeader
-	if _, err := binary.Decode(encodedHeader, binary.BigEndian, &header); err != nil || header.Channel >= path.ChannelCount {
-		n.metrics.countRefusal(refusalMalformed)
-		return nil
-	}
+func (n *node) acceptForwardedChannel(channel *forward.Channel, header forward.Header) forward.Receiver {
 	if n.capacity.getUsedPercent() >= carrierThreshold {
 		n.metrics.countRefusal(refusalOverloaded)
 		channel.Close(path.MarshalClose(header.Channel, path.StatusOverloaded))

@@ -168,7 +168,7 @@ func (c *ingressChannel) findOwner(header path.Header) {
 // forwardChannel gives the channel to the first of candidates that takes it. This node
 // is the last resort for a new session.
 func (c *ingressChannel) forwardChannel(candidates []directory.Endpoint, isNewSession bool) {
-	n, header := c.carrier.node, forwardHeader{c.carrier.match.Match, c.number}.marshal()
+	n, header := c.carrier.node, forward.Header{Match: c.carrier.match.Match, Channel: c.number}
 	for _, candidate := range candidates {
 		if channel, err := n.forwarder.Open(candidate.Name, header, isNewSession, c); err == nil {
 			n.metrics.routes.WithLabelValues("forwarded").Inc()

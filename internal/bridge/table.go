@@ -18,7 +18,9 @@ type sessionTable struct {
 	// mutex guards the fields below.
 	mutex    sync.RWMutex
 	sessions map[*ownedSession]struct{}
-	// sessionCounts is keyed by the match that created each of sessions.
+	// ended holds the sessions whose streams still deliver buffered bytes.
+	ended []*ownedSession
+	// sessionCounts is keyed by the match that created each of sessions and ended.
 	sessionCounts map[signaling.MatchID]int
 	isClosed      bool
 }
@@ -51,6 +53,23 @@ func (t *sessionTable) removeSession(owned *ownedSession) bool {
 		return false
 	}
 	delete(t.sessions, owned)
+	if !t.releaseIfFinished(owned) {
+		t.ended = append(t.ended, owned)
+	}
+	return true
+}
+
+// releaseFinishedSessions lets a match create another session once one of its own holds no memory.
+func (t *sessionTable) releaseFinishedSessions() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ended = slices.DeleteFunc(t.ended, t.releaseIfFinished)
+}
+
+func (t *sessionTable) releaseIfFinished(owned *ownedSession) bool {
+	if owned.streamCount.Load() > 0 {
+		return false
+	}
 	if t.sessionCounts[owned.firstMatch]--; t.sessionCounts[owned.firstMatch] == 0 {
 		delete(t.sessionCounts, owned.firstMatch)
 	}

@@ -8,17 +8,16 @@ import (
 	"crypto/x509"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
-// IssueToken returns the ID and the token of a new match.
-func IssueToken(keys *token.Keys) (signaling.MatchID, []byte) {
+// IssueToken returns a new match and its token.
+func IssueToken(keys *token.Keys) (token.Match, []byte) {
 	var match token.Match
 	rand.Read(match.ID[:])
-	return match.ID, keys.IssueMatchToken(match, time.Now())
+	return match, keys.IssueMatchToken(match, time.Now())
 }
 
 // DialCarrier opens a WebSocket to the bridge at baseURL and presents matchToken.

@@ -3,7 +3,17 @@ package forward
 import (
 	"bytes"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
+
+// Header is what an ingress node tells the owner of a channel. Its fields are in wire order.
+type Header struct {
+	// Match is the content of the token that the ingress node has verified.
+	Match token.Match
+	// Channel is the channel's number on the client's carrier.
+	Channel uint8
+}
 
 // Receiver is the local user of a Channel. Its methods run on the link's reader, one
 // at a time, and must neither block nor retain their arguments.

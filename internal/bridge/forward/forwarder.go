@@ -34,8 +34,8 @@ type Options struct {
 	// Dial opens an authenticated connection to the named node.
 	Dial func(ctx context.Context, nodeName string) (net.Conn, error)
 	// AcceptChannel returns the Receiver of a channel that a peer opened, or nil to
-	// close it. It must not block or retain header.
-	AcceptChannel func(channel *Channel, header []byte) Receiver
+	// close it. It must not block.
+	AcceptChannel func(channel *Channel, header Header) Receiver
 	// TakesSessions reports whether this node takes new sessions.
 	TakesSessions func() bool
 	// CountDrop is called for each datagram that a full queue drops.
@@ -82,7 +82,7 @@ func (f *Forwarder) Close() {
 
 // Open starts a channel to the named node, which the caller has checked to be a
 // member. Once a link exists it costs no round trip; until then it blocks.
-func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, receiver Receiver) (*Channel, error) {
+func (f *Forwarder) Open(nodeName string, header Header, isNewSession bool, receiver Receiver) (*Channel, error) {
 	chosen, dialed := f.chooseLink(nodeName)
 	if chosen == nil && dialed != nil {
 		<-dialed

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -73,6 +74,7 @@ type link struct {
 }
 
 func newLink(conn net.Conn, options *Options, isAccepted bool) *link {
+	batch.LimitUnsentBytes(conn)
 	l := &link{
 		conn: conn, options: options, isAccepted: isAccepted,
 		ready: make(chan struct{}), done: make(chan struct{}), channels: map[uint64]*Channel{},
@@ -158,12 +160,8 @@ func (l *link) readFrames() error {
 			l.peerTakesSessions.Store(payload[0] == 1)
 			markReady()
 		case kind == frameOpen && l.isAccepted && l.findChannel(id) == nil:
-			channel := &Channel{link: l, id: id}
-			l.mutex.Lock()
-			l.channels[id] = channel
-			l.mutex.Unlock()
-			if channel.receiver = l.options.AcceptChannel(channel, payload); channel.receiver == nil {
-				channel.Close(nil)
+			if err := l.acceptChannel(id, payload); err != nil {
+				return err
 			}
 		default:
 			return fmt.Errorf("%w: unexpected kind %d", errMalformedFrame, kind)
@@ -172,7 +170,26 @@ func (l *link) readFrames() error {
 	}
 }
 
-func (l *link) openChannel(header []byte, receiver Receiver) (*Channel, error) {
+func (l *link) acceptChannel(id uint64, encodedHeader []byte) error {
+	var header Header
+	if _, err := binary.Decode(encodedHeader, binary.BigEndian, &header); err != nil {
+		return fmt.Errorf("%w: header: %w", errMalformedFrame, err)
+	}
+	channel := &Channel{link: l, id: id}
+	l.mutex.Lock()
+	l.channels[id] = channel
+	l.mutex.Unlock()
+	if channel.receiver = l.options.AcceptChannel(channel, header); channel.receiver == nil {
+		channel.Close(nil)
+	}
+	return nil
+}
+
+func (l *link) openChannel(header Header, receiver Receiver) (*Channel, error) {
+	encodedHeader, err := binary.Append(nil, binary.BigEndian, header)
+	if err != nil {
+		return nil, err
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.channels == nil || l.isStalled.Load() {
@@ -181,7 +198,7 @@ func (l *link) openChannel(header []byte, receiver Receiver) (*Channel, error) {
 	l.lastID++
 	channel := &Channel{link: l, id: l.lastID, receiver: receiver}
 	l.channels[channel.id] = channel
-	l.writer.enqueueFrame(frameOpen, channel.id, header)
+	l.writer.enqueueFrame(frameOpen, channel.id, encodedHeader)
 	return channel, nil
 }
 

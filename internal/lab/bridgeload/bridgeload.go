@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/lab/report"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -180,23 +179,25 @@ func (g *generator) startSessions(ctx context.Context, scenario Scenario) error 
 // openSession returns a session that lasts until ctx ends. Its end, or that of its
 // path, fails the run.
 func (g *generator) openSession(ctx context.Context, isLinked bool) (*session.Session, error) {
-	hop, err := g.cluster.dialHop(ctx, isLinked)
+	conn, err := g.cluster.dialCarrier(ctx, isLinked)
 	if err != nil {
 		return nil, err
 	}
+	mux := path.NewMux(conn)
+	context.AfterFunc(ctx, func() { _ = mux.Close() })
 	var avoid []string
 	for _, bridge := range g.cluster.directory.Bridges {
 		if bridge.Name != g.cluster.owner {
 			avoid = append(avoid, bridge.Name)
 		}
 	}
-	conn, identity, err := path.Create(ctx, carrier.NewConn(hop, carrier.Options{IsClient: true}), g.cluster.directory, avoid)
+	identity, channel, err := mux.Create(ctx, g.cluster.directory, avoid)
 	if err != nil {
 		return nil, err
 	}
 	opened := session.New(session.Config{IsClient: true})
 	context.AfterFunc(ctx, func() { opened.Abort(nil) })
-	added, err := opened.AddPath(conn, session.PathOptions{})
+	added, err := channel.Join(opened)
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +208,7 @@ func (g *generator) openSession(ctx context.Context, isLinked bool) (*session.Se
 		<-added.Done()
 		g.traffic.reportFailure(added.Err())
 	})
-	return opened, errors.Join(opened.SendControl(control.Marshal(control.Hello{DirectoryVersion: g.cluster.directory.Version})), conn.AwaitVerdict())
+	return opened, opened.SendControl(control.Marshal(control.Hello{DirectoryVersion: g.cluster.directory.Version}))
 }
 
 func (g *generator) openStream(ctx context.Context, request streamRequest) (*session.Stream, error) {

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -66,7 +65,7 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 		Dial: func(ctx context.Context, nodeName string) (net.Conn, error) {
 			return member.Dial(ctx, nodeName, forward.Protocol)
 		},
-		TakesSessions: func() bool { return false }, Budget: &forward.Budget{LimitBytes: math.MaxInt64},
+		TakesSessions: func() bool { return false }, CountDrop: func() {},
 	})
 	for _, node := range spec.Bridges[:bridgeCount] {
 		command := exec.Command(options.Binary, "bridge", "--config", generated.GetConfigPath(node.Name))
@@ -95,13 +94,13 @@ func (c *bridgeCluster) stop() {
 	}
 }
 
-// dialHop returns a carrier's hop to the first bridge, or over a link to the owner.
-func (c *bridgeCluster) dialHop(ctx context.Context, isLinked bool) (carrier.MessageConn, error) {
-	matchID, matchToken := bridgetest.IssueToken(c.keys)
+// dialCarrier returns a carrier to the first bridge, or over a link to the owner.
+func (c *bridgeCluster) dialCarrier(ctx context.Context, isLinked bool) (carrier.Conn, error) {
+	match, matchToken := bridgetest.IssueToken(c.keys)
 	if isLinked {
-		return c.links.Open(c.owner, matchID[:], true)
+		return bridgetest.OpenLinkCarrier(c.links, c.owner, match)
 	}
-	return bridgetest.DialHop(ctx, c.directory.Bridges[0].URL, c.roots, matchToken)
+	return bridgetest.DialCarrier(ctx, c.directory.Bridges[0].URL, c.roots, matchToken)
 }
 
 // usage is a bridge process's own account of its resources.

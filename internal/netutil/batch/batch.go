@@ -13,7 +13,7 @@ const bufferSize = 68 << 10
 
 var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// Listener accepts connections that implement session.BatchWriter.
+// Listener accepts connections of type *Conn.
 type Listener struct{ net.Listener }
 
 // Accept implements net.Listener.
@@ -25,7 +25,7 @@ func (l Listener) Accept() (net.Conn, error) {
 	return &Conn{Conn: conn}, nil
 }
 
-// Conn is a socket that implements session.BatchWriter. Batches may nest
+// Conn is a socket whose writes can be joined. Batches may nest
 // or overlap, and end with the last EndBatch. It holds a buffer only during a
 // batch, and Close discards that buffer's bytes.
 type Conn struct {
@@ -47,14 +47,14 @@ func FindConn(conn net.Conn) *Conn {
 	return found
 }
 
-// BeginBatch implements session.BatchWriter.
+// BeginBatch holds back the writes that follow.
 func (c *Conn) BeginBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.depth++
 }
 
-// EndBatch implements session.BatchWriter.
+// EndBatch sends them, and must follow even a failed write.
 func (c *Conn) EndBatch() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

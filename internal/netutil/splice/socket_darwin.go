@@ -2,7 +2,6 @@ package splice
 
 import "golang.org/x/sys/unix"
 
-func hasQueuedBytes(descriptor int) bool {
-	count, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
-	return err == nil && count > 0
+func querySendQueue(descriptor int) (int, error) {
+	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // sendQueueDelay stands in for a query of the send queue. Windows also discards
@@ -26,9 +28,8 @@ func isConnected(*net.TCPConn) bool { return true }
 
 func isResetBeforeFIN(error) bool { return false }
 
-func waitUntilSent(ctx context.Context, _ *net.TCPConn) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(sendQueueDelay):
-	}
+func countQueuedBytes(*net.TCPConn) int { return 0 }
+
+func waitUntilSent(ctx context.Context, _ *net.TCPConn) bool {
+	return backoff.Sleep(ctx, sendQueueDelay) == nil
 }

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-)
 
-// sendQueuePollInterval paces waitUntilSent: no event reports an empty send queue.
-const sendQueuePollInterval = 10 * time.Millisecond
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/batch"
+)
 
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
 func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
@@ -53,19 +53,18 @@ func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 	}
 }
 
-// querySocket runs query on the descriptor of socket.
-func querySocket(socket *net.TCPConn, query func(descriptor int) bool) (result bool) {
-	if rawSocket, err := socket.SyscallConn(); err == nil {
-		_ = rawSocket.Control(func(descriptor uintptr) { result = query(int(descriptor)) })
-	}
+func isConnected(socket *net.TCPConn) (result bool) {
+	batch.ControlSocket(socket, func(descriptor int) {
+		_, err := unix.Getpeername(descriptor)
+		result = err == nil
+	})
 	return result
 }
 
-func isConnected(socket *net.TCPConn) bool {
-	return querySocket(socket, func(descriptor int) bool {
-		_, err := unix.Getpeername(descriptor)
-		return err == nil
-	})
+// countQueuedBytes returns the written bytes that the peer has not acknowledged.
+func countQueuedBytes(socket *net.TCPConn) (count int) {
+	batch.ControlSocket(socket, func(descriptor int) { count, _ = querySendQueue(descriptor) })
+	return count
 }
 
 // isResetBeforeFIN reports whether a write consumed the error that ended the
@@ -74,14 +73,14 @@ func isResetBeforeFIN(writeErr error) bool {
 	return writeErr != nil && !errors.Is(writeErr, unix.EPIPE)
 }
 
-// waitUntilSent returns when the peer has acknowledged every queued byte, the
-// connection is gone or ctx ends.
-func waitUntilSent(ctx context.Context, socket *net.TCPConn) {
-	for isConnected(socket) && querySocket(socket, hasQueuedBytes) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(sendQueuePollInterval):
+// waitUntilSent polls until the peer has acknowledged every queued byte or the
+// connection is gone, since no event reports that. It returns false if ctx ends first.
+func waitUntilSent(ctx context.Context, socket *net.TCPConn) bool {
+	intervals := backoff.Exponential{Initial: 2 * time.Millisecond, Limit: 250 * time.Millisecond}
+	for index := 0; isConnected(socket) && countQueuedBytes(socket) > 0; index++ {
+		if backoff.Sleep(ctx, intervals.GetDelay(index)) != nil {
+			return false
 		}
 	}
+	return true
 }

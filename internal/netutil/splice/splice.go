@@ -10,13 +10,18 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
-	// drainTimeout bounds the delivery of buffered bytes before a reset. It is long
-	// enough for a reader that is running, and a blocked one must not delay the error.
-	drainTimeout = 5 * time.Second
+	// stallTimeout is how long buffered bytes wait for a reader that takes none of them,
+	// once either side has failed. A reader that makes progress has no time limit.
+	stallTimeout = 5 * time.Minute
+	// stallCheckCount is how often progress is sampled within stallTimeout.
+	stallCheckCount = 10
 	// bufferSize is the most that one socket read passes to the stream.
 	bufferSize = 32 << 10
 )
@@ -44,18 +49,16 @@ func CloseCleanly(socket *net.TCPConn) error {
 	return errors.Join(socket.SetLinger(-1), socket.Close())
 }
 
-func drainAndResetSocket(ctx context.Context, socket *net.TCPConn) {
-	waitUntilSent(ctx, socket)
-	_ = ResetOnClose(socket)
-	_ = socket.Close()
-}
-
 // Run copies in both directions until both have ended, then closes socket and
 // stream. It returns nil after a FIN in each direction. Otherwise it delivers what
-// is buffered, calls resetStream, resets socket and returns the first error, whose
-// text may contain addresses and must not be logged.
+// is buffered, calls resetStream, resets socket unless it was sent a FIN, and returns
+// the first error, whose text may contain addresses and must not be logged.
 func Run(socket *net.TCPConn, stream Stream, resetStream func()) error {
-	s := &splicer{socket: socket, stream: stream, resetStream: sync.OnceFunc(resetStream)}
+	return runSplicer(&splicer{socket: socket, stream: stream, resetStream: sync.OnceFunc(resetStream), stallTimeout: stallTimeout})
+}
+
+func runSplicer(s *splicer) error {
+	socket, stream := s.socket, s.stream
 	s.drainContext, s.endDrain = context.WithCancel(context.Background())
 	defer s.endDrain()
 	if err := ResetOnClose(socket); err != nil {
@@ -70,27 +73,27 @@ func Run(socket *net.TCPConn, stream Stream, resetStream func()) error {
 	upload.Wait()
 	stopWatching()
 
-	s.mutex.Lock()
-	s.isFinished = true
-	firstErr, drainTimer := s.firstErr, s.drainTimer
-	s.mutex.Unlock()
-	if drainTimer != nil {
-		defer drainTimer.Stop()
-	}
 	if uploadErr == nil && downloadErr == nil {
 		_ = stream.Close()
 		return CloseCleanly(socket)
 	}
 	s.drainAndResetStream()
-	drainAndResetSocket(s.drainContext, socket)
-	return firstErr
+	// A reset would make some systems discard what the reader has not yet taken. After a
+	// FIN its next write causes one anyway.
+	if isSent := waitUntilSent(s.drainContext, socket); isSent && downloadErr == nil {
+		_ = CloseCleanly(socket)
+	} else {
+		_ = socket.Close()
+	}
+	return *s.firstErr.Load()
 }
 
 type splicer struct {
-	socket      *net.TCPConn
-	stream      Stream
-	resetStream func()
-	// drainContext ends drainTimeout after the first failure.
+	socket       *net.TCPConn
+	stream       Stream
+	resetStream  func()
+	stallTimeout time.Duration
+	// drainContext ends with Run, or stallTimeout after the last progress that follows a failure.
 	drainContext context.Context
 	endDrain     context.CancelFunc
 
@@ -98,26 +101,33 @@ type splicer struct {
 	writeMutex sync.Mutex
 	writeErr   error
 
-	// mutex guards the fields below.
-	mutex      sync.Mutex
-	firstErr   error
-	drainTimer *time.Timer
-	isFinished bool
+	// copyCount counts the writes in both directions.
+	copyCount atomic.Int64
+	firstErr  atomic.Pointer[error]
 }
 
-// fail records err and gives both directions drainTimeout to end.
+// fail records err and lets both directions run for as long as they make progress.
 func (s *splicer) fail(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.firstErr != nil || s.isFinished {
-		return
+	if s.firstErr.CompareAndSwap(nil, &err) {
+		go s.watchProgress()
 	}
-	s.firstErr = err
-	s.drainTimer = time.AfterFunc(drainTimeout, func() {
-		s.endDrain()
-		_ = s.socket.SetDeadline(time.Now())
-		s.resetStream()
-	})
+}
+
+func (s *splicer) watchProgress() {
+	// A blocked write returns only after much of the send queue has drained.
+	getProgress := func() [2]int64 { return [2]int64{s.copyCount.Load(), int64(countQueuedBytes(s.socket))} }
+	var previous [2]int64
+	for stalledCount := 0; stalledCount < stallCheckCount; stalledCount++ {
+		if backoff.Sleep(s.drainContext, s.stallTimeout/stallCheckCount) != nil {
+			return
+		}
+		if current := getProgress(); current != previous {
+			previous, stalledCount = current, -1
+		}
+	}
+	s.endDrain()
+	_ = s.socket.SetDeadline(time.Now())
+	s.resetStream()
 }
 
 // failStream also stops reading the socket, since its bytes have nowhere to go.
@@ -132,7 +142,7 @@ func (s *splicer) drainAndResetStream() {
 }
 
 func (s *splicer) copyToStream() error {
-	err := copyFromSocket(s.stream, s.socket)
+	err := copyFromSocket(streamWriter{s}, s.socket)
 	if err == nil {
 		err = s.getConsumedReset()
 	}
@@ -184,5 +194,14 @@ func (s *splicer) Write(data []byte) (int, error) {
 	defer s.writeMutex.Unlock()
 	count, err := s.socket.Write(data)
 	s.writeErr = err
+	s.copyCount.Add(1)
 	return count, err
+}
+
+// streamWriter writes to the stream and records the progress.
+type streamWriter struct{ splicer *splicer }
+
+func (w streamWriter) Write(data []byte) (int, error) {
+	defer w.splicer.copyCount.Add(1)
+	return w.splicer.stream.Write(data)
 }

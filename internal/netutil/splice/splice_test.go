@@ -11,11 +11,14 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const testStallTimeout = 3 * time.Second
 
 var errStreamReset = errors.New("stream reset")
 
@@ -61,7 +64,9 @@ func startSplice(t *testing.T) (*net.TCPConn, *fakeStream, <-chan error) {
 	stream.Reader, stream.farWriter = io.Pipe()
 	stream.farReader, stream.PipeWriter = io.Pipe()
 	result := make(chan error, 1)
-	go func() { result <- Run(socket, stream, stream.reset) }()
+	go func() {
+		result <- runSplicer(&splicer{socket: socket, stream: stream, resetStream: stream.reset, stallTimeout: testStallTimeout})
+	}()
 	return application, stream, result
 }
 
@@ -109,7 +114,7 @@ func TestStreamResetDeliversBytesThenResetsSocket(t *testing.T) {
 	}
 }
 
-func TestBlockedReaderIsResetAfterDrainTimeout(t *testing.T) {
+func TestBlockedReaderIsResetAfterStallTimeout(t *testing.T) {
 	t.Parallel()
 	application, stream, result := startSplice(t)
 	go func() { _, _ = io.Copy(stream.farWriter, rand.Reader) }()
@@ -122,6 +127,32 @@ func TestBlockedReaderIsResetAfterDrainTimeout(t *testing.T) {
 	}
 	if _, err := io.Copy(io.Discard, application); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("application read ended with %v, expected ECONNRESET", err)
+	}
+}
+
+func TestSlowReaderOutlastsStallTimeout(t *testing.T) {
+	for name, expectedErr := range map[string]error{"after a FIN": io.EOF, "after a reset": syscall.ECONNRESET} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			application, stream, result := startSplice(t)
+			_ = application.SetReadBuffer(64 << 10)
+			response := newPayload(2 << 20)
+			go func() {
+				if _, _ = stream.farWriter.Write(response); errors.Is(expectedErr, io.EOF) {
+					_ = stream.farWriter.Close()
+				}
+				stream.reset()
+			}()
+			stream.cancel(errStreamReset)
+			var received bytes.Buffer
+			var err error
+			for ; err == nil; time.Sleep(2 * testStallTimeout / 64) {
+				_, err = io.CopyN(&received, application, int64(len(response)/64))
+			}
+			if <-result; !errors.Is(err, expectedErr) || !bytes.Equal(received.Bytes(), response) {
+				t.Fatalf("application received %d of %d bytes and error %v, expected all and %v", received.Len(), len(response), err, expectedErr)
+			}
+		})
 	}
 }
 

@@ -182,7 +182,7 @@ func (c *Channel) Join(target *session.Session) (*session.Path, error) {
 	// The answer to the first packet must not arrive before the path is known.
 	c.mux.deliveryMutex.Lock()
 	defer c.mux.deliveryMutex.Unlock()
-	path, err := addPath(target, clientWriter{c})
+	path, err := c.protection.addPath(target, clientWriter{c})
 	if err != nil {
 		_ = c.Close()
 		return nil, err

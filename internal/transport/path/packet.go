@@ -162,19 +162,21 @@ func decodePacketNumber(expected uint64, truncated uint16) uint64 {
 
 // protection is both directions of one path.
 type protection struct {
+	id     pathID
 	sealer packetSealer
 	opener packetOpener
 }
 
 func newProtection(channel uint8, id pathID, sendSecret, receiveSecret secret) *protection {
 	return &protection{
+		id:     id,
 		sealer: packetSealer{channel: channel, schedule: newKeySchedule(0, sendSecret.derivePathSecret(id))},
 		opener: packetOpener{schedule: newKeySchedule(0, receiveSecret.derivePathSecret(id))},
 	}
 }
 
-func addPath(target *session.Session, writer session.PacketWriter) (*session.Path, error) {
+func (p *protection) addPath(target *session.Session, writer session.PacketWriter) (*session.Path, error) {
 	return target.AddPath(writer, session.PathOptions{
-		MinPacketSize: carrier.MinDatagramSize - Overhead, MaxPacketSize: carrier.MaxDatagramSize - Overhead,
+		ID: uint64(p.id), MinPacketSize: carrier.MinDatagramSize - Overhead, MaxPacketSize: carrier.MaxDatagramSize - Overhead,
 	})
 }

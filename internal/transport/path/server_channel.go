@@ -165,7 +165,7 @@ func (c *ServerChannel[S]) joinSession(keys *sessionKeys[S], id pathID, signal *
 		return
 	}
 	err = c.host.AddPath(target, func(target *session.Session) (*session.Path, error) {
-		path, err := addPath(target, serverWriter[S]{c, &protection.sealer})
+		path, err := protection.addPath(target, serverWriter[S]{c, &protection.sealer})
 		if err == nil {
 			c.joined.Store(&joinedPath{path, &protection.opener})
 		}

@@ -1,0 +1,26 @@
+package bridge
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pathfrost.org/pathfrost/internal/netutil/batch"
+)
+
+// setReceiveLowWater makes socket readable only with byteCount bytes, a FIN or an
+// error. It fails only for a closed socket.
+func setReceiveLowWater(socket net.Conn, byteCount int) {
+	batch.ControlSocket(socket, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount) })
+}
+
+func readTCPCounters(socket net.Conn) (counters tcpCounters, isKnown bool) {
+	batch.ControlSocket(socket, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			queueDelay := (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
+			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans}, true
+		}
+	})
+	return counters, isKnown
+}

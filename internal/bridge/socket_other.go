@@ -1,0 +1,11 @@
+//go:build !linux
+
+package bridge
+
+import "net"
+
+// These have an effect only on Linux.
+
+func setReceiveLowWater(net.Conn, int) {}
+
+func readTCPCounters(net.Conn) (_ tcpCounters, isKnown bool) { return tcpCounters{}, false }
