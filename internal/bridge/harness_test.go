@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -127,9 +128,10 @@ func (c *testCluster) startNode(name string) *testNode {
 	started := &testNode{done: make(chan struct{})}
 	logWriter := &lockedWriter{output: &started.log}
 	logger := slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	started.node = newNode(settings, c.Nodes[name].Member, telemetry.New(logger), exitConfig, c.openFileLimit)
+	started.node, err = newNode(settings, c.Nodes[name].Member, telemetry.New(logger), exitConfig, c.openFileLimit)
+	require.NoError(c.t, err)
 	if c.bufferLimit > 0 {
-		started.bufferLimit, started.bufferBudget = c.bufferLimit, session.NewMemoryBudget(c.bufferLimit)
+		started.bufferBudget = session.NewMemoryBudget(c.bufferLimit)
 	}
 	server, err := started.listen()
 	require.NoError(c.t, err)
@@ -146,7 +148,7 @@ func (c *testCluster) startNode(name string) *testNode {
 		started.stop()
 		<-started.done
 		require.WaitUntil(c.t, waitTimeout, name+" has released everything", func() bool {
-			return started.capacity.descriptorCount.Load() == 0 && started.forwardBudget.GetUsedBytes() == 0 && started.bufferBudget.UsedBytes() == 0
+			return started.capacity.descriptorCount.Load() == 0 && started.bufferBudget.UsedBytes() == 0
 		})
 		require.NoError(c.t, started.telemetry.WriteMetrics(logWriter))
 		logWriter.mutex.Lock()
@@ -175,15 +177,15 @@ func (c *testCluster) issueToken() []byte {
 	return matchToken
 }
 
-func (c *testCluster) dialHop(ingress string, matchToken []byte) carrier.MessageConn {
-	hop, err := bridgetest.DialHop(c.t.Context(), c.nodes[ingress].url, nil, matchToken)
+func (c *testCluster) dialHop(ingress string, matchToken []byte) carrier.Conn {
+	hop, err := bridgetest.DialCarrier(c.t.Context(), c.nodes[ingress].url, nil, matchToken)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = hop.Close() })
 	return hop
 }
 
-func (c *testCluster) dialCarrier(ingress string) net.Conn {
-	return carrier.NewConn(c.dialHop(ingress, c.issueToken()), carrier.Options{IsClient: true})
+func (c *testCluster) dialCarrier(ingress string) *path.Mux {
+	return path.NewMux(c.dialHop(ingress, c.issueToken()))
 }
 
 // testClient is the client's end of one session.
@@ -204,21 +206,31 @@ func (c *testCluster) newClient() *testClient {
 	return client
 }
 
-// connect creates the session or attaches to it, and waits for the verdict.
-func (c *testClient) connect(carrierConn net.Conn, avoid ...string) (_ *session.Path, err error) {
+// openChannel creates the session or attaches to it.
+func (c *testClient) openChannel(mux *path.Mux, avoid ...string) (channel *path.Channel, err error) {
+	if c.identity != nil {
+		return mux.Attach(c.identity)
+	}
 	ctx, cancel := context.WithTimeout(c.cluster.t.Context(), waitTimeout)
 	defer cancel()
-	var conn *path.Conn
-	if c.identity == nil {
-		conn, c.identity, err = path.Create(ctx, carrierConn, c.cluster.Manifest.Directory, avoid)
-	} else {
-		conn, err = path.Attach(ctx, carrierConn, c.cluster.Manifest.Directory, c.identity)
+	c.identity, channel, err = mux.Create(ctx, c.cluster.Manifest.Directory, avoid)
+	return channel, err
+}
+
+// connect adds a path on mux and waits until it is verified. It closes mux on failure.
+func (c *testClient) connect(mux *path.Mux, avoid ...string) (added *session.Path, err error) {
+	channel, err := c.openChannel(mux, avoid...)
+	if err == nil {
+		added, err = channel.Join(c.Session)
+	}
+	for err == nil && !slices.ContainsFunc(c.Stats().Paths, func(stats session.PathStats) bool { return stats.Path == added && stats.Verified }) {
+		time.Sleep(time.Millisecond)
+		err = added.Err()
 	}
 	if err != nil {
-		return nil, err
+		_ = mux.Close()
 	}
-	added, err := c.AddPath(conn, session.PathOptions{})
-	return added, errors.Join(err, conn.AwaitVerdict())
+	return added, err
 }
 
 func (c *testClient) addPath(ingress string, avoid ...string) *session.Path {

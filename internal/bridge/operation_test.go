@@ -1,23 +1,17 @@
 package bridge
 
 import (
-	"context"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/testutil/require"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -26,20 +20,27 @@ import (
 func TestDrainFinishesStreamsAndMovesNewSessions(t *testing.T) {
 	c := startCluster(t, 2, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
 	client, draining := c.newClient(), c.nodes["bridge-1"]
-	first := client.addPath("bridge-1")
+	held := c.dialCarrier("bridge-1")
+	first, err := client.connect(held)
+	require.NoError(t, err)
 	stream := client.openStream()
 	draining.drain()
 	if message := awaitMessage[control.Draining](client); message.Remaining < 50*time.Minute || !draining.getLoad().IsDraining {
 		t.Errorf("message %+v, load %+v", message, draining.getLoad())
 	}
 	next := c.newClient()
-	if next.addPath("bridge-1"); next.identity.Owner != "bridge-2" {
-		t.Errorf("the new session is owned by %s", next.identity.Owner)
+	if _, err := next.connect(held); err != nil || next.identity.Owner != "bridge-2" {
+		t.Fatalf("the new session on the held carrier is %+v, error %v", next.identity, err)
 	}
+	startEcho(t, stream, 1000)()
+	require.NoError(t, next.Close())
 	_ = first.Close()
 	client.addPath("bridge-2")
 	startEcho(t, stream, 500_000)()
 
+	pinned := c.newClient()
+	pinned.addPath("bridge-2")
+	pinned.openStream()
 	c.nodes["bridge-2"].drain()
 	require.WaitUntil(t, waitTimeout, "every node refuses new sessions", func() bool {
 		_, err := c.newClient().connect(c.dialCarrier("bridge-1"))
@@ -127,26 +128,25 @@ func TestSilentConnectionsDoNotKeepRelaysOut(t *testing.T) {
 func TestDrainWaitsForHandshakeInProgress(t *testing.T) {
 	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
 	client, node := c.newClient(), c.nodes["bridge-1"]
-	_, err := client.connect(&hookedConn{Conn: c.dialCarrier("bridge-1"), beforeSecondWrite: func() {
-		node.drain()
-		time.Sleep(10 * drainPollInterval)
-	}})
+	channel, err := client.openChannel(c.dialCarrier("bridge-1"))
+	require.NoError(t, err)
+	node.drain()
+	time.Sleep(10 * drainPollInterval)
+	_, err = channel.Join(client.Session)
 	require.NoError(t, err)
 	awaitMessage[control.Draining](client)
 	startEcho(t, client.openStream(), 1000)()
 }
 
-type hookedConn struct {
-	net.Conn
-	writeCount        int
-	beforeSecondWrite func()
-}
-
-func (c *hookedConn) Write(data []byte) (int, error) {
-	if c.writeCount++; c.writeCount == 2 {
-		c.beforeSecondWrite()
-	}
-	return c.Conn.Write(data)
+func TestOnlyNodeServesIdleSessionsUntilItsDrainEnds(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
+	busy, idle := c.newClient(), c.newClient()
+	busy.addPath("bridge-1")
+	idle.addPath("bridge-1")
+	busy.openStream()
+	c.nodes["bridge-1"].drain()
+	time.Sleep(drainIdleTimeout + 2*maintenanceInterval)
+	startEcho(t, idle.openStream(), 1000)()
 }
 
 func TestMemoryUseStopsNewSessions(t *testing.T) {
@@ -230,67 +230,6 @@ func TestTicketsAndDirectoryFollowPublications(t *testing.T) {
 	requireDirectory()
 	c.Publish(t, "bridge-2")
 	requireTickets()
-}
-
-func TestScarcityClosesSparesAndMatchesAreConfirmed(t *testing.T) {
-	c := startCluster(t, 2, nil)
-	var isScarce atomic.Bool
-	var confirmedCount atomic.Int32
-	broker := c.Nodes["broker-1"]
-	go func() {
-		_ = broker.Member.Serve(t.Context(), broker.Listener, map[string]cluster.Handler{feedback.Protocol: func(_ context.Context, conn *cluster.Conn) {
-			_ = feedback.Serve(conn, func(report feedback.Report) (scarcity feedback.Scarcity) {
-				confirmedCount.Add(int32(len(report.ConfirmedMatches)))
-				if scarcity[nat.Unknown] = 1; isScarce.Load() {
-					scarcity[nat.Symmetric] = 255
-				}
-				return scarcity
-			})
-		}})
-	}()
-	require.WaitUntil(t, waitTimeout, "the owner has a link to the broker", func() bool { return c.nodes["bridge-1"].reporter.GetScarcity()[nat.Unknown] == 1 })
-	newClient := func(class nat.Class) *testClient {
-		client := c.newClient()
-		require.NoError(t, client.SendControl(control.Marshal(control.Hello{Class: uint8(class)})))
-		// Each of the two matches has two carriers.
-		for _, ingress := range []string{"bridge-1", "bridge-2"} {
-			matchToken := c.issueToken()
-			for range 2 {
-				_, err := client.connect(carrier.NewConn(c.dialHop(ingress, matchToken), carrier.Options{IsClient: true}))
-				require.NoError(t, err)
-			}
-		}
-		return client
-	}
-	scarce, unaffected := newClient(nat.Symmetric), newClient(nat.Open)
-	stream := scarce.openStream()
-	require.WaitUntil(t, waitTimeout, "all matches are confirmed", func() bool { return confirmedCount.Load() >= 4 })
-	isScarce.Store(true)
-	for !awaitMessage[control.Scarcity](scarce).IsScarce {
-	}
-	require.WaitUntil(t, waitTimeout, "the spare is closed", func() bool { return len(scarce.Stats().Paths) == 2 })
-	time.Sleep(2 * maintenanceInterval)
-	startEcho(t, stream, 1000)()
-	if len(scarce.Stats().Paths) != 2 || len(unaffected.Stats().Paths) != 4 || confirmedCount.Load() != 4 {
-		t.Errorf("%d and %d paths, %d confirmations", len(scarce.Stats().Paths), len(unaffected.Stats().Paths), confirmedCount.Load())
-	}
-	isScarce.Store(false)
-	if awaitMessage[control.Scarcity](scarce).IsScarce {
-		t.Error("the end of the shortage was not announced")
-	}
-}
-
-func TestOnlyHealthyMatchIsNeverASpare(t *testing.T) {
-	paths := []session.PathStats{
-		{Group: 1, Verified: true, Suspect: true, SendRate: 900}, {Group: 2, SendRate: 900}, {Group: 3, Verified: true, Retiring: true, SendRate: 900},
-		{Group: 4, Verified: true},
-	}
-	if groups := selectSpareGroups(paths); len(groups) != 0 {
-		t.Errorf("spares are %v", groups)
-	}
-	if groups := selectSpareGroups(append(paths, session.PathStats{Group: 5, Verified: true, SendRate: 1})); len(groups) != 1 || groups[0] != 4 {
-		t.Errorf("spares are %v, expected the idle match 4", groups)
-	}
 }
 
 func TestValidateNamesTheKey(t *testing.T) {

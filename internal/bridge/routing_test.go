@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,21 +14,23 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
-	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/path"
-	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 func TestStreamSurvivesPathsOnRandomNodes(t *testing.T) {
 	c := startCluster(t, 4, nil)
 	client, random := c.newClient(), rand.New(rand.NewPCG(1, 2))
-	current := client.addPath("bridge-1")
+	current := c.dialCarrier("bridge-1")
+	_, err := client.connect(current)
+	require.NoError(t, err)
 	stream := client.openStream()
 	for range 40 {
 		requireEcho := startEcho(t, stream, 300_000)
 		time.Sleep(time.Duration(random.IntN(3000)) * time.Microsecond)
 		_ = current.Close()
-		current = client.addPath(fmt.Sprintf("bridge-%d", 1+random.IntN(4)))
+		current = c.dialCarrier(fmt.Sprintf("bridge-%d", 1+random.IntN(4)))
+		_, err = client.connect(current)
+		require.NoError(t, err)
 		requireEcho()
 	}
 	c.requireCleanEnd(stream)
@@ -41,143 +42,101 @@ func TestStreamSurvivesPathsOnRandomNodes(t *testing.T) {
 	}
 }
 
-// tamperingHop is a relay that edits one data message in one direction, once armed.
-type tamperingHop struct {
-	carrier.MessageConn
-	isUpstream bool
-	tamper     func(message []byte) [][]byte
-	isArmed    atomic.Bool
-	unread     [][]byte
-	// isSilent is true from a dropped data message until the next one in its direction.
-	isSilent atomic.Bool
+// tamperingRelay flips a bit in, repeats, drops or precedes with noise some packets of each direction.
+type tamperingRelay struct {
+	carrier.Conn
+	mutex  sync.Mutex
+	random *rand.Rand
 }
 
-func (h *tamperingHop) editMessage(message []byte, isUpstream bool) [][]byte {
-	edited := [][]byte{message}
-	if isUpstream == h.isUpstream && message[0] == byte(carrier.TypeData) {
-		if h.isArmed.CompareAndSwap(true, false) {
-			edited = h.tamper(bytes.Clone(message))
+func (r *tamperingRelay) editDatagrams(datagrams [][]byte) (edited [][]byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, datagram := range datagrams {
+		datagram = bytes.Clone(datagram)
+		switch choice := r.random.IntN(100); {
+		case !path.IsPacket(datagram) || choice > 3:
+			edited = append(edited, datagram)
+		case choice == 0:
+			datagram[1+r.random.IntN(len(datagram)-1)] ^= 1 << r.random.IntN(8)
+			edited = append(edited, datagram)
+		case choice == 1:
+			edited = append(edited, datagram, bytes.Clone(datagram))
+		case choice == 2:
+			edited = append(edited, append([]byte{datagram[0]}, make([]byte, r.random.IntN(100))...), datagram)
 		}
-		h.isSilent.Store(len(edited) == 0)
 	}
 	return edited
 }
 
-func (h *tamperingHop) WriteMessage(message []byte) (err error) {
-	for _, edited := range h.editMessage(message, true) {
-		err = errors.Join(err, h.MessageConn.WriteMessage(edited))
-	}
-	return err
+func (r *tamperingRelay) WriteDatagrams(datagrams [][]byte) error {
+	return r.Conn.WriteDatagrams(r.editDatagrams(datagrams))
 }
 
-func (h *tamperingHop) ReadMessage() ([]byte, error) {
-	for len(h.unread) == 0 {
-		message, err := h.MessageConn.ReadMessage()
-		if err != nil {
-			return nil, err
+func (r *tamperingRelay) ReadDatagrams() (datagrams [][]byte, err error) {
+	for len(datagrams) == 0 && err == nil {
+		datagrams, err = r.Conn.ReadDatagrams()
+		datagrams = r.editDatagrams(datagrams)
+	}
+	return datagrams, err
+}
+
+func TestTamperingIsOnlyLoss(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	for _, ingress := range []string{"bridge-1", "bridge-2"} {
+		client := c.newClient()
+		tampered, err := client.connect(path.NewMux(&tamperingRelay{Conn: c.dialHop(ingress, c.issueToken()), random: rand.New(rand.NewPCG(3, 4))}), "bridge-2")
+		require.NoError(t, err)
+		stream := client.openStream()
+		startEcho(t, stream, 1_000_000)()
+		c.requireCleanEnd(stream)
+		require.NoError(t, tampered.Err())
+	}
+}
+
+func TestChannelsOfOneCarrierReachTheirOwnOwners(t *testing.T) {
+	c := startCluster(t, 3, nil)
+	shared := c.dialCarrier("bridge-1")
+	var requireEchoes []func()
+	for owner, avoid := range map[string][]string{"bridge-1": nil, "bridge-2": {"bridge-1", "bridge-3"}, "bridge-3": {"bridge-1", "bridge-2"}} {
+		client := c.newClient()
+		if _, err := client.connect(shared, avoid...); err != nil || client.identity.Owner != owner {
+			t.Fatalf("the session is %+v with error %v, expected one on %s", client.identity, err, owner)
 		}
-		h.unread = h.editMessage(message, false)
+		requireEchoes = append(requireEchoes, startEcho(t, client.openStream(), 500_000))
 	}
-	message := h.unread[0]
-	h.unread = h.unread[1:]
-	return message, nil
-}
-
-func TestTamperingCostsOnePath(t *testing.T) {
-	tampers := map[string]func(message []byte) [][]byte{
-		"flip":   func(message []byte) [][]byte { message[len(message)-1] ^= 1; return [][]byte{message} },
-		"replay": func(message []byte) [][]byte { return [][]byte{message, message} },
-		"drop":   func([]byte) [][]byte { return nil },
-		"inject": func(message []byte) [][]byte {
-			return [][]byte{append([]byte{byte(carrier.TypeData), 23, 3, 3, 0, 40}, make([]byte, 40)...), message}
-		},
-		"inject an alert": func(message []byte) [][]byte {
-			return [][]byte{{byte(carrier.TypeData), 21, 3, 3, 0, 2, 1, 0}, message}
-		},
-		"invalid credit": func(message []byte) [][]byte { return [][]byte{{byte(carrier.TypeCredit), 0, 0x20, 0, 0}, message} },
-	}
-	for name, tamper := range tampers {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 2, nil)
-			victim, bystander := c.newClient(), c.newClient()
-			bystanderPath := bystander.addPath("bridge-2", "bridge-2")
-			bystanderStream := bystander.openStream()
-			current := victim.addPath("bridge-1")
-			stream := victim.openStream()
-			for _, ingress := range []string{"bridge-1", "bridge-2"} {
-				for _, isUpstream := range []bool{true, false} {
-					_ = current.Close()
-					hop := &tamperingHop{MessageConn: c.dialHop(ingress, c.issueToken()), isUpstream: isUpstream, tamper: tamper}
-					tampered, err := victim.connect(carrier.NewConn(hop, carrier.Options{IsClient: true}))
-					require.NoError(t, err)
-					startEcho(t, stream, 1000)()
-					hop.isArmed.Store(true)
-					requireEcho := startEcho(t, stream, 200_000)
-					require.WaitUntil(t, waitTimeout, "the tampered path closes", func() bool { return tampered.Err() != nil })
-					// TLS detects a drop at the next record. Without one, the path is only silent,
-					// and either endpoint may time out first.
-					if err := tampered.Err(); !errors.Is(err, session.ErrPathLost) && (!hop.isSilent.Load() || !errors.Is(err, session.ErrPathTimeout)) {
-						t.Errorf("the path ended with %v", err)
-					}
-					current = victim.addPath(ingress)
-					requireEcho()
-				}
-			}
-			c.requireCleanEnd(stream)
-			startEcho(t, bystanderStream, 1000)()
-			require.NoError(t, bystanderPath.Err())
-		})
+	for _, requireEcho := range requireEchoes {
+		requireEcho()
 	}
 }
 
-// recordingConn keeps what the client writes, and discards it after maxWriteCount writes.
-type recordingConn struct {
-	net.Conn
-	maxWriteCount int
-	writes        [][]byte
-}
-
-func (c *recordingConn) Write(data []byte) (int, error) {
-	if c.writes = append(c.writes, bytes.Clone(data)); len(c.writes) > c.maxWriteCount {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
-func TestReplayedCarrierCreatesNothing(t *testing.T) {
-	c := startCluster(t, 1, nil)
-	recorder := &recordingConn{Conn: c.dialCarrier("bridge-1"), maxWriteCount: 2}
-	conn, _, err := path.Create(t.Context(), recorder, c.Manifest.Directory, nil)
-	require.NoError(t, err)
-	require.NoError(t, conn.AwaitVerdict())
-	_, _ = c.dialCarrier("bridge-1").Write(slices.Concat(recorder.writes...))
-	metrics := c.nodes["bridge-1"].metrics
-	require.WaitUntil(t, waitTimeout, "the replay is refused", func() bool { return readCounter(metrics.refusals.WithLabelValues(string(refusalHandshake))) == 1 })
-	if count := readCounter(metrics.sessionsCreated); count != 1 {
-		t.Errorf("%d sessions were created", count)
-	}
-}
-
-func TestLostCreateRequestIsRepeated(t *testing.T) {
+func TestRetiredPathFreesItsCarrier(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client := c.newClient()
-	conn, identity, err := path.Create(t.Context(), &recordingConn{Conn: c.dialCarrier("bridge-1"), maxWriteCount: 1}, c.Manifest.Directory, nil)
-	require.NoError(t, err)
-	_, client.identity = conn.Close(), identity
-	client.addPath("bridge-2")
-	startEcho(t, client.openStream(), 1000)()
+	client.addPath("bridge-1")
+	for _, ingress := range []string{"bridge-1", "bridge-2"} {
+		spare := c.dialCarrier(ingress)
+		_, err := client.connect(spare)
+		require.NoError(t, err)
+		c.nodes["bridge-1"].sessions.listSessions()[0].session.Stats().Paths[1].Path.Retire()
+		select {
+		case <-spare.Done():
+		case <-time.After(nextChannelTimeout - time.Second):
+			t.Fatalf("%s has kept the carrier", ingress)
+		}
+	}
 }
 
 func TestEndedSessionIsNeverCreatedAgain(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client, sessions := c.newClient(), c.nodes["bridge-1"].sessions
-	// The client never reads the verdict, so it goes on sending create requests.
-	_, identity, err := path.Create(t.Context(), c.dialCarrier("bridge-1"), c.Manifest.Directory, nil)
+	// The client gets no packet from the owner, so it goes on sending its Finished.
+	_, err := client.openChannel(c.dialCarrier("bridge-1"))
 	require.NoError(t, err)
-	require.WaitUntil(t, waitTimeout, "the session exists", func() bool { return sessions.countSessions() == 1 })
 	sessions.listSessions()[0].session.Abort(nil)
-	require.WaitUntil(t, waitTimeout, "the session has ended", func() bool { return sessions.countSessions() == 0 })
-	client.identity = identity
+	require.WaitUntil(t, waitTimeout, "the session has ended", func() bool {
+		return readCounter(c.nodes["bridge-1"].metrics.sessionsEnded.WithLabelValues("drained")) == 1
+	})
 	if _, err := client.connect(c.dialCarrier("bridge-2")); !errors.Is(err, path.ErrUnknownSession) {
 		t.Fatalf("error is %v, expected ErrUnknownSession", err)
 	}
@@ -189,11 +148,14 @@ func TestLostOwnerResetsDestinationsAndIsReported(t *testing.T) {
 	client.addPath("bridge-2", "bridge-2")
 	stream := client.openStream()
 	startEcho(t, stream, 1000)()
+	lost := client.identity
 	c.nodes["bridge-1"].stop()
 	<-c.nodes["bridge-1"].done
 	if <-c.originErrs == nil {
 		t.Fatal("the destination saw a clean EOF")
 	}
+	client = c.newClient()
+	client.identity = lost
 	if _, err := client.connect(c.dialCarrier("bridge-2")); !errors.Is(err, path.ErrOwnerUnreachable) {
 		t.Fatalf("error is %v, expected ErrOwnerUnreachable", err)
 	}
@@ -209,14 +171,14 @@ func TestLostOwnerResetsDestinationsAndIsReported(t *testing.T) {
 
 func TestRevokedNodeGetsNoCarriers(t *testing.T) {
 	c := startCluster(t, 2, nil)
-	client, oldToken, oldDirectory := c.newClient(), c.issueToken(), c.Manifest.Directory
+	client, oldToken := c.newClient(), c.issueToken()
 	forwarded := client.addPath("bridge-2", "bridge-2")
 	c.Publish(t, "bridge-1")
 	require.WaitUntil(t, waitTimeout, "the forwarded path closes", func() bool { return forwarded.Err() != nil })
-	if _, err := path.Attach(t.Context(), c.dialCarrier("bridge-2"), oldDirectory, client.identity); !errors.Is(err, path.ErrOwnerUnreachable) {
+	if _, err := client.connect(c.dialCarrier("bridge-2")); !errors.Is(err, path.ErrOwnerUnreachable) {
 		t.Errorf("error is %v, expected ErrOwnerUnreachable", err)
 	}
-	if _, err := c.dialHop("bridge-2", oldToken).ReadMessage(); err == nil || readCounter(c.nodes["bridge-2"].metrics.refusals.WithLabelValues(string(refusalInvalidToken))) != 1 {
+	if _, err := c.dialHop("bridge-2", oldToken).ReadDatagrams(); err == nil || readCounter(c.nodes["bridge-2"].metrics.refusals.WithLabelValues(string(refusalInvalidToken))) != 1 {
 		t.Error("a token under the revoked node's secret was not refused")
 	}
 }
@@ -224,16 +186,16 @@ func TestRevokedNodeGetsNoCarriers(t *testing.T) {
 func TestInvalidCarriersAreRefusedByReason(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	_, foreignToken := bridgetest.IssueToken(token.NewKeys([32]byte{1}))
-	unknownOwner, _ := path.Preamble{Owner: "bridge-9"}.Marshal()
+	unknownOwner := append([]byte{0x80, byte(path.KindAttach), 2}, make([]byte, 50)...)
 	for reason, test := range map[refusal]struct{ matchToken, data []byte }{
 		refusalInvalidToken:     {foreignToken, unknownOwner},
-		refusalVersion:          {c.issueToken(), []byte("GET / HTTP/1.1")},
-		refusalMalformed:        {c.issueToken(), []byte{1, 0xff, 0xff}},
+		refusalVersion:          {c.issueToken(), []byte{0x80, byte(path.KindHello), 3}},
+		refusalMalformed:        {c.issueToken(), []byte{0x80, byte(path.KindHello), 2, 0xff}},
 		refusalOwnerUnreachable: {c.issueToken(), unknownOwner},
 	} {
 		hop := c.dialHop("bridge-1", test.matchToken)
-		_ = hop.WriteMessage(append([]byte{byte(carrier.TypeData)}, test.data...))
-		_, _ = hop.ReadMessage()
+		_ = hop.WriteDatagrams([][]byte{test.data})
+		_, _ = hop.ReadDatagrams()
 		_ = hop.Close()
 		require.WaitUntil(t, waitTimeout, string(reason)+" is counted", func() bool {
 			return readCounter(c.nodes["bridge-1"].metrics.refusals.WithLabelValues(string(reason))) == 1
@@ -245,18 +207,18 @@ func TestTokenLimitsCarriers(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	client, matchToken := c.newClient(), c.issueToken()
 	for index := range maxCarriersPerToken + 1 {
-		_, err := client.connect(carrier.NewConn(c.dialHop("bridge-1", matchToken), carrier.Options{IsClient: true}))
+		_, err := client.connect(path.NewMux(c.dialHop("bridge-1", matchToken)))
 		if (err == nil) != (index < maxCarriersPerToken) {
 			t.Fatalf("carrier %d: error is %v", index, err)
 		}
 	}
 
 	table, now := newMatchTable(), time.Now()
-	for range tokenCarrierBurst {
-		table.releaseCarrier(table.acquireCarrier([16]byte{1}, now))
+	for range tokenOpenBurst {
+		table.releaseCarrier(table.acquireCarrier(token.Match{}, now))
 	}
-	if table.expireEntries(now); table.acquireCarrier([16]byte{1}, now) != nil {
-		t.Error("a token opened more than tokenCarrierBurst carriers at once")
+	if table.expireEntries(now); table.acquireCarrier(token.Match{}, now) != nil {
+		t.Error("a token opened more than tokenOpenBurst carriers at once")
 	}
 	if table.expireEntries(now.Add(time.Minute)); len(table.entries) != 0 {
 		t.Error("an unused entry was kept")
@@ -265,14 +227,17 @@ func TestTokenLimitsCarriers(t *testing.T) {
 
 func TestTokenLimitsOpenSessions(t *testing.T) {
 	c := startCluster(t, 1, nil)
-	matchToken := c.issueToken()
+	shared := c.dialCarrier("bridge-1")
 	connect := func(client *testClient) error {
-		_, err := client.connect(carrier.NewConn(c.dialHop("bridge-1", matchToken), carrier.Options{IsClient: true}))
+		channel, err := client.openChannel(shared)
+		if err == nil {
+			_, err = channel.Join(client.Session)
+		}
 		return err
 	}
 	first, third := c.newClient(), c.newClient()
 	require.NoError(t, errors.Join(connect(first), connect(c.newClient())))
-	if connect(third) == nil {
+	if !errors.Is(connect(third), path.ErrOverloaded) {
 		t.Fatal("one token created 3 open sessions")
 	}
 	require.NoError(t, connect(first))
@@ -282,25 +247,16 @@ func TestTokenLimitsOpenSessions(t *testing.T) {
 	require.NoError(t, connect(c.newClient()))
 }
 
-// FuzzPreviewReader checks that routing leaves every message for the owner, in order.
-func FuzzPreviewReader(f *testing.F) {
-	seed, _ := path.Preamble{Owner: "bridge-1"}.Marshal()
-	f.Add(append(seed, "hello"...), uint8(40))
-	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
-		relayEnd, bridgeEnd := carriertest.NewPipe()
-		messages := slices.Collect(slices.Chunk(data, 1+int(size)))
-		messages = messages[:min(len(messages), 50)]
-		for _, message := range messages {
-			_ = relayEnd.WriteMessage(append([]byte{byte(carrier.TypeData)}, message...))
+func TestTokenLimitsTheRateOfChannels(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	client, shared := c.newClient(), c.dialCarrier("bridge-1")
+	for count := range path.ChannelCount {
+		added, err := client.connect(shared)
+		if errors.Is(err, path.ErrOverloaded) && count >= tokenOpenBurst-1 {
+			return
 		}
-		_ = relayEnd.Close()
-		preview := &previewReader{hop: bridgeEnd}
-		_, _ = path.ReadPreamble(preview)
-		hop := &ingressHop{MessageConn: bridgeEnd, replayed: preview.messages}
-		for index, expected := range messages {
-			if actual, err := hop.ReadMessage(); err != nil || !bytes.Equal(actual[1:], expected) {
-				t.Fatalf("message %d is %x, %v; expected %x", index, actual, err, expected)
-			}
-		}
-	})
+		require.NoError(t, err)
+		_ = added.Close()
+	}
+	t.Fatal("every channel was accepted")
 }

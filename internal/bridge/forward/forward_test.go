@@ -3,157 +3,185 @@ package forward
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-// testPair is an ingress and an owner, joined by unbuffered pipes.
-type testPair struct {
-	ingress         *Forwarder
-	accepted        chan *Channel
-	budget          Budget
-	dialCount       atomic.Int32
-	isFrozen        atomic.Bool
-	refusesSessions atomic.Bool
+// testEnd is one end of a channel, with what it has received.
+type testEnd struct {
+	*Channel
+	datagrams, closeReason chan []byte
 }
 
-// freezingConn discards writes while its pair is frozen.
-type freezingConn struct {
+func newTestEnd(channel *Channel) *testEnd {
+	return &testEnd{channel, make(chan []byte, 10_000), make(chan []byte, 1)}
+}
+
+func (e *testEnd) ReceiveDatagrams(datagrams [][]byte) {
+	for _, datagram := range datagrams {
+		e.datagrams <- bytes.Clone(datagram)
+	}
+}
+
+func (e *testEnd) HandleClose(reason []byte) { e.closeReason <- bytes.Clone(reason) }
+
+// testPair is an ingress and an owner, joined by unbuffered pipes.
+type testPair struct {
+	ingress                   *Forwarder
+	accepted                  chan *testEnd
+	dialCount, dropCount      atomic.Int32
+	isFrozen, refusesSessions atomic.Bool
+	// byteDuration is how long the owner takes to send one byte.
+	byteDuration atomic.Int64
+}
+
+// ownerConn is slow as its pair says, and discards writes while that is frozen.
+type ownerConn struct {
 	net.Conn
 	pair *testPair
 }
 
-func (c freezingConn) Write(data []byte) (int, error) {
-	if c.pair.isFrozen.Load() {
+func (c ownerConn) Write(data []byte) (int, error) {
+	if time.Sleep(time.Duration(int64(len(data)) * c.pair.byteDuration.Load())); c.pair.isFrozen.Load() {
 		return len(data), nil
 	}
 	return c.Conn.Write(data)
 }
 
-func newPair(t *testing.T, budgetBytes int64) *testPair {
-	pair := &testPair{accepted: make(chan *Channel, 1000), budget: Budget{LimitBytes: budgetBytes}}
+func newPair(t *testing.T) *testPair {
+	pair := &testPair{accepted: make(chan *testEnd, 1000)}
 	options := Options{
-		HandleChannel: func(channel *Channel, _ []byte) { pair.accepted <- channel },
+		AcceptChannel: func(channel *Channel, _ Header) Receiver {
+			end := newTestEnd(channel)
+			pair.accepted <- end
+			return end
+		},
 		TakesSessions: func() bool { return !pair.refusesSessions.Load() },
-		Budget:        &pair.budget,
+		CountDrop:     func() { pair.dropCount.Add(1) },
 	}
 	owner := New(options)
 	options.Dial = func(context.Context, string) (net.Conn, error) {
 		pair.dialCount.Add(1)
 		ingressEnd, ownerEnd := net.Pipe()
-		go owner.ServeLink(freezingConn{ownerEnd, pair})
+		go owner.ServeLink(ownerConn{ownerEnd, pair})
 		return ingressEnd, nil
 	}
 	pair.ingress = New(options)
-	t.Cleanup(pair.ingress.Close)
+	t.Cleanup(func() {
+		pair.ingress.Close()
+		time.Sleep(time.Minute)
+	})
 	return pair
 }
 
-func (p *testPair) openChannel(t *testing.T) (ingressEnd, ownerEnd *Channel) {
-	ingressEnd, err := p.ingress.Open("owner", nil, false)
-	if err != nil {
-		t.Fatal(err)
-	}
+func (p *testPair) tryOpen(isNewSession bool) (_ *testEnd, err error) {
+	end := newTestEnd(nil)
+	end.Channel, err = p.ingress.Open("owner", Header{}, isNewSession, end)
+	return end, err
+}
+
+func (p *testPair) openChannel(t *testing.T) (ingressEnd, ownerEnd *testEnd) {
+	ingressEnd, err := p.tryOpen(false)
+	require.NoError(t, err)
 	return ingressEnd, <-p.accepted
 }
 
-func TestChannelsShareLinksAndKeepOrder(t *testing.T) {
+func TestChannelsShareLinksAndCloseAfterTheirDatagrams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := newPair(t, 1<<30)
-		var workers sync.WaitGroup
+		pair := newPair(t)
+		sent := map[*testEnd][][]byte{}
 		for seed := range uint64(100) {
 			ingressEnd, ownerEnd := pair.openChannel(t)
 			random := rand.New(rand.NewPCG(seed, 0))
-			messages := make([][]byte, 20)
-			for index := range messages {
-				messages[index] = bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(carrier.MaxMessageSize))
+			for range 100 {
+				sent[ingressEnd] = append(sent[ingressEnd], bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(carrier.MaxDatagramSize)))
 			}
-			workers.Go(func() {
-				for _, message := range messages {
-					_ = ownerEnd.WriteMessage(message)
-				}
-				_ = ownerEnd.Close()
-			})
-			workers.Go(func() {
-				for index, expected := range messages {
-					if actual, err := ingressEnd.ReadMessage(); !bytes.Equal(actual, expected) {
-						t.Errorf("channel %d, message %d differs; error %v", seed, index, err)
-					}
-				}
-				if _, err := ingressEnd.ReadMessage(); !errors.Is(err, io.EOF) {
-					t.Errorf("error after the last message is %v", err)
-				}
-			})
+			require.NoError(t, ownerEnd.WriteDatagrams(sent[ingressEnd]))
+			if ownerEnd.Close([]byte("reason")); ownerEnd.WriteDatagrams(sent[ingressEnd]) == nil {
+				t.Fatal("a closed channel accepted datagrams")
+			}
 		}
-		workers.Wait()
-		if pair.dialCount.Load() > LinksPerPeer || pair.budget.GetUsedBytes() != 0 {
-			t.Errorf("%d dials, %d bytes still charged", pair.dialCount.Load(), pair.budget.GetUsedBytes())
+		for end, datagrams := range sent {
+			if reason := <-end.closeReason; string(reason) != "reason" || len(end.datagrams) != len(datagrams) {
+				t.Fatalf("the channel closed with %q after %d datagrams", reason, len(end.datagrams))
+			}
+			if slices.ContainsFunc(datagrams, func(expected []byte) bool { return !bytes.Equal(<-end.datagrams, expected) }) {
+				t.Fatal("a datagram differs")
+			}
+		}
+		if pair.dialCount.Load() > LinksPerPeer {
+			t.Errorf("%d dials", pair.dialCount.Load())
 		}
 	})
 }
 
-func TestBlockedChannelDelaysNoOtherAndIsBounded(t *testing.T) {
-	for _, budgetBytes := range []int64{1 << 30, 1 << 20} {
-		synctest.Test(t, func(t *testing.T) {
-			pair := newPair(t, budgetBytes)
-			blocked, blockedSender := pair.openChannel(t)
-			neighbor, neighborSender := pair.openChannel(t)
-			for neighbor.link != blocked.link {
-				neighbor, neighborSender = pair.openChannel(t)
+func TestCongestedLinkIsSharedFairlyWithShortQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t)
+		var receivers, senders []*testEnd
+		for len(senders) < 4 {
+			if receiver, sender := pair.openChannel(t); len(receivers) == 0 || receiver.link == receivers[0].link {
+				receivers, senders = append(receivers, receiver), append(senders, sender)
 			}
-			message, sentBytes := make([]byte, 9000), 0
-			for ; blockedSender.WriteMessage(message) == nil; sentBytes += len(message) {
-				_ = neighborSender.WriteMessage([]byte("ping"))
-				if actual, err := neighbor.ReadMessage(); string(actual) != "ping" {
-					t.Fatalf("after %d blocked bytes the neighbor read %q, %v", sentBytes, actual, err)
-				}
-				if used := pair.budget.GetUsedBytes(); used > min(budgetBytes, maxQueuedBytes) {
-					t.Fatalf("%d bytes are queued", used)
-				}
+		}
+		pair.byteDuration.Store(int64(2 * time.Microsecond)) // 500 kB/s
+		datagram, maxDelay := make([]byte, 1000), time.Duration(0)
+		for start, index := time.Now(), 0; time.Since(start) < 10*time.Second; index++ {
+			for offset, count := range []int{3, 6, 12} { // 300 to 1,200 kB/s
+				require.NoError(t, senders[offset].WriteDatagrams(slices.Repeat([][]byte{datagram}, count)))
 			}
-			if _, err := blocked.ReadMessage(); !errors.Is(err, errOverrun) || pair.budget.GetUsedBytes() != 0 {
-				t.Errorf("error %v, %d bytes still charged", err, pair.budget.GetUsedBytes())
+			if index%50 == 49 {
+				sendTime := time.Now()
+				require.NoError(t, senders[3].WriteDatagrams([][]byte{{1}}))
+				<-receivers[3].datagrams
+				maxDelay = max(maxDelay, time.Since(sendTime))
 			}
-			if budgetBytes > maxQueuedBytes && sentBytes < carrier.WindowSize {
-				t.Errorf("closed after %d bytes, within the hop's window", sentBytes)
-			}
-		})
-	}
+			time.Sleep(10 * time.Millisecond)
+		}
+		counts := []int{len(receivers[0].datagrams), len(receivers[1].datagrams), len(receivers[2].datagrams)}
+		if slices.Min(counts) < 1400 || maxDelay > 4*slowWriteDuration || pair.dropCount.Load() == 0 {
+			t.Errorf("busy channels got %v datagrams, a sparse one waited %v, and %d were dropped", counts, maxDelay, pair.dropCount.Load())
+		}
+		stopTime := time.Now()
+		senders[2].Close(nil)
+		if <-receivers[2].closeReason; time.Since(stopTime) > time.Second {
+			t.Errorf("the longest queue took %v to drain", time.Since(stopTime))
+		}
+	})
 }
 
 func TestFrozenPeerIsDetectedAndRedialed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := newPair(t, 1<<30)
-		channel, ownerEnd := pair.openChannel(t)
-		time.Sleep(time.Minute)
-		_ = ownerEnd.WriteMessage([]byte{1})
-		if _, err := channel.ReadMessage(); err != nil {
-			t.Fatalf("an idle link failed: %v", err)
+		pair := newPair(t)
+		idle, _ := pair.openChannel(t)
+		if time.Sleep(time.Minute); len(idle.closeReason) > 0 {
+			t.Fatal("an idle link failed")
 		}
 		pair.isFrozen.Store(true)
 		start := time.Now()
 		unanswered, _ := pair.openChannel(t)
-		if _, err := unanswered.ReadMessage(); err == nil || time.Since(start) > 5*time.Second {
-			t.Errorf("error %v after %v", err, time.Since(start))
+		if reason := <-unanswered.closeReason; len(reason) > 0 || time.Since(start) > 5*time.Second {
+			t.Errorf("reason %q after %v", reason, time.Since(start))
 		}
 		time.Sleep(5*time.Second - time.Since(start)) // The other link has stalled by then too.
-		if _, err := pair.ingress.Open("owner", nil, false); !errors.Is(err, ErrUnreachable) {
+		if _, err := pair.tryOpen(false); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("error is %v, expected ErrUnreachable", err)
 		}
 		pair.isFrozen.Store(false)
 		pair.refusesSessions.Store(true)
 		time.Sleep(time.Second)
 		synctest.Wait() // A status is due at this instant.
-		if _, err := pair.ingress.Open("owner", nil, true); !errors.Is(err, ErrNoSessions) {
+		if _, err := pair.tryOpen(true); !errors.Is(err, ErrNoSessions) {
 			t.Errorf("error is %v, expected ErrNoSessions", err)
 		}
 		pair.openChannel(t)
@@ -162,29 +190,27 @@ func TestFrozenPeerIsDetectedAndRedialed(t *testing.T) {
 
 func TestWorkingChannelOutlastsAStallButNotALongSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := newPair(t, 1<<30)
-		channel, ownerEnd := pair.openChannel(t)
+		pair := newPair(t)
+		ingressEnd, ownerEnd := pair.openChannel(t)
 		for _, stall := range []time.Duration{0, 20 * time.Second, 20 * time.Second} {
 			pair.isFrozen.Store(true)
 			time.Sleep(stall)
 			pair.isFrozen.Store(false)
-			_ = ownerEnd.WriteMessage([]byte{1})
-			if _, err := channel.ReadMessage(); err != nil {
-				t.Fatalf("after a stall of %v: %v", stall, err)
-			}
+			require.NoError(t, ownerEnd.WriteDatagrams([][]byte{{1}}))
+			<-ingressEnd.datagrams
 		}
 		pair.openChannel(t)
 		pair.isFrozen.Store(true)
 		start := time.Now()
-		if _, err := channel.ReadMessage(); !errors.Is(err, ErrUnreachable) || time.Since(start) > 26*time.Second {
-			t.Errorf("error %v after %v", err, time.Since(start))
+		if <-ingressEnd.closeReason; time.Since(start) < 20*time.Second || time.Since(start) > 26*time.Second {
+			t.Errorf("the channel closed after %v", time.Since(start))
 		}
 	})
 }
 
-func TestSlowDialServesLaterCarriers(t *testing.T) {
+func TestSlowDialServesLaterChannels(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pair := newPair(t, 1<<30)
+		pair := newPair(t)
 		dial := pair.ingress.options.Dial
 		pair.ingress.options.Dial = func(ctx context.Context, name string) (net.Conn, error) {
 			select {
@@ -195,7 +221,7 @@ func TestSlowDialServesLaterCarriers(t *testing.T) {
 			}
 		}
 		start := time.Now()
-		if _, err := pair.ingress.Open("owner", nil, false); !errors.Is(err, ErrUnreachable) || time.Since(start) > dialWait {
+		if _, err := pair.tryOpen(false); !errors.Is(err, ErrUnreachable) || time.Since(start) > dialWait {
 			t.Errorf("error %v after %v", err, time.Since(start))
 		}
 		time.Sleep(dialWait + time.Second)
@@ -203,28 +229,27 @@ func TestSlowDialServesLaterCarriers(t *testing.T) {
 	})
 }
 
+// FuzzServeLink checks that every accepted channel is closed once, whatever the peer sends.
 func FuzzServeLink(f *testing.F) {
-	var writer frameWriter
-	writer.appendFrame(frameOpen, 1, []byte("header"))
-	writer.appendFrame(frameMessage, 1, []byte("message"))
-	writer.appendFrame(frameStatus, 0, []byte{1})
-	writer.appendFrame(frameClose, 1, nil)
-	f.Add(writer.pending)
+	seed := appendFrame(nil, frameOpen, 1, make([]byte, binary.Size(Header{})))
+	seed = appendFrame(seed, frameDatagrams, 1, carrier.AppendToBatch(nil, []byte("datagram")))
+	f.Add(appendFrame(appendFrame(seed, frameStatus, 0, []byte{1}), frameClose, 1, nil))
 	f.Fuzz(func(t *testing.T, frames []byte) {
-		budget := &Budget{LimitBytes: 1 << 20}
-		var channels []*Channel
-		owner := New(Options{HandleChannel: func(channel *Channel, _ []byte) { channels = append(channels, channel) }, TakesSessions: func() bool { return true }, Budget: budget})
+		var ends []*testEnd
+		owner := New(Options{TakesSessions: func() bool { return true }, AcceptChannel: func(channel *Channel, _ Header) Receiver {
+			ends = append(ends, &testEnd{channel, make(chan []byte, len(frames)), make(chan []byte, 2)})
+			return ends[len(ends)-1]
+		}})
 		peerEnd, ownerEnd := net.Pipe()
 		go func() {
 			_, _ = peerEnd.Write(frames)
 			_ = peerEnd.Close()
 		}()
 		owner.ServeLink(ownerEnd)
-		for _, channel := range channels {
-			_ = channel.Close()
-		}
-		if budget.GetUsedBytes() != 0 {
-			t.Fatalf("%d bytes are still charged", budget.GetUsedBytes())
+		for _, end := range ends {
+			if len(end.closeReason) != 1 {
+				t.Fatalf("a channel was closed %d times", len(end.closeReason))
+			}
 		}
 	})
 }

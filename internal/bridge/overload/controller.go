@@ -22,8 +22,10 @@ const (
 	// Without congestion the rate grows by growthStep more with each sample, up to maxGrowth.
 	growthStep = 0.015
 	maxGrowth  = 0.5
-	// A rate below shortfallFactor of its limit is bounded by something else.
-	shortfallFactor = 0.8
+	// A session below shortfallFactor of its share is bounded by something else, and so is
+	// a node below saturationFactor of its target.
+	shortfallFactor  = 0.8
+	saturationFactor = 0.92
 	// MinShare, in bytes per second, keeps every session making progress.
 	MinShare = 1500
 )
@@ -48,7 +50,7 @@ type Sample struct {
 // is not overloaded. It is not safe for concurrent use.
 type Controller struct {
 	// share is 0 unless the node is overloaded, and target is then the sum of all rates.
-	share, target float64
+	share, target, lastDelivered float64
 	// The counts are of consecutive samples.
 	congestedCount, clearCount, unlimitedCount int
 }
@@ -77,6 +79,9 @@ func (c *Controller) AddSample(sample Sample) float64 {
 	if c.unlimitedCount++; sample.IsCongested || isLimiting {
 		c.unlimitedCount = 0
 	}
+	// One low sample is noise, and two show that the capacity is below the target.
+	higher := max(delivered, c.lastDelivered)
+	c.lastDelivered = delivered
 	switch {
 	case c.unlimitedCount >= exitSampleCount:
 		*c = Controller{}
@@ -85,9 +90,8 @@ func (c *Controller) AddSample(sample Sample) float64 {
 		c.target *= 1 + min(growthStep*float64(c.clearCount), maxGrowth)
 	case isEntering, c.congestedCount == 1:
 		c.target = drainFactor * delivered
-	case delivered < shortfallFactor*c.target:
-		// The capacity has fallen, or the sample is noise: go half of the way.
-		c.target = (c.target + drainFactor*delivered) / 2
+	case higher < saturationFactor*c.target:
+		c.target = drainFactor * higher
 	case c.congestedCount > drainSampleCount:
 		c.target *= competeFactor
 	}

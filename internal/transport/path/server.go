@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -26,7 +27,7 @@ type Server[S any] struct {
 
 	// mutex guards the fields below. It is taken after a sessionKeys' mutex.
 	mutex    sync.RWMutex
-	sessions map[*sessionKeys[S]]struct{}
+	sessions []*sessionKeys[S]
 	// index is keyed by the start of an identifier. It is only a cache.
 	index map[uint64]*sessionKeys[S]
 }
@@ -34,6 +35,8 @@ type Server[S any] struct {
 // sessionKeys is the owner's counterpart of an Identity.
 type sessionKeys[S any] struct {
 	attachKeys attachKeys
+	// position is the index in Server.sessions plus one, or 0. The Server's mutex guards it.
+	position int
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -57,7 +60,7 @@ func NewServer[S any](name string, key ed25519.PrivateKey) (*Server[S], error) {
 	config.Certificates = []tls.Certificate{certificate}
 	return &Server[S]{
 		key: key, config: &tls.QUICConfig{TLSConfig: config},
-		sessions: map[*sessionKeys[S]]struct{}{}, index: map[uint64]*sessionKeys[S]{},
+		index: map[uint64]*sessionKeys[S]{},
 	}, nil
 }
 
@@ -110,10 +113,16 @@ func (s *Server[S]) updateIndex(keys *sessionKeys[S]) {
 		delete(s.index, prefix)
 	}
 	if keys.isRemoved {
-		delete(s.sessions, keys)
+		if last := len(s.sessions) - 1; keys.position > 0 {
+			s.sessions[keys.position-1], s.sessions[last].position = s.sessions[last], keys.position
+			s.sessions, keys.position = slices.Delete(s.sessions, last, last+1), 0
+		}
 		return
 	}
-	s.sessions[keys] = struct{}{}
+	if keys.position == 0 {
+		s.sessions = append(s.sessions, keys)
+		keys.position = len(s.sessions)
+	}
 	for _, prefix := range keys.indexed {
 		s.index[prefix] = keys
 	}
@@ -134,9 +143,10 @@ func (s *Server[S]) findIndexedSession(encoded *identifier) (*sessionKeys[S], pa
 // searchSessions costs one AES block for each session. nil means that the session is unknown.
 func (s *Server[S]) searchSessions(encoded *identifier) (*sessionKeys[S], pathID) {
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	sessions := slices.Clone(s.sessions)
+	s.mutex.RUnlock()
 	scratch := new(identifier)
-	for keys := range s.sessions {
+	for _, keys := range sessions {
 		if id, isOwn := keys.attachKeys.decodeIdentifier(encoded, scratch); isOwn {
 			return keys, id
 		}
