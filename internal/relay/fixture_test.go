@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +14,9 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
@@ -33,8 +36,10 @@ type fixture struct {
 	drain   context.CancelFunc
 	stopped chan struct{}
 	replies chan pollReply
-	// silentBridge never completes a dial. Set it before the first offer.
-	silentBridge string
+	// A dial to a bridge whose name starts with slowBridge takes dialDelay. Set both
+	// before the first offer.
+	slowBridge string
+	dialDelay  time.Duration
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -58,19 +63,20 @@ type pollReply struct {
 
 type fakeDial struct {
 	name string
-	conn carrier.MessageConn
+	conn *carriertest.PipeEnd
 }
 
 type fakeAnswer struct {
 	offer     carrier.Descriptor
-	connected chan ClientHop
+	connected chan carrier.RelayConn
 	ctx       context.Context
 	close     context.CancelFunc
 }
 
-type fakeClientHop struct{ carrier.MessageConn }
+// fakeBridgeConn sends the token as a datagram.
+type fakeBridgeConn struct{ carrier.Conn }
 
-func (fakeClientHop) Flush(context.Context) error { return nil }
+func (c fakeBridgeConn) WriteToken(token []byte) error { return c.WriteDatagrams([][]byte{token}) }
 
 func startFixture(t testing.TB, config Config) *fixture {
 	f := &fixture{t: t, stopped: make(chan struct{}), replies: make(chan pollReply)}
@@ -154,7 +160,7 @@ func (f *fixture) PostAnswers(ctx context.Context, answers []signaling.RelayAnsw
 }
 
 func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer, error) {
-	answer := &fakeAnswer{offer: offer, connected: make(chan ClientHop, 1)}
+	answer := &fakeAnswer{offer: offer, connected: make(chan carrier.RelayConn, 1)}
 	answer.ctx, answer.close = context.WithCancel(context.Background())
 	if len(offer.Candidates) > 0 { // The prober's offer has none.
 		f.locked(func() { f.answers = append(f.answers, answer) })
@@ -162,10 +168,11 @@ func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer
 	return answer, nil
 }
 
-func (f *fixture) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {
-	if bridge.Name == f.silentBridge {
-		<-ctx.Done()
-		return nil, ctx.Err()
+func (f *fixture) DialBridge(ctx context.Context, bridge directory.Endpoint) (BridgeConn, error) {
+	if f.dialDelay > 0 && strings.HasPrefix(bridge.Name, f.slowBridge) {
+		if err := backoff.Sleep(ctx, f.dialDelay); err != nil {
+			return nil, err
+		}
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -174,7 +181,7 @@ func (f *fixture) DialBridge(ctx context.Context, bridge directory.Endpoint) (ca
 	}
 	relayEnd, bridgeEnd := carriertest.NewPipe()
 	f.dials = append(f.dials, fakeDial{bridge.Name, bridgeEnd})
-	return relayEnd, nil
+	return fakeBridgeConn{relayEnd}, nil
 }
 
 // PostToProbe measures an address other than publicAddress.
@@ -198,7 +205,7 @@ func (a *fakeAnswer) Descriptor() carrier.Descriptor {
 	return carriertest.NewDescriptor(publicAddress, privateAddress)
 }
 
-func (a *fakeAnswer) Connect(ctx context.Context) (ClientHop, error) {
+func (a *fakeAnswer) Connect(ctx context.Context) (carrier.RelayConn, error) {
 	select {
 	case hop := <-a.connected:
 		return hop, nil
@@ -237,19 +244,17 @@ func (f *fixture) getLastPoll() signaling.Poll {
 
 // connectLastCarrier opens the newest answer's channel, and returns the client's
 // and the bridge's end after the token.
-func (f *fixture) connectLastCarrier() (client, bridge carrier.MessageConn) {
+func (f *fixture) connectLastCarrier() (client, bridge *carriertest.PipeEnd) {
 	synctest.Wait()
 	client, relayEnd := carriertest.NewPipe()
-	f.answers[len(f.answers)-1].connected <- fakeClientHop{relayEnd}
+	f.answers[len(f.answers)-1].connected <- relayEnd
 	bridge = f.dials[len(f.dials)-1].conn
-	if token, err := carrier.ReadToken(bridge); err != nil || string(token) != "token" {
-		f.t.Fatalf("token = %q, %v", token, err)
-	}
+	carriertest.ExpectDatagrams(f.t, bridge, []byte("token"))
 	synctest.Wait()
 	return client, bridge
 }
 
-func (f *fixture) connectClient() (client, bridge carrier.MessageConn) {
+func (f *fixture) connectClient() (client, bridge *carriertest.PipeEnd) {
 	f.sendOffers(newOffer())
 	return f.connectLastCarrier()
 }
@@ -270,19 +275,13 @@ func (f *fixture) expectEndReason(expected endReason) {
 	}
 }
 
-func readMessage(t testing.TB, conn carrier.MessageConn) carrier.Message {
-	t.Helper()
-	encoded, err := conn.ReadMessage()
-	if err != nil {
-		t.Fatal(err)
-	}
-	message, err := carrier.ParseMessage(encoded)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return message
+func newDatagrams(count, size int) [][]byte {
+	return slices.Repeat([][]byte{make([]byte, size)}, count)
 }
 
-func newDataMessage(size int) []byte {
-	return carrier.Message{Type: carrier.TypeData, Payload: make([]byte, size)}.Marshal()
+// expectForwarding fails unless one datagram passes from sender to receiver.
+func expectForwarding(t testing.TB, sender, receiver carrier.Conn) {
+	t.Helper()
+	require.NoError(t, sender.WriteDatagrams(newDatagrams(1, 100)))
+	carriertest.ExpectDatagrams(t, receiver, newDatagrams(1, 100)...)
 }

@@ -35,7 +35,7 @@ func TestSlotsStayWithinCapacityAndAreAllReleased(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			capacity := 1 + random.IntN(MaxCapacity)
 			f := startFixture(t, Config{Limits: Limits{Capacity: capacity}})
-			offers, hops := []signaling.RelayOffer{newOffer()}, []carrier.MessageConn{}
+			offers, hops := []signaling.RelayOffer{newOffer()}, []carrier.Conn{}
 			for range 60 {
 				switch random.IntN(6) {
 				case 0, 1:
@@ -48,7 +48,7 @@ func TestSlotsStayWithinCapacityAndAreAllReleased(t *testing.T) {
 						client, relayEnd := carriertest.NewPipe()
 						hops = append(hops, client)
 						select {
-						case f.answers[random.IntN(len(f.answers))].connected <- fakeClientHop{relayEnd}:
+						case f.answers[random.IntN(len(f.answers))].connected <- relayEnd:
 						default:
 						}
 					}
@@ -191,7 +191,7 @@ func TestDeadBridgeIsReplacedBeforeICEConnects(t *testing.T) {
 func TestSilentBridgeIsRacedByAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})
-		f.silentBridge = "bridge-1"
+		f.slowBridge, f.dialDelay = "bridge-1", time.Hour
 		f.sendOffers(newOffer())
 		if len(f.dials) != 0 {
 			t.Fatalf("dials = %v before the delay, expected none", f.dials)
@@ -199,8 +199,7 @@ func TestSilentBridgeIsRacedByAnother(t *testing.T) {
 		f.advanceTime(secondDialDelay)
 		client, bridge := f.connectLastCarrier()
 		start := time.Now()
-		_ = client.WriteMessage(newDataMessage(1))
-		if readMessage(t, bridge); time.Since(start) != 0 {
+		if expectForwarding(t, client, bridge); time.Since(start) != 0 {
 			t.Fatalf("forwarding waited %s for the silent bridge", time.Since(start))
 		}
 	})
@@ -214,14 +213,10 @@ func TestDrainAnnouncesExitAndWaitsForClients(t *testing.T) {
 		start := time.Now()
 		f.drain()
 		f.expectStatus(StateDraining, 2)
-		for _, client := range []carrier.MessageConn{leaving, staying} {
-			if message := readMessage(t, client); message.Type != carrier.TypeExit {
-				t.Fatalf("message type = %d, expected the exit announcement", message.Type)
-			}
-		}
-		_ = bridge.WriteMessage(newDataMessage(10))
-		if message := readMessage(t, staying); len(message.Payload) != 10 || f.heldPolls != 0 {
-			t.Fatalf("while draining: message %+v, %d held polls", message, f.heldPolls)
+		<-leaving.Exiting()
+		<-staying.Exiting()
+		if expectForwarding(t, bridge, staying); f.heldPolls != 0 {
+			t.Fatalf("%d polls are held while draining", f.heldPolls)
 		}
 		_ = leaving.Close()
 		f.expectStatus(StateDraining, 1)
@@ -239,7 +234,7 @@ func TestCloseEndsEverythingAtOnce(t *testing.T) {
 		f.sendOffers(newOffer())
 		f.relay.Close()
 		f.expectStatus(StateStopped, 0)
-		if client.WriteMessage(newDataMessage(1)) == nil || bridge.WriteMessage(newDataMessage(1)) == nil || f.heldPolls != 0 {
+		if client.WriteDatagrams(newDatagrams(1, 1)) == nil || bridge.WriteDatagrams(newDatagrams(1, 1)) == nil || f.heldPolls != 0 {
 			t.Fatal("a hop or the poll is still open")
 		}
 	})
@@ -253,9 +248,7 @@ func TestLoweredCapacityDrainsNewestMatch(t *testing.T) {
 		if err := f.relay.SetLimits(Limits{Capacity: 1}); err != nil {
 			t.Fatal(err)
 		}
-		if message := readMessage(t, newest); message.Type != carrier.TypeExit {
-			t.Fatalf("message type = %d, expected the exit announcement", message.Type)
-		}
+		<-newest.Exiting()
 		if poll := f.getLastPoll(); poll.Capacity != 2 || poll.FreeSlots != 0 {
 			t.Fatalf("poll = %+v, expected the capacity to cover the draining match", poll)
 		}

@@ -3,7 +3,6 @@ package native_test
 import (
 	"context"
 	"crypto/hpke"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -27,11 +26,14 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const waitTimeout = time.Minute
 
 // testbed is a virtual UDP network, a bridge that echoes, and a broker that gives
 // each offer to any waiting poll.
@@ -54,9 +56,11 @@ func newTestbed(t *testing.T) *testbed {
 			return
 		}
 		defer hop.Close()
-		if _, err := carrier.ReadToken(hop); err == nil {
-			conn := carrier.NewConn(hop, carrier.Options{})
-			_, _ = io.Copy(conn, conn)
+		for _, err = hop.ReadToken(); err == nil; {
+			var datagrams [][]byte
+			if datagrams, err = hop.ReadDatagrams(); err == nil {
+				err = hop.WriteDatagrams(datagrams)
+			}
 		}
 	}))
 	t.Cleanup(bridge.Close)
@@ -142,24 +146,35 @@ func (b *testbed) startRelay(settings native.Config) (_ *native.Relay, stop func
 }
 
 // connectClient returns a carrier on which one echo has succeeded.
-func (b *testbed) connectClient() *carrier.Conn {
-	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute)
+func (b *testbed) connectClient() carrier.ClientConn {
+	ctx, cancel := context.WithTimeout(b.t.Context(), waitTimeout)
 	defer cancel()
 	offer, err := rtc.NewOffer(ctx, rtc.Config{Discovery: discovery.New(discovery.Config{Network: b.addHost()})})
 	require.NoError(b.t, err)
 	id, answers := signaling.MatchID(signaling.NewOfferID()), make(chan carrier.Descriptor, 1)
 	b.answers.Store(id, answers)
-	b.offers <- signaling.RelayOffer{Match: id, Descriptor: offer.Descriptor(), Bridge: "bridge-1", MatchToken: []byte("token")}
-	hop, err := offer.Connect(ctx, <-answers)
-	require.NoError(b.t, err)
-	conn := carrier.NewConn(hop, carrier.Options{IsClient: true})
-	b.t.Cleanup(func() { _ = conn.Close() })
-	echo := make([]byte, len(id))
-	_, _ = conn.Write(id[:])
-	if _, err := io.ReadFull(conn, echo); err != nil || signaling.MatchID(echo) != id {
-		b.t.Fatalf("echo = %x, %v; expected %s", echo, err, id)
+	select {
+	case b.offers <- signaling.RelayOffer{Match: id, Descriptor: offer.Descriptor(), Bridge: "bridge-1", MatchToken: []byte("token")}:
+	case <-ctx.Done():
+		b.t.Fatalf("no relay polled within %v", waitTimeout)
 	}
+	conn, err := offer.Connect(ctx, receiveWithTimeout(b.t, answers, "the relay's answer"))
+	require.NoError(b.t, err)
+	b.t.Cleanup(func() { _ = conn.Close() })
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	require.NoError(b.t, conn.WriteDatagrams([][]byte{id[:]}))
+	carriertest.ExpectDatagrams(b.t, conn, id[:])
 	return conn
+}
+
+func receiveWithTimeout[T any](t *testing.T, channel <-chan T, subject string) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(waitTimeout):
+		t.Fatalf("%s did not arrive within %v", subject, waitTimeout)
+	}
+	return value
 }
 
 func TestThousandsOfRelaysShareOneProcess(t *testing.T) {
@@ -170,8 +185,10 @@ func TestThousandsOfRelaysShareOneProcess(t *testing.T) {
 		started, _ := b.startRelay(native.DefaultConfig())
 		relays = append(relays, started)
 	}
-	for b.heldPollCount.Load() < relayCount {
-		time.Sleep(10 * time.Millisecond)
+	for start := time.Now(); b.heldPollCount.Load() < relayCount; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > waitTimeout {
+			t.Fatalf("%d of %d relays polled within %v", b.heldPollCount.Load(), relayCount, waitTimeout)
+		}
 	}
 	for range clientCount {
 		require.NoError(t, b.connectClient().Close())
@@ -191,12 +208,14 @@ func TestDrainAnnouncesExitAndRestartKeepsDailyCount(t *testing.T) {
 	settings.StateDirectory = t.TempDir()
 	first, stop := b.startRelay(settings)
 	conn := b.connectClient()
+	stopped := make(chan struct{})
 	go func() {
-		<-conn.Exiting()
-		_ = conn.Close()
+		defer close(stopped)
+		stop()
 	}()
-	stop()
-	<-conn.Exiting()
+	receiveWithTimeout(t, conn.Exiting(), "the exit announcement")
+	_ = conn.Close()
+	receiveWithTimeout(t, stopped, "the end of Run")
 	status := first.GetStatus()
 	second, _ := b.startRelay(settings)
 	// The count restarts if midnight passes during the test.

@@ -161,6 +161,9 @@ func (a *Association) HandlePacket(now time.Time, packet []byte) error {
 			return err
 		}
 	}
+	if hider, isHiding := a.acknowledger.(*lossHider); isHiding && hider.needsRestart {
+		a.requestRestart(now)
+	}
 	a.HandleTimeout(now)
 	return nil
 }
@@ -199,9 +202,6 @@ func (a *Association) handleChunk(now time.Time, tag uint32, kind chunkType, fla
 		a.forwarder.handleSACK(now, body, a.config.GetRoundTrip)
 	case kind == chunkForwardTSN:
 		a.acknowledger.skipTo(now, readTSN(body))
-		if a.hidesLoss { // No gap was reported, so the browser's timer has expired.
-			a.requestRestart(now)
-		}
 	case kind == chunkHeartbeat && len(body) <= maxCookieSize:
 		a.writer.addChunk(chunkHeartbeatAck, 0, body, nil)
 	case kind == chunkError:
@@ -238,7 +238,10 @@ func (a *Association) handleData(now time.Time, isCurrent bool, flags uint8, bod
 // becomeConformant stops hiding loss from a peer that did not react as dcSCTP does.
 func (a *Association) becomeConformant() {
 	if hider, isHiding := a.acknowledger.(*lossHider); isHiding {
-		a.acknowledger = &conformantAcknowledger{cumulative: hider.highest, deadline: hider.deadline}
+		a.acknowledger = &conformantAcknowledger{cumulative: hider.highest}
+		if hider.highest != hider.acknowledged {
+			a.writer.addSACK(hider.highest, nil)
+		}
 		a.isConformant, a.hidesLoss = true, false
 		if a.handshake != nil && a.handshake.cookie == nil {
 			a.handshake = nil

@@ -110,7 +110,7 @@ func (a *Association) handleInitAck(now time.Time, tag uint32, body []byte) erro
 	a.localTag, a.writer.tag, a.nextTSN, a.forwarder = h.tag, binary.BigEndian.Uint32(body), a.initialTSN, gapForwarder{}
 	a.hidesLoss = !a.isConformant && bytes.HasPrefix(cookie, []byte(dcSCTPCookiePrefix))
 	if peerTSN := readTSN(body[initialTSNOffset:]); a.hidesLoss {
-		a.acknowledger = newLossHider(peerTSN-1, a.config.GetRoundTrip)
+		a.acknowledger = newLossHider(now, peerTSN-1, a.config.GetRoundTrip)
 	} else {
 		a.acknowledger = &conformantAcknowledger{cumulative: peerTSN - 1}
 	}

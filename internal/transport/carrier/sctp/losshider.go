@@ -16,8 +16,14 @@ const (
 	probeInterval   = 150 * time.Millisecond
 	probeLength     = 8
 
-	// A run of optimistic SACKs has at least one full packet of them, and at most ten.
-	minRunLength, maxRunLength = 46, 460
+	// dcSCTP's timeout starts at initialTimeout, which a longer round trip would always
+	// exceed. So until data arrives, one more TSN is acknowledged every openingInterval.
+	initialTimeout  = 500 * time.Millisecond
+	openingInterval = 350 * time.Millisecond
+	maxOpeningSACKs = 5
+
+	// A run of optimistic SACKs has at least two full packets of them, and at most ten.
+	minRunLength, maxRunLength = 92, 460
 	minRunInterval             = 25 * time.Millisecond
 	// optimisticGapBlock reports the second TSN after the cumulative one. dcSCTP takes no
 	// round-trip sample from a SACK with a gap block, so its timeout stays above the real
@@ -43,6 +49,9 @@ type lossHider struct {
 	burstLength     int
 	remainingProbes int
 	deadline        time.Time
+	openingCount    tsn
+	// hasTimedOut means that the window now grows by only one packet a round trip.
+	hasTimedOut, needsRestart bool
 
 	// isRunDue requests optimistic SACKs. The last run was sent at runTime, when the
 	// highest TSN was runStart, and went up to runEnd.
@@ -51,15 +60,17 @@ type lossHider struct {
 	runStart, runEnd tsn
 }
 
-func newLossHider(highest tsn, getRoundTrip func() time.Duration) *lossHider {
-	return &lossHider{getRoundTrip: getRoundTrip, highest: highest, acknowledged: highest, runStart: highest, runEnd: highest}
+func newLossHider(now time.Time, highest tsn, getRoundTrip func() time.Duration) *lossHider {
+	return &lossHider{getRoundTrip: getRoundTrip, highest: highest, acknowledged: highest, runStart: highest, runEnd: highest, deadline: now.Add(openingInterval)}
 }
 
 func (h *lossHider) addData(now time.Time, number tsn, isFragment bool) {
 	if !number.isAfter(h.highest) {
 		return
 	}
-	if h.highest == h.acknowledged {
+	if h.lastDataTime.IsZero() {
+		h.deadline = now
+	} else if h.highest == h.acknowledged {
 		h.deadline = now.Add(sackDelay)
 	}
 	if now.Sub(h.lastDataTime) >= probeInterval {
@@ -72,15 +83,18 @@ func (h *lossHider) addData(now time.Time, number tsn, isFragment bool) {
 	if h.highest-h.acknowledged >= burstPacketCount {
 		h.deadline = getEarlier(h.deadline, now.Add(burstSACKDelay))
 	}
+	h.needsRestart = h.needsRestart || (h.hasTimedOut && isFragment)
 	if isFragment && now.Sub(h.runTime) >= max(h.getRoundTrip()/2, minRunInterval) {
 		h.isRunDue, h.deadline = true, now
 	}
 }
 
-// skipTo follows a timeout, after which the window is one packet until the restart.
+// skipTo follows a timeout, since no gap was reported. On a long path a restart waits
+// for a backlog: an idle browser would get no opening SACK, and time out again.
 func (h *lossHider) skipTo(now time.Time, cumulative tsn) {
-	h.addData(now, cumulative, true)
-	h.deadline = now
+	h.needsRestart = h.needsRestart || h.burstLength >= tailPacketCount || h.getRoundTrip() < initialTimeout-burstSACKDelay*2
+	h.addData(now, cumulative, h.burstLength >= tailPacketCount)
+	h.hasTimedOut, h.deadline = true, now
 }
 
 func (h *lossHider) getDeadline() time.Time { return h.deadline }
@@ -90,6 +104,11 @@ func (h *lossHider) writeSACKs(now time.Time, writer *packetWriter) {
 	switch {
 	case h.isRunDue:
 		h.writeOptimisticSACKs(now, writer)
+	case h.lastDataTime.IsZero():
+		if isDue(h.deadline, now) {
+			h.writeOpeningSACKs(now, writer)
+		}
+		return
 	case !isProbe:
 		writer.addSACK(h.highest, nil)
 	case isDue(h.deadline, now):
@@ -112,11 +131,21 @@ func (h *lossHider) writeSACKs(now time.Time, writer *packetWriter) {
 	}
 }
 
-// writeOptimisticSACKs goes beyond the last run by as many TSNs as arrive in a round
-// trip, so that the window can double.
+func (h *lossHider) writeOpeningSACKs(now time.Time, writer *packetWriter) {
+	h.openingCount++
+	for offset := range h.openingCount {
+		writer.addSACK(h.highest+1+offset, nil)
+	}
+	if h.deadline = now.Add(openingInterval); h.openingCount == maxOpeningSACKs {
+		h.deadline = time.Time{}
+	}
+}
+
+// writeOptimisticSACKs goes beyond the last run by twice the TSNs that arrive in a
+// round trip.
 func (h *lossHider) writeOptimisticSACKs(now time.Time, writer *packetWriter) {
 	roundTrip, elapsed := h.getRoundTrip(), now.Sub(h.runTime)
-	length := max(minRunLength, tsn(float64(h.highest-h.runStart)*min(1, roundTrip.Seconds()/elapsed.Seconds())))
+	length := max(minRunLength, tsn(2*float64(h.highest-h.runStart)*min(1, roundTrip.Seconds()/elapsed.Seconds())))
 	if h.runEnd.isAfter(h.highest) && elapsed < 2*roundTrip {
 		length += h.runEnd - h.highest
 	}

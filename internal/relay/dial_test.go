@@ -1,0 +1,42 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
+)
+
+// connectClientOnly opens a data channel without waiting for the bridge.
+func (f *fixture) connectClientOnly() *carriertest.PipeEnd {
+	f.sendOffers(newOffer())
+	client, relayEnd := carriertest.NewPipe()
+	f.answers[len(f.answers)-1].connected <- relayEnd
+	return client
+}
+
+func TestSlowBridgeDialCausesNoRepostAndNoNATTest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{NATClass: nat.Open})
+		f.dialDelay = 6500 * time.Millisecond
+		f.connectClientOnly()
+		f.advanceTime(8 * time.Second)
+		if len(f.dials) == 0 || len(f.reposts) != 0 || f.probeCount != 0 {
+			t.Fatalf("%d dials, %d reposts and %d NAT tests, expected only dials", len(f.dials), len(f.reposts), f.probeCount)
+		}
+	})
+}
+
+func TestDialTimeoutsMakeBridgesUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.dialDelay = time.Hour
+		for range unreachableFailureCount {
+			_ = f.connectClientOnly().Close()
+			f.advanceTime(dialTimeout)
+		}
+		f.expectStatus(StateBridgeUnreachable, 0)
+	})
+}

@@ -1,0 +1,25 @@
+package rtc
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestConsecutiveRejectionsMakeCarriersConformantForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := &SCTPPolicy{RequiresConformance: func() bool { return false }}
+		for index, isRejected := range []bool{true, true, false, true, true, true} {
+			if policy.isConformant() {
+				t.Fatalf("the policy is conformant after %d carriers", index)
+			}
+			policy.recordEnd(isRejected)
+		}
+		if !policy.isConformant() {
+			t.Fatalf("the policy is not conformant after %d rejections in a row", maxRejections)
+		}
+		if time.Sleep(fallbackDuration); policy.isConformant() {
+			t.Fatalf("the policy is still conformant after %v", fallbackDuration)
+		}
+	})
+}
