@@ -17,10 +17,10 @@ const (
 	drainFactor = 0.85
 	// Congestion that outlasts drainSampleCount samples at the reduced rate has another
 	// cause, such as other traffic or processes. The rate then grows by competeFactor.
-	drainSampleCount = 6
+	drainSampleCount = 10
 	competeFactor    = 1.05
 	// Without congestion the rate grows by growthStep more with each sample, up to maxGrowth.
-	growthStep = 0.015
+	growthStep = 0.01
 	maxGrowth  = 0.5
 	// A session below shortfallFactor of its share is bounded by something else, and so is
 	// a node below saturationFactor of its target.
@@ -91,7 +91,7 @@ func (c *Controller) AddSample(sample Sample) float64 {
 	case isEntering, c.congestedCount == 1:
 		c.target = drainFactor * delivered
 	case higher < saturationFactor*c.target:
-		c.target = drainFactor * higher
+		c.target, c.congestedCount = drainFactor*higher, 1
 	case c.congestedCount > drainSampleCount:
 		c.target *= competeFactor
 	}
