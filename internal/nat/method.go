@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -90,6 +91,11 @@ type GuessPolicy struct {
 	DisablesPrediction, EnablesBirthday bool
 }
 
+// GetGuessPolicy returns the switches of current.
+func GetGuessPolicy(current *directory.Directory) GuessPolicy {
+	return GuessPolicy{DisablesPrediction: current.Switches.DisablePortPrediction, EnablesBirthday: current.Switches.EnableBirthdayPunching}
+}
+
 // Allows reports whether method is a guessing method that is switched on.
 func (p GuessPolicy) Allows(method Method) bool {
 	return (method == MethodPrediction && !p.DisablesPrediction) || (method == MethodBirthday && p.EnablesBirthday)
@@ -130,4 +136,13 @@ func SelectMethod(client, relay Profile) Method {
 		return MethodUncertain
 	}
 	return MethodNone
+}
+
+// ShouldGuess tells both sides of a match whether to guess ports. Most relays of unknown
+// class are port-restricted.
+func ShouldGuess(client, relay Profile) bool {
+	if relay.Class == Unknown {
+		relay.Class = PortRestricted
+	}
+	return SelectMethod(client, relay).UsesGuesses()
 }

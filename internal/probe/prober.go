@@ -44,8 +44,8 @@ type arrival struct {
 	size   int
 }
 
-// prober measures relays. It never sends to an address from a descriptor or a
-// request, and never answers a check. Until a source has answered a check, the
+// prober measures relays. It sends only to IP addresses that the relay's checks come
+// from, and never answers a check. Until a source has answered a check, the
 // prober sends no more bytes than it has received, so it amplifies nothing.
 type prober struct {
 	network      stunsocket.Network
@@ -125,6 +125,14 @@ func (p *prober) measure(ctx context.Context, offerUfrag string, answer carrier.
 	source, roundTrip, err := p.confirmSource(ctx, check, arrivals)
 	if err != nil {
 		return nat.Unknown, netip.Addr{}, err
+	}
+	// A router may forward a port and yet give outgoing packets another.
+	if index := slices.IndexFunc(answer.Candidates, func(c carrier.Candidate) bool {
+		return c.Type == carrier.Forwarded && c.Address.Addr() == source.Addr() && c.Address.Port() >= carrier.MinGuessPort
+	}); index >= 0 {
+		if class, err := p.testFiltering(ctx, check, answer.Candidates[index].Address, roundTrip); class != nat.PortRestricted {
+			return class, source.Addr(), err
+		}
 	}
 	switch {
 	case slices.ContainsFunc(answer.Candidates, func(c carrier.Candidate) bool { return c.Address == source }):

@@ -59,7 +59,7 @@ func NewService(config Config, environment Environment) (*Service, error) {
 		limiter:      newPrefixLimiter(measurementsPerSecond, measurementBurst, config.AllowPrivateCandidates),
 		measurements: newCounter("pathfrost_probe_measurements_total", "Relay measurements, by NAT class or cause of failure."),
 		stun: &stunServer{
-			network: environment.Network, addresses: addresses, sockets: make(map[netip.AddrPort]*stunsocket.Socket),
+			network: environment.Network, privateKey: environment.PrivateKey, addresses: addresses, sockets: make(map[netip.AddrPort]*stunsocket.Socket),
 			limiter:  newPrefixLimiter(stunRequestsPerSecond, stunRequestBurst, config.AllowPrivateCandidates),
 			requests: newCounter("pathfrost_probe_stun_requests_total", "Packets received by the STUN server."),
 		},

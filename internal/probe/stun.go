@@ -1,13 +1,16 @@
 package probe
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/pion/stun/v4"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 )
 
@@ -21,10 +24,11 @@ const (
 // stunServer answers Binding requests. A socket on a probe address also has the
 // alternate sockets of RFC 5780.
 type stunServer struct {
-	network   stunsocket.Network
-	addresses addresses
-	limiter   *prefixLimiter
-	requests  *prometheus.CounterVec
+	network    stunsocket.Network
+	privateKey ed25519.PrivateKey
+	addresses  addresses
+	limiter    *prefixLimiter
+	requests   *prometheus.CounterVec
 	// sockets is keyed by bound address, and constant once listen returns.
 	sockets map[netip.AddrPort]*stunsocket.Socket
 	// listeners are the bound addresses of stun_listen.
@@ -107,6 +111,14 @@ func (s *stunServer) answerRequest(sockets grid, index int, packet []byte, sourc
 		return "rate_limited"
 	}
 	transactionID := stun.NewTransactionIDSetter(request.TransactionID)
+	// The request is padded to the size of the seal, so the response amplifies nothing more.
+	if padding, _ := request.Get(stun.AttrPadding); len(padding) == nat.AddressSealSize && source.Addr().Is4() {
+		proof := nat.AddressProof{Address: source.Addr(), Commitment: request.TransactionID}
+		proof.Sign(s.privateKey, time.Now())
+		seal := stun.RawAttribute{Type: stun.AttrPadding, Value: proof.Seal[:]}
+		sockets[index].Send(stun.MustBuild(transactionID, stun.BindingSuccess, stunsocket.NewMappedAddress(source), seal).Raw, source)
+		return "address_proof"
+	}
 	unknown := listUnknownAttributes(request)
 	senderIndex, isSupported := selectSender(sockets, index, request)
 	if !isSupported {

@@ -57,15 +57,12 @@ func (r *Relay) newRequester(onResult func()) nat.Requester {
 		Post:      r.config.Platform.PostToProbe,
 		Answer: func(ctx context.Context, offer carrier.Descriptor) (carrier.Descriptor, io.Closer, error) {
 			answer, descriptor, err := r.answerOffer(ctx, offer)
-			if err == nil {
-				r.signaler.ObserveDescriptor(descriptor)
-			}
 			hasMapping = HasMapping(descriptor)
 			return descriptor, answer, err
 		},
 		OnProof: func(proof *nat.Proof) {
 			r.mutex.Lock()
-			r.provenAddress = proof.Address
+			r.provenAddress, r.guesses.clockOffset = proof.Address, time.Until(proof.IssuedAt)
 			r.mutex.Unlock()
 			r.setClass(proof.Class, proof.Marshal(), false)
 			onResult()

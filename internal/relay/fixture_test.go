@@ -207,6 +207,8 @@ func (a *fakeAnswer) Connect(ctx context.Context) (ClientHop, error) {
 	}
 }
 
+func (*fakeAnswer) SendGuess(netip.AddrPort) bool { return false }
+
 func (a *fakeAnswer) Close() error {
 	a.close()
 	return nil

@@ -197,22 +197,6 @@ func (m *match) getEndReason(carrierReason endReason) endReason {
 	return cmp.Or(matchReason, carrierReason)
 }
 
-// answerOffer keeps private addresses out of both descriptors, so that a client
-// can neither reach nor learn the volunteer's local network.
-func (r *Relay) answerOffer(ctx context.Context, offer carrier.Descriptor) (Answer, carrier.Descriptor, error) {
-	answer, err := r.config.Platform.NewAnswer(ctx, r.filterCandidates(offer))
-	if err != nil {
-		r.config.OnEvent("answer_failed", "error", err.Error())
-		return nil, carrier.Descriptor{}, err
-	}
-	return answer, r.filterCandidates(answer.Descriptor()), nil
-}
-
-func (r *Relay) filterCandidates(descriptor carrier.Descriptor) carrier.Descriptor {
-	allowPrivate := r.config.AllowPrivateCandidates
-	return descriptor.FilterCandidates(allowPrivate).FilterTestCandidates(allowPrivate || r.config.Store.Current().IsTestNetwork)
-}
-
 // handleExtraOffer starts another carrier in this match or refuses it. Only a
 // running carrier calls it, which keeps the match alive. A failed write to client
 // is left to that carrier's own loops.

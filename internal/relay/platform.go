@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net/netip"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -24,6 +25,9 @@ type Platform interface {
 // Answer is the relay's end of one peer connection.
 type Answer interface {
 	Descriptor() carrier.Descriptor
+	// SendGuess checks one more address, unless it returns false because ICE has
+	// connected or ended.
+	SendGuess(address netip.AddrPort) bool
 	// Connect waits until the data channel is open.
 	Connect(ctx context.Context) (ClientHop, error)
 	// Close ends the peer connection and its data channel.

@@ -62,6 +62,7 @@ type Relay struct {
 	endLifetime context.CancelCauseFunc
 	// matchGroup has one goroutine per slot in use.
 	matchGroup                     sync.WaitGroup
+	guesses                        guessState
 	retest                         chan struct{}
 	addressRetests, failureRetests *rate.Limiter
 	// signalSetupFailure closes setupFailed, at the first match that does not connect.
@@ -106,6 +107,7 @@ func New(config Config) (*Relay, error) {
 		config:         config,
 		signaler:       signaling.NewRelay(config.Transport, config.Store, config.Site),
 		bandwidth:      newBandwidthLimiter(config.Limits.BitsPerSecond),
+		guesses:        newGuessState(),
 		retest:         make(chan struct{}, 1),
 		failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 		addressRetests: rate.NewLimiter(rate.Every(addressRetestInterval), 1),

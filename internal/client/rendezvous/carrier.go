@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 )
@@ -60,7 +61,7 @@ func (d *Dialer) filterCandidates(descriptor carrier.Descriptor) carrier.Descrip
 }
 
 func connectOffer(ctx context.Context, offer *rtc.Offer, answer carrier.Descriptor) (*Carrier, error) {
-	ctx, cancel := context.WithTimeout(ctx, StageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(StageTimeout, offer.GetBurstDuration()+signaling.OverdueAge))
 	defer cancel()
 	hop, err := offer.Connect(ctx, answer)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/guess"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
@@ -39,6 +40,8 @@ type Config struct {
 	Logger *slog.Logger
 	// StateDirectory remembers the front and the STUN servers that last worked.
 	StateDirectory string
+	// IsReadOnly leaves what the fronts remember in StateDirectory unchanged.
+	IsReadOnly bool
 	// Class, unless nat.Unknown, overrides the measured NAT class. Once hole punching
 	// has failed, the more restrictive of the two applies.
 	Class        nat.Class
@@ -47,6 +50,8 @@ type Config struct {
 	Network stunsocket.Network
 	// DialContext opens TCP connections to fronts; nil is the host's network.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolver is the system's resolver; nil is net.DefaultResolver.
+	Resolver *net.Resolver
 	// Transport, if set, replaces the fronts.
 	Transport signaling.Transport
 }
@@ -59,6 +64,8 @@ type Dialer struct {
 	signaling             *signaling.Client
 	rtcConfig             rtc.Config
 	hasFailedHolePunching atomic.Bool
+	guesser               *guess.Guesser
+	preparedOffer         atomic.Pointer[gatheredOffer]
 }
 
 // NewDialer returns a Dialer that has sent nothing.
@@ -66,6 +73,7 @@ func NewDialer(config Config) *Dialer {
 	d := &Dialer{config: config}
 	d.fronts = transport.NewClient(config.Store, transport.Options{
 		StateDirectory: config.StateDirectory, Logger: config.Logger, DialContext: config.DialContext,
+		AllowPrivate: config.AllowPrivate, IsReadOnly: config.IsReadOnly, Resolver: config.Resolver,
 		OnResult: func(frontURL string, isSuccess bool) { d.signaling.CountFrontResult(frontURL, isSuccess) },
 		TakePass: func() (signaling.Pass, bool) { return d.signaling.TakeHandshakePass() },
 	})
@@ -80,22 +88,33 @@ func NewDialer(config Config) *Dialer {
 	d.rtcConfig = rtc.Config{AllowPrivate: config.AllowPrivate, Discovery: discovery.New(discovery.Config{
 		GetServers:     func() []string { return config.Store.Current().STUNServers },
 		StateDirectory: config.StateDirectory, Network: meteredNetwork{network, &d.usage}, Logger: config.Logger,
+		Resolver: d.fronts.GetResolver(),
 	})}
+	d.guesser = guess.New(guess.Config{Discovery: d.rtcConfig.Discovery, GetDirectory: config.Store.Current, Logger: config.Logger})
 	return d
 }
 
-// Close closes the connections to the fronts.
-func (d *Dialer) Close() { _ = d.fronts.Close() }
+// Close closes the connections to the fronts and the prepared offer.
+func (d *Dialer) Close() {
+	_ = d.fronts.Close()
+	d.guesser.Close()
+	d.replacePreparedOffer(nil)
+}
 
-// Run keeps the NAT class current until ctx ends. It calls onNetworkChange when the
-// host has moved to another network.
+// Run keeps the NAT class and the directory current until ctx ends. It calls
+// onNetworkChange when the host has moved to another network.
 func (d *Dialer) Run(ctx context.Context, onNetworkChange func()) {
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	refresher.Go(func() { d.signaling.RunDirectoryRefresh(ctx) })
 	d.rtcConfig.Discovery.Run(ctx, discovery.Callbacks{
 		OnClass: func(nat.Class) { d.config.Logger.Debug("nat_classified", "class", d.GetClass().String()) },
 		OnNetworkChange: func() {
 			d.config.Logger.Debug("network_changed")
 			d.fronts.ResetConnections()
 			d.signaling.ResetHistory()
+			d.guesser.Reset()
+			d.replacePreparedOffer(nil)
 			onNetworkChange()
 		},
 	})
@@ -121,6 +140,8 @@ type Request struct {
 	Kind         signaling.Kind
 	OwnerHint    string
 	AvoidDomains []signaling.Domain
+	// IsFurther and AvoidsOpenRelay are those of signaling.Offer.
+	IsFurther, AvoidsOpenRelay bool
 	// RequiresMapping fails the request before it reaches a broker, unless a STUN
 	// server answers.
 	RequiresMapping bool
@@ -132,6 +153,11 @@ type Match struct {
 	Domain signaling.Domain
 	// HasMapping is true if a STUN server answered for this match.
 	HasMapping bool
+	// RelayClass is the class that the broker believes the relay to have.
+	RelayClass nat.Class
+	// ExtraSetupTime is how much longer than usual Connect may take, because the relay has
+	// to guess the client's port. It is 0 for other matches.
+	ExtraSetupTime time.Duration
 
 	dialer *Dialer
 	offer  *rtc.Offer
@@ -159,7 +185,7 @@ func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, erro
 		// TCP and TLS overlap the STUN round trip. SendOffer reports any failure.
 		workers.Go(func() { _ = d.fronts.Preconnect(ctx) })
 	}
-	offer, err := rtc.NewOffer(ctx, d.rtcConfig)
+	offer, err := d.takeOffer(ctx)
 	if err != nil {
 		return nil, &Failure{Stage: StageSTUN, Cause: err}
 	}
@@ -177,19 +203,26 @@ func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, erro
 			}
 		})
 	}
-	if d.config.Class == nat.Unknown {
+	if d.config.Class == nat.Unknown && offer.HasMapping() {
 		d.rtcConfig.Discovery.WaitForClass(ctx)
 	}
-	answer, err := d.sendOffer(ctx, signaling.Offer{
+	message := signaling.Offer{
 		IsReachable: offer.IsReachable,
 		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: d.filterCandidates(offer.Descriptor()),
-		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains,
-	})
+		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains, IsFurther: request.IsFurther, AvoidsOpenRelay: request.AvoidsOpenRelay,
+	}
+	attempt := d.prepareGuesses(ctx, offer, request.Kind == signaling.KindSpare)
+	if attempt != nil {
+		message.Descriptor.Guesses, message.ProofSecret = attempt.Guesses, attempt.Secret
+	}
+	answer, err := d.sendOffer(ctx, message)
 	if err != nil {
 		_ = offer.Close()
 		return nil, &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: errors.Join(err, context.Cause(ctx))}
 	}
-	return &Match{ID: answer.Match, Domain: answer.Domain, HasMapping: offer.HasMapping(), dialer: d, offer: offer, answer: answer}, nil
+	match := &Match{ID: answer.Match, Domain: answer.Domain, HasMapping: offer.HasMapping(), RelayClass: answer.RelayClass, dialer: d, offer: offer.Offer, answer: answer}
+	match.scheduleBurst(nat.GetClientProfile(message.Class, message.Descriptor, nat.GetGuessPolicy(d.config.Store.Current())), attempt)
+	return match, nil
 }
 
 // waitForSTUN reports whether a STUN server answered before ctx ended.
@@ -230,14 +263,16 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 // Connect opens the match's first carrier. Its error is a *Failure.
 func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
 	discoverer := m.dialer.rtcConfig.Discovery
-	defer time.AfterFunc(signaling.OverdueAge, func() {
+	defer time.AfterFunc(signaling.OverdueAge+m.ExtraSetupTime, func() {
 		if !m.offer.IsReachable() {
 			m.dialer.hasFailedHolePunching.Store(true)
 			discoverer.RequestRetest()
+			m.recordBurstOutcome(false)
 		}
 	}).Stop()
 	conn, err := connectOffer(ctx, m.offer, m.dialer.filterCandidates(m.answer.Descriptor))
 	if err == nil {
+		m.recordBurstOutcome(true)
 		discoverer.CompareMappings(m.offer.GetMappings())
 		return conn, nil
 	}

@@ -2,6 +2,8 @@ package rendezvous
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -115,9 +117,14 @@ func (f *Failure) describeBroker() (problem, advice string) {
 	} else if !isRefused {
 		return "a front answers, but no broker behind it does", adviceWait + " If this lasts for hours, get a fresh link."
 	}
+	if wait := refusal.ExpectedWait; wait > 0 {
+		return fmt.Sprintf("the service is full, and the wait is about %.0f min", math.Ceil(wait.Minutes())), "Leave the client running: it keeps its turn in the queue."
+	}
 	switch refusal.Reason {
 	case signaling.ReasonOverloaded:
 		return "the broker is overloaded", adviceWait
+	case signaling.ReasonBridgeOverloaded:
+		return "the bridges are overloaded", adviceWait
 	case signaling.ReasonRateLimited:
 		return "the broker has had too many requests from your network", adviceWait
 	case signaling.ReasonNoBridge:

@@ -4,6 +4,7 @@ package discovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"hash/maphash"
 	"io/fs"
@@ -14,12 +15,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
 const (
@@ -41,6 +44,8 @@ type Config struct {
 	StateDirectory string
 	// Network is nil for the operating system's network.
 	Network stunsocket.Network
+	// Resolver finds the addresses of the servers. Nil asks Network.
+	Resolver *resolver.Resolver
 	// IsUncensored is for relays. They query at most two servers at a time, where a
 	// client scans the list for one that is not blocked.
 	IsUncensored bool
@@ -57,14 +62,11 @@ type Discoverer struct {
 	// retest signals Run to classify again.
 	retest         chan struct{}
 	failureRetests *rate.Limiter
-	// classified is closed when the first classification has a result or fails.
-	classified     chan struct{}
-	classifiedOnce sync.Once
+	forwardedPort  atomic.Pointer[ForwardedPort]
 
 	// mutex guards the fields below.
 	mutex             sync.Mutex
 	preferredServers  []string
-	resolvedServers   map[string]netip.AddrPort // of servers whose last query succeeded
 	publicAddress     netip.Addr
 	addressChangeTime time.Time
 	isSTUNFailing     bool
@@ -74,12 +76,30 @@ type Discoverer struct {
 	class      nat.Class
 	// isClassStale means that the network has changed since class was measured.
 	isClassStale bool
+	// lacksResponse means that no server responded to the last classification.
+	lacksResponse bool
+	// classResult ends when the classification that offers wait for has a result or fails.
+	classResult       context.Context
+	signalClassResult context.CancelFunc
+	// cancelClassification ends the classification in progress, if any.
+	cancelClassification context.CancelFunc
+	// nat64 is the latest lookup of the NAT64 prefix on this network, or nil.
+	nat64 *nat64Lookup
 }
 
 // New returns a Discoverer. It starts no goroutine and sends nothing.
 func New(config Config) *Discoverer {
 	if config.Network == nil {
 		config.Network = stunsocket.HostNetwork{}
+	}
+	if config.Resolver == nil {
+		config.Resolver = resolver.New(resolver.Config{AllowPrivate: true, LookupHost: func(_ context.Context, _, host string) ([]netip.Addr, error) {
+			address, err := config.Network.ResolveUDPAddr("udp", host+":0")
+			if err != nil {
+				return nil, err
+			}
+			return []netip.Addr{stunsocket.ToAddrPort(address).Addr()}, nil
+		}})
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -88,11 +108,12 @@ func New(config Config) *Discoverer {
 		config.GetServers = func() []string { return nil }
 	}
 	d := &Discoverer{
-		config: config, addressChanged: make(chan struct{}, 1), classified: make(chan struct{}),
-		resolvedServers: make(map[string]netip.AddrPort), orderSeed: maphash.MakeSeed(),
-		retest: make(chan struct{}, 1), failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
+		config: config, addressChanged: make(chan struct{}, 1), cancelClassification: func() {},
+		orderSeed: maphash.MakeSeed(),
+		retest:    make(chan struct{}, 1), failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 	}
 	d.resetScanBudget()
+	d.classResult, d.signalClassResult = context.WithCancel(context.Background())
 	if config.StateDirectory != "" {
 		saved, err := os.ReadFile(filepath.Join(config.StateDirectory, stateFileName))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -103,15 +124,45 @@ func New(config Config) *Discoverer {
 	return d
 }
 
-// OpenSocket opens a socket with an ephemeral port on the configured network.
+// OpenSocket opens a socket with an ephemeral port on the configured network, or shares
+// the socket given to SetForwardedPort.
 func (d *Discoverer) OpenSocket() (*stunsocket.Socket, error) {
-	return stunsocket.Listen(d.config.Network, stunsocket.AnyAddress)
+	if forwarded := d.forwardedPort.Load(); forwarded != nil {
+		return forwarded.Socket.Share(), nil
+	}
+	return d.Listen(0)
 }
+
+// Listen opens a socket on port, or on an ephemeral port if that is 0.
+func (d *Discoverer) Listen(port uint16) (*stunsocket.Socket, error) {
+	socket, err := stunsocket.Listen(d.config.Network, netip.AddrPortFrom(netip.IPv4Unspecified(), port).String())
+	if err != nil {
+		return nil, err
+	}
+	if prefix, isFound := d.FindNAT64(); isFound {
+		socket.SetNAT64(prefix)
+	}
+	return socket, nil
+}
+
+// ForwardedPort is a relay's socket to which its router forwards ExternalPort.
+type ForwardedPort struct {
+	Socket       *stunsocket.Socket
+	ExternalPort uint16
+}
+
+// SetForwardedPort makes every later connection use forwarded. Nil restores ephemeral
+// ports. The caller keeps ownership of the socket.
+func (d *Discoverer) SetForwardedPort(forwarded *ForwardedPort) { d.forwardedPort.Store(forwarded) }
 
 // listServers returns the configured servers, those that responded last first.
 // The order of a long list is random, or every host would query its first entries.
 func (d *Discoverer) listServers() []string {
 	servers := slices.Clone(d.config.GetServers())
+	// An IPv6 server says nothing of the IPv4 NAT, and its response would end a gathering.
+	if ipv4Servers := slices.DeleteFunc(slices.Clone(servers), isIPv6Literal); len(ipv4Servers) > 0 && len(ipv4Servers) < len(servers) && !d.isIPv6Only() {
+		servers = ipv4Servers
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(servers) > preferredServerCount {
@@ -128,6 +179,8 @@ func (d *Discoverer) listServers() []string {
 	slices.SortStableFunc(servers, func(a, b string) int { return getRank(a) - getRank(b) })
 	return servers
 }
+
+func isIPv6Literal(server string) bool { return strings.HasPrefix(server, "[") }
 
 // recordSilence makes the next query try other servers beside the preferred one.
 func (d *Discoverer) recordSilence() {

@@ -212,3 +212,22 @@ func TestNewPublicAddressIsANetworkChange(t *testing.T) {
 		}
 	})
 }
+
+// The retries of a classification are minutes apart by the end of a long block.
+func TestFirstOfferAfterAnOutageHasAClass(t *testing.T) {
+	for outage := 90 * time.Second; outage < 10*time.Minute; outage += 37 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			internet := nattest.New(t, roundTrip)
+			discoverer := newDiscoverer(internet.AddHost(nat.Symmetric), "", internet.AddProbe(true).ListSTUNServers())
+			end := time.Now().Add(outage)
+			internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return !time.Now().Before(end) })
+			internet.Start()
+			go discoverer.Run(t.Context(), discovery.Callbacks{})
+			time.Sleep(outage)
+			checkGather(t, discoverer, true, roundTrip)
+			if class := discoverer.WaitForClass(t.Context()); class != nat.Symmetric {
+				t.Errorf("class is %v after an outage of %v, expected symmetric", class, outage)
+			}
+		})
+	}
+}

@@ -24,8 +24,12 @@ type Addresses struct {
 	Local []netip.AddrPort
 	// Mapped is what a STUN server observed. It is zero if none responded.
 	Mapped netip.AddrPort
+	// Forwarded is the public address of a ForwardedPort, or zero.
+	Forwarded netip.AddrPort
 	// IsTranslated reports whether a NAT changed the address.
 	IsTranslated bool
+	// IsIPv6Only means that the host reaches no IPv4 address, even through NAT64.
+	IsIPv6Only bool
 }
 
 // Gather finds the addresses of socket in one STUN round trip.
@@ -46,11 +50,16 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 	defer cancel()
 	if bindings := d.queryServers(queryContext, socket, 1, func([]binding) bool { return true }); len(bindings) > 0 {
 		addresses.Mapped, addresses.IsTranslated = bindings[0].mapped, d.isTranslated(socket, bindings[0])
+		if forwarded := d.forwardedPort.Load(); forwarded != nil && forwarded.Socket.GetAddress() == socket.GetAddress() {
+			addresses.Forwarded = netip.AddrPortFrom(addresses.Mapped.Addr(), forwarded.ExternalPort)
+		}
+		d.retestAfterOutage()
 	} else if ctx.Err() == nil {
 		d.mutex.Lock()
 		d.isSTUNFailing = true
 		d.mutex.Unlock()
 	}
+	addresses.IsIPv6Only = !addresses.Mapped.Addr().Is4() && d.isIPv6Only()
 	return addresses
 }
 

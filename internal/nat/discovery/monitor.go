@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"sync"
 	"time"
@@ -16,9 +17,10 @@ const (
 	// addressChangeInterval limits retests behind a NAT that uses several public
 	// addresses at once.
 	addressChangeInterval = time.Minute
-	// classWaitTimeout is how long an offer waits for the first class after its
-	// own gathering. Both start together, so only the slower server is pending.
-	classWaitTimeout = 150 * time.Millisecond
+	// classWaitTimeout is how long an offer waits for a pending classification after its
+	// own gathering. It covers two more round trips; an offer of unknown class usually
+	// wastes a match, which costs more.
+	classWaitTimeout = time.Second
 )
 
 // Callbacks are the events of Run. Either may be nil.
@@ -55,20 +57,44 @@ func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
 		isFirst = false
 	}
 	nat.RepeatMeasurement(ctx, d.retest, func() error {
+		attempt, cancel := context.WithCancel(ctx)
+		defer cancel()
 		d.mutex.Lock()
 		wasStale := d.isClassStale
-		d.isClassStale = false
+		d.isClassStale, d.cancelClassification = false, cancel
+		signalResult := d.signalClassResult
 		d.mutex.Unlock()
-		class, err := d.classify(ctx, func() {
+		defer signalResult()
+		class, err := d.classify(attempt, func() {
 			if d.GetClass() == nat.Unknown { // A retest keeps the old class until it ends.
 				publishClass(nat.PortRestricted)
+				signalResult()
 			}
 		})
-		if ctx.Err() == nil && (err == nil || isFirst || wasStale) {
+		if attempt.Err() != nil {
+			return attempt.Err()
+		}
+		d.mutex.Lock()
+		d.lacksResponse = errors.Is(err, ErrNoResponse)
+		d.mutex.Unlock()
+		if err == nil || isFirst || wasStale {
 			publishClass(class)
 		}
 		return err
 	})
+}
+
+// retestAfterOutage restarts the classification, whose retries may be minutes apart,
+// if the class is unknown for lack of the STUN response that a gathering just got.
+func (d *Discoverer) retestAfterOutage() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.lacksResponse && d.class == nat.Unknown {
+		d.lacksResponse = false
+		d.classResult, d.signalClassResult = context.WithCancel(context.Background())
+		d.cancelClassification()
+		signal(d.retest)
+	}
 }
 
 // RequestRetest has Run classify again, because hole punching has failed. It does
@@ -97,7 +123,6 @@ func (d *Discoverer) swapClass(class nat.Class) (previous nat.Class) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, d.class = d.class, class
-	d.classifiedOnce.Do(func() { close(d.classified) })
 	return previous
 }
 
@@ -108,11 +133,14 @@ func (d *Discoverer) GetClass() nat.Class {
 	return d.class
 }
 
-// WaitForClass is GetClass after a short wait for the first result of Run. Call
-// it after gathering an offer.
+// WaitForClass is GetClass after a short wait for the first result of Run, or the first
+// after an outage. Call it after a gathering that got a response.
 func (d *Discoverer) WaitForClass(ctx context.Context) nat.Class {
+	d.mutex.Lock()
+	result := d.classResult
+	d.mutex.Unlock()
 	select {
-	case <-d.classified:
+	case <-result.Done():
 	case <-time.After(classWaitTimeout):
 	case <-ctx.Done():
 	}
@@ -156,8 +184,8 @@ func (d *Discoverer) identifyNetwork() localAddresses {
 func (d *Discoverer) forgetNetwork() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clear(d.resolvedServers)
-	d.publicAddress, d.isSTUNFailing = netip.Addr{}, false
+	d.config.Resolver.Reset()
+	d.publicAddress, d.isSTUNFailing, d.nat64 = netip.Addr{}, false, nil
 	d.resetScanBudget()
 }
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/pion/stun/v4"
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	scanBurst    = 26
 	scanInterval = 10 * time.Second
 )
+
+var errOtherFamily = errors.New("the address is IPv6, and the host has IPv4")
 
 // binding is one STUN server's view of a socket.
 type binding struct {
@@ -94,45 +98,29 @@ func (d *Discoverer) resetScanBudget() {
 	d.scanBudget = rate.NewLimiter(rate.Every(scanInterval), scanBurst)
 }
 
-// queryServer returns nil if the server fails. It resolves the name again after
-// a failure, since the server may have moved.
+// queryServer returns nil if no address of the server responds.
 func (d *Discoverer) queryServer(ctx context.Context, socket *stunsocket.Socket, serverName string) *binding {
-	server, err := d.resolveServer(serverName)
+	host, portText, _ := net.SplitHostPort(serverName)
+	port, err := strconv.ParseUint(portText, 10, 16)
 	if err != nil {
 		return nil
 	}
-	result, err := requestBinding(ctx, socket, server)
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if err != nil {
-		delete(d.resolvedServers, serverName)
+	result, _ := resolver.Race(ctx, d.config.Resolver, resolver.Request[binding]{
+		Host: host,
+		Attempt: func(ctx context.Context, candidate resolver.Candidate) (binding, error) {
+			// The NAT that matters is in IPv4.
+			if candidate.Address.Is6() && candidate.Source != resolver.SourceLiteral && !d.isIPv6Only() {
+				return binding{}, errOtherFamily
+			}
+			return requestBinding(ctx, socket, netip.AddrPortFrom(candidate.Address, uint16(port)))
+		},
+	})
+	if result == nil {
 		return nil
 	}
-	d.resolvedServers[serverName] = server
-	result.serverName = serverName
-	return &result
-}
-
-// resolveServer prefers IPv4, where NAT is, unless the host has only IPv6.
-func (d *Discoverer) resolveServer(serverName string) (netip.AddrPort, error) {
-	d.mutex.Lock()
-	server, isCached := d.resolvedServers[serverName]
-	d.mutex.Unlock()
-	if isCached {
-		return server, nil
-	}
-	if server, err := netip.ParseAddrPort(serverName); err == nil {
-		return server, nil
-	}
-	family := "udp"
-	if local := d.findLocalAddresses(); !local.ipv4.IsValid() && local.ipv6.IsValid() {
-		family = "udp6"
-	}
-	address, err := d.config.Network.ResolveUDPAddr(family, serverName)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	return stunsocket.ToAddrPort(address), nil
+	d.config.Resolver.Confirm(host, result.Candidate.Address)
+	result.Value.serverName = serverName
+	return &result.Value
 }
 
 // requestBinding sends a request without attributes, as Chromium does.

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -31,7 +32,7 @@ const (
 var ErrUnreachable = errors.New("no route for UDP to the destination")
 
 // Handler receives a packet, which is valid only during the call. It runs on the
-// socket's only reader, so it must not block or close the socket.
+// socket's only reader, so it must not block, close the socket or set a handler.
 type Handler func(packet []byte, source netip.AddrPort)
 
 // Response is a STUN success response and its source.
@@ -42,12 +43,24 @@ type Response struct {
 
 // Socket is safe for concurrent use.
 type Socket struct {
+	*endpoint
+	// isShare is true for a result of Share, which does not own the endpoint.
+	isShare bool
+	handler Handler // guarded by handlersMutex
+}
+
+// endpoint is one socket of the system.
+type endpoint struct {
 	conn    net.PacketConn
 	stopped chan struct{}
+	nat64   atomic.Pointer[NAT64Prefix]
 
-	// mutex guards the fields below.
+	// handlersMutex guards receivers, and is read-locked while their handlers run.
+	handlersMutex sync.RWMutex
+	receivers     []*Socket
+
+	// mutex guards transactions.
 	mutex        sync.Mutex
-	handler      Handler
 	transactions map[[stun.TransactionIDSize]byte]chan Response
 }
 
@@ -57,9 +70,20 @@ func Listen(network Network, address string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &Socket{conn: conn, stopped: make(chan struct{}), transactions: make(map[[stun.TransactionIDSize]byte]chan Response)}
+	socket := &Socket{endpoint: &endpoint{conn: conn, stopped: make(chan struct{}), transactions: make(map[[stun.TransactionIDSize]byte]chan Response)}}
+	socket.receivers = []*Socket{socket}
 	go socket.receivePackets()
 	return socket, nil
+}
+
+// Share returns a socket on the same port with a handler of its own. Every handler gets
+// every packet. Closing the result leaves s open.
+func (s *Socket) Share() *Socket {
+	share := &Socket{endpoint: s.endpoint, isShare: true}
+	s.handlersMutex.Lock()
+	defer s.handlersMutex.Unlock()
+	s.receivers = append(s.receivers, share)
+	return share
 }
 
 // GetAddress returns the bound address.
@@ -67,30 +91,43 @@ func (s *Socket) GetAddress() netip.AddrPort { return ToAddrPort(s.conn.LocalAdd
 
 // SetHandler sets the receiver of packets that belong to no transaction.
 func (s *Socket) SetHandler(handler Handler) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.handlersMutex.Lock()
+	defer s.handlersMutex.Unlock()
 	s.handler = handler
 }
 
+// SetNAT64 makes the socket reach IPv4 addresses through prefix. Its users see only
+// the IPv4 addresses, as on a host with 464XLAT.
+func (s *Socket) SetNAT64(prefix NAT64Prefix) { s.nat64.Store(&prefix) }
+
 // Close closes the socket and waits until its handler has returned.
 func (s *Socket) Close() {
+	if s.isShare {
+		s.handlersMutex.Lock()
+		defer s.handlersMutex.Unlock()
+		s.receivers = slices.DeleteFunc(s.receivers, func(receiver *Socket) bool { return receiver == s })
+		return
+	}
 	_ = s.conn.Close() // It fails only if already closed.
 	<-s.stopped
 }
 
 // Send sends one packet and reports whether the host accepted it.
 func (s *Socket) Send(packet []byte, destination netip.AddrPort) bool {
+	if prefix := s.nat64.Load(); prefix != nil && destination.Addr().IsGlobalUnicast() {
+		destination = netip.AddrPortFrom(prefix.Embed(destination.Addr()), destination.Port())
+	}
 	_, err := s.conn.WriteTo(packet, net.UDPAddrFromAddrPort(destination))
 	return err == nil
 }
 
-func (s *Socket) receivePackets() {
-	defer close(s.stopped)
+func (e *endpoint) receivePackets() {
+	defer close(e.stopped)
 	// Windows reports a truncated datagram as an error, so the buffer holds a
 	// reassembled one of several fragments.
 	buffer := make([]byte, 2*MaxPacketSize)
 	for {
-		size, address, err := s.conn.ReadFrom(buffer)
+		size, address, err := e.conn.ReadFrom(buffer)
 		if err != nil && size == 0 {
 			return
 		}
@@ -98,11 +135,11 @@ func (s *Socket) receivePackets() {
 			continue
 		}
 		packet, source := buffer[:size], ToAddrPort(address)
-		responses, handler := s.findReceiver(packet)
-		if responses == nil {
-			if handler != nil {
-				handler(packet, source)
-			}
+		if prefix := e.nat64.Load(); prefix != nil {
+			source = netip.AddrPortFrom(prefix.Extract(source.Addr()), source.Port())
+		}
+		if responses := e.findTransaction(packet); responses == nil {
+			e.callHandlers(packet, source)
 		} else if message, isValid := Decode(packet); isValid && message.Type == stun.BindingSuccess {
 			select {
 			case responses <- Response{message, source}:
@@ -112,14 +149,24 @@ func (s *Socket) receivePackets() {
 	}
 }
 
-func (s *Socket) findReceiver(packet []byte) (chan Response, Handler) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (e *endpoint) callHandlers(packet []byte, source netip.AddrPort) {
+	e.handlersMutex.RLock()
+	defer e.handlersMutex.RUnlock()
+	for _, receiver := range e.receivers {
+		if receiver.handler != nil {
+			receiver.handler(packet, source)
+		}
+	}
+}
+
+func (e *endpoint) findTransaction(packet []byte) chan Response {
 	if !IsSTUN(packet) {
-		return nil, s.handler
+		return nil
 	}
 	const transactionIDOffset = 8
-	return s.transactions[[stun.TransactionIDSize]byte(packet[transactionIDOffset:])], s.handler
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.transactions[[stun.TransactionIDSize]byte(packet[transactionIDOffset:])]
 }
 
 // Subscribe returns a channel for the success response to request, from any

@@ -19,7 +19,7 @@ type Config struct {
 	Link                   string    `toml:"link" help:"the deployment's pathfrost:// link"`
 	Capacity               int       `toml:"capacity" help:"clients served at a time, 1 to 4"`
 	MaxMbit                float64   `toml:"max_mbit" help:"bandwidth limit in Mbit/s, both directions of all clients together; 0 for none"`
-	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count if state_directory is set"`
+	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count"`
 	Site                   string    `toml:"site" help:"name shared by relays that fail together, such as those of one host"`
 	NATClass               nat.Class `toml:"nat_class" help:"open, port-restricted or symmetric in place of the measured class, until a match fails to connect; brokers must allow unproven classes"`
 	AllowPrivateCandidates bool      `toml:"allow_private_candidates" help:"connect to clients at private and loopback addresses; for demos only"`

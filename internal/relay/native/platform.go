@@ -12,7 +12,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
@@ -93,7 +92,7 @@ func (p *platform) getRoots() (_ *x509.CertPool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if current := p.store.Current(); current != p.rootsFrom {
-		if p.roots, err = httpserver.NewRootPool(current.WebRoot); err != nil {
+		if p.roots, err = directory.NewRootPool(current.WebRoot); err != nil {
 			return nil, err
 		}
 		p.rootsFrom = current

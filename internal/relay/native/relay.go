@@ -64,17 +64,18 @@ func New(settings Config, options Options) (*Relay, error) {
 	}
 	store := stored.Store
 	r := &Relay{options: options, usageFile: newUsageFile(settings.StateDirectory), changed: make(chan struct{}, 1)}
-	r.discoverer = discovery.New(discovery.Config{
+	discoveryConfig := discovery.Config{
 		GetServers:     func() []string { return store.Current().STUNServers },
 		IsUncensored:   true,
 		StateDirectory: settings.StateDirectory, Network: options.Network, Logger: options.Logger,
-	})
+	}
 	if options.Transport == nil {
 		r.ownTransport = transport.NewRelay(store, transport.Options{
 			StateDirectory: settings.StateDirectory, Logger: options.Logger, AllowPrivate: settings.AllowPrivateCandidates,
 		})
-		options.Transport = r.ownTransport
+		options.Transport, discoveryConfig.Resolver = r.ownTransport, r.ownTransport.GetResolver()
 	}
+	r.discoverer = discovery.New(discoveryConfig)
 	r.Relay, err = relay.New(relay.Config{
 		Store: store, Transport: options.Transport,
 		Platform: &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}},

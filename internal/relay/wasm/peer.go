@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,16 +19,6 @@ import (
 )
 
 const (
-	// gatherTimeout outlasts a lost STUN packet or a garbage collection. A late
-	// answer only loses to another relay's, but one without an address costs the
-	// client its ICE timeout. With UDP blocked, a browser would gather for 40 s.
-	gatherTimeout = 2 * time.Second
-	// failingGatherTimeout applies after a gathering that STUN did not answer, so
-	// that such a relay still answers open clients before the broker gives up.
-	failingGatherTimeout = 600 * time.Millisecond
-	// gatherGracePeriod follows the first STUN response, so that a dual-stack
-	// host can add the other address family.
-	gatherGracePeriod = 20 * time.Millisecond
 	// maxSTUNServers bounds the requests per match; Firefox warns about five.
 	maxSTUNServers = 3
 	// collectionBufferBytes exceeds the external memory at which V8 starts a
@@ -47,6 +38,8 @@ type peer struct {
 	removeListener func()
 	// deferredCandidates are the offer's candidates that Connect adds late.
 	deferredCandidates []string
+	gathering          *gathering
+	guessCount         int
 	closeOnce          sync.Once
 }
 
@@ -79,14 +72,10 @@ func (p *platform) NewAnswer(ctx context.Context, offer carrier.Descriptor) (rel
 			answer.hop.setClosed(errICEFailed)
 		}
 	})
-	timeout := gatherTimeout
-	if p.isSTUNFailing.Load() {
-		timeout = failingGatherTimeout
-	}
-	if err := answer.negotiate(ctx, offer, timeout); err != nil {
+	answer.gathering = p.families.startGathering(connection)
+	if err := answer.negotiate(ctx, offer); err != nil {
 		return nil, errors.Join(err, answer.Close())
 	}
-	p.isSTUNFailing.Store(!relay.HasMapping(answer.descriptor))
 	return answer, nil
 }
 
@@ -100,22 +89,7 @@ func collectClosedConnections() {
 	time.Sleep(collectionDelay)
 }
 
-func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor, timeout time.Duration) error {
-	gathering, endGathering := context.WithCancel(ctx)
-	defer endGathering()
-	var candidates []carrier.Candidate
-	defer addListener(p.connection, "icecandidate", func(event js.Value) {
-		value := event.Get("candidate")
-		if value.IsNull() {
-			endGathering()
-		} else if candidate, isUsable := carrier.ParseCandidate(value.Get("candidate").String()); isUsable {
-			candidates = append(candidates, candidate)
-			if candidate.Type == carrier.ServerReflexive {
-				time.AfterFunc(gatherGracePeriod, endGathering)
-			}
-		}
-	})()
-
+func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor) error {
 	if _, err := awaitCall(ctx, p.connection, "setRemoteDescription", object{"type": "offer", "sdp": offer.FormatSDP(carrier.SDPOffer)}); err != nil {
 		return err
 	}
@@ -126,13 +100,27 @@ func (p *peer) negotiate(ctx context.Context, offer carrier.Descriptor, timeout 
 	if err != nil {
 		return err
 	}
-	defer time.AfterFunc(timeout, endGathering).Stop()
-	<-gathering.Done()
-	for _, candidate := range candidates {
-		descriptor.AddCandidate(candidate)
-	}
 	p.descriptor = descriptor
-	return context.Cause(ctx)
+	return p.gathering.addCandidatesTo(ctx, &p.descriptor)
+}
+
+func (p *peer) SendGuess(address netip.AddrPort) bool {
+	p.guessCount++
+	return p.addCandidate(carrier.FormatGuess(address, p.guessCount))
+}
+
+// addCandidate adds a remote candidate, unless it returns false because ICE has
+// connected or the connection is closed.
+func (p *peer) addCandidate(candidate string) bool {
+	if state := p.connection.Get("iceConnectionState").String(); state == "connected" || state == "completed" || state == "closed" {
+		return false
+	}
+	// The promise never settles if the connection closes meanwhile.
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	// After a failure the other candidates may still connect.
+	_, _ = awaitCall(ctx, p.connection, "addIceCandidate", object{"candidate": candidate, "sdpMid": "0"})
+	return true
 }
 
 func (p *peer) Descriptor() carrier.Descriptor { return p.descriptor }
@@ -140,10 +128,7 @@ func (p *peer) Descriptor() carrier.Descriptor { return p.descriptor }
 func (p *peer) Connect(ctx context.Context) (relay.ClientHop, error) {
 	defer time.AfterFunc(carrier.DeferredCheckDelay, func() {
 		for _, candidate := range p.deferredCandidates {
-			if state := p.connection.Get("iceConnectionState").String(); state != "connected" && state != "completed" {
-				// The other candidates may still connect.
-				_, _ = awaitCall(ctx, p.connection, "addIceCandidate", object{"candidate": candidate, "sdpMid": "0"})
-			}
+			p.addCandidate(candidate)
 		}
 	}).Stop()
 	return p.hop, p.hop.waitUntilOpen(ctx)
@@ -152,6 +137,7 @@ func (p *peer) Connect(ctx context.Context) (relay.ClientHop, error) {
 func (p *peer) Close() error {
 	p.closeOnce.Do(func() {
 		p.removeListener()
+		p.gathering.removeListener()
 		p.connection.Call("close")
 	})
 	return p.hop.Close()

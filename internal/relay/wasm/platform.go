@@ -26,8 +26,7 @@ type platform struct {
 	store *directory.Store
 	// frontIndex is the front that is tried first.
 	frontIndex atomic.Int32
-	// isSTUNFailing means that the last answer had no server-reflexive candidate.
-	isSTUNFailing atomic.Bool
+	families   familyHistory
 }
 
 func (*platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (carrier.MessageConn, error) {

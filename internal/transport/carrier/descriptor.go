@@ -49,6 +49,8 @@ const (
 	// The answerer sends to it only after DeferredCheckDelay, so the offerer's
 	// packet comes first. Some routers change the mapping if it comes second.
 	Deferred
+	// Forwarded is a port that a relay's router forwards, if a STUN server observed another.
+	Forwarded
 )
 
 // DeferredCheckDelay is the time from an answer's creation to the first check of
@@ -120,7 +122,7 @@ func validateCredential(name, value string, minLength int) error {
 
 func (c Candidate) isValid() bool {
 	address := c.Address.Addr()
-	return c.Type <= Deferred && address.IsValid() && !address.Is4In6() && address.Zone() == "" && c.Address.Port() != 0
+	return c.Type <= Forwarded && address.IsValid() && !address.Is4In6() && address.Zone() == "" && c.Address.Port() != 0
 }
 
 // IsAllowedAddress reports whether ICE packets may be sent to address. With

@@ -35,6 +35,16 @@ func TestDescriptorSurvivesBinaryEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := drawDescriptor(t)
 		expected.MasksHelloTime = rapid.Bool().Draw(t, "mask")
+		expected.IsIPv6Only = rapid.Bool().Draw(t, "IPv6 only")
+		if count := rapid.Uint8Max(carrier.MaxGuessCount).Draw(t, "guess count"); count > 0 {
+			expected.Guesses = carrier.Guesses{
+				FirstPort: rapid.Uint16Min(carrier.MinGuessPort).Draw(t, "first port"), Stride: rapid.Uint16Min(1).Draw(t, "stride"), Count: count,
+				AddressProof: rapid.SliceOfN(rapid.Byte(), 1, carrier.MaxAddressProofSize).Draw(t, "proof"),
+			}
+			if port := expected.Guesses.GetPort(rapid.IntRange(0, int(count)-1).Draw(t, "index")); port < carrier.MinGuessPort {
+				t.Fatalf("a guess has port %d", port)
+			}
+		}
 		encoded := expected.Marshal()
 		actual, err := carrier.ParseDescriptor(encoded)
 		if err != nil || !reflect.DeepEqual(actual, expected) || len(encoded) > carrier.MaxDescriptorSize {
@@ -44,6 +54,20 @@ func TestDescriptorSurvivesBinaryEncoding(t *testing.T) {
 			t.Fatal("a truncated descriptor was accepted")
 		}
 	})
+}
+
+func TestGuessesBeyondTheLimitsAreRejected(t *testing.T) {
+	for _, guesses := range []carrier.Guesses{
+		{FirstPort: carrier.MinGuessPort - 1, Stride: 1, Count: 1},
+		{FirstPort: carrier.MinGuessPort, Stride: 0, Count: 2},
+		{FirstPort: carrier.MinGuessPort, Stride: 1, Count: carrier.MaxGuessCount + 1},
+		{FirstPort: carrier.MinGuessPort, Stride: 1, Count: 1, AddressProof: make([]byte, carrier.MaxAddressProofSize+1)},
+	} {
+		descriptor := carrier.Descriptor{Ufrag: "ufrag", Password: "passwordpasswordpassword", Guesses: guesses}
+		if _, err := carrier.ParseDescriptor(descriptor.Marshal()); err == nil || !strings.Contains(err.Error(), "guesses") {
+			t.Errorf("%+v: error is %v, expected one about guesses", guesses, err)
+		}
+	}
 }
 
 func TestSDPHasAllButDeferredCandidates(t *testing.T) {

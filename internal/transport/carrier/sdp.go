@@ -57,6 +57,12 @@ func (d Descriptor) FormatDeferredCandidates() (attributes []string) {
 	return attributes
 }
 
+// FormatGuess returns the guess at index as a candidate for addIceCandidate. Each has
+// its own foundation, or Firefox would check them one after the other.
+func FormatGuess(address netip.AddrPort, index int) string {
+	return Candidate{Type: ServerReflexive, Address: address}.formatAttribute(MaxCandidates + index)
+}
+
 // formatAttribute computes the priority as in RFC 8445, section 5.1.2.1, with a
 // local preference that falls with index.
 func (c Candidate) formatAttribute(index int) string {

@@ -87,7 +87,9 @@ type Agent struct {
 	connected   chan struct{}
 	closed      chan struct{}
 	closeOnce   sync.Once
-	selected    atomic.Pointer[route]
+	// burstGroup has the goroutine that owns the sockets of the burst.
+	burstGroup sync.WaitGroup
+	selected   atomic.Pointer[route]
 	// nominationChanged wakes maintainRoute.
 	nominationChanged chan struct{}
 	// packetCount counts data packets sent since the last keepalive decision.
@@ -102,6 +104,7 @@ type Agent struct {
 	lastCheckTime            time.Time     // of the last check received on the selected route
 	roundTrip                time.Duration // of the last answered check
 	err                      error
+	burst                    Burst
 }
 
 // NewAgent takes ownership of the sockets. It answers checks at once, so that a
@@ -114,9 +117,13 @@ func NewAgent(config Config) *Agent {
 	_, _ = rand.Read(a.tieBreaker[:]) // It never fails.
 	a.incoming.SetLimitSize(receiveQueueSize)
 	for _, socket := range a.listSockets() {
-		socket.SetHandler(func(packet []byte, source netip.AddrPort) { a.handlePacket(socket, packet, source) })
+		a.receiveFrom(socket)
 	}
 	return a
+}
+
+func (a *Agent) receiveFrom(socket *stunsocket.Socket) {
+	socket.SetHandler(func(packet []byte, source netip.AddrPort) { a.handlePacket(socket, packet, source) })
 }
 
 func (a *Agent) listSockets() []*stunsocket.Socket {
@@ -188,6 +195,7 @@ func (a *Agent) Start(peer carrier.Descriptor) {
 		}
 		r.earlyPackets = nil
 	}
+	a.startBurst(peer)
 	go func() { a.closeWithError(a.sendChecks()) }()
 }
 
@@ -204,7 +212,8 @@ func (a *Agent) findRoute(socket *stunsocket.Socket, remote netip.AddrPort) *rou
 func (a *Agent) findOrAddRoute(socket *stunsocket.Socket, remote netip.AddrPort) *route {
 	r := a.findRoute(socket, remote)
 	if r == nil && len(a.routes) < maxRouteCount && carrier.IsAllowedAddress(remote.Addr(), a.config.AllowPrivate) {
-		r = &route{socket: socket, remote: remote}
+		isListed := slices.ContainsFunc(a.routes, func(other *route) bool { return other.isListed && other.remote == remote })
+		r = &route{socket: socket, remote: remote, isListed: isListed}
 		a.routes = append(a.routes, r)
 	}
 	return r
@@ -242,5 +251,6 @@ func (a *Agent) closeWithError(err error) {
 		for _, socket := range a.listSockets() {
 			socket.Close()
 		}
+		a.burstGroup.Wait()
 	})
 }

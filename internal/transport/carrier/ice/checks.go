@@ -51,13 +51,18 @@ type pendingCheck struct {
 	sendTime      time.Time
 }
 
-// sendCheck needs a.mutex.
-func (a *Agent) sendCheck(r *route) {
-	isNominating := a.config.IsControlling && r == a.selected.Load()
-	message := Check{
+// buildCheck may be called once Start has set a.remote.
+func (a *Agent) buildCheck(isNominating bool) *stun.Message {
+	return Check{
 		LocalUfrag: a.credentials.Ufrag, Remote: a.remote,
 		IsControlling: a.config.IsControlling, IsNominating: isNominating, TieBreaker: a.tieBreaker,
 	}.Build()
+}
+
+// sendCheck needs a.mutex.
+func (a *Agent) sendCheck(r *route) {
+	isNominating := a.config.IsControlling && r == a.selected.Load()
+	message := a.buildCheck(isNominating)
 	if len(r.pendingChecks) == pendingCheckCount {
 		r.pendingChecks = slices.Delete(r.pendingChecks, 0, 1)
 	}

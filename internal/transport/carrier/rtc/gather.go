@@ -34,8 +34,9 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	}
 
 	addresses := config.Discovery.Gather(ctx, socket)
-	p.mapped = addresses.Mapped
+	p.mapped, p.local.IsIPv6Only = addresses.Mapped, addresses.IsIPv6Only
 	p.local.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: addresses.Mapped})
+	p.local.AddCandidate(carrier.Candidate{Type: carrier.Forwarded, Address: addresses.Forwarded})
 	if len(addresses.Local) == 0 && !p.HasMapping() {
 		addresses.Local = []netip.AddrPort{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), socket.GetAddress().Port())}
 	}

@@ -1,0 +1,171 @@
+package guess_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat/guess"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// router models the port allocation of a symmetric NAT.
+type router struct {
+	random *rand.Rand
+	now    time.Time
+	// blockSize is 0 for a sequential router, whose counter is port.
+	port, blockSize, step int
+	flowRate              float64
+}
+
+func (r *router) advanceTime(duration time.Duration) {
+	r.now = r.now.Add(duration)
+	if r.blockSize == 0 && r.flowRate > 0 {
+		for remaining := duration.Seconds() - r.random.ExpFloat64()/r.flowRate; remaining > 0; remaining -= r.random.ExpFloat64() / r.flowRate {
+			r.allocatePort()
+		}
+	}
+}
+
+func (r *router) allocatePort() uint16 {
+	if r.blockSize > 0 {
+		return uint16(r.port + r.random.IntN(r.blockSize))
+	}
+	r.port = carrier.MinGuessPort + (r.port+r.step-carrier.MinGuessPort)%carrier.GuessPortCount
+	return uint16(r.port)
+}
+
+func (r *router) takeSample() guess.Sample {
+	return guess.Sample{Address: netip.AddrPortFrom(netip.MustParseAddr("198.18.0.1"), r.allocatePort()), Time: r.now}
+}
+
+func (r *router) takeSamples() (samples []guess.Sample) {
+	for range guess.SampleCount {
+		r.advanceTime(10 * time.Millisecond)
+		samples = append(samples, r.takeSample())
+	}
+	return samples
+}
+
+// runAttempt opens the mappings of plan after the signaling delay, and reports a hit.
+func (r *router) runAttempt(plan guess.Plan, signalingDelay time.Duration) bool {
+	r.advanceTime(signalingDelay)
+	mappings := map[uint16]bool{}
+	for range plan.MappingCount {
+		r.advanceTime(200 * time.Microsecond)
+		mappings[r.allocatePort()] = true
+	}
+	for index := range int(plan.Guesses.Count) {
+		if mappings[plan.Guesses.GetPort(index)] {
+			return true
+		}
+	}
+	return false
+}
+
+func TestFirstAttemptConnectsWithFewMappings(t *testing.T) {
+	const trialCount = 2000
+	for name, each := range map[string]struct {
+		router                    router
+		minShare, maxMeanMappings float64
+	}{
+		"sequential":             {router{step: 1}, 1, 16},
+		"sequential in steps":    {router{step: 2, flowRate: 10}, 0.99, 17},
+		"sequential, 100 flows":  {router{step: 1, flowRate: 100}, 0.99, 32},
+		"sequential, 1000 flows": {router{step: 1, flowRate: 1000}, 0.97, 256},
+		"block of 64":            {router{blockSize: 64}, 0.95, 24},
+		"block of 512":           {router{blockSize: 512}, 0.99, 70},
+		"block of 2048":          {router{blockSize: 2048}, 0.99, 256},
+		"block of 8192":          {router{blockSize: 8192}, 0.84, 256},
+		"random":                 {router{blockSize: carrier.GuessPortCount}, 0.90, 1024},
+	} {
+		random, successCount, mappingCount := rand.New(rand.NewPCG(1, 2)), 0.0, 0.0
+		for range trialCount {
+			r, planner := each.router, guess.Planner{}
+			r.random, r.port = random, carrier.MinGuessPort+random.IntN(carrier.GuessPortCount-r.blockSize+1)
+			planner.SetSamples(r.takeSamples())
+			plan, isPossible := planner.MakePlan(r.now, random.Float64())
+			descriptor := carrier.Descriptor{Ufrag: "ufrag", Password: "passwordpasswordpassword", Guesses: plan.Guesses}
+			if err := descriptor.Validate(); !isPossible || err != nil {
+				t.Fatalf("%s: plan %+v is possible: %v, with error %v", name, plan, isPossible, err)
+			}
+			if mappingCount += float64(plan.MappingCount); r.runAttempt(plan, time.Duration(300+random.IntN(1700))*time.Millisecond) {
+				successCount++
+			}
+		}
+		t.Logf("%s: %.1f%% connect with %.0f mappings", name, 100*successCount/trialCount, mappingCount/trialCount)
+		if successCount/trialCount < each.minShare || mappingCount/trialCount > each.maxMeanMappings {
+			t.Errorf("%s: expected at least %.0f%% with at most %.0f mappings", name, 100*each.minShare, each.maxMeanMappings)
+		}
+	}
+}
+
+func TestOutcomesCorrectThePlan(t *testing.T) {
+	r, planner := router{random: rand.New(rand.NewPCG(1, 2)), port: 20000, step: 1}, guess.Planner{}
+	planner.SetSamples(r.takeSamples())
+	runAttempt := func() (mappingCount int, isConnected bool) {
+		planner.AddSample(r.takeSample())
+		plan, isPossible := planner.MakePlan(r.now, 0)
+		isConnected = isPossible && r.runAttempt(plan, time.Second)
+		planner.RecordOutcome(r.now, isConnected)
+		return plan.MappingCount, isConnected
+	}
+	r.flowRate = 750 // The measurement saw a quiet moment.
+	if _, isConnected := runAttempt(); isConnected {
+		t.Fatal("the first attempt connected beyond the range of its guesses")
+	}
+	if mappingCount, isConnected := runAttempt(); !isConnected || mappingCount != 32 {
+		t.Errorf("second attempt: connected %v with %d mappings, expected a connection with 32", isConnected, mappingCount)
+	}
+	r.flowRate = 0
+	for range 4 {
+		runAttempt()
+	}
+	if mappingCount, _ := runAttempt(); mappingCount != 16 {
+		t.Errorf("%d mappings after five successes, expected 16 again", mappingCount)
+	}
+	r.flowRate = 20000
+	for range 4 {
+		runAttempt()
+	}
+	_, isPossibleNow := planner.MakePlan(r.now, 0)
+	if _, isPossibleLater := planner.MakePlan(r.now.Add(time.Minute), 0); isPossibleNow || !isPossibleLater {
+		t.Errorf("after four failures a plan is possible now: %v, in a minute: %v; expected false and true", isPossibleNow, isPossibleLater)
+	}
+}
+
+func TestLiveMappingsAreBounded(t *testing.T) {
+	for blockSize, maxMappingCount := range map[int]int{512: 512, 4096: 1024, carrier.GuessPortCount: 2048} {
+		r, planner := router{random: rand.New(rand.NewPCG(1, 2)), port: carrier.MinGuessPort, blockSize: blockSize}, guess.Planner{}
+		planner.SetSamples(r.takeSamples())
+		planner.RecordOutcome(r.now, false)
+		plan, _ := planner.MakePlan(r.now, 0)
+		mappingCount := 0
+		for range 29 {
+			if r.advanceTime(time.Second); planner.StartBurst(r.now) {
+				mappingCount += plan.MappingCount
+			}
+		}
+		_, isPossible := planner.MakePlan(r.now, 0)
+		if mappingCount == 0 || mappingCount > maxMappingCount || isPossible || !planner.StartBurst(r.now.Add(30*time.Second)) {
+			t.Errorf("block of %d: %d mappings in 30 s and a further plan: %v; expected at most %d, and no plan until they expire", blockSize, mappingCount, isPossible, maxMappingCount)
+		}
+	}
+}
+
+func TestOtherAddressOrBlockEndsPrediction(t *testing.T) {
+	r, planner := router{random: rand.New(rand.NewPCG(1, 2)), port: 20000, blockSize: 512}, guess.Planner{}
+	for _, text := range []string{"198.18.0.2:20100", "198.18.0.1:40000"} {
+		planner.SetSamples(r.takeSamples())
+		isSameConsistent := planner.AddSample(r.takeSample())
+		if planner.AddSample(guess.Sample{Address: netip.MustParseAddrPort(text)}) || !isSameConsistent || planner.GetAllocation() != guess.Unpredictable {
+			t.Errorf("after a mapping at %s the allocation is %v", text, planner.GetAllocation())
+		}
+	}
+	pooled := r.takeSamples()
+	pooled[3].Address = netip.MustParseAddrPort("198.18.0.2:20100")
+	if planner.SetSamples(pooled); planner.GetAllocation() != guess.Unpredictable {
+		t.Errorf("samples on two addresses give allocation %v", planner.GetAllocation())
+	}
+}

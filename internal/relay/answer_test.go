@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// guessRecorder is a Platform whose answers never connect.
+type guessRecorder struct {
+	Platform
+	Answer
+	mutex   sync.Mutex // guards guesses
+	guesses []netip.AddrPort
+}
+
+func (g *guessRecorder) NewAnswer(context.Context, carrier.Descriptor) (Answer, error) { return g, nil }
+func (*guessRecorder) Descriptor() carrier.Descriptor                                  { return carrier.Descriptor{} }
+func (*guessRecorder) Close() error                                                    { return nil }
+
+func (g *guessRecorder) SendGuess(address netip.AddrPort) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.guesses = append(g.guesses, address)
+	return true
+}
+
+// listGuesses returns what r sends for offers that arrive together.
+func (g *guessRecorder) listGuesses(t *testing.T, r *Relay, offers ...carrier.Descriptor) (guesses []netip.AddrPort) {
+	for _, offer := range offers {
+		_, _, err := r.answerOffer(t.Context(), offer)
+		require.NoError(t, err)
+	}
+	time.Sleep(setupTimeout)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	guesses, g.guesses = g.guesses, nil
+	return guesses
+}
+
+func newGuessingRelay(t *testing.T, switches directory.Switches) (*Relay, *guessRecorder, ed25519.PrivateKey) {
+	cluster := clustertest.New(t, clustertest.Options{Bridges: 1, Probes: 1, EditDirectory: func(edited *directory.Directory) { edited.Switches = switches }})
+	recorder := &guessRecorder{}
+	r, err := New(Config{Store: cluster.NewStore(), Platform: recorder, Limits: Limits{Capacity: MaxCapacity}})
+	require.NoError(t, err)
+	return r, recorder, cluster.Nodes["probe-1"].Member.PrivateKey()
+}
+
+func newGuessOffer(address string, guessCount uint8, key ed25519.PrivateKey, issueTime time.Time) carrier.Descriptor {
+	proof := nat.AddressProof{Address: netip.MustParseAddr(address)}
+	proof.Sign(key, issueTime)
+	return carrier.Descriptor{
+		Candidates: []carrier.Candidate{{Type: carrier.ServerReflexive, Address: netip.MustParseAddrPort("198.18.7.7:5000")}},
+		Guesses:    carrier.Guesses{FirstPort: 65000, Stride: 100, Count: guessCount, AddressProof: proof.Marshal()},
+	}
+}
+
+func TestGuessesGoOnlyToARecentlyProvenPublicAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const address, count = "198.18.0.9", nat.MaxPredictionGuessCount
+		r, recorder, probeKey := newGuessingRelay(t, directory.Switches{})
+		guesses := recorder.listGuesses(t, r, newGuessOffer(address, count, probeKey, time.Now()))
+		for _, guess := range guesses {
+			if guess.Addr().String() != address || guess.Port() < carrier.MinGuessPort {
+				t.Errorf("a guess went to %v", guess)
+			}
+		}
+		if len(guesses) != count {
+			t.Errorf("%d guesses for a valid offer, expected %d", len(guesses), count)
+		}
+
+		edited, truncated := newGuessOffer(address, count, probeKey, time.Now()), newGuessOffer(address, count, probeKey, time.Now())
+		edited.Guesses.AddressProof[3]++
+		truncated.Guesses.AddressProof = nil
+		for name, offer := range map[string]carrier.Descriptor{
+			"an edited address": edited,
+			"no proof":          truncated,
+			"another key":       newGuessOffer(address, count, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Now()),
+			"an expired proof":  newGuessOffer(address, count, probeKey, time.Now().Add(-nat.AddressProofLifetime-time.Second)),
+			"a private address": newGuessOffer("192.168.1.1", count, probeKey, time.Now()),
+			"birthday punching": newGuessOffer(address, count+1, probeKey, time.Now()),
+		} {
+			if guesses := recorder.listGuesses(t, r, offer); len(guesses) > 0 {
+				t.Errorf("%d guesses for an offer with %s", len(guesses), name)
+			}
+		}
+
+		r, recorder, probeKey = newGuessingRelay(t, directory.Switches{DisablePortPrediction: true})
+		if guesses := recorder.listGuesses(t, r, newGuessOffer(address, count, probeKey, time.Now())); len(guesses) > 0 {
+			t.Errorf("%d guesses with prediction off", len(guesses))
+		}
+	})
+}
+
+func TestGuessBudgetHoldsAcrossMatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, recorder, probeKey := newGuessingRelay(t, directory.Switches{EnableBirthdayPunching: true})
+		start, guessCount := time.Now(), 0
+		for range 20 {
+			offer := newGuessOffer("198.18.0.9", carrier.MaxGuessCount, probeKey, time.Now())
+			guessCount += len(recorder.listGuesses(t, r, offer, offer, offer, offer))
+		}
+		if limit := 640 + 2*int(time.Since(start).Seconds()); guessCount > limit || guessCount < 640 {
+			t.Errorf("%d guesses in %v, expected 640 to %d", guessCount, time.Since(start), limit)
+		}
+	})
+}
+
+func TestOfferOfAnotherFamilyIsNotAnswered(t *testing.T) {
+	r, _, _ := newGuessingRelay(t, directory.Switches{})
+	offer := carrier.Descriptor{IsIPv6Only: true, Candidates: []carrier.Candidate{{Address: netip.MustParseAddrPort("[2001:db8::1]:5000")}}}
+	if _, _, err := r.answerOffer(t.Context(), offer); !errors.Is(err, errNoCommonFamily) {
+		t.Errorf("error is %v, expected errNoCommonFamily", err)
+	}
+}
