@@ -214,6 +214,8 @@ func (a *fakeAnswer) Connect(ctx context.Context) (carrier.RelayConn, error) {
 	}
 }
 
+func (*fakeAnswer) SendGuess(netip.AddrPort) bool { return false }
+
 func (a *fakeAnswer) Close() error {
 	a.close()
 	return nil
