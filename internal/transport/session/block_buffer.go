@@ -1,6 +1,11 @@
 package session
 
-import "sync"
+import (
+	"sync"
+
+	"pathfrost.org/pathfrost/internal/transport/container"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
 
 // blockSize is the unit of allocation of stream buffers.
 const blockSize = 8 << 10
@@ -16,23 +21,26 @@ var blockPool = sync.Pool{New: func() any { return new(block) }}
 type blockBuffer struct {
 	budget *sessionBudget
 	// blocks holds consecutive blocks from number firstBlock; nil is a gap.
-	blocks     queue[*block]
-	firstBlock uint64
+	blocks     container.Queue[*block]
+	firstBlock wire.Offset
+	// hasReserve is set from when the buffer takes a reserve block until it frees any.
+	hasReserve bool
 }
 
-// writeAt stores data at offset, which must not have been discarded. It returns
-// less than len(data) if the budget is exhausted.
-func (b *blockBuffer) writeAt(data []byte, offset uint64) int {
+// writeAt stores data at offset, which must not have been discarded. It returns less than
+// len(data) if the budget is exhausted. isBlocking says that the stream cannot go on
+// without these bytes, which entitles them to a reserve block.
+func (b *blockBuffer) writeAt(data []byte, offset wire.Offset, isBlocking bool) int {
 	size := 0
 	for size < len(data) {
-		position := offset + uint64(size)
+		position := offset + wire.Offset(size)
 		index := int(position/blockSize - b.firstBlock)
-		for b.blocks.count <= index {
-			b.blocks.push(nil)
+		for b.blocks.Len() <= index {
+			b.blocks.Push(nil)
 		}
-		target := b.blocks.get(index)
+		target := b.blocks.At(index)
 		if *target == nil {
-			if !b.budget.reserveBlock() {
+			if !b.chargeBlock(isBlocking) {
 				break
 			}
 			*target = blockPool.Get().(*block)
@@ -42,35 +50,50 @@ func (b *blockBuffer) writeAt(data []byte, offset uint64) int {
 	return size
 }
 
+func (b *blockBuffer) chargeBlock(isBlocking bool) bool {
+	if b.budget.hasRoom() {
+		return b.budget.charge(blockSize)
+	}
+	if !isBlocking || b.hasReserve || b.budget.reserveCount >= maxReserveBlocks || !b.budget.charge(blockSize) {
+		return false
+	}
+	b.hasReserve = true
+	b.budget.reserveCount++
+	return true
+}
+
 // appendRange appends the stored bytes [start, end) to output.
-func (b *blockBuffer) appendRange(output []byte, start, end uint64) []byte {
+func (b *blockBuffer) appendRange(output []byte, start, end wire.Offset) []byte {
 	for start < end {
-		data := (*b.blocks.get(int(start/blockSize - b.firstBlock)))[start%blockSize:]
-		data = data[:min(uint64(len(data)), end-start)]
+		data := (*b.blocks.At(int(start/blockSize - b.firstBlock)))[start%blockSize:]
+		data = data[:min(wire.Offset(len(data)), end-start)]
 		output = append(output, data...)
-		start += uint64(len(data))
+		start += wire.Offset(len(data))
 	}
 	return output
 }
 
 // retainRange frees the blocks outside [start, end). Bytes below start can no
 // longer be written.
-func (b *blockBuffer) retainRange(start, end uint64) {
-	for b.blocks.count > 0 && (start == end || b.firstBlock < start/blockSize) {
-		b.freeBlock(b.blocks.pop())
+func (b *blockBuffer) retainRange(start, end wire.Offset) {
+	for b.blocks.Len() > 0 && (start == end || b.firstBlock < start/blockSize) {
+		b.freeBlock(b.blocks.Pop())
 		b.firstBlock++
 	}
 	b.firstBlock = start / blockSize
-	for index := b.blocks.count - 1; index >= 0 && (b.firstBlock+uint64(index))*blockSize >= end; index-- {
-		b.freeBlock(*b.blocks.get(index))
-		*b.blocks.get(index) = nil
-		b.blocks.count--
+	for b.blocks.Len() > 0 && (b.firstBlock+wire.Offset(b.blocks.Len()-1))*blockSize >= end {
+		b.freeBlock(b.blocks.PopNewest())
 	}
 }
 
 func (b *blockBuffer) freeBlock(unused *block) {
-	if unused != nil {
-		blockPool.Put(unused)
-		b.budget.releaseBlock()
+	if unused == nil {
+		return
+	}
+	blockPool.Put(unused)
+	b.budget.release(blockSize)
+	if b.hasReserve {
+		b.hasReserve = false
+		b.budget.reserveCount--
 	}
 }

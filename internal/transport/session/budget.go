@@ -8,14 +8,17 @@ const (
 	shareDivisor = 1024
 	// minShareBytes is one stream's initial window in each direction.
 	minShareBytes = 2 * InitialWindow
+	// maxReserveBlocks of a session's buffers may each hold one block beyond its share.
+	// That lets a stream whose reader keeps up go on beside those that hold the share.
+	maxReserveBlocks = 16
 )
 
 // MemoryBudget bounds the stream buffers of all sessions of a node. Buffers are
 // charged when they are allocated. Above half of the limit a session's buffers and
-// windows grow only within its share, and above eleven sixteenths none grows beyond
-// InitialWindow. Above three quarters only sessions within their share get streams
-// and memory, and at the limit none does. A stream that is refused memory is reset
-// with CodeLimit. It is safe for concurrent use. A nil budget is unlimited.
+// windows grow only within its share. Above three quarters only sessions within their
+// share get streams and memory, and at the limit none does. A stream that is refused
+// memory waits: its writer blocks, and its peer is told to pause. It is safe for
+// concurrent use. A nil budget is unlimited.
 type MemoryBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -38,21 +41,28 @@ func (b *MemoryBudget) GetShareBytes() int64 { return max(b.limitBytes/shareDivi
 // sessionBudget is one session's use of a MemoryBudget. The engine's driver
 // serializes access. With a nil node it is unlimited.
 type sessionBudget struct {
-	node      *MemoryBudget
-	usedBytes int64
+	node         *MemoryBudget
+	usedBytes    int64
+	reserveCount int
 }
 
-// limitGrowth returns how much of sessionBytes the session may use in each direction.
-// Small sessions grow past the level at which a bridge evicts the largest, so that no
-// session can hold the budget at a level where the others are slow and it is safe.
-func (b *sessionBudget) limitGrowth(sessionBytes int) int {
-	switch {
-	case b.node == nil || b.node.UsedBytes() < b.node.limitBytes/2:
-		return sessionBytes
-	case b.node.UsedBytes() < b.node.limitBytes/16*11:
-		return min(sessionBytes, int(b.node.GetShareBytes()/2))
+// getGrowthRoom returns how much more the session may buffer, of its own limit of
+// sessionBytes in each direction.
+func (b *sessionBudget) getGrowthRoom(sessionBytes int) int {
+	limit := int64(sessionBytes)
+	if b.isContended() {
+		limit = min(limit, b.node.GetShareBytes())
 	}
-	return 0
+	return int(max(limit-b.usedBytes, 0))
+}
+
+func (b *sessionBudget) isContended() bool {
+	return b.node != nil && b.node.UsedBytes() >= b.node.limitBytes/2
+}
+
+// isOverShare reports whether the session holds memory that others need.
+func (b *sessionBudget) isOverShare() bool {
+	return b.isContended() && b.usedBytes > b.node.GetShareBytes()
 }
 
 // hasRoom reports whether the session may take another stream or block.
@@ -60,22 +70,19 @@ func (b *sessionBudget) hasRoom() bool {
 	return b.node == nil || !b.node.IsShort() || (b.usedBytes < b.node.GetShareBytes() && b.node.UsedBytes() < b.node.limitBytes)
 }
 
-// reserveBlock charges one block, or reports false if there is no room for it.
-func (b *sessionBudget) reserveBlock() bool {
-	if !b.hasRoom() {
-		return false
-	}
-	b.usedBytes += blockSize
-	if b.node != nil && b.node.usedBytes.Add(blockSize) > b.node.limitBytes {
-		b.releaseBlock()
+// charge takes size bytes, unless the node has reached its limit.
+func (b *sessionBudget) charge(size int) bool {
+	b.usedBytes += int64(size)
+	if b.node != nil && b.node.usedBytes.Add(int64(size)) > b.node.limitBytes {
+		b.release(size)
 		return false
 	}
 	return true
 }
 
-func (b *sessionBudget) releaseBlock() {
-	b.usedBytes -= blockSize
+func (b *sessionBudget) release(size int) {
+	b.usedBytes -= int64(size)
 	if b.node != nil {
-		b.node.usedBytes.Add(-blockSize)
+		b.node.usedBytes.Add(-int64(size))
 	}
 }

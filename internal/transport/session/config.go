@@ -15,10 +15,10 @@ type Config struct {
 	// a time. It owns the slice.
 	HandleControl func(message []byte)
 	// OnChange is called after a path is added, closed or changes state, after
-	// Stats.Bulk, Stats.Interactive or the presence of streams changes, and
+	// Stats.Bulk or the presence of streams changes, and
 	// when the session ends. Calls are sequential and coalesced.
 	OnChange func()
-	// Metered disables the duplication of interactive frames. Setting it on
+	// Metered disables speculative copies. Setting it on
 	// one endpoint applies it to both directions.
 	Metered bool
 	// Limits bounds the resources of this session.
@@ -30,29 +30,34 @@ type Config struct {
 
 // Limits bounds one session. A zero field selects its default.
 type Limits struct {
-	// MaxStreams is the number of concurrent streams. The default is 1,024.
+	// MaxStreams is the number of concurrent streams. A server's default is 1,024. A
+	// client's is far higher, so that the server's setting decides.
 	MaxStreams int
 	// MaxPaths is the number of concurrent paths. The default is 32.
 	MaxPaths int
 	// StreamBufferBytes bounds one stream's buffer in each direction. The
 	// default is 16 MiB; the minimum is InitialWindow.
 	StreamBufferBytes int
-	// SessionBufferBytes bounds, in each direction, the sum of what streams
-	// buffer beyond InitialWindow. The default is 32 MiB.
+	// SessionBufferBytes bounds, in each direction, the buffers from which
+	// streams stay at InitialWindow. The default is 32 MiB.
 	SessionBufferBytes int
 }
 
 const (
 	// A browser opens a few hundred connections at most.
-	defaultMaxStreams = 1024
-	// Four matches with four carriers each, twice over during replacement.
+	defaultMaxStreams       = 1024
+	defaultMaxClientStreams = 1 << 16
+	// Four matches, several times over while silent ones wait to be closed.
 	defaultMaxPaths = 32
 	// Twice the bandwidth-delay product of 100 Mbit/s at 500 ms, rounded up.
 	defaultStreamBufferBytes  = 16 << 20
 	defaultSessionBufferBytes = 2 * defaultStreamBufferBytes
 )
 
-func (l Limits) withDefaults() Limits {
+func (l Limits) withDefaults(isClient bool) Limits {
+	if isClient {
+		l.MaxStreams = cmp.Or(l.MaxStreams, defaultMaxClientStreams)
+	}
 	return Limits{
 		MaxStreams:         cmp.Or(l.MaxStreams, defaultMaxStreams),
 		MaxPaths:           cmp.Or(l.MaxPaths, defaultMaxPaths),
@@ -61,9 +66,11 @@ func (l Limits) withDefaults() Limits {
 	}
 }
 
-// PathOptions describes a path to the scheduler.
+// PathOptions describes a path.
 type PathOptions struct {
-	// Group is equal for paths that share a relay (the carriers of one match),
-	// which share its bandwidth and fail together. Zero means no group.
-	Group uint64
+	// ID is equal at both endpoints, and is never reused in a session.
+	ID uint64
+	// MinPacketSize and MaxPacketSize bound Packet.Payload. A path that cannot carry
+	// the first is of no use, and the second is used once a probe has passed.
+	MinPacketSize, MaxPacketSize int
 }

@@ -14,10 +14,10 @@ func (e *engine) sendControl(message []byte) error {
 		return e.err
 	case len(message) > MaxControlMessageSize:
 		return fmt.Errorf("control message of %d bytes exceeds %d", len(message), MaxControlMessageSize)
-	case e.control.sendBufferBytes+len(message) > maxControlBacklog:
+	case e.control.getUnacknowledgedSize()+len(message) > maxControlBacklog:
 		return ErrControlBacklog
 	}
-	e.appendData(e.control, append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...))
+	e.appendData(e.control, append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...), true)
 	return nil
 }
 

@@ -1,7 +1,7 @@
-// Package session multiplexes reliable byte streams over a changing set of
-// paths. A path is any ordered, authenticated byte stream that may stop or end
-// at any byte. Data is retransmitted on another path when its own is late or
-// closed, and is released only when the peer acknowledges it.
+// Package session multiplexes reliable byte streams and unreliable datagrams over
+// a changing set of paths. A path carries authenticated packets, and may lose,
+// reorder or duplicate them, or stop at any time. Stream data is released only when
+// the peer acknowledges it, and is resent on whichever path delivers it first.
 //
 // The protocol logic is the engine type: a state machine with no goroutines,
 // locks, sockets or clock. Session, Path and Stream drive it under one mutex.

@@ -1,71 +1,74 @@
 package session
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/congestion"
+	"pathfrost.org/pathfrost/internal/transport/container"
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
 // controlStreamID carries control messages. Client streams count from 1.
 const controlStreamID = 0
 
-// engine is one endpoint of the protocol as a deterministic state machine. Its
-// driver sets now, calls any input methods, then calls advance, and then
-// collects the paths' output and the events.
-type engine struct {
-	isClient  bool
-	isMetered bool
-	limits    Limits
-	budget    *sessionBudget
-	now       instant
-	// deadline is the last result of advance.
-	deadline instant
-	// err is set when the session has ended.
-	err error
+// flushTimeout bounds the wait for the last frames of a session, or of a retiring path.
+const flushTimeout = time.Second
 
-	paths          []*pathState
-	addedPathCount uint
-	// lowestRTT is the least minRTT of the paths.
-	lowestRTT time.Duration
-	// reservedPath carries no bulk data while a stream is interactive.
-	reservedPath *pathState
+// engine is one endpoint of the protocol as a deterministic state machine. Its
+// driver sets now, calls any input methods, then calls advance, which writes packets,
+// and then collects the events.
+type engine struct {
+	isClient, isMetered, isPeerOverloaded bool
+	limits                                Limits
+	budget                                *sessionBudget
+	now                                   monotime.Time
+	// deadline is the last result of advance.
+	deadline monotime.Time
+	// err is set when the session has ended, at endedAt.
+	err     error
+	endedAt monotime.Time
+
+	paths []*pathState
+	// primaryPath is the last choice for a packet that any path had room for.
+	primaryPath *pathState
+	// closedPath is the last path that closed with data in transit. Its final
+	// acknowledgements travel on other paths.
+	closedPath *pathState
 	// isConnected is true while a verified path is not suspect.
 	isConnected         bool
-	connectionChangedAt instant
+	connectionChangedAt monotime.Time
 	// isConfirmed is true while such a path is confirmed. The resume window counts
 	// from confirmedAt, the last time that it was true.
 	isConfirmed bool
-	confirmedAt instant
+	confirmedAt monotime.Time
 
 	// streams holds the incomplete streams, except control.
-	streams map[uint64]*streamState
+	streams map[wire.StreamID]*streamState
 	control *streamState
 	// usedStreamIDs makes a late frame of a finished stream a duplicate.
-	usedStreamIDs rangeSet
-	// recentStreams holds the streams that received data last, for frameStreamAck.
-	recentStreams [4]*streamState
-	sweepAt       instant
-
+	usedStreamIDs container.RangeSet[wire.StreamID]
+	sweepAt       monotime.Time
+	// activeAt is when stream data was last sent or received.
+	activeAt monotime.Time
 	// Totals over streams.
-	sendableBytes, backlogBytes, sendBufferBytes, windowGrowthBytes, gapCount int
+	sendableBytes, gapCount, datagramBytes int
 
-	controlFrames                            queue[frame]
-	retransmissions                          queue[record]
-	interactiveQueue, sparseQueue, bulkQueue queue[*streamState]
-	sendableAt, saturatedAt                  instant
-	// scheduleAt is when a path's pacing or a postponed reinjection needs the scheduler.
-	scheduleAt instant
-	// reinjectionCredit is the bytes that a saturated session may copy from open paths.
-	reinjectionCredit                          float64
-	sparseRun                                  int
-	duplicationMeter                           tokenBucket
-	activeAt, backlogAt, bulkAt, bulkStartedAt instant
-	sentInteractiveAt, interactiveAt           instant
-	// interactiveStream is the stream that last set sentInteractiveAt.
-	interactiveStream     *streamState
-	isBulk, isInteractive bool
+	controlFrames container.Queue[wire.Frame]
+	sendQueue     sendQueue
+	copies        copyQueue
+	rateLimit     float64
+	ratePacer     congestion.Pacer
+	// backlogAt is since when data has waited for the paths, or Never.
+	backlogAt monotime.Time
+	bulk      bulkState
 
+	parser   wire.Parser
+	output   *packetBuilder
 	counters Counters
 	events   events
 }
@@ -81,112 +84,45 @@ type events struct {
 func newEngine(config *Config) *engine {
 	e := &engine{
 		isClient: config.IsClient, isMetered: config.Metered,
-		limits: config.Limits.withDefaults(), budget: &sessionBudget{node: config.Budget},
-		streams:       make(map[uint64]*streamState),
-		usedStreamIDs: rangeSet{prefix: controlStreamID + 1},
-		sweepAt:       never, backlogAt: never, sendableAt: never, saturatedAt: longAgo,
-		bulkAt: longAgo, sentInteractiveAt: longAgo, interactiveAt: longAgo,
-		duplicationMeter: tokenBucket{tokens: duplicationBurst},
+		limits: config.Limits.withDefaults(config.IsClient), budget: &sessionBudget{node: config.Budget},
+		streams:       make(map[wire.StreamID]*streamState),
+		usedStreamIDs: container.RangeSet[wire.StreamID]{Prefix: controlStreamID + 1},
+		sweepAt:       monotime.Never, backlogAt: monotime.Never,
+		bulk: bulkState{reportedAt: monotime.LongAgo}, copies: copyQueue{credit: copyBurst},
 	}
-	// The control stream is outside the budget, because it cannot be reset.
+	// The control stream is outside the budget, because sessions depend on it.
 	e.control = newStreamState(controlStreamID, &sessionBudget{})
 	e.control.isOpen = true
 	return e
 }
 
-// advance runs the timers and the scheduler, and returns the next deadline.
-func (e *engine) advance() instant {
-	e.checkPause()
+// advance runs the timers, writes the packets that are due and returns the next deadline.
+func (e *engine) advance() monotime.Time {
+	defer e.flushOutput()
+	if e.err == nil {
+		e.checkPause()
+	}
 	if e.err == nil {
 		e.checkPaths()
 	}
-	if e.err != nil {
-		return never
-	}
-	if e.now >= e.sweepAt {
+	if e.err == nil && e.now >= e.sweepAt {
 		e.sweepStreams()
 	}
-	if e.allowsStreamFrames() {
-		e.schedule()
-	} else {
-		e.scheduleAt = never
-	}
-	if e.controlFrames.count > maxQueuedControlFrames {
+	if e.controlFrames.Len() > maxQueuedControlFrames {
 		e.fail(newProtocolError("more than %d control frames wait for acknowledgements", maxQueuedControlFrames))
-		return never
 	}
-	deadline := min(e.sweepAt, e.scheduleAt, e.updateTrafficClass(), e.getResumeDeadline())
-	for _, path := range e.paths {
-		deadline = min(deadline, e.sendDueFrames(path), e.getHealthDeadline(path))
-	}
-	e.deadline = deadline
-	return deadline
-}
-
-// updateTrafficClass derives isBulk and isInteractive, and returns when they expire.
-func (e *engine) updateTrafficClass() instant {
-	isBulk, isInteractive := e.now < e.bulkAt+bulkHold, e.now < e.interactiveAt+interactiveHold
-	if isBulk && !e.isBulk {
-		e.bulkStartedAt = e.now
-	}
-	if isBulk != e.isBulk || isInteractive != e.isInteractive {
-		e.isBulk, e.isInteractive, e.events.hasStateChange = isBulk, isInteractive, true
-	}
-	deadline := never
-	if isBulk {
-		deadline = e.bulkAt + bulkHold
-	}
-	if isInteractive {
-		deadline = min(deadline, e.interactiveAt+interactiveHold)
-	}
-	return deadline
-}
-
-func (e *engine) addPath(options PathOptions) (*pathState, error) {
 	if e.err != nil {
-		return nil, e.err
+		return e.announceEnd()
 	}
-	if len(e.paths) >= e.limits.MaxPaths {
-		return nil, fmt.Errorf("%w (%d)", ErrTooManyPaths, e.limits.MaxPaths)
+	for _, path := range e.paths {
+		e.sendHandshake(path)
 	}
-	path := &pathState{
-		group: options.Group, mask: 1 << (e.addedPathCount % 64), estimator: newEstimator(),
-		addedAt: e.now, receivedAt: e.now, acknowledgedAt: e.now,
-		dataReceivedAt: longAgo, dataInterval: activeProbeInterval, acknowledgeAt: never, retireAt: never,
+	e.deadline = min(e.schedule(), e.updateBulk(), e.getResumeDeadline())
+	for _, path := range e.paths {
+		e.deadline = min(e.deadline, e.sendProbe(path), e.sendDueAcks(path), e.getHealthDeadline(path))
 	}
-	e.paths = append(e.paths, path)
-	e.addedPathCount++
-	hello := frame{kind: frameHello, length: helloSize}
-	if e.isMetered {
-		hello.flags = flagMetered
-	}
-	e.sendRecord(path, hello, nil)
-	e.sendStreamAcks(path)
-	e.events.hasStateChange = true
-	return path, nil
-}
-
-// closePath removes path and queues its unacknowledged frames for other paths.
-func (e *engine) closePath(path *pathState, cause error) {
-	if path.err != nil {
-		return
-	}
-	path.err = cause
-	e.paths = slices.DeleteFunc(e.paths, func(other *pathState) bool { return other == path })
-	for path.reinjectedCount < path.records.count {
-		e.reinjectOldest(path)
-	}
-	path.records = queue[record]{}
-	e.events.closedPaths = append(e.events.closedPaths, path)
-	e.events.hasStateChange = true
-}
-
-// retirePath moves traffic off path, and tells the peer to do the same.
-func (e *engine) retirePath(path *pathState) {
-	if path.err == nil && !path.isRetiring {
-		e.sendRecord(path, frame{kind: frameRetire}, nil)
-		path.isRetiring, e.events.hasStateChange = true, true
-	}
+	e.deadline = min(e.deadline, e.sweepAt)
+	return e.deadline
 }
 
 // fail ends the session. cause must match ErrBroken.
@@ -194,61 +130,38 @@ func (e *engine) fail(cause error) {
 	if e.err != nil {
 		return
 	}
-	e.err = cause
+	e.err, e.endedAt, e.events.hasStateChange = cause, e.now, true
 	for _, stream := range e.getSortedStreams() {
 		e.failStream(stream, cause)
 	}
 	e.failStream(e.control, cause)
-	for len(e.paths) > 0 {
-		path := e.paths[0]
-		if !errors.Is(cause, ErrPeerClosed) {
-			e.sendFrame(path, &frame{kind: frameClose}, nil)
-		}
-		e.closePath(path, cause)
+	for _, path := range e.paths {
+		path.retryAt = e.now
 	}
-	e.controlFrames, e.retransmissions = queue[frame]{}, queue[record]{}
-	e.events.hasStateChange = true
+	e.controlFrames, e.sendQueue, e.copies, e.closedPath = container.Queue[wire.Frame]{}, sendQueue{}, copyQueue{}, nil
+}
+
+// announceEnd repeats the close frame on each path until the peer sends its own, and
+// returns the time of the next repetition.
+func (e *engine) announceEnd() monotime.Time {
+	deadline := monotime.Never
+	for _, path := range slices.Clone(e.paths) {
+		if e.now >= path.retryAt {
+			e.startPacket(path)
+			e.output.appendFrame(&wire.Frame{Type: wire.TypeClose})
+			e.finishPacket(path)
+			path.retryAt = e.now.Add(min(path.getRetryInterval(), flushTimeout/4))
+		}
+		if errors.Is(e.err, ErrPeerClosed) || path.health == healthSuspect || e.now >= e.endedAt.Add(flushTimeout) {
+			e.closePath(path, e.err)
+		} else {
+			deadline = min(deadline, path.retryAt, e.endedAt.Add(flushTimeout))
+		}
+	}
+	return deadline
 }
 
 // getSortedStreams returns the streams in ID order, which keeps the engine deterministic.
 func (e *engine) getSortedStreams() []*streamState {
-	streams := make([]*streamState, 0, len(e.streams))
-	for _, stream := range e.streams {
-		streams = append(streams, stream)
-	}
-	slices.SortFunc(streams, func(a, b *streamState) int { return int(int64(a.id - b.id)) })
-	return streams
-}
-
-func (e *engine) getStats() Stats {
-	stats := Stats{
-		StreamCount: len(e.streams), NeedsPath: e.err == nil, IdleDuration: e.now - e.activeAt,
-		Bulk: e.isBulk, Interactive: e.isInteractive, BufferedBytes: e.budget.usedBytes, Counters: e.counters,
-	}
-	if e.isBulk {
-		stats.BulkDuration = max(e.bulkAt-e.bulkStartedAt, 0)
-	}
-	if !e.isConnected && e.err == nil {
-		stats.ResumeTimeLeft = max(e.getResumeDeadline()-e.now, 1)
-	}
-	for _, path := range e.paths {
-		entry := PathStats{
-			Path: path.handle, Group: path.group, Age: e.now - path.addedAt,
-			Verified: path.isVerified, Suspect: path.isSuspect, Retiring: path.isRetiring,
-			SendRate: path.sendMeter.getRate(e.now), ReceiveRate: path.receiveMeter.getRate(e.now),
-			GapShare:  min(path.gapMeter.getRate(e.now)/1e6, 1),
-			BytesSent: path.sentPosition, BytesReceived: path.receivedPosition, BytesInFlight: path.bytesInFlight,
-		}
-		if path.isVerified {
-			entry.RTT, entry.MinRTT = path.smoothedRTT, path.getMinRTT()
-		}
-		if path.isSuspect {
-			entry.SuspectDuration = e.now - path.suspectAt
-		}
-		stats.NeedsPath = stats.NeedsPath && (path.isSuspect || path.isRetiring)
-		stats.SendRate += entry.SendRate
-		stats.ReceiveRate += entry.ReceiveRate
-		stats.Paths = append(stats.Paths, entry)
-	}
-	return stats
+	return slices.SortedFunc(maps.Values(e.streams), func(a, b *streamState) int { return cmp.Compare(a.id, b.id) })
 }

@@ -24,8 +24,8 @@ var (
 	ErrPathRetired = errors.New("path retired")
 	// ErrPathClosed means that Path.Close was called on this endpoint.
 	ErrPathClosed = errors.New("path closed locally")
-	// ErrPathLost wraps the read or write error of a path's connection. That
-	// error may contain addresses.
+	// ErrPathLost means that the peer closed the path, or wraps the argument of
+	// Path.Fail, which may contain addresses.
 	ErrPathLost = errors.New("path connection lost")
 	// ErrTooManyPaths means that the session has Limits.MaxPaths paths.
 	ErrTooManyPaths = errors.New("session has the maximum number of paths")
@@ -46,13 +46,14 @@ const (
 	CodeTimeout                     // the destination did not answer
 	CodeLimit                       // a stream or memory limit was reached
 	CodeDraining                    // the node takes no new streams
+	CodeClosed                      // the peer closed the stream after all its data was acknowledged
 )
 
 // String describes the code.
 func (c Code) String() string {
 	names := [...]string{
 		"aborted", "connection refused", "host unreachable", "name not found",
-		"denied by the exit policy", "timeout", "resource limit reached", "bridge is draining",
+		"denied by the exit policy", "timeout", "resource limit reached", "bridge is draining", "closed",
 	}
 	if int(c) < len(names) {
 		return names[c]

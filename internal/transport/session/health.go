@@ -3,63 +3,134 @@ package session
 import (
 	"slices"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
-// A path with an unacknowledged frame passes through three stages: late (its
-// frames are reinjected), suspect (it is also silent, and the client is told),
-// and closed. Probes ensure that a silent path has such a frame.
+// journal/session-failure-detection.md has the measurements.
+const (
+	// maxLateMargin bounds how far earlier gaps on a lossy path postpone the move to
+	// another, and therefore bounds the stall.
+	maxLateMargin = 150 * time.Millisecond
+	// A suspect path can start a rendezvous, which costs a relay slot, so its margin may
+	// be larger, and larger again while the peer is the bottleneck.
+	maxSuspectMargin        = 1200 * time.Millisecond
+	overloadedSuspectMargin = 3 * time.Second
+	// proofRoundTrips is how long small packets may pass while large ones do not.
+	proofRoundTrips = 4
+	// suspectPathTimeout outlasts a relay's garbage collection or a Wi-Fi scan.
+	suspectPathTimeout = 6 * time.Second
+	// recoveryGrace applies after all paths were silent. The cause was probably
+	// the client's own link, and its other carriers are about to recover too.
+	recoveryGrace = 4 * time.Second
+	// acknowledgementTimeout closes a silent path even if it is the only one.
+	acknowledgementTimeout = 25 * time.Second
 
-func (p *pathState) getLateTime() instant { return p.getReplyTime(p.progressAt) + p.getLateMargin() }
+	// A silent path is probed after streamingProbeInterval if it was receiving
+	// a steady flow, after activeProbeInterval if the session was active, and
+	// then at doubling intervals up to idleProbeInterval.
+	streamingProbeInterval = 120 * time.Millisecond
+	activeProbeInterval    = 1500 * time.Millisecond
+	idleProbeInterval      = 10 * time.Second
+	// Unanswered probes are repeated twice in a round trip, and then at a quarter of the
+	// silence so far, within these bounds.
+	minRetryInterval, maxRetryInterval = 40 * time.Millisecond, time.Second
+)
 
-// recordProgress credits size acknowledged bytes, the oldest of which was
-// expected at expectedAt. A path that delivers less than 1/minProgressDivisor of
-// its rate falls behind, and becomes late like a silent one.
-func (p *pathState) recordProgress(now, expectedAt instant, size int) {
-	p.progressAt = min(now, max(p.progressAt, expectedAt)+minProgressDivisor*p.getTransmitTime(size))
-	p.acknowledgedAt, p.deliveredAt, p.isLate = now, now, false
+type health uint8
+
+const (
+	healthResponsive health = iota
+	healthLate              // a reply is overdue, and data moves to other paths
+	healthSuspect           // probes get no reply either, and the client is told
+)
+
+// liveness is what a path's health is derived from. Probes ensure that a silent path
+// has a packet in flight.
+type liveness struct {
+	health            health
+	lateAt, suspectAt monotime.Time
+	// progressAt is the last acknowledgement of a packet, and heardAt the last packet
+	// from a peer that was not itself waiting for a reply.
+	progressAt, heardAt monotime.Time
+	// retryAt is the next probe of a path that has not replied.
+	retryAt monotime.Time
+	// unprovenSize is the largest packet that went missing, from unprovenAt on, with none as
+	// large delivered since. Only a packet of that size shows that the path works.
+	unprovenSize int
+	unprovenAt   monotime.Time
+	// deliveredSize is the largest packet of the last acknowledgement.
+	deliveredSize int
 }
 
-func (p *pathState) getSuspectTime() instant {
-	return max(p.getReplyTime(p.acknowledgedAt), p.receivedAt) + p.getSuspectMargin()
+func (p *pathState) getRetryInterval() time.Duration { return max(p.rtt.Smoothed/2, minRetryInterval) }
+
+// getReplyTime returns when the next acknowledgement is due, or Never.
+func (p *pathState) getReplyTime() monotime.Time {
+	oldest := p.history.GetOldest()
+	if oldest == nil {
+		return monotime.Never
+	}
+	sentAt := oldest.SentAt
+	if oldest.Content.isImmediate {
+		sentAt = sentAt.Add(-p.rtt.GetAckDelay())
+	}
+	return max(sentAt.Add(p.rtt.Smoothed), p.progressAt).Add(p.rtt.GetAckDelay())
 }
 
-func (e *engine) getCloseTime(path *pathState) instant {
-	closeAt := max(path.acknowledgedAt, path.records.get(0).sentAt) + acknowledgementTimeout
-	if !path.isSuspect {
-		return closeAt
+func (p *pathState) getLateTime() monotime.Time {
+	return p.getReplyTime().Add(p.rtt.GetMargin(maxLateMargin))
+}
+
+func (e *engine) getSuspectTime(path *pathState) monotime.Time {
+	wait := path.rtt.Smoothed + path.rtt.GetMargin(maxSuspectMargin)
+	if e.isPeerOverloaded {
+		wait += overloadedSuspectMargin
 	}
-	// Counting from suspectAt lets a process that was paused read its sockets first.
-	closeAt = max(closeAt, path.suspectAt+recoveryGrace)
-	if e.isConnected {
-		closeAt = min(closeAt, max(path.suspectAt+suspectPathTimeout, e.connectionChangedAt+recoveryGrace))
+	switch {
+	case path.health == healthLate:
+		return path.lateAt.Add(wait + path.getRetryInterval())
+	case path.unprovenSize > 0:
+		return path.unprovenAt.Add(proofRoundTrips * wait)
 	}
-	return closeAt
+	return monotime.Never
+}
+
+func (e *engine) getCloseTime(path *pathState) monotime.Time {
+	if e.isConnected && !e.isPeerOverloaded {
+		return max(path.suspectAt.Add(suspectPathTimeout), min(e.connectionChangedAt.Add(recoveryGrace), path.suspectAt.Add(acknowledgementTimeout)))
+	}
+	return path.suspectAt.Add(acknowledgementTimeout)
 }
 
 // getHealthDeadline returns the time of the next change in checkPaths.
-func (e *engine) getHealthDeadline(path *pathState) instant {
-	if path.records.count == 0 {
-		return path.retireAt
+func (e *engine) getHealthDeadline(path *pathState) monotime.Time {
+	deadline := min(path.retireAt, path.lossAt)
+	switch path.health {
+	case healthResponsive:
+		return min(deadline, path.getLateTime(), e.getSuspectTime(path))
+	case healthLate:
+		return min(deadline, e.getSuspectTime(path))
+	default:
+		return min(deadline, e.getCloseTime(path))
 	}
-	deadline := min(path.retireAt, e.getCloseTime(path))
-	if !path.isLate {
-		deadline = min(deadline, path.getLateTime())
-	}
-	if !path.isSuspect {
-		deadline = min(deadline, path.getSuspectTime())
-	}
-	return deadline
 }
 
 // checkPaths updates the health of each path and of the session.
 func (e *engine) checkPaths() {
 	for _, path := range e.paths {
-		if path.records.count == 0 {
-			continue
+		if e.now >= path.lossAt {
+			e.detectLosses(path)
 		}
-		path.isLate = path.isLate || e.now >= path.getLateTime()
-		if !path.isSuspect && e.now >= path.getSuspectTime() {
-			path.isSuspect, path.suspectAt, e.events.hasStateChange = true, e.now, true
+		isSuspect := path.health != healthSuspect && e.now >= e.getSuspectTime(path)
+		if path.health == healthResponsive && (isSuspect || e.now >= path.getLateTime()) {
+			e.markLate(path)
+		}
+		if isSuspect {
+			path.health, path.suspectAt, e.events.hasStateChange = healthSuspect, e.now, true
+			path.controller.OnTimeout(e.now)
+			path.successorWindow = 0
 		}
 	}
 	e.updateConnection()
@@ -67,14 +138,15 @@ func (e *engine) checkPaths() {
 	for index := len(e.paths) - 1; index >= 0; index-- {
 		path := e.paths[index]
 		if !path.isRetiring || !hasHealthyPath {
-			path.retireAt = never
-		} else if path.retireAt == never {
-			path.retireAt = e.now + flushTimeout
+			path.retireAt = monotime.Never
+		} else if path.retireAt == monotime.Never {
+			// A path that has carried no data lately has none to deliver.
+			path.retireAt = min(e.now, max(path.dataSentAt, path.dataReceivedAt)).Add(flushTimeout)
 		}
 		switch {
 		case e.now >= path.retireAt:
 			e.closePath(path, ErrPathRetired)
-		case path.records.count > 0 && e.now >= e.getCloseTime(path):
+		case path.health == healthSuspect && e.now >= e.getCloseTime(path):
 			e.closePath(path, ErrPathTimeout)
 		}
 	}
@@ -84,41 +156,95 @@ func (e *engine) checkPaths() {
 	}
 }
 
-// getProbeInterval returns the silence on path after which it is probed.
-func (e *engine) getProbeInterval(path *pathState) time.Duration {
+func (e *engine) markLate(path *pathState) {
+	path.health, path.lateAt, path.retryAt = healthLate, e.now, e.now
+	path.needsForeignAck = path.needsForeignAck || e.isReceiving(path)
+	// The packets of about the last round trip before the silence have probably arrived,
+	// and only their acknowledgements are lost. The newer ones are resent first.
+	path.rescueFrom = 0
+	for packet := range path.history.Since(0) {
+		path.recordMissingSize(e.now, packet.Size)
+		if packet.SentAt < path.progressAt.Add(-path.rtt.Min/3) {
+			path.rescueFrom = packet.Number + 1
+		}
+	}
+	e.handOver(path)
+}
+
+func (p *pathState) recordMissingSize(now monotime.Time, size int) {
+	if p.unprovenSize == 0 {
+		p.unprovenAt, p.retryAt = now, max(p.retryAt, now)
+	}
+	p.unprovenSize = max(p.unprovenSize, min(size, p.minSize))
+}
+
+// recordProgress runs after an acknowledgement on path itself has covered new packets,
+// the largest of which had deliveredSize bytes.
+func (e *engine) recordProgress(path *pathState, deliveredSize int) {
+	path.progressAt, path.deliveredSize = e.now, deliveredSize
+	if deliveredSize >= path.unprovenSize {
+		path.unprovenSize = 0
+	}
+	if path.health == healthSuspect && path.unprovenSize > 0 {
+		return
+	}
+	if path.successor != nil {
+		path.successor.controller.HandBack(path.successorWindow)
+	}
+	e.events.hasStateChange = e.events.hasStateChange || path.health == healthSuspect
+	path.health, path.successor, path.rescueFrom = healthResponsive, nil, 0
+}
+
+// getProbeTime returns when path needs a probe.
+func (e *engine) getProbeTime(path *pathState) monotime.Time {
+	switch {
+	case path.health != healthResponsive:
+		return path.retryAt
+	case path.unprovenSize > 0:
+		return path.retryAt.Add(path.getRetryInterval())
+	case path.history.Len() > 0:
+		return monotime.Never
+	}
 	limit := idleProbeInterval
 	if first := e.paths[0]; path != first && first.isHealthy() {
 		// One path is enough to show that an idle session is connected.
 		limit *= 2
 	}
-	interval := min(max(activeProbeInterval, path.receivedAt-e.activeAt), limit)
-	if path.receivedAt-path.dataReceivedAt < streamingProbeInterval {
+	interval := min(max(activeProbeInterval, path.heardAt.Sub(e.activeAt)), limit)
+	if path.heardAt.Sub(path.dataReceivedAt) < streamingProbeInterval && !e.isPeerOverloaded {
 		interval = min(interval, max(streamingProbeInterval, 3*path.dataInterval))
 	}
 	if !e.isClient {
 		// The client's probes normally arrive first, which halves the idle cost.
-		interval += interval/8 + path.getMinRTT() + lateSlack
+		interval += interval/8 + path.rtt.Smoothed + path.rtt.GetMargin(maxLateMargin)
 	}
-	return interval
+	return path.heardAt.Add(interval)
 }
 
-// sendDueFrames sends path's probe and acknowledgement if they are due, and
-// returns the time of the next one.
-func (e *engine) sendDueFrames(path *pathState) instant {
-	deadline := never
-	if path.records.count == 0 {
-		if probeAt := path.receivedAt + e.getProbeInterval(path); e.now < probeAt {
-			deadline = probeAt
-		} else {
-			e.sendRecord(path, frame{kind: framePing}, nil)
-		}
+// sendProbe sends path's probes if they are due, and returns the time of the next one.
+func (e *engine) sendProbe(path *pathState) monotime.Time {
+	e.sendSizeProbe(path)
+	if probeAt := e.getProbeTime(path); e.now < probeAt {
+		return probeAt
 	}
-	if e.now < path.acknowledgeAt {
-		return min(deadline, path.acknowledgeAt)
+	e.startPacket(path)
+	var flags wire.Flags
+	path.retryAt = e.now
+	if path.health != healthResponsive {
+		flags = wire.FlagRetry
+		path.retryAt = e.now.Add(min(max(path.getRetryInterval(), e.now.Sub(path.lateAt)/4), maxRetryInterval))
+		path.repeatHandshake()
+		e.appendHandshake(path)
+	} else if e.isReceiving(path) && path.receiveMeter.GetRate(e.now) > sparseRate {
+		// The flow has stopped. If its path is the cause, the peer needs to know what arrived.
+		path.needsForeignAck = true
 	}
-	// With a full output queue, the driver calls advance when it takes the queue.
-	if path.getOutputSize() < maxOutputBytes {
-		e.sendAck(path)
+	e.output.appendPing(flags)
+	e.output.padTo(path.unprovenSize)
+	if path.health != healthResponsive && e.findBestPath(nil) == path && e.allowsStreamFrames() {
+		e.requeueOldest(path)
+		e.appendQueuedFrames(path, classBulk)
 	}
-	return deadline
+	e.finishPacket(path)
+	return e.getProbeTime(path)
 }

@@ -1,166 +1,172 @@
 package session
 
-import "time"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
 
-// record describes a frame that a path has not yet acknowledged. The payload
-// stays in the stream's send buffer.
-type record struct {
-	frame
-	// stream is set for frameData.
-	stream *streamState
-	// pathMask has the bits of the paths that have carried this data.
-	pathMask uint64
-	// endPosition is the path's byte count after this frame.
-	endPosition uint64
-	size        int
-	sentAt      instant
-	// overdueAt is when the frame is reinjected although the path is not silent.
-	overdueAt instant
-
-	// The state of the path when the frame was sent, for the estimator.
-	deliveredBytes uint64
-	deliveredAt    instant
-	// sendInterval is the time in which the bytes ahead and this frame were sent.
-	sendInterval            time.Duration
-	bytesAhead              int
-	filledCap, wasSaturated bool
-}
-
-// pathTier orders paths by preference. New data uses only the best tier present.
-type pathTier int
+	"pathfrost.org/pathfrost/internal/transport/congestion"
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/recovery"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
 
 const (
-	tierHealthy pathTier = iota
-	tierUnverified
-	tierRetiring
-	tierLate
-	tierUnusable
+	// initialRTT applies until any path's first acknowledgement.
+	initialRTT = 400 * time.Millisecond
+	// A session's first path starts with a window that stands for the several connections
+	// of a browser. A client's uplink is narrower, and so may a further relay's be.
+	firstServerWindow = 32 * congestion.PacketSize
+	initialWindow     = 12 * congestion.PacketSize
 )
 
 // pathState is the engine's state for one path.
 type pathState struct {
-	handle  *Path
-	group   uint64
-	addedAt instant
-	// mask is this path's bit in record.pathMask. Bits repeat after 64 paths.
-	mask uint64
-	// err is set when the path is closed.
-	err error
+	handle *Path
+	writer PacketWriter
+	id     wire.PathID
+	// err is set when the path has closed.
+	err     error
+	addedAt monotime.Time
 
-	// Sending.
-	estimator
-	output *outputBatch
-	// sentPosition counts encoded bytes, and takenPosition those given to the connection.
-	sentPosition, takenPosition uint64
-	records                     queue[record]
-	// reinjectedCount is the number of oldest records that have a copy elsewhere.
-	reinjectedCount int
-	// racedCount is the number of oldest records that scheduleRace has passed.
-	racedCount     int
-	bytesInFlight  int
-	acknowledgedAt instant
-	// progressAt is acknowledgedAt, or earlier if the path has fallen behind its rate.
-	progressAt instant
-	// deliveredAt is acknowledgedAt, or the end of a later idle period.
-	deliveredAt instant
-	// busyAt is the end of the last idle period.
-	busyAt    instant
-	sendMeter rateMeter
-	// pacedUntil is when the new data sent so far has left at the pacing rate.
-	pacedUntil instant
+	nextNumber wire.PacketNumber
+	history    recovery.History[packetContent]
+	receiver   recovery.Receiver
+	rtt        recovery.RTT
+	controller congestion.Controller
+	// lossAt is when loss detection must run again.
+	lossAt monotime.Time
+	// needsForeignAck asks for an acknowledgement of this path on another.
+	needsForeignAck bool
 
-	// Receiving.
-	parser           frameParser
-	hasHello         bool
-	receivedPosition uint64
-	reportedPosition uint64
-	acknowledgeAt    instant
-	receivedAt       instant
-	dataReceivedAt   instant
-	// dataInterval is the smoothed time between arrivals of data.
-	dataInterval time.Duration
-	receiveMeter rateMeter
-	// gapMeter counts the microseconds in which nothing arrived although data was due.
-	gapMeter rateMeter
+	handshake
+	liveness
+	sizeProbe
 
-	// Health.
-	isVerified, isLate, isSuspect, isRetiring bool
-	suspectAt                                 instant
-	// isConfirmed is true once both endpoints have verified the path. confirmPosition
-	// is the end of the ping whose acknowledgement shows it.
-	isConfirmed     bool
-	confirmPosition uint64
-	// retireAt is when a retiring path closes even if it has records.
-	retireAt instant
+	isRetiring bool
+	retireAt   monotime.Time
+	// rescueFrom is the next packet to resend on another path.
+	rescueFrom wire.PacketNumber
+	// successor has had successorWindow added to its window since this path became late.
+	successor       *pathState
+	successorWindow int
+
+	// dataSentAt and dataReceivedAt are the last packets with stream data, and
+	// dataInterval the smoothed time between those received.
+	dataSentAt, dataReceivedAt monotime.Time
+	dataInterval               time.Duration
+	sentBytes, receivedBytes   uint64
+	sendMeter, receiveMeter    congestion.Meter
 }
 
-func (p *pathState) isHealthy() bool { return p.isVerified && !p.isSuspect && !p.isRetiring }
-
-func (p *pathState) getOutputSize() int { return int(p.sentPosition - p.takenPosition) }
-
-// canAppend reports whether the path's queues have room for another frame.
-func (p *pathState) canAppend() bool {
-	return p.records.count < maxRecordCount && p.getOutputSize() < maxOutputBytes
+func (p *pathState) isHealthy() bool {
+	return p.isVerified() && p.health != healthSuspect && !p.isRetiring
 }
 
-// isOverdue reports whether the oldest record is behind its schedule.
-func (p *pathState) isOverdue(now instant) bool {
-	return p.records.count > 0 && now >= p.records.get(0).overdueAt
-}
-
-// isCongested reports whether the path is late, or its RTT has more than doubled.
-func (p *pathState) isCongested(now instant) bool {
-	limit := p.getDoubledRTT()
-	return p.isLate || p.latestRTT > limit || (p.records.count > 0 && now-p.records.get(0).sentAt > limit)
-}
-
-// estimateDelay returns the time until a frame sent now would be acknowledged.
-func (p *pathState) estimateDelay(now instant) time.Duration {
-	delay := p.estimateRTT(p.bytesInFlight + packetSize)
-	if p.records.count > 0 {
-		delay = max(delay, now-p.records.get(0).sentAt)
+func (e *engine) addPath(writer PacketWriter, options PathOptions) (*pathState, error) {
+	switch {
+	case e.err != nil:
+		return nil, e.err
+	case len(e.paths) >= e.limits.MaxPaths:
+		return nil, fmt.Errorf("%w (%d)", ErrTooManyPaths, e.limits.MaxPaths)
+	case options.MinPacketSize < minPacketSize || options.MinPacketSize > options.MaxPacketSize || options.MaxPacketSize > maxPacketSize:
+		return nil, fmt.Errorf("packet sizes are %d to %d, expected a range within %d to %d", options.MinPacketSize, options.MaxPacketSize, minPacketSize, maxPacketSize)
 	}
-	return delay
+	rtt, window := initialRTT, initialWindow
+	if e.primaryPath != nil {
+		rtt = e.primaryPath.rtt.Smoothed
+	}
+	if !e.isClient && !e.isConnected {
+		window = firstServerWindow
+	}
+	path := &pathState{
+		writer: writer, id: wire.PathID(options.ID), addedAt: e.now, rtt: recovery.NewRTT(rtt), controller: congestion.New(window, rtt),
+		handshake: handshake{needsHello: true}, liveness: liveness{progressAt: e.now, heardAt: e.now},
+		sizeProbe: sizeProbe{packetSize: options.MinPacketSize, minSize: options.MinPacketSize, maxSize: options.MaxPacketSize},
+		lossAt:    monotime.Never, retireAt: monotime.Never,
+		dataSentAt: monotime.LongAgo, dataReceivedAt: monotime.LongAgo, dataInterval: activeProbeInterval,
+	}
+	e.paths, e.events.hasStateChange = append(e.paths, path), true
+	return path, nil
 }
 
-// getReplyTime returns when the next acknowledgement is expected, if the previous
-// one arrived at previousAt. The path must have a record.
-func (p *pathState) getReplyTime(previousAt instant) instant {
-	oldest := p.records.get(0)
-	return max(previousAt, oldest.sentAt+p.getMinRTT()) + p.getTransmitTime(oldest.size)
+// findPath returns the open or last closed path with id, or nil.
+func (e *engine) findPath(id wire.PathID) *pathState {
+	if index := slices.IndexFunc(e.paths, func(path *pathState) bool { return path.id == id }); index >= 0 {
+		return e.paths[index]
+	}
+	if e.closedPath != nil && e.closedPath.id == id {
+		return e.closedPath
+	}
+	return nil
 }
 
-// measureGap records the time before size bytes arrived, if it was more than
-// twice what they need at the path's average rate.
-func (p *pathState) measureGap(now instant, size int) {
-	gap := min(now-p.receivedAt, time.Second)
-	if gap.Seconds()*p.receiveMeter.getRate(now) > 2*float64(max(size, packetSize)) {
-		p.gapMeter.add(now, int(gap.Microseconds()))
+// closePath removes path, tells the peer, and queues its frames for other paths.
+func (e *engine) closePath(path *pathState, cause error) {
+	if path.err != nil {
+		return
+	}
+	path.err = cmp.Or(e.err, cause)
+	e.paths = slices.DeleteFunc(e.paths, func(other *pathState) bool { return other == path })
+	e.events.closedPaths, e.events.hasStateChange = append(e.events.closedPaths, path), true
+	if e.err != nil {
+		return
+	}
+	e.handOver(path)
+	path.successor = nil
+	for packet := range path.history.Since(0) {
+		e.requeueFrames(packet)
+	}
+	if path.hasHello {
+		e.controlFrames.Push(wire.Frame{Type: wire.TypeAbandon, Value: uint64(path.id)})
+	}
+	if e.isCarrying(path) || e.isReceiving(path) {
+		e.closedPath, path.needsForeignAck = path, e.isReceiving(path)
 	}
 }
 
-// appendFrame encodes f. The payload of a data frame is read from stream.
-func (p *pathState) appendFrame(f *frame, stream *streamState) (size int) {
-	if p.output == nil {
-		p.output = batchPool.Get().(*outputBatch)
+// losePath closes a path that has ended at the peer or in between.
+func (e *engine) losePath(path *pathState, cause error) {
+	if path.isRetiring {
+		cause = ErrPathRetired
 	}
-	output := p.output
-	output.startFrame(int(f.length), p.getPayloadSize())
-	start := len(output.data)
-	output.data = f.appendHeader(output.data)
-	if f.kind == frameData {
-		output.data = stream.sendBuffer.appendRange(output.data, f.offset, f.offset+f.length)
-	} else {
-		output.data = append(output.data, make([]byte, f.length)...)
-	}
-	size = len(output.data) - start
-	p.sentPosition += uint64(size)
-	return size
+	e.closePath(path, cause)
 }
 
-// takeOutput returns the encoded frames, or nil. The caller releases the batch.
-func (p *pathState) takeOutput() *outputBatch {
-	output := p.output
-	p.output, p.takenPosition = nil, p.sentPosition
-	return output
+// retirePath moves traffic off path, and tells the peer to do the same.
+func (e *engine) retirePath(path *pathState) {
+	if path.err == nil && e.err == nil && !path.isRetiring {
+		e.controlFrames.Push(wire.Frame{Type: wire.TypeRetire, Value: uint64(path.id)})
+		path.isRetiring, e.events.hasStateChange = true, true
+	}
+}
+
+// isCarrying reports whether this endpoint has sent stream data on path lately.
+func (e *engine) isCarrying(path *pathState) bool {
+	return e.now < path.dataSentAt.Add(path.rtt.Smoothed+flushTimeout)
+}
+
+// isReceiving reports whether the peer has.
+func (e *engine) isReceiving(path *pathState) bool {
+	return e.now < path.dataReceivedAt.Add(path.rtt.Smoothed+flushTimeout)
+}
+
+// handOver gives the rate of a path that has stopped to the best other one. Paths
+// usually share the client's link, so that rate is known to be free.
+func (e *engine) handOver(path *pathState) {
+	if path.successor != nil && path.successor.err == nil || !e.isCarrying(path) {
+		return
+	}
+	if best := e.findBestPath(path); best != nil && best.health == healthResponsive {
+		path.successor = best
+		path.successorWindow = best.controller.TakeOver(e.getSendRate(path), e.getSendRate(best))
+	}
+}
+
+func (e *engine) getSendRate(path *pathState) float64 {
+	if !e.isCarrying(path) {
+		return 0
+	}
+	return path.controller.GetDeliveryRate()
 }

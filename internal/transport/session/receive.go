@@ -1,171 +1,159 @@
 package session
 
-import "math"
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
 
-// receive processes bytes from path. A protocol violation ends the session:
-// the path is authenticated, so only the peer can have caused it.
-func (e *engine) receive(path *pathState, input []byte) {
-	if path.err != nil || len(input) == 0 {
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
+
+// An acknowledgement covers at most ackDuration of a flow, within these bounds.
+const (
+	ackDuration              = 30 * time.Millisecond
+	minAckBytes, maxAckBytes = 4 << 10, 64 << 10
+)
+
+// errNoRoom leaves a packet unacknowledged, so that the peer sends its frames again.
+var errNoRoom = errors.New("no room to store the frame")
+
+// receive processes a packet from path. A protocol violation ends the session:
+// the packet is authenticated, so only the peer can have caused it.
+func (e *engine) receive(path *pathState, packet Packet) {
+	number, size := wire.PacketNumber(packet.Number), len(packet.Payload)
+	if path.err != nil || number > wire.MaxFieldValue || path.receiver.IsDuplicate(number) {
 		return
 	}
-	path.measureGap(e.now, len(input))
-	path.receivedAt = e.now
-	path.receivedPosition += uint64(len(input))
-	path.receiveMeter.add(e.now, len(input))
-	e.counters.FrameBytesReceived += uint64(len(input))
-	if path.isSuspect {
-		path.isSuspect, e.events.hasStateChange = false, true
-	}
-	for len(input) > 0 && e.err == nil {
-		piece, rest, err := path.parser.parseNext(input)
-		if err == nil && piece.kind != 0 {
-			err = e.handleFrame(path, &piece)
+	path.receivedBytes += uint64(size)
+	path.receiveMeter.Add(e.now, size)
+	e.counters.FrameBytesReceived += uint64(size)
+	wasVerified, heardAt := path.isVerified(), e.now
+	isStored, requiresAck, ackDelay := true, false, path.rtt.GetAckDelay()
+	for e.parser.Reset(packet.Payload); e.parser.Next(); {
+		frame := &e.parser.Frame
+		if frame.Type == wire.TypeClose && e.err != nil {
+			e.closePath(path, e.err)
 		}
-		if err != nil {
+		if e.err != nil {
+			continue
+		}
+		requiresAck = requiresAck || frame.Type != wire.TypeAck
+		if frame.Type == wire.TypePing || frame.Type == wire.TypeHello || frame.Type == wire.TypeConfirm {
+			ackDelay = 0
+		}
+		if frame.Type == wire.TypePing && frame.Flags&wire.FlagRetry != 0 {
+			// The peer does not hear this endpoint, which must find that out too.
+			heardAt = path.heardAt
+		}
+		if err := e.handleFrame(path, frame, size); errors.Is(err, errNoRoom) {
+			isStored = false
+		} else if err != nil {
 			e.fail(err)
 		}
-		input = rest
+	}
+	if err := e.parser.Err(); err != nil {
+		e.fail(fmt.Errorf("%w: %w", ErrProtocol, err))
+	}
+	path.heardAt = heardAt
+	e.advanceHandshake(path, wasVerified)
+	if !isStored {
+		return
+	}
+	if path.receiver.Add(e.now, number) {
+		ackDelay = 0
+	}
+	if requiresAck {
+		byteLimit := min(max(int(path.receiveMeter.GetRate(e.now)*ackDuration.Seconds()), minAckBytes), maxAckBytes)
+		path.receiver.RequireAck(e.now, ackDelay, size, byteLimit)
 	}
 }
 
-func (e *engine) handleFrame(path *pathState, piece *framePiece) error {
-	if path.hasHello == (piece.kind == frameHello) {
-		return newProtocolError("frame type %d: a path must start with exactly one hello", piece.kind)
-	}
-	switch piece.kind {
-	case frameAck:
-		return e.handleAck(path, piece.offset)
-	case frameClose:
+func (e *engine) handleFrame(path *pathState, frame *wire.Frame, packetSize int) error {
+	switch frame.Type {
+	case wire.TypeAck:
+		return e.handleAck(path, &e.parser.Ack)
+	case wire.TypeClose:
 		return ErrPeerClosed
-	case frameHello:
-		if piece.isLast {
-			path.hasHello, path.acknowledgeAt = true, e.now
-			e.isMetered = e.isMetered || piece.flags&flagMetered != 0
+	case wire.TypePing:
+	case wire.TypeHello:
+		if packetSize < path.minSize {
+			return newProtocolError("hello in a packet of %d bytes, expected at least %d", packetSize, path.minSize)
 		}
-		return nil
-	case framePing:
-		e.handlePing(path)
-		return nil
-	case frameRetire:
-		path.isRetiring, path.acknowledgeAt, e.events.hasStateChange = true, e.now, true
-		return nil
-	}
-	if piece.kind != frameStreamAck && piece.isLast {
-		path.acknowledgeAt = min(path.acknowledgeAt, e.now+path.getAcknowledgementDelay())
-		if path.receivedPosition-path.reportedPosition >= acknowledgementBytes {
-			path.acknowledgeAt = e.now
+		path.hasHello, e.isMetered = true, e.isMetered || frame.Flags&wire.FlagMetered != 0
+	case wire.TypeConfirm:
+		path.hasConfirm = !e.isClient
+	case wire.TypeRetire:
+		if other := e.findPath(wire.PathID(frame.Value)); other != nil && !other.isRetiring {
+			other.isRetiring, e.events.hasStateChange = true, true
 		}
+	case wire.TypeAbandon:
+		if other := e.findPath(wire.PathID(frame.Value)); other != nil {
+			e.losePath(other, ErrPathLost)
+		}
+	default:
+		return e.handleStreamFrame(path, frame)
 	}
-	if piece.kind == frameData {
-		e.recordDataArrival(path, &piece.frame)
+	return nil
+}
+
+func (e *engine) handleStreamFrame(path *pathState, frame *wire.Frame) error {
+	if frame.Type >= wire.TypeData && frame.Stream != controlStreamID {
+		e.recordDataArrival(path, frame)
 	}
-	stream, err := e.findStream(&piece.frame)
+	stream, err := e.findStream(frame)
 	if stream == nil {
 		return err
 	}
-	return e.handleStreamFrame(stream, piece)
-}
-
-func (e *engine) handleStreamFrame(stream *streamState, piece *framePiece) error {
-	switch piece.kind {
-	case frameData:
-		return e.handleData(stream, piece)
-	case frameStreamAck:
-		if piece.offset > stream.sentOffset {
-			return newProtocolError("stream %d: acknowledged offset %d exceeds sent offset %d", stream.id, piece.offset, stream.sentOffset)
-		}
-		e.acknowledgeData(stream, 0, piece.offset, false)
-	case frameWindow:
-		e.handleWindow(stream, &piece.frame)
-	case frameRelease:
-		return e.handleRelease(stream, &piece.frame)
-	case frameReset:
-		if stream == e.control || piece.value > math.MaxUint8 {
-			return newProtocolError("invalid reset of stream %d with code %d", stream.id, piece.value)
+	switch frame.Type {
+	case wire.TypeData:
+		return e.handleData(stream, frame, e.parser.Payload)
+	case wire.TypeDatagram:
+		return e.handleDatagram(stream, frame, e.parser.Payload)
+	case wire.TypeWindow:
+		e.handleWindow(stream, frame)
+	default:
+		if stream == e.control || frame.Value > math.MaxUint8 {
+			return newProtocolError("invalid reset of stream %d with code %d", stream.id, frame.Value)
 		}
 		if e.isClient && !stream.isOpen {
-			e.failStream(stream, &OpenError{Code: Code(piece.value)})
+			e.failStream(stream, &OpenError{Code: Code(frame.Value)})
 		} else {
-			e.failStream(stream, &ResetError{Code: Code(piece.value), Remote: true})
+			e.failStream(stream, &ResetError{Code: Code(frame.Value), Remote: true})
 		}
 	}
 	return nil
 }
 
-func (e *engine) recordDataArrival(path *pathState, f *frame) {
-	if f.streamID == controlStreamID {
-		return
-	}
+func (e *engine) recordDataArrival(path *pathState, frame *wire.Frame) {
 	if e.now > path.dataReceivedAt {
-		path.dataInterval += (min(e.now-path.dataReceivedAt, activeProbeInterval) - path.dataInterval) / 4
+		path.dataInterval += (min(e.now.Sub(path.dataReceivedAt), activeProbeInterval) - path.dataInterval) / 4
 	}
 	path.dataReceivedAt, e.activeAt = e.now, e.now
-	if f.flags&flagBulk != 0 {
-		e.bulkAt = e.now
-	}
-	if f.flags&flagInteractive != 0 {
-		e.interactiveAt = e.now
+	if frame.Flags&wire.FlagBacklog != 0 {
+		e.bulk.recordBacklog(e.now, frame.Flags&wire.FlagSharedLimit != 0)
 	}
 }
 
-// findStream returns the stream of f, which a server creates on first use. It
+// findStream returns the stream of frame, which a server creates on first use. It
 // returns nil for a stream that is finished or rejected.
-func (e *engine) findStream(f *frame) (*streamState, error) {
-	id := f.streamID
+func (e *engine) findStream(frame *wire.Frame) (*streamState, error) {
+	id := frame.Stream
 	if id == controlStreamID {
 		return e.control, nil
 	}
-	if stream := e.streams[id]; stream != nil || e.usedStreamIDs.findMissing(id) != id {
+	if stream := e.streams[id]; stream != nil || e.usedStreamIDs.Contains(id) {
 		return stream, nil
 	}
-	if e.isClient || (f.kind != frameData && f.kind != frameReset) {
-		return nil, newProtocolError("frame type %d for stream %d, which was never opened", f.kind, id)
+	if e.isClient || frame.Type == wire.TypeWindow {
+		return nil, newProtocolError("frame type %d for stream %d, which was never opened", frame.Type, id)
 	}
-	e.usedStreamIDs.add(id, id+1)
-	if len(e.usedStreamIDs.ranges) > maxGapCount {
+	if e.usedStreamIDs.Add(id, id+1); len(e.usedStreamIDs.Ranges) > maxGapCount {
 		return nil, newProtocolError("more than %d gaps between stream IDs", maxGapCount)
 	}
 	if !e.allowsStream() {
-		e.controlFrames.push(frame{kind: frameReset, streamID: id, value: uint64(CodeLimit)})
+		e.controlFrames.Push(wire.Frame{Type: wire.TypeReset, Stream: id, Value: uint64(CodeLimit)})
 		return nil, nil
 	}
 	return e.addStream(id), nil
-}
-
-// handleAck releases the records that end at or before position.
-func (e *engine) handleAck(path *pathState, position uint64) error {
-	if position > path.takenPosition {
-		return newProtocolError("acknowledged position %d exceeds sent position %d", position, path.takenPosition)
-	}
-	if path.records.count == 0 || path.records.get(0).endPosition > position {
-		return nil
-	}
-	if path.isVerified {
-		gap := e.now - path.getReplyTime(path.acknowledgedAt)
-		path.addGap(e.now, gap)
-		e.detectCarrierTimeout(path, gap)
-	} else {
-		// The first record is the hello, and the peer's own hello preceded this frame.
-		path.isVerified, e.events.hasStateChange = true, true
-		e.reconsiderReservedPath()
-	}
-	var newest record
-	expectedAt := path.records.get(0).sentAt + path.getMinRTT()
-	size := 0
-	for path.records.count > 0 && path.records.get(0).endPosition <= position {
-		newest = path.records.pop()
-		path.reinjectedCount, path.racedCount = max(path.reinjectedCount-1, 0), max(path.racedCount-1, 0)
-		size += newest.size
-		if newest.kind == frameData {
-			e.acknowledgeData(newest.stream, newest.offset, newest.offset+newest.length, newest.hasFIN())
-		}
-	}
-	path.bytesInFlight -= size
-	path.deliveredBytes += uint64(size)
-	path.sendMeter.add(e.now, size)
-	e.addReinjectionCredit(size)
-	path.recordProgress(e.now, expectedAt, size)
-	path.addSample(e.now, &newest)
-	e.advanceConfirmation(path, position)
-	return nil
 }

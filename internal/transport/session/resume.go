@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
 // Each endpoint times the resume window itself, and a path that fails in one
@@ -27,27 +29,10 @@ const (
 	minPause = 2 * time.Second
 )
 
-// advanceConfirmation follows a path's confirmation at the client. Its ping comes
-// after its acknowledgement of the server's hello, so both ends have verified the path
-// when the server reads the ping, and the client knows so from the reply.
-func (e *engine) advanceConfirmation(path *pathState, position uint64) {
-	switch {
-	case path.confirmPosition > 0:
-		path.isConfirmed = position >= path.confirmPosition
-	case e.isClient:
-		e.requestConfirmation(path)
-	}
-}
-
-func (e *engine) requestConfirmation(path *pathState) {
-	e.sendRecord(path, frame{kind: framePing}, nil)
-	path.isConfirmed, path.confirmPosition = false, path.sentPosition
-}
-
 // checkPause counts a pause of the process against the window, as the peer does. What the
 // sockets received meanwhile is no evidence that a path still works.
 func (e *engine) checkPause() {
-	switch pause := e.now - e.deadline; {
+	switch pause := e.now.Sub(e.deadline); {
 	case pause >= ResumeWindow+resumeGrace:
 		e.fail(ErrResumeTimeout)
 	case pause >= minPause:
@@ -55,46 +40,40 @@ func (e *engine) checkPause() {
 			e.isConfirmed, e.confirmedAt = false, e.deadline
 		}
 		for _, path := range e.paths {
-			if path.isVerified {
-				e.requestConfirmation(path)
+			if path.isVerified() {
+				path.requestConfirmation()
 			}
 		}
 	}
 }
 
-// handlePing is the server's part of the confirmation.
-func (e *engine) handlePing(path *pathState) {
-	path.acknowledgeAt = e.now
-	path.isConfirmed = path.isConfirmed || (!e.isClient && path.isVerified && path.confirmPosition == 0)
-}
-
 func (e *engine) updateConnection() {
-	isConnected := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isVerified && !path.isSuspect })
+	isConnected := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isVerified() && path.health != healthSuspect })
 	if isConnected != e.isConnected {
 		e.isConnected, e.connectionChangedAt = isConnected, e.now
 	}
-	isConfirmed := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isConfirmed && !path.isSuspect })
+	isConfirmed := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isConfirmed && path.health != healthSuspect })
 	if isConfirmed || e.isConfirmed {
 		e.isConfirmed, e.confirmedAt = isConfirmed, e.now
 	}
 }
 
-func (e *engine) getResumeDeadline() instant {
+func (e *engine) getResumeDeadline() monotime.Time {
 	if e.isConnected {
-		return never
+		return monotime.Never
 	}
 	isArriving := func(path *pathState) bool { return path.addedAt > e.confirmedAt && path.hasHello }
 	if e.confirmedAt > 0 && slices.ContainsFunc(e.paths, isArriving) {
-		return e.confirmedAt + ResumeWindow + confirmationGrace
+		return e.confirmedAt.Add(ResumeWindow + confirmationGrace)
 	}
-	return e.confirmedAt + ResumeWindow + resumeGrace
+	return e.confirmedAt.Add(ResumeWindow + resumeGrace)
 }
 
-// allowsStreamFrames reports whether the scheduler may run. A session that has never
+// allowsStreamFrames reports whether stream data may be sent. A session that has never
 // been connected has no accepted stream to lose, and its first request must not wait.
 func (e *engine) allowsStreamFrames() bool {
-	if e.isConfirmed || e.confirmedAt == 0 || e.now < e.confirmedAt+suspectSendDuration {
+	if e.isConfirmed || e.confirmedAt == 0 || e.now < e.confirmedAt.Add(suspectSendDuration) {
 		return true
 	}
-	return e.now < e.confirmedAt+resumeGrace && slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.isSuspect })
+	return e.now < e.confirmedAt.Add(resumeGrace) && slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.health != healthSuspect })
 }

@@ -1,275 +1,235 @@
 package session
 
 import (
-	"slices"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/congestion"
+	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
-// The scheduler sends, in this order: resets and window updates, interactive
-// frames, reinjected data, sparse streams, and bulk streams. The first two
-// bypass the paths' caps. Streams of one class take turns, a frame at a time.
+// journal/session-scheduler.md has the measurements.
+const (
+	// urgentAllowance is how far control frames and interactive data may exceed a window.
+	urgentAllowance = 4 * congestion.PacketSize
+	// urgentRateDebt is how far they may run ahead of the session's rate limit.
+	urgentRateDebt = 500 * time.Millisecond
+	// rateLimitBurst is the time whose packets leave together under that limit.
+	rateLimitBurst = 20 * time.Millisecond
+	// A flow that one path can carry moves to another only if that is faster by more
+	// than 1/primaryBiasDivisor, because each move reorders it.
+	primaryBiasDivisor = 4
+)
 
-func (e *engine) schedule() {
-	e.scheduleAt, e.lowestRTT = never, maxMinRTT
-	awaitsRecovery := e.isSaturated() && e.reinjectionCredit < e.getCreditLimit()/2
-	for _, path := range e.paths {
-		e.lowestRTT, path.awaitsRecovery = min(e.lowestRTT, path.getMinRTT()), awaitsRecovery
-	}
-	e.updateReservedPath()
-	e.scheduleInteractive()
-	for e.scheduleControlFrame() || e.scheduleReinjection() || e.scheduleNewData() || e.scheduleRace() {
-	}
-	if e.backlogBytes == 0 {
-		e.backlogAt = never
-	} else if e.backlogAt = min(e.backlogAt, e.now); e.now >= e.backlogAt+bulkDelay {
-		e.bulkAt = e.now
-	}
-	if e.sendableBytes == 0 {
-		e.sendableAt = never
-	} else if e.sendableAt = min(e.sendableAt, e.now); e.now >= e.sendableAt+bulkDelay {
-		e.saturatedAt = e.now
-	}
-}
-
-// isSaturated reports whether data has recently waited for room on the paths.
-// Unlike isBulk, it concerns only this direction and ignores the peer's window.
-func (e *engine) isSaturated() bool { return e.now < e.saturatedAt+bulkHold }
-
-// hasReached reports whether at has come. If not, the scheduler runs again then.
-func (e *engine) hasReached(at instant) bool {
-	if e.now < at {
-		e.scheduleAt = min(e.scheduleAt, at)
-	}
-	return e.now >= at
-}
-
-func (e *engine) getTier(path *pathState) pathTier {
+// getRank orders paths by how safe they are for data. Lower is better.
+func (p *pathState) getRank() int {
 	switch {
-	case !e.isClient && !path.hasHello:
-		// The stream acknowledgements behind the hello say where to resume.
-		return tierUnusable
-	case path.isLate || path.isSuspect:
-		return tierLate
-	case path.isRetiring:
-		return tierRetiring
-	case !path.isVerified:
-		return tierUnverified
+	case p.health != healthResponsive:
+		return 2 + int(p.health)
+	case !p.isVerified():
+		return 2
+	case p.isRetiring:
+		return 1
 	}
-	return tierHealthy
+	return 0
 }
 
-func (e *engine) getBestTier() pathTier {
-	best := tierLate
+// isBetter reports whether data should prefer path to other, which may be nil.
+func (e *engine) isBetter(path, other *pathState) bool {
+	if other == nil || path.getRank() != other.getRank() {
+		return other == nil || path.getRank() < other.getRank()
+	}
+	return e.getBiasedRTT(path) < e.getBiasedRTT(other)
+}
+
+func (e *engine) getBiasedRTT(path *pathState) time.Duration {
+	if path == e.primaryPath {
+		return path.rtt.Smoothed - path.rtt.Smoothed/primaryBiasDivisor
+	}
+	return path.rtt.Smoothed
+}
+
+// findBestPath returns the best path other than excluded, or nil.
+func (e *engine) findBestPath(excluded *pathState) (best *pathState) {
 	for _, path := range e.paths {
-		best = min(best, e.getTier(path))
+		if path != excluded && e.isBetter(path, best) {
+			best = path
+		}
 	}
 	return best
 }
 
-func (e *engine) hasInteractiveStream() bool {
-	return e.now < e.sentInteractiveAt+interactiveHold && !e.interactiveStream.isRemoved && e.interactiveStream.interactiveRun > 0
+// getSendTime returns when congestion control lets path send, or Never if that takes an
+// acknowledgement.
+func (e *engine) getSendTime(path *pathState, isUrgent bool) monotime.Time {
+	excess := path.history.GetBytesInFlight() - path.controller.GetWindow()
+	switch {
+	case path.history.Len() >= maxPacketsInFlight || excess >= urgentAllowance || (excess >= 0 && !isUrgent):
+		return monotime.Never
+	case isUrgent || path.controller.GetSendTime() <= e.now:
+		return e.now
+	}
+	return path.controller.GetSendTime().Add(path.controller.GetBurst())
 }
 
-func (e *engine) getCap(path *pathState) int {
-	return path.getCap(e.reservedPath == nil && e.hasInteractiveStream(), e.lowestRTT)
-}
-
-// findFastestPath returns the eligible path of the best tier with the least
-// estimated delay, or nil.
-func (e *engine) findFastestPath(isEligible func(*pathState) bool) *pathState {
-	var fastest *pathState
-	tier, leastDelay := e.getBestTier(), never
+// selectPath returns the path that should take a packet now, or nil and the time to ask again.
+func (e *engine) selectPath(best *pathState, isUrgent bool) (selected *pathState, retryAt monotime.Time) {
+	if retryAt = e.getSendTime(best, isUrgent); retryAt <= e.now {
+		return best, retryAt
+	}
 	for _, path := range e.paths {
-		if e.getTier(path) != tier || !path.canAppend() || !isEligible(path) {
+		if path == best || path.getRank() != best.getRank() || !e.isWorthUsing(path) {
 			continue
 		}
-		if delay := path.estimateDelay(e.now); delay < leastDelay {
-			fastest, leastDelay = path, delay
+		if sendAt := e.getSendTime(path, isUrgent); sendAt > e.now {
+			retryAt = min(retryAt, sendAt)
+		} else if e.isBetter(path, selected) {
+			selected = path
 		}
 	}
-	return fastest
+	return selected, retryAt
 }
 
-func (e *engine) hasBulkRoom(path *pathState) bool {
-	return path != e.reservedPath && path.bytesInFlight < e.getCap(path)
-}
-
-func (e *engine) hasPacedRoom(path *pathState) bool {
-	return e.hasBulkRoom(path) && e.hasReached(path.pacedUntil-pacingBurst)
-}
-
-func (e *engine) hasInteractiveRoom(path *pathState) bool {
-	return path.bytesInFlight < e.getCap(path)+interactiveAllowance
-}
-
-func (e *engine) allowsNewRecord() bool {
-	count := e.retransmissions.count
-	for _, path := range e.paths {
-		count += path.records.count - path.reinjectedCount
+// isWorthUsing reports whether a packet on path would arrive before the faster paths
+// have delivered all that is waiting.
+func (e *engine) isWorthUsing(path *pathState) bool {
+	var earlierBytes float64
+	for _, other := range e.paths {
+		if lead := e.getBiasedRTT(path) - e.getBiasedRTT(other); lead > 0 && other.getRank() == path.getRank() {
+			earlierBytes += other.controller.GetRate() * lead.Seconds() / 2
+		}
 	}
-	return count < maxRecordCount
+	return float64(e.sendableBytes) >= earlierBytes
 }
 
-func (e *engine) scheduleControlFrame() bool {
-	if e.controlFrames.count == 0 {
-		return false
+func (e *engine) setRateLimit(bytesPerSecond float64) {
+	if e.rateLimit = bytesPerSecond; bytesPerSecond <= 0 {
+		e.ratePacer = congestion.Pacer{}
 	}
-	path := e.findFastestPath(func(*pathState) bool { return true })
-	if path != nil {
-		e.sendRecord(path, e.controlFrames.pop(), nil)
-	}
-	return path != nil
 }
 
-func (e *engine) scheduleInteractive() {
-	for e.interactiveQueue.count > 0 {
-		stream := e.interactiveQueue.pop()
-		if !stream.hasSendable() {
-			stream.isQueued = false
+// getRateLimitTime returns when the session's rate limit allows a packet.
+func (e *engine) getRateLimitTime(isUrgent bool) monotime.Time {
+	sendAt := e.ratePacer.GetSendTime()
+	if isUrgent {
+		sendAt = sendAt.Add(-urgentRateDebt)
+	}
+	if sendAt <= e.now {
+		return e.now
+	}
+	return sendAt.Add(rateLimitBurst)
+}
+
+// schedule sends what is queued and allowed, and returns when it can send more.
+func (e *engine) schedule() monotime.Time {
+	best := e.findBestPath(nil)
+	if best == nil || !e.allowsStreamFrames() {
+		return monotime.Never
+	}
+	if best.health == healthResponsive {
+		e.primaryPath = best
+	}
+	e.sendCopies()
+	for {
+		if !e.sendQueue.hasClass(classResend) && e.rescueLatePacket(best) {
 			continue
 		}
-		path := e.findFastestPath(e.hasInteractiveRoom)
-		if path == nil || !e.allowsNewRecord() || stream.sendableBytes > interactiveBytes {
-			e.sparseQueue.push(stream)
+		class := e.getNextClass()
+		if class == classNone {
+			e.backlogAt = monotime.Never
+			rescueAt := e.rescueSlowPacket(best)
+			if rescueAt <= e.now {
+				continue
+			}
+			return min(e.copies.getDueTime(), rescueAt)
+		}
+		isUrgent := class == classInteractive
+		path, retryAt := (*pathState)(nil), e.getRateLimitTime(isUrgent)
+		if e.bulk.isRateLimited = retryAt > e.now; !e.bulk.isRateLimited || e.controlFrames.Len() > 0 {
+			path, retryAt = e.selectPath(best, isUrgent)
+		}
+		if path == nil {
+			e.backlogAt = min(e.backlogAt, e.now)
+			return min(e.copies.getDueTime(), retryAt)
+		}
+		lowestClass := classBulk
+		if e.bulk.isRateLimited {
+			lowestClass = classNone
+		} else if e.getSendTime(path, false) > e.now || e.getRateLimitTime(false) > e.now {
+			lowestClass = classInteractive
+		}
+		e.startPacket(path)
+		e.appendQueuedFrames(path, lowestClass)
+		e.finishPacket(path)
+	}
+}
+
+// rescueLatePacket requeues one packet of a late path, if best could send it. One at a
+// time, so that little is sent twice when the late path recovers.
+func (e *engine) rescueLatePacket(best *pathState) bool {
+	if best.health != healthResponsive {
+		return false
+	}
+	for _, path := range e.paths {
+		if path.health != healthResponsive && path.history.Len() > 0 && e.requeueOldest(path) {
+			return true
+		}
+	}
+	return false
+}
+
+// rescueSlowPacket is for a session with nothing else to send. It requeues one packet that
+// best would deliver sooner than the path that has it, and then returns now. Otherwise it
+// returns when there will be one.
+func (e *engine) rescueSlowPacket(best *pathState) monotime.Time {
+	rescueAt := monotime.Never
+	if e.isMetered || best.getRank() != 0 || e.getSendTime(best, false) == monotime.Never {
+		return rescueAt
+	}
+	for _, path := range e.paths {
+		if path == best || path.history.Len() == 0 {
 			continue
 		}
-		if e.now >= stream.sendMeter.updatedAt+interactivePause {
-			stream.interactiveRun++
-		}
-		if stream.interactiveRun >= interactiveFrameCount && stream != e.control {
-			e.interactiveStream, e.sentInteractiveAt, e.interactiveAt = stream, e.now, e.now
-		}
-		if f := e.sendNewData(path, stream, interactiveBytes); !e.isMetered && stream != e.control {
-			e.duplicateFrame(path, f, stream)
-		}
-	}
-}
-
-// duplicateFrame sends f on a second path, through another relay if possible.
-func (e *engine) duplicateFrame(first *pathState, f frame, stream *streamState) {
-	second := e.findFastestPath(func(path *pathState) bool {
-		return path != first && !path.sharesRelay(first) && e.hasInteractiveRoom(path)
-	})
-	if second == nil {
-		second = e.findFastestPath(func(path *pathState) bool { return path != first && e.hasInteractiveRoom(path) })
-	}
-	if second != nil && e.duplicationMeter.take(e.now, int(f.length)+maxHeaderSize) {
-		e.counters.DuplicatedBytes += f.length
-		first.records.get(first.records.count - 1).pathMask |= second.mask
-		e.sendCopy(second, f, stream, first.mask)
-	}
-}
-
-func (e *engine) scheduleNewData() bool {
-	streams := &e.sparseQueue
-	if streams.count == 0 || (e.sparseRun >= maxSparseRun && e.bulkQueue.count > 0) {
-		streams = &e.bulkQueue
-	}
-	if streams.count == 0 {
-		return false
-	}
-	if stream := *streams.get(0); !stream.hasSendable() {
-		streams.pop().isQueued = false
-		return true
-	}
-	path := e.findFastestPath(e.hasPacedRoom)
-	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path, *streams.get(0)) {
-		return false
-	}
-	if e.sparseRun++; streams == &e.bulkQueue {
-		e.sparseRun = 0
-	}
-	stream := streams.pop()
-	stream.interactiveRun = 0
-	f := e.sendNewData(path, stream, path.getPayloadSize())
-	// A flow that its application paces needs no more, and would only be delayed.
-	if e.isSaturated() && path.deliveredBytes >= provenBytes {
-		rate := float64(e.getCap(path)) / path.getCapDuration(false, e.lowestRTT).Seconds() * path.getPacingGain()
-		path.pacedUntil = max(path.pacedUntil, e.now) + convertSeconds(float64(f.length)/rate)
-	}
-	return true
-}
-
-// wouldDelayReassembly reports whether the paths that are faster than
-// candidate, although full now, would deliver all sendable data before
-// candidate delivers one frame (earliest completion first).
-func (e *engine) wouldDelayReassembly(candidate *pathState, stream *streamState) bool {
-	delay, tier := candidate.estimateDelay(e.now), e.getTier(candidate)
-	// A waiting writer has more data than is sendable. A backlog that has already
-	// lasted for delay will probably last as long again.
-	if stream.isWriterWaiting && e.now-e.sendableAt >= delay {
-		return false
-	}
-	deliverableBytes := 0.0
-	for _, path := range e.paths {
-		if path != e.reservedPath && e.getTier(path) == tier {
-			deliverableBytes += max(delay-path.estimateDelay(e.now), 0).Seconds() * path.averageRate
-		}
-	}
-	return deliverableBytes > float64(max(e.sendableBytes, 1))
-}
-
-func (p *pathState) sharesRelay(other *pathState) bool {
-	return p != other && p.group != 0 && p.group == other.group
-}
-
-func (e *engine) hasSibling(path *pathState) bool {
-	return slices.ContainsFunc(e.paths, func(other *pathState) bool { return other.isHealthy() && other.sharesRelay(path) })
-}
-
-// reconsiderReservedPath lets a new path replace a reserved path that idles a whole relay.
-func (e *engine) reconsiderReservedPath() {
-	if e.reservedPath != nil && !e.hasSibling(e.reservedPath) {
-		e.reservedPath = nil
-	}
-}
-
-// updateReservedPath keeps one path free of bulk data while a stream is
-// interactive. It prefers a second carrier of a relay, which costs no capacity,
-// and otherwise never takes the path with the highest rate.
-func (e *engine) updateReservedPath() {
-	if !e.hasInteractiveStream() {
-		e.reservedPath = nil
-		return
-	}
-	reserved := e.reservedPath
-	var widest *pathState
-	for _, path := range e.paths {
-		if path != reserved && e.getTier(path) == tierHealthy && (widest == nil || path.averageRate > widest.averageRate) {
-			widest = path
-		}
-	}
-	if widest != nil && reserved != nil && reserved.err == nil && reserved.isHealthy() {
-		return
-	}
-	e.reservedPath = nil
-	leastCost := never
-	for _, path := range e.paths {
-		if widest == nil || path == widest || e.getTier(path) != tierHealthy {
+		packet := path.findRescuable()
+		if packet == nil {
 			continue
 		}
-		cost := path.estimateDelay(e.now)
-		if !e.hasSibling(path) {
-			cost += time.Second
-		}
-		if cost < leastCost {
-			e.reservedPath, leastCost = path, cost
+		// A packet that is older than a round trip on best is taken to need as long again.
+		budget := best.rtt.Smoothed + best.rtt.GetAckDelay() + best.rtt.GetMargin(maxLateMargin)
+		dueAt := packet.SentAt.Add(budget + best.rtt.Smoothed/2)
+		if dueAt > e.now && packet.SentAt.Add(path.rtt.Latest) < e.now.Add(budget) {
+			rescueAt = min(rescueAt, dueAt)
+		} else if e.copies.takeCredit(e.now, packet.Size) {
+			e.requeueFrames(packet)
+			return e.now
 		}
 	}
+	return rescueAt
 }
 
-// tokenBucket limits duplication to duplicationRate.
-type tokenBucket struct {
-	tokens    float64
-	updatedAt instant
-}
-
-func (b *tokenBucket) take(now instant, size int) bool {
-	b.tokens = min(b.tokens+(now-b.updatedAt).Seconds()*duplicationRate, duplicationBurst)
-	b.updatedAt = now
-	if b.tokens < float64(size) {
-		return false
+// getNextClass returns the most urgent class that has frames to send.
+func (e *engine) getNextClass() sendClass {
+	if e.controlFrames.Len() > 0 {
+		return classInteractive
 	}
-	b.tokens -= float64(size)
-	return true
+	return e.sendQueue.getFirstClass()
+}
+
+// appendQueuedFrames fills the current packet with control frames, and with the data of
+// streams down to lowestClass.
+func (e *engine) appendQueuedFrames(path *pathState, lowestClass sendClass) {
+	for e.controlFrames.Len() > 0 && e.output.getRoom() > 0 {
+		e.output.appendReliable(e.controlFrames.Pop(), nil)
+	}
+	for e.output.getRoom() > 0 {
+		stream := e.sendQueue.getNext(lowestClass)
+		if stream == nil {
+			return
+		}
+		size := e.appendStreamFrame(path, stream)
+		if e.rateLimit > 0 && stream != e.control {
+			e.ratePacer.Charge(e.now, size, e.rateLimit, rateLimitBurst)
+		}
+		e.sendQueue.charge(stream, size)
+		e.updateSender(stream)
+	}
 }

@@ -4,26 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
 // Session is one endpoint of a session. Its methods are safe for concurrent
-// use. It has one timer and two goroutines per path.
+// use. It has one timer and no lasting goroutine.
 type Session struct {
 	config    Config
 	createdAt time.Time
 	done      chan struct{}
-	// openConnections counts the paths' connections that are not yet closed.
-	openConnections sync.WaitGroup
+	// openWriters counts the paths' writers that are not yet closed.
+	openWriters sync.WaitGroup
 
 	// mutex guards the fields below, and those of every Path and Stream. Use
 	// lock and unlock around any change to the engine.
 	mutex         sync.Mutex
 	engine        *engine
 	timer         *time.Timer
-	timerDeadline instant
+	timerDeadline monotime.Time
 	isDone        bool
 	controlReader controlReader
 	// A callback runs on a goroutine that exists only while it has work.
@@ -37,23 +38,24 @@ func New(config Config) *Session {
 	s.lock()
 	defer s.unlock()
 	s.timerDeadline = s.engine.getResumeDeadline()
-	s.timer = time.AfterFunc(s.timerDeadline, s.handleTimer)
+	s.timer = time.AfterFunc(s.timerDeadline.Sub(0), s.handleTimer)
 	return s
 }
 
-// AddPath starts using conn, which must be ordered and authenticated, and whose
-// Close must interrupt Read and Write. The session owns conn, even on error.
-// conn may implement BatchWriter.
-func (s *Session) AddPath(conn io.ReadWriteCloser, options PathOptions) (*Path, error) {
+// AddPath starts using a path. The session closes writer, even on error. The caller
+// passes the path's input to Path.Receive.
+func (s *Session) AddPath(writer PacketWriter, options PathOptions) (*Path, error) {
 	s.lock()
-	state, err := s.engine.addPath(options)
+	state, err := s.engine.addPath(writer, options)
 	if err != nil {
 		s.unlock()
-		_ = conn.Close() // The caller needs the cause of the refusal, not this error.
+		_ = writer.Close() // The caller needs the cause of the refusal, not this error.
 		return nil, err
 	}
 	defer s.unlock()
-	return startPath(s, state, conn), nil
+	s.openWriters.Add(1)
+	state.handle = &Path{session: s, state: state, done: make(chan struct{})}
+	return state.handle, nil
 }
 
 // OpenStream opens a stream to destination ("host:port") and waits for the
@@ -90,6 +92,22 @@ func (s *Session) SendControl(message []byte) error {
 	return s.engine.sendControl(message)
 }
 
+// SetRateLimit caps what this endpoint's streams send, in bytes per second. Sparse
+// streams go first. Zero removes the cap.
+func (s *Session) SetRateLimit(bytesPerSecond float64) {
+	s.lock()
+	defer s.unlock()
+	s.engine.setRateLimit(bytesPerSecond)
+}
+
+// SetPeerOverloaded records that the peer says it is the bottleneck. Silence is then
+// weaker evidence against a path.
+func (s *Session) SetPeerOverloaded(isOverloaded bool) {
+	s.lock()
+	defer s.unlock()
+	s.engine.isPeerOverloaded = isOverloaded
+}
+
 // Stats returns a snapshot of the session.
 func (s *Session) Stats() Stats {
 	s.lock()
@@ -111,7 +129,7 @@ func (s *Session) Err() error {
 // It waits up to a second for the peer to be told, and closes the paths.
 func (s *Session) Close() error {
 	s.Abort(ErrClosed)
-	s.openConnections.Wait()
+	s.openWriters.Wait()
 	return nil
 }
 
@@ -132,7 +150,7 @@ func (s *Session) lock() {
 	s.updateTime()
 }
 
-func (s *Session) updateTime() { s.engine.now = time.Since(s.createdAt) }
+func (s *Session) updateTime() { s.engine.now = monotime.Time(time.Since(s.createdAt)) }
 
 func (s *Session) unlock() {
 	s.advance()
@@ -142,21 +160,16 @@ func (s *Session) unlock() {
 func (s *Session) handleTimer() {
 	s.lock()
 	defer s.unlock()
-	s.timerDeadline = never
+	s.timerDeadline = monotime.Never
 }
 
-// advance runs the engine and acts on its output and events.
+// advance runs the engine and acts on its events.
 func (s *Session) advance() {
 	e := s.engine
 	// A timer that fires too early is harmless, and cheaper than postponing it.
 	if deadline := e.advance(); deadline < s.timerDeadline {
 		s.timerDeadline = deadline
-		s.timer.Reset(deadline - e.now)
-	}
-	for _, path := range e.paths {
-		if path.output != nil {
-			path.handle.hasWork.Signal()
-		}
+		s.timer.Reset(deadline.Sub(e.now))
 	}
 	for _, stream := range e.events.changedStreams {
 		stream.isChanged = false
@@ -170,8 +183,10 @@ func (s *Session) advance() {
 	e.events.closedPaths = nil
 	if e.err != nil && !s.isDone {
 		s.isDone = true
-		s.timer.Stop()
 		close(s.done)
+	}
+	if s.isDone && len(e.paths) == 0 {
+		s.timer.Stop()
 	}
 	if e.events.hasStateChange && s.config.OnChange != nil {
 		s.hasPendingChange = true

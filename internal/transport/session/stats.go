@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
 
 // Stats is a snapshot of a session. Rates are in bytes per second, averaged
 // over about one second.
@@ -25,9 +29,14 @@ type Stats struct {
 	// backlog. BulkDuration is the time from the first such report to the last.
 	Bulk         bool
 	BulkDuration time.Duration
-	// Interactive is true while a stream exchanges small messages. During a
-	// bulk transfer the scheduler then keeps one path free of bulk data.
-	Interactive bool
+	// NeedsCapacity is true during Bulk unless the paths share their bottleneck, which
+	// another relay would share too.
+	NeedsCapacity bool
+	// IsBacklogged is true while this endpoint has more to send than it may.
+	IsBacklogged bool
+	// QueueDelay and LossShare are the least that a path in use shows to this endpoint's packets.
+	QueueDelay time.Duration
+	LossShare  float64
 	// SendRate and ReceiveRate are the sums over the open paths.
 	SendRate, ReceiveRate float64
 	Counters
@@ -38,23 +47,22 @@ type Counters struct {
 	// PayloadBytesSent and PayloadBytesReceived count each stream byte once.
 	PayloadBytesSent, PayloadBytesReceived uint64
 	// FrameBytesSent and FrameBytesReceived count all bytes on all paths,
-	// excluding the overhead of TLS and the carrier.
+	// excluding packet protection and the carrier.
 	FrameBytesSent, FrameBytesReceived uint64
-	// ReinjectedBytes were sent again because their path was late or closed.
+	// ReinjectedBytes were sent again because they were lost, or their path was late or closed.
 	ReinjectedBytes uint64
-	// DuplicatedBytes were sent on a second path to reduce latency.
+	// DuplicatedBytes were sent twice, in case the first was lost.
 	DuplicatedBytes uint64
 }
 
 // PathStats is a snapshot of one path.
 type PathStats struct {
-	Path  *Path
-	Group uint64
-	Age   time.Duration
+	Path *Path
+	Age  time.Duration
 	// Verified is true once a full-size probe has passed in each direction.
 	Verified bool
 	// Suspect is true while the path is silent although a reply is overdue.
-	// A lossy path can be suspect for about 3 s and then recover.
+	// It may recover.
 	Suspect         bool
 	SuspectDuration time.Duration
 	// Retiring is true after either endpoint called Retire.
@@ -64,10 +72,8 @@ type PathStats struct {
 	// SendRate counts acknowledged bytes and ReceiveRate received bytes.
 	SendRate, ReceiveRate    float64
 	BytesSent, BytesReceived uint64
-	// GapShare is the recent fraction of time in which a download paused. A relay
-	// at its bandwidth limit delivers evenly, whereas a carrier that is limited
-	// by loss delivers one burst per round trip.
-	GapShare float64
+	// LossShare is the recent fraction of this endpoint's bytes that was lost.
+	LossShare float64
 	// BytesInFlight is the number of unacknowledged bytes.
 	BytesInFlight int
 }
@@ -75,3 +81,47 @@ type PathStats struct {
 // IsHealthy reports whether the path is verified, and neither suspect nor
 // retiring.
 func (p PathStats) IsHealthy() bool { return p.Verified && !p.Suspect && !p.Retiring }
+
+func (e *engine) getStats() Stats {
+	stats := Stats{
+		StreamCount: len(e.streams), IdleDuration: e.now.Sub(e.activeAt), BufferedBytes: e.budget.usedBytes, Counters: e.counters,
+		Bulk: e.bulk.isActive, NeedsCapacity: e.bulk.isActive && !e.bulk.isLimitShared, IsBacklogged: e.backlogAt != monotime.Never,
+	}
+	if e.err != nil {
+		return stats
+	}
+	if e.bulk.isActive {
+		stats.BulkDuration = e.bulk.reportedAt.Sub(e.bulk.startedAt)
+	}
+	if !e.isConnected {
+		stats.ResumeTimeLeft = max(e.getResumeDeadline().Sub(e.now), 1)
+	}
+	stats.NeedsPath = true
+	hasSample := false
+	for _, path := range e.paths {
+		entry := path.getStats(e.now)
+		stats.NeedsPath = stats.NeedsPath && (entry.Suspect || entry.Retiring)
+		stats.SendRate += entry.SendRate
+		stats.ReceiveRate += entry.ReceiveRate
+		stats.Paths = append(stats.Paths, entry)
+		if e.isCarrying(path) && (!hasSample || path.controller.GetQueueDelay() < stats.QueueDelay) {
+			hasSample, stats.QueueDelay, stats.LossShare = true, path.controller.GetQueueDelay(), entry.LossShare
+		}
+	}
+	return stats
+}
+
+func (p *pathState) getStats(now monotime.Time) PathStats {
+	stats := PathStats{
+		Path: p.handle, Age: now.Sub(p.addedAt), Verified: p.isVerified(), Suspect: p.health == healthSuspect, Retiring: p.isRetiring,
+		SendRate: p.sendMeter.GetRate(now), ReceiveRate: p.receiveMeter.GetRate(now), LossShare: p.controller.GetLossShare(),
+		BytesSent: p.sentBytes, BytesReceived: p.receivedBytes, BytesInFlight: p.history.GetBytesInFlight(),
+	}
+	if stats.Verified {
+		stats.RTT, stats.MinRTT = p.rtt.Smoothed, p.rtt.Min
+	}
+	if stats.Suspect {
+		stats.SuspectDuration = now.Sub(p.suspectAt)
+	}
+	return stats
+}

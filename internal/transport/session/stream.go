@@ -31,7 +31,6 @@ type Stream struct {
 
 	// The session's mutex guards the fields below.
 	reader, writer waitQueue
-	failedAt       time.Time
 	lateReadTimer  *time.Timer
 }
 
@@ -74,15 +73,12 @@ func newStream(session *Session, state *streamState) *Stream {
 // wake acts on a change of the engine's state.
 func (s *Stream) wake() {
 	state := s.state
-	if state.err != nil && s.failedAt.IsZero() {
-		s.failedAt = time.Now()
-	}
 	if s.lateReadTimer != nil {
 		s.lateReadTimer.Stop()
 	}
-	switch {
-	case state.err != nil && s.isAwaitingLateReader():
-		s.lateReadTimer = time.AfterFunc(sweepInterval, s.wakeWithLock)
+	switch timeLeft := state.getLateReadDeadline().Sub(s.session.engine.now); {
+	case state.err != nil && timeLeft > 0:
+		s.lateReadTimer = time.AfterFunc(timeLeft, s.wakeWithLock)
 	case state.err != nil:
 		s.cancel(state.err)
 	case state.isClosed:
@@ -95,24 +91,16 @@ func (s *Stream) wake() {
 func (s *Stream) wakeWithLock() {
 	s.session.mutex.Lock()
 	defer s.session.mutex.Unlock()
+	s.session.updateTime()
 	s.wake()
-}
-
-// isAwaitingLateReader reports whether the session ended after a FIN in each
-// direction. The sender may have seen a clean end, so the unread data must not be
-// dropped as a broken stream's is, unless the node needs the memory.
-func (s *Stream) isAwaitingLateReader() bool {
-	state, budget := s.state, s.session.config.Budget
-	return errors.Is(state.err, ErrBroken) && state.isFINWritten && state.isFullyReceived() && !state.isClosed &&
-		time.Since(s.failedAt) < lateReadTimeout && (budget == nil || !budget.IsShort())
 }
 
 // Destination returns the "host:port" that the client asked for, unvalidated.
 func (s *Stream) Destination() string { return s.state.destination }
 
 // Context is cancelled by a reset, a broken session or a local Close, but not
-// by the peer's FIN. If the session ends after a FIN in each direction, that is
-// postponed by up to five minutes. context.Cause returns the error.
+// by the peer's FIN. If the peer may have seen a clean end, that is postponed while
+// the reader makes progress. context.Cause returns the error.
 func (s *Stream) Context() context.Context { return s.ctx }
 
 // Accept tells the client that the destination is connected. The first Write or
@@ -248,6 +236,28 @@ func (s *Stream) Write(data []byte) (int, error) {
 		}
 	}
 	return total, os.ErrDeadlineExceeded
+}
+
+// WriteDatagram sends payload, of 1 to MaxDatagramSize bytes, at most once. It does not
+// block: a datagram that the paths cannot take soon is dropped.
+func (s *Stream) WriteDatagram(payload []byte) error {
+	s.session.lock()
+	defer s.session.unlock()
+	return s.session.engine.writeDatagram(s.state, payload)
+}
+
+// ReadDatagram waits for a datagram, and truncates one that exceeds buffer. It obeys the
+// read deadline, and returns io.EOF once the peer has closed the stream.
+func (s *Stream) ReadDatagram(buffer []byte) (int, error) {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	for !s.reader.isExpired() {
+		if size, err := s.session.engine.readDatagram(s.state, buffer); size > 0 || err != nil {
+			return size, err
+		}
+		s.reader.Wait()
+	}
+	return 0, os.ErrDeadlineExceeded
 }
 
 // SetDeadline implements net.Conn.

@@ -1,7 +1,57 @@
 package session
 
-func (s *streamState) hasSendable() bool {
-	return s.sendableBytes > 0 || (!s.isRemoved && s.isFINWritten && !s.isFINSent && s.sentOffset == s.writeOffset)
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/container"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
+
+const (
+	// backlogDuration of unsent data is buffered, so that the scheduler can tell
+	// whether a path with a long RTT would finish before the others.
+	backlogDuration = 300 * time.Millisecond
+	// minWriteRoom is the free buffer space that wakes a blocked writer.
+	minWriteRoom = 8 << 10
+	// minBacklog is the unsent data that a stream may buffer at any rate.
+	minBacklog = 32 << 10
+)
+
+// getSendEnd returns the offset after a data frame, whose FIN counts as a byte.
+func getSendEnd(frame *wire.Frame) wire.Offset {
+	if frame.HasFIN() {
+		return frame.GetEnd() + 1
+	}
+	return frame.GetEnd()
+}
+
+func (s *streamState) getSendEnd() wire.Offset {
+	if s.isFINWritten {
+		return s.writeOffset + 1
+	}
+	return s.writeOffset
+}
+
+func (s *streamState) getUnacknowledgedSize() int { return int(s.getSendEnd() - s.acknowledged.Prefix) }
+
+// getSendableEnd returns the end of what the peer's window admits. The FIN needs no credit.
+func (s *streamState) getSendableEnd() wire.Offset {
+	if s.writeOffset <= s.sendLimit {
+		return s.getSendEnd()
+	}
+	return s.sendLimit
+}
+
+// findLost returns the first range to resend, and reports whether the window admits any.
+func (s *streamState) findLost() (container.Range[wire.Offset], bool) {
+	for ; len(s.lost) > 0; s.lost = s.lost[1:] {
+		if gap := s.acknowledged.FindGap(s.lost[0].Start, s.lost[0].End); gap.Start < gap.End {
+			gap.End = min(gap.End, s.getSendableEnd())
+			return gap, gap.Start < gap.End
+		}
+	}
+	s.lost = nil
+	return container.Range[wire.Offset]{}, false
 }
 
 // write buffers a prefix of data. It returns (0, nil) if the caller must wait.
@@ -11,46 +61,55 @@ func (e *engine) write(stream *streamState, data []byte) (int, error) {
 		return 0, err
 	}
 	size := min(len(data), e.getWriteRoom(stream))
-	stream.isWriterWaiting = size < len(data)
 	if size < min(len(data), minWriteRoom) {
-		return 0, nil
+		size = 0
 	}
-	if e.appendData(stream, data[:size]); stream.err != nil {
-		return 0, stream.err
+	size = e.appendData(stream, data[:size], stream.isDrained())
+	if stream.isWriterWaiting = size < len(data); stream.isWriterWaiting {
+		e.scheduleSweep()
 	}
 	e.counters.PayloadBytesSent += uint64(size)
 	return size, nil
 }
 
-// appendData buffers all of data, or resets stream if the budget is exhausted.
-func (e *engine) appendData(stream *streamState, data []byte) {
-	if stream.sendBuffer.writeAt(data, stream.writeOffset) < len(data) {
-		e.resetStream(stream, CodeLimit)
-		return
+// appendData buffers as much of data as the budget allows, and returns that size.
+func (e *engine) appendData(stream *streamState, data []byte, isBlocking bool) int {
+	size := stream.sendBuffer.writeAt(data, stream.writeOffset, isBlocking)
+	if size > 0 {
+		if stream.isDrained() && stream.readOffset == stream.received.Prefix {
+			stream.progressAt = e.now
+		}
+		stream.writeOffset += wire.Offset(size)
+		e.updateSender(stream)
 	}
-	stream.writeOffset += uint64(len(data))
-	e.updateSender(stream)
+	return size
 }
 
-// getWriteRoom returns how much more stream may buffer. Beyond InitialWindow it
-// takes only what the peer has granted and the paths will soon carry, so a
-// stream with a blocked reader holds none of the session's shared memory.
+// getWriteRoom returns how much more stream may buffer. It takes only what the peer has
+// granted and the paths will soon carry, so a stream with a blocked reader holds one block.
 func (e *engine) getWriteRoom(stream *streamState) int {
-	room := InitialWindow - stream.sendBufferBytes
-	if stream.sendLimit <= stream.writeOffset {
-		return max(room, 0)
-	}
 	rate := 0.0
 	for _, path := range e.paths {
-		rate += path.getMaxRate()
+		rate += path.controller.GetRate()
 	}
-	backlogLimit := max(int(rate*backlogDuration.Seconds())/max(e.bulkQueue.count, 1), InitialWindow)
-	return max(room, 0, min(
+	if e.rateLimit > 0 {
+		rate = min(rate, e.rateLimit)
+	}
+	backlogLimit := max(int(rate*backlogDuration.Seconds())/max(e.sendQueue.queues[classBulk].Len(), 1), minBacklog)
+	buffered := stream.getUnacknowledgedSize()
+	return max(0, min(
 		backlogLimit-int(stream.writeOffset-stream.sentOffset),
-		int(min(stream.sendLimit-stream.writeOffset, uint64(e.limits.StreamBufferBytes))),
-		e.limits.StreamBufferBytes-stream.sendBufferBytes,
-		e.budget.limitGrowth(e.limits.SessionBufferBytes)-e.sendBufferBytes,
+		int(stream.sendLimit+minWriteRoom)-int(stream.writeOffset),
+		e.limits.StreamBufferBytes-buffered,
+		max(e.budget.getGrowthRoom(e.limits.SessionBufferBytes), InitialWindow-buffered),
 	))
+}
+
+func (e *engine) wakeWriter(stream *streamState) {
+	if stream.isWriterWaiting && !stream.isFINWritten && e.getWriteRoom(stream) >= minWriteRoom {
+		stream.isWriterWaiting = false
+		e.notify(stream)
+	}
 }
 
 func (e *engine) closeWrite(stream *streamState) error {
@@ -58,80 +117,105 @@ func (e *engine) closeWrite(stream *streamState) error {
 	if stream.isFINWritten || stream.err != nil {
 		return stream.err
 	}
-	stream.isFINWritten = true
+	stream.isFINWritten, stream.isWriterWaiting = true, false
 	e.updateSender(stream)
 	e.notify(stream)
 	return nil
 }
 
-// updateSender updates the totals, the scheduler's queues and a waiting writer
-// after any change to the sending state of stream.
+// updateSender updates the total and the stream's class after any change to what it can send.
 func (e *engine) updateSender(stream *streamState) {
-	var sendable, backlog, buffered int
+	sendable, class := 0, classNone
 	if !stream.isRemoved {
-		sendable = int(min(stream.writeOffset, stream.sendLimit) - stream.sentOffset)
-		buffered = int(stream.writeOffset - stream.acknowledged.prefix)
-		// If the peer's reader is the limit, more paths would not help.
-		if stream != e.control && (stream.sendLimit == InitialWindow || stream.writeOffset+minWriteRoom < stream.sendLimit) {
-			backlog = sendable
+		sendable = max(int(stream.getSendableEnd())-int(stream.sentOffset), 0) + stream.datagrams.getUnsentSize()
+		lost, hasLost := stream.findLost()
+		isSparse := stream.sendMeter.GetRate(e.now) < sparseRate
+		switch {
+		case !hasLost && sendable == 0:
+		case isSparse && sendable+int(lost.End-min(lost.Start, lost.End)) <= interactiveBytes:
+			class = classInteractive
+		case hasLost:
+			class = classResend
+		case isSparse:
+			class = classSparse
+		default:
+			class = classBulk
 		}
 	}
-	setShare(&e.sendableBytes, &stream.sendableBytes, sendable)
-	setShare(&e.backlogBytes, &stream.backlogBytes, backlog)
-	setShare(&e.sendBufferBytes, &stream.sendBufferBytes, buffered)
-	if stream.isWriterWaiting && e.getWriteRoom(stream) >= minWriteRoom {
-		stream.isWriterWaiting = false
-		e.notify(stream)
+	e.sendableBytes += sendable - stream.sendableBytes
+	stream.sendableBytes = sendable
+	e.sendQueue.setClass(stream, class)
+}
+
+// appendStreamFrame appends the next frame of stream to the current packet, and returns
+// the size of its payload.
+func (e *engine) appendStreamFrame(path *pathState, stream *streamState) int {
+	var frame wire.Frame
+	if lost, hasLost := stream.findLost(); hasLost {
+		frame = e.appendDataFrame(stream, lost)
+		stream.lost[0].Start = getSendEnd(&frame)
+		e.counters.ReinjectedBytes += uint64(frame.Length)
+		e.planCopy(path, stream, &frame, true)
+	} else if end := stream.getSendableEnd(); stream.sentOffset < end {
+		frame = e.appendDataFrame(stream, container.Range[wire.Offset]{Start: stream.sentOffset, End: end})
+		stream.sentOffset = getSendEnd(&frame)
+		e.planCopy(path, stream, &frame, false)
+		e.wakeWriter(stream)
+	} else {
+		frame.Length = e.appendDatagramFrame(stream)
 	}
-	if stream.isQueued || !stream.hasSendable() {
-		return
+	stream.sendMeter.Add(e.now, frame.Length)
+	return frame.Length
+}
+
+// appendDataFrame appends as much of interval as fits into the current packet.
+func (e *engine) appendDataFrame(stream *streamState, interval container.Range[wire.Offset]) wire.Frame {
+	frame := wire.Frame{
+		Type: wire.TypeData, Flags: e.getBacklogFlags(), Stream: stream.id,
+		Offset: interval.Start, Length: int(min(interval.End, stream.writeOffset) - interval.Start),
 	}
-	stream.isQueued = true
-	switch {
-	case stream.sendMeter.getRate(e.now) >= sparseBytes:
-		e.bulkQueue.push(stream)
-	case stream.writeOffset-stream.sentOffset <= interactiveBytes:
-		e.interactiveQueue.push(stream)
-	default:
-		e.sparseQueue.push(stream)
+	if frame.Fit(e.output.getRoom()); frame.GetEnd() == stream.writeOffset && interval.End > stream.writeOffset {
+		frame.Flags |= wire.FlagFIN
+	}
+	e.output.appendReliable(frame, stream)
+	e.output.buffer = stream.sendBuffer.appendRange(e.output.buffer, frame.Offset, frame.GetEnd())
+	e.output.hasData = e.output.hasData || stream != e.control
+	return frame
+}
+
+func (e *engine) requeueData(stream *streamState, start, end wire.Offset) {
+	if !stream.isRemoved {
+		stream.lost = container.InsertRange(stream.lost, start, end)
+		e.updateSender(stream)
 	}
 }
 
 // acknowledgeData records that the peer has stored [start, end) of stream.
-func (e *engine) acknowledgeData(stream *streamState, start, end uint64, hasFIN bool) {
+func (e *engine) acknowledgeData(stream *streamState, start, end wire.Offset) {
 	if stream.isRemoved {
 		return
 	}
-	wasDrained := stream.isDrained()
-	stream.acknowledged.add(start, end)
-	stream.isFINAcknowledged = stream.isFINAcknowledged || hasFIN
-	stream.sendBuffer.retainRange(stream.acknowledged.prefix, stream.writeOffset)
-	e.updateSender(stream)
-	if !wasDrained && stream.isDrained() {
+	oldPrefix := stream.acknowledged.Prefix
+	if stream.acknowledged.Add(start, end); len(stream.lost) > 0 {
+		e.updateSender(stream)
+	}
+	if stream.acknowledged.Prefix == oldPrefix {
+		return
+	}
+	stream.progressAt = e.now
+	stream.sendBuffer.retainRange(min(stream.acknowledged.Prefix, stream.writeOffset), stream.writeOffset)
+	e.wakeWriter(stream)
+	if stream.isDrained() {
 		e.notify(stream)
 		e.checkCompletion(stream)
 	}
 }
 
-func (e *engine) handleWindow(stream *streamState, f *frame) {
-	if f.value != stream.sendEpoch || f.offset <= stream.sendLimit {
-		return
+// handleWindow adopts the newest limit, which may be lower than the last.
+func (e *engine) handleWindow(stream *streamState, frame *wire.Frame) {
+	if frame.Value > stream.sendLimitSerial {
+		stream.sendLimit, stream.sendLimitSerial = frame.Offset, frame.Value
+		e.updateSender(stream)
+		e.wakeWriter(stream)
 	}
-	stream.sendLimit = f.offset
-	e.updateSender(stream)
-	if stream.hasExcessCredit() {
-		e.scheduleSweep()
-	}
-}
-
-func (s *streamState) hasExcessCredit() bool {
-	return !s.isFINWritten && s.sendLimit > s.writeOffset+2*InitialWindow
-}
-
-// releaseCredit returns the credit of an idle stream. Otherwise connections
-// that are kept open after a download would exhaust the peer's session limit.
-func (e *engine) releaseCredit(stream *streamState) {
-	stream.sendLimit = stream.writeOffset + InitialWindow
-	stream.sendEpoch++
-	e.controlFrames.push(frame{kind: frameRelease, streamID: stream.id, offset: stream.sendLimit, value: stream.sendEpoch})
 }

@@ -5,6 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/congestion"
+	"pathfrost.org/pathfrost/internal/transport/container"
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
 // Each direction of a stream starts with a header, which makes opening as
@@ -15,10 +21,20 @@ const (
 	acceptByte            = 0
 )
 
+const (
+	// sweepInterval is the period for timeouts, and for streams that wait for memory.
+	sweepInterval = time.Second
+	// lingerTimeout bounds the wait of a closed and drained stream for the peer's FIN.
+	lingerTimeout = 60 * time.Second
+	// progressTimeout bounds how long bytes wait for a reader that takes none, once their
+	// sender has closed or their memory is needed. It matches common server timeouts.
+	progressTimeout = 5 * time.Minute
+)
+
 // streamState is the engine's state for one stream.
 type streamState struct {
 	handle      *Stream
-	id          uint64
+	id          wire.StreamID
 	destination string
 	// isOpen is true once the peer's header has arrived.
 	isOpen bool
@@ -29,55 +45,55 @@ type streamState struct {
 	err       error
 	// isChanged is true while the stream is in events.changedStreams.
 	isChanged bool
+	// progressAt is the last read, acknowledgement, close or failure.
+	progressAt monotime.Time
 
-	// Sending: acknowledged.prefix <= sentOffset <= writeOffset.
-	sendBuffer                                 blockBuffer
-	acknowledged                               rangeSet
-	sentOffset, writeOffset                    uint64
-	sendLimit, sendEpoch                       uint64
-	isFINWritten, isFINSent, isFINAcknowledged bool
-	isQueued                                   bool
+	// Sending: acknowledged.Prefix <= sentOffset <= getSendEnd(). In these three and in
+	// lost, the FIN counts as one byte after writeOffset.
+	sendBuffer              blockBuffer
+	acknowledged            container.RangeSet[wire.Offset]
+	lost                    []container.Range[wire.Offset]
+	sentOffset, writeOffset wire.Offset
+	sendLimit               wire.Offset
+	sendLimitSerial         uint64
+	isFINWritten            bool
 	// isWriterWaiting asks for an event when the send buffer has room.
 	isWriterWaiting bool
-	interactiveRun  int
-	sendMeter       rateMeter
+	turn            sendTurn
+	sendMeter       congestion.Meter
+	// sendableBytes is the stream's share of the engine's total.
+	sendableBytes int
 
-	// Receiving: readOffset <= received.prefix <= receiveLimit.
-	receiveBuffer              blockBuffer
-	received                   rangeSet
-	readOffset                 uint64
-	receiveLimit, receiveEpoch uint64
-	hasFIN                     bool
-	finalOffset                uint64
+	// Receiving: readOffset <= received.Prefix <= maxReceiveLimit. receiveLimit is the
+	// last limit announced, which can be lower than an earlier one.
+	receiveBuffer                 blockBuffer
+	received                      container.RangeSet[wire.Offset]
+	readOffset                    wire.Offset
+	receiveLimit, maxReceiveLimit wire.Offset
+	receiveLimitSerial            uint64
+	hasFIN                        bool
+	finalOffset                   wire.Offset
+	// isPaused is true from a refusal for lack of memory until the next window update.
+	isPaused bool
 	// hasDiscardedData is true if the peer sent data that was never read.
 	hasDiscardedData bool
-	readMeter        rateMeter
-	// lingerDeadline is when a closed, drained stream is reset.
-	lingerDeadline instant
+	readMeter        congestion.Meter
 
-	// The stream's shares of the engine's totals.
-	sendableBytes, backlogBytes, sendBufferBytes, windowGrowthBytes int
+	// datagrams is nil until one is written or received.
+	datagrams *datagramQueues
 }
 
-func newStreamState(id uint64, budget *sessionBudget) *streamState {
+func newStreamState(id wire.StreamID, budget *sessionBudget) *streamState {
 	return &streamState{
-		id: id, sendLimit: InitialWindow, receiveLimit: InitialWindow, lingerDeadline: never,
+		id: id, sendLimit: InitialWindow, receiveLimit: InitialWindow, maxReceiveLimit: InitialWindow,
 		sendBuffer: blockBuffer{budget: budget}, receiveBuffer: blockBuffer{budget: budget},
 	}
 }
 
 // isDrained reports whether the peer has acknowledged everything written.
-func (s *streamState) isDrained() bool {
-	return s.acknowledged.prefix == s.writeOffset && s.isFINAcknowledged == s.isFINWritten
-}
+func (s *streamState) isDrained() bool { return s.acknowledged.Prefix == s.getSendEnd() }
 
-func (s *streamState) isFullyReceived() bool { return s.hasFIN && s.received.prefix == s.finalOffset }
-
-// setShare replaces a stream's share of a total.
-func setShare(total, share *int, value int) {
-	*total += value - *share
-	*share = value
-}
+func (s *streamState) isFullyReceived() bool { return s.hasFIN && s.received.Prefix == s.finalOffset }
 
 func (e *engine) notify(stream *streamState) {
 	if !stream.isChanged {
@@ -90,9 +106,9 @@ func (e *engine) allowsStream() bool {
 	return len(e.streams) < e.limits.MaxStreams && e.budget.hasRoom()
 }
 
-func (e *engine) addStream(id uint64) *streamState {
+func (e *engine) addStream(id wire.StreamID) *streamState {
 	stream := newStreamState(id, e.budget)
-	e.streams[id] = stream
+	e.streams[id], stream.progressAt = stream, e.now
 	e.events.hasStateChange = e.events.hasStateChange || len(e.streams) == 1
 	return stream
 }
@@ -105,26 +121,33 @@ func (e *engine) openStream(destination string) (*streamState, error) {
 		return nil, errors.New("open stream: Config.IsClient is false")
 	case destination == "" || len(destination) > MaxDestinationLength:
 		return nil, fmt.Errorf("open stream: destination length %d is not between 1 and %d", len(destination), MaxDestinationLength)
-	case !e.allowsStream() || e.controlFrames.count > maxQueuedControlFrames/2:
+	case !e.allowsStream() || e.controlFrames.Len() > maxQueuedControlFrames/2:
 		return nil, &OpenError{Code: CodeLimit}
 	}
-	stream := e.addStream(e.usedStreamIDs.prefix)
-	e.usedStreamIDs.prefix++
+	stream := e.addStream(e.usedStreamIDs.Prefix)
+	e.usedStreamIDs.Prefix++
 	stream.destination = destination
-	e.appendData(stream, append(binary.BigEndian.AppendUint16(nil, uint16(len(destination))), destination...))
+	e.appendHeader(stream, append(binary.BigEndian.AppendUint16(nil, uint16(len(destination))), destination...))
 	return stream, stream.err
 }
 
 // acceptStream sends the server's header, unless a header has been sent.
 func (e *engine) acceptStream(stream *streamState) {
 	if stream.writeOffset == 0 && !stream.isRemoved {
-		e.appendData(stream, []byte{acceptByte})
+		e.appendHeader(stream, []byte{acceptByte})
+	}
+}
+
+// appendHeader refuses the stream if there is no memory even for its header.
+func (e *engine) appendHeader(stream *streamState, header []byte) {
+	if e.appendData(stream, header, true) == 0 {
+		e.resetStream(stream, CodeLimit)
 	}
 }
 
 // parseStreamHeader consumes the peer's header if it has arrived.
 func (e *engine) parseStreamHeader(stream *streamState) error {
-	header := stream.receiveBuffer.appendRange(nil, 0, min(stream.received.prefix, destinationPrefixSize+MaxDestinationLength))
+	header := stream.receiveBuffer.appendRange(nil, 0, min(stream.received.Prefix, destinationPrefixSize+MaxDestinationLength))
 	size := 1
 	if !e.isClient {
 		if size = destinationPrefixSize; len(header) >= size {
@@ -146,7 +169,7 @@ func (e *engine) parseStreamHeader(stream *streamState) error {
 		return newProtocolError("stream %d: header byte is %d, expected %d", stream.id, header[0], acceptByte)
 	}
 	stream.isOpen = true
-	e.consumeData(stream, uint64(size))
+	e.consumeData(stream, wire.Offset(size))
 	return nil
 }
 
@@ -159,38 +182,39 @@ func (e *engine) closeStream(stream *streamState) {
 		e.resetStream(stream, CodeAborted)
 	}
 	_ = e.closeWrite(stream) // A failed stream needs no FIN.
-	stream.isClosed = true
+	stream.isClosed, stream.progressAt = true, e.now
 	e.discardData(stream)
 	e.notify(stream)
 	e.checkCompletion(stream)
+	e.scheduleSweep()
 }
 
 // resetStream aborts both directions.
 func (e *engine) resetStream(stream *streamState, code Code) {
 	if !stream.isRemoved {
-		e.controlFrames.push(frame{kind: frameReset, streamID: stream.id, value: uint64(code)})
+		e.controlFrames.Push(wire.Frame{Type: wire.TypeReset, Stream: stream.id, Value: uint64(code)})
 		e.failStream(stream, &ResetError{Code: code})
 	}
 }
 
 // failStream removes stream. The application can still read its in-order data.
 func (e *engine) failStream(stream *streamState, cause error) {
-	stream.err = cause
+	stream.err, stream.progressAt = cause, e.now
 	e.removeStream(stream)
 	if !stream.isOpen {
-		stream.received.prefix, stream.hasFIN = 0, false
+		stream.received.Prefix, stream.hasFIN = 0, false
 	}
-	stream.receiveBuffer.retainRange(stream.readOffset, stream.received.prefix)
+	stream.receiveBuffer.retainRange(stream.readOffset, stream.received.Prefix)
 }
 
 func (e *engine) removeStream(stream *streamState) {
 	stream.isRemoved = true
 	delete(e.streams, stream.id)
 	e.events.hasStateChange = e.events.hasStateChange || len(e.streams) == 0
-	e.gapCount -= len(stream.received.ranges)
-	stream.received.ranges, stream.acknowledged.ranges = nil, nil
+	e.gapCount -= len(stream.received.Ranges)
+	stream.received.Ranges, stream.acknowledged.Ranges, stream.lost = nil, nil, nil
 	stream.sendBuffer.retainRange(0, 0)
-	setShare(&e.windowGrowthBytes, &stream.windowGrowthBytes, 0)
+	e.discardDatagrams(stream)
 	e.updateSender(stream)
 	e.notify(stream)
 }
@@ -200,31 +224,47 @@ func (e *engine) removeStream(stream *streamState) {
 // has acknowledged everything.
 func (e *engine) checkCompletion(stream *streamState) {
 	switch {
-	case stream.isRemoved || !stream.isFINAcknowledged || !stream.isDrained():
+	case stream.isRemoved || !stream.isFINWritten || !stream.isDrained():
 	case stream.isFullyReceived() && stream.readOffset == stream.finalOffset:
 		e.removeStream(stream)
 	case stream.hasDiscardedData:
-		e.resetStream(stream, CodeAborted)
-	case stream.isClosed:
-		stream.lingerDeadline = min(stream.lingerDeadline, e.now+lingerTimeout)
-		e.scheduleSweep()
+		e.resetStream(stream, CodeClosed)
 	}
 }
 
-func (e *engine) scheduleSweep() { e.sweepAt = min(e.sweepAt, e.now+sweepInterval) }
+// getLateReadDeadline returns until when a failed stream is kept for its reader. That
+// applies if its sender may have seen a clean end, so that the bytes count as delivered.
+func (s *streamState) getLateReadDeadline() monotime.Time {
+	if s.err == nil || s.isClosed || !s.isFullyReceived() {
+		return monotime.LongAgo
+	}
+	reset, isReset := errors.AsType[*ResetError](s.err)
+	hasPeerClosed := errors.Is(s.err, ErrPeerClosed) || (isReset && reset.Remote && reset.Code == CodeClosed)
+	if (hasPeerClosed && s.readOffset < s.finalOffset) || (s.isFINWritten && (hasPeerClosed || !isReset)) {
+		return s.progressAt.Add(progressTimeout)
+	}
+	return monotime.LongAgo
+}
 
-// sweepStreams ends lingering streams and returns the credit of idle ones.
+func (e *engine) scheduleSweep() { e.sweepAt = min(e.sweepAt, e.now.Add(sweepInterval)) }
+
+// sweepStreams ends the streams that have waited too long, and resumes those that wait
+// for memory.
 func (e *engine) sweepStreams() {
-	e.sweepAt = never
+	e.sweepAt = monotime.Never
 	for _, stream := range e.getSortedStreams() {
-		if e.now >= stream.lingerDeadline {
-			e.resetStream(stream, CodeAborted)
-			continue
-		}
-		if stream.hasExcessCredit() && e.now-stream.sendMeter.updatedAt >= sweepInterval {
-			e.releaseCredit(stream)
-		}
-		if stream.hasExcessCredit() || stream.lingerDeadline != never {
+		idleTime := e.now.Sub(stream.progressAt)
+		holdsMemory := stream.sendBuffer.blocks.Len()+stream.receiveBuffer.blocks.Len() > 0
+		switch {
+		case stream.isClosed && stream.isDrained() && idleTime >= lingerTimeout:
+			e.resetStream(stream, CodeClosed)
+		case stream.isClosed && idleTime >= progressTimeout:
+			e.resetStream(stream, CodeTimeout)
+		case holdsMemory && e.budget.isOverShare() && idleTime >= progressTimeout:
+			e.resetStream(stream, CodeLimit)
+		case stream.isClosed || stream.isPaused || stream.isWriterWaiting || (holdsMemory && e.budget.node != nil):
+			e.updateWindow(stream)
+			e.wakeWriter(stream)
 			e.scheduleSweep()
 		}
 	}

@@ -1,0 +1,66 @@
+package congestion
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
+
+const (
+	// The base delay is the minimum over two periods, so that it follows a change of
+	// route and the drift between the two clocks.
+	basePeriod = 30 * time.Second
+	// The queue is the minimum over two intervals, each of at least intervalSampleCount
+	// samples and a share of the RTT. A burst of our own or one slow packet is no queue.
+	intervalSampleCount = 3
+	intervalDivisor     = 6
+	// The noise allowance is jitterFactor times the jitter, within these bounds.
+	jitterFactor = 2
+	minNoise     = 4 * time.Millisecond
+	maxNoise     = 70 * time.Millisecond
+)
+
+// delayFilter separates the queue from the other parts of the one-way delay. Its
+// samples include the unknown offset between the two clocks.
+type delayFilter struct {
+	hasSample bool
+	// In both arrays index 0 is the current period and index 1 the previous one.
+	bases, minima             [2]time.Duration
+	basePeriodAt, intervalAt  monotime.Time
+	sampleCount               int
+	previous, largestIncrease time.Duration
+	// jitter is the typical largest increase between consecutive samples in one round.
+	jitter time.Duration
+}
+
+// addSample takes the delay of a packet that was sent at sentAt.
+func (f *delayFilter) addSample(sentAt monotime.Time, delay, rtt time.Duration) {
+	if !f.hasSample {
+		f.hasSample, f.basePeriodAt, f.previous = true, sentAt, delay
+		f.bases, f.minima = [2]time.Duration{delay, delay}, [2]time.Duration{delay, delay}
+	}
+	if sentAt.Sub(f.basePeriodAt) > basePeriod {
+		f.bases, f.basePeriodAt = [2]time.Duration{delay, f.bases[0]}, sentAt
+	}
+	if f.sampleCount >= intervalSampleCount && sentAt.Sub(f.intervalAt) > rtt/intervalDivisor {
+		f.minima, f.intervalAt, f.sampleCount = [2]time.Duration{delay, f.minima[0]}, sentAt, 0
+	}
+	f.sampleCount++
+	f.bases[0], f.minima[0] = min(f.bases[0], delay), min(f.minima[0], delay)
+	f.largestIncrease, f.previous = max(f.largestIncrease, delay-f.previous), delay
+}
+
+func (f *delayFilter) endRound() {
+	f.jitter += (min(f.largestIncrease, maxNoise) - f.jitter) / 4
+	f.largestIncrease = 0
+}
+
+func (f *delayFilter) getBase() time.Duration { return min(f.bases[0], f.bases[1]) }
+
+// getQueue returns the delay that all recent packets have had above the base.
+func (f *delayFilter) getQueue() time.Duration {
+	return max(min(f.minima[0], f.minima[1])-f.getBase(), 0)
+}
+
+// getNoise returns how much of getQueue may be jitter.
+func (f *delayFilter) getNoise() time.Duration { return min(minNoise+jitterFactor*f.jitter, maxNoise) }

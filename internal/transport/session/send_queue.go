@@ -1,0 +1,102 @@
+package session
+
+import "pathfrost.org/pathfrost/internal/transport/container"
+
+const (
+	// A stream is sparse while it sends less than sparseRate bytes per second, and
+	// interactive if it also has at most interactiveBytes to send.
+	sparseRate       = 16 << 10
+	interactiveBytes = 2400
+	// turnBytes is what a stream sends before the next one of its class.
+	turnBytes = 8 << 10
+	// maxSparseRun bytes of sparse streams are followed by a bulk frame, against starvation.
+	maxSparseRun = 8 << 10
+)
+
+// sendClass is the priority of a stream that has something to send. Lower goes first.
+type sendClass uint8
+
+const (
+	classNone sendClass = iota
+	classInteractive
+	classResend
+	classSparse
+	classBulk
+	classCount
+)
+
+// sendQueue holds the streams that have something to send, in turns within each class.
+type sendQueue struct {
+	queues         [classCount]container.Queue[sendTicket]
+	sparseRunBytes int
+}
+
+// sendTicket is a stream's position. It is void once the stream has another.
+type sendTicket struct {
+	stream *streamState
+	serial uint32
+}
+
+// sendTurn is a stream's state in the sendQueue.
+type sendTurn struct {
+	class     sendClass
+	serial    uint32
+	usedBytes int
+}
+
+// setClass moves stream to the end of class, unless it is in that class.
+func (q *sendQueue) setClass(stream *streamState, class sendClass) {
+	if class == stream.turn.class {
+		return
+	}
+	stream.turn = sendTurn{class: class, serial: stream.turn.serial + 1}
+	if class != classNone {
+		q.queues[class].Push(sendTicket{stream, stream.turn.serial})
+	}
+}
+
+func (q *sendQueue) getHead(class sendClass) *streamState {
+	for queue := &q.queues[class]; queue.Len() > 0; queue.Pop() {
+		if ticket := queue.At(0); ticket.serial == ticket.stream.turn.serial {
+			return ticket.stream
+		}
+	}
+	return nil
+}
+
+func (q *sendQueue) hasClass(class sendClass) bool { return q.getHead(class) != nil }
+
+func (q *sendQueue) getFirstClass() sendClass {
+	for class := classInteractive; class < classCount; class++ {
+		if q.hasClass(class) {
+			return class
+		}
+	}
+	return classNone
+}
+
+// getNext returns the stream whose turn it is, among the classes down to lowestClass.
+func (q *sendQueue) getNext(lowestClass sendClass) *streamState {
+	class := q.getFirstClass()
+	if class == classNone || class > lowestClass {
+		return nil
+	}
+	if class == classSparse && q.sparseRunBytes >= maxSparseRun && q.hasClass(classBulk) {
+		class = classBulk
+	}
+	return q.getHead(class)
+}
+
+// charge records that stream has sent size bytes, and ends its turn if that is used up.
+func (q *sendQueue) charge(stream *streamState, size int) {
+	switch stream.turn.class {
+	case classSparse:
+		q.sparseRunBytes += size
+	case classBulk:
+		q.sparseRunBytes = 0
+	default:
+	}
+	if stream.turn.usedBytes += size; stream.turn.usedBytes >= turnBytes {
+		q.setClass(stream, classNone)
+	}
+}
