@@ -84,7 +84,7 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	for index, report := range reports {
 		d.printCheck(report.IsWorking, fmt.Sprintf("front %d of %d", index+1, len(reports)), report.Detail)
 	}
-	class := d.checkSTUN(ctx)
+	class := d.checkSTUN(ctx, fronts)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
 		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: fronts,
 	})
@@ -105,8 +105,10 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	}
 }
 
-func (d *doctor) checkSTUN(ctx context.Context) nat.Class {
-	class, err := discovery.New(discovery.Config{GetServers: func() []string { return d.store.Current().STUNServers }}).Classify(ctx)
+func (d *doctor) checkSTUN(ctx context.Context, fronts *transport.Transport) nat.Class {
+	class, err := discovery.New(discovery.Config{
+		GetServers: func() []string { return d.store.Current().STUNServers }, Resolver: fronts.GetResolver(),
+	}).Classify(ctx)
 	if err != nil && class == nat.Unknown {
 		d.printCheck(false, rendezvous.StageSTUN, "the NAT class cannot be measured; a few relays work without it")
 	} else {

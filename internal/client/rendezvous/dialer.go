@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 )
 
@@ -90,6 +91,7 @@ func NewDialer(config Config) *Dialer {
 		StateDirectory: config.StateDirectory, Network: meteredNetwork{network, &d.usage}, Logger: config.Logger,
 		Resolver: d.fronts.GetResolver(),
 	})}
+	d.rtcConfig.SCTPPolicy = &rtc.SCTPPolicy{RequiresConformance: func() bool { return config.Store.Current().Switches.DisableBrowserSCTP }}
 	d.guesser = guess.New(guess.Config{Discovery: d.rtcConfig.Discovery, GetDirectory: config.Store.Current, Logger: config.Logger})
 	return d
 }
@@ -260,8 +262,8 @@ func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signalin
 	return answer, err
 }
 
-// Connect opens the match's first carrier. Its error is a *Failure.
-func (m *Match) Connect(ctx context.Context) (*Carrier, error) {
+// Connect opens the match's carrier. Its error is a *Failure.
+func (m *Match) Connect(ctx context.Context) (carrier.ClientConn, error) {
 	discoverer := m.dialer.rtcConfig.Discovery
 	defer time.AfterFunc(signaling.OverdueAge+m.ExtraSetupTime, func() {
 		if !m.offer.IsReachable() {

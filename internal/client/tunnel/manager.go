@@ -44,6 +44,9 @@ type Manager struct {
 	config  Config
 	wakeups chan struct{}
 	workers sync.WaitGroup
+	// ctx ends when the Manager closes.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// mutex guards the fields below, and those of every session, match and path.
 	mutex    sync.Mutex
@@ -72,6 +75,7 @@ func Start(config Config) *Manager {
 		policy:   policy.New(policy.Config{MaxMatches: config.MaxMatches, IdleTimeout: config.IdleTimeout, Seed: rand.Uint64()}),
 		sessions: map[policy.SessionID]*clientSession{}, matches: map[policy.MatchID]*match{}, paths: map[policy.PathID]*clientPath{},
 	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.workers.Go(m.run)
 	return m
 }
@@ -79,6 +83,7 @@ func Start(config Config) *Manager {
 // Close breaks every stream, releases every relay and waits for its goroutines.
 func (m *Manager) Close() {
 	m.update(func() { m.handle(policy.ClientClosed{}) })
+	m.cancel()
 	m.workers.Wait()
 }
 
@@ -206,6 +211,7 @@ func (m *Manager) execute(action policy.Action) {
 	case policy.RequestMatch:
 		m.startMatch(action)
 	case policy.PrepareOffer:
+		m.workers.Go(func() { m.config.Dialer.PrepareOffer(m.ctx) })
 	case policy.CloseMatch:
 		m.matches[action.Match].cancel()
 	case policy.ReportMatch:

@@ -10,6 +10,7 @@ import (
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
@@ -36,6 +37,7 @@ func (m *Manager) startMatch(action policy.RequestMatch) {
 	m.matches[action.Match] = started
 	request := rendezvous.Request{
 		Kind: action.Kind, OwnerHint: action.OwnerHint, AvoidDomains: action.AvoidDomains, RequiresMapping: action.RequiresMapping,
+		IsFurther: action.IsFurther, AvoidsOpenRelay: action.AvoidsOpenRelays,
 	}
 	if len(action.AvoidedBridges) > 0 {
 		request.OwnerHint = m.chooseOtherBridge(action.AvoidedBridges)
@@ -59,7 +61,9 @@ func (m *Manager) runMatch(id policy.MatchID, running *match, request rendezvous
 	}
 	m.update(func() {
 		running.grant = grant
-		m.handle(policy.MatchGranted{Match: id, Domain: grant.Domain, HasMapping: grant.HasMapping})
+		m.handle(policy.MatchGranted{
+			Match: id, Domain: grant.Domain, HasMapping: grant.HasMapping, IsOpenRelay: grant.RelayClass == nat.Open, ExtraSetupTime: grant.ExtraSetupTime,
+		})
 	})
 	conn, err := grant.Connect(running.ctx)
 	if err != nil {
