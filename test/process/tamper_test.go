@@ -26,16 +26,14 @@ type interceptor struct {
 	bridgeURL string
 
 	mutex sync.Mutex
-	// fault rewrites the next large data message in faultDirection, once.
-	fault          func(message []byte) [][]byte
+	// fault rewrites the next faultCount large datagrams in faultDirection.
+	fault          func(datagram []byte) [][]byte
+	faultCount     int
 	faultDirection string
-	// faultyCarrier is the relay's side of the carrier that the last fault hit.
-	faultyCarrier *websocket.Conn
-	carriers      map[*websocket.Conn]bool
 }
 
 func startInterceptedCluster(t *testing.T) (*testCluster, *interceptor) {
-	i := &interceptor{carriers: map[*websocket.Conn]bool{}}
+	i := &interceptor{}
 	var address string
 	c := startCluster(t, 1, 1, func(spec *deployment.Spec, ports *deployment.PortAllocator) {
 		bridge := &spec.Bridges[0]
@@ -64,11 +62,9 @@ func (i *interceptor) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	defer func() { _ = bridge.CloseNow() }()
-	i.update(func() { i.carriers[relay] = true })
-	defer i.update(func() { delete(i.carriers, relay) })
 	select {
-	case <-runAsync(func() error { return i.copyMessages(relay, bridge, relay, "upstream") }):
-	case <-runAsync(func() error { return i.copyMessages(relay, relay, bridge, "downstream") }):
+	case <-runAsync(func() error { return i.copyMessages(bridge, relay, "upstream") }):
+	case <-runAsync(func() error { return i.copyMessages(relay, bridge, "downstream") }):
 	}
 }
 
@@ -78,19 +74,19 @@ func (i *interceptor) update(change func()) {
 	change()
 }
 
-func (i *interceptor) copyMessages(relay, output, input *websocket.Conn, direction string) error {
-	input.SetReadLimit(carrier.MaxMessageSize)
-	for {
+func (i *interceptor) copyMessages(output, input *websocket.Conn, direction string) error {
+	input.SetReadLimit(carrier.MaxBatchSize)
+	for isToken := direction == "upstream"; ; isToken = false {
 		_, message, err := input.Read(context.Background())
 		if err != nil {
 			return err
 		}
 		messages := [][]byte{message}
-		i.update(func() {
-			if i.fault != nil && i.faultDirection == direction && len(message) > 1000 && message[0] == byte(carrier.TypeData) {
-				messages, i.fault, i.faultyCarrier = i.fault(message), nil, relay
+		if !isToken {
+			if messages, err = i.rewriteBatch(message, direction); err != nil {
+				return err
 			}
-		})
+		}
 		for _, message := range messages {
 			if err := output.Write(context.Background(), websocket.MessageBinary, message); err != nil {
 				return err
@@ -99,15 +95,35 @@ func (i *interceptor) copyMessages(relay, output, input *websocket.Conn, directi
 	}
 }
 
-func TestTamperingCostsOnlyAPath(t *testing.T) {
+// rewriteBatch returns a batch for each datagram that the fault leaves.
+func (i *interceptor) rewriteBatch(batch []byte, direction string) (batches [][]byte, err error) {
+	datagrams, err := carrier.ParseBatch(nil, batch)
+	for _, datagram := range datagrams {
+		rewritten := [][]byte{datagram}
+		i.update(func() {
+			if i.faultCount > 0 && i.faultDirection == direction && len(datagram) >= carrier.MinDatagramSize {
+				rewritten = i.fault(datagram)
+				i.faultCount--
+			}
+		})
+		for _, datagram := range rewritten {
+			batches = append(batches, carrier.AppendToBatch(nil, datagram))
+		}
+	}
+	return batches, err
+}
+
+func TestTamperingCostsOnlyPackets(t *testing.T) {
 	t.Parallel()
+	const faultCount = 20
 	faults := map[string]func([]byte) [][]byte{
-		"flip":   func(message []byte) [][]byte { message[len(message)/2] ^= 1; return [][]byte{message} },
-		"replay": func(message []byte) [][]byte { return [][]byte{message, message} },
-		"inject": func(message []byte) [][]byte {
-			return [][]byte{slices.Concat(message[:500], []byte("injected"), message[500:])}
+		"flip":   func(datagram []byte) [][]byte { datagram[len(datagram)/2] ^= 1; return [][]byte{datagram} },
+		"replay": func(datagram []byte) [][]byte { return [][]byte{datagram, datagram} },
+		"inject": func(datagram []byte) [][]byte {
+			return [][]byte{slices.Concat(datagram[:500], []byte("injected"), datagram[508:]), datagram}
 		},
-		"drop": func([]byte) [][]byte { return nil },
+		"truncate": func(datagram []byte) [][]byte { return [][]byte{datagram[:500]} },
+		"drop":     func([]byte) [][]byte { return nil },
 	}
 	c, i := startInterceptedCluster(t)
 	c.startRelays(10)
@@ -117,12 +133,12 @@ func TestTamperingCostsOnlyAPath(t *testing.T) {
 	partIndex := 0
 	for name, fault := range faults {
 		for _, direction := range []string{"upstream", "downstream"} {
-			i.update(func() { i.fault, i.faultDirection = fault, direction })
+			i.update(func() { i.fault, i.faultCount, i.faultDirection = fault, faultCount, direction })
 			parts.release(partIndex)
 			partIndex++
-			require.WaitUntil(t, waitTimeout, fmt.Sprintf("%s %s closes its carrier", direction, name), func() (isClosed bool) {
-				i.update(func() { isClosed = i.fault == nil && !i.carriers[i.faultyCarrier] })
-				return isClosed
+			require.WaitUntil(t, waitTimeout, fmt.Sprintf("%s %s has hit %d datagrams", direction, name, faultCount), func() (isDone bool) {
+				i.update(func() { isDone = i.faultCount == 0 })
+				return isDone
 			})
 		}
 	}
