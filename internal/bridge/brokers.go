@@ -40,5 +40,5 @@ func (n *node) admitToken(encodedToken []byte) (*matchEntry, refusal) {
 }
 
 func (n *node) getLoad() feedback.Load {
-	return feedback.Load{SessionCount: n.sessions.countSessions(), IsDraining: n.getAdmissionStatus() != path.StatusAccepted}
+	return feedback.Load{SessionCount: n.sessions.countSessions(), IsDraining: n.getAdmissionStatus() != path.StatusAccepted, IsOverloaded: n.isOverloaded()}
 }

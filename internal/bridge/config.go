@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
+
+// Below minSessionMbit a page would not load.
+const minSessionMbit, maxSessionMbit = 0.05, 100_000
 
 // Config configures a bridge node.
 type Config struct {
@@ -22,8 +26,10 @@ type Config struct {
 
 	AllowDestinations []netip.Prefix `toml:"allow_destinations" help:"CIDR prefixes that streams may reach although they are private or hold cluster nodes"`
 	DenyPorts         []uint16       `toml:"deny_ports" help:"destination ports that are refused"`
+	DenyList          []string       `toml:"deny_list" help:"refused domains, ranges and ports, each written as a line of deny_list_file"`
 	DenyListFile      string         `toml:"deny_list_file" help:"file of refused domains, ranges and ports, reloaded when it changes"`
-	ExitAddresses     []netip.Addr   `toml:"exit_addresses" help:"local addresses to dial destinations from, at most one for each IP version"`
+	ExitAddresses     []netip.Addr   `toml:"exit_addresses" help:"local addresses to dial destinations from; each session keeps one for each IP version"`
+	ExitCanaries      []string       `toml:"exit_canaries" help:"host:port destinations that are dialed to check the exit; sessions move to other nodes while none answers"`
 	UpstreamProxy     string         `toml:"upstream_proxy" help:"socks5://[user:password@]host:port that makes every destination connection"`
 
 	DrainTimeout     config.Duration `toml:"drain_timeout" help:"how long streams may run after SIGTERM"`
@@ -31,6 +37,7 @@ type Config struct {
 	MemoryLimitMiB   int             `toml:"memory_limit_mib" help:"memory for the process; new sessions and streams are refused before it is reached"`
 	SessionStreams   int             `toml:"session_streams" help:"concurrent streams in one session"`
 	SessionDialRate  int             `toml:"session_dial_rate" help:"new streams per second in one session"`
+	SessionMaxMbit   float64         `toml:"session_max_mbit" help:"Mbit/s of one session in each direction; 0 means no limit"`
 	SessionMemoryMiB int             `toml:"session_memory_mib" help:"buffers of one session in each direction, beyond 64 KiB per stream"`
 }
 
@@ -66,6 +73,15 @@ func (c Config) Validate() error {
 	if c.DrainTimeout < 0 {
 		return fmt.Errorf("drain_timeout: %v is negative", c.DrainTimeout)
 	}
+	if limit := c.SessionMaxMbit; limit != 0 && !(limit >= minSessionMbit && limit <= maxSessionMbit) {
+		return fmt.Errorf("session_max_mbit: %v is neither 0 (no limit) nor between %v and %v", limit, minSessionMbit, maxSessionMbit)
+	}
+	if _, err := exit.ParseDenyList(strings.Join(c.DenyList, "\n")); err != nil {
+		return fmt.Errorf("deny_list: %w", err)
+	}
+	if err := exit.ValidateCanaries(c.ExitCanaries); err != nil {
+		return err
+	}
 	_, exitErr := c.getExitConfig()
 	return errors.Join(c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen), exitErr)
 }
@@ -76,9 +92,6 @@ func (c Config) getServerOptions() httpserver.Options {
 
 func (c Config) getExitConfig() (exit.Config, error) {
 	result := exit.Config{AllowedPrefixes: c.AllowDestinations, DeniedPorts: c.DenyPorts, SourceAddresses: c.ExitAddresses}
-	if sources := c.ExitAddresses; len(sources) > 2 || (len(sources) == 2 && sources[0].Is4() == sources[1].Is4()) {
-		return result, errors.New("exit_addresses: expected at most one IPv4 and one IPv6 address")
-	}
 	if c.UpstreamProxy == "" {
 		return result, nil
 	}

@@ -9,10 +9,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
+	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/config"
 )
 
@@ -25,11 +27,13 @@ const (
 	resolveTimeout = 3 * time.Second
 )
 
-// exitPolicyWatcher keeps the exit's deny list and cluster addresses current.
+// exitPolicyWatcher keeps the published settings, the deny list and the cluster's addresses current.
 type exitPolicyWatcher struct {
 	node *node
 	// denyListStamp identifies the version of the file that was last read.
 	denyListStamp string
+	// denyListText is the last valid version.
+	denyListText string
 	// resolved keeps each host's last addresses, so that a DNS failure opens no hole.
 	resolved map[string][]netip.Addr
 }
@@ -46,6 +50,9 @@ func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}
 			}
 		case <-viewChanged:
 			viewChanged = w.node.member.Changed()
+			if err := w.reloadSettings(); err != nil {
+				w.node.logger.Error("the previous settings stay in force", "error", err)
+			}
 			w.updateOwnNodes(ctx)
 		case <-ownNodesTicker.C:
 			w.updateOwnNodes(ctx)
@@ -53,6 +60,33 @@ func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}
 			return
 		}
 	}
+}
+
+// reloadSettings applies the keys that the manifest sets, unless one is invalid.
+func (w *exitPolicyWatcher) reloadSettings() error {
+	settings, err := cluster.ApplySettings(w.node.member.View(), w.node.config)
+	if err != nil {
+		return err
+	}
+	if err := settings.Validate(); err != nil {
+		return fmt.Errorf("settings in the manifest: %w", err)
+	}
+	return w.applyRules(&settings, w.denyListText)
+}
+
+// applyRules changes nothing if it fails.
+func (w *exitPolicyWatcher) applyRules(settings *Config, denyListText string) error {
+	// The file comes first, so that an error has its line number.
+	list, err := exit.ParseDenyList(denyListText + "\n" + strings.Join(settings.DenyList, "\n"))
+	if err != nil {
+		return err
+	}
+	w.denyListText = denyListText
+	w.node.settings.Store(settings)
+	w.node.exit.SetRules(settings.AllowDestinations, settings.DenyPorts, list)
+	w.node.exit.SetCanaries(settings.ExitCanaries)
+	w.node.metrics.denyListEntries.Set(float64(list.CountEntries()))
+	return nil
 }
 
 // reloadDenyList reads the file if it has changed, and reports each bad version once.
@@ -70,18 +104,15 @@ func (w *exitPolicyWatcher) reloadDenyList() error {
 	}
 	w.denyListStamp = stamp
 	text, err := config.ReadText(fileName)
-	var list *exit.DenyList
 	if err == nil {
-		list, err = exit.ParseDenyList(text)
+		err = w.applyRules(n.settings.Load(), text)
 	}
 	if err != nil {
 		n.metrics.denyListInvalid.Set(1)
 		return fmt.Errorf("deny_list_file %s: %w", fileName, err)
 	}
-	n.exit.SetDenyList(list)
 	n.metrics.denyListInvalid.Set(0)
-	n.metrics.denyListEntries.Set(float64(list.CountEntries()))
-	n.logger.Info("loaded the deny list", "entry_count", list.CountEntries())
+	n.logger.Info("loaded the deny list")
 	return nil
 }
 

@@ -59,6 +59,8 @@ type testCluster struct {
 	// bufferLimit, unless 0, replaces a node's share of memory_limit_mib for streams.
 	bufferLimit   int64
 	openFileLimit int64
+	// isStarved replaces the nodes' measurement, so that a busy host overloads none.
+	isStarved atomic.Bool
 	// destination reaches the origin, which reports how each connection ended.
 	destination string
 	originErrs  chan error
@@ -113,6 +115,7 @@ func (c *testCluster) startNode(name string) *testNode {
 	settings := DefaultConfig()
 	settings.PlainListen, settings.DrainTimeout = "127.0.0.1:0", config.Duration(0)
 	settings.AllowDestinations = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	settings.StateDirectory, settings.LinkListen = "unused", ":1"
 	c.editConfig(&settings)
 	exitConfig, err := settings.getExitConfig()
 	require.NoError(c.t, err)
@@ -130,6 +133,7 @@ func (c *testCluster) startNode(name string) *testNode {
 	logger := slog.New(slog.NewTextHandler(logWriter, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	started.node, err = newNode(settings, c.Nodes[name].Member, telemetry.New(logger), exitConfig, c.openFileLimit)
 	require.NoError(c.t, err)
+	started.isStarved = func(time.Duration) bool { return c.isStarved.Load() }
 	if c.bufferLimit > 0 {
 		started.bufferBudget = session.NewMemoryBudget(c.bufferLimit)
 	}
@@ -245,6 +249,24 @@ func (c *testClient) openStream() *session.Stream {
 	stream, err := c.OpenStream(c.cluster.t.Context(), c.cluster.destination)
 	require.NoError(c.cluster.t, err)
 	return stream
+}
+
+func (c *testCluster) listenAsOrigin() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// openStreamTo returns both ends of a stream to listener.
+func (c *testClient) openStreamTo(listener net.Listener) (*session.Stream, *net.TCPConn) {
+	t := c.cluster.t
+	stream, err := c.OpenStream(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	origin, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = origin.Close() })
+	return stream, origin.(*net.TCPConn)
 }
 
 func (c *testClient) requireOpenError(destination string, expected session.Code) {

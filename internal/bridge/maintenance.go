@@ -33,7 +33,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		n.capacity.sampleMemory()
 		n.sessions.releaseFinishedSessions()
 		n.matches.expireEntries(now)
-		isStarved, isLinkCongested := overload.IsStarved(schedulingDelay), overload.IsLinkCongested(hops.sampleHops(n.carriers.listCarriers()))
+		isStarved, isLinkCongested := n.isStarved(schedulingDelay), overload.IsLinkCongested(hops.sampleHops(n.carriers.listCarriers()))
 		sample, pathCount := overload.Sample{IsCongested: isStarved || isLinkCongested}, 0
 		for _, owned := range sessions {
 			stats := owned.maintain(now)
@@ -42,21 +42,25 @@ func (n *node) runMaintenance(ctx context.Context) {
 			}
 		}
 		share := controller.AddSample(sample)
-		isChanged := n.isOverloaded.Swap(share > 0) != (share > 0)
+		isChanged := (n.fairShare.Swap(int64(share)) > 0) != (share > 0)
 		if isChanged && share > 0 {
 			n.logger.Warn("this node is overloaded, and limits each session to a fair share", "is_cpu_short", isStarved, "is_link_congested", isLinkCongested)
 		} else if isChanged {
 			n.logger.Info("this node is no longer overloaded")
 		}
 		for _, owned := range sessions {
-			if owned.setRateLimit(share); isChanged {
+			if owned.applyRateLimits(n.getFairShare()); isChanged {
 				owned.sendUpdates(now)
 			}
 		}
 		n.metrics.paths.Set(float64(pathCount))
-		n.metrics.fairShare.Set(share)
 	}
 }
+
+// getFairShare returns each session's limit in bytes per second, or 0 unless the node is overloaded.
+func (n *node) getFairShare() float64 { return float64(n.fairShare.Load()) }
+
+func (n *node) isOverloaded() bool { return n.fairShare.Load() > 0 }
 
 // measureSchedulingDelay takes duration. It returns the mean time from the expiry of
 // a timer until this goroutine has passed through the run queue.

@@ -48,7 +48,7 @@ func getRefusal(status path.Status) refusal {
 
 // nodeMetrics has only fixed label values, so it can hold no address or destination.
 type nodeMetrics struct {
-	carriers, paths, denyListEntries, denyListInvalid, fairShare                      prometheus.Gauge
+	carriers, paths, denyListEntries, denyListInvalid                                 prometheus.Gauge
 	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected, forwardDrops prometheus.Counter
 	routes, refusals, dials, sessionsEnded                                            *prometheus.CounterVec
 }
@@ -86,14 +86,17 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 		})
 	}
 	addFlagFunc("draining", "1 after SIGTERM.", func() bool { return n.drainDeadline.Load() != nil })
-	addFlagFunc("overloaded", "1 while this node's CPU or link is its sessions' bottleneck.", n.isOverloaded.Load)
+	addFlagFunc("overloaded", "1 while this node's CPU or link is its sessions' bottleneck.", n.isOverloaded)
+	addGaugeFunc("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0.", n.fairShare.Load)
+	addFlagFunc("exit_healthy", "0 while no exit address reaches any of exit_canaries.", n.exit.IsHealthy)
+	addGaugeFunc("exit_canaries", "Entries of exit_canaries in force.", func() int64 { return int64(len(n.settings.Load().ExitCanaries)) })
+	addGaugeFunc("exit_addresses_failing", "Exit addresses that reach no canary.", func() int64 { return int64(n.exit.CountFailingAddresses()) })
 	payload := newVector("payload_bytes_total", "Stream bytes, each counted once.", "direction")
 	return &nodeMetrics{
 		carriers:        newGauge("carriers", "Relays' open WebSockets."),
 		paths:           newGauge("paths", "Paths of this node's sessions."),
 		denyListEntries: newGauge("deny_list_entries", "Entries of the deny list in force."),
 		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded."),
-		fairShare:       newGauge("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0."),
 		forwardDrops:    newCounter("forward_drops_total", "Datagrams dropped because a link to another bridge was congested."),
 		sessionsCreated: newCounter("sessions_created_total", "Sessions created."),
 		sparesClosed:    newCounter("spares_closed_total", "Matches closed because relays were scarce."),

@@ -6,6 +6,7 @@ package bridge
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,6 +22,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
@@ -45,7 +47,9 @@ const (
 
 // node is one running bridge.
 type node struct {
+	// config is the local configuration. settings also has the keys that the manifest sets.
 	config     Config
+	settings   atomic.Pointer[Config]
 	member     *cluster.Member
 	publicKey  ed25519.PublicKey
 	telemetry  *telemetry.Telemetry
@@ -67,7 +71,11 @@ type node struct {
 	pending      *pending.Set
 	streamCount  atomic.Int64
 
-	isOverloaded atomic.Bool
+	isStarved func(schedulingDelay time.Duration) bool
+	// fairShare is in bytes per second, and 0 unless the node is overloaded.
+	fairShare atomic.Int64
+	// exitFailureTime is nil while the exit reaches its canaries.
+	exitFailureTime atomic.Pointer[time.Time]
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
 	// ctx ends after the drain.
@@ -118,19 +126,21 @@ func newNode(config Config, member *cluster.Member, roleTelemetry *telemetry.Tel
 	if err != nil {
 		return nil, err
 	}
-	if exitConfig.Resolve == nil {
-		exitConfig.Resolve = exit.ResolveDomain
+	resolve := exitConfig.Resolve
+	if resolve == nil {
+		resolve = exit.ResolveDomain
 	}
 	exitConfig.IsTestNetwork = member.View().Directory.IsTestNetwork
 	memoryLimit := int64(config.MemoryLimitMiB) << 20
 	n := &node{
 		config: config, member: member, telemetry: roleTelemetry, logger: roleTelemetry.Logger,
-		publicKey: member.PrivateKey().Public().(ed25519.PublicKey), pathServer: pathServer, tasks: newTaskQueue(),
-		exit: exit.New(exitConfig), resolve: exitConfig.Resolve,
+		publicKey: member.PrivateKey().Public().(ed25519.PublicKey), pathServer: pathServer, tasks: newTaskQueue(), isStarved: overload.IsStarved,
+		exit: exit.New(exitConfig), resolve: resolve,
 		sessions: newSessionTable(), matches: newMatchTable(),
 		capacity:     newCapacity(openFileLimit, memoryLimit),
 		bufferBudget: session.NewMemoryBudget(memoryLimit / bufferBudgetDivisor),
 	}
+	n.settings.Store(&config)
 	n.pending = pending.NewSet(int(min(n.capacity.descriptorLimit/pendingDescriptorDivisor+1, maxPendingConnections)))
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.metrics = newMetrics(roleTelemetry.Registry, n)
@@ -163,7 +173,7 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	defer n.stop()
 	viewChanged := n.member.Changed()
 	watcher := &exitPolicyWatcher{node: n, resolved: map[string][]netip.Addr{}}
-	if err := watcher.reloadDenyList(); err != nil {
+	if err := errors.Join(watcher.reloadSettings(), watcher.reloadDenyList()); err != nil {
 		return err
 	}
 	watcher.updateOwnNodes(drainSignal)
@@ -179,10 +189,11 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { watcher.run(ctx, viewChanged) })
+	workers.Go(func() { n.exit.RunCanaries(ctx, n.handleExitHealth) })
 	workers.Go(func() { n.reporter.Run(ctx) })
 	workers.Go(func() { n.runMaintenance(ctx) })
 	workers.Go(func() { n.runSlotPolicy(ctx) })
-	workers.Go(func() { n.tasks.run(ctx, n.isOverloaded.Load) })
+	workers.Go(func() { n.tasks.run(ctx, n.isOverloaded) })
 	n.telemetry.SetReadinessCheck(server.HasCertificates)
 	n.telemetry.SetReady(true)
 	n.logger.Info("bridge is ready", "name", n.member.Name(), "descriptor_limit", n.capacity.descriptorLimit)
@@ -195,6 +206,16 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	n.closeSessions()
 	n.stop()
 	return group.Wait()
+}
+
+func (n *node) handleExitHealth(isHealthy bool) {
+	if isHealthy {
+		n.exitFailureTime.Store(nil)
+		n.logger.Info("the exit reaches its canaries again")
+		return
+	}
+	n.exitFailureTime.Store(new(time.Now()))
+	n.logger.Error("the exit reaches none of exit_canaries; sessions move to other nodes")
 }
 
 // getLoadPercent is 100 where the node stops taking sessions.

@@ -2,13 +2,17 @@ package bridge
 
 import (
 	"errors"
+	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/testutil/require"
@@ -150,7 +154,9 @@ func TestOnlyNodeServesIdleSessionsUntilItsDrainEnds(t *testing.T) {
 }
 
 func TestMemoryUseStopsNewSessions(t *testing.T) {
-	c := startCluster(t, 1, func(settings *Config) { settings.MemoryLimitMiB = 1 })
+	c := startCluster(t, 1, func(settings *Config) { settings.MemoryLimitMiB = 64 })
+	defer runtime.KeepAlive(make([]byte, 64<<20))
+	runtime.GC()
 	require.WaitUntil(t, waitTimeout, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].getAdmissionStatus() == path.StatusOverloaded })
 }
 
@@ -207,6 +213,84 @@ func TestExitVerdictsAndDenyListReload(t *testing.T) {
 	}
 }
 
+func TestPublishedSettingsApplyWithoutARestart(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	client, node := c.newClient(), c.nodes["bridge-1"]
+	client.addPath("bridge-1")
+	_, port, _ := net.SplitHostPort(c.destination)
+	publish := func(settings string) {
+		previous := node.settings.Load()
+		c.SetSettings(cluster.RoleBridge, settings)
+		c.Publish(t)
+		require.WaitUntil(t, waitTimeout, "the settings are applied", func() bool { return node.settings.Load() != previous })
+	}
+	for _, settings := range []string{"deny_ports = [" + port + "]", `deny_list = ["` + originName + `"]`, "allow_destinations = []"} {
+		stream := client.openStream()
+		publish(settings)
+		c.requireReset(stream)
+		client.requireOpenError(c.destination, session.CodeDenied)
+		publish("")
+	}
+	startEcho(t, client.openStream(), 1000)()
+}
+
+func TestSessionRateLimitHoldsInEachDirection(t *testing.T) {
+	const streamCount, byteCount, bytesPerSecond = 4, 125_000, 250_000
+	c := startCluster(t, 1, func(settings *Config) { settings.SessionMaxMbit = bytesPerSecond * 8 / 1e6 })
+	for direction, copyBytes := range map[string]func(origin, stream net.Conn) (net.Conn, net.Conn){
+		"download": func(origin, stream net.Conn) (net.Conn, net.Conn) { return origin, stream },
+		"upload":   func(origin, stream net.Conn) (net.Conn, net.Conn) { return stream, origin },
+	} {
+		listener, client := c.listenAsOrigin(), c.newClient()
+		client.addPath("bridge-1")
+		start := time.Now()
+		var receivers []net.Conn
+		for range streamCount {
+			stream, origin := client.openStreamTo(listener)
+			sender, receiver := copyBytes(origin, stream)
+			go func() { _, _ = sender.Write(make([]byte, byteCount)) }()
+			receivers = append(receivers, receiver)
+		}
+		for _, receiver := range receivers {
+			_, err := io.CopyN(io.Discard, receiver, byteCount)
+			require.NoError(t, err)
+		}
+		if rate := streamCount * byteCount / time.Since(start).Seconds(); rate > 1.2*bytesPerSecond {
+			t.Errorf("%s ran at %.0f B/s, with a limit of %d", direction, rate, bytesPerSecond)
+		}
+	}
+}
+
+func TestOverloadIsToldToClientsAndBrokers(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isStarved.Store(true)
+	node, client := c.startNode("bridge-1"), c.newClient()
+	client.addPath("bridge-1")
+	if !awaitMessage[control.Overload](client).IsOverloaded || !node.getLoad().IsOverloaded || node.prefersSessions() {
+		t.Errorf("the load is %+v", node.getLoad())
+	}
+	startEcho(t, client.openStream(), 1000)()
+	c.isStarved.Store(false)
+	if awaitMessage[control.Overload](client).IsOverloaded {
+		t.Error("the end of the overload was not announced")
+	}
+}
+
+func TestFailedExitMovesOlderSessionsOnly(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	older, newer := c.newClient(), c.newClient()
+	older.addPath("bridge-1")
+	c.nodes["bridge-1"].handleExitHealth(false)
+	newer.addPath("bridge-1")
+	awaitMessage[control.Draining](older)
+	time.Sleep(2 * maintenanceInterval)
+	for range len(newer.messages) {
+		if message, isDraining := (<-newer.messages).(control.Draining); isDraining {
+			t.Errorf("a session that found no other node got %+v", message)
+		}
+	}
+}
+
 func TestTicketsAndDirectoryFollowPublications(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client := c.newClient()
@@ -234,12 +318,15 @@ func TestTicketsAndDirectoryFollowPublications(t *testing.T) {
 
 func TestValidateNamesTheKey(t *testing.T) {
 	for key, edit := range map[string]func(*Config){
-		"state_directory": func(c *Config) { c.StateDirectory = "" },
-		"listen":          func(c *Config) { c.PlainListen = "" },
-		"link_listen":     func(c *Config) { c.LinkListen = "7000" },
-		"max_sessions":    func(c *Config) { c.MaxSessions = 0 },
-		"drain_timeout":   func(c *Config) { c.DrainTimeout = -1 },
-		"upstream_proxy":  func(c *Config) { c.UpstreamProxy = "http://user:secret@proxy.test:1" },
+		"state_directory":  func(c *Config) { c.StateDirectory = "" },
+		"listen":           func(c *Config) { c.PlainListen = "" },
+		"link_listen":      func(c *Config) { c.LinkListen = "7000" },
+		"max_sessions":     func(c *Config) { c.MaxSessions = 0 },
+		"drain_timeout":    func(c *Config) { c.DrainTimeout = -1 },
+		"session_max_mbit": func(c *Config) { c.SessionMaxMbit = math.NaN() },
+		"deny_list":        func(c *Config) { c.DenyList = []string{"port http"} },
+		"exit_canaries":    func(c *Config) { c.ExitCanaries = []string{"canary.test"} },
+		"upstream_proxy":   func(c *Config) { c.UpstreamProxy = "http://user:secret@proxy.test:1" },
 	} {
 		settings := DefaultConfig()
 		settings.StateDirectory, settings.PlainListen, settings.LinkListen = "state", ":1", ":2"

@@ -100,9 +100,11 @@ func (n *node) getAdmissionStatus() path.Status {
 
 // prefersSessions reports whether other nodes should forward new sessions to this one.
 func (n *node) prefersSessions() bool {
-	return n.canOwnSession() && !n.isOverloaded.Load()
+	return n.canOwnSession() && !n.isOverloaded()
 }
 
 // canOwnSession reports whether this node keeps a new session that arrives on its own
 // carriers. An overloaded node does, since forwarding it would cost as much.
-func (n *node) canOwnSession() bool { return n.getAdmissionStatus() == path.StatusAccepted }
+func (n *node) canOwnSession() bool {
+	return n.getAdmissionStatus() == path.StatusAccepted && n.exit.IsHealthy()
+}

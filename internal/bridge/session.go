@@ -27,6 +27,8 @@ const (
 	// drainIdleTimeout is how long a session without streams delays a drain after its
 	// client was told, which then creates its next session through this node's carriers.
 	drainIdleTimeout = 10 * time.Second
+	// unlimitedDrainDuration is announced by a node that is not about to stop.
+	unlimitedDrainDuration = 365 * 24 * time.Hour
 )
 
 // ownedSession is a session with the state that its owner keeps beside it.
@@ -41,6 +43,9 @@ type ownedSession struct {
 	// session's rank in giving up spares.
 	ticketSession uint64
 	streamCount   atomic.Int32
+	// uploadLimiter is nil without session_max_mbit.
+	uploadLimiter atomic.Pointer[rate.Limiter]
+	createTime    time.Time
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -55,7 +60,7 @@ type ownedSession struct {
 	drainingTime     time.Time
 	isOverloaded     bool
 	spares           spareState
-	rateLimit        float64
+	downloadRate     float64
 	counted          session.Counters
 }
 
@@ -71,7 +76,7 @@ func (n *node) newSession(firstMatch signaling.MatchID, removeKeys func()) *owne
 	var random [8]byte
 	rand.Read(random[:])
 	owned := &ownedSession{
-		node: n, firstMatch: firstMatch, removeKeys: removeKeys, ticketSession: binary.BigEndian.Uint64(random[:]),
+		node: n, firstMatch: firstMatch, createTime: time.Now(), removeKeys: removeKeys, ticketSession: binary.BigEndian.Uint64(random[:]),
 		dialLimiter: rate.NewLimiter(rate.Limit(n.config.SessionDialRate), n.config.SessionDialRate*int(dialBurstDuration/time.Second)),
 	}
 	sessionBytes := n.config.SessionMemoryMiB << 20
@@ -79,6 +84,7 @@ func (n *node) newSession(firstMatch signaling.MatchID, removeKeys func()) *owne
 		HandleStream: owned.serveStream, HandleControl: owned.handleControl, OnChange: owned.removeIfEnded, Budget: n.bufferBudget,
 		Limits: session.Limits{MaxStreams: n.config.SessionStreams, SessionBufferBytes: sessionBytes, StreamBufferBytes: sessionBytes / 2},
 	})
+	owned.applyRateLimits(n.getFairShare())
 	n.metrics.sessionsCreated.Inc()
 	n.logger.Debug("session_created")
 	return owned
@@ -143,10 +149,10 @@ func (s *ownedSession) sendUpdates(now time.Time) {
 // sendUpdatesLocked sends whatever the client has not been told. A message that
 // does not fit the session's backlog is tried again at the next maintenance.
 func (s *ownedSession) sendUpdatesLocked(now time.Time) {
-	if deadline := s.node.drainDeadline.Load(); deadline != nil && s.drainingTime.IsZero() && s.sendMessage(control.Draining{Remaining: deadline.Sub(now)}) {
+	if remaining, shouldMove := s.getTimeToMove(now); shouldMove && s.drainingTime.IsZero() && s.sendMessage(control.Draining{Remaining: remaining}) {
 		s.drainingTime = now
 	}
-	if isOverloaded := s.node.isOverloaded.Load(); isOverloaded != s.isOverloaded && s.sendMessage(control.Overload{IsOverloaded: isOverloaded}) {
+	if isOverloaded := s.node.isOverloaded(); isOverloaded != s.isOverloaded && s.sendMessage(control.Overload{IsOverloaded: isOverloaded}) {
 		s.isOverloaded = isOverloaded
 	}
 	if keys := s.node.getTokenKeys(); keys.secret != s.ticketSecret || now.Sub(s.ticketTime) >= ticketInterval {
@@ -163,6 +169,17 @@ func (s *ownedSession) sendUpdatesLocked(now time.Time) {
 	}
 }
 
+// getTimeToMove reports whether the client should open new streams on another node, and
+// how long its streams may still run here.
+func (s *ownedSession) getTimeToMove(now time.Time) (remaining time.Duration, shouldMove bool) {
+	if deadline := s.node.drainDeadline.Load(); deadline != nil {
+		return deadline.Sub(now), true
+	}
+	// A session that is younger than the failure has already found no other node.
+	failureTime := s.node.exitFailureTime.Load()
+	return unlimitedDrainDuration, failureTime != nil && s.createTime.Before(*failureTime)
+}
+
 func (s *ownedSession) sendMessage(message control.Message) bool {
 	return s.session.SendControl(control.Marshal(message)) == nil
 }
@@ -176,16 +193,6 @@ func (s *ownedSession) maintain(now time.Time) session.Stats {
 	s.updatePaths(stats.Paths)
 	s.sendUpdatesLocked(now)
 	return stats
-}
-
-// setRateLimit caps downloads at bytesPerSecond, unless it is 0.
-func (s *ownedSession) setRateLimit(bytesPerSecond float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.rateLimit != bytesPerSecond {
-		s.rateLimit = bytesPerSecond
-		s.session.SetRateLimit(bytesPerSecond)
-	}
 }
 
 // delaysDrain reports whether stopping the node now could cost the client a stream.

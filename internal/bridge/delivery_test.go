@@ -1,0 +1,86 @@
+package bridge
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/session"
+)
+
+func TestSlowDestinationGetsEveryAcknowledgedByte(t *testing.T) {
+	for name, closesSession := range map[string]bool{"stream closed": false, "session closed": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, nil)
+			client, expected := c.newClient(), make([]byte, 1<<20)
+			rand.Read(expected)
+			client.addPath("bridge-1")
+			stream, origin := client.openStreamTo(c.listenAsOrigin())
+			result := make(chan error, 1)
+			go func() {
+				_, err := stream.Write(expected)
+				if err = errors.Join(err, stream.CloseWrite(), stream.Drain(t.Context()), stream.Close()); closesSession {
+					err = errors.Join(err, client.Close())
+				}
+				result <- err
+			}()
+			var actual bytes.Buffer
+			var err error
+			for ; err == nil; time.Sleep(100 * time.Millisecond) { // 100 kB/s
+				_, err = io.CopyN(&actual, origin, 10_000)
+			}
+			if writeErr := <-result; writeErr != nil || !errors.Is(err, io.EOF) || !bytes.Equal(actual.Bytes(), expected) {
+				t.Fatalf("the destination read %d of %d bytes and then %v; the client's error is %v", actual.Len(), len(expected), err, writeErr)
+			}
+		})
+	}
+}
+
+func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
+	c := newCluster(t, 1)
+	c.bufferLimit = 8 << 20
+	node, listener, bystander := c.startNode("bridge-1"), c.listenAsOrigin(), c.newClient()
+	bystander.addPath("bridge-1")
+	established := bystander.openStream()
+	var clients []*testClient
+	var unread []*session.Stream
+	for range 10 {
+		client := c.newClient()
+		client.addPath("bridge-1")
+		for range 8 {
+			stream, origin := client.openStreamTo(listener)
+			go func() { _, _ = io.Copy(origin, rand.Reader) }()
+			unread = append(unread, stream)
+		}
+		clients = append(clients, client)
+	}
+	require.WaitUntil(t, waitTimeout, "the blocked readers hold half of the budget", func() bool { return node.bufferBudget.UsedBytes() >= c.bufferLimit/2 })
+	time.Sleep(2 * maintenanceInterval)
+	startEcho(t, established, 2_000_000)()
+	startEcho(t, bystander.openStream(), 100_000)()
+	if used := node.bufferBudget.UsedBytes(); used > c.bufferLimit {
+		t.Errorf("%d bytes are buffered, with a limit of %d", used, c.bufferLimit)
+	}
+	for _, stream := range unread {
+		_, err := io.CopyN(io.Discard, stream, 200_000)
+		require.NoError(t, err)
+	}
+	for _, client := range clients {
+		require.NoError(t, client.Close())
+	}
+	require.WaitUntil(t, waitTimeout, "the memory is returned", func() bool { return node.bufferBudget.UsedBytes() < c.bufferLimit/16 })
+}
+
+func TestSessionStreamsAboveTheDefault(t *testing.T) {
+	c := startCluster(t, 1, func(settings *Config) { settings.SessionStreams, settings.SessionDialRate = 1100, 1100 })
+	client := c.newClient()
+	client.addPath("bridge-1")
+	for range 1100 {
+		client.openStream()
+	}
+	client.requireOpenError(c.destination, session.CodeLimit)
+}
