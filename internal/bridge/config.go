@@ -80,7 +80,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("deny_list: %w", err)
 	}
 	if err := exit.ValidateCanaries(c.ExitCanaries); err != nil {
-		return err
+		return fmt.Errorf("exit_canaries: %w", err)
 	}
 	_, exitErr := c.getExitConfig()
 	return errors.Join(c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen), exitErr)
