@@ -30,10 +30,12 @@ type interceptor struct {
 	fault          func(datagram []byte) [][]byte
 	faultCount     int
 	faultDirection string
+	// carriers holds the relays' sides of the open carriers.
+	carriers map[*websocket.Conn]bool
 }
 
 func startInterceptedCluster(t *testing.T) (*testCluster, *interceptor) {
-	i := &interceptor{}
+	i := &interceptor{carriers: map[*websocket.Conn]bool{}}
 	var address string
 	c := startCluster(t, 1, 1, func(spec *deployment.Spec, ports *deployment.PortAllocator) {
 		bridge := &spec.Bridges[0]
@@ -62,6 +64,8 @@ func (i *interceptor) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	defer func() { _ = bridge.CloseNow() }()
+	i.update(func() { i.carriers[relay] = true })
+	defer i.update(func() { delete(i.carriers, relay) })
 	select {
 	case <-runAsync(func() error { return i.copyMessages(bridge, relay, "upstream") }):
 	case <-runAsync(func() error { return i.copyMessages(relay, bridge, "downstream") }):

@@ -30,8 +30,8 @@ func TestReportNamesFailedStageAndNoAddress(t *testing.T) {
 	cluster.StartRelays(1)
 	checkReport("", "ok broker", "ok hole punching", "ok bridge")
 	cluster.Stop("broker-1")
-	checkReport("broker", "ok front 1 of 1", "no broker behind it")
+	checkReport("broker", "FAILED front 1 of 1 listed address: HTTP status failed: status 502", "no broker behind it")
 	cluster.Stop("front-1")
 	cluster.Stop("probe-1")
-	checkReport("front", "FAILED front 1 of 1 the TCP connection failed", "FAILED STUN", "fresh link")
+	checkReport("front", "FAILED front 1 of 1 listed address: TCP connection failed", "FAILED STUN", "fresh link")
 }
