@@ -63,6 +63,7 @@ type Exit struct {
 	policy      atomic.Pointer[policy]
 	nameServers nameServers
 	names       *nameCache
+	floodGuard  *floodGuard
 	sources     []*source
 	seed        maphash.Seed
 	canaries    atomic.Pointer[[]string]
@@ -93,7 +94,7 @@ func (c *Connection) Release() {
 func New(config Config) *Exit {
 	exit := &Exit{
 		config: config, nameServers: nameServers{new(net.Dialer).DialContext},
-		sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), connections: map[*Connection]struct{}{},
+		sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), floodGuard: newFloodGuard(), connections: map[*Connection]struct{}{},
 	}
 	exit.names = newNameCache(exit.resolve)
 	exit.SetCanaries(config.Canaries)

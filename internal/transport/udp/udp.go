@@ -22,8 +22,6 @@ const (
 	typeIPv6 = 4
 
 	maxNameLength = 255
-	// MaxHeaderSize is that of the longest name.
-	MaxHeaderSize = 2 + maxNameLength + 2
 )
 
 // ErrMalformed does not quote the address, which is a destination.

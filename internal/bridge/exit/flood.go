@@ -1,0 +1,78 @@
+package exit
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+)
+
+const (
+	// consentTimeout is how long a reply shows that a destination accepts datagrams,
+	// as in RFC 7675. Until then only congestion control limits them.
+	consentTimeout = 30 * time.Second
+	// Without consent, each started unansweredUnitSize bytes of a datagram cost one unit.
+	// A session's allowance covers many handshakes at once, and the exit's allowance
+	// those of thousands of sessions with one popular site.
+	unansweredUnitSize                            = 1500
+	sessionUnansweredRate, sessionUnansweredBurst = 20, 100
+	exitUnansweredRate, exitUnansweredBurst       = 500, 1000
+	// maxUnansweredLimiters bounds their memory at about 15 MB.
+	maxUnansweredLimiters = 1 << 16
+
+	ntpPort, ntpClientMode = 123, 3
+)
+
+// amplificationPorts have services that answer a small request with far more data,
+// or that answer each other without end.
+var amplificationPorts = []uint16{7, 13, 17, 19, 37, 69, 111, 137, 161, 177, 389, 427, 520, 1434, 1900, 3283, 3702, 5351, 5353, 10001, 11211}
+
+// isAmplifying allows NTP's ordinary request, whose reply has the same size, so that
+// a device behind the tunnel can set its clock.
+func isAmplifying(port uint16, payload []byte) bool {
+	return slices.Contains(amplificationPorts, port) || (port == ntpPort && (len(payload) == 0 || payload[0]&7 != ntpClientMode))
+}
+
+// floodGuard limits the datagrams to each host that has not replied.
+type floodGuard struct {
+	// mutex guards limiters.
+	mutex    sync.Mutex
+	limiters *simplelru.LRU[floodKey, *rate.Limiter]
+}
+
+type floodKey struct {
+	host netip.Prefix
+	// session is not used if isExitWide.
+	session    SessionKey
+	isExitWide bool
+}
+
+func newFloodGuard() *floodGuard {
+	limiters, _ := simplelru.NewLRU[floodKey, *rate.Limiter](maxUnansweredLimiters, nil) // It fails only for a size below 1.
+	return &floodGuard{limiters: limiters}
+}
+
+func (g *floodGuard) allowDatagram(now time.Time, session SessionKey, destination netip.Addr, size int) bool {
+	// One IPv6 host can own a whole /64.
+	destination = netpolicy.Normalize(destination)
+	host, _ := destination.Prefix(min(destination.BitLen(), 64))
+	cost := 1 + size/unansweredUnitSize
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.getLimiter(floodKey{host: host, session: session}, sessionUnansweredRate, sessionUnansweredBurst).AllowN(now, cost) &&
+		g.getLimiter(floodKey{host: host, isExitWide: true}, exitUnansweredRate, exitUnansweredBurst).AllowN(now, cost)
+}
+
+func (g *floodGuard) getLimiter(key floodKey, limit rate.Limit, burst int) *rate.Limiter {
+	limiter, found := g.limiters.Get(key)
+	if !found {
+		limiter = rate.NewLimiter(limit, burst)
+		g.limiters.Add(key, limiter)
+	}
+	return limiter
+}
