@@ -156,6 +156,9 @@ func (c *Client) SetLink(link string) (isNewer bool, err error) {
 	return isNewer, err
 }
 
+// Link returns the operator's newest link, for passing on to another user.
+func (c *Client) Link() string { return c.state.GetLink().String() }
+
 // Close breaks every open connection, releases the relays and stops all goroutines.
 // Bytes that the exit has not acknowledged are lost; Conn.Drain waits for them.
 func (c *Client) Close() error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -8,10 +9,31 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
 func newClientCommand() *cobra.Command {
 	return newRoleCommand("client [LINK]", "Run a local SOCKS5 and HTTP proxy that connects through volunteer relays", app.DefaultConfig(), app.Run)
+}
+
+// runDesktopByDefault makes the program without a command, as after a double click, open the status page.
+func runDesktopByDefault(root *cobra.Command) {
+	cobra.MousetrapHelpText = "" // Otherwise a double click on Windows only asks for a terminal.
+	loadConfig := bindClientConfig(root)
+	root.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := loadConfig()
+		if err == nil {
+			err = settings.Validate()
+		}
+		if err != nil {
+			return err
+		}
+		logger, err := telemetry.NewLogger(os.Stderr, settings.Common)
+		if err != nil {
+			return err
+		}
+		return app.RunDesktop(command.Context(), settings, logger, os.Stdout)
+	}
 }
 
 // bindClientConfig gives a tool the client's file and environment, and lists only the flags that it uses.

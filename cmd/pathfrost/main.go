@@ -18,13 +18,15 @@ func main() {
 	root := &cobra.Command{
 		Use:           "pathfrost",
 		Short:         "Reach an uncensored network through volunteer relays",
+		Long:          "Reach an uncensored network through volunteer relays.\n\nWithout a command, it runs the client and opens its status page.",
 		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	runDesktopByDefault(root)
 	root.SetOut(os.Stdout)
 	root.AddCommand(
-		newClientCommand(), newBrowserCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
+		newClientCommand(), newBrowserCommand(), newLinksCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
 		newInitCommand(), newPublishCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newDemoCommand(),
 	)

@@ -4,6 +4,7 @@ package app
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -47,4 +48,12 @@ func (c Config) Validate() error {
 		return fmt.Errorf("nat_class: %w", err)
 	}
 	return config.ValidateHostPort("listen", c.Listen)
+}
+
+func (c Config) getClientConfig(logger *slog.Logger) client.Config {
+	return client.Config{
+		Link: c.Link, StateDirectory: c.StateDirectory, Metered: c.Metered, MaxMatches: c.MaxMatches,
+		IdleTimeout: time.Duration(c.IdleTimeout), NATClass: c.NATClass,
+		AllowPrivateCandidates: c.AllowPrivateCandidates, Logger: logger,
+	}
 }

@@ -3,17 +3,23 @@ package app
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
 	"strings"
+	"time"
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
-// maxPastedSize is many times the largest link.
-const maxPastedSize = 64 << 10
+const (
+	// maxPastedSize is many times the largest link.
+	maxPastedSize = 64 << 10
+	// pastePause is longer than the gaps in one paste, and shorter than a user waits for a response.
+	pastePause = 300 * time.Millisecond
+)
 
 // readTerminalLinks returns nil unless terminal is one that this process may read.
 // Its goroutine may outlive ctx, because a read of a terminal cannot be interrupted.
@@ -27,29 +33,51 @@ func readTerminalLinks(ctx context.Context, terminal *os.File, logger *slog.Logg
 }
 
 // readLinks sends each valid link in input. A link may span lines, as chat programs
-// wrap it; an empty line ends an attempt.
+// wrap it, and a terminal turns each CRLF between them into two line ends. So no line
+// ends an attempt, and a problem is reported only once the input has paused.
 func readLinks(ctx context.Context, input io.Reader, links chan<- string, logger *slog.Logger) {
-	var pasted string
-	for scanner := bufio.NewScanner(input); scanner.Scan(); {
-		line := scanner.Text()
-		if strings.Contains(line, "://") || len(pasted) > maxPastedSize {
-			pasted = ""
-		}
-		pasted += line
-		_, err := directory.ParseLink(pasted)
-		switch {
-		case err == nil:
+	lines := make(chan string)
+	go func() {
+		defer close(lines)
+		for scanner := bufio.NewScanner(input); scanner.Scan() && ctx.Err() == nil; {
 			select {
-			case links <- pasted:
+			case lines <- scanner.Text():
 			case <-ctx.Done():
+			}
+		}
+	}()
+	var pasted string
+	// hasNewText is false if only Enter was pressed since the last pause.
+	var hasNewText bool
+	var pause <-chan time.Time
+	for {
+		select {
+		case line, isOpen := <-lines:
+			if !isOpen {
 				return
 			}
-			pasted = ""
-		case pasted != "" && strings.TrimSpace(line) == "":
-			logger.Warn("That is not a usable link.", "reason", err)
-			pasted = ""
-		case pasted != "" && pasted == line:
-			logger.Info("Paste the rest of the link, or press Enter if that was all of it.")
+			if strings.Contains(line, "://") || len(pasted) > maxPastedSize {
+				pasted = ""
+			}
+			line = strings.TrimSpace(line)
+			pasted, hasNewText, pause = pasted+line, hasNewText || line != "", time.After(pastePause)
+			if _, err := directory.ParseLink(pasted); err == nil {
+				select {
+				case links <- pasted:
+				case <-ctx.Done():
+				}
+				pasted = ""
+			}
+		case <-pause:
+			if _, err := directory.ParseLink(pasted); errors.Is(err, directory.ErrIncompleteLink) && hasNewText {
+				logger.Info("Paste the rest of the link, or press Enter if that was all of it.")
+			} else if pasted != "" {
+				logger.Warn("That is not a usable link.", "reason", err)
+				pasted = ""
+			}
+			hasNewText = false
+		case <-ctx.Done():
+			return
 		}
 	}
 }

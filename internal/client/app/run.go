@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"time"
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/proxy"
@@ -20,17 +19,13 @@ import (
 // pasted links from it.
 func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
 	logger := roleTelemetry.Logger
-	listener, err := (&net.ListenConfig{Control: splice.PrepareResetOnClose}).Listen(ctx, "tcp", config.Listen)
+	listener, err := listenForApplications(ctx, config.Listen)
 	if err != nil {
 		return fmt.Errorf("listen: %w; if Pathfrost is not running already, choose another port with --listen", err)
 	}
 	defer listener.Close()
 
-	clientConfig := client.Config{
-		Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, MaxMatches: config.MaxMatches,
-		IdleTimeout: time.Duration(config.IdleTimeout), NATClass: config.NATClass,
-		AllowPrivateCandidates: config.AllowPrivateCandidates, Logger: logger,
-	}
+	clientConfig := config.getClientConfig(logger)
 	links := readTerminalLinks(ctx, os.Stdin, logger)
 	running, err := client.New(clientConfig)
 	if errors.Is(err, client.ErrNoLink) && links != nil {
@@ -58,12 +53,25 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	defer workers.Wait()
 	workers.Go(func() { reportStatus(ctx, running, roleTelemetry) })
 	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
-	ServeProxy(ctx, listener.(*net.TCPListener), running, logger)
+	ServeProxy(ctx, listener, running, logger)
 	return nil
 }
 
+func listenForApplications(ctx context.Context, address string) (*net.TCPListener, error) {
+	listener, err := (&net.ListenConfig{Control: splice.PrepareResetOnClose}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// Tunnel is the part of a *client.Client that the proxy uses.
+type Tunnel interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
 // ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.
-func ServeProxy(ctx context.Context, listener *net.TCPListener, running *client.Client, logger *slog.Logger) {
+func ServeProxy(ctx context.Context, listener *net.TCPListener, running Tunnel, logger *slog.Logger) {
 	proxy.Serve(ctx, listener, func(ctx context.Context, destination string) (proxy.Stream, error) {
 		conn, err := running.DialContext(ctx, "tcp", destination)
 		if err != nil {
