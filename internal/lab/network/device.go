@@ -71,8 +71,8 @@ func connectNamespaces(router, inner *Namespace, innerDevice string) error {
 	})
 }
 
-// createTUN creates a TUN device in namespace. Closing the file removes it.
-func createTUN(namespace *Namespace, name string) (device *os.File, err error) {
+// createTUN creates a TUN device in namespace. Closing the descriptor removes it.
+func createTUN(namespace *Namespace, name string) (device int, err error) {
 	err = namespace.Do(func() error {
 		request, err := unix.NewIfreq(name)
 		if err != nil {
@@ -87,7 +87,7 @@ func createTUN(namespace *Namespace, name string) (device *os.File, err error) {
 			_ = unix.Close(descriptor)
 			return os.NewSyscallError("ioctl TUNSETIFF", err)
 		}
-		device = os.NewFile(uintptr(descriptor), name)
+		device = descriptor
 		return nil
 	})
 	return device, err

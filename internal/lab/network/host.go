@@ -108,13 +108,12 @@ func (h *Host) create() error {
 			return err
 		}
 	}
-	accessPort, err := newPort(h.namespaces[0], h.devices[0], h.network.NewRandom(h.config.Name))
+	accessPort, err := h.network.addPort(h.namespaces[0], h.devices[0], h.segment, h.network.NewRandom(h.config.Name))
 	if err != nil {
 		return err
 	}
 	h.ports = append(h.ports, accessPort)
 	h.SetLink(h.config.Link)
-	accessPort.start(h.segment, &h.network.timing)
 	return h.ChangeAddress()
 }
 

@@ -3,8 +3,8 @@ package network
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -94,16 +94,12 @@ func (s *shaper) isLost(now time.Time) bool {
 // delayLine is one direction of a link. It sets Packet.Time to the scheduled time
 // and not the actual one, so that timer error does not accumulate across hops.
 type delayLine struct {
-	wake chan struct{}
-	// mutex guards the fields below.
+	worker      *worker
+	deliver     func(*flight)
+	flightCount atomic.Int32
+	// mutex guards shaper, and keeps packets in order on their way to worker.
 	mutex  sync.Mutex
 	shaper shaper
-	// queue is sorted by Time.
-	queue []Packet
-}
-
-func newDelayLine(seed uint64) *delayLine {
-	return &delayLine{wake: make(chan struct{}, 1), shaper: shaper{random: rand.New(rand.NewPCG(seed, 0))}}
 }
 
 func (l *delayLine) configure(link Link, rate float64) {
@@ -112,62 +108,16 @@ func (l *delayLine) configure(link Link, rate float64) {
 	l.shaper.link, l.shaper.rate, l.shaper.periodEnd = link, rate, time.Time{}
 }
 
-func (l *delayLine) send(packet Packet) {
+func (l *delayLine) send(f *flight) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var ok bool
-	if packet.Time, ok = l.shaper.schedule(packet.Time, len(packet.Data)); !ok || len(l.queue) >= maxPacketsInFlight {
+	due, ok := l.shaper.schedule(f.Time, len(f.Data))
+	if !ok || l.flightCount.Load() >= maxPacketsInFlight {
 		return
 	}
-	if packet.Source.Addr().Is4() {
-		packet.Time = packet.Time.Add(l.shaper.link.IPv4Delay)
-	} else {
-		packet.Time = packet.Time.Add(l.shaper.link.IPv6Delay)
+	if f.line, f.Time = l, due.Add(l.shaper.link.IPv4Delay); f.Source.Addr().Is6() {
+		f.Time = due.Add(l.shaper.link.IPv6Delay)
 	}
-	// Only a packet of the faster family goes before the end.
-	index := len(l.queue)
-	for index > 0 && l.queue[index-1].Time.After(packet.Time) {
-		index--
-	}
-	if l.queue = slices.Insert(l.queue, index, packet); index == 0 {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// run delivers packets at their scheduled times until done is closed.
-func (l *delayLine) run(done <-chan struct{}, deliver func(Packet)) {
-	var batch []Packet
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-done:
-			return
-		case <-l.wake:
-		case <-timer.C:
-		}
-		batch = l.takeDuePackets(batch[:0], timer)
-		for _, packet := range batch {
-			deliver(packet)
-		}
-		clear(batch)
-	}
-}
-
-// takeDuePackets appends the packets that are due to batch, and sets timer for the next one.
-func (l *delayLine) takeDuePackets(batch []Packet, timer *time.Timer) []Packet {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := time.Now()
-	for len(l.queue) > 0 && !l.queue[0].Time.After(now) {
-		batch, l.queue[0] = append(batch, l.queue[0]), Packet{}
-		l.queue = l.queue[1:]
-	}
-	if len(l.queue) > 0 {
-		timer.Reset(l.queue[0].Time.Sub(now))
-	}
-	return batch
+	l.flightCount.Add(1)
+	l.worker.schedule(f)
 }

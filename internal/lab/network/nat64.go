@@ -28,16 +28,19 @@ type translator struct {
 	addresses atomic.Pointer[[2]netip.Addr]
 }
 
-func newTranslator(router, host *Namespace) (_ *translator, err error) {
-	t := &translator{}
-	t.setAddresses(netip.IPv4Unspecified(), netip.IPv6Unspecified())
-	if t.routerDevice, err = createTUN(router, lanDevice); err != nil {
+func newTranslator(router, host *Namespace) (*translator, error) {
+	outer, err := createTUN(router, lanDevice)
+	if err != nil {
 		return nil, err
 	}
-	if t.hostDevice, err = createTUN(host, hostDevice); err != nil {
+	t := &translator{routerDevice: os.NewFile(uintptr(outer), lanDevice)}
+	inner, err := createTUN(host, hostDevice)
+	if err != nil {
 		t.close()
 		return nil, err
 	}
+	t.hostDevice = os.NewFile(uintptr(inner), hostDevice)
+	t.setAddresses(netip.IPv4Unspecified(), netip.IPv6Unspecified())
 	go copyPackets(t.routerDevice, t.hostDevice, t.translateOutbound)
 	go copyPackets(t.hostDevice, t.routerDevice, t.translateInbound)
 	return t, nil

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type Network struct {
 	mutex        sync.Mutex
 	addressCount int
 	hosts        map[*Host]struct{}
+	portCount    int
+	workers      []*worker
 }
 
 // New returns an empty network. The seed determines loss and jitter.
@@ -110,6 +113,29 @@ func (n *Network) Close() {
 		closes.Go(host.Close)
 	}
 	closes.Wait()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, w := range n.workers {
+		w.stop()
+	}
+	n.workers = nil
+}
+
+// coresPerWorker leaves most of a machine to the processes under test.
+const coresPerWorker = 8
+
+// selectWorker returns the worker for one more port.
+func (n *Network) selectWorker() (*worker, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.portCount++; len(n.workers) < max(1, runtime.NumCPU()/coresPerWorker) {
+		w, err := startWorker()
+		if err != nil {
+			return nil, err
+		}
+		n.workers = append(n.workers, w)
+	}
+	return n.workers[n.portCount%len(n.workers)], nil
 }
 
 // CGNAT is a router that several hosts share, each through its own link. It
@@ -126,11 +152,10 @@ func (n *Network) AddCGNAT(name string, routerType RouterType, options RouterOpt
 		return nil, err
 	}
 	cgnat := &CGNAT{router: host}
-	if cgnat.inside.gateway, err = newPort(host.Namespace, lanDevice, n.NewRandom(name)); err != nil {
+	if cgnat.inside.gateway, err = n.addPort(host.Namespace, lanDevice, &cgnat.inside, n.NewRandom(name)); err != nil {
 		return nil, err
 	}
 	host.ports = append(host.ports, cgnat.inside.gateway)
-	cgnat.inside.gateway.start(&cgnat.inside, &n.timing)
 	err = host.Do(func() error {
 		if err := configureDevice(lanDevice, []netip.Prefix{netip.MustParsePrefix("100.64.0.1/10")}, nil); err != nil {
 			return err

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -35,65 +37,84 @@ func getRouteKey(address netip.Addr) netip.Addr {
 	return address
 }
 
-func (s *segment) forward(from *port, packet Packet) {
-	if packet.getTimeToLive() <= s.hopCount {
+func (s *segment) forward(from *port, f *flight) {
+	if f.getTimeToLive() <= s.hopCount {
 		return
 	}
 	destination := s.gateway
-	if value, found := s.ports.Load(getRouteKey(packet.Destination.Addr())); found {
+	if value, found := s.ports.Load(getRouteKey(f.Destination.Addr())); found {
 		destination = value.(*port)
 	}
-	if packet.IsOutbound = false; destination != nil && destination != from && destination.applyFilters(&packet) {
-		destination.down.send(packet)
+	if f.IsOutbound = false; destination != nil && destination != from && destination.applyFilters(&f.Packet) {
+		destination.down.send(f)
 	}
 }
 
 // port joins a TUN device to a segment through a link. Outbound packets pass the
 // link and then the filters; inbound packets pass the filters and then the link.
 type port struct {
-	device                   *os.File
-	up, down                 *delayLine
+	up, down                 delayLine
 	done                     chan struct{}
 	sentBytes, receivedBytes atomic.Int64
+
+	// deviceMutex guards device, a descriptor that is -1 once closed.
+	deviceMutex sync.Mutex
+	device      int
 
 	// mutex guards filters and serializes calls to them.
 	mutex   sync.Mutex
 	filters []*Filter
 }
 
-// newPort creates the TUN device deviceName in namespace.
-func newPort(namespace *Namespace, deviceName string, random *rand.Rand) (*port, error) {
-	device, err := createTUN(namespace, deviceName)
-	return &port{device: device, up: newDelayLine(random.Uint64()), down: newDelayLine(random.Uint64()), done: make(chan struct{})}, err
-}
-
-func (p *port) start(attached *segment, timing *timingCounters) {
-	go p.up.run(p.done, func(packet Packet) {
-		if p.applyFilters(&packet) {
-			attached.forward(p, packet)
+// addPort creates the TUN device deviceName in namespace, and attaches it to a segment.
+func (n *Network) addPort(namespace *Namespace, deviceName string, attached *segment, random *rand.Rand) (*port, error) {
+	w, err := n.selectWorker()
+	if err != nil {
+		return nil, err
+	}
+	p := &port{done: make(chan struct{})}
+	if p.device, err = createTUN(namespace, deviceName); err != nil {
+		return nil, err
+	}
+	for _, line := range []*delayLine{&p.up, &p.down} {
+		line.worker, line.shaper.random = w, rand.New(rand.NewPCG(random.Uint64(), 0))
+	}
+	p.up.deliver = func(f *flight) {
+		if p.applyFilters(&f.Packet) {
+			attached.forward(p, f)
 		}
-	})
-	go p.down.run(p.done, func(packet Packet) {
-		timing.addDelivery(time.Since(packet.Time))
-		p.receivedBytes.Add(int64(len(packet.Data)))
-		_, _ = p.device.Write(packet.Data) // A failed write is a lost packet.
-	})
-	go p.readDevice()
+	}
+	p.down.deliver = func(f *flight) {
+		n.timing.addDelivery(time.Since(f.Time))
+		p.receivedBytes.Add(int64(len(f.Data)))
+		p.deviceMutex.Lock()
+		defer p.deviceMutex.Unlock()
+		_, _ = unix.Write(p.device, f.Data) // A failed write is a lost packet.
+	}
+	w.ports.Store(int32(p.device), p)
+	if err := w.watchDescriptor(p.device); err != nil {
+		p.close()
+		return nil, os.NewSyscallError("epoll_ctl", err)
+	}
+	return p, nil
 }
 
-func (p *port) readDevice() {
-	buffer := make([]byte, maxPacketSize)
-	for {
-		size, err := p.device.Read(buffer)
+// readDevice puts waiting packets on the link, and returns how many it read.
+func (p *port) readDevice(buffer []byte) (count int) {
+	p.deviceMutex.Lock()
+	defer p.deviceMutex.Unlock()
+	for now := time.Now(); count < maxReadsPerDevice; count++ {
+		size, err := unix.Read(p.device, buffer)
 		if err != nil {
-			return
+			break
 		}
 		if packet, ok := parsePacket(bytes.Clone(buffer[:size])); ok && !packet.Destination.Addr().IsMulticast() {
 			p.sentBytes.Add(int64(size))
-			packet.Time, packet.IsOutbound = time.Now(), true
-			p.up.send(packet)
+			packet.Time, packet.IsOutbound = now, true
+			p.up.send(&flight{Packet: packet})
 		}
 	}
+	return count
 }
 
 func (p *port) setLink(link Link) {
@@ -125,5 +146,12 @@ func (p *port) applyFilters(packet *Packet) bool {
 
 func (p *port) close() {
 	close(p.done)
-	_ = p.device.Close()
+	p.deviceMutex.Lock()
+	device := p.device
+	p.device = -1
+	p.deviceMutex.Unlock()
+	// A forked child may briefly hold a copy, so closing alone would not end the watch.
+	_ = unix.EpollCtl(p.up.worker.epoll, unix.EPOLL_CTL_DEL, device, nil)
+	p.up.worker.ports.Delete(int32(device))
+	_ = unix.Close(device)
 }
