@@ -27,7 +27,12 @@ func getUsage(node *Node) (usage Usage) {
 }
 
 func (a *analyzer) addCostFigures() {
-	a.report.Set("payload.bytes", a.payloadBytes)
+	payloadBytes := 0.0
+	for _, client := range a.nodesByRole[scenario.Client] {
+		payloadBytes += a.payloadBytesByClient[client.Name]
+	}
+	a.addCohortCostFigures()
+	a.report.Set("payload.bytes", payloadBytes)
 	for role, nodes := range a.nodesByRole {
 		var total Usage
 		for _, node := range nodes {
@@ -38,16 +43,16 @@ func (a *analyzer) addCostFigures() {
 		a.report.SetRatio(string(role)+".cpu_cores", total.CPUSeconds, a.End.Sub(a.Start).Seconds())
 		switch role {
 		case scenario.Client:
-			a.report.SetRatio("wire.client_bytes_per_payload_byte", float64(total.SentBytes+total.ReceivedBytes), a.payloadBytes)
-			a.report.SetRatio("wire.client_received_bytes_per_payload_byte", float64(total.ReceivedBytes), a.payloadBytes)
+			a.report.SetRatio("wire.client_bytes_per_payload_byte", float64(total.SentBytes+total.ReceivedBytes), payloadBytes)
+			a.report.SetRatio("wire.client_received_bytes_per_payload_byte", float64(total.ReceivedBytes), payloadBytes)
 		case scenario.Relay:
-			a.report.SetRatio("wire.relay_sent_bytes_per_payload_byte", float64(total.SentBytes), a.payloadBytes)
+			a.report.SetRatio("wire.relay_sent_bytes_per_payload_byte", float64(total.SentBytes), payloadBytes)
 		case scenario.Bridge:
 			a.report.SetRatio("bridge.memory_per_client_kib", float64(total.ResidentBytes)/1024, float64(len(a.nodesByRole[scenario.Client])))
 		default:
 			continue
 		}
-		a.report.SetRatio(string(role)+".cpu_s_per_gb", total.CPUSeconds, a.payloadBytes/1e9)
+		a.report.SetRatio(string(role)+".cpu_s_per_gb", total.CPUSeconds, payloadBytes/1e9)
 	}
 	var idleBytes, idleSeconds float64
 	for _, client := range a.nodesByRole[scenario.Client] {
@@ -60,6 +65,18 @@ func (a *analyzer) addCostFigures() {
 	}
 	a.report.SetRatio("wire.idle_bytes_per_s", idleBytes, idleSeconds)
 	a.addSummary("wire.relay_sent_bytes_per_payload_byte", "wire.client_bytes_per_payload_byte", "wire.idle_bytes_per_s")
+}
+
+func (a *analyzer) addCohortCostFigures() {
+	wireBytes, payloadBytes := map[string]float64{}, map[string]float64{}
+	for _, node := range slices.Concat(a.nodesByRole[scenario.Client], a.nodesByRole[DirectRole]) {
+		usage := getUsage(node)
+		wireBytes[node.Cohort] += float64(usage.SentBytes + usage.ReceivedBytes)
+		payloadBytes[node.Cohort] += a.payloadBytesByClient[node.Name]
+	}
+	for cohort := range wireBytes {
+		a.report.SetRatio("wire.by_cohort."+cohort+".bytes_per_payload_byte", wireBytes[cohort], payloadBytes[cohort])
+	}
 }
 
 // isIdle reports whether the client had an open stream, nothing pending and no recent payload.

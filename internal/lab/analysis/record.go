@@ -26,6 +26,9 @@ type Record struct {
 	CensoredPacketCount int64
 }
 
+// DirectRole is the Role of a host that reaches the origin without a client.
+const DirectRole scenario.Role = "direct"
+
 // Node is one process. A restart or a replacement is another Node.
 type Node struct {
 	Name, Cohort string
@@ -103,24 +106,28 @@ type Task struct {
 	Rate       float64
 	Start, End time.Time
 	IsComplete bool
+	// SiteBytes were fetched from the site, so no stream of the history has them.
+	SiteBytes int64
+	// ObjectTimes holds how long each of a burst's connections took.
+	ObjectTimes []time.Duration
 }
 
 // analyzer holds a record with the indexes that several figures share.
 type analyzer struct {
 	*Record
-	report          *report.Report
-	nodesByRole     map[scenario.Role][]*Node
-	streamsByClient map[string][]*history.Stream
-	matches         []*match
-	matchesByClient map[string][]*match
-	payloadBytes    float64
+	report               *report.Report
+	nodesByRole          map[scenario.Role][]*Node
+	streamsByClient      map[string][]*history.Stream
+	matches              []*match
+	matchesByClient      map[string][]*match
+	payloadBytesByClient map[string]float64
 }
 
 // newAnalyzer builds the indexes, and adds the matches and offers to the history.
 func newAnalyzer(record *Record, result *report.Report) *analyzer {
 	a := &analyzer{
 		Record: record, report: result, nodesByRole: map[scenario.Role][]*Node{},
-		streamsByClient: map[string][]*history.Stream{}, matchesByClient: map[string][]*match{},
+		streamsByClient: map[string][]*history.Stream{}, matchesByClient: map[string][]*match{}, payloadBytesByClient: map[string]float64{},
 	}
 	for _, node := range a.Nodes {
 		a.nodesByRole[node.Role] = append(a.nodesByRole[node.Role], node)
@@ -128,7 +135,10 @@ func newAnalyzer(record *Record, result *report.Report) *analyzer {
 	for index := range a.History.Streams {
 		stream := &a.History.Streams[index]
 		a.streamsByClient[stream.Client] = append(a.streamsByClient[stream.Client], stream)
-		a.payloadBytes += float64(stream.Up.ReceivedBytes + stream.Down.ReceivedBytes)
+		a.payloadBytesByClient[stream.Client] += float64(stream.Up.ReceivedBytes + stream.Down.ReceivedBytes)
+	}
+	for _, task := range a.Tasks {
+		a.payloadBytesByClient[task.Client] += float64(task.SiteBytes)
 	}
 	a.joinMatches()
 	a.collectOffers()

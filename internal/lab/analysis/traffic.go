@@ -32,6 +32,11 @@ func (a *analyzer) addTrafficFigures() {
 		if task.IsComplete && task.Kind != scenario.Chat && task.Kind != scenario.Audio {
 			times.add(prefix+".time", task.End.Sub(task.Start))
 		}
+		for _, duration := range task.ObjectTimes {
+			if task.IsComplete {
+				times.add(prefix+".object_time", duration)
+			}
+		}
 		if task.Kind == scenario.Audio {
 			audioRates[[2]string{task.Client, task.Label}] = task.Rate
 		}
@@ -63,7 +68,32 @@ func (a *analyzer) addTrafficFigures() {
 			}
 		}
 	}
+	a.addRateFigures()
 	a.addGoodputChart()
+}
+
+// addRateFigures adds the mean rate of each stream from its first byte to its end.
+func (a *analyzer) addRateFigures() {
+	ratesByLabel := map[string][]float64{}
+	for _, stream := range a.History.Streams {
+		flow := stream.Down
+		if stream.Up.Size > flow.Size {
+			flow = stream.Up
+		}
+		megabits := 0.0
+		if len(flow.Deliveries) > 0 {
+			megabits = 8 * float64(flow.ReceivedBytes) / 1e6 / max(stream.End.Sub(flow.Deliveries[0].Time), time.Millisecond).Seconds()
+		}
+		ratesByLabel[stream.Label] = append(ratesByLabel[stream.Label], megabits)
+	}
+	for label, rates := range ratesByLabel {
+		total := 0.0
+		for _, rate := range rates {
+			total += rate
+		}
+		a.report.AddDistribution("traffic."+label+".rate", "mbit", rates)
+		a.report.SetRatio("traffic."+label+".smallest_share", slices.Min(rates), total)
+	}
 }
 
 func countIf(condition bool) float64 {

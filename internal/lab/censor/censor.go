@@ -30,6 +30,8 @@ type Rule struct {
 	MaxFlowBytes int
 	// Rate polices each flow to this many bytes per second.
 	Rate float64
+	// RateAfterBytes exempts the first payload bytes of each flow from Rate.
+	RateAfterBytes int
 	// Inspect cuts a flow from the first packet for which it returns true. It is
 	// called concurrently for different hosts.
 	Inspect func(*network.Packet) (isForbidden bool)
@@ -112,5 +114,5 @@ func (r *Rule) isAllowed(packet *network.Packet, flows map[flowKey]*flow) bool {
 	}
 	state.payloadBytes += len(packet.Payload)
 	state.isCut = state.isCut || (r.MaxFlowBytes > 0 && state.payloadBytes > r.MaxFlowBytes) || (r.Inspect != nil && r.Inspect(packet))
-	return !state.isCut && (r.Rate == 0 || state.limiter.AllowN(packet.Time, len(packet.Data)))
+	return !state.isCut && (r.Rate == 0 || state.payloadBytes <= r.RateAfterBytes || state.limiter.AllowN(packet.Time, len(packet.Data)))
 }

@@ -31,8 +31,10 @@ type variant struct {
 // benchmark runs scenarios repeatedly, each run in its own process.
 type benchmark struct {
 	baselineBinary, snowflakeDirectory, reportDirectory string
-	assignments                                         []string
-	repeatCount, parallelCount                          int
+	// singleRelayFigure, if set, is compared between all relays and each one alone.
+	singleRelayFigure          string
+	assignments                []string
+	repeatCount, parallelCount int
 }
 
 // benchmarkRow holds one scenario's reports by variant and repeat; a run that
@@ -58,6 +60,15 @@ func NewBenchCommand() *cobra.Command {
 			if b.snowflakeDirectory != "" {
 				variants = append(variants, variant{runner.SnowflakeSystem, []string{"--snowflake=" + b.snowflakeDirectory}})
 			}
+			if b.singleRelayFigure != "" {
+				if len(paths) > 1 || len(variants) > 1 {
+					return errors.New("--each-relay-alone takes one scenario, and neither --baseline nor --snowflake")
+				}
+				alone, err := listSingleRelayVariants(paths[0], b.assignments, variants[0])
+				if variants = append(variants, alone...); err != nil {
+					return err
+				}
+			}
 			return b.run(command.Context(), paths, variants, command.OutOrStdout())
 		},
 	}
@@ -67,6 +78,7 @@ func NewBenchCommand() *cobra.Command {
 	flags.StringVar(&b.snowflakeDirectory, "snowflake", "", "a directory of Snowflake's commands to compare with")
 	flags.StringVar(&b.reportDirectory, "report-dir", "reports", "directory for each run's report and output")
 	flags.StringArrayVar(&b.assignments, "set", nil, "change a key of every scenario; repeatable")
+	flags.StringVar(&b.singleRelayFigure, "each-relay-alone", "", "also run with each relay alone, and compare this `figure`, such as traffic.download.rate.p50_mbit")
 	flags.IntVar(&b.repeatCount, "repeats", 3, "runs of each scenario and system, with consecutive seeds")
 	flags.IntVar(&b.parallelCount, "parallel", 1, "runs at a time")
 	return command
@@ -106,6 +118,9 @@ func (b *benchmark) run(ctx context.Context, paths []string, variants []variant,
 		}
 	}
 	problems := []error{runs.Wait(), writeTable(output, rows, variants)}
+	if b.singleRelayFigure != "" {
+		problems = append(problems, writeSingleRelayRatios(output, rows[0], b.singleRelayFigure))
+	}
 	for _, row := range rows {
 		for _, result := range row.reports[0] {
 			if result != nil && !result.IsPassed() {

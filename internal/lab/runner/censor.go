@@ -36,6 +36,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	rule := censor.Rule{
 		Protocol:      map[string]network.Protocol{"tcp": network.TCP, "udp": network.UDP}[f.Protocol],
 		MaxPacketSize: int(f.MaxPacketSize.Draw(f.random, 0)), MaxFlowBytes: int(f.MaxFlowSize.Draw(f.random, 0)), Rate: f.Rate.Draw(f.random, 0),
+		RateAfterBytes: int(f.AfterFlowSize.Draw(f.random, 0)),
 	}
 	if f.StockFingerprints {
 		// This rule excuses nothing: the product must pass it unharmed.
@@ -63,8 +64,9 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	for _, n := range affected {
 		l.markImpaired(n, f)
 	}
-	// A rule that is in force before the first client starts takes no relay from it.
-	if (f.At.IsSet() || f.Every.IsSet()) && rule.Protocol != network.TCP && !f.StockFingerprints {
+	// A rule that is in force before the first client starts takes no relay from it, and
+	// one that counts a flow's bytes takes none at this moment.
+	if (f.At.IsSet() || f.Every.IsSet()) && rule.Protocol != network.TCP && !f.StockFingerprints && rule.MaxFlowBytes+rule.RateAfterBytes == 0 {
 		relays := selectRole(affected, scenario.Relay)
 		if f.Target == scenario.TargetAll {
 			relays = l.listNodes(string(scenario.Relay))

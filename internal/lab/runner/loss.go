@@ -20,8 +20,10 @@ const (
 	removalDelay = 45 * time.Second
 )
 
-// scheduleLifetime loses the relay at the end of its lifetime, if it has one.
-func (l *lab) scheduleLifetime(relay *node) {
+// scheduleRelay runs the volunteer's own traffic, and loses the relay at the end
+// of its lifetime, if it has one.
+func (l *lab) scheduleRelay(relay *node) {
+	l.background.Go(func() { l.runWorkloads(relay, time.Now()) })
 	if cohort := relay.relayCohort; cohort.Lifetime.IsSet() {
 		random := l.newRandom("lifetime", relay.record.Name)
 		l.runAfter(scenario.DrawDuration(cohort.Lifetime, random, 0), func() {
@@ -37,7 +39,7 @@ func (l *lab) startRelay(relay *node) {
 		err = l.launch(relay)
 	}
 	if l.recordFailure(err); err == nil {
-		l.scheduleLifetime(relay)
+		l.scheduleRelay(relay)
 	}
 }
 
@@ -179,7 +181,7 @@ func (l *lab) restartNode(n *node, delay time.Duration, onRestarted func()) {
 		}
 		l.recordFailure(l.launch(successor))
 		if onRestarted(); n.role == scenario.Relay {
-			l.scheduleLifetime(successor)
+			l.scheduleRelay(successor)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/resources"
@@ -56,7 +57,8 @@ type node struct {
 	// proxyAddress is a client's SOCKS5 address; it is set before ready closes.
 	proxyAddress string
 	// peers measures a client's traffic by relay address.
-	peers *peerMeter
+	peers      *peerMeter
+	getBrowser func() (*browser.Browser, error)
 
 	// The fields below are guarded by lab.mutex, and host and process are set once.
 	host    *network.Host
@@ -101,7 +103,7 @@ func (l *lab) createHost(n *node) (err error) {
 		stopCapture := host.Capture(file)
 		l.update(func() { l.cleanups = append(l.cleanups, func() { _, _ = stopCapture(), file.Close() }) })
 	}
-	if n.role == scenario.Client {
+	if n.role == scenario.Client && !n.isDirect() {
 		host.AddFilter(l.censor.NewFilter())
 	}
 	if n.classSource == scenario.UnknownClass {
@@ -127,6 +129,13 @@ func (l *lab) indexAddresses(n *node) {
 
 // launch starts the node's process and waits until it is ready.
 func (l *lab) launch(n *node) error {
+	if n.isDirect() {
+		l.update(func() {
+			n.record.Role, n.record.Started, n.record.Usage = analysis.DirectRole, time.Now(), []analysis.Usage{readUsage(n.host, nil)}
+			l.record.Nodes = append(l.record.Nodes, &n.record)
+		})
+		return nil
+	}
 	command, err := l.system.newCommand(n)
 	if err != nil || command == nil {
 		return err
@@ -259,6 +268,11 @@ func (l *lab) listRunningNodes(target string) (nodes []*node) {
 }
 
 func (l *lab) sampleUsage() {
+	for _, n := range l.listNodes(string(scenario.Client)) {
+		if n.isDirect() {
+			l.update(func() { n.record.Usage = append(n.record.Usage, readUsage(n.host, nil)) })
+		}
+	}
 	for _, role := range scenario.ListRoles() {
 		for _, n := range l.listRunningNodes(string(role)) {
 			if usage := readUsage(n.host, n.process); usage.ResidentBytes > 0 {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
@@ -39,6 +40,8 @@ func (p *position) isSelected(target string) bool {
 	site, isSite := strings.CutPrefix(target, scenario.SitePrefix)
 	return target == string(p.role) || target == p.cohort.Name || target == p.name || (isSite && site == p.site)
 }
+
+func (p *position) isDirect() bool { return p.clientCohort != nil && p.clientCohort.Direct }
 
 func (l *lab) planServers() (servers []*node) {
 	for _, role := range scenario.ListRoles() {
@@ -109,6 +112,7 @@ func (l *lab) addNode(p *position) *node {
 		name = fmt.Sprintf("%s.%d", p.name, p.generation)
 	}
 	n := newNode(l.ctx, p, name)
+	n.getBrowser = sync.OnceValues(func() (*browser.Browser, error) { return l.launchBrowser(n) })
 	if l.nodes = append(l.nodes, n); p.isCensored {
 		n.record.Impaired = time.Now()
 	}

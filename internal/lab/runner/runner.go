@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -66,6 +65,7 @@ type lab struct {
 	// isInteractive is true for Up: namespaces have names, and there is no traffic or churn.
 	isInteractive bool
 	origin        *traffic.Origin
+	site          *traffic.Site
 	// ctx ends with the run; background holds the goroutines that it stops.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -91,11 +91,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	if err := l.start(); err != nil {
 		return nil, err
 	}
-	listener, err := l.originHost.Listen("tcp", net.JoinHostPort(l.originHost.GetAddress().String(), originPort))
-	if err != nil {
+	if err := l.startOrigin(); err != nil {
 		return nil, err
 	}
-	l.origin = traffic.NewOrigin(listener)
 	traffic.Sleep(l.ctx, s.Warmup)
 	monitor, startCPUSeconds := report.NewCPUMonitor(), readCPUSeconds()
 	l.play()
@@ -211,7 +209,7 @@ func (l *lab) play() {
 	l.sampleUsage()
 	clients := l.listNodes(string(scenario.Client))
 	for _, relay := range l.listNodes(string(scenario.Relay)) {
-		l.scheduleLifetime(relay)
+		l.scheduleRelay(relay)
 	}
 	for index, event := range l.scenario.Timeline {
 		l.scheduleEvent(index, event)

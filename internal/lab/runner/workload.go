@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -37,31 +38,37 @@ func (l *lab) runClient(client *node) {
 		l.recordFailure(err)
 		return
 	}
-	application := &traffic.Application{Client: client.record.Name, Origin: l.origin, Dial: client.host.DialContext, ProxyAddress: client.proxyAddress}
-	if l.scenario.DNS && l.options.SnowflakeDirectory == "" {
+	if l.runWorkloads(client, launched); len(client.cohort.Traffic) == 0 {
+		<-client.ctx.Done()
+	}
+}
+
+// runWorkloads runs a node's traffic: through its proxy if it has one, and otherwise directly.
+func (l *lab) runWorkloads(n *node, launched time.Time) {
+	application := &traffic.Application{Client: n.record.Name, Origin: l.origin, Dial: n.host.DialContext, ProxyAddress: n.proxyAddress}
+	if n.proxyAddress == "" {
+		application.Dial = n.dialDirectly
+	} else if l.scenario.DNS && l.options.SnowflakeDirectory == "" {
 		application.Destination = net.JoinHostPort(originName, originPort)
 	}
 	var workloads sync.WaitGroup
-	for index, workload := range client.clientCohort.Traffic {
+	for index, workload := range n.cohort.Traffic {
 		workloads.Go(func() {
-			random := l.newRandom("workload", client.record.Name, index)
+			random := l.newRandom("workload", n.record.Name, index)
 			// The application outlives a killed client, to see how its streams end.
 			delay := time.Until(launched.Add(scenario.DrawDuration(workload.Start, random, 0)))
-			for completedCount := 0; (workload.Repeat || completedCount < workload.Count) && traffic.Sleep(client.ctx, delay); {
-				if delay = retryDelay; l.runTask(l.ctx, application, workload, random) {
+			for completedCount := 0; (workload.Repeat || completedCount < workload.Count) && traffic.Sleep(n.ctx, delay); {
+				if delay = retryDelay; l.runTask(l.ctx, n, application, workload, random) {
 					completedCount, delay = completedCount+1, scenario.DrawDuration(workload.Pause, random, 0)
 				}
 			}
 		})
 	}
 	workloads.Wait()
-	if len(client.clientCohort.Traffic) == 0 {
-		<-client.ctx.Done()
-	}
 }
 
 // runTask runs the workload once and reports whether it completed.
-func (l *lab) runTask(ctx context.Context, application *traffic.Application, workload scenario.Workload, random *rand.Rand) bool {
+func (l *lab) runTask(ctx context.Context, n *node, application *traffic.Application, workload scenario.Workload, random *rand.Rand) bool {
 	task := analysis.Task{Client: application.Client, Label: workload.Name, Kind: workload.Kind, Rate: workload.Rate.Draw(random, 0), Start: time.Now()}
 	// A stream with no duration lasts beyond the end of the run.
 	duration := scenario.DrawDuration(workload.Duration, random, 2*l.scenario.Duration)
@@ -81,8 +88,33 @@ func (l *lab) runTask(ctx context.Context, application *traffic.Application, wor
 		task.IsComplete = application.RunStream(ctx, traffic.NewChat(task.Label, int(drawSize(defaultMessageSize)), interval, max(duration, interval)))
 	case scenario.Web:
 		task.IsComplete = application.RunPage(ctx, task.Label, drawSize(defaultPageSize), workload.ObjectCount, random)
+	default:
+		// These transfers have no stream in the history, so any error fails the run.
+		err := l.runSiteTask(ctx, n, application, workload, drawSize(defaultPageSize), &task)
+		if task.IsComplete = err == nil; err != nil {
+			l.recordFailure(fmt.Errorf("%s, workload %s: %w", n.record.Name, workload.Name, err))
+		}
 	}
 	task.End = time.Now()
 	l.update(func() { l.record.Tasks = append(l.record.Tasks, task) })
 	return task.IsComplete
+}
+
+// runSiteTask fetches workload.ObjectCount objects, of size bytes in total, from the site.
+func (l *lab) runSiteTask(ctx context.Context, n *node, application *traffic.Application, workload scenario.Workload, size int64, task *analysis.Task) (err error) {
+	fetcher := traffic.Fetcher{Site: l.site, Dial: application.Dial, Proxy: getProxyURL(application, workload)}
+	switch objectSize := int(size) / workload.ObjectCount; workload.Kind {
+	case scenario.Page:
+		var loadTime time.Duration
+		loadTime, err = l.loadPage(n, fetcher.Proxy, workload.ObjectCount, size)
+		task.Start = time.Now().Add(-loadTime)
+	case scenario.TLSBurst:
+		task.ObjectTimes, err = fetcher.FetchAtOnce(ctx, workload.ObjectCount, objectSize)
+	case scenario.Packages:
+		err = fetcher.FetchInSequence(ctx, workload.ObjectCount, objectSize)
+	}
+	if err == nil {
+		task.SiteBytes = size
+	}
+	return err
 }

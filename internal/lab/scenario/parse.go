@@ -54,16 +54,16 @@ func (s *Scenario) setDefaults() {
 	}
 	for index := range s.Clients {
 		s.Clients[index].setDefaults(Client)
-		for workloadIndex := range s.Clients[index].Traffic {
-			workload := &s.Clients[index].Traffic[workloadIndex]
-			workload.Name = cmp.Or(workload.Name, string(workload.Kind))
-			workload.Count, workload.ObjectCount = cmp.Or(workload.Count, 1), cmp.Or(workload.ObjectCount, defaultObjectCount)
-		}
 	}
 }
 
 func (c *Cohort) setDefaults(role Role) {
 	c.Name, c.HostsPerCGNAT = cmp.Or(c.Name, string(role)), cmp.Or(c.HostsPerCGNAT, defaultHostsPerCGNAT)
+	for index := range c.Traffic {
+		workload := &c.Traffic[index]
+		workload.Name, workload.Proxy = cmp.Or(workload.Name, string(workload.Kind)), cmp.Or(workload.Proxy, "socks5")
+		workload.Count, workload.ObjectCount = cmp.Or(workload.Count, 1), cmp.Or(workload.ObjectCount, defaultObjectCount)
+	}
 }
 
 // GetNodeName returns the name of a cohort's or server role's node; index starts at 0.
@@ -110,6 +110,13 @@ func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 	nats := cohort.NAT.ListValues()
 	v.require(!cohort.NAT64 || (len(nats) > 0 && !slices.ContainsFunc(nats, lacksOwnRouter)), "%s.nat64 needs a nat such as port or sym-random, without cgnat", key)
 	requireOneOf(v, key+".class", cohort.Class.ListValues(), MeasuredClass, WrongClass, UnknownClass)
+	for index, workload := range cohort.Traffic {
+		key := fmt.Sprintf("%s.traffic.%d", key, index)
+		requireOneOf(v, key+".kind", []WorkloadKind{workload.Kind}, Download, Upload, Audio, Chat, Web, Page, TLSBurst, Packages)
+		requireOneOf(v, key+".proxy", []string{workload.Proxy}, "socks5", "http")
+		v.require(workload.Size.IsSet() || (workload.Kind != Download && workload.Kind != Upload), "%s.size is missing", key)
+		v.require(workload.Count > 0 && workload.ObjectCount > 0, "%s: count and objects must be positive", key)
+	}
 	v.cohorts = append(v.cohorts, cohort.Name)
 	v.addGroup(cohort.Name, min(cohort.Count, maxCohortSize))
 }
@@ -162,12 +169,6 @@ func (s *Scenario) validate() error {
 	}
 	for index, cohort := range s.Clients {
 		v.checkCohort(fmt.Sprintf("clients.%d", index), Client, cohort.Cohort)
-		for workloadIndex, workload := range cohort.Traffic {
-			key := fmt.Sprintf("clients.%d.traffic.%d", index, workloadIndex)
-			requireOneOf(v, key+".kind", []WorkloadKind{workload.Kind}, Download, Upload, Audio, Chat, Web)
-			v.require(workload.Size.IsSet() || (workload.Kind != Download && workload.Kind != Upload), "%s.size is missing", key)
-			v.require(workload.Count > 0 && workload.ObjectCount > 0, "%s: count and objects must be positive", key)
-		}
 	}
 	for index, event := range s.Timeline {
 		v.checkEvent(fmt.Sprintf("timeline.%d", index), event)

@@ -19,6 +19,8 @@ type Header struct {
 	Expect report.Expectations `yaml:"expect"`
 	// Show lists figures to print that have no expectation.
 	Show []string `yaml:"show"`
+	// Ratios defines figures ratio.NAME, each the first figure divided by the second.
+	Ratios map[string][2]string `yaml:"ratios"`
 	// Binary is the path of the pathfrost command.
 	Binary string `yaml:"binary"`
 }
@@ -144,6 +146,8 @@ type Cohort struct {
 	Class  Mix[ClassSource]      `yaml:"class"`
 	Link   Link                  `yaml:"link"`
 	Config Settings              `yaml:"config"`
+	// Traffic of a relay is the volunteer's own, by plain TCP.
+	Traffic []Workload `yaml:"traffic"`
 }
 
 // RelayCohort is a group of relays.
@@ -164,9 +168,10 @@ const NativeRelay = "native"
 
 // ClientCohort is a group of clients.
 type ClientCohort struct {
-	Cohort  `yaml:",inline"`
-	Start   Distribution[Time] `yaml:"start"`
-	Traffic []Workload         `yaml:"traffic"`
+	Cohort `yaml:",inline"`
+	Start  Distribution[Time] `yaml:"start"`
+	// Direct hosts run no client, and reach the origin by plain TCP, for comparison.
+	Direct bool `yaml:"direct"`
 }
 
 // WorkloadKind is a kind of application traffic.
@@ -179,6 +184,9 @@ const (
 	Audio    WorkloadKind = "audio"
 	Chat     WorkloadKind = "chat"
 	Web      WorkloadKind = "web"
+	Page     WorkloadKind = "page"
+	TLSBurst WorkloadKind = "tls-burst"
+	Packages WorkloadKind = "packages"
 )
 
 // Workload is traffic that each client of a cohort runs, beside its other workloads.
@@ -193,6 +201,8 @@ type Workload struct {
 	Interval    Distribution[Time] `yaml:"interval"`
 	Duration    Distribution[Time] `yaml:"duration"`
 	ObjectCount int                `yaml:"objects"`
+	// Proxy is the protocol that Page, TLSBurst and Packages speak to the client: "socks5" or "http".
+	Proxy string `yaml:"proxy"`
 	// Count is the number of runs, Pause apart; Repeat runs it until the end.
 	Count  int                `yaml:"count"`
 	Repeat bool               `yaml:"repeat"`
@@ -267,6 +277,8 @@ type Event struct {
 	Protocol      string             `yaml:"protocol"`
 	MaxPacketSize Distribution[Size] `yaml:"max_packet_size"`
 	MaxFlowSize   Distribution[Size] `yaml:"max_flow_size"`
+	// AfterFlowSize makes the Rate of Censor apply to a flow only after this many payload bytes.
+	AfterFlowSize Distribution[Size] `yaml:"after_flow_size"`
 	// StockFingerprints makes Censor cut only flows with a default handshake of Go or pion.
 	StockFingerprints bool `yaml:"stock_fingerprints"`
 	// Answer is what PoisonDNS returns: an IP address, AnswerNXDomain or AnswerDrop.

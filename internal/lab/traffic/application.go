@@ -40,7 +40,7 @@ type Application struct {
 	// Client names the application in the history.
 	Client string
 	Origin *Origin
-	// Dial reaches ProxyAddress.
+	// Dial reaches ProxyAddress, or the origin itself if that is empty.
 	Dial         DialFunc
 	ProxyAddress string
 	// Destination is the origin's host:port. The default is its listening address.
@@ -51,16 +51,21 @@ type Application struct {
 func (a *Application) RunStream(ctx context.Context, request Request) bool {
 	stream := a.Origin.addStream(ctx, a.Client, request)
 	defer func() { stream.record.End = time.Now() }()
+	socket, err := a.connect(ctx)
+	return err == nil && stream.run(socket.(*net.TCPConn))
+}
+
+func (a *Application) connect(ctx context.Context) (socket net.Conn, err error) {
+	if a.ProxyAddress == "" {
+		return a.Dial(ctx, "tcp", a.Origin.listener.Addr().String())
+	}
 	// The SOCKS library wraps its connection, but a reset needs the socket.
-	var socket net.Conn
 	dialer, _ := proxy.SOCKS5("tcp", a.ProxyAddress, nil, DialFunc(func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		socket, err = a.Dial(ctx, network, address)
 		return socket, err
 	}))
-	if _, err := dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", cmp.Or(a.Destination, a.Origin.listener.Addr().String())); err != nil {
-		return false
-	}
-	return stream.run(socket.(*net.TCPConn))
+	_, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", cmp.Or(a.Destination, a.Origin.listener.Addr().String()))
+	return socket, err
 }
 
 // RunPage fetches a document and then the other objects of a web page, each on

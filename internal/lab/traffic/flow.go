@@ -19,7 +19,7 @@ const (
 
 // flow is one direction of a stream, shared by its sender and its receiver.
 type flow struct {
-	payload payload
+	payload Payload
 	// mutex guards the fields below.
 	mutex     sync.Mutex
 	record    history.Flow
@@ -43,7 +43,7 @@ func (f *flow) addPending(byteCount int) (offset int64) {
 
 // write sends the next byteCount bytes of the flow.
 func (f *flow) write(writer io.Writer, buffer []byte, byteCount int) error {
-	_, err := writer.Write(f.payload.generate(buffer, f.addPending(byteCount), byteCount))
+	_, err := writer.Write(f.payload.Generate(buffer, f.addPending(byteCount), byteCount))
 	return err
 }
 
@@ -71,7 +71,7 @@ func (f *flow) receive(ctx context.Context, reader io.Reader, onProgress func(re
 	buffer, scratch := make([]byte, bufferSize), make([]byte, bufferSize+2*signatureSize)
 	for offset := int64(0); ; {
 		size, err := reader.Read(buffer)
-		expected := f.payload.generate(scratch, offset, int(min(int64(size), f.record.Size-offset)))
+		expected := f.payload.Generate(scratch, offset, int(min(int64(size), f.record.Size-offset)))
 		validSize := countEqualBytes(buffer[:size], expected)
 		if offset += int64(validSize); validSize > 0 {
 			f.addDelivery(int64(validSize))

@@ -15,22 +15,23 @@ const (
 	signatureSize = 8
 )
 
-// payload is the endless content of one flow: an AES-CTR key stream, so that
+// Payload is the endless content of one flow: an AES-CTR key stream, so that
 // every byte depends on its flow and offset.
-type payload struct{ block cipher.Block }
+type Payload struct{ block cipher.Block }
 
-func newPayload(streamID uint64, isUpstream bool) payload {
+// NewPayload returns the content of one direction of a stream.
+func NewPayload(streamID uint64, isUpstream bool) Payload {
 	var key [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(key[:], streamID)
 	if isUpstream {
 		key[len(key)-1] = 1
 	}
 	block, _ := aes.NewCipher(key[:]) // The key size is valid.
-	return payload{block}
+	return Payload{block}
 }
 
-// generate returns size bytes from offset, reusing the memory of buffer.
-func (p payload) generate(buffer []byte, offset int64, size int) []byte {
+// Generate returns size bytes from offset, reusing the memory of buffer.
+func (p Payload) Generate(buffer []byte, offset int64, size int) []byte {
 	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
 	skipped := int(offset % aes.BlockSize)
@@ -40,12 +41,12 @@ func (p payload) generate(buffer []byte, offset int64, size int) []byte {
 }
 
 // findDisplacement returns how far from offset the start of data belongs, or 0.
-func (p payload) findDisplacement(data []byte, offset int64) int64 {
+func (p Payload) findDisplacement(data []byte, offset int64) int64 {
 	if len(data) < signatureSize {
 		return 0
 	}
 	start := max(0, offset-displacementWindow)
-	index := bytes.Index(p.generate(nil, start, 2*displacementWindow), data[:signatureSize])
+	index := bytes.Index(p.Generate(nil, start, 2*displacementWindow), data[:signatureSize])
 	if index < 0 {
 		return 0
 	}

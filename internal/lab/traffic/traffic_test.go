@@ -141,14 +141,14 @@ func TestCancellationIsNoViolation(t *testing.T) {
 }
 
 func TestPayloadDependsOnlyOnOffset(t *testing.T) {
-	content := newPayload(7, false)
-	whole := content.generate(nil, 0, 1000)
-	if bytes.Equal(whole, newPayload(7, true).generate(nil, 0, 1000)) || bytes.Equal(whole, newPayload(8, false).generate(nil, 0, 1000)) {
+	content := NewPayload(7, false)
+	whole := content.Generate(nil, 0, 1000)
+	if bytes.Equal(whole, NewPayload(7, true).Generate(nil, 0, 1000)) || bytes.Equal(whole, NewPayload(8, false).Generate(nil, 0, 1000)) {
 		t.Error("two flows have the same payload")
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		offset, size := rapid.IntRange(0, 500).Draw(t, "offset"), rapid.IntRange(0, 500).Draw(t, "size")
-		if !bytes.Equal(content.generate(bytes.Repeat([]byte{1}, 600), int64(offset), size), whole[offset:offset+size]) {
+		if !bytes.Equal(content.Generate(bytes.Repeat([]byte{1}, 600), int64(offset), size), whole[offset:offset+size]) {
 			t.Fatal("a slice of the payload differs from the whole")
 		}
 	})

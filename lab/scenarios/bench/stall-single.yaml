@@ -24,4 +24,4 @@ timeline:
 expect:
   streams.broken: {max: 0}
   stall.silent.count: {min: 250}
-  stall.silent.p99_s: {max: 3.5}
+  stall.silent.p99_s: {max: 2}

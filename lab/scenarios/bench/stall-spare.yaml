@@ -41,7 +41,7 @@ expect:
   streams.broken: {max: 0}
   served.share: {min: 1}
   stall.spare_held.count: {min: 500}
-  stall.spare_held.p99_s: {max: 1}
+  stall.spare_held.p99_s: {max: 0.4}
   stall.by_kind.close.p99_s: {max: 0.4}
   traffic.audio.underruns: {max: 0}
   slots.per_session: {max: 2.2}
