@@ -37,6 +37,26 @@ The guess was that timer wake-ups dominate and rounding would batch them. It gai
 threads gain more, but would cap fast links. A packet costs about 80 µs here and 45-80 µs at full size.
 That includes the receiver's whole kernel path, which runs inside the write to the TUN device.
 
+### Event loops
+A later profile of `mobile-churn` showed what that experiment had missed: 49% of the lab's CPU time was in the Go
+scheduler, waking one of three goroutines per host for each packet. The kernel path inside the TUN write was only 22%.
+Up to four event loops (one for eight cores) now read all devices and deliver from one heap each, and sleep 0.4 ms after
+any work. Both versions ran side by side, with the first release as the product:
+
+| Scenario | Goroutines: lab cores, late packets | Loops | Host CPU |
+|---|---|---|---|
+| `mobile-churn`, 40 s, loops at normal priority | 1.95, 1.0% | 1.03, 9.9% | 68% |
+| The same, loops at nice -20 | 1.89, 0.8% | 1.14, 0.2% | 67% |
+| 14 downloads on equal links of 5 Mbit/s | 1.54, 0.4% | 0.89, 0.1% | 44% |
+| `good-chat`, one client | 0.44, 0.8% | 0.46, 0.002% | 67% |
+
+At normal priority the loops were ten times later than the goroutines, because one descheduled thread holds up a quarter
+of all links. They therefore raise their priority, which needs root.
+
+On equal links the goodput was the same within 1% without loss, and within 7% with burst loss. In all three pairs of
+`mobile-churn` runs on one seed, however, the loops gave 10-12% fewer payload bytes. The cause was not found, so do not
+compare a figure across the two emulators; measure both products with the same lab.
+
 ## Knowing when a run is wrong
 The first two full-size runs shared the host with other benchmarks, at 90-93% CPU. They showed stalls of 11-31 s and
 offers unanswered for over 10 s. Host load only hints at the cause, so the links now count packets delivered over 10 ms

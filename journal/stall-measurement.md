@@ -35,3 +35,22 @@ that on lossy links the sample includes any ordinary hiccup in those 10 s. That 
 - "Served" first looked only at a client's last stream, so a browser caught between two requests was unserved.
 - "Idle" first meant no payload for 15 s, which counted Snowflake's stalls as idling at 100 kB/s.
 - The client logged an offer that it had cancelled as failed, which read as a broken P6. It now has its own event.
+
+## Four faults of the measurement, found by review
+| Fault | How it showed | Change |
+|---|---|---|
+| A harmless loss took the stall of the next one. | `stall-charged-twice`: the interval began at the last byte before the second loss, which was inside the first one's window. | The next loss ends the interval, unless the stall has by then lasted 1 s. The sample is now 0.02 s, beside 3.4 s for the second loss. |
+| A chat with no message in flight gave no sample. | `stall-sample-missed`: the next message waited 1.5 s, and `stall.count` was 0. | A message counts if it is sent before the client has dropped the dead path and has a live one. |
+| A relay with 9% of a download was an "idle spare". | Its loss still blocks the stream. | A relay also counts with 4 kB/s. `stall.major_share` keeps the old selection. |
+| Censor rules and partitions were no losses. | No samples. | They are losses for the clients that they cut off. |
+
+Two simpler options were rejected. Always cutting at the next loss would split one long outage into short ones.
+Counting every chat message within 10 s of a loss would add a sample near zero for each slow chat and dilute the tail.
+A spare that is lost within 1 s of the carrying relay no longer counts as held.
+
+## The control
+The same formula runs at random times with no loss within 10 s. Its first test failed: an ordinary pause just before a
+loss counted as a stall in progress and took the whole outage. A control interval now always ends at the next loss.
+
+One run of the first release on `mobile-churn` (seed 1, 164 samples, host CPU 43%) gave p90 2.7 s and p99 9.7 s, beside a
+control of 1.5 s and 4.1 s. A run has too few samples for a p99, so `bench` pools those of its seeds.

@@ -23,6 +23,7 @@ func TestRules(t *testing.T) {
 		"large packets":  {Rule{MaxPacketSize: 1000}, "+---+"},
 		"flow size":      {Rule{MaxFlowBytes: 2000}, "++---"},
 		"rate":           {Rule{Rate: 1000}, "+++-+"},
+		"delayed rate":   {Rule{Rate: 1000, RateAfterBytes: 1600}, "+++++"},
 		"inspection":     {Rule{Inspect: func(packet *network.Packet) bool { return len(packet.Payload) > 1000 }}, "+----"},
 	} {
 		var censor Censor
