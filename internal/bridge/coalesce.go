@@ -4,8 +4,6 @@ import (
 	"io"
 	"net"
 	"time"
-
-	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // A destination that sends a steady flow in small segments costs a wake-up, four
@@ -19,9 +17,8 @@ const (
 	minSegmentCount   = 20
 	minCoalescedRate  = 16 << 10
 	maxCoalescedRate  = 256 << 10
-	// coalesceInterval is the most that a byte waits. It stays well below the 250 ms
-	// of silence after which a client probes a streaming path. All streams read at
-	// its multiples, so that they share one wake-up.
+	// coalesceInterval is the most that a byte waits. All streams read at its
+	// multiples, so that they share one wake-up.
 	coalesceInterval = 100 * time.Millisecond
 	// fullReadSize shows that the flow has outgrown maxCoalescedRate.
 	fullReadSize = 32 << 10
@@ -30,8 +27,8 @@ const (
 // coalescingStream delays the return of Write, and so the next read of socket.
 // Any byte from the client ends the delay, so a reply never waits.
 type coalescingStream struct {
-	*session.Stream
-	socket *net.TCPConn
+	exitStream
+	socket net.Conn
 	// clientSent has capacity 1.
 	clientSent chan struct{}
 	// The fields below belong to the one goroutine that calls Write.
@@ -39,12 +36,12 @@ type coalescingStream struct {
 	timer    *time.Timer
 }
 
-func newCoalescingStream(stream *session.Stream, socket *net.TCPConn) *coalescingStream {
-	return &coalescingStream{Stream: stream, socket: socket, clientSent: make(chan struct{}, 1)}
+func newCoalescingStream(stream exitStream, socket net.Conn) *coalescingStream {
+	return &coalescingStream{exitStream: stream, socket: socket, clientSent: make(chan struct{}, 1)}
 }
 
 func (s *coalescingStream) Write(data []byte) (int, error) {
-	size, err := s.Stream.Write(data)
+	size, err := s.exitStream.Write(data)
 	now := time.Now()
 	select {
 	case <-s.clientSent:
@@ -74,7 +71,7 @@ func (s *coalescingStream) waitForSegments(delay time.Duration) {
 }
 
 func (s *coalescingStream) WriteTo(output io.Writer) (int64, error) {
-	return s.Stream.WriteTo(notifyingWriter{output, s.clientSent})
+	return s.exitStream.WriteTo(notifyingWriter{output, s.clientSent})
 }
 
 type notifyingWriter struct {

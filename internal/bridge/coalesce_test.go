@@ -2,8 +2,8 @@ package bridge
 
 import (
 	"io"
-	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/testutil/require"
@@ -31,19 +31,44 @@ func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {
 	}
 }
 
+// discardingStream accepts every write, and has one byte from the client for each WriteTo.
+type discardingStream struct{ exitStream }
+
+func (discardingStream) Write(data []byte) (int, error) { return len(data), nil }
+
+func (discardingStream) WriteTo(output io.Writer) (int64, error) {
+	count, err := output.Write([]byte{1})
+	return int64(count), err
+}
+
+func TestSteadyFlowWaitsUntilTheClientSends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newCoalescingStream(discardingStream{}, nil)
+		measureWrite := func() time.Duration {
+			time.Sleep(20 * time.Millisecond)
+			start := time.Now()
+			_, _ = stream.Write(make([]byte, 600))
+			return time.Since(start)
+		}
+		for range 51 {
+			measureWrite()
+		}
+		if delay := measureWrite(); delay != coalesceInterval-20*time.Millisecond {
+			t.Errorf("a steady flow waited %v", delay)
+		}
+		time.AfterFunc(25*time.Millisecond, func() { _, _ = stream.WriteTo(io.Discard) })
+		if interrupted, next := measureWrite(), measureWrite(); interrupted != 5*time.Millisecond || next != 0 {
+			t.Errorf("after a byte from the client, writes waited %v and %v", interrupted, next)
+		}
+	})
+}
+
 // A low-water mark left on the socket would hold back the last bytes for ever.
 func TestCoalescedFlowDeliversItsTail(t *testing.T) {
 	c := startCluster(t, 1, nil)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
 	client := c.newClient()
 	client.addPath("bridge-1")
-	stream, err := client.OpenStream(t.Context(), listener.Addr().String())
-	require.NoError(t, err)
-	origin, err := listener.Accept()
-	require.NoError(t, err)
-	defer origin.Close()
+	stream, origin := client.openStreamTo(c.listenAsOrigin())
 	const segmentCount, segmentSize = 150, 400
 	for range segmentCount {
 		_, _ = origin.Write(make([]byte, segmentSize))
@@ -52,6 +77,6 @@ func TestCoalescedFlowDeliversItsTail(t *testing.T) {
 	time.Sleep(3 * coalesceInterval)
 	_, _ = origin.Write([]byte{1})
 	_ = stream.SetDeadline(time.Now().Add(waitTimeout))
-	_, err = io.ReadFull(stream, make([]byte, segmentCount*segmentSize+1))
+	_, err := io.ReadFull(stream, make([]byte, segmentCount*segmentSize+1))
 	require.NoError(t, err)
 }
