@@ -42,7 +42,7 @@ func TestSlowDestinationGetsEveryAcknowledgedByte(t *testing.T) {
 
 func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 	c := newCluster(t, 1)
-	c.bufferLimit = 8 << 20
+	c.bufferLimit = 4 << 20
 	node, listener, bystander := c.startNode("bridge-1"), c.listenAsOrigin(), c.newClient()
 	bystander.addPath("bridge-1")
 	established := bystander.openStream()
@@ -51,7 +51,7 @@ func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 	for range 10 {
 		client := c.newClient()
 		client.addPath("bridge-1")
-		for range 8 {
+		for range 12 {
 			stream, origin := client.openStreamTo(listener)
 			go func() { _, _ = io.Copy(origin, rand.Reader) }()
 			unread = append(unread, stream)

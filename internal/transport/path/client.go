@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// The hello is repeated after firstHelloTimeout, and then at intervals that grow by
-	// half. A needless repetition costs under 4 kB and no public-key work, and a late one
+	// half. A needless repetition costs about 7 kB and no public-key work, and a late one
 	// delays the user's first byte.
 	firstHelloTimeout = 450 * time.Millisecond
 	maxHelloTimeout   = 2 * time.Second
@@ -139,6 +140,9 @@ func (c *Channel) exchangeFlights(ctx context.Context, hello [][]byte) ([]byte, 
 		select {
 		case <-timer.C:
 			_ = c.mux.conn.WriteDatagrams(hello) // The reader reports the end of the carrier.
+			if timeout == firstHelloTimeout {
+				hello = slices.Repeat(hello, repeatCopyCount)
+			}
 			timer.Reset(timeout)
 			timeout = min(timeout*3/2, maxHelloTimeout)
 		case body := <-c.hellos:

@@ -14,6 +14,8 @@ const (
 	// maxFragmentCount bounds what a peer can make the other end hold. A flight
 	// takes two fragments, or three with long names and much padding.
 	maxFragmentCount = 4
+	// A repeated flight is sent in repeatCopyCount copies, since losses come in bursts.
+	repeatCopyCount = 2
 )
 
 // splitFlight pads flight and returns it as datagrams that fit every path.

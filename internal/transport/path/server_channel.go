@@ -2,6 +2,7 @@ package path
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -104,7 +105,7 @@ func (c *ServerChannel[S]) handleHello(header Header) error {
 	if c.hasHello {
 		if answer := c.answer.Load(); answer != nil && time.Since(c.answerTime) >= minAnswerInterval {
 			c.answerTime = time.Now()
-			_ = c.host.WriteDatagrams(*answer) // The reader reports the end of the carrier.
+			_ = c.host.WriteDatagrams(slices.Repeat(*answer, repeatCopyCount)) // The reader reports the end of the carrier.
 		}
 		return nil
 	}
