@@ -14,7 +14,7 @@ type CoreState =
   | "draining"
   | "stopped";
 
-type PageState = CoreState | "off" | "metered" | "unsupported" | "unconfigured" | "failed";
+type PageState = CoreState | "off" | "offline" | "metered" | "unsupported" | "unconfigured" | "failed";
 
 /** A value of 0 for bitsPerSecond or dailyBytes means no limit. */
 interface Limits {
@@ -32,9 +32,9 @@ interface Usage {
 interface Status {
   state: PageState;
   natClass: string;
-  /** Matches that are connected now. */
+  /** Matches that join a client to a bridge now. */
   clientCount: number;
-  /** Matches that have reached a bridge since the relay started. */
+  /** Matches that a bridge has answered: from the core since it started, and in the page on this site ever. */
   servedCount: number;
   relayedBytes: number;
   usage: Usage;

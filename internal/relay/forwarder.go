@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -85,7 +84,9 @@ func (f *forwarder) copyDatagrams(way direction, source carrier.Conn, sourceClos
 		}
 		if way == toClient {
 			f.hasBridgeTraffic.Store(true)
-			f.match.reportOutcome(signaling.ResultCarriedData)
+			f.match.recordBridgeData()
+		} else {
+			f.match.liveness.recordRequest(time.Now())
 		}
 		// A datagram that the limit drops has used the volunteer's data too.
 		var byteCount int64

@@ -56,11 +56,14 @@ type match struct {
 	group       sync.WaitGroup
 	byteCount   atomic.Int64
 	outcomeOnce sync.Once
+	liveness    bridgeLiveness
 
 	// relay.mutex guards the fields below.
 	answer      *signaling.RelayAnswer
 	isConnected bool
-	drainTimer  *time.Timer
+	// isJoined is set when the bridge's hop is open too.
+	isJoined   bool
+	drainTimer *time.Timer
 }
 
 func newMatch(r *Relay, offer signaling.RelayOffer) *match {
@@ -125,10 +128,20 @@ func (m *match) markConnected() {
 	r := m.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !m.isConnected {
-		m.isConnected = true
-		r.config.OnEvent("match_connected", "match", m.offer.Match.String())
-		r.config.OnChange()
+	m.isConnected = true
+	r.config.OnEvent("match_connected", "match", m.offer.Match.String())
+}
+
+// recordBridgeData counts the client as served at the bridge's first datagram.
+func (m *match) recordBridgeData() {
+	m.outcomeOnce.Do(func() {
+		m.relay.addOutcome(m.offer.Match, signaling.ResultCarriedData)
+		m.relay.mutex.Lock()
+		defer m.relay.mutex.Unlock()
+		m.relay.servedCount++
+	})
+	if wasSilent := m.liveness.recordReply(time.Now()); wasSilent {
+		m.relay.config.OnChange()
 	}
 }
 
@@ -162,8 +175,9 @@ func (m *match) runCarrier() endReason {
 		return m.getEndReason(reason)
 	}
 	m.relay.mutex.Lock()
-	m.relay.servedCount++
+	m.isJoined = true
 	m.relay.mutex.Unlock()
+	m.relay.config.OnChange()
 	err = (&forwarder{match: m, client: client, bridge: dial.conn, endpoint: dial.endpoint}).run(m.ctx)
 	if reason, isReason := errors.AsType[endReason](err); isReason {
 		return reason

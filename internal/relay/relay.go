@@ -105,7 +105,6 @@ func New(config Config) (*Relay, error) {
 	}
 	r := &Relay{
 		config:         config,
-		signaler:       signaling.NewRelay(config.Transport, config.Store, config.Site),
 		bandwidth:      newBandwidthLimiter(config.Limits.BitsPerSecond),
 		guesses:        newGuessState(),
 		retest:         make(chan struct{}, 1),
@@ -116,6 +115,7 @@ func New(config Config) (*Relay, error) {
 		brokerState:    StateStarting,
 		usage:          config.Usage,
 	}
+	r.signaler = signaling.NewRelay(watchedTransport{config.Transport, r}, config.Store, config.Site)
 	setupFailed := make(chan struct{})
 	r.setupFailed, r.signalSetupFailure = setupFailed, sync.OnceFunc(func() { close(setupFailed) })
 	r.lifetime, r.endLifetime = context.WithCancelCause(context.Background())
@@ -130,6 +130,7 @@ func (r *Relay) Run(ctx context.Context) {
 	defer cancel()
 	defer context.AfterFunc(r.lifetime, cancel)()
 	r.config.OnEvent("relay_started", "capacity", r.config.Limits.Capacity)
+	r.config.OnChange() // The relay may start paused.
 
 	var classifier sync.WaitGroup
 	r.runPollLoop(ctx, sync.OnceFunc(func() { r.startClassifier(ctx, &classifier) }))

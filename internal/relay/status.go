@@ -15,7 +15,7 @@ const (
 	StateStarting State = "starting"
 	// StateWaiting means that the relay is in the pool and has no client.
 	StateWaiting State = "waiting"
-	// StateRelaying means that at least one client is connected.
+	// StateRelaying means that at least one client is joined to a bridge.
 	StateRelaying State = "relaying"
 	// StateBrokerUnreachable means that requests fail through every front.
 	StateBrokerUnreachable State = "broker_unreachable"
@@ -40,9 +40,10 @@ type Status struct {
 	State    State
 	NATClass nat.Class
 	// MatchCount is the number of slots in use, and ClientCount those among them
-	// whose client has connected.
+	// that join a client to a bridge that answers.
 	MatchCount, ClientCount int
-	// ServedCount and RelayedBytes count from New.
+	// ServedCount counts the matches that a bridge has sent data on. It and RelayedBytes
+	// count from New.
 	ServedCount  int
 	RelayedBytes int64
 	Usage        Usage
@@ -58,7 +59,7 @@ func (r *Relay) GetStatus() Status {
 		ServedCount: r.servedCount, RelayedBytes: r.relayedBytes, Usage: r.usage,
 	}
 	for _, m := range r.matches {
-		if m.isConnected {
+		if m.isJoined && !m.liveness.isSilent() {
 			status.ClientCount++
 		}
 	}

@@ -5,17 +5,34 @@
 export const isSupported =
   ["RTCPeerConnection", "WebAssembly", "DecompressionStream"].every((name) => name in globalThis) && "locks" in navigator && "withResolvers" in Promise;
 
-/** @param {string} path */
-async function fetchAsset(path) {
-  const response = await fetch(path, { cache: "no-cache" });
-  if (!response.ok) throw new Error(`GET ${path} returned status ${response.status}`);
-  return response;
+/** The server of this page is down or out of reach. */
+export class DownloadError extends Error {}
+
+/** Covers the core at 100 kbit/s. */
+const DOWNLOAD_TIMEOUT_MS = 120_000;
+/** The first request is small, and shows quickly that the server does not answer. */
+const DEPLOYMENT_TIMEOUT_MS = 20_000;
+
+/**
+ * @param {string} path
+ * @param {number} timeoutMs
+ */
+async function fetchAsset(path, timeoutMs) {
+  let response, content;
+  try {
+    response = await fetch(path, { cache: "no-cache", signal: AbortSignal.timeout(timeoutMs) });
+    content = await response.blob();
+  } catch (cause) {
+    throw new DownloadError(`GET ${path} failed`, { cause });
+  }
+  if (!response.ok) throw new (response.status >= 500 ? DownloadError : Error)(`GET ${path} returned status ${response.status}`);
+  return content;
 }
 
 /** The page inflates the module itself, so that a static host needs no configuration. */
 async function fetchModule() {
-  const { body } = await fetchAsset("core/relay.bin");
-  return new Response(body?.pipeThrough(new DecompressionStream("gzip"))).arrayBuffer();
+  const compressed = await fetchAsset("core/relay.bin", DOWNLOAD_TIMEOUT_MS);
+  return new Response(compressed.stream().pipeThrough(new DecompressionStream("gzip"))).arrayBuffer();
 }
 
 /**
@@ -24,12 +41,13 @@ async function fetchModule() {
  * @returns {Promise<Deployment>}
  */
 export async function loadCore(onExit) {
-  const runtimeUrl = "./core/wasm_exec.js";
   const [deployment, moduleBytes] = await Promise.all([
-    fetchAsset("deployment.json").then((response) => response.json()),
+    fetchAsset("deployment.json", DEPLOYMENT_TIMEOUT_MS).then((content) => new Response(content).json()),
     fetchModule(),
-    import(runtimeUrl),
   ]);
+  // A browser never repeats a failed import, so this one waits until the server has answered.
+  const runtimeUrl = "./core/wasm_exec.js";
+  await import(runtimeUrl);
   const go = new Go();
   const { instance } = await WebAssembly.instantiate(moduleBytes, go.importObject);
   go.run(instance).finally(onExit);

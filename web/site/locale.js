@@ -12,13 +12,15 @@ export const LANGUAGES = {
 /** @typedef {Awaited<ReturnType<typeof loadLocale>>} Locale */
 
 /**
- * Loads the strings and number formats of the first supported language tag.
+ * Loads the strings and number formats of the first supported language tag, or English
+ * if its file fails to load.
  * @param {string[]} preferredTags
  */
 export async function loadLocale(preferredTags) {
-  const language = preferredTags.map((tag) => tag.split("-")[0] ?? "").find((code) => Object.hasOwn(LANGUAGES, code)) ?? "en";
+  const preferred = preferredTags.map((tag) => tag.toLowerCase().split("-")[0] ?? "").find((code) => Object.hasOwn(LANGUAGES, code)) ?? "en";
   /** @type {typeof english} */
-  const strings = language === "en" ? english : (await import(`./locales/${language}.js`)).default;
+  const strings = preferred === "en" ? english : await import(`./locales/${preferred}.js`).then((module) => module.default, () => english);
+  const language = strings === english ? "en" : preferred;
 
   /** @param {string} unit */
   const createFormat = (unit) => new Intl.NumberFormat(language, { style: "unit", unit, maximumFractionDigits: 1 });

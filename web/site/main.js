@@ -6,18 +6,26 @@ import { createIdleStatus, Runner } from "./runner.js";
 import { readSettings, updateSettings, watchSettings } from "./storage.js";
 import { View } from "./view.js";
 
-const locale = await loadLocale([readSettings().language, new URLSearchParams(location.search).get("lang") ?? "", ...navigator.languages]);
+const preferredTags = [new URLSearchParams(location.search).get("lang") ?? "", readSettings().language, ...navigator.languages];
 
-const view = new View(locale, (changes) => {
+const view = new View(await loadLocale(preferredTags), (changes) => {
   updateSettings(changes);
-  if (!changes.language) return applySettings();
-  // The URL keeps the choice if the settings cannot be saved.
-  const url = new URL(location.href);
-  url.searchParams.set("lang", changes.language);
-  history.replaceState(null, "", url);
-  location.reload();
+  if (changes.language) changeLanguage(changes.language);
+  else applySettings();
 });
 const runner = new Runner((status, isOtherTab) => view.drawStatus(status, isOtherTab));
+
+/** @param {string} language */
+async function changeLanguage(language) {
+  // The URL's language wins at the next load, and keeps the choice if the settings cannot be saved.
+  const url = new URL(location.href);
+  url.searchParams.set("lang", language);
+  history.replaceState(null, "", url);
+  const locale = await loadLocale([language]);
+  if (readSettings().language !== language) return; // Another choice came meanwhile.
+  view.setLocale(locale);
+  view.drawSettings(readSettings());
+}
 
 /**
  * @param {import("./storage.js").Settings} settings

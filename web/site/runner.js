@@ -1,13 +1,13 @@
 // Runs the core in exactly one of a site's tabs, and reports its status to all.
 
-import { loadCore } from "./loader.js";
-import { readSettings, readText, readUsage, site, writeText, writeUsage } from "./storage.js";
+import { DownloadError, loadCore } from "./loader.js";
+import { readSettings, readText, readTotals, scope, site, writeText, writeTotals } from "./storage.js";
 
 /** How often the byte counters are read and saved while clients are connected. */
 const SAMPLE_INTERVAL_MS = 1000;
 /** The delay after a failed start doubles between these bounds. */
 const MIN_RESTART_DELAY_MS = 1000;
-const MAX_RESTART_DELAY_MS = 300_000;
+const MAX_RESTART_DELAY_MS = 30_000;
 /** Keeps a core that crashes at start from reloading the page in a loop. */
 const MIN_RELOAD_INTERVAL_MS = 30_000;
 
@@ -18,7 +18,7 @@ const isDebug = new URLSearchParams(location.search).has("debug");
  * @param {PageState} state
  * @returns {Status}
  */
-export const createIdleStatus = (state) => ({ state, natClass: "", clientCount: 0, servedCount: 0, relayedBytes: 0, usage: readUsage() });
+export const createIdleStatus = (state) => ({ state, natClass: "", clientCount: 0, relayedBytes: 0, ...readTotals() });
 
 /** @type {NonNullable<RelayOptions["onEvent"]>} */
 const logEvent = (name, attributes) => console.debug(JSON.stringify({ time: new Date(), level: "DEBUG", msg: name, ...attributes }));
@@ -35,7 +35,7 @@ const isSiteDataBlocked = (error) => error instanceof DOMException && error.name
 
 function openChannel() {
   try {
-    return new BroadcastChannel(`pathfrost ${site}`);
+    return new BroadcastChannel(`pathfrost ${scope}`);
   } catch (error) {
     if (isSiteDataBlocked(error)) return undefined;
     throw error;
@@ -50,6 +50,8 @@ export class Runner {
   #cancellation;
   /** @type {Relay | undefined} set while this tab runs the core */
   #relay;
+  /** The saved servedCount when the core started. */
+  #earlierServedCount = 0;
   #timer = 0;
   #restartDelayMs = MIN_RESTART_DELAY_MS;
   #onStatus;
@@ -72,7 +74,7 @@ export class Runner {
     this.#onStatus(createIdleStatus("starting"), false);
     this.#channel?.postMessage(null);
     navigator.locks
-      .request(`pathfrost ${site}`, { signal }, () => this.#runCore(signal))
+      .request(`pathfrost ${scope}`, { signal }, () => this.#runCore(signal))
       .catch((error) => (isSiteDataBlocked(error) ? this.#runCore(signal) : Promise.reject(error)))
       .catch((error) => {
         if (!signal.aborted) this.#handleFailure(error);
@@ -86,7 +88,7 @@ export class Runner {
     this.#relay = undefined;
     this.#cancellation?.abort();
     this.#cancellation = undefined;
-    if (relay) writeUsage(relay.stop().usage);
+    if (relay) this.#saveTotals(relay.stop());
   }
 
   handleNetworkChange() {
@@ -102,11 +104,13 @@ export class Runner {
     }));
     if (signal.aborted) return;
     if (!deployment.link) return this.#onStatus(createIdleStatus("unconfigured"), false);
+    const { usage, servedCount } = readTotals();
+    this.#earlierServedCount = servedCount;
     const relay = startPathfrostRelay({
       ...deployment,
       site,
       limits: readSettings(),
-      usage: readUsage(),
+      usage,
       savedDirectory: readText("directory"),
       saveDirectory: (encoded) => writeText("directory", encoded),
       // The microtask runs once the core has returned, so the core is never re-entered.
@@ -115,14 +119,21 @@ export class Runner {
     });
     if (relay instanceof Error) throw relay;
     this.#relay = relay;
+    this.#restartDelayMs = MIN_RESTART_DELAY_MS;
     this.#publishStatus();
     await stopped;
   }
 
+  /** @param {Status} coreStatus */
+  #saveTotals(coreStatus) {
+    const status = { ...coreStatus, servedCount: this.#earlierServedCount + coreStatus.servedCount };
+    writeTotals(status);
+    return status;
+  }
+
   #publishStatus() {
     if (!this.#relay) return;
-    const status = this.#relay.getStatus();
-    writeUsage(status.usage);
+    const status = this.#saveTotals(this.#relay.getStatus());
     this.#channel?.postMessage(status);
     this.#onStatus(status, false);
     clearTimeout(this.#timer);
@@ -133,7 +144,7 @@ export class Runner {
   #handleFailure(error) {
     console.error(error);
     this.stop();
-    this.#onStatus(createIdleStatus("failed"), false);
+    this.#onStatus(createIdleStatus(error instanceof DownloadError ? "broker_unreachable" : "failed"), false);
     this.#timer = setTimeout(() => this.start(), this.#restartDelayMs);
     this.#restartDelayMs = Math.min(2 * this.#restartDelayMs, MAX_RESTART_DELAY_MS);
   }

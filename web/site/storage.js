@@ -1,4 +1,4 @@
-// What the page remembers, separately for each embedding site.
+// What the page remembers, separately for each embedding origin.
 
 /** @typedef {Limits & {isEnabled: boolean, pauseOnMetered: boolean, language: string}} Settings */
 
@@ -9,26 +9,42 @@
  */
 const DEFAULT_SETTINGS = { isEnabled: false, capacity: 4, bitsPerSecond: 10e6, dailyBytes: 2e9, pauseOnMetered: true, language: "" };
 
-/** Returns the top-level page's host, or "" if the embedding site conceals it. */
-function findSite() {
-  if (window.top === window) return location.hostname;
+/** The core's ranges. A saved value outside them gets its default. */
+const MAX_CAPACITY = 4;
+const MIN_BITS_PER_SECOND = 200e3;
+
+/** Returns the top-level page's address, unless the embedding site conceals it. */
+function findTopUrl() {
+  if (window.top === window) return location;
   const ancestors = Array.from(location.ancestorOrigins ?? []);
   const url = [ancestors.at(-1), document.referrer].find((candidate) => candidate?.startsWith("http"));
-  return url ? new URL(url).hostname : "";
+  return url ? new URL(url) : undefined;
 }
 
-/** The scope of consent, and the relay's failure domain. */
-export const site = findSite();
+/** The relay's failure domain. */
+export const site = findTopUrl()?.hostname ?? "";
+
+/** The scope of consent. It is an origin, since a relay runs only under HTTPS, or "" if that is unknown. */
+export const scope = findTopUrl()?.host ?? "";
 
 /**
  * Values of this tab that localStorage does not hold: the browser denied access,
- * or the site is unknown and consent must not spread to other unknown sites.
+ * or the scope is unknown and consent must not spread to other unknown sites.
  * @type {Map<string, string>}
  */
 const unsavedValues = new Map();
 
 /** @param {string} name */
-const getKey = (name) => `pathfrost ${site} ${name}`;
+const getKey = (name) => `pathfrost ${scope} ${name}`;
+
+/** Reports whether the settings outlast this tab. */
+export function canRemember() {
+  try {
+    return Boolean(scope && localStorage) && !unsavedValues.has("settings");
+  } catch {
+    return false;
+  }
+}
 
 /** @param {string} name */
 export function readText(name) {
@@ -45,7 +61,7 @@ export function readText(name) {
  */
 export function writeText(name, text) {
   unsavedValues.set(name, text);
-  if (!site) return;
+  if (!scope) return;
   try {
     localStorage.setItem(getKey(name), text);
     unsavedValues.delete(name);
@@ -55,7 +71,18 @@ export function writeText(name, text) {
 }
 
 /**
- * Reads a JSON object. A missing field, or one of another type, gets its default.
+ * @param {string} key
+ * @param {unknown} value
+ */
+function isInRange(key, value) {
+  if (typeof value !== "number") return true;
+  if (!Number.isSafeInteger(value)) return false;
+  if (key === "capacity") return value >= 1 && value <= MAX_CAPACITY;
+  return value === 0 || value >= (key === "bitsPerSecond" ? MIN_BITS_PER_SECOND : 0);
+}
+
+/**
+ * Reads a JSON object. A missing or invalid field gets its default.
  * @template {object} T
  * @param {string} name
  * @param {T} defaults
@@ -64,7 +91,7 @@ export function writeText(name, text) {
 function readObject(name, defaults) {
   try {
     const saved = JSON.parse(readText(name));
-    const entries = Object.entries(defaults).map(([key, value]) => [key, typeof saved[key] === typeof value ? saved[key] : value]);
+    const entries = Object.entries(defaults).map(([key, value]) => [key, typeof saved[key] === typeof value && isInRange(key, saved[key]) ? saved[key] : value]);
     return Object.fromEntries(entries);
   } catch {
     return defaults;
@@ -86,8 +113,11 @@ export function watchSettings(listener) {
   });
 }
 
-/** @returns {Usage} */
-export const readUsage = () => readObject("usage", { day: 0, bytes: 0 });
+/** @returns {Pick<Status, "usage" | "servedCount">} */
+export function readTotals() {
+  const { servedCount, ...usage } = readObject("usage", { day: 0, bytes: 0, servedCount: 0 });
+  return { usage, servedCount };
+}
 
-/** @param {Usage} usage */
-export const writeUsage = (usage) => writeText("usage", JSON.stringify(usage));
+/** @param {Status} status */
+export const writeTotals = ({ usage, servedCount }) => writeText("usage", JSON.stringify({ ...usage, servedCount }));

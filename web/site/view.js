@@ -2,11 +2,24 @@
 
 import { computePaths, RateHistory } from "./chart.js";
 import { LANGUAGES } from "./locale.js";
+import { canRemember } from "./storage.js";
 
 /** @typedef {import("./locale.js").Locale} Locale */
 /** @typedef {import("./storage.js").Settings} Settings */
 
 const CHART_INTERVAL_MS = 1000;
+/** How soon a new day shows. One timer until midnight would miss the time that the host sleeps. */
+const DAY_CHECK_INTERVAL_MS = 10_000;
+const COPIED_DURATION_MS = 3000;
+
+/** Phones and tablets suspend a tab in the background. */
+const isHandheld = () => matchMedia("(hover: none) and (pointer: coarse)").matches;
+
+/** Returns the local date in the form of Usage.day. */
+function getToday() {
+  const now = new Date();
+  return now.getFullYear() * 10000 + (now.getMonth() + 1) * 100 + now.getDate();
+}
 
 /** @type {Record<keyof Limits, number[]>} */
 const LIMIT_CHOICES = {
@@ -17,6 +30,9 @@ const LIMIT_CHOICES = {
 
 /** @type {Partial<Record<PageState, string>>} the colour of a state; any other is a warning */
 const SEVERITIES = { off: "idle", stopped: "idle", draining: "idle", starting: "ready", waiting: "ready", relaying: "active" };
+
+/** @type {PageState[]} the states that being offline explains or makes untrue */
+const NETWORK_STATES = ["starting", "waiting", "relaying", "broker_unreachable", "bridge_unreachable", "udp_blocked", "failed"];
 
 /** @param {string} id */
 const findElement = (id) => document.getElementById(id);
@@ -46,6 +62,8 @@ export class View {
   #history = new RateHistory();
   #chartTimer = 0;
   #locale;
+  /** @type {{status: Status, isOtherTab: boolean, day: number} | undefined} */
+  #drawn;
 
   /**
    * @param {Locale} locale
@@ -53,29 +71,46 @@ export class View {
    */
   constructor(locale, onInput) {
     this.#locale = locale;
-    this.#drawStrings();
     this.#switch.onclick = () => onInput({ isEnabled: this.#switch.getAttribute("aria-checked") !== "true" });
     this.#meteredCheckbox.onchange = () => onInput({ pauseOnMetered: this.#meteredCheckbox.checked });
-
-    const formats = { capacity: locale.formatCount, bitsPerSecond: locale.formatRate, dailyBytes: locale.formatBytes };
-    for (const [name, choices] of Object.entries(LIMIT_CHOICES)) {
-      const format = formats[/** @type {keyof Limits} */ (name)];
+    for (const name of Object.keys(LIMIT_CHOICES)) {
       const select = findSelect(name);
-      select?.append(...choices.map((value) => new Option(value ? format(value) : locale.strings.noLimit, String(value))));
       select?.addEventListener("change", () => onInput({ [name]: Number(select.value) }));
     }
     const languageSelect = findSelect("language");
-    languageSelect?.append(...Object.entries(LANGUAGES).map(([code, { name }]) => new Option(name, code, false, code === locale.language)));
+    languageSelect?.append(...Object.entries(LANGUAGES).map(([code, { name }]) => new Option(name, code)));
     languageSelect?.addEventListener("change", () => onInput({ language: languageSelect.value }));
+    findElement("copy")?.addEventListener("click", () => this.#copyEmbedCode());
+    addEventListener("online", () => this.#redrawStatus());
+    addEventListener("offline", () => this.#redrawStatus());
+    setInterval(() => this.#drawn?.day === getToday() || this.#redrawStatus(), DAY_CHECK_INTERVAL_MS);
+    this.#drawStrings();
+  }
+
+  /** @param {Locale} locale */
+  setLocale(locale) {
+    this.#locale = locale;
+    this.#drawStrings();
+    this.#redrawStatus();
   }
 
   /** @param {Settings} settings */
   drawSettings(settings) {
+    const { strings, formatCount, formatRate, formatBytes } = this.#locale;
     this.#switch.setAttribute("aria-checked", String(settings.isEnabled));
     this.#meteredCheckbox.checked = settings.pauseOnMetered;
-    for (const [name, value] of Object.entries(settings)) {
-      const select = name in LIMIT_CHOICES && findSelect(name);
-      if (select) select.value = String(value);
+    const isEmbed = document.body.classList.contains("embed");
+    setText("memory", canRemember() ? (isEmbed ? strings.rememberedForSite : strings.remembered) : strings.notRemembered);
+    document.body.classList.toggle("forgetful", !canRemember());
+    const formats = { capacity: formatCount, bitsPerSecond: formatRate, dailyBytes: formatBytes };
+    for (const name of /** @type {(keyof Limits)[]} */ (Object.keys(formats))) {
+      const select = findSelect(name);
+      if (!select) continue;
+      // Options are changed in place, so that an open list stays open.
+      const values = [...new Set([...LIMIT_CHOICES[name], settings[name]])];
+      select.length = values.length;
+      values.forEach((value, index) => Object.assign(select[index] ?? {}, { value, text: value ? formats[name](value) : strings.noLimit }));
+      select.value = String(settings[name]);
     }
   }
 
@@ -85,19 +120,42 @@ export class View {
    */
   drawStatus(status, isOtherTab) {
     const { strings, formatCount, formatBytes } = this.#locale;
-    document.body.dataset.state = status.state;
-    document.body.dataset.severity = SEVERITIES[status.state] ?? "warning";
+    this.#drawn = { status, isOtherTab, day: getToday() };
+    const state = !navigator.onLine && NETWORK_STATES.includes(status.state) ? "offline" : status.state;
+    const bytesToday = status.usage.day === getToday() ? status.usage.bytes : 0;
+    const isRunning = ["waiting", "relaying", "daily_limit"].includes(state);
+    document.body.dataset.state = state;
+    document.body.dataset.severity = SEVERITIES[state] ?? "warning";
     document.body.dataset.natClass = status.natClass;
-    this.#switch.disabled = status.state === "unsupported";
-    setText("state-title", strings.states[status.state].title);
-    setText("state-detail", strings.states[status.state].detail);
+    this.#switch.disabled = state === "unsupported";
+    const advice = state === "waiting" || state === "relaying" ? ` ${isHandheld() ? strings.keepInFront : strings.keepOpen}` : "";
+    setText("state-title", strings.states[state].title);
+    setText("state-detail", strings.states[state].detail + advice);
     setVisible("other-tab", isOtherTab);
-    setVisible("activity", ["waiting", "relaying", "daily_limit"].includes(status.state));
-    setText("client-count", formatCount(status.clientCount));
+    setVisible("totals", isRunning || status.servedCount > 0 || bytesToday > 0);
+    setVisible("activity", isRunning);
+    setText("client-count", formatCount(state === "offline" ? 0 : status.clientCount));
     setText("served-count", formatCount(status.servedCount));
-    setText("bytes-today", formatBytes(status.usage.bytes));
+    setText("bytes-today", formatBytes(bytesToday));
     setText("router", /** @type {Record<string, string>} */ (strings.routers)[status.natClass] ?? strings.routers.unknown);
     this.#drawChart(status);
+  }
+
+  #redrawStatus() {
+    if (this.#drawn) this.drawStatus(this.#drawn.status, this.#drawn.isOtherTab);
+  }
+
+  /** If the browser denies the clipboard, the selection lets the visitor copy by hand. */
+  async #copyEmbedCode() {
+    const code = /** @type {HTMLElement} */ (findElement("embed-code"));
+    getSelection()?.selectAllChildren(code);
+    try {
+      await navigator.clipboard.writeText(code.textContent ?? "");
+      setText("copy-result", this.#locale.strings.copied);
+      setTimeout(() => setText("copy-result", ""), COPIED_DURATION_MS);
+    } catch {
+      setText("copy-result", this.#locale.strings.copyFailed);
+    }
   }
 
   /** @param {Status} status */
@@ -128,6 +186,11 @@ export class View {
       element.setAttribute("aria-label", String(strings[element.getAttribute("data-label") ?? ""]));
     }
     setVisible("metered-unknown", navigator.connection?.type === undefined);
-    setText("embed-code", `<iframe src="${new URL("embed.html", location.href)}" title="Pathfrost" width="340" height="290" frameborder="0"></iframe>`);
+    const languageSelect = findSelect("language");
+    if (languageSelect) languageSelect.value = language;
+    findElement("learn-more")?.setAttribute("href", `./?lang=${language}`);
+    // If the site's policy blocks the style attribute, the frame still fits its container.
+    const url = new URL(`embed.html?lang=${language}`, location.href);
+    setText("embed-code", `<iframe src="${url}" title="Pathfrost" width="100%" height="290" frameborder="0" style="max-width: 340px"></iframe>`);
   }
 }

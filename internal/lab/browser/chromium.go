@@ -11,6 +11,9 @@ import (
 	"os"
 )
 
+// CrashMessage goes to Options.OnConsole when a Chromium tab's process has died.
+const CrashMessage = "the tab's renderer has crashed or was killed"
+
 // chromiumDriver speaks the DevTools protocol.
 type chromiumDriver struct{}
 
@@ -37,6 +40,8 @@ func (chromiumDriver) connect(ctx context.Context, client *http.Client, url stri
 		switch {
 		case event.Method == "Runtime.consoleAPICalled" && len(details.Args) > 0:
 			onConsole(details.Args[0].String())
+		case event.Method == "Inspector.targetCrashed":
+			onConsole(CrashMessage)
 		case event.Method == "Log.entryAdded":
 			onConsole(details.Entry.Text)
 		case event.Method == "Runtime.exceptionThrown":

@@ -29,7 +29,7 @@ func (t *Tab) OptIn(ctx context.Context, limits relay.Limits) error {
 		return err
 	}
 	if err := t.Evaluate(ctx, fmt.Sprintf(
-		`localStorage.setItem("pathfrost " + location.hostname + " settings", JSON.stringify({capacity: %d, bitsPerSecond: %d, dailyBytes: %d}))`,
+		`localStorage.setItem("pathfrost " + location.host + " settings", JSON.stringify({capacity: %d, bitsPerSecond: %d, dailyBytes: %d}))`,
 		limits.Capacity, limits.BitsPerSecond, limits.DailyBytes), nil); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ func registerMetrics(registry *prometheus.Registry, getStatus func() relay.Statu
 	}
 	state := describe("state", "Always 1, labelled with the current state and NAT class.", "state", "nat_class")
 	matches := describe("matches", "Slots in use, pending matches included.")
-	clients := describe("clients", "Matches whose client is connected.")
+	clients := describe("clients", "Matches that join a client to a bridge that answers.")
 	served := describe("clients_served_total", "Matches that joined a client to a bridge.")
 	relayed := describe("bytes_total", "Bytes forwarded in either direction.")
 	today := describe("daily_bytes", "Bytes counted towards the daily limit.")

@@ -1,15 +1,20 @@
 package native_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/hpke"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pion/logging"
@@ -222,6 +227,28 @@ func TestDrainAnnouncesExitAndRestartKeepsDailyCount(t *testing.T) {
 	if usage := second.GetStatus().Usage; status.State != relay.StateStopped || status.RelayedBytes == 0 || (usage.Day == status.Usage.Day && usage != status.Usage) {
 		t.Fatalf("usage after the restart = %+v; the first relay ended with %+v", usage, status)
 	}
+}
+
+func TestRelayThatStartsOverItsDailyLimitSaysSoAtOnce(t *testing.T) {
+	settings := native.DefaultConfig()
+	settings.Link, settings.StateDirectory, settings.MaxDailyMB = clustertest.New(t, clustertest.Options{}).GetLink().String(), t.TempDir(), 1
+	synctest.Test(t, func(t *testing.T) {
+		usage := fmt.Sprintf(`{"Day": %s, "Bytes": 2000000}`, time.Now().Format("20060102"))
+		require.NoError(t, os.WriteFile(filepath.Join(settings.StateDirectory, "usage.json"), []byte(usage), 0o600))
+		host, err := vnet.NewNet(&vnet.NetConfig{})
+		require.NoError(t, err)
+		var state relay.State
+		ctx, cancel := context.WithCancel(t.Context())
+		started, err := native.New(settings, native.Options{Network: host, Transport: new(testbed), OnStatus: func(status relay.Status) {
+			state = cmp.Or(state, status.State)
+			cancel()
+		}})
+		require.NoError(t, err)
+		start := time.Now()
+		if started.Run(ctx); state != relay.StateDailyLimit || time.Since(start) != 0 {
+			t.Fatalf("the first state is %s after %v, expected %s at once", state, time.Since(start), relay.StateDailyLimit)
+		}
+	})
 }
 
 func TestValidationNamesTheKey(t *testing.T) {

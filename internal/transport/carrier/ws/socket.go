@@ -15,9 +15,6 @@ const (
 	// messages bypass both. hijackedReadSize holds an acknowledgement with its frame
 	// header, and hijackedWriteSize keeps a batch of one datagram in one TLS record.
 	hijackedReadSize, hijackedWriteSize = 256, 1536
-	// maxUnsentBytes bounds what the kernel queues behind TCP's congestion window.
-	// Its default of megabytes would hide a slow hop from the session for seconds.
-	maxUnsentBytes = 32 << 10
 )
 
 // socket is the TCP connection under a WebSocket.
@@ -36,9 +33,7 @@ func newSocket(conn net.Conn) socket {
 	if tlsConn, isTLS := s.Conn.(*tls.Conn); isTLS {
 		s.Conn = tlsConn.NetConn()
 	}
-	if tcpConn, isTCP := s.Conn.(*net.TCPConn); isTCP {
-		limitUnsentBytes(tcpConn)
-	}
+	batch.LimitUnsentBytes(s.Conn)
 	return s
 }
 

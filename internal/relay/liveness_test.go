@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
+)
+
+func TestClientCountsOnlyWhileItsBridgeAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		client, bridge := f.connectClient()
+		for range maxUnansweredCount {
+			f.expectStatus(StateRelaying, 1)
+			f.advanceTime(unansweredInterval)
+			_ = client.WriteDatagrams(newDatagrams(10, 100))
+			carriertest.ExpectDatagrams(t, bridge, newDatagrams(10, 100)...)
+		}
+		f.expectStatus(StateWaiting, 1)
+		servedBefore := f.relay.GetStatus().ServedCount
+		expectForwarding(t, bridge, client)
+		if f.expectStatus(StateRelaying, 1); servedBefore != 0 || f.relay.GetStatus().ServedCount != 1 {
+			t.Fatalf("ServedCount went from %d to %d at the bridge's first datagram, expected 0 to 1", servedBefore, f.relay.GetStatus().ServedCount)
+		}
+	})
+}
+
+type hangingTransport struct{}
+
+func (hangingTransport) Post(ctx context.Context, _ string, _ []byte, _ func([]byte) error) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestHangingRequestIsReportedWithin30Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, err := New(Config{Store: clustertest.New(t, clustertest.Options{}).NewStore(), Transport: hangingTransport{}, Limits: Limits{Capacity: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go r.Run(t.Context())
+		if time.Sleep(30 * time.Second); r.GetStatus().State != StateBrokerUnreachable {
+			t.Fatalf("the state is %s, expected %s", r.GetStatus().State, StateBrokerUnreachable)
+		}
+	})
+}
