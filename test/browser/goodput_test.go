@@ -11,36 +11,38 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/report"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // plainForwarder pairs each new data channel with its WebSocket and, while
 // window.isPlain is set, forwards their messages before the core sees them.
 // Signaling, the client and the bridge are thus the same for both forwarders.
-const plainForwarder = `((extraOfferType) => {
+const plainForwarder = `(() => {
 	let channels, sockets;
 	// A NAT test or a failed dial would shift the pairing, so each run starts anew.
 	window.startRun = (isPlain) => { window.isPlain = isPlain; channels = []; sockets = []; };
-	const addForwarder = (source, sources, destinations) => {
-		const index = sources.push(source) - 1, queue = [];
-		const flushQueue = () => {
-			if (![WebSocket.OPEN, "open"].includes(destinations[index].readyState)) return setTimeout(flushQueue, 5);
-			queue.splice(0).forEach((data) => destinations[index].send(data));
-		};
+	const addForwarder = (source, sources, destinations, forward) => {
+		const index = sources.push(source) - 1;
 		source.addEventListener("message", (event) => {
-			if (!window.isPlain || new Uint8Array(event.data)[0] === extraOfferType) return;
+			// The core forwards until the bridge has answered, and so counts the client.
+			if (!window.isPlain || !(sockets[index]?.messageCount > 1)) return source.messageCount = (source.messageCount ?? 0) + 1;
 			event.stopImmediatePropagation();
-			if (queue.push(event.data) === 1) flushQueue();
+			forward(event.data, destinations[index]);
 		});
 		return source;
 	};
+	const splitBatch = (batch, channel) => {
+		for (let offset = 0, view = new DataView(batch); offset < batch.byteLength; offset += 2 + view.getUint16(offset)) {
+			channel.send(new Uint8Array(batch, offset + 2, view.getUint16(offset)));
+		}
+	};
+	const wrapDatagram = (datagram, socket) => socket.send(new Uint8Array([datagram.byteLength >> 8, datagram.byteLength, ...new Uint8Array(datagram)]));
 	window.WebSocket = class extends WebSocket {
-		constructor(url) { super(url); addForwarder(this, sockets, channels); }
+		constructor(url) { super(url); addForwarder(this, sockets, channels, splitBatch); }
 	};
 	window.RTCPeerConnection = class extends RTCPeerConnection {
-		createDataChannel(...parameters) { return addForwarder(super.createDataChannel(...parameters), channels, sockets); }
+		createDataChannel(...parameters) { return addForwarder(super.createDataChannel(...parameters), channels, sockets, wrapDatagram); }
 	};
-})(%d)`
+})()`
 
 // BenchmarkGoodput alternates downloads through the core and through a plain
 // JavaScript forwarder in the same page. Run it with -benchtime 3x or more.
@@ -57,7 +59,7 @@ func BenchmarkGoodput(b *testing.B) {
 				relayHost := bed.addHost(network.HostConfig{Link: network.Link{Delay: 15 * time.Millisecond, Up: profile.relayUp, Down: 50 * mbit}})
 				v, p := bed.startVolunteer(browserName, relayHost, noLimits)
 				p.waitUntil(`document.body.dataset.natClass === "open"`)
-				evaluate[any](p, fmt.Sprintf(plainForwarder, carrier.TypeExtraOffer))
+				evaluate[any](p, plainForwarder)
 				goodputs := map[bool][]float64{}
 				for b.Loop() {
 					for _, isPlain := range []bool{false, true} {

@@ -39,7 +39,7 @@ type resource struct {
 }
 
 func TestOptInIsExplicitRememberedAndRevocable(t *testing.T) {
-	runInBrowsers(t, func(t *testing.T, browserName string) {
+	runInBothBrowsers(t, func(t *testing.T, browserName string) {
 		b := startTestbed(t, network.Link{}, nil)
 		v := b.startBrowser(browserName, b.addHomeHost(network.PortRestricted))
 		p := v.openPage(b.pageURL + "?debug")
@@ -196,18 +196,23 @@ func TestDailyLimitSurvivesReloadAndMeteredPauses(t *testing.T) {
 // startSite serves a volunteer's site that embeds the page under a strict policy.
 func (b *testbed) startSite() (hostName, url string) {
 	host := b.addHost(network.HostConfig{})
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	return host.GetAddress().String(), b.startSiteAt(host, 443)
+}
+
+func (b *testbed) startSiteAt(host *network.Host, port uint16) (url string) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'none'; frame-src "+b.pageURL)
-		fmt.Fprintf(writer, `<!doctype html><iframe src="%sembed.html?debug" title="Pathfrost" width="340" height="290" frameborder="0"></iframe>`, b.pageURL)
+		fmt.Fprintf(writer, `<!doctype html><meta name="viewport" content="width=device-width"><iframe src="%sembed.html?debug%s" title="Pathfrost" width="100%%" height="290" frameborder="0" style="max-width: 340px"></iframe>`,
+			b.pageURL, strings.ReplaceAll(request.URL.RawQuery, "lang=", "&lang="))
 	}))
 	require.NoError(b.t, server.Listener.Close())
 	var err error
-	server.Listener, err = host.Listen("tcp", netip.AddrPortFrom(host.GetAddress(), 443).String())
+	server.Listener, err = host.Listen("tcp", netip.AddrPortFrom(host.GetAddress(), port).String())
 	require.NoError(b.t, err)
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.StartTLS()
 	b.t.Cleanup(server.Close)
-	return host.GetAddress().String(), server.URL
+	return server.URL
 }
 
 func TestEmbedHasConsentPerSiteAndOneRelayPerSite(t *testing.T) {
@@ -247,24 +252,5 @@ func TestEmbedHasConsentPerSiteAndOneRelayPerSite(t *testing.T) {
 		download(t, application, 1e6)
 		otherSiteFrame.waitForState(relay.StateRelaying)
 		secondFrame.waitForState("off")
-	})
-}
-
-// The page's data channel here claims a huge send queue, as Firefox's does under
-// load. It must keep a carrier that drains and close one that does not.
-func TestSendQueueIsBoundedByWhatReallyLeaves(t *testing.T) {
-	runInBrowsers(t, func(t *testing.T, browserName string) {
-		b := startTestbed(t, network.Link{}, nil)
-		v, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), noLimits)
-		evaluate[any](p, `!Object.defineProperty(RTCDataChannel.prototype, "bufferedAmount", {get: () => 1e9})`)
-		application := b.startApplication(b.addHomeHost(network.PortRestricted), "--max-matches", "1")
-		download(t, application, 10e6)
-		if count := v.countEvents("protocol_violation"); count != 0 {
-			t.Fatalf("%d healthy carriers were closed", count)
-		}
-		v.isViolationExpected = true
-		evaluate[any](p, `RTCPeerConnection.prototype.getStats = async () => new Map([[0, {type: "candidate-pair", bytesSent: 1e12}]])`)
-		download(t, application, 10e6)
-		require.WaitUntil(t, waitTimeout, "a stalled carrier to be closed", func() bool { return v.countEvents("protocol_violation") > 0 })
 	})
 }

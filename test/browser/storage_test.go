@@ -3,6 +3,7 @@
 package browser
 
 import (
+	"syscall"
 	"testing"
 	"testing/fstest"
 
@@ -12,7 +13,7 @@ import (
 
 // Blocking site data also denies Web Locks, and BroadcastChannel in Firefox.
 func TestPageRelaysWithSiteDataBlocked(t *testing.T) {
-	runInBrowsers(t, func(t *testing.T, browserName string) {
+	runInBothBrowsers(t, func(t *testing.T, browserName string) {
 		b := startTestbed(t, network.Link{}, nil)
 		v := b.startBrowserWithProfile(browserName, b.addHomeHost(network.PortRestricted), fstest.MapFS{
 			"Default/Preferences": {Data: []byte(`{"profile": {"default_content_setting_values": {"cookies": 2}}}`)},
@@ -28,7 +29,48 @@ func TestPageRelaysWithSiteDataBlocked(t *testing.T) {
 		download(t, b.startApplication(b.addHomeHost(network.PortRestricted)), 100_000)
 		p.clickSwitch()
 		p.waitForState("off")
-		evaluate[any](p, `setTimeout(() => Object.assign(document.getElementById("language"), {value: "fa"}).dispatchEvent(new Event("change")))`)
+		p.expectText("memory", "Storage is blocked")
+		p.selectOption("language", "fa")
 		p.waitUntil(`document.dir === "rtl"`)
+	})
+}
+
+func TestTotalsSurviveReloadAndShowWhileOffAndResetAtMidnight(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		_, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), relay.Limits{Capacity: 1})
+		download(t, b.startApplication(b.addHomeHost(network.PortRestricted), "--max-matches", "1"), 3e6)
+		b.signalRoles(syscall.SIGKILL, "client")
+		p.clickSwitch()
+		const readTotals = `["served-count", "bytes-today"].map((id) => parseFloat(document.getElementById(id).textContent))`
+		expected := evaluate[[2]float64](p, readTotals)
+		if expected[0] < 1 || expected[1] < 3 {
+			t.Fatalf("the totals are %v, expected a connection and 3 MB", expected)
+		}
+		p.load(b.pageURL)
+		p.expectText("totals", "MB")
+		p.saveScreenshots("off-with-totals")
+		for _, state := range []relay.State{"off", relay.StateWaiting} {
+			if p.waitForState(state); evaluate[[2]float64](p, readTotals) != expected {
+				t.Errorf("in state %s the totals are %v, expected %v", state, evaluate[[2]float64](p, readTotals), expected)
+			}
+			p.clickSwitch()
+		}
+		p.clickSwitch()
+		p.waitForState(relay.StateWaiting)
+		evaluate[any](p, `!(window.Date = class extends Date { constructor() { super(Date.now() + 24 * 3600e3); } })`)
+		p.waitUntil(`document.getElementById("bytes-today").textContent === "0 MB"`)
+	})
+}
+
+func TestOutOfRangeSettingsGetTheirDefaults(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		p := b.startBrowser(browserName, b.addHomeHost(network.PortRestricted)).openPage(b.pageURL)
+		p.optIn(relay.Limits{Capacity: 9, BitsPerSecond: 5, DailyBytes: -1})
+		p.waitForState(relay.StateWaiting)
+		if actual := evaluate[[3]string](p, `[...document.querySelectorAll(".limits select")].map((select) => select.value)`); actual != [3]string{"4", "10000000", "2000000000"} {
+			t.Errorf("the limits are %v, expected the defaults", actual)
+		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,8 +61,17 @@ func TestMain(m *testing.M) {
 
 // runInBrowsers runs test in parallel for each browser of -browsers.
 func runInBrowsers(t *testing.T, test func(t *testing.T, browserName string)) {
+	runInEach(t, strings.Split(*browserNames, ","), test)
+}
+
+// runInBothBrowsers is for a short test of something that the browsers do differently.
+func runInBothBrowsers(t *testing.T, test func(t *testing.T, browserName string)) {
+	runInEach(t, []string{browser.Chromium, browser.Firefox}, test)
+}
+
+func runInEach(t *testing.T, names []string, test func(t *testing.T, browserName string)) {
 	t.Parallel()
-	for name := range strings.SplitSeq(*browserNames, ",") {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, name)
@@ -150,6 +160,15 @@ func (b *testbed) startRole(host *network.Host, name string, arguments ...string
 		}
 	})
 	return started
+}
+
+// signalRoles signals every process of the given roles.
+func (b *testbed) signalRoles(signal os.Signal, roles ...string) {
+	for _, started := range b.processes.List() {
+		if slices.Contains(roles, started.Role) {
+			started.Signal(signal)
+		}
+	}
 }
 
 func (b *testbed) waitForListener(host *network.Host, address string) {

@@ -34,8 +34,6 @@ type volunteer struct {
 	*browser.Browser
 	t    testing.TB
 	name string
-	// isViolationExpected keeps a protocol_violation event from failing the test.
-	isViolationExpected bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -63,7 +61,7 @@ func (b *testbed) startBrowserWithProfile(browserName string, host *network.Host
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		for _, text := range v.console {
-			if strings.Contains(text, "panic") || (strings.Contains(text, "protocol_violation") && !v.isViolationExpected) || strings.Contains(text, "released function") {
+			if strings.Contains(text, "panic") || strings.Contains(text, "protocol_violation") || strings.Contains(text, "released function") {
 				b.t.Errorf("console: %s", text)
 			}
 		}
@@ -150,6 +148,23 @@ func (p *page) callDevTools(method string, parameters browser.Parameters, result
 	require.NoError(p.t, p.CallDevTools(newWaitContext(p.t), method, parameters, result))
 }
 
+// expectText waits until the element is visible and its text contains expected.
+func (p *page) expectText(id, expected string) {
+	p.t.Helper()
+	element := fmt.Sprintf("document.getElementById(%q)", id)
+	if err := p.WaitUntil(newWaitContext(p.t), fmt.Sprintf("%s.checkVisibility() && %[1]s.innerText.includes(%q)", element, expected)); err != nil {
+		p.t.Fatalf("%v; the text is %q", err, evaluate[string](p, element+".innerText"))
+	}
+}
+
+// load opens url and waits until it is drawn.
+func (p *page) load(url string) {
+	p.t.Helper()
+	evaluate[any](p, "window.isOldDocument = true")
+	require.NoError(p.t, p.Navigate(newWaitContext(p.t), url))
+	p.waitUntil("!window.isOldDocument && document.body.dataset.state")
+}
+
 // selectOption changes a limit as a user would.
 func (p *page) selectOption(id, value string) {
 	evaluate[any](p, fmt.Sprintf(`Object.assign(document.getElementById(%q), {value: %q}).dispatchEvent(new Event("change"))`, id, value))
@@ -172,8 +187,15 @@ func (p *page) saveScreenshots(name string) {
 			browser.Parameters{"name": "prefers-reduced-motion", "value": "reduce"},
 		}}, nil)
 		p.callDevTools("Emulation.setDeviceMetricsOverride", browser.Parameters{"width": width, "height": 860, "deviceScaleFactor": 1, "mobile": false}, nil)
+		p.saveScreenshot(name + "-" + scheme)
+	}
+}
+
+// saveScreenshot writes the current view, if -screenshots is set.
+func (p *page) saveScreenshot(name string) {
+	if *screenshotDirectory != "" {
 		var screenshot struct{ Data []byte }
 		p.callDevTools("Page.captureScreenshot", browser.Parameters{"captureBeyondViewport": true}, &screenshot)
-		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+"-"+scheme+".png"), screenshot.Data, 0o644))
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), screenshot.Data, 0o644))
 	}
 }

@@ -60,18 +60,19 @@ func BenchmarkLabSetup(b *testing.B) {
 				lab, link := newTestbed(b), clientLink
 				link.Delay, link.Loss = 160*time.Millisecond, loss
 				relay := lab.startRelay(b, kind, lab.addPeer(b, relayLink, network.PortRestricted))
-				host := lab.addPeer(b, link, network.PortRestricted)
-				config := lab.newConfig(host)
+				var byteCount int64
 				var setupTimes, echoTimes []time.Duration
 				for b.Loop() {
-					conn, err := connectToRelay(b, 15*time.Second, config, relay)
+					host := lab.addPeer(b, link, network.PortRestricted)
+					conn, err := connectToRelay(b, 15*time.Second, lab.newConfig(host), relay)
 					if err != nil {
 						b.Fatal(err)
 					}
 					setupTimes, echoTimes = append(setupTimes, conn.setupTime), append(echoTimes, conn.echoTime)
+					byteCount += countWireBytes(host) - 2*carrier.MaxDatagramSize
 					_ = conn.Close()
 				}
-				b.ReportMetric(float64(countWireBytes(host))/float64(b.N)-2*carrier.MaxDatagramSize, "bytes")
+				b.ReportMetric(float64(byteCount)/float64(b.N), "bytes")
 				slices.Sort(setupTimes)
 				slices.Sort(echoTimes)
 				b.ReportMetric(float64(setupTimes[b.N/2].Milliseconds()), "open-median-ms")

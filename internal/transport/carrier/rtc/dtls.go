@@ -16,9 +16,10 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-// flightInterval is the first DTLS retransmission timeout. With pion's 1 s, one
-// lost packet would cost more than the rest of the setup.
-const flightInterval = 300 * time.Millisecond
+// flightMargin plus ICE's round trip is the first DTLS retransmission timeout. With
+// pion's 1 s, one lost packet would cost more than the rest of the setup, and a
+// shorter fixed value repeats every flight on a long path.
+const flightMargin = 50 * time.Millisecond
 
 // replayWindow tolerates the reordering of a path with jitter at 100 Mbit/s.
 const replayWindow = 1024
@@ -30,7 +31,7 @@ func (p *peer) handshakeDTLS(ctx context.Context, remote carrier.Descriptor) (co
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}),
 		dtls.WithCertificates(p.certificate),
 		dtls.WithMTU(handshakeFragmentSize),
-		dtls.WithFlightInterval(flightInterval),
+		dtls.WithFlightInterval(p.agent.GetRoundTrip()+flightMargin),
 		dtls.WithReplayProtectionWindow(replayWindow),
 		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256),
 		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256, elliptic.P384),

@@ -28,8 +28,8 @@ const (
 	// dcSCTPCookiePrefix identifies the implementation of Chromium, Safari and current Firefox.
 	dcSCTPCookiePrefix = "dcSCTP"
 
-	// A handshake chunk is small, and its loss stalls the carrier. So it is repeated after
-	// half a round trip, and after twice as long each second time, within these bounds.
+	// A handshake chunk is small, and its loss stalls the carrier. So it is repeated before
+	// its answer is due, and after twice as long each second time, within these bounds.
 	minHandshakeInterval, maxHandshakeInterval = 50 * time.Millisecond, time.Second
 	// minRestartInterval bounds the restarts that a peer can cause.
 	minRestartInterval = time.Second
@@ -68,7 +68,7 @@ func (a *Association) requestRestart(now time.Time) {
 
 func (a *Association) sendHandshake(now time.Time) {
 	h := a.handshake
-	interval := max(a.config.GetRoundTrip()/2, minHandshakeInterval) << min(h.sendCount/2, 8)
+	interval := max(a.config.GetRoundTrip()*3/5, minHandshakeInterval) << min(h.sendCount/2, 8)
 	h.sendCount, h.sendTime, h.deadline = h.sendCount+1, now, now.Add(min(interval, maxHandshakeInterval))
 	a.writer.flush()
 	if h.cookie != nil {

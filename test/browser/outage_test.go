@@ -1,0 +1,93 @@
+//go:build lab
+
+package browser
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+func TestPausedBridgesCauseAWarningAndNoMoreClients(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		v, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), noLimits)
+		b.signalRoles(syscall.SIGSTOP, "bridge")
+		application := b.startApplication(b.addHomeHost(network.PortRestricted))
+		startDownload(t, application, 1e6, 0)
+		evaluate[any](p, `(window.states = new Set(), !new MutationObserver(() => states.add(document.body.dataset.state)).observe(document.body, {attributes: true}))`)
+		p.waitForState(relay.StateBridgeUnreachable)
+		p.saveScreenshots("bridge-unreachable")
+		startedCount := v.countEvents("match_started")
+		time.Sleep(5 * time.Second)
+		if evaluate[bool](p, `states.has("relaying") || document.getElementById("served-count").textContent !== "0"`) || v.countEvents("match_started") != startedCount {
+			t.Error("the page claimed to help or took another client while no bridge answered")
+		}
+		b.signalRoles(syscall.SIGCONT, "bridge")
+		p.waitForState(relay.StateWaiting, relay.StateRelaying)
+	})
+}
+
+func TestPausedAndStoppedServiceAreReported(t *testing.T) {
+	runInBrowsers(t, func(t *testing.T, browserName string) {
+		roles := []string{"bridge", "probe", "broker", "front", "web"}
+		b := startTestbed(t, network.Link{}, nil)
+		v, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), noLimits)
+		startDownload(t, b.startApplication(b.addHomeHost(network.PortRestricted)), 1e9, 100e3)
+		p.waitForState(relay.StateRelaying)
+		b.signalRoles(syscall.SIGSTOP, roles...)
+		start := time.Now()
+		p.waitForState(relay.StateBrokerUnreachable)
+		// The timeout is 29 s, and the rest allows for a loaded host.
+		if t.Logf("the outage showed after %v", time.Since(start)); time.Since(start) > 45*time.Second {
+			t.Error("expected about 30 s")
+		}
+		b.signalRoles(syscall.SIGCONT, roles...)
+		p.waitForState(relay.StateWaiting, relay.StateRelaying)
+
+		// A page that has not downloaded the core yet.
+		p.clickSwitch()
+		fresh := v.openPage(b.pageURL)
+		fresh.waitForState("off")
+		b.signalRoles(syscall.SIGKILL, roles...)
+		fresh.clickSwitch()
+		for _, opened := range []*page{fresh, p} {
+			opened.expectText("state-detail", "The service may be down")
+		}
+	})
+}
+
+func TestOfflinePageSaysSoAndResumes(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	_, p := b.startVolunteer(browser.Chromium, b.addHomeHost(network.PortRestricted), noLimits)
+	p.callDevTools("Network.enable", nil, nil)
+	for _, step := range []struct {
+		isOffline bool
+		title     string
+	}{{true, "You are offline"}, {false, "Ready to help"}} {
+		p.callDevTools("Network.emulateNetworkConditions", browser.Parameters{"offline": step.isOffline, "latency": 0, "downloadThroughput": -1, "uploadThroughput": -1}, nil)
+		p.expectText("state-title", step.title)
+	}
+	require.NoError(t, b.connectClient(b.addHomeHost(network.PortRestricted)).Close())
+}
+
+func TestSecondTabTakesOverFromAFrozenOne(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	v, first := b.startVolunteer(browser.Chromium, b.addHomeHost(network.PortRestricted), noLimits)
+	second := v.openPage(b.pageURL + "?debug")
+	second.expectText("other-tab", "Another tab")
+	require.NoError(t, first.SetFrozen(newWaitContext(t), true))
+	second.waitUntil(`document.getElementById("other-tab").hidden`)
+	download(t, b.startApplication(b.addHomeHost(network.PortRestricted)), 100_000)
+	require.NoError(t, first.SetFrozen(newWaitContext(t), false))
+	if first.expectText("other-tab", "Another tab"); v.countEvents("relay_started") != 2 {
+		t.Errorf("the relay started %d times, expected once in each tab", v.countEvents("relay_started"))
+	}
+}
