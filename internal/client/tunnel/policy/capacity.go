@@ -32,8 +32,10 @@ const (
 	// minTrialDelay to maxTrialDelay. Drawing another slow relay is only bad luck, and
 	// waits from minReplacementDelay.
 	minReplacementDelay, minTrialDelay, maxTrialDelay = 2 * time.Second, 30 * time.Second, 4 * time.Minute
-	// holdDuration is how long a further match stays while the session needs no capacity.
-	holdDuration = 20 * time.Second
+	// Further matches stay for minHoldDuration before one is released on trial, which
+	// costs about half a second of the transfer if it fails. It succeeds if the rate
+	// stays above minReleaseGain of what it was.
+	minHoldDuration, minReleaseGain = 25 * time.Second, 0.9
 )
 
 type capacityState int
@@ -42,14 +44,28 @@ const (
 	capacityInactive capacityState = iota
 	// capacitySteady has a transfer and no trial.
 	capacitySteady
-	// capacityConnecting waits for a trial's matches, and capacityMeasuring for its result.
-	capacityConnecting
+	// capacityChanging waits for a trial's matches, and capacityMeasuring for its result.
+	capacityChanging
 	capacityMeasuring
+)
+
+type trialKind int
+
+const (
+	// trialGrowth takes every match allowed, since one after another would take longer
+	// than most transfers.
+	trialGrowth trialKind = iota
+	// trialReplacement takes matches beside slow ones.
+	trialReplacement
+	// trialFreshFlow takes one match when the rate has collapsed or is very low.
+	trialFreshFlow
+	// trialRelease gives up the slowest match.
+	trialRelease
 )
 
 type capacity struct {
 	state capacityState
-	// changeTime is when targetCount last changed, or the session last needed capacity.
+	// changeTime is when targetCount last changed.
 	changeTime, backlogTime time.Time
 	targetCount             int
 	// shortTransferCount counts transfers in a row that ended during their first trial.
@@ -59,7 +75,7 @@ type capacity struct {
 	// A window starts at windowTime, when the backlog had lasted windowBacklog.
 	windowTime    time.Time
 	windowBacklog time.Duration
-	// rate is that of the last window, and bestRate the highest since a trial failed.
+	// rate is that of the last window, and bestRate the highest since a fresh flow did not help.
 	rate, bestRate float64
 
 	// previousCount and baseline are the matches and the rate before the trial, whose
@@ -67,9 +83,10 @@ type capacity struct {
 	previousCount int
 	baseline      float64
 	lastOldID     MatchID
-	isReplacement bool
-	failureCount  int
-	nextTrialTime time.Time
+	trial         trialKind
+	// Trials that add matches wait for nextTrialTime, and releases for nextReleaseTime.
+	failureCount, releaseFailureCount int
+	nextTrialTime, nextReleaseTime    time.Time
 }
 
 // updateCapacity returns how many matches the client should have.
@@ -85,7 +102,7 @@ func (p *Policy) updateCapacity(minCount int) int {
 	case c.state == capacityInactive && observed.BacklogDuration > 0:
 		c.state, c.targetCount, c.hasFinishedTrial = capacitySteady, minCount, false
 		p.startWindow(observed)
-	case c.state == capacityConnecting:
+	case c.state == capacityChanging:
 		p.awaitTrialMatches(observed)
 	case c.state == capacityMeasuring:
 		if p.measureRates(observed) {
@@ -155,60 +172,66 @@ func (p *Policy) listSlowMatches() []*match {
 
 func (p *Policy) considerTrial(observed SessionObserved, minCount int) {
 	c, hasNewRates := &p.capacity, p.measureRates(observed)
-	if observed.NeedsCapacity {
-		c.changeTime = p.now
-	} else if c.targetCount > minCount && p.hasElapsed(c.changeTime, holdDuration) {
-		c.targetCount, c.changeTime = c.targetCount-1, p.now
-	}
-	startDelay := backoff.Exponential{Initial: minStartDelay, Limit: maxStartDelay}.GetDelayWithJitter(c.shortTransferCount, 0)
-	if observed.BacklogDuration < startDelay || !p.hasPassed(c.nextTrialTime) || p.current.notice.IsScarce || p.isBridgeSlow() {
-		return
-	}
 	count, slowCount := max(c.targetCount, minCount), len(p.listSlowMatches())
-	c.isReplacement = false
+	startDelay := backoff.Exponential{Initial: minStartDelay, Limit: maxStartDelay}.GetDelayWithJitter(c.shortTransferCount, 0)
+	mayAdd := observed.BacklogDuration >= startDelay && !p.current.notice.IsScarce && !p.isBridgeSlow()
+	isDue := mayAdd && p.hasPassed(c.nextTrialTime)
 	switch {
-	case observed.NeedsCapacity && count < p.config.MaxMatches:
-		// One match after another would take longer than most transfers.
-		c.targetCount = p.config.MaxMatches
-	case hasNewRates && observed.NeedsCapacity && slowCount > 0:
-		c.targetCount, c.isReplacement = count+min(slowCount, 2), true
-	case hasNewRates && c.rate < max(slowShare*c.bestRate, throttledRate):
-		c.targetCount = count + 1
+	case hasNewRates && ((mayAdd && c.rate < slowShare*c.bestRate) || (isDue && c.rate < throttledRate)):
+		c.trial, c.targetCount = trialFreshFlow, count+1
+	case isDue && observed.NeedsCapacity && count < p.config.MaxMatches:
+		c.trial, c.targetCount = trialGrowth, p.config.MaxMatches
+	case hasNewRates && isDue && observed.NeedsCapacity && slowCount > 0:
+		c.trial, c.targetCount = trialReplacement, count+min(slowCount, 2)
+	case hasNewRates && count > minCount && p.hasPassed(c.nextReleaseTime):
+		c.trial, c.targetCount = trialRelease, count-1
 	default:
 		return
 	}
-	c.state, c.changeTime, c.previousCount, c.lastOldID = capacityConnecting, p.now, count, MatchID(p.lastID)
-	c.baseline = max(c.rate, observed.Rate)
+	c.state, c.changeTime, c.previousCount, c.lastOldID = capacityChanging, p.now, count, MatchID(p.lastID)
+	c.baseline = c.rate
 }
 
 func (p *Policy) awaitTrialMatches(observed SessionObserved) {
 	c, healthy := &p.capacity, filterItems(p.matches, (*match).isHealthy)
-	hasNewMatch := slices.ContainsFunc(healthy, func(m *match) bool { return m.id > c.lastOldID })
-	if !hasNewMatch {
+	if c.trial != trialRelease && !slices.ContainsFunc(healthy, func(m *match) bool { return m.id > c.lastOldID }) {
 		c.baseline = max(c.rate, observed.Rate) // A new transfer is still gaining speed.
 	}
-	if len(healthy) >= c.targetCount || p.hasElapsed(c.changeTime, connectTimeout) {
+	isRetiring := slices.ContainsFunc(p.matches, func(m *match) bool { return m.state == matchRetiring })
+	if (len(healthy) == c.targetCount && !isRetiring) || p.hasElapsed(c.changeTime, connectTimeout) {
 		c.state = capacityMeasuring
 		p.startWindow(observed)
 	}
 }
 
+func (p *Policy) getTrialTime(initialDelay time.Duration, failureCount int) time.Time {
+	return p.now.Add(backoff.Exponential{Initial: initialDelay, Limit: maxTrialDelay}.GetDelayWithJitter(failureCount, p.drawJitter()))
+}
+
 func (p *Policy) finishTrial(minCount int) {
 	c := &p.capacity
-	c.state, c.changeTime, c.hasFinishedTrial = capacitySteady, p.now, true
-	if c.rate < minTrialGain*c.baseline {
-		delays := backoff.Exponential{Initial: minTrialDelay, Limit: maxTrialDelay}
-		if c.isReplacement {
-			delays.Initial = minReplacementDelay
+	c.state, c.hasFinishedTrial = capacitySteady, true
+	switch {
+	case c.trial == trialRelease && c.rate >= minReleaseGain*c.baseline:
+		c.nextTrialTime, c.releaseFailureCount = p.getTrialTime(2*minTrialDelay, c.failureCount), 0
+	case c.trial == trialRelease:
+		c.targetCount, c.nextReleaseTime = c.previousCount, p.getTrialTime(4*minHoldDuration, c.releaseFailureCount)
+		c.releaseFailureCount++
+	case c.rate < minTrialGain*c.baseline:
+		delay := minTrialDelay
+		if c.trial == trialReplacement {
+			delay = minReplacementDelay
+		} else if c.trial == trialFreshFlow {
+			c.bestRate = c.rate
 		}
-		c.targetCount, c.bestRate = c.previousCount, c.rate
-		c.nextTrialTime = p.now.Add(delays.GetDelayWithJitter(c.failureCount, p.drawJitter()))
+		c.targetCount, c.nextTrialTime = c.previousCount, p.getTrialTime(delay, c.failureCount)
 		c.failureCount++
-		return
+	default:
+		slow := p.listSlowMatches()
+		for _, m := range slow {
+			m.isReplaceable = true
+		}
+		c.targetCount = min(max(c.targetCount-len(slow), minCount), p.config.MaxMatches)
+		c.failureCount, c.nextReleaseTime = 0, p.now.Add(minHoldDuration)
 	}
-	slow := p.listSlowMatches()
-	for _, m := range slow {
-		m.isReplaceable = true
-	}
-	c.targetCount, c.failureCount = min(max(c.targetCount-len(slow), minCount), p.config.MaxMatches), 0
 }

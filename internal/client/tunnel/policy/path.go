@@ -57,6 +57,10 @@ func (p *Policy) hasPath(m *match, state PathState) bool {
 	return slices.ContainsFunc(p.paths, func(other *path) bool { return other.match == m && other.state == state })
 }
 
+func (p *Policy) hasHealthyPath(s *session) bool {
+	return slices.ContainsFunc(p.paths, func(other *path) bool { return other.session == s && other.state == PathHealthy })
+}
+
 func (p *Policy) observePath(observed *path, observation PathObservation) {
 	m := observed.match
 	if observation.ByteCount > observed.byteCount {
@@ -167,5 +171,9 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 		s.refusal = &Failure{Stage: StageBridge, Cause: event.Cause}
 		m.refusal = s.refusal
 	case PathClosed:
+		// The owner has lost the carrier, or the session has given up on it.
+		if m.state == matchVerified && !p.hasPath(m, PathHealthy) && p.hasHealthyPath(s) {
+			p.closeMatch(m)
+		}
 	}
 }

@@ -224,14 +224,15 @@ func TestFurtherMatchesStayOnlyWhileTheyRaiseTheRate(t *testing.T) {
 	s := startConnected(t, 4)
 	s.startTransfer()
 	s.waitForMatches(4, 3*time.Second)
-	s.runFor(2 * time.Minute)
-	if s.expectCount("granted matches", s.grantCount, 4, 4); !s.requests[2].IsFurther {
+	s.runFor(5 * time.Minute)
+	if s.expectCount("granted matches", s.grantCount, 5, 8); !s.requests[2].IsFurther {
 		t.Fatalf("the third request is %+v", s.requests[2])
 	}
 	s.linkRate = 1e6
-	s.waitForMatches(2, 2*holdDuration+time.Second)
+	s.waitForMatches(2, maxTrialDelay)
+	grantCount := s.grantCount
 	s.runFor(2 * time.Minute)
-	s.expectCount("granted matches", s.grantCount, 4, 4)
+	s.expectCount("granted matches", s.grantCount, grantCount, grantCount)
 	s.linkRate = 1e7
 	s.waitForMatches(4, 3*time.Second)
 	s.backlogTime = time.Time{}

@@ -75,7 +75,7 @@ func (p *Policy) findSession(id SessionID) *session {
 
 func (p *Policy) updateSessionHealth(s *session) {
 	switch {
-	case slices.ContainsFunc(p.paths, func(other *path) bool { return other.session == s && other.state == PathHealthy }):
+	case p.hasHealthyPath(s):
 		s.state, s.refusal, s.isOwnerSuspect, s.requestTime = sessionHealthy, nil, false, p.now
 		if p.connectTime.IsZero() {
 			p.connectTime = p.now
