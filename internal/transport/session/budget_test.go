@@ -1,54 +1,87 @@
 package session
 
-import "testing"
+import (
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
-// TestLargeSessionsDoNotExhaustTheBudgetOfOthers allocates every block of each
-// stream's initial window with one byte per block.
-func TestLargeSessionsDoNotExhaustTheBudgetOfOthers(t *testing.T) {
-	budget := NewMemoryBudget(64 << 20)
-	other, otherPath := newGreetedEngine(Config{Budget: budget})
-	other.receive(otherPath, encodeOpen(1))
-
-	const streamCount = defaultMaxStreams
-	var largeEngines []*engine
-	for range 4 {
-		e, path := newGreetedEngine(Config{Budget: budget})
-		e.receive(path, encodeRepeated(streamCount, func(index uint64) []byte { return encodeOpen(index + 1) }))
-		largeEngines = append(largeEngines, e)
+// startBlockedStreams writes in both directions of streams that nobody reads.
+func startBlockedStreams(t *testing.T, pair *sessionPair, count int) (streams []*Stream) {
+	for range count {
+		client, server := pair.openStream(t)
+		streams = append(streams, client, server)
 	}
-	for _, e := range largeEngines {
-		for offset := uint64(blockSize - 1); offset < InitialWindow; offset += blockSize {
-			e.receive(e.paths[0], encodeRepeated(streamCount, func(index uint64) []byte { return encodeData(index+1, offset, 0, "x") }))
-		}
+	for _, stream := range streams {
+		go func() { _, _ = stream.Write(make([]byte, 1<<20)) }()
 	}
-
-	other.receive(otherPath, encodeOpen(2))
-	for offset := uint64(5); offset+maxFrameSize <= InitialWindow; offset += maxFrameSize {
-		other.receive(otherPath, encodeFrames(frame{kind: frameData, streamID: 1, offset: offset, length: maxFrameSize}))
-	}
-	if other.streams[1] == nil || other.streams[2] == nil {
-		t.Fatalf("open stream kept: %t, new stream admitted: %t, with %d bytes used; expected both",
-			other.streams[1] != nil, other.streams[2] != nil, budget.UsedBytes())
-	}
+	time.Sleep(10 * time.Second)
+	return streams
 }
 
-func TestSmallSessionsGrowWhileAnotherHoldsHalfOfTheBudget(t *testing.T) {
-	const limitBytes = 1536 << 20
-	for sixteenths, expectsGrowth := range map[int64]bool{9: true, 10: true, 11: false} {
-		budget := NewMemoryBudget(limitBytes)
-		budget.usedBytes.Store(limitBytes / 16 * sixteenths)
-		e, path := newGreetedEngine(Config{Budget: budget})
-		e.receive(path, encodeOpen(1))
-		stream := e.streams[1]
-		e.acceptStream(stream)
-		// A byte behind a gap asks for twice the window.
-		e.receive(path, encodeData(1, InitialWindow-1, 0, "x"))
-		e.updateWindow(stream)
-		e.receive(path, encodeFrames(frame{kind: frameWindow, streamID: 1, offset: 1 << 20}))
-		e.appendData(stream, make([]byte, InitialWindow))
-		stream.sentOffset = stream.writeOffset
-		if window, room := stream.receiveLimit-stream.readOffset, e.getWriteRoom(stream); (window > InitialWindow) != expectsGrowth || (room > 0) != expectsGrowth {
-			t.Errorf("at %d/16 of the budget the window is %d and the write room %d; expected growth: %t", sixteenths, window, room, expectsGrowth)
+func checkTransfer(t *testing.T, sender, receiver *Stream, size int) {
+	t.Helper()
+	go func() { _, _ = sender.Write(make([]byte, size)) }()
+	_ = receiver.SetReadDeadline(time.Now().Add(time.Minute))
+	_, err := io.CopyN(io.Discard, receiver, int64(size))
+	requireError(t, "CopyN", err, nil)
+}
+
+func TestMemoryPressureResetsNoStream(t *testing.T) {
+	const limit = 8 << 20
+	budget := NewMemoryBudget(limit)
+	runWithPair(t, Config{}, Config{Budget: budget}, func(t *testing.T, large *sessionPair, _ *Path) {
+		ownClient, ownServer := large.openStream(t)
+		blocked := startBlockedStreams(t, large, 200)
+		if used := budget.UsedBytes(); !budget.IsShort() || used > limit/4*3+maxReserveBlocks*blockSize {
+			t.Fatalf("%d of %d bytes are used, expected three quarters", used, limit)
 		}
-	}
+		_, err := large.client.OpenStream(t.Context(), "example.test:80")
+		if refusal, isRefused := errors.AsType[*OpenError](err); !isRefused || refusal.Code != CodeLimit {
+			t.Fatalf("a session above its share opened a stream: %v", err)
+		}
+
+		small := newSessionPair(Config{}, Config{Budget: budget})
+		defer small.close()
+		small.addPath(t)
+		client, server := small.openStream(t)
+		checkTransfer(t, client, server, 2<<20)
+		checkTransfer(t, server, client, 2<<20)
+
+		// The blocked streams are whole when their readers return.
+		done := make(chan error)
+		for _, stream := range blocked {
+			go func() {
+				_, err := io.CopyN(io.Discard, stream, 1<<20)
+				done <- err
+			}()
+		}
+		for range blocked {
+			requireError(t, "a late read", <-done, nil)
+		}
+		checkTransfer(t, ownClient, ownServer, 1<<20)
+	})
+}
+
+func TestMemoryAboveTheShareIsReturnedAfterFiveMinutesWithoutProgress(t *testing.T) {
+	budget := NewMemoryBudget(8 << 20)
+	runWithPair(t, Config{}, Config{Budget: budget}, func(t *testing.T, large *sessionPair, _ *Path) {
+		small := newSessionPair(Config{}, Config{Budget: budget})
+		defer small.close()
+		small.addPath(t)
+		withinShare := startBlockedStreams(t, small, 1)
+		for _, stream := range startBlockedStreams(t, large, 200) {
+			go func() {
+				<-stream.Context().Done()
+				_ = stream.Close()
+			}()
+		}
+		time.Sleep(progressTimeout + time.Minute)
+		synctest.Wait()
+		if budget.IsShort() || withinShare[0].Context().Err() != nil {
+			t.Fatalf("%d bytes are used; the stream within its share has error %v", budget.UsedBytes(), withinShare[0].Context().Err())
+		}
+	})
 }

@@ -2,182 +2,162 @@ package session
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
 // encodeFrames encodes frames whose payloads are zeros.
-func encodeFrames(frames ...frame) (output []byte) {
-	for _, f := range frames {
-		output = append(f.appendHeader(output), make([]byte, f.length)...)
+func encodeFrames(frames ...wire.Frame) (output []byte) {
+	for _, frame := range frames {
+		output = append(frame.AppendHeader(output), make([]byte, frame.Length)...)
 	}
 	return output
 }
 
-func encodeData(streamID, offset, flags uint64, payload string) []byte {
-	f := frame{kind: frameData, flags: flags, streamID: streamID, offset: offset, length: uint64(len(payload))}
-	return append(f.appendHeader(nil), payload...)
+func encodeData(stream wire.StreamID, offset wire.Offset, flags wire.Flags, payload string) []byte {
+	frame := wire.Frame{Type: wire.TypeData, Flags: flags, Stream: stream, Offset: offset, Length: len(payload)}
+	return append(frame.AppendHeader(nil), payload...)
 }
 
-func encodeOpen(streamID uint64) []byte { return encodeData(streamID, 0, 0, "\x00\x03a:1") }
+func encodeOpen(stream wire.StreamID) []byte { return encodeData(stream, 0, 0, "\x00\x03a:1") }
 
-func encodeRepeated(count int, encode func(index uint64) []byte) (output []byte) {
-	for index := range uint64(count) {
+func encodeAck(end wire.PacketNumber) []byte {
+	return (&wire.Ack{Ranges: []wire.PacketRange{{End: end}}}).Append(nil)
+}
+
+func encodeRepeated(count int, encode func(index int) []byte) (output []byte) {
+	for index := range count {
 		output = append(output, encode(index)...)
 	}
 	return output
 }
 
-// newGreetedEngine returns an engine with one path that has received the peer's hello.
-func newGreetedEngine(config Config) (*engine, *pathState) {
-	e := newEngine(&config)
-	path, _ := e.addPath(PathOptions{}) // A new engine accepts a path.
-	path.takeOutput().release()
-	e.receive(path, encodeFrames(frame{kind: frameHello}))
-	return e, path
+// scriptedPeer sends packets to an engine, and discards its replies.
+type scriptedPeer struct {
+	*engine
+	path      *pathState
+	sentCount uint64
+}
+
+func (*scriptedPeer) WritePackets([]Packet) {}
+func (*scriptedPeer) Close() error          { return nil }
+
+func (p *scriptedPeer) send(payload []byte) {
+	p.receive(p.path, Packet{p.sentCount, payload})
+	p.sentCount++
+}
+
+// newScriptedPeer returns a peer that has exchanged hellos with its engine.
+func newScriptedPeer(config Config) *scriptedPeer {
+	p := &scriptedPeer{engine: newEngine(&config)}
+	p.path, _ = p.addPath(p, simulatedOptions) // A new engine accepts a path.
+	p.advance()
+	p.send(slices.Concat(encodeAck(1), encodeFrames(wire.Frame{Type: wire.TypeHello}), make([]byte, simulatedOptions.MinPacketSize)))
+	return p
 }
 
 func TestProtocolViolationsEndTheSession(t *testing.T) {
 	open := encodeOpen(1)
 	cases := map[string][]byte{
-		"unknown frame type 99":             {99},
-		"exceeds 62 bits":                   append([]byte{byte(frameAck)}, bytes.Repeat([]byte{0x80}, 10)...),
-		"payload length 16385":              encodeFrames(frame{kind: frameData, length: maxFrameSize + 1}),
-		"exactly one hello":                 encodeFrames(frame{kind: frameHello}),
-		"exceeds sent position":             encodeFrames(frame{kind: frameAck, offset: 1 << 20}),
-		"exceeds sent offset":               slices.Concat(open, encodeFrames(frame{kind: frameStreamAck, streamID: 1, offset: 1})),
-		"never opened":                      encodeFrames(frame{kind: frameWindow, streamID: 7}),
+		"unknown frame type 15":             {15},
+		"hello in a packet of 1 bytes":      encodeFrames(wire.Frame{Type: wire.TypeHello}),
+		"but only 1 were sent":              encodeAck(2),
+		"never opened":                      encodeFrames(wire.Frame{Type: wire.TypeWindow, Stream: 7}),
 		"exceeds the window limit":          encodeData(1, InitialWindow, 0, "x"),
-		"exceeds the final offset":          slices.Concat(open, encodeData(1, 9, flagFIN, ""), encodeData(1, 9, 0, "x")),
-		"invalid final offset 2":            slices.Concat(open, encodeData(1, 2, flagFIN, "")),
-		"stream 0: invalid final offset":    encodeData(controlStreamID, 0, flagFIN, ""),
-		"invalid reset of stream 0":         encodeFrames(frame{kind: frameReset}),
+		"exceeds the final offset":          slices.Concat(open, encodeData(1, 9, wire.FlagFIN, ""), encodeData(1, 9, 0, "x")),
+		"invalid final offset 2":            slices.Concat(open, encodeData(1, 2, wire.FlagFIN, "")),
+		"stream 0: invalid final offset":    encodeData(controlStreamID, 0, wire.FlagFIN, ""),
+		"invalid reset of stream 0":         encodeFrames(wire.Frame{Type: wire.TypeReset}),
 		"destination length 65535":          encodeData(1, 0, 0, "\xff\xff"),
-		"ends inside its header":            encodeData(1, 0, flagFIN, "\x00\x09a"),
-		"released limit":                    slices.Concat(open, encodeFrames(frame{kind: frameRelease, streamID: 1, offset: 1 << 30, value: 1})),
+		"ends inside its header":            encodeData(1, 0, wire.FlagFIN, "\x00\x09a"),
+		"datagram fragment from 8192":       encodeFrames(wire.Frame{Type: wire.TypeDatagram, Stream: 1, Offset: MaxDatagramSize, Length: 1}),
 		"control message of 16777216 bytes": encodeData(controlStreamID, 0, 0, "\x01\x00\x00\x00"),
-		"reassembly gaps":                   encodeRepeated(maxGapCount+1, func(index uint64) []byte { return encodeData(1, 2*index+1, 0, "x") }),
-		"gaps between stream IDs":           encodeRepeated(maxGapCount+1, func(index uint64) []byte { return encodeOpen(2*index + 2) }),
-		"wait for acknowledgements":         encodeRepeated(2*maxQueuedControlFrames, func(index uint64) []byte { return encodeOpen(index + 1) }),
+		"gaps between stream IDs":           encodeRepeated(maxGapCount+1, func(index int) []byte { return encodeOpen(wire.StreamID(2*index + 2)) }),
+		"wait for acknowledgements":         encodeRepeated(2*maxQueuedControlFrames, func(index int) []byte { return encodeOpen(wire.StreamID(index + 1)) }),
 	}
 	for expected, input := range cases {
-		e, path := newGreetedEngine(Config{})
-		e.receive(path, input)
-		new(controlReader).readMessage(e)
-		e.advance()
-		if !errors.Is(e.err, ErrProtocol) || !strings.Contains(e.err.Error(), expected) {
-			t.Errorf("got error %v, expected a protocol violation containing %q", e.err, expected)
+		p := newScriptedPeer(Config{})
+		p.send(input)
+		new(controlReader).readMessage(p.engine)
+		p.advance()
+		if !errors.Is(p.err, ErrProtocol) || !strings.Contains(p.err.Error(), expected) {
+			t.Errorf("got error %v, expected a protocol violation containing %q", p.err, expected)
 		}
 	}
 }
 
-func TestPeerThatNeverReadsCausesBoundedOutput(t *testing.T) {
-	e, path := newGreetedEngine(Config{})
-	for range 200_000 {
-		e.receive(path, []byte{byte(framePing)})
-		e.advance()
+func TestPeerThatNeverAcknowledgesCausesBoundedState(t *testing.T) {
+	p := newScriptedPeer(Config{})
+	for index := range 200_000 {
+		p.now = p.now.Add(time.Millisecond / 4)
+		p.send(encodeFrames(wire.Frame{Type: wire.TypePing}))
+		if index == 0 {
+			_ = p.sendControl([]byte("x"))
+		}
+		if p.advance(); p.path.history.Len() > 200 {
+			t.Fatalf("%d packets await acknowledgement", p.path.history.Len())
+		}
 	}
-	if size := path.getOutputSize(); size > maxOutputBytes+maxHeaderSize {
-		t.Fatalf("%d bytes of output are queued, limit %d", size, maxOutputBytes)
-	}
-	e.now += acknowledgementTimeout
-	e.receive(path, []byte{byte(framePing)})
-	if e.advance(); !errors.Is(path.err, ErrPathTimeout) {
-		t.Fatalf("path error is %v, expected ErrPathTimeout", path.err)
-	}
+	requireError(t, "the path", p.path.err, ErrPathTimeout)
 }
 
-func TestBudgetBoundsUnreadData(t *testing.T) {
-	const limit = 1 << 20
+func TestUnreadDataAndGapsAreBounded(t *testing.T) {
+	const limit, streamCount = 1 << 20, 200
 	budget := NewMemoryBudget(limit)
-	e, path := newGreetedEngine(Config{Budget: budget})
-	e.receive(path, encodeRepeated(200, func(index uint64) []byte { return encodeOpen(index + 1) }))
-	if expected := 200; len(e.streams) != expected {
-		t.Fatalf("%d streams are open, expected %d: idle streams need no buffer", len(e.streams), expected)
+	p := newScriptedPeer(Config{Budget: budget})
+	p.send(encodeRepeated(streamCount, func(index int) []byte { return encodeOpen(wire.StreamID(index + 1)) }))
+	for offset := wire.Offset(7); offset < InitialWindow; offset += 8 {
+		p.send(encodeRepeated(streamCount, func(index int) []byte { return encodeData(wire.StreamID(index+1), offset, 0, "x") }))
 	}
-	for id := uint64(1); id <= 200; id++ {
-		for offset := uint64(5); offset+maxFrameSize <= InitialWindow; offset += maxFrameSize {
-			e.receive(path, encodeFrames(frame{kind: frameData, streamID: id, offset: offset, length: maxFrameSize}))
-		}
+	if p.err != nil || len(p.streams) != streamCount || budget.UsedBytes() > limit || p.gapCount > maxGapCount {
+		t.Fatalf("error %v, %d streams, %d bytes used and %d gaps", p.err, len(p.streams), budget.UsedBytes(), p.gapCount)
 	}
-	if e.err != nil || budget.UsedBytes() > limit || e.controlFrames.count == 0 {
-		t.Fatalf("error %v, %d bytes used, %d resets; expected resets and at most %d bytes", e.err, budget.UsedBytes(), e.controlFrames.count, limit)
-	}
-	if e.receive(path, encodeOpen(201)); e.streams[201] != nil {
+	if p.send(encodeOpen(streamCount + 1)); len(p.streams) != streamCount {
 		t.Fatal("a stream was admitted although the budget is exhausted")
 	}
 }
 
-func addFrameSeeds(f *testing.F) {
-	f.Add(slices.Concat(encodeOpen(1), encodeData(1, 9, flagFIN, "tail"), encodeData(1, 5, 0, "head")), uint8(3))
-	f.Add(slices.Concat(encodeData(controlStreamID, 0, 0, "\x00\x00\x00\x01x"), encodeData(1, 0, 0, "\x00reply")), uint8(200))
-	f.Add(slices.Concat(encodeOpen(1), encodeFrames(
-		frame{kind: frameAck, offset: helloSize + 4}, frame{kind: frameStreamAck, streamID: 1}, frame{kind: framePing},
-		frame{kind: frameWindow, streamID: 1, offset: 1 << 40}, frame{kind: frameRelease, streamID: 1, offset: 99, value: 1},
-		frame{kind: frameRetire}, frame{kind: frameReset, streamID: 1, value: 2}, frame{kind: frameClose},
-	)), uint8(0))
-	f.Add(binary.AppendUvarint([]byte{byte(frameAck)}, maxFieldValue+1), uint8(1))
-}
-
-// FuzzFrameParser checks that the result does not depend on how the input is split.
-func FuzzFrameParser(f *testing.F) {
-	addFrameSeeds(f)
-	parse := func(input []byte, chunkSize int) (frameEnds []frame, payload []byte, err error) {
-		var parser frameParser
-		for chunk := range slices.Chunk(input, chunkSize) {
-			for len(chunk) > 0 {
-				var piece framePiece
-				if piece, chunk, err = parser.parseNext(chunk); err != nil {
-					return frameEnds, payload, err
-				}
-				if payload = append(payload, piece.payload...); piece.isLast {
-					piece.offset, piece.length = piece.offset+piece.length, 0
-					frameEnds = append(frameEnds, piece.frame)
-				}
-			}
-		}
-		return frameEnds, payload, nil
-	}
-	f.Fuzz(func(t *testing.T, input []byte, chunkSize uint8) {
-		expectedFrames, expectedPayload, expectedError := parse(input, len(input)+1)
-		frames, payload, err := parse(input, int(chunkSize)+1)
-		if !slices.Equal(frames, expectedFrames) || !bytes.Equal(payload, expectedPayload) || (err == nil) != (expectedError == nil) {
-			t.Fatalf("chunks of %d bytes give %v (%v), expected %v (%v)", int(chunkSize)+1, frames, err, expectedFrames, expectedError)
-		}
-	})
-}
-
-// FuzzEngine feeds bytes to an engine whose streams echo, and checks that it
-// neither panics nor leaks memory.
+// FuzzEngine feeds packets to an engine whose streams echo, and checks that it
+// neither panics, spins nor leaks memory.
 func FuzzEngine(f *testing.F) {
-	addFrameSeeds(f)
-	f.Fuzz(func(t *testing.T, input []byte, chunkSize uint8) {
+	separator := []byte{0xff, 0xfe}
+	f.Add(bytes.Join([][]byte{encodeOpen(1), encodeData(1, 9, wire.FlagFIN, "tail"), encodeData(1, 5, 0, "head"), encodeAck(3)}, separator), false)
+	f.Add(slices.Concat(encodeData(controlStreamID, 0, 0, "\x00\x00\x00\x01x"), encodeData(1, 0, 0, "\x00reply")), true)
+	f.Add(slices.Concat(encodeOpen(1), encodeFrames(
+		wire.Frame{Type: wire.TypeConfirm}, wire.Frame{Type: wire.TypeWindow, Stream: 1, Offset: 1 << 40, Value: 1},
+		wire.Frame{Type: wire.TypeDatagram, Stream: 1, Length: 3}, wire.Frame{Type: wire.TypeDatagram, Flags: wire.FlagFIN, Stream: 1, Offset: 3, Length: 1},
+		wire.Frame{Type: wire.TypeRetire}, wire.Frame{Type: wire.TypeReset, Stream: 1, Value: 2}, wire.Frame{Type: wire.TypeClose},
+	)), false)
+	f.Fuzz(func(t *testing.T, input []byte, isClient bool) {
 		budget := NewMemoryBudget(256 << 10)
-		e, path := newGreetedEngine(Config{IsClient: chunkSize >= 128, Budget: budget})
-		_, _ = e.openStream("a:1") // Only a client can.
+		p := newScriptedPeer(Config{IsClient: isClient, Budget: budget})
+		_, _ = p.openStream("a:1") // Only a client can.
 		var reader controlReader
 		buffer := make([]byte, 4096)
-		for chunk := range slices.Chunk(input, int(chunkSize%128)+1) {
-			e.now += 100 * time.Millisecond
-			e.receive(path, chunk)
-			reader.readMessage(e)
-			for _, stream := range e.getSortedStreams() {
-				if size, _ := e.read(stream, buffer); size > 0 {
-					_, _ = e.write(stream, bytes.Repeat(buffer[:size], 100))
+		for packet := range bytes.SplitSeq(input, separator) {
+			p.now = p.now.Add(100 * time.Millisecond)
+			p.send(packet)
+			reader.readMessage(p.engine)
+			for _, stream := range p.getSortedStreams() {
+				if size, _ := p.read(stream, buffer); size > 0 {
+					_, _ = p.write(stream, bytes.Repeat(buffer[:size], 100))
+				}
+				if size, _ := p.readDatagram(stream, buffer); size > 0 {
+					_ = p.writeDatagram(stream, buffer[:size])
 				}
 			}
-			if deadline := e.advance(); deadline <= e.now {
-				t.Fatalf("deadline %v is not after the current time %v", deadline, e.now)
+			if deadline := p.advance(); deadline <= p.now {
+				t.Fatalf("deadline %v is not after the current time %v", deadline, p.now)
 			}
-			path.takeOutput()
 		}
-		e.fail(ErrClosed)
-		for _, stream := range e.events.changedStreams {
-			e.closeStream(stream)
+		p.fail(ErrClosed)
+		for _, stream := range p.events.changedStreams {
+			p.closeStream(stream)
 		}
 		if used := budget.UsedBytes(); used != 0 {
 			t.Fatalf("%d bytes remain allocated", used)

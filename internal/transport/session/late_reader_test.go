@@ -9,17 +9,14 @@ import (
 
 func TestCompleteStreamOutlivesItsSessionForALateReader(t *testing.T) {
 	for name, test := range map[string]struct {
-		hasFIN, isBudgetShort bool
-		cancelledAfter        time.Duration
+		hasFIN         bool
+		cancelledAfter time.Duration
 	}{
-		"complete":     {hasFIN: true, cancelledAfter: lateReadTimeout},
-		"truncated":    {},
-		"short budget": {hasFIN: true, isBudgetShort: true, cancelledAfter: sweepInterval},
+		"complete":  {hasFIN: true, cancelledAfter: progressTimeout},
+		"truncated": {},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const limit = 1 << 20
-			budget := NewMemoryBudget(limit)
-			runWithPair(t, Config{}, Config{Budget: budget}, func(t *testing.T, pair *sessionPair, _ *Path) {
+			runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
 				client, server := pair.openStream(t)
 				requireError(t, "CloseWrite", server.CloseWrite(), nil)
 				_, _ = client.Write([]byte("upload"))
@@ -30,9 +27,6 @@ func TestCompleteStreamOutlivesItsSessionForALateReader(t *testing.T) {
 				pair.client.Abort(nil)
 				<-pair.server.Done()
 				endedAt := time.Now()
-				if test.isBudgetShort {
-					budget.usedBytes.Add(limit)
-				}
 				<-server.Context().Done()
 				if elapsed := time.Since(endedAt); elapsed != test.cancelledAfter {
 					t.Errorf("the context ended after %v, expected %v", elapsed, test.cancelledAfter)
@@ -41,6 +35,46 @@ func TestCompleteStreamOutlivesItsSessionForALateReader(t *testing.T) {
 					t.Errorf("read %q, error %v", data, err)
 				}
 			})
+		})
+	}
+}
+
+func TestAcknowledgedBytesWaitForASlowReader(t *testing.T) {
+	for _, closesSession := range []bool{false, true} {
+		runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+			client, server := pair.openStream(t)
+			const size = InitialWindow / 2
+			_, _ = client.Write(make([]byte, size))
+			requireError(t, "Close", client.Close(), nil)
+			requireError(t, "Drain", client.Drain(t.Context()), nil)
+			if closesSession {
+				_ = pair.client.Close()
+			}
+			for readSize := 0; readSize < size; readSize += size / 8 {
+				time.Sleep(progressTimeout - time.Second)
+				requireError(t, "the context of a stream with unread bytes", server.Context().Err(), nil)
+				_, err := io.ReadFull(server, make([]byte, size/8))
+				requireError(t, "ReadFull", err, nil)
+			}
+			_, err := server.Read(make([]byte, 1))
+			requireError(t, "the last Read", err, io.EOF)
+			<-server.Context().Done()
+		})
+	}
+}
+
+func TestClosedStreamWithoutProgressIsReset(t *testing.T) {
+	// The first size is acknowledged in full, and the second exceeds the window.
+	for _, size := range []int{100, InitialWindow + 100} {
+		runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
+			client, server := pair.openStream(t)
+			_, _ = client.Write(make([]byte, size))
+			_ = client.Close()
+			closedAt := time.Now()
+			<-server.Context().Done()
+			if elapsed := time.Since(closedAt); elapsed < progressTimeout || elapsed > progressTimeout+lingerTimeout+2*sweepInterval {
+				t.Errorf("%d bytes: the context ended after %v, expected five to six minutes", size, elapsed)
+			}
 		})
 	}
 }

@@ -13,14 +13,15 @@ import (
 // and requires the simulation to report the corresponding violation.
 func TestSimulationDetectsMutations(t *testing.T) {
 	mutations := []struct{ name, file, original, replacement, expected string }{
-		{"no data retransmission", "transmit.go", "e.retransmissions.push(*original)", "", "P1|P2"},
-		{"no control retransmission", "transmit.go", "e.controlFrames.push(original.frame)", "", "stalled"},
+		{"no data retransmission", "acknowledge.go", "e.requeueData(frame.stream, frame.Offset, getSendEnd(&frame.Frame))", "", "P1|P2"},
+		{"no control retransmission", "acknowledge.go", "e.controlFrames.Push(frame.Frame)", "", "stalled"},
 		{
-			"no data deduplication", "stream_receive.go", "	end := piece.offset + piece.length\n",
-			"	piece.offset = max(piece.offset, stream.received.prefix)\n	end := piece.offset + piece.length\n", "P1",
+			"no data deduplication", "stream_receive.go", "	end := frame.GetEnd()\n",
+			"	frame.Offset = max(frame.Offset, stream.received.Prefix)\n	end := frame.GetEnd()\n", "P1",
 		},
-		{"no open deduplication", "receive.go", "e.usedStreamIDs.add(id, id+1)", "", "P1"},
-		{"release before acknowledgement", "transmit.go", "	stream.isQueued = false\n", "	stream.isQueued = false\n	stream.acknowledged.add(0, stream.sentOffset)\n", "P3"},
+		{"no open deduplication", "receive.go", "e.usedStreamIDs.Add(id, id+1); ", "", "P1"},
+		{"release before acknowledgement", "stream_send.go", "		e.planCopy(path, stream, &frame, false)\n", "		stream.acknowledged.Add(0, stream.sentOffset)\n", "P3"},
+		{"acknowledgement without storage", "receive.go", "isStored = false", "isStored = true", "P3"},
 		{"clean EOF after a failure", "stream_receive.go", "case s.isFullyReceived():", "case s.isFullyReceived() || s.err != nil:", "P2"},
 	}
 	for _, mutation := range mutations {

@@ -3,23 +3,26 @@ package session
 import (
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
 // startOneWayOutage leaves one direction of the first path working, and then adds paths
 // that fail in one direction around the end of their hellos, as congested ones do.
-func startOneWayOutage(s *simulator, lastAttachAt instant) {
-	cutOneDirection := func(path *simulatedPath, remainingBytes int) {
+func startOneWayOutage(s *simulator, lastAttachAt monotime.Time) {
+	cutOneDirection := func(path *simulatedPath, remainingPackets int) {
 		link := path.up
 		if s.drawBool(0.5) {
 			link = path.down
 		}
-		link.remainingBytes, link.handleCut = remainingBytes, func() {}
+		link.remainingPackets = remainingPackets
 	}
 	cutOneDirection(s.paths[0], 0)
-	for attachAt := s.now + s.drawDuration(30*time.Second); attachAt < lastAttachAt; attachAt += s.drawDuration(30 * time.Second) {
+	for attachAt := s.now.Add(s.drawDuration(30 * time.Second)); attachAt < lastAttachAt; attachAt = attachAt.Add(s.drawDuration(30 * time.Second)) {
 		s.scheduleAt(attachAt, func() {
-			if path := s.addPath(goodLink, 0); path != nil {
-				cutOneDirection(path, helloSize+s.random.IntN(20))
+			if path := s.addPath(goodLink); path != nil {
+				cutOneDirection(path, s.random.IntN(3))
 			}
 		})
 	}
@@ -29,21 +32,21 @@ func TestOneWayPathsNeverBreakASessionSoonAfterItsLastByte(t *testing.T) {
 	for seed := range uint64(300) {
 		s := newConnectedSimulator(seed, goodLink)
 		if seed%2 == 0 {
-			s.startChat()
+			s.startChat(50 * time.Millisecond)
 		} else {
 			s.startDownload(1<<30, 2e3)
 		}
 		s.runFor(5 * time.Second)
-		startOneWayOutage(s, s.now+55*time.Second)
+		startOneWayOutage(s, s.now.Add(55*time.Second))
 		var receivedBytes uint64
 		lastByteAt := s.now
-		s.runUntil(time.Hour, func() bool {
+		s.runUntil(s.now.Add(time.Hour), func() bool {
 			if total := s.client.counters.PayloadBytesReceived + s.server.counters.PayloadBytesReceived; total > receivedBytes {
 				receivedBytes, lastByteAt = total, s.now
 			}
 			return s.client.err != nil && s.server.err != nil
 		})
-		client, server := s.client.endedAt-lastByteAt, s.server.endedAt-lastByteAt
+		client, server := s.client.endedAt.Sub(lastByteAt), s.server.endedAt.Sub(lastByteAt)
 		if min(client, server) < ResumeWindow-time.Second || client > server+15*time.Second {
 			t.Fatalf("seed %d: after the last byte the client broke at %v and the server at %v", seed, client, server)
 		}
@@ -56,13 +59,13 @@ func TestPathThatArrivesAtTheEndOfTheClientsWindowIsAccepted(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.paths[0].dropSilently()
 	s.runFor(10 * time.Second)
-	congestedLink := linkProfile{delay: 600 * time.Millisecond, rate: 100e3}
-	s.scheduleAt(s.client.getResumeDeadline()-3*congestedLink.delay, func() {
+	congestedLink := linkProfile{delay: 600 * time.Millisecond, rate: 100e3, queue: time.Second}
+	s.scheduleAt(s.client.getResumeDeadline().Add(-3*congestedLink.delay), func() {
 		// The client's acknowledgement arrives 4 s late.
-		path := s.addPath(congestedLink, 0)
-		s.scheduleAfter(congestedLink.delay+100*time.Millisecond, func() { path.up.frozenUntil = s.now + 4*time.Second })
+		path := s.addPath(congestedLink)
+		s.scheduleAfter(congestedLink.delay+100*time.Millisecond, func() { path.up.frozenUntil = s.now.Add(4 * time.Second) })
 	})
-	if !s.runUntil(time.Hour, d.isComplete) {
+	if !s.runUntil(s.now.Add(time.Hour), d.isComplete) {
 		t.Fatalf("the download did not complete: client: %v; server: %v", s.client.err, s.server.err)
 	}
 }
@@ -75,13 +78,66 @@ func TestInputThatWaitedThroughAPauseDoesNotRestartTheWindow(t *testing.T) {
 		s.paths[0].dropSilently()
 		pausedAt := s.now
 		// The server's timers do not run, and a ping waits in its socket.
-		s.server.timerDeadline = never
-		s.now += pause
+		s.server.timerDeadline = monotime.Never
+		s.now = s.now.Add(pause)
 		s.events = nil
-		s.server.apply(func() { s.server.receive(s.server.paths[0], (&frame{kind: framePing}).appendHeader(nil)) })
+		s.server.apply(func() {
+			s.server.receive(s.server.paths[0], Packet{1 << 20, encodeFrames(wire.Frame{Type: wire.TypePing})})
+		})
 		s.runFor(3 * ResumeWindow)
-		if elapsed := s.server.endedAt - pausedAt; elapsed < ResumeWindow || elapsed > ResumeWindow+5*time.Second {
+		if elapsed := s.server.endedAt.Sub(pausedAt); elapsed < ResumeWindow || elapsed > ResumeWindow+5*time.Second {
 			t.Errorf("with a pause of %v the session broke %v after the outage began", pause, elapsed)
 		}
 	}
+}
+
+func TestPauseCountsAgainstTheResumeWindow(t *testing.T) {
+	for pause, expected := range map[time.Duration]error{55 * time.Second: nil, 75 * time.Second: ErrResumeTimeout} {
+		s := newConnectedSimulator(1, goodLink)
+		s.server.now = s.now.Add(pause)
+		s.server.advance()
+		requireError(t, "session paused for "+pause.String(), s.server.err, expected)
+	}
+}
+
+func TestOutageIsDetectedAndReportedInTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		isIdle          bool
+		startOutage     func(*simulatedPath)
+		detectionWithin time.Duration
+	}{
+		"download":           {false, (*simulatedPath).dropSilently, 800 * time.Millisecond},
+		"idle":               {true, (*simulatedPath).dropSilently, 12 * time.Second},
+		"uplink only":        {false, func(path *simulatedPath) { path.up.remainingPackets = 0 }, 2 * time.Second},
+		"large packets only": {false, func(path *simulatedPath) { path.down.sizeLimit = 500 }, 2500 * time.Millisecond},
+	} {
+		s := newConnectedSimulator(1, goodLink)
+		if !test.isIdle {
+			s.startDownload(1<<30, 100e3)
+		}
+		s.runFor(41 * time.Second)
+		test.startOutage(s.paths[0])
+		lostAt := s.now
+		if !s.runUntil(lostAt.Add(test.detectionWithin), func() bool { return s.client.getStats().NeedsPath }) {
+			t.Errorf("%s: NeedsPath is false %v after the loss", name, test.detectionWithin)
+		}
+		t.Logf("%s: detected after %v", name, s.now.Sub(lostAt))
+		s.runFor(2 * ResumeWindow)
+		client, server := s.client.endedAt.Sub(lostAt), s.server.endedAt.Sub(lostAt)
+		if min(client, server) < ResumeWindow || client > ResumeWindow+test.detectionWithin+resumeGrace || server > client+15*time.Second {
+			t.Errorf("%s: the client broke after %v and the server after %v", name, client, server)
+		}
+	}
+}
+
+func TestPathThatPassesOnlySmallPacketsDoesNotRestartTheWindow(t *testing.T) {
+	s := newSimulator(1, Limits{})
+	for s.now.Sub(0) < ResumeWindow+5*time.Second {
+		if path := s.addPath(goodLink); path != nil {
+			path.down.sizeLimit = simulatedOptions.MinPacketSize - 1
+		}
+		s.runFor(3 * time.Second)
+	}
+	requireError(t, "client", s.client.err, ErrResumeTimeout)
+	requireError(t, "server", s.server.err, ErrResumeTimeout)
 }

@@ -27,6 +27,7 @@ func TestMain(m *testing.M) {
 type sessionPair struct {
 	client, server *Session
 	accepted       chan *Stream
+	pathCount      uint64
 }
 
 func newSessionPair(clientConfig, serverConfig Config) *sessionPair {
@@ -47,17 +48,47 @@ func (p *sessionPair) close() {
 	_ = p.server.Close()
 }
 
+// pipeEnd is one direction of a path.
+type pipeEnd chan []Packet
+
+func newPipeEnd() pipeEnd { return make(pipeEnd, 1024) }
+
+func (p pipeEnd) WritePackets(packets []Packet) {
+	packets = slices.Clone(packets)
+	for index := range packets {
+		packets[index].Payload = slices.Clone(packets[index].Payload)
+	}
+	select {
+	case p <- packets:
+	default:
+	}
+}
+
+func (p pipeEnd) Close() error {
+	close(p)
+	return nil
+}
+
+func (p pipeEnd) deliverTo(path *Path) {
+	for packets := range p {
+		path.Receive(packets)
+	}
+	path.Fail(io.EOF)
+}
+
 func (p *sessionPair) addPath(t testing.TB) *Path {
 	t.Helper()
-	clientConn, serverConn := net.Pipe()
-	if _, err := p.server.AddPath(serverConn, PathOptions{}); err != nil {
+	p.pathCount++
+	up, down, options := newPipeEnd(), newPipeEnd(), simulatedOptions
+	options.ID = p.pathCount
+	serverPath, serverErr := p.server.AddPath(down, options)
+	clientPath, clientErr := p.client.AddPath(up, options)
+	if err := errors.Join(serverErr, clientErr); err != nil {
 		t.Fatal(err)
 	}
-	path, err := p.client.AddPath(clientConn, PathOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
+	go up.deliverTo(serverPath)
+	go down.deliverTo(clientPath)
+	return clientPath
 }
 
 func (p *sessionPair) openStream(t testing.TB) (client, server *Stream) {
@@ -153,7 +184,7 @@ func TestBrokenSessionDeliversReceivedDataBeforeTheError(t *testing.T) {
 			t.Fatalf("read %q, expected the acknowledged data", data)
 		}
 		requireError(t, "Drain", server.Drain(t.Context()), ErrBroken)
-		_, err = pair.client.AddPath(new(net.TCPConn), PathOptions{})
+		_, err = pair.client.AddPath(newPipeEnd(), simulatedOptions)
 		requireError(t, "AddPath", err, ErrBroken)
 	})
 }
@@ -237,23 +268,47 @@ func TestCallbacksMayUseTheSession(t *testing.T) {
 	})
 }
 
-func TestIdleStreamsReturnTheirCredit(t *testing.T) {
-	runWithPair(t, Config{}, Config{}, func(t *testing.T, pair *sessionPair, _ *Path) {
-		getGrowth := func() int {
-			pair.client.lock()
-			defer pair.client.unlock()
-			return pair.client.engine.windowGrowthBytes
+func TestServerDecidesTheStreamLimit(t *testing.T) {
+	const limit = defaultMaxStreams + 10
+	runWithPair(t, Config{}, Config{Limits: Limits{MaxStreams: limit}}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		for range limit {
+			pair.openStream(t)
 		}
+		_, err := pair.client.OpenStream(t.Context(), "example.test:80")
+		if openError, ok := errors.AsType[*OpenError](err); !ok || openError.Code != CodeLimit {
+			t.Fatalf("OpenStream beyond the limit returned %v, expected CodeLimit", err)
+		}
+	})
+}
+
+func TestDatagramsKeepTheirBoundariesAndEndWithTheStream(t *testing.T) {
+	budget := NewMemoryBudget(1 << 30)
+	runWithPair(t, Config{Budget: budget}, Config{Budget: budget}, func(t *testing.T, pair *sessionPair, _ *Path) {
 		client, server := pair.openStream(t)
-		for range 2 {
-			go func() { _, _ = server.Write(make([]byte, 4<<20)) }()
-			_, err := io.CopyN(io.Discard, client, 4<<20)
-			requireError(t, "CopyN", err, nil)
-			activeGrowth := getGrowth()
-			time.Sleep(3 * sweepInterval)
-			if idleGrowth := getGrowth(); activeGrowth < 1<<20 || idleGrowth > InitialWindow {
-				t.Fatalf("window growth is %d when active and %d when idle", activeGrowth, idleGrowth)
+		buffer := make([]byte, MaxDatagramSize)
+		for _, size := range []int{1, 200, 1111, 1112, 1113, 1114, 1500, MaxDatagramSize} {
+			expected := generateBytes(size)
+			requireError(t, "WriteDatagram", client.WriteDatagram(expected), nil)
+			if count, err := server.ReadDatagram(buffer); err != nil || !bytes.Equal(buffer[:count], expected) {
+				t.Fatalf("read %d bytes and error %v, expected the %d written", count, err, size)
 			}
+		}
+		if client.WriteDatagram(make([]byte, MaxDatagramSize+1)) == nil {
+			t.Fatal("an oversized datagram was accepted")
+		}
+		for range 10_000 {
+			requireError(t, "WriteDatagram", server.WriteDatagram(buffer[:1000]), nil)
+			time.Sleep(time.Millisecond)
+		}
+		if used := budget.UsedBytes(); used > 2*maxFlowDatagramBytes {
+			t.Fatalf("unread datagrams hold %d bytes", used)
+		}
+		_ = client.Close()
+		_, err := server.ReadDatagram(buffer)
+		requireError(t, "ReadDatagram after the peer's Close", err, io.EOF)
+		_ = server.Close()
+		if time.Sleep(time.Second); budget.UsedBytes() != 0 {
+			t.Fatalf("%d bytes remain allocated", budget.UsedBytes())
 		}
 	})
 }

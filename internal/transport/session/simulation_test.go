@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
 var (
@@ -47,7 +49,7 @@ type application struct {
 	closesEarly bool
 
 	writtenSize, readSize     int
-	nextWriteAt, nextReadAt   instant
+	nextWriteAt, nextReadAt   monotime.Time
 	hasEOF, isWritten, isDone bool
 	readError                 error
 }
@@ -59,7 +61,7 @@ func (a *application) attach(state *streamState) {
 	a.endpoint.handlers[state] = a.run
 }
 
-func (a *application) wakeAt(at instant) {
+func (a *application) wakeAt(at monotime.Time) {
 	a.schedule.scheduleAt(at, func() { a.endpoint.apply(a.run) })
 }
 
@@ -92,7 +94,7 @@ func (a *application) writeData() {
 				return
 			}
 			if a.writePause > 0 {
-				a.nextWriteAt = e.now + a.schedule.drawDuration(a.writePause)
+				a.nextWriteAt = e.now.Add(a.schedule.drawDuration(a.writePause))
 				a.wakeAt(a.nextWriteAt)
 			}
 		}
@@ -117,7 +119,7 @@ func (a *application) readData() {
 			return
 		}
 		if a.readPause > 0 {
-			a.nextReadAt = s.now + s.drawDuration(a.readPause)
+			a.nextReadAt = s.now.Add(s.drawDuration(a.readPause))
 			a.wakeAt(a.nextReadAt)
 		}
 	}
@@ -130,8 +132,8 @@ type faultSchedule struct {
 	readBuffer []byte
 	// applications holds the client ends.
 	applications []*application
-	// brokenAt is the start of an outage that outlasts the resume window, or never.
-	brokenAt              instant
+	// brokenAt is the start of an outage that outlasts the resume window, or Never.
+	brokenAt              monotime.Time
 	controlSizes          []int
 	deliveredControlCount int
 	violation             error
@@ -174,7 +176,7 @@ func (s *faultSchedule) planTraffic(duration time.Duration) {
 		client, server := s.drawApplication(s.client), s.drawApplication(s.server)
 		client.peer, server.peer = server, client
 		s.applications = append(s.applications, client)
-		s.scheduleAt(s.drawDuration(duration), func() {
+		s.scheduleAfter(s.drawDuration(duration), func() {
 			s.client.apply(func() {
 				state, err := s.client.openStream(strconv.Itoa(index))
 				if err != nil {
@@ -195,7 +197,7 @@ func (s *faultSchedule) planTraffic(duration time.Duration) {
 		server.attach(state)
 	}
 	for range s.random.IntN(4) {
-		s.scheduleAt(s.drawDuration(duration), func() {
+		s.scheduleAfter(s.drawDuration(duration), func() {
 			size := s.drawSize(patternSize)
 			s.controlSizes = append(s.controlSizes, size)
 			s.server.apply(func() { _ = s.server.sendControl(s.pattern.getBytes(size, size)) })
@@ -216,36 +218,33 @@ func (s *faultSchedule) planTraffic(duration time.Duration) {
 func (s *faultSchedule) drawProfile() linkProfile {
 	return linkProfile{
 		delay: time.Duration(s.drawSize(250)) * time.Millisecond, jitter: time.Duration(s.drawSize(50)) * time.Millisecond,
-		rate: 25e3 * float64(1+s.drawSize(500)), lossRate: 0.03 * s.random.Float64(), recoveryTime: s.drawDuration(time.Second),
+		rate: 25e3 * float64(1+s.drawSize(500)), lossShare: 0.05 * s.random.Float64(), burst: time.Duration(s.drawSize(50)) * time.Millisecond,
+		queue: s.drawDuration(time.Second), reorderShare: float64(s.drawSize(20)) / 100, duplicateShare: float64(s.drawSize(10)) / 100,
 	}
 }
 
 // addFaultyPath adds a path and schedules its faults.
 func (s *faultSchedule) addFaultyPath() {
-	path := s.addPath(s.drawProfile(), s.random.Uint64N(3))
+	path := s.addPath(s.drawProfile())
 	if path == nil {
 		return
 	}
-	for _, link := range []*simulatedLink{path.up, path.down} {
-		link.isFragmenting = s.drawBool(0.3)
-		// The cut is at any byte: in the hello, or among the first frames, or later.
-		link.remainingBytes = 1 + s.drawSize(400_000)
-		if s.drawBool(0.9) {
-			link.remainingBytes += helloSize
-		}
+	for _, link := range []*direction{path.up, path.down} {
+		link.remainingPackets = 1 + s.drawSize(1000)
 		link.handleCut = func() {
 			// Otherwise only this direction is cut, which loses acknowledgements.
 			if s.drawBool(0.7) {
 				path.dropSilently()
 			}
-			for _, end := range []*simulatedLink{path.up, path.down} {
+			for _, end := range []*direction{path.up, path.down} {
 				if s.drawBool(0.5) {
 					s.scheduleAfter(s.drawDuration(time.Second), end.reportClosed)
 				}
 			}
 		}
 		faults := []func(){
-			func() { link.frozenUntil = s.now + s.drawDuration(12*time.Second) },
+			func() { link.frozenUntil = s.now.Add(s.drawDuration(12 * time.Second)) },
+			func() { link.sizeLimit = s.random.IntN(maxPacketSize) },
 			func() { link.sender.apply(func() { link.sender.retirePath(link.senderPath) }) },
 			link.replay,
 		}
@@ -261,13 +260,13 @@ func (s *faultSchedule) addFaultyPath() {
 // before the resume window ends, or no path works again.
 func (s *faultSchedule) planFaults(duration time.Duration) {
 	for range 1 + s.random.IntN(12) {
-		s.scheduleAt(s.drawDuration(duration), s.addFaultyPath)
+		s.scheduleAfter(s.drawDuration(duration), s.addFaultyPath)
 	}
 	recoveryAt := duration
 	switch s.random.IntN(8) {
 	case 0:
-		s.brokenAt = duration
-		s.scheduleAt(duration, func() {
+		s.brokenAt = monotime.Time(duration)
+		s.scheduleAfter(duration, func() {
 			for _, path := range s.paths {
 				path.dropSilently()
 			}
@@ -276,11 +275,7 @@ func (s *faultSchedule) planFaults(duration time.Duration) {
 	case 1:
 		recoveryAt = ResumeWindow - time.Second
 	}
-	s.scheduleAt(recoveryAt, func() {
-		profile := s.drawProfile()
-		profile.recoveryTime /= 4
-		s.addPath(profile, 0)
-	})
+	s.scheduleAfter(recoveryAt, func() { s.addPath(s.drawProfile()) })
 }
 
 // checkInvariants runs after every event.
@@ -291,8 +286,8 @@ func (s *faultSchedule) checkInvariants() {
 			if sender.state == nil || receiver == nil || receiver.err != nil {
 				continue
 			}
-			if sender.state.acknowledged.prefix > receiver.received.prefix || (sender.state.isFINAcknowledged && !receiver.hasFIN) {
-				s.reportViolation("P3: stream %d: released %d bytes, but the peer has %d", receiver.id, sender.state.acknowledged.prefix, receiver.received.prefix)
+			if released := sender.state.acknowledged.Prefix; min(released, sender.state.writeOffset) > receiver.received.Prefix || (released > sender.state.writeOffset && !receiver.hasFIN) {
+				s.reportViolation("P3: stream %d: released %d bytes, but the peer has %d", receiver.id, released, receiver.received.Prefix)
 			}
 		}
 	}
@@ -301,7 +296,7 @@ func (s *faultSchedule) checkInvariants() {
 		if used := endpoint.budget.usedBytes; used > int64(limit) {
 			s.reportViolation("memory: %d bytes in use, limit %d", used, limit)
 		}
-		if endpoint.err != nil && (s.brokenAt == never || s.now < ResumeWindow || errors.Is(endpoint.err, ErrProtocol)) {
+		if endpoint.err != nil && (s.brokenAt == monotime.Never || s.now.Sub(0) < ResumeWindow || errors.Is(endpoint.err, ErrProtocol)) {
 			s.reportViolation("P1: unexpected end of the session: %v", endpoint.err)
 		}
 	}
@@ -324,38 +319,45 @@ func (s *faultSchedule) checkOutcome() {
 	for _, client := range s.applications {
 		for _, a := range []*application{client, client.peer} {
 			// The peer of an application that closes early still gets all its data.
-			mustComplete := s.brokenAt == never && !a.isAborting() && a.peer.resetAfter < 0
+			// A stream can be refused for memory, but not ended once it is open.
+			refusal, isRefused := errors.AsType[*OpenError](client.readError)
+			mustComplete := (!isRefused || refusal.Code != CodeLimit || !s.server.budget.node.IsShort()) && s.brokenAt == monotime.Never && !a.isAborting() && a.peer.resetAfter < 0
 			if mustComplete && !a.hasEOF {
 				s.reportViolation("P1: read %d of %d bytes: %v", a.readSize, a.peer.writeSize, a.readError)
 			}
 		}
 	}
-	if s.brokenAt == never && s.deliveredControlCount != len(s.controlSizes) {
+	if s.brokenAt == monotime.Never && s.deliveredControlCount != len(s.controlSizes) {
 		s.reportViolation("P1: %d of %d control messages arrived", s.deliveredControlCount, len(s.controlSizes))
 	}
 	for _, e := range []*simulatedEndpoint{s.client, s.server} {
-		if s.brokenAt != never && e.endedAt > s.brokenAt+ResumeWindow+20*time.Second {
+		if s.brokenAt != monotime.Never && (e.err == nil || e.endedAt.Sub(s.brokenAt) > ResumeWindow+20*time.Second) {
 			s.reportViolation("P2: the session outlived an outage that began at %v", s.brokenAt)
 		}
-		totals := [...]int{len(e.streams), int(e.budget.usedBytes), e.sendableBytes, e.backlogBytes, e.gapCount, e.windowGrowthBytes}
+		totals := [...]int{len(e.streams), int(e.budget.usedBytes), e.sendableBytes, e.gapCount, e.budget.reserveCount}
 		if totals != [len(totals)]int{} {
-			s.reportViolation("memory: streams, buffer, sendable, backlog, gap and window totals are %v, expected zeros", totals)
+			s.reportViolation("memory: streams, buffer, sendable, gap and reserve totals are %v, expected zeros", totals)
 		}
 	}
 }
 
 func runFaultSchedule(seed uint64, content pattern) *faultSchedule {
 	limits := Limits{StreamBufferBytes: 64 << (10 + seed%4), SessionBufferBytes: 256 << 10}
-	s := &faultSchedule{simulator: newSimulator(seed, limits), pattern: content, readBuffer: make([]byte, 48<<10), brokenAt: never}
+	s := &faultSchedule{simulator: newSimulator(seed, limits), pattern: content, readBuffer: make([]byte, 48<<10), brokenAt: monotime.Never}
+	if seed%5 == 0 {
+		// Other sessions hold most of the server's memory.
+		s.server.budget.node = NewMemoryBudget(64 << 20)
+		s.server.budget.node.usedBytes.Store(48 << 20)
+	}
 	duration := time.Second + s.drawDuration(20*time.Second)
 	s.planTraffic(duration)
 	s.planFaults(duration)
 	// The first pass has blocked readers, which must stall no other stream.
 	for range 2 {
-		if !s.runUntil(s.now+30*time.Minute, s.isFinished) && !s.isFinished() {
+		if !s.runUntil(s.now.Add(30*time.Minute), s.isFinished) && !s.isFinished() {
 			s.reportViolation("P1: streams are stalled")
 		}
-		s.runUntil(max(s.now, duration), func() bool { s.checkInvariants(); return false })
+		s.runUntil(max(s.now, monotime.Time(duration)), func() bool { s.checkInvariants(); return false })
 		for _, client := range s.applications {
 			for _, a := range []*application{client, client.peer} {
 				a.isBlocked = false
@@ -363,7 +365,7 @@ func runFaultSchedule(seed uint64, content pattern) *faultSchedule {
 			}
 		}
 	}
-	s.runUntil(s.now+3*time.Minute, func() bool { s.checkInvariants(); return false })
+	s.runUntil(s.now.Add(3*time.Minute), func() bool { s.checkInvariants(); return false })
 	s.checkOutcome()
 	return s
 }

@@ -1,0 +1,100 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// measureDownload returns the share of the capacity that a download uses over duration,
+// and the queue on the client's link at every tenth of a second.
+func measureDownload(s *simulator, duration time.Duration) (share float64, queues []time.Duration, longestGap time.Duration) {
+	d := s.startDownload(1<<30, 0)
+	for range duration / (100 * time.Millisecond) {
+		s.runFor(100 * time.Millisecond)
+		queues = append(queues, max(s.downlink.busyUntil.Sub(s.now), 0))
+	}
+	return float64(d.readSize) / duration.Seconds() / s.getCapacity(), queues, d.longestGap
+}
+
+func TestDownloadFillsMobileLinksWithShortQueues(t *testing.T) {
+	t.Parallel()
+	for _, relayCount := range []int{1, 2, 4} {
+		var shares []float64
+		var queues, gaps []time.Duration
+		for seed := range uint64(*scheduleCount / 100) {
+			share, samples, gap := measureDownload(newMobileSimulator(seed, relayCount), time.Minute)
+			shares, queues, gaps = append(shares, share), append(queues, samples...), append(gaps, gap)
+		}
+		t.Logf("%d relays: share of capacity p50 %.2f, p10 %.2f, least %.2f; queue p50 %v, p90 %v, p99 %v; longest gap p50 %v, max %v", relayCount,
+			getPercentile(shares, 50), getPercentile(shares, 10), slices.Min(shares),
+			getPercentile(queues, 50), getPercentile(queues, 90), getPercentile(queues, 99), getPercentile(gaps, 50), slices.Max(gaps))
+		if getPercentile(shares, 10) < 0.8 || getPercentile(queues, 90) > 200*time.Millisecond {
+			t.Errorf("%d relays: expected a share of 0.8 at p10, and a queue of at most 200 ms at p90", relayCount)
+		}
+	}
+}
+
+func TestDownloadFillsFixedLinks(t *testing.T) {
+	t.Parallel()
+	for name, profile := range map[string]linkProfile{
+		"clean":       goodLink,
+		"1% loss":     {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, lossShare: 0.01},
+		"5% loss":     {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, lossShare: 0.05},
+		"short queue": {delay: goodLink.delay, rate: goodLink.rate, queue: 10 * time.Millisecond},
+		"narrow":      {delay: 175 * time.Millisecond, rate: 0.25 * megabit, queue: time.Second, lossShare: 0.02},
+		"fast":        {delay: 20 * time.Millisecond, rate: 100 * megabit, queue: 30 * time.Millisecond, jitter: 2 * time.Millisecond},
+		"jitter":      {delay: goodLink.delay, rate: 30 * megabit, queue: goodLink.queue, jitter: 40 * time.Millisecond, lossShare: 0.005},
+		"reordering":  {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, reorderShare: 0.05},
+	} {
+		s := newConnectedSimulator(1, profile)
+		share, _, _ := measureDownload(s, 20*time.Second)
+		resentShare := float64(s.server.counters.ReinjectedBytes) / float64(s.client.counters.PayloadBytesReceived)
+		if t.Logf("%s: %.2f of the capacity, %.3f resent", name, share, resentShare); share < 0.8-2*profile.lossShare || resentShare > 0.05+2*profile.lossShare {
+			t.Errorf("%s: expected 0.8 of the capacity and 0.05 resent, with an allowance for loss", name)
+		}
+	}
+}
+
+func TestVolunteerKeepsMostOfItsUplink(t *testing.T) {
+	t.Parallel()
+	for _, queue := range []time.Duration{25 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond} {
+		for _, headStart := range []time.Duration{-10 * time.Second, 10 * time.Second} {
+			for _, lossShare := range []float64{0, 0.01} {
+				s := newSimulator(1, Limits{})
+				s.downlink.linkProfile, s.uplink.linkProfile = linkProfile{delay: 75 * time.Millisecond, lossShare: lossShare}, linkProfile{delay: 75 * time.Millisecond}
+				s.connect(linkProfile{delay: 10 * time.Millisecond, jitter: time.Millisecond, rate: 5 * megabit, queue: queue})
+				var d *download
+				var flow *cubicFlow
+				s.scheduleAfter(max(headStart, 0), func() { d = s.startDownload(1<<30, 0) })
+				s.scheduleAfter(max(-headStart, 0), func() {
+					flow = s.startCubicFlow(s.paths[0].relayUplink, s.newLink(linkProfile{delay: 30 * time.Millisecond}))
+				})
+				s.runFor(15 * time.Second)
+				downloaded, uploaded := d.readSize, flow.deliveredBytes
+				s.runFor(time.Minute)
+				downloadRate, uploadShare := float64(d.readSize-downloaded)/60/megabit, float64(flow.deliveredBytes-uploaded)/60/(4.83*megabit)
+				t.Logf("queue %v, upload's head start %v, loss %v: the upload keeps %.2f, and the download gets %.2f Mbit/s", queue, headStart, lossShare, uploadShare, downloadRate)
+				if uploadShare < 0.6 || downloadRate < 0.5 {
+					t.Error("expected at least 0.6 and 0.5 Mbit/s")
+				}
+			}
+		}
+	}
+}
+
+func TestWindowFollowsTheLinkRate(t *testing.T) {
+	s := newSimulator(1, Limits{})
+	s.downlink.linkProfile = linkProfile{rate: 8 * megabit, queue: 2 * time.Second}
+	d := s.connect(linkProfile{delay: goodLink.delay}).startDownload(1<<30, 0)
+	s.runFor(5 * time.Second)
+	for _, rate := range []float64{1 * megabit, 10 * megabit, 4 * megabit} {
+		s.downlink.rate = rate
+		s.runFor(4 * time.Second)
+		before := d.readSize
+		s.runFor(2 * time.Second)
+		if share, queue := float64(d.readSize-before)/2/rate, s.downlink.busyUntil.Sub(s.now); share < 0.75 || queue > 200*time.Millisecond {
+			t.Errorf("4 s after a change to %.0f Mbit/s the download uses %.2f of it, with a queue of %v", rate/megabit, share, queue)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
+
+const (
+	// megabit is one Mbit/s in bytes per second.
+	megabit = 125e3
+	// packetOverhead is what IP, UDP, DTLS, SCTP and packet protection add to a packet.
+	packetOverhead = 112
+)
+
+// simulatedOptions has the packet sizes of a real carrier.
+var simulatedOptions = PathOptions{MinPacketSize: 885, MaxPacketSize: 1117}
+
+// linkProfile describes one direction of a link, as the lab's links are described.
+type linkProfile struct {
+	delay, jitter time.Duration
+	// rate is in bytes per second; zero is unlimited. queue is the drop-tail queue.
+	rate  float64
+	queue time.Duration
+	// lossShare of the packets are lost, in outages of mean length burst if that is set.
+	lossShare float64
+	burst     time.Duration
+	// Each share of the packets is delayed by up to the link's delay, or delivered twice.
+	reorderShare, duplicateShare float64
+}
+
+// link is a queue that several flows can share.
+type link struct {
+	linkProfile
+	simulator                          *simulator
+	busyUntil, lastDueAt, periodEndsAt monotime.Time
+	isInOutage                         bool
+	sentBytes                          int
+}
+
+func (s *simulator) newLink(profile linkProfile) *link {
+	return &link{linkProfile: profile, simulator: s, periodEndsAt: s.now, isInOutage: true}
+}
+
+func (l *link) isLost() bool {
+	s := l.simulator
+	if l.burst == 0 || l.lossShare == 0 {
+		return s.drawBool(l.lossShare)
+	}
+	for s.now >= l.periodEndsAt {
+		mean := float64(l.burst)
+		if l.isInOutage = !l.isInOutage; !l.isInOutage {
+			mean *= (1 - l.lossShare) / l.lossShare
+		}
+		l.periodEndsAt = l.periodEndsAt.Add(time.Duration(s.random.ExpFloat64() * mean))
+	}
+	return l.isInOutage
+}
+
+func (l *link) send(size int, deliver func()) {
+	s := l.simulator
+	l.sentBytes += size
+	if l.busyUntil = max(l.busyUntil, s.now); l.isLost() || (l.rate > 0 && l.busyUntil.Sub(s.now) > l.queue) {
+		return
+	}
+	if l.rate > 0 {
+		l.busyUntil = l.busyUntil.Add(monotime.ConvertSeconds(float64(size) / l.rate))
+	}
+	l.lastDueAt = max(l.lastDueAt, l.busyUntil.Add(l.delay+s.drawDuration(l.jitter)))
+	dueAt := l.lastDueAt
+	if s.drawBool(l.reorderShare) {
+		dueAt = dueAt.Add(s.drawDuration(l.delay))
+	}
+	s.scheduleAt(dueAt, deliver)
+	if s.drawBool(l.duplicateShare) {
+		s.scheduleAt(dueAt.Add(s.drawDuration(l.delay)), deliver)
+	}
+}
+
+func sendOver(route []*link, size int, deliver func()) {
+	if len(route) == 1 {
+		route[0].send(size, deliver)
+	} else {
+		route[0].send(size, func() { sendOver(route[1:], size, deliver) })
+	}
+}
+
+// cubicFlow is a competing TCP sender (RFC 9438) that always has data.
+type cubicFlow struct {
+	route                        []*link
+	simulator                    *simulator
+	window, peakWindow, renoSize float64
+	inFlight, deliveredBytes     int
+	sentCount, expectedNumber    int
+	recoveryNumber               int
+	epochAt                      monotime.Time
+}
+
+func (s *simulator) startCubicFlow(route ...*link) *cubicFlow {
+	f := &cubicFlow{route: route, simulator: s, window: 10}
+	f.sendPackets()
+	return f
+}
+
+func (f *cubicFlow) sendPackets() {
+	for ; f.inFlight < int(f.window); f.inFlight++ {
+		number := f.sentCount
+		f.sentCount++
+		sendOver(f.route, 1500, func() { f.handleAck(number) })
+	}
+	if sentCount := f.sentCount; f.inFlight < 8 {
+		f.simulator.scheduleAfter(time.Second, func() {
+			if f.sentCount == sentCount {
+				f.inFlight, f.expectedNumber, f.window = 0, sentCount, 2
+				f.sendPackets()
+			}
+		})
+	}
+}
+
+func (f *cubicFlow) handleAck(number int) {
+	const beta, scale = 0.7, 0.4
+	if number < f.expectedNumber {
+		return
+	}
+	f.inFlight, f.deliveredBytes = f.inFlight-(number+1-f.expectedNumber), f.deliveredBytes+1448
+	switch {
+	case number > f.expectedNumber && number > f.recoveryNumber:
+		f.peakWindow, f.epochAt, f.recoveryNumber = f.window, f.simulator.now, f.sentCount
+		f.window = max(beta*f.window, 2)
+		f.renoSize = f.window
+	case f.peakWindow == 0:
+		f.window++
+	case number > f.recoveryNumber:
+		sinceCenter := f.simulator.now.Sub(f.epochAt).Seconds() - math.Cbrt(f.peakWindow*(1-beta)/scale)
+		f.renoSize += 3 * (1 - beta) / (1 + beta) / f.window
+		target := max(f.peakWindow+scale*math.Pow(sinceCenter, 3), f.renoSize)
+		f.window += min(max(target-f.window, 0)/f.window, 0.5)
+	}
+	f.expectedNumber = number + 1
+	f.sendPackets()
+}
