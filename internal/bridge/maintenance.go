@@ -42,6 +42,9 @@ func (n *node) runMaintenance(ctx context.Context) {
 			}
 		}
 		share := controller.AddSample(sample)
+		if share > 0 || sample.IsCongested {
+			n.logger.Debug("overload_sample", "is_cpu_short", isStarved, "is_link_congested", isLinkCongested, "fair_share", int64(share))
+		}
 		isChanged := (n.fairShare.Swap(int64(share)) > 0) != (share > 0)
 		if isChanged && share > 0 {
 			n.logger.Warn("this node is overloaded, and limits each session to a fair share", "is_cpu_short", isStarved, "is_link_congested", isLinkCongested)
@@ -86,6 +89,7 @@ func measureSchedulingDelay(ctx context.Context, duration time.Duration) (time.D
 type tcpCounters struct {
 	queueDelay                    time.Duration
 	segmentCount, retransmitCount uint32
+	acknowledgedBytes             uint64
 }
 
 // hopSampler follows a few busy carriers for one interval each.
@@ -96,7 +100,7 @@ func (s *hopSampler) sampleHops(carriers []*ingressCarrier) (hops []overload.Hop
 	for socket, before := range s.previous {
 		if after, isKnown := readTCPCounters(socket); isKnown {
 			lossShare := float64(after.retransmitCount-before.retransmitCount) / float64(max(after.segmentCount-before.segmentCount, 1))
-			hops = append(hops, overload.Hop{QueueDelay: after.queueDelay, LossShare: lossShare})
+			hops = append(hops, overload.Hop{QueueDelay: after.queueDelay, LossShare: lossShare, IsSilent: after.acknowledgedBytes == before.acknowledgedBytes})
 		}
 	}
 	s.previous = map[net.Conn]tcpCounters{}

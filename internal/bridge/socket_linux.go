@@ -19,7 +19,7 @@ func readTCPCounters(socket net.Conn) (counters tcpCounters, isKnown bool) {
 	batch.ControlSocket(socket, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			queueDelay := (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
-			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans}, true
+			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans, info.Bytes_acked}, true
 		}
 	})
 	return counters, isKnown

@@ -12,16 +12,18 @@ const (
 	// entrySampleCount congested samples in a row start an overload, so one pause does not.
 	entrySampleCount = 2
 	// exitSampleCount samples in a row without congestion or a limited session end it.
-	exitSampleCount = 8
+	exitSampleCount = 5
 	// drainFactor is the share of the capacity that is sent while queues drain.
 	drainFactor = 0.85
 	// Congestion that outlasts drainSampleCount samples at the reduced rate has another
 	// cause, such as other traffic or processes. The rate then grows by competeFactor.
 	drainSampleCount = 10
 	competeFactor    = 1.05
-	// Without congestion the rate grows by growthStep more with each sample, up to maxGrowth.
-	growthStep = 0.01
-	maxGrowth  = 0.5
+	// Without congestion the rate grows by growthStep more with each sample. After
+	// probeSampleCount it is well above the old capacity, and grows by recoveryFactor.
+	growthStep       = 0.01
+	probeSampleCount = 8
+	recoveryFactor   = 2
 	// A session below shortfallFactor of its share is bounded by something else, and so is
 	// a node below saturationFactor of its target.
 	shortfallFactor  = 0.8
@@ -86,8 +88,10 @@ func (c *Controller) AddSample(sample Sample) float64 {
 	case c.unlimitedCount >= exitSampleCount:
 		*c = Controller{}
 		return 0
+	case c.clearCount > probeSampleCount:
+		c.target *= recoveryFactor
 	case !sample.IsCongested:
-		c.target *= 1 + min(growthStep*float64(c.clearCount), maxGrowth)
+		c.target *= 1 + growthStep*float64(c.clearCount)
 	case isEntering, c.congestedCount == 1:
 		c.target = drainFactor * delivered
 	case higher < saturationFactor*c.target:

@@ -84,12 +84,12 @@ func TestSharesAreMaxMinFairAndFillTheCapacity(t *testing.T) {
 			}
 		}
 		b.capacity, b.isAlwaysCongested = 2*totalDemand, false
-		for range 45 {
+		for range 20 {
 			sample, _ := b.runSecond(share)
 			share = controller.AddSample(sample)
 		}
 		if share != 0 {
-			t.Fatalf("the share is still %.0f B/s after 45 s of spare capacity", share)
+			t.Fatalf("the share is still %.0f B/s after 20 s of spare capacity", share)
 		}
 	})
 }
@@ -118,6 +118,7 @@ func TestLinkIsBlamedOnlyForWhatMostRelaysSee(t *testing.T) {
 		"random loss":         {slices.Repeat(clean, 50), false},
 		"a few relays":        {slices.Repeat(delayed, minRelayCount-1), false},
 		"some slow relays":    {slices.Concat(slices.Repeat(clean, 10), slices.Repeat(delayed, 10), lossy, lossy), false},
+		"vanished relays":     {slices.Concat(slices.Repeat([]Hop{{QueueDelay: time.Second, LossShare: 1, IsSilent: true}}, 50), slices.Repeat(clean, 5)), false},
 		"a long queue":        {slices.Concat(clean, slices.Repeat(delayed, 5)), true},
 		"a short, full queue": {slices.Concat(clean, clean, slices.Repeat(lossy, 5)), true},
 	} {

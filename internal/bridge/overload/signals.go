@@ -25,16 +25,22 @@ type Hop struct {
 	QueueDelay time.Duration
 	// LossShare is the share of recent segments that were retransmissions.
 	LossShare float64
+	// IsSilent is true if the relay acknowledged nothing. Many vanish at once with their site.
+	IsSilent bool
 }
 
 // IsLinkCongested reports whether most of hops, each to a different relay, are delayed
 // or lossy at once.
 func IsLinkCongested(hops []Hop) bool {
-	delayedCount, lossSum := 0, 0.0
+	liveCount, delayedCount, lossSum := 0, 0, 0.0
 	for _, hop := range hops {
+		if hop.IsSilent {
+			continue
+		}
+		liveCount++
 		if lossSum += min(hop.LossShare, lossShareCap); hop.QueueDelay > maxQueueDelay {
 			delayedCount++
 		}
 	}
-	return len(hops) >= minRelayCount && (3*delayedCount >= 2*len(hops) || lossSum > maxLossShare*float64(len(hops)))
+	return liveCount >= minRelayCount && (3*delayedCount >= 2*liveCount || lossSum > maxLossShare*float64(liveCount))
 }
