@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -70,7 +71,7 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return host, host.startBackgroundFlows(outermost, config.RouterOptions)
+	return host, errors.Join(host.startBackgroundFlows(outermost, config.RouterOptions), host.startPortMapping(config.RouterOptions.PortMapping))
 }
 
 func (n *Network) addHost(config HostConfig, deviceName string, poolSize int) (*Host, error) {

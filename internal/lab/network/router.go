@@ -60,6 +60,10 @@ type RouterOptions struct {
 	// AddressCount above 1 makes a symmetric router draw each UDP flow's address
 	// from a pool of that size ("arbitrary pooling" in RFC 4787).
 	AddressCount int `yaml:"addresses"`
+	// PortMapping, NATPMP or UPnP, runs miniupnpd with that protocol.
+	PortMapping string `yaml:"port_mapping"`
+	// ForwardedPort is a UDP port that the router forwards to the first host of its LAN.
+	ForwardedPort uint16 `yaml:"forwarded_port"`
 }
 
 // Validate reports every option that is out of range.
@@ -157,6 +161,9 @@ func (r router) getRules() (string, error) {
 		rules = r.getSymmetricRules() + randomRules
 	} else if !isKnown {
 		return "", fmt.Errorf("unknown router type %q: expected one of %v", r.routerType, ListRouterTypes())
+	}
+	if port := r.options.ForwardedPort; port != 0 {
+		rules += fmt.Sprintf("add rule ip router prerouting iifname \"wan\" udp dport %d dnat to 192.168.0.2\n", port)
 	}
 	if r.options.MappingLimit > 0 {
 		rules += fmt.Sprintf(mappingLimitRulesFormat, r.options.MappingLimit)

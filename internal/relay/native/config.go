@@ -3,11 +3,13 @@ package native
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // maxLimitValue keeps a limit within int64 once it is scaled by a million.
@@ -21,6 +23,8 @@ type Config struct {
 	MaxMbit                float64   `toml:"max_mbit" help:"bandwidth limit in Mbit/s, both directions of all clients together; 0 for none"`
 	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count"`
 	Site                   string    `toml:"site" help:"name shared by relays that fail together, such as those of one host"`
+	UDPPort                int       `toml:"udp_port" help:"one UDP port for all clients, which you forward from the same port of your router; 0 uses a new port for each"`
+	DisablePortMapping     bool      `toml:"disable_port_mapping" help:"do not ask the router to forward a UDP port by NAT-PMP or UPnP"`
 	NATClass               nat.Class `toml:"nat_class" help:"open, port-restricted or symmetric in place of the measured class, until a match fails to connect; brokers must allow unproven classes"`
 	AllowPrivateCandidates bool      `toml:"allow_private_candidates" help:"connect to clients at private and loopback addresses; for demos only"`
 }
@@ -48,6 +52,9 @@ func (c Config) Validate() error {
 	}
 	if c.MaxDailyMB < 0 || c.MaxDailyMB > maxLimitValue {
 		return fmt.Errorf("max_daily_mb: %d is not between 0 (no limit) and %g", c.MaxDailyMB, maxLimitValue)
+	}
+	if c.UDPPort != 0 && (c.UDPPort < carrier.MinGuessPort || c.UDPPort > math.MaxUint16) {
+		return fmt.Errorf("udp_port: %d is neither 0 nor between %d and %d", c.UDPPort, carrier.MinGuessPort, math.MaxUint16)
 	}
 	return c.GetLimits().Validate()
 }

@@ -12,6 +12,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/portmap"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -35,6 +36,8 @@ type Options struct {
 	Network stunsocket.Network
 	// Transport replaces the connections to the fronts. Relays may share one.
 	Transport signaling.Transport
+	// MayMapPorts lets the relay ask the host's router for a port. Only the command sets it.
+	MayMapPorts bool
 	// OnStatus is called, from one goroutine, when the state or the NAT class changes.
 	OnStatus func(relay.Status)
 }
@@ -48,6 +51,9 @@ type Relay struct {
 	// ownTransport is nil if Options.Transport is set.
 	ownTransport *transport.Transport
 	changed      chan struct{}
+	// At most one of fixedSocket and portKeeper is set.
+	fixedSocket *stunsocket.Socket
+	portKeeper  *portmap.Keeper
 }
 
 // New returns a Relay that does nothing until Run.
@@ -89,7 +95,10 @@ func New(settings Config, options Options) (*Relay, error) {
 			}
 		},
 	})
-	return r, err
+	if err != nil {
+		return nil, err
+	}
+	return r, r.setUpForwarding(settings)
 }
 
 // Run relays until ctx ends, then drains as relay.Relay.Run does.
@@ -97,10 +106,14 @@ func (r *Relay) Run(ctx context.Context) {
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
 	group.Go(func() { r.reportStatus(background) })
+	group.Go(func() { r.runForwarding(background) })
 	group.Go(func() {
 		r.discoverer.WatchNetwork(background, func() {
 			if r.ownTransport != nil {
 				r.ownTransport.ResetConnections()
+			}
+			if r.portKeeper != nil {
+				r.portKeeper.HandleNetworkChange()
 			}
 			r.HandleNetworkChange()
 		})
@@ -194,7 +207,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 			roleTelemetry.Logger.Warn("new fronts and the daily count will be forgotten at a restart: set state_directory", "error", err)
 		}
 	}
-	instance, err := New(settings, Options{Logger: roleTelemetry.Logger, OnStatus: func(status relay.Status) {
+	instance, err := New(settings, Options{Logger: roleTelemetry.Logger, MayMapPorts: true, OnStatus: func(status relay.Status) {
 		roleTelemetry.SetReady(status.State == relay.StateWaiting || status.State == relay.StateRelaying)
 	}})
 	if err != nil {

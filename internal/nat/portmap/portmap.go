@@ -1,0 +1,184 @@
+// Package portmap makes a native relay reachable through its home router, by NAT-PMP or
+// UPnP. A relay with a forwarded port is open, and can serve every client.
+package portmap
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+)
+
+const (
+	// DefaultLifetime bounds how long a mapping outlives a crash. Half of it bounds how
+	// long a restarted router lacks the mapping.
+	DefaultLifetime = 10 * time.Minute
+	// minRenewalDelay holds against a router that grants a very short lifetime.
+	minRenewalDelay = time.Second
+	// The delay after a failure doubles between these bounds. Most routers never answer.
+	minRetryDelay, maxRetryDelay = time.Minute, time.Hour
+	// requestTimeout covers three transmissions of NAT-PMP on a local network.
+	requestTimeout = time.Second
+)
+
+// The errors that are logged. Those of the libraries contain the volunteer's addresses.
+var (
+	errNotBehindRouter = errors.New("STUN does not show a private address behind a public one")
+	errNoGateway       = errors.New("the host has no private IPv4 default gateway")
+	errNoMapping       = errors.New("the router grants no mapping by NAT-PMP or UPnP")
+)
+
+// lease is a mapping that a router has granted.
+type lease struct {
+	externalPort uint16
+	lifetime     time.Duration
+}
+
+// mapper is one protocol's connection to a router.
+type mapper interface {
+	getProtocol() string
+	// addMapping also renews. The router may grant another port than requested.
+	addMapping(ctx context.Context, port uint16, requested lease) (lease, error)
+	deleteMapping(ctx context.Context, port uint16, granted lease) error
+}
+
+// Config configures a Keeper. Every field is required.
+type Config struct {
+	// Discovery must use the host's own network, since that is the one whose router is asked.
+	Discovery *discovery.Discoverer
+	Lifetime  time.Duration
+	// OnChange is called when the relay has gained or lost the forwarded port.
+	OnChange func()
+	Logger   *slog.Logger
+}
+
+// Keeper holds one mapping.
+type Keeper struct {
+	config Config
+	// listMappers is replaced by tests, which must not reach the host's gateway.
+	listMappers    func(local netip.Addr) ([]mapper, error)
+	networkChanged chan struct{}
+
+	// Only Run uses the fields below. mapper is nil without a mapping.
+	socket *stunsocket.Socket
+	mapper mapper
+	lease  lease
+}
+
+// New returns a Keeper that sends nothing until Run.
+func New(config Config) *Keeper {
+	return &Keeper{config: config, listMappers: listGatewayMappers, networkChanged: make(chan struct{}, 1)}
+}
+
+// HandleNetworkChange renews the mapping, or asks the new router, at once.
+func (k *Keeper) HandleNetworkChange() {
+	select {
+	case k.networkChanged <- struct{}{}:
+	default:
+	}
+}
+
+// Run keeps a port forwarded until ctx ends, and then removes the mapping and closes the
+// socket. End it only after the relay's last connection.
+func (k *Keeper) Run(ctx context.Context) {
+	var err error
+	if k.socket, err = k.config.Discovery.Listen(0); err != nil {
+		k.config.Logger.Debug("port_mapping_failed", "error", err.Error())
+		return
+	}
+	defer k.socket.Close()
+	for failureCount := 0; ctx.Err() == nil; {
+		var delay time.Duration
+		if err := k.updateMapping(ctx); err == nil {
+			failureCount, delay = 0, max(min(k.lease.lifetime, k.config.Lifetime)/2, minRenewalDelay)
+		} else if ctx.Err() == nil {
+			k.config.Logger.Debug("port_mapping_failed", "error", err.Error())
+			k.setMapping(nil, lease{})
+			delay = backoff.Exponential{Initial: minRetryDelay, Limit: maxRetryDelay}.GetDelay(failureCount)
+			failureCount++
+		}
+		select {
+		case <-time.After(delay):
+		case <-k.networkChanged:
+			failureCount = 0
+		case <-ctx.Done():
+		}
+	}
+	k.config.Discovery.SetForwardedPort(nil)
+	if k.mapper != nil && k.mapper.deleteMapping(context.WithoutCancel(ctx), k.socket.GetAddress().Port(), k.lease) != nil {
+		k.config.Logger.Warn("the router did not remove the forwarded port, which will expire", "port", k.lease.externalPort)
+	}
+}
+
+// updateMapping renews the mapping, or else looks for a router that grants one.
+func (k *Keeper) updateMapping(ctx context.Context) error {
+	port := k.socket.GetAddress().Port()
+	if k.mapper != nil && k.requestMapping(ctx, k.mapper, k.lease.externalPort) {
+		return nil
+	}
+	local, err := k.findPrivateAddress(ctx)
+	if err != nil {
+		return err
+	}
+	mappers, err := k.listMappers(local)
+	if err != nil {
+		return err
+	}
+	for _, candidate := range mappers {
+		if ctx.Err() == nil && k.requestMapping(ctx, candidate, port) {
+			return nil
+		}
+	}
+	return errNoMapping
+}
+
+func (k *Keeper) requestMapping(ctx context.Context, m mapper, externalPort uint16) (isGranted bool) {
+	granted, err := m.addMapping(ctx, k.socket.GetAddress().Port(), lease{externalPort, k.config.Lifetime})
+	if err != nil || granted.externalPort == 0 || granted.lifetime == 0 {
+		return false
+	}
+	k.setMapping(m, granted)
+	return true
+}
+
+func (k *Keeper) setMapping(m mapper, granted lease) {
+	isChanged := granted.externalPort != k.lease.externalPort
+	k.mapper, k.lease = m, granted
+	if !isChanged {
+		return
+	}
+	if m == nil {
+		k.config.Logger.Info("the router no longer forwards a UDP port to this relay")
+		k.config.Discovery.SetForwardedPort(nil)
+	} else {
+		k.config.Logger.Info("the router forwards a UDP port to this relay", "protocol", m.getProtocol(), "port", granted.externalPort)
+		k.config.Discovery.SetForwardedPort(&discovery.ForwardedPort{Socket: k.socket, ExternalPort: granted.externalPort})
+	}
+	k.config.OnChange()
+}
+
+// findPrivateAddress fails unless a router translates this host to a public address. A
+// server, and a relay of a deployment on loopback or a private network, thus send nothing
+// to their gateway and no multicast.
+func (k *Keeper) findPrivateAddress(ctx context.Context) (netip.Addr, error) {
+	// The relay's socket would keep the router's entry for this request after the mapping.
+	socket, err := k.config.Discovery.Listen(0)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer socket.Close()
+	addresses := k.config.Discovery.Gather(ctx, socket)
+	mapped := addresses.Mapped.Addr()
+	if !addresses.IsTranslated || !mapped.Is4() || !netpolicy.IsPublic(mapped) || len(addresses.Local) == 0 || !isPrivateIPv4(addresses.Local[0].Addr()) {
+		return netip.Addr{}, errNotBehindRouter
+	}
+	return addresses.Local[0].Addr(), nil
+}
+
+func isPrivateIPv4(address netip.Addr) bool { return address.Is4() && address.IsPrivate() }

@@ -1,0 +1,80 @@
+package portmap
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/nattest"
+	"pathfrost.org/pathfrost/internal/probe/probetest"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+// fakeRouter grants port 5000 for a minute while isEnabled.
+type fakeRouter struct {
+	isEnabled                          atomic.Bool
+	addCount, deleteCount, changeCount atomic.Int32
+}
+
+func (*fakeRouter) getProtocol() string { return "fake" }
+
+func (r *fakeRouter) addMapping(context.Context, uint16, lease) (lease, error) {
+	if r.addCount.Add(1); !r.isEnabled.Load() {
+		return lease{}, errNoMapping
+	}
+	return lease{5000, time.Minute}, nil
+}
+
+func (r *fakeRouter) deleteMapping(context.Context, uint16, lease) error {
+	r.deleteCount.Add(1)
+	return nil
+}
+
+func (r *fakeRouter) newKeeper(discoverer *discovery.Discoverer) *Keeper {
+	keeper := New(Config{Discovery: discoverer, Lifetime: DefaultLifetime, OnChange: func() { r.changeCount.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
+	keeper.listMappers = func(netip.Addr) ([]mapper, error) { return []mapper{r}, nil }
+	return keeper
+}
+
+func TestRelayOfALoopbackDeploymentAsksNoRouter(t *testing.T) {
+	router := &fakeRouter{}
+	keeper := router.newKeeper(discovery.New(discovery.Config{GetServers: probetest.StartOnLoopback(t).ListSTUNServers}))
+	var err error
+	keeper.socket, err = keeper.config.Discovery.Listen(0)
+	require.NoError(t, err)
+	defer keeper.socket.Close()
+	if err := keeper.updateMapping(t.Context()); err != errNotBehindRouter || router.addCount.Load() > 0 { //nolint:errorlint // It is not wrapped.
+		t.Errorf("error is %v after %d requests, expected errNotBehindRouter and none", err, router.addCount.Load())
+	}
+}
+
+func TestLostMappingIsGivenUpAndRegained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet, router := nattest.New(t, 100*time.Millisecond), &fakeRouter{}
+		discoverer := discovery.New(discovery.Config{Network: internet.AddHost(nat.PortRestricted), GetServers: internet.AddProbe(false).ListSTUNServers})
+		internet.Start()
+		ctx, cancel := context.WithCancel(t.Context())
+		go router.newKeeper(discoverer).Run(ctx)
+		for index, isEnabled := range []bool{true, false, true} {
+			router.isEnabled.Store(isEnabled)
+			time.Sleep(3 * time.Minute)
+			socket, err := discoverer.OpenSocket()
+			require.NoError(t, err)
+			forwarded := discoverer.Gather(ctx, socket).Forwarded
+			socket.Close()
+			if (forwarded.Port() == 5000) != isEnabled || int(router.changeCount.Load()) != index+1 {
+				t.Errorf("router enabled %v: forwarded address is %v after %d changes", isEnabled, forwarded, router.changeCount.Load())
+			}
+		}
+		cancel()
+		if synctest.Wait(); router.deleteCount.Load() != 1 {
+			t.Errorf("%d deletions, expected 1", router.deleteCount.Load())
+		}
+	})
+}
