@@ -28,6 +28,9 @@ func (d *Dialer) PrepareOffer(ctx context.Context) {
 	}
 }
 
+// HandleNetworkChange has Run do at once what it does when it detects another network.
+func (d *Dialer) HandleNetworkChange() { d.rtcConfig.Discovery.HandleNetworkChange() }
+
 func (d *Dialer) replacePreparedOffer(offer *gatheredOffer) {
 	if previous := d.preparedOffer.Swap(offer); previous != nil {
 		_ = previous.Close() // It never fails before Connect.

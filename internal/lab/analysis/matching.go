@@ -45,7 +45,7 @@ func (a *analyzer) addServiceFigures() {
 		if !client.Stopped.IsZero() {
 			continue
 		}
-		clientCounts[client.NAT.GetClass()]++
+		clientCounts[client.NAT.GetClientClass()]++
 		isServed := countIf(a.isServed(client))
 		for _, group := range []string{"served", "served.by_class." + getClassName(client.NAT), "served.by_cohort." + client.Cohort} {
 			groups[group] = [2]float64{groups[group][0] + isServed, groups[group][1] + 1}
@@ -102,7 +102,10 @@ func (a *analyzer) addMatchingFigures() {
 			a.report.Add(prefix+".carried_data", countIf(carriedData))
 		}
 		isMeasured := match.client.IsClassMeasured && match.relay.IsClassMeasured && match.clientClass != nat.Unknown.String() && match.relayClass != nat.Unknown.String()
-		a.report.Add("matches.impossible", countIf(isMeasured && !carriedData && !match.client.NAT.CanConnect(match.relay.NAT)))
+		isGuessed := slices.ContainsFunc(match.client.Events, func(event Event) bool { return event.Message == "burst_started" && event.Match == match.ID })
+		a.report.Add("matches.guessed.count", countIf(isGuessed))
+		a.report.Add("matches.guessed.carried_data", countIf(isGuessed && carriedData))
+		a.report.Add("matches.impossible", countIf(isMeasured && !carriedData && !isGuessed && !match.client.NAT.CanConnect(match.relay.NAT)))
 		if carriedData {
 			times.add("matches.setup", match.attached.Sub(match.accepted))
 		} else {
@@ -166,7 +169,7 @@ func (a *analyzer) isOpenSlotWasted(candidate *match) bool {
 	}
 	at := candidate.handedOut
 	isWaiting := func(client *Node) bool {
-		return client.NAT.GetClass() == nat.Symmetric &&
+		return client.NAT.GetClientClass() == nat.Symmetric &&
 			slices.ContainsFunc(client.Events, func(event Event) bool { return event.Message == "offer_refused" && event.Time.Before(at) }) &&
 			!slices.ContainsFunc(a.matchesByClient[client.Name], func(m *match) bool { return isWithin(at, m.accepted, m.released) })
 	}

@@ -65,7 +65,17 @@ func (n NAT) GetClass() nat.Class {
 	return nat.Open
 }
 
-// CanConnect reports whether the classes of n and peer allow hole punching over IPv4.
+// GetClientClass is GetClass, except that a client whose ports can be predicted reaches
+// the same relays as a port-restricted one.
+func (n NAT) GetClientClass() nat.Class {
+	if n.GetClass() == nat.Symmetric && !n.hasRouter(network.SymmetricRandom) {
+		return nat.PortRestricted
+	}
+	return n.GetClass()
+}
+
+// CanConnect reports whether a client behind n reaches a relay behind peer over IPv4,
+// without birthday punching.
 func (n NAT) CanConnect(peer NAT) bool {
-	return n.GetClass() != nat.Unknown && peer.GetClass() != nat.Unknown && nat.IsCompatible(n.GetClass(), peer.GetClass())
+	return n.GetClass() != nat.Unknown && peer.GetClass() != nat.Unknown && nat.IsCompatible(n.GetClientClass(), peer.GetClass())
 }

@@ -59,6 +59,7 @@ type Discoverer struct {
 	config Config
 	// addressChanged signals that STUN reported another public address.
 	addressChanged chan struct{}
+	networkChanged chan struct{}
 	// retest signals Run to classify again.
 	retest         chan struct{}
 	failureRetests *rate.Limiter
@@ -108,7 +109,7 @@ func New(config Config) *Discoverer {
 		config.GetServers = func() []string { return nil }
 	}
 	d := &Discoverer{
-		config: config, addressChanged: make(chan struct{}, 1), cancelClassification: func() {},
+		config: config, addressChanged: make(chan struct{}, 1), networkChanged: make(chan struct{}, 1), cancelClassification: func() {},
 		orderSeed: maphash.MakeSeed(),
 		retest:    make(chan struct{}, 1), failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 	}

@@ -210,6 +210,9 @@ func TestNewPublicAddressIsANetworkChange(t *testing.T) {
 		if after := countChanges(); before != 0 || after != 1 {
 			t.Errorf("%d changes before the move and %d after, expected 0 and 1", before, after)
 		}
+		if discoverer.HandleNetworkChange(); countChanges() != 1 {
+			t.Error("a reported network change was not passed on")
+		}
 	})
 }
 

@@ -153,6 +153,10 @@ func (d *Discoverer) WatchNetwork(ctx context.Context, onChange func()) {
 	d.watch(ctx, func(bool) { onChange() })
 }
 
+// HandleNetworkChange has Run act as if a default route had changed. A mobile system
+// reports changes that keep the local address.
+func (d *Discoverer) HandleNetworkChange() { signal(d.networkChanged) }
+
 func (d *Discoverer) watch(ctx context.Context, onChange func(isLocal bool)) {
 	ticker := time.NewTicker(routePollInterval)
 	defer ticker.Stop()
@@ -163,6 +167,10 @@ func (d *Discoverer) watch(ctx context.Context, onChange func(isLocal bool)) {
 			return
 		case <-d.addressChanged:
 			onChange(false)
+		case <-d.networkChanged:
+			previous = d.identifyNetwork()
+			d.forgetNetwork()
+			onChange(true)
 		case <-ticker.C:
 			if current := d.identifyNetwork(); current != previous {
 				previous = current

@@ -1,0 +1,162 @@
+//go:build lab
+
+package command
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/guess"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
+)
+
+const (
+	// The guesses of these offers lie below the ephemeral ports, which real clients use.
+	firstGuessPort, lastGuessPort = 2000, 2000 + carrier.MaxGuessCount - 1
+	// guessPeriod outlasts a relay's setup of a match.
+	guessPeriod = 14 * time.Second
+	// maxPacketsPerGuess is the budget that docs/protocol/nat.md states. Firefox needs it.
+	maxPacketsPerGuess = 7
+)
+
+// labHost is a host of a running lab with a public address. It counts the packets to guessed ports.
+type labHost struct {
+	stunsocket.Network
+	*network.Namespace
+	mutex        sync.Mutex // guards countsByPort
+	countsByPort map[uint16]int
+}
+
+func (h *labHost) ListenPacket(protocol, address string) (net.PacketConn, error) {
+	return h.Namespace.ListenPacket(protocol, address)
+}
+
+func (h *labHost) Dial(protocol, address string) (net.Conn, error) {
+	return h.DialContext(context.Background(), protocol, address)
+}
+
+func openLabHost(t *testing.T, entry process.Entry) *labHost {
+	namespace, err := network.OpenNamespace(entry.Namespace)
+	require.NoError(t, err)
+	h := &labHost{Namespace: namespace, countsByPort: map[uint16]int{}}
+	capture, err := h.ListenPacket("ip4:udp", "0.0.0.0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = capture.Close() })
+	go func() {
+		for packet := make([]byte, stunsocket.MaxPacketSize); ; {
+			if _, _, err := capture.ReadFrom(packet); err != nil {
+				return
+			}
+			if port := binary.BigEndian.Uint16(packet[2:]); port >= firstGuessPort && port <= lastGuessPort {
+				h.mutex.Lock()
+				h.countsByPort[port]++
+				h.mutex.Unlock()
+			}
+		}
+	}()
+	return h
+}
+
+func (h *labHost) countGuesses() (portCount, packetCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, count := range h.countsByPort {
+		packetCount += count
+	}
+	return len(h.countsByPort), packetCount
+}
+
+// A client asks a relay, through the real broker, to send guesses to another host of the lab.
+func TestLyingClientCannotDirectGuessesAtAnotherHost(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, map[string]string{"native": "native", "chromium": "chromium", "firefox": "firefox"}, func(t *testing.T, implementation string) {
+		stateDirectory := t.TempDir()
+		lab := newLabCommand(t, "up", "good", stateDirectory, "deployment={birthday_punching: true}",
+			"relays=[{count: 2, nat: port, implementation: "+implementation+"}]", "clients=[{name: host, count: 2, nat: none}]")
+		lab.Stderr = t.Output()
+		require.NoError(t, lab.Start())
+		defer func() { _, _ = lab.Process.Signal(syscall.SIGTERM), lab.Wait() }()
+		var hosts []*labHost
+		require.WaitUntil(t, waitTimeout, "processes.json exists", func() bool {
+			entries, _ := process.ReadTable(stateDirectory)
+			for _, entry := range entries {
+				if entry.Role == "client" {
+					hosts = append(hosts, openLabHost(t, entry))
+				}
+			}
+			return entries != nil
+		})
+		liar, bystander := hosts[0], hosts[1]
+		linkText, err := os.ReadFile(filepath.Join(stateDirectory, "deployment", "link.txt"))
+		require.NoError(t, err)
+		link, err := directory.ParseLink(string(linkText))
+		require.NoError(t, err)
+		store := directory.NewStore(link, nil, nil)
+		fronts := transport.NewClient(store, transport.Options{DialContext: liar.DialContext})
+		defer fronts.Close()
+
+		secret := nat.NewProofSecret()
+		requestProof := func(host *labHost, secret nat.ProofSecret) nat.AddressProof {
+			proof, err := guess.RequestProof(t.Context(), discovery.New(discovery.Config{Network: host}), store.Current().ProofServers[0], secret)
+			require.NoError(t, err)
+			return *proof
+		}
+		sendOffer := func(proof nat.AddressProof) error {
+			credentials := ice.NewCredentials()
+			_, err := signaling.NewClient(fronts, store).SendOffer(t.Context(), signaling.Offer{
+				ID: signaling.NewOfferID(), Class: nat.PortRestricted, ProofSecret: secret,
+				Descriptor: carrier.Descriptor{
+					Ufrag: credentials.Ufrag, Password: credentials.Password,
+					Candidates: []carrier.Candidate{{Type: carrier.ServerReflexive, Address: netip.AddrPortFrom(proof.Address, lastGuessPort+1)}},
+					Guesses:    carrier.Guesses{FirstPort: firstGuessPort, Stride: 1, Count: carrier.MaxGuessCount, AddressProof: proof.Marshal()},
+				},
+			})
+			return err
+		}
+		own, replayed := requestProof(liar, secret), requestProof(bystander, nat.NewProofSecret())
+		edited, selfSigned, recommitted := own, own, replayed
+		edited.Address, selfSigned.Address, recommitted.Commitment = replayed.Address, replayed.Address, own.Commitment
+		selfSigned.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Now())
+		for name, proof := range map[string]nat.AddressProof{"own": own, "edited": edited, "self-signed": selfSigned, "recommitted": recommitted} {
+			require.WaitUntil(t, waitTimeout, "a relay has answered the offer with the "+name+" proof", func() bool {
+				err := sendOffer(proof)
+				if err != nil {
+					time.Sleep(time.Second)
+				}
+				return err == nil
+			})
+		}
+		if sendOffer(replayed) == nil {
+			t.Error("the broker matched an offer with another host's proof")
+		}
+
+		time.Sleep(guessPeriod)
+		if _, packetCount := bystander.countGuesses(); packetCount > 0 {
+			t.Errorf("the other host got %d guesses", packetCount)
+		}
+		portCount, packetCount := liar.countGuesses()
+		t.Logf("the proven address got %d packets on %d ports", packetCount, portCount)
+		if portCount == 0 || packetCount > maxPacketsPerGuess*carrier.MaxGuessCount {
+			t.Errorf("expected 1 to %d packets", maxPacketsPerGuess*carrier.MaxGuessCount)
+		}
+	})
+}
