@@ -58,12 +58,19 @@ type watchedTransport struct {
 
 // Post implements signaling.Transport.
 func (t watchedTransport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
-	defer time.AfterFunc(overdueRequestTimeout, func() {
-		t.relay.setBrokerState(StateBrokerUnreachable)
-		// The next request is not held, so a front that works ends the outage at once.
-		t.relay.mutex.Lock()
-		defer t.relay.mutex.Unlock()
-		t.relay.interruptPoll()
-	}).Stop()
-	return t.Transport.Post(ctx, path, body, validate)
+	start := time.Now()
+	defer time.AfterFunc(overdueRequestTimeout, t.reportOutage).Stop()
+	err := t.Transport.Post(ctx, path, body, validate)
+	if err != nil && ctx.Err() == nil && time.Since(start) > signaling.MaxPollHold {
+		t.reportOutage() // The only front has timed out.
+	}
+	return err
+}
+
+func (t watchedTransport) reportOutage() {
+	t.relay.setBrokerState(StateBrokerUnreachable)
+	// The next request is not held, so a front that works ends the outage at once.
+	t.relay.mutex.Lock()
+	defer t.relay.mutex.Unlock()
+	t.relay.interruptPoll()
 }

@@ -3,13 +3,19 @@
 package browser
 
 import (
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
@@ -90,4 +96,29 @@ func TestSecondTabTakesOverFromAFrozenOne(t *testing.T) {
 	if first.expectText("other-tab", "Another tab"); v.countEvents("relay_started") != 2 {
 		t.Errorf("the relay started %d times, expected once in each tab", v.countEvents("relay_started"))
 	}
+}
+
+// The other relays share the page's public address.
+func TestCrowdedNetworkIsReported(t *testing.T) {
+	t.Parallel()
+	const otherRelayCount = 140 // Above the broker's limit for one prefix.
+	b := startTestbed(t, network.Link{}, map[string]deployment.Settings{"broker": {"prefix_request_rate": 1000}})
+	host := b.addHomeHost(network.PortRestricted)
+	store := directory.NewStore(b.deployment.GetLink(), nil, nil)
+	fronts := transport.NewRelay(store, transport.Options{DialContext: host.DialContext})
+	var group sync.WaitGroup
+	t.Cleanup(func() {
+		group.Wait()
+		_ = fronts.Close()
+	})
+	for range otherRelayCount {
+		group.Go(func() {
+			for other := signaling.NewRelay(fronts, store, ""); backoff.Sleep(t.Context(), 200*time.Millisecond) == nil; {
+				_, _ = other.Poll(t.Context(), signaling.Poll{FreeSlots: 1, Capacity: 1}) // Refusals are expected.
+			}
+		})
+	}
+	p := b.startBrowser(browser.Chromium, host).openPage(b.pageURL)
+	p.optIn(noLimits)
+	p.expectText("state-title", "Enough volunteers on your network")
 }

@@ -5,11 +5,13 @@ package rtc_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +54,7 @@ type testbed struct {
 	server      *network.Host
 	probe       *probetest.Probe
 	stunServers []string
+	hostCount   atomic.Int64
 }
 
 func newTestbed(t testing.TB) *testbed {
@@ -68,6 +71,8 @@ func newTestbed(t testing.TB) *testbed {
 
 func (b *testbed) addHost(t testing.TB, config network.HostConfig) *network.Host {
 	t.Helper()
+	// The name seeds the link's losses.
+	config.Name = fmt.Sprint("host-", b.hostCount.Add(1))
 	host, err := b.network.AddHost(config)
 	if err != nil {
 		t.Fatal(err)
