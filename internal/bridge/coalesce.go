@@ -24,14 +24,14 @@ const (
 	fullReadSize = 32 << 10
 )
 
-// coalescingStream delays the return of Write, and so the next read of socket.
+// coalescingStream delays the next read of socket, as a splice.ReadPacer.
 // Any byte from the client ends the delay, so a reply never waits.
 type coalescingStream struct {
 	exitStream
 	socket net.Conn
 	// clientSent has capacity 1.
 	clientSent chan struct{}
-	// The fields below belong to the one goroutine that calls Write.
+	// The fields below belong to the one goroutine that calls WaitToRead.
 	detector flowDetector
 	timer    *time.Timer
 }
@@ -40,18 +40,16 @@ func newCoalescingStream(stream exitStream, socket net.Conn) *coalescingStream {
 	return &coalescingStream{exitStream: stream, socket: socket, clientSent: make(chan struct{}, 1)}
 }
 
-func (s *coalescingStream) Write(data []byte) (int, error) {
-	size, err := s.exitStream.Write(data)
+func (s *coalescingStream) WaitToRead(lastReadSize int) {
 	now := time.Now()
 	select {
 	case <-s.clientSent:
 		s.detector = flowDetector{}
 	default:
 	}
-	if err == nil && s.detector.addRead(now, size) {
+	if s.detector.addRead(now, lastReadSize) {
 		s.waitForSegments(now.Truncate(coalesceInterval).Add(coalesceInterval).Sub(now))
 	}
-	return size, err
 }
 
 func (s *coalescingStream) waitForSegments(delay time.Duration) {

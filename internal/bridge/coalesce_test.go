@@ -31,34 +31,32 @@ func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {
 	}
 }
 
-// discardingStream accepts every write, and has one byte from the client for each WriteTo.
-type discardingStream struct{ exitStream }
+// oneByteStream has one byte from the client for each WriteTo.
+type oneByteStream struct{ exitStream }
 
-func (discardingStream) Write(data []byte) (int, error) { return len(data), nil }
-
-func (discardingStream) WriteTo(output io.Writer) (int64, error) {
+func (oneByteStream) WriteTo(output io.Writer) (int64, error) {
 	count, err := output.Write([]byte{1})
 	return int64(count), err
 }
 
 func TestSteadyFlowWaitsUntilTheClientSends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stream := newCoalescingStream(discardingStream{}, nil)
-		measureWrite := func() time.Duration {
+		stream := newCoalescingStream(oneByteStream{}, nil)
+		measureWait := func() time.Duration {
 			time.Sleep(20 * time.Millisecond)
 			start := time.Now()
-			_, _ = stream.Write(make([]byte, 600))
+			stream.WaitToRead(600)
 			return time.Since(start)
 		}
 		for range 51 {
-			measureWrite()
+			measureWait()
 		}
-		if delay := measureWrite(); delay != coalesceInterval-20*time.Millisecond {
+		if delay := measureWait(); delay != coalesceInterval-20*time.Millisecond {
 			t.Errorf("a steady flow waited %v", delay)
 		}
 		time.AfterFunc(25*time.Millisecond, func() { _, _ = stream.WriteTo(io.Discard) })
-		if interrupted, next := measureWrite(), measureWrite(); interrupted != 5*time.Millisecond || next != 0 {
-			t.Errorf("after a byte from the client, writes waited %v and %v", interrupted, next)
+		if interrupted, next := measureWait(), measureWait(); interrupted != 5*time.Millisecond || next != 0 {
+			t.Errorf("after a byte from the client, reads waited %v and %v", interrupted, next)
 		}
 	})
 }

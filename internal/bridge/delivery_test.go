@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -47,17 +48,22 @@ func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 	bystander.addPath("bridge-1")
 	established := bystander.openStream()
 	var clients []*testClient
-	var unread []*session.Stream
-	for range 10 {
+	isOpen := make(chan struct{})
+	var unread []net.Conn
+	for range 6 {
 		client := c.newClient()
 		client.addPath("bridge-1")
-		for range 12 {
+		for range 8 {
 			stream, origin := client.openStreamTo(listener)
-			go func() { _, _ = io.Copy(origin, rand.Reader) }()
-			unread = append(unread, stream)
+			go func() {
+				<-isOpen
+				_, _ = io.Copy(stream, rand.Reader)
+			}()
+			unread = append(unread, origin)
 		}
 		clients = append(clients, client)
 	}
+	close(isOpen)
 	require.WaitUntil(t, waitTimeout, "the blocked readers hold half of the budget", func() bool { return node.bufferBudget.UsedBytes() >= c.bufferLimit/2 })
 	time.Sleep(2 * maintenanceInterval)
 	startEcho(t, established, 2_000_000)()
@@ -65,12 +71,15 @@ func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 	if used := node.bufferBudget.UsedBytes(); used > c.bufferLimit {
 		t.Errorf("%d bytes are buffered, with a limit of %d", used, c.bufferLimit)
 	}
-	for _, stream := range unread {
-		_, err := io.CopyN(io.Discard, stream, 200_000)
+	for _, origin := range unread {
+		_, err := io.CopyN(io.Discard, origin, 5<<20) // More than the sockets hold.
 		require.NoError(t, err)
 	}
 	for _, client := range clients {
 		require.NoError(t, client.Close())
+	}
+	for _, origin := range unread {
+		go func() { _, _ = io.Copy(io.Discard, origin) }()
 	}
 	require.WaitUntil(t, waitTimeout, "the memory is returned", func() bool { return node.bufferBudget.UsedBytes() < c.bufferLimit/16 })
 }

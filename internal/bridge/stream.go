@@ -56,7 +56,7 @@ func (s *ownedSession) serveStream(stream *session.Stream) {
 		defer releaseStream()
 		defer connection.Release()
 		_ = stream.Accept() // A failure also fails the splice, which resets the socket.
-		_ = splice.Run(connection.Socket, limitedStream{newCoalescingStream(stream, connection.Socket), s}, func() { stream.Reset(session.CodeAborted) })
+		_ = splice.Run(connection.Socket, newCoalescingStream(limitedStream{stream, s}, connection.Socket), func() { stream.Reset(session.CodeAborted) })
 	}()
 }
 

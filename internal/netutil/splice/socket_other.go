@@ -15,7 +15,7 @@ import (
 // received bytes on a reset, so the application needs this time to read them.
 const sendQueueDelay = 500 * time.Millisecond
 
-// copyFromSocket copies until EOF.
+// copyFromSocket copies until EOF, without pacing its reads.
 func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)

@@ -5,7 +5,6 @@ package splice
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"time"
@@ -17,7 +16,7 @@ import (
 )
 
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
-func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
+func copyFromSocket(destination streamWriter, socket *net.TCPConn) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		return err
@@ -35,6 +34,7 @@ func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 		}
 		if count <= 0 {
 			bufferPool.Put(buffer)
+			buffer = nil // Or an idle stream would keep it after the pool has dropped it.
 		}
 		return !errors.Is(readErr, unix.EAGAIN)
 	}
@@ -47,9 +47,10 @@ func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 		}
 		_, err := destination.Write(buffer[:count])
 		bufferPool.Put(buffer)
-		if err != nil {
+		if buffer = nil; err != nil {
 			return err
 		}
+		destination.WaitToRead(count)
 	}
 }
 

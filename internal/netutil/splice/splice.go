@@ -38,6 +38,12 @@ type Stream interface {
 	Context() context.Context
 }
 
+// ReadPacer is optionally implemented by a Stream.
+type ReadPacer interface {
+	// WaitToRead is called between reads of the socket, while no buffer is held.
+	WaitToRead(lastReadSize int)
+}
+
 var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 // ResetOnClose makes closing socket, also by the death of this process, send a
@@ -200,6 +206,12 @@ func (s *splicer) Write(data []byte) (int, error) {
 
 // streamWriter writes to the stream and records the progress.
 type streamWriter struct{ splicer *splicer }
+
+func (w streamWriter) WaitToRead(lastReadSize int) {
+	if pacer, isPacer := w.splicer.stream.(ReadPacer); isPacer {
+		pacer.WaitToRead(lastReadSize)
+	}
+}
 
 func (w streamWriter) Write(data []byte) (int, error) {
 	defer w.splicer.copyCount.Add(1)
