@@ -40,7 +40,7 @@ func getClassName(router scenario.NAT) string {
 
 func (a *analyzer) addServiceFigures() {
 	var clientCounts, slotCounts [nat.ClassCount]int
-	groups := map[string][2]float64{}
+	groups, firstBytes := map[string][2]float64{}, samples{}
 	for _, client := range a.nodesByRole[scenario.Client] {
 		if !client.Stopped.IsZero() {
 			continue
@@ -50,6 +50,12 @@ func (a *analyzer) addServiceFigures() {
 		for _, group := range []string{"served", "served.by_class." + getClassName(client.NAT), "served.by_cohort." + client.Cohort} {
 			groups[group] = [2]float64{groups[group][0] + isServed, groups[group][1] + 1}
 		}
+		if firstByte := a.getFirstByte(client); !firstByte.IsZero() {
+			firstBytes.add("served.by_cohort."+client.Cohort+".launch_to_first_byte", firstByte.Sub(client.Started))
+		}
+	}
+	for prefix, values := range firstBytes {
+		a.report.AddDistribution(prefix, "s", values)
 	}
 	for group, counts := range groups {
 		a.report.Set(group+".count", counts[0])

@@ -1,0 +1,26 @@
+# Native relays open a port on their router
+
+## Problem
+Only open relays serve symmetric clients with random ports, and a native relay behind a home router is port-restricted.
+
+## Decisions
+- **One port for all connections.** A volunteer should have to forward one port, not one for each slot. The relay's ICE agents, at most
+  five, all see each packet of the shared socket, and ignore those that are not theirs. A table by source address would save a few
+  comparisons and add state to keep consistent.
+- **Only while it is forwarded.** Without a mapping the relay keeps a port for each connection, because one collision in its router
+  would otherwise spoil every later connection.
+- **NAT-PMP and UPnP, not PCP.** go-nat-pmp and goupnp are small and maintained. The only maintained Go client of PCP that was found is
+  part of Tailscale's module. miniupnpd serves NAT-PMP and PCP by one switch.
+- **goupnp's search, not its generated clients.** Those fetch a description from any host of the network that answers. The relay follows
+  only URLs on its default gateway.
+- **No permanent mappings.** Some UPnP routers grant no others, but one would outlive a crash.
+- **When to ask.** A setting alone would have had every test and demo send multicast and talk to the developer's router. The relay asks
+  only after STUN has shown a private address translated to a public one, which no loopback deployment does.
+
+The first design relied on STUN to report the forwarded port. A router that gives outgoing packets random ports forwards the port and
+still shows another, so the answer has a candidate for it and the prober tests that first.
+
+## Results
+Against miniupnpd 2.3.1, NAT-PMP maps at once and UPnP after its search of 2.5 s. With a lifetime of 6 s the mapping is there after 12 s,
+and gone if renewal is disabled. Three relays behind port-preserving, port-randomizing and symmetric routers each served two clients with
+random ports through one port. No commercial router was tested.
