@@ -21,4 +21,4 @@ restarts the classification, and its offer waits for the result. The first offer
 1 s, because behind one RFC 5780 server the class takes a second round trip and an offer of unknown class usually wastes a match.
 
 That alone did not pass `udp-block-recovery.yaml`: the slowest client needed 136 s against a limit of 105. The classes were right, but
-the failures of blocked clients had made the broker demote all four open relays.
+the failures of blocked clients had made the broker demote at least three of the four open relays.

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
@@ -25,7 +26,9 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	deferredContext, cancelDeferred := context.WithCancel(ctx)
 	defer cancelDeferred()
 	deferredAddresses := make(chan discovery.Addresses, 1)
-	if p.isOfferer {
+	// No relay can reach the mapping that a symmetric NAT made for a STUN server.
+	hasDeferredSocket := p.isOfferer && config.Discovery.GetClass() != nat.Symmetric
+	if hasDeferredSocket {
 		if agentConfig.DeferredSocket, err = config.Discovery.OpenSocket(); err != nil {
 			socket.Close()
 			return err
@@ -47,7 +50,7 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 		}
 	}
 
-	if p.isOfferer {
+	if hasDeferredSocket {
 		if !addresses.IsTranslated {
 			cancelDeferred()
 		}
