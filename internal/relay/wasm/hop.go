@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"sync"
 	"syscall/js"
 
@@ -95,7 +94,7 @@ func (h *hop) setClosed(cause error) {
 
 // Close implements carrier.Conn.
 func (h *hop) Close() error {
-	h.setClosed(net.ErrClosed)
+	h.setClosed(io.ErrClosedPipe)
 	h.closeOnce.Do(func() {
 		for _, remove := range h.removeListeners {
 			remove()
