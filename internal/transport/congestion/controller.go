@@ -31,16 +31,18 @@ const (
 	// The growth per round starts at minGain after a drain. It doubles with each round
 	// that has no queue, after the first emptyRoundLag, whose effect is not yet visible.
 	minGain       = 1.0 / 24
+	maxGain       = 0.5
 	emptyRoundLag = 2
 	// competingDrainCount drains in a row that leave a queue show a competing flow.
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
 	competingDuration   = 12 * time.Second
-	// While competing, the window grows by competingIncrease in each round, shrinks by
-	// competingDecrease on a loss, and keeps at most maxCompetingQueue bytes queued.
-	competingIncrease = 2 * PacketSize
-	competingDecrease = 0.7
-	maxCompetingQueue = 64 << 10
+	// While competing, the window grows by a packet per round and one per competingIncreaseInterval
+	// of queue, because CUBIC grows with time and not with rounds. It shrinks by competingDecrease
+	// on a loss at a full queue, and keeps at most maxCompetingQueue bytes queued.
+	competingIncreaseInterval = 50 * time.Millisecond
+	competingDecrease         = 0.7
+	maxCompetingQueue         = 64 << 10
 	// Two rounds in a row that each lose heavyLossShare and heavyLossBytes show a policer
 	// or a queue too short to measure. One outage does not.
 	heavyLossShare = 0.08
@@ -48,9 +50,11 @@ const (
 
 	// A burst lasts a share of the RTT, within bounds. Longer bursts cost fewer system
 	// calls, and overflow shorter queues.
-	burstDivisor = 14
-	minBurst     = 2 * time.Millisecond
-	maxBurst     = 16 * time.Millisecond
+	// Each of the first maxOverflowCount reductions for heavy loss halves them.
+	burstDivisor     = 14
+	maxOverflowCount = 2
+	minBurst         = 2 * time.Millisecond
+	maxBurst         = 16 * time.Millisecond
 )
 
 type phase uint8
@@ -91,6 +95,10 @@ type Controller struct {
 	hadQueue, hadHeavyLoss      bool
 	emptyRoundCount, drainCount int
 	lossShare                   float64
+	// overflowCount counts the reductions for heavy loss. Growth stays slow near the
+	// window that the last one set.
+	overflowCount  int
+	overflowWindow float64
 
 	// reducedAt is the last reduction. Packets sent before it cause no other.
 	reducedAt monotime.Time
@@ -118,6 +126,15 @@ func (c *Controller) GetQueueDelay() time.Duration {
 	return max(c.delay.getQueue()-c.delay.getNoise(), 0)
 }
 
+// GetDrainTime returns how long bytesInFlight need at the measured rate, or zero while
+// no queue shows that this rate is the path's limit.
+func (c *Controller) GetDrainTime(bytesInFlight int) time.Duration {
+	if c.rate.trainRate == 0 {
+		return 0
+	}
+	return monotime.ConvertSeconds(float64(bytesInFlight) / c.rate.getRate())
+}
+
 // GetLossShare returns the recent fraction of bytes lost.
 func (c *Controller) GetLossShare() float64 { return c.lossShare }
 
@@ -129,7 +146,7 @@ func (c *Controller) GetSendTime() monotime.Time { return c.pacer.GetSendTime() 
 
 // GetBurst returns the time whose packets should leave together.
 func (c *Controller) GetBurst() time.Duration {
-	return min(max(c.emptyRTT/burstDivisor, minBurst), maxBurst)
+	return max(min(c.emptyRTT/burstDivisor, maxBurst)>>c.overflowCount, minBurst)
 }
 
 // OnSent records a packet, which bytesInFlight includes. Its result belongs in the
@@ -182,17 +199,18 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 		}
 	case c.phase == phaseCompeting && queue > 0 && now < c.competingUntil:
 		if c.rate.roundRate*queue.Seconds() < maxCompetingQueue {
-			c.grow(competingIncrease*size/c.window, 1.25)
+			c.grow(PacketSize*size/c.window*(1+queue.Seconds()/competingIncreaseInterval.Seconds()), 1.25)
 		}
 	case isLong:
 		c.startDrain(now)
+	case c.hadHeavyLoss:
 	case c.phase == phaseStartup:
 		c.grow(size, 2)
 	case queue > 0:
 		c.grow(PacketSize*size/c.window, 1.25)
-	case !c.hadHeavyLoss:
+	default:
 		c.phase = phaseSteady
-		gain := min(minGain*float64(int(1)<<min(max(c.emptyRoundCount-emptyRoundLag, 0), 8)), 1)
+		gain := min(minGain*float64(int(1)<<min(max(c.emptyRoundCount-emptyRoundLag, 0), 8)), maxGain)
 		c.grow(max(gain, PacketSize/c.window)*size, 1.25+gain)
 	}
 }
@@ -215,7 +233,9 @@ func (c *Controller) startDrain(now monotime.Time) {
 	if c.drainCount == 0 {
 		c.windowBeforeDrains = c.window
 	}
-	c.drainCount++
+	if c.drainCount++; c.phase == phaseCompeting {
+		c.drainCount = competingDrainCount
+	}
 	c.phase, c.reducedAt, c.emptyRoundCount = phaseDrain, now, 0
 	c.window = c.getDrainWindow()
 }
@@ -234,10 +254,13 @@ func (c *Controller) endDrain(now monotime.Time, hasQueue bool) {
 
 // OnLost records a packet that later ones have overtaken.
 func (c *Controller) OnLost(now monotime.Time, size int, sentAt monotime.Time) {
+	if sentAt <= c.reducedAt {
+		return
+	}
 	c.roundLostBytes += size
 	switch {
-	case sentAt <= c.reducedAt || c.GetQueueDelay() == 0:
-	case c.phase == phaseCompeting:
+	case !c.delay.mayOverflow():
+	case c.phase == phaseCompeting && c.delay.isFull():
 		c.window, c.reducedAt = max(competingDecrease*c.window, minWindow), now
 	case c.phase == phaseSteady:
 		c.startDrain(now)
@@ -249,9 +272,11 @@ func (c *Controller) endRound(now monotime.Time) {
 	isHeavy := lossShare > heavyLossShare && c.roundLostBytes >= heavyLossBytes
 	if isHeavy && c.hadHeavyLoss {
 		c.phase, c.reducedAt, c.drainCount = phaseSteady, now, 0
-		c.window = max(min(c.window*(1-lossShare), max(float64(c.roundAckedBytes), c.window/2)), minWindow)
+		c.window = max(min(c.window*(1-heavyLossShare), max(float64(c.roundAckedBytes), c.window/2)), minWindow)
+		c.overflowWindow = c.window
+		isHeavy, c.overflowCount = false, min(c.overflowCount+1, maxOverflowCount)
 	}
-	if c.emptyRoundCount++; c.hadQueue || isHeavy {
+	if c.emptyRoundCount++; c.hadQueue || isHeavy || c.window < c.overflowWindow*5/4 {
 		c.emptyRoundCount = 0
 	}
 	c.lossShare += (lossShare - c.lossShare) / 8

@@ -14,10 +14,13 @@ const (
 	// samples and a share of the RTT. A burst of our own or one slow packet is no queue.
 	intervalSampleCount = 3
 	intervalDivisor     = 6
+	// The first samples set the jitter at once, before it can end the startup.
+	firstSampleCount = 48
 	// The noise allowance is jitterFactor times the jitter, within these bounds.
-	jitterFactor = 2
-	minNoise     = 4 * time.Millisecond
-	maxNoise     = 70 * time.Millisecond
+	jitterFactor                         = 2
+	minNoise                             = 4 * time.Millisecond
+	maxNoise                             = 70 * time.Millisecond
+	jitterRiseDivisor, jitterFallDivisor = 4, 16
 )
 
 // delayFilter separates the queue from the other parts of the one-way delay. Its
@@ -25,12 +28,13 @@ const (
 type delayFilter struct {
 	hasSample bool
 	// In both arrays index 0 is the current period and index 1 the previous one.
-	bases, minima             [2]time.Duration
+	bases, minima, peaks      [2]time.Duration
 	basePeriodAt, intervalAt  monotime.Time
-	sampleCount               int
+	sampleCount, totalCount   int
 	previous, largestIncrease time.Duration
-	// jitter is the typical largest increase between consecutive samples in one round.
-	jitter time.Duration
+	// jitter is the typical largest increase between consecutive samples in one round, and
+	// recentJitter the same without the slow fall.
+	jitter, recentJitter time.Duration
 }
 
 // addSample takes the delay of a packet that was sent at sentAt.
@@ -41,17 +45,28 @@ func (f *delayFilter) addSample(sentAt monotime.Time, delay, rtt time.Duration) 
 	}
 	if sentAt.Sub(f.basePeriodAt) > basePeriod {
 		f.bases, f.basePeriodAt = [2]time.Duration{delay, f.bases[0]}, sentAt
+		f.peaks = [2]time.Duration{0, f.peaks[0]}
 	}
 	if f.sampleCount >= intervalSampleCount && sentAt.Sub(f.intervalAt) > rtt/intervalDivisor {
 		f.minima, f.intervalAt, f.sampleCount = [2]time.Duration{delay, f.minima[0]}, sentAt, 0
 	}
 	f.sampleCount++
 	f.bases[0], f.minima[0] = min(f.bases[0], delay), min(f.minima[0], delay)
+	f.peaks[0] = max(f.peaks[0], f.getQueue())
 	f.largestIncrease, f.previous = max(f.largestIncrease, delay-f.previous), delay
+	if f.totalCount++; f.totalCount < firstSampleCount {
+		f.jitter = max(f.jitter, f.largestIncrease)
+	}
 }
 
 func (f *delayFilter) endRound() {
-	f.jitter += (min(f.largestIncrease, maxNoise) - f.jitter) / 4
+	// Dense packets hide jitter behind each other, so the estimate falls slowly.
+	divisor := time.Duration(jitterRiseDivisor)
+	if f.largestIncrease < f.jitter {
+		divisor = jitterFallDivisor
+	}
+	f.jitter += (min(f.largestIncrease, maxNoise/jitterFactor) - f.jitter) / divisor
+	f.recentJitter += (min(f.largestIncrease, maxNoise) - f.recentJitter) / jitterRiseDivisor
 	f.largestIncrease = 0
 }
 
@@ -61,6 +76,12 @@ func (f *delayFilter) getBase() time.Duration { return min(f.bases[0], f.bases[1
 func (f *delayFilter) getQueue() time.Duration {
 	return max(min(f.minima[0], f.minima[1])-f.getBase(), 0)
 }
+
+// mayOverflow reports whether the queue stands out from the present jitter, so that a loss may be its doing.
+func (f *delayFilter) mayOverflow() bool { return f.getQueue() > minNoise+jitterFactor*f.recentJitter }
+
+// isFull reports whether the queue is near the longest of the last periods, as it is when it overflows.
+func (f *delayFilter) isFull() bool { return f.getQueue() > max(f.peaks[0], f.peaks[1])*7/8 }
 
 // getNoise returns how much of getQueue may be jitter.
 func (f *delayFilter) getNoise() time.Duration { return min(minNoise+jitterFactor*f.jitter, maxNoise) }

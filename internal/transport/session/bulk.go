@@ -11,8 +11,8 @@ const (
 	// A sender reports a backlog that lasts bulkDelay. The report holds for bulkHold.
 	bulkDelay = 200 * time.Millisecond
 	bulkHold  = 1500 * time.Millisecond
-	// sharedLimitScore is the share of recent queues that all paths must have seen.
-	sharedLimitScore = 0.6
+	// sharedLimitScore is how alike the paths' queues are, from 0 to 1, if they are one.
+	sharedLimitScore = 0.5
 )
 
 // bulkState tells the client whether more relays would raise throughput.
@@ -23,8 +23,8 @@ type bulkState struct {
 	startedAt, reportedAt monotime.Time
 	isLimitShared         bool
 
-	// sharingScore is the recent share of this endpoint's window reductions at which its
-	// other paths had a queue too. scoredAt is the last of them.
+	// sharingScore compares the paths' queues at this endpoint's recent window
+	// reductions. scoredAt is the last of them.
 	sharingScore  float64
 	scoredAt      monotime.Time
 	isRateLimited bool
@@ -54,8 +54,9 @@ func (e *engine) recordSharing(path *pathState) {
 	}
 	for _, other := range e.paths {
 		if other != path && other.health == healthResponsive && e.isCarrying(other) {
-			score := min(2*other.controller.GetQueueDelay().Seconds()/queue.Seconds(), 1)
-			e.bulk.sharingScore, e.bulk.scoredAt = e.bulk.sharingScore+(score-e.bulk.sharingScore)/3, e.now
+			otherQueue := other.controller.GetQueueDelay()
+			score := min(queue, otherQueue).Seconds() / max(queue, otherQueue).Seconds()
+			e.bulk.sharingScore, e.bulk.scoredAt = e.bulk.sharingScore+(score-e.bulk.sharingScore)/4, e.now
 		}
 	}
 }

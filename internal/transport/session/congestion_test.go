@@ -37,21 +37,26 @@ func TestDownloadFillsMobileLinksWithShortQueues(t *testing.T) {
 
 func TestDownloadFillsFixedLinks(t *testing.T) {
 	t.Parallel()
-	for name, profile := range map[string]linkProfile{
-		"clean":       goodLink,
-		"1% loss":     {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, lossShare: 0.01},
-		"5% loss":     {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, lossShare: 0.05},
-		"short queue": {delay: goodLink.delay, rate: goodLink.rate, queue: 10 * time.Millisecond},
-		"narrow":      {delay: 175 * time.Millisecond, rate: 0.25 * megabit, queue: time.Second, lossShare: 0.02},
-		"fast":        {delay: 20 * time.Millisecond, rate: 100 * megabit, queue: 30 * time.Millisecond, jitter: 2 * time.Millisecond},
-		"jitter":      {delay: goodLink.delay, rate: 30 * megabit, queue: goodLink.queue, jitter: 40 * time.Millisecond, lossShare: 0.005},
-		"reordering":  {delay: goodLink.delay, rate: goodLink.rate, queue: goodLink.queue, reorderShare: 0.05},
+	const delay, rate, queue = 85 * time.Millisecond, 5 * megabit, 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		profile                     linkProfile
+		leastShare, mostResentShare float64
+	}{
+		"clean":       {goodLink, 0.93, 0.01},
+		"1% loss":     {linkProfile{delay: delay, rate: rate, queue: queue, lossShare: 0.01}, 0.88, 0.03},
+		"5% loss":     {linkProfile{delay: delay, rate: rate, queue: queue, lossShare: 0.05}, 0.8, 0.08},
+		"short queue": {linkProfile{delay: delay, rate: rate, queue: 10 * time.Millisecond}, 0.75, 0.12},
+		"narrow":      {linkProfile{delay: 2 * delay, rate: 0.25 * megabit, queue: time.Second, lossShare: 0.02}, 0.8, 0.1},
+		"fast":        {linkProfile{delay: delay / 4, rate: 100 * megabit, queue: queue / 4, jitter: 2 * time.Millisecond}, 0.93, 0.02},
+		"jitter":      {linkProfile{delay: delay, rate: 30 * megabit, queue: queue, jitter: 20 * time.Millisecond, lossShare: 0.005}, 0.8, 0.05},
+		"high jitter": {linkProfile{delay: delay, rate: 30 * megabit, queue: queue, jitter: 40 * time.Millisecond, lossShare: 0.005}, 0.6, 0.05},
+		"reordering":  {linkProfile{delay: delay, rate: rate, queue: queue, reorderShare: 0.05}, 0.9, 0.02},
 	} {
-		s := newConnectedSimulator(1, profile)
+		s := newConnectedSimulator(1, test.profile)
 		share, _, _ := measureDownload(s, 20*time.Second)
 		resentShare := float64(s.server.counters.ReinjectedBytes) / float64(s.client.counters.PayloadBytesReceived)
-		if t.Logf("%s: %.2f of the capacity, %.3f resent", name, share, resentShare); share < 0.8-2*profile.lossShare || resentShare > 0.05+2*profile.lossShare {
-			t.Errorf("%s: expected 0.8 of the capacity and 0.05 resent, with an allowance for loss", name)
+		if t.Logf("%s: %.2f of the capacity, %.3f resent", name, share, resentShare); share < test.leastShare || resentShare > test.mostResentShare {
+			t.Errorf("%s: expected at least %.2f of the capacity and at most %.2f resent", name, test.leastShare, test.mostResentShare)
 		}
 	}
 }

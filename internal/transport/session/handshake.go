@@ -12,6 +12,9 @@ type handshake struct {
 	confirmFrom               wire.PacketNumber
 	// hasConfirm is set at the server by the client's confirm frame.
 	hasConfirm bool
+	// isPeerRecent is FlagRecent of the peer's hello.
+	isPeerRecent bool
+	wasVerified  bool
 }
 
 // isVerified reports whether a full-size packet has passed in each direction.
@@ -37,6 +40,9 @@ func (e *engine) appendHandshake(path *pathState) {
 		if e.isMetered {
 			hello.Flags = wire.FlagMetered
 		}
+		if e.isRecentlyConfirmed() {
+			hello.Flags |= wire.FlagRecent
+		}
 		e.output.appendReliable(hello, nil)
 		e.output.padTo(path.minSize)
 	}
@@ -51,12 +57,12 @@ func (p *pathState) repeatHandshake() {
 	p.needsHello, p.needsConfirm = !p.isHelloAcknowledged, p.confirmFrom > 0 && !p.isConfirmed
 }
 
-// advanceHandshake runs after each packet. The client's confirm frame follows its
+// advanceHandshake acts on what has arrived. The client's confirm frame follows its
 // acknowledgement of the server's hello, so both ends have verified the path when the
 // server reads it, and the client knows so from the reply.
-func (e *engine) advanceHandshake(path *pathState, wasVerified bool) {
-	if path.isVerified() && !wasVerified {
-		e.events.hasStateChange = true
+func (e *engine) advanceHandshake(path *pathState) {
+	if path.isVerified() && !path.wasVerified {
+		path.wasVerified, e.events.hasStateChange = true, true
 		if e.isClient {
 			path.requestConfirmation()
 		}

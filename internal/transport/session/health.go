@@ -31,7 +31,7 @@ const (
 	// a steady flow, after activeProbeInterval if the session was active, and
 	// then at doubling intervals up to idleProbeInterval.
 	streamingProbeInterval = 120 * time.Millisecond
-	activeProbeInterval    = 1500 * time.Millisecond
+	activeProbeInterval    = time.Second
 	idleProbeInterval      = 10 * time.Second
 	// Unanswered probes are repeated twice in a round trip, and then at a quarter of the
 	// silence so far, within these bounds.
@@ -120,6 +120,7 @@ func (e *engine) getHealthDeadline(path *pathState) monotime.Time {
 // checkPaths updates the health of each path and of the session.
 func (e *engine) checkPaths() {
 	for _, path := range e.paths {
+		e.advanceHandshake(path)
 		if e.now >= path.lossAt {
 			e.detectLosses(path)
 		}
@@ -164,7 +165,7 @@ func (e *engine) markLate(path *pathState) {
 	path.rescueFrom = 0
 	for packet := range path.history.Since(0) {
 		path.recordMissingSize(e.now, packet.Size)
-		if packet.SentAt < path.progressAt.Add(-path.rtt.Min/3) {
+		if packet.SentAt < path.progressAt.Add(-path.rtt.Min/2) {
 			path.rescueFrom = packet.Number + 1
 		}
 	}
@@ -241,7 +242,7 @@ func (e *engine) sendProbe(path *pathState) monotime.Time {
 	}
 	e.output.appendPing(flags)
 	e.output.padTo(path.unprovenSize)
-	if path.health != healthResponsive && e.findBestPath(nil) == path && e.allowsStreamFrames() {
+	if path.health != healthResponsive && e.findBestPath(nil) == path && e.allowsStreamFrames(path) {
 		e.requeueOldest(path)
 		e.appendQueuedFrames(path, classBulk)
 	}

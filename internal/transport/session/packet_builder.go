@@ -30,8 +30,8 @@ type packetContent struct {
 	deliveredBefore uint64
 	// isImmediate is set if the peer acknowledges the packet without delay.
 	isImmediate bool
-	// isRequeued is set once the frames have been queued again.
-	isRequeued bool
+	// isRequeued is set once the frames have been queued again, and isCopied once they travel twice.
+	isRequeued, isCopied bool
 }
 
 type sentPacket = recovery.Sent[packetContent]

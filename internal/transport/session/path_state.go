@@ -158,7 +158,11 @@ func (e *engine) handOver(path *pathState) {
 	if path.successor != nil && path.successor.err == nil || !e.isCarrying(path) {
 		return
 	}
-	if best := e.findBestPath(path); best != nil && best.health == healthResponsive {
+	best := e.findBestPath(path)
+	if best == nil || best.health != healthResponsive {
+		return
+	}
+	if isAtOwnLimit := e.bulk.isActive && e.isCarrying(best) && e.bulk.sharingScore < sharedLimitScore; !isAtOwnLimit {
 		path.successor = best
 		path.successorWindow = best.controller.TakeOver(e.getSendRate(path), e.getSendRate(best))
 	}

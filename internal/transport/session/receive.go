@@ -28,7 +28,7 @@ func (e *engine) receive(path *pathState, packet Packet) {
 	path.receivedBytes += uint64(size)
 	path.receiveMeter.Add(e.now, size)
 	e.counters.FrameBytesReceived += uint64(size)
-	wasVerified, heardAt := path.isVerified(), e.now
+	heardAt := e.now
 	isStored, requiresAck, ackDelay := true, false, path.rtt.GetAckDelay()
 	for e.parser.Reset(packet.Payload); e.parser.Next(); {
 		frame := &e.parser.Frame
@@ -56,7 +56,6 @@ func (e *engine) receive(path *pathState, packet Packet) {
 		e.fail(fmt.Errorf("%w: %w", ErrProtocol, err))
 	}
 	path.heardAt = heardAt
-	e.advanceHandshake(path, wasVerified)
 	if !isStored {
 		return
 	}
@@ -81,6 +80,7 @@ func (e *engine) handleFrame(path *pathState, frame *wire.Frame, packetSize int)
 			return newProtocolError("hello in a packet of %d bytes, expected at least %d", packetSize, path.minSize)
 		}
 		path.hasHello, e.isMetered = true, e.isMetered || frame.Flags&wire.FlagMetered != 0
+		path.isPeerRecent = frame.Flags&wire.FlagRecent != 0
 	case wire.TypeConfirm:
 		path.hasConfirm = !e.isClient
 	case wire.TypeRetire:

@@ -25,6 +25,10 @@ const (
 	copyRate  = 4 << 10
 	copyShare = 0.05
 	copyBurst = 32 << 10
+	// provenBytes on a path show its rate. Until then it may be far slower than another.
+	provenBytes = 32 << 10
+	// copyOverhead is what a packet costs on the wire beyond its payload.
+	copyOverhead = 100
 )
 
 // copyQueue holds the copies that are not yet due, and their budget.
@@ -91,22 +95,71 @@ func (e *engine) sendCopies() {
 	for e.copies.getDueTime() <= e.now {
 		next := e.copies.pending.Pop()
 		path := e.findBestPath(nil)
-		if other := e.findBestPath(next.path); other != nil && other.getRank() == path.getRank() && other.rtt.Smoothed < path.rtt.Smoothed*3/2 {
+		if other := e.findBestPath(next.path); other != nil && other.getRank() == 0 && other.rtt.Smoothed < path.rtt.Smoothed*3/2 {
 			path = other
 		}
-		if e.getSendTime(path, true) > e.now || e.getRateLimitTime(true) > e.now || next.end > next.stream.sendLimit ||
-			!e.copies.takeCredit(e.now, int(next.end-next.start)+copyOverhead) {
-			continue
-		}
-		for gap := next.stream.acknowledged.FindGap(next.start, next.end); gap.Start < gap.End; {
-			e.startPacket(path)
-			frame := e.appendDataFrame(next.stream, gap)
-			e.finishPacket(path)
-			e.counters.DuplicatedBytes += uint64(frame.Length)
-			gap.Start = getSendEnd(&frame)
-		}
+		e.sendCopy(path, next.stream, next.start, next.end)
 	}
 }
 
-// copyOverhead is what a packet costs on the wire beyond its payload.
-const copyOverhead = 100
+// sendCopy sends [start, end) of stream again, and reports false if a limit forbids that.
+func (e *engine) sendCopy(path *pathState, stream *streamState, start, end wire.Offset) bool {
+	gap := stream.acknowledged.FindGap(start, min(end, stream.getSendableEnd()))
+	if stream.isRemoved || gap.Start >= gap.End {
+		return true
+	}
+	if e.getSendTime(path, true) > e.now || e.getRateLimitTime(true) > e.now || !e.copies.takeCredit(e.now, int(gap.End-gap.Start)+copyOverhead) {
+		return false
+	}
+	for gap.Start < gap.End {
+		e.startPacket(path)
+		frame := e.appendDataFrame(stream, gap)
+		e.output.content.isCopied = true
+		e.finishPacket(path)
+		e.counters.DuplicatedBytes += uint64(frame.Length)
+		gap.Start = getSendEnd(&frame)
+	}
+	return true
+}
+
+// rescueSlowPackets is for a session with nothing else to send. It copies the packets that
+// another path would deliver sooner than their own, and returns when there may be more.
+func (e *engine) rescueSlowPackets() monotime.Time {
+	rescueAt := monotime.Never
+	for _, path := range e.paths {
+		if other := e.findBestPath(path); path.history.Len() > 0 && other != nil && other.getRank() == 0 && !e.isMetered {
+			rescueAt = min(rescueAt, e.rescueSlowPath(path, other))
+		}
+	}
+	return rescueAt
+}
+
+func (e *engine) rescueSlowPath(path, other *pathState) monotime.Time {
+	otherRTT := max(other.rtt.Smoothed, other.rtt.Latest) + other.rtt.GetMargin(0)
+	bytesAhead, isUnproven := 0, path.sentBytes < provenBytes
+	rescueAt := monotime.Never
+	for packet := range path.history.Since(0) {
+		bytesAhead += packet.Size
+		// A packet that is overdue on the other path's scale is taken to need as long again.
+		overdueAt := packet.SentAt.Add(otherRTT*3/2 + other.rtt.GetAckDelay())
+		isSlow := e.now >= overdueAt || (isUnproven && bytesAhead > interactiveBytes) || path.controller.GetDrainTime(bytesAhead) > otherRTT
+		switch {
+		case packet.Content.isRequeued || packet.Content.isCopied || packet.Content.first.Type != wire.TypeData:
+		case !isSlow && !isUnproven && path.controller.GetDrainTime(path.history.GetBytesInFlight()) <= otherRTT:
+			return min(rescueAt, overdueAt)
+		case isSlow:
+			if e.getSendTime(other, false) == monotime.Never {
+				return monotime.Never
+			}
+			for frame := range packet.Content.iterateFrames {
+				if frame.Type == wire.TypeData && !e.sendCopy(other, frame.stream, frame.Offset, getSendEnd(&frame.Frame)) {
+					return monotime.Never
+				}
+			}
+			packet.Content.isCopied = true
+		default:
+			rescueAt = min(rescueAt, overdueAt)
+		}
+	}
+	return rescueAt
+}

@@ -12,8 +12,9 @@ import (
 //
 //   - The client restarts its window only once it knows that the server has.
 //   - A window stays open for a path whose first frames are arriving at its end.
-//   - No stream data is sent later than resumeGrace into an outage, so that an
-//     application gets no bytes from a session that is about to expire.
+//   - An unconfirmed path gets stream data only while neither endpoint is more than
+//     resumeGrace into an outage, so that an application gets no bytes from a session
+//     that is about to expire.
 
 const (
 	// resumeGrace lets a path that connects at the end of ResumeWindow finish
@@ -22,8 +23,8 @@ const (
 	// confirmationGrace replaces it once the peer's hello has arrived on a new path.
 	// It covers two round trips through congested queues.
 	confirmationGrace = 10 * time.Second
-	// suspectSendDuration is how long an outage's suspect paths still get data. If they
-	// deliver it, the peer's window starts that much later.
+	// suspectSendDuration is how long a suspect path still gets data. If it
+	// delivers that, the peer's window starts that much later.
 	suspectSendDuration = 500 * time.Millisecond
 	// minPause is more than a loaded host delays a timer.
 	minPause = 2 * time.Second
@@ -69,11 +70,14 @@ func (e *engine) getResumeDeadline() monotime.Time {
 	return e.confirmedAt.Add(ResumeWindow + resumeGrace)
 }
 
-// allowsStreamFrames reports whether stream data may be sent. A session that has never
+func (e *engine) isRecentlyConfirmed() bool { return e.now < e.confirmedAt.Add(resumeGrace) }
+
+// allowsStreamFrames reports whether stream data may be sent on path. A session that has never
 // been connected has no accepted stream to lose, and its first request must not wait.
-func (e *engine) allowsStreamFrames() bool {
-	if e.isConfirmed || e.confirmedAt == 0 || e.now < e.confirmedAt.Add(suspectSendDuration) {
-		return true
+func (e *engine) allowsStreamFrames(path *pathState) bool {
+	if path.health == healthSuspect && e.now >= path.suspectAt.Add(suspectSendDuration) {
+		return false
 	}
-	return e.now < e.confirmedAt.Add(resumeGrace) && slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.health != healthSuspect })
+	isReplacement := path.addedAt >= e.confirmedAt && e.isRecentlyConfirmed() && (e.isClient || path.isPeerRecent)
+	return path.isConfirmed || e.confirmedAt == 0 || isReplacement
 }

@@ -25,7 +25,7 @@ func (p *pathState) getRank() int {
 	switch {
 	case p.health != healthResponsive:
 		return 2 + int(p.health)
-	case !p.isVerified():
+	case !p.isConfirmed:
 		return 2
 	case p.isRetiring:
 		return 1
@@ -77,7 +77,7 @@ func (e *engine) selectPath(best *pathState, isUrgent bool) (selected *pathState
 		return best, retryAt
 	}
 	for _, path := range e.paths {
-		if path == best || path.getRank() != best.getRank() || !e.isWorthUsing(path) {
+		if path == best || path.getRank() != best.getRank() || !e.allowsStreamFrames(path) || !e.isWorthUsing(path) {
 			continue
 		}
 		if sendAt := e.getSendTime(path, isUrgent); sendAt > e.now {
@@ -122,7 +122,7 @@ func (e *engine) getRateLimitTime(isUrgent bool) monotime.Time {
 // schedule sends what is queued and allowed, and returns when it can send more.
 func (e *engine) schedule() monotime.Time {
 	best := e.findBestPath(nil)
-	if best == nil || !e.allowsStreamFrames() {
+	if best == nil || !e.allowsStreamFrames(best) {
 		return monotime.Never
 	}
 	if best.health == healthResponsive {
@@ -136,11 +136,7 @@ func (e *engine) schedule() monotime.Time {
 		class := e.getNextClass()
 		if class == classNone {
 			e.backlogAt = monotime.Never
-			rescueAt := e.rescueSlowPacket(best)
-			if rescueAt <= e.now {
-				continue
-			}
-			return min(e.copies.getDueTime(), rescueAt)
+			return min(e.copies.getDueTime(), e.rescueSlowPackets())
 		}
 		isUrgent := class == classInteractive
 		path, retryAt := (*pathState)(nil), e.getRateLimitTime(isUrgent)
@@ -175,35 +171,6 @@ func (e *engine) rescueLatePacket(best *pathState) bool {
 		}
 	}
 	return false
-}
-
-// rescueSlowPacket is for a session with nothing else to send. It requeues one packet that
-// best would deliver sooner than the path that has it, and then returns now. Otherwise it
-// returns when there will be one.
-func (e *engine) rescueSlowPacket(best *pathState) monotime.Time {
-	rescueAt := monotime.Never
-	if e.isMetered || best.getRank() != 0 || e.getSendTime(best, false) == monotime.Never {
-		return rescueAt
-	}
-	for _, path := range e.paths {
-		if path == best || path.history.Len() == 0 {
-			continue
-		}
-		packet := path.findRescuable()
-		if packet == nil {
-			continue
-		}
-		// A packet that is older than a round trip on best is taken to need as long again.
-		budget := best.rtt.Smoothed + best.rtt.GetAckDelay() + best.rtt.GetMargin(maxLateMargin)
-		dueAt := packet.SentAt.Add(budget + best.rtt.Smoothed/2)
-		if dueAt > e.now && packet.SentAt.Add(path.rtt.Latest) < e.now.Add(budget) {
-			rescueAt = min(rescueAt, dueAt)
-		} else if e.copies.takeCredit(e.now, packet.Size) {
-			e.requeueFrames(packet)
-			return e.now
-		}
-	}
-	return rescueAt
 }
 
 // getNextClass returns the most urgent class that has frames to send.

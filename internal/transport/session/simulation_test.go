@@ -268,7 +268,7 @@ func (s *faultSchedule) planFaults(duration time.Duration) {
 		s.brokenAt = monotime.Time(duration)
 		s.scheduleAfter(duration, func() {
 			for _, path := range s.paths {
-				path.dropSilently()
+				path.up.remotePath, path.down.remotePath = nil, nil
 			}
 		})
 		return
@@ -320,7 +320,7 @@ func (s *faultSchedule) checkOutcome() {
 		for _, a := range []*application{client, client.peer} {
 			// The peer of an application that closes early still gets all its data.
 			// A stream can be refused for memory, but not ended once it is open.
-			refusal, isRefused := errors.AsType[*OpenError](client.readError)
+			refusal, isRefused := errors.AsType[*OpenError](client.state.err)
 			mustComplete := (!isRefused || refusal.Code != CodeLimit || !s.server.budget.node.IsShort()) && s.brokenAt == monotime.Never && !a.isAborting() && a.peer.resetAfter < 0
 			if mustComplete && !a.hasEOF {
 				s.reportViolation("P1: read %d of %d bytes: %v", a.readSize, a.peer.writeSize, a.readError)

@@ -184,8 +184,12 @@ func (d *direction) deliver(packet Packet) {
 
 // Close tells the other end, as a relay does, unless the direction has been cut.
 func (d *direction) Close() error {
-	if d.remainingPackets > 0 && d.remotePath != nil {
-		sendOver(d.route, packetOverhead, func() { d.receiver.apply(func() { d.receiver.losePath(d.remotePath, io.EOF) }) })
+	if d.remainingPackets > 0 {
+		sendOver(d.route, packetOverhead, func() {
+			if d.remotePath != nil {
+				d.receiver.apply(func() { d.receiver.losePath(d.remotePath, io.EOF) })
+			}
+		})
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (s *streamState) findLost() (container.Range[wire.Offset], bool) {
 			return gap, gap.Start < gap.End
 		}
 	}
-	s.lost = nil
+	s.lost, s.lostBytes = nil, 0
 	return container.Range[wire.Offset]{}, false
 }
 
@@ -128,11 +128,14 @@ func (e *engine) updateSender(stream *streamState) {
 	sendable, class := 0, classNone
 	if !stream.isRemoved {
 		sendable = max(int(stream.getSendableEnd())-int(stream.sentOffset), 0) + stream.datagrams.getUnsentSize()
-		lost, hasLost := stream.findLost()
+		_, hasLost := stream.findLost()
+		if hasLost {
+			sendable += max(stream.lostBytes, 1)
+		}
 		isSparse := stream.sendMeter.GetRate(e.now) < sparseRate
 		switch {
-		case !hasLost && sendable == 0:
-		case isSparse && sendable+int(lost.End-min(lost.Start, lost.End)) <= interactiveBytes:
+		case sendable == 0:
+		case isSparse && sendable <= interactiveBytes:
 			class = classInteractive
 		case hasLost:
 			class = classResend
@@ -153,7 +156,7 @@ func (e *engine) appendStreamFrame(path *pathState, stream *streamState) int {
 	var frame wire.Frame
 	if lost, hasLost := stream.findLost(); hasLost {
 		frame = e.appendDataFrame(stream, lost)
-		stream.lost[0].Start = getSendEnd(&frame)
+		stream.lost[0].Start, stream.lostBytes = getSendEnd(&frame), stream.lostBytes-frame.Length
 		e.counters.ReinjectedBytes += uint64(frame.Length)
 		e.planCopy(path, stream, &frame, true)
 	} else if end := stream.getSendableEnd(); stream.sentOffset < end {
@@ -185,7 +188,7 @@ func (e *engine) appendDataFrame(stream *streamState, interval container.Range[w
 
 func (e *engine) requeueData(stream *streamState, start, end wire.Offset) {
 	if !stream.isRemoved {
-		stream.lost = container.InsertRange(stream.lost, start, end)
+		stream.lost, stream.lostBytes = container.InsertRange(stream.lost, start, end), stream.lostBytes+int(end-start)
 		e.updateSender(stream)
 	}
 }

@@ -61,6 +61,8 @@ type streamState struct {
 	isWriterWaiting bool
 	turn            sendTurn
 	sendMeter       congestion.Meter
+	// lostBytes is at least the unacknowledged part of lost.
+	lostBytes int
 	// sendableBytes is the stream's share of the engine's total.
 	sendableBytes int
 

@@ -62,6 +62,8 @@ const (
 
 	// FlagMetered, in a hello, turns off speculative copies in both directions.
 	FlagMetered Flags = 1
+	// FlagRecent, in a hello, says that the sender's resume window has hardly begun.
+	FlagRecent Flags = 2
 	// FlagRetry, in a ping, says that the sender's earlier packets got no reply.
 	FlagRetry Flags = 1
 	// flagForeign, in an acknowledgement, adds the path ID.

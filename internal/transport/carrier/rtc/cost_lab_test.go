@@ -82,4 +82,3 @@ func BenchmarkLabSetup(b *testing.B) {
 		}
 	}
 }
-

@@ -31,7 +31,7 @@ func (p *peer) handshakeDTLS(ctx context.Context, remote carrier.Descriptor) (co
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}),
 		dtls.WithCertificates(p.certificate),
 		dtls.WithMTU(handshakeFragmentSize),
-		dtls.WithFlightInterval(p.agent.GetRoundTrip()+flightMargin),
+		dtls.WithFlightInterval(p.agent.GetRoundTrip() + flightMargin),
 		dtls.WithReplayProtectionWindow(replayWindow),
 		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256),
 		dtls.WithEllipticCurves(elliptic.X25519, elliptic.P256, elliptic.P384),

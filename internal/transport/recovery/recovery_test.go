@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
+
+func TestOnlyPacketsThatArrivedAreAcknowledged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var receiver Receiver
+		arrivals := map[wire.PacketNumber]monotime.Time{}
+		for index, value := range rapid.SliceOfN(rapid.Uint64Max(200), 1, 300).Draw(t, "numbers") {
+			number, now := wire.PacketNumber(value), monotime.Time(index+1)*monotime.Time(time.Millisecond)
+			if receiver.IsDuplicate(number) {
+				continue
+			} else if arrivals[number] != 0 {
+				t.Fatalf("packet %d was accepted twice", number)
+			}
+			receiver.Add(now, number)
+			arrivals[number] = now
+			var ack wire.Ack
+			if receiver.Describe(now, &ack); len(ack.Ranges) > wire.MaxAckRanges {
+				t.Fatalf("%d ranges", len(ack.Ranges))
+			}
+			for _, interval := range ack.Ranges {
+				for reported := interval.Start; reported < interval.End; reported++ {
+					if arrivals[reported] == 0 {
+						t.Fatalf("packet %d is acknowledged and never arrived", reported)
+					}
+				}
+			}
+			for offset, receivedAt := range ack.ReceiveTimes {
+				if expected := arrivals[ack.GetLargest()-wire.PacketNumber(offset)]; receivedAt != expected {
+					t.Fatalf("receive time %d is %v, expected %v", offset, receivedAt, expected)
+				}
+			}
+			if index%3 == 0 {
+				receiver.MarkReported()
+			}
+		}
+	})
+}
+
+func TestLossNeedsLaterPacketsOrTimeAndAdaptsToReordering(t *testing.T) {
+	const rttDuration = 160 * time.Millisecond
+	var history History[struct{}]
+	for number := range wire.PacketNumber(12) {
+		history.Add(Sent[struct{}]{Number: number, Size: 1})
+	}
+	rtt, now := NewRTT(rttDuration), monotime.Time(rttDuration)
+	check := func(expected []wire.PacketNumber, expectedWait time.Duration, ranges ...wire.PacketRange) {
+		t.Helper()
+		history.Acknowledge(&wire.Ack{Ranges: ranges}, func(*Sent[struct{}]) {})
+		var lost []wire.PacketNumber
+		lossAt := history.DetectLosses(now, &rtt, func(packet *Sent[struct{}]) { lost = append(lost, packet.Number) })
+		if wait := min(lossAt.Sub(now), time.Hour); !slices.Equal(lost, expected) || wait != expectedWait {
+			t.Fatalf("after %v packets %v are lost and the next is due in %v, expected %v and %v", ranges, lost, wait, expected, expectedWait)
+		}
+	}
+	check(nil, rttDuration/reorderingDivisor, wire.PacketRange{Start: 1, End: 3})
+	check([]wire.PacketNumber{0}, time.Hour, wire.PacketRange{Start: 1, End: 4})
+	// Packet 0 arrives after all, so order no longer proves a loss.
+	check(nil, 2*rttDuration/reorderingDivisor, wire.PacketRange{Start: 5, End: 11}, wire.PacketRange{Start: 0, End: 4})
+	now = now.Add(2 * rttDuration / reorderingDivisor)
+	check([]wire.PacketNumber{4}, time.Hour, wire.PacketRange{Start: 5, End: 11})
+	if history.GetBytesInFlight() != 1 {
+		t.Fatalf("%d bytes are in flight, expected 1", history.GetBytesInFlight())
+	}
+}
