@@ -315,13 +315,20 @@ func (s *faultSchedule) isFinished() bool {
 	return true
 }
 
+// isRefusedForMemory holds only for an open: a stream that is open must not be ended for memory.
+func (s *faultSchedule) isRefusedForMemory(client *application) bool {
+	if client.state == nil {
+		return false
+	}
+	refusal, isRefused := errors.AsType[*OpenError](client.state.err)
+	return isRefused && refusal.Code == CodeLimit && s.server.budget.node.IsShort()
+}
+
 func (s *faultSchedule) checkOutcome() {
 	for _, client := range s.applications {
 		for _, a := range []*application{client, client.peer} {
 			// The peer of an application that closes early still gets all its data.
-			// A stream can be refused for memory, but not ended once it is open.
-			refusal, isRefused := errors.AsType[*OpenError](client.state.err)
-			mustComplete := (!isRefused || refusal.Code != CodeLimit || !s.server.budget.node.IsShort()) && s.brokenAt == monotime.Never && !a.isAborting() && a.peer.resetAfter < 0
+			mustComplete := !s.isRefusedForMemory(client) && s.brokenAt == monotime.Never && !a.isAborting() && a.peer.resetAfter < 0
 			if mustComplete && !a.hasEOF {
 				s.reportViolation("P1: read %d of %d bytes: %v", a.readSize, a.peer.writeSize, a.readError)
 			}
