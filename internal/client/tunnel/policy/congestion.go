@@ -25,8 +25,6 @@ const (
 	minRecoveredSilence, slowBridgeTTL = time.Second, 30 * time.Second
 	// slowBridgeSilence is how long a slow bridge may be silent before it counts as lost.
 	slowBridgeSilence = 10 * time.Second
-	// stalledMatchTimeout is how long a live relay may lead nowhere while no other slot is free.
-	stalledMatchTimeout = time.Second
 )
 
 type congestion struct {
@@ -105,11 +103,11 @@ func (p *Policy) releaseStalledMatch() {
 		return
 	}
 	stalled := findItem(p.matches, func(m *match) bool {
-		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, stalledMatchTimeout)
+		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, singleMatchSilence)
 	})
 	if stalled != nil && p.hasBudget(1) {
 		p.closeMatch(stalled)
-		p.outage.lastFailure = stalled.getBridgeFailure()
-		p.outage.failureCount++
+		p.outage.recordFailure(p.now, stalled.getBridgeFailure(), 0)
+		p.outage.delay = p.roundTrip // The relay must first offer the slot again.
 	}
 }

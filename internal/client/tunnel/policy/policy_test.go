@@ -134,7 +134,7 @@ func TestNewStreamsLeaveASilentOwner(t *testing.T) {
 	for name, test := range map[string]struct {
 		maxMatches, slotCount int
 		timeout               time.Duration
-	}{"spare": {4, 10, 2 * time.Second}, "no spare": {1, 10, 2 * time.Second}, "full pool": {1, 0, 4500 * time.Millisecond}} {
+	}{"spare": {4, 10, 2 * time.Second}, "no spare": {1, 10, 2 * time.Second}, "full pool": {1, 0, 3 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			s := startConnected(t, test.maxMatches)
 			owner := s.getOwner()

@@ -160,6 +160,9 @@ func (p *Policy) requestSpare(minCount, targetCount int) {
 	keptCount := len(held) - len(filterItems(held, p.shouldReplace))
 	request := p.newRequest(signaling.KindSpare, p.primary)
 	request.IsFurther, request.AvoidsOpenRelays = keptCount >= minCount, notice.LeavesOpenRelays
+	if request.IsFurther && p.isBridgeSlow() {
+		return
+	}
 	// A spare leaves one request of the budget for an outage.
 	if keptCount < targetCount && p.hasPassed(p.getSpareRetry(request.IsFurther).retryTime) && p.hasBudget(2) {
 		p.startMatch(request)
