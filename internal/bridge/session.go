@@ -39,8 +39,7 @@ type ownedSession struct {
 	dialLimiter *rate.Limiter
 	// firstMatch created the session.
 	firstMatch signaling.MatchID
-	// ticketSession stands for the session at the brokers. Its low byte is the
-	// session's rank in giving up spares.
+	// ticketSession stands for the session at the brokers.
 	ticketSession uint64
 	streamCount   atomic.Int32
 	// uploadLimiter is nil without session_max_mbit.

@@ -1,11 +1,11 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"time"
 
-	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -13,42 +13,81 @@ import (
 
 // spareState is what the slot policy keeps for one session, under its mutex.
 type spareState struct {
-	// isScarce is what the client was last told.
-	isScarce bool
+	slots feedback.SessionSlots[*session.Path]
+	// notice is what the client was last told.
+	notice control.Scarcity
 }
 
-// runSlotPolicy gives back spare matches while the brokers report that relays are short.
+// runSlotPolicy tells the brokers which slots this node's sessions could give up, and gives
+// up those that they ask for.
 func (n *node) runSlotPolicy(ctx context.Context) {
-	for backoff.Sleep(ctx, maintenanceInterval) == nil {
-		scarcity := n.reporter.GetScarcity()
-		for _, owned := range n.sessions.listSessions() {
-			owned.applyScarcity(scarcity)
+	ticker := time.NewTicker(feedback.ReportInterval)
+	defer ticker.Stop()
+	var index feedback.ReleaseIndex[*ownedSession]
+	for {
+		select {
+		case <-ticker.C:
+			index = n.indexSlots(time.Now())
+		case release := <-n.reporter.Releases():
+			index.ServeRelease(release, func(owned *ownedSession) bool { return owned.releaseSlot(release, time.Now()) })
+		case <-ctx.Done():
+			return
 		}
+		n.reporter.SetReleasable(index.CountCandidates())
 	}
 }
 
-func (s *ownedSession) applyScarcity(scarcity feedback.Scarcity) {
+// indexSlots also tells each session whether others wait for its slots.
+func (n *node) indexSlots(now time.Time) (index feedback.ReleaseIndex[*ownedSession]) {
+	scarceGroups := n.reporter.GetScarceGroups()
+	var idle, active []*ownedSession
+	for _, owned := range n.sessions.listSessions() {
+		if owned.streamCount.Load() == 0 {
+			idle = append(idle, owned)
+		} else {
+			active = append(active, owned)
+		}
+	}
+	// Sessions without streams come last, and so give up their spares first.
+	for _, owned := range append(active, idle...) {
+		owned.mutex.Lock()
+		owned.observeMatchesLocked()
+		feedback.AddSession(&index, owned, &owned.spares.slots, now)
+		owned.sendScarcityLocked(scarceGroups, now)
+		owned.mutex.Unlock()
+	}
+	return index
+}
+
+func (s *ownedSession) observeMatchesLocked() {
+	var healthy []feedback.HeldMatch[*session.Path]
+	for _, stats := range s.session.Stats().Paths {
+		index := slices.IndexFunc(s.paths, func(owned ownedPath) bool { return owned.path == stats.Path })
+		if index >= 0 && stats.IsHealthy() {
+			healthy = append(healthy, feedback.HeldMatch[*session.Path]{Handle: stats.Path, Token: s.paths[index].match, Rate: stats.SendRate + stats.ReceiveRate})
+		}
+	}
+	s.spares.slots.SetMatches(healthy)
+}
+
+func (s *ownedSession) sendScarcityLocked(scarceGroups signaling.GroupSet, now time.Time) {
+	notice := control.Scarcity{IsScarce: s.spares.slots.HoldsSlotIn(scarceGroups), LeavesOpenRelays: s.spares.slots.IsMoving(now)}
+	if notice != s.spares.notice && s.sendMessage(notice) {
+		s.spares.notice = notice
+	}
+}
+
+// releaseSlot reports whether the session, as it is now, can serve release.
+func (s *ownedSession) releaseSlot(release feedback.Release, now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isScarce := scarcity.IsScarce(s.class, uint8(s.ticketSession))
-	if isScarce != s.spares.isScarce && s.sendMessage(control.Scarcity{IsScarce: isScarce}) {
-		s.spares.isScarce = isScarce
+	s.observeMatchesLocked()
+	retired, isApplied := s.spares.slots.ApplyRelease(release, now)
+	if retired != nil {
+		retired.Retire()
+		s.node.metrics.sparesClosed.Inc()
+	} else if isApplied {
+		s.sendScarcityLocked(s.node.reporter.GetScarceGroups(), now)
 	}
-	if isScarce {
-		for _, spare := range selectSpares(s.session.Stats().Paths) {
-			spare.Path.Retire()
-			s.node.metrics.sparesClosed.Inc()
-		}
-	}
-}
-
-// selectSpares returns every healthy path except the one with the highest throughput,
-// or the oldest among equals. Unhealthy paths are left to the session, which closes
-// them if they do not recover.
-func selectSpares(paths []session.PathStats) []session.PathStats {
-	paths = slices.DeleteFunc(paths, func(stats session.PathStats) bool { return !stats.IsHealthy() })
-	slices.SortStableFunc(paths, func(a, b session.PathStats) int {
-		return cmp.Compare(b.SendRate+b.ReceiveRate, a.SendRate+a.ReceiveRate)
-	})
-	return paths[min(1, len(paths)):]
+	return isApplied
 }

@@ -8,62 +8,60 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 	"pathfrost.org/pathfrost/internal/transport/control"
-	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
-func TestScarcityClosesSparesAndMatchesAreConfirmed(t *testing.T) {
-	c := startCluster(t, 2, nil)
-	var isScarce atomic.Bool
-	var confirmedCount atomic.Int32
-	broker := c.Nodes["broker-1"]
+func TestOwnerReportsAndReleasesSlots(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	var lastReport atomic.Pointer[feedback.Report]
+	var confirmedCount, scarceGroups atomic.Int32
+	broker, directives := c.Nodes["broker-1"], make(chan feedback.Directive, 16)
 	go func() {
 		_ = broker.Member.Serve(t.Context(), broker.Listener, map[string]cluster.Handler{feedback.Protocol: func(_ context.Context, conn *cluster.Conn) {
-			_ = feedback.Serve(conn, func(report feedback.Report) (scarcity feedback.Scarcity) {
+			_ = feedback.Serve(conn, func(report feedback.Report) {
+				lastReport.Store(&report)
 				confirmedCount.Add(int32(len(report.ConfirmedMatches)))
-				if scarcity[nat.Unknown] = 1; isScarce.Load() {
-					scarcity[nat.Symmetric] = 255
-				}
-				return scarcity
-			})
+				directives <- feedback.Directive{ScarceGroups: signaling.GroupSet(scarceGroups.Load())}
+			}, directives)
 		}})
 	}()
-	require.WaitUntil(t, waitTimeout, "the owner has a link to the broker", func() bool { return c.nodes["bridge-1"].reporter.GetScarcity()[nat.Unknown] == 1 })
-	newClient := func(class nat.Class) *testClient {
+	require.WaitUntil(t, waitTimeout, "the owner reports to the broker", func() bool { return lastReport.Load() != nil })
+	newClient := func(classes ...nat.Class) *testClient {
 		client := c.newClient()
-		require.NoError(t, client.SendControl(control.Marshal(control.Hello{Class: uint8(class)})))
-		client.addPath("bridge-1")
-		client.addPath("bridge-2")
+		for _, class := range classes {
+			match := token.Match{ID: signaling.MatchID(signaling.NewOfferID()), RelayClass: class, RelayFamilies: nat.IPv4, IsMovable: class == nat.Open}
+			_, err := client.connect(path.NewMux(c.dialHop("bridge-1", token.NewKeys(c.Secrets.BridgeSecret).IssueMatchToken(match, time.Now()))))
+			require.NoError(t, err)
+		}
 		return client
 	}
-	scarce, unaffected := newClient(nat.Symmetric), newClient(nat.Open)
-	stream := scarce.openStream()
-	require.WaitUntil(t, waitTimeout, "all matches are confirmed", func() bool { return confirmedCount.Load() >= 4 })
-	isScarce.Store(true)
-	for !awaitMessage[control.Scarcity](scarce).IsScarce {
-	}
-	require.WaitUntil(t, waitTimeout, "the spare is closed", func() bool { return len(scarce.Stats().Paths) == 1 })
-	time.Sleep(2 * maintenanceInterval)
-	startEcho(t, stream, 1000)()
-	if len(scarce.Stats().Paths) != 1 || len(unaffected.Stats().Paths) != 2 || confirmedCount.Load() != 4 {
-		t.Errorf("%d and %d paths, %d confirmations", len(scarce.Stats().Paths), len(unaffected.Stats().Paths), confirmedCount.Load())
-	}
-	isScarce.Store(false)
-	if awaitMessage[control.Scarcity](scarce).IsScarce {
-		t.Error("the end of the shortage was not announced")
-	}
-}
+	restricted, open := signaling.GetRelayGroup(nat.PortRestricted, nat.IPv4), signaling.GetRelayGroup(nat.Open, nat.IPv4)
+	withSpare, onOpenRelay := newClient(nat.PortRestricted, nat.PortRestricted), newClient(nat.Open)
+	stream := withSpare.openStream()
+	var expected feedback.Releasable
+	expected[restricted][feedback.ReleaseSpare], expected[open][feedback.ReleaseByMove] = 1, 1
+	require.WaitUntil(t, waitTimeout, "all matches are confirmed and counted", func() bool { return confirmedCount.Load() == 3 && lastReport.Load().Releasable == expected })
 
-func TestOnlyHealthyMatchIsNeverASpare(t *testing.T) {
-	listPaths := func() []session.PathStats {
-		return []session.PathStats{{Verified: true, Suspect: true, SendRate: 900}, {SendRate: 900}, {Verified: true, Retiring: true, SendRate: 900}, {Verified: true}}
+	for _, release := range []feedback.Release{{Kind: feedback.ReleaseSpare, Group: restricted}, {Kind: feedback.ReleaseSpare, Group: restricted}, {Kind: feedback.ReleaseByMove, Group: open}} {
+		directives <- feedback.Directive{Release: release}
 	}
-	if spares := selectSpares(listPaths()); len(spares) != 0 {
-		t.Errorf("spares are %v", spares)
+	if notice := awaitMessage[control.Scarcity](onOpenRelay); notice != (control.Scarcity{LeavesOpenRelays: true}) {
+		t.Errorf("the session on the open relay got %+v, expected to be asked to move", notice)
 	}
-	if spares := selectSpares(append(listPaths(), session.PathStats{Verified: true, SendRate: 1})); len(spares) != 1 || spares[0].SendRate != 0 {
-		t.Errorf("spares are %v, expected the idle path", spares)
+	require.WaitUntil(t, waitTimeout, "the spare is closed", func() bool { return len(withSpare.Stats().Paths) == 1 })
+	startEcho(t, stream, 1000)()
+	if paths := withSpare.Stats().Paths; len(paths) != 1 || paths[0].Retiring || len(onOpenRelay.Stats().Paths) != 1 {
+		t.Errorf("paths are %+v and %+v, expected each session to keep its last", paths, onOpenRelay.Stats().Paths)
+	}
+	for _, groups := range []int32{1 << restricted, 1 << open} {
+		scarceGroups.Store(groups)
+		if notice := awaitMessage[control.Scarcity](withSpare); notice != (control.Scarcity{IsScarce: groups == 1<<restricted}) {
+			t.Errorf("with scarce groups %b the session on a port-restricted relay got %+v", groups, notice)
+		}
 	}
 }

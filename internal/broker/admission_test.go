@@ -1,59 +1,21 @@
 package broker
 
 import (
-	"context"
 	"net/netip"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/token"
 )
-
-func TestAdmissionServesByPriorityAndRefusesTheLowestFirst(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		// This admission has no workers, so its queues only fill.
-		a, keys := newAdmission(c.settings), c.getNode(0).getKeys()
-		enqueue := func(p priority) signaling.Refusal {
-			ticket := [signaling.TicketSize]byte(keys.tokens.IssueTicket(token.Ticket{Session: c.drawUint64(), IssuedAt: time.Now()}))
-			j := &job{keys: keys, envelope: signaling.Envelope{Type: signaling.TypeOffer}}
-			switch p {
-			case priorityRegistration:
-				j.envelope.Type = signaling.TypeRegistration
-			case prioritySpare:
-				ticket = signaling.ToggleSpareClaim(ticket)
-			case priorityNew:
-				ticket[0]++
-			}
-			j.envelope.Claim = ticket[:]
-			return a.enqueue(j, false)
-		}
-		var acceptedCounts [priorityCount]int
-		for _, p := range []priority{prioritySpare, priorityNew, priorityRegistration, priorityResume} {
-			refusal := enqueue(p)
-			for ; refusal.Reason == signaling.ReasonNone; refusal = enqueue(p) {
-				acceptedCounts[p]++
-			}
-			if maxLength, _ := p.getQueueLimits(); acceptedCounts[p] != maxLength || refusal.Reason != signaling.ReasonOverloaded || refusal.RetryAfter <= 0 {
-				c.t.Fatalf("priority %d: %d jobs were accepted before %+v, expected %d", p, acceptedCounts[p], refusal, maxLength)
-			}
-		}
-		for p, count := range acceptedCounts {
-			for range count {
-				if j := a.dequeue(context.Background()); j.priority != priority(p) {
-					c.t.Fatalf("dequeued priority %d, expected %d", j.priority, p)
-				}
-			}
-		}
-	})
-}
 
 func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.PrefixRequestRate = 1 }}, func(c *testCluster) {
 		client := c.newClient(nat.Open, 0)
-		for range prefixBurstSeconds {
+		for range admission.PrefixBurstSeconds {
 			client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
 		}
 		client.transport.address = client.transport.address.Next()
@@ -64,7 +26,7 @@ func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
 
 		relay := c.newRelay(relayOptions{})
 		var err error
-		for count := 0; err == nil && count <= 2*prefixBurstSeconds; count++ {
+		for count := 0; err == nil && count <= 2*admission.PrefixBurstSeconds; count++ {
 			_, err = relay.PostAnswers(c.ctx, nil, nil)
 		}
 		requireRefusal(c.t, err, signaling.ReasonRateLimited)
@@ -87,7 +49,7 @@ func (c *testCluster) enumerate(relays map[netip.Addr]*testRelay, address netip.
 
 func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
 	t.Parallel()
-	const relayCount, offerCount = disclosureSubsetInverse*minSubsetRelays + 200, 1500
+	const relayCount, offerCount = pool.MaxSubsetInverse*256 + 200, 1500
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relays := map[netip.Addr]*testRelay{}
 		for range relayCount / 100 {
@@ -99,7 +61,7 @@ func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
 		c.enumerate(relays, c.newAddress(), offerCount, seen)
 		elapsed := time.Since(startedAt)
 		// The subset's size is binomial; a quarter more is four standard deviations.
-		limit := c.settings.DisclosureBurst + int(elapsed/prefixDisclosureInterval) + len(relays)/disclosureSubsetInverse*5/4
+		limit := c.settings.DisclosureBurst + int(elapsed/admission.PrefixDisclosureInterval) + len(relays)/pool.MaxSubsetInverse*5/4
 		c.t.Logf("%d offers in %s disclosed %d of %d relays", offerCount, elapsed, len(seen), len(relays))
 		if len(seen) > limit {
 			c.t.Errorf("%d relays were disclosed, expected at most %d", len(seen), limit)
@@ -112,7 +74,7 @@ func TestSessionDisclosureBudgetFollowsTicketAcrossPrefixes(t *testing.T) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 4})
 		client := c.newClient(nat.Open, 0)
 		client.giveTickets(2)
-		for range sessionDisclosureBurst + 2 {
+		for range admission.SessionDisclosureBurst + 2 {
 			client.transport.address = c.newAddress()
 			relay.release(client.requireMatch(signaling.KindResume).Match)
 		}

@@ -5,8 +5,11 @@ import (
 	"crypto/ecdh"
 	"net/netip"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/matching"
+	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -48,23 +51,24 @@ func BenchmarkMatch(b *testing.B) {
 	var sequence uint32
 	sendPoll := func(answers []signaling.RelayAnswer) *poll {
 		sequence++
-		relay.addTimestamp(timestamp{node.boot, node.readClock()})
+		relay.addTimestamp(membership.Timestamp{Boot: node.boot, At: node.readClock()})
 		request := signaling.PollRequest{Poll: signaling.Poll{FreeSlots: 1, Capacity: 1, Answers: answers}, Sequence: sequence, DirectoryVersion: version}
 		body, _ := signaling.SealPoll(keys.keyID, relay.key, keys.sealCredential(&relay), request.AppendTo(make([]byte, 0, 256)))
 		return node.Handle(longpoll.Request{Body: body, Client: address}, replies).(*poll)
 	}
 	offers := make([][]byte, b.N)
 	for index := range offers {
-		request := signaling.OfferRequest{Offer: signaling.Offer{ID: signaling.NewOfferID(), Descriptor: descriptor}, DirectoryVersion: version}
-		offers[index], _, _ = signaling.SealToBroker(signaling.TypeOffer, keys.view.Directory.BrokerKey, make([]byte, signaling.TicketSize), request.AppendTo(nil))
+		request := &signaling.OfferRequest{Offer: signaling.Offer{ID: signaling.NewOfferID(), Descriptor: descriptor}, DirectoryVersion: version}
+		offers[index], _, _ = signaling.SealToBroker(signaling.TypeOffer, keys.view.Directory.BrokerKey, signaling.MakeOfferClaim([signaling.TicketSize]byte{}, request.ID), request.AppendTo(nil))
 	}
+	time.Sleep(matching.TakeoverDelay)
 	held := sendPoll(nil)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for _, offer := range offers {
 		node.Handle(longpoll.Request{Body: offer, Client: address}, replies)
-		_ = node.handleOffer(node.admission.dequeue(context.Background()))
-		given := held.reply.Offers[0]
+		_ = node.handleOffer(node.admission.Dequeue(context.Background()).Context.(*sealedRequest))
+		given := held.Assignments[0].Offer
 		held = sendPoll([]signaling.RelayAnswer{{Offer: given.Offer, Match: given.Match, Descriptor: descriptor}})
 	}
 	if held.Cancel(); replies.count != 2*b.N+1 {

@@ -1,18 +1,16 @@
-// Package broker matches clients' offers with relays' polls. Several nodes share
+// Package broker is a node that matches clients' offers with relays' polls. Several nodes share
 // one pool without consensus: all state is soft, and the relay is the authority
 // on its own slots. docs/protocol/signaling.md describes the behaviour.
 //
-// An offer passes through admission.go (priority, before public-key work),
-// ingress.go (opening, routing), home.go (hedging, retries) and search.go
-// (tiers and nodes, by policy.go). A poll passes through polls.go into pool.go,
-// and its answers through answers.go.
+// This package does the I/O and the cryptography. The decisions are in its subpackages:
+// admission (which requests get public-key work), membership (which node coordinates an
+// offer), pool (the polls on this node) and matching, which drives the last two.
 //
-// One mutex guards the matching state. Cryptography and I/O run outside it:
-// handlers queue replies, and unlock sends them.
+// One mutex guards the matching.Engine. Each lock starts a turn of the engine, and each
+// unlock ends it and then, outside the mutex, seals and sends the replies that are ready.
 package broker
 
 import (
-	"container/list"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -23,11 +21,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/matching"
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/spinlock"
+	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
@@ -40,58 +43,28 @@ type Broker struct {
 	isDebugEnabled bool
 	metrics        *metrics
 	geography      *geography
-	admission      *admission
+	admission      *admission.Controller
 	trustedFronts  httpserver.TrustedProxies
 	startedAt      time.Time
-	boot           bootID
-	nameHash       uint64
+	boot           membership.BootID
 
 	keys            atomic.Pointer[keyring]
 	isDraining      atomic.Bool
 	isMemoryShort   atomic.Bool
 	frontCheckCount atomic.Int32
 	replyBuffers    sync.Pool
+	outputs         sync.Pool
 
 	// mutex guards the fields below. Take it with lock and release it with unlock.
-	mutex spinMutex
-	// now is the clock when the mutex was taken.
-	now instant
-	// rejoinedAt is when links should work again after a pause. A hand-out before it
-	// could not be announced to a node that has taken over the offer.
-	rejoinedAt instant
-	// unstableAt is when a peer was last missing, here or on another node.
-	unstableAt     instant
-	random         *rand.Rand
-	lastRequestKey uint64
-	peers          []*peer
-	clocks         expiringMap[bootID, clockOffset]
-	bridges        map[string]bridgeState
-
-	pool                 *pool
-	sequences            expiringMap[relayID, uint32]
-	reputations          expiringMap[relayID, reputation]
-	bridgeConfirmations  rateLimiter
-	pollsAwaitingVerdict map[uint64]*poll
-	returningPolls       map[signaling.MatchID]returningPoll
-	returningTotals      [nat.ClassCount]returningPoll
-	largestSiteSlots     [nat.ClassCount]int
-	// announcedVersion is the directory version that every held poll has been told of.
-	announcedVersion uint64
-
-	forwardedRequests map[uint64]*clientRequest
-	offers            map[signaling.OfferID]*offer
-	finishedOffers    expiringMap[signaling.OfferID, finishedOffer]
-	// slowRefusals keeps a retry after a lost reply from waiting as long again.
-	slowRefusals  expiringMap[signaling.OfferID, signaling.Reason]
-	claims        map[uint64]*offer
-	waitQueues    [nat.ClassCount][signaling.KindCount]list.List
-	demand        demand
-	answerLatency latencyEstimate
-
-	// The work that unlock does.
-	hasSupplyChanged, isStatusUrgent bool
-	completedPolls                   []*poll
-	completedRequests                []*clientRequest
+	mutex  spinlock.Mutex
+	engine *matching.Engine
+	// engineKeys is the keyring whose cluster the engine has.
+	engineKeys *keyring
+	// turnTimer fires at nextTurnAt.
+	turnTimer   *time.Timer
+	nextTurnAt  timing.Instant
+	peerLinks   map[string]*peerLink
+	bridgeLinks map[string]chan feedback.Directive
 }
 
 // New returns a node for member. It serves nothing until Serve.
@@ -104,27 +77,19 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 	if err != nil {
 		return nil, err
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	b := &Broker{
-		settings: settings, member: member, geography: geography, trustedFronts: trustedFronts, admission: newAdmission(settings),
-		logger: roleTelemetry.Logger, isDebugEnabled: roleTelemetry.Logger.Enabled(context.Background(), slog.LevelDebug),
+		settings: settings, member: member, geography: geography, trustedFronts: trustedFronts,
+		admission: admission.New(admission.Config{PrefixRequestRate: settings.PrefixRequestRate, DisclosureBurst: settings.DisclosureBurst, Seed: rand.Uint64()}),
+		logger:    roleTelemetry.Logger, isDebugEnabled: roleTelemetry.Logger.Enabled(context.Background(), slog.LevelDebug),
 		metrics:   newMetrics(roleTelemetry.Registry),
-		startedAt: time.Now(), boot: bootID(rand.Uint32() | 1), nameHash: hashName(member.Name()),
-		// A random start keeps a reply to this node's previous run from matching a request.
-		random: random, lastRequestKey: rand.Uint64() >> 1,
-		clocks: newExpiringMap[bootID, clockOffset](clockMemory, maxKnownClocks), bridges: map[string]bridgeState{},
-		pool:                 newPool(random),
-		sequences:            newExpiringMap[relayID, uint32](signaling.MaxPollAge, maxSequences),
-		reputations:          newExpiringMap[relayID, reputation](reputationMemory, maxReputations),
-		bridgeConfirmations:  newRateLimiter(time.Second/confirmationRate, confirmationRate),
-		pollsAwaitingVerdict: map[uint64]*poll{}, returningPolls: map[signaling.MatchID]returningPoll{},
-		forwardedRequests: map[uint64]*clientRequest{}, offers: map[signaling.OfferID]*offer{}, claims: map[uint64]*offer{},
-		slowRefusals:   newExpiringMap[signaling.OfferID, signaling.Reason](answerMemory, maxFinishedOffers),
-		finishedOffers: newExpiringMap[signaling.OfferID, finishedOffer](answerMemory, maxFinishedOffers),
+		startedAt: time.Now(), boot: membership.BootID(rand.Uint32() | 1),
+		engineKeys: newKeyring(member.View()), turnTimer: time.NewTimer(membership.HeartbeatInterval),
+		peerLinks: map[string]*peerLink{}, bridgeLinks: map[string]chan feedback.Directive{},
 	}
+	b.engine = matching.New(matching.Config{Name: member.Name(), Boot: b.boot, Seed: rand.Uint64(), RandomBridges: settings.RandomBridges}, b.engineKeys.cluster)
 	b.replyBuffers.New = func() any { return &replyBuffers{} }
-	b.keys.Store(newKeyring(member.View()))
-	b.announcedVersion = member.View().Directory.Version
+	b.outputs.New = func() any { return &matching.Output{} }
+	b.keys.Store(b.engineKeys)
 	b.registerGauges(roleTelemetry.Registry)
 	return b, nil
 }
@@ -144,47 +109,54 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		responder.Respond(http.StatusOK, b.getKeys().tokens.PassKey[:])
 		return nil
 	}
-	address := request.Client
-	envelope, err := signaling.ParseEnvelope(request.Body)
-	if err != nil {
+	envelope, keys, isValid := b.checkEnvelope(request.Body, request.Client, responder)
+	if !isValid {
+		return nil
+	}
+	switch envelope.Type {
+	case signaling.TypePoll:
+		held, err := b.handlePoll(keys, &envelope, request.Client, responder)
+		if err == nil {
+			return held
+		}
 		b.rejectRequest(responder, err)
-		return nil
-	}
-	keys := b.getKeys()
-	if envelope.KeyID != keys.keyID {
-		b.handleWrongKey(keys, &envelope, address, responder)
-		return nil
-	}
-	if envelope.Type == signaling.TypePoll {
-		held, err := b.handlePoll(keys, &envelope, address, responder)
-		if err != nil {
-			b.rejectRequest(responder, err)
+	case signaling.TypeOffer:
+		b.lock()
+		defer b.unlock()
+		// The server reuses the body.
+		b.engine.RouteRequest(&matching.Request{Tag: envelope.GetOfferTag(), Body: slices.Clone(request.Body), Address: request.Client, Context: responder})
+	default:
+		if envelope.Type == signaling.TypeQuery && !b.admitQuery(envelope.GetOfferTag()) {
+			responder.Respond(http.StatusOK, envelope.MakeUnansweredReply())
 			return nil
 		}
-		return held
-	}
-	j := &job{keys: keys, address: address, source: keys.hashAddress(address), responder: responder, arrivedAt: b.readClock()}
-	j.envelope, _ = signaling.ParseEnvelope(slices.Clone(request.Body)) // The server reuses the body.
-	if refusal := b.admission.enqueue(j, b.isMemoryShort.Load()); refusal.Reason != signaling.ReasonNone {
-		b.refuseJob(j, refusal)
+		b.admitRequest(&matching.Request{Body: slices.Clone(request.Body), Address: request.Client}, responder)
 	}
 	return nil
 }
 
-func (b *Broker) refuseJob(j *job, refusal signaling.Refusal) {
-	b.metrics.admissionRefusals[j.priority][refusal.Reason].Inc()
-	b.metrics.refusalSeconds.Observe((b.readClock() - j.arrivedAt).Seconds())
-	j.responder.Respond(http.StatusOK, j.envelope.MakeRefusal(refusal))
+// checkEnvelope responds, and reports false, unless body is sealed to the current key.
+func (b *Broker) checkEnvelope(body []byte, address netip.Addr, responder longpoll.Responder) (signaling.Envelope, *keyring, bool) {
+	keys := b.getKeys()
+	envelope, err := signaling.ParseEnvelope(body)
+	if err != nil {
+		b.rejectRequest(responder, err)
+	} else if envelope.KeyID != keys.keyID {
+		b.handleWrongKey(keys, &envelope, address, responder)
+	}
+	return envelope, keys, err == nil && envelope.KeyID == keys.keyID
 }
 
 // handleWrongKey sends the directory, within the prefix's rate limit, since it is
 // far larger than the request.
 func (b *Broker) handleWrongKey(keys *keyring, envelope *signaling.Envelope, address netip.Addr, responder longpoll.Responder) {
-	b.metrics.wrongKeyRequests.Inc()
-	if b.admission.allowRequest(keys.hashAddress(address), b.readClock()) {
+	if !envelope.IsDirectoryRequest() {
+		b.metrics.wrongKeyRequests.Inc()
+	}
+	if b.admission.AllowRequest(keys.hashAddress(address).getPrefixKey(), b.readClock()) {
 		responder.Respond(http.StatusOK, envelope.MakeWrongKeyReply(keys.view.Directory.Signed))
 	} else {
-		responder.Respond(http.StatusOK, envelope.MakeRefusal(signaling.Refusal{Reason: signaling.ReasonRateLimited, RetryAfter: addJitter(time.Second)}))
+		responder.Respond(http.StatusOK, envelope.MakeRefusal(makeRelayRefusal(signaling.ReasonRateLimited)))
 	}
 }
 
@@ -227,19 +199,6 @@ func (b *Broker) rejectRequest(responder longpoll.Responder, err error) {
 	responder.Respond(http.StatusBadRequest, []byte(err.Error()+"\n"))
 }
 
-// runWorker does public-key work until ctx ends.
-func (b *Broker) runWorker(ctx context.Context) {
-	for j := b.admission.dequeue(ctx); j != nil; j = b.admission.dequeue(ctx) {
-		handle := b.handleOffer
-		if j.envelope.Type == signaling.TypeRegistration {
-			handle = b.handleRegistration
-		}
-		if err := handle(j); err != nil {
-			b.rejectRequest(j.responder, err)
-		}
-	}
-}
-
 // getKeys returns the keys of the newest manifest.
 func (b *Broker) getKeys() *keyring {
 	keys := b.keys.Load()
@@ -250,90 +209,71 @@ func (b *Broker) getKeys() *keyring {
 	return keys
 }
 
-func (b *Broker) readClock() instant { return time.Since(b.startedAt) }
-
-func (b *Broker) newRequestKey() uint64 {
-	b.lastRequestKey++
-	return b.lastRequestKey
-}
+func (b *Broker) readClock() timing.Instant { return timing.Instant(time.Since(b.startedAt)) }
 
 func (b *Broker) lock() {
 	b.mutex.Lock()
-	previous := b.now
-	// Heartbeats take the mutex often, so a long gap means that the process was paused.
-	if b.now = b.readClock(); b.now-previous > peerTimeout && len(b.peers) > 0 {
-		b.rejoinedAt = b.now + joinTimeout
+	b.engine.SetTime(b.readClock())
+	if keys := b.getKeys(); keys != b.engineKeys {
+		b.engineKeys = keys
+		b.engine.SetCluster(keys.cluster)
 	}
 }
 
-// unlock gives new slots to waiting offers, releases the mutex, and then seals
-// and sends the replies that are ready.
 func (b *Broker) unlock() {
-	if b.hasSupplyChanged {
-		b.wakeWaitingOffers()
-		b.hasSupplyChanged = false
+	output := b.outputs.Get().(*matching.Output)
+	if deadline := b.engine.Flush(output); deadline != b.nextTurnAt {
+		b.nextTurnAt = deadline
+		b.turnTimer.Reset(deadline.Sub(b.readClock()))
 	}
-	var pollBuffer [4]*poll
-	var requestBuffer [4]*clientRequest
-	polls, requests := append(pollBuffer[:0], b.completedPolls...), append(requestBuffer[:0], b.completedRequests...)
-	clear(b.completedPolls)
-	clear(b.completedRequests)
-	b.completedPolls, b.completedRequests = b.completedPolls[:0], b.completedRequests[:0]
-	for _, p := range polls {
-		b.detachPoll(p)
+	// Messages are queued under the mutex, which keeps them in the order of the turns.
+	for _, addressed := range output.Messages {
+		b.getPeerLink(addressed.Peer).sendMessage(addressed.Message)
 	}
-	b.sendUrgentStatus()
+	for _, directive := range output.Directives {
+		select {
+		case b.bridgeLinks[directive.Bridge] <- directive.Directive:
+		default:
+		}
+	}
+	for _, request := range output.LocalRequests {
+		if request.Context == nil {
+			request.Context = forwardedResponder{b.getPeerLink(request.Origin.Peer), request.Origin}
+		}
+	}
 	b.mutex.Unlock()
-	for _, p := range polls {
-		b.sendPollReply(p)
-	}
-	for _, c := range requests {
-		b.sendOfferReply(c)
-	}
+	b.sendReplies(output)
+	output.Reset()
+	b.outputs.Put(output)
 }
 
-func (b *Broker) getLocalSupply() (local supply) {
-	for class := range local {
-		returning := &b.returningTotals[class]
-		local[class] = classSupply{
-			freeSlots: b.pool.freeSlots[class], returningSlots: returning.freeSlots, freeIPv6Slots: b.pool.freeIPv6Slots[class],
-			capacity: b.pool.capacity[class] + returning.capacity, largestSiteSlots: b.largestSiteSlots[class],
-			resumeBacklog: b.demand.resume[class].getCount(b.now) + b.waitQueues[class][signaling.KindResume].Len(),
-			newBacklog:    b.demand.new[class].getCount(b.now), dependentBacklog: b.demand.dependent[class].getCount(b.now),
+func (b *Broker) sendReplies(output *matching.Output) {
+	for _, p := range output.Polls {
+		b.sendPollReply(p.Context.(*poll))
+	}
+	for index := range output.Results {
+		b.sendOfferReply(&output.Results[index])
+	}
+	for _, reply := range output.Replies {
+		reply.Request.Context.(longpoll.Responder).Respond(reply.Status, reply.Body)
+	}
+	for _, request := range output.LocalRequests {
+		b.admitRequest(request, request.Context.(longpoll.Responder))
+	}
+	for _, outcome := range output.Outcomes {
+		b.metrics.outcomes[outcome.Reporter][outcome.Match.ClientClass][outcome.Match.RelayClass][outcome.Result].Inc()
+	}
+	for _, change := range output.PeerChanges {
+		if change.IsLive {
+			b.logger.Info("broker peer is reachable", "node", change.Peer)
+		} else {
+			b.logger.Warn("broker peer is unreachable", "node", change.Peer)
 		}
 	}
-	return local
 }
 
-// getTotalSupply adds the live peers' last counts to this node's.
-func (b *Broker) getTotalSupply() supply {
-	total := b.getLocalSupply()
-	for _, peer := range b.peers {
-		for class := range total {
-			if peer.isLive {
-				total[class].add(&peer.status.supply[class])
-			}
-		}
-	}
-	return total
-}
-
-// hasOtherSite reports whether any node has relays from outside site.
-func (b *Broker) hasOtherSite(site uint32) bool {
-	isOther := func(status *nodeStatus) bool { return status.hasRelays && status.onlySite != site }
-	return isOther(new(b.getStatus())) || slices.ContainsFunc(b.peers, func(p *peer) bool { return p.isLive && isOther(&p.status) })
-}
-
-func (b *Broker) getStatus() nodeStatus {
-	onlySite, hasRelays := b.pool.describeSites(b.now)
-	return nodeStatus{b.isDraining.Load(), b.hasLostPeer(), hasRelays, onlySite, b.getLocalSupply()}
-}
-
-func (b *Broker) countLivePeers() (count int) {
-	for _, peer := range b.peers {
-		if peer.isLive {
-			count++
-		}
-	}
-	return count
+func (b *Broker) getStats() matching.Stats {
+	b.lock()
+	defer b.unlock()
+	return b.engine.GetStats()
 }

@@ -4,44 +4,20 @@ import (
 	"encoding/binary"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-const (
-	// timestampCount lets a node that cannot read its peers' clocks, because it
-	// started inside a partition, still find a timestamp of its own.
-	timestampCount = 3
-	// clockDriftDivisor allows two monotonic clocks to drift apart by 200 ppm.
-	clockDriftDivisor = 5000
-	// clockMemory is how long the clock of an unreachable node stays readable.
-	// The allowance for drift is then at most 1.5 s.
-	clockMemory = time.Hour
-	// maxKnownClocks bounds the restarts of peers that are remembered.
-	maxKnownClocks = 1024
-)
-
-// bootID is random for each run of a node. It names a monotonic clock.
-type bootID uint32
-
-// timestamp is a reading of one node's monotonic clock.
-type timestamp struct {
-	boot bootID
-	at   instant
-}
-
-func (t timestamp) appendTo(output []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, uint32(t.boot)), uint64(t.at))
-}
-
-func readTimestamp(d *signaling.Decoder) timestamp {
-	return timestamp{bootID(d.ReadUint32()), instant(d.ReadUint64())}
-}
+// timestampCount lets a node that cannot read its peers' clocks, because it
+// started inside a partition, still find a timestamp of its own.
+const timestampCount = 3
 
 // credential is all that brokers know of a relay between its requests. The relay
 // carries it, sealed, and gets a new one in each reply.
 type credential struct {
-	relay relayID
+	relay pool.RelayID
 	key   signaling.Key
 	class nat.Class
 	site  uint32
@@ -50,23 +26,31 @@ type credential struct {
 	// registeredAt and classExpiresAt are Unix times; the latter is 0 for never.
 	registeredAt, classExpiresAt uint32
 	// timestamps are from the last replies of distinct nodes, the newest first.
-	timestamps [timestampCount]timestamp
+	timestamps [timestampCount]membership.Timestamp
 }
 
 // getDomain makes a relay at a non-public address a prefix of its own.
-func (c *credential) getDomain(from source) signaling.Domain {
+func (c *credential) getDomain(from source) (domain signaling.Domain, isPublic bool) {
 	switch {
 	case c.provenPrefix != 0:
-		return signaling.Domain{Site: c.site, Prefix: c.provenPrefix}
+		return signaling.Domain{Site: c.site, Prefix: c.provenPrefix}, true
 	case from.isPublic:
-		return signaling.Domain{Site: c.site, Prefix: from.relayPrefix}
+		return signaling.Domain{Site: c.site, Prefix: from.relayPrefix}, true
 	}
-	return signaling.Domain{Site: c.site, Prefix: uint32(c.relay)}
+	return signaling.Domain{Site: c.site, Prefix: uint32(c.relay)}, false
 }
 
-func (c *credential) addTimestamp(added timestamp) {
+// getClass returns the measured class, until its proof expires.
+func (c *credential) getClass(now time.Time) nat.Class {
+	if c.classExpiresAt != 0 && now.Unix() > int64(c.classExpiresAt) {
+		return nat.Unknown
+	}
+	return c.class
+}
+
+func (c *credential) addTimestamp(added membership.Timestamp) {
 	index := 0
-	for index < timestampCount-1 && c.timestamps[index].boot != added.boot {
+	for index < timestampCount-1 && c.timestamps[index].Boot != added.Boot {
 		index++
 	}
 	copy(c.timestamps[1:index+1], c.timestamps[:index])
@@ -79,7 +63,7 @@ func (k *keyring) sealCredential(c *credential) []byte {
 		output = binary.BigEndian.AppendUint32(output, value)
 	}
 	for _, stamp := range c.timestamps {
-		output = stamp.appendTo(output)
+		output = stamp.AppendTo(output)
 	}
 	return k.credentials.Seal(nil, output, nil)
 }
@@ -87,48 +71,13 @@ func (k *keyring) sealCredential(c *credential) []byte {
 func (k *keyring) openCredential(sealed []byte, c *credential) bool {
 	plaintext, _ := k.credentials.Open(nil, sealed, nil) // A failure leaves the decoder empty.
 	d := signaling.NewDecoder(plaintext)
-	c.relay = relayID(d.ReadUint64())
+	c.relay = pool.RelayID(d.ReadUint64())
 	firstHalf, secondHalf := d.ReadID(), d.ReadID()
 	copy(c.key[copy(c.key[:], firstHalf[:]):], secondHalf[:])
 	c.class, c.site, c.provenPrefix = d.ReadClass(), d.ReadUint32(), d.ReadUint32()
 	c.registeredAt, c.classExpiresAt = d.ReadUint32(), d.ReadUint32()
 	for index := range c.timestamps {
-		c.timestamps[index] = readTimestamp(d)
+		c.timestamps[index] = membership.ReadTimestamp(d)
 	}
 	return d.IsValid()
-}
-
-// clockOffset converts a peer's instant to the earliest local instant at which
-// the peer can have read it.
-type clockOffset struct {
-	offset     time.Duration
-	measuredAt instant
-}
-
-func (o clockOffset) getLowerBound(now instant) time.Duration {
-	return o.offset - (now-o.measuredAt)/clockDriftDivisor
-}
-
-// observeClock records that a peer read remote after this node sent a heartbeat
-// at sentAt. A delay on either leg only makes timestamps look older.
-func (b *Broker) observeClock(remote timestamp, sentAt instant) {
-	sample := clockOffset{sentAt - remote.at, b.now}
-	if known, found := b.clocks.get(remote.boot, b.now); found && known.getLowerBound(b.now) > sample.offset && b.now-sentAt > peerTimeout {
-		return
-	}
-	b.clocks.put(remote.boot, sample, b.now)
-}
-
-// findEarliestSendTime returns an instant before which the request that carries
-// c cannot have been sent. It reports false if no timestamp is on a known clock.
-func (b *Broker) findEarliestSendTime(c *credential) (instant, bool) {
-	for _, stamp := range c.timestamps {
-		if stamp.boot == b.boot {
-			return stamp.at, true
-		}
-		if known, found := b.clocks.get(stamp.boot, b.now); found {
-			return min(stamp.at+known.getLowerBound(b.now), b.now), true
-		}
-	}
-	return 0, false
 }

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -32,11 +35,47 @@ func (c *testCluster) injectRandomFault(random *rand.Rand) {
 	time.Sleep(time.Duration(500+random.IntN(8000)) * time.Millisecond)
 }
 
-// checkOneOffer fails the test if a relay's answer is lost, or is both delivered and cancelled.
-func (c *testCluster) checkOneOffer(relays []*testRelay, isReplyLost bool) (isMatched bool) {
+// duplicatingTransport posts each request twice at once, and returns the first valid reply.
+type duplicatingTransport struct{ *testTransport }
+
+func (t duplicatingTransport) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
+	replies := make(chan []byte, 2)
+	for range cap(replies) {
+		t.cluster.workers.Go(func() {
+			var reply []byte
+			_ = t.testTransport.Post(ctx, path, body, func(received []byte) error { reply = received; return nil })
+			replies <- reply
+		})
+	}
+	for range cap(replies) {
+		if reply := <-replies; reply != nil {
+			return validate(reply)
+		}
+	}
+	return errNodeDown
+}
+
+// checkOneClient follows the hints of refusals, as a client must to use the slot that is kept for it.
+func (c *testCluster) checkOneClient(relays []*testRelay, isReplyLost, isDuplicated bool, isDone *atomic.Bool) (isMatched bool) {
 	client := c.newClient(nat.Open, anyNode)
+	if isDuplicated {
+		client.Client = signaling.NewClient(duplicatingTransport{client.transport}, c.deployment.NewStore())
+	}
 	var replyCount atomic.Int32
 	client.transport.isReplyLost = func() bool { return replyCount.Add(1) == 1 && isReplyLost }
+	for !isDone.Load() {
+		err := c.checkOneOffer(client, relays)
+		refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
+		if !isRefused {
+			return err == nil
+		}
+		time.Sleep(refusal.RetryAfter)
+	}
+	return false
+}
+
+// checkOneOffer fails the test if a relay's answer is lost, or is both delivered and cancelled.
+func (c *testCluster) checkOneOffer(client *testClient, relays []*testRelay) error {
 	offer, startedAt := client.makeOffer(signaling.KindNew), time.Now()
 	answer, err := client.SendOffer(c.ctx, offer)
 	if err != nil {
@@ -45,16 +84,17 @@ func (c *testCluster) checkOneOffer(relays []*testRelay, isReplyLost bool) (isMa
 		}) {
 			c.t.Errorf("an offer that a live relay received ended after %s with %v", time.Since(startedAt), err)
 		}
-		return false
+		return err
 	}
-	// The relay posts its answer twice more while ICE connects.
+	c.confirmMatch(answer.Match)
+	// The relay posts its answer twice more.
 	time.Sleep(2 * signaling.AnswerRepostInterval)
 	relay := findRelay(relays, answer)
 	if relay.wasCancelled(answer.Match) {
 		c.t.Errorf("the answer that a client got was cancelled at its relay, which answers in %s", relay.answerDelay)
 	}
 	relay.release(answer.Match)
-	return true
+	return nil
 }
 
 func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
@@ -72,7 +112,7 @@ func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
 				var matchCount atomic.Int32
 				clients.Go(func() {
 					for index := 0; !isDone.Load(); index++ {
-						clients.Go(func() { matchCount.Add(int32(countIf(c.checkOneOffer(relays, index%3 == 0)))) })
+						clients.Go(func() { matchCount.Add(int32(countIf(c.checkOneClient(relays, index%3 == 0, index%2 == 0, &isDone)))) })
 						time.Sleep(100 * time.Millisecond)
 					}
 				})
@@ -89,8 +129,8 @@ func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestOverloadedNodeAdmitsRepeatOfAnsweredOffer(t *testing.T) {
-	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+func TestOverloadedNodeDeliversAnswerOfLostNode(t *testing.T) {
+	forEachPlacement(t, func(c *testCluster, ingress, coordinator, holder int) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: holder, answerDelay: 300 * time.Millisecond})
 		client := c.newClient(nat.Open, ingress)
 		time.AfterFunc(100*time.Millisecond, func() {
@@ -99,29 +139,17 @@ func TestOverloadedNodeAdmitsRepeatOfAnsweredOffer(t *testing.T) {
 			}
 			c.getNode(ingress).kill()
 		})
-		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(home)); err != nil || !relay.connect(answer.Match) {
+		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(coordinator)); err != nil || !relay.connect(answer.Match) {
 			c.t.Fatalf("SendOffer returned %v, expected the first match", err)
 		}
 		c.newClient(nat.Open, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonOverloaded)
 	})
 }
 
-func TestClaimOfAnsweredOfferAdmitsNoOtherOffer(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		c.startRelay(relayOptions{class: nat.Open, capacity: 4})
-		client := c.newClient(nat.Open, 0)
-		tickets := client.giveTickets(2)
-		client.requireMatch(signaling.KindSpare)
-		c.getNode(0).isMemoryShort.Store(true)
-		client.SetTickets(tickets)
-		client.requireRefusal(signaling.KindSpare, signaling.ReasonOverloaded)
-	})
-}
-
-func TestLateHandOutToSlowRelayIsAwaited(t *testing.T) {
+func TestLateAssignmentToSlowRelayIsAwaited(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
-		c.startRelays(maxAttempts-1, relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isSilent: true})
-		slow := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode, answerDelay: maxHedgeDelay + signaling.AnswerRepostInterval})
+		c.startRelays(matching.MaxAttempts-1, relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isSilent: true})
+		slow := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode, answerDelay: 3 * time.Second})
 		if answer := c.newClient(nat.Open, anyNode).requireMatch(signaling.KindNew); !slow.connect(answer.Match) {
 			c.t.Error("expected the answer of the last relay")
 		}
@@ -140,32 +168,59 @@ func TestHedgeDelayFollowsSlowAnswers(t *testing.T) {
 	})
 }
 
-func TestQueuedSpareIsNotStarved(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		a, spare := newAdmission(c.settings), &job{priority: prioritySpare}
-		a.queues[prioritySpare] = []*job{spare}
-		for _, arrivedAt := range []instant{starvationDelay, starvationDelay + 1} {
-			a.enqueue(&job{keys: c.getNode(0).getKeys(), arrivedAt: arrivedAt}, false)
-			if isSpare := a.dequeue(c.ctx) == spare; isSpare != (arrivedAt > starvationDelay) {
-				c.t.Errorf("after %s, whether the spare came first is %t", arrivedAt, isSpare)
+// The coordinator dies with everything that it sent to its peers, and the repeat is shed.
+func TestShedRepeatOfUnannouncedOfferGetsItsAnswer(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 100 * time.Millisecond})
+		client := c.newClient(nat.Open, 0)
+		c.getNode(1).isMemoryShort.Store(true)
+		c.getNode(2).isMemoryShort.Store(true)
+		time.AfterFunc(oneWayDelay-time.Millisecond, func() { c.setCut(0, 1, true); c.setCut(0, 2, true) })
+		time.AfterFunc(oneWayDelay+25*time.Millisecond, c.getNode(0).kill)
+		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(0)); err != nil || !relay.connect(answer.Match) {
+			c.t.Errorf("SendOffer returned %v, expected the match that the lost node made", err)
+		}
+	})
+}
+
+func TestRefusalsAreQuickAgainSoonAfterANodeIsLost(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.getNode(0).kill()
+		time.Sleep(matching.TakeoverDelay)
+		for range 30 {
+			startedAt := time.Now()
+			if c.newClient(nat.Open, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay); time.Since(startedAt) != 2*oneWayDelay {
+				c.t.Fatalf("refusal took %s, expected two network delays", time.Since(startedAt))
 			}
 		}
 	})
 }
 
-func TestCongestedQueueAdmitsRequestsDuringFailover(t *testing.T) {
+func TestLastNodeStillMatchesAndRefuses(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		c.getNode(0).kill()
+		c.getNode(1).kill()
+		time.Sleep(matching.TakeoverDelay)
+		relay, client := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 2}), c.newClient(nat.Open, 2)
+		startedAt := time.Now()
+		if relay.connect(client.requireMatch(signaling.KindNew).Match); time.Since(startedAt) != 6*oneWayDelay {
+			c.t.Errorf("match took %s, expected one more round trip than with a quorum", time.Since(startedAt))
+		}
+		client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+	})
+}
+
+func TestQueryNeedsTheWholeOfferID(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		a := newAdmission(c.settings)
-		isAdmitted := func(arrivedAt instant) bool {
-			return a.enqueue(&job{keys: c.getNode(0).getKeys(), arrivedAt: arrivedAt}, false).Reason == signaling.ReasonNone
+		c.startRelay(relayOptions{class: nat.Open, capacity: 1})
+		client := c.newClient(nat.Open, 0)
+		offer := client.makeOffer(signaling.KindNew)
+		if _, err := client.SendOffer(c.ctx, offer); err != nil {
+			c.t.Fatal(err)
 		}
-		for range minCongestedLength {
-			isAdmitted(0)
-		}
-		wasAdmittedBefore := isAdmitted(time.Second)
-		a.startFailover(time.Second)
-		if during, after := isAdmitted(time.Second), isAdmitted(time.Second+failoverPeriod); wasAdmittedBefore || !during || after {
-			c.t.Errorf("admitted before, during and after the failover: %t, %t, %t; expected only during", wasAdmittedBefore, during, after)
+		offer.ID[len(offer.ID)-1]++
+		if answer, err := c.newClient(nat.Open, 0).SendOffer(c.ctx, offer); err == nil {
+			c.t.Errorf("an offer with the same tag and another ID got the answer %+v", answer)
 		}
 	})
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/matching"
+	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -29,6 +31,8 @@ const (
 	anyNode = -1
 	// oneWayDelay is the latency between a requester and a node.
 	oneWayDelay = 20 * time.Millisecond
+	// settleDuration makes the coordinators' tenures longer than any offer.
+	settleDuration = 2 * signaling.RecoveryTimeout
 )
 
 var errNodeDown = errors.New("broker node is down")
@@ -80,7 +84,7 @@ func runCluster(t *testing.T, options clusterOptions, run func(*testCluster)) {
 		for index := range c.nodes {
 			c.startNode(index)
 		}
-		time.Sleep(time.Second)
+		time.Sleep(settleDuration)
 		run(c)
 	})
 }
@@ -93,7 +97,7 @@ func (c *testCluster) startNode(index int) {
 	if node.Broker, err = New(c.settings, c.deployment.Nodes[getNodeName(index)].Member, node.telemetry); err != nil {
 		c.t.Fatal(err)
 	}
-	*node.random = *rand.New(rand.NewPCG(c.drawUint64(), 2))
+	node.engine = matching.New(matching.Config{Name: getNodeName(index), Boot: node.boot, Seed: c.drawUint64()}, node.engineKeys.cluster)
 	node.ctx, node.kill = context.WithCancel(c.ctx)
 	c.mutex.Lock()
 	c.nodes[index] = node
@@ -130,7 +134,8 @@ func (c *testCluster) isLinkCut(sender, receiver int) bool {
 	return c.isCut[[2]int{sender, receiver}]
 }
 
-// interruptibleConn holds writes back while its link is cut, as TCP does.
+// interruptibleConn holds writes back while its link is cut, as TCP does, and drops
+// them if its node is killed.
 type interruptibleConn struct {
 	net.Conn
 	ctx   context.Context
@@ -139,6 +144,9 @@ type interruptibleConn struct {
 
 func (c interruptibleConn) Write(data []byte) (int, error) {
 	for c.isCut() && sleep(c.ctx, 10*time.Millisecond) {
+	}
+	if err := c.ctx.Err(); err != nil {
+		return 0, err
 	}
 	return c.Conn.Write(data)
 }
@@ -279,16 +287,11 @@ func (c *testClient) makeOffer(kind signaling.Kind, avoided ...signaling.Domain)
 	}
 }
 
-// makeOfferWithHome returns an offer whose home is the given node while all are live.
-func (c *testClient) makeOfferWithHome(home int) signaling.Offer {
+// makeOfferWithCoordinator returns an offer whose coordinator is the given node while all are live.
+func (c *testClient) makeOfferWithCoordinator(coordinator int) signaling.Offer {
 	for {
-		offer, best := c.makeOffer(signaling.KindNew), 0
-		for index := range c.transport.cluster.nodes {
-			if getHomeWeight(offer.ID, hashName(getNodeName(index))) > getHomeWeight(offer.ID, hashName(getNodeName(best))) {
-				best = index
-			}
-		}
-		if best == home {
+		offer := c.makeOffer(signaling.KindNew)
+		if membership.FindPreferredNode(c.transport.cluster.getNode(0).getKeys().cluster.Brokers, offer.ID.GetTag()) == getNodeName(coordinator) {
 			return offer
 		}
 	}
@@ -326,6 +329,17 @@ func (c *testClient) requireRefusal(kind signaling.Kind, expected signaling.Reas
 // confirmMatch does what a bridge does once match has carried traffic.
 func (c *testCluster) confirmMatch(match signaling.MatchID) {
 	for index := range c.nodes {
-		c.getNode(index).handleBridgeReport("bridge-1", feedback.Report{ConfirmedMatches: []signaling.MatchID{match}})
+		c.getNode(index).handleBridgeReport("bridge-1", &feedback.Report{ConfirmedMatches: []signaling.MatchID{match}})
 	}
+}
+
+// sendReports delivers the client's pending outcomes with an offer that no relay gets.
+func (c *testClient) sendReports() {
+	cluster := c.transport.cluster
+	offer := c.makeOffer(signaling.KindSpare)
+	offer.Class, offer.AvoidsOpenRelay = nat.Symmetric, true
+	offer.Descriptor.IsIPv6Only = true
+	_, err := c.SendOffer(cluster.ctx, offer)
+	requireRefusal(cluster.t, err, signaling.ReasonNoSurplus)
+	time.Sleep(2 * membership.HeartbeatInterval)
 }

@@ -1,59 +1,79 @@
 package broker
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/matching"
+	"pathfrost.org/pathfrost/internal/broker/splitmix"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-const (
-	// forwardTimeout bounds a request whose home stays live but never replies.
-	forwardTimeout = offerTimeout + time.Second
-	// placeholderPort is an ephemeral port, so that no service gets the relay's checks.
-	placeholderPort = 50000
-)
+// placeholderPort is an ephemeral port, so that no service gets the relay's checks.
+const placeholderPort = 50000
 
-// clientRequest is an offer on the node that received it, until the reply.
-type clientRequest struct {
+// sealedRequest is an offer, a query or a registration, from admission to its reply.
+type sealedRequest struct {
+	job       admission.Job
+	keys      *keyring
+	envelope  signaling.Envelope
+	address   netip.Addr
+	source    source
 	responder longpoll.Responder
-	replyKey  signaling.ReplyKey
-	arrivedAt instant
-	grant     grant
-	offer     admittedOffer
 
-	// home and deadline are set while the offer is at another node.
-	home     *peer
-	deadline instant
-	result   offerResult
+	// The following are set once an offer or a query is opened.
+	replyKey signaling.ReplyKey
+	grant    admission.Grant
+	offer    matching.Offer
 }
 
-// admittedOffer is what a home needs to match an offer.
-type admittedOffer struct {
-	// request has the kind that admission granted, and filtered candidates.
-	request   *signaling.OfferRequest
-	clientTag uint16
-	// subsetKey is not 0 if the client's disclosure budget is spent.
-	subsetKey uint64
-	claimTag  uint64
+func (b *Broker) admitQuery(tag signaling.OfferTag) bool {
+	b.lock()
+	defer b.unlock()
+	return b.engine.AdmitQuery(tag)
 }
 
-// offerResult is a home's decision.
-type offerResult struct {
-	refusal       signaling.Refusal
-	encodedAnswer []byte
-	// disclosedCount is how many relays were given the offer.
-	disclosedCount uint8
-	// relayWait is from the first hand-out until the answer's arrival at a node.
-	relayWait time.Duration
+// admitRequest queues a request for public-key work, or refuses it.
+func (b *Broker) admitRequest(routed *matching.Request, responder longpoll.Responder) {
+	envelope, keys, isValid := b.checkEnvelope(routed.Body, routed.Address, responder)
+	if !isValid {
+		return
+	}
+	r := &sealedRequest{keys: keys, envelope: envelope, address: routed.Address, source: keys.hashAddress(routed.Address), responder: responder}
+	r.job = admission.Job{Type: envelope.Type, Tag: envelope.GetOfferTag(), PrefixKey: r.source.getPrefixKey(), ArrivedAt: b.readClock(), Context: r}
+	r.job.ReadClaim(&envelope, keys.tokens, time.Now())
+	decision := b.admission.Enqueue(&r.job, routed.IsExcess || b.isMemoryShort.Load())
+	if reason := decision.Refusal.Reason; reason != signaling.ReasonNone {
+		b.metrics.admissionRefusals[r.job.Priority][reason].Inc()
+		b.metrics.refusalSeconds.Observe(b.readClock().Sub(r.job.ArrivedAt).Seconds())
+		responder.Respond(http.StatusOK, envelope.MakeBrokerRefusal(decision.Refusal, min(routed.ExclusiveDuration, decision.UnseenDuration)))
+	}
 }
 
-// handleOffer runs on a public-key worker.
-func (b *Broker) handleOffer(job *job) error {
-	plaintext, replyKey, err := job.envelope.OpenWithPrivateKey(job.keys.privateKey)
+// runWorker does public-key work until ctx ends.
+func (b *Broker) runWorker(ctx context.Context) {
+	for job := b.admission.Dequeue(ctx); job != nil; job = b.admission.Dequeue(ctx) {
+		r, handle := job.Context.(*sealedRequest), b.handleOffer
+		if job.Type == signaling.TypeRegistration {
+			handle = b.handleRegistration
+		}
+		if err := handle(r); err != nil {
+			b.rejectRequest(r.responder, err)
+		}
+	}
+}
+
+// handleOffer opens an offer or a query.
+func (b *Broker) handleOffer(r *sealedRequest) error {
+	plaintext, replyKey, err := r.envelope.OpenWithPrivateKey(r.keys.privateKey)
 	if err != nil {
 		return err
 	}
@@ -61,105 +81,65 @@ func (b *Broker) handleOffer(job *job) error {
 	if err != nil {
 		return err
 	}
-	if job.waivedRefusal.Reason != signaling.ReasonNone && !b.admission.wasHandedOut(job.getClaimTag(), request.ID, b.readClock()) {
-		b.refuseJob(job, job.waivedRefusal)
-		return nil
+	if request.ID.GetTag() != r.job.Tag {
+		return errors.New("claim does not end with the tag of the offer's ID")
 	}
-	c := &clientRequest{responder: job.responder, replyKey: replyKey, arrivedAt: job.arrivedAt}
-	c.grant = b.admission.grantOffer(job, request, b.readClock())
-	request.Kind = c.grant.kind
+	r.replyKey, r.grant = replyKey, b.admission.GrantOffer(&r.job, request.Kind, len(r.keys.cluster.Brokers), b.readClock())
+	request.Kind = r.grant.Kind
 	request.Descriptor = request.Descriptor.FilterCandidates(b.settings.AllowPrivateCandidates)
+	hasMapping := slices.ContainsFunc(request.Descriptor.Candidates, func(c carrier.Candidate) bool { return c.Type != carrier.Host })
+	isUnproven := len(request.Descriptor.Candidates) == 0 || (!hasMapping && request.Class == nat.Unknown)
 	if len(request.Descriptor.Candidates) == 0 {
 		// Without STUN only an open relay can be reached. One behind an
 		// address-restricted router must first send to the client's address, at any port.
 		request.Class = nat.Symmetric
-		if job.source.isPublic {
-			request.Descriptor.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: netip.AddrPortFrom(job.address, placeholderPort)})
+		if r.source.isPublic {
+			request.Descriptor.AddCandidate(carrier.Candidate{Type: carrier.ServerReflexive, Address: netip.AddrPortFrom(r.address, placeholderPort)})
 		}
 	}
-	c.offer = admittedOffer{request: request, clientTag: uint16(mixBits(job.source.clientKey)), claimTag: job.getClaimTag()}
-	if c.grant.isConfined {
-		c.offer.subsetKey = job.source.clientKey | 1
+	now := time.Now()
+	r.offer = matching.Offer{
+		Request: request, IsQuery: r.job.Type == signaling.TypeQuery, ClientTag: uint16(splitmix.MixBits(r.source.clientKey)), PrefixKey: r.job.PrefixKey,
+		IsUnproven: isUnproven, IsConfined: r.grant.IsConfined, Ticket: r.keys.openWaitTicket(request.WaitTicket, request.GetRank(), now), ReceivedTime: now.UnixMilli(), Context: r,
+	}
+	if r.grant.HasTicket {
+		r.offer.SessionKey = r.grant.Ticket.Session
+	}
+	if r.grant.IsConfined {
 		b.metrics.confinedOffers.Inc()
 	}
-	if len(request.StageCounts) > 0 {
-		b.metrics.countStages(request.StageCounts, job.keys.view.Directory, b.geography.findCountry(job.address))
+	if len(request.StageCounts) > 0 && !r.offer.IsQuery {
+		b.metrics.countStages(request.StageCounts, r.keys.view.Directory, b.geography.findCountry(r.address))
 	}
-
 	b.lock()
 	defer b.unlock()
-	for _, outcome := range request.Outcomes {
-		if match, isValid := job.keys.decodeMatchID(outcome.Match); isValid && match.clientTag == c.offer.clientTag {
-			b.reportOutcome(outcome, match, witnessClient)
-		}
-	}
-	request.Outcomes, request.StageCounts = nil, nil
-	b.routeOffer(c)
+	b.engine.SubmitOffer(&r.offer)
 	return nil
 }
 
-// routeOffer takes an offer to its home.
-func (b *Broker) routeOffer(c *clientRequest) {
-	if c.home = b.findHome(c.offer.request.ID); c.home == nil {
-		b.submitOffer(c.offer, resultSink{local: c})
-		return
+func (b *Broker) sendOfferReply(result *matching.Result) {
+	r, keys, request, refusal := result.Offer.Context.(*sealedRequest), b.getKeys(), result.Offer.Request, result.Refusal
+	now := b.readClock()
+	b.admission.SettleDisclosure(r.grant, result.DisclosedCount, now)
+	reply := signaling.OfferReply{Refusal: refusal, Directory: keys.getNewerDirectory(request.DirectoryVersion), ExclusiveDuration: result.ExclusiveDuration}
+	if r.grant.HasTicket {
+		reply.Ticket = keys.tokens.IssueTicket(r.grant.Ticket)
 	}
-	key := b.newRequestKey()
-	c.deadline, b.forwardedRequests[key] = b.now+forwardTimeout, c
-	b.send(c.home, offerMessage{key, c.offer})
-}
-
-// rerouteOffers moves the offers that were at a lost peer to their next home.
-func (b *Broker) rerouteOffers(lost *peer) {
-	for key, c := range b.forwardedRequests {
-		if c.home == lost {
-			delete(b.forwardedRequests, key)
-			b.send(lost, withdrawalMessage{key, c.offer.request.ID})
-			c.offer.request.IsRetry = true
-			b.routeOffer(c)
-		}
-	}
-}
-
-func (b *Broker) expireForwardedOffers() {
-	for key, c := range b.forwardedRequests {
-		if b.now > c.deadline {
-			refusal := signaling.Refusal{Reason: signaling.ReasonOverloaded, RetryAfter: b.getRetryHint(c.offer.request.Kind)}
-			b.applyResult(resultMessage{key, offerResult{refusal: refusal}})
-		}
-	}
-}
-
-func (b *Broker) applyResult(message resultMessage) {
-	if c := b.forwardedRequests[message.key]; c != nil {
-		delete(b.forwardedRequests, message.key)
-		b.completeRequest(c, message.result)
-	}
-}
-
-func (b *Broker) completeRequest(c *clientRequest, result offerResult) {
-	c.result = result
-	b.completedRequests = append(b.completedRequests, c)
-}
-
-// sendOfferReply runs without the mutex.
-func (b *Broker) sendOfferReply(c *clientRequest) {
-	keys, request, refusal, now := b.getKeys(), c.offer.request, c.result.refusal, b.readClock()
-	b.admission.settleDisclosure(c.grant, int(c.result.disclosedCount), now)
-	var ticket []byte
-	if c.grant.hasTicket {
-		ticket = keys.tokens.IssueTicket(c.grant.ticket)
+	if result.Ticket.ID != 0 {
+		reply.WaitTicket = keys.sealWaitTicket(result.Ticket, request.GetRank(), time.Now())
 	}
 	b.metrics.offers[request.Kind][request.Class][refusal.Reason].Inc()
+	if result.DisclosedCount > 1 {
+		b.metrics.hedges.Add(float64(result.DisclosedCount - 1))
+	}
 	if refusal.Reason == signaling.ReasonNone {
-		b.metrics.matchSeconds.Observe((now - c.arrivedAt - c.result.relayWait).Seconds())
+		b.metrics.matchSeconds.Observe(max(now.Sub(r.job.ArrivedAt)-result.RelayWait, 0).Seconds())
 	} else {
-		b.metrics.refusalSeconds.Observe((now - c.arrivedAt).Seconds())
+		b.metrics.refusalSeconds.Observe(now.Sub(r.job.ArrivedAt).Seconds())
 		if b.isDebugEnabled {
 			b.logger.Debug("offer_refused", "offer", request.ID.String(), "reason", refusal.Reason.String(),
 				"client_class", request.Class.String(), "retry_after_ms", refusal.RetryAfter.Milliseconds())
 		}
 	}
-	reply := signaling.OfferReply{Refusal: refusal, Ticket: ticket, Directory: keys.getNewerDirectory(request.DirectoryVersion)}
-	b.sendSealed(c.responder, &c.replyKey, func(output []byte) []byte { return append(reply.AppendHeader(output), c.result.encodedAnswer...) })
+	b.sendSealed(r.responder, &r.replyKey, func(output []byte) []byte { return append(reply.AppendHeader(output), result.Answer...) })
 }

@@ -8,6 +8,7 @@ import (
 )
 
 const (
+	memoryCheckInterval = 250 * time.Millisecond
 	// memoryShortPercent of the limit in live data leaves the collector room to work.
 	memoryShortPercent = 70
 	// The collector's headroom is a power of two times minGCPercent: small while
@@ -23,7 +24,7 @@ const (
 func (b *Broker) manageMemory(ctx context.Context) {
 	debug.SetMemoryLimit(int64(b.settings.MemoryLimitMiB) << 20)
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(memoryCheckInterval)
 	defer ticker.Stop()
 	var lastAllocatedSize uint64
 	for currentPercent := 0; ; {
@@ -35,7 +36,7 @@ func (b *Broker) manageMemory(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		liveSize, allocatedSize := samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		b.checkMemory(liveSize)
-		headroom := (allocatedSize - lastAllocatedSize) * uint64(gcInterval/maintenanceInterval)
+		headroom := (allocatedSize - lastAllocatedSize) * uint64(gcInterval/memoryCheckInterval)
 		lastAllocatedSize = allocatedSize
 		// Halving at most once per tick keeps a pause in the load from starting a cycle.
 		percent := max(currentPercent/2, minGCPercent)

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"pathfrost.org/pathfrost/internal/broker/admission"
+	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -21,11 +23,12 @@ const (
 // costs more than the rest of a match's bookkeeping. No label holds an address.
 type metrics struct {
 	offers        [signaling.KindCount][nat.ClassCount][signaling.ReasonCount]prometheus.Counter
-	handOuts      [nat.ClassCount][nat.ClassCount]prometheus.Counter
-	outcomes      [witnessCount][nat.ClassCount][nat.ClassCount][signaling.ResultCount]prometheus.Counter
+	assignments   [nat.ClassCount][nat.ClassCount]prometheus.Counter
+	outcomes      [matching.ReporterCount][nat.ClassCount][nat.ClassCount][signaling.ResultCount]prometheus.Counter
+	methods       [nat.MethodCount]prometheus.Counter
 	relayRefusals [signaling.ReasonCount]prometheus.Counter
 
-	admissionRefusals [priorityCount][signaling.ReasonCount]prometheus.Counter
+	admissionRefusals [admission.PriorityCount][signaling.ReasonCount]prometheus.Counter
 	stages            *prometheus.CounterVec
 
 	hedges, stalePolls, confinedOffers, badRequests, wrongKeyRequests prometheus.Counter
@@ -61,6 +64,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		newCounters("hand_outs_total", "Offers given to a relay.", "client_class", "relay_class"),
 		newCounters("match_outcomes_total", "Outcomes of matches. Every node counts each one whose witness is a bridge.", "witness", "client_class", "relay_class", "result"),
 	)
+	methods := newCounters("methods_total", "Offers given to a relay, by the way in which the pair is to connect.", "method")
+	for method := nat.MethodNone + 1; method < nat.MethodCount; method++ {
+		m.methods[method] = methods.WithLabelValues(method.String())
+	}
 	return m
 }
 
@@ -70,13 +77,13 @@ func (m *metrics) resolveOfferCounters(offers, admissionRefusals, relayRefusals 
 		if reason == signaling.ReasonNone {
 			result = "matched"
 		}
-		isRelayReason := reason >= signaling.ReasonExcludedCountry
+		isRelayReason := reason >= signaling.ReasonExcludedCountry && reason <= signaling.ReasonPrefixFull
 		if isRelayReason || reason == signaling.ReasonOverloaded || reason == signaling.ReasonRateLimited {
 			m.relayRefusals[reason] = relayRefusals.WithLabelValues(result)
 		}
-		for index, name := range [priorityCount]string{"resume", "registration", "new", "spare"} {
+		for priority := range admission.Priority(admission.PriorityCount) {
 			if reason == signaling.ReasonOverloaded || reason == signaling.ReasonRateLimited {
-				m.admissionRefusals[index][reason] = admissionRefusals.WithLabelValues(name, result)
+				m.admissionRefusals[priority][reason] = admissionRefusals.WithLabelValues(priority.String(), result)
 			}
 		}
 		for kind := range signaling.Kind(signaling.KindCount) {
@@ -89,13 +96,13 @@ func (m *metrics) resolveOfferCounters(offers, admissionRefusals, relayRefusals 
 	}
 }
 
-func (m *metrics) resolvePairCounters(handOuts, outcomes *prometheus.CounterVec) {
+func (m *metrics) resolvePairCounters(assignments, outcomes *prometheus.CounterVec) {
 	for client := range nat.Class(nat.ClassCount) {
 		for relay := range nat.Class(nat.ClassCount) {
-			m.handOuts[client][relay] = handOuts.WithLabelValues(client.String(), relay.String())
-			for by, name := range [witnessCount]string{"client", "relay", "bridge", "broker"} {
+			m.assignments[client][relay] = assignments.WithLabelValues(client.String(), relay.String())
+			for reporter, name := range [matching.ReporterCount]string{"client", "relay", "bridge", "broker"} {
 				for result := range signaling.Result(signaling.ResultCount) {
-					m.outcomes[by][client][relay][result] = outcomes.WithLabelValues(name, client.String(), relay.String(), result.String())
+					m.outcomes[reporter][client][relay][result] = outcomes.WithLabelValues(name, client.String(), relay.String(), result.String())
 				}
 			}
 		}
@@ -130,27 +137,27 @@ func findFrontName(listed *directory.Directory, id uint32) string {
 
 // registerGauges exports this node's part of the pool. Sum over nodes for the whole.
 func (b *Broker) registerGauges(registry prometheus.Registerer) {
-	addGauge := func(name, help string, labels prometheus.Labels, read func() int) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels}, func() float64 {
-			b.lock()
-			defer b.unlock()
-			return float64(read())
-		}))
+	addGauge := func(name, help string, labels prometheus.Labels, read func(matching.Stats) int) {
+		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help, ConstLabels: labels}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(b.getStats())) }))
 	}
 	for class := range nat.Class(nat.ClassCount) {
 		labels := prometheus.Labels{"class": class.String()}
-		addGauge("relays", "Relays whose poll this node holds.", labels, func() int { return b.pool.relayCount[class] })
-		addGauge("slots", "Capacity of those relays.", labels, func() int { return b.pool.capacity[class] })
-		addGauge("free_slots", "Free slots of those relays.", labels, func() int {
-			freeSlots := &b.pool.freeSlots[class]
-			return freeSlots[rankNormal] + freeSlots[rankLastResort] + freeSlots[rankResumeOnly]
-		})
-		addGauge("scarcity_percent", "Share of sessions asked to release their spares on this class.", labels, func() int {
-			return int(b.demand.scarcity[class]) * 100 / 255
+		addGauge("relays", "Relays whose poll this node holds.", labels, func(s matching.Stats) int { return s.RelayCount[class] })
+		addGauge("slots", "Capacity of those relays.", labels, func(s matching.Stats) int { return s.Capacity[class] })
+		addGauge("free_slots", "Free slots of those relays.", labels, func(s matching.Stats) int { return s.FreeSlots[class] })
+		addGauge("scarcity_percent", "100 while new or resuming sessions wait for a slot of this class, and 0 otherwise.", labels, func(s matching.Stats) int {
+			if s.IsScarce[class] {
+				return 100
+			}
+			return 0
 		})
 	}
-	addGauge("active_offers", "Offers that this node is the home of.", nil, func() int { return len(b.offers) })
-	addGauge("live_peers", "Other broker nodes that this node reaches in both directions.", nil, b.countLivePeers)
-	addGauge("expected_peers", "Other broker nodes in the manifest.", nil, func() int { return b.getKeys().brokerCount - 1 })
-	addGauge("live_bridges", "Bridges that report to this node.", nil, func() int { return len(b.bridges) })
+	for rank, name := range [signaling.RankCount]string{"resume", "new", "move", "spare", "further"} {
+		addGauge("waiting_clients", "Clients that wait for a slot. Every node counts all of them.", prometheus.Labels{"rank": name}, func(s matching.Stats) int { return s.WaiterCount[rank] })
+	}
+	addGauge("active_offers", "Offers that this node coordinates.", nil, func(s matching.Stats) int { return s.OfferCount })
+	addGauge("live_peers", "Other broker nodes that this node reaches in both directions.", nil, func(s matching.Stats) int { return s.LivePeerCount })
+	addGauge("expected_peers", "Other broker nodes in the manifest.", nil, func(s matching.Stats) int { return s.PeerCount })
+	addGauge("live_bridges", "Bridges that report to this node.", nil, func(s matching.Stats) int { return s.LiveBridgeCount })
 }

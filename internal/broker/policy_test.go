@@ -2,13 +2,12 @@ package broker
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
@@ -30,29 +29,10 @@ func TestClientGetsLeastValuableRelayThatWorks(t *testing.T) {
 				if answer := c.newClient(client, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != class {
 					c.t.Errorf("%s client got a %s relay, expected %s", client, answer.RelayClass, class)
 				}
-				time.Sleep(2 * heartbeatInterval)
+				time.Sleep(2 * membership.HeartbeatInterval)
 			}
 			c.newClient(client, anyNode).requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
 		})
-	}
-}
-
-func TestUncertainClientGetsRelayMostLikelyToWork(t *testing.T) {
-	var s supply
-	for class := range s {
-		s[class].capacity, s[class].freeSlots[rankNormal] = 40, 20
-	}
-	failed := signaling.OfferRequest{Offer: signaling.Offer{Class: nat.Open}}
-	failed.History[nat.Symmetric].FailureCount = 1
-	if actual, expected := s.getPreference(&failed, 0).classes, []nat.Class{nat.Open, nat.PortRestricted, nat.Unknown, nat.Symmetric}; !slices.Equal(actual, expected) {
-		t.Errorf("after a failure with a symmetric relay the order is %v, expected %v", actual, expected)
-	}
-	s[nat.Open].freeSlots[rankNormal] = 2
-	for backlog, expected := range []nat.Class{nat.Open, nat.PortRestricted} {
-		s[nat.Open].dependentBacklog = backlog
-		if actual := s.getPreference(&signaling.OfferRequest{}, 0).classes[0]; actual != expected {
-			t.Errorf("with %d symmetric clients waiting, an unknown client tries %s first, expected %s", backlog, actual, expected)
-		}
 	}
 }
 
@@ -60,10 +40,10 @@ func TestUncertainClientGetsRelayMostLikelyToWork(t *testing.T) {
 func (c *testCluster) fillRelay(relay *testRelay) (release func()) {
 	match := c.newClient(nat.Open, anyNode).requireMatch(signaling.KindNew).Match
 	relay.connect(match)
-	time.Sleep(2 * heartbeatInterval)
+	time.Sleep(2 * membership.HeartbeatInterval)
 	return func() {
 		relay.release(match)
-		time.Sleep(2 * heartbeatInterval)
+		time.Sleep(2 * membership.HeartbeatInterval)
 	}
 }
 
@@ -92,17 +72,6 @@ func TestFreedSlotIsKeptForResumingSession(t *testing.T) {
 		withoutTicket.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
 		resuming.requireMatch(signaling.KindResume)
 	})
-}
-
-func TestStandingReserve(t *testing.T) {
-	for _, test := range []struct{ capacity, largestSiteSlots, expected int }{
-		{32, 32, 0}, {1024, 1024, 0}, {240_000, 0, 7372}, {240_000, 20_000, 19_872}, {240_000, 80_000, 29_872},
-	} {
-		s := classSupply{capacity: test.capacity, largestSiteSlots: test.largestSiteSlots}
-		if reserve := -s.getUnreservedSlots(); reserve != test.expected {
-			t.Errorf("%+v: reserve is %d", test, reserve)
-		}
-	}
 }
 
 func TestTicketIsGoodForOneOffer(t *testing.T) {
@@ -160,53 +129,6 @@ func TestLoopbackRelaysAreSeparateDomains(t *testing.T) {
 	})
 }
 
-func TestSparesLeaveSlotsAndYieldToShortage(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		relays := c.startRelays(8, relayOptions{class: nat.PortRestricted, capacity: 4})
-		client := c.newClient(nat.PortRestricted, 0)
-		var answers []signaling.Answer
-		for _, step := range []struct {
-			kind     signaling.Kind
-			expected int
-		}{{signaling.KindSpare, 24}, {signaling.KindNew, 32}} {
-			for answer, err := client.send(step.kind); err == nil; answer, err = client.send(step.kind) {
-				findRelay(relays, answer).connect(answer.Match)
-				answers = append(answers, answer)
-			}
-			if len(answers) != step.expected {
-				c.t.Fatalf("%d of 32 slots are used after %s offers, expected %d", len(answers), step.kind, step.expected)
-			}
-		}
-		getScarcity := func() feedback.Scarcity { return c.getNode(0).handleBridgeReport("bridge-1", feedback.Report{}) }
-		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
-			time.Sleep(client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay).RetryAfter)
-		}
-		if scarcity := getScarcity(); !scarcity.IsScarce(nat.PortRestricted, 255) || scarcity.IsScarce(nat.Symmetric, 0) {
-			c.t.Errorf("scarcity is %v after 5 s of refusals, expected all port-restricted sessions and no symmetric ones", scarcity)
-		}
-		for _, answer := range answers {
-			findRelay(relays, answer).release(answer.Match)
-		}
-		if time.Sleep(5 * time.Second); getScarcity() != (feedback.Scarcity{}) {
-			c.t.Errorf("scarcity is %v after the slots were freed", getScarcity())
-		}
-	})
-}
-
-func TestRetryHintGrowsWithBacklog(t *testing.T) {
-	var d demand
-	first := d.getRetryHint(signaling.KindNew, 0, 0)
-	for range 100_000 {
-		d.getRetryHint(signaling.KindNew, 200, 0)
-		d.getRetryHint(signaling.KindResume, 200, 0)
-	}
-	newHint, resumeHint := d.getRetryHint(signaling.KindNew, 200, 0), d.getRetryHint(signaling.KindResume, 200, 0)
-	recovered := d.getRetryHint(signaling.KindNew, 0, time.Minute)
-	if first > 1500*time.Millisecond || newHint < 15*time.Second || resumeHint > 5*time.Second || recovered > 1500*time.Millisecond {
-		t.Errorf("hints are %s at first, %s and %s (resume) in a surge, and %s after it", first, newHint, resumeHint, recovered)
-	}
-}
-
 func TestOnlyDistinctClientsLowerRelayClass(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 4, node: anyNode})
@@ -215,36 +137,17 @@ func TestOnlyDistinctClientsLowerRelayClass(t *testing.T) {
 			if relay.release(answer.Match); answer.RelayClass != nat.Open {
 				c.t.Fatalf("relay has class %s after the failures of one client", answer.RelayClass)
 			}
-			outcomes := []signaling.Outcome{{Match: answer.Match, Result: signaling.ResultNoConnection}}
-			if _, err := relay.PostAnswers(c.ctx, nil, outcomes); err != nil {
-				c.t.Fatal(err)
-			}
+			client.ReportOutcome(answer, signaling.ResultNoConnection)
+			client.sendReports()
 		}
 		single := c.newClient(nat.Symmetric, anyNode)
 		for range 3 {
 			reportFailure(single)
 		}
 		reportFailure(c.newClient(nat.Symmetric, anyNode))
-		time.Sleep(2 * heartbeatInterval)
+		time.Sleep(2 * membership.HeartbeatInterval)
 		if answer := c.newClient(nat.PortRestricted, anyNode).requireMatch(signaling.KindNew); answer.RelayClass != nat.Unknown {
 			c.t.Errorf("relay has class %s after failing two symmetric clients", answer.RelayClass)
-		}
-	})
-}
-
-func TestCarriersGoToLiveBridgesThatTakeSessions(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
-		node := c.getNode(0)
-		node.handleBridgeReport("bridge-1", feedback.Report{Load: feedback.Load{IsDraining: true}})
-		node.handleBridgeReport("bridge-2", feedback.Report{Load: feedback.Load{SessionCount: 100}})
-		node.lock()
-		defer node.unlock()
-		for hint, expected := range map[string]string{"": "bridge-2", "bridge-1": "bridge-1", "bridge-3": "bridge-2", "unlisted": "bridge-2"} {
-			for range 20 {
-				if chosen := node.chooseBridge(hint); chosen != expected {
-					c.t.Fatalf("hint %q gives %s, expected %s", hint, chosen, expected)
-				}
-			}
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
+	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -59,7 +60,7 @@ func TestPollAgeCountsFromTimestampOnAnyNode(t *testing.T) {
 				c.startNode(target)
 				time.Sleep(time.Second)
 				result := <-c.pollOnce(c.newRelay(relayOptions{class: nat.Open}), target, delay)
-				expected := max(min(delay+signaling.MaxPollHold, maxHandOutAge), delay)
+				expected := max(min(delay+signaling.MaxPollHold, pool.MaxAssignmentAge), delay)
 				if (result.Age - expected).Abs() > 200*time.Millisecond {
 					c.t.Errorf("poll delayed by %s on node %d ended at age %s, expected %s", delay, target, result.Age, expected)
 				}
@@ -184,8 +185,8 @@ func TestOnePrefixGetsOnlyItsShare(t *testing.T) {
 		runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
 			relays := c.startRelays(honestCount, relayOptions{class: nat.PortRestricted, capacity: 4})
 			flood := c.startRelays(floodRelayCount, relayOptions{class: floodClass, capacity: 4, address: c.newAddress()})
-			if count := c.readMetric(0, "relays"); count != honestCount+maxPollsPerPrefix {
-				c.t.Errorf("node holds %v polls, expected %d", count, honestCount+maxPollsPerPrefix)
+			if count := c.readMetric(0, "relays"); count != honestCount+pool.MaxPollsPerPrefix {
+				c.t.Errorf("node holds %v polls, expected %d", count, honestCount+pool.MaxPollsPerPrefix)
 			}
 			floodCount := 0
 			for range matchCount {

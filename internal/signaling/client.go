@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,20 +11,16 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
-	// maxOfferAttempts bounds the requests of one SendOffer. The second covers a
-	// broker crash or a key rotation, and the third both.
-	maxOfferAttempts = 3
-	// offerRetryDelay gives a front time to notice a dead broker.
-	offerRetryDelay = 100 * time.Millisecond
 	// maxClientRetryAfter is the longest hint that a client follows.
 	maxClientRetryAfter = time.Minute
 	// maxTickets bounds the tickets that a client holds.
 	maxTickets = 16
-	// failureMemory is how long failures steer matching after the last one.
-	failureMemory = 10 * time.Minute
+	// failureTTL is how long failures steer matching after the last one.
+	failureTTL = 10 * time.Minute
 	// OverdueAge is when a match with no outcome starts to count as failed in the next
 	// offer, until maxOverdueAge: a client asks again long before hole punching times out.
 	OverdueAge    = 1500 * time.Millisecond
@@ -45,6 +42,7 @@ type Client struct {
 	pendingMatches []pendingMatch
 	outcomes       []Outcome
 	stageCounts    []StageCount
+	waitTickets    [RankCount][]byte
 }
 
 type heldTicket struct {
@@ -66,67 +64,114 @@ func NewClient(transport Transport, store *directory.Store) *Client {
 	return &Client{requester: requester{transport: transport, store: store, encapsulate: encapsulateKey}}
 }
 
-// SendOffer returns a live relay's answer, a *RefusedError, or the transport's
-// error. After a transport failure it retries with the same ID, so that a match
-// survives a broker crash. An offer that is not KindNew spends a ticket if the
-// client has one, and the reply renews it.
+// SendOffer returns a live relay's answer, a *RefusedError, or the transport's error. It
+// follows an OfferExchange, so after a broker fault a refusal may take RecoveryTimeout.
+// An offer that is not KindNew spends a ticket if the client has one, and the reply renews it.
 func (c *Client) SendOffer(ctx context.Context, offer Offer) (Answer, error) {
 	if err := offer.validate(); err != nil {
 		return Answer{}, err
 	}
-	request := c.makeRequest(offer)
 	ticket, hasTicket := c.takeTicket(offer.Kind)
-	reply, err := c.sendWithRetries(ctx, request, ticket.claim)
+	call := offerCall{client: c, request: c.makeRequest(offer), claim: makeClaim(offer, ticket.claim)}
+	err := call.run(ctx)
+	c.applyOfferReply(&call)
+	if call.reply != nil {
+		c.addTicket(call.reply.Ticket)
+	} else if hasTicket {
+		c.holdTicket(ticket) // It may be unspent.
+	}
 	if err != nil {
-		// The ticket may be unspent, and the reports unseen.
-		c.restoreReports(request)
-		if hasTicket {
-			c.holdTicket(ticket)
-		}
 		return Answer{}, err
 	}
-	c.addTicket(reply.Ticket)
-	if reply.Refusal.Reason == ReasonNone && !reply.Answer.Method.UsesGuesses() {
-		c.mutex.Lock()
-		c.pendingMatches = keepLast(append(c.pendingMatches, pendingMatch{reply.Answer.Match, reply.Answer.RelayClass, reply.Answer.Domain.Prefix, time.Now(), offer.IsReachable}), MaxOutcomes)
-		c.mutex.Unlock()
-	}
-	return reply.Answer, c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
+	return call.reply.Answer, nil
 }
 
-func (c *Client) sendWithRetries(ctx context.Context, request *OfferRequest, claim [TicketSize]byte) (*OfferReply, error) {
-	if request.Kind == KindSpare {
-		claim = ToggleSpareClaim(claim)
+func makeClaim(offer Offer, ticket [TicketSize]byte) []byte {
+	if offer.Kind == KindSpare {
+		ticket = ToggleSpareClaim(ticket)
 		// Without its pass, a spare looks like a new session to a front.
-		_, _ = rand.Read(claim[SealedTicketSize:]) // crypto/rand.Read never fails.
+		_, _ = rand.Read(ticket[SealedTicketSize:]) // crypto/rand.Read never fails.
 	}
-	maxUnsealedHint := maxUnsealedOfferRetryAfter
-	if request.Kind == KindResume {
-		maxUnsealedHint = unsealedRetryAfterStep
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		current := c.store.Current()
-		request.DirectoryVersion = current.Version
-		sealed, replyKey, err := c.encapsulate.sealRequest(TypeOffer, current.BrokerKey, claim[:], request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
-		if err != nil {
-			return nil, err
+	return MakeOfferClaim(ticket, offer.ID)
+}
+
+// offerCall is the state of one SendOffer.
+type offerCall struct {
+	client  *Client
+	request *OfferRequest
+	claim   []byte
+	// reply is the last sealed one, or nil.
+	reply *OfferReply
+}
+
+// run returns nil once reply holds an answer.
+func (o *offerCall) run(ctx context.Context) error {
+	var refusal *RefusedError
+	var refusedAt time.Time
+	exchange, step := StartOfferExchange(time.Now())
+	for {
+		reply, err := o.sendRequest(ctx, step)
+		if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && step.Type == TypeOffer {
+			refusal, refusedAt = refused, time.Now()
 		}
-		plaintext, err := c.exchange(ctx, ClientPath, sealed, replyKey, maxUnsealedHint)
-		if err == nil {
-			return ParseOfferReply(plaintext)
-		}
-		if _, isRefused := errors.AsType[*RefusedError](err); isRefused || attemptCount == maxOfferAttempts {
-			return nil, err
-		}
-		if errors.Is(err, errKeyChanged) {
+		if step = exchange.HandleReply(time.Now(), reply); !step.IsDone && backoff.Sleep(ctx, step.Delay) == nil {
 			continue
 		}
-		request.IsRetry = true
-		select {
-		case <-time.After(offerRetryDelay):
-		case <-ctx.Done():
-			return nil, err
+		switch {
+		case reply.HasAnswer:
+			return nil
+		case refusal == nil:
+			return err
+		case !step.IsDone:
+			return ctx.Err()
 		}
+		refusal.RetryAfter = max(refusal.RetryAfter-time.Since(refusedAt).Truncate(time.Millisecond), minRetryAfter)
+		return refusal
+	}
+}
+
+// sendRequest returns a nil error only with an answer.
+func (o *offerCall) sendRequest(ctx context.Context, step ExchangeStep) (ExchangeReply, error) {
+	c, maxUnsealedHint := o.client, maxUnsealedOfferRetryAfter
+	if o.request.Kind == KindResume {
+		maxUnsealedHint = unsealedRetryAfterStep
+	}
+	current := c.store.Current()
+	o.request.DirectoryVersion, o.request.AllowsAnyNode = current.Version, step.AllowsAnyNode
+	sealed, replyKey, err := c.encapsulate.sealRequest(step.Type, current.BrokerKey, o.claim, o.request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
+	if err != nil {
+		return ExchangeReply{}, err
+	}
+	plaintext, err := c.exchange(ctx, ClientPath, sealed, replyKey, maxUnsealedHint)
+	if unsealed, isRefused := errors.AsType[*unsealedRefusal](err); isRefused {
+		return unsealed.reply, unsealed.RefusedError
+	} else if err != nil {
+		return ExchangeReply{}, err
+	}
+	reply, err := ParseOfferReply(plaintext)
+	if err != nil {
+		return ExchangeReply{}, err
+	}
+	o.reply = reply
+	return ExchangeReply{HasAnswer: reply.Refusal.Reason == ReasonNone, Reason: reply.Refusal.Reason, ExclusiveDuration: reply.ExclusiveDuration},
+		c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
+}
+
+// applyOfferReply keeps what later offers need of a finished call.
+func (c *Client) applyOfferReply(call *offerCall) {
+	if call.reply == nil {
+		c.restoreReports(call.request) // No broker is known to have seen them.
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	answer := &call.reply.Answer
+	if answer.rank = call.request.GetRank(); len(call.reply.WaitTicket) > 0 {
+		c.waitTickets[answer.rank] = bytes.Clone(call.reply.WaitTicket)
+	}
+	if call.reply.Refusal.Reason == ReasonNone && !answer.Method.UsesGuesses() {
+		pending := pendingMatch{answer.Match, answer.RelayClass, answer.Domain.Prefix, time.Now(), call.request.IsReachable}
+		c.pendingMatches = keepLast(append(c.pendingMatches, pending), MaxOutcomes)
 	}
 }
 
@@ -182,6 +227,9 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 	defer c.mutex.Unlock()
 	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
 	c.pendingMatches = slices.DeleteFunc(c.pendingMatches, func(pending pendingMatch) bool { return pending.match == answer.Match })
+	if result == ResultCarriedData {
+		c.waitTickets[answer.rank] = nil // Until now a failed match could have kept the client's position.
+	}
 	c.addStageCount(newStageCount(StageHolePunching, 0, result != ResultNoConnection))
 	if answer.Method.UsesGuesses() && result == ResultNoConnection {
 		return // Guessing can fail with any relay.
@@ -244,7 +292,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	if offer.Class != c.class {
 		c.class, c.history = offer.Class, [nat.ClassCount]ClassHistory{}
 	}
-	if len(c.failedPrefixes) > 0 && time.Since(c.lastFailure) > failureMemory {
+	if len(c.failedPrefixes) > 0 && time.Since(c.lastFailure) > failureTTL {
 		c.failedPrefixes = nil
 		for class := range c.history {
 			c.history[class].FailureCount = min(c.history[class].FailureCount, 1)
@@ -252,6 +300,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	}
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
+	request.WaitTicket = c.waitTickets[offer.GetRank()]
 	for _, pending := range c.pendingMatches {
 		if age := time.Since(pending.answeredAt); age < OverdueAge || age > maxOverdueAge {
 			continue

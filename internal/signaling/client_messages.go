@@ -1,10 +1,12 @@
 package signaling
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
@@ -48,6 +50,9 @@ type Answer struct {
 	Domain     Domain
 	// Method is how the broker expects the pair to connect.
 	Method nat.Method
+
+	// rank is that of the offer. Client sets it, and it is not sent.
+	rank Rank
 }
 
 // ClassHistory is a client's recent experience with one class of relays.
@@ -60,8 +65,9 @@ type ClassHistory struct {
 // OfferRequest is the plaintext of a client's request.
 type OfferRequest struct {
 	Offer
-	// IsRetry means that an earlier request with this ID may have been matched.
-	IsRetry          bool
+	// AllowsAnyNode lets a node without a quorum give the offer to a relay. The client
+	// then takes no refusal as proof that no relay has it.
+	AllowsAnyNode    bool
 	DirectoryVersion uint64
 	// History is indexed by relay class.
 	History [nat.ClassCount]ClassHistory
@@ -69,6 +75,8 @@ type OfferRequest struct {
 	FailedPrefixes []uint32
 	Outcomes       []Outcome
 	StageCounts    []StageCount
+	// WaitTicket is the one from the last reply to an offer of this rank, if any.
+	WaitTicket []byte
 }
 
 // OfferReply is the plaintext of the reply to an OfferRequest.
@@ -80,6 +88,10 @@ type OfferReply struct {
 	Ticket []byte
 	// Directory is the signed directory, if the requester's is older.
 	Directory []byte
+	// WaitTicket keeps the client's position among those that wait for a slot.
+	WaitTicket []byte
+	// ExclusiveDuration is described at ExchangeReply.
+	ExclusiveDuration time.Duration
 }
 
 // GetFrontID returns the value of StageCount.Front for a front's URL.
@@ -102,7 +114,7 @@ func (o *Offer) validate() error {
 // AppendTo appends the encoding that ParseOfferRequest reads.
 func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = append(append(output, r.ID[:]...), uint8(r.Kind), uint8(r.Class))
-	output = binary.BigEndian.AppendUint64(AppendBool(output, r.IsRetry), r.DirectoryVersion)
+	output = binary.BigEndian.AppendUint64(AppendBool(output, r.AllowsAnyNode), r.DirectoryVersion)
 	output = lengthprefix.AppendShort(lengthprefix.AppendLong(output, r.Descriptor.Marshal()), r.OwnerHint)
 	output = append(AppendBool(AppendBool(output, r.IsFurther), r.AvoidsOpenRelay), r.ProofSecret[:]...)
 	output = AppendList(output, r.AvoidDomains, Domain.AppendTo)
@@ -112,7 +124,7 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = AppendList(output, r.FailedPrefixes, func(prefix uint32, output []byte) []byte {
 		return binary.BigEndian.AppendUint32(output, prefix)
 	})
-	output = AppendList(output, r.Outcomes, Outcome.AppendTo)
+	output = lengthprefix.AppendShort(AppendList(output, r.Outcomes, Outcome.AppendTo), r.WaitTicket)
 	return AppendList(output, r.StageCounts, func(count StageCount, output []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(append(output, uint8(count.Stage)), count.Front), count.Successes, count.Failures)
 	})
@@ -122,7 +134,7 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	d := NewDecoder(plaintext)
 	r := &OfferRequest{Offer: Offer{ID: d.ReadID(), Kind: Kind(d.ReadBelow(KindCount)), Class: d.ReadClass()}}
-	r.IsRetry, r.DirectoryVersion = d.ReadBool(), d.ReadUint64()
+	r.AllowsAnyNode, r.DirectoryVersion = d.ReadBool(), d.ReadUint64()
 	r.Descriptor, r.OwnerHint = d.ReadDescriptor(), string(d.ReadShortBytes())
 	r.IsFurther, r.AvoidsOpenRelay, r.ProofSecret = d.ReadBool(), d.ReadBool(), d.ReadID()
 	r.AvoidDomains = ReadList(d, MaxAvoidDomains, (*Decoder).ReadDomain)
@@ -131,6 +143,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	}
 	r.FailedPrefixes = ReadList(d, MaxAvoidDomains, (*Decoder).ReadUint32)
 	r.Outcomes = ReadList(d, MaxOutcomes, (*Decoder).ReadOutcome)
+	r.WaitTicket = bytes.Clone(d.ReadShortBytes())
 	r.StageCounts = ReadList(d, MaxStageCounts, func(d *Decoder) StageCount {
 		return StageCount{Stage(d.ReadUint8()), d.ReadUint32(), d.ReadUint8(), d.ReadUint8()}
 	})
@@ -157,13 +170,14 @@ func (d *Decoder) ReadAnswer() Answer {
 // AppendHeader appends every field but Answer. Unless the offer is refused, the
 // output of Answer.AppendTo follows; brokers pass that on without decoding it.
 func (r *OfferReply) AppendHeader(output []byte) []byte {
-	return lengthprefix.AppendLong(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
+	output = lengthprefix.AppendLong(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
+	return AppendDuration(lengthprefix.AppendShort(output, r.WaitTicket), r.ExclusiveDuration)
 }
 
 // ParseOfferReply decodes a reply. Its byte slices alias plaintext.
 func ParseOfferReply(plaintext []byte) (*OfferReply, error) {
 	d := NewDecoder(plaintext)
-	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes()}
+	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes(), WaitTicket: d.ReadShortBytes(), ExclusiveDuration: d.ReadDuration()}
 	if r.Refusal.Reason == ReasonNone {
 		r.Answer = d.ReadAnswer()
 	}

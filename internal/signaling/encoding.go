@@ -71,6 +71,11 @@ func (d *Decoder) ReadBool() bool { return d.ReadBelow(2) == 1 }
 // ReadClass reads a NAT class.
 func (d *Decoder) ReadClass() nat.Class { return nat.Class(d.ReadBelow(nat.ClassCount)) }
 
+// ReadFamilies reads a set of address families.
+func (d *Decoder) ReadFamilies() nat.Families {
+	return nat.Families(d.ReadBelow(uint8(nat.IPv4|nat.IPv6) + 1))
+}
+
 // ReadUint16 reads a big-endian integer.
 func (d *Decoder) ReadUint16() (value uint16) {
 	d.Require(d.input.ReadUint16(&value))

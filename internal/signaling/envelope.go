@@ -3,10 +3,12 @@ package signaling
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 )
@@ -15,9 +17,9 @@ import (
 //
 //	version (1) | type (1) | key ID (4) | claim length (1) | claim | payload
 //
-// The claim is a resume ticket or random bytes in an offer, empty in a
-// registration, and the credential in a poll. The payload is an HPKE
-// encapsulated key and ciphertext, or in a poll a Cipher message.
+// In an offer or a query the claim is a resume ticket or random bytes, and then the
+// OfferTag. It is empty in a registration, and the credential in a poll. The payload
+// is an HPKE encapsulated key and ciphertext, or in a poll a Cipher message.
 //
 // A reply is version (1) | type (1) | request tag (16) | payload. The request
 // tag is the first 16 bytes of the request's payload, which are random.
@@ -49,16 +51,20 @@ const (
 	TypeOffer RequestType = iota + 1
 	TypeRegistration
 	TypePoll
+	// TypeQuery has the plaintext of an offer, and only asks whether a relay has answered it.
+	TypeQuery
 )
 
 // The reply types. Only replySealed is authenticated; a broker sends the others
 // when it cannot or will not open the request.
 const (
 	replySealed = iota + 1
-	// replyRefused has a Refusal as its payload.
+	// replyRefused has a Refusal as its payload. A broker adds the ExclusiveDuration.
 	replyRefused
 	// replyWrongKey has the broker's signed directory as its payload.
 	replyWrongKey
+	// replyUnanswered has no payload. It is the reply to a query for which there is no answer.
+	replyUnanswered
 )
 
 // KeyID names a broker key by its first bytes.
@@ -86,7 +92,7 @@ func ParseEnvelope(request []byte) (Envelope, error) {
 		return Envelope{}, fmt.Errorf("request has protocol version %d, expected %d", request[0], protocolVersion)
 	}
 	requestType, headerSize := RequestType(request[1]), fixedHeaderSize+int(request[6])
-	if requestType < TypeOffer || requestType > TypePoll {
+	if requestType < TypeOffer || requestType > TypeQuery {
 		return Envelope{}, fmt.Errorf("request has unknown type %d", requestType)
 	}
 	if len(request) < headerSize+max(CipherOverhead, encapsulatedKeySize) {
@@ -127,14 +133,50 @@ func (e *Envelope) OpenWithKey(key Key) ([]byte, ReplyKey, error) {
 	return plaintext, ReplyKey{key, [requestTagSize]byte(e.payload), e.Type}, err
 }
 
-// MakeRefusal returns the unauthenticated reply that costs no cryptography.
+// GetTicket returns the unverified resume ticket of an offer or a query, or nil if its
+// claim has another size.
+func (e *Envelope) GetTicket() []byte {
+	if len(e.Claim) != TicketSize+offerTagSize {
+		return nil
+	}
+	return e.Claim[:TicketSize]
+}
+
+// GetOfferTag returns the tag of an offer or a query. If its claim has none, that is
+// random bytes of the payload.
+func (e *Envelope) GetOfferTag() OfferTag {
+	if e.GetTicket() == nil {
+		return OfferTag(binary.BigEndian.Uint64(e.payload))
+	}
+	return OfferTag(binary.BigEndian.Uint64(e.Claim[TicketSize:]))
+}
+
+// MakeOfferClaim returns the claim of the requests for one offer.
+func MakeOfferClaim(ticket [TicketSize]byte, id OfferID) []byte {
+	return append(ticket[:], id[:offerTagSize]...)
+}
+
+// MakeRefusal returns the unauthenticated reply of a front that does not pass the
+// request on, or of a broker to a relay. It costs no cryptography.
 func (e *Envelope) MakeRefusal(refusal Refusal) []byte {
-	return refusal.AppendTo(append([]byte{protocolVersion, replyRefused}, e.payload[:requestTagSize]...))
+	return refusal.AppendTo(e.makeReplyHeader(replyRefused))
+}
+
+// MakeBrokerRefusal is MakeRefusal with the ExchangeReply.ExclusiveDuration of a broker.
+func (e *Envelope) MakeBrokerRefusal(refusal Refusal, exclusiveDuration time.Duration) []byte {
+	return AppendDuration(e.MakeRefusal(refusal), exclusiveDuration)
+}
+
+// MakeUnansweredReply returns the reply to a query for which the node has no answer.
+func (e *Envelope) MakeUnansweredReply() []byte { return e.makeReplyHeader(replyUnanswered) }
+
+func (e *Envelope) makeReplyHeader(replyType uint8) []byte {
+	return append(append(make([]byte, 0, 2*replyHeaderSize), protocolVersion, replyType), e.payload[:requestTagSize]...)
 }
 
 // MakeWrongKeyReply returns the reply to a request that was sealed to another broker key.
 func (e *Envelope) MakeWrongKeyReply(signedDirectory []byte) []byte {
-	return slices.Concat([]byte{protocolVersion, replyWrongKey}, e.payload[:requestTagSize], signedDirectory)
+	return append(e.makeReplyHeader(replyWrongKey), signedDirectory...)
 }
 
 // AppendReply appends the reply that holds plaintext, whose spare capacity it may
@@ -147,7 +189,7 @@ func (k *ReplyKey) AppendReply(output, plaintext []byte) []byte {
 
 // openReply returns the type of reply and its payload, which is decrypted for replySealed.
 func (k *ReplyKey) openReply(reply []byte) (replyType uint8, payload []byte, err error) {
-	if len(reply) < replyHeaderSize || reply[0] != protocolVersion || reply[1] < replySealed || reply[1] > replyWrongKey {
+	if len(reply) < replyHeaderSize || reply[0] != protocolVersion || reply[1] < replySealed || reply[1] > replyUnanswered {
 		return 0, nil, fmt.Errorf("reply of %d bytes is not a broker's reply", len(reply))
 	}
 	if [requestTagSize]byte(reply[2:]) != k.requestTag {
@@ -213,7 +255,7 @@ func SealPoll(keyID KeyID, key Key, credential, plaintext []byte) ([]byte, Reply
 // addPadding appends zeros, which decoders ignore.
 func addPadding(plaintext []byte, requestType RequestType) []byte {
 	unit, randomSize := relayPaddingUnit, 0
-	if requestType == TypeOffer {
+	if requestType == TypeOffer || requestType == TypeQuery {
 		unit, randomSize = clientPaddingUnit, rand.IntN(maxRandomPadding)
 	}
 	return append(plaintext, make([]byte, unit-1-(len(plaintext)+unit-1)%unit+randomSize)...)

@@ -47,12 +47,12 @@ func fuzzMessage[M any](f *testing.F, sample *M, encode func(*M, []byte) []byte,
 func FuzzParseOfferRequest(f *testing.F) {
 	fuzzMessage(f, &OfferRequest{
 		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsFurther: true, AvoidDomains: []Domain{{2, 3}}}, true, 4,
-		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}},
+		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}}, []byte{11},
 	}, (*OfferRequest).AppendTo, ParseOfferRequest)
 }
 
 func FuzzParseOfferReply(f *testing.F) {
-	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect}, []byte{4}, []byte{5}}, encodeOfferReply, ParseOfferReply)
+	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, time.Second}, encodeOfferReply, ParseOfferReply)
 }
 
 func FuzzParseRegistration(f *testing.F) {
@@ -60,13 +60,13 @@ func FuzzParseRegistration(f *testing.F) {
 }
 
 func FuzzParsePollRequest(f *testing.F) {
-	answers := []RelayAnswer{{OfferID{1}, MatchID{2}, false, newTestDescriptor(), 2}, {Offer: OfferID{3}, IsDeclined: true}}
-	fuzzMessage(f, &PollRequest{Poll{1, 4, answers, []Outcome{{MatchID{4}, ResultNoConnection}}}, 5, 6, true}, (*PollRequest).AppendTo, ParsePollRequest)
+	answers := []RelayAnswer{{OfferID{1}, MatchID{2}, false, newTestDescriptor()}, {Offer: OfferID{3}, IsDeclined: true}}
+	fuzzMessage(f, &PollRequest{Poll{1, 4, answers, []Outcome{{MatchID{4}, ResultNoConnection}}}, 5, 6, nat.IPv6}, (*PollRequest).AppendTo, ParsePollRequest)
 }
 
 func FuzzParseRelayReply(f *testing.F) {
 	offers := []RelayOffer{{OfferID{1}, MatchID{2}, newTestDescriptor(), "bridge-1", []byte{3}}}
-	fuzzMessage(f, &RelayReply{Refusal{Reason: ReasonPrefixFull, RetryAfter: time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}, true, true}, (*RelayReply).AppendTo, ParseRelayReply)
+	fuzzMessage(f, &RelayReply{Refusal{Reason: ReasonPrefixFull, RetryAfter: time.Second}, []byte{4}, nat.Open, offers, []MatchID{{5}}, []byte{6}}, (*RelayReply).AppendTo, ParseRelayReply)
 }
 
 func FuzzEnvelope(f *testing.F) {

@@ -42,12 +42,12 @@ func (k *PassKey) computeMAC(pass Pass) []byte {
 }
 
 // GetPass returns the unverified pass of an offer, or the zero Pass if its claim
-// has another size than a ticket.
+// holds no ticket.
 func (e *Envelope) GetPass() Pass {
-	if len(e.Claim) != TicketSize {
-		return Pass{}
+	if ticket := e.GetTicket(); ticket != nil {
+		return Pass(ticket[SealedTicketSize:])
 	}
-	return Pass(e.Claim[SealedTicketSize:])
+	return Pass{}
 }
 
 // IsSealedReply reports whether a broker opened the request that reply answers.

@@ -6,13 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -21,9 +19,6 @@ const (
 	maxRelayRetryAfter = time.Hour
 	// maxRelayAttempts allows one more request after a key rotation.
 	maxRelayAttempts = 2
-	// maxRedeliveries bounds the immediate reposts of an undelivered answer. Each
-	// may reach another node, and twelve posts find one node of three 99 times in 100.
-	maxRedeliveries = 11
 )
 
 // PollResult is the reply to a poll.
@@ -40,8 +35,6 @@ type PollResult struct {
 	Age time.Duration
 	// Class is the class that the broker believes the relay to have.
 	Class nat.Class
-
-	hasUndeliveredAnswer bool
 }
 
 // Relay is a relay's end of signaling. It registers when it needs to, starts no
@@ -55,15 +48,7 @@ type Relay struct {
 	// state is nil until the current registration is accepted.
 	state    *relayState
 	sequence uint32
-	hasIPv6  bool
-	// postedAnswers has the most recently posted last.
-	postedAnswers []postedAnswer
-}
-
-type postedAnswer struct {
-	match       MatchID
-	postCount   uint8
-	isCancelled bool
+	families nat.Families
 }
 
 // relayState is the result of one registration.
@@ -97,20 +82,12 @@ func (r *Relay) SetClass(class nat.Class, proof []byte) {
 	}
 }
 
-// ObserveDescriptor tells the broker, from the next poll on, whether the relay has
-// IPv6. Call it with the answer to a prober; answers to clients are observed anyway.
+// ObserveDescriptor tells the broker, from the next poll on, which address families the
+// relay has. Call it with the answer to a prober; answers to clients are observed anyway.
 func (r *Relay) ObserveDescriptor(own carrier.Descriptor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasIPv6 = HasPublicIPv6(own)
-}
-
-// HasPublicIPv6 reports whether descriptor has a public IPv6 candidate. Two such
-// hosts connect whatever their IPv4 classes, since no NAT is between them.
-func HasPublicIPv6(descriptor carrier.Descriptor) bool {
-	return slices.ContainsFunc(descriptor.Candidates, func(candidate carrier.Candidate) bool {
-		return netpolicy.Normalize(candidate.Address.Addr()).Is6() && netpolicy.IsPublic(candidate.Address.Addr())
-	})
+	r.families = nat.GetFamilies(own)
 }
 
 // Register registers unless the relay already has. Poll does that too; call
@@ -156,11 +133,6 @@ func (r *Relay) send(ctx context.Context, poll Poll) (result PollResult, err err
 			break
 		}
 	}
-	for count := 0; err == nil && result.hasUndeliveredAnswer && len(result.Offers) == 0 && count < maxRedeliveries; count++ {
-		// A failure ends the loop; the periodic repost follows.
-		reposted, _ := r.sendOnce(ctx, Poll{Answers: poll.Answers})
-		result.Cancelled, result.hasUndeliveredAnswer = append(result.Cancelled, reposted.Cancelled...), reposted.hasUndeliveredAnswer
-	}
 	return result, err
 }
 
@@ -171,8 +143,7 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	r.mutex.Lock()
 	r.sequence++
-	poll.Answers = r.countPosts(poll.Answers)
-	request := PollRequest{Poll: poll, Sequence: r.sequence, DirectoryVersion: r.store.Current().Version, HasIPv6: r.hasIPv6}
+	request := PollRequest{Poll: poll, Sequence: r.sequence, DirectoryVersion: r.store.Current().Version, Families: r.families}
 	credential := state.credential
 	r.mutex.Unlock()
 
@@ -184,14 +155,13 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	r.mutex.Lock()
 	state.credential = bytes.Clone(reply.Credential)
-	reply.Cancelled = r.acceptCancellations(reply)
 	r.mutex.Unlock()
 
 	// The monotonic clock stops while some hosts sleep, and the wall clock can
 	// step. The larger interval errs toward dropping one poll's offers.
 	now := time.Now()
 	result := PollResult{
-		Cancelled: reply.Cancelled, Class: reply.Class, hasUndeliveredAnswer: reply.HasUndeliveredAnswer,
+		Cancelled: reply.Cancelled, Class: reply.Class,
 		Age: max(now.Sub(sentAt), now.Round(0).Sub(sentAt.Round(0))),
 	}
 	acceptedCount := min(len(reply.Offers), poll.FreeSlots)
@@ -200,38 +170,6 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	}
 	result.Offers, result.Discarded = reply.Offers[:acceptedCount], reply.Offers[acceptedCount:]
 	return result, r.applyReply(reply.Directory, reply.Refusal, maxRelayRetryAfter)
-}
-
-func (r *Relay) findPostedAnswer(match MatchID) int {
-	return slices.IndexFunc(r.postedAnswers, func(p postedAnswer) bool { return p.match == match })
-}
-
-// countPosts returns answers with PostCount set. It omits cancelled ones, which
-// another node could give to the client. The caller holds r.mutex.
-func (r *Relay) countPosts(answers []RelayAnswer) (counted []RelayAnswer) {
-	for _, answer := range answers {
-		posted := postedAnswer{match: answer.Match}
-		if index := r.findPostedAnswer(answer.Match); index >= 0 {
-			posted = r.postedAnswers[index]
-			r.postedAnswers = slices.Delete(r.postedAnswers, index, index+1)
-		}
-		posted.postCount = addSaturating(posted.postCount, 1)
-		r.postedAnswers = keepLast(append(r.postedAnswers, posted), 2*MaxAnswers)
-		if answer.PostCount = posted.postCount; !posted.isCancelled {
-			counted = append(counted, answer)
-		}
-	}
-	return counted
-}
-
-// acceptCancellations returns the cancellations of reply that are safe. The caller holds r.mutex.
-func (r *Relay) acceptCancellations(reply *RelayReply) (accepted []MatchID) {
-	for _, match := range reply.Cancelled {
-		if index := r.findPostedAnswer(match); index >= 0 && (!reply.MayHaveOtherHome || r.postedAnswers[index].postCount == 1) {
-			r.postedAnswers[index].isCancelled, accepted = true, append(accepted, match)
-		}
-	}
-	return accepted
 }
 
 // getState returns the current registration, and makes one if there is none for

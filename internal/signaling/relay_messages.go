@@ -41,8 +41,6 @@ type RelayAnswer struct {
 	// tries another at once. Descriptor is then unused.
 	IsDeclined bool
 	Descriptor carrier.Descriptor
-	// PostCount includes this post. Relay sets it.
-	PostCount uint8
 }
 
 // Poll is what a relay tells the broker.
@@ -66,8 +64,8 @@ type PollRequest struct {
 	// Sequence increases with each request, so that a node holds no poll twice.
 	Sequence         uint32
 	DirectoryVersion uint64
-	// HasIPv6 means that the relay's answers have a public IPv6 candidate.
-	HasIPv6 bool
+	// Families are those of the relay's last answer; 0 before the first.
+	Families nat.Families
 }
 
 // RelayReply is the plaintext of the reply to a Registration or a PollRequest.
@@ -78,16 +76,10 @@ type RelayReply struct {
 	// Class is the class that the broker believes the relay to have.
 	Class  nat.Class
 	Offers []RelayOffer
-	// Cancelled lists answers that lost to another relay's.
+	// Cancelled lists answers whose client has connected through another relay.
 	Cancelled []MatchID
 	// Directory is the signed directory, if the requester's is older.
 	Directory []byte
-	// HasUndeliveredAnswer means that the brokers may be partitioned, and that a posted
-	// answer may belong on another side.
-	HasUndeliveredAnswer bool
-	// MayHaveOtherHome voids the cancellation of any answer that was posted more than
-	// once, since another post may have reached a node that gave it to the client.
-	MayHaveOtherHome bool
 }
 
 // AppendTo appends the encoding that ParseRegistration reads.
@@ -122,14 +114,14 @@ func (a RelayAnswer) AppendTo(output []byte) []byte {
 	if a.IsDeclined {
 		return output
 	}
-	return lengthprefix.AppendLong(append(output, a.PostCount), a.Descriptor.Marshal())
+	return lengthprefix.AppendLong(output, a.Descriptor.Marshal())
 }
 
 // ReadRelayAnswer is the inverse of RelayAnswer.AppendTo.
 func (d *Decoder) ReadRelayAnswer() RelayAnswer {
 	answer := RelayAnswer{Offer: d.ReadID(), Match: d.ReadID(), IsDeclined: d.ReadBool()}
 	if !answer.IsDeclined {
-		answer.PostCount, answer.Descriptor = d.ReadUint8(), d.ReadDescriptor()
+		answer.Descriptor = d.ReadDescriptor()
 	}
 	return answer
 }
@@ -138,7 +130,7 @@ func (d *Decoder) ReadRelayAnswer() RelayAnswer {
 func (r *PollRequest) AppendTo(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, r.Sequence), r.DirectoryVersion)
 	output = append(output, uint8(r.FreeSlots), uint8(r.Capacity))
-	return AppendBool(AppendList(AppendList(output, r.Answers, RelayAnswer.AppendTo), r.Outcomes, Outcome.AppendTo), r.HasIPv6)
+	return append(AppendList(AppendList(output, r.Answers, RelayAnswer.AppendTo), r.Outcomes, Outcome.AppendTo), uint8(r.Families))
 }
 
 // ParsePollRequest decodes a request. The result does not alias plaintext.
@@ -148,7 +140,7 @@ func ParsePollRequest(plaintext []byte) (*PollRequest, error) {
 	r.FreeSlots, r.Capacity = int(d.ReadUint8()), int(d.ReadUint8())
 	r.Answers = ReadList(d, MaxAnswers, (*Decoder).ReadRelayAnswer)
 	r.Outcomes = ReadList(d, MaxOutcomes, (*Decoder).ReadOutcome)
-	r.HasIPv6 = d.ReadBool()
+	r.Families = d.ReadFamilies()
 	if !d.IsValid() {
 		return nil, errors.New("poll is truncated or has a field out of range")
 	}
@@ -165,8 +157,7 @@ func (r *RelayReply) AppendTo(output []byte) []byte {
 		output = lengthprefix.AppendLong(offer.Match.AppendTo(append(output, offer.Offer[:]...)), offer.Descriptor.Marshal())
 		return lengthprefix.AppendShort(lengthprefix.AppendShort(output, offer.Bridge), offer.MatchToken)
 	})
-	output = lengthprefix.AppendLong(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory)
-	return AppendBool(AppendBool(output, r.HasUndeliveredAnswer), r.MayHaveOtherHome)
+	return lengthprefix.AppendLong(AppendList(output, r.Cancelled, MatchID.AppendTo), r.Directory)
 }
 
 // ParseRelayReply decodes a reply. Its byte slices alias plaintext.
@@ -177,7 +168,6 @@ func ParseRelayReply(plaintext []byte) (*RelayReply, error) {
 		return RelayOffer{d.ReadID(), d.ReadID(), d.ReadDescriptor(), string(d.ReadShortBytes()), d.ReadShortBytes()}
 	})
 	r.Cancelled, r.Directory = ReadList(d, MaxAnswers, (*Decoder).ReadMatchID), d.ReadLongBytes()
-	r.HasUndeliveredAnswer, r.MayHaveOtherHome = d.ReadBool(), d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("relay reply is truncated or has a field out of range")
 	}

@@ -29,6 +29,17 @@ const (
 // request must be sealed again.
 var errKeyChanged = errors.New("broker key changed")
 
+// errUnanswered is the result of a query for which a broker has no answer.
+var errUnanswered = errors.New("no relay has answered the offer")
+
+// unsealedRefusal is a refusal that was sent without opening the request.
+type unsealedRefusal struct {
+	*RefusedError
+	reply ExchangeReply
+}
+
+func (r *unsealedRefusal) Unwrap() error { return r.RefusedError }
+
 // requester is the part that Client and Relay share.
 type requester struct {
 	transport   Transport
@@ -72,10 +83,18 @@ func (r *requester) exchange(ctx context.Context, path string, request []byte, r
 				// Clamping alone would remove the hint's jitter.
 				refusal.RetryAfter = limit - rand.N(limit/4)
 			}
-			unsealedErr = newRefusedError(refusal, limit)
+			exclusiveDuration := decoder.ReadDuration()
+			unsealedErr = &unsealedRefusal{newRefusedError(refusal, limit), ExchangeReply{
+				Reason: refusal.Reason, ExclusiveDuration: exclusiveDuration, IsFromFront: !decoder.IsValid(),
+			}}
 			if refusalCount%unsealedRefusalsPerFront == 0 {
 				return fmt.Errorf("front returned %d unsealed refusals in a row", unsealedRefusalsPerFront)
 			}
+		case replyUnanswered:
+			if RequestType(request[1]) != TypeQuery {
+				return errors.New("reply is that to a query, but the request was none")
+			}
+			unsealedErr = errUnanswered
 		case replyWrongKey:
 			_, updateErr := r.store.Update(payload)
 			if GetKeyID(r.store.Current().BrokerKey) == KeyID(request[2:]) {

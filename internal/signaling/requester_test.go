@@ -112,7 +112,7 @@ func TestClientRetriesPastBadRepliesWithSameOffer(t *testing.T) {
 	if err != nil || answer.Match != expected || len(requests) != 3 {
 		t.Fatalf("got %v after %d requests, expected a match after 3", err, len(requests))
 	}
-	if requests[0].IsRetry || !requests[2].IsRetry || requests[0].ID != requests[2].ID {
+	if requests[2].AllowsAnyNode || requests[0].ID != requests[2].ID {
 		t.Errorf("first request is %+v and the last %+v", requests[0], requests[2])
 	}
 }
@@ -122,7 +122,7 @@ func TestForgedRefusalsAreClampedAndCannotKeepClient(t *testing.T) {
 	var lastClaim []byte
 	client := NewClient(validatingTransport{&rejectedCount, func(request []byte) []byte {
 		envelope, _ := ParseEnvelope(request)
-		lastClaim = envelope.Claim
+		lastClaim = envelope.GetTicket()
 		return envelope.MakeRefusal(Refusal{Reason: reason, RetryAfter: time.Hour})
 	}}, newTestOperator().newStore())
 	ticket := bytes.Repeat([]byte{1}, TicketSize)
@@ -199,40 +199,4 @@ func TestRelayDiscardsExcessAndLateOffers(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestCancellationHoldsOnlyIfNoOtherNodeCanHaveTheAnswer(t *testing.T) {
-	operator := newTestOperator()
-	var key Key
-	var reply RelayReply
-	var posted []RelayAnswer
-	relay := NewRelay(transportFunc(func(request []byte) []byte {
-		envelope, _, replyKey, err := openRequest(operator, request)
-		if err == nil {
-			key = replyKey.Key
-			return replyKey.AppendReply(nil, (&RelayReply{}).AppendTo(nil))
-		}
-		plaintext, replyKey, _ := envelope.OpenWithKey(key)
-		poll, _ := ParsePollRequest(plaintext)
-		posted = poll.Answers
-		return replyKey.AppendReply(nil, reply.AppendTo(nil))
-	}), operator.newStore(), "")
-	for index, testCase := range []struct {
-		postCount                          uint8
-		mayHaveOtherHome, isCancelExpected bool
-	}{{1, true, true}, {2, true, false}, {2, false, true}} {
-		answers := []RelayAnswer{{Match: MatchID{byte(index)}, Descriptor: newTestDescriptor()}}
-		reply = RelayReply{}
-		for range testCase.postCount - 1 {
-			_, _ = relay.PostAnswers(t.Context(), answers, nil)
-		}
-		reply = RelayReply{Cancelled: []MatchID{answers[0].Match}, MayHaveOtherHome: testCase.mayHaveOtherHome}
-		cancelled, err := relay.PostAnswers(t.Context(), answers, nil)
-		if err != nil || posted[0].PostCount != testCase.postCount || (len(cancelled) == 1) != testCase.isCancelExpected {
-			t.Errorf("%+v: post %d returned %d cancellations and error %v", testCase, posted[0].PostCount, len(cancelled), err)
-		}
-		if _, _ = relay.PostAnswers(t.Context(), answers, nil); (len(posted) == 0) != testCase.isCancelExpected {
-			t.Errorf("%+v: the next request posted %d answers", testCase, len(posted))
-		}
-	}
 }

@@ -9,6 +9,7 @@ package signaling
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"time"
@@ -33,7 +34,7 @@ const (
 	// a request after 30 s.
 	MaxPollHold = 20 * time.Second
 	// AnswerRepostInterval is how often a relay posts an answer again until ICE
-	// connects. A retried offer waits a little longer than this for it.
+	// connects.
 	AnswerRepostInterval = time.Second
 	// TicketSize is the size of a resume ticket: a part that only brokers and
 	// bridges can open, and a Pass.
@@ -68,6 +69,16 @@ func NewOfferID() (id OfferID) {
 
 // String returns the ID in hexadecimal.
 func (id OfferID) String() string { return hex.EncodeToString(id[:]) }
+
+// OfferTag is the part of an OfferID that every request for the offer has in the clear.
+// Brokers route and recognize requests by it before they open them.
+type OfferTag uint64
+
+// offerTagSize leaves as many bytes of the ID secret, which a request needs to get the answer.
+const offerTagSize = 8
+
+// GetTag returns the offer's tag.
+func (id OfferID) GetTag() OfferTag { return OfferTag(binary.BigEndian.Uint64(id[:])) }
 
 // MatchID identifies one offer on one relay slot. It is opaque except to brokers.
 type MatchID [16]byte
@@ -180,14 +191,17 @@ const (
 	// ReasonBridgeOverloaded means that the session's bridge is overloaded, or for a new
 	// session that every bridge is. Another relay would not help.
 	ReasonBridgeOverloaded
+	// ReasonNoQuorum means that a majority of the brokers does not agree on the node that
+	// may give the offer to a relay. Client then lets any node do so.
+	ReasonNoQuorum
 	// ReasonCount is the number of reasons.
-	ReasonCount = 11
+	ReasonCount = 12
 )
 
 // String returns the name used in logs and metrics.
 func (r Reason) String() string {
 	return getName(r, "none", "overloaded", "rate_limited", "no_relay", "no_surplus", "no_answer",
-		"no_bridge", "excluded_country", "excluded_network", "prefix_full", "bridge_overloaded")
+		"no_bridge", "excluded_country", "excluded_network", "prefix_full", "bridge_overloaded", "no_quorum")
 }
 
 // Refusal is a reason with a retry hint. The zero value is no refusal.

@@ -25,7 +25,7 @@ func GenerateDeployment(outputDirectory string, hosts []string) error {
 // so they belong on a closed network.
 func generateDeployment(outputDirectory string, brokerCount int, getAddress func(nodeIndex, portIndex int) string) error {
 	spec := deployment.Spec{
-		PrivateCA: true, TrustedFronts: []string{"0.0.0.0/0"}, STUNServers: []string{"stun.invalid:3478"},
+		PrivateCA: true, TrustedFronts: []string{"10.0.0.0/8", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "198.18.0.0/15"}, STUNServers: []string{"stun.invalid:3478"},
 		Fronts:   []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://front.invalid"}, Host: "broker.invalid", External: true}},
 		Bridges:  []deployment.Node{{Name: "bridge", URL: "wss://bridge.invalid", LinkAddress: "127.0.0.1:1"}},
 		Settings: map[string]deployment.Settings{"broker": {"allow_unproven_classes": true}},

@@ -93,7 +93,6 @@ func (g *generator) countPoll(r *relay, isDelayed, isRefused, isFailed bool) {
 func (g *generator) sampleGauges(sampleTime time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.releaseScarceSpares()
 	used, _ := resources.ReadProcess(os.Getpid()) // Without /proc the figure is 0.
 	defer func() { g.lastCPUSeconds = used.CPUSeconds }()
 	for _, window := range g.scenario.Windows {

@@ -261,18 +261,3 @@ func (g *generator) handleMatchLoss(s *session, lost *match) {
 	}
 	g.requestMatch(s)
 }
-
-// releaseScarceSpares does the bridges' part in a shortage. The caller holds g.mutex.
-func (g *generator) releaseScarceSpares() {
-	scarcity := g.reporter.GetScarcity()
-	if slices.Max(scarcity[:]) == 0 {
-		return
-	}
-	for s := range g.sessions {
-		if len(s.paths) == 2 && s.paths[0].match.session == s && scarcity.IsScarce(s.class, s.scarcityRank) {
-			g.releaseSlot(s.paths[1].match)
-			s.paths = s.paths[:1]
-			s.retryTimer = g.runLockedAfter(history.ReconnectWindow, func() { g.requestMatch(s) })
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package feedback
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"reflect"
@@ -11,7 +12,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
-	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
@@ -23,52 +23,57 @@ func TestEveryBrokerGetsReportsAndRevokedOneStopsCounting(t *testing.T) {
 	deployment := clustertest.New(t, clustertest.Options{Brokers: 2, Bridges: 1})
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
-	match, load, confirmed := signaling.MatchID{9}, Load{SessionCount: 5, IsDraining: true}, make(chan Load, 2)
-	for name, scarcity := range map[string]Scarcity{"broker-1": {nat.Open: 10, nat.Symmetric: 1}, "broker-2": {nat.Symmetric: 255}} {
+	match, load, confirmed := signaling.MatchID{9}, Load{SessionCount: 5, IsDraining: true}, make(chan Report, 2)
+	release := Release{ReleaseSpare, 5}
+	for name, scarceGroups := range map[string]signaling.GroupSet{"broker-1": 0b001, "broker-2": 0b100} {
 		node := deployment.Nodes[name]
 		workers.Go(func() {
 			_ = node.Member.Serve(t.Context(), node.Listener, map[string]cluster.Handler{Protocol: func(_ context.Context, conn *cluster.Conn) {
-				_ = Serve(conn, func(report Report) Scarcity {
+				directives := make(chan Directive, 16)
+				_ = Serve(conn, func(report Report) {
 					if slices.Contains(report.ConfirmedMatches, match) {
-						confirmed <- report.Load
+						confirmed <- report
+						directives <- Directive{scarceGroups, release}
 					}
-					return scarcity
-				})
+					directives <- Directive{ScarceGroups: scarceGroups}
+				}, directives)
 			}})
 		})
 	}
 	reporter := NewReporter(deployment.Nodes["bridge-1"].Member, func() Load { return load })
 	workers.Go(func() { reporter.Run(t.Context()) })
-	require.WaitUntil(t, waitTimeout, "both brokers reply", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 255} })
+	require.WaitUntil(t, waitTimeout, "both brokers reply", func() bool { return reporter.GetScarceGroups() == 0b101 })
+	releasable := Releasable{5: {ReleaseSpare: 7}}
+	reporter.SetReleasable(releasable)
 	reporter.ConfirmMatch(match)
-	if first, second := <-confirmed, <-confirmed; first != load || second != load {
-		t.Errorf("brokers got loads %+v and %+v, expected %+v", first, second, load)
+	for range 2 {
+		if report := <-confirmed; report.Load != load || report.Releasable != releasable {
+			t.Errorf("a broker got %+v, expected load %+v and counts %v", report, load, releasable)
+		}
+		if actual := <-reporter.Releases(); actual != release {
+			t.Errorf("the bridge got release %+v, expected %+v", actual, release)
+		}
 	}
 	deployment.Publish(t, "broker-2")
-	require.WaitUntil(t, waitTimeout, "only broker-1 counts", func() bool { return reporter.GetScarcity() == Scarcity{nat.Open: 10, nat.Symmetric: 1} })
-}
-
-func TestScarcityCoversNoneToAllSessions(t *testing.T) {
-	for level, expected := range map[uint8]int{0: 0, 64: 64, 255: 256} {
-		count := 0
-		for sessionRank := range 256 {
-			if (Scarcity{nat.Open: level}).IsScarce(nat.Open, uint8(sessionRank)) {
-				count++
-			}
-		}
-		if count != expected {
-			t.Errorf("level %d covers %d of 256 ranks, expected %d", level, count, expected)
-		}
-	}
+	require.WaitUntil(t, waitTimeout, "only broker-1 counts", func() bool { return reporter.GetScarceGroups() == 0b001 })
 }
 
 func FuzzReadReport(f *testing.F) {
-	f.Add((&Report{Load{1, true, true}, []signaling.MatchID{{1}}}).marshal())
+	f.Add((&Report{Load{1, true, true}, Releasable{1: {ReleaseByMove: 2}}, []signaling.MatchID{{1}}}).marshal())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if report, err := readReport(bytes.NewReader(encoded)); err == nil {
 			if again, err := readReport(bytes.NewReader(report.marshal())); err != nil || !reflect.DeepEqual(again, report) {
 				t.Errorf("%+v became %+v with error %v", report, again, err)
 			}
+		}
+	})
+}
+
+func FuzzReadDirective(f *testing.F) {
+	f.Add(Directive{0b101, Release{ReleaseByMove, 3}}.appendTo(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if directive, err := readDirective(bufio.NewReader(bytes.NewReader(encoded))); err == nil && !bytes.HasPrefix(encoded, directive.appendTo(nil)) {
+			t.Errorf("%x became %+v", encoded, directive)
 		}
 	})
 }

@@ -1,34 +1,52 @@
 // Package feedback is the exchange between bridges and brokers over cluster
-// links. A bridge reports its load and the matches that carried traffic; each
-// broker replies with the scarcity of relays by client class.
-//
-// The bridge writes a Report after a two-byte length, and the broker answers
-// with one byte per class. docs/protocol/signaling.md has the layout.
+// links. A bridge reports its load, the matches that carried traffic and the slots that
+// its sessions could give up. A broker says which relays are scarce, and asks for slots back.
+// docs/protocol/signaling.md has the layout.
 package feedback
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
 	// Protocol is the cluster link protocol that brokers serve.
-	Protocol = "pathfrost-feedback/1"
-	// ReportInterval lets spares be closed within seconds of a shortage.
+	Protocol = "pathfrost-feedback/2"
+	// ReportInterval bounds the age of the counts by which a broker asks for slots.
 	ReportInterval = 500 * time.Millisecond
 	// Timeout is how long either side trusts a silent peer's last message.
 	Timeout = 3 * time.Second
 	// maxMatchesPerReport fits the two-byte length, and allows 4,000 new matches
 	// a second on one bridge.
 	maxMatchesPerReport = 2048
+	directiveSize       = 4
 )
+
+// ReleaseKind is a way in which a session gives up a slot. A lower one costs its user less.
+type ReleaseKind uint8
+
+const (
+	// ReleaseNone asks for nothing.
+	ReleaseNone ReleaseKind = iota
+	// ReleaseFurther closes a match of a session that keeps at least two healthy ones.
+	ReleaseFurther
+	// ReleaseSpare closes a match of a session that keeps one.
+	ReleaseSpare
+	// ReleaseByMove asks a session to replace its only match, on an open relay, by another.
+	ReleaseByMove
+	// ReleaseKindCount is the number of kinds, for arrays indexed by ReleaseKind.
+	ReleaseKindCount = 4
+)
+
+// Releasable counts the slots that sessions could give up.
+type Releasable [signaling.RelayGroupCount][ReleaseKindCount]int
 
 // Load is a bridge's state, from which brokers choose where new sessions go.
 type Load struct {
@@ -44,23 +62,32 @@ type Load struct {
 // Report is a bridge's message.
 type Report struct {
 	Load
+	Releasable Releasable
 	// ConfirmedMatches carried authenticated session traffic.
 	ConfirmedMatches []signaling.MatchID
 }
 
-// Scarcity is, for each client class, the share of sessions that should give up
-// their spares, from 0 for none to 255 for all. It rises while a shortage lasts.
-type Scarcity [nat.ClassCount]uint8
+// Release asks a bridge for one slot of a group.
+type Release struct {
+	Kind  ReleaseKind
+	Group signaling.RelayGroup
+}
 
-// IsScarce reports whether a session should hold no spares. sessionRank is a
-// random byte that is constant for the session.
-func (s Scarcity) IsScarce(clientClass nat.Class, sessionRank uint8) bool {
-	return clientClass.IsValid() && min(sessionRank, 254) < s[clientClass]
+// Directive is a broker's message. One follows each report, and others come at any time.
+type Directive struct {
+	// ScarceGroups have new or resuming sessions waiting for a slot.
+	ScarceGroups signaling.GroupSet
+	Release      Release
 }
 
 func (r *Report) marshal() []byte {
-	body := signaling.AppendBool(binary.BigEndian.AppendUint32(nil, uint32(r.SessionCount)), r.IsDraining)
-	body = binary.BigEndian.AppendUint16(signaling.AppendBool(body, r.IsOverloaded), uint16(len(r.ConfirmedMatches)))
+	body := signaling.AppendBool(signaling.AppendBool(binary.BigEndian.AppendUint32(nil, uint32(r.SessionCount)), r.IsDraining), r.IsOverloaded)
+	for _, counts := range r.Releasable {
+		for _, count := range counts[ReleaseFurther:] {
+			body = binary.BigEndian.AppendUint32(body, uint32(count))
+		}
+	}
+	body = binary.BigEndian.AppendUint16(body, uint16(len(r.ConfirmedMatches)))
 	for _, match := range r.ConfirmedMatches {
 		body = match.AppendTo(body)
 	}
@@ -78,6 +105,11 @@ func readReport(input io.Reader) (Report, error) {
 	}
 	decoder := signaling.NewDecoder(body)
 	report := Report{Load: Load{int(decoder.ReadUint32()), decoder.ReadBool(), decoder.ReadBool()}}
+	for group := range report.Releasable {
+		for kind := ReleaseFurther; kind < ReleaseKindCount; kind++ {
+			report.Releasable[group][kind] = int(decoder.ReadUint32())
+		}
+	}
 	for count := decoder.ReadUint16(); count > 0 && decoder.IsValid(); count-- {
 		report.ConfirmedMatches = append(report.ConfirmedMatches, decoder.ReadID())
 	}
@@ -87,9 +119,30 @@ func readReport(input io.Reader) (Report, error) {
 	return report, nil
 }
 
-// Serve is the broker's end of one link. It passes each report to handleReport
-// and returns when the link fails or is silent for Timeout.
-func Serve(conn net.Conn, handleReport func(Report) Scarcity) error {
+func (d Directive) appendTo(output []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(output, uint16(d.ScarceGroups)), uint8(d.Release.Kind), uint8(d.Release.Group))
+}
+
+func readDirective(input *bufio.Reader) (Directive, error) {
+	var encoded [directiveSize]byte
+	if _, err := io.ReadFull(input, encoded[:]); err != nil {
+		return Directive{}, err
+	}
+	decoder := signaling.NewDecoder(encoded[:])
+	directive := Directive{decoder.ReadGroupSet(), Release{ReleaseKind(decoder.ReadBelow(ReleaseKindCount)), decoder.ReadRelayGroup()}}
+	if !decoder.IsValid() {
+		return Directive{}, errors.New("feedback directive has a field out of range")
+	}
+	return directive, nil
+}
+
+// Serve is the broker's end of one link. It passes each report to handleReport and writes
+// what arrives on directives. It closes conn and returns when that fails or is silent for Timeout.
+func Serve(conn net.Conn, handleReport func(Report), directives <-chan Directive) error {
+	defer conn.Close()
+	done := make(chan struct{})
+	defer close(done)
+	go writeDirectives(conn, directives, done)
 	for {
 		if err := conn.SetDeadline(time.Now().Add(Timeout)); err != nil {
 			return err
@@ -98,9 +151,24 @@ func Serve(conn net.Conn, handleReport func(Report) Scarcity) error {
 		if err != nil {
 			return err
 		}
-		scarcity := handleReport(report)
-		if _, err := conn.Write(scarcity[:]); err != nil {
-			return err
+		handleReport(report)
+	}
+}
+
+func writeDirectives(conn net.Conn, directives <-chan Directive, done <-chan struct{}) {
+	var batch []byte
+	for {
+		select {
+		case directive := <-directives:
+			if batch = directive.appendTo(batch); len(directives) > 0 {
+				continue
+			}
+			if _, err := conn.Write(batch); err != nil {
+				return // The bridge then closes the link.
+			}
+			batch = batch[:0]
+		case <-done:
+			return
 		}
 	}
 }

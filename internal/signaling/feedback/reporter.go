@@ -1,37 +1,44 @@
 package feedback
 
 import (
+	"bufio"
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
+
+// MaxQueuedReleases bounds the requests for slots that wait at either end of a link. It
+// covers one bridge's part of a site loss.
+const MaxQueuedReleases = 4096
 
 // Reporter is a bridge's end. It keeps a link to every broker in the manifest.
 // Reports are advisory: those that a broker misses are dropped. It is safe for
 // concurrent use.
 type Reporter struct {
-	member  *cluster.Member
-	getLoad func() Load
+	member   *cluster.Member
+	getLoad  func() Load
+	releases chan Release
 
-	// mutex guards links and the fields of each.
-	mutex sync.Mutex
-	links map[*link]struct{}
+	// mutex guards the fields below, and those of each link.
+	mutex      sync.Mutex
+	releasable Releasable
+	links      map[*link]struct{}
 }
 
 // link is the state of one connected broker.
 type link struct {
 	pendingMatches []signaling.MatchID
-	scarcity       Scarcity
+	scarceGroups   signaling.GroupSet
 }
 
 // NewReporter returns a Reporter that calls getLoad, concurrently, for each report.
 func NewReporter(member *cluster.Member, getLoad func() Load) *Reporter {
-	return &Reporter{member: member, getLoad: getLoad, links: map[*link]struct{}{}}
+	return &Reporter{member: member, getLoad: getLoad, releases: make(chan Release, MaxQueuedReleases), links: map[*link]struct{}{}}
 }
 
 // ConfirmMatch reports that a match has carried full-size session traffic. Call
@@ -46,17 +53,25 @@ func (r *Reporter) ConfirmMatch(match signaling.MatchID) {
 	}
 }
 
-// GetScarcity returns the highest scarcity that a connected broker reports. It
-// changes at most every ReportInterval, and is zero without a broker.
-func (r *Reporter) GetScarcity() (scarcity Scarcity) {
+// SetReleasable sets the counts of later reports.
+func (r *Reporter) SetReleasable(counts Releasable) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releasable = counts
+}
+
+// Releases returns the channel of the brokers' requests for slots. Those that do not fit
+// its buffer are dropped, and their clients cause new ones.
+func (r *Reporter) Releases() <-chan Release { return r.releases }
+
+// GetScarceGroups returns the groups that any connected broker finds scarce.
+func (r *Reporter) GetScarceGroups() (groups signaling.GroupSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for link := range r.links {
-		for class := range scarcity {
-			scarcity[class] = max(scarcity[class], link.scarcity[class])
-		}
+		groups |= link.scarceGroups
 	}
-	return scarcity
+	return groups
 }
 
 // Run reports until ctx ends.
@@ -74,26 +89,43 @@ func (r *Reporter) sendReports(ctx context.Context, conn *cluster.Conn) {
 		defer r.mutex.Unlock()
 		delete(r.links, state)
 	}()
+	// Either direction ends the other: the writer by closing the socket, the reader by cancel.
+	ctx, cancel := context.WithCancel(ctx)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer conn.NetConn().Close()
+	reader.Go(func() {
+		defer cancel()
+		r.readDirectives(conn, state)
+	})
 	for {
 		report := Report{Load: r.getLoad()}
 		r.mutex.Lock()
-		report.ConfirmedMatches, state.pendingMatches = state.pendingMatches, nil
+		report.Releasable, report.ConfirmedMatches, state.pendingMatches = r.releasable, state.pendingMatches, nil
 		r.mutex.Unlock()
-		if conn.SetDeadline(time.Now().Add(Timeout)) != nil {
+		if conn.SetWriteDeadline(time.Now().Add(Timeout)) != nil {
 			return
 		}
-		if _, err := conn.Write(report.marshal()); err != nil {
+		if _, err := conn.Write(report.marshal()); err != nil || backoff.Sleep(ctx, ReportInterval) != nil {
 			return
 		}
-		var scarcity Scarcity
-		if _, err := io.ReadFull(conn, scarcity[:]); err != nil {
+	}
+}
+
+func (r *Reporter) readDirectives(conn *cluster.Conn, state *link) {
+	for input := bufio.NewReader(conn); conn.SetReadDeadline(time.Now().Add(Timeout)) == nil; {
+		directive, err := readDirective(input)
+		if err != nil {
 			return
 		}
 		r.mutex.Lock()
-		state.scarcity = scarcity
+		state.scarceGroups = directive.ScarceGroups
 		r.mutex.Unlock()
-		if !waitFor(ctx, ReportInterval) {
-			return
+		if directive.Release.Kind != ReleaseNone {
+			select {
+			case r.releases <- directive.Release:
+			default:
+			}
 		}
 	}
 }
@@ -139,18 +171,8 @@ func maintainLink(ctx context.Context, member *cluster.Member, nodeName, protoco
 			closeSocket()
 			_ = conn.Close()
 		}
-		if !waitFor(ctx, redialDelay) {
+		if backoff.Sleep(ctx, redialDelay) != nil {
 			return
 		}
-	}
-}
-
-// waitFor returns false if ctx ends before duration has passed.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -47,19 +47,24 @@ type Match struct {
 	ID         signaling.MatchID
 	RelayClass nat.Class
 	IsSpare    bool
+	// RelayFamilies and RelayClass give the relay's signaling.RelayGroup.
+	RelayFamilies nat.Families
+	// IsMovable means that the relay is open and that others could serve the client too.
+	IsMovable bool
 }
 
 // IssueMatchToken returns the token for match.
 func (k *Keys) IssueMatchToken(match Match, now time.Time) []byte {
 	plaintext := append(match.ID.AppendTo(make([]byte, 0, 32)), uint8(match.RelayClass))
-	return k.match.Seal(nil, appendTime(signaling.AppendBool(plaintext, match.IsSpare), now), nil)
+	plaintext = signaling.AppendBool(append(signaling.AppendBool(plaintext, match.IsSpare), uint8(match.RelayFamilies)), match.IsMovable)
+	return k.match.Seal(nil, appendTime(plaintext, now), nil)
 }
 
 // VerifyMatchToken returns the content of a token, ErrInvalid or ErrExpired.
 func (k *Keys) VerifyMatchToken(encoded []byte, now time.Time) (Match, error) {
 	plaintext, _ := k.match.Open(nil, encoded, nil) // A failure leaves the decoder empty.
 	decoder := signaling.NewDecoder(plaintext)
-	match := Match{decoder.ReadID(), decoder.ReadClass(), decoder.ReadBool()}
+	match := Match{decoder.ReadID(), decoder.ReadClass(), decoder.ReadBool(), decoder.ReadFamilies(), decoder.ReadBool()}
 	if _, err := readIssueTime(decoder, now); err != nil {
 		return Match{}, err
 	}

@@ -7,27 +7,28 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 // forEachPlacement runs test for every choice of the client's node, the offer's
-// home and the relay's node.
-func forEachPlacement(t *testing.T, test func(c *testCluster, ingress, home, holder int)) {
+// coordinator and the relay's node.
+func forEachPlacement(t *testing.T, test func(c *testCluster, ingress, coordinator, holder int)) {
 	for index := range 27 {
-		ingress, home, holder := index/9, index/3%3, index%3
-		t.Run(fmt.Sprintf("ingress%d_home%d_holder%d", ingress, home, holder), func(t *testing.T) {
-			runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) { test(c, ingress, home, holder) })
+		ingress, coordinator, holder := index/9, index/3%3, index%3
+		t.Run(fmt.Sprintf("ingress%d_coordinator%d_holder%d", ingress, coordinator, holder), func(t *testing.T) {
+			runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) { test(c, ingress, coordinator, holder) })
 		})
 	}
 }
 
 func TestMatchAcrossNodes(t *testing.T) {
-	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+	forEachPlacement(t, func(c *testCluster, ingress, coordinator, holder int) {
 		relay := c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: holder})
 		client := c.newClient(nat.PortRestricted, ingress)
-		offer, startedAt := client.makeOfferWithHome(home), time.Now()
+		offer, startedAt := client.makeOfferWithCoordinator(coordinator), time.Now()
 		offer.OwnerHint = "bridge-2"
 		answer, err := client.SendOffer(c.ctx, offer)
 		if elapsed := time.Since(startedAt); err != nil || elapsed != 4*oneWayDelay {
@@ -52,11 +53,11 @@ func TestMatchAcrossNodes(t *testing.T) {
 }
 
 func TestMatchSurvivesCrashBeforeAnswer(t *testing.T) {
-	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+	forEachPlacement(t, func(c *testCluster, ingress, coordinator, holder int) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: holder, answerDelay: 300 * time.Millisecond})
 		client := c.newClient(nat.Symmetric, ingress)
 		time.AfterFunc(100*time.Millisecond, c.getNode(0).kill)
-		answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(home))
+		answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(coordinator))
 		if err != nil || len(relay.listOffers()) != 1 || !relay.connect(answer.Match) {
 			c.t.Fatalf("SendOffer returned %v and the relay got %d offers, expected the one match", err, len(relay.listOffers()))
 		}
@@ -85,12 +86,12 @@ func TestMatchSurvivesLossOfEveryNodeAfterAnswer(t *testing.T) {
 	})
 }
 
-// A front repeats the same bytes on another node, so the request does not say that it is a retry.
-func TestRepeatedRequestRecoversMatchOfLostHome(t *testing.T) {
+// A front repeats the same bytes on another node, whose coordinator knows nothing of the first.
+func TestRepeatedRequestRecoversMatchOfLostCoordinator(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 500 * time.Millisecond})
 		client := c.newClient(nat.Symmetric, 0)
-		offer := client.makeOfferWithHome(0)
+		offer := client.makeOfferWithCoordinator(0)
 		c.workers.Go(func() { _, _ = client.SendOffer(c.ctx, offer) })
 		time.Sleep(100 * time.Millisecond)
 		c.getNode(0).kill()
@@ -101,32 +102,36 @@ func TestRepeatedRequestRecoversMatchOfLostHome(t *testing.T) {
 	})
 }
 
-func TestAnswerFindsHomeAfterPreferredNodeReturns(t *testing.T) {
+func TestAnswerFindsCoordinatorAfterPreferredNodeReturns(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		c.getNode(0).kill()
-		time.Sleep(2 * offerTimeout)
+		time.Sleep(2 * signaling.RecoveryTimeout)
 		relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 0, answerDelay: 700 * time.Millisecond})
 		client := c.newClient(nat.Open, 1)
 		time.AfterFunc(100*time.Millisecond, func() { c.startNode(0) })
-		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0)); err != nil || !relay.connect(answer.Match) {
+		if answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(0)); err != nil || !relay.connect(answer.Match) {
 			c.t.Fatalf("SendOffer returned %v, expected a match", err)
 		}
 	})
 }
 
-func TestHedgeReleasesSlowRelay(t *testing.T) {
-	forEachPlacement(t, func(c *testCluster, ingress, home, holder int) {
+func TestHedgeReleasesSlowRelayOnceTheOtherIsConfirmed(t *testing.T) {
+	forEachPlacement(t, func(c *testCluster, ingress, coordinator, holder int) {
 		slow := c.startRelay(relayOptions{class: nat.Symmetric, capacity: 1, node: holder, answerDelay: 2 * time.Second})
 		fast := c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode})
 		client := c.newClient(nat.Open, ingress)
 		startedAt := time.Now()
-		answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(home))
-		if elapsed := time.Since(startedAt); err != nil || !fast.connect(answer.Match) || elapsed != hedgeDelay+4*oneWayDelay {
+		answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(coordinator))
+		if elapsed := time.Since(startedAt); err != nil || !fast.connect(answer.Match) || elapsed != matching.HedgeDelay+4*oneWayDelay {
 			c.t.Fatalf("SendOffer returned %v after %s, expected the second relay after the hedge delay", err, elapsed)
 		}
-		time.Sleep(time.Second + 2*oneWayDelay)
+		if time.Sleep(2 * time.Second); slow.wasCancelled(slow.listOffers()[0].Match) {
+			c.t.Error("the late answer was cancelled before a bridge saw the client use the other")
+		}
+		c.confirmMatch(answer.Match)
+		time.Sleep(signaling.AnswerRepostInterval + 4*oneWayDelay)
 		if !slow.wasCancelled(slow.listOffers()[0].Match) || fast.wasCancelled(answer.Match) {
-			c.t.Error("expected the reply to the late answer to cancel it, and only it")
+			c.t.Error("expected the reply to the next post of the late answer to cancel it, and only it")
 		}
 	})
 }
@@ -144,7 +149,7 @@ func TestDeclinedOfferMovesOnAtOnce(t *testing.T) {
 
 func TestSilentRelaysEndInRefusal(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
-		relays := c.startRelays(2*maxAttempts, relayOptions{class: nat.Open, capacity: 4, node: anyNode, isSilent: true})
+		relays := c.startRelays(2*matching.MaxAttempts, relayOptions{class: nat.Open, capacity: 4, node: anyNode, isSilent: true})
 		startedAt := time.Now()
 		// The first refusal is lost, and the retry must not start the search again.
 		client := c.newClient(nat.Open, anyNode)
@@ -155,8 +160,8 @@ func TestSilentRelaysEndInRefusal(t *testing.T) {
 		for _, relay := range relays {
 			offerCount += len(relay.listOffers())
 		}
-		if offerCount != maxAttempts || time.Since(startedAt) > offerTimeout+200*time.Millisecond {
-			c.t.Errorf("%d relays got the offer in %s, expected %d within %s", offerCount, time.Since(startedAt), maxAttempts, offerTimeout)
+		if offerCount != matching.MaxAttempts || time.Since(startedAt) > signaling.RecoveryTimeout+200*time.Millisecond {
+			c.t.Errorf("%d relays got the offer in %s, expected %d within %s", offerCount, time.Since(startedAt), matching.MaxAttempts, signaling.RecoveryTimeout)
 		}
 	})
 }
@@ -224,10 +229,11 @@ func TestDrainingNodeFinishesItsOffers(t *testing.T) {
 			c.getNode(0).drain()
 			c.getNode(0).kill()
 		})
-		for range 2 {
+		// The second offer's coordinator has just changed.
+		for _, limit := range []time.Duration{500 * time.Millisecond, matching.TakeoverDelay + 500*time.Millisecond} {
 			startedAt := time.Now()
-			if _, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0)); err != nil || time.Since(startedAt) > 500*time.Millisecond {
-				c.t.Fatalf("SendOffer returned %v after %s, expected a match without a retry", err, time.Since(startedAt))
+			if _, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(0)); err != nil || time.Since(startedAt) > limit {
+				c.t.Fatalf("SendOffer returned %v after %s, expected a match within %s", err, time.Since(startedAt), limit)
 			}
 		}
 	})
@@ -247,8 +253,8 @@ func TestKeyRotationNeedsNoNewLink(t *testing.T) {
 	})
 }
 
-// A pause or a short partition gives an offer a second home, and the first one then returns.
-func TestMatchSurvivesBriefLossOfHome(t *testing.T) {
+// A pause or a short partition gives an offer a second coordinator, and the first one then returns.
+func TestMatchSurvivesBriefLossOfCoordinator(t *testing.T) {
 	for _, answerDelay := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
 		for _, outage := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond} {
 			for relayCount := 1; relayCount <= 3; relayCount++ {
@@ -261,7 +267,7 @@ func TestMatchSurvivesBriefLossOfHome(t *testing.T) {
 					time.AfterFunc(50*time.Millisecond, func() { setCuts(true) })
 					time.AfterFunc(50*time.Millisecond+outage, func() { setCuts(false) })
 					client := c.newClient(nat.Open, 1)
-					answer, err := client.SendOffer(c.ctx, client.makeOfferWithHome(0))
+					answer, err := client.SendOffer(c.ctx, client.makeOfferWithCoordinator(0))
 					if time.Sleep(3 * time.Second); err != nil || !findRelay(relays, answer).connect(answer.Match) {
 						c.t.Errorf("answer delay %s, outage %s, %d relays: got %v, expected a match that is not cancelled", answerDelay, outage, relayCount, err)
 					}
@@ -272,6 +278,7 @@ func TestMatchSurvivesBriefLossOfHome(t *testing.T) {
 }
 
 func TestResumeIsHedgedEarly(t *testing.T) {
+	const earlyHedgeCount, minResumeHedgeDelay = 2, 300 * time.Millisecond
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		c.startRelays(earlyHedgeCount, relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isSilent: true})
 		c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode})
@@ -283,13 +290,13 @@ func TestResumeIsHedgedEarly(t *testing.T) {
 	})
 }
 
-func TestSurvivingHomeStillCancelsLosers(t *testing.T) {
+func TestSurvivingNodesStillCancelLosers(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		slow := c.startRelay(relayOptions{class: nat.Symmetric, capacity: 1, node: 2, answerDelay: 1500 * time.Millisecond})
 		c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 2})
 		c.getNode(0).kill()
 		time.Sleep(100 * time.Millisecond)
-		c.newClient(nat.Open, 1).requireMatch(signaling.KindNew)
+		c.confirmMatch(c.newClient(nat.Open, 1).requireMatch(signaling.KindNew).Match)
 		if time.Sleep(time.Second); !slow.wasCancelled(slow.listOffers()[0].Match) {
 			c.t.Error("the late answer was not cancelled")
 		}

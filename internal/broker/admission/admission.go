@@ -1,0 +1,293 @@
+// Package admission decides which requests get a broker's public-key work, and in which
+// order. It reads only a request's clear header, so a refusal costs almost nothing.
+package admission
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/spinlock"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+)
+
+const (
+	// PrefixBurstSeconds is how many seconds of Config.PrefixRequestRate a prefix may
+	// send at once, as a CGNAT does when a site is lost.
+	PrefixBurstSeconds = 20
+	// A session may claim priority this often, after a burst. It allows every
+	// retry of a session that has no path.
+	sessionClaimInterval = 250 * time.Millisecond
+	sessionClaimBurst    = 32
+	// A queue is congested once it has had minCongestedLength jobs for minCongestedDuration.
+	// The burst of requests that follows the loss of a node is shorter.
+	minCongestedLength   = 64
+	minCongestedDuration = 500 * time.Millisecond
+	// starvationDelay is when a queued job overtakes those of a higher priority.
+	starvationDelay = time.Second
+	// decisionTTL outlasts a client's requests for one offer.
+	decisionTTL = 15 * time.Second
+	// maxDecisions bounds one generation of that record to about 12 MB.
+	maxDecisions = 1 << 19
+)
+
+// Priority orders public-key work. Polls of known relays need none, and skip it.
+type Priority uint8
+
+const (
+	// PriorityResume is also for queries whose answer the node has.
+	PriorityResume Priority = iota
+	// PriorityRegistration precedes new sessions, because it adds slots for them.
+	PriorityRegistration
+	// PriorityNew is for offers without a valid resume ticket.
+	PriorityNew
+	// PrioritySpare is for matches beyond a session's first.
+	PrioritySpare
+	// PriorityCount is the number of priorities.
+	PriorityCount = 4
+)
+
+// String returns the name used in metrics.
+func (p Priority) String() string {
+	return [PriorityCount]string{"resume", "registration", "new", "spare"}[p]
+}
+
+// limits are those of one priority.
+type limits struct {
+	// maxLength is how many jobs may be ahead of a new one, and maxDelay how long the oldest
+	// of its priority may have waited in a congested queue.
+	maxLength int
+	maxDelay  time.Duration
+	hints     signaling.HintRange
+	// returnInterval is how far apart refused requesters are told to return.
+	returnInterval time.Duration
+}
+
+// getLimits lets the resume queue hold the sessions of a lost site. The others hold a burst,
+// and keep a refusal within 50 ms once they stand.
+func (p Priority) getLimits() limits {
+	switch p {
+	case PriorityResume:
+		return limits{16384, time.Second, signaling.HintRange{Min: 700 * time.Millisecond, Max: 4 * time.Second}, 200 * time.Microsecond}
+	case PriorityRegistration:
+		return limits{8192, 200 * time.Millisecond, signaling.HintRange{Min: 2 * time.Second, Max: 10 * time.Second}, time.Millisecond}
+	case PriorityNew:
+		return limits{4096, 20 * time.Millisecond, signaling.HintRange{Min: 2 * time.Second, Max: 45 * time.Second}, 2 * time.Millisecond}
+	}
+	return limits{2048, 10 * time.Millisecond, signaling.HintRange{Min: 4 * time.Second, Max: time.Minute}, 10 * time.Millisecond}
+}
+
+// Config holds the operator's limits.
+type Config struct {
+	PrefixRequestRate, DisclosureBurst int
+	// Seed seeds the jitter of retry hints.
+	Seed uint64
+}
+
+// Job is a request that needs public-key work.
+type Job struct {
+	Type signaling.RequestType
+	// Tag is unused in a registration.
+	Tag signaling.OfferTag
+	// PrefixKey identifies the requester's address prefix. It is 0 for a non-public address,
+	// which has no limits: that is a closed network, or a front that is missing from trusted_fronts.
+	PrefixKey uint64
+	ArrivedAt timing.Instant
+	// Priority starts as PriorityResume. Call ReadClaim or set it; Enqueue may lower it.
+	Priority Priority
+	// Context is the caller's.
+	Context any
+
+	// ticketKey identifies a valid ticket; 0 if the claim is none.
+	ticketKey uint64
+	ticket    token.Ticket
+}
+
+// ReadClaim sets the priority that the clear header of the job's request claims.
+func (j *Job) ReadClaim(envelope *signaling.Envelope, keys *token.Keys, now time.Time) {
+	if j.Priority = PriorityNew; j.Type == signaling.TypeRegistration {
+		j.Priority = PriorityRegistration
+	}
+	if j.Type == signaling.TypeRegistration || envelope.GetTicket() == nil {
+		return
+	}
+	claim := [signaling.TicketSize]byte(envelope.GetTicket())
+	for _, claimed := range [...]Priority{PriorityResume, PrioritySpare} {
+		if ticket, err := keys.VerifyTicket(claim[:], now); err == nil {
+			j.Priority, j.ticket, j.ticketKey = claimed, ticket, binary.BigEndian.Uint64(claim[:])|1
+			return
+		}
+		claim = signaling.ToggleSpareClaim(claim)
+	}
+}
+
+// Decision is the result of Enqueue.
+type Decision struct {
+	// Refusal is zero if the job is queued.
+	Refusal signaling.Refusal
+	// UnseenDuration is, with a refusal, for how long no request for the offer has been queued here.
+	UnseenDuration time.Duration
+}
+
+// Controller is safe for concurrent use.
+type Controller struct {
+	// mutex guards the fields below. hasJob is signalled with it.
+	mutex  spinlock.Mutex
+	hasJob sync.Cond
+	random *rand.Rand
+	queues [PriorityCount][]*Job
+	// shortAt is when each queue last had fewer than minCongestedLength jobs.
+	shortAt       [PriorityCount]timing.Instant
+	lastArrivalAt timing.Instant
+	hints         [PriorityCount]signaling.HintSchedule
+	// firstDecisions holds the reason for which an offer's first request was refused, or
+	// ReasonNone. A client may take that refusal as final, so no copy is admitted after it.
+	firstDecisions timing.ExpiringMap[signaling.OfferTag, signaling.Reason]
+
+	prefixRequests, prefixClaims, prefixPolls, sessionClaims timing.RateLimiter
+	prefixDisclosures, sessionDisclosures                    timing.RateLimiter
+	spentTickets                                             timing.ExpiringMap[uint64, spentTicket]
+}
+
+// New returns a Controller with empty queues.
+func New(config Config) *Controller {
+	newPrefixLimiter := func() timing.RateLimiter {
+		return timing.NewRateLimiter(time.Second/time.Duration(config.PrefixRequestRate), config.PrefixRequestRate*PrefixBurstSeconds)
+	}
+	c := &Controller{
+		random:         rand.New(rand.NewPCG(config.Seed, 0)),
+		firstDecisions: timing.NewExpiringMap[signaling.OfferTag, signaling.Reason](decisionTTL, maxDecisions),
+		prefixRequests: newPrefixLimiter(), prefixClaims: newPrefixLimiter(), prefixPolls: newPrefixLimiter(),
+		sessionClaims:      timing.NewRateLimiter(sessionClaimInterval, sessionClaimBurst),
+		prefixDisclosures:  timing.NewRateLimiter(PrefixDisclosureInterval, config.DisclosureBurst),
+		sessionDisclosures: timing.NewRateLimiter(sessionDisclosureInterval, SessionDisclosureBurst),
+		spentTickets:       timing.NewExpiringMap[uint64, spentTicket](token.Lifetime, maxSpentTickets),
+	}
+	c.hasJob.L = &c.mutex
+	return c
+}
+
+// Enqueue queues j, or returns a refusal. If isOverloaded, only resumes are queued. A query
+// is always queued: its caller limits those.
+func (c *Controller) Enqueue(j *Job, isOverloaded bool) Decision {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := max(j.ArrivedAt, c.lastArrivalAt)
+	c.lastArrivalAt = now
+	var reason signaling.Reason
+	var unseenDuration time.Duration
+	switch j.Type {
+	case signaling.TypeQuery:
+		j.Priority = PriorityResume
+	case signaling.TypeOffer:
+		first, isRepeat := c.firstDecisions.Get(j.Tag, now)
+		if reason = first; reason == signaling.ReasonNone {
+			reason = c.checkLimits(j, isOverloaded, now)
+		}
+		if !isRepeat {
+			c.firstDecisions.Put(j.Tag, reason, now)
+		}
+		if !isRepeat || first != signaling.ReasonNone {
+			unseenDuration = c.firstDecisions.GetRetention(now)
+		}
+	default:
+		reason = c.checkLimits(j, isOverloaded, now)
+	}
+	if reason != signaling.ReasonNone {
+		return Decision{c.makeRefusal(j.Priority, reason, now), unseenDuration}
+	}
+	c.queues[j.Priority] = append(c.queues[j.Priority], j)
+	c.hasJob.Signal()
+	return Decision{}
+}
+
+func (c *Controller) makeRefusal(priority Priority, reason signaling.Reason, now timing.Instant) signaling.Refusal {
+	limits := priority.getLimits()
+	if reason == signaling.ReasonRateLimited {
+		// One prefix does not lengthen the hints of the others.
+		return signaling.Refusal{Reason: reason, RetryAfter: limits.hints.GetRetryHint(rateLimitedDelay, c.random.Float64())}
+	}
+	return signaling.Refusal{Reason: reason, RetryAfter: c.hints[priority].AddRefusal(time.Time{}.Add(now.Sub(0)), limits.hints, limits.returnInterval, c.random.Float64())}
+}
+
+// rateLimitedDelay lets a prefix's bucket refill.
+const rateLimitedDelay = PrefixBurstSeconds * time.Second / 2
+
+// checkLimits charges j to its rate limits, and may lower its priority.
+func (c *Controller) checkLimits(j *Job, isOverloaded bool, now timing.Instant) signaling.Reason {
+	if j.ticketKey != 0 {
+		if spent, _ := c.spentTickets.Get(j.ticketKey, now); spent.useCount >= maxTicketUses {
+			j.ticketKey = 0
+		}
+	}
+	if j.Priority == PriorityResume && (j.ticketKey == 0 || !c.sessionClaims.TakeToken(j.ticket.Session, now) ||
+		(j.PrefixKey != 0 && !c.prefixClaims.TakeToken(j.PrefixKey, now))) {
+		j.Priority = PriorityNew
+	}
+	if j.Priority != PriorityResume && j.PrefixKey != 0 && !c.prefixRequests.TakeToken(j.PrefixKey, now) {
+		return signaling.ReasonRateLimited
+	}
+	aheadCount := 0
+	for _, queue := range c.queues[:j.Priority+1] {
+		aheadCount += len(queue)
+	}
+	limits, queue := j.Priority.getLimits(), c.queues[j.Priority]
+	if len(queue) < minCongestedLength {
+		c.shortAt[j.Priority] = now
+	}
+	isSlow := now.Sub(c.shortAt[j.Priority]) > minCongestedDuration && now.Sub(queue[0].ArrivedAt) > limits.maxDelay
+	if isSlow || aheadCount >= limits.maxLength || (isOverloaded && j.Priority != PriorityResume) {
+		return signaling.ReasonOverloaded
+	}
+	return signaling.ReasonNone
+}
+
+// AllowRequest charges one request that needs no job to its prefix.
+func (c *Controller) AllowRequest(prefixKey uint64, now timing.Instant) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return prefixKey == 0 || c.prefixRequests.TakeToken(prefixKey, now)
+}
+
+// AllowPoll charges one poll to its prefix.
+func (c *Controller) AllowPoll(prefixKey uint64, now timing.Instant) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return prefixKey == 0 || c.prefixPolls.TakeToken(prefixKey, now)
+}
+
+// Dequeue waits for the first job of the highest priority. It returns nil once ctx has
+// ended and no job is left; call WakeWorkers after the end of ctx.
+func (c *Controller) Dequeue(ctx context.Context) *Job {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		chosen := -1
+		for index, queue := range c.queues {
+			if len(queue) > 0 && (chosen < 0 || c.lastArrivalAt.Sub(queue[0].ArrivedAt) > starvationDelay) {
+				chosen = index
+			}
+		}
+		if chosen >= 0 {
+			queue := c.queues[chosen]
+			first := queue[0]
+			queue[0], c.queues[chosen] = nil, queue[1:]
+			return first
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		c.hasJob.Wait()
+	}
+}
+
+// WakeWorkers makes every waiting Dequeue check its context.
+func (c *Controller) WakeWorkers() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasJob.Broadcast()
+}

@@ -1,0 +1,252 @@
+package matching
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+)
+
+const (
+	// confirmationRate bounds the matches per second that one bridge confirms, so that a
+	// seized one can neither occupy the engine nor flush the reputations. It covers a site loss.
+	confirmationRate = 4096
+	// releaseTimeout is how long a slot that was asked back may take to be free: the owner
+	// closes the match, and the relay polls again. An offer asks maxReleaseCount times.
+	releaseTimeout  = 1200 * time.Millisecond
+	maxReleaseCount = 2
+	// On each node, a client prefix can have one slot taken back per prefixReleaseInterval and
+	// a session one per sessionReleaseInterval, after a burst.
+	prefixReleaseInterval  = 200 * time.Millisecond
+	prefixReleaseBurst     = 128
+	sessionReleaseInterval = 5 * time.Second
+	sessionReleaseBurst    = 4
+	// scarcityTTL keeps a group scarce between the requests of the clients that wait for it.
+	scarcityTTL = 3 * time.Second
+	// A session of an overloaded bridge gets one match per overloadedResumeInterval on each
+	// node, the first at once. It may have lost its relay, or only believe so.
+	overloadedResumeInterval = 20 * time.Second
+	// overloadedBridgeDelay lengthens the hints of the offers that are held back for that.
+	overloadedBridgeDelay = 6 * time.Second
+)
+
+// bridgeState is a bridge's last report.
+type bridgeState struct {
+	load       feedback.Load
+	reportedAt timing.Instant
+	// releasable is as reported, and unrequested is less what this node has asked back since.
+	releasable, unrequested feedback.Releasable
+}
+
+// bridgeTable is what a node knows of the bridges.
+type bridgeTable struct {
+	// states holds those that have reported within feedback.Timeout.
+	states map[string]*bridgeState
+	// releasable is the sum over states.
+	releasable    feedback.Releasable
+	hasOverloaded bool
+	scarceGroups  signaling.GroupSet
+	scarceUntil   [signaling.RelayGroupCount]timing.Instant
+
+	confirmations, prefixReleases, sessionReleases, overloadedResumes timing.RateLimiter
+}
+
+func newBridgeTable() bridgeTable {
+	return bridgeTable{
+		states:            map[string]*bridgeState{},
+		confirmations:     timing.NewRateLimiter(time.Second/confirmationRate, confirmationRate),
+		prefixReleases:    timing.NewRateLimiter(prefixReleaseInterval, prefixReleaseBurst),
+		sessionReleases:   timing.NewRateLimiter(sessionReleaseInterval, sessionReleaseBurst),
+		overloadedResumes: timing.NewRateLimiter(overloadedResumeInterval, 1),
+	}
+}
+
+// countSpares returns the slots of group that sessions with another healthy match hold.
+func (t *bridgeTable) countSpares(group signaling.RelayGroup) int {
+	return t.releasable[group][feedback.ReleaseFurther] + t.releasable[group][feedback.ReleaseSpare]
+}
+
+func (t *bridgeTable) updateTotals() {
+	t.releasable, t.hasOverloaded = feedback.Releasable{}, false
+	for _, state := range t.states {
+		t.hasOverloaded = t.hasOverloaded || state.load.IsOverloaded
+		for group := range t.releasable {
+			for kind, count := range state.releasable[group] {
+				t.releasable[group][kind] += count
+			}
+		}
+	}
+}
+
+// HandleBridgeReport takes a report, which every node gets, and replies with a directive.
+func (e *Engine) HandleBridgeReport(name string, report *feedback.Report) {
+	e.bridges.states[name] = &bridgeState{report.Load, e.now, report.Releasable, report.Releasable}
+	e.bridges.updateTotals()
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(name)) // A hash.Hash never fails.
+	for _, match := range report.ConfirmedMatches {
+		if !e.bridges.confirmations.TakeToken(hash.Sum64(), e.now) {
+			break
+		}
+		e.confirmedMatches.Put(match, struct{}{}, e.now)
+		e.reportOutcome(signaling.Outcome{Match: match, Result: signaling.ResultCarriedData}, ReporterBridge)
+	}
+	e.sendDirective(name, feedback.Release{})
+}
+
+// RemoveBridge reports that the named bridge's link has ended.
+func (e *Engine) RemoveBridge(name string) {
+	delete(e.bridges.states, name)
+	e.bridges.updateTotals()
+}
+
+func (e *Engine) sendDirective(bridge string, release feedback.Release) {
+	e.output.Directives = append(e.output.Directives, BridgeDirective{bridge, feedback.Directive{ScarceGroups: e.bridges.scarceGroups, Release: release}})
+}
+
+// updateBridges drops silent bridges, and finds the groups in which sessions wait.
+func (e *Engine) updateBridges() {
+	for name, state := range e.bridges.states {
+		if e.now.Sub(state.reportedAt) >= feedback.Timeout {
+			e.RemoveBridge(name)
+		}
+	}
+	total := e.getTotalSupply()
+	e.bridges.scarceGroups = 0
+	for group := range allGroups.All() {
+		s := &total[group]
+		available := s.countUsableSlots(signaling.RankNew) - s.countReservedSlots(signaling.RankNew, e.bridges.countSpares(group))
+		if s.capacity > 0 && e.waitlist.countUrgent(group) > max(available, 0) {
+			e.bridges.scarceUntil[group] = e.now.Add(scarcityTTL)
+		}
+		if e.now < e.bridges.scarceUntil[group] {
+			e.bridges.scarceGroups.Add(group)
+		}
+	}
+}
+
+// chooseBridge returns the session's owner if it is up, so that no bytes are forwarded, and
+// otherwise the less loaded of two random bridges that take sessions. It returns a reason
+// instead if another relay would not help the client.
+func (e *Engine) chooseBridge(o *activeOffer) (string, signaling.Reason) {
+	if len(e.cluster.Bridges) == 0 {
+		return "", signaling.ReasonNoBridge
+	}
+	name := o.Request.OwnerHint
+	state := e.bridges.states[name]
+	// A new session's hint only steers it away from a bridge that has failed it.
+	isUsable := (state != nil || len(e.bridges.states) == 0) && slices.Contains(e.cluster.Bridges, name) &&
+		(state == nil || !state.load.IsOverloaded || o.rank != signaling.RankNew)
+	chosen := name
+	if !isUsable || e.config.RandomBridges {
+		var load feedback.Load
+		chosen, load = e.drawBridge()
+		if second, secondLoad := e.drawBridge(); !e.config.RandomBridges && secondLoad.SessionCount < load.SessionCount {
+			chosen = second
+		}
+	}
+	if !isUsable {
+		state = e.bridges.states[chosen]
+	}
+	if state != nil && state.load.IsOverloaded && (o.rank != signaling.RankResume || !e.bridges.overloadedResumes.TakeToken(o.SessionKey, e.now)) {
+		return "", signaling.ReasonBridgeOverloaded
+	}
+	return chosen, signaling.ReasonNone
+}
+
+// drawBridge returns the first bridge from a random position that takes sessions. Failing
+// that, it returns one that is draining, then one that is overloaded, then any.
+func (e *Engine) drawBridge() (name string, load feedback.Load) {
+	listed := e.cluster.Bridges
+	start, isUp := e.random.IntN(len(listed)), false
+	name = listed[start]
+	for offset := range listed {
+		candidate := listed[(start+offset)%len(listed)]
+		switch state := e.bridges.states[candidate]; {
+		case state == nil:
+		case !state.load.IsDraining && !state.load.IsOverloaded:
+			return candidate, state.load
+		case !isUp || (load.IsOverloaded && !state.load.IsOverloaded):
+			name, load, isUp = candidate, state.load, true
+		}
+	}
+	return name, load
+}
+
+// getLastReleaseKind returns the most costly kind of release that an offer may cause in c's group.
+func getLastReleaseKind(rank signaling.Rank, c *choice) feedback.ReleaseKind {
+	switch {
+	case c.penalty > 0 || rank == signaling.RankFurther:
+		return feedback.ReleaseNone
+	case rank == signaling.RankSpare:
+		return feedback.ReleaseFurther
+	case c.class == nat.Open && !c.isFallback:
+		return feedback.ReleaseByMove
+	}
+	return feedback.ReleaseSpare
+}
+
+// takeSlotBack asks a bridge for a slot that a lower rank holds, and reports whether the
+// offer is held for it. A slot that is due to an earlier client is asked back all the same.
+func (s *search) takeSlotBack() bool {
+	o, state := s.offer, &s.offer.search
+	if state.releaseCount > 0 && s.now.Sub(state.releasedAt) < releaseTimeout {
+		s.holdOffer(state.releasedGroup)
+		return true
+	}
+	for index := 0; index < len(s.choices) && state.releaseCount < maxReleaseCount; index++ {
+		c := &s.choices[index]
+		group, spareCount := &s.total[c.group], s.bridges.countSpares(c.group)
+		// With slots in the reserve, taking a spare back would only move the reserve.
+		if c.surplus <= 0 && group.countUsableSlots(o.rank) > c.aheadCount+group.getHeadroom() {
+			continue
+		}
+		switch kind := s.requestRelease(c); {
+		case kind == feedback.ReleaseNone:
+		case kind == feedback.ReleaseByMove || c.surplus+spareCount <= 0:
+			state.releaseCount = maxReleaseCount // The slot comes too late, or for someone else.
+		default:
+			state.releasedAt, state.releasedGroup, state.releaseCount = s.now, c.group, state.releaseCount+1
+			s.holdOffer(c.group)
+			return true
+		}
+	}
+	return false
+}
+
+// restoreHeadroom has a spare make up for a slot that a session takes from a full group.
+func (s *search) restoreHeadroom(c *choice) {
+	o, group := s.offer, &s.total[c.group]
+	if o.rank <= signaling.RankNew && o.search.releaseCount == 0 && group.countUsableSlots(o.rank) <= group.getHeadroom() && s.bridges.countSpares(c.group) > 0 && !o.search.hasRestoredHeadroom {
+		o.search.hasRestoredHeadroom = true
+		s.requestRelease(c)
+	}
+}
+
+// requestRelease asks one bridge for the cheapest slot of c's group that the offer may have.
+func (s *search) requestRelease(c *choice) feedback.ReleaseKind {
+	o, listed := s.offer, s.cluster.Bridges
+	limiter, key := &s.bridges.prefixReleases, o.PrefixKey
+	if o.SessionKey != 0 {
+		limiter, key = &s.bridges.sessionReleases, o.SessionKey
+	}
+	for kind := feedback.ReleaseFurther; kind <= getLastReleaseKind(o.rank, c); kind++ {
+		if s.bridges.releasable[c.group][kind] == 0 {
+			continue
+		}
+		start := s.random.IntN(len(listed))
+		for offset := range listed {
+			name := listed[(start+offset)%len(listed)]
+			if state := s.bridges.states[name]; state != nil && state.unrequested[c.group][kind] > 0 && (key == 0 || limiter.TakeToken(key, s.now)) {
+				state.unrequested[c.group][kind]--
+				s.sendDirective(name, feedback.Release{Kind: kind, Group: c.group})
+				return kind
+			}
+		}
+	}
+	return feedback.ReleaseNone
+}

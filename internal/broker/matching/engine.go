@@ -1,0 +1,331 @@
+// Package matching pairs offers with polls across the broker nodes. An Engine is one node's
+// part, as a pure state machine: its caller supplies the time, the requests and the peers'
+// messages, and carries out the Output. It does no I/O and no public-key work.
+//
+// A request is routed, still sealed, to its offer's coordinator (requests.go). Once opened,
+// the offer stays there until an answer or a refusal (offers.go). A search (search.go) goes
+// through the relay groups that suit the client (preference.go), as far as the slot counts
+// (supply.go) and the clients that have waited longer (waitlist.go) allow, and may take a
+// spare back (bridges.go). Polls and their answers arrive at any node (polls.go).
+//
+// No node ever discards an answer on its own authority. Every answer goes to every node, a
+// refusal states for how long the node was the only one that could assign the offer, and
+// an answer is cancelled only once a bridge has seen its client use another.
+// signaling.OfferExchange is the client's side of this.
+package matching
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/pool"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+)
+
+// maintenanceTicks heartbeats pass between two runs of the work that scans a table.
+const maintenanceTicks = 5
+
+// Config is what is fixed for one run of a node.
+type Config struct {
+	Name string
+	Boot membership.BootID
+	Seed uint64
+	// RandomBridges ignores owner hints and loads, for tests.
+	RandomBridges bool
+}
+
+// Cluster is what the manifest and the directory say. It must not change once set.
+type Cluster struct {
+	Brokers, Bridges []string
+	GuessPolicy      nat.GuessPolicy
+	Matches          MatchCodec
+	DirectoryVersion uint64
+}
+
+// Output is the work that events have caused. Every Request ends up once in LocalRequests or
+// Replies, every Offer in Results and every Poll in Polls.
+type Output struct {
+	// Messages are to be sent in order. A link may lose them only by failing.
+	Messages []AddressedMessage
+	// LocalRequests are to be admitted and opened on this node.
+	LocalRequests []*Request
+	Replies       []Reply
+	Results       []Result
+	Polls         []*Poll
+	Directives    []BridgeDirective
+	Outcomes      []ReportedOutcome
+	PeerChanges   []PeerChange
+}
+
+// Reset empties o and keeps its memory.
+func (o *Output) Reset() {
+	*o = Output{
+		truncate(o.Messages), truncate(o.LocalRequests), truncate(o.Replies), truncate(o.Results),
+		truncate(o.Polls), truncate(o.Directives), truncate(o.Outcomes), truncate(o.PeerChanges),
+	}
+}
+
+func truncate[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}
+
+// AddressedMessage is a message for the named peer.
+type AddressedMessage struct {
+	Peer    string
+	Message Message
+}
+
+// BridgeDirective is a message for the named bridge.
+type BridgeDirective struct {
+	Bridge    string
+	Directive feedback.Directive
+}
+
+// PeerChange says that a peer has become live, or is no longer.
+type PeerChange struct {
+	Peer   string
+	IsLive bool
+}
+
+// Engine is not safe for concurrent use. A turn is one call of SetTime, any number of
+// events, and one call of Flush.
+type Engine struct {
+	config  Config
+	cluster Cluster
+	now     timing.Instant
+	random  *rand.Rand
+	timers  timing.Queue
+	output  Output
+	lastKey uint64
+
+	members *membership.Membership
+	// statuses is indexed like the members. A peer's is from its last heartbeat, less the
+	// slots claimed since. This node's is the last that it sent.
+	statuses   []nodeStatus
+	tickTimer  timing.Timer
+	tickCount  int
+	isDraining bool
+
+	pool             *pool.Pool
+	sequences        timing.ExpiringMap[pool.RelayID, uint32]
+	returningPolls   map[signaling.MatchID]*returningPoll
+	returningTotals  [signaling.RelayGroupCount]struct{ freeSlots, capacity int }
+	largestSiteSlots [signaling.RelayGroupCount]int
+	// announcedVersion is the directory version that every held poll has been told of.
+	announcedVersion uint64
+
+	forwardedRequests map[uint64]*Request
+	offers            map[signaling.OfferTag]*activeOffer
+	claims            map[uint64]*activeOffer
+	// heldOffers wait for a slot of a group, in the order in which they get one.
+	heldOffers       [signaling.RelayGroupCount][]*activeOffer
+	answers          timing.ExpiringMap[signaling.OfferTag, *answerRecord]
+	refusals         timing.ExpiringMap[signaling.OfferTag, refusalRecord]
+	confirmedMatches timing.ExpiringMap[signaling.MatchID, struct{}]
+	answerLatency    latencyEstimate
+	guessLimiter     timing.RateLimiter
+	waitlist         *waitlist
+	bridges          bridgeTable
+
+	// The work that Flush does.
+	hasPoolChanged, hasSupplyChanged, isStatusUrgent bool
+}
+
+// New returns the engine of a node whose clock starts at 0.
+func New(config Config, cluster Cluster) *Engine {
+	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Boot)))
+	e := &Engine{
+		// A random first key keeps a reply to this node's previous run from matching a request.
+		config: config, random: random, lastKey: random.Uint64() >> 1,
+		members: membership.New(config.Name, config.Boot), statuses: make([]nodeStatus, 1), pool: pool.New(random),
+		sequences:      timing.NewExpiringMap[pool.RelayID, uint32](signaling.MaxPollAge, maxSequences),
+		returningPolls: map[signaling.MatchID]*returningPoll{}, announcedVersion: cluster.DirectoryVersion,
+		forwardedRequests: map[uint64]*Request{}, offers: map[signaling.OfferTag]*activeOffer{}, claims: map[uint64]*activeOffer{},
+		answers:          timing.NewExpiringMap[signaling.OfferTag, *answerRecord](RecordTTL, maxAnswerRecords),
+		refusals:         timing.NewExpiringMap[signaling.OfferTag, refusalRecord](RecordTTL, maxRefusalRecords),
+		confirmedMatches: timing.NewExpiringMap[signaling.MatchID, struct{}](RecordTTL, maxAnswerRecords),
+		guessLimiter:     timing.NewRateLimiter(guessInterval, guessBurst),
+		waitlist:         newWaitlist(), bridges: newBridgeTable(),
+	}
+	e.SetCluster(cluster)
+	e.tickTimer.Fire = e.runTick
+	e.timers.Schedule(&e.tickTimer, 0)
+	return e
+}
+
+// SetTime starts a turn, and runs what is due. now must not decrease.
+func (e *Engine) SetTime(now timing.Instant) {
+	e.now = now
+	e.timers.FireDue(now)
+}
+
+// Flush ends a turn. It exchanges the engine's output for the empty one in output, and
+// returns the latest time for the next turn.
+func (e *Engine) Flush(output *Output) timing.Instant {
+	if e.hasSupplyChanged {
+		e.wakeHeldOffers()
+		e.hasSupplyChanged = false
+	}
+	for _, p := range e.output.Polls {
+		e.detachPoll(p)
+	}
+	e.sendUrgentStatus()
+	e.output, *output = *output, e.output
+	return e.timers.GetDeadline()
+}
+
+// SetCluster adopts a new manifest and directory.
+func (e *Engine) SetCluster(cluster Cluster) {
+	previous := e.members.ListNodes()
+	if e.cluster = cluster; !e.members.SetNodes(cluster.Brokers, e.now) {
+		return
+	}
+	e.statuses = make([]nodeStatus, len(e.members.ListNodes()))
+	for _, peer := range previous {
+		e.losePeer(peer)
+	}
+}
+
+// StartDrain moves new offers to other coordinators, and sends the relays to other nodes.
+func (e *Engine) StartDrain() {
+	e.isDraining, e.isStatusUrgent = true, true
+	e.members.StartDrain(e.now)
+	for held := range e.pool.ListPolls() {
+		e.completePoll(held.Owner.(*Poll))
+	}
+}
+
+// ReceiveMessage handles a message from the named peer.
+func (e *Engine) ReceiveMessage(peerName string, message Message) {
+	if peer := e.members.FindPeer(peerName); peer != nil {
+		message.apply(e, peer)
+	}
+}
+
+// HandleLinkChange reports that a link to or from the named peer has opened or failed.
+func (e *Engine) HandleLinkChange(peerName string, isOpen bool) {
+	if peer := e.members.FindPeer(peerName); peer != nil && !isOpen {
+		e.losePeer(peer)
+	}
+	e.isStatusUrgent = true
+}
+
+func (e *Engine) runTick() {
+	e.timers.Schedule(&e.tickTimer, e.now.Add(membership.HeartbeatInterval))
+	e.isStatusUrgent = true
+	for _, peer := range e.members.ListNodes() {
+		if peer.IsExpired(e.now) {
+			e.losePeer(peer)
+		}
+	}
+	if e.tickCount++; e.tickCount%maintenanceTicks == 0 {
+		e.answers.Expire(e.now)
+		e.waitlist.expireWaiters(e.now)
+		e.largestSiteSlots = e.pool.GetLargestSiteUsage()
+		e.updateBridges()
+		e.announceDirectory()
+	}
+}
+
+// losePeer moves on everything that waits for a reply from peer.
+func (e *Engine) losePeer(peer *membership.Node) {
+	if !peer.IsLive {
+		return
+	}
+	peer.MarkLost(e.now)
+	e.output.PeerChanges = append(e.output.PeerChanges, PeerChange{peer.Name, false})
+	e.hasSupplyChanged, e.isStatusUrgent = true, true
+	e.sendUrgentStatus() // The next coordinator learns of the change before it gets the requests.
+	e.rerouteRequests(peer)
+	e.abandonClaims(peer)
+}
+
+func (e *Engine) applyHeartbeat(peer *membership.Node, message *heartbeatMessage) {
+	if peer.IsFromNewProcess(&message.heartbeat) {
+		e.losePeer(peer)
+		e.isStatusUrgent = true
+	}
+	wasLive, status := peer.IsLive, &e.statuses[peer.Index]
+	e.members.ApplyHeartbeat(peer, &message.heartbeat, e.now)
+	if peer.IsLive && !wasLive {
+		e.output.PeerChanges = append(e.output.PeerChanges, PeerChange{peer.Name, true})
+		e.isStatusUrgent = true
+	}
+	// A denied claim brings a heartbeat. If that woke the held offers, they would claim again without end.
+	freeSlots := message.status.supply.listFreeSlots()
+	e.hasSupplyChanged = e.hasSupplyChanged || freeSlots != status.reportedFreeSlots
+	*status = message.status
+	status.reportedFreeSlots = freeSlots
+}
+
+// sendUrgentStatus sends a heartbeat if one is due, or if the peers' view would mislead them.
+func (e *Engine) sendUrgentStatus() {
+	if len(e.statuses) == 1 || (!e.isStatusUrgent && !e.hasPoolChanged) {
+		return
+	}
+	self := e.members.GetSelf()
+	status, sent := e.getLocalStatus(), &e.statuses[self.Index]
+	if e.hasPoolChanged = false; !e.isStatusUrgent && !status.differsFrom(sent) {
+		return
+	}
+	*sent, e.isStatusUrgent = status, false
+	for _, peer := range e.members.ListNodes() {
+		if peer != self {
+			e.sendMessage(peer, &heartbeatMessage{e.members.MakeHeartbeat(peer, e.now), status})
+		}
+	}
+}
+
+func (e *Engine) sendMessage(peer *membership.Node, message Message) {
+	e.output.Messages = append(e.output.Messages, AddressedMessage{peer.Name, message})
+}
+
+// broadcastMessage includes the peers that are not live, since a link may work one way.
+func (e *Engine) broadcastMessage(message Message) {
+	for _, peer := range e.members.ListNodes() {
+		if peer != e.members.GetSelf() {
+			e.sendMessage(peer, message)
+		}
+	}
+}
+
+func (e *Engine) newKey() uint64 {
+	e.lastKey++
+	return e.lastKey
+}
+
+// Stats describes one node, for its metrics. The arrays are indexed by relay class.
+type Stats struct {
+	RelayCount, Capacity, FreeSlots [nat.ClassCount]int
+	IsScarce                        [nat.ClassCount]bool
+	// WaiterCount is by rank, and for the whole cluster.
+	WaiterCount                               [signaling.RankCount]int
+	OfferCount, ForwardedCount                int
+	LivePeerCount, PeerCount, LiveBridgeCount int
+	// StableDuration is for how long the membership has not changed.
+	StableDuration time.Duration
+}
+
+// GetStats returns the current values.
+func (e *Engine) GetStats() Stats {
+	stats := Stats{
+		WaiterCount: e.waitlist.rankCounts, OfferCount: len(e.offers), ForwardedCount: len(e.forwardedRequests),
+		LivePeerCount: e.members.CountLivePeers(), PeerCount: len(e.statuses) - 1, LiveBridgeCount: len(e.bridges.states),
+		StableDuration: e.members.GetStableDuration(e.now),
+	}
+	for group := range allGroups.All() {
+		class, counts := group.GetProfile().Class, e.pool.GetCounts(group)
+		stats.RelayCount[class] += counts.RelayCount
+		stats.Capacity[class] += counts.Capacity
+		for _, count := range counts.FreeSlots {
+			stats.FreeSlots[class] += count
+		}
+		stats.IsScarce[class] = stats.IsScarce[class] || e.bridges.scarceGroups.Contains(group)
+	}
+	return stats
+}

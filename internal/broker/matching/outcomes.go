@@ -1,0 +1,139 @@
+package matching
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/pool"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// MatchRecord is the content of a signaling.MatchID. Encrypting it lets any node attribute
+// an answer or an outcome without having seen the match.
+type MatchRecord struct {
+	Relay     pool.RelayID
+	ClientTag uint16
+	// OfferBits is GetOfferBits of the offer.
+	OfferBits uint16
+	// ClientClass is Unknown if the client's own history contradicts its class.
+	ClientClass, RelayClass nat.Class
+	Method                  nat.Method
+	// IsClientUnproven is Offer.IsUnproven.
+	IsClientUnproven bool
+}
+
+// GetOfferBits returns the part of id that a MatchRecord has room for.
+func GetOfferBits(id signaling.OfferID) uint16 { return binary.BigEndian.Uint16(id[:]) }
+
+// MatchCodec converts between records and IDs. It is safe for concurrent use.
+type MatchCodec struct {
+	// Block is a pseudorandom permutation of 16 bytes that every node has.
+	Block cipher.Block
+}
+
+// The last 32 bits of a record, from the lowest: the client's class, the relay's class, the
+// method, IsClientUnproven, check bits, and the time in milliseconds, which makes the ID unique. The check bits
+// are zero. They reject most IDs from before a key rotation; a forger would still have to
+// guess the relay's 64 bits.
+const (
+	relayClassShift = 2
+	methodShift     = 4
+	unprovenShift   = 7
+	checkShift      = 8
+	timeShift       = 12
+)
+
+// EncodeMatchID returns the ID of a match that is made at now.
+func (c MatchCodec) EncodeMatchID(record MatchRecord, now timing.Instant) (id signaling.MatchID) {
+	flags := uint32(record.ClientClass) | uint32(record.RelayClass)<<relayClassShift | uint32(record.Method)<<methodShift
+	if record.IsClientUnproven {
+		flags |= 1 << unprovenShift
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(record.Relay))
+	binary.BigEndian.PutUint16(id[8:], record.ClientTag)
+	binary.BigEndian.PutUint16(id[10:], record.OfferBits)
+	binary.BigEndian.PutUint32(id[12:], uint32(now.Sub(0)/time.Millisecond)<<timeShift|flags)
+	c.Block.Encrypt(id[:], id[:])
+	return id
+}
+
+// DecodeMatchID is the inverse of EncodeMatchID.
+func (c MatchCodec) DecodeMatchID(id signaling.MatchID) (record MatchRecord, isValid bool) {
+	c.Block.Decrypt(id[:], id[:])
+	flags := binary.BigEndian.Uint32(id[12:]) % (1 << timeShift)
+	record = MatchRecord{
+		Relay: pool.RelayID(binary.BigEndian.Uint64(id[:])), ClientTag: binary.BigEndian.Uint16(id[8:]), OfferBits: binary.BigEndian.Uint16(id[10:]),
+		ClientClass: nat.Class(flags % nat.ClassCount), RelayClass: nat.Class(flags >> relayClassShift % nat.ClassCount), Method: nat.Method(flags % (1 << unprovenShift) >> methodShift),
+		IsClientUnproven: flags>>unprovenShift%2 == 1,
+	}
+	return record, flags>>checkShift == 0 && record.Method < nat.MethodCount
+}
+
+// Reporter is who reports an outcome.
+type Reporter uint8
+
+const (
+	// ReporterClient reports successes and failures.
+	ReporterClient Reporter = iota
+	// ReporterRelay is only counted. A relay cannot vouch for itself, and cannot tell a
+	// failure from a client that has left.
+	ReporterRelay
+	// ReporterBridge reports matches that carried data, to every node.
+	ReporterBridge
+	// ReporterBroker reports a relay that did not answer, as ResultNoData.
+	ReporterBroker
+	// ReporterCount is the number of reporters.
+	ReporterCount = 4
+)
+
+// ReportedOutcome is an outcome that this node was the first to get.
+type ReportedOutcome struct {
+	Match    MatchRecord
+	Result   signaling.Result
+	Reporter Reporter
+}
+
+func (e *Engine) reportClientOutcomes(offer *Offer) {
+	for _, outcome := range offer.Request.Outcomes {
+		if match, isValid := e.cluster.Matches.DecodeMatchID(outcome.Match); isValid && match.ClientTag == offer.ClientTag {
+			e.reportOutcome(outcome, ReporterClient)
+		}
+	}
+}
+
+// reportOutcome counts an outcome. If it says something of the relay, every node applies
+// it, because the relay's next poll may reach any of them.
+func (e *Engine) reportOutcome(outcome signaling.Outcome, reporter Reporter) {
+	match, isValid := e.cluster.Matches.DecodeMatchID(outcome.Match)
+	if !isValid {
+		return
+	}
+	e.output.Outcomes = append(e.output.Outcomes, ReportedOutcome{match, outcome.Result, reporter})
+	isClientSuspect := outcome.Result != signaling.ResultCarriedData && (match.Method.UsesGuesses() || (match.IsClientUnproven && reporter == ReporterClient))
+	isBridgeSuspect := reporter == ReporterClient && outcome.Result == signaling.ResultNoData && e.bridges.hasOverloaded
+	if reporter == ReporterRelay || isBridgeSuspect || isClientSuspect {
+		return
+	}
+	if e.applyOutcome(match, outcome.Result, reporter); reporter != ReporterBridge {
+		e.broadcastMessage(outcomeMessage{outcome})
+	}
+}
+
+func (e *Engine) applyOutcome(match MatchRecord, result signaling.Result, reporter Reporter) {
+	e.pool.AddOutcome(pool.Outcome{
+		Relay: match.Relay, ClientTag: match.ClientTag, Result: result, IsConfirmed: reporter == ReporterBridge,
+		ClientClass: getRevealingClass(match.ClientClass, match.Method), RelayClass: getRevealingClass(match.RelayClass, match.Method),
+	}, e.now)
+	e.hasPoolChanged = true
+}
+
+// getRevealingClass returns class, or Unknown if an outcome of method says nothing of NAT classes.
+func getRevealingClass(class nat.Class, method nat.Method) nat.Class {
+	if method == nat.MethodIPv6 || method.UsesGuesses() {
+		return nat.Unknown
+	}
+	return class
+}

@@ -1,0 +1,218 @@
+package matching
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/pool"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+)
+
+const (
+	// returnTimeout is how long a consumed poll's other slots are expected back.
+	returnTimeout = HedgeDelay
+	// maxSequences covers every relay that a node can hold.
+	maxSequences = 1 << 19
+	// announcementBatchSize spreads a new directory to 20,000 relays over 2.5 s, so that
+	// most of the pool stays available meanwhile.
+	announcementBatchSize = 2000
+)
+
+// Answer is a relay's answer to an offer that it was really given.
+type Answer struct {
+	Offer signaling.OfferID
+	Match signaling.MatchID
+	// Encoded is a signaling.Answer; nil if the relay declined.
+	Encoded []byte
+}
+
+// PollRequest is the part of a poll that is needed only on its arrival.
+type PollRequest struct {
+	Sequence uint32
+	// Timestamps are from replies to the relay, the newest first. The poll is younger.
+	Timestamps []membership.Timestamp
+	Answers    []Answer
+	Outcomes   []signaling.Outcome
+}
+
+// Poll is a relay's request, from its arrival to its reply. With Capacity 0 it is not held.
+type Poll struct {
+	pool.Poll
+	DirectoryVersion uint64
+	// Refusal keeps the poll from being held. The caller or the engine sets it.
+	Refusal signaling.Reason
+	// Context is the caller's.
+	Context any
+
+	// The engine sets the following for the reply.
+
+	// Class is the class that the relay is believed to have.
+	Class       nat.Class
+	Assignments []Assignment
+	Cancelled   []signaling.MatchID
+	// IsStale means that the poll was old, replayed or of unknown age.
+	IsStale bool
+
+	// isCompleting means that the poll is in the output. Until Flush it takes more offers.
+	isCompleting bool
+	timer        timing.Timer
+}
+
+// Assignment is an offer for a relay.
+type Assignment struct {
+	// Offer lacks its MatchToken, whose content is Token.
+	Offer       signaling.RelayOffer
+	Token       token.Match
+	ClientClass nat.Class
+	Method      nat.Method
+	PollAge     time.Duration
+}
+
+// returningPoll is a consumed poll whose relay has not answered yet.
+type returningPoll struct {
+	group               signaling.RelayGroup
+	freeSlots, capacity int
+	timer               timing.Timer
+}
+
+// SubmitPoll takes a relay's request.
+func (e *Engine) SubmitPoll(p *Poll, request *PollRequest) {
+	p.Owner, p.Class = p, p.Measured.Class
+	for _, outcome := range request.Outcomes {
+		if match, isValid := e.cluster.Matches.DecodeMatchID(outcome.Match); isValid && match.Relay == p.Relay {
+			e.reportOutcome(outcome, ReporterRelay)
+		}
+	}
+	if p.Capacity == 0 || !e.holdPoll(p, request) {
+		e.completePoll(p)
+	}
+	if len(request.Answers) > 0 {
+		e.sendUrgentStatus() // Peers see this poll's slots before the answers end the wait for them.
+	}
+	for _, answer := range request.Answers {
+		if e.isSuperseded(answer) {
+			p.Cancelled = append(p.Cancelled, answer.Match)
+			e.completePoll(p)
+		}
+		e.broadcastMessage(answerMessage{answer})
+		e.acceptAnswer(answer)
+	}
+}
+
+// CancelPoll reports that the relay or its front has gone. p may have been completed already.
+func (e *Engine) CancelPoll(p *Poll) {
+	if !p.isCompleting {
+		e.pool.RemovePoll(&p.Poll)
+		e.completePoll(p)
+	}
+}
+
+// holdPoll adds p to the pool if it may be. A poll that is stale, replayed or of unknown
+// age gets an empty reply, whose timestamp makes the next one fresh.
+func (e *Engine) holdPoll(p *Poll, request *PollRequest) bool {
+	sentAt, isAgeKnown := e.members.ConvertTimestamp(request.Timestamps, e.now)
+	deadline := min(e.now.Add(signaling.MaxPollHold), sentAt.Add(pool.MaxAssignmentAge))
+	if lastSequence, found := e.sequences.Get(p.Relay, e.now); !isAgeKnown || deadline <= e.now || (found && request.Sequence <= lastSequence) {
+		p.IsStale = true
+		return false
+	}
+	e.sequences.Put(p.Relay, request.Sequence, e.now)
+	if previous := e.pool.FindPoll(p.Relay); previous != nil {
+		e.pool.RemovePoll(previous)
+		e.completePoll(previous.Owner.(*Poll))
+	}
+	if p.Refusal == signaling.ReasonNone && e.pool.IsPrefixFull(p.Domain.Prefix) {
+		p.Refusal = signaling.ReasonPrefixFull
+	}
+	if p.Refusal != signaling.ReasonNone || e.isDraining {
+		return false
+	}
+	p.SentAt, p.timer.Fire = sentAt, func() { e.completePoll(p) }
+	e.timers.Schedule(&p.timer, deadline)
+	e.pool.AddPoll(&p.Poll, e.now)
+	e.hasPoolChanged, e.hasSupplyChanged = true, true
+	return true
+}
+
+// assignOffer gives an offer to a poll on this node.
+func (e *Engine) assignOffer(c *claim) (assignment, bool) {
+	taken := e.pool.TakeSlot(&c.query, e.now)
+	if taken == nil {
+		return assignment{}, false
+	}
+	p, relay, offer := taken.Owner.(*Poll), c.query.Tier.Group.GetProfile(), c.offer
+	offer.Match = e.cluster.Matches.EncodeMatchID(MatchRecord{
+		Relay: p.Relay, ClientTag: c.clientTag, OfferBits: GetOfferBits(offer.Offer), ClientClass: c.class, RelayClass: relay.Class, Method: c.method, IsClientUnproven: c.isUnproven,
+	}, e.now)
+	p.Assignments = append(p.Assignments, Assignment{
+		Offer: offer, ClientClass: c.class, Method: c.method, PollAge: e.now.Sub(p.SentAt),
+		Token: token.Match{ID: offer.Match, RelayClass: relay.Class, RelayFamilies: relay.Families, IsSpare: c.isSpare, IsMovable: c.isFallback},
+	})
+	e.completePoll(p)
+	e.hasPoolChanged = true
+	return assignment{offer.Match, p.Relay, p.Domain, c.method}, true
+}
+
+// completePoll schedules the reply to p. It is idempotent.
+func (e *Engine) completePoll(p *Poll) {
+	if !p.isCompleting {
+		p.isCompleting = true
+		e.output.Polls = append(e.output.Polls, p)
+	}
+}
+
+// detachPoll ends a completing poll's part in the node's state.
+func (e *Engine) detachPoll(p *Poll) {
+	if p.timer.Fire == nil {
+		return // It was never held.
+	}
+	group := p.GetTier().Group
+	e.pool.RemovePoll(&p.Poll)
+	e.timers.Stop(&p.timer)
+	p.Class, e.hasPoolChanged = group.GetProfile().Class, true
+	if len(p.Assignments) == 0 {
+		return
+	}
+	// A relay without a slot left is counted too, so that its group does not look empty.
+	match, returning := p.Assignments[len(p.Assignments)-1].Offer.Match, &returningPoll{group: group, freeSlots: p.FreeSlots, capacity: p.Capacity}
+	e.endReturn(match)
+	e.returningPolls[match], returning.timer.Fire = returning, func() { e.endReturn(match) }
+	e.timers.Schedule(&returning.timer, e.now.Add(returnTimeout))
+	e.countReturning(returning, 1)
+}
+
+// endReturn stops expecting back the poll that match consumed, if it was held here.
+func (e *Engine) endReturn(match signaling.MatchID) {
+	if returning := e.returningPolls[match]; returning != nil {
+		delete(e.returningPolls, match)
+		e.timers.Stop(&returning.timer)
+		e.countReturning(returning, -1)
+	}
+}
+
+func (e *Engine) countReturning(returning *returningPoll, sign int) {
+	total := &e.returningTotals[returning.group]
+	total.freeSlots += sign * returning.freeSlots
+	total.capacity += sign * returning.capacity
+	e.hasPoolChanged = true
+}
+
+// announceDirectory sends a new directory, with any new key or revocation, to a batch of relays.
+func (e *Engine) announceDirectory() {
+	if e.announcedVersion == e.cluster.DirectoryVersion {
+		return
+	}
+	count := 0
+	for held := range e.pool.ListPolls() {
+		if p := held.Owner.(*Poll); p.DirectoryVersion < e.cluster.DirectoryVersion {
+			if count++; count > announcementBatchSize {
+				return
+			}
+			e.completePoll(p)
+		}
+	}
+	e.announcedVersion = e.cluster.DirectoryVersion
+}

@@ -1,0 +1,158 @@
+package matching
+
+import (
+	"cmp"
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// establishedFailureLimit is how many failures in a row make a client avoid a
+// class that has worked for it. One failure is enough for any other class.
+const establishedFailureLimit = 3
+
+// cost orders the relay groups for a client: from the relays that fewest others can use to
+// those that most need, with uncertain and conspicuous methods late.
+type cost uint8
+
+const (
+	costSymmetricRelay cost = iota
+	costUnknownRelay
+	costPortRestrictedRelay
+	costUncertainPair
+	costOpenRelay
+	// costAfterOpen is for a pair that may fail, while an open relay can be afforded.
+	costAfterOpen
+	costPrediction
+	costBirthday
+	costUnlikelyPair
+	// costNeededOpenRelay is an open relay while clients that can use no other wait for one.
+	costNeededOpenRelay
+)
+
+// choice is one relay group that can serve a client.
+type choice struct {
+	group  signaling.RelayGroup
+	class  nat.Class
+	method nat.Method
+	cost   cost
+	// penalty counts the client's failures with the class, once they matter.
+	penalty uint8
+	// isFallback means that the group is open, and that the client could use another.
+	isFallback bool
+	// aheadCount is how many waiting clients get a slot of the group first, and surplus how
+	// many slots are then left. The search sets both.
+	aheadCount, surplus int
+}
+
+// situation is what the order of the groups depends on, besides the client.
+type situation struct {
+	open, portRestricted groupSupply
+	// isOpenNeeded means that clients which can use only open relays are waiting.
+	isOpenNeeded bool
+}
+
+// hasOpenSlotsAbove reports whether more than 1 in inverse open slots is free, and
+// no client waits for one.
+func (s *situation) hasOpenSlotsAbove(inverse int) bool {
+	return !s.isOpenNeeded && s.open.countUsableSlots(signaling.RankSpare) > int(s.open.capacity)/inverse
+}
+
+// getCost reports false if the pair is not worth trying.
+func (s *situation) getCost(client, relay nat.Class, method nat.Method) (cost, bool) {
+	switch {
+	case method == nat.MethodNone:
+		return 0, false
+	case method == nat.MethodPrediction:
+		return costPrediction, true
+	case method == nat.MethodBirthday:
+		return costBirthday, true
+	case method != nat.MethodUncertain:
+		return [nat.ClassCount]cost{nat.Symmetric: costSymmetricRelay, nat.Unknown: costUnknownRelay, nat.PortRestricted: costPortRestrictedRelay, nat.Open: costOpenRelay}[relay], true
+	case client == nat.Symmetric:
+		return costUnlikelyPair, s.open.capacity == 0
+	case relay == nat.Symmetric:
+		return costUnlikelyPair, s.open.capacity+s.portRestricted.capacity == 0
+	case client == nat.PortRestricted && !s.hasOpenSlotsAbove(2):
+		return costUncertainPair, true
+	case client == nat.Unknown && relay == nat.Unknown:
+		return costUnlikelyPair, true
+	}
+	// An unknown client's first connection shows its class, so an open relay costs one slot.
+	return costAfterOpen, true
+}
+
+// getPenalties returns, by relay class, the client's failures that say something of the class.
+func (s *situation) getPenalties(history *[nat.ClassCount]signaling.ClassHistory) (penalties [nat.ClassCount]uint8) {
+	for class, record := range history {
+		if !record.HasConnected || record.FailureCount >= establishedFailureLimit {
+			penalties[class] = record.FailureCount
+		}
+	}
+	// An open relay works for every client, so one failure is the relay's.
+	penalties[nat.Open] /= 2
+	// A client that cannot reach a class cannot reach a more restrictive one.
+	for _, class := range [...]nat.Class{nat.Symmetric, nat.Unknown} {
+		if !history[class].HasConnected {
+			penalties[class] = max(penalties[class], penalties[nat.PortRestricted], penalties[nat.Symmetric])
+		}
+	}
+	// A client whose class has proved wrong is better served by a certain pair than a second guess.
+	if penalties[nat.Symmetric] > 0 && !history[nat.PortRestricted].HasConnected && s.hasOpenSlotsAbove(4) {
+		penalties[nat.PortRestricted] = max(penalties[nat.PortRestricted], 1)
+	}
+	return penalties
+}
+
+// appendChoices appends the groups that can serve the client of request, the best first.
+//
+// Classes that keep failing the client come last. While another exists, each failure also
+// halves the chance that the class is tried at all, down to 1 in 8, so that bad luck cannot
+// lock a client out. A spare never tries it.
+func (s *situation) appendChoices(choices []choice, request *signaling.OfferRequest, client nat.Profile, total *supply, randomBits uint32) []choice {
+	if client.Class == nat.Unknown && request.History[nat.PortRestricted].HasConnected {
+		client.Class = nat.PortRestricted
+	}
+	if request.Kind == signaling.KindSpare && client.GuessMethod == nat.MethodBirthday {
+		client.GuessMethod = nat.MethodNone // A spare is not worth a thousand mappings.
+	}
+	penalties := s.getPenalties(&request.History)
+	var hasAlternative, hasUnpenalized bool
+	for group := range allGroups.All() {
+		relay := group.GetProfile()
+		c := choice{group: group, class: relay.Class, method: nat.SelectMethod(client, relay)}
+		var isUsable bool
+		if c.cost, isUsable = s.getCost(client.Class, relay.Class, c.method); !isUsable || (request.AvoidsOpenRelay && relay.Class == nat.Open) {
+			continue
+		}
+		if !c.method.UsesGuesses() {
+			c.penalty = penalties[relay.Class]
+		}
+		if c.penalty == 0 && total[group].capacity > 0 {
+			hasUnpenalized, hasAlternative = true, hasAlternative || (relay.Class != nat.Open && c.cost <= costPrediction)
+		}
+		choices = append(choices, c)
+	}
+	for index := range choices {
+		c := &choices[index]
+		if c.isFallback = hasAlternative && c.class == nat.Open; c.isFallback && s.isOpenNeeded {
+			c.cost = costNeededOpenRelay
+		}
+	}
+	slices.SortStableFunc(choices, compareChoices)
+	return slices.DeleteFunc(choices, func(c choice) bool {
+		return hasUnpenalized && c.penalty > 0 && (request.Kind == signaling.KindSpare || randomBits%(1<<min(c.penalty, 3)) != 0)
+	})
+}
+
+// compareChoices leaves equal ones in the order of their groups, in which relays with both
+// address families come last.
+func compareChoices(a, b choice) int {
+	if a.penalty == b.penalty && a.penalty > 0 {
+		// Value matters less than success now: the least restrictive class comes first.
+		restrictiveness := [nat.ClassCount]int{nat.PortRestricted: 1, nat.Unknown: 2, nat.Symmetric: 3}
+		return cmp.Compare(restrictiveness[a.class], restrictiveness[b.class])
+	}
+	return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(a.cost, b.cost))
+}

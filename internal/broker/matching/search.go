@@ -1,0 +1,330 @@
+package matching
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/pool"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+const (
+	// claimTimeout is how long a peer has to report on a claim.
+	claimTimeout = time.Second
+	// maxFailedWakeCount is how many held offers of a group may fail to use its free slots
+	// before the rest are left to their timers. Some reject every relay that is free.
+	maxFailedWakeCount = 4
+	// A client prefix gets one match by port prediction per guessInterval on each node, after
+	// guessBurst. That serves a CGNAT with a few thousand sessions.
+	guessInterval = 250 * time.Millisecond
+	guessBurst    = 256
+	// birthdayCost is what a match by birthday punching counts as.
+	birthdayCost = 4
+)
+
+// claim asks a node for one slot.
+type claim struct {
+	offer      signaling.RelayOffer
+	clientTag  uint16
+	class      nat.Class
+	method     nat.Method
+	isSpare    bool
+	isFallback bool
+	isUnproven bool
+	query      pool.Query
+}
+
+// denial is a claim that a peer could not serve.
+type denial struct {
+	peer       *membership.Node
+	tier       pool.Tier
+	strictness pool.Strictness
+}
+
+// searchState is what an offer keeps between the steps of its searches.
+type searchState struct {
+	// claimKey is the key in Engine.claims while a claim is at a peer.
+	claimKey    uint64
+	lastClaim   denial
+	claimMethod nat.Method
+	denials     []denial
+	// isHeld means that the offer is in Engine.heldOffers[heldGroup].
+	isHeld    bool
+	heldGroup signaling.RelayGroup
+	// isAnnounced means that every node has this request in its waitlist.
+	isAnnounced bool
+	// returnDeadline ends the wait for returning slots; it is 0 before that wait.
+	returnDeadline timing.Instant
+	// releasedAt is when a slot of releasedGroup was last asked back for the offer.
+	releasedAt    timing.Instant
+	releasedGroup signaling.RelayGroup
+	releaseCount  int
+	// hasRestoredHeadroom means that a slot was asked back for later offers.
+	hasRestoredHeadroom bool
+	// demand is what the last search lacked.
+	demand demand
+}
+
+// search is one pass of an offer over the pool.
+type search struct {
+	*Engine
+	offer   *activeOffer
+	total   supply
+	choices []choice
+	query   pool.Query
+}
+
+// searchPool reports whether the offer was assigned, is claimed at a peer, or is held for a
+// slot that is about to be free.
+func (e *Engine) searchPool(o *activeOffer) bool {
+	var buffer [signaling.RelayGroupCount]choice
+	s := search{Engine: e, offer: o, total: e.getTotalSupply()}
+	s.planSearch(buffer[:0])
+	levels := e.listStrictnessLevels(s.query.AvoidDomains, o.Request.Kind)
+	for index := range s.choices {
+		c := &s.choices[index]
+		// A stalled user takes what is free, unless others will soon need it.
+		isCostly := c.cost >= costUncertainPair && (o.rank != signaling.RankResume || c.surplus <= int(s.total[c.group].capacity)/2)
+		if c.surplus > 0 && isCostly && s.awaitReturn(s.choices[:index]) {
+			return true
+		}
+		for _, level := range levels {
+			if s.claimSlot(c, pool.GradeNormal, level) {
+				return true
+			}
+		}
+	}
+	if s.awaitReturn(s.choices) || s.takeSlotBack() {
+		return true
+	}
+	for grade := pool.GradeNormal; o.Request.Kind != signaling.KindSpare && grade <= getWorstGrade(o.rank); grade++ {
+		for index := range s.choices {
+			if s.claimSlot(&s.choices[index], grade, pool.AvoidNothing) {
+				return true
+			}
+		}
+	}
+	o.search.demand = s.getDemand(false)
+	return false
+}
+
+func (s *search) planSearch(buffer []choice) {
+	o, request := s.offer, s.offer.Request
+	client := o.profile
+	if client.GuessMethod != nat.MethodNone && o.PrefixKey != 0 && !s.guessLimiter.HasToken(o.PrefixKey, s.now) {
+		client.GuessMethod = nat.MethodNone
+	}
+	current := situation{s.total.sumClass(nat.Open), s.total.sumClass(nat.PortRestricted), s.waitlist.isOpenNeeded()}
+	// The draw is by the offer, so that searching again does not repeat it.
+	s.choices = current.appendChoices(buffer, request, client, &s.total, uint32(request.ID[len(request.ID)-1]))
+	ahead := s.waitlist.countAhead(o.rank, o.ticket)
+	for index := range s.choices {
+		c := &s.choices[index]
+		group := &s.total[c.group]
+		c.aheadCount = ahead.getCount(c.group, c.isFallback)
+		c.surplus = group.countUsableSlots(o.rank) - c.aheadCount - group.countReservedSlots(o.rank, s.bridges.countSpares(c.group))
+	}
+	s.query = pool.Query{PrefersNewPoll: o.rank == signaling.RankResume, AvoidDomains: slices.Clip(request.AvoidDomains)}
+	for _, prefix := range request.FailedPrefixes {
+		s.query.AvoidDomains = append(s.query.AvoidDomains, signaling.Domain{Prefix: prefix})
+	}
+	for _, a := range o.attempts {
+		s.query.AvoidDomains, s.query.ExcludedRelays = append(s.query.AvoidDomains, a.domain), append(s.query.ExcludedRelays, a.relay)
+	}
+}
+
+// listStrictnessLevels returns the ways to search one group, the strictest first. A
+// spare shares the site of the session's first relay only if the pool has no other.
+func (e *Engine) listStrictnessLevels(avoided []signaling.Domain, kind signaling.Kind) (levels []pool.Strictness) {
+	if len(avoided) == 0 {
+		return []pool.Strictness{pool.AvoidNothing}
+	}
+	firstSite := avoided[0].Site
+	if slices.ContainsFunc(avoided, func(d signaling.Domain) bool { return d.Site != 0 && d.Site != firstSite }) {
+		levels = append(levels, pool.AvoidSiteAndPrefix)
+	}
+	levels = append(levels, pool.AvoidFirstSite)
+	if firstSite != 0 && (kind != signaling.KindSpare || !e.hasOtherSite(firstSite)) {
+		levels = append(levels, pool.AvoidPrefix)
+	}
+	return levels
+}
+
+// claimSlot assigns the offer to a poll on this node, or else asks a peer to.
+func (s *search) claimSlot(c *choice, grade pool.Grade, strictness pool.Strictness) bool {
+	if c.surplus <= 0 || s.total[c.group].freeSlots[grade] <= 0 {
+		return false
+	}
+	o := s.offer
+	request := claim{
+		offer:     signaling.RelayOffer{Offer: o.Request.ID, Descriptor: o.Request.Descriptor, Bridge: o.bridge},
+		clientTag: o.ClientTag, class: o.Request.Class, method: c.method, isSpare: o.Request.Kind == signaling.KindSpare, isFallback: c.isFallback, isUnproven: o.IsUnproven, query: s.query,
+	}
+	if c.penalty > 0 {
+		request.class = nat.Unknown // The client's own history contradicts its class.
+	}
+	query := &request.query
+	query.Tier, query.Strictness, query.ClientClass = pool.Tier{Group: c.group, Grade: grade}, strictness, getRevealingClass(request.class, c.method)
+	if query.SubsetInverse = s.total.getSubsetInverse(c.group); o.IsConfined && query.SubsetInverse > 1 {
+		query.SubsetKey = o.PrefixKey | 1
+	}
+	if assigned, found := s.assignOffer(&request); found {
+		s.restoreHeadroom(c)
+		s.addAttempt(o, assigned)
+		return true
+	}
+	peer := s.findPeerWithMostSlots(query)
+	if peer == nil {
+		return false
+	}
+	s.restoreHeadroom(c)
+	s.releaseOffer(o)
+	s.statuses[peer.Index].supply[c.group].freeSlots[grade]--
+	o.search.claimKey, o.search.lastClaim, o.search.claimMethod = s.newKey(), denial{peer, query.Tier, strictness}, c.method
+	s.claims[o.search.claimKey] = o
+	s.sendMessage(peer, &claimMessage{o.search.claimKey, s.members.GetTimestamp(s.now), request})
+	s.timers.Schedule(&o.timer, s.now.Add(claimTimeout))
+	return true
+}
+
+// findPeerWithMostSlots returns the live peer with the most slots for query that has not denied it.
+func (s *search) findPeerWithMostSlots(query *pool.Query) (best *membership.Node) {
+	var mostSlots int32
+	for _, peer := range s.members.ListNodes() {
+		status := &s.statuses[peer.Index]
+		slots := status.supply[query.Tier.Group].freeSlots[query.Tier.Grade]
+		if peer.IsLive && slots > mostSlots && query.AcceptsSite(status.sites.OnlySite) && !slices.Contains(s.offer.search.denials, denial{peer, query.Tier, query.Strictness}) {
+			best, mostSlots = peer, slots
+		}
+	}
+	return best
+}
+
+// applyClaim runs on the peer. One that was paused denies a claim that its sender has given up.
+func (e *Engine) applyClaim(sender *membership.Node, message *claimMessage) {
+	var result claimResultMessage
+	if sentAt, isKnown := e.members.ConvertTimestamp([]membership.Timestamp{message.sentAt}, e.now); isKnown && e.now.Sub(sentAt) < claimTimeout {
+		result.assignment, result.isGranted = e.assignOffer(&message.claim)
+	}
+	if result.key = message.key; !result.isGranted {
+		e.isStatusUrgent = true
+		e.sendUrgentStatus() // The sender decides its next step from these counts.
+	}
+	e.sendMessage(sender, result)
+}
+
+func (e *Engine) applyClaimResult(message claimResultMessage) {
+	o := e.claims[message.key]
+	if o == nil {
+		return
+	}
+	delete(e.claims, message.key)
+	if o.search.claimKey = 0; message.isGranted {
+		message.assignment.method = o.search.claimMethod
+		e.addAttempt(o, message.assignment)
+		return
+	}
+	o.search.denials = append(o.search.denials, o.search.lastClaim)
+	e.continueOffer(o)
+}
+
+// abandonClaim counts a claim without a result as an attempt, since a relay may have the offer.
+func (e *Engine) abandonClaim(o *activeOffer) {
+	if o.search.claimKey != 0 {
+		delete(e.claims, o.search.claimKey)
+		o.search.claimKey, o.attempts = 0, append(o.attempts, attempt{startedAt: e.now})
+	}
+}
+
+// abandonClaims gives the relays that a lost peer may have chosen time to answer.
+func (e *Engine) abandonClaims(lost *membership.Node) {
+	for _, key := range listKeys(e.claims, func(o *activeOffer) bool { return o.search.lastClaim.peer == lost }) {
+		o := e.claims[key]
+		e.abandonClaim(o)
+		e.timers.Schedule(&o.timer, e.now.Add(e.getHedgeDelay(minResumeHedgeDelay)))
+	}
+}
+
+func (e *Engine) chargeGuesses(o *activeOffer, method nat.Method) {
+	count := 1
+	if method == nat.MethodBirthday {
+		count = birthdayCost
+	}
+	if o.PrefixKey != 0 {
+		e.guessLimiter.ChargeTokens(o.PrefixKey, count, e.now)
+	}
+}
+
+// awaitReturn holds the offer if a slot of one of choices is about to come back for it.
+func (s *search) awaitReturn(choices []choice) bool {
+	state := &s.offer.search
+	index := slices.IndexFunc(choices, func(c choice) bool { return c.surplus > 0 && s.total[c.group].returningSlots > 0 })
+	if index < 0 || (state.returnDeadline != 0 && s.now >= state.returnDeadline) {
+		return false
+	}
+	state.returnDeadline = cmp.Or(state.returnDeadline, s.now.Add(returnTimeout))
+	s.holdOffer(choices[index].group)
+	return true
+}
+
+// holdOffer keeps the offer's request open until a slot of group is free. The offer joins the
+// waitlist, so that no later one takes that slot on any node.
+func (s *search) holdOffer(group signaling.RelayGroup) {
+	o := s.offer
+	if !o.search.isAnnounced && len(o.attempts) == 0 {
+		o.search.isAnnounced = true
+		s.listOffer(o, s.getDemand(true), signaling.SearchTimeout)
+	}
+	if !o.search.isHeld || o.search.heldGroup != group {
+		s.releaseOffer(o)
+		index, _ := slices.BinarySearchFunc(s.heldOffers[group], o, compareOffers)
+		s.heldOffers[group] = slices.Insert(s.heldOffers[group], index, o)
+		o.search.isHeld, o.search.heldGroup = true, group
+	}
+	s.timers.Schedule(&o.timer, s.now.Add(searchInterval))
+}
+
+func compareOffers(a, b *activeOffer) int {
+	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ticket.ArrivalTime, b.ticket.ArrivalTime), cmp.Compare(a.Request.ID.GetTag(), b.Request.ID.GetTag()))
+}
+
+// releaseOffer takes the offer out of Engine.heldOffers, if it is there.
+func (e *Engine) releaseOffer(o *activeOffer) {
+	if o.search.isHeld {
+		held := &e.heldOffers[o.search.heldGroup]
+		index, _ := slices.BinarySearchFunc(*held, o, compareOffers)
+		*held, o.search.isHeld = slices.Delete(*held, index, index+1), false
+	}
+}
+
+// wakeHeldOffers searches again for the first offers of each group that has a free slot.
+func (e *Engine) wakeHeldOffers() {
+	for group := range e.heldOffers {
+		held := &e.heldOffers[group]
+		for failedCount := 0; failedCount < min(len(*held), maxFailedWakeCount) && e.getTotalSupply()[group].freeSlots[pool.GradeNormal] > 0; {
+			o := (*held)[failedCount]
+			if e.advanceOffer(o); o.search.isHeld && int(o.search.heldGroup) == group {
+				failedCount++
+			}
+		}
+	}
+}
+
+// getDemand returns the groups in which the offer waits. Unless it is held, that excludes
+// those whose free slots it has just turned down, so that it does not keep them from others.
+func (s *search) getDemand(isHeld bool) (d demand) {
+	for _, c := range s.choices {
+		switch {
+		case c.penalty > s.choices[0].penalty, c.surplus > 0 && !isHeld:
+		case c.isFallback:
+			d.fallbackGroups.Add(c.group)
+		default:
+			d.groups.Add(c.group)
+		}
+	}
+	return d
+}
