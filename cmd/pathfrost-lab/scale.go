@@ -64,9 +64,10 @@ func newScaleHostCommand() *cobra.Command {
 
 func newScaleMergeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "merge SCENARIO.yaml RESULT...", Short: "Join the hosts' results; fails on a broken promise or expectation", Args: cobra.MinimumNArgs(2)}
+	assignments := command.Flags().StringArray("set", nil, "change a key of the scenario, as for host; repeatable")
 	reportPath := command.Flags().String("report", os.DevNull, "JSON report `file`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		plan, err := scale.ReadScenario(arguments[0], nil)
+		plan, err := scale.ReadScenario(arguments[0], *assignments)
 		if err != nil {
 			return err
 		}

@@ -7,19 +7,20 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
-	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/payload"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 // newContent returns size pseudo-random bytes that depend on name.
 func newContent(name string, size int64) io.Reader {
-	return io.LimitReader(rand.NewChaCha8(sha256.Sum256([]byte(name))), size)
+	return payload.New(uint64(crc32.ChecksumIEEE([]byte(name))), false).NewReader(size)
 }
 
 // verifyContent reads input to a clean EOF and compares it with newContent.

@@ -65,6 +65,9 @@ func (a *analyzer) addStallFigures() {
 	for _, sample := range samples {
 		for _, group := range sample.listGroups() {
 			groups[group] = append(groups[group], float64(sample.Stall))
+			if phase := scenario.FindPhase(a.Phases, time.Duration(float64(sample.Time)*float64(time.Second))); phase != "" {
+				groups[phase+"."+group] = append(groups[phase+"."+group], float64(sample.Stall))
+			}
 		}
 		if sample.IsCarrying && sample.Traffic != string(scenario.Chat) {
 			groups["stall.gap"] = append(groups["stall.gap"], float64(sample.Gap))

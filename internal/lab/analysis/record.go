@@ -16,6 +16,7 @@ type Record struct {
 	Start, End time.Time
 	// History holds the streams and faults; Analyze adds matches and offers.
 	History history.History
+	Phases  []scenario.Phase
 	Nodes   []*Node
 	Losses  []Loss
 	Tasks   []Task
@@ -43,6 +44,19 @@ type Node struct {
 	Impaired, Stopped time.Time
 	Events            []Event
 	Usage             []Usage
+}
+
+// CountMatches returns the number of matches that a relay holds after events.
+func CountMatches(events []Event) (matchCount int) {
+	for _, event := range events {
+		switch event.Message {
+		case "match_started":
+			matchCount++
+		case "match_ended":
+			matchCount--
+		}
+	}
+	return matchCount
 }
 
 // Usage is a sample of a node's cumulative counters.

@@ -129,11 +129,7 @@ func (i *invocation) runAndReport(ctx context.Context, output io.Writer, reportP
 	if err != nil {
 		return err
 	}
-	for name, operands := range i.header.Ratios {
-		if numerator, isMeasured := result.Figures[operands[0]]; isMeasured {
-			result.SetRatio("ratio."+name, float64(numerator), float64(result.Figures[operands[1]]))
-		}
-	}
+	result.AddRatios(i.header.Ratios)
 	result.Summary = append(result.Summary, i.header.Show...)
 	// Expectations describe Pathfrost.
 	if result.Scenario = i.header.Name; result.System != runner.SnowflakeSystem {

@@ -3,14 +3,12 @@ package demo
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +16,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/process"
 )
 
@@ -25,29 +24,24 @@ const (
 	// deploymentDirectoryName holds keys that every start replaces.
 	deploymentDirectoryName = "demo-deployment"
 	logDirectoryName        = "demo-logs"
-	// startTimeout is generous for twenty nodes on a busy two-core machine.
-	startTimeout      = 60 * time.Second
-	readyPollInterval = 20 * time.Millisecond
 	// stopGracePeriod is shorter than a drain, because the client stops too.
 	stopGracePeriod = 2 * time.Second
 )
 
 // Cluster is a deployment on loopback and its processes.
 type Cluster struct {
-	process.Group
+	launcher.Cluster
 	Deployment *deployment.Deployment
 	// OnEvent, if set before a process starts, receives its log records.
 	OnEvent func(Event)
 
-	executable     string
-	stateDirectory string
-	relayCount     atomic.Int64
+	relayCount atomic.Int64
 }
 
 // NewCluster generates spec in stateDirectory, replacing the keys and logs of an
 // earlier demo there. executable is the pathfrost binary.
 func NewCluster(executable, stateDirectory string, spec deployment.Spec) (*Cluster, error) {
-	c := &Cluster{executable: executable, stateDirectory: stateDirectory}
+	c := &Cluster{Cluster: launcher.Cluster{Binary: executable, LogDirectory: filepath.Join(stateDirectory, logDirectoryName)}}
 	deploymentDirectory := filepath.Join(stateDirectory, deploymentDirectoryName)
 	if err := errors.Join(os.RemoveAll(deploymentDirectory), os.RemoveAll(c.GetLogDirectory()), os.MkdirAll(c.GetLogDirectory(), 0o755)); err != nil {
 		return nil, fmt.Errorf("prepare the state directory: %w", err)
@@ -58,7 +52,7 @@ func NewCluster(executable, stateDirectory string, spec deployment.Spec) (*Clust
 }
 
 // GetLogDirectory returns the directory that holds NAME.log for each process.
-func (c *Cluster) GetLogDirectory() string { return filepath.Join(c.stateDirectory, logDirectoryName) }
+func (c *Cluster) GetLogDirectory() string { return c.LogDirectory }
 
 // StartServers starts every front, broker, bridge and probe, and waits until all are ready.
 func (c *Cluster) StartServers(ctx context.Context) error {
@@ -88,7 +82,7 @@ func (c *Cluster) StartServer(ctx context.Context, role, name string) (*process.
 	if err != nil {
 		return nil, err
 	}
-	return child, c.WaitForURL(ctx, child, http.DefaultClient, fmt.Sprintf("http://%s/readyz", settings["metrics_listen"]))
+	return child, c.WaitUntilReady(ctx, child, c.Deployment.GetConfigPath(name), nil)
 }
 
 // StartRelay starts a relay with a new name. Each relay is its own failure domain.
@@ -115,67 +109,14 @@ func (c *Cluster) StartWeb(ctx context.Context, address string) (*process.Proces
 func (c *Cluster) Stop() { c.Group.Stop(stopGracePeriod) }
 
 func (c *Cluster) startProcess(entry process.Entry, configName string, arguments ...string) (*process.Process, error) {
-	logFile, err := os.OpenFile(c.getLogPath(entry.Name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	command := exec.Command(c.executable, append([]string{
-		entry.Role, "--config", c.Deployment.GetConfigPath(configName), "--state-directory", filepath.Join(c.Deployment.Path, entry.Name),
-		"--log-level", "debug", "--log-format", "json",
+	node := launcher.NewNode(entry.Role, entry.Name, c.Deployment.GetConfigPath(configName), append([]string{
+		"--state-directory", filepath.Join(c.Deployment.Path, entry.Name), "--log-level", "debug", "--log-format", "json",
 	}, arguments...)...)
-	// The user's PATHFROST_LINK must not point a demo process at a real deployment.
-	for _, variable := range os.Environ() {
-		if !strings.HasPrefix(variable, "PATHFROST_") {
-			command.Env = append(command.Env, variable)
+	onEvent := c.OnEvent
+	node.Entry, node.OnLine = entry, func(line []byte) {
+		if event := (Event{Source: entry}); onEvent != nil && json.Unmarshal(line, &event) == nil {
+			onEvent(event)
 		}
 	}
-	command.Stdout = io.MultiWriter(logFile, &eventWriter{source: entry, onEvent: c.OnEvent})
-	command.Stderr = command.Stdout
-	child, err := c.Start(entry, command, nil)
-	if err != nil {
-		return nil, errors.Join(err, logFile.Close())
-	}
-	go func() {
-		<-child.Done()
-		_ = logFile.Close()
-	}()
-	return child, nil
-}
-
-func (c *Cluster) getLogPath(name string) string {
-	return filepath.Join(c.GetLogDirectory(), name+".log")
-}
-
-// DescribeExit returns an error with the last line that an exited child wrote.
-func (c *Cluster) DescribeExit(child *process.Process) error {
-	exitError := child.Wait()
-	content, _ := os.ReadFile(c.getLogPath(child.Name))
-	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	return fmt.Errorf("%s exited (%v): %s", child.Name, exitError, lines[len(lines)-1]) //nolint:errorlint // exitError may be nil.
-}
-
-// WaitForURL polls url until it returns status 200, child exits or the start timeout passes.
-func (c *Cluster) WaitForURL(ctx context.Context, child *process.Process, client *http.Client, url string) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	for {
-		if response, err := client.Do(request); err == nil {
-			_ = response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
-		}
-		select {
-		case <-child.Done():
-			return c.DescribeExit(child)
-		case <-ctx.Done():
-			return fmt.Errorf("%s did not become ready (see %s): %w", child.Name, c.getLogPath(child.Name), ctx.Err())
-		case <-time.After(readyPollInterval):
-		}
-	}
+	return c.StartNode(node)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/process"
 )
 
@@ -84,7 +85,7 @@ func runCluster(ctx context.Context, options Options, output io.Writer) error {
 		return err
 	}
 	handler, digest := NewOrigin()
-	origin := &http.Server{Handler: handler, ReadHeaderTimeout: startTimeout}
+	origin := &http.Server{Handler: handler, ReadHeaderTimeout: launcher.StartTimeout}
 	defer origin.Close()
 	go func() { _ = origin.Serve(originListener) }()
 	fileURL := "http://" + originListener.Addr().String() + FilePath

@@ -1,12 +1,13 @@
 package demo
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
+	"io"
 	"net/http"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/payload"
 )
 
 const (
@@ -18,12 +19,12 @@ const (
 // NewOrigin returns a handler that serves fixed pseudo-random content at FilePath,
 // and that content's SHA-256 in hexadecimal.
 func NewOrigin() (handler http.Handler, digest string) {
-	content := make([]byte, fileSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	digest = fmt.Sprintf("%x", sha256.Sum256(content))
+	content, hash := payload.New(0, false), sha256.New()
+	_, _ = io.Copy(hash, content.NewReader(fileSize)) // Neither end can fail.
+	digest = fmt.Sprintf("%x", hash.Sum(nil))
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+FilePath, func(writer http.ResponseWriter, request *http.Request) {
-		http.ServeContent(writer, request, FilePath, time.Time{}, bytes.NewReader(content))
+		http.ServeContent(writer, request, FilePath, time.Time{}, content.NewReader(fileSize))
 	})
 	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, "%s  %s\n", digest, FilePath)

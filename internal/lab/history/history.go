@@ -73,6 +73,9 @@ const (
 	EndpointFault
 )
 
+// FaultRecoveryTime is added to the end of a declared fault, to cover reconnection after it.
+const FaultRecoveryTime = 5 * time.Second
+
 // Fault is an injected fault.
 type Fault struct {
 	Kind FaultKind

@@ -1,5 +1,5 @@
-// Package launcher creates a deployment with a pathfrost command's own init, so
-// that tools and tests can run any release.
+// Package launcher creates a deployment and runs its nodes as processes, for the
+// demo, the lab and tests.
 package launcher
 
 import (
@@ -22,7 +22,8 @@ type Deployment struct {
 }
 
 // Initialize writes spec as TOML beside outputDirectory, and runs command, which
-// is pathfrost without arguments, to create a deployment from it.
+// is pathfrost without arguments, to create a deployment from it. That works for
+// any release, whatever its file formats.
 func Initialize(command *exec.Cmd, spec any, outputDirectory string) (*Deployment, error) {
 	content, err := toml.Marshal(spec)
 	if err != nil {

@@ -35,8 +35,8 @@ type Link struct {
 // Mbit is one megabit per second, in the unit of Link.Up and Link.Down.
 const Mbit = 1e6 / 8
 
-// shaper decides when, if ever, each packet leaves one direction of a link.
-type shaper struct {
+// Shaper decides when, if ever, each packet leaves one direction of a link.
+type Shaper struct {
 	link      Link
 	rate      float64
 	random    *rand.Rand
@@ -47,7 +47,13 @@ type shaper struct {
 	periodEnd  time.Time
 }
 
-func (s *shaper) schedule(now time.Time, size int) (due time.Time, ok bool) {
+// NewShaper returns the direction of link that has rate. It is not safe for concurrent use.
+func NewShaper(link Link, rate float64, random *rand.Rand) *Shaper {
+	return &Shaper{link: link, rate: rate, random: random}
+}
+
+// Schedule returns when an IP packet of size bytes leaves, or false if it is lost.
+func (s *Shaper) Schedule(now time.Time, size int) (due time.Time, ok bool) {
 	if s.isLost(now) {
 		return due, false
 	}
@@ -70,7 +76,7 @@ func (s *shaper) schedule(now time.Time, size int) (due time.Time, ok bool) {
 	return s.lastDue, true
 }
 
-func (s *shaper) isLost(now time.Time) bool {
+func (s *Shaper) isLost(now time.Time) bool {
 	if s.link.Loss <= 0 || s.link.Loss >= 1 {
 		return s.link.Loss >= 1
 	}
@@ -99,7 +105,7 @@ type delayLine struct {
 	flightCount atomic.Int32
 	// mutex guards shaper, and keeps packets in order on their way to worker.
 	mutex  sync.Mutex
-	shaper shaper
+	shaper Shaper
 }
 
 func (l *delayLine) configure(link Link, rate float64) {
@@ -111,7 +117,7 @@ func (l *delayLine) configure(link Link, rate float64) {
 func (l *delayLine) send(f *flight) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	due, ok := l.shaper.schedule(f.Time, len(f.Data))
+	due, ok := l.shaper.Schedule(f.Time, len(f.Data))
 	if !ok || l.flightCount.Load() >= maxPacketsInFlight {
 		return
 	}

@@ -10,14 +10,14 @@ import (
 
 var epoch = time.Unix(1e9, 0)
 
-func newTestShaper(link Link) *shaper {
-	return &shaper{link: link, rate: link.Up, random: rand.New(rand.NewPCG(1, 2))}
+func newTestShaper(link Link) *Shaper {
+	return &Shaper{link: link, rate: link.Up, random: rand.New(rand.NewPCG(1, 2))}
 }
 
 func TestShaperSerializesAndDropsAtTheTail(t *testing.T) {
 	shaper := newTestShaper(Link{Delay: 50 * time.Millisecond, Up: 100_000, Queue: 95 * time.Millisecond})
 	for index := range 12 {
-		due, ok := shaper.schedule(epoch, 1000)
+		due, ok := shaper.Schedule(epoch, 1000)
 		if expected := time.Duration(60+10*index) * time.Millisecond; ok != (index < 10) || (ok && due.Sub(epoch) != expected) {
 			t.Errorf("packet %d: accepted %v, due after %v; expected %v for the first 10 only", index, ok, due.Sub(epoch), expected)
 		}
@@ -30,7 +30,7 @@ func TestJitterKeepsOrder(t *testing.T) {
 	var longest time.Duration
 	for index := range 1000 {
 		now := epoch.Add(time.Duration(index) * time.Millisecond)
-		due, _ := shaper.schedule(now, 100)
+		due, _ := shaper.Schedule(now, 100)
 		if due.Before(previous) {
 			t.Fatalf("packet %d overtook its predecessor", index)
 		}
@@ -48,7 +48,7 @@ func TestLossRateAndBurstLength(t *testing.T) {
 		var lostCount, runCount float64
 		wasLost := false
 		for index := range packetCount {
-			_, ok := shaper.schedule(epoch.Add(time.Duration(index)*time.Millisecond), 100)
+			_, ok := shaper.Schedule(epoch.Add(time.Duration(index)*time.Millisecond), 100)
 			if !ok {
 				if lostCount++; !wasLost {
 					runCount++

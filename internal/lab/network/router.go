@@ -48,9 +48,12 @@ func (t RouterType) IsSymmetric() bool {
 	return t == SymmetricRandom || t == SymmetricSequential || t == SymmetricBlock
 }
 
+// DefaultBlockSize is a common size of a subscriber's port block.
+const DefaultBlockSize = 512
+
 // RouterOptions refine a router. The zero value is the plain type.
 type RouterOptions struct {
-	// BlockSize is the number of ports in a block of SymmetricBlock; 0 means 512.
+	// BlockSize is the number of ports in a block of SymmetricBlock; 0 means DefaultBlockSize.
 	BlockSize int `yaml:"block_size"`
 	// BackgroundFlowRate is the mean number of flows per second that other
 	// subscribers open. Each takes the next port of SymmetricSequential.
@@ -85,7 +88,7 @@ const (
 	udpTimeoutSeconds = "30"
 	// Blocks lie in this range.
 	firstMappedPort, mappedPortCount = 1024, 64512
-	defaultBlockSize, maxBlockSize   = 512, 16384
+	maxBlockSize                     = 16384
 	// maxBlockCount bounds a router's rules. Further subscribers share blocks.
 	maxBlockCount = 32
 	// Sequential routers cycle through this range. Each port is a map element.
@@ -182,7 +185,7 @@ func (r router) getSymmetricRules() string {
 	case SymmetricBlock:
 		// The low bits of the subscriber's address select its block, and the WAN
 		// address varies the blocks between routers.
-		size := cmp.Or(r.options.BlockSize, defaultBlockSize)
+		size := cmp.Or(r.options.BlockSize, DefaultBlockSize)
 		blockCount := mappedPortCount / size
 		usedCount := min(maxBlockCount, 1<<(bits.Len(uint(blockCount))-1))
 		for index := range usedCount {

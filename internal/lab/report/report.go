@@ -90,6 +90,15 @@ func (r *Report) SetRatio(name string, numerator, denominator float64) {
 	}
 }
 
+// AddRatios records ratio.NAME for each pair of figures that were both measured.
+func (r *Report) AddRatios(ratios map[string][2]string) {
+	for name, operands := range ratios {
+		if numerator, isMeasured := r.Figures[operands[0]]; isMeasured {
+			r.SetRatio("ratio."+name, float64(numerator), float64(r.Figures[operands[1]]))
+		}
+	}
+}
+
 // GetPercentile returns the nearest-rank percentile of sorted, which must not be empty.
 func GetPercentile(sorted []float64, fraction float64) float64 {
 	return sorted[max(0, int(math.Ceil(fraction*float64(len(sorted))))-1)]

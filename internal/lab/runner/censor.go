@@ -50,7 +50,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	case scenario.TargetSTUN:
 		rule.Match = func(remote netip.AddrPort) bool { return remote.Port() == stunPort }
 	default:
-		affected = f.selectNodes(l.listNodes(f.Target))
+		affected = l.selectNodes(f, l.listNodes(f.Target))
 		positions := map[*position]bool{}
 		for _, n := range affected {
 			positions[n.position] = true

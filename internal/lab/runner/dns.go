@@ -75,7 +75,7 @@ func (l *lab) addDNSRecords(servers []*node) {
 // poisonDNS falsifies the answers that clients get for the target's names. It excuses nothing.
 func (l *lab) poisonDNS(f fault) (remove func()) {
 	var names []string
-	for _, server := range f.selectNodes(l.listNodes(f.Target)) {
+	for _, server := range l.selectNodes(f, l.listNodes(f.Target)) {
 		names = append(names, l.getHostName(server))
 	}
 	for _, probe := range l.listNodes(string(scenario.Probe)) {

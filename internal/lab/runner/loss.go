@@ -75,7 +75,7 @@ func (l *lab) loseNode(n *node, f fault) {
 			n.host.Close()
 			n.signalGroup(syscall.SIGKILL)
 		})
-		if replaceAfter := n.relayCohort.ReplaceAfter; replaceAfter.IsSet() {
+		if replaceAfter := n.relayCohort.ReplaceAfter; replaceAfter.IsSet() && !f.NoReplacement {
 			l.runAfter(scenario.DrawDuration(replaceAfter, f.random, 0), func() { l.startRelay(l.addNode(n.position)) })
 		}
 	}

@@ -1,12 +1,9 @@
 package runner
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strconv"
 	"sync"
 	"syscall"
@@ -14,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/resources"
@@ -39,9 +37,10 @@ type system interface {
 	listBlockedRoles() []scenario.Role
 	// getRelayStagger returns the time between the launches of the first relays.
 	getRelayStagger(relayCount int) time.Duration
-	// newCommand returns nil for a node that needs no process. It, or handleLine,
-	// eventually calls n.setReady.
-	newCommand(n *node) (*exec.Cmd, error)
+	// describeProcess returns nil for a node that needs no process.
+	describeProcess(n *node) (*launcher.Node, error)
+	// waitUntilReady returns once the node's process can serve.
+	waitUntilReady(n *node) error
 	// handleLine receives each line of a process's output.
 	handleLine(n *node, line []byte)
 }
@@ -136,56 +135,56 @@ func (l *lab) launch(n *node) error {
 		})
 		return nil
 	}
-	command, err := l.system.newCommand(n)
-	if err != nil || command == nil {
+	description, err := l.system.describeProcess(n)
+	if err != nil || description == nil {
 		return err
 	}
-	logPath := l.getPath(logDirectoryName, n.record.Name+".log")
-	child, err := l.startProcess(n, command, logPath)
-	if err != nil {
+	if err := l.startProcess(n, *description); err != nil {
 		return err
 	}
+	if err := l.system.waitUntilReady(n); n.ctx.Err() == nil {
+		return err
+	}
+	return l.ctx.Err()
+}
+
+// waitForReadySignal waits until the system has called n.setReady.
+func (l *lab) waitForReadySignal(n *node) error {
 	select {
 	case <-n.ready:
 		return nil
 	case <-n.ctx.Done():
-		return l.ctx.Err()
-	case <-child.Done():
-		content, _ := os.ReadFile(logPath)
-		return fmt.Errorf("%s exited before it was ready (%s); its log ends: %s", n.record.Name, command.ProcessState, content[max(0, len(content)-500):])
-	case <-time.After(readyTimeout):
-		return fmt.Errorf("%s was not ready after %v: see %s", n.record.Name, readyTimeout, logPath)
+		return n.ctx.Err()
+	case <-n.process.Done():
+		return l.processes.DescribeExit(n.process)
+	case <-time.After(launcher.StartTimeout):
+		return fmt.Errorf("%s was not ready after %v: see %s", n.record.Name, launcher.StartTimeout, l.processes.GetLogPath(n.record.Name))
 	}
 }
 
-func (l *lab) startProcess(n *node, command *exec.Cmd, logPath string) (_ *process.Process, err error) {
+func (l *lab) startProcess(n *node, description launcher.Node) (err error) {
 	entry := process.Entry{Role: string(n.role), Name: n.record.Name, Address: n.host.GetAddress().String()}
 	if n.role == scenario.Client {
 		entry.Address = n.proxyAddress
 	}
 	if l.isInteractive {
 		if entry.Namespace, err = n.host.PublishName(entry.Name); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	environment := os.Environ()
+	var environment []string
 	if n.role == scenario.Client || n.role == scenario.Relay {
 		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(userProcessCores))
 	}
 	for key, value := range l.scenario.Environment[n.role] {
 		environment = append(environment, key+"="+value)
 	}
-	command.Env = append(environment, command.Env...)
-	output, err := l.openOutput(n, logPath)
-	if err != nil {
-		return nil, err
-	}
-	defer output.Close()
-	command.Stdout, command.Stderr = output, output
+	description.Entry, description.Namespace, description.Environment = entry, n.host, append(environment, description.Environment...)
+	description.OnLine = func(line []byte) { l.system.handleLine(n, line) }
 	started, usage := time.Now(), readUsage(n.host, nil)
-	child, err := l.processes.Start(entry, command, n.host.Enter)
+	child, err := l.processes.StartNode(description)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	l.update(func() {
 		if n.process, n.record.Started = child, started; !l.record.Start.IsZero() {
@@ -197,34 +196,10 @@ func (l *lab) startProcess(n *node, command *exec.Cmd, logPath string) (_ *proce
 		<-child.Done()
 		_ = syscall.Kill(-child.PID, syscall.SIGKILL) // A browser's helpers may outlive it.
 		if n.ctx.Err() == nil {
-			l.recordFailure(fmt.Errorf("%s exited by itself (%s): see %s", n.record.Name, command.ProcessState, logPath))
+			l.recordFailure(fmt.Errorf("%s exited by itself (%v): see %s", n.record.Name, child.Wait(), l.processes.GetLogPath(n.record.Name))) //nolint:errorlint // The error may be nil.
 		}
 	}()
-	return child, nil
-}
-
-// openOutput returns a pipe whose lines go to the log file and to the system.
-func (l *lab) openOutput(n *node, logPath string) (*os.File, error) {
-	logFile, err := os.Create(logPath)
-	if err != nil {
-		return nil, err
-	}
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return nil, errors.Join(err, logFile.Close())
-	}
-	go func() {
-		defer logFile.Close()
-		defer reader.Close()
-		for lines := bufio.NewReader(reader); ; {
-			line, err := lines.ReadBytes('\n')
-			if _, _ = logFile.Write(line); err != nil {
-				return
-			}
-			l.system.handleLine(n, line)
-		}
-	}()
-	return writer, nil
+	return nil
 }
 
 // signalGroup signals the node's process and its children, unless it has exited.

@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"net"
-	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +16,6 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat"
 )
 
@@ -33,7 +30,6 @@ const (
 const (
 	deploymentDirectoryName = "deployment"
 	nodeDirectoryName       = "nodes"
-	readinessPollInterval   = 50 * time.Millisecond
 	// relayLaunchInterval keeps hundreds of relays from starting in one burst.
 	relayLaunchInterval = 10 * time.Millisecond
 )
@@ -124,10 +120,9 @@ func (s *pathfrostSystem) prepare() (err error) {
 	return err
 }
 
-func (s *pathfrostSystem) newCommand(n *node) (*exec.Cmd, error) {
+func (s *pathfrostSystem) describeProcess(n *node) (*launcher.Node, error) {
 	if n.role != scenario.Client && n.role != scenario.Relay {
-		s.background.Go(func() { waitUntilServing(n) })
-		return exec.Command(s.options.Binary, string(n.role), "--config", s.deployment.GetConfigPath(n.name)), nil
+		return new(launcher.NewNode(string(n.role), n.record.Name, s.deployment.GetConfigPath(n.name))), nil
 	}
 	settings := deployment.Settings{"link": s.deployment.Link, "state_directory": "."}
 	if n.role == scenario.Client {
@@ -154,24 +149,19 @@ func (s *pathfrostSystem) newCommand(n *node) (*exec.Cmd, error) {
 	if err := os.MkdirAll(s.getPath(nodeDirectoryName, directoryName), 0o700); err != nil {
 		return nil, err
 	}
-	command := exec.Command(s.options.Binary, string(n.role), "--config", configPath)
+	description := launcher.NewNode(string(n.role), n.record.Name, configPath)
 	if n.role == scenario.Relay && n.implementation != scenario.NativeRelay {
-		command = exec.Command(filepath.Join(filepath.Dir(s.options.Binary), "pathfrost-lab"), "browser-relay", "--browser", n.implementation, "--config", configPath)
+		description = launcher.NewNode("browser-relay", n.record.Name, configPath, "--browser", n.implementation)
+		description.Binary = filepath.Join(filepath.Dir(s.options.Binary), "pathfrost-lab")
 	}
-	return command, os.WriteFile(configPath, content, 0o600)
+	return &description, os.WriteFile(configPath, content, 0o600)
 }
 
-// waitUntilServing marks a server ready once its readiness endpoint says so.
-func waitUntilServing(server *node) {
-	client := http.Client{Transport: &http.Transport{DialContext: server.host.DialContext, DisableKeepAlives: true}, Timeout: time.Second}
-	for traffic.Sleep(server.ctx, readinessPollInterval) {
-		if response, err := client.Get("http://" + metricsAddress + "/readyz"); err == nil {
-			if _ = response.Body.Close(); response.StatusCode == http.StatusOK {
-				server.setReady()
-				return
-			}
-		}
+func (s *pathfrostSystem) waitUntilReady(n *node) error {
+	if n.role == scenario.Client || n.role == scenario.Relay {
+		return s.waitForReadySignal(n)
 	}
+	return s.processes.WaitUntilReady(n.ctx, n.process, s.deployment.GetConfigPath(n.name), n.host)
 }
 
 func (s *pathfrostSystem) handleLine(n *node, line []byte) {

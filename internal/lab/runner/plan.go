@@ -88,7 +88,7 @@ func (l *lab) planRelays(cohort *scenario.RelayCohort, count int) (relays []*nod
 	random := l.newRandom("relays", cohort.Name)
 	capacities, sites, implementations := cohort.Capacity.Assign(count, random), cohort.Site.Assign(count, random), cohort.Implementation.Assign(count, random)
 	for index, p := range l.planCohort(scenario.Relay, &cohort.Cohort, count) {
-		p.relayCohort, p.capacity, p.site = cohort, cmp.Or(capacities[index], history.MaxMatchesPerRelay), cmp.Or(sites[index], p.name)
+		p.relayCohort, p.capacity, p.site = cohort, cmp.Or(capacities[index], history.MaxMatchesPerRelay), cmp.Or(sites[index], cohort.DrawSite(random), p.name)
 		p.implementation = cmp.Or(implementations[index], scenario.NativeRelay)
 		relays = append(relays, l.addNode(p))
 	}

@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/dns"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/report"
@@ -27,8 +28,6 @@ import (
 
 const (
 	originPort = "7000"
-	// readyTimeout allows for a browser starting on a loaded two-core host.
-	readyTimeout = 90 * time.Second
 	// stopGracePeriod is short because the run has been measured by then.
 	stopGracePeriod = 500 * time.Millisecond
 	usageInterval   = time.Second
@@ -60,7 +59,7 @@ type lab struct {
 	censor   censor.Censor
 	// resolver is nil unless the scenario has DNS or NAT64.
 	resolver   *dns.Resolver
-	processes  process.Group
+	processes  launcher.Cluster
 	originHost *network.Host
 	// isInteractive is true for Up: namespaces have names, and there is no traffic or churn.
 	isInteractive bool
@@ -151,14 +150,38 @@ func Up(ctx context.Context, s *scenario.Scenario, options Options, onReady func
 func newLab(ctx context.Context, s *scenario.Scenario, options Options) *lab {
 	l := &lab{scenario: s, options: options, network: network.New(s.Seed), positionCounts: map[*scenario.Cohort]int{}}
 	l.ctx, l.cancel = context.WithCancel(ctx)
+	l.processes.Binary, l.processes.LogDirectory, l.record.Phases = options.Binary, l.getPath(logDirectoryName), s.Phases
 	if l.system = (&pathfrostSystem{lab: l}); options.SnowflakeDirectory != "" {
 		l.system = &snowflakeSystem{lab: l}
 	}
 	return l
 }
 
+// checkSupport refuses the keys that only `pathfrost-lab scale` implements.
+func checkSupport(s *scenario.Scenario) error {
+	for _, cohort := range s.ListCohorts() {
+		if cohort.Count > scenario.MaxLabCohortSize {
+			return fmt.Errorf("cohort %s has %d members, and one machine runs at most %d: set scale, or use `pathfrost-lab scale`", cohort.Name, cohort.Count, scenario.MaxLabCohortSize)
+		}
+	}
+	for _, cohort := range s.Clients {
+		if cohort.Lifetime.IsSet() || cohort.RestartEvery > 0 {
+			return fmt.Errorf("cohort %s: only `pathfrost-lab scale` supports lifetime and restart_every for clients; use a close event", cohort.Name)
+		}
+	}
+	for index, event := range s.Timeline {
+		if slices.Contains(event.Action.ListValues(), scenario.External) {
+			return fmt.Errorf("timeline.%d: only `pathfrost-lab scale` supports the action external; use blackhole", index)
+		}
+	}
+	return nil
+}
+
 // start creates every host, and runs the servers and relays until they are ready.
 func (l *lab) start() (err error) {
+	if err := checkSupport(l.scenario); err != nil {
+		return err
+	}
 	if entries, _ := os.ReadDir(l.options.StateDirectory); len(entries) > 0 {
 		return fmt.Errorf("the state directory %s is not empty", l.options.StateDirectory)
 	}
@@ -183,7 +206,9 @@ func (l *lab) start() (err error) {
 	}
 	var relays, clients []*node
 	for index, cohort := range l.scenario.Relays {
-		relays = append(relays, l.planRelays(&l.scenario.Relays[index], cohort.Count)...)
+		if !cohort.Start.IsSet() || l.isInteractive {
+			relays = append(relays, l.planRelays(&l.scenario.Relays[index], cohort.Count)...)
+		}
 	}
 	for index, cohort := range l.scenario.Clients {
 		clients = append(clients, l.planClients(&l.scenario.Clients[index], cohort.Count)...)
@@ -210,6 +235,11 @@ func (l *lab) play() {
 	clients := l.listNodes(string(scenario.Client))
 	for _, relay := range l.listNodes(string(scenario.Relay)) {
 		l.scheduleRelay(relay)
+	}
+	for _, cohort := range l.scenario.Relays {
+		if cohort.Start.IsSet() {
+			l.addArrivals(cohort.Name, cohort.Count)
+		}
 	}
 	for index, event := range l.scenario.Timeline {
 		l.scheduleEvent(index, event)

@@ -7,13 +7,13 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/probe"
@@ -85,7 +85,7 @@ func (namespaceNetwork) ResolveUDPAddr(_, address string) (*net.UDPAddr, error) 
 	return net.UDPAddrFromAddrPort(parsed), err
 }
 
-func (s *snowflakeSystem) newCommand(n *node) (*exec.Cmd, error) {
+func (s *snowflakeSystem) describeProcess(n *node) (*launcher.Node, error) {
 	var arguments []string
 	environment := []string{"TOR_PT_MANAGED_TRANSPORT_VER=1", "TOR_PT_STATE_LOCATION=" + s.getPath(n.record.Name)}
 	switch n.role {
@@ -109,10 +109,10 @@ func (s *snowflakeSystem) newCommand(n *node) (*exec.Cmd, error) {
 	if n.role != scenario.Client {
 		s.runAfter(snowflakeStartTime, n.setReady)
 	}
-	command := exec.Command(filepath.Join(s.options.SnowflakeDirectory, arguments[0]), arguments[1:]...)
-	command.Env = environment
-	return command, nil
+	return &launcher.Node{Binary: filepath.Join(s.options.SnowflakeDirectory, arguments[0]), Arguments: arguments[1:], Environment: environment}, nil
 }
+
+func (s *snowflakeSystem) waitUntilReady(n *node) error { return s.waitForReadySignal(n) }
 
 func (*snowflakeSystem) handleLine(n *node, line []byte) {
 	if address, found := bytes.CutPrefix(line, []byte("CMETHOD snowflake socks5 ")); found {

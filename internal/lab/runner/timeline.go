@@ -1,15 +1,16 @@
 package runner
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/nat"
 )
 
 const (
@@ -34,7 +35,8 @@ func (l *lab) scheduleEvent(index int, event scenario.Event) {
 		l.applyEvent(fault{Event: event, action: event.Action.Draw(random), duration: scenario.DrawDuration(event.For, random, 0), random: random})
 	}
 	delay := scenario.DrawDuration(event.At, random, 0)
-	if delay == 0 {
+	isImmediate := delay == 0 && event.Spread == 0
+	if isImmediate {
 		apply() // Before any client starts.
 	}
 	// An event that will start a client keeps the run from ending early.
@@ -45,7 +47,7 @@ func (l *lab) scheduleEvent(index int, event scenario.Event) {
 		group = &l.workloads
 	}
 	group.Go(func() {
-		if delay > 0 && traffic.Sleep(l.ctx, delay) {
+		if !isImmediate && traffic.Sleep(l.ctx, delay) {
 			apply()
 		}
 		for event.Every.IsSet() && traffic.Sleep(l.ctx, max(minEventInterval, scenario.DrawDuration(event.Every, random, 0))) {
@@ -55,13 +57,12 @@ func (l *lab) scheduleEvent(index int, event scenario.Event) {
 }
 
 // selectNodes draws the event's Count or Share from candidates.
-func (f fault) selectNodes(candidates []*node) []*node {
-	count := int(math.Round(f.Share.Draw(f.random, 1) * float64(len(candidates))))
-	if f.Count > 0 {
-		count = f.Count
-	}
-	f.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
-	return candidates[:min(count, len(candidates))]
+func (l *lab) selectNodes(f fault, candidates []*node) []*node {
+	return scenario.SelectTargets(f.Event, f.random, candidates, func(n *node) (nat.Class, int) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return n.nat.GetClass(), analysis.CountMatches(n.record.Events)
+	})
 }
 
 func (l *lab) applyEvent(f fault) {
@@ -73,30 +74,31 @@ func (l *lab) applyEvent(f fault) {
 	case scenario.PoisonDNS:
 		l.undoAfter(f, l.poisonDNS(f))
 	case scenario.Starve:
-		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+		for _, n := range l.selectNodes(f, l.listRunningNodes(f.Target)) {
 			l.undoAfter(f, l.starveNode(n, f))
 		}
 	case scenario.ChangeLink:
-		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
+		for _, n := range l.selectNodes(f, l.listNodes(f.Target)) {
 			l.undoAfter(f, l.changeLink(n, f))
 		}
 	case scenario.ChangeAddress:
-		for _, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+		for _, n := range l.selectNodes(f, l.listRunningNodes(f.Target)) {
 			l.markImpaired(n, f)
 			l.declareFault(f, history.SignalingOutage, n)()
 			l.recordFailure(n.host.ChangeAddress())
 			l.indexAddresses(n)
 		}
 	case scenario.Partition:
-		for _, n := range f.selectNodes(l.listNodes(f.Target)) {
+		for _, n := range l.selectNodes(f, l.listNodes(f.Target)) {
 			l.undoAfter(f, l.partitionNode(n, f))
 		}
 	default:
-		for index, n := range f.selectNodes(l.listRunningNodes(f.Target)) {
+		start, targets := time.Now(), l.selectNodes(f, l.listRunningNodes(f.Target))
+		for index, n := range targets {
 			if index > 0 {
 				f.action = f.Action.Draw(f.random)
 			}
-			if slices.Contains(scenario.ListLossActions(), f.action) {
+			if slices.Contains(scenario.ListLossActions(), f.action) && traffic.Sleep(l.ctx, time.Until(start.Add(f.GetTargetDelay(index, len(targets))))) {
 				l.loseNode(n, f)
 			}
 		}
@@ -113,7 +115,7 @@ func (l *lab) addArrivals(cohortName string, count int) {
 	for index, cohort := range l.scenario.Relays {
 		if cohort.Name == cohortName {
 			for _, relay := range l.planRelays(&l.scenario.Relays[index], count) {
-				l.background.Go(func() { l.startRelay(relay) })
+				l.runAfter(scenario.DrawDuration(cohort.Start, l.newRandom("start", relay.record.Name), 0), func() { l.startRelay(relay) })
 			}
 		}
 	}
@@ -178,9 +180,6 @@ func (l *lab) markImpaired(n *node, f fault) {
 	})
 }
 
-// faultRecoveryTime extends a declared fault, to cover reconnection after it.
-const faultRecoveryTime = 5 * time.Second
-
 // declareFault tells the checker of a fault, until end is called. It concerns
 // every client, unless n is one.
 func (l *lab) declareFault(f fault, kind history.FaultKind, n *node) (end func()) {
@@ -195,7 +194,9 @@ func (l *lab) declareFault(f fault, kind history.FaultKind, n *node) (end func()
 	defer l.mutex.Unlock()
 	index := len(l.record.History.Faults)
 	l.record.History.Faults = append(l.record.History.Faults, declared)
-	return func() { l.update(func() { l.record.History.Faults[index].End = time.Now().Add(faultRecoveryTime) }) }
+	return func() {
+		l.update(func() { l.record.History.Faults[index].End = time.Now().Add(history.FaultRecoveryTime) })
+	}
 }
 
 // declareOutage declares what it means for the promises that n is unreachable.

@@ -33,11 +33,12 @@ const (
 // analyzeUsers joins this host's clients with the relays that served them.
 func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.History) error {
 	record := &analysis.Record{Start: h.Start, End: h.Start.Add(h.plan.Duration), History: streams}
-	userByOffer, offers := map[string]*user{}, map[string]bool{}
+	userByName, userByOffer, offers := map[string]*user{}, map[string]*user{}, map[string]bool{}
 	users = slices.DeleteFunc(users, func(u *user) bool { return u.started.IsZero() })
 	for _, u := range users {
 		events := u.log.listEvents()
-		record.Nodes = append(record.Nodes, &analysis.Node{Name: u.name, Cohort: u.cohort.Name, Role: scenario.Client, Started: u.started, Events: events})
+		userByName[u.name] = u
+		record.Nodes = append(record.Nodes, &analysis.Node{Name: u.name, Cohort: u.cohort.Name, Role: scenario.Client, Started: u.started, Stopped: u.left, Events: events})
 		for _, event := range events {
 			if event.Message == "offer_sent" {
 				userByOffer[event.Offer], offers[event.Offer] = u, true
@@ -61,16 +62,29 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 	lastLoss := record.End.Add(-stallMargin)
 	// The outage of a session that loses its owner would extend its last stalls.
 	losesOwner := map[string]bool{}
-	if fault, exists := h.plan.findBridgeFault(); exists {
-		lastLoss = h.Start.Add(fault.At - stallMargin)
+	if fault, exists := h.findBridgeLoss(); exists {
+		lastLoss = h.Start.Add(fault.at - stallMargin)
 		for _, u := range users {
 			losesOwner[u.name] = h.isOwnedBy(u, fault)
 		}
 	}
 	for _, stall := range stalls {
+		// A drain that times out resets the stream, which is counted as drained_owner.
+		if slices.ContainsFunc(h.faults, func(f fault) bool {
+			return f.action == scenario.Close && stall.Time.Sub(h.Start.Add(f.at)).Abs() < stallMargin && h.isOwnedBy(userByName[stall.Client], f)
+		}) {
+			continue
+		}
 		for _, group := range stall.Groups {
-			if !strings.Contains(group, ".by_") && stall.Time.Before(lastLoss) && !losesOwner[stall.Client] {
-				h.addSample(h.findPhaseAt(stall.Time)+"."+group, "s", stall.Seconds)
+			if strings.Contains(group, ".by_") || !stall.Time.Before(lastLoss) || losesOwner[stall.Client] {
+				continue
+			}
+			prefixes := []string{h.findPhaseAt(stall.Time) + "." + group}
+			if group == "stall" || group == "stall.spare_held" || group == "stall.control" {
+				prefixes = userByName[stall.Client].listPrefixes(prefixes[0])
+			}
+			for _, prefix := range prefixes {
+				h.addSample(prefix, "s", stall.Seconds)
 			}
 		}
 	}
@@ -80,11 +94,20 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 		streamsByUser[stream.Client] = append(streamsByUser[stream.Client], stream)
 	}
 	for _, u := range users {
-		h.countClass("clients", u.network.class, &u.log)
+		h.countClass("clients", u.network.nat.GetClass(), &u.log)
 		h.addEventFigures(u)
 		h.addStreamFigures(u, streamsByUser[u.name])
 	}
 	return nil
+}
+
+// listPrefixes returns prefix, and its subsets for the user's cohort, NAT class and routers.
+func (u *user) listPrefixes(prefix string) []string {
+	return []string{prefix, prefix + ".by_cohort." + u.cohort.Name, prefix + ".by_class." + u.network.nat.GetClass().String(), prefix + ".by_nat." + u.network.nat.String()}
+}
+
+func (u *user) isPresent(at time.Time) bool {
+	return u.started.Before(at) && (u.left.IsZero() || u.left.After(at))
 }
 
 func (h *host) fetchRelayRecords(ctx context.Context, offers map[string]bool) ([][]relayRecord, error) {
@@ -117,18 +140,18 @@ func (h *host) addRelay(record *analysis.Record, relay relayRecord, address neti
 	if relay.Lost.IsZero() {
 		return
 	}
-	loss := analysis.Loss{Time: relay.Lost, Relay: node, Kind: relay.Kind, Shares: map[string]float64{}}
+	loss := analysis.Loss{Time: relay.Lost, Relay: node, Kind: relay.Kind, Rates: map[string]float64{}, Shares: map[string]float64{}}
 	for _, event := range relay.Events {
 		if u := userByOffer[event.Offer]; u != nil {
-			loss.Shares[u.name] = u.getShare(address, relay.Ports, int32(relay.Lost.Sub(h.Start).Seconds()))
+			loss.Rates[u.name], loss.Shares[u.name] = u.getRate(address, relay.Ports, int32(relay.Lost.Sub(h.Start).Seconds()))
 		}
 	}
 	record.Losses = append(record.Losses, loss)
 }
 
-// getShare returns the fraction of the user's UDP bytes, in the whole seconds
-// before lossSecond, that it exchanged with the given ports.
-func (u *user) getShare(address netip.Addr, ports []uint16, lossSecond int32) float64 {
+// getRate returns the UDP bytes per second that the user exchanged with the given
+// ports in the whole seconds before lossSecond, and their fraction of all.
+func (u *user) getRate(address netip.Addr, ports []uint16, lossSecond int32) (rate, share float64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	var relayBytes, totalBytes float64
@@ -141,16 +164,21 @@ func (u *user) getShare(address netip.Addr, ports []uint16, lossSecond int32) fl
 		}
 	}
 	if totalBytes == 0 {
-		return 1 // With no evidence, the loss counts.
+		return 0, 1 // With no evidence, the loss counts.
 	}
-	return relayBytes / totalBytes
+	return relayBytes / shareSeconds, relayBytes / totalBytes
 }
 
 // isOwnedBy reports whether the user's newest session at the fault was on its node.
-func (h *host) isOwnedBy(u *user, fault Fault) (isOwned bool) {
+func (h *host) isOwnedBy(u *user, fault fault) (isOwned bool) {
+	// Hosts' clocks and external faults are not exact. A drain moves users at once, so it gets no margin.
+	margin := connectionTestDelay
+	if fault.action == scenario.Close {
+		margin = 0
+	}
 	for _, event := range u.log.listEvents() {
-		if event.Message == "session_created" && event.Time.Before(h.Start.Add(fault.At+connectionTestDelay)) {
-			isOwned = event.Owner == fault.Node
+		if event.Message == "session_created" && event.Time.Before(h.Start.Add(fault.at+margin)) {
+			isOwned = event.Owner == fault.node
 		}
 	}
 	return isOwned
@@ -159,11 +187,15 @@ func (h *host) isOwnedBy(u *user, fault Fault) (isOwned bool) {
 // addFaults tells the checker of the faults. A bridge's fault excuses only the
 // sessions that it owned.
 func (h *host) addFaults(record *analysis.Record, users []*user) {
-	for _, fault := range h.plan.Faults {
+	for _, fault := range h.faults {
 		// Hosts' clocks and external faults are not exact.
-		start := h.Start.Add(fault.At - time.Second)
-		if strings.HasPrefix(fault.Node, "broker") {
-			record.History.Faults = append(record.History.Faults, history.Fault{Kind: history.BrokerFault, Start: start})
+		start := h.Start.Add(fault.at - time.Second)
+		if kind, isSignaling := map[scenario.Role]history.FaultKind{scenario.Broker: history.BrokerFault, scenario.Front: history.SignalingOutage}[fault.role]; isSignaling {
+			declared := history.Fault{Kind: kind, Start: start}
+			if fault.duration > 0 {
+				declared.End = start.Add(fault.duration + history.FaultRecoveryTime + time.Second)
+			}
+			record.History.Faults = append(record.History.Faults, declared)
 			continue
 		}
 		for _, u := range users {
@@ -175,14 +207,16 @@ func (h *host) addFaults(record *analysis.Record, users []*user) {
 }
 
 func (h *host) addEventFigures(u *user) {
-	events := u.log.listEvents()
+	events, sendTimes := u.log.listEvents(), map[string]time.Time{}
 	for _, event := range events {
 		phase := h.findPhaseAt(event.Time)
 		switch event.Message {
 		case "offer_sent":
+			sendTimes[event.Offer] = event.Time
 			h.addTotal(phase+".offers."+event.Kind, 1)
 		case "offer_refused":
 			h.addTotal(phase+".offers.refused."+event.Reason, 1)
+			h.addSample(phase+".offers.refusal_time", "s", event.Time.Sub(sendTimes[event.Offer]).Seconds())
 		case "offer_failed":
 			h.addTotal(phase+".offers.failed", 1)
 		case "match_failed":
@@ -199,7 +233,11 @@ func (h *host) addEventFigures(u *user) {
 				delete(attached, event.Match)
 			}
 		}
-		if u.started.Before(end) {
+		if u.isPresent(end) {
+			for _, prefix := range u.listPrefixes(phase.Name + ".clients") {
+				h.addShare(prefix+".with_relay_share", len(attached) > 0)
+				h.addShare(prefix+".with_spare_share", len(attached) > 1)
+			}
 			h.addTotal(phase.Name+".clients.started", 1)
 			h.addTotal(phase.Name+".clients.with_relay", float64(min(len(attached), 1)))
 			h.addTotal(phase.Name+".clients.matches", float64(len(attached)))
@@ -207,13 +245,28 @@ func (h *host) addEventFigures(u *user) {
 	}
 }
 
+// findBreakCause returns "lost_owner" or "drained_owner" if a fault of the user's
+// bridge overlaps the stream, and otherwise "other_owner".
+func (h *host) findBreakCause(u *user, stream *history.Stream) string {
+	for _, f := range slices.Backward(h.faults) {
+		if at := h.Start.Add(f.at); stream.End.After(at.Add(-time.Second)) && stream.Start.Before(at.Add(time.Second)) && h.isOwnedBy(u, f) {
+			if f.action == scenario.Close {
+				return "drained_owner"
+			}
+			return "lost_owner"
+		}
+	}
+	return "other_owner"
+}
+
 func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
-	fault, hasFault := h.plan.findBridgeFault()
+	fault, hasFault := h.findBridgeLoss()
 	group := "other_owner"
 	if hasFault && h.isOwnedBy(u, fault) {
 		group = "lost_owner"
 	}
-	if hasFault && u.started.Before(h.Start.Add(fault.At)) {
+	// A user who left before connecting again says nothing about how long it takes.
+	if hasFault && u.started.Before(h.Start.Add(fault.at)) && (u.left.IsZero() || u.connectionTime > 0) {
 		h.addSample("new_connection."+group, "s", cmp.Or(u.connectionTime.Seconds(), math.Inf(1)))
 	}
 	firstOpen := math.Inf(1)
@@ -222,15 +275,21 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
 		if !stream.Opened.IsZero() {
 			firstOpen = min(firstOpen, stream.Opened.Sub(u.started).Seconds())
 		}
-		if stream.Label == mainLabel && stream.IsBroken() {
-			h.addTotal("streams.broken."+group, 1)
+		if stream.Label != connectionTestLabel && stream.IsBroken() {
+			h.addTotal("streams.broken."+h.findBreakCause(u, stream), 1)
 		}
 		for _, delivery := range slices.Concat(stream.Up.Deliveries, stream.Down.Deliveries) {
 			bytesByPhase[h.findPhaseAt(delivery.Time)] += delivery.ByteCount
 		}
 	}
+	h.addTotal("streams.broken.other_owner", 0)
 	h.addTotal("streams.broken."+group, 0)
+	if !u.left.IsZero() {
+		h.addShare(h.findPhaseAt(u.left)+".clients.left_unserved_share", math.IsInf(firstOpen, 1))
+	}
 	h.addSample("first_connection."+u.cohort.Name, "s", firstOpen)
+	h.addSample("first_connection.by_class."+u.network.nat.GetClass().String(), "s", firstOpen)
+	h.addSample("first_connection.by_nat."+u.network.nat.String(), "s", firstOpen)
 	for index, phase := range h.plan.Phases {
 		h.addTotal(phase.Name+".payload_mbit", 8*float64(bytesByPhase[phase.Name])/(h.plan.getPhaseEnd(index)-phase.Start).Seconds()/1e6)
 	}

@@ -3,10 +3,10 @@ package scale
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,23 +14,25 @@ import (
 	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/lab/workload"
 )
 
 const (
-	mainLabel, connectionTestLabel = "main", "connection_test"
+	connectionTestLabel = "connection_test"
 	// connectionTestDelay is when, after a bridge fault, every user opens a new connection.
 	connectionTestDelay = 500 * time.Millisecond
-	// reconnectDelay is how long an application waits after a failed connection.
+	// reconnectDelay is the pause between the attempts of a connection test.
 	reconnectDelay = 200 * time.Millisecond
 )
 
 // user is one client, its proxy and its application.
 type user struct {
 	name    string
-	cohort  ClientCohort
+	cohort  scenario.ClientCohort
 	network *peerNetwork
 	log     eventLog
-	started time.Time
+	// left is zero if the user stayed until the end.
+	started, left time.Time
 	// connectionTime is from a bridge fault until a new connection worked; zero if none did.
 	connectionTime time.Duration
 
@@ -59,23 +61,23 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 	var users []*user
 	var applications sync.WaitGroup
 	for _, cohort := range h.plan.Clients {
-		for index := range h.plan.getShare(cohort.Cohort, hostIndex, len(h.hosts.Clients)) {
-			u := &user{name: formatPeerName(cohort.Cohort, hostIndex, index), cohort: cohort, bytesBySecond: map[remoteSecond]int32{}}
+		routers := cohort.NAT.Assign(cohort.Count, h.newRandom("cohort "+cohort.Name))
+		for index := hostIndex; index < cohort.Count; index += len(h.hosts.Clients) {
+			u := &user{name: scenario.GetNodeName(cohort.Name, index), cohort: cohort, bytesBySecond: map[remoteSecond]int32{}}
 			random := h.newRandom(u.name)
-			u.network = newPeerNetwork(cohort.NAT.Draw(random))
+			u.network = h.newPeerNetwork(cohort.Cohort, routers[index], random)
+			u.network.onPacket = func(remote netip.AddrPort, size int) {
+				u.mutex.Lock()
+				defer u.mutex.Unlock()
+				u.bytesBySecond[remoteSecond{remote, int32(time.Since(h.Start).Seconds())}] += int32(size)
+			}
 			users = append(users, u)
 			applications.Go(func() {
-				if !h.waitUntil(applicationContext, scenario.DrawDuration(cohort.Start, random, 0)) {
-					return
+				if h.waitUntil(applicationContext, scenario.DrawDuration(cohort.Start, random, 0)) {
+					if err := h.runUser(clientContext, applicationContext, u, origin, random); err != nil {
+						h.addFailure(err)
+					}
 				}
-				proxyAddress, err := h.startClient(clientContext, u, random)
-				if err != nil {
-					h.addFailure(err)
-					return
-				}
-				application := &traffic.Application{Client: u.name, Origin: origin, Dial: (&net.Dialer{}).DialContext, ProxyAddress: proxyAddress}
-				applications.Go(func() { h.testNewConnection(applicationContext, u, application) })
-				h.runApplication(applicationContext, application, drawTraffic(cohort.Traffic, random))
 			})
 		}
 	}
@@ -83,76 +85,84 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 	return errors.Join(ctx.Err(), h.analyzeUsers(ctx, users, origin.Close()))
 }
 
-// startClient returns the address of the client's proxy.
-func (h *host) startClient(ctx context.Context, u *user, random *rand.Rand) (string, error) {
+// runUser returns when the user leaves or applicationContext ends. A user who stays
+// keeps the client until clientContext ends.
+func (h *host) runUser(clientContext, applicationContext context.Context, u *user, origin *traffic.Origin, random *rand.Rand) error {
 	u.started = time.Now()
-	u.network.onPacket = func(remote netip.AddrPort, size int) {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.bytesBySecond[remoteSecond{remote, int32(time.Since(h.Start).Seconds())}] += int32(size)
+	// Cancelling a context with thousands of children takes milliseconds. With its
+	// own context, both ends of a stream learn of the end before a reset can arrive.
+	ctx, cancel := context.WithTimeout(applicationContext, scenario.DrawDuration(u.cohort.Lifetime, random, 2*h.plan.Duration))
+	defer cancel()
+	for {
+		proxyAddress, stopClient, err := h.startClient(clientContext, u, random)
+		if err != nil {
+			return err
+		}
+		application := &traffic.Application{Client: u.name, Origin: origin, Dial: (&net.Dialer{}).DialContext, ProxyAddress: proxyAddress}
+		if h.runApplication(ctx, u, application); applicationContext.Err() != nil {
+			return nil
+		}
+		if stopClient(); ctx.Err() != nil {
+			u.left = time.Now()
+			return nil
+		}
+		h.addTotal(h.findPhaseAt(time.Now())+".clients.restarted", 1)
 	}
+}
+
+// startClient returns the address of the client's proxy, and a function that closes the client.
+func (h *host) startClient(ctx context.Context, u *user, random *rand.Rand) (proxyAddress string, stop func(), err error) {
 	logger := u.log.newLogger()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
+	settings, _ := h.plan.getClientSettings(u.cohort) // ReadScenario has checked them.
 	running, err := client.New(client.Config{
-		Link: h.drawLink(random), MaxMatches: u.cohort.MaxMatches, AllowPrivateCandidates: true, Logger: logger, Network: u.network,
+		Link: h.drawLink(random), Metered: settings.Metered, MaxMatches: settings.MaxMatches, IdleTimeout: time.Duration(settings.IdleTimeout),
+		AllowPrivateCandidates: true, Logger: logger, Network: u.network,
 	})
 	if err != nil {
-		return "", errors.Join(err, listener.Close())
+		return "", nil, errors.Join(err, listener.Close())
 	}
+	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		defer running.Close()
 		app.ServeProxy(ctx, listener, running, logger)
 	}()
-	return listener.Addr().String(), nil
+	return listener.Addr().String(), stop, nil
 }
 
-func drawTraffic(choices []Traffic, random *rand.Rand) (chosen Traffic) {
-	totalWeight := 0.0
-	for _, choice := range choices {
-		if totalWeight += choice.Weight; random.Float64()*totalWeight < choice.Weight {
-			chosen = choice
-		}
-	}
-	return chosen
-}
-
-// runApplication keeps one stream open until ctx ends, and reconnects if it breaks.
-func (h *host) runApplication(ctx context.Context, application *traffic.Application, load Traffic) {
-	// Cancelling a context with thousands of children takes milliseconds. With its
-	// own context, both ends of a stream learn of the end before a reset can arrive.
+// runApplication runs the user's traffic until ctx ends, or until the user restarts the client.
+func (h *host) runApplication(ctx context.Context, u *user, application *traffic.Application) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := traffic.NewChat(mainLabel, load.ChunkSize, load.Interval, 2*h.plan.Duration)
-	if !load.IsChat {
-		request.UpBytes, request.IsEcho = 0, false
+	if u.cohort.RestartEvery > 0 {
+		defer time.AfterFunc(u.cohort.RestartEvery, func() {
+			if !u.log.hasEvent("offer_matched") {
+				cancel()
+			}
+		}).Stop()
 	}
-	for isRunning := true; isRunning; isRunning = traffic.Sleep(ctx, reconnectDelay) {
-		application.RunStream(ctx, request)
-	}
-}
-
-// findBridgeFault returns the scenario's first fault of a bridge.
-func (s *Scenario) findBridgeFault() (Fault, bool) {
-	for _, fault := range s.Faults {
-		if strings.HasPrefix(fault.Node, "bridge") {
-			return fault, true
-		}
-	}
-	return Fault{}, false
+	var test sync.WaitGroup
+	defer test.Wait()
+	test.Go(func() { h.testNewConnection(ctx, u, application) })
+	workload.Runner{
+		Application: application, RunDuration: h.plan.Duration,
+		NewRandom: func(index int) *rand.Rand { return h.newRandom(fmt.Sprint(u.name, " workload ", index)) },
+	}.Run(ctx, ctx, u.cohort.Traffic, time.Now())
+	<-ctx.Done()
 }
 
 // testNewConnection measures how soon after a bridge fault a new connection works.
 func (h *host) testNewConnection(ctx context.Context, u *user, application *traffic.Application) {
-	fault, exists := h.plan.findBridgeFault()
-	if !exists || u.started.After(h.Start.Add(fault.At)) {
+	fault, exists := h.findBridgeLoss()
+	if !exists || u.connectionTime > 0 || u.started.After(h.Start.Add(fault.at)) {
 		return
 	}
-	for isRunning := h.waitUntil(ctx, fault.At+connectionTestDelay); isRunning; isRunning = traffic.Sleep(ctx, reconnectDelay) {
+	for isRunning := h.waitUntil(ctx, fault.at+connectionTestDelay); isRunning; isRunning = traffic.Sleep(ctx, reconnectDelay) {
 		if application.RunStream(ctx, traffic.Request{Label: connectionTestLabel, UpBytes: 100, DownBytes: 100}) {
-			u.connectionTime = time.Since(h.Start.Add(fault.At))
+			u.connectionTime = time.Since(h.Start.Add(fault.at))
 			return
 		}
 	}

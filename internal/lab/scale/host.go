@@ -3,18 +3,19 @@ package scale
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/analysis"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 )
 
@@ -41,6 +42,9 @@ type host struct {
 	plan       *Scenario
 	hosts      Hosts
 	deployment *deployment.Deployment
+	faults     []fault
+	// sequentialFlowCount selects the next port of the sequential routers.
+	sequentialFlowCount atomic.Int64
 }
 
 // RunHost runs every role that this host has, and writes its result.
@@ -51,6 +55,9 @@ func RunHost(ctx context.Context, plan *Scenario, options HostOptions) error {
 		return err
 	}
 	if h.deployment, err = deployment.Open(options.DeploymentDirectory); err != nil {
+		return err
+	}
+	if h.faults, err = h.listFaults(); err != nil {
 		return err
 	}
 	jobs, ctx := errgroup.WithContext(ctx)
@@ -72,7 +79,9 @@ func (h *host) waitUntil(ctx context.Context, offset time.Duration) bool {
 	return traffic.Sleep(ctx, time.Until(h.Start.Add(offset)))
 }
 
-func (h *host) findPhaseAt(at time.Time) string { return h.plan.findPhase(at.Sub(h.Start)) }
+func (h *host) findPhaseAt(at time.Time) string {
+	return scenario.FindPhase(h.plan.Phases, at.Sub(h.Start))
+}
 
 // newRandom returns a source that depends only on the seed and the name.
 func (h *host) newRandom(name string) *rand.Rand {
@@ -91,10 +100,6 @@ func (h *host) drawLink(random *rand.Rand) string {
 	index = random.IntN(len(servers))
 	link.Bootstrap.STUNServers = slices.Concat(servers[index:], servers[:index])
 	return link.String()
-}
-
-func formatPeerName(cohort Cohort, hostIndex, index int) string {
-	return fmt.Sprintf("%s-%d-%d", cohort.Name, hostIndex, index)
 }
 
 // eventLog keeps the log records of one peer that the analysis reads.
@@ -116,6 +121,10 @@ func (l *eventLog) Write(line []byte) (int, error) {
 		l.events = append(l.events, event)
 	}
 	return len(line), nil
+}
+
+func (l *eventLog) hasEvent(message string) bool {
+	return slices.ContainsFunc(l.listEvents(), func(event analysis.Event) bool { return event.Message == message })
 }
 
 func (l *eventLog) listEvents() []analysis.Event {

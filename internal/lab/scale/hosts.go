@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
 )
 
 const hostsFileName = "hosts.json"
@@ -21,8 +22,14 @@ type Hosts struct {
 	// Clients and Relays each run an equal share of that population.
 	Clients, Relays []string
 	// BasePort is the first of the consecutive ports that the run uses. Relay
-	// hosts serve their records on it.
+	// hosts serve their records on it, and every host answers echoes.
 	BasePort int
+}
+
+func (h Hosts) listAddresses(role scenario.Role) []string {
+	return map[scenario.Role][]string{
+		scenario.Front: h.Fronts, scenario.Broker: h.Brokers, scenario.Bridge: h.Bridges, scenario.Probe: h.Probes, scenario.Client: h.Clients, scenario.Relay: h.Relays,
+	}[role]
 }
 
 // Prepare writes a deployment for hosts into outputDirectory, which every host

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
@@ -31,8 +31,9 @@ const (
 
 // relayRecord is one relay's life, as a client host needs it.
 type relayRecord struct {
-	Name   string
-	Events []analysis.Event
+	Name     string
+	Capacity int
+	Events   []analysis.Event
 	// Lost is zero if the relay outlived the run.
 	Lost time.Time
 	Kind scenario.Action
@@ -41,16 +42,30 @@ type relayRecord struct {
 }
 
 func (r relayRecord) toNode() *analysis.Node {
-	return &analysis.Node{Name: r.Name, Role: scenario.Relay, Capacity: history.MaxMatchesPerRelay, Events: r.Events, Impaired: r.Lost, Stopped: r.Lost}
+	return &analysis.Node{Name: r.Name, Role: scenario.Relay, Capacity: r.Capacity, Events: r.Events, Impaired: r.Lost, Stopped: r.Lost}
 }
 
-// relayHost holds the records of this host's relays.
+// relayHost runs this host's relays.
 type relayHost struct {
 	*host
-	// mutex guards records and logs, which have the same indexes.
-	mutex   sync.Mutex
-	records []relayRecord
-	logs    []*eventLog
+	// mutex guards relays, and the record of each.
+	mutex  sync.Mutex
+	relays []*runningRelay
+}
+
+// runningRelay is one relay, from its start.
+type runningRelay struct {
+	record  relayRecord
+	cohort  string
+	network *peerNetwork
+	log     eventLog
+	// losses receives the events that end the relay.
+	losses chan relayLoss
+}
+
+type relayLoss struct {
+	kind       scenario.Action
+	isReplaced bool
 }
 
 func (h *host) runRelays(ctx context.Context, hostIndex int) error {
@@ -66,8 +81,18 @@ func (h *host) runRelays(ctx context.Context, hostIndex int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, cohort := range h.plan.Relays {
-		for index := range h.plan.getShare(cohort.Cohort, hostIndex, len(h.hosts.Relays)) {
-			go r.maintainRelay(ctx, cohort, formatPeerName(cohort.Cohort, hostIndex, index))
+		// A cohort's proportions are exact over all hosts, so each draws all of it.
+		random := h.newRandom("cohort " + cohort.Name)
+		routers, capacities, sites := cohort.NAT.Assign(cohort.Count, random), cohort.Capacity.Assign(cohort.Count, random), cohort.Site.Assign(cohort.Count, random)
+		settings, _ := h.plan.getRelaySettings(cohort) // ReadScenario has checked them.
+		for index := hostIndex; index < cohort.Count; index += len(h.hosts.Relays) {
+			settings.Capacity, settings.Site = cmp.Or(capacities[index], history.MaxMatchesPerRelay), sites[index]
+			go r.maintainRelay(ctx, cohort, scenario.GetNodeName(cohort.Name, index), routers[index], settings)
+		}
+	}
+	for index, event := range h.plan.Timeline {
+		if !isServerTarget(event.Target) {
+			go r.applyEvent(ctx, index, event, hostIndex)
 		}
 	}
 	if !h.waitUntil(ctx, h.plan.Duration+shutdownDelay) {
@@ -88,11 +113,41 @@ func (h *host) runRelays(ctx context.Context, hostIndex int) error {
 func (r *relayHost) listRecords() []relayRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	records := slices.Clone(r.records)
-	for index := range records {
-		records[index].Events = r.logs[index].listEvents()
+	records := make([]relayRecord, len(r.relays))
+	for index, relay := range r.relays {
+		records[index] = relay.record
+		records[index].Events = relay.log.listEvents()
 	}
 	return records
+}
+
+// applyEvent ends this host's share of the event's relays.
+func (r *relayHost) applyEvent(ctx context.Context, eventIndex int, event scenario.Event, hostIndex int) {
+	at := scenario.DrawDuration(event.At, r.newRandom(fmt.Sprint("event ", eventIndex)), 0)
+	if event.Count > 0 {
+		if event.Count = getShare(event.Count, hostIndex, len(r.hosts.Relays)); event.Count == 0 {
+			return
+		}
+	}
+	if at >= r.plan.Duration || !r.waitUntil(ctx, at) {
+		return
+	}
+	r.mutex.Lock()
+	candidates := slices.DeleteFunc(slices.Clone(r.relays), func(relay *runningRelay) bool {
+		return !relay.record.Lost.IsZero() || (event.Target != relay.cohort && event.Target != string(scenario.Relay))
+	})
+	r.mutex.Unlock()
+	random := r.newRandom(fmt.Sprint("event ", eventIndex, " host ", hostIndex))
+	targets := scenario.SelectTargets(event, random, candidates, func(relay *runningRelay) (nat.Class, int) {
+		return relay.network.nat.GetClass(), analysis.CountMatches(relay.log.listEvents())
+	})
+	for index, relay := range targets {
+		r.waitUntil(ctx, at+event.GetTargetDelay(index, len(targets)))
+		select {
+		case relay.losses <- relayLoss{event.Action.Draw(random), !event.NoReplacement}:
+		default: // Another event has already ended it.
+		}
+	}
 }
 
 // serveRecords takes a set of offer IDs, and returns the relays that answered them
@@ -118,48 +173,54 @@ func (r *relayHost) serveRecords(writer http.ResponseWriter, request *http.Reque
 	_ = gob.NewEncoder(writer).Encode(selected)
 }
 
-// maintainRelay runs one relay after another until the cohort vanishes or ctx ends.
-func (r *relayHost) maintainRelay(ctx context.Context, cohort RelayCohort, name string) {
-	random := r.newRandom(name)
-	never := r.plan.Duration + 2*shutdownDelay
-	class, vanishTime := cohort.NAT.Draw(random), scenario.DrawDuration(cohort.Vanish, random, never)
-	now := scenario.DrawDuration(cohort.Start, random, 0)
-	for generation := 0; now < vanishTime && r.waitUntil(ctx, now); generation++ {
-		network := newPeerNetwork(class)
-		log := &eventLog{}
-		stop, err := r.startRelay(ctx, fmt.Sprint(cohort.Name, "-", random.IntN(max(cohort.SiteCount, 1))), network, log, random)
+// maintainRelay runs one relay after another, until one is not replaced or the run ends.
+func (r *relayHost) maintainRelay(ctx context.Context, cohort scenario.RelayCohort, name string, router scenario.NAT, settings native.Config) {
+	random, site := r.newRandom(name), settings.Site
+	start := scenario.DrawDuration(cohort.Start, random, 0)
+	for generation := 1; r.waitUntil(ctx, start); generation++ {
+		relay := &runningRelay{
+			record: relayRecord{Name: fmt.Sprint(name, ".", generation), Capacity: settings.Capacity}, cohort: cohort.Name,
+			network: r.newPeerNetwork(cohort.Cohort, router, random), losses: make(chan relayLoss, 1),
+		}
+		settings.Site = cmp.Or(site, cohort.DrawSite(random), name)
+		stop, err := r.startRelay(ctx, settings, relay.network, &relay.log, random)
 		if err != nil {
 			r.addFailure(err)
 			return
 		}
 		r.mutex.Lock()
-		recordIndex := len(r.records)
-		r.records, r.logs = append(r.records, relayRecord{Name: fmt.Sprint(name, ".", generation)}), append(r.logs, log)
+		r.relays = append(r.relays, relay)
 		r.mutex.Unlock()
 
-		if now = min(now+scenario.DrawDuration(cohort.Lifetime, random, never), vanishTime); now >= r.plan.Duration || !r.waitUntil(ctx, now) {
+		loss := relayLoss{cmp.Or(cohort.Loss.Draw(random), scenario.Close), true}
+		select {
+		case <-ctx.Done():
+			return
+		case loss = <-relay.losses:
+		case <-time.After(scenario.DrawDuration(cohort.Lifetime, random, r.plan.Duration)):
+		}
+		if time.Since(r.Start) >= r.plan.Duration {
 			return
 		}
-		kind, stopDelay := scenario.Close, time.Duration(0)
-		if random.Float64() < cohort.SilentShare {
-			kind, stopDelay = scenario.Blackhole, blackholeDuration
-		}
 		r.mutex.Lock()
-		record := &r.records[recordIndex]
-		record.Lost, record.Kind, record.Ports = time.Now(), kind, network.listOpenPorts()
+		relay.record.Lost, relay.record.Kind, relay.record.Ports = time.Now(), loss.kind, relay.network.listOpenPorts()
 		r.mutex.Unlock()
-		network.isBlackholed.Store(kind == scenario.Blackhole)
-		go func() {
-			traffic.Sleep(ctx, stopDelay)
+		if loss.kind == scenario.Blackhole {
+			relay.network.isBlackholed.Store(true)
+			time.AfterFunc(blackholeDuration, stop)
+		} else {
 			stop()
-		}()
+		}
+		if !loss.isReplaced || !cohort.ReplaceAfter.IsSet() {
+			return
+		}
+		start = time.Since(r.Start) + scenario.DrawDuration(cohort.ReplaceAfter, random, 0)
 	}
 }
 
 // startRelay returns a function that makes the relay announce its exit and stop.
-func (r *relayHost) startRelay(ctx context.Context, site string, network *peerNetwork, log *eventLog, random *rand.Rand) (func(), error) {
-	settings := native.DefaultConfig()
-	settings.StateDirectory, settings.Link, settings.Site, settings.AllowPrivateCandidates = "", r.drawLink(random), site, true
+func (r *relayHost) startRelay(ctx context.Context, settings native.Config, network *peerNetwork, log *eventLog, random *rand.Rand) (func(), error) {
+	settings.StateDirectory, settings.Link, settings.AllowPrivateCandidates = "", r.drawLink(random), true
 	link, err := directory.ParseLink(settings.Link)
 	if err != nil {
 		return nil, err
@@ -173,7 +234,7 @@ func (r *relayHost) startRelay(ctx context.Context, site string, network *peerNe
 	go func() {
 		relay.Run(ctx)
 		_ = fronts.Close()
-		r.countClass("relays", network.class, log)
+		r.countClass("relays", network.nat.GetClass(), log)
 	}()
 	return stop, nil
 }

@@ -20,7 +20,9 @@ type Result struct {
 	// Samples become distributions; a key is "PREFIX UNIT".
 	Samples map[string][]float32
 	// Totals are summed over the hosts.
-	Totals     map[string]float64
+	Totals map[string]float64
+	// Shares hold a count and its total, which are summed over the hosts and then divided.
+	Shares     map[string][2]float64
 	Violations []history.Violation
 	Failures   []string
 }
@@ -32,7 +34,7 @@ type recorder struct {
 }
 
 func newRecorder() *recorder {
-	return &recorder{result: Result{Samples: map[string][]float32{}, Totals: map[string]float64{}}}
+	return &recorder{result: Result{Samples: map[string][]float32{}, Totals: map[string]float64{}, Shares: map[string][2]float64{}}}
 }
 
 func (r *recorder) update(change func(*Result)) {
@@ -49,6 +51,16 @@ func (r *recorder) addSample(prefix, unit string, value float64) {
 
 func (r *recorder) addTotal(name string, value float64) {
 	r.update(func(result *Result) { result.Totals[name] += value })
+}
+
+func (r *recorder) addShare(name string, isCounted bool) {
+	r.update(func(result *Result) {
+		share := result.Shares[name]
+		if share[1]++; isCounted {
+			share[0]++
+		}
+		result.Shares[name] = share
+	})
 }
 
 func (r *recorder) addViolations(violations []history.Violation) {
@@ -88,7 +100,7 @@ func readResult(path string) (result Result, err error) {
 // Merge joins the hosts' result files into one report and tests its expectations.
 func Merge(name string, plan *Scenario, paths []string) (*report.Report, error) {
 	merged := report.New(name, plan.Seed)
-	samples := map[string][]float64{}
+	samples, shares := map[string][]float64{}, map[string][2]float64{}
 	var violations []history.Violation
 	for _, path := range paths {
 		result, err := readResult(path)
@@ -103,6 +115,9 @@ func Merge(name string, plan *Scenario, paths []string) (*report.Report, error) 
 		for name, value := range result.Totals {
 			merged.Add(name, value)
 		}
+		for name, share := range result.Shares {
+			shares[name] = [2]float64{shares[name][0] + share[0], shares[name][1] + share[1]}
+		}
 		violations = append(violations, result.Violations...)
 		merged.Failures = append(merged.Failures, result.Failures...)
 	}
@@ -110,10 +125,15 @@ func Merge(name string, plan *Scenario, paths []string) (*report.Report, error) 
 		prefix, unit, _ := strings.Cut(key, " ")
 		merged.AddDistribution(prefix, unit, values)
 	}
+	for name, share := range shares {
+		merged.SetRatio(name, share[0], share[1])
+	}
+	merged.AddRatios(plan.Ratios)
 	merged.SetViolations(violations)
-	merged.CheckExpectations(plan.Expect)
 	merged.Summary = slices.DeleteFunc(slices.Sorted(maps.Keys(merged.Figures)), func(name string) bool {
-		return strings.Contains(name, ".min_") || strings.Contains(name, ".p90_")
+		return strings.Contains(name, ".min_") || strings.Contains(name, ".p90_") || (strings.Contains(name, ".by_") && !strings.HasSuffix(name, "share"))
 	})
+	merged.Summary = append(merged.Summary, plan.Show...)
+	merged.CheckExpectations(plan.Expect)
 	return merged, nil
 }

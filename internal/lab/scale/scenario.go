@@ -1,5 +1,5 @@
-// Package scale runs the operator's load on many machines: real servers as
-// processes, and thousands of real clients and relays per process, behind NATs in
+// Package scale runs a scenario on many machines: real servers as processes, and
+// thousands of real clients and relays per process, behind routers and links in
 // user space. Every host reads the same scenario and start time, runs its own
 // share, and writes a result; Merge joins the results.
 package scale
@@ -9,79 +9,20 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/pelletier/go-toml/v2"
 
-	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/relay/native"
 )
 
-// Scenario describes a run. Times count from the shared start time.
-type Scenario struct {
-	Seed     uint64        `yaml:"seed"`
-	Duration time.Duration `yaml:"duration"`
-	// Scale multiplies every cohort's count.
-	Scale   float64        `yaml:"scale"`
-	Relays  []RelayCohort  `yaml:"relays"`
-	Clients []ClientCohort `yaml:"clients"`
-	// Phases name consecutive periods; figures are reported for each.
-	Phases []Phase             `yaml:"phases"`
-	Faults []Fault             `yaml:"faults"`
-	Expect report.Expectations `yaml:"expect"`
-}
-
-// Cohort is what relays and clients have in common.
-type Cohort struct {
-	Name  string                               `yaml:"name"`
-	Count int                                  `yaml:"count"`
-	NAT   scenario.Mix[nat.Class]              `yaml:"nat"`
-	Start scenario.Distribution[scenario.Time] `yaml:"start"`
-}
-
-// RelayCohort is a group of relays of capacity 4.
-type RelayCohort struct {
-	Cohort `yaml:",inline"`
-	// SiteCount is the number of volunteer sites that the relays spread over.
-	SiteCount int `yaml:"site_count"`
-	// Lifetime, if set, ends each relay and starts another in its place.
-	Lifetime scenario.Distribution[scenario.Time] `yaml:"lifetime"`
-	// Vanish, if set, is when each relay ends for good.
-	Vanish scenario.Distribution[scenario.Time] `yaml:"vanish"`
-	// SilentShare of the losses are blackholes; the others announce their exit.
-	SilentShare float64 `yaml:"silent_share"`
-}
-
-// ClientCohort is a group of clients that each keep one stream running.
-type ClientCohort struct {
-	Cohort     `yaml:",inline"`
-	MaxMatches int `yaml:"max_matches"`
-	// Traffic is drawn once for each client, by weight.
-	Traffic []Traffic `yaml:"traffic"`
-}
-
-// Traffic is a paced download, or a chat that echoes each chunk.
-type Traffic struct {
-	Weight    float64       `yaml:"weight"`
-	ChunkSize int           `yaml:"chunk_size"`
-	Interval  time.Duration `yaml:"interval"`
-	IsChat    bool          `yaml:"chat"`
-}
-
-// Phase lasts until the next one starts.
-type Phase struct {
-	Name  string        `yaml:"name"`
-	Start time.Duration `yaml:"start"`
-}
-
-// Fault ends a server for the rest of the run.
-type Fault struct {
-	Node string        `yaml:"node"`
-	At   time.Duration `yaml:"at"`
-	// Action is "kill", "pause", or "external" if someone else cuts the host's power.
-	Action string `yaml:"action"`
-}
+// Scenario is a scenario of the lab that this package can run. Times count from the shared start time.
+type Scenario struct{ *scenario.Scenario }
 
 // ReadScenario reads a scenario and applies KEY=VALUE assignments to it.
 func ReadScenario(path string, assignments []string) (*Scenario, error) {
@@ -92,49 +33,95 @@ func ReadScenario(path string, assignments []string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &Scenario{Scale: 1}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err = decoder.Decode(parsed); err == nil {
-		err = parsed.validate()
+	s := &Scenario{}
+	if s.Scenario, err = scenario.Parse(content); err == nil {
+		err = s.checkSupport()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return parsed, nil
+	if len(s.Phases) == 0 {
+		s.Phases = []scenario.Phase{{Name: "run"}}
+	}
+	return s, nil
 }
 
-func (s *Scenario) validate() error {
-	if s.Duration <= 0 || len(s.Phases) == 0 {
-		return errors.New("duration and at least one entry in phases are required")
-	}
-	for _, fault := range s.Faults {
-		if fault.Action != "kill" && fault.Action != "pause" && fault.Action != "external" {
-			return fmt.Errorf("faults: action %q is not kill, pause or external", fault.Action)
+// checkSupport refuses the keys that need the lab's namespaces.
+func (s *Scenario) checkSupport() error {
+	var problems []error
+	refuse := func(isUsed bool, format string, arguments ...any) {
+		if isUsed {
+			problems = append(problems, fmt.Errorf(format+": not supported on many machines", arguments...))
 		}
+	}
+	refuse(s.DNS || len(s.Deployment) > 0 || len(s.Environment) > 0, "dns, deployment and environment")
+	for role := range s.Config {
+		refuse(role != scenario.Client && role != scenario.Relay, "config.%s (give it to `scale prepare --settings`)", role)
+	}
+	for _, cohort := range s.ListCohorts() {
+		refuse(cohort.NAT64 || len(cohort.IPv6.ListValues())+len(cohort.Class.ListValues()) > 0, "cohort %s: ipv6, nat64 and class", cohort.Name)
+		refuse(cohort.Router.AddressCount > 1 || cohort.Router.BlockSize > blockPortCount, "cohort %s: router.addresses, or a block_size above %d", cohort.Name, blockPortCount)
+		refuse(slices.ContainsFunc(cohort.NAT.ListValues(), func(n scenario.NAT) bool { return n.GetClass() == nat.Unknown }), "cohort %s: nat blocked", cohort.Name)
+	}
+	for _, cohort := range s.Relays {
+		refuse(len(cohort.Traffic)+len(cohort.Implementation.ListValues()) > 0, "cohort %s: traffic and implementation", cohort.Name)
+		refuse(!hasOnly(cohort.Loss, scenario.Close, scenario.Blackhole), "cohort %s: a loss other than close and blackhole", cohort.Name)
+		_, err := s.getRelaySettings(cohort)
+		problems = append(problems, err)
 	}
 	for _, cohort := range s.Clients {
-		if len(cohort.Traffic) == 0 {
-			return fmt.Errorf("clients %q: traffic needs at least one entry", cohort.Name)
+		usesSite := func(w scenario.Workload) bool {
+			return w.Kind == scenario.Page || w.Kind == scenario.TLSBurst || w.Kind == scenario.Packages
 		}
-		for _, entry := range cohort.Traffic {
-			if entry.Weight <= 0 || entry.ChunkSize <= 0 || entry.Interval <= 0 {
-				return fmt.Errorf("clients %q: weight, chunk_size and interval must be positive", cohort.Name)
-			}
-		}
+		refuse(cohort.Direct || slices.ContainsFunc(cohort.Traffic, usesSite), "cohort %s: direct, page, tls-burst and packages", cohort.Name)
+		_, err := s.getClientSettings(cohort)
+		problems = append(problems, err)
 	}
-	return nil
+	for index, event := range s.Timeline {
+		isSupported := hasOnly(event.Action, scenario.Close, scenario.Blackhole) && !event.For.IsSet() && s.isRelayTarget(event.Target)
+		if isServerTarget(event.Target) {
+			isSupported = hasOnly(event.Action, scenario.Close, scenario.Kill, scenario.Freeze, scenario.External)
+		}
+		refuse(!isSupported || event.Every.IsSet(), "timeline.%d: anything but one close or blackhole of relays, or one close, kill, freeze or external of servers", index)
+	}
+	return errors.Join(problems...)
 }
 
-// findPhase returns the name of the phase that contains offset.
-func (s *Scenario) findPhase(offset time.Duration) string {
-	name := s.Phases[0].Name
-	for _, phase := range s.Phases {
-		if phase.Start <= offset {
-			name = phase.Name
-		}
+func hasOnly(actions scenario.Mix[scenario.Action], allowed ...scenario.Action) bool {
+	return !slices.ContainsFunc(actions.ListValues(), func(action scenario.Action) bool { return !slices.Contains(allowed, action) })
+}
+
+func (s *Scenario) isRelayTarget(target string) bool {
+	return target == string(scenario.Relay) || slices.ContainsFunc(s.Relays, func(c scenario.RelayCohort) bool { return c.Name == target })
+}
+
+// clientSettings are the keys of a client's configuration that apply inside a shared process.
+type clientSettings struct {
+	Metered     bool            `toml:"metered"`
+	MaxMatches  int             `toml:"max_matches"`
+	IdleTimeout config.Duration `toml:"idle_timeout"`
+}
+
+func (s *Scenario) getClientSettings(cohort scenario.ClientCohort) (settings clientSettings, err error) {
+	err = s.decodeSettings(scenario.Client, cohort.Cohort, &settings)
+	return settings, err
+}
+
+func (s *Scenario) getRelaySettings(cohort scenario.RelayCohort) (native.Config, error) {
+	settings := native.DefaultConfig()
+	err := s.decodeSettings(scenario.Relay, cohort.Cohort, &settings)
+	return settings, err
+}
+
+func (s *Scenario) decodeSettings(role scenario.Role, cohort scenario.Cohort, target any) error {
+	content, err := toml.Marshal(deployment.MergeSettings(s.Config[role], cohort.Config))
+	if err == nil {
+		err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(target)
 	}
-	return name
+	if err != nil {
+		return fmt.Errorf("cohort %s: config %q: %w", cohort.Name, content, err)
+	}
+	return nil
 }
 
 // getPhaseEnd returns when the phase at index ends.
@@ -145,7 +132,5 @@ func (s *Scenario) getPhaseEnd(index int) time.Duration {
 	return s.Duration
 }
 
-// getShare returns how many of a cohort's members the host at index runs.
-func (s *Scenario) getShare(cohort Cohort, index, hostCount int) int {
-	return (int(float64(cohort.Count)*s.Scale+0.5) + hostCount - 1 - index) / hostCount
-}
+// getShare returns how many of count members the host at index runs.
+func getShare(count, index, hostCount int) int { return (count + hostCount - 1 - index) / hostCount }

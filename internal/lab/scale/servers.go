@@ -4,16 +4,18 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/resources"
+	"pathfrost.org/pathfrost/internal/lab/scenario"
 )
 
 // serverStopTimeout covers the bridges' short drain_timeout.
@@ -22,74 +24,82 @@ const serverStopTimeout = 5 * time.Second
 // runServers runs this host's servers, injects their faults, and measures the
 // cost of each process and of the host until the run ends.
 func (h *host) runServers(ctx context.Context) error {
-	var group process.Group
-	defer group.Stop(serverStopTimeout)
-	var monitors sync.WaitGroup
-	defer monitors.Wait()
-	hostRole := ""
-	for _, entry := range []struct {
-		role      string
-		addresses []string
-	}{
-		{"probe", h.hosts.Probes}, {"front", h.hosts.Fronts}, {"broker", h.hosts.Brokers}, {"bridge", h.hosts.Bridges},
-		{"relay", h.hosts.Relays}, {"client", h.hosts.Clients},
-	} {
-		for index, address := range entry.addresses {
+	cluster := &launcher.Cluster{Binary: h.Executable, LogDirectory: h.OutputDirectory}
+	defer cluster.Stop(serverStopTimeout)
+	var hostRole scenario.Role
+	var monitors errgroup.Group
+	for _, role := range []scenario.Role{scenario.Probe, scenario.Front, scenario.Broker, scenario.Bridge, scenario.Relay, scenario.Client} {
+		for index, address := range h.hosts.listAddresses(role) {
 			if address != h.Address {
 				continue
 			}
-			hostRole = entry.role
-			if entry.role == "relay" || entry.role == "client" {
-				continue
+			if hostRole = role; isServerTarget(string(role)) {
+				name := scenario.GetNodeName(string(role), index)
+				s := &server{cluster: cluster, node: launcher.NewNode(string(role), name, h.deployment.GetConfigPath(name))}
+				if err := s.start(); err != nil {
+					return err
+				}
+				monitors.Go(func() error { return h.superviseServer(ctx, s) })
+				monitors.Go(func() error { return h.measureProcess(ctx, role, func() int { return s.child.Load().PID }) })
 			}
-			child, err := h.startServer(&group, process.Entry{Role: entry.role, Name: fmt.Sprint(entry.role, "-", index+1)})
-			if err != nil {
-				return err
-			}
-			monitors.Go(func() { h.superviseServer(ctx, child) })
-			monitors.Go(func() { h.measureProcess(ctx, child.Role, child.PID) })
 		}
 	}
 	if hostRole == "" {
 		return fmt.Errorf("address %s has no role in %s", h.Address, h.DeploymentDirectory)
+	} else if !isServerTarget(string(hostRole)) {
+		monitors.Go(func() error { return h.measureProcess(ctx, hostRole, os.Getpid) })
 	}
-	if hostRole == "relay" || hostRole == "client" {
-		monitors.Go(func() { h.measureProcess(ctx, hostRole, os.Getpid()) })
+	monitors.Go(func() error { return h.measureHost(ctx, string(hostRole)) })
+	monitors.Go(func() error { return h.measureNetwork(ctx, hostRole) })
+	if err := monitors.Wait(); err != nil {
+		h.addFailure(err)
 	}
-	monitors.Go(func() { h.measureHost(ctx, hostRole) })
 	h.waitUntil(ctx, h.plan.Duration+shutdownDelay)
 	return ctx.Err()
 }
 
-func (h *host) startServer(group *process.Group, entry process.Entry) (*process.Process, error) {
-	logFile, err := os.Create(filepath.Join(h.OutputDirectory, entry.Name+".log"))
-	if err != nil {
-		return nil, err
-	}
-	defer logFile.Close()
-	command := exec.Command(h.Executable, entry.Role, "--config", h.deployment.GetConfigPath(entry.Name))
-	command.Stderr = logFile
-	return group.Start(entry, command, nil)
+// server is a node whose process a fault may replace.
+type server struct {
+	cluster *launcher.Cluster
+	node    launcher.Node
+	child   atomic.Pointer[process.Process]
 }
 
-// superviseServer applies the server's fault, or reports an exit that no fault explains.
-func (h *host) superviseServer(ctx context.Context, child *process.Process) {
-	fault := Fault{At: h.plan.Duration}
-	if index := slices.IndexFunc(h.plan.Faults, func(fault Fault) bool { return fault.Node == child.Name }); index >= 0 {
-		fault = h.plan.Faults[index]
+func (s *server) start() error {
+	child, err := s.cluster.StartNode(s.node)
+	if err == nil {
+		s.child.Store(child)
 	}
-	select {
-	case <-ctx.Done():
-	case <-child.Done():
-		h.addFailure(fmt.Errorf("%s exited by itself: %w", child.Name, child.Wait()))
-	case <-time.After(time.Until(h.Start.Add(fault.At))):
-		switch fault.Action {
-		case "kill":
-			child.Signal(os.Kill)
-		case "pause":
-			child.Signal(process.Pause)
+	return err
+}
+
+// superviseServer applies the server's faults, and reports an exit that none of them explains.
+func (h *host) superviseServer(ctx context.Context, s *server) error {
+	faults := slices.DeleteFunc(slices.Clone(h.faults), func(f fault) bool { return f.node != s.node.Name || f.at >= h.plan.Duration })
+	for _, f := range append(faults, fault{at: h.plan.Duration}) {
+		child := s.child.Load()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-child.Done():
+			return s.cluster.DescribeExit(child)
+		case <-time.After(time.Until(h.Start.Add(f.at))):
+		}
+		if signal := map[scenario.Action]os.Signal{scenario.Close: syscall.SIGTERM, scenario.Kill: os.Kill, scenario.Freeze: syscall.SIGSTOP}[f.action]; signal != nil {
+			child.Signal(signal)
+		}
+		if f.duration == 0 || f.action == scenario.External || !h.waitUntil(ctx, f.at+f.duration) {
+			return nil
+		} else if f.action == scenario.Freeze {
+			child.Signal(syscall.SIGCONT)
+			continue
+		}
+		child.Stop(0)
+		if err := s.start(); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // forEachPhase calls measure at the start of the run, with no phase, and at the end of each phase.
@@ -104,12 +114,17 @@ func (h *host) forEachPhase(ctx context.Context, measure func(phase string, seco
 	}
 }
 
-func (h *host) measureProcess(ctx context.Context, role string, pid int) {
+func (h *host) measureProcess(ctx context.Context, nodeRole scenario.Role, getPID func() int) error {
 	var previous resources.Process
+	role, previousPID := string(nodeRole), getPID()
 	h.forEachPhase(ctx, func(phase string, seconds float64) {
+		pid := getPID()
 		measured, err := procfs.NewProc(pid)
 		if err != nil {
 			return // A fault ended the process.
+		}
+		if pid != previousPID {
+			previous, previousPID = resources.Process{}, pid
 		}
 		current, _ := resources.ReadProcess(pid)
 		if descriptorCount, _ := measured.FileDescriptorsLen(); phase != "" {
@@ -119,14 +134,14 @@ func (h *host) measureProcess(ctx context.Context, role string, pid int) {
 		}
 		previous = current
 	})
+	return nil
 }
 
 // measureHost records the CPU load, and the traffic of the busiest interface.
-func (h *host) measureHost(ctx context.Context, role string) {
+func (h *host) measureHost(ctx context.Context, role string) error {
 	system, err := procfs.NewDefaultFS()
 	if err != nil {
-		h.addFailure(err)
-		return
+		return err
 	}
 	var previousCPU resources.HostCPU
 	var previousDevices procfs.NetDev
@@ -145,4 +160,5 @@ func (h *host) measureHost(ctx context.Context, role string) {
 		}
 		previousCPU, previousDevices = cpu, devices
 	})
+	return nil
 }

@@ -74,6 +74,16 @@ func (n NAT) GetClientClass() nat.Class {
 	return n.GetClass()
 }
 
+// GetSymmetricType returns the outermost symmetric router, which decides the public ports, or "".
+func (n NAT) GetSymmetricType() (outermost network.RouterType) {
+	for _, routerType := range append(slices.Clip(n.Routers), n.CGNAT) {
+		if routerType.IsSymmetric() {
+			outermost = routerType
+		}
+	}
+	return outermost
+}
+
 // CanConnect reports whether a client behind n reaches a relay behind peer over IPv4,
 // without birthday punching.
 func (n NAT) CanConnect(peer NAT) bool {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -38,7 +39,11 @@ func ParseHeader(content []byte) (Header, error) {
 
 // Parse reads and validates a network scenario, and fills in its defaults.
 func Parse(content []byte) (*Scenario, error) {
-	s := &Scenario{Warmup: defaultWarmup, Servers: Servers{Brokers: 1, Bridges: 1, Fronts: 1, Probes: 1}}
+	content, err := upgradeScaleFormat(content)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Scale: 1, Warmup: defaultWarmup, Servers: Servers{Brokers: 1, Bridges: 1, Fronts: 1, Probes: 1}}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(s); err != nil {
@@ -50,14 +55,15 @@ func Parse(content []byte) (*Scenario, error) {
 
 func (s *Scenario) setDefaults() {
 	for index := range s.Relays {
-		s.Relays[index].setDefaults(Relay)
+		s.Relays[index].setDefaults(Relay, s.Scale)
 	}
 	for index := range s.Clients {
-		s.Clients[index].setDefaults(Client)
+		s.Clients[index].setDefaults(Client, s.Scale)
 	}
 }
 
-func (c *Cohort) setDefaults(role Role) {
+func (c *Cohort) setDefaults(role Role, scale float64) {
+	c.Count = int(math.Round(float64(c.Count) * scale))
 	c.Name, c.HostsPerCGNAT = cmp.Or(c.Name, string(role)), cmp.Or(c.HostsPerCGNAT, defaultHostsPerCGNAT)
 	for index := range c.Traffic {
 		workload := &c.Traffic[index]
@@ -95,8 +101,13 @@ func (v *validator) addGroup(name string, count int) {
 	}
 }
 
-// maxCohortSize keeps a run within the addresses and processes of one machine.
-const maxCohortSize = 5000
+const (
+	// maxCohortSize is above the operator's users in a surge.
+	maxCohortSize = 1_000_000
+	// MaxLabCohortSize keeps a run within the addresses and processes of one machine.
+	// No node with a higher number can be the target of an event.
+	MaxLabCohortSize = 5000
+)
 
 func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 	isReserved := cohort.Name != string(role) && slices.Contains(v.targets, cohort.Name)
@@ -115,17 +126,20 @@ func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 		requireOneOf(v, key+".kind", []WorkloadKind{workload.Kind}, Download, Upload, Audio, Chat, Web, Page, TLSBurst, Packages)
 		requireOneOf(v, key+".proxy", []string{workload.Proxy}, "socks5", "http")
 		v.require(workload.Size.IsSet() || (workload.Kind != Download && workload.Kind != Upload), "%s.size is missing", key)
+		v.require(workload.Weight >= 0, "%s.weight: %v is negative", key, workload.Weight)
 		v.require(workload.Count > 0 && workload.ObjectCount > 0, "%s: count and objects must be positive", key)
 	}
 	v.cohorts = append(v.cohorts, cohort.Name)
-	v.addGroup(cohort.Name, min(cohort.Count, maxCohortSize))
+	v.addGroup(cohort.Name, min(cohort.Count, MaxLabCohortSize))
 }
 
 func (v *validator) checkEvent(key string, event Event) {
 	actions := event.Action.ListValues()
 	v.require(len(actions) > 0, "%s.action is missing", key)
-	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, Partition, Censor, PoisonDNS, Starve, Arrive)...)
+	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, Partition, Censor, PoisonDNS, Starve, External, Arrive)...)
 	requireOneOf(v, key+".protocol", []string{event.Protocol}, "", "tcp", "udp")
+	isLoss := func(action Action) bool { return action == External || slices.Contains(ListLossActions(), action) }
+	v.require(event.Spread == 0 || (event.Spread > 0 && len(actions) > 0 && isLoss(actions[0])), "%s.spread: only a loss can be spread, over a positive time", key)
 	v.require(event.Count >= 0 && event.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, event.Count, maxCohortSize)
 	isCensorTarget := (slices.Equal(actions, []Action{Censor}) || slices.Equal(actions, []Action{PoisonDNS})) && (event.Target == TargetAll || event.Target == TargetSTUN)
 	v.require(isCensorTarget || slices.Contains(v.targets, event.Target), "%s.target: %q is no role, cohort, node or site", key, event.Target)
@@ -145,9 +159,11 @@ func (v *validator) checkEvent(key string, event Event) {
 func (s *Scenario) validate() error {
 	v := &validator{targets: []string{TargetActive}, hasDNS: s.DNS}
 	v.require(s.Duration > 0, "duration: a positive value such as 60s is required")
+	v.require(s.Scale > 0, "scale: %v is not positive", s.Scale)
+	v.require(slices.IsSortedFunc(s.Phases, func(a, b Phase) int { return cmp.Compare(a.Start, b.Start) }), "phases: the start times must ascend")
 	v.require(min(s.Servers.Brokers, s.Servers.Bridges, s.Servers.Fronts, s.Servers.Probes) > 0, "servers: every count must be at least 1")
 	for _, role := range ListRoles() {
-		v.addGroup(string(role), min(s.Servers.GetCount(role), maxCohortSize))
+		v.addGroup(string(role), min(s.Servers.GetCount(role), MaxLabCohortSize))
 	}
 	for role := range s.Config {
 		requireOneOf(v, "config", []Role{role}, ListRoles()...)
@@ -159,6 +175,7 @@ func (s *Scenario) validate() error {
 		key := fmt.Sprintf("relays.%d", index)
 		v.checkCohort(key, Relay, cohort.Cohort)
 		requireOneOf(v, key+".implementation", cohort.Implementation.ListValues(), NativeRelay, "chromium", "firefox")
+		v.require(cohort.SiteCount >= 0, "%s.site_count: %d is negative", key, cohort.SiteCount)
 		requireOneOf(v, key+".loss", cohort.Loss.ListValues(), ListLossActions()...)
 		for _, capacity := range cohort.Capacity.ListValues() {
 			v.require(capacity >= 1 && capacity <= history.MaxMatchesPerRelay, "%s.capacity: %d is not between 1 and %d", key, capacity, history.MaxMatchesPerRelay)

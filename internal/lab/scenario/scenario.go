@@ -57,7 +57,11 @@ type Scenario struct {
 	Warmup time.Duration `yaml:"warmup"`
 	// Duration ends the run, unless all traffic has finished earlier.
 	Duration time.Duration `yaml:"duration"`
-	Servers  Servers       `yaml:"servers"`
+	// Scale multiplies the count of every cohort.
+	Scale float64 `yaml:"scale"`
+	// Phases name consecutive periods, for which figures are reported separately.
+	Phases  []Phase `yaml:"phases"`
+	Servers Servers `yaml:"servers"`
 	// DNS gives the fronts, bridges, probes, STUN servers and the origin names.
 	DNS bool `yaml:"dns"`
 	// Deployment holds further keys of deployment.toml. A table under the key of
@@ -70,6 +74,12 @@ type Scenario struct {
 	Timeline    []Event                    `yaml:"timeline"`
 	// SnowflakeMaxPeers is the -max flag of Snowflake's client.
 	SnowflakeMaxPeers int `yaml:"snowflake_max_peers"`
+}
+
+// Phase lasts until the next one starts.
+type Phase struct {
+	Name  string        `yaml:"name"`
+	Start time.Duration `yaml:"start"`
 }
 
 // ListCohorts returns the cohorts of relays and of clients.
@@ -146,6 +156,11 @@ type Cohort struct {
 	Class  Mix[ClassSource]      `yaml:"class"`
 	Link   Link                  `yaml:"link"`
 	Config Settings              `yaml:"config"`
+	// Start is when a member is launched. Relays without it are ready before time 0.
+	Start Distribution[Time] `yaml:"start"`
+	// Lifetime, if set, is how long a client stays, or how long until a relay ends
+	// with an action drawn from its Loss.
+	Lifetime Distribution[Time] `yaml:"lifetime"`
 	// Traffic of a relay is the volunteer's own, by plain TCP.
 	Traffic []Workload `yaml:"traffic"`
 }
@@ -156,11 +171,19 @@ type RelayCohort struct {
 	Capacity       Mix[int]    `yaml:"capacity"`
 	Site           Mix[string] `yaml:"site"`
 	Implementation Mix[string] `yaml:"implementation"`
-	// Lifetime, if set, ends each relay with an action drawn from Loss.
-	Lifetime Distribution[Time] `yaml:"lifetime"`
-	Loss     Mix[Action]        `yaml:"loss"`
+	// SiteCount, in place of Site, spreads the relays over that many sites.
+	SiteCount int         `yaml:"site_count"`
+	Loss      Mix[Action] `yaml:"loss"`
 	// ReplaceAfter, if set, starts a new relay at a new address after a permanent loss.
 	ReplaceAfter Distribution[Time] `yaml:"replace_after"`
+}
+
+// DrawSite returns one of the cohort's SiteCount sites, or "" if that is not set.
+func (c RelayCohort) DrawSite(random *rand.Rand) string {
+	if c.SiteCount == 0 {
+		return ""
+	}
+	return GetNodeName(c.Name, random.IntN(c.SiteCount))
 }
 
 // NativeRelay is the default relay implementation. The others are browser names.
@@ -169,7 +192,9 @@ const NativeRelay = "native"
 // ClientCohort is a group of clients.
 type ClientCohort struct {
 	Cohort `yaml:",inline"`
-	Start  Distribution[Time] `yaml:"start"`
+	// RestartEvery makes a user who has had no relay restart the client at this
+	// interval, so that it ignores retry hints.
+	RestartEvery time.Duration `yaml:"restart_every"`
 	// Direct hosts run no client, and reach the origin by plain TCP, for comparison.
 	Direct bool `yaml:"direct"`
 }
@@ -194,6 +219,8 @@ type Workload struct {
 	Kind WorkloadKind `yaml:"kind"`
 	// Name labels the workload's figures. The default is Kind.
 	Name string `yaml:"name"`
+	// Weight, if positive, makes the workload one of a set from which each client draws one.
+	Weight float64 `yaml:"weight"`
 	// Start counts from the launch of the client.
 	Start       Distribution[Time] `yaml:"start"`
 	Size        Distribution[Size] `yaml:"size"`
@@ -228,7 +255,9 @@ const (
 	Censor        Action = "censor"
 	PoisonDNS     Action = "poison-dns"
 	Starve        Action = "starve"
-	Arrive        Action = "arrive"
+	// External declares that someone else ends a server, as by cutting its power.
+	External Action = "external"
+	Arrive   Action = "arrive"
 )
 
 // ListLossActions returns the actions that take a node out of service.
@@ -266,6 +295,12 @@ type Event struct {
 	// Count or Share picks some of the target's nodes at random; the default is all.
 	Count int                    `yaml:"count"`
 	Share Distribution[Fraction] `yaml:"share"`
+	// Busiest picks the relays with the most matches, the same share of each NAT class.
+	Busiest bool `yaml:"busiest"`
+	// Spread applies a loss to its targets one after another, evenly over this time.
+	Spread time.Duration `yaml:"spread"`
+	// NoReplacement keeps lost relays from being replaced.
+	NoReplacement bool `yaml:"no_replacement"`
 	// Link holds the changed parameters for ChangeLink.
 	Link Link `yaml:"link"`
 	// Rate is the limit for Throttle and Censor.

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 const minimalScenario = `
@@ -30,7 +32,7 @@ func parseWithOverrides(assignments ...string) (*Scenario, error) {
 }
 
 func TestShippedScenariosAreValid(t *testing.T) {
-	directory, networkCount := os.DirFS("../../../lab/scenarios"), 0
+	directory, networkCount := os.DirFS("../../../lab"), 0
 	err := fs.WalkDir(directory, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".yaml") {
 			return err
@@ -123,8 +125,44 @@ func TestMixAssignsExactShares(t *testing.T) {
 	}
 }
 
+func TestFirstScaleFormatIsUpgraded(t *testing.T) {
+	content, err := os.ReadFile("testdata/first-scale-format.yaml")
+	require.NoError(t, err)
+	content, err = Override(content, []string{"scale=0.01", "clients.0.max_matches=1"})
+	require.NoError(t, err)
+	s, err := Parse(content)
+	require.NoError(t, err)
+	random, users, vanish := rand.New(rand.NewPCG(1, 1)), s.Clients[0], s.Timeline[2]
+	if users.Count != 800 || users.Config["max_matches"] != 1 || users.Traffic[0].Kind != Chat || users.Traffic[1].Rate.Draw(random, 0) != 8000 {
+		t.Errorf("users %+v, expected 800 with one match, a chat and a download of 8000 bytes per second", users)
+	}
+	if vanish.Target != "site" || vanish.Spread != 3*time.Second || !vanish.NoReplacement || s.Timeline[1].Action.Draw(random) != Freeze {
+		t.Errorf("timeline %+v, expected a frozen bridge and a site that vanishes over 3 s", s.Timeline)
+	}
+	if losses := s.Relays[0].Loss.Assign(100, random); len(slices.DeleteFunc(losses, func(a Action) bool { return a == Close })) != 45 {
+		t.Error("the silent share of losses is not 45%")
+	}
+}
+
+func TestBusiestRelaysKeepTheMixOfClasses(t *testing.T) {
+	candidates := make([]int, 100)
+	for index := range candidates {
+		candidates[index] = index
+	}
+	selected := SelectTargets(Event{Count: 10, Busiest: true}, rand.New(rand.NewPCG(1, 1)), candidates, func(index int) (nat.Class, int) {
+		if index < 20 {
+			return nat.Open, index
+		}
+		return nat.PortRestricted, index
+	})
+	if slices.Sort(selected); !slices.Equal(selected, []int{18, 19, 92, 93, 94, 95, 96, 97, 98, 99}) {
+		t.Errorf("selected %v, expected the last 2 of the 20 open relays and the last 8 of the others", selected)
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(minimalScenario, "relays.0.lifetime=[half-life(1m), log(1s..2s)]")
+	f.Add("clients: [{traffic: [{chunk_size: 1, interval: 1s}]}]", "relays=[{vanish: 1s..2s}]")
 	f.Fuzz(func(t *testing.T, content, assignment string) {
 		if changed, err := Override([]byte(content), []string{assignment}); err == nil {
 			if s, err := Parse(changed); err == nil && s.Duration <= 0 {

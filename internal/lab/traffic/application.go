@@ -94,11 +94,17 @@ func (a *Application) RunPage(ctx context.Context, label string, size int64, obj
 // unless rate is 0.
 func NewDownload(label string, size int64, rate float64) Request {
 	request := Request{Label: label, DownBytes: size}
-	if rate > 0 {
-		request.ChunkSize = max(1, int(rate*PacingInterval.Seconds()))
-		request.Interval = time.Duration(float64(request.ChunkSize) / rate * float64(time.Second))
-	}
+	request.SetPace(rate, PacingInterval)
 	return request
+}
+
+// SetPace makes the senders write rate bytes per second, in chunks about interval
+// apart. A rate of 0 changes nothing.
+func (r *Request) SetPace(rate float64, interval time.Duration) {
+	if rate > 0 {
+		r.ChunkSize = max(1, int(math.Round(rate*interval.Seconds())))
+		r.Interval = time.Duration(float64(r.ChunkSize) / rate * float64(time.Second))
+	}
 }
 
 // NewUpload is NewDownload in the other direction, with a one-byte confirmation.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/payload"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 
 // flow is one direction of a stream, shared by its sender and its receiver.
 type flow struct {
-	payload Payload
+	payload payload.Payload
 	// mutex guards the fields below.
 	mutex     sync.Mutex
 	record    history.Flow
@@ -50,7 +52,7 @@ func (f *flow) write(writer io.Writer, buffer []byte, byteCount int) error {
 // send writes byteCount bytes in chunks, one per interval. Chunks that a blocked
 // write delays are sent as soon as it returns.
 func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chunkSize int, interval time.Duration) error {
-	buffer := make([]byte, 0, chunkSize+2*signatureSize)
+	buffer := make([]byte, 0, chunkSize+2*payload.SignatureSize)
 	for due := time.Now(); byteCount > 0; due = due.Add(interval) {
 		if !Sleep(ctx, time.Until(due)) {
 			return ctx.Err()
@@ -67,8 +69,8 @@ func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chun
 // receive verifies the flow until it ends, calling onProgress with the total
 // after each read. An end after ctx is done counts as a cancellation.
 func (f *flow) receive(ctx context.Context, reader io.Reader, onProgress func(receivedBytes int64)) history.Ending {
-	bufferSize := min(bufferSize, f.record.Size+signatureSize)
-	buffer, scratch := make([]byte, bufferSize), make([]byte, bufferSize+2*signatureSize)
+	bufferSize := min(bufferSize, f.record.Size+payload.SignatureSize)
+	buffer, scratch := make([]byte, bufferSize), make([]byte, bufferSize+2*payload.SignatureSize)
 	for offset := int64(0); ; {
 		size, err := reader.Read(buffer)
 		expected := f.payload.Generate(scratch, offset, int(min(int64(size), f.record.Size-offset)))
@@ -79,7 +81,7 @@ func (f *flow) receive(ctx context.Context, reader io.Reader, onProgress func(re
 		}
 		switch {
 		case validSize < size:
-			return f.finish(history.Mismatched, f.payload.findDisplacement(buffer[validSize:size], offset))
+			return f.finish(history.Mismatched, f.payload.FindDisplacement(buffer[validSize:size], offset))
 		case err == nil:
 		case ctx.Err() != nil:
 			return f.finish(history.Cancelled, 0)
@@ -133,11 +135,5 @@ func (f *flow) finish(ending history.Ending, displacement int64) history.Ending 
 
 // Sleep waits for duration and returns true, or returns false when ctx ends.
 func Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
+	return ctx.Err() == nil && (duration <= 0 || backoff.Sleep(ctx, duration) == nil)
 }

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"pathfrost.org/pathfrost/internal/lab/payload"
 )
 
 // PageLoadedExpression is a JavaScript promise, in a page of a Site, of the
@@ -75,7 +77,7 @@ func (s *Site) GetPageURL(objectCount int, size int64) string {
 }
 
 func generateObject(index, size int) []byte {
-	return NewPayload(uint64(index), false).Generate(nil, 0, size)
+	return payload.New(uint64(index), false).Generate(nil, 0, size)
 }
 
 func getObjectURL(server *httptest.Server, index, size int) string {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/payload"
 )
 
 // Request describes one stream. The application sends UpBytes, then the origin
@@ -40,8 +41,8 @@ type stream struct {
 func newStream(ctx context.Context, id uint64, client string, request Request) *stream {
 	request.ChunkSize = cmp.Or(request.ChunkSize, int(min(bufferSize, max(request.UpBytes, request.DownBytes))))
 	s := &stream{ctx: ctx, request: request, record: history.Stream{ID: id, Client: client, Label: request.Label, Start: time.Now()}}
-	s.up.payload, s.up.record.Size = NewPayload(id, true), request.UpBytes
-	s.down.payload, s.down.record.Size = NewPayload(id, false), request.DownBytes
+	s.up.payload, s.up.record.Size = payload.New(id, true), request.UpBytes
+	s.down.payload, s.down.record.Size = payload.New(id, false), request.DownBytes
 	return s
 }
 

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/payload"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -141,9 +142,9 @@ func TestCancellationIsNoViolation(t *testing.T) {
 }
 
 func TestPayloadDependsOnlyOnOffset(t *testing.T) {
-	content := NewPayload(7, false)
+	content := payload.New(7, false)
 	whole := content.Generate(nil, 0, 1000)
-	if bytes.Equal(whole, NewPayload(7, true).Generate(nil, 0, 1000)) || bytes.Equal(whole, NewPayload(8, false).Generate(nil, 0, 1000)) {
+	if bytes.Equal(whole, payload.New(7, true).Generate(nil, 0, 1000)) || bytes.Equal(whole, payload.New(8, false).Generate(nil, 0, 1000)) {
 		t.Error("two flows have the same payload")
 	}
 	rapid.Check(t, func(t *rapid.T) {

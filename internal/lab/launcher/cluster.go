@@ -1,0 +1,161 @@
+package launcher
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/lab/process"
+)
+
+const (
+	// StartTimeout allows for a browser, or twenty nodes, starting on a busy two-core machine.
+	StartTimeout      = 90 * time.Second
+	readyPollInterval = 20 * time.Millisecond
+	// outputTimeout bounds the wait for the output of an exited process, whose own children may hold the pipe.
+	outputTimeout = time.Second
+)
+
+// Namespace is a network namespace in which a node runs.
+type Namespace interface {
+	Enter() error
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Node describes one process.
+type Node struct {
+	process.Entry
+	// Binary replaces Cluster.Binary, and Arguments follow it.
+	Binary    string
+	Arguments []string
+	// Environment holds KEY=VALUE pairs to add.
+	Environment []string
+	// Namespace is nil for the caller's own.
+	Namespace Namespace
+	// OnLine, if set, receives each line of output, which it must not keep.
+	OnLine func(line []byte)
+}
+
+// NewNode returns a node that runs a role with a configuration file and further flags.
+func NewNode(role, name, configPath string, flags ...string) Node {
+	return Node{Entry: process.Entry{Role: role, Name: name}, Arguments: append([]string{role, "--config", configPath}, flags...)}
+}
+
+// Cluster runs nodes as child processes. It is safe for concurrent use.
+type Cluster struct {
+	process.Group
+	// Binary is the pathfrost command.
+	Binary string
+	// LogDirectory must exist. Each node's output is appended to NAME.log there.
+	LogDirectory string
+}
+
+// GetLogPath returns the log file of a node.
+func (c *Cluster) GetLogPath(name string) string { return filepath.Join(c.LogDirectory, name+".log") }
+
+// StartNode starts the node's process.
+func (c *Cluster) StartNode(node Node) (*process.Process, error) {
+	logFile, err := os.OpenFile(c.GetLogPath(node.Name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if node.Binary == "" {
+		node.Binary = c.Binary
+	}
+	command := exec.Command(node.Binary, node.Arguments...)
+	// The user's PATHFROST_LINK must not point a node at a real deployment.
+	command.Env = append(slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "PATHFROST_") }), node.Environment...)
+	if command.Stdout = logFile; node.OnLine != nil {
+		command.Stdout = io.MultiWriter(logFile, &lineWriter{onLine: node.OnLine})
+	}
+	command.Stderr, command.WaitDelay = command.Stdout, outputTimeout
+	var prepareThread func() error
+	if node.Namespace != nil {
+		prepareThread = node.Namespace.Enter
+	}
+	child, err := c.Start(node.Entry, command, prepareThread)
+	if err != nil {
+		return nil, errors.Join(err, logFile.Close())
+	}
+	go func() {
+		<-child.Done()
+		_ = logFile.Close()
+	}()
+	return child, nil
+}
+
+// WaitUntilReady waits for the readiness endpoint that a server's configuration names.
+func (c *Cluster) WaitUntilReady(ctx context.Context, child *process.Process, configPath string, namespace Namespace) error {
+	var settings map[string]any
+	if err := config.ReadFile(configPath, &settings); err != nil {
+		return err
+	}
+	transport := &http.Transport{}
+	if namespace != nil {
+		transport.DialContext = namespace.DialContext
+	}
+	return c.WaitForURL(ctx, child, &http.Client{Transport: transport}, fmt.Sprintf("http://%s/readyz", settings["metrics_listen"]))
+}
+
+// WaitForURL polls url until it returns status 200, child exits or StartTimeout passes.
+func (c *Cluster) WaitForURL(ctx context.Context, child *process.Process, client *http.Client, url string) error {
+	ctx, cancel := context.WithTimeout(ctx, StartTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	for {
+		if response, err := client.Do(request); err == nil {
+			_ = response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				return nil
+			}
+		}
+		select {
+		case <-child.Done():
+			return c.DescribeExit(child)
+		case <-ctx.Done():
+			return fmt.Errorf("%s did not become ready (see %s): %w", child.Name, c.GetLogPath(child.Name), ctx.Err())
+		case <-time.After(readyPollInterval):
+		}
+	}
+}
+
+// DescribeExit returns an error with the last line that an exited child wrote.
+func (c *Cluster) DescribeExit(child *process.Process) error {
+	exitError := child.Wait()
+	content, _ := os.ReadFile(c.GetLogPath(child.Name))
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return fmt.Errorf("%s exited (%v): %s", child.Name, exitError, lines[len(lines)-1]) //nolint:errorlint // exitError may be nil.
+}
+
+// lineWriter splits a process's output into lines.
+type lineWriter struct {
+	onLine      func([]byte)
+	partialLine []byte
+}
+
+func (w *lineWriter) Write(data []byte) (int, error) {
+	w.partialLine = append(w.partialLine, data...)
+	for {
+		line, rest, found := bytes.Cut(w.partialLine, []byte("\n"))
+		if !found {
+			return len(data), nil
+		}
+		w.partialLine = rest
+		w.onLine(line)
+	}
+}
