@@ -10,6 +10,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -133,7 +134,7 @@ func (r *Relay) checkMappedAddress(answer carrier.Descriptor) {
 // overdueSetupTimeout. The prober decides, so no client can demote the relay by
 // failing on purpose; the rate limit at most doubles the probes' load.
 func (r *Relay) retestIfUnconnected(setup context.Context) {
-	if sleep(setup, overdueSetupTimeout) != nil {
+	if backoff.Sleep(setup, overdueSetupTimeout) != nil {
 		return
 	}
 	r.mutex.Lock()

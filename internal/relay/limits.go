@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -61,20 +60,5 @@ func (u *Usage) advanceTo(now time.Time) {
 	year, month, day := now.Date()
 	if today := year*10000 + int(month)*100 + day; today != u.Day {
 		*u = Usage{Day: today}
-	}
-}
-
-// sleep returns the cause of ctx if it ends within duration.
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

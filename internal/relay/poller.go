@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -43,7 +44,7 @@ func (r *Relay) runPollLoop(ctx context.Context, onRegistered func()) {
 		stepContext, interrupt := context.WithCancel(ctx)
 		err := p.runStep(stepContext, interrupt)
 		if err != nil && stepContext.Err() == nil {
-			_ = sleep(stepContext, p.handleFailure(err)) // An interruption retries at once.
+			_ = backoff.Sleep(stepContext, p.handleFailure(err)) // An interruption retries at once.
 		}
 		interrupt()
 	}
@@ -69,10 +70,10 @@ func (p *poller) runStep(ctx context.Context, interrupt context.CancelFunc) erro
 		// The broker's reply may bring a directory with other bridges.
 		_, _ = r.signaler.PostAnswers(ctx, nil, nil)
 		r.checkBridge(ctx)
-		return sleep(ctx, maxBackoff/2+rand.N(maxBackoff/2)) // A successful check interrupts it.
+		return backoff.Sleep(ctx, maxBackoff/2+rand.N(maxBackoff/2)) // A successful check interrupts it.
 	case pauseReason != "":
 		defer r.config.OnChange()
-		return sleep(ctx, pauseCheckInterval)
+		return backoff.Sleep(ctx, pauseCheckInterval)
 	case !isWaiting:
 		return p.checkBroker(ctx)
 	}
@@ -115,7 +116,7 @@ func (p *poller) sendPoll(ctx context.Context, poll signaling.Poll) error {
 		return nil
 	}
 	if len(result.Offers) == 0 {
-		return sleep(ctx, minPollInterval-result.Age)
+		return backoff.Sleep(ctx, minPollInterval-result.Age)
 	}
 	p.acceptOffers(result)
 	return nil
@@ -169,8 +170,7 @@ func (p *poller) handleFailure(err error) time.Duration {
 	if p.failureCount >= unreachableFailureCount {
 		r.setBrokerState(StateBrokerUnreachable)
 	}
-	backoff := min(minBackoff<<min(p.failureCount-1, 16), maxBackoff)
-	return backoff/2 + rand.N(backoff/2)
+	return backoff.Exponential{Initial: minBackoff, Limit: maxBackoff}.GetDelay(p.failureCount - 1)
 }
 
 func (r *Relay) setBrokerState(state State) {

@@ -5,6 +5,7 @@ package web
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	assets "pathfrost.org/pathfrost/web"
@@ -84,12 +87,25 @@ func (s Site) Export(outputDirectory string) error {
 	return nil
 }
 
+// compressText returns nil for the core, which is already compressed.
+func compressText(path string, content []byte) []byte {
+	if path == CorePath {
+		return nil
+	}
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write(content) // Writes to memory never fail.
+	_ = compressor.Close()
+	return compressed.Bytes()
+}
+
 // NewHandler serves the site. The content security policy is in the HTML, so
 // that an exported copy has it too.
 func (s Site) NewHandler() http.Handler {
 	mux := http.NewServeMux()
 	for path, content := range s {
-		entityTag := fmt.Sprintf(`"%x"`, sha256.Sum256(content))
+		// The tag is weak because both encodings share it.
+		entityTag, compressed := fmt.Sprintf(`W/"%x"`, sha256.Sum256(content)), compressText(path, content)
 		serveFile := func(writer http.ResponseWriter, request *http.Request) {
 			header := writer.Header()
 			header.Set("ETag", entityTag)
@@ -101,7 +117,13 @@ func (s Site) NewHandler() http.Handler {
 				// The Windows registry may map .js to text/plain, which browsers refuse as a module.
 				header.Set("Content-Type", "text/javascript; charset=utf-8")
 			}
-			http.ServeContent(writer, request, path, time.Time{}, bytes.NewReader(content))
+			body := content
+			header.Set("Vary", "Accept-Encoding")
+			if compressed != nil && httpguts.HeaderValuesContainsToken(request.Header.Values("Accept-Encoding"), "gzip") {
+				header.Set("Content-Encoding", "gzip")
+				body = compressed
+			}
+			http.ServeContent(writer, request, path, time.Time{}, bytes.NewReader(body))
 		}
 		mux.HandleFunc("GET /"+path, serveFile)
 		if path == "index.html" {

@@ -98,6 +98,19 @@ func TestSecondTabTakesOverFromAFrozenOne(t *testing.T) {
 	}
 }
 
+func TestCoreHasTimersWithoutItsWorker(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	v := b.startBrowser(browser.Chromium, b.addHomeHost(network.PortRestricted))
+	p := v.openPage(b.pageURL + "?debug")
+	p.waitForState("off")
+	evaluate[any](p, `!(window.Worker = class extends Worker { constructor() { super("missing.js"); } })`)
+	b.signalRoles(syscall.SIGKILL, "front")
+	p.clickSwitch()
+	// Only a timer starts the next attempt.
+	require.WaitUntil(t, waitTimeout, "three failed requests", func() bool { return v.countEvents("poll_failed") >= 3 })
+}
+
 // The other relays share the page's public address.
 func TestCrowdedNetworkIsReported(t *testing.T) {
 	t.Parallel()

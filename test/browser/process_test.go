@@ -3,6 +3,7 @@
 package browser
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -35,6 +36,15 @@ func (v *volunteer) signalAll(signal syscall.Signal) {
 	for _, stat := range v.listProcesses() {
 		_ = syscall.Kill(stat.PID, signal) // It may have exited.
 	}
+}
+
+// describeProcesses tells a page that hangs from one whose process is dead or stopped.
+func (v *volunteer) describeProcesses() string {
+	description := "browser processes:"
+	for _, stat := range v.listProcesses() {
+		description += fmt.Sprintf(" %s (%d, state %s)", stat.Comm, stat.PID, stat.State)
+	}
+	return description
 }
 
 func (v *volunteer) getCPUTime() (total time.Duration) {

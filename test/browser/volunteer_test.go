@@ -57,6 +57,9 @@ func (b *testbed) startBrowserWithProfile(browserName string, host *network.Host
 	})
 	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
+		if b.t.Failed() {
+			b.t.Log(v.describeProcesses())
+		}
 		v.Close()
 		v.mutex.Lock()
 		defer v.mutex.Unlock()

@@ -8,12 +8,21 @@ const worker = new Worker(new URL("timer-worker.js", import.meta.url));
 /** @type {Map<number, () => void>} */
 const callbacks = new Map();
 let nextId = 1;
+let hasWorkerFailed = false;
 
-/** @param {MessageEvent<number>} event */
-worker.onmessage = ({ data: id }) => {
+/** @param {number} id */
+function fireTimer(id) {
   const callback = callbacks.get(id);
   callbacks.delete(id);
   callback?.();
+}
+
+worker.addEventListener("message", ({ data }) => fireTimer(data));
+// If the worker's script fails to load, no timeout of the core would ever expire. The
+// runtime sets a timer again when it fires early.
+worker.onerror = () => {
+  hasWorkerFailed = true;
+  [...callbacks.keys()].forEach(fireTimer);
 };
 
 /**
@@ -22,7 +31,8 @@ worker.onmessage = ({ data: id }) => {
  */
 export function setTimeout(callback, delayMs) {
   callbacks.set(nextId, callback);
-  worker.postMessage({ id: nextId, delayMs });
+  if (hasWorkerFailed) window.setTimeout(fireTimer, delayMs, nextId);
+  else worker.postMessage({ id: nextId, delayMs });
   return nextId++;
 }
 

@@ -23,9 +23,9 @@ const (
 	// MaxCandidates bounds the addresses that one peer can make another send to.
 	MaxCandidates = 6
 	// MaxDescriptorSize bounds an encoded Descriptor.
-	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + 1 + maxSCTPInitSize + maxGuessesSize
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + maxGuessesSize
 
-	descriptorVersion  = 1
+	descriptorVersion  = 2
 	flagMasksHelloTime = 0x01
 	flagIPv6Only       = 0x02
 	flagHasGuesses     = 0x04
@@ -33,8 +33,6 @@ const (
 	minUfragLength      = 4
 	minPasswordLength   = 22
 	maxCredentialLength = 64
-	// maxSCTPInitSize is twice the INIT chunk of pion or Chromium.
-	maxSCTPInitSize = 96
 )
 
 // CandidateType says how a candidate's address was found.
@@ -74,9 +72,6 @@ type Descriptor struct {
 	Fingerprint [32]byte
 	// Candidates may be empty: a peer can be found by the source of its checks.
 	Candidates []Candidate
-	// SCTPInit is the peer's INIT chunk, or empty. If both descriptors have
-	// one, the SCTP handshake is skipped (SNAP).
-	SCTPInit []byte
 	// MasksHelloTime is set by a native answerer, which masks the timestamp that
 	// pion puts in its ClientHello.
 	MasksHelloTime bool
@@ -97,9 +92,6 @@ func (d Descriptor) Validate() error {
 	}
 	if len(d.Candidates) > MaxCandidates {
 		return fmt.Errorf("descriptor has %d candidates, limit is %d", len(d.Candidates), MaxCandidates)
-	}
-	if len(d.SCTPInit) > maxSCTPInitSize {
-		return fmt.Errorf("descriptor has an SCTP INIT of %d bytes, limit is %d", len(d.SCTPInit), maxSCTPInitSize)
 	}
 	for index, candidate := range d.Candidates {
 		if !candidate.isValid() {
@@ -192,7 +184,6 @@ func (d Descriptor) Marshal() []byte {
 		encoded = lengthprefix.AppendShort(append(encoded, uint8(candidate.Type)), candidate.Address.Addr().AsSlice())
 		encoded = append(encoded, uint8(port>>8), uint8(port))
 	}
-	encoded = lengthprefix.AppendShort(encoded, d.SCTPInit)
 	if d.Guesses.Count > 0 {
 		encoded = d.Guesses.appendTo(encoded)
 	}
@@ -206,7 +197,7 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		descriptor                     Descriptor
 		input                          = cryptobyte.String(encoded)
 		version, flags, candidateCount uint8
-		ufrag, password, sctpInit      cryptobyte.String
+		ufrag, password                cryptobyte.String
 	)
 	if !input.ReadUint8(&version) || version != descriptorVersion {
 		return Descriptor{}, fmt.Errorf("descriptor has version %d, expected %d", version, descriptorVersion)
@@ -223,14 +214,13 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		address, _ := netip.AddrFromSlice(addressBytes) // Validate rejects the zero address.
 		descriptor.Candidates = append(descriptor.Candidates, Candidate{CandidateType(candidateType), netip.AddrPortFrom(address, port)})
 	}
-	isComplete = isComplete && input.ReadUint8LengthPrefixed(&sctpInit) && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
+	isComplete = isComplete && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
 	if !isComplete || !input.Empty() {
 		return Descriptor{}, errors.New("descriptor is truncated or has trailing bytes")
 	}
 	descriptor.Ufrag, descriptor.Password = string(ufrag), string(password)
 	descriptor.IsIPv6Only = flags&flagIPv6Only != 0
 	descriptor.MasksHelloTime = flags&flagMasksHelloTime != 0 // Other flags are for later versions.
-	descriptor.SCTPInit = append([]byte(nil), sctpInit...)
 	if err := descriptor.Validate(); err != nil {
 		return Descriptor{}, err
 	}

@@ -18,7 +18,6 @@ func drawDescriptor(t *rapid.T) carrier.Descriptor {
 		Ufrag:       rapid.StringMatching(`[A-Za-z0-9+/]{4,64}`).Draw(t, "ufrag"),
 		Password:    rapid.StringMatching(`[A-Za-z0-9+/]{22,64}`).Draw(t, "password"),
 		Fingerprint: [32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "fingerprint")),
-		SCTPInit:    append([]byte(nil), rapid.SliceOfN(rapid.Byte(), 0, 96).Draw(t, "init")...),
 	}
 	for range rapid.IntRange(0, 10).Draw(t, "candidate count") {
 		size := rapid.SampledFrom([]int{4, 16}).Draw(t, "address size")
@@ -92,7 +91,6 @@ func TestInvalidDescriptorsAreRefused(t *testing.T) {
 		"ufrag has a character": func(d *carrier.Descriptor) { d.Ufrag = "ab\r\na=candidate:cd" },
 		"password has length":   func(d *carrier.Descriptor) { d.Password = "short" },
 		"has 7 candidates":      func(d *carrier.Descriptor) { d.Candidates = slices.Repeat([]carrier.Candidate{candidate}, 7) },
-		"SCTP INIT of 97":       func(d *carrier.Descriptor) { d.SCTPInit = make([]byte, 97) },
 		"candidate 0": func(d *carrier.Descriptor) {
 			d.Candidates = []carrier.Candidate{{Address: netip.MustParseAddrPort("[::ffff:10.0.0.1]:5000")}}
 		},

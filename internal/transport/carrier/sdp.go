@@ -1,7 +1,6 @@
 package carrier
 
 import (
-	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -33,9 +32,6 @@ func (d Descriptor) FormatSDP(sdpType SDPType) string {
 		"a=ice-ufrag:" + d.Ufrag, "a=ice-pwd:" + d.Password,
 		"a=fingerprint:sha-256 " + strings.ReplaceAll(fmt.Sprintf("% X", d.Fingerprint[:]), " ", ":"),
 		"a=setup:" + setup, "a=sctp-port:5000", "a=max-message-size:" + strconv.Itoa(MaxDatagramSize),
-	}
-	if len(d.SCTPInit) > 0 {
-		lines = append(lines, "a=sctp-init:"+base64.StdEncoding.EncodeToString(d.SCTPInit))
 	}
 	for index, candidate := range d.Candidates {
 		if candidate.Type != Deferred {
@@ -93,8 +89,6 @@ func ParseSDP(text string) (Descriptor, error) {
 			if digest, isSHA256 := strings.CutPrefix(strings.ToLower(value), "sha-256 "); isSHA256 {
 				fingerprint, err = hex.DecodeString(strings.ReplaceAll(digest, ":", ""))
 			}
-		case "a=sctp-init":
-			descriptor.SCTPInit, err = base64.StdEncoding.DecodeString(value)
 		case "a=candidate":
 			if candidate, isUsable := ParseCandidate(value); isUsable {
 				descriptor.AddCandidate(candidate)
