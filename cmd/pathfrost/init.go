@@ -1,13 +1,13 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/config"
 )
 
 func newInitCommand() *cobra.Command {
@@ -24,21 +24,17 @@ func newInitCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("spec", "brokers")
 	command.MarkFlagsMutuallyExclusive("spec", "bridges")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		var spec deployment.Spec
-		var ports deployment.PortAllocator
+		var created *deployment.Deployment
 		var err error
 		if *specPath != "" {
-			spec, err = deployment.ReadSpec(*specPath)
+			created, err = generateFromFile(*specPath, arguments[0])
 		} else {
-			spec = deployment.NewLoopbackSpec(*brokerCount, *bridgeCount, &ports)
+			var ports deployment.PortAllocator
+			spec := deployment.NewLoopbackSpec(*brokerCount, *bridgeCount, &ports)
+			if err = ports.Release(); err == nil {
+				created, err = deployment.Generate(spec, arguments[0])
+			}
 		}
-		if err := errors.Join(err, ports.Release()); err != nil {
-			return err
-		}
-		if err := spec.ValidateSettings(getDefaultsByRole()); err != nil {
-			return fmt.Errorf("%s: %w", *specPath, err)
-		}
-		created, err := deployment.Generate(spec, arguments[0])
 		if err != nil {
 			return err
 		}
@@ -56,4 +52,19 @@ func newInitCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func generateFromFile(specPath, outputDirectory string) (*deployment.Deployment, error) {
+	text, err := config.ReadText(specPath)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := deployment.ParseSpec(specPath, text)
+	if err != nil {
+		return nil, err
+	}
+	if err := spec.ValidateSettings(getDefaultsByRole()); err != nil {
+		return nil, fmt.Errorf("%s: %w", specPath, err)
+	}
+	return deployment.GenerateFromText(text, outputDirectory)
 }

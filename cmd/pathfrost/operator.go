@@ -1,8 +1,9 @@
 package main
 
 import (
-	"context"
-	"io"
+	"cmp"
+	"encoding/json"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,15 +11,36 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/operator"
 )
 
+// defaultStatusWindow holds several hundred offers at full size, and is a short wait.
+const defaultStatusWindow = 3 * time.Second
+
 func newStatusCommand() *cobra.Command {
-	return newOperatorCommand("status", "Show the nodes, the relay pool, match success and refusals", operator.WriteStatus)
+	var isJSON bool
+	var window time.Duration
+	command := newOperatorCommand("status", "Show the nodes, the relay pool, users, match success and refusals", func(command *cobra.Command, opened *deployment.Deployment) error {
+		status, err := operator.FetchStatus(command.Context(), opened, window)
+		if err != nil {
+			return err
+		}
+		if !isJSON {
+			return cmp.Or(status.WriteText(command.OutOrStdout()), status.CheckNodes())
+		}
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return cmp.Or(encoder.Encode(status), status.CheckNodes())
+	})
+	command.Flags().BoolVar(&isJSON, "json", false, "write JSON in place of tables")
+	command.Flags().DurationVar(&window, "window", defaultStatusWindow, "how long to measure rates for; 0 skips them")
+	return command
 }
 
 func newCheckCommand() *cobra.Command {
-	return newOperatorCommand("check", "Test ports, certificates, node links and fronts; takes 20 s", operator.Check)
+	return newOperatorCommand("check", "Test ports, certificates, node links, exits and fronts; takes 20 s", func(command *cobra.Command, opened *deployment.Deployment) error {
+		return operator.Check(command.Context(), opened, command.OutOrStdout())
+	})
 }
 
-func newOperatorCommand(name, short string, run func(context.Context, *deployment.Deployment, io.Writer) error) *cobra.Command {
+func newOperatorCommand(name, short string, run func(*cobra.Command, *deployment.Deployment) error) *cobra.Command {
 	return &cobra.Command{
 		Use:   name + " DIRECTORY",
 		Short: short,
@@ -28,7 +50,7 @@ func newOperatorCommand(name, short string, run func(context.Context, *deploymen
 			if err != nil {
 				return err
 			}
-			return run(command.Context(), opened, command.OutOrStdout())
+			return run(command, opened)
 		},
 	}
 }

@@ -1,18 +1,36 @@
 package broker
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// writeCountryDatabase writes a MaxMind-format IPv4 database that places
-// 192.0.2.0/24 in country XA: a chain of 24 nodes with 24-bit records.
+func encodeText(text string) []byte { return append([]byte{0x40 | byte(len(text))}, text...) }
+
+// encodeMap takes pairs of a key and an encoded value.
+func encodeMap(pairs ...string) string {
+	encoded := []byte{0xe0 | byte(len(pairs)/2)}
+	for pair := range slices.Chunk(pairs, 2) {
+		encoded = slices.Concat(encoded, encodeText(pair[0]), []byte(pair[1]))
+	}
+	return string(encoded)
+}
+
+// writeCountryDatabase writes a database that has 192.0.2.0/24 in country XA.
 func writeCountryDatabase(t *testing.T) string {
+	return writeDatabase(t, encodeMap("country", encodeMap("iso_code", string(encodeText("XA")))))
+}
+
+// writeDatabase writes a MaxMind-format IPv4 database with one record, for
+// 192.0.2.0/24: a chain of 24 nodes with 24-bit records.
+func writeDatabase(t *testing.T, record string) string {
 	const nodeCount, network, separatorSize = 24, 192<<16 | 2, 16
-	encodeText := func(text string) []byte { return append([]byte{0x40 | byte(len(text))}, text...) }
 	encodeNumber := func(key string, value byte) []byte { return append(encodeText(key), 0xa1, value) }
 	var tree []byte
 	for depth := range nodeCount {
@@ -26,7 +44,7 @@ func writeCountryDatabase(t *testing.T) string {
 	}
 	path := filepath.Join(t.TempDir(), "countries.mmdb")
 	content := slices.Concat(tree, make([]byte, separatorSize),
-		[]byte{0xe1}, encodeText("country"), []byte{0xe1}, encodeText("iso_code"), encodeText("XA"),
+		[]byte(record),
 		[]byte("\xab\xcd\xefMaxMind.com\xe4"), encodeNumber("node_count", nodeCount), encodeNumber("record_size", 24),
 		encodeNumber("ip_version", 4), encodeNumber("binary_format_major_version", 2))
 	if err := os.WriteFile(path, content, 0o600); err != nil {
@@ -55,6 +73,31 @@ func TestInvalidConfigNamesItsKey(t *testing.T) {
 		}
 		if err == nil || !strings.HasPrefix(err.Error(), key+":") {
 			t.Errorf("error is %v, expected one that starts with %s", err, key)
+		}
+	}
+}
+
+func TestExclusionWorksWithEachLayoutOrIsRefused(t *testing.T) {
+	code, name := string(encodeText("XA")), string(encodeText("Xanadu"))
+	for layout, testCase := range map[string]struct{ record, expectedError string }{
+		"MaxMind":          {record: encodeMap("country", encodeMap("iso_code", code))},
+		"registered only":  {record: encodeMap("registered_country", encodeMap("iso_code", code))},
+		"IPinfo":           {record: encodeMap("country", code, "country_name", name)},
+		"IPinfo Lite":      {record: encodeMap("country", name, "country_code", code)},
+		"AS numbers":       {encodeMap("as_name", name), "geoip_file: no record"},
+		"mistyped country": {encodeMap("country", string(encodeText("XB"))), "excluded_countries: geoip_file has no address"},
+	} {
+		g, err := loadGeography(Config{GeoIPFile: writeDatabase(t, testCase.record), ExcludedCountries: []string{"xa"}})
+		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.HasPrefix(err.Error(), testCase.expectedError) {
+			t.Errorf("%s: error is %v, expected %q", layout, err, testCase.expectedError)
+		}
+		for address, expected := range map[string]signaling.Reason{
+			"192.0.2.7": signaling.ReasonExcludedCountry, "64:ff9b::c000:207": signaling.ReasonExcludedCountry,
+			"192.0.3.7": signaling.ReasonNone, "2001:db8::7": signaling.ReasonExcludedNetwork,
+		} {
+			if err == nil && g.checkRelayAddress(netip.MustParseAddr(address)) != expected {
+				t.Errorf("%s: the result for %s is not %v", layout, address, expected)
+			}
 		}
 	}
 }

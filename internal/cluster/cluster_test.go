@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -179,5 +181,33 @@ func TestOneMemberHoldsBoundedLinks(t *testing.T) {
 	}
 	if err := openLink("bridge-1"); linkCount > 128 || err != nil {
 		t.Fatalf("one member held %d links, expected at most 128; link of another member: %v", linkCount, err)
+	}
+}
+
+func TestRevokedNodeLearnsOfItButNotTheManifest(t *testing.T) {
+	c := startCluster(t)
+	revoked, previousVersion := c.Nodes["bridge-1"], c.Manifest.Directory.Version
+	require.NoError(t, revoked.Member.CheckMembership())
+	c.Publish(t, "bridge-1")
+	require.WaitUntil(t, 3*time.Minute, "the node knows that it is revoked", func() bool { return revoked.Member.CheckMembership() != nil })
+	restarted, err := cluster.Open(revoked.StateDirectory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	if err := restarted.CheckMembership(); err == nil || !strings.Contains(err.Error(), "bridge-1 is revoked") || restarted.View().Directory.Version != previousVersion {
+		t.Errorf("after a restart the error is %v and the version %#x", err, restarted.View().Directory.Version)
+	}
+	require.NoError(t, c.Nodes["broker-1"].Member.CheckMembership())
+}
+
+func TestPublishReportsSettingsThatANodeCannotApply(t *testing.T) {
+	c := startCluster(t)
+	node := c.Nodes["broker-1"]
+	require.NoError(t, node.Member.WatchSettings(func(view *cluster.View) error {
+		_, err := cluster.ApplySettings(view, struct{}{})
+		return err
+	}))
+	c.SetSettings(cluster.RoleBroker, "later_key = 1")
+	c.Sign(t)
+	if err := cluster.Publish(t.Context(), node.Member.Certificate(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) || !strings.Contains(err.Error(), "later_key") {
+		t.Errorf("error is %v, expected ErrNotApplied with the key", err)
 	}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// fetchProtocol: the dialer sends its version (8 bytes), and the peer sends its
-	// manifest if that is newer, then closes.
+	// manifest if that is newer, or its roster to a dialer that is not a member, then closes.
 	fetchProtocol = "pathfrost-fetch/1"
 	// publishProtocol: the dialer sends a manifest and half-closes. The peer sends
 	// the version that it then has (8 bytes) and the text of any error, then closes.
@@ -66,7 +67,7 @@ func (m *Member) fetchManifest(ctx context.Context, nodeName string) error {
 	}
 	defer conn.Close()
 	signed, err := exchange(ctx, conn.Conn, binary.BigEndian.AppendUint64(nil, m.View().Directory.Version), maxManifestSize)
-	if err != nil || len(signed) == 0 {
+	if err != nil || len(signed) == 0 || m.readRoster(signed) {
 		return err
 	}
 	if err := m.Update(signed); err != nil {
@@ -95,7 +96,9 @@ func (m *Member) servePublication(conn *tls.Conn) {
 	if err != nil {
 		return
 	}
-	err = m.Update(signed)
+	if err = m.Update(signed); err == nil {
+		err = m.getSettingsError()
+	}
 	reply := binary.BigEndian.AppendUint64(nil, m.View().Directory.Version)
 	if err != nil {
 		reply = append(reply, err.Error()...)
@@ -103,7 +106,7 @@ func (m *Member) servePublication(conn *tls.Conn) {
 	_, _ = conn.Write(reply)
 }
 
-// Publish sends manifest to node and returns nil once the node has saved it.
+// Publish sends manifest to node and returns nil once the node has saved and applied it.
 func Publish(ctx context.Context, certificate tls.Certificate, node Node, manifest *Manifest) error {
 	conn, err := DialNode(ctx, certificate, node, publishProtocol)
 	if err != nil {
@@ -116,6 +119,8 @@ func Publish(ctx context.Context, certificate tls.Certificate, node Node, manife
 		return err
 	case len(reply) < 8:
 		return errors.New("node closed the link without a reply")
+	case bytes.HasPrefix(reply[8:], []byte(ErrNotApplied.Error())):
+		return fmt.Errorf("%w: %q", ErrNotApplied, bytes.TrimLeft(reply[8+len(ErrNotApplied.Error()):], ": "))
 	case len(reply) > 8:
 		return fmt.Errorf("node reports: %q", reply[8:])
 	}

@@ -148,6 +148,10 @@ func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
 		m.servePublication(conn)
 		return nil
 	}
+	if _, isMember := m.View().findPeer(getPeerKey(conn.ConnectionState())); !isMember && conn.ConnectionState().NegotiatedProtocol == fetchProtocol {
+		m.serveRoster(conn)
+		return nil
+	}
 	if conn.SetDeadline(time.Time{}) != nil {
 		return nil
 	}

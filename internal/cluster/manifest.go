@@ -66,6 +66,9 @@ type Manifest struct {
 	SigningKey ed25519.PublicKey
 	// Signed is the document that this value was parsed from.
 	Signed []byte
+
+	// signedRoster is empty in a manifest of the first release.
+	signedRoster []byte
 }
 
 // FindNode returns the node with the given name.
@@ -115,6 +118,7 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 		builder.AddBytes(node.SealingKey[:])
 	})
 	addSettings(&builder, nodes)
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signRoster(signer, sequence, nodes)) })
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
@@ -136,7 +140,8 @@ func ParseManifest(rootKey ed25519.PublicKey, signed []byte) (*Manifest, error) 
 	manifest := &Manifest{SigningKey: document.SigningKey, Signed: signed}
 	var signedDirectory cryptobyte.String
 	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
-		!readSettings(&document.Payload, manifest.Nodes) {
+		!readSettings(&document.Payload, manifest.Nodes) ||
+		!document.Payload.Empty() && !document.Payload.ReadUint16LengthPrefixed((*cryptobyte.String)(&manifest.signedRoster)) {
 		return nil, errors.New("manifest: payload is malformed")
 	}
 	if manifest.Directory, err = directory.Parse(rootKey, signedDirectory); err != nil {

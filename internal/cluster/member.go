@@ -40,10 +40,14 @@ type Member struct {
 	manifestPath string
 	logger       *slog.Logger
 	view         atomic.Pointer[View]
+	// revokedVersion is the newest manifest that is known not to list this node.
+	revokedVersion atomic.Uint64
 
-	// mutex guards links and orders updates of view and of the manifest file.
-	mutex sync.Mutex
-	links map[*Conn]struct{}
+	// mutex guards the fields below, and orders updates of view and of the manifest file.
+	mutex         sync.Mutex
+	links         map[*Conn]struct{}
+	applySettings func(*View) error
+	settingsError error
 }
 
 // Open reads node.key and manifest.bin from stateDirectory, and then asks the
@@ -124,6 +128,7 @@ func (m *Member) Update(signed []byte) error {
 		}
 	}
 	m.logger.Info("adopted a new manifest", "version", view.Directory.Version, "node_count", len(view.Nodes))
+	m.runApplySettings()
 	if saveError != nil {
 		m.logger.Error("the new manifest is in use but was not saved", "error", saveError)
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,12 +10,12 @@ import (
 	"pathfrost.org/pathfrost/internal/config"
 )
 
-// ListPublishedKeys returns the configuration keys of a role that travel in the
-// manifest. The role must apply them at start and after each Member.Changed.
+// ListPublishedKeys returns the configuration keys of a role that the manifest
+// can replace. The role must apply them at start and after each Member.Changed.
 func ListPublishedKeys(role Role) []string {
 	switch role {
 	case RoleBroker:
-		return []string{"excluded_countries", "excluded_prefixes", "front_secret_hashes", "trusted_fronts"}
+		return []string{"excluded_countries", "excluded_prefixes", "trusted_fronts"}
 	case RoleBridge:
 		return []string{"allow_destinations", "deny_list", "deny_ports", "exit_canaries", "session_max_mbit"}
 	}
@@ -29,6 +30,36 @@ func ApplySettings[C any](view *View, local C) (C, error) {
 		return local, fmt.Errorf("settings in manifest version %d: %w", view.Directory.Version, err)
 	}
 	return merged, nil
+}
+
+// ErrNotApplied reports a node that runs from a manifest but not with its settings.
+var ErrNotApplied = errors.New("the node keeps its previous settings")
+
+// WatchSettings calls apply with the current view, and from then on within each Update
+// that changes it. The operator's commands report an error of apply. apply must not call
+// Update or open a link.
+func (m *Member) WatchSettings(apply func(*View) error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.applySettings = apply
+	return apply(m.View())
+}
+
+// runApplySettings needs the mutex.
+func (m *Member) runApplySettings() {
+	if m.applySettings == nil {
+		return
+	}
+	if m.settingsError = m.applySettings(m.View()); m.settingsError != nil {
+		m.settingsError = fmt.Errorf("%w: %w", ErrNotApplied, m.settingsError)
+		m.logger.Error("the new manifest is in use without its settings", "error", m.settingsError)
+	}
+}
+
+func (m *Member) getSettingsError() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.settingsError
 }
 
 // addSettings encodes each distinct Node.Settings once, because most nodes of a

@@ -52,6 +52,10 @@ type LinkReport struct {
 	Version uint64
 	// Failures holds an error text for each node that could not be reached.
 	Failures map[string]string
+	// ReadsSettings is false for the first release, which ignores a manifest's settings.
+	ReadsSettings bool
+	// SettingsError is the text of an ErrNotApplied, or empty.
+	SettingsError string
 }
 
 func (m *Member) serveLinkReport(ctx context.Context, conn *Conn) {
@@ -59,7 +63,10 @@ func (m *Member) serveLinkReport(ctx context.Context, conn *Conn) {
 		return
 	}
 	view := m.View()
-	report := LinkReport{Time: time.Now(), Version: view.Directory.Version, Failures: map[string]string{}}
+	report := LinkReport{Time: time.Now(), Version: view.Directory.Version, Failures: map[string]string{}, ReadsSettings: true}
+	if err := m.getSettingsError(); err != nil {
+		report.SettingsError = err.Error()
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	var mutex sync.Mutex

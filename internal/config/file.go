@@ -30,11 +30,11 @@ func ReadFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	return decodeText(path, text, target)
+	return DecodeText(path, text, target)
 }
 
-// decodeText is ReadFile for a document in memory; path names it in errors.
-func decodeText(path, text string, target any) error {
+// DecodeText is ReadFile for a document in memory; path names it in errors.
+func DecodeText(path, text string, target any) error {
 	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()

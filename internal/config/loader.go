@@ -120,18 +120,44 @@ func findValue(table map[string]any, key string) any {
 // Overlay returns base, a configuration struct, with the keys of the TOML document
 // text replaced. It does not modify the lists of base. An unknown key is an error.
 func Overlay[T any](base T, text string) (T, error) {
-	var decoded T
+	err := overlayValue(reflect.ValueOf(&base).Elem(), text)
+	return base, err
+}
+
+func overlayValue(target reflect.Value, text string) error {
+	decoded := reflect.New(target.Type())
 	var document map[string]any
-	for _, output := range []any{&decoded, &document} {
-		if err := decodeText("document", text, output); err != nil {
-			return base, err
+	for _, output := range []any{decoded.Interface(), &document} {
+		if err := DecodeText("settings", text, output); err != nil {
+			return err
 		}
 	}
-	decodedFields := listFields(reflect.ValueOf(&decoded).Elem(), "")
-	for index, setting := range listFields(reflect.ValueOf(&base).Elem(), "") {
+	decodedFields := listFields(decoded.Elem(), "")
+	for index, setting := range listFields(target, "") {
 		if findValue(document, setting.key) != nil {
 			setting.value.Set(decodedFields[index].value)
 		}
 	}
-	return base, nil
+	return nil
+}
+
+// ValidateDocument overlays text on a copy of defaults, a role's configuration, and
+// returns the result of its Validate method.
+func ValidateDocument(text string, defaults any) error {
+	merged := reflect.New(reflect.TypeOf(defaults)).Elem()
+	merged.Set(reflect.ValueOf(defaults))
+	if err := overlayValue(merged, text); err != nil {
+		return err
+	}
+	return merged.Interface().(interface{ Validate() error }).Validate()
+}
+
+// GetValue returns the value of a dotted key in a configuration struct, or nil.
+func GetValue(settings any, key string) any {
+	for _, setting := range listFields(reflect.ValueOf(settings), "") {
+		if setting.key == key {
+			return setting.value.Interface()
+		}
+	}
+	return nil
 }

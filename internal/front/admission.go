@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
@@ -22,9 +24,8 @@ const (
 	// covers a collector cycle, and the rate keeps a front on a busy host serving.
 	minAdmissionsPerSecond = 50
 	admissionBurst         = 250
-	// A retry hint is drawn from half its bound to the bound. A new offer's bound is
-	// minHintBound plus the time that the refused offers before it take to return
-	// at retriesPerSecond for each core, up to the longest hint that clients follow.
+	// A new offer's hint is minHintBound plus the time that the refused offers before it take
+	// to return at retriesPerSecond for each core, up to the longest hint that clients follow.
 	minHintBound     = 2 * time.Second
 	maxHintBound     = 30 * time.Second
 	retriesPerSecond = 400
@@ -78,10 +79,9 @@ type admission struct {
 	refusals      [workClassCount]prometheus.Counter
 	retryInterval time.Duration
 
-	// mutex guards backlogEnd, which is when the refused offers would all have
-	// returned, at one per retryInterval.
+	// mutex guards offerHints.
 	mutex      sync.Mutex
-	backlogEnd time.Time
+	offerHints signaling.HintSchedule
 }
 
 func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) *admission {
@@ -107,19 +107,16 @@ func (a *admission) hasCPUTime(class workClass) bool {
 // recordRefusal counts a refusal and returns its retry hint.
 func (a *admission) recordRefusal(class workClass) time.Duration {
 	a.refusals[class].Inc()
-	bound := relayHintBound
 	switch class {
-	case classResume:
-		bound = minHintBound
 	case classOffer:
 		a.mutex.Lock()
-		now := time.Now()
-		bound = min(minHintBound+max(a.backlogEnd.Sub(now), 0)+a.retryInterval, maxHintBound)
-		a.backlogEnd = now.Add(bound - minHintBound)
-		a.mutex.Unlock()
+		defer a.mutex.Unlock()
+		return a.offerHints.AddRefusal(time.Now(), signaling.HintRange{Min: minHintBound, Max: maxHintBound}, a.retryInterval, rand.Float64())
+	case classResume:
+		return signaling.HintRange{Min: minHintBound, Max: minHintBound}.GetRetryHint(0, rand.Float64())
 	default:
+		return signaling.HintRange{Min: relayHintBound, Max: relayHintBound}.GetRetryHint(0, rand.Float64())
 	}
-	return bound/2 + rand.N(bound/2)
 }
 
 // delayProbe measures how long a runnable goroutine waits for a core.

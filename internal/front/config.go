@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -36,15 +37,16 @@ const (
 // Config is the front's configuration.
 type Config struct {
 	config.Common
-	Listen         string               `toml:"listen" help:"host:port for HTTPS"`
-	PlainListen    string               `toml:"plain_listen" help:"host:port for HTTP without TLS, behind a CDN or another proxy"`
-	BrokerHost     string               `toml:"broker_host" help:"Host header that is routed to the brokers"`
-	Brokers        []string             `toml:"brokers" help:"broker nodes, each as http://host:port"`
-	SiteDirectory  string               `toml:"site_directory" help:"static site to serve for all other requests; empty serves a placeholder page"`
-	TrustedProxies []string             `toml:"trusted_proxies" help:"CIDR prefixes of proxies before this front whose X-Forwarded-For is believed"`
-	MaxConnections int                  `toml:"max_connections" help:"open connections; further ones are closed at once"`
-	MaxRequests    int                  `toml:"max_requests" help:"requests waiting for a broker; further ones are refused with a retry hint"`
-	TLS            httpserver.TLSConfig `toml:"tls"`
+	Listen           string               `toml:"listen" help:"host:port for HTTPS"`
+	PlainListen      string               `toml:"plain_listen" help:"host:port for HTTP without TLS, behind a proxy on a private network"`
+	BrokerHost       string               `toml:"broker_host" help:"Host header that is routed to the brokers"`
+	Brokers          []string             `toml:"brokers" help:"broker nodes, each as http://host:port"`
+	SiteDirectory    string               `toml:"site_directory" help:"static site to serve for all other requests; empty serves a placeholder page"`
+	TrustedProxies   []string             `toml:"trusted_proxies" help:"CIDR prefixes of proxies before this front whose X-Forwarded-For is believed"`
+	OriginSecretFile string               `toml:"origin_secret_file" help:"makes this front a CDN's origin: only requests whose X-Origin-Secret header equals a line of this file reach the brokers"`
+	MaxConnections   int                  `toml:"max_connections" help:"open connections; further ones are closed at once"`
+	MaxRequests      int                  `toml:"max_requests" help:"requests waiting for a broker; further ones are refused with a retry hint"`
+	TLS              httpserver.TLSConfig `toml:"tls"`
 }
 
 // DefaultConfig returns the defaults; the listeners and brokers have none.
@@ -69,8 +71,8 @@ func (c Config) Validate() error {
 	if c.MaxRequests < 1 {
 		return errors.New("max_requests: must be at least 1")
 	}
-	_, err := httpserver.ParseTrustedProxies("trusted_proxies", c.TrustedProxies)
-	return err
+	proxies, err := httpserver.ParseTrustedProxies("trusted_proxies", c.TrustedProxies)
+	return cmp.Or(err, proxies.CheckIsExclusive("trusted_proxies"))
 }
 
 func (c Config) getServerOptions() httpserver.Options {

@@ -1,5 +1,5 @@
-// Package front stands in for a CDN. It serves an ordinary site under its own
-// name, and passes signaling requests, which it cannot read, to the brokers.
+// Package front is the HTTPS server before the brokers, which users reach directly
+// or through a CDN. It serves an ordinary site, and passes signaling requests, which it cannot read, to the brokers.
 package front
 
 import (
@@ -32,6 +32,10 @@ func Listen(settings Config, roleTelemetry *telemetry.Telemetry) (*Front, error)
 	if err != nil {
 		return nil, fmt.Errorf("site_directory: %w", err)
 	}
+	secrets, err := readOriginSecrets(settings.OriginSecretFile)
+	if err != nil {
+		return nil, fmt.Errorf("origin_secret_file: %w", err)
+	}
 	// Validate has checked both lists.
 	trustedProxies, _ := httpserver.ParseTrustedProxies("trusted_proxies", settings.TrustedProxies)
 	brokerAddresses, _ := upstream.ParseURLs(settings.Brokers)
@@ -41,6 +45,7 @@ func Listen(settings Config, roleTelemetry *telemetry.Telemetry) (*Front, error)
 	handler := &handler{
 		brokerHost:     normalizeHost(settings.BrokerHost),
 		site:           site,
+		originSecrets:  secrets,
 		trustedProxies: trustedProxies,
 		admission:      newAdmission(probe.getDelay, roleTelemetry.Registry),
 		requests:       requestLimit{maxCount: maxRequests},

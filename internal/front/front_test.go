@@ -64,7 +64,7 @@ func newTestSite(t *testing.T) *testSite {
 		t.Cleanup(func() { _ = server.Close() })
 		site.brokers = append(site.brokers, server)
 	}
-	roots, err := httpserver.NewRootPool(generated.GetLink().Bootstrap.WebRoot)
+	roots, err := directory.NewRootPool(generated.GetLink().Bootstrap.WebRoot)
 	require.NoError(t, err)
 	site.client = &http.Client{Transport: &http.Transport{DialContext: dialAsVisitor, TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true, ForceAttemptHTTP2: true}}
 	return site
@@ -217,13 +217,14 @@ func TestSiteDirectoryHidesListingsAndDotFiles(t *testing.T) {
 
 func TestInvalidConfigNamesTheKey(t *testing.T) {
 	for key, edit := range map[string]func(*Config){
-		"listen":          func(c *Config) { c.PlainListen = "" },
-		"broker_host":     func(c *Config) { c.BrokerHost = "https://broker.example" },
-		"brokers":         func(c *Config) { c.Brokers = []string{"10.0.0.1:8080"} },
-		"trusted_proxies": func(c *Config) { c.TrustedProxies = []string{"cdn"} },
-		"site_directory":  func(c *Config) { c.SiteDirectory = t.TempDir() },
-		"max_requests":    func(c *Config) { c.MaxRequests = 0 },
-		"max_connections": func(c *Config) { c.MaxConnections = -1 },
+		"listen":             func(c *Config) { c.PlainListen = "" },
+		"broker_host":        func(c *Config) { c.BrokerHost = "https://broker.example" },
+		"brokers":            func(c *Config) { c.Brokers = []string{"10.0.0.1:8080"} },
+		"trusted_proxies":    func(c *Config) { c.TrustedProxies = []string{"cdn"} },
+		"origin_secret_file": func(c *Config) { c.OriginSecretFile = "front_test.go" },
+		"site_directory":     func(c *Config) { c.SiteDirectory = t.TempDir() },
+		"max_requests":       func(c *Config) { c.MaxRequests = 0 },
+		"max_connections":    func(c *Config) { c.MaxConnections = -1 },
 	} {
 		settings := DefaultConfig()
 		settings.PlainListen, settings.BrokerHost, settings.Brokers = "127.0.0.1:0", "broker.example", []string{"http://127.0.0.1:1"}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -32,6 +33,7 @@ type handler struct {
 	brokerHost     string
 	site           http.Handler
 	trustedProxies httpserver.TrustedProxies
+	originSecrets  originSecrets
 	balancer       *upstream.Balancer
 	admission      *admission
 	priorities     *priorities
@@ -74,13 +76,19 @@ func normalizeHost(host string) string {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	isFromCDN := h.originSecrets.authenticateRequest(request)
 	switch path := request.URL.Path; {
+	case len(h.originSecrets) > 0 && !isFromCDN:
+		h.serveSite(writer, request)
+	case path == healthPath && isFromCDN:
+		h.serveHealth(writer)
 	case path == signaling.RelayPath && request.Method == http.MethodPost:
 		// A page cannot set the Host header, so relays are routed by path. Their
 		// POST has no custom header, so a browser sends no preflight.
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
 		h.serveSignaling(writer, request, routeRelay)
-	case path == signaling.ClientPath && request.Method == http.MethodPost && normalizeHost(request.Host) == h.brokerHost:
+	case path == signaling.ClientPath && request.Method == http.MethodPost && (isFromCDN || normalizeHost(request.Host) == h.brokerHost):
+		// A CDN may replace the Host header with its origin's name.
 		h.serveSignaling(writer, request, routeClient)
 	default:
 		h.serveSite(writer, request)
@@ -128,9 +136,14 @@ func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Reque
 	} else if err != nil {
 		return &upstream.Response{StatusCode: http.StatusBadRequest}
 	}
+	source := h.findSource(request)
+	// Only the front itself may ask for the pass key.
+	if !source.IsValid() || string(body) == signaling.PassKeyRequest {
+		return &upstream.Response{StatusCode: http.StatusBadRequest, Body: []byte("expected a signaling request, and from a CDN an X-Forwarded-For header\n")}
+	}
 	// A body without an envelope, such as that of pathfrost check, counts as an offer.
 	envelope, envelopeErr := signaling.ParseEnvelope(body)
-	class, source := classifyRequest(route, envelope.Type), h.trustedProxies.GetClientAddress(request)
+	class := classifyRequest(route, envelope.Type)
 	hasSlot := h.requests.acquireSlot()
 	defer h.requests.releaseSlot()
 	isAdmitted := hasSlot
@@ -161,9 +174,19 @@ func (h *handler) forwardRequest(writer http.ResponseWriter, request *http.Reque
 		return newRefusal(http.StatusBadGateway)
 	}
 	if (class == classPoll || class == classRegistration) && signaling.IsSealedReply(response.Body) {
-		h.priorities.addRelay(source)
+		h.priorities.addKnownAddress(source)
 	}
 	return response
+}
+
+// findSource returns the user's address. An origin calls it only for its CDN's requests.
+func (h *handler) findSource(request *http.Request) netip.Addr {
+	if len(h.originSecrets) == 0 {
+		return h.trustedProxies.GetClientAddress(request)
+	}
+	// The CDN's connections carry every class of request, so its handshakes have priority.
+	h.priorities.addKnownAddress(httpserver.TrustedProxies(nil).GetClientAddress(request))
+	return h.trustedProxies.GetForwardedAddress(request)
 }
 
 func classifyRequest(route string, requestType signaling.RequestType) workClass {

@@ -53,7 +53,7 @@ func (h *handler) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error
 	}
 	source := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	// A trusted proxy's one connection carries every class of request.
-	if h.trustedProxies.Contains(source) || h.priorities.usePass(signaling.Pass(conn.firstBytes[sessionIDOffset:]), source) || h.priorities.takeRelay(source) {
+	if h.trustedProxies.Contains(source) || h.priorities.usePass(signaling.Pass(conn.firstBytes[sessionIDOffset:]), source) || h.priorities.takeKnownAddress(source) {
 		if class = classKnownHandshake; h.admission.hasCPUTime(class) {
 			return nil, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -60,10 +61,7 @@ func (p *priorities) refreshPassKey(ctx context.Context, balancer *upstream.Bala
 		} else if response.StatusCode == http.StatusOK && len(response.Body) == len(signaling.PassKey{}) {
 			p.passKey.Store(new(signaling.PassKey(response.Body)))
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		_ = backoff.Sleep(ctx, delay) // The loop's condition sees the error.
 	}
 }
 
@@ -86,15 +84,15 @@ func (p *priorities) usePass(pass signaling.Pass, source netip.Addr) bool {
 	return true
 }
 
-// addRelay gives the next handshake from address priority. A page cannot put a
+// addKnownAddress gives the next handshake from address priority. A page cannot put a
 // pass in its ClientHello, so relays are known by address.
-func (p *priorities) addRelay(address netip.Addr) {
+func (p *priorities) addKnownAddress(address netip.Addr) {
 	hash := maphash.Comparable(p.seed, address)
 	p.relays[hash%relayTableSize].Store(hash)
 }
 
-// takeRelay reports whether addRelay was called for address since the last takeRelay.
-func (p *priorities) takeRelay(address netip.Addr) bool {
+// takeKnownAddress reports whether addKnownAddress was called for address since the last takeKnownAddress.
+func (p *priorities) takeKnownAddress(address netip.Addr) bool {
 	hash := maphash.Comparable(p.seed, address)
 	return p.relays[hash%relayTableSize].CompareAndSwap(hash, 0)
 }

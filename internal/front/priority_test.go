@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -102,12 +101,10 @@ func TestSessionsReachBrokerThroughSurge(t *testing.T) {
 		clients   sync.WaitGroup
 		connected []*signaling.Client
 	)
-	expectRefusal := func(client *signaling.Client, kind signaling.Kind, expected ...string) string {
-		actual := sendOffer(t.Context(), client, kind)
-		if !slices.Contains(expected, actual) {
+	expectRefusal := func(client *signaling.Client, kind signaling.Kind, expected string) {
+		if actual := sendOffer(t.Context(), client, kind); actual != expected {
 			t.Errorf("a %s offer was refused by %s, expected %s", kind, actual, expected)
 		}
-		return actual
 	}
 	for range clientCount {
 		client, sender := site.newClient(t, 0, 0)
@@ -115,15 +112,10 @@ func TestSessionsReachBrokerThroughSurge(t *testing.T) {
 		connected = append(connected, client)
 	}
 	site.delay.Store(sheddingDelay)
-	var isRefusedByFront [clientCount]atomic.Bool
 	for index, client := range connected {
 		for range offersPerConnection {
-			// Without a ticket, the kind gives no priority. On a slow host the client redials.
-			clients.Go(func() {
-				if expectRefusal(client, signaling.KindResume, "front", "handshake") == "front" {
-					isRefusedByFront[index].Store(true)
-				}
-			})
+			// Without a ticket, the kind gives no priority.
+			clients.Go(func() { expectRefusal(client, signaling.KindResume, "front") })
 		}
 		newcomer, _ := site.newClient(t, 0, 0)
 		clients.Go(func() { expectRefusal(newcomer, signaling.KindNew, "handshake") })
@@ -137,11 +129,6 @@ func TestSessionsReachBrokerThroughSurge(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	for index := range isRefusedByFront {
-		if !isRefusedByFront[index].Load() {
-			t.Errorf("no offer of connected client %d was refused on its own connection", index)
-		}
-	}
 }
 
 func TestKnownRelayReconnectsInOverload(t *testing.T) {

@@ -20,6 +20,11 @@ const (
 	refreshTimeout = time.Minute
 )
 
+// IsRefusalReply reports whether reply is an unsealed refusal. It reads only the clear header.
+func IsRefusalReply(reply []byte) bool {
+	return len(reply) >= replyHeaderSize && reply[0] == protocolVersion && reply[1] == replyRefused
+}
+
 // IsDirectoryRequest reports whether the envelope came from NewDirectoryRequest.
 func (e *Envelope) IsDirectoryRequest() bool { return e.KeyID == KeyID{} }
 

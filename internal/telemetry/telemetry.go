@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,13 +22,17 @@ import (
 // readHeaderTimeout bounds how long a silent connection holds a descriptor.
 const readHeaderTimeout = 10 * time.Second
 
+var errNotReady = errors.New("starting or draining")
+
 // Telemetry belongs to one running role.
 type Telemetry struct {
 	Logger   *slog.Logger
 	Registry *prometheus.Registry
 	isReady  atomic.Bool
-	// readinessCheck is nil until SetReadinessCheck.
-	readinessCheck atomic.Pointer[func() bool]
+
+	// mutex guards readinessChecks.
+	mutex           sync.Mutex
+	readinessChecks []func() error
 }
 
 // New returns a Telemetry that is not ready. A nil logger discards.
@@ -40,7 +45,7 @@ func New(logger *slog.Logger) *Telemetry {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_ready", Help: "1 while the process accepts new work."}, func() float64 {
-			if t.checkReadiness() {
+			if t.checkReadiness() == nil {
 				return 1
 			}
 			return 0
@@ -53,13 +58,43 @@ func New(logger *slog.Logger) *Telemetry {
 // open until it starts to drain.
 func (t *Telemetry) SetReady(isReady bool) { t.isReady.Store(isReady) }
 
-// SetReadinessCheck keeps the role from being ready while check returns false,
-// whatever SetReady says.
-func (t *Telemetry) SetReadinessCheck(check func() bool) { t.readinessCheck.Store(&check) }
+// AddReadinessCheck keeps the role from being ready while check returns an error,
+// whatever SetReady says. /readyz shows the error.
+func (t *Telemetry) AddReadinessCheck(check func() error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.readinessChecks = append(t.readinessChecks, check)
+}
 
-func (t *Telemetry) checkReadiness() bool {
-	check := t.readinessCheck.Load()
-	return t.isReady.Load() && (check == nil || (*check)())
+// SetReadinessCheck is AddReadinessCheck for a check that gives no reason.
+func (t *Telemetry) SetReadinessCheck(check func() bool) {
+	t.AddReadinessCheck(func() error {
+		if !check() {
+			return errNotReady
+		}
+		return nil
+	})
+}
+
+// SetVersion exports the program's version as a label of pathfrost_build_info.
+func (t *Telemetry) SetVersion(version string) {
+	t.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "pathfrost_build_info", Help: "1, with the program's version as a label.", ConstLabels: prometheus.Labels{"version": version},
+	}, func() float64 { return 1 }))
+}
+
+func (t *Telemetry) checkReadiness() error {
+	t.mutex.Lock()
+	checks := t.readinessChecks
+	t.mutex.Unlock()
+	var reasons []error
+	for _, check := range checks {
+		reasons = append(reasons, check())
+	}
+	if err := errors.Join(reasons...); err != nil || t.isReady.Load() {
+		return err
+	}
+	return errNotReady
 }
 
 // Serve answers /metrics, /healthz and /readyz on listener until ctx ends.
@@ -68,8 +103,8 @@ func (t *Telemetry) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(t.Registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !t.checkReadiness() {
-			http.Error(writer, "starting or draining", http.StatusServiceUnavailable)
+		if err := t.checkReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: readHeaderTimeout, ErrorLog: slog.NewLogLogger(t.Logger.Handler(), slog.LevelWarn)}

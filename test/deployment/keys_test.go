@@ -73,10 +73,8 @@ func TestReplacedSigningKeyLocksOutTheOldOne(t *testing.T) {
 	lateUser.waitForOrigin(t)
 }
 
-// Pebble is Let's Encrypt's test authority. It validates each name over the lab's network.
-func TestNodesGetCertificatesByACME(t *testing.T) {
-	t.Parallel()
-	s := newService(t, 1, 1)
+// startPebble runs Let's Encrypt's test authority, which validates each name over the lab's network.
+func (s *service) startPebble(t *testing.T) *host {
 	authority := s.addHost(t, network.HostConfig{Name: "pebble"})
 	writeFile(t, authority.getPath("pebble.json"), fmt.Sprintf(
 		`{"pebble": {"listenAddress": ":443", "managementListenAddress": ":15000", "certificate": "%[1]s.crt", "privateKey": "%[1]s.key", "httpPort": 80, "tlsPort": 443}}`, s.getPath("server")))
@@ -84,6 +82,13 @@ func TestNodesGetCertificatesByACME(t *testing.T) {
 	authority.waitForListener(t, 15000)
 	authority.waitForListener(t, 443)
 	s.operator.runScript(t, fmt.Sprintf("root=$(curl -sSf https://%s:15000/roots/0); echo \"$root\" >> $SHARED/roots.crt", authority.getDNSName()))
+	return authority
+}
+
+func TestNodesGetCertificatesByACME(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	authority := s.startPebble(t)
 
 	front := s.addFront(t, "front-2", certificateSetting+"relay_url = 'https://relays"+serviceDomain+"'\n")
 	s.addName("relays"+serviceDomain, front.GetAddress())

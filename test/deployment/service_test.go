@@ -177,7 +177,7 @@ func (s *service) publish(t testing.TB) string {
 func (s *service) waitForStatus(t testing.TB, expectedTexts ...string) {
 	t.Helper()
 	require.WaitUntil(t, waitTimeout, fmt.Sprintf("`pathfrost status` shows %q", expectedTexts), func() bool {
-		status, err := s.operator.tryScript(t, "pathfrost status pamir")
+		status, err := s.operator.tryScript(t, "pathfrost status --window 0 pamir")
 		return err == nil && !slices.ContainsFunc(expectedTexts, func(expected string) bool { return !containsText(status, expected) })
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -101,7 +100,7 @@ func (l *eventLoop) run(ctx context.Context) {
 		// Read waits for events each time the function returns false, until the deadline.
 		_ = raw.Read(func(uintptr) bool {
 			for ctx.Err() == nil {
-				count, err := callNonblocking(unix.SYS_EPOLL_PWAIT, l.descriptor, events)
+				count, err := unix.EpollWait(l.descriptor, events, 0)
 				if count <= 0 && !errors.Is(err, unix.EINTR) {
 					break
 				}
@@ -131,7 +130,7 @@ func (l *eventLoop) handleEvent(event unix.EpollEvent, buffer []byte) {
 	p.resumeSending()
 	// A short read has emptied the socket, so the next bytes raise another event.
 	for size := len(buffer); size == len(buffer) && event.Events&unix.EPOLLIN != 0; {
-		if size, _ = callNonblocking(unix.SYS_READ, p.descriptor, buffer); size > 0 {
+		if size, _ = unix.Read(p.descriptor, buffer); size > 0 {
 			p.handleInput(buffer[:size])
 		}
 	}
@@ -143,17 +142,6 @@ func (l *eventLoop) handleEvent(event unix.EpollEvent, buffer []byte) {
 		_ = unix.EpollCtl(l.descriptor, unix.EPOLL_CTL_DEL, p.descriptor, nil)
 		p.close()
 	}
-}
-
-// callNonblocking makes a system call whose arguments are descriptor, an array, its
-// length and zeros, without telling the scheduler. That would take a write of 20 µs
-// for a blocked thread, and wake another to replace it.
-func callNonblocking[T any](number uintptr, descriptor int, array []T) (int, error) {
-	result, _, errno := unix.RawSyscall6(number, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(array))), uintptr(len(array)), 0, 0, 0)
-	if errno != 0 {
-		return -1, errno
-	}
-	return int(result), nil
 }
 
 func (p *polledSocket) close() {
@@ -175,7 +163,7 @@ func (p *polledSocket) send(data []byte, isLast bool) {
 		p.abort() // The peer sent a request before it read the previous response.
 		return
 	}
-	size, err := callNonblocking(unix.SYS_WRITE, p.descriptor, data)
+	size, err := unix.Write(p.descriptor, data)
 	switch {
 	case err != nil && !errors.Is(err, unix.EAGAIN):
 		p.abort()

@@ -67,9 +67,10 @@ type http2Connection struct {
 
 // http2Stream is one request.
 type http2Stream struct {
-	connection *http2Connection
-	id         uint32
-	client     netip.Addr
+	connection  *http2Connection
+	id          uint32
+	client      netip.Addr
+	isForwarded bool
 	// Only the reading goroutine uses these three.
 	isReceiving bool
 	partialBody []byte
@@ -225,7 +226,7 @@ func (c *http2Connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 			forwardedFor = append(forwardedFor, field.Value)
 		}
 	}
-	stream := &http2Stream{connection: c, id: frame.StreamID, client: c.server.TrustedProxies.ResolveClientAddress(c.peer, forwardedFor)}
+	stream := &http2Stream{connection: c, id: frame.StreamID, client: c.server.TrustedProxies.ResolveClientAddress(c.peer, forwardedFor), isForwarded: len(forwardedFor) > 0}
 	c.mutex.Lock()
 	c.streams[stream.id] = stream
 	streamCount := len(c.streams)
@@ -262,7 +263,7 @@ func (c *http2Connection) receiveBody(stream *http2Stream, data []byte, isEnd bo
 	if isTooLarge {
 		stream.Respond(http.StatusRequestEntityTooLarge, []byte(tooLargeText))
 	} else {
-		stream.canceler = c.server.Handler.Handle(Request{data, c.peer, stream.client}, stream)
+		stream.canceler = c.server.Handler.Handle(Request{Body: data, Peer: c.peer, Client: stream.client, IsForwarded: stream.isForwarded}, stream)
 	}
 	return nil
 }

@@ -64,7 +64,8 @@ func (s *server) parseRequest(input []byte, peer netip.Addr) (request Request, i
 	case len(body) > max(header.contentLength, 0):
 		err = errMalformed // Pipelining is not supported.
 	}
-	return Request{body, peer, s.TrustedProxies.ResolveClientAddress(peer, header.forwardedFor)}, header.isLast || string(version) == "HTTP/1.0", err
+	request = Request{Body: body, Peer: peer, Client: s.TrustedProxies.ResolveClientAddress(peer, header.forwardedFor), IsForwarded: header.forwardedFor != nil}
+	return request, header.isLast || string(version) == "HTTP/1.0", err
 }
 
 // parseFields rejects whatever a proxy might frame differently: folded lines, a

@@ -69,6 +69,10 @@ type Request struct {
 	// Peer is the source of the connection. Client is the address that trusted
 	// proxies forwarded, or Peer.
 	Peer, Client netip.Addr
+	// IsPeerTrusted is left false by the server, for a Handler that wraps another to set.
+	IsPeerTrusted bool
+	// IsForwarded means that the request has an X-Forwarded-For header.
+	IsForwarded bool
 }
 
 // Handler serves requests.
@@ -77,13 +81,19 @@ type Handler interface {
 	Handle(request Request, responder Responder) Canceler
 }
 
+// AddressResolver is implemented by httpserver.TrustedProxies.
+type AddressResolver interface {
+	ResolveClientAddress(peer netip.Addr, forwardedFor []string) netip.Addr
+}
+
 // Options configures Serve.
 type Options struct {
 	Handler Handler
 	// Paths are the paths that accept POST. Any other request gets 404.
-	Paths          []string
-	MaxBodySize    int
-	TrustedProxies httpserver.TrustedProxies
+	Paths       []string
+	MaxBodySize int
+	// TrustedProxies is asked for each request.
+	TrustedProxies AddressResolver
 	// MaxConnections bounds the open connections. One beyond it is closed at once.
 	// Zero derives it from the process's open-file limit.
 	MaxConnections int
@@ -107,6 +117,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	if options.MaxConnections == 0 {
 		limit := openfiles.GetLimit()
 		options.MaxConnections = limit - min(reservedDescriptors, limit/4)
+	}
+	if options.TrustedProxies == nil {
+		options.TrustedProxies = httpserver.TrustedProxies{}
 	}
 	s := &server{Options: options, responseBuffers: sync.Pool{New: func() any { return new([]byte) }}}
 	var workers sync.WaitGroup

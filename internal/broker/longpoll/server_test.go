@@ -204,7 +204,7 @@ func FuzzServeHTTP2(f *testing.F) {
 	_ = framer.WriteWindowUpdate(1, 2)
 	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
 	f.Add(frames.Bytes())
-	s := &server{Options: Options{Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64}}
+	s := &server{Options: Options{TrustedProxies: httpserver.TrustedProxies{}, Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64}}
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		serveHTTP2(s, scriptedConn{input: bytes.NewReader(input)}, netip.Addr{}, []byte(http2.ClientPreface))
 	})
@@ -214,7 +214,7 @@ func FuzzServeHTTP2(f *testing.F) {
 func FuzzParseRequest(f *testing.F) {
 	f.Add([]byte("POST / HTTP/1.1\r\ncontent-length: 2\r\nX-Forwarded-For: 192.0.2.1\r\n\r\nab"))
 	f.Add([]byte("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"))
-	s := &server{Options: Options{Paths: []string{"/"}, MaxBodySize: 64}}
+	s := &server{Options: Options{TrustedProxies: httpserver.TrustedProxies{}, Paths: []string{"/"}, MaxBodySize: 64}}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		parsed, _, err := s.parseRequest(input, netip.Addr{})
 		reference, referenceErr := http.ReadRequest(bufio.NewReader(bytes.NewReader(input)))
@@ -228,7 +228,7 @@ func FuzzParseRequest(f *testing.F) {
 }
 
 func TestAmbiguousFramingIsRejected(t *testing.T) {
-	s := &server{Options: Options{Paths: []string{"/"}, MaxBodySize: 64}}
+	s := &server{Options: Options{TrustedProxies: httpserver.TrustedProxies{}, Paths: []string{"/"}, MaxBodySize: 64}}
 	for _, rest := range []string{
 		"Content-Length: 1\r\nContent-Length: 1\r\n\r\na", "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
 		"Content-Length : 1\r\n\r\na", "Content-Length: +1\r\n\r\na", "Host: a\nContent-Length: 1\r\n\r\n", "Host: a\r\n b: c\r\n\r\n",

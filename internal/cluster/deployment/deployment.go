@@ -10,9 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -47,7 +48,18 @@ type Deployment struct {
 
 // Generate creates a deployment in outputDirectory, which must be absent or empty.
 func Generate(spec Spec, outputDirectory string) (*Deployment, error) {
-	if err := spec.Validate(); err != nil {
+	text, err := toml.Marshal(spec)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s: %w", SpecFileName, err)
+	}
+	return GenerateFromText(string(text), outputDirectory)
+}
+
+// GenerateFromText is Generate for the text of a deployment.toml, which it keeps with
+// its comments.
+func GenerateFromText(text, outputDirectory string) (*Deployment, error) {
+	spec, err := ParseSpec(SpecFileName, text)
+	if err != nil {
 		return nil, err
 	}
 	if entries, _ := os.ReadDir(outputDirectory); len(entries) > 0 {
@@ -60,7 +72,7 @@ func Generate(spec Spec, outputDirectory string) (*Deployment, error) {
 	if err := Delegate(filepath.Join(outputDirectory, RootKeyFileName), 1, filepath.Join(operatorDirectory, SigningKeyFileName)); err != nil {
 		return nil, err
 	}
-	if err := writeTOML(operatorDirectory, SpecFileName, spec); err != nil {
+	if err := writeFile(operatorDirectory, SpecFileName, []byte(text)); err != nil {
 		return nil, err
 	}
 	if spec.PrivateCA {
@@ -125,20 +137,25 @@ func (d *Deployment) GetLink() *directory.Link {
 	return directory.NewLink(d.RootKey, d.Manifest.Directory)
 }
 
-// CheckIsCurrent returns an error if a node has a newer manifest than d. Call it
-// before Sign: publishing from an old backup would readmit revoked nodes and bring
-// back their secrets. Nodes that are unreachable or no longer in Spec are ignored.
-func (d *Deployment) CheckIsCurrent(ctx context.Context) error {
+// CheckNodes returns an error if a node has a newer manifest than d, or would ignore its
+// settings in plan. Call it before ApplyPlan: publishing from an old backup would readmit
+// revoked nodes and bring back their secrets. Unreachable and revoked nodes are ignored.
+func (d *Deployment) CheckNodes(ctx context.Context, plan *Plan) error {
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	servers := d.Spec.listServers()
+	planned := cluster.Manifest{Nodes: plan.nodes}
 	problems := d.callNodes(func(node cluster.Node) error {
-		if !slices.ContainsFunc(servers, func(listed server) bool { return listed.Name == node.Name }) {
+		next, isKept := planned.FindNode(node.Name)
+		if !isKept {
 			return nil
 		}
-		if report, err := cluster.FetchLinkReport(ctx, d.Certificate, node); err == nil && report.Version > d.Manifest.Directory.Version {
+		report, err := cluster.FetchLinkReport(ctx, d.Certificate, node)
+		if err == nil && report.Version > d.Manifest.Directory.Version {
 			return fmt.Errorf("%s has version %d, but %s has only %d: use its newest copy; if there is none, or someone else has published, "+
 				"correct %s and replace the signing key with `pathfrost delegate`", node.Name, report.Version, d.GetOperatorDirectory(), d.Manifest.Directory.Version, SpecFileName)
+		}
+		if err == nil && !report.ReadsSettings && next.Settings != node.Settings {
+			return fmt.Errorf("%s runs a release that ignores published settings: upgrade it first", node.Name)
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package deployment
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -119,6 +120,9 @@ func TestValidateNamesTheField(t *testing.T) {
 		"bridges[1].link_address": func(s *Spec) { s.Bridges[1].LinkAddress = s.Bridges[0].LinkAddress },
 		"probes[0].stun_listen":   func(s *Spec) { s.Probes[0].STUNListen = nil },
 		"trusted_fronts":          func(s *Spec) { s.TrustedFronts = []string{"everyone"} },
+		"fronts[0].origin_url":    func(s *Spec) { s.Fronts[0].OriginURL = "http://origin.example" },
+		"addresses":               func(s *Spec) { s.Addresses = map[string][]netip.Addr{"typo.example": {netip.IPv6Loopback()}} },
+		"doh_servers":             func(s *Spec) { s.DoHServers = []string{"dns.example"} },
 		"settings.bridges":        func(s *Spec) { s.Settings["bridges"] = nil },
 	} {
 		spec := newSpec(t)
@@ -153,26 +157,6 @@ addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.
 	actual := fmt.Sprint(link.Bootstrap.Switches, link.Bootstrap.FindAddresses("stun.test."), link.Bootstrap.DoHServers)
 	if expected := "{true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
 		t.Errorf("the link has %s, expected %s", actual, expected)
-	}
-}
-
-func TestPublishedSettingsReplaceOnlyTheirKeys(t *testing.T) {
-	d := generateDeployment(t)
-	d.Spec.Settings["bridge"] = Settings{"deny_ports": []int{25, 465}}
-	d.Spec.Bridges[1].Settings["deny_ports"] = []int{}
-	_, err := d.Sign()
-	require.NoError(t, err)
-	type bridgeConfig struct {
-		DenyPorts   []uint16 `toml:"deny_ports"`
-		MaxSessions int      `toml:"max_sessions"`
-	}
-	for name, expected := range map[string]string{"bridge-1": "{[25 465] 7} {[1 2] 7}", "bridge-2": "{[] 7} {[1 2] 7}"} {
-		node, _ := d.Manifest.FindNode(name)
-		local := bridgeConfig{DenyPorts: []uint16{1, 2}, MaxSessions: 7}
-		merged, err := cluster.ApplySettings(&cluster.View{Manifest: d.Manifest, Self: node}, local)
-		if actual := fmt.Sprint(merged, local); err != nil || actual != expected {
-			t.Errorf("%s: merged and local settings are %s with error %v, expected %s", name, actual, err, expected)
-		}
 	}
 }
 

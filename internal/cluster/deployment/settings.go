@@ -40,13 +40,17 @@ func getListenAddress(host, port string) string {
 
 // getSettings returns the content of the server's config.toml.
 func (s server) getSettings(spec Spec) Settings {
-	host, port, usesTLS := SplitURL(s.URL)
+	host, port, usesTLS := SplitURL(s.listenURL)
 	settings := Settings{"listen": getListenAddress(host, port), "state_directory": "."}
+	if s.role == cluster.RoleBroker {
+		// Cleartext with users' addresses never gets more interfaces than its URL names.
+		settings["listen"] = net.JoinHostPort(host, port)
+	}
 	if s.role != roleFront {
 		linkHost, linkPort, _ := net.SplitHostPort(s.LinkAddress)
 		settings["link_listen"] = getListenAddress(linkHost, linkPort)
 	}
-	if s.BrowserURL != "" && s.role != cluster.RoleBroker {
+	if s.BrowserURL != "" && s.role != cluster.RoleBroker && !s.isOrigin {
 		if plainHost, plainPort, usesTLS := SplitURL(s.BrowserURL); !usesTLS {
 			settings["plain_listen"] = getListenAddress(plainHost, plainPort)
 		}
@@ -55,15 +59,6 @@ func (s server) getSettings(spec Spec) Settings {
 	if usesTLS {
 		settings["tls"] = s.getTLSSettings(spec)
 	}
-	return settings
-}
-
-// getPublishedSettings returns the server's settings that travel in the manifest.
-func (s server) getPublishedSettings(spec Spec) Settings {
-	settings := s.getSettings(spec)
-	maps.DeleteFunc(settings, func(key string, _ any) bool {
-		return !slices.Contains(cluster.ListPublishedKeys(s.role), strings.ToLower(key))
-	})
 	return settings
 }
 
@@ -123,7 +118,11 @@ func getStrings(value any) []string {
 
 // listTLSHosts returns the names and addresses that the server's certificate must cover.
 func (s server) listTLSHosts() (hosts []string) {
-	for _, text := range []string{s.URL, s.BrowserURL, s.relayURL} {
+	urls := []string{s.listenURL}
+	if !s.isOrigin {
+		urls = append(urls, s.BrowserURL, s.relayURL)
+	}
+	for _, text := range urls {
 		if host, _, usesTLS := SplitURL(text); usesTLS && !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}

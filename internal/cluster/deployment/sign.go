@@ -2,122 +2,61 @@ package deployment
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"slices"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 )
 
-// Changes lists the node names that a new manifest adds and revokes.
-type Changes struct {
-	Added, Revoked []string
+// linkKey is the link's key in the config.toml of a user role.
+const linkKey = "link"
+
+// Sign is MakePlan and ApplyPlan, for a caller that manages the hosts' files itself.
+func (d *Deployment) Sign() (Changes, error) {
+	plan, err := d.MakePlan(nil)
+	if err != nil {
+		return Changes{}, err
+	}
+	return plan.Changes, d.ApplyPlan(plan)
 }
 
-// Sign writes the next manifest and link from Spec. A new node gets a directory
-// with its keys and config.toml. A node that is no longer in Spec is revoked, and
-// the secrets that it held are replaced. Existing node directories are not touched.
-func (d *Deployment) Sign() (Changes, error) {
-	previous := cmp.Or(d.Manifest, &cluster.Manifest{Directory: &directory.Directory{}})
-	if err := d.Spec.Validate(); err != nil {
-		return Changes{}, err
-	}
-	serial, previousSerial := d.signer.Delegation.Serial(), uint32(previous.Directory.Version>>32)
-	if serial <= previousSerial && !previous.SigningKey.Equal(d.signer.PrivateKey.Public()) {
-		return Changes{}, fmt.Errorf("%s has serial %d, but a new signing key needs a serial above %d", SigningKeyFileName, serial, previousSerial)
-	}
-	var authority *tls.Certificate
-	if d.Spec.PrivateCA {
-		var err error
-		if authority, err = readAuthority(d.GetOperatorDirectory()); err != nil {
-			return Changes{}, err
-		}
-	}
-	nodes, added, err := d.resolveNodes(previous)
+// ApplyPlan writes the next manifest and link. A new node gets a directory with its
+// keys and config.toml, and the secrets that a revoked node held are replaced. Existing
+// node directories are not touched, and Plan.UnappliedEdits count as made from now on.
+func (d *Deployment) ApplyPlan(plan *Plan) error {
+	sequence := uint32(plan.previous.Directory.Version) + 1
+	secrets, err := d.rotateSecrets(plan.revoked, sequence)
 	if err != nil {
-		return Changes{}, err
+		return err
 	}
-	revoked := slices.DeleteFunc(slices.Clone(previous.Nodes), func(old cluster.Node) bool {
-		return slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == old.Name })
-	})
-	sequence := uint32(previous.Directory.Version) + 1
-	secrets, err := d.rotateSecrets(revoked, sequence)
+	signed, err := cluster.SignManifest(d.signer, sequence, plan.public, plan.nodes, secrets)
 	if err != nil {
-		return Changes{}, err
-	}
-	signed, err := cluster.SignManifest(d.signer, sequence, d.buildDirectory(nodes, authority), nodes, secrets)
-	if err != nil {
-		return Changes{}, err
+		return err
 	}
 	manifest, err := cluster.ParseManifest(d.RootKey, signed)
 	if err != nil {
-		return Changes{}, err
+		return err
 	}
-
 	// Keys are written before the manifest that lists them.
-	var changes Changes
-	for _, node := range added {
-		if err := d.writeNode(node, authority, signed); err != nil {
-			return Changes{}, err
+	for _, node := range plan.added {
+		if err := d.writeNode(node, plan.authority, signed); err != nil {
+			return err
 		}
-		changes.Added = append(changes.Added, node.Name)
-	}
-	for _, node := range revoked {
-		changes.Revoked = append(changes.Revoked, node.Name)
 	}
 	if err := writeFile(d.GetOperatorDirectory(), cluster.ManifestFileName, signed); err != nil {
-		return Changes{}, err
+		return err
 	}
 	d.Manifest = manifest
-	return changes, d.writeLink(previous.Signed == nil)
-}
-
-// newNode is a server that needs a directory. A front has no identity.
-type newNode struct {
-	server
-	identity *cluster.Identity
-}
-
-// resolveNodes keeps the keys of known nodes and generates keys for new ones.
-func (d *Deployment) resolveNodes(previous *cluster.Manifest) (nodes []cluster.Node, added []newNode, err error) {
-	for _, server := range d.Spec.listServers() {
-		_, statError := os.Stat(filepath.Join(d.Path, server.Name))
-		hasDirectory := statError == nil
-		node, isKnown := previous.FindNode(server.Name)
-		publishedSettings, err := toml.Marshal(server.getPublishedSettings(d.Spec))
-		if err != nil {
-			return nil, nil, fmt.Errorf("%s.settings: %w", server.key, err)
-		}
-		switch {
-		case isKnown && node.Role != server.role:
-			return nil, nil, fmt.Errorf("%s.name: %q is a %s; a node cannot change its role", server.key, server.Name, node.Role)
-		case server.role == roleFront:
-			isListed := slices.ContainsFunc(previous.Directory.Fronts, func(front directory.Front) bool { return front.URL == trimURL(server.URL) })
-			if !server.isExternal && !isListed && !hasDirectory {
-				added = append(added, newNode{server: server})
-			}
-		case isKnown:
-			node.LinkAddress, node.Settings = server.LinkAddress, string(publishedSettings)
-			nodes = append(nodes, node)
-		case hasDirectory:
-			return nil, nil, fmt.Errorf("%s.name: new node %q needs new keys, but its directory exists in %s: choose another name or remove it", server.key, server.Name, d.Path)
-		default:
-			identity := cluster.NewIdentity(server.Name, d.RootKey)
-			node = identity.GetNode(server.role, server.LinkAddress)
-			node.Settings = string(publishedSettings)
-			nodes = append(nodes, node)
-			added = append(added, newNode{server: server, identity: &identity})
-		}
+	if err := writeTOML(d.GetOperatorDirectory(), installedFileName, plan.installed); err != nil {
+		return err
 	}
-	return nodes, added, nil
+	return d.writeLink(plan.previous.Signed == nil)
 }
 
 func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certificate) directory.Directory {
@@ -137,7 +76,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 	}
 	for _, front := range d.Spec.Fronts {
 		public.Fronts = append(public.Fronts, directory.Front{
-			URL: trimURL(front.URL), Host: front.Host, RelayURL: trimURL(cmp.Or(front.RelayURL, front.URL)), BrowserURL: trimURL(front.BrowserURL),
+			URL: trimURL(front.URL), Host: front.getHost(), RelayURL: trimURL(cmp.Or(front.RelayURL, front.URL)), BrowserURL: trimURL(front.BrowserURL),
 		})
 	}
 	members := cluster.Manifest{Nodes: nodes}
@@ -164,6 +103,11 @@ func (d *Deployment) writeNode(node newNode, authority *tls.Certificate, signedM
 			return err
 		}
 	}
+	if node.isOrigin {
+		if err := writeFile(nodeDirectory, originSecretFileName, fmt.Appendln(nil, rand.Text())); err != nil {
+			return err
+		}
+	}
 	if authority != nil && node.role != cluster.RoleBroker {
 		if err := issueCertificate(nodeDirectory, authority, node.listTLSHosts()); err != nil {
 			return err
@@ -175,8 +119,8 @@ func (d *Deployment) writeNode(node newNode, authority *tls.Certificate, signedM
 // writeLink writes link.txt and, for a new deployment, the user roles' configurations.
 // Later it updates only the web role's link, because that one is handed out.
 func (d *Deployment) writeLink(isNewDeployment bool) error {
-	link := Settings{"link": d.GetLink().String()}
-	if err := writeFile(d.Path, LinkFileName, fmt.Appendln(nil, link["link"])); err != nil {
+	link := Settings{linkKey: d.GetLink().String()}
+	if err := writeFile(d.Path, LinkFileName, fmt.Appendln(nil, link[linkKey])); err != nil {
 		return err
 	}
 	if !isNewDeployment {

@@ -23,6 +23,13 @@ const roleFront cluster.Role = "front"
 // roleWeb serves or exports the volunteer site.
 const roleWeb = "web"
 
+const (
+	// frontBrokersKey lists the brokers in a front's config.toml.
+	frontBrokersKey = "brokers"
+	// originSecretFileName is in the directory of a front that is a CDN's origin.
+	originSecretFileName = "origin.secret"
+)
+
 // userRoles get a directory with a config.toml that holds the link.
 var userRoles = []string{"client", "relay", roleWeb}
 
@@ -76,12 +83,22 @@ type Node struct {
 // Front describes one route to the brokers.
 type Front struct {
 	Node
-	// Host is the Host header that the front routes to the brokers.
-	Host string `toml:"host"`
+	// Host is the Host header that the front routes to the brokers. The default is the
+	// host of URL; only a CDN that allows domain fronting accepts another.
+	Host string `toml:"host,omitempty"`
+	// OriginURL, when set, means that a CDN serves URL and forwards to this front there.
+	OriginURL string `toml:"origin_url,omitempty"`
 	// RelayURL is the endpoint for relays. The default is URL.
 	RelayURL string `toml:"relay_url,omitempty"`
-	// External marks a CDN or nginx, for which no files are generated.
+	// External marks nginx or another server, for which no files are generated.
 	External bool `toml:"external,omitempty"`
+}
+
+func (f Front) getHost() string {
+	if parsed, err := url.Parse(f.URL); f.Host == "" && err == nil {
+		return parsed.Host
+	}
+	return f.Host
 }
 
 // Probe describes a STUN server and NAT prober.
@@ -95,8 +112,16 @@ type Probe struct {
 
 // ReadSpec reads and validates a deployment.toml.
 func ReadSpec(path string) (Spec, error) {
-	var spec Spec
-	if err := config.ReadFile(path, &spec); err != nil {
+	text, err := config.ReadText(path)
+	if err != nil {
+		return Spec{}, err
+	}
+	return ParseSpec(path, text)
+}
+
+// ParseSpec decodes and validates the text of the deployment.toml at path.
+func ParseSpec(path, text string) (spec Spec, _ error) {
+	if err := config.DecodeText(path, text, &spec); err != nil {
 		return spec, err
 	}
 	if err := spec.Validate(); err != nil {
@@ -108,17 +133,19 @@ func ReadSpec(path string) (Spec, error) {
 // server is a node of any role, with the settings particular to that role.
 type server struct {
 	Node
-	role         cluster.Role
-	key          string // position in deployment.toml, such as "bridges[2]"
-	isExternal   bool
-	relayURL     string
-	roleSettings Settings
+	role cluster.Role
+	key  string // position in deployment.toml, such as "bridges[2]"
+	// listenURL is URL, except for the origin of a CDN.
+	listenURL            string
+	isExternal, isOrigin bool
+	relayURL             string
+	roleSettings         Settings
 }
 
 func (s Spec) listServers() []server {
 	var servers []server
 	add := func(role cluster.Role, index int, node Node, roleSettings Settings) *server {
-		servers = append(servers, server{Node: node, role: role, key: fmt.Sprintf("%ss[%d]", role, index), roleSettings: roleSettings})
+		servers = append(servers, server{Node: node, role: role, key: fmt.Sprintf("%ss[%d]", role, index), listenURL: node.URL, roleSettings: roleSettings})
 		return &servers[len(servers)-1]
 	}
 	var brokerURLs []string
@@ -133,8 +160,11 @@ func (s Spec) listServers() []server {
 		add(cluster.RoleProbe, index, probe.Node, Settings{"stun_listen": probe.STUNListen, "probe_addresses": probe.ProbeAddresses})
 	}
 	for index, front := range s.Fronts {
-		added := add(roleFront, index, front.Node, Settings{"broker_host": front.Host, "brokers": brokerURLs})
+		added := add(roleFront, index, front.Node, Settings{"broker_host": front.getHost(), frontBrokersKey: brokerURLs})
 		added.isExternal, added.relayURL = front.External, front.RelayURL
+		if front.OriginURL != "" {
+			added.isOrigin, added.listenURL, added.roleSettings["origin_secret_file"] = true, front.OriginURL, originSecretFileName
+		}
 	}
 	return servers
 }
@@ -172,8 +202,14 @@ func (s Spec) Validate() error {
 	}
 	problems = append(problems, s.validateResolution())
 	for index, front := range s.Fronts {
-		if parsed, err := url.Parse("//" + front.Host); front.Host == "" || err != nil || parsed.Host != front.Host {
+		if parsed, err := url.Parse("//" + front.Host); err != nil || parsed.Host != front.Host {
 			problems = append(problems, fmt.Errorf("fronts[%d].host: %q is not a host name", index, front.Host))
+		}
+		if front.OriginURL != "" {
+			problems = append(problems, validateURL(fmt.Sprintf("fronts[%d].origin_url", index), front.OriginURL, "https"))
+		}
+		if front.OriginURL != "" && front.External {
+			problems = append(problems, fmt.Errorf("fronts[%d].origin_url: the origin needs generated files, so remove external", index))
 		}
 		if front.RelayURL != "" {
 			problems = append(problems, validateURL(fmt.Sprintf("fronts[%d].relay_url", index), front.RelayURL, "https"))

@@ -21,7 +21,6 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
@@ -41,6 +40,22 @@ type check struct {
 	run           func(context.Context) (string, error)
 }
 
+// warning is the result of a check that found a risk and no fault.
+type warning string
+
+func (w warning) Error() string { return string(w) }
+
+const verdictFailed = "FAIL"
+
+func getVerdict(err error) string {
+	if _, isWarning := errors.AsType[warning](err); isWarning {
+		return "warn"
+	} else if err != nil {
+		return verdictFailed
+	}
+	return "ok"
+}
+
 // checker holds what the checks share.
 type checker struct {
 	deployment *deployment.Deployment
@@ -55,7 +70,7 @@ type checker struct {
 // line per test, and returns an error if any failed.
 func Check(ctx context.Context, d *deployment.Deployment, output io.Writer) error {
 	secrets, secretsError := d.ReadSecrets()
-	roots, rootsError := httpserver.NewRootPool(d.Manifest.Directory.WebRoot)
+	roots, rootsError := directory.NewRootPool(d.Manifest.Directory.WebRoot)
 	if err := errors.Join(secretsError, rootsError); err != nil {
 		return err
 	}
@@ -70,9 +85,11 @@ func Check(ctx context.Context, d *deployment.Deployment, output io.Writer) erro
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	failureCount := 0
 	for index, c := range checks {
-		verdict, detail := "ok", details[index]
+		verdict, detail := getVerdict(failures[index]), details[index]
 		if failures[index] != nil {
-			verdict, detail = "FAIL", strings.ReplaceAll(failures[index].Error(), "\n", "; ")
+			detail = strings.ReplaceAll(failures[index].Error(), "\n", "; ")
+		}
+		if verdict == verdictFailed {
 			failureCount++
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", verdict, c.subject, c.name, removeControlCharacters(detail))
@@ -91,6 +108,9 @@ func (c *checker) listChecks() []check {
 	var checks []check
 	for _, node := range c.deployment.Manifest.Nodes {
 		checks = append(checks, check{node.Name, "node links", func(ctx context.Context) (string, error) { return c.checkNode(ctx, node) }})
+	}
+	for _, node := range c.deployment.Manifest.ListNodes(cluster.RoleBridge) {
+		checks = append(checks, check{node.Name, "exit", func(ctx context.Context) (string, error) { return c.checkBridgeExit(ctx, node) }})
 	}
 	for _, bridge := range public.Bridges {
 		checks = append(checks, c.newCertificateCheck(bridge.Name, bridge.URL),
@@ -122,6 +142,12 @@ func (c *checker) checkNode(ctx context.Context, node cluster.Node) (string, err
 	if expected := c.deployment.Manifest.Directory.Version; report.Version != expected {
 		problems = append(problems, fmt.Errorf("has directory version %d, expected %d: run `pathfrost publish`", report.Version, expected))
 	}
+	if report.SettingsError != "" {
+		problems = append(problems, errors.New(report.SettingsError))
+	}
+	if node.Settings != "" && !report.ReadsSettings {
+		problems = append(problems, errors.New("its release ignores published settings: upgrade it"))
+	}
 	if skew := max(startTime.Sub(report.Time), time.Until(report.Time)); skew > maxClockSkew {
 		problems = append(problems, fmt.Errorf("its clock differs from this machine's by %s: run NTP on both", skew.Round(time.Second)))
 	}
@@ -151,4 +177,15 @@ func (c *checker) checkBridge(ctx context.Context, bridge directory.Endpoint) (s
 	}
 	_ = conn.Close()
 	return "accepts carriers", nil
+}
+
+func (c *checker) checkBridgeExit(ctx context.Context, node cluster.Node) (string, error) {
+	own, err := fetchSamples(ctx, c.deployment, node)
+	if err != nil {
+		return "", err
+	}
+	if own.selectMetric("bridge_exit_canaries").sum() == 0 {
+		return "", warning("not monitored: set exit_canaries under [settings.bridge]")
+	}
+	return "reaches its canaries", checkExit(own)
 }

@@ -44,6 +44,7 @@ func (c *checker) listFrontChecks(front directory.Front) []check {
 		checks = append(checks, c.newCertificateCheck(strings.TrimPrefix(front.RelayURL, "https://"), front.RelayURL))
 	}
 	return append(checks,
+		check{subject, "signed addresses", func(ctx context.Context) (string, error) { return c.checkSignedAddresses(ctx, front.URL) }},
 		check{subject, "client route", func(ctx context.Context) (string, error) { return c.checkRoute(ctx, clients) }},
 		check{subject, "relay route", func(ctx context.Context) (string, error) { return c.checkRoute(ctx, relays) }},
 		check{subject, "long poll", func(ctx context.Context) (string, error) { return c.checkLongPoll(ctx, relays) }},
@@ -78,7 +79,7 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 func (c *checker) checkAddresses(seen frontcheck.Observation) error {
 	switch {
 	case !seen.IsPeerTrusted:
-		return fmt.Errorf("the front connects to %s from %s, which is not in trusted_fronts, so all users share one address's limits", seen.Node, seen.Peer)
+		return fmt.Errorf("the front connects to %s from %s, which is not in trusted_fronts, so the broker refuses its users", seen.Node, seen.Peer)
 	case seen.Client == netip.MustParseAddr(forgedAddress):
 		return errors.New("a forged X-Forwarded-For header was believed: the front must set or append to it, and users must not be in trusted_fronts")
 	case seen.Client == seen.Peer && !seen.Peer.IsLoopback():

@@ -3,8 +3,10 @@ package operator
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -17,6 +19,8 @@ import (
 type samples model.Vector
 
 func fetchSamples(ctx context.Context, d *deployment.Deployment, node cluster.Node) (samples, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
 	text, err := cluster.FetchStatus(ctx, d.Certificate, node)
 	if err != nil {
 		return nil, err
@@ -32,9 +36,29 @@ func fetchSamples(ctx context.Context, d *deployment.Deployment, node cluster.No
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, extracted...)
+		// JSON cannot hold a value that is not finite.
+		all = append(all, slices.DeleteFunc(extracted, func(sample *model.Sample) bool {
+			return math.IsNaN(float64(sample.Value)) || math.IsInf(float64(sample.Value), 0)
+		})...)
 	}
 	return all, nil
+}
+
+// computeRates returns each sample's increase per second since earlier. A counter that
+// fell has restarted from zero.
+func (s samples) computeRates(earlier samples, elapsed time.Duration) (rates samples) {
+	earlierValues := map[model.Fingerprint]model.SampleValue{}
+	for _, sample := range earlier {
+		earlierValues[sample.Metric.Fingerprint()] = sample.Value
+	}
+	for _, sample := range s {
+		increase := sample.Value - earlierValues[sample.Metric.Fingerprint()]
+		if increase < 0 {
+			increase = sample.Value
+		}
+		rates = append(rates, &model.Sample{Metric: sample.Metric, Value: increase / model.SampleValue(elapsed.Seconds())})
+	}
+	return rates
 }
 
 // selectMetric returns the samples of the metric pathfrost_<name>.

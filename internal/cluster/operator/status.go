@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -9,119 +8,71 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/common/model"
-
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/cluster/deployment"
-	"pathfrost.org/pathfrost/internal/nat"
 )
 
-// statusTimeout bounds the wait for an unreachable node.
-const statusTimeout = 5 * time.Second
-
-// WriteStatus reads every node's metrics over its link and writes a summary. It
-// returns an error if a node is unreachable.
-func WriteStatus(ctx context.Context, d *deployment.Deployment, output io.Writer) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	nodes := d.Manifest.Nodes
-	samplesByNode, failures := runConcurrently(nodes, func(node cluster.Node) (samples, error) { return fetchSamples(ctx, d, node) })
-	all := slices.Concat(samplesByNode...)
-
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tUPTIME\tLOAD")
-	failureCount := 0
-	for index, node := range nodes {
-		if failures[index] != nil {
-			fmt.Fprintf(table, "%s\tunreachable\t-\t%s\n", node.Name, removeControlCharacters(failures[index].Error()))
-			failureCount++
-		} else {
-			writeNode(table, node, samplesByNode[index])
-		}
+// CheckNodes returns an error if a node is unreachable or its exit fails.
+func (s *Status) CheckNodes() error {
+	countByState := map[string]int{}
+	for _, node := range s.Nodes {
+		countByState[node.State]++
 	}
-	writePool(table, all)
-	fmt.Fprintln(table, "\nTotals since each broker started:")
-	writeMatches(table, samplesByNode, all)
-	writeOffers(table, all)
-	writeStages(table, all)
-	if err := table.Flush(); err != nil {
-		return err
+	if count := countByState[stateUnreachable]; count > 0 {
+		return fmt.Errorf("%d of %d nodes are unreachable", count, len(s.Nodes))
 	}
-	if failureCount > 0 {
-		return fmt.Errorf("%d of %d nodes are unreachable", failureCount, len(nodes))
+	if count := countByState[stateExitFailing]; count > 0 {
+		return fmt.Errorf("the exit of %d of %d nodes is failing", count, len(s.Nodes))
 	}
 	return nil
 }
 
-func writeNode(table io.Writer, node cluster.Node, own samples) {
-	state, uptime, load := "ready", "-", "-"
-	if own.selectMetric("ready").sum() == 0 {
-		state = "draining"
-	}
-	if startTime := own.selectLabel(model.MetricNameLabel, "process_start_time_seconds").sum(); startTime > 0 {
-		uptime = time.Since(time.Unix(int64(startTime), 0)).Round(time.Second).String()
-	}
-	getValue := func(name string) float64 { return own.selectMetric(string(node.Role) + "_" + name).sum() }
-	switch node.Role {
-	case cluster.RoleBroker:
-		load = fmt.Sprintf("%.0f relays, %.0f of %.0f peers", getValue("relays"), getValue("live_peers"), getValue("expected_peers"))
-	case cluster.RoleBridge:
-		load = fmt.Sprintf("%.0f sessions, %.0f streams, %.0f%% full", getValue("sessions"), getValue("streams"), getValue("load_percent"))
-	case cluster.RoleProbe:
-		load = fmt.Sprintf("%.0f measurements", getValue("measurements_total"))
-	}
-	fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", node.Name, state, uptime, load)
-}
-
-func writePool(table io.Writer, all samples) {
-	fmt.Fprintln(table, "\nRELAY CLASS\tRELAYS\tSLOTS\tFREE")
-	for class := range nat.Class(nat.ClassCount) {
-		pool := all.selectLabel("class", class.String())
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\n", class,
-			pool.selectMetric("broker_relays").sum(), pool.selectMetric("broker_slots").sum(), pool.selectMetric("broker_free_slots").sum())
-	}
-}
-
-// writeMatches counts each result by its best witness: bridges for traffic, relays
-// for failed connections, and clients for connections that carried nothing.
-func writeMatches(table io.Writer, samplesByNode []samples, all samples) {
-	countOutcomes := func(source samples, witness, result string) map[string]float64 {
-		return source.selectMetric("broker_match_outcomes_total").selectLabel("witness", witness).selectLabel("result", result).sumBy("client_class", "relay_class")
-	}
-	// Every broker hears every bridge's report, so the totals do not add up.
-	carried := map[string]float64{}
-	for _, own := range samplesByNode {
-		for pair, count := range countOutcomes(own, "bridge", "carried_data") {
-			carried[pair] = max(carried[pair], count)
+// WriteText writes the status as tables.
+func (s *Status) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tSTATE\tUPTIME\tVERSION\tLOAD")
+	for _, node := range s.Nodes {
+		if node.State == stateUnreachable {
+			fmt.Fprintf(table, "%s\t%s\t-\t-\t%s\n", node.Name, node.State, node.Error)
+		} else {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, time.Duration(node.UptimeSeconds)*time.Second, node.Version, node.formatLoad())
 		}
 	}
-	noConnection, noData := countOutcomes(all, "relay", "no_connection"), countOutcomes(all, "client", "no_data")
-	handOuts := all.selectMetric("broker_hand_outs_total").sumBy("client_class", "relay_class")
-	fmt.Fprintln(table, "\nCLIENT CLASS\tRELAY CLASS\tHANDED OUT\tCARRIED DATA\tNO CONNECTION\tNO DATA\tSUCCESS")
-	for _, pair := range slices.Sorted(maps.Keys(handOuts)) {
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\n", pair, handOuts[pair], carried[pair], noConnection[pair], noData[pair],
-			formatShare(carried[pair], carried[pair]+noConnection[pair]+noData[pair]))
+	fmt.Fprintln(table, "\nRELAY CLASS\tRELAYS\tSLOTS\tFREE")
+	for _, pool := range s.Pool {
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\n", pool.Class, pool.Relays, pool.Slots, pool.FreeSlots)
 	}
+	fmt.Fprintln(table, "\nCOUNTRY\tUSERS IN 24 HOURS (ESTIMATE)")
+	for _, country := range slices.Sorted(maps.Keys(s.DailyUsers)) {
+		fmt.Fprintf(table, "%s\t%.0f\n", country, s.DailyUsers[country])
+	}
+	fmt.Fprintf(table, "\nTotals since each broker started, and rates over the last %g s:\n", s.WindowSeconds)
+	fmt.Fprintln(table, "\nCLIENT CLASS\tRELAY CLASS\tHANDED OUT\tCARRIED DATA\tNO CONNECTION\tNO DATA\tSUCCESS\tPER SECOND\tRECENT SUCCESS")
+	for _, match := range s.Matches {
+		carried, noConnection, noData := match.CarriedData, match.NoConnection, match.NoData
+		fmt.Fprintf(table, "%s\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%.1f\t%s\n", match.ClientClass, match.RelayClass, match.HandedOut.Total,
+			carried.Total, noConnection.Total, noData.Total, formatShare(carried.Total, carried.Total+noConnection.Total+noData.Total),
+			match.HandedOut.PerSecond, formatShare(carried.PerSecond, carried.PerSecond+noConnection.PerSecond+noData.PerSecond))
+	}
+	fmt.Fprintln(table, "\nREQUEST\tMATCHED OR REFUSAL\tCOUNT\tPER SECOND")
+	for _, row := range s.Requests {
+		fmt.Fprintf(table, "%s\t%s\t%.0f\t%.1f\n", row.Kind, row.Result, row.Total, row.PerSecond)
+	}
+	fmt.Fprintln(table, "\nCOUNTRY\tSTAGE\tFRONT\tATTEMPTS\tSUCCESS\tPER SECOND\tRECENT SUCCESS")
+	for _, row := range s.Stages {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%s\t%.1f\t%s\n", row.Country, row.Stage, row.Front, row.Attempts.Total,
+			formatShare(row.Successes.Total, row.Attempts.Total), row.Attempts.PerSecond, formatShare(row.Successes.PerSecond, row.Attempts.PerSecond))
+	}
+	return table.Flush()
 }
 
-func writeOffers(table io.Writer, all samples) {
-	counts := all.selectMetric("broker_offers_total").sumBy("kind", "result")
-	for key, count := range all.selectMetric("broker_admission_refusals_total").sumBy("priority", "reason") {
-		counts[key] += count
-	}
-	fmt.Fprintln(table, "\nREQUEST\tMATCHED OR REFUSAL\tCOUNT")
-	for _, key := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Fprintf(table, "%s\t%.0f\n", key, counts[key])
-	}
-}
-
-func writeStages(table io.Writer, all samples) {
-	stages := all.selectMetric("broker_client_stage_total")
-	attempts := stages.sumBy("country", "stage", "front")
-	successes := stages.selectLabel("result", "success").sumBy("country", "stage", "front")
-	fmt.Fprintln(table, "\nCOUNTRY\tSTAGE\tFRONT\tATTEMPTS\tSUCCESS")
-	for _, key := range slices.Sorted(maps.Keys(attempts)) {
-		fmt.Fprintf(table, "%s\t%.0f\t%s\n", key, attempts[key], formatShare(successes[key], attempts[key]))
+func (n NodeStatus) formatLoad() string {
+	switch n.Role {
+	case cluster.RoleBroker:
+		return fmt.Sprintf("%.0f relays, %.0f of %.0f peers", n.Load["relays"], n.Load["live_peers"], n.Load["expected_peers"])
+	case cluster.RoleBridge:
+		return fmt.Sprintf("%.0f sessions, %.0f streams, %.0f%% full, %.1f Mbit/s", n.Load["sessions"], n.Load["streams"], n.Load["load_percent"], n.Load["payload_bits_per_second"]/1e6)
+	default:
+		return fmt.Sprintf("%.0f measurements", n.Load["measurements_total"])
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -89,7 +91,7 @@ func (n *node) monitorHealth(ctx context.Context) {
 		}
 		n.period.Load().end()
 		n.closeConnections()
-		if !waitDuration(ctx, healthInterval) {
+		if backoff.Sleep(ctx, healthInterval) != nil {
 			return
 		}
 	}
@@ -118,7 +120,7 @@ func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
 		if roundTrip = time.Since(startTime); !n.isResponsive() {
 			n.startResponsivePeriod()
 		}
-		if !waitDuration(ctx, healthInterval) {
+		if backoff.Sleep(ctx, healthInterval) != nil {
 			return
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // timeoutStep makes the shortest timeout eight passes through the run queue; a
@@ -16,25 +18,17 @@ const timeoutStep = 50 * time.Millisecond
 func startTimeout(timeout time.Duration, onTimeout func()) (stop context.CancelFunc) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
-		for ; timeout > 0; timeout -= timeoutStep {
-			if !waitDuration(ctx, min(timeout, timeoutStep)) {
-				return
-			}
-			runtime.Gosched()
-		}
-		if ctx.Err() == nil {
+		if waitInSteps(ctx, timeout, runtime.Gosched) {
 			onTimeout()
 		}
 	}()
 	return stop
 }
 
-// waitDuration reports whether the whole duration passed before ctx ended.
-func waitDuration(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
+// waitInSteps sleeps for timeout, and calls yield after each step. It returns false if ctx ended.
+func waitInSteps(ctx context.Context, timeout time.Duration, yield func()) bool {
+	for ; timeout > 0 && backoff.Sleep(ctx, min(timeout, timeoutStep)) == nil; timeout -= timeoutStep {
+		yield()
 	}
+	return ctx.Err() == nil
 }

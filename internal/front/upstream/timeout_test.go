@@ -1,38 +1,34 @@
 package upstream
 
 import (
-	"context"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-// A PING needs several passes through the run queue, and here each takes about
-// as long as stallTimeout. The timeout must outlast them, and still fire.
+// A PING and its reply need four passes through the run queue. The timeout must
+// outlast them however long a pass takes, and add nothing on an idle core.
 func TestTimeoutExcludesSchedulingDelay(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var spinners sync.WaitGroup
-	defer spinners.Wait()
-	ctx, stopSpinners := context.WithCancel(t.Context())
-	defer stopSpinners()
-	for range 20 {
-		spinners.Go(func() {
-			for ctx.Err() == nil {
+	for _, passDuration := range []time.Duration{0, stallTimeout, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			hasExpired := waitInSteps(t.Context(), stallTimeout, func() { time.Sleep(passDuration) })
+			if elapsed, expected := time.Since(startTime), stallTimeout+8*passDuration; !hasExpired || elapsed != expected {
+				t.Errorf("with passes of %v: hasExpired is %v after %v, expected true after %v", passDuration, hasExpired, elapsed, expected)
 			}
 		})
 	}
-	var hasExpired atomic.Bool
-	defer startTimeout(stallTimeout, func() { hasExpired.Store(true) })()
-	for range 4 {
-		runtime.Gosched()
-	}
-	if hasExpired.Load() {
-		t.Fatal("the timeout expired within four passes through the run queue")
-	}
-	stopSpinners()
-	for !hasExpired.Load() {
-		time.Sleep(time.Millisecond)
-	}
+}
+
+func TestOnlyATimeoutThatIsNotStoppedFires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var expiryCount atomic.Int64
+		defer startTimeout(stallTimeout, func() { expiryCount.Add(1) })()
+		time.AfterFunc(stallTimeout-time.Millisecond, startTimeout(stallTimeout, func() { expiryCount.Add(10) }))
+		time.Sleep(2 * stallTimeout)
+		if count := expiryCount.Load(); count != 1 {
+			t.Errorf("expiryCount is %d, expected 1", count)
+		}
+	})
 }

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
 	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -27,7 +29,8 @@ const (
 	maxACMERetryDelay = 16 * time.Minute
 )
 
-// acmeCertificates obtains and renews certificates with the TLS-ALPN-01 challenge.
+// acmeCertificates obtains and renews certificates with the TLS-ALPN-01 challenge, and
+// with HTTP-01 if that fails and its listener is configured.
 type acmeCertificates struct {
 	manager *autocert.Manager
 	logger  *slog.Logger
@@ -85,7 +88,7 @@ func (a *acmeCertificates) hasAll() bool {
 // so that no visitor's handshake waits for the authority. autocert takes no context,
 // so an order in progress outlives ctx.
 func (a *acmeCertificates) obtainAll(ctx context.Context) {
-	for delay := minACMERetryDelay; ; delay = min(2*delay, maxACMERetryDelay) {
+	for retryIndex := 0; ; retryIndex++ {
 		for _, domain := range a.domains {
 			if ctx.Err() != nil {
 				return
@@ -93,12 +96,8 @@ func (a *acmeCertificates) obtainAll(ctx context.Context) {
 			// The cipher suite selects the ECDSA certificate, which current clients get.
 			_, _ = a.getCertificate(&tls.ClientHelloInfo{ServerName: domain, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
 		}
-		if a.hasAll() {
+		if a.hasAll() || backoff.Sleep(ctx, backoff.Exponential{Initial: 2 * minACMERetryDelay, Limit: maxACMERetryDelay}.GetDelay(retryIndex)) != nil {
 			return
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
 
 // ForwardedForHeader lists the addresses that a request came through, the
@@ -31,6 +33,37 @@ func ParseTrustedProxies(key string, values []string) (TrustedProxies, error) {
 	return proxies, nil
 }
 
+// The widest public prefixes that one operator plausibly has to itself.
+const minExclusiveIPv4Bits, minExclusiveIPv6Bits = 24, 48
+
+// CheckIsExclusive returns an error that names key if a prefix is a wide public range,
+// such as a CDN's. Any other customer in it could forge X-Forwarded-For.
+func (t TrustedProxies) CheckIsExclusive(key string) error {
+	for _, prefix := range t {
+		first, last := prefix.Masked().Addr(), getLastAddress(prefix)
+		isWide := prefix.Bits() < minExclusiveIPv4Bits || first.Is6() && prefix.Bits() < minExclusiveIPv6Bits
+		// Every range that is not public is narrower than a /7.
+		if isWide && (prefix.Bits() < 7 || isOnInternet(first) || isOnInternet(last)) {
+			return fmt.Errorf("%s: %s is a wide public range, from which others can forge users' addresses: list only your own hosts, "+
+				"and put a CDN before a front that has origin_url", key, prefix)
+		}
+	}
+	return nil
+}
+
+func isOnInternet(address netip.Addr) bool {
+	return netpolicy.IsPublic(address) && !netpolicy.IsInTestRange(address)
+}
+
+func getLastAddress(prefix netip.Prefix) netip.Addr {
+	octets := prefix.Addr().AsSlice()
+	for bit := prefix.Bits(); bit < 8*len(octets); bit++ {
+		octets[bit/8] |= 0x80 >> (bit % 8)
+	}
+	last, _ := netip.AddrFromSlice(octets)
+	return last
+}
+
 // Contains reports whether address belongs to a trusted proxy.
 func (t TrustedProxies) Contains(address netip.Addr) bool {
 	return slices.ContainsFunc(t, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
@@ -41,6 +74,14 @@ func (t TrustedProxies) Contains(address netip.Addr) bool {
 // and are ignored. At a malformed entry it returns the proxy that reported it.
 func (t TrustedProxies) GetClientAddress(request *http.Request) netip.Addr {
 	return t.ResolveClientAddress(parseHop(request.RemoteAddr), request.Header[ForwardedForHeader])
+}
+
+// GetForwardedAddress is GetClientAddress for a request whose sender has authenticated
+// itself as a proxy. It returns the zero Addr if the sender forwarded no address.
+func (t TrustedProxies) GetForwardedAddress(request *http.Request) netip.Addr {
+	hops := strings.Join(request.Header[ForwardedForHeader], ",")
+	commaIndex := strings.LastIndexByte(hops, ',')
+	return t.ResolveClientAddress(parseHop(strings.TrimSpace(hops[commaIndex+1:])), []string{hops[:max(commaIndex, 0)]})
 }
 
 // ResolveClientAddress is GetClientAddress for a peer's address and the values

@@ -45,3 +45,15 @@ func FuzzForwardedFor(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyWidePublicRangesAreShared(t *testing.T) {
+	for text, isExclusive := range map[string]bool{
+		"10.0.0.0/8": true, "127.0.0.0/8": true, "100.64.0.0/10": true, "198.18.0.0/15": true, "fc00::/7": true, "11.0.0.0/24": true, "2a00::/48": true,
+		"0.0.0.0/0": false, "::/0": false, "10.0.0.0/7": false, "104.16.0.0/13": false, "2a00::/32": false,
+	} {
+		proxies, _ := ParseTrustedProxies("key", []string{text})
+		if err := proxies.CheckIsExclusive("key"); (err == nil) != isExclusive {
+			t.Errorf("%s: error is %v", text, err)
+		}
+	}
+}

@@ -90,6 +90,9 @@ type Server struct {
 	limiter                    *connectionLimiter
 	// acme is nil unless the certificates come from ACME.
 	acme *acmeCertificates
+	// These two are nil without tls.acme_http_listen.
+	challengeListener net.Listener
+	challengeServer   *http.Server
 }
 
 // New returns an http.Server with this package's limits and error log, for a
@@ -130,6 +133,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		}
 		listener, err := net.Listen("tcp", options.Listen)
 		if err != nil {
+			server.Close()
 			return nil, fmt.Errorf("listen: %w", err)
 		}
 		server.tlsListener = wrapListener(listener)
@@ -171,6 +175,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	if s.plainListener != nil {
 		group.Go(func() error { return s.HTTP.Serve(s.plainListener) })
 	}
+	if s.challengeServer != nil {
+		group.Go(func() error { return s.challengeServer.Serve(s.challengeListener) })
+	}
 	if s.acme != nil {
 		go s.acme.obtainAll(ctx)
 	}
@@ -188,7 +195,10 @@ func (s *Server) Serve(ctx context.Context) error {
 // Close closes the listeners and every connection that was not hijacked.
 func (s *Server) Close() {
 	_ = s.HTTP.Close()
-	for _, listener := range []net.Listener{s.tlsListener, s.plainListener} {
+	if s.challengeServer != nil {
+		_ = s.challengeServer.Close()
+	}
+	for _, listener := range []net.Listener{s.tlsListener, s.plainListener, s.challengeListener} {
 		if listener != nil {
 			_ = listener.Close()
 		}

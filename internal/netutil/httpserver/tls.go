@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ type TLSConfig struct {
 	KeyFile          string   `toml:"key_file" help:"PEM private key of the certificate"`
 	ACMEDomains      []string `toml:"acme_domains" help:"names to get certificates for by ACME, accepting the authority's terms; needs port 443"`
 	ACMEEmail        string   `toml:"acme_email" help:"contact address of the ACME account"`
+	ACMEHTTPListen   string   `toml:"acme_http_listen" help:"host:port, usually :80, that also answers the HTTP-01 challenge, for a name behind a CDN"`
 	ACMEDirectoryURL string   `toml:"acme_directory_url" help:"ACME directory; empty means Let's Encrypt"`
 }
 
@@ -32,6 +34,8 @@ func (c TLSConfig) Validate() error {
 		return errors.New("tls.acme_domains: cannot be combined with tls.certificate_file or tls.key_file")
 	case len(c.ACMEDomains) > 0:
 		return nil
+	case c.ACMEHTTPListen != "":
+		return errors.New("tls.acme_http_listen: it has no effect without tls.acme_domains")
 	case c.CertificateFile == "":
 		return errors.New("tls.certificate_file: required for HTTPS unless tls.acme_domains is set")
 	case c.KeyFile == "":
@@ -52,6 +56,14 @@ func (s *Server) configureTLS(options Options, logger *slog.Logger) error {
 	}
 	s.acme = newACMECertificates(options.TLS, options.StateDirectory, logger)
 	s.HTTP.TLSConfig = s.acme.newTLSConfig()
+	if options.TLS.ACMEHTTPListen == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", options.TLS.ACMEHTTPListen)
+	if err != nil {
+		return fmt.Errorf("tls.acme_http_listen: %w", err)
+	}
+	s.challengeListener, s.challengeServer = s.limiter.wrapListener(listener), New(s.acme.manager.HTTPHandler(nil), logger)
 	return nil
 }
 

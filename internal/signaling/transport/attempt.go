@@ -44,7 +44,7 @@ type event struct {
 	err        *FrontError
 }
 
-// attempt is one request to one front. Its exchange owns the fields.
+// attempt is one request to one front. Its exchange owns the fields; front and isRedial never change.
 type attempt struct {
 	front  *front
 	cancel context.CancelFunc
@@ -56,9 +56,10 @@ type attempt struct {
 	isConfirmed      bool
 }
 
-// runAttempt sends request to target, or only connects if request is nil. It returns
+// runAttempt sends request to the front of current, or only connects if request is nil. It returns
 // an eventFinished.
-func (t *Transport) runAttempt(ctx context.Context, target *front, request *message, report func(event)) event {
+func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *message, report func(event)) event {
+	target := current.front
 	if request == nil {
 		_, _, err := target.getConnection(ctx, (*connection).isAvailable)
 		return event{kind: eventFinished, err: err}
@@ -71,7 +72,10 @@ func (t *Transport) runAttempt(ctx context.Context, target *front, request *mess
 	httpRequest.Header = newBrowserHeader(httpRequest.URL.Scheme + "://" + httpRequest.Host)
 
 	conn, isFresh, frontError := target.getConnection(ctx, (*connection).reserveRequest)
-	if frontError != nil {
+	if frontError != nil && !current.isRedial {
+		conn = target.reserveSuspectConnection()
+	}
+	if conn == nil {
 		return event{kind: eventFinished, err: frontError}
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.replyTimeout)

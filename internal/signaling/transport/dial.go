@@ -103,7 +103,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 	defer cancel()
 	host := request.url.Hostname()
 	if candidate.Address.IsValid() {
-		host = candidate.Address.String()
+		host = t.options.MapAddress(ctx, candidate.Address).String()
 	}
 	address := net.JoinHostPort(host, getPort(request.url))
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {

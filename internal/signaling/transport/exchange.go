@@ -85,7 +85,7 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	go func() { report(e.transport.runAttempt(ctx, next.front, e.request, report)) }()
+	go func() { report(e.transport.runAttempt(ctx, next, e.request, report)) }()
 }
 
 // queueRedial makes the next attempt a new connection to the same front, if the

@@ -64,6 +64,19 @@ func (f *front) getConnection(ctx context.Context, claim func(*connection) bool)
 	}
 }
 
+// reserveSuspectConnection returns a connection whose PING is late, or nil. It is for a
+// request that could not get a new one: an overloaded front answers late and refuses handshakes.
+func (f *front) reserveSuspectConnection() *connection {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, existing := range f.connections {
+		if existing.http2 != nil && existing.http2.ReserveNewRequest() {
+			return existing
+		}
+	}
+	return nil
+}
+
 func (f *front) completeDial(dial *pendingDial) {
 	defer close(dial.done)
 	dial.connection, dial.err = f.dialWithBackoff()

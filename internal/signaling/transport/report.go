@@ -36,7 +36,7 @@ func (t *Transport) checkFront(ctx context.Context, target *front) FrontReport {
 		return FrontReport{Detail: failure.describe()}
 	}
 	body, validate := signaling.NewDirectoryRequest(t.store)
-	result := t.runAttempt(ctx, target, &message{path: signaling.ClientPath, body: body}, func(event) {})
+	result := t.runAttempt(ctx, &attempt{front: target}, &message{path: signaling.ClientPath, body: body}, func(event) {})
 	if result.err == nil {
 		if err := validate(result.reply); err != nil {
 			result.err = newFrontError(target.route, StageReply, err)

@@ -66,6 +66,8 @@ type Options struct {
 	// FindProxy returns the proxy to try if a server cannot be reached directly, or
 	// nil. Nil follows the environment.
 	FindProxy func(server *url.URL) (*url.URL, error)
+	// MapAddress, if set, translates each address before it is dialed, as NAT64 requires.
+	MapAddress func(ctx context.Context, address netip.Addr) netip.Addr
 	// AllowPrivate accepts DNS answers in private ranges, for closed networks.
 	AllowPrivate bool
 	// IsReadOnly reads StateDirectory and writes nothing to it.
@@ -140,6 +142,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	}
 	if options.TakePass == nil {
 		options.TakePass = func() (signaling.Pass, bool) { return signaling.Pass{}, false }
+	}
+	if options.MapAddress == nil {
+		options.MapAddress = func(_ context.Context, address netip.Addr) netip.Addr { return address }
 	}
 	if options.FindProxy == nil {
 		options.FindProxy = readProxyEnvironment()
@@ -217,9 +222,9 @@ func (t *Transport) judgeAddress(conn *connection, reply []byte, err *FrontError
 		}
 		return
 	}
-	// The right server sends 429 or a 5xx status when it, or a broker, is overloaded.
+	// The right server sends a refusal, 429 or a 5xx status when it, or a broker, is overloaded.
 	status, _ := errors.AsType[StatusError](err)
-	isOverloaded := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
+	isOverloaded := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError || signaling.IsRefusalReply(reply)
 	if !conn.hasReplied.Load() && !isOverloaded && conn.address.IsValid() && conn.source != resolver.SourceLiteral {
 		t.resolver.Demote(conn.host, conn.address)
 		conn.retire()

@@ -1,0 +1,129 @@
+package deployment
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+)
+
+// maxWholeValueLength is the length beyond which a list's change is shown by item.
+const maxWholeValueLength = 100
+
+// lineGroups collects lines of text with the names of the nodes that each applies to.
+type lineGroups []lineGroup
+
+type lineGroup struct {
+	text  string
+	names []string
+}
+
+func (g *lineGroups) add(text, name string) {
+	if index := slices.IndexFunc(*g, func(group lineGroup) bool { return group.text == text }); index >= 0 {
+		(*g)[index].names = append((*g)[index].names, name)
+	} else {
+		*g = append(*g, lineGroup{text, []string{name}})
+	}
+}
+
+func (g lineGroups) listLines() (lines []string) {
+	for _, group := range g {
+		lines = append(lines, group.text+" on "+strings.Join(group.names, ", "))
+	}
+	return lines
+}
+
+// describeEdit takes values in TOML syntax; an empty one is unset.
+func describeEdit(key, previous, next string) string {
+	if max(len(previous), len(next)) > maxWholeValueLength && strings.HasPrefix(next, "[") {
+		splitItems := func(list string) []string { return strings.Split(strings.Trim(list, "[]"), ", ") }
+		return fmt.Sprintf("%s gains %v and loses %v", key, subtractItems(splitItems(next), splitItems(previous)), subtractItems(splitItems(previous), splitItems(next)))
+	}
+	return fmt.Sprintf("%s from %s to %s", key, cmp.Or(previous, "(not set)"), cmp.Or(next, "(not set)"))
+}
+
+func subtractItems(items, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(items), func(item string) bool { return slices.Contains(removed, item) })
+}
+
+// describeChanges fills Differences and UnappliedEdits.
+func (p *Plan) describeChanges(hasNewSigningKey bool) {
+	addLine := func(format string, arguments ...any) {
+		p.Differences = append(p.Differences, fmt.Sprintf(format, arguments...))
+	}
+	if hasNewSigningKey {
+		addLine("revoke the previous signing key, and replace the shared secrets")
+	}
+	for _, node := range p.revoked {
+		addLine("revoke %s at once, without a drain; it can never rejoin with its keys", node.Name)
+	}
+	for _, node := range p.added {
+		addLine("add %s", node.Name)
+	}
+	previous, next := listFacts(p.previous.Directory, p.previous.Nodes, p.Revoked), listFacts(&p.public, p.nodes, p.Added)
+	for _, fact := range subtractItems(previous, next) {
+		addLine("remove %s", fact)
+	}
+	for _, fact := range subtractItems(next, previous) {
+		addLine("add %s", fact)
+	}
+	if slices.Equal(slices.Sorted(slices.Values(previous)), slices.Sorted(slices.Values(next))) && !slices.Equal(p.previous.Directory.Fronts, p.public.Fronts) {
+		addLine("reorder the fronts")
+	}
+	for _, line := range p.settingChanges.listLines() {
+		addLine("change %s", line)
+	}
+	if p.previous.Signed != nil && p.previous.Directory.IsTestNetwork != p.public.IsTestNetwork {
+		p.UnappliedEdits = append(p.UnappliedEdits, "test_network, which bridges read only at start")
+	}
+	p.UnappliedEdits = append(p.UnappliedEdits, p.unapplied.listLines()...)
+}
+
+// listFacts describes a directory and the link addresses, except for the nodes in omittedNames.
+func listFacts(public *directory.Directory, nodes []cluster.Node, omittedNames []string) (facts []string) {
+	addFact := func(words ...string) {
+		facts = append(facts, strings.Join(strings.Fields(strings.Join(words, " ")), " "))
+	}
+	for _, front := range public.Fronts {
+		addFact("front", front.URL, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
+	}
+	for _, server := range public.STUNServers {
+		addFact("STUN server", server)
+	}
+	for _, server := range public.DoHServers {
+		addFact("DNS over HTTPS server", server)
+	}
+	for _, server := range public.ProofServers {
+		addFact("address proof server", server)
+	}
+	for _, host := range public.Hosts {
+		for _, address := range host.Addresses {
+			addFact("address", address.String(), "of", host.Name)
+		}
+	}
+	for _, setting := range []struct {
+		isSet bool
+		text  string
+	}{
+		{public.Switches.DisablePortPrediction, "port_prediction = false"}, {public.Switches.EnableBirthdayPunching, "birthday_punching = true"},
+		{public.Switches.DisableBrowserSCTP, "browser_sctp = false"}, {public.IsTestNetwork, "test_network = true"}, {len(public.WebRoot) > 0, "private_ca = true"},
+	} {
+		if setting.isSet {
+			addFact(setting.text)
+		}
+	}
+	for _, endpoint := range slices.Concat(public.Bridges, public.Probes) {
+		if !slices.Contains(omittedNames, endpoint.Name) {
+			addFact("URL", endpoint.URL, endpoint.BrowserURL, "of", endpoint.Name)
+		}
+	}
+	for _, node := range nodes {
+		if !slices.Contains(omittedNames, node.Name) {
+			addFact("link address", node.LinkAddress, "of", node.Name)
+		}
+	}
+	return facts
+}

@@ -1,0 +1,59 @@
+package front
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"pathfrost.org/pathfrost/internal/config"
+)
+
+const (
+	// originSecretHeader is set by the CDN on each request to its origin.
+	originSecretHeader = "X-Origin-Secret"
+	// minOriginSecretLength is 128 bits in base32.
+	minOriginSecretLength = 26
+	// healthPath is served only to the CDN, so that it does not identify the software.
+	healthPath = "/healthz"
+)
+
+// originSecrets holds the hashes of the secrets that authenticate a CDN. Comparing
+// hashes reveals nothing by its timing. It is empty unless the front is an origin.
+type originSecrets [][sha256.Size]byte
+
+// readOriginSecrets reads one secret a line, so that two can be valid during a change.
+func readOriginSecrets(path string) (secrets originSecrets, _ error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	for index, secret := range strings.Fields(text) {
+		if len(secret) < minOriginSecretLength {
+			return nil, fmt.Errorf("secret %d in %s has %d characters, expected at least %d", index+1, path, len(secret), minOriginSecretLength)
+		}
+		secrets = append(secrets, sha256.Sum256([]byte(secret)))
+	}
+	if len(secrets) == 0 {
+		return nil, fmt.Errorf("%s holds no secret", path)
+	}
+	return secrets, nil
+}
+
+func (s originSecrets) authenticateRequest(request *http.Request) bool {
+	return len(s) > 0 && slices.ContainsFunc(request.Header[originSecretHeader], func(secret string) bool {
+		return slices.Contains(s, sha256.Sum256([]byte(secret)))
+	})
+}
+
+// serveHealth tells the CDN whether to use this origin.
+func (h *handler) serveHealth(writer http.ResponseWriter) {
+	writer.Header().Set("Cache-Control", "no-store")
+	if h.balancer.CountResponsiveNodes() == 0 {
+		http.Error(writer, "no broker is reachable", http.StatusServiceUnavailable)
+	}
+}

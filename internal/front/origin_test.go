@@ -1,0 +1,52 @@
+package front
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+func TestOriginServesOnlyItsCDN(t *testing.T) {
+	oldSecret, newSecret := strings.Repeat("a", minOriginSecretLength), strings.Repeat("b", minOriginSecretLength)
+	site := newTestSite(t)
+	site.settings.OriginSecretFile = filepath.Join(t.TempDir(), "origin.secret")
+	require.NoError(t, os.WriteFile(site.settings.OriginSecretFile, []byte("\ufeff"+oldSecret+"\r\n"+newSecret+" \r\n"), 0o600))
+	defer site.startFront(t)()
+	sendRequest := func(method, path, secret, forwardedFor, body string) string {
+		request, err := http.NewRequest(method, site.Spec.Fronts[0].URL+path, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header = http.Header{originSecretHeader: {secret}, "X-Forwarded-For": {forwardedFor}}
+		response, err := site.client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		reply, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.Status + " " + string(reply)
+	}
+	for _, testCase := range []struct{ method, path, secret, forwardedFor, body, expected string }{
+		{"POST", signaling.ClientPath, oldSecret, "192.0.2.1, 198.51.100.9", "sealed", "200 OK broker /v1/client [198.51.100.9]"},
+		{"POST", signaling.RelayPath, newSecret, "198.51.100.9", "sealed", "200 OK broker /v1/relay [198.51.100.9]"},
+		{"POST", signaling.RelayPath, "", "198.51.100.9", "sealed", "404"},
+		{"POST", signaling.RelayPath, oldSecret + "a", "198.51.100.9", "sealed", "404"},
+		{"POST", signaling.ClientPath, oldSecret, "", "sealed", "400"},
+		{"POST", signaling.ClientPath, oldSecret, "127.0.0.1", signaling.PassKeyRequest, "400"},
+		{"GET", healthPath, "", "", "", "404"},
+	} {
+		if actual := sendRequest(testCase.method, testCase.path, testCase.secret, testCase.forwardedFor, testCase.body); !strings.HasPrefix(actual, testCase.expected) {
+			t.Errorf("%+v: got %q", testCase, actual)
+		}
+	}
+	for _, expected := range []string{"200", "503"} {
+		require.WaitUntil(t, time.Minute, "the health check has status "+expected, func() bool {
+			return strings.HasPrefix(sendRequest("GET", healthPath, newSecret, "", ""), expected)
+		})
+		_, _ = site.brokers[0].Close(), site.brokers[1].Close()
+	}
+}
