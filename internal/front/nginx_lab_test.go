@@ -25,7 +25,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
-func startProcess(t *testing.T, listenAddress string, command *exec.Cmd) *process.Process {
+func startProcess(t testing.TB, listenAddress string, command *exec.Cmd) *process.Process {
 	child, err := new(process.Group).Start(process.Entry{}, command, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { child.Stop(5 * time.Second) })
