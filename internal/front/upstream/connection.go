@@ -1,89 +1,305 @@
-//nolint:staticcheck // http.ClientConn, which replaces http2.ClientConn, cannot send a PING.
 package upstream
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"net/http"
-	"net/url"
+	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-var errStreamFailed = errors.New("the broker node reset the request or sent an invalid response")
+const (
+	// RFC 9113 fixes these three initial values.
+	initialWindowSize      = 65535
+	maxFrameSize           = 16 << 10
+	initialHeaderTableSize = 4096
+	// receiveWindowSize never stalls a node. A stream's window covers a whole reply.
+	receiveWindowSize = 1 << 30
+	// lastStreamID retires a connection before its 31-bit stream IDs run out.
+	lastStreamID = 1 << 30
+	// maxHeaderListSize is far above the few headers of a broker's response.
+	maxHeaderListSize = 16 << 10
+	// readBufferSize lets one read return a batch of responses.
+	readBufferSize = 32 << 10
+)
 
-// connection is one HTTP/2 connection to a broker node.
+var (
+	errConnectionClosed = errors.New("the connection to the broker node is closed")
+	errStreamFailed     = errors.New("the broker node reset the request or sent an invalid response")
+)
+
+// connection is an HTTP/2 client for requests that fit one DATA frame. One
+// goroutine reads, and one writes the queued frames in batches. The client of
+// x/net/http2 adds a goroutine, a pipe and two header maps to each request.
 type connection struct {
 	socket    net.Conn
 	authority string
-	// client is nil if the connection preface could not be sent.
-	client    *http2.ClientConn
-	closed    chan struct{}
-	closeOnce sync.Once
+	// hasOutput has capacity 1. closed is closed with the connection.
+	hasOutput, closed chan struct{}
+
+	// mutex guards the fields below, and those of each stream until it is done.
+	mutex sync.Mutex
+	// streams is nil once the connection is closed.
+	streams                  map[uint32]*stream
+	pings                    map[uint64]chan struct{}
+	nextStreamID, maxStreams uint32
+	pingCount                uint64
+	sendWindow, streamWindow int
+	unacknowledgedSize       int
+	isRetired                bool
+	output, headerBlock      bytes.Buffer
+	// framer writes to output, which cannot fail.
+	framer  *http2.Framer
+	encoder *hpack.Encoder
 }
 
 // stream is one request. Its response and err may be read once done is closed.
 type stream struct {
-	cancel   context.CancelFunc
-	done     chan struct{}
-	response Response
-	err      error
+	connection *connection
+	id         uint32
+	done       chan struct{}
+	response   Response
+	err        error
 }
 
 // newConnection takes ownership of socket.
 func newConnection(socket net.Conn, authority string) *connection {
-	c := &connection{socket: socket, authority: authority, closed: make(chan struct{})}
-	c.client, _ = (&http2.Transport{AllowHTTP: true, DisableCompression: true}).NewClientConn(socket)
+	c := &connection{
+		socket: socket, authority: authority, hasOutput: make(chan struct{}, 1), closed: make(chan struct{}),
+		streams: map[uint32]*stream{}, pings: map[uint64]chan struct{}{},
+		nextStreamID: 1, maxStreams: lastStreamID, sendWindow: initialWindowSize, streamWindow: initialWindowSize,
+	}
+	c.framer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
+	c.output.WriteString(http2.ClientPreface)
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush})
+	_ = c.framer.WriteWindowUpdate(0, receiveWindowSize)
+	go c.readFrames()
+	go c.writeFrames()
 	return c
 }
 
-func (c *connection) close() {
-	c.closeOnce.Do(func() { close(c.closed) })
-	_ = c.socket.Close()
+// unlockAndFlush releases the mutex and has the queued frames sent.
+func (c *connection) unlockAndFlush() {
+	hasFrames, isFinished := c.output.Len() > 0, c.isRetired && len(c.streams) == 0
+	c.mutex.Unlock()
+	if isFinished {
+		c.close()
+	} else if hasFrames {
+		select {
+		case c.hasOutput <- struct{}{}:
+		default:
+		}
+	}
 }
 
-func (c *connection) isClosed() bool { return c.client == nil || c.client.State().Closed }
-
-func (c *connection) ping(ctx context.Context) error {
-	if c.client == nil {
-		return net.ErrClosed
-	}
-	return c.client.Ping(ctx)
-}
-
-// startStream sends request, or returns nil if the node's stream limit leaves no room for it.
-func (c *connection) startStream(request Request) *stream {
-	if !c.client.ReserveNewRequest() {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{cancel: cancel, done: make(chan struct{})}
-	header := http.Header{"User-Agent": nil}
-	if request.ClientAddress.IsValid() {
-		header["X-Forwarded-For"] = []string{request.ClientAddress.String()}
-	}
-	go func() {
-		defer close(s.done)
-		defer cancel()
-		response, err := c.client.RoundTrip((&http.Request{
-			Method: http.MethodPost, URL: &url.URL{Scheme: "http", Host: c.authority, Path: request.Path}, Header: header,
-			Body: io.NopCloser(bytes.NewReader(request.Body)), ContentLength: int64(len(request.Body)),
-		}).WithContext(ctx))
-		if err != nil {
-			s.err = errStreamFailed
+func (c *connection) writeFrames() {
+	defer c.close()
+	var batch bytes.Buffer
+	for {
+		select {
+		case <-c.hasOutput:
+		case <-c.closed:
 			return
 		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(io.LimitReader(response.Body, signaling.MaxReplySize+1))
-		if s.response = (Response{response.StatusCode, response.Header, body}); err != nil || len(body) > signaling.MaxReplySize {
-			s.err = errStreamFailed
+		c.mutex.Lock()
+		batch, c.output = c.output, batch
+		c.mutex.Unlock()
+		_ = c.socket.SetWriteDeadline(time.Now().Add(silenceTimeout)) // The write reports a closed socket.
+		if _, err := batch.WriteTo(c.socket); err != nil {
+			return
 		}
-	}()
+	}
+}
+
+// close fails every request. It is idempotent.
+func (c *connection) close() {
+	_ = c.socket.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.streams == nil {
+		return
+	}
+	for _, s := range c.streams {
+		c.finishStream(s, errConnectionClosed)
+	}
+	c.streams = nil
+	close(c.closed)
+}
+
+func (c *connection) isClosed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.streams == nil
+}
+
+// startStream sends request, or returns nil if the node's stream limit or flow
+// control leaves no room for it. The windows thus also bound the output buffer.
+func (c *connection) startStream(request Request) *stream {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	if c.streams == nil || c.isRetired || uint32(len(c.streams)) >= c.maxStreams || len(request.Body) > min(c.sendWindow, c.streamWindow) {
+		return nil
+	}
+	s := &stream{connection: c, id: c.nextStreamID, done: make(chan struct{})}
+	c.streams[s.id], c.nextStreamID, c.sendWindow, c.isRetired = s, s.id+2, c.sendWindow-len(request.Body), s.id > lastStreamID
+	c.headerBlock.Reset()
+	for _, field := range [...]hpack.HeaderField{
+		{Name: ":method", Value: http.MethodPost}, {Name: ":scheme", Value: "http"},
+		{Name: ":authority", Value: c.authority}, {Name: ":path", Value: request.Path},
+	} {
+		_ = c.encoder.WriteField(field)
+	}
+	if request.ClientAddress.IsValid() {
+		// Indexing each address would only evict the fields above from the table.
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: "x-forwarded-for", Value: request.ClientAddress.String(), Sensitive: true})
+	}
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
+	_ = c.framer.WriteData(s.id, true, request.Body)
 	return s
+}
+
+// cancel withdraws the request unless it is done.
+func (s *stream) cancel() {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	if c.streams[s.id] == s {
+		c.resetStream(s)
+	}
+}
+
+func (c *connection) resetStream(s *stream) {
+	_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
+	c.finishStream(s, errStreamFailed)
+}
+
+func (c *connection) finishStream(s *stream, err error) {
+	delete(c.streams, s.id)
+	s.err = err
+	close(s.done)
+}
+
+// ping returns once the node has answered a PING, and so has sent its SETTINGS.
+// After an error the caller must close the connection.
+func (c *connection) ping(ctx context.Context) error {
+	answered := make(chan struct{})
+	c.mutex.Lock()
+	c.pingCount++
+	c.pings[c.pingCount] = answered
+	_ = c.framer.WritePing(false, [8]byte(binary.BigEndian.AppendUint64(nil, c.pingCount)))
+	c.unlockAndFlush()
+	select {
+	case <-answered:
+		return nil
+	case <-c.closed:
+		return errConnectionClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *connection) readFrames() {
+	defer c.close()
+	reader := http2.NewFramer(nil, bufio.NewReaderSize(c.socket, readBufferSize))
+	reader.SetMaxReadFrameSize(maxFrameSize)
+	reader.SetReuseFrames()
+	reader.MaxHeaderListSize, reader.ReadMetaHeaders = maxHeaderListSize, hpack.NewDecoder(initialHeaderTableSize, nil)
+	for {
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			return
+		}
+		c.mutex.Lock()
+		c.handleFrame(frame)
+		c.unlockAndFlush()
+	}
+}
+
+func (c *connection) handleFrame(frame http2.Frame) {
+	s := c.streams[frame.Header().StreamID]
+	switch frame := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		if s != nil {
+			s.readHeaders(frame)
+			c.receiveBody(s, nil, frame.StreamEnded())
+		}
+	case *http2.DataFrame:
+		if c.unacknowledgedSize += int(frame.Length); c.unacknowledgedSize > receiveWindowSize/2 {
+			_ = c.framer.WriteWindowUpdate(0, uint32(c.unacknowledgedSize))
+			c.unacknowledgedSize = 0
+		}
+		if s != nil {
+			c.receiveBody(s, frame.Data(), frame.StreamEnded())
+		}
+	case *http2.RSTStreamFrame:
+		if s != nil {
+			c.finishStream(s, errStreamFailed)
+		}
+	case *http2.WindowUpdateFrame:
+		if frame.StreamID == 0 {
+			c.sendWindow += int(frame.Increment)
+		}
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			_ = frame.ForeachSetting(c.applySetting)
+			_ = c.framer.WriteSettingsAck()
+		}
+	case *http2.PingFrame:
+		if id := binary.BigEndian.Uint64(frame.Data[:]); !frame.IsAck() {
+			_ = c.framer.WritePing(true, frame.Data)
+		} else if answered := c.pings[id]; answered != nil {
+			close(answered)
+			delete(c.pings, id)
+		}
+	case *http2.GoAwayFrame:
+		c.isRetired = true
+		for id, unprocessed := range c.streams {
+			if id > frame.LastStreamID {
+				c.finishStream(unprocessed, errConnectionClosed)
+			}
+		}
+	}
+}
+
+func (c *connection) applySetting(setting http2.Setting) error {
+	switch setting.ID {
+	case http2.SettingMaxConcurrentStreams:
+		c.maxStreams = setting.Val
+	case http2.SettingInitialWindowSize:
+		c.streamWindow = int(setting.Val)
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(setting.Val)
+	}
+	return nil
+}
+
+func (s *stream) readHeaders(frame *http2.MetaHeadersFrame) {
+	for _, field := range frame.Fields {
+		switch field.Name {
+		case ":status":
+			s.response.StatusCode, _ = strconv.Atoi(field.Value) // receiveBody rejects 0.
+		case "retry-after":
+			s.response.Header = http.Header{"Retry-After": {field.Value}}
+		}
+	}
+}
+
+func (c *connection) receiveBody(s *stream, data []byte, isEnd bool) {
+	s.response.Body = append(s.response.Body, data...)
+	status := s.response.StatusCode
+	if len(s.response.Body) > signaling.MaxReplySize || isEnd && (status < http.StatusOK || status > 599) {
+		c.resetStream(s)
+	} else if isEnd {
+		c.finishStream(s, nil)
+	}
 }
