@@ -21,7 +21,7 @@ The headline number joins a relay's loss, on one host, with a client's deliverie
 | A twentieth, after the fixes | The bridges' hosts were at 94% CPU and a third of the payload was missing, but P1 and P2 held | Half the load |
 | A fortieth | No violation, with a real power loss. The bridges' hosts were still at 81-91% | None |
 
-The figures are in docs/performance/scale.md.
+The figures are under "Runs on the reliable transport" below.
 
 ## Wrong guesses
 - That 4,000 sessions per bridge host would fit, since 2,700 took 50% of its CPU. The limit was one thread of the tunnel, which
@@ -36,3 +36,112 @@ The figures are in docs/performance/scale.md.
 - 379 streams were reset less than 60 s after their last byte: [resume-window.md](resume-window.md).
 - The 569 P7 violations with 38 bridges were first put down to the saturated network. Sorted by time, 522 ended within a second of the
   broker's kill, in a phase with 17,214 "overloaded" refusals: [offer-homes.md](offer-homes.md).
+
+## Links, routers and one scenario format
+The runs below had clean links, four slots on every relay and 10% open relays, and nobody could tell the product's share of
+their stalls from the test network's. The harness now reads the lab's scenario format and has its link model.
+
+| Need | Options | Choice |
+|---|---|---|
+| A link for each peer | A namespace and a TUN device each, as in the lab, at 35-80 µs a packet; or the lab's shaper in front of the peer's sockets | The shaper. It covers UDP only, so a relay's TCP connection to its bridge is not shaped. |
+| Predictable routers | A private port range for each client, of which one address has too few; or one counter and a few blocks for the whole host | The shared ones, as in a carrier-grade NAT. Other clients' flows are then real background flows. |
+| Address pooling | Needs several addresses on each host | Not built; the lab has it. |
+| Clients that ignore hints | A switch in the client, which must not ship; or a user who restarts it | The restart. It also discards the wait ticket, so it is not the strongest such client; the broker's load generator has that one. |
+| The test network's delay | The tunnel's CPU load, as before; or echoes beside the run | 20 echoes of 1,200 bytes a second from each host. |
+
+The first small run showed infinite stalls although no session had failed: a bridge's drain timed out and reset its streams
+within 10 s of a relay loss. Those streams are now counted as `drained_owner`, and the samples are left out.
+
+## Runs on the reliable transport
+These figures were measured before the datagram transport, with the earlier stall measurement.
+
+### What ran
+
+Real brokers, bridges, fronts and probes, each a process, and real clients and native relays with real WebRTC, about 1,000 to
+1,300 to a process. NAT is emulated in user space: 10% of relays are open; 10% of clients are open and 18% symmetric; the rest are
+port-restricted. Carriers land on random bridges. Round trips are 130 ms from client to relay, 40 ms from relay to servers and
+110 ms from client to servers, with no loss or rate limit. Each destination is on its client's host, 110 ms from the bridge.
+
+60% of users chat, and the others download at 64, 240 or 2,560 kbit/s; the mean is 75 kbit/s. Most downloads arrive in chunks
+200 ms apart, which puts a floor of 0.2 to 0.4 s under their stalls. 45% of relay losses are blackholes and the rest announced.
+Stall samples leave out the lost bridge's sessions (except at a tenth), and all losses from 12 s before it stops.
+
+The hosts are virtual machines of 2 to 8 cores on shared hardware, whose speed varies by up to a factor of 2. Their network is a
+tunnel in user space that can use one core of each host. Each column is one run. Times are in seconds.
+
+### After the fixes, at reduced size
+
+`lab/scale/operator-load.yaml` at commit `59de05a`: steady churn, a site loss with a broker killed, then a bridge loss. 19 of the 20
+bridges share four hosts of 2 cores, which were too small. The lost bridge has its own host, which is cut off and loses power.
+
+| | Target | A fortieth | A twentieth, overloaded |
+|---|---|---|---|
+| Sessions; relays; hosts; cores | | 2,000; 1,500; 14; 48 | 4,000; 3,000; 17; 72 |
+| Median host CPU in steady churn: clients, relays, bridges | | 48, 47, 81% | 49, 55, 94% |
+| Payload delivered, of that asked for | all | 99% | **66%** |
+| Steady stall with a spare: samples; p50; p90; p99 | p99 1 | 170; 0.31; 0.46; **1.34** | 410; 1.9; 5.8; **21** |
+| Site loss stall: samples; p50; p99 | p99 5 | 264; 0.38; 2.5 | 555; 1.6; **113** |
+| New connection of the lost bridge's users, p50; p99 | 5 | 4.3; **8.0** | **12**; **44** |
+| The same for all other users | | 1.9; 4.9 | 5.3; 35 |
+| Streams reset on the lost bridge; on others | all; 0 | 94 of 94; 0 | 213 of 214; **6** |
+| Violations of P1 to P6 | 0 | 0 | 0 |
+| Offers that a relay accepted and the client did not get, after the broker was killed (P7) | 0 | 0 | **169** |
+
+All users open their new connection in the same second, with the bridges' hosts above 90% CPU, and its 110 ms hop to the destination
+is part of the figure. With idle bridges, [the lab](../docs/performance/client.md#slots-and-faults) meets the 5 s. The P7 count includes every such offer
+until the end of the run, whatever delayed it: none of the 169 came within 48 s of the kill.
+
+`site-loss.yaml` at a fortieth, without spares: 704 stalls, p50 0.5 s and p99 3.4 s (target 5), with no broken stream or promise.
+
+### Full size, before the fixes
+
+The same scenario at commit `d1c0ff4` or a slightly earlier one. The lost bridge was stopped with SIGSTOP.
+
+| | Target | A tenth | Full size | Full size, more bridges |
+|---|---|---|---|---|
+| Sessions; relays; bridges | | 8,000; 6,000; 3 | 80,000; 60,000; 20 | 80,000; 60,000; 38 |
+| Hosts; cores | | 21; 136 | 167; 1,228 | 185; 1,336 |
+| Median host CPU: clients, relays, bridges | | 57, 61, 51% | 59, 58, 60% | 62, 61, 58% |
+| The tunnel's core on bridge hosts | | 85-90% | 94-99% | 91-99% |
+| Sessions with a relay; payload in Gbit/s | all | all; 0.58 | **95%**; 4.5 | all; 5.9 |
+| Steady stall with a spare: samples | | 779 | 2,316 | 6,386 |
+| p50; p99 | p99 1 | 0.40; **1.12** | 3.0; **141** | 0.84; **12.7** |
+| Site loss stall, p50; p99 | p99 5 | 0.39; 2.3 | 7.8; **114** | 1.5; **18.2** |
+| New connection of the lost bridge's users, p50; p99 | 5 | **5.9**; **10.2** | **31**; **never** | **8.2**; **14.9** |
+| Streams reset on the lost bridge; on others | all; 0 | 2,733 of 2,733; 0 | 3,835; **1,617** | 2,107 of 2,108; 0 |
+| Wrong bytes or false EOFs; P4, P5 violations | 0 | 0 | 0 | 0 |
+| Resets earlier than 60 s (P1); late reports (P2) | 0 | 0 | **379**; **10** | 0 |
+| Offers with no timely reply (P6) | 0 | 0 | **9,855** | **167** |
+| Answered offers lost after the broker was killed (P7) | 0 | 0 | **26,921** | **569** |
+
+With 20 bridges the tunnel saturated, and clients added to the load with 4,800 resume offers a second. They now have
+[a budget](../docs/client.md#matches). The early resets were [reproduced in the lab and fixed](resume-window.md), apart from
+[a limit](../docs/reliability.md#deadlines) on paths that deliver one way. With 38 bridges, 522 of the P7 violations came within a second
+of the kill, when the surviving brokers shed repeated offers as overload; they no longer do.
+
+#### Site loss without spares, and a surge
+
+Both ran on the 185 hosts, with no promise broken and no broken stream.
+
+| Scenario | Figure | Result |
+|---|---|---|
+| `site-loss.yaml`: 80,000 sessions without spares; 8,000 relays vanish in 3 s, half silently | Sessions hit | 28,300 |
+| | Stall p50; p90; p99 (target 5 s) | 2.2; 4.1; **8.5 s** |
+| `surge.yaml`: 72,000 real clients join 8,000 in 60 s, on 6,000 relays | Before: matches per session; stall p99 with a spare (289 samples) | 1.93; 0.63 s |
+| | After: sessions with a relay, of about 24,000 slots; matches per session | 24,050; 1.01 |
+| | After: stall p50; p99 | 1.5; 23 s |
+
+In the surge, spares gave way to new users and established sessions survived. [The brokers' page](../docs/performance/broker.md) has a surge of
+720,000 simulated clients.
+
+### Cost per 10,000 users
+
+From the steady phase with 38 bridges. Random landing makes nearly every carrier cross two bridges; with route hints, which are
+the default, [most cross one](../docs/performance/bridge.md#forwarded-route). CPU is the roles' own processes, without the tunnel.
+
+| Role | Cores | Memory | Sent |
+|---|---|---|---|
+| Bridges | 8.0 | 2.8 GiB | 1.3 Gbit/s, for 0.74 Gbit/s of payload |
+| Fronts (`pathfrost front`) | 1.2 | 1.7 GiB | 30 Mbit/s, with probes |
+| Brokers | 0.4 | 45 MiB | 12 Mbit/s |
+| Probes | 0.3 | 0.1 GiB | |
