@@ -70,7 +70,9 @@ func (p *Policy) recordRecovery(m *match) {
 	}
 }
 
-func (p *Policy) isBudgetInForce() bool { return !p.hasElapsed(p.congestion.silenceTime, budgetTTL) }
+func (p *Policy) isBudgetInForce() bool {
+	return p.isBridgeSlow() || !p.hasElapsed(p.congestion.silenceTime, budgetTTL)
+}
 
 // hasBudget reports whether requestCount requests could start now.
 func (p *Policy) hasBudget(requestCount int) bool {
@@ -102,7 +104,12 @@ func (p *Policy) releaseStalledMatch() {
 	if failure := p.outage.lastFailure; failure == nil || !failure.IsShortOfRelays || !p.isBridgeSilent() || p.isBridgeSlow() {
 		return
 	}
-	stalled := findItem(p.matches, func(m *match) bool {
+	// A match that once worked may work again, so it goes last.
+	candidates := filterItems(p.matches, func(m *match) bool { return m.isPending() && m.isGranted() })
+	if len(candidates) == 0 {
+		candidates = p.matches
+	}
+	stalled := findItem(candidates, func(m *match) bool {
 		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, singleMatchSilence)
 	})
 	if stalled != nil && p.hasBudget(1) {

@@ -160,7 +160,9 @@ func (p *Policy) recordSuccess(m *match) {
 func (p *Policy) failMatch(m *match, failure *Failure) {
 	if m.isGranted() {
 		outcome := OutcomeFailed
-		isBridgeAtFault := m.refusal != nil || p.isBridgeSlow() || slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerSuspect })
+		isBridgeAtFault := m.refusal != nil || p.isBridgeSlow() ||
+			slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerSuspect || s.refusal != nil }) ||
+			slices.ContainsFunc(p.matches, func(other *match) bool { return other.state == matchVerified && p.isSilentBeyondRelay(other) })
 		if failure.Stage == StageBridge && isBridgeAtFault {
 			outcome = OutcomeBridgeFailure // A crash must not demote every relay that its clients try.
 		}

@@ -171,6 +171,28 @@ func TestSlowBridgesCauseFewMatches(t *testing.T) {
 	}
 }
 
+func TestSparesThatReachNoBridgeAreRareUnderOverload(t *testing.T) {
+	s := startConnected(t, 4)
+	s.getOwner().isOverloaded = true
+	s.bridges["unreachable"] = &bridgeModel{isSilent: true}
+	s.prepareRelay = func(m *matchModel) { m.ingress = "unreachable" }
+	s.getFirstMatch().isClosed = true
+	s.runFor(5 * requestInterval)
+	s.expectCount("granted matches", s.grantCount, 3, 2+requestBurst+4)
+	s.expectCount("relays reported as failed", s.outcomes[OutcomeFailed], 0, 0)
+}
+
+func TestOpenStreamsKeepTheRequestsOfASilentOwner(t *testing.T) {
+	s := startConnected(t, 4)
+	owner := s.getOwner()
+	owner.isSilent = true
+	s.runFor(55 * time.Second)
+	s.expectCount("sessions", len(s.sessions), 1, 1)
+	s.expectCount("relays reported as failed", s.outcomes[OutcomeFailed], 0, 0)
+	owner.isSilent = false
+	s.runUntil("it reconnects", time.Second, s.isConnected)
+}
+
 func TestCensoredRelaysAreOverlapped(t *testing.T) {
 	s := startConnected(t, 1)
 	s.prepareRelay = func(m *matchModel) { m.isSilent = s.grantCount < 13 }

@@ -96,8 +96,12 @@ func (p *Policy) requestUrgentMatch() {
 	if slices.ContainsFunc(p.matches, isAwaited) || !p.mayRequestUrgently() {
 		return
 	}
-	request := p.newRequest(signaling.KindResume, p.primary)
-	if p.primary.state == sessionStarting && len(p.lostOwners) == 0 {
+	waiting := p.primary
+	if !waiting.hasStreams() {
+		waiting = cmp.Or(findItem(p.sessions, (*session).hasStreams), waiting)
+	}
+	request := p.newRequest(signaling.KindResume, waiting)
+	if waiting.state == sessionStarting && len(p.lostOwners) == 0 {
 		request.Kind = signaling.KindNew
 	}
 	// Only another node can say that the owner is unreachable. Every second such request
@@ -152,7 +156,7 @@ func (p *Policy) requestSpare(minCount, targetCount int) {
 	}
 	held := filterItems(p.matches, func(m *match) bool {
 		if m.isPending() {
-			return !p.isOverdue(m, lateHedgeFactor) || (p.isBridgeSlow() && p.isSilentBeyondRelay(m))
+			return p.isBridgeSlow() || !p.isOverdue(m, lateHedgeFactor)
 		}
 		return m.state == matchVerified && (m.isHealthy() || (p.isBridgeSlow() && p.isSilentBeyondRelay(m)) ||
 			!p.hasElapsed(m.suspectTime, replacementRoundTrips*p.roundTrip))

@@ -87,10 +87,11 @@ func (p *Policy) updateSessionHealth(s *session) {
 
 // isOwnerSilent reports whether the owner of s, rather than its relays, seems lost.
 func (p *Policy) isOwnerSilent(s *session) bool {
-	if s.owner != "" && s.refusal != nil {
-		return true
-	}
-	if s.state != sessionInterrupted || s.observed.PendingOpenCount == 0 {
+	switch hasOpens := s.observed.PendingOpenCount > 0; {
+	case s.owner != "" && s.refusal != nil:
+		// A second session would compete with open streams, and is only for new ones.
+		return hasOpens || !s.hasStreams()
+	case s.state != sessionInterrupted || !hasOpens:
 		return false
 	}
 	silent, delay := filterItems(p.matches, p.isSilentBeyondRelay), singleMatchSilence
