@@ -30,9 +30,10 @@ const (
 	toleranceDivisor = 20
 	// The growth per round starts at minGain after a drain. It doubles with each round
 	// that has no queue, after the first emptyRoundLag, whose effect is not yet visible.
-	minGain       = 1.0 / 24
-	maxGain       = 0.5
-	emptyRoundLag = 2
+	minGain        = 1.0 / 24
+	maxGain        = 0.5
+	maxSiblingGain = 0.2
+	emptyRoundLag  = 2
 	// competingDrainCount drains in a row that leave a queue show a competing flow.
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
@@ -79,8 +80,8 @@ type Delivery struct {
 
 // Controller is the congestion control of one path in one direction.
 type Controller struct {
-	phase  phase
-	window float64
+	phase                 phase
+	window, siblingWindow float64
 	// rtt is the time from a packet to its acknowledgement, and emptyRTT that without the queue.
 	rtt, emptyRTT time.Duration
 	delay         delayFilter
@@ -104,7 +105,10 @@ type Controller struct {
 	reducedAt monotime.Time
 	// windowBeforeDrains is the window before the drains that drainCount counts.
 	windowBeforeDrains float64
-	competingUntil     monotime.Time
+	// drainTarget is the queue that the last drain aimed for, and emptiedAt the last that aimed for none.
+	drainTarget    time.Duration
+	emptiedAt      monotime.Time
+	competingUntil monotime.Time
 }
 
 // New returns a controller in startup. rtt is a guess.
@@ -202,7 +206,7 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 			c.grow(PacketSize*size/c.window*(1+queue.Seconds()/competingIncreaseInterval.Seconds()), 1.25)
 		}
 	case isLong:
-		c.startDrain(now)
+		c.startDrain(now, false)
 	case c.hadHeavyLoss:
 	case c.phase == phaseStartup:
 		c.grow(size, 2)
@@ -211,6 +215,7 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 	default:
 		c.phase = phaseSteady
 		gain := min(minGain*float64(int(1)<<min(max(c.emptyRoundCount-emptyRoundLag, 0), 8)), maxGain)
+		gain = min(gain*max(c.siblingWindow/c.window, 1), max(gain, maxSiblingGain))
 		c.grow(max(gain, PacketSize/c.window)*size, 1.25+gain)
 	}
 }
@@ -225,11 +230,17 @@ func (c *Controller) grow(increase, limit float64) {
 }
 
 func (c *Controller) getDrainWindow() float64 {
-	window := c.rate.getRate() * (c.emptyRTT + c.delay.getNoise()/2).Seconds()
+	window := c.rate.getRate() * (c.emptyRTT + c.drainTarget).Seconds()
 	return min(max(window, minDelayWindow), c.windowBeforeDrains)
 }
 
-func (c *Controller) startDrain(now monotime.Time) {
+// startDrain leaves a short queue, so that the link never idles. After a loss, and often
+// enough to measure the base delay again, it leaves none.
+func (c *Controller) startDrain(now monotime.Time, isLoss bool) {
+	c.drainTarget = c.delay.getNoise() + minTolerance/4
+	if isLoss || c.drainCount > 0 || c.phase == phaseCompeting || now.Sub(c.emptiedAt) > basePeriod/3 {
+		c.drainTarget, c.emptiedAt = c.delay.getNoise()/2, now
+	}
 	if c.drainCount == 0 {
 		c.windowBeforeDrains = c.window
 	}
@@ -245,7 +256,7 @@ func (c *Controller) endDrain(now monotime.Time, hasQueue bool) {
 	case !hasQueue:
 		c.phase, c.drainCount = phaseSteady, 0
 	case c.drainCount < competingDrainCount:
-		c.startDrain(now)
+		c.startDrain(now, false)
 	default:
 		c.phase, c.drainCount, c.competingUntil = phaseCompeting, 0, now.Add(competingDuration)
 		c.window = max(c.window, competingDecrease*c.windowBeforeDrains)
@@ -263,7 +274,7 @@ func (c *Controller) OnLost(now monotime.Time, size int, sentAt monotime.Time) {
 	case c.phase == phaseCompeting && c.delay.isFull():
 		c.window, c.reducedAt = max(competingDecrease*c.window, minWindow), now
 	case c.phase == phaseSteady:
-		c.startDrain(now)
+		c.startDrain(now, true)
 	}
 }
 
@@ -290,10 +301,14 @@ func (c *Controller) OnTimeout(now monotime.Time) {
 	c.phase, c.window, c.reducedAt, c.drainCount = phaseStartup, max(c.window/2, minWindow), now, 0
 }
 
-// TakeOver adds the rate, in bytes per second, of a path that this one replaces.
-// ownRate is what this path has been sending. It returns the increase of the window.
-func (c *Controller) TakeOver(rate, ownRate float64) int {
-	increase := max(min((rate+ownRate)*c.rtt.Seconds(), maxWindow)-c.window, 0)
+// SetSiblingWindow takes the window of a larger path on the same bottleneck. This one then
+// grows by as many bytes as that one, within a limit, so that the two converge.
+func (c *Controller) SetSiblingWindow(window int) { c.siblingWindow = float64(window) }
+
+// TakeOver raises the window to rate, in bytes per second, for a path that replaces
+// another. It returns the increase.
+func (c *Controller) TakeOver(rate float64) int {
+	increase := max(min(rate*c.rtt.Seconds(), maxWindow)-c.window, 0)
 	c.window += increase
 	c.windowBeforeDrains += increase
 	return int(increase)

@@ -53,7 +53,7 @@ func (e *engine) handleAck(carrier *pathState, ack *wire.Ack) error {
 	}
 	e.recordProgress(path, largestSize)
 	e.detectLosses(path)
-	e.recordSharing(path)
+	e.compareWithOtherPaths(path)
 	return nil
 }
 

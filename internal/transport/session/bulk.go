@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/monotime"
@@ -12,7 +13,9 @@ const (
 	bulkDelay = 200 * time.Millisecond
 	bulkHold  = 1500 * time.Millisecond
 	// sharedLimitScore is how alike the paths' queues are, from 0 to 1, if they are one.
-	sharedLimitScore = 0.5
+	sharedLimitScore = 0.6
+	// sharingWeight is that of one comparison.
+	sharingWeight = 0.3
 )
 
 // bulkState tells the client whether more relays would raise throughput.
@@ -23,11 +26,8 @@ type bulkState struct {
 	startedAt, reportedAt monotime.Time
 	isLimitShared         bool
 
-	// sharingScore compares the paths' queues at this endpoint's recent window
-	// reductions. scoredAt is the last of them.
-	sharingScore  float64
-	scoredAt      monotime.Time
-	isRateLimited bool
+	// This endpoint is limited by a link that its paths share, or by SetRateLimit.
+	isLinkFull, isRateLimited bool
 }
 
 func (b *bulkState) recordBacklog(now monotime.Time, isLimitShared bool) {
@@ -39,26 +39,34 @@ func (e *engine) getBacklogFlags() wire.Flags {
 	if e.now.Sub(e.backlogAt) < bulkDelay {
 		return 0
 	}
-	if e.bulk.recordBacklog(e.now, e.bulk.isRateLimited || e.bulk.sharingScore > sharedLimitScore); e.bulk.isLimitShared {
+	if e.bulk.recordBacklog(e.now, e.bulk.isRateLimited || e.bulk.isLinkFull); e.bulk.isLimitShared {
 		return wire.FlagBacklog | wire.FlagSharedLimit
 	}
 	return wire.FlagBacklog
 }
 
-// recordSharing compares the queue that has just reduced the window of path with that of
-// the other paths in use. A queue on the client's own link delays all of them.
-func (e *engine) recordSharing(path *pathState) {
-	queue := path.controller.GetQueueDelay()
-	if path.controller.GetReductionTime() != e.now || e.bulk.scoredAt == e.now || queue == 0 {
-		return
-	}
+// compareWithOtherPaths runs after an acknowledgement on path. A queue on the client's own
+// link delays all paths, so one that only path has belongs to its relay.
+func (e *engine) compareWithOtherPaths(path *pathState) {
+	queue, otherQueue := path.controller.GetQueueDelay(), time.Duration(math.MaxInt64)
+	largestWindow, isShared := 0, false
 	for _, other := range e.paths {
 		if other != path && other.health == healthResponsive && e.isCarrying(other) {
-			otherQueue := other.controller.GetQueueDelay()
-			score := min(queue, otherQueue).Seconds() / max(queue, otherQueue).Seconds()
-			e.bulk.sharingScore, e.bulk.scoredAt = e.bulk.sharingScore+(score-e.bulk.sharingScore)/4, e.now
+			otherQueue, largestWindow = min(otherQueue, other.controller.GetQueueDelay()), max(largestWindow, other.controller.GetWindow())
+			isShared = isShared || (other.scoredAt > 0 && other.sharingScore > sharedLimitScore)
 		}
 	}
+	if largestWindow > 0 && queue > 0 && path.controller.GetReductionTime() == e.now && path.scoredAt < e.now {
+		weight := sharingWeight
+		if path.scoredAt == 0 {
+			weight = 2 * sharingWeight
+		}
+		path.sharingScore += weight * (min(queue, otherQueue).Seconds()/max(queue, otherQueue).Seconds() - path.sharingScore)
+		path.scoredAt = e.now
+	}
+	e.bulk.isLinkFull = largestWindow > 0 && (isShared || (path.scoredAt > 0 && path.sharingScore > sharedLimitScore))
+	// Equal shares of a common link show whether each relay could stand in for the other.
+	path.controller.SetSiblingWindow(int(float64(largestWindow) * path.sharingScore))
 }
 
 // updateBulk derives isActive, and returns when it expires.

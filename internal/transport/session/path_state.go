@@ -51,6 +51,9 @@ type pathState struct {
 	// successor has had successorWindow added to its window since this path became late.
 	successor       *pathState
 	successorWindow int
+	// sharingScore is how alike this path's recent queues were to those of the others, from 0 to 1.
+	sharingScore float64
+	scoredAt     monotime.Time
 
 	// dataSentAt and dataReceivedAt are the last packets with stream data, and
 	// dataInterval the smoothed time between those received.
@@ -85,7 +88,7 @@ func (e *engine) addPath(writer PacketWriter, options PathOptions) (*pathState, 
 		handshake: handshake{needsHello: true}, liveness: liveness{progressAt: e.now, heardAt: e.now},
 		sizeProbe: sizeProbe{packetSize: options.MinPacketSize, minSize: options.MinPacketSize, maxSize: options.MaxPacketSize},
 		lossAt:    monotime.Never, retireAt: monotime.Never,
-		dataSentAt: monotime.LongAgo, dataReceivedAt: monotime.LongAgo, dataInterval: activeProbeInterval,
+		dataSentAt: monotime.LongAgo, dataReceivedAt: monotime.LongAgo, dataInterval: activeProbeInterval, sharingScore: 1,
 	}
 	e.paths, e.events.hasStateChange = append(e.paths, path), true
 	return path, nil
@@ -153,7 +156,7 @@ func (e *engine) isReceiving(path *pathState) bool {
 }
 
 // handOver gives the rate of a path that has stopped to the best other one. Paths
-// usually share the client's link, so that rate is known to be free.
+// usually share the client's link, so that rate is free, unless the other has met a limit of its own.
 func (e *engine) handOver(path *pathState) {
 	if path.successor != nil && path.successor.err == nil || !e.isCarrying(path) {
 		return
@@ -162,15 +165,13 @@ func (e *engine) handOver(path *pathState) {
 	if best == nil || best.health != healthResponsive {
 		return
 	}
-	if isAtOwnLimit := e.bulk.isActive && e.isCarrying(best) && e.bulk.sharingScore < sharedLimitScore; !isAtOwnLimit {
-		path.successor = best
-		path.successorWindow = best.controller.TakeOver(e.getSendRate(path), e.getSendRate(best))
+	rate := path.controller.GetRate()
+	if e.bulk.isActive {
+		rate = path.controller.GetDeliveryRate() * best.sharingScore
 	}
-}
-
-func (e *engine) getSendRate(path *pathState) float64 {
-	if !e.isCarrying(path) {
-		return 0
+	ownRate := 0.0
+	if e.isCarrying(best) {
+		ownRate = best.controller.GetDeliveryRate()
 	}
-	return path.controller.GetDeliveryRate()
+	path.successor, path.successorWindow = best, best.controller.TakeOver(rate+ownRate)
 }

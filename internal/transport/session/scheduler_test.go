@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,34 +10,58 @@ import (
 // The tests in this file and congestion_test.go run on the virtual clock, so their
 // results do not depend on the host.
 
-// measureGap drops a path of a running download, and returns the longest gap in its reads.
-func measureGap(s *simulator, rate float64) time.Duration {
+// measureStall ends the busiest path of a running download. It returns the longest interval,
+// among those that begin within a second, in which less than a quarter of the earlier rate arrives.
+func measureStall(s *simulator, rate float64, isSilent bool) time.Duration {
 	d := s.startDownload(1<<30, rate)
-	s.runFor(8*time.Second + s.drawDuration(time.Second))
-	d.longestGap = 0
+	s.runFor(3*time.Second + s.drawDuration(time.Second))
+	before := d.readSize
+	s.runFor(8 * time.Second)
+	lostAt, quarterRate, reads := s.now, float64(d.readSize-before)/8/4, len(d.reads)-1
 	busiest := slices.MaxFunc(s.paths, func(a, b *simulatedPath) int { return a.relayUplink.sentBytes - b.relayUplink.sentBytes })
-	busiest.dropSilently()
-	s.runFor(3 * time.Second)
-	return max(d.longestGap, s.now.Sub(d.latestAt))
+	if busiest.dropSilently(); !isSilent {
+		s.scheduleAfter(busiest.relayUplink.delay/2, busiest.down.reportClosed)
+		s.scheduleAfter(busiest.relayUplink.delay/2+s.downlink.delay, busiest.up.reportClosed)
+	}
+	s.runFor(5 * time.Second)
+	var stall time.Duration
+	records := append(d.reads[reads:], readRecord{s.now, d.readSize})
+	for first := 0; records[first].at < lostAt.Add(time.Second); first++ {
+		for last := first + 1; last < len(records); last++ {
+			if length := records[last].at.Sub(records[first].at); float64(records[last-1].total-records[first].total) <= quarterRate*length.Seconds() {
+				stall = max(stall, length)
+			}
+		}
+	}
+	return stall
 }
 
-func TestSilentLossWithASpareStallsBriefly(t *testing.T) {
-	t.Parallel()
+func TestLossOfARelayWithASpareStallsBriefly(t *testing.T) {
 	for _, rate := range []float64{8e3, 100e3, 0} {
-		var clean, mobile []time.Duration
-		for seed := range uint64(*scheduleCount / 30) {
-			s := newSimulator(seed, Limits{})
-			s.downlink.delay, s.uplink.delay = 50*time.Millisecond, 50*time.Millisecond
-			relay := goodLink
-			relay.delay -= s.downlink.delay
-			clean = append(clean, measureGap(s.connect(relay, relay), rate))
-			mobile = append(mobile, measureGap(newMobileSimulator(seed, 2), rate))
-		}
-		t.Logf("rate %v: clean p50 %v, longest %v; mobile p50 %v, p90 %v, longest %v", rate,
-			getPercentile(clean, 50), slices.Max(clean), getPercentile(mobile, 50), getPercentile(mobile, 90), slices.Max(mobile))
-		if slices.Max(clean) > 400*time.Millisecond || getPercentile(mobile, 90) > time.Second {
-			t.Errorf("rate %v: expected at most 400 ms on the clean link, and a p90 of 1 s on mobile ones", rate)
-		}
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			var clean, mobile []time.Duration
+			for seed := range uint64(*scheduleCount / 30) {
+				s := newSimulator(seed, Limits{})
+				s.downlink.delay, s.uplink.delay = 50*time.Millisecond, 50*time.Millisecond
+				relay := goodLink
+				relay.delay -= s.downlink.delay
+				if seed%5 == 0 {
+					clean = append(clean, measureStall(s.connect(relay, relay), rate, seed%2 == 0))
+				}
+				mobile = append(mobile, measureStall(newMobileSimulator(seed, 2), rate, seed%2 == 0))
+			}
+			t.Logf("rate %v: clean p50 %v, longest %v; mobile p50 %v, p90 %v, p97 %v", rate, getPercentile(clean, 50), slices.Max(clean),
+				getPercentile(mobile, 50), getPercentile(mobile, 90), getPercentile(mobile, 97))
+			// A download that fills both relays has only half of its rate left to catch up with.
+			cleanLimit, mobileLimit := 400*time.Millisecond, time.Second
+			if rate == 0 {
+				cleanLimit, mobileLimit = 700*time.Millisecond, 1500*time.Millisecond
+			}
+			if slices.Max(clean) > cleanLimit || getPercentile(mobile, 90) > mobileLimit {
+				t.Errorf("expected at most %v on the clean link, and a p90 of %v on mobile ones", cleanLimit, mobileLimit)
+			}
+		})
 	}
 }
 

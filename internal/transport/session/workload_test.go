@@ -18,6 +18,13 @@ type download struct {
 	// longestGap is the longest time between two reads.
 	longestGap          time.Duration
 	startedAt, latestAt monotime.Time
+	reads               []readRecord
+}
+
+// readRecord is the total that had been read at a time.
+type readRecord struct {
+	at    monotime.Time
+	total int
 }
 
 func (d *download) isComplete() bool { return d.readSize == d.size }
@@ -62,6 +69,7 @@ func (s *simulator) startDownload(size int, rate float64) *download {
 				d.longestGap = max(d.longestGap, s.now.Sub(d.latestAt))
 			}
 			d.readSize, d.latestAt = d.readSize+readSize, s.now
+			d.reads = append(d.reads, readRecord{s.now, d.readSize})
 		}
 	}, write)
 	return d
