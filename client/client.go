@@ -59,6 +59,9 @@ type Config struct {
 	// means the host's network. A VPN application sets both to bypass its own tunnel.
 	Network   Network
 	DialFront func(ctx context.Context, network, address string) (net.Conn, error)
+	// Resolver looks up the names of fronts and STUN servers. Nil means the system's
+	// name servers, reached through DialFront.
+	Resolver *net.Resolver
 	// Transport, if set, carries signaling messages instead of the fronts.
 	Transport Transport
 }
@@ -100,6 +103,7 @@ func New(config Config) (*Client, error) {
 	c.dialer = rendezvous.NewDialer(rendezvous.Config{
 		Store: stored.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
 		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: config.Transport,
+		Resolver: config.Resolver,
 	})
 	c.manager = tunnel.Start(tunnel.Config{
 		Dialer: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
@@ -155,6 +159,10 @@ func (c *Client) SetLink(link string) (isNewer bool, err error) {
 	}
 	return isNewer, err
 }
+
+// NotifyNetworkChange says that the device has moved to another network. The Client
+// notices most changes by itself, but later than the operating system does.
+func (c *Client) NotifyNetworkChange() { c.dialer.HandleNetworkChange() }
 
 // Link returns the operator's newest link, for passing on to another user.
 func (c *Client) Link() string { return c.state.GetLink().String() }

@@ -16,6 +16,21 @@ func newClientCommand() *cobra.Command {
 	return newRoleCommand("client [LINK]", "Run a local SOCKS5 and HTTP proxy that connects through volunteer relays", app.DefaultConfig(), app.Run)
 }
 
+func newResetTUNCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "reset-tun",
+		Short: "Unblock this host's traffic after `client --tun` did not stop cleanly",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := app.ResetTUN(); err != nil {
+				return err
+			}
+			command.Println("Traffic goes directly to the network again, without Pathfrost.")
+			return nil
+		},
+	}
+}
+
 // runDesktopByDefault makes the program without a command, as after a double click, open the status page.
 func runDesktopByDefault(root *cobra.Command) {
 	cobra.MousetrapHelpText = "" // Otherwise a double click on Windows only asks for a terminal.

@@ -26,7 +26,8 @@ func main() {
 	runDesktopByDefault(root)
 	root.SetOut(os.Stdout)
 	root.AddCommand(
-		newClientCommand(), newBrowserCommand(), newLinksCommand(), newDoctorCommand(), newRelayCommand(), newWebCommand(),
+		newClientCommand(), newBrowserCommand(), newLinksCommand(), newDoctorCommand(), newResetTUNCommand(),
+		newRelayCommand(), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
 		newInitCommand(), newPublishCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newDemoCommand(),
 	)

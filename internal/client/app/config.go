@@ -20,6 +20,7 @@ type Config struct {
 	config.Common
 	Link                   string          `toml:"link" help:"the operator's pathfrost:// link; it is saved, so it is needed only once"`
 	Listen                 string          `toml:"listen" help:"host:port of the SOCKS5 and HTTP proxy"`
+	TUN                    bool            `toml:"tun" help:"take all TCP, UDP and DNS of this Linux host; needs root"`
 	Metered                bool            `toml:"metered" help:"save data: use one relay and send nothing twice"`
 	MaxMatches             int             `toml:"max_matches" help:"most relays in use at a time, 1 to 4"`
 	IdleTimeout            config.Duration `toml:"idle_timeout" help:"how long a relay is kept while no connection is open"`

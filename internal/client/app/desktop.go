@@ -31,6 +31,9 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	if config.StateDirectory == "" {
 		return errors.New("state_directory: it is empty, and the status page needs a directory for its secret")
 	}
+	if config.TUN {
+		return errors.New("tun: the status page does not support it; run `pathfrost client --tun`")
+	}
 	launchFile := filepath.Join(config.StateDirectory, launchFileName)
 	if page.IsRunning(ctx, launchFile) {
 		fmt.Fprintln(console, "Pathfrost is running already. Opening its page.")

@@ -15,7 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
-// Run serves the proxy until ctx ends. If standard input is a terminal, it takes
+// Run serves the proxy, and the TUN device if configured, until ctx ends. If standard input is a terminal, it takes
 // pasted links from it.
 func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry) error {
 	logger := roleTelemetry.Logger
@@ -26,6 +26,11 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	defer listener.Close()
 
 	clientConfig := config.getClientConfig(logger)
+	if config.TUN {
+		if err := prepareTUN(&clientConfig); err != nil {
+			return err
+		}
+	}
 	links := readTerminalLinks(ctx, os.Stdin, logger)
 	running, err := client.New(clientConfig)
 	if errors.Is(err, client.ErrNoLink) && links != nil {
@@ -44,16 +49,24 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 
 	address := listener.Addr().(*net.TCPAddr)
 	logger.Debug("proxy_listening", telemetry.ListenKey, address.String())
-	logger.Info("Set your applications to use this SOCKS5 or HTTP proxy.", telemetry.ListenKey, address.String())
+	if !config.TUN {
+		logger.Info("Set your applications to use this SOCKS5 or HTTP proxy.", telemetry.ListenKey, address.String())
+	}
 	if !address.IP.IsLoopback() {
 		logger.Warn("The proxy has no password, and other devices can reach it.")
 	}
 	registerMetrics(roleTelemetry.Registry, running)
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	ctx, stopWorkers := context.WithCancel(ctx)
+	defer stopWorkers()
 	workers.Go(func() { reportStatus(ctx, running, roleTelemetry) })
 	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
-	ServeProxy(ctx, listener, running, logger)
+	workers.Go(func() { ServeProxy(ctx, listener, running, logger) })
+	if config.TUN {
+		return serveTUN(ctx, running, logger)
+	}
+	<-ctx.Done()
 	return nil
 }
 

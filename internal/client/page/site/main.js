@@ -153,6 +153,8 @@ bindAction("use-link", async () => {
   if (result.error) return result;
   getElement("link").value = "";
   setSharing(false);
+  setText("report", "");
+  results.diagnose = {};
   await loadSavedLinks();
   return { notice: "usedLink" };
 });

@@ -1,0 +1,183 @@
+// Package tun takes the IP packets of a whole device and carries their TCP, UDP and
+// DNS through a client.
+//
+// gVisor's user-space stack accepts connections to every address. A TCP handshake
+// completes only after the exit has connected. Port 53 of every address is answered by
+// the exit's resolver, so the configured name server never learns a name. Other
+// protocols, and multicast, are dropped.
+package tun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+
+	wireguardtun "golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+)
+
+const (
+	// MTU is the one that the device must have.
+	MTU = 1500
+	// headroom precedes each packet, for the header that the device needs on some systems.
+	headroom = 16
+	nicID    = 1
+	// tcpBufferSize is enough, because the other end is the local kernel.
+	tcpBufferSize = 128 << 10
+	// maxPendingConnections is a session's stream limit. Further SYNs are dropped, and repeated by the kernel.
+	maxPendingConnections = 1024
+)
+
+// Tunnel is the part of a *client.Client that Serve uses.
+type Tunnel interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	ExchangeDNS(ctx context.Context, network string, query []byte) ([]byte, error)
+}
+
+// server is the user-space stack of one device.
+type server struct {
+	tunnel Tunnel
+	stack  *stack.Stack
+	// ctx ends when Serve stops, and with it every handler.
+	ctx context.Context
+	// querySlots bounds the DNS queries in progress.
+	querySlots chan struct{}
+
+	// mutex guards isStopped, and orders additions to handlers before the wait for them.
+	mutex     sync.Mutex
+	isStopped bool
+	handlers  sync.WaitGroup
+}
+
+// Serve handles the packets of device until ctx ends or the device fails. It then
+// resets every open connection, and closes device.
+func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &server{tunnel: tunnel, ctx: ctx, querySlots: make(chan struct{}, maxPendingQueries)}
+	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device}
+	if err := s.createStack(link); err != nil {
+		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())
+	}
+	go func() {
+		for range device.Events() { // The device's monitor blocks unless they are read. Close ends them.
+		}
+	}()
+	var readErr error
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		if err := link.readPackets(); ctx.Err() == nil {
+			readErr = fmt.Errorf("read from the TUN device: %w", err)
+			cancel()
+		}
+	})
+	<-ctx.Done()
+	s.mutex.Lock()
+	s.isStopped = true
+	s.mutex.Unlock()
+	s.stack.Close()
+	s.handlers.Wait()
+	_ = device.Close()
+	reader.Wait()
+	s.stack.Destroy()
+	return readErr
+}
+
+// enterHandler reports false after the stop. Otherwise the caller must call handlers.Done.
+func (s *server) enterHandler() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStopped {
+		s.handlers.Add(1)
+	}
+	return !s.isStopped
+}
+
+func (s *server) createStack(link stack.LinkEndpoint) tcpip.Error {
+	s.stack = stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+	})
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, tcpBufferSize, maxPendingConnections, s.serveTCP).HandlePacket)
+	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleUDP)
+	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
+	hasSACK := tcpip.TCPSACKEnabled(true)
+	return cmp.Or(
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &hasSACK),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBufferSize, Max: tcpBufferSize}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBufferSize, Max: tcpBufferSize}),
+		s.stack.CreateNIC(nicID, link),
+		// The stack takes packets for every address, and replies from it.
+		s.stack.SetPromiscuousMode(nicID, true), s.stack.SetSpoofing(nicID, true),
+	)
+}
+
+func toAddrPort(address tcpip.Address, port uint16) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(address.AsSlice())
+	return netip.AddrPortFrom(ip, port)
+}
+
+// deviceLink connects the stack to a TUN device. It writes without a queue, so a
+// busy device slows the stack down and loses nothing.
+type deviceLink struct {
+	*channel.Endpoint
+	device wireguardtun.Device
+}
+
+// WritePackets implements stack.LinkEndpoint.
+func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
+	for _, packet := range packets.AsSlice() {
+		view := buffer.NewViewSize(headroom + packet.Size())
+		encoded := view.AsSlice()[:headroom]
+		for _, part := range packet.AsSlices() {
+			encoded = append(encoded, part...)
+		}
+		_, _ = l.device.Write([][]byte{encoded}, headroom) // A failure is a lost packet.
+		view.Release()
+	}
+	return packets.Len(), nil
+}
+
+func (l *deviceLink) readPackets() error {
+	buffers, sizes := make([][]byte, l.device.BatchSize()), make([]int, l.device.BatchSize())
+	for index := range buffers {
+		buffers[index] = make([]byte, headroom+MTU)
+	}
+	for {
+		count, err := l.device.Read(buffers, sizes, headroom)
+		if err != nil && !errors.Is(err, wireguardtun.ErrTooManySegments) {
+			return err
+		}
+		for index := range count {
+			l.injectPacket(buffers[index][headroom:][:sizes[index]])
+		}
+	}
+}
+
+// injectPacket drops ICMP, or the stack would answer a ping to any address itself.
+func (l *deviceLink) injectPacket(data []byte) {
+	var protocol tcpip.NetworkProtocolNumber
+	switch version := header.IPVersion(data); {
+	case version == header.IPv4Version && len(data) >= header.IPv4MinimumSize && header.IPv4(data).TransportProtocol() != header.ICMPv4ProtocolNumber:
+		protocol = ipv4.ProtocolNumber
+	case version == header.IPv6Version && len(data) >= header.IPv6MinimumSize && header.IPv6(data).TransportProtocol() != header.ICMPv6ProtocolNumber:
+		protocol = ipv6.ProtocolNumber
+	default:
+		return
+	}
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+	defer packet.DecRef()
+	l.InjectInbound(protocol, packet)
+}

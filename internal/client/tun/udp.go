@@ -1,0 +1,52 @@
+package tun
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+)
+
+// handleUDP runs on the goroutine that reads the device, so it does not block.
+func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuffer) (isHandled bool) {
+	application, destination := toAddrPort(id.RemoteAddress, id.RemotePort), toAddrPort(id.LocalAddress, id.LocalPort)
+	payload := packet.Data().AsRange().ToSlice()
+	if destination.Port() != dnsPort {
+		return false
+	}
+	if s.enterHandler() {
+		go func() {
+			defer s.handlers.Done()
+			if response := s.exchangeDNS("udp", payload); response != nil {
+				s.writeUDP(destination, application, response)
+			}
+		}()
+	}
+	return true
+}
+
+// writeUDP delivers a datagram from any source. The stack fragments a large one.
+func (s *server) writeUDP(source, application netip.AddrPort, payload []byte) {
+	protocol := header.IPv6ProtocolNumber
+	if application.Addr().Is4() {
+		protocol = header.IPv4ProtocolNumber
+	}
+	route, err := s.stack.FindRoute(nicID, tcpip.AddrFromSlice(source.Addr().AsSlice()), tcpip.AddrFromSlice(application.Addr().AsSlice()), protocol, false)
+	if err != nil {
+		return
+	}
+	defer route.Release()
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{ReserveHeaderBytes: header.UDPMinimumSize + int(route.MaxHeaderLength()), Payload: buffer.MakeWithData(payload)})
+	defer packet.DecRef()
+	packet.TransportProtocolNumber = header.UDPProtocolNumber
+	udpHeader, length := header.UDP(packet.TransportHeader().Push(header.UDPMinimumSize)), uint16(header.UDPMinimumSize+len(payload))
+	udpHeader.Encode(&header.UDPFields{SrcPort: source.Port(), DstPort: application.Port(), Length: length})
+	// RFC 768: a checksum of zero is sent as all ones.
+	udpHeader.SetChecksum(cmp.Or(^udpHeader.CalculateChecksum(checksum.Checksum(payload, route.PseudoHeaderChecksum(header.UDPProtocolNumber, length))), math.MaxUint16))
+	_ = route.WritePacket(stack.NetworkHeaderParams{Protocol: header.UDPProtocolNumber, TTL: route.DefaultTTL()}, packet)
+}

@@ -1,0 +1,70 @@
+//go:build lab
+
+package deployment_test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/testutil/require"
+)
+
+const maxMobileMemoryBytes = 30_000_000
+
+// readMemoryBytes returns a field of /proc/PID/status.
+func readMemoryBytes(t testing.TB, pid, field string) int {
+	kibibytes, err := strconv.Atoi(regexp.MustCompile(field + `:\s+(\d+)`).FindStringSubmatch(readFile(t, "/proc/"+pid+"/status"))[1])
+	require.NoError(t, err)
+	return kibibytes << 10
+}
+
+func TestMobilePackageCarriesADownloadAcrossANetworkChange(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.startServers(t)
+	relay, phone := s.addHomeHost(t, "relay"), s.addHomeHost(t, "phone")
+	s.startRelay(t, relay, "")
+	build := exec.Command("go", "build", "-o", phone.getPath("application"), "../../mobile/testdata/application")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	listLeaks := phone.captureLeaks(t, s.front, s.probe, relay)
+	// A phone has eight cores, and no resolv.conf.
+	application := phone.startScript(t, fmt.Sprintf("echo $$ > pid; mount --bind /dev/null /etc/resolv.conf; GOMAXPROCS=8 exec ./application %s %s", s.readLink(t), s.nameServer.GetAddress()))
+	phone.waitForLog(t, "state connected")
+	expectText(t, phone.runScript(t, "curl -sS https://"+originName), originText)
+
+	const partSize, partCount = 250_000, 40
+	download, destination := phone.dialThroughTUN(t, s.origin)
+	go func() { _, _ = destination.Write(make([]byte, 2*partSize*partCount)) }()
+	pid, peakBytes := strings.TrimSpace(readFile(t, phone.getPath("pid"))), 0
+	for index := range partCount {
+		_, err := io.CopyN(io.Discard, download, partSize)
+		require.NoError(t, err)
+		peakBytes = max(peakBytes, readMemoryBytes(t, pid, "RssAnon"))
+		if index == partCount/2 {
+			require.NoError(t, phone.ChangeAddress())
+			application.Signal(syscall.SIGHUP)
+		}
+	}
+	// Pages of the program's file can be dropped at any time, and phones do not count them.
+	t.Logf("peak memory: %.1f MB anonymous, %.1f MB with the program's file", float64(peakBytes)/1e6, float64(readMemoryBytes(t, pid, "VmHWM"))/1e6)
+	if peakBytes > maxMobileMemoryBytes {
+		t.Errorf("%d bytes of memory, expected at most %d", peakBytes, maxMobileMemoryBytes)
+	}
+	idle, _ := phone.dialThroughTUN(t, s.origin)
+	application.Signal(syscall.SIGTERM)
+	require.NoError(t, application.Wait())
+	expectReset(t, "after Stop", idle)
+	if log, leaks := phone.readLog(t), listLeaks(); !strings.HasSuffix(log, "state closed\n") || len(leaks) > 0 {
+		t.Errorf("expected a last event and no leak; log:\n%s\nleaks: %q", log, leaks)
+	}
+}
