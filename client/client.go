@@ -1,4 +1,4 @@
-// Package client opens TCP connections through Pathfrost.
+// Package client opens TCP connections and UDP sockets through Pathfrost.
 //
 // A connection delivers every byte in order across any number of relay changes. If
 // no relay can be reached for 60 s it fails with ErrBroken; a truncated connection

@@ -57,6 +57,7 @@ func newRoleCommand[C roleConfig](use, short string, defaults C, run func(contex
 			return err
 		}
 		roleTelemetry := telemetry.New(logger)
+		roleTelemetry.SetVersion(version)
 		if common.MetricsListen != "" {
 			listener, err := net.Listen("tcp", common.MetricsListen)
 			if err != nil {

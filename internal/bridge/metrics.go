@@ -50,7 +50,7 @@ func getRefusal(status path.Status) refusal {
 type nodeMetrics struct {
 	carriers, paths, denyListEntries, denyListInvalid                                 prometheus.Gauge
 	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected, forwardDrops prometheus.Counter
-	routes, refusals, dials, sessionsEnded                                            *prometheus.CounterVec
+	routes, refusals, dials, datagrams, sessionsEnded                                 *prometheus.CounterVec
 }
 
 func (m *nodeMetrics) countRefusal(reason refusal) { m.refusals.WithLabelValues(string(reason)).Inc() }
@@ -107,6 +107,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 		refusals: newVector("carrier_refusals_total", "Carriers and channels that did not become paths.", "reason",
 			string(refusalInvalidToken), string(refusalOwnerUnreachable), string(refusalOverloaded)),
 		dials:         newVector("dials_total", "Streams by the result of their dial.", "result", "connected", "denied", "limit"),
+		datagrams:     newVector("udp_datagrams_total", "UDP datagrams of applications, by outcome.", "outcome", "sent", "received", "denied", "limit"),
 		sessionsEnded: newVector("sessions_ended_total", "Sessions ended.", "reason", "closed", "timeout"),
 	}
 }

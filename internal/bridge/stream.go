@@ -36,6 +36,11 @@ func (s *ownedSession) serveStream(stream *session.Stream) {
 		s.serveLookup(stream, question)
 		return
 	}
+	if stream.Destination() == session.DatagramDestination && isAdmitted {
+		defer releaseStream()
+		s.serveFlow(stream)
+		return
+	}
 	connection, err := (*exit.Connection)(nil), errStreamLimit
 	if isAdmitted {
 		connection, err = s.dialDestination(stream)

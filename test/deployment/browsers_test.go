@@ -60,7 +60,7 @@ const browserEnvironment = `mkdir -p bin policies/policies; export PATH="$PWD/bi
 func (h *host) startBrowser(t *testing.T, command string) {
 	h.startScript(t, "exec Xvfb :1 -nolock -nolisten unix -noreset")
 	require.WaitUntil(t, waitTimeout, "the display is ready", func() bool { return strings.Contains(h.runScript(t, "cat /proc/net/unix"), "X11-unix/X1") })
-	h.startScript(t, fmt.Sprintf("export HOME='%s'; cd; %s exec %s", createHomeDirectory(t), browserEnvironment, command))
+	h.startScript(t, fmt.Sprintf("export HOME='%s'; cd; %s exec %s 2> browser.log", createHomeDirectory(t), browserEnvironment, command))
 }
 
 // captureLeaks records what leaves the host's interface, before any router. The returned

@@ -3,12 +3,15 @@
 package deployment_test
 
 import (
+	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -80,6 +83,7 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 	target.serveHTTP(t, ":443", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.RemoteAddr) }))
 	user := s.addHost(t, network.HostConfig{Name: "user", Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
 	user.runScript(t, "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter")
+	require.WaitUntil(t, waitTimeout, "the interface has its link-local address", func() bool { return strings.Contains(user.runScript(t, "ip -6 route show table local"), "fe80::") })
 	initialState := user.runScript(t, hostStateScript)
 	listLeaks := user.captureLeaks(t, s.front, s.probe, relay)
 	client := user.startTUN(t, s.readLink(t))
@@ -101,7 +105,7 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 			expectText(t, output, "(7) Failed to connect")
 		},
 		"dig": func(t *testing.T) {
-			for _, options := range []string{"", "+tcp", "@" + target.ListAddresses()[1].String()} {
+			for _, options := range []string{"", "+tcp", "@$(ip route show default | cut -d' ' -f3)", "@" + target.ListAddresses()[1].String()} {
 				expectText(t, user.runScript(t, "dig +short "+options+" "+originName), s.origin.GetAddress().String())
 			}
 			expectText(t, user.runScript(t, "dig absent"+destinationDomain), "NXDOMAIN")
@@ -136,7 +140,7 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 	client.Stop(0)
 	user.runScript(t, tryDirectAccess)
 	client = user.startTUN(t, "")
-	expectText(t, user.runScript(t, "curl -sS --retry 5 --retry-all-errors https://"+originName), originText)
+	expectText(t, user.runScript(t, "curl -sS --max-time 20 https://"+originName), originText)
 	application, _ := user.dialThroughTUN(t, target)
 	if leaks := listLeaks(); len(leaks) > 0 {
 		t.Errorf("%d packets leaked, starting with:\n%s", len(leaks), strings.Join(leaks[:min(len(leaks), 20)], ""))
@@ -165,4 +169,37 @@ func (h *host) startSSHServer(t testing.TB) {
 	h.startScript(t, `mount -t tmpfs -o mode=755 none /run; mkdir /run/sshd
 		exec $(command -v sshd) -D -e -f /dev/null -h $SHARED/ssh -o AuthorizedKeysFile=$SHARED/ssh.pub -o StrictModes=no -o UsePAM=yes`)
 	h.waitForListener(t, 22)
+}
+
+var (
+	goodputRunCount  = flag.Int("goodput-runs", 1, "downloads by SOCKS and by TUN, for each link")
+	goodputMegabytes = flag.Int("goodput-megabytes", 1, "size of each of those downloads")
+)
+
+// The figures are only logged, because they depend on the load of the host.
+func TestTUNAndSOCKSDeliverTheSameFile(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.startServers(t)
+	s.startRelay(t, s.addHomeHost(t, "relay"), "")
+	content := make([]byte, *goodputMegabytes*1e6)
+	_, _ = rand.Read(content)
+	s.originRoutes.HandleFunc("/file", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(content) })
+	user := s.addHomeHost(t, "user")
+	writeFile(t, user.getPath("expected"), string(content))
+	user.startTUN(t, s.readLink(t))
+	user.waitForOrigin(t)
+	for _, link := range []network.Link{{Delay: 2 * time.Millisecond}, {Delay: 81 * time.Millisecond}} {
+		user.SetLink(link)
+		rates := map[string][]string{}
+		for range *goodputRunCount {
+			for _, command := range []string{curlCommand, "curl -sS "} {
+				output := user.runScript(t, command+"-o file -w '%{speed_download}' https://"+originName+"/file; cmp file expected")
+				bytesPerSecond, err := strconv.ParseFloat(output, 64)
+				require.NoError(t, err)
+				rates[command] = append(rates[command], fmt.Sprintf("%.1f", bytesPerSecond*8/1e6))
+			}
+		}
+		t.Logf("delay %v each way: SOCKS %v Mbit/s, TUN %v Mbit/s", link.Delay, rates[curlCommand], rates["curl -sS "])
+	}
 }

@@ -110,11 +110,6 @@ func (e *Exit) resolve(ctx context.Context, domain string) (result resolution) {
 	return result
 }
 
-// SetDenyList replaces the deny list, and resets the open connections that it denies.
-func (e *Exit) SetDenyList(list *DenyList) {
-	e.updatePolicy(func(next *policy) { next.denyList = list })
-}
-
 // SetOwnNodes replaces the cluster's addresses.
 func (e *Exit) SetOwnNodes(nodes OwnNodes) {
 	var normalized OwnNodes

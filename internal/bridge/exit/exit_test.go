@@ -59,7 +59,7 @@ func (n *fakeNetwork) newExit(t *testing.T, allowed []netip.Prefix, denyList str
 	if err != nil {
 		t.Fatal(err)
 	}
-	exit.SetDenyList(list)
+	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	return exit
 }
 
@@ -157,7 +157,7 @@ func TestNewDenyListResetsOpenConnections(t *testing.T) {
 	listener, exit := listenLoopback(t), New(Config{AllowedPrefixes: loopbackPrefixes})
 	accepted := dialAndAccept(t, exit, listener, listener.Addr().String())
 	list, _ := ParseDenyList("127.0.0.1")
-	exit.SetDenyList(list)
+	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	if _, err := accepted.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) {
 		t.Errorf("error is %v, expected a reset", err)
 	}

@@ -27,7 +27,7 @@ const (
 	OutcomeReceived    Outcome = "received"
 	OutcomeDenied      Outcome = "denied"
 	OutcomeUnreachable Outcome = "unreachable"
-	// OutcomeLimit is a datagram to one new destination too many, or to one that does not reply.
+	// OutcomeLimit is a datagram beyond a limit on rate, size, new destinations or unanswered datagrams.
 	OutcomeLimit Outcome = "limit"
 	// OutcomeUnsolicited is a datagram from an address that the flow has not sent to.
 	OutcomeUnsolicited Outcome = "unsolicited"
@@ -38,7 +38,9 @@ type FlowConfig struct {
 	Session SessionKey
 	// AllowNewPeer limits the rate of new destinations, as for TCP.
 	AllowNewPeer func() bool
-	Count        func(Outcome)
+	// AllowUpload applies the operator's limit for a session.
+	AllowUpload func(size int) bool
+	Count       func(Outcome)
 }
 
 // CarriesUDP is false with an upstream proxy, which datagrams must not bypass.
@@ -137,7 +139,7 @@ func (f *flow) send(ctx context.Context, address udp.Address, payload []byte) Ou
 	if !isAllowed {
 		return OutcomeDenied
 	}
-	if !hasConsent && !f.exit.floodGuard.allowDatagram(now, f.Session, destination.target.Addr(), len(payload)) {
+	if !f.AllowUpload(len(payload)) || (!hasConsent && !f.exit.floodGuard.allowDatagram(now, f.Session, destination.target.Addr(), len(payload))) {
 		return OutcomeLimit
 	}
 	socket, err := f.getSocket(destination.target.Addr())

@@ -42,7 +42,7 @@ func startFlow(t *testing.T, exit *Exit, allowNewPeer bool) *testFlow {
 	f := &testFlow{t: t, toExit: make(chan []byte), toClient: make(chan []byte, 16), sent: make(chan Outcome), received: make(chan Outcome, 16)}
 	done := make(chan error)
 	go func() {
-		done <- exit.ServeFlow(t.Context(), f, FlowConfig{AllowNewPeer: func() bool { return allowNewPeer }, Count: func(outcome Outcome) {
+		done <- exit.ServeFlow(t.Context(), f, FlowConfig{AllowUpload: func(int) bool { return true }, AllowNewPeer: func() bool { return allowNewPeer }, Count: func(outcome Outcome) {
 			if outcome == OutcomeReceived || outcome == OutcomeUnsolicited {
 				f.received <- outcome
 			} else {
@@ -113,7 +113,7 @@ func TestFlowHasOnePortAndAcceptsOnlyItsPeers(t *testing.T) {
 		t.Errorf("a stranger's datagram was %s", outcome)
 	}
 	list, _ := ParseDenyList("named.test")
-	exit.SetDenyList(list)
+	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	if sent, received := f.send("named.test:"+port, ""), f.reply(second, source); sent != OutcomeDenied || received != OutcomeUnsolicited || len(f.toClient) > 0 {
 		t.Errorf("after a new deny list, the outcomes are %s and %s", sent, received)
 	}

@@ -133,7 +133,7 @@ func TestLookupShowsOnlyWhatThePolicyAllows(t *testing.T) {
 	exit := New(Config{IsTestNetwork: true, Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, io.EOF }})
 	exit.nameServers.dial = new(fakeNameServer).dial
 	list, _ := ParseDenyList("blocked.test")
-	exit.SetDenyList(list)
+	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	for _, test := range []struct {
 		name       string
 		recordType dnsmessage.Type

@@ -113,6 +113,13 @@ func (d *desktop) DialContext(ctx context.Context, network, address string) (net
 	return nil, client.ErrNoLink
 }
 
+func (d *desktop) ListenPacket(ctx context.Context) (net.PacketConn, error) {
+	if running := d.GetClient(); running != nil {
+		return running.ListenPacket(ctx)
+	}
+	return nil, client.ErrNoLink
+}
+
 func (d *desktop) GetClient() *client.Client { return d.running.Load() }
 
 func (d *desktop) GetProxyAddress() string { return d.proxyAddress.String() }

@@ -81,15 +81,16 @@ func listenForApplications(ctx context.Context, address string) (*net.TCPListene
 // Tunnel is the part of a *client.Client that the proxy uses.
 type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	ListenPacket(ctx context.Context) (net.PacketConn, error)
 }
 
 // ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.
 func ServeProxy(ctx context.Context, listener *net.TCPListener, running Tunnel, logger *slog.Logger) {
-	proxy.Serve(ctx, listener, func(ctx context.Context, destination string) (proxy.Stream, error) {
+	proxy.Serve(ctx, listener, proxy.Tunnel{ListenPacket: running.ListenPacket, Dial: func(ctx context.Context, destination string) (proxy.Stream, error) {
 		conn, err := running.DialContext(ctx, "tcp", destination)
 		if err != nil {
 			return nil, err
 		}
 		return conn.(*client.Conn), nil
-	}, logger)
+	}}, logger)
 }

@@ -47,9 +47,16 @@ type Stream interface {
 // code; the text of any error is shown to HTTP applications. ctx covers only the call.
 type DialFunc func(ctx context.Context, destination string) (Stream, error)
 
+// Tunnel is the proxy's way to destinations.
+type Tunnel struct {
+	Dial DialFunc
+	// ListenPacket opens a UDP flow, which takes udp.Address values. Its errors are those of Dial.
+	ListenPacket func(ctx context.Context) (net.PacketConn, error)
+}
+
 // Serve accepts connections until ctx ends, then resets those that are open and
 // waits for them. It closes listener.
-func Serve(ctx context.Context, listener *net.TCPListener, dial DialFunc, logger *slog.Logger) {
+func Serve(ctx context.Context, listener *net.TCPListener, tunnel Tunnel, logger *slog.Logger) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
@@ -69,7 +76,7 @@ func Serve(ctx context.Context, listener *net.TCPListener, dial DialFunc, logger
 		case slots <- struct{}{}:
 			handlers.Go(func() {
 				defer func() { <-slots }()
-				serveConnection(ctx, socket, dial, logger)
+				serveConnection(ctx, socket, tunnel, logger)
 			})
 		default:
 			_ = socket.Close()
@@ -88,6 +95,10 @@ type request struct {
 	formatFailure func(dialErr error) []byte
 	// head is set for plain HTTP.
 	head *http.Request
+	// isAssociation is set for UDP ASSOCIATE, which has no destination. applicationPort
+	// is the source port that the application announced, or 0.
+	isAssociation   bool
+	applicationPort uint16
 }
 
 // requestError is a malformed or unsupported request. Its text has no destination.
@@ -128,7 +139,7 @@ func readRequest(in *input, output io.Writer) (*request, error) {
 	}
 }
 
-func serveConnection(ctx context.Context, socket *net.TCPConn, dial DialFunc, logger *slog.Logger) {
+func serveConnection(ctx context.Context, socket *net.TCPConn, tunnel Tunnel, logger *slog.Logger) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -142,14 +153,22 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, dial DialFunc, lo
 		return
 	}
 	_ = socket.SetDeadline(time.Time{})
+	if parsed.isAssociation {
+		serveAssociation(ctx, socket, in, parsed, tunnel)
+		return
+	}
 
-	stream, sentCount, err := dialWhileConnected(ctx, socket, in, parsed, dial)
+	var stream Stream
+	sentCount, err := dialWhileConnected(ctx, socket, in, parsed, func(ctx context.Context) (abort func(), err error) {
+		stream, err = tunnel.Dial(ctx, parsed.destination)
+		return func() { stream.Reset(session.CodeAborted) }, err
+	})
 	if err != nil {
 		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
 		return
 	}
 	if parsed.head != nil {
-		stream = startHTTPConnection(parsed, stream, in, sentCount, dial)
+		stream = startHTTPConnection(parsed, stream, in, sentCount, tunnel.Dial)
 	} else {
 		err = startTunnel(socket, stream, parsed.successReply[sentCount:], in)
 	}

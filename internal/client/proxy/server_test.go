@@ -44,12 +44,16 @@ func listenLoopback(t *testing.T) *net.TCPListener {
 }
 
 func startProxy(t *testing.T, dial DialFunc) string {
+	return startProxyWithTunnel(t, Tunnel{Dial: dial})
+}
+
+func startProxyWithTunnel(t *testing.T, tunnel Tunnel) string {
 	t.Helper()
 	listener := listenLoopback(t)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		Serve(t.Context(), listener, dial, slog.New(slog.DiscardHandler))
+		Serve(t.Context(), listener, tunnel, slog.New(slog.DiscardHandler))
 	}()
 	t.Cleanup(func() { <-done })
 	return listener.Addr().String()
@@ -167,7 +171,6 @@ func TestMalformedRequestIsRefusedWithoutDialing(t *testing.T) {
 	for _, test := range []struct{ request, replyPrefix string }{
 		{"\x05\x01\x01", "\x05\xff"},
 		{socksGreeting + "\x05\x02\x00\x03\x01h\x00\x50", getSOCKSReply(7)},
-		{socksGreeting + "\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00", getSOCKSReply(7)},
 		{socksGreeting + "\x05\x01\x00\x09", getSOCKSReply(8)},
 		{socksGreeting + "\x05\x01\x00\x03\x00\x00\x50", getSOCKSReply(1)},
 		{socksGreeting + "\x05\x01\x00\x03\x02h\n\x00\x50", getSOCKSReply(1)},
@@ -266,7 +269,7 @@ func FuzzReadRequest(f *testing.F) {
 		if refusal := (*requestError)(nil); errors.As(err, &refusal) && len(refusal.reply) == 0 {
 			t.Fatalf("refusal %q has no reply", refusal.reason)
 		}
-		if err == nil && (ValidateDestination(parsed.destination) != nil || len(parsed.destination) > session.MaxDestinationLength) {
+		if err == nil && !parsed.isAssociation && (ValidateDestination(parsed.destination) != nil || len(parsed.destination) > session.MaxDestinationLength) {
 			t.Fatalf("accepted destination %q", parsed.destination)
 		}
 	})

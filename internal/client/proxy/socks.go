@@ -23,7 +23,8 @@ const (
 	methodUnacceptable = 0xff
 	passwordVersion    = 1
 
-	commandConnect = 1
+	commandConnect   = 1
+	commandAssociate = 3
 
 	addressIPv4   = 1
 	addressDomain = 3
@@ -88,8 +89,11 @@ func readSOCKSRequest(reader *bufio.Reader, output io.Writer) (*request, error) 
 	if err != nil {
 		return nil, err
 	}
+	if command == commandAssociate {
+		return &request{isAssociation: true, applicationPort: binary.BigEndian.Uint16(port), replyPrefix: []byte{socksVersion}, formatFailure: formatSOCKSFailure}, nil
+	}
 	if command != commandConnect {
-		return nil, newSOCKSRequestError(replyCommandUnsupported, "SOCKS command %d is not supported: only CONNECT is", command)
+		return nil, newSOCKSRequestError(replyCommandUnsupported, "SOCKS command %d is not supported: only CONNECT and UDP ASSOCIATE are", command)
 	}
 	destination := net.JoinHostPort(host, strconv.Itoa(int(binary.BigEndian.Uint16(port))))
 	if err := ValidateDestination(destination); err != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/splice"
-	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // disconnectPollInterval is above most dials, so that few replies are split by a probe.
@@ -19,7 +18,7 @@ var errApplicationGone = errors.New("the application disconnected during the dia
 
 // dialWhileConnected cancels the dial if the application disconnects. It returns
 // how many bytes of the reply it has already sent.
-func dialWhileConnected(ctx context.Context, socket *net.TCPConn, in *input, parsed *request, dial DialFunc) (Stream, int, error) {
+func dialWhileConnected(ctx context.Context, socket *net.TCPConn, in *input, parsed *request, dial func(context.Context) (abort func(), err error)) (int, error) {
 	dialContext, cancelDial := context.WithCancel(ctx)
 	defer cancelDial()
 	var sentCount int
@@ -30,7 +29,7 @@ func dialWhileConnected(ctx context.Context, socket *net.TCPConn, in *input, par
 		sentCount, watchErr = watchSocket(dialContext, socket, in, parsed.replyPrefix)
 		cancelDial()
 	}()
-	stream, err := dial(dialContext, parsed.destination)
+	abort, err := dial(dialContext)
 	cancelDial()
 	_ = socket.SetReadDeadline(time.Now())
 	<-watchDone
@@ -38,11 +37,11 @@ func dialWhileConnected(ctx context.Context, socket *net.TCPConn, in *input, par
 	if watchErr != nil {
 		// The watcher has consumed the reset, so a later read would return a clean EOF.
 		if err == nil {
-			stream.Reset(session.CodeAborted)
+			abort()
 		}
-		return nil, sentCount, errApplicationGone
+		return sentCount, errApplicationGone
 	}
-	return stream, sentCount, err
+	return sentCount, err
 }
 
 // watchSocket returns an error when the application has disconnected, and nil when

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -126,19 +127,26 @@ func runNFT(script string) error {
 	return nil
 }
 
-// listRules returns the rules that send every unmarked packet into the device, except
-// those that came out of it for a container.
+// listRules returns the routing rules. The default route of unmarked packets leads into
+// the device, and so does DNS for a server on the local network. Other local routes
+// stay, since reverse-path filtering needs them for ARP; the firewall refuses their packets.
 func listRules(family int) []*netlink.Rule {
-	fromDevice, unmarked := netlink.NewRule(), netlink.NewRule()
-	fromDevice.Family, fromDevice.Priority, fromDevice.IifName, fromDevice.Table = family, rulePriority, deviceName, unix.RT_TABLE_MAIN
-	unmarked.Family, unmarked.Priority, unmarked.Mark, unmarked.Invert, unmarked.Table = family, rulePriority+1, socketMark, true, socketMark
-	return []*netlink.Rule{fromDevice, unmarked}
+	dns, local, unmarked := netlink.NewRule(), netlink.NewRule(), netlink.NewRule()
+	dns.Mask, dns.Dport, dns.Table = new(uint32(math.MaxUint32)), netlink.NewRulePortRange(dnsPort, dnsPort), socketMark
+	local.SuppressPrefixlen, local.Table = 0, unix.RT_TABLE_MAIN
+	unmarked.Mark, unmarked.Invert, unmarked.Table = socketMark, true, socketMark
+	rules := []*netlink.Rule{dns, local, unmarked}
+	for index, rule := range rules {
+		rule.Family, rule.Priority = family, rulePriority+index
+	}
+	return rules
 }
 
 func routeIntoDevice() error {
 	link, err := netlink.LinkByName(deviceName)
 	if err == nil {
-		err = netlink.LinkSetUp(link)
+		// Loose filtering accepts a DNS response from an address of the local network.
+		err = errors.Join(os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/rp_filter", []byte("2"), 0), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", deviceName, err)

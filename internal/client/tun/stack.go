@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	wireguardtun "golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -43,6 +44,7 @@ const (
 // Tunnel is the part of a *client.Client that Serve uses.
 type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	ListenPacket(ctx context.Context) (net.PacketConn, error)
 	ExchangeDNS(ctx context.Context, network string, query []byte) ([]byte, error)
 }
 
@@ -54,6 +56,8 @@ type server struct {
 	ctx context.Context
 	// querySlots bounds the DNS queries in progress.
 	querySlots chan struct{}
+	// flows is keyed by the application's socket.
+	flows *lru.Cache[netip.AddrPort, *flow]
 
 	// mutex guards isStopped, and orders additions to handlers before the wait for them.
 	mutex     sync.Mutex
@@ -67,6 +71,7 @@ func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &server{tunnel: tunnel, ctx: ctx, querySlots: make(chan struct{}, maxPendingQueries)}
+	s.flows, _ = lru.NewWithEvict(maxFlows, func(_ netip.AddrPort, evicted *flow) { evicted.stop() }) // It fails only for a size below 1.
 	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device}
 	if err := s.createStack(link); err != nil {
 		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())

@@ -17,7 +17,7 @@ func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 	application, destination := toAddrPort(id.RemoteAddress, id.RemotePort), toAddrPort(id.LocalAddress, id.LocalPort)
 	payload := packet.Data().AsRange().ToSlice()
 	if destination.Port() != dnsPort {
-		return false
+		return s.sendDatagram(application, destination, payload)
 	}
 	if s.enterHandler() {
 		go func() {

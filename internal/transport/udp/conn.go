@@ -5,10 +5,12 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // MaxDatagramSize is the session's limit, which includes the address.
-const MaxDatagramSize = 8192
+const MaxDatagramSize = session.MaxDatagramSize
 
 // Stream is the part of a session stream that carries a flow.
 type Stream interface {
