@@ -83,7 +83,7 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 	target.serveHTTP(t, ":443", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { fmt.Fprint(writer, request.RemoteAddr) }))
 	user := s.addHost(t, network.HostConfig{Name: "user", Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
 	user.runScript(t, "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter")
-	require.WaitUntil(t, waitTimeout, "the interface has its link-local address", func() bool { return strings.Contains(user.runScript(t, "ip -6 route show table local"), "fe80::") })
+	require.WaitUntil(t, waitTimeout, "the interface is running", func() bool { return strings.Contains(user.runScript(t, "ip link show eth0"), "state UP") })
 	initialState := user.runScript(t, hostStateScript)
 	listLeaks := user.captureLeaks(t, s.front, s.probe, relay)
 	client := user.startTUN(t, s.readLink(t))
