@@ -41,8 +41,8 @@ func DefaultConfig() Config { return Config{} }
 // Validate returns an error that names each invalid key.
 func (c Config) Validate() error {
 	_, addressErr := c.parseAddresses()
-	_, proxyErr := httpserver.ParseTrustedProxies("trusted_proxies", c.TrustedProxies)
-	problems := []error{addressErr, proxyErr, c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen)}
+	proxies, proxyErr := httpserver.ParseTrustedProxies("trusted_proxies", c.TrustedProxies)
+	problems := []error{addressErr, proxyErr, proxies.CheckIsExclusive("trusted_proxies"), c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen)}
 	if c.StateDirectory == "" {
 		problems = append(problems, errors.New("state_directory: required; it holds the node's key"))
 	}

@@ -20,6 +20,7 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	if err != nil {
 		return err
 	}
+	roleTelemetry.AddReadinessCheck(member.CheckMembership)
 	service, err := NewService(config, Environment{
 		Name: member.Name(), PrivateKey: member.PrivateKey(), Network: stunsocket.HostNetwork{}, Registry: roleTelemetry.Registry,
 	})

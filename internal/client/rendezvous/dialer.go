@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,9 @@ func NewDialer(config Config) *Dialer {
 	d.fronts = transport.NewClient(config.Store, transport.Options{
 		StateDirectory: config.StateDirectory, Logger: config.Logger, DialContext: config.DialContext,
 		AllowPrivate: config.AllowPrivate, IsReadOnly: config.IsReadOnly, Resolver: config.Resolver,
+		MapAddress: func(ctx context.Context, address netip.Addr) netip.Addr {
+			return d.rtcConfig.Discovery.MapAddress(ctx, address)
+		},
 		OnResult: func(frontURL string, isSuccess bool) { d.signaling.CountFrontResult(frontURL, isSuccess) },
 		TakePass: func() (signaling.Pass, bool) { return d.signaling.TakeHandshakePass() },
 	})

@@ -140,7 +140,7 @@ func (d *Discoverer) Listen(port uint16) (*stunsocket.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if prefix, isFound := d.FindNAT64(); isFound {
+	if prefix, isFound := d.findNAT64(context.Background()); isFound {
 		socket.SetNAT64(prefix)
 	}
 	return socket, nil

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
@@ -29,13 +30,24 @@ type nat64Lookup struct {
 // lacksIPv4Route is false on a host with no route at all, which has only loopback.
 func (l localAddresses) lacksIPv4Route() bool { return !l.ipv4.IsValid() && l.ipv6.IsValid() }
 
-// FindNAT64 returns the prefix of a host that has no IPv4 route. Other hosts send no query.
-func (d *Discoverer) FindNAT64() (_ stunsocket.NAT64Prefix, isFound bool) {
+// MapAddress returns the address to dial for address, which differs only behind NAT64.
+func (d *Discoverer) MapAddress(ctx context.Context, address netip.Addr) netip.Addr {
+	if prefix, isFound := d.findNAT64(ctx); isFound {
+		return prefix.Embed(address)
+	}
+	return address
+}
+
+// findNAT64 returns the prefix of a host that has no IPv4 route. Other hosts send no query.
+func (d *Discoverer) findNAT64(ctx context.Context) (_ stunsocket.NAT64Prefix, isFound bool) {
 	if !d.findLocalAddresses().lacksIPv4Route() {
 		return stunsocket.NAT64Prefix{}, false
 	}
 	lookup := d.startNAT64Lookup()
-	<-lookup.pending.Done()
+	select {
+	case <-lookup.pending.Done():
+	case <-ctx.Done():
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return lookup.prefix, lookup.isFound

@@ -22,9 +22,9 @@ func FindNAT64Prefix(synthesized netip.Addr) (_ NAT64Prefix, isFound bool) {
 	return NAT64Prefix{}, false
 }
 
-// Embed returns the IPv6 address that stands for address, or address if that is not IPv4.
+// Embed returns the IPv6 address that stands for address, or address if that is IPv6 or local.
 func (p NAT64Prefix) Embed(address netip.Addr) netip.Addr {
-	if !address.Is4() {
+	if !address.Is4() || !address.IsGlobalUnicast() {
 		return address
 	}
 	octets := p.prefix.Addr().As16()

@@ -114,7 +114,7 @@ func (s *Socket) Close() {
 
 // Send sends one packet and reports whether the host accepted it.
 func (s *Socket) Send(packet []byte, destination netip.AddrPort) bool {
-	if prefix := s.nat64.Load(); prefix != nil && destination.Addr().IsGlobalUnicast() {
+	if prefix := s.nat64.Load(); prefix != nil {
 		destination = netip.AddrPortFrom(prefix.Embed(destination.Addr()), destination.Port())
 	}
 	_, err := s.conn.WriteTo(packet, net.UDPAddrFromAddrPort(destination))

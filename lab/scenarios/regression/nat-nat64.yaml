@@ -1,7 +1,7 @@
 # IPv6-only clients behind NAT64 reach relays that have only IPv4, by hole punching and by prediction.
+# The front and the STUN servers are listed as IPv4 addresses, which DNS64 cannot translate.
 seed: 1
 duration: 60s
-dns: true
 servers: {link: {delay: 5ms}}
 relays:
   - {count: 3, nat: port, link: {delay: 15ms}}
