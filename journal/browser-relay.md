@@ -48,3 +48,18 @@ The broker gave that relay no further offer for 80 s. The test's clients had car
 - Browsers died at random. The parent-death signal follows the forking thread, which the Go runtime had retired.
 - Chromium sometimes failed to load the page with `ERR_NETWORK_CHANGED`: a new namespace's interface reports carrier up to a second late.
 - Firefox ignores loopback ICE candidates, so it cannot relay in the demo without a preference. Chromium gathers nothing on a host that has only loopback.
+
+## Datagrams in the page
+A download now takes one `send` for each datagram of 1,136 bytes instead of one for 16 kB, so the page's CPU was expected to rise. It did
+not: the bridge's batches keep the WebSocket events few, and a full datagram reuses one array and one bound function. The `getStats` check
+of Firefox's queue went with the credit window, since a page may now simply drop what exceeds `bufferedAmount`'s limit.
+
+The core grew by 26 kB with this and port guessing. An import of crypto/x509 in the directory package, and one of net for a single error
+value, had added 67 kB more until the size test caught them. `pathfrost web` now compresses the text files, which saves 41 kB.
+
+## Telling the volunteer the truth
+- A match counted as help from the moment its data channel opened. It now counts while a bridge answers. "No reply for a few seconds" would
+  be wrong, because an exchange ends with acknowledgements that get none; three unanswered datagrams 2 s apart are needed.
+- An outage showed after three failed requests of 28 s each. One request that hangs is now enough. The first attempt was a 29 s timer
+  alone, which never fired with a single front, because that request fails at 28 s: the outage showed after 68 s.
+- Chromium keeps partitioned storage when it blocks third-party cookies, and Firefox does not. The widget tests storage itself.

@@ -70,3 +70,15 @@ reproduced, so the cause rests on reading.
 `TestPageRecoversFromFreezeSleepAndNetworkChange/chromium` failed once, in a full CI run at `adddbb1`. After 31 s of SIGSTOP and a
 SIGCONT the page logged nothing for 90 s, not even a failed poll, so its renderer was probably dead or still stopped. The test alone
 then passed 110 of 110 runs, up to 70 at once. No thread that could deliver a parent-death signal was found by reading. Nothing was changed.
+
+A second search did not reproduce it either, and ruled out three guesses:
+
+| Guess | Experiment | Result |
+|---|---|---|
+| Freezing and resuming at once leaves the timer worker frozen | 600 cycles with gaps of 0 to 2.5 ms | The worker answered after each |
+| Chromium kills a child that resumes after it | 6 sleeps of 31 s, resumed in both orders, up to 2 s apart | No process died, and the page polled |
+| The timer worker had failed to load | The test's sequence with a missing worker, 10 times | Matched within 2 s of each wake-up |
+
+The third still showed a real fault: without its worker the core had no timers until the next network event. It now falls back to the
+window's. The likeliest cause left is a renderer killed for lack of memory, which nothing recorded. A failed test now prints the browser's
+processes with their states, and a renderer's crash.
