@@ -131,7 +131,7 @@ func TestNATClassOfEveryRouter(t *testing.T) {
 	expectedClasses := map[network.RouterType]string{
 		network.FullCone: "open", network.AddressRestricted: "open",
 		network.PortRestricted: "port-restricted", network.PortRandom: "port-restricted", network.PortCollision: "port-restricted",
-		network.SymmetricRandom: "symmetric", network.SymmetricSequential: "symmetric",
+		network.SymmetricRandom: "symmetric", network.SymmetricSequential: "symmetric", network.SymmetricBlock: "symmetric",
 	}
 	runInBrowsers(t, func(t *testing.T, browserName string) {
 		b := startTestbed(t, network.Link{}, nil)

@@ -19,6 +19,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
@@ -85,7 +86,7 @@ type testbed struct {
 	network    *network.Network
 	servers    *network.Host
 	deployment *deployment.Deployment
-	processes  process.Group
+	processes  launcher.Cluster
 	origin     *traffic.Origin
 	pageURL    string
 	hostCount  int
@@ -114,6 +115,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 	var err error
 	b.deployment, err = deployment.Generate(spec, t.TempDir())
 	require.NoError(t, err)
+	b.processes.LogDirectory = t.TempDir()
 	t.Cleanup(func() { b.processes.Stop(0) })
 	for _, name := range []string{"bridge-1", "bridge-2", "probe", "broker", "front"} {
 		b.startRole(b.servers, name)
@@ -149,14 +151,14 @@ func (b *testbed) addHomeHost(router network.RouterType) *network.Host {
 // startRole runs the node, or the user role, with the given name.
 func (b *testbed) startRole(host *network.Host, name string, arguments ...string) *process.Process {
 	role, _, _ := strings.Cut(name, "-")
-	command := exec.Command(binaryPath, append([]string{role, "--config", b.deployment.GetConfigPath(name)}, arguments...)...)
-	var output strings.Builder
-	command.Stderr = &output
-	started, err := b.processes.Start(process.Entry{Role: role, Name: name}, command, host.Enter)
+	node := launcher.NewNode(role, name, b.deployment.GetConfigPath(name), arguments...)
+	node.Binary, node.Namespace = binaryPath, host
+	started, err := b.processes.StartNode(node)
 	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
-		if started.Stop(0); b.t.Failed() && (role == "client" || strings.Contains(output.String(), "ERROR")) {
-			fmt.Fprintf(b.t.Output(), "%s:\n%s\n", name, output.String()[max(0, output.Len()-4000):])
+		started.Stop(0)
+		if output, _ := os.ReadFile(b.processes.GetLogPath(name)); b.t.Failed() && (role == "client" || strings.Contains(string(output), "ERROR")) {
+			fmt.Fprintf(b.t.Output(), "%s:\n%s\n", name, output[max(0, len(output)-4000):])
 		}
 	})
 	return started
