@@ -118,6 +118,31 @@ func TestDrainingOwnerKeepsOldConnectionsOnly(t *testing.T) {
 	checkEcho(t, fresh, 100_000)
 }
 
+func TestDrainNeedsNoFreeSlot(t *testing.T) {
+	t.Parallel()
+	for name, bridgeCount := range map[string]int{"another bridge": 2, "the only bridge": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := clienttest.Start(t, bridgeCount)
+			cluster.StartRelays(1)
+			c := startClient(t, cluster, client.Config{})
+			old, owner := c.dialEcho(), c.getOwner()
+			// Without a front the client can get no other match.
+			cluster.Stop(cluster.Spec.Fronts[0].Name)
+			var drain sync.WaitGroup
+			defer drain.Wait()
+			defer c.Close()
+			drain.Go(cluster.GetStopFunc(owner))
+			c.waitForStatus("a second session starts", func(status client.Status) bool { return status.SessionCount == 2 })
+			checkEcho(t, c.dialEcho(), 100_000)
+			checkEcho(t, old, 100_000)
+			if hasMoved := c.getOwner() != owner; hasMoved != (bridgeCount > 1) {
+				t.Fatalf("the newest session is on %s, and %s drains", c.getOwner(), owner)
+			}
+		})
+	}
+}
+
 func TestRevokedOwnerBreaksItsConnections(t *testing.T) {
 	t.Parallel()
 	cluster := clienttest.Start(t, 2)

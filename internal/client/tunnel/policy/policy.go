@@ -51,8 +51,8 @@ type Policy struct {
 	primary, current *session
 	// lostOwners drained or fell silent since a primary session last worked.
 	lostOwners []string
-	// lastStreamTime is when a stream was last open, and connectTime when the first
-	// session after launch or an idle period connected.
+	// lastStreamTime is when a stream was last open, and connectTime when the newest
+	// session first had a healthy path.
 	lastStreamTime, connectTime time.Time
 	isIdle, isClosed            bool
 

@@ -91,6 +91,18 @@ func TestSessionWithoutStreamsReleasesAScarceSlot(t *testing.T) {
 	s.waitForMatches(1, 0)
 	s.closeStreams()
 	s.waitForMatches(0, scarceIdleTimeout+roundTrip)
+
+	// A user whose dial ended during the wait gets time to dial again.
+	s.slotCount = 0
+	s.openStream()
+	s.runFor(30 * time.Second)
+	s.closeStreams()
+	s.runFor(20 * time.Second)
+	s.slotCount = 1
+	s.runUntil("it connects", 3*time.Second, s.isConnected)
+	s.runFor(firstUseTimeout - time.Second)
+	s.waitForMatches(1, 0)
+	s.waitForMatches(0, 2*time.Second)
 }
 
 func TestOpenRelayIsLeftWithoutAnInterruption(t *testing.T) {

@@ -76,10 +76,10 @@ func (p *Policy) findSession(id SessionID) *session {
 func (p *Policy) updateSessionHealth(s *session) {
 	switch {
 	case p.hasHealthyPath(s):
-		s.state, s.refusal, s.isOwnerSuspect, s.requestTime = sessionHealthy, nil, false, p.now
-		if p.connectTime.IsZero() {
+		if s.state == sessionStarting {
 			p.connectTime = p.now
 		}
+		s.state, s.refusal, s.isOwnerSuspect, s.requestTime = sessionHealthy, nil, false, p.now
 	case s.isHealthy():
 		s.state = sessionInterrupted
 	}
@@ -107,7 +107,7 @@ func (p *Policy) hasIdleTimeoutPassed() bool {
 	if p.connectTime.IsZero() || slices.ContainsFunc(p.sessions, (*session).hasStreams) {
 		return false // Launch never idles.
 	}
-	isScarce := p.primary != nil && p.primary.notice.IsScarce
+	isScarce := p.isPrimaryHealthy() && p.primary.notice.IsScarce
 	if isScarce && p.hasElapsed(p.lastStreamTime, scarceIdleTimeout) &&
 		(p.lastStreamTime.After(p.connectTime) || p.hasElapsed(p.connectTime, firstUseTimeout)) {
 		return true

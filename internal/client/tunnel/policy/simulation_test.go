@@ -300,8 +300,9 @@ func (s *simulation) advanceTransfer() {
 }
 
 func (s *simulation) observeSession(id SessionID, model *sessionModel) {
-	notice := s.notice
-	if notice.Session = id; model.owner != "" {
+	notice := OwnerNotified{Session: id}
+	if model.owner != "" {
+		notice.IsScarce, notice.LeavesOpenRelays = s.notice.IsScarce, s.notice.LeavesOpenRelays
 		notice.HasTickets, notice.IsDraining, notice.IsOverloaded = true, s.bridges[model.owner].isDraining, s.bridges[model.owner].isOverloaded
 	}
 	observed := SessionObserved{
