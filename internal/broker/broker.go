@@ -28,7 +28,6 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/spinlock"
 	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
@@ -44,7 +43,7 @@ type Broker struct {
 	metrics        *metrics
 	geography      *geography
 	admission      *admission.Controller
-	trustedFronts  httpserver.TrustedProxies
+	dailyUsers     *dailyUsers
 	startedAt      time.Time
 	boot           membership.BootID
 
@@ -73,12 +72,8 @@ func New(settings Config, member *cluster.Member, roleTelemetry *telemetry.Telem
 	if err != nil {
 		return nil, err
 	}
-	trustedFronts, err := httpserver.ParseTrustedProxies("trusted_fronts", settings.TrustedFronts)
-	if err != nil {
-		return nil, err
-	}
 	b := &Broker{
-		settings: settings, member: member, geography: geography, trustedFronts: trustedFronts,
+		settings: settings, member: member, geography: geography, dailyUsers: newDailyUsers(roleTelemetry.Registry),
 		admission: admission.New(admission.Config{PrefixRequestRate: settings.PrefixRequestRate, DisclosureBurst: settings.DisclosureBurst, Seed: rand.Uint64()}),
 		logger:    roleTelemetry.Logger, isDebugEnabled: roleTelemetry.Logger.Enabled(context.Background(), slog.LevelDebug),
 		metrics:   newMetrics(roleTelemetry.Registry),
@@ -105,7 +100,7 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		return nil
 	}
 	// A front asks for itself, with no forwarded address.
-	if string(request.Body) == signaling.PassKeyRequest && request.Client == request.Peer && b.trustedFronts.Contains(request.Peer) {
+	if string(request.Body) == signaling.PassKeyRequest && request.IsPeerTrusted && !request.IsForwarded {
 		responder.Respond(http.StatusOK, b.getKeys().tokens.PassKey[:])
 		return nil
 	}
@@ -174,7 +169,7 @@ func (b *Broker) handleFrontCheck(request longpoll.Request, responder longpoll.R
 	go func() {
 		defer b.frontCheckCount.Add(-1)
 		reply, err := frontcheck.Answer(context.Background(), b.member.View().BrokerSecret, body, frontcheck.Observation{
-			Node: b.member.Name(), Peer: request.Peer, IsPeerTrusted: b.trustedFronts.Contains(request.Peer), Client: request.Client,
+			Node: b.member.Name(), Peer: request.Peer, IsPeerTrusted: request.IsPeerTrusted, Client: request.Client,
 		})
 		if err != nil {
 			b.rejectRequest(responder, err)

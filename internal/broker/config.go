@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 // minMemoryLimitMiB covers the runtime and a small pool.
@@ -15,9 +14,9 @@ type Config struct {
 	config.Common
 	Listen        string   `toml:"listen" help:"private host:port for cleartext HTTP/1.1 and HTTP/2 from the fronts"`
 	LinkListen    string   `toml:"link_listen" help:"host:port for links from other nodes"`
-	TrustedFronts []string `toml:"trusted_fronts" help:"CIDR prefixes whose X-Forwarded-For header is believed"`
+	TrustedFronts []string `toml:"trusted_fronts" help:"CIDR prefixes of the fronts; requests from other addresses are refused"`
 
-	GeoIPFile         string   `toml:"geoip_file" help:"MaxMind-format country database, for excluded_countries and the metrics by country"`
+	GeoIPFile         string   `toml:"geoip_file" help:"country database in MMDB format, for excluded_countries and the metrics by country"`
 	ExcludedCountries []string `toml:"excluded_countries" help:"two-letter codes of countries whose volunteers are not used as relays"`
 	ExcludedPrefixes  []string `toml:"excluded_prefixes" help:"CIDR prefixes whose volunteers are not used as relays"`
 
@@ -50,7 +49,7 @@ func (c Config) Validate() error {
 	if err := config.ValidateHostPort("link_listen", c.LinkListen); err != nil {
 		return err
 	}
-	if _, err := httpserver.ParseTrustedProxies("trusted_fronts", c.TrustedFronts); err != nil {
+	if _, err := parseTrustedFronts(c); err != nil {
 		return err
 	}
 	for _, limit := range []struct {

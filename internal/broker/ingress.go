@@ -109,7 +109,9 @@ func (b *Broker) handleOffer(r *sealedRequest) error {
 		b.metrics.confinedOffers.Inc()
 	}
 	if len(request.StageCounts) > 0 && !r.offer.IsQuery {
-		b.metrics.countStages(request.StageCounts, r.keys.view.Directory, b.geography.findCountry(r.address))
+		country := b.geography.findCountry(r.address)
+		b.metrics.countStages(request.StageCounts, r.keys.view.Directory, country)
+		b.dailyUsers.addReport(request.StageCounts, country)
 	}
 	b.lock()
 	defer b.unlock()

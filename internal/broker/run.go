@@ -60,6 +60,11 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 // it releases its polls, finishes the offers in progress and closes both.
 func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener, roleTelemetry *telemetry.Telemetry) error {
 	defer listener.Close()
+	gate, err := newFrontGate(b, roleTelemetry)
+	if err != nil {
+		return err
+	}
+	roleTelemetry.AddReadinessCheck(b.member.CheckMembership)
 	serveContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, serveContext := errgroup.WithContext(serveContext)
@@ -77,8 +82,8 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 	b.waitUntil(joinTimeout, func(stats matching.Stats) bool { return stats.LivePeerCount == stats.PeerCount })
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
-			Handler: b, Paths: []string{signaling.ClientPath, signaling.RelayPath},
-			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: b.trustedFronts,
+			Handler: gate, Paths: []string{signaling.ClientPath, signaling.RelayPath},
+			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: gate,
 		})
 	})
 	roleTelemetry.SetReady(true)

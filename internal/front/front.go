@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -14,6 +16,10 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
+
+// gcPercent is below Go's default because the heap is mostly idle connections, which
+// allocate little. journal/front-memory.md has the trade-off.
+const gcPercent = 50
 
 // Front is a front whose listeners are open.
 type Front struct {
@@ -82,6 +88,9 @@ func (f *Front) Serve(ctx context.Context) error {
 
 // Run runs a front until ctx ends.
 func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetry) error {
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	}
 	front, err := Listen(settings, roleTelemetry)
 	if err != nil {
 		return err

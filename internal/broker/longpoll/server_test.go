@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
-	"golang.org/x/net/http2"
 
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
@@ -172,42 +171,6 @@ func TestHoldingStopsBeforeConnectionsRunOut(t *testing.T) {
 			t.Errorf("CanHold is %t with %d of %d connections", !expected, count, maxConnections)
 		}
 	}
-}
-
-type echoHandler struct{}
-
-func (echoHandler) Handle(request Request, responder Responder) Canceler {
-	responder.Respond(http.StatusOK, bytes.Clone(request.Body))
-	return nil
-}
-
-// scriptedConn reads a fixed input and discards what is written.
-type scriptedConn struct {
-	net.Conn
-	input io.Reader
-}
-
-func (c scriptedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
-func (scriptedConn) Write(data []byte) (int, error)    { return len(data), nil }
-func (scriptedConn) Close() error                      { return nil }
-func (scriptedConn) SetReadDeadline(time.Time) error   { return nil }
-func (scriptedConn) SetWriteDeadline(time.Time) error  { return nil }
-
-// FuzzServeHTTP2 checks that any input ends without a panic or a hang.
-func FuzzServeHTTP2(f *testing.F) {
-	var frames bytes.Buffer
-	framer := http2.NewFramer(&frames, nil)
-	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
-	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83, 0x84, 0x86}, EndHeaders: true})
-	_ = framer.WriteData(1, false, []byte("ab"))
-	_ = framer.WriteData(1, true, []byte("cd"))
-	_ = framer.WriteWindowUpdate(1, 2)
-	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
-	f.Add(frames.Bytes())
-	s := &server{Options: Options{TrustedProxies: httpserver.TrustedProxies{}, Handler: echoHandler{}, Paths: []string{"/"}, MaxBodySize: 64}}
-	f.Fuzz(func(_ *testing.T, input []byte) {
-		serveHTTP2(s, scriptedConn{input: bytes.NewReader(input)}, netip.Addr{}, []byte(http2.ClientPreface))
-	})
 }
 
 // FuzzParseRequest checks that whatever is accepted has the body that net/http would read.

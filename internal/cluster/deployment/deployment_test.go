@@ -120,6 +120,7 @@ func TestValidateNamesTheField(t *testing.T) {
 		"bridges[1].link_address": func(s *Spec) { s.Bridges[1].LinkAddress = s.Bridges[0].LinkAddress },
 		"probes[0].stun_listen":   func(s *Spec) { s.Probes[0].STUNListen = nil },
 		"trusted_fronts":          func(s *Spec) { s.TrustedFronts = []string{"everyone"} },
+		"wide public range":       func(s *Spec) { s.TrustedFronts = []string{"104.16.0.0/13"} },
 		"fronts[0].origin_url":    func(s *Spec) { s.Fronts[0].OriginURL = "http://origin.example" },
 		"addresses":               func(s *Spec) { s.Addresses = map[string][]netip.Addr{"typo.example": {netip.IPv6Loopback()}} },
 		"doh_servers":             func(s *Spec) { s.DoHServers = []string{"dns.example"} },

@@ -12,6 +12,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 // namePattern keeps a name safe as a directory name and a metric label.
@@ -190,8 +191,10 @@ func (s Spec) Validate() error {
 		problems = append(problems, errors.New("trusted_fronts: list the CIDR ranges from which fronts connect to brokers"))
 	}
 	for _, prefix := range s.TrustedFronts {
-		if _, err := netip.ParsePrefix(prefix); err != nil {
+		if parsed, err := netip.ParsePrefix(prefix); err != nil {
 			problems = append(problems, fmt.Errorf(`trusted_fronts: %q is not a CIDR range such as "192.0.2.7/32"`, prefix))
+		} else {
+			problems = append(problems, httpserver.TrustedProxies{parsed}.CheckIsExclusive("trusted_fronts"))
 		}
 	}
 	if len(s.listSTUNServers()) == 0 {

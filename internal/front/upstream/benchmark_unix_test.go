@@ -56,7 +56,9 @@ func BenchmarkSend(b *testing.B) {
 	defer workers.Wait()
 	defer cancel()
 	broker := &echoingBroker{}
-	workers.Go(func() { _ = longpoll.Serve(ctx, listener, longpoll.Options{Handler: broker, Paths: []string{"/"}, MaxBodySize: 1024}) })
+	workers.Go(func() {
+		_ = longpoll.Serve(ctx, listener, longpoll.Options{Handler: broker, Paths: []string{"/"}, MaxBodySize: 1024})
+	})
 	balancer := New([]string{listener.Addr().String()}, slog.New(slog.DiscardHandler))
 	defer balancer.Close()
 	idleSize := readLiveSize()

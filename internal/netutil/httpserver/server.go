@@ -58,6 +58,9 @@ type Options struct {
 	// MaxStreams bounds the concurrent requests of one HTTP/2 connection. Zero
 	// means net/http's default of 250.
 	MaxStreams int
+	// LongPollBodySize, if not zero, serves HTTP/2 over TLS with package http2server, which
+	// needs a third of the memory for each connection. A request's body is cut one byte after it.
+	LongPollBodySize int
 	// WrapListener, when set, wraps each TCP listener, below TLS.
 	WrapListener func(net.Listener) net.Listener
 }
@@ -88,6 +91,8 @@ type Server struct {
 
 	tlsListener, plainListener net.Listener
 	limiter                    *connectionLimiter
+	longPollBodySize           int
+	logger                     *slog.Logger
 	// acme is nil unless the certificates come from ACME.
 	acme *acmeCertificates
 	// These two are nil without tls.acme_http_listen.
@@ -119,7 +124,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	server := &Server{HTTP: New(handler, logger)}
+	server := &Server{HTTP: New(handler, logger), longPollBodySize: options.LongPollBodySize, logger: logger}
 	server.HTTP.HTTP2.MaxConcurrentStreams = options.MaxStreams
 	limiter := newConnectionLimiter(options.MaxConnections)
 	server.limiter = limiter
@@ -169,7 +174,11 @@ func (s *Server) CountConnections() int {
 // hijacked. Request contexts do not derive from ctx.
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	if s.tlsListener != nil {
+	var longPolls *longPollListener
+	if s.tlsListener != nil && s.longPollBodySize > 0 {
+		longPolls = newLongPollListener(s.tlsListener, s.HTTP, s.longPollBodySize, s.logger)
+		group.Go(func() error { return s.HTTP.Serve(longPolls) })
+	} else if s.tlsListener != nil {
 		group.Go(func() error { return s.HTTP.ServeTLS(s.tlsListener, "", "") })
 	}
 	if s.plainListener != nil {
@@ -185,6 +194,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = s.HTTP.Shutdown(shutdownContext)
+	if longPolls != nil {
+		longPolls.closeConnections(shutdownContext)
+	}
 	s.Close()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err

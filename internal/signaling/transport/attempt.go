@@ -15,7 +15,8 @@ import (
 
 // pingInterval is how often a connection is checked while a request waits
 // on it, so that a long poll does not sit out its 20 s on a dead connection.
-const pingInterval = 5 * time.Second
+// One PING for each poll costs a front about as much as the poll itself.
+const pingInterval = 11 * time.Second
 
 // message is the request of one Post.
 type message struct {

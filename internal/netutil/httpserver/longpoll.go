@@ -1,0 +1,124 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"pathfrost.org/pathfrost/internal/netutil/http2server"
+)
+
+const (
+	// maxLongPollStreams is net/http's limit, on which proxies base their connection pools.
+	maxLongPollStreams = 250
+	// maxLongPollBufferedSize holds two large responses, or 250 signaling requests of usual size.
+	maxLongPollBufferedSize = 512 << 10
+)
+
+// longPollListener does the TLS handshakes of a listener and serves the HTTP/2 connections
+// with http2server. Accept returns all others, failed ones included, for net/http.
+type longPollListener struct {
+	net.Listener
+	tlsConfig *tls.Config
+	options   *http2server.Options
+	handler   http.Handler
+	logger    *slog.Logger
+	accepted  chan acceptResult
+	// connections counts the goroutines that own a socket.
+	connections sync.WaitGroup
+	// draining ends at Close, and closing ends when the remaining connections are to be closed.
+	draining, closing           context.Context
+	startDraining, startClosing context.CancelFunc
+}
+
+type acceptResult struct {
+	conn net.Conn
+	err  error
+}
+
+func newLongPollListener(listener net.Listener, server *http.Server, maxBodySize int, logger *slog.Logger) *longPollListener {
+	l := &longPollListener{
+		Listener: listener, tlsConfig: server.TLSConfig.Clone(), handler: server.Handler, logger: logger, accepted: make(chan acceptResult),
+		options: &http2server.Options{
+			MaxStreams: maxLongPollStreams, MaxHeaderSize: maxHeaderBytes, MaxBodySize: maxBodySize, MaxBufferedSize: maxLongPollBufferedSize,
+			ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		},
+	}
+	if !slices.Contains(l.tlsConfig.NextProtos, http2.NextProtoTLS) {
+		l.tlsConfig.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
+	}
+	l.draining, l.startDraining = context.WithCancel(context.Background())
+	l.closing, l.startClosing = context.WithCancel(context.Background())
+	l.connections.Go(l.acceptConnections)
+	return l
+}
+
+func (l *longPollListener) acceptConnections() {
+	for {
+		socket, err := l.Listener.Accept()
+		if err == nil {
+			l.connections.Go(func() { l.dispatchConnection(socket) })
+		} else if !l.passResult(acceptResult{err: err}) || errors.Is(err, net.ErrClosed) {
+			// net/http waits after an error, which paces this loop too.
+			return
+		}
+	}
+}
+
+func (l *longPollListener) dispatchConnection(socket net.Conn) {
+	conn := tls.Server(socket, l.tlsConfig)
+	stopClosing := context.AfterFunc(l.closing, func() { _ = socket.Close() })
+	_ = socket.SetDeadline(time.Now().Add(readTimeout)) // The handshake reports a closed socket.
+	if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
+		// A new goroutine, because the handshake has grown this one's stack.
+		l.connections.Go(func() {
+			defer stopClosing()
+			http2server.ServeConn(l.draining, conn, nil, l.options, http2server.AdaptHandler(l.handler, conn, l.logger))
+		})
+		return
+	}
+	stopClosing()
+	if !l.passResult(acceptResult{conn: conn}) {
+		_ = socket.Close()
+	}
+}
+
+func (l *longPollListener) passResult(result acceptResult) bool {
+	select {
+	case l.accepted <- result:
+		return true
+	case <-l.draining.Done():
+		return false
+	}
+}
+
+func (l *longPollListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.accepted:
+		return result.conn, result.err
+	case <-l.draining.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close also tells the HTTP/2 peers to send no new request.
+func (l *longPollListener) Close() error {
+	l.startDraining()
+	return l.Listener.Close()
+}
+
+// closeConnections closes the listener, and lets requests finish until ctx ends.
+func (l *longPollListener) closeConnections(ctx context.Context) {
+	_ = l.Close() // net/http may have closed it already.
+	defer l.startClosing()
+	defer context.AfterFunc(ctx, l.startClosing)()
+	l.connections.Wait()
+}
