@@ -49,14 +49,19 @@ func TestLossOfARelayWithASpareStallsBriefly(t *testing.T) {
 				if seed%5 == 0 {
 					clean = append(clean, measureStall(s.connect(relay, relay), rate, seed%2 == 0))
 				}
-				mobile = append(mobile, measureStall(newMobileSimulator(seed, 2), rate, seed%2 == 0))
+				// The client's policy replaces a spare that cannot carry half of a download.
+				s = newMobileSimulator(seed, 2)
+				for _, path := range s.paths {
+					path.relayUplink.rate = max(path.relayUplink.rate, s.downlink.rate/2)
+				}
+				mobile = append(mobile, measureStall(s, rate, seed%2 == 0))
 			}
 			t.Logf("rate %v: clean p50 %v, longest %v; mobile p50 %v, p90 %v, p97 %v", rate, getPercentile(clean, 50), slices.Max(clean),
 				getPercentile(mobile, 50), getPercentile(mobile, 90), getPercentile(mobile, 97))
-			// A download that fills both relays has only half of its rate left to catch up with.
+			// A download that fills its link has no spare rate to catch up with.
 			cleanLimit, mobileLimit := 400*time.Millisecond, time.Second
 			if rate == 0 {
-				cleanLimit, mobileLimit = 700*time.Millisecond, 1500*time.Millisecond
+				mobileLimit = 1500 * time.Millisecond
 			}
 			if slices.Max(clean) > cleanLimit || getPercentile(mobile, 90) > mobileLimit {
 				t.Errorf("expected at most %v on the clean link, and a p90 of %v on mobile ones", cleanLimit, mobileLimit)

@@ -87,6 +87,10 @@ type capacity struct {
 	// Trials that add matches wait for nextTrialTime, and releases for nextReleaseTime.
 	failureCount, releaseFailureCount int
 	nextTrialTime, nextReleaseTime    time.Time
+
+	// See reviewStandby.
+	standbyCount, standbyFailureCount int
+	nextStandbyTime                   time.Time
 }
 
 // updateCapacity returns how many matches the client should have.
@@ -109,9 +113,9 @@ func (p *Policy) updateCapacity(minCount int) int {
 			p.finishTrial(minCount)
 		}
 	case c.state == capacitySteady:
-		p.considerTrial(observed, minCount)
+		p.considerTrial(observed, max(minCount, c.standbyCount))
 	}
-	return max(c.targetCount, minCount)
+	return max(c.targetCount, minCount, c.standbyCount)
 }
 
 func (p *Policy) getBusiestSession() *session {
@@ -125,7 +129,7 @@ func (p *Policy) endTransfer() {
 	} else if c.state != capacitySteady {
 		c.shortTransferCount++
 	}
-	c.state, c.targetCount, c.rate = capacityInactive, 0, 0
+	c.state, c.targetCount, c.standbyCount, c.rate = capacityInactive, 0, 0, 0
 	for _, m := range p.matches {
 		m.rate = 0
 	}
@@ -138,6 +142,8 @@ func (p *Policy) startWindow(observed SessionObserved) {
 	}
 }
 
+func (p *Policy) getWindow() time.Duration { return max(minWindow, windowRoundTrips*p.roundTrip) }
+
 // measureRates reports whether a window has just ended. Windows follow the backlog's
 // duration, so the end of a transfer never looks like a fall in its rate.
 func (p *Policy) measureRates(observed SessionObserved) bool {
@@ -145,7 +151,7 @@ func (p *Policy) measureRates(observed SessionObserved) bool {
 	if observed.BacklogDuration < c.windowBacklog || observed.BacklogDuration == 0 {
 		p.startWindow(observed)
 	}
-	window := max(minWindow, windowRoundTrips*p.roundTrip)
+	window := p.getWindow()
 	if observed.BacklogDuration-c.windowBacklog < window || p.now.Sub(c.windowTime) < window {
 		return false
 	}
@@ -155,6 +161,7 @@ func (p *Policy) measureRates(observed SessionObserved) bool {
 		c.rate += m.rate
 	}
 	c.bestRate = max(c.bestRate, c.rate)
+	p.reviewStandby()
 	p.startWindow(observed)
 	return true
 }

@@ -306,6 +306,11 @@ func TestThrottledFlowsAreReplaced(t *testing.T) {
 		s.throttleBytes, s.throttledRate = 5e6, 40_000
 		s.startTransfer()
 		for range 5 {
+			// All at once, because the policy replaces flows that are throttled one by one.
+			s.runFor(5 * time.Second)
+			for _, m := range s.matches {
+				m.byteCount = max(m.byteCount, s.throttleBytes)
+			}
 			s.runUntil("every flow is throttled", time.Minute, func() bool { return s.getRelayRate() < 200_000 })
 			s.runUntil("a fresh flow carries it", 6*time.Second, func() bool { return s.getRelayRate() > 500_000 })
 		}
