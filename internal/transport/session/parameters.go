@@ -48,11 +48,11 @@ const (
 	// from a path that is slow but not silent. With 1, loss recovery alone caused 10% duplicates.
 	overdueFactor = 1.5
 	// A saturated session copies at most reinjectionShare of its acknowledged bytes
-	// from open paths, and keeps lateCreditShare of its credit limit for silent ones.
-	// Without credit, a path must be silent for silenceRoundTrips more.
-	reinjectionShare  = 0.03
-	lateCreditShare   = 0.1
-	silenceRoundTrips = 3
+	// from paths that are not late, while it has lateCreditShare of its credit limit.
+	reinjectionShare = 0.03
+	lateCreditShare  = 0.1
+	// A spare gets copies of a steady flow until it has carried warmUpRoundTrips of that flow.
+	warmUpRoundTrips = 3
 	// carrierTimeoutMargin above the RTT exceeds a fast retransmit, and is below
 	// the least retransmission timeout of native and browser carriers.
 	carrierTimeoutMargin = 200 * time.Millisecond

@@ -34,6 +34,7 @@ const (
 	tierUnverified
 	tierRetiring
 	tierLate
+	tierSuspect
 	tierUnusable
 )
 

@@ -23,11 +23,13 @@ func (e *engine) scheduleReinjection() bool {
 	}
 	var source *pathState
 	var oldest *record
-	if e.getBestTier() == tierLate {
+	bestTier := e.getBestTier()
+	if bestTier == tierSuspect {
 		return false
 	}
 	for _, path := range e.paths {
-		if path.reinjectedCount == path.records.count {
+		// If every path is late, only a suspect one's data is moved.
+		if path.reinjectedCount == path.records.count || (bestTier == tierLate && e.getTier(path) == tierLate) {
 			continue
 		}
 		candidate := path.records.get(path.reinjectedCount)
@@ -56,24 +58,16 @@ func (e *engine) hasRoomForCopy(path *pathState, original *record) bool {
 	if original.kind == frameData && original.length <= interactiveBytes && original.stream.sendMeter.getRate(e.now) < sparseBytes {
 		return e.hasInteractiveRoom(path)
 	}
-	return e.hasBulkRoom(path)
+	// The stream waits for this data, so it need not wait for a full path to drain.
+	return path != e.reservedPath && path.bytesInFlight < e.getCap(path)+minCap
 }
 
-// allowsReinjection limits copies that may prove unnecessary. In a saturated
+// allowsReinjection limits copies from paths that are only slow. In a saturated
 // session each displaces new data, and on a congested client link they would
-// cause the losses that cause more copies.
+// cause the losses that cause more copies. A late path blocks the stream, so its
+// data is always copied.
 func (e *engine) allowsReinjection(source *pathState) bool {
-	switch {
-	case !e.isSaturated() || source.isRetiring:
-		return true
-	case !source.isLate:
-		return e.reinjectionCredit > lateCreditShare*e.getCreditLimit()
-	case e.reinjectionCredit > 0 || source.reinjectedCount > 0:
-		// A part of a lost path's data would not end the stall.
-		return true
-	}
-	silentSince := max(source.acknowledgedAt, source.records.get(0).sentAt)
-	return e.hasReached(silentSince + silenceRoundTrips*source.smoothedRTT + source.getLateMargin())
+	return !e.isSaturated() || source.isRetiring || source.isLate || e.reinjectionCredit > lateCreditShare*e.getCreditLimit()
 }
 
 // getCreditLimit bounds reinjectionCredit, above and below zero, by the bytes
@@ -140,7 +134,8 @@ func (e *engine) scheduleRace() bool {
 		}
 		// A spare that has never carried data would start with the carrier's initial
 		// congestion window when it is needed. Copies of a steady flow open that window.
-		isWarmUp := target.sentPosition < provenBytes && !source.hasQueue() && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
+		warmBytes := max(provenBytes, uint64(warmUpRoundTrips*candidate.stream.sendMeter.getRate(e.now)*target.getMinRTT().Seconds()))
+		isWarmUp := target.sentPosition < warmBytes && !source.hasQueue() && candidate.stream.sendMeter.getRate(e.now) >= sparseBytes
 		if !isWarmUp && !e.wouldWinRace(source, newest, target) {
 			continue
 		}

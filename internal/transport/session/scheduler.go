@@ -48,7 +48,9 @@ func (e *engine) getTier(path *pathState) pathTier {
 	case !e.isClient && !path.hasHello:
 		// The stream acknowledgements behind the hello say where to resume.
 		return tierUnusable
-	case path.isLate || path.isSuspect:
+	case path.isSuspect:
+		return tierSuspect
+	case path.isLate:
 		return tierLate
 	case path.isRetiring:
 		return tierRetiring
@@ -59,7 +61,7 @@ func (e *engine) getTier(path *pathState) pathTier {
 }
 
 func (e *engine) getBestTier() pathTier {
-	best := tierLate
+	best := tierSuspect
 	for _, path := range e.paths {
 		best = min(best, e.getTier(path))
 	}
@@ -172,7 +174,10 @@ func (e *engine) scheduleNewData() bool {
 		streams.pop().isQueued = false
 		return true
 	}
-	path := e.findFastestPath(e.hasPacedRoom)
+	// New data on an overdue path would wait behind the carrier's loss recovery.
+	path := e.findFastestPath(func(path *pathState) bool {
+		return e.hasPacedRoom(path) && (!path.isOverdue(e.now) || len(e.paths) == 1)
+	})
 	if path == nil || !e.allowsNewRecord() || e.wouldDelayReassembly(path, *streams.get(0)) {
 		return false
 	}
