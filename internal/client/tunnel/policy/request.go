@@ -173,9 +173,11 @@ func (p *Policy) requestSpare(minCount, targetCount int) {
 	}
 }
 
-// prepareOffer saves a client with traffic and no spare the first round trips of a rendezvous.
+// prepareOffer saves a client with traffic and no healthy spare the first round trips
+// of a rendezvous.
 func (p *Policy) prepareOffer() {
-	if len(p.matches) == 1 && p.current.hasStreams() && p.current.observed.IdleDuration < prepareInterval && p.hasElapsed(p.prepareTime, prepareInterval) {
+	matchCount := len(filterItems(p.matches, func(m *match) bool { return m.isHealthy() || m.isPending() }))
+	if matchCount == 1 && p.current.hasStreams() && p.current.observed.IdleDuration < prepareInterval && p.hasElapsed(p.prepareTime, prepareInterval) {
 		p.prepareTime = p.now
 		p.addAction(PrepareOffer{})
 	}
