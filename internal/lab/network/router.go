@@ -38,9 +38,9 @@ const (
 	UDPBlocked RouterType = "blocked"
 )
 
-// ListRouterTypes returns the types that need no options, from the most permissive to the least.
+// ListRouterTypes returns every type, from the most permissive to the least.
 func ListRouterTypes() []RouterType {
-	return []RouterType{FullCone, AddressRestricted, PortRestricted, PortRandom, PortCollision, SymmetricRandom, SymmetricSequential, UDPBlocked}
+	return []RouterType{FullCone, AddressRestricted, PortRestricted, PortRandom, PortCollision, SymmetricRandom, SymmetricSequential, SymmetricBlock, UDPBlocked}
 }
 
 // IsSymmetric reports whether the type's mapping depends on the destination.

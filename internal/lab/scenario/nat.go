@@ -31,7 +31,7 @@ func (n *NAT) UnmarshalText(text []byte) error {
 	if *n = (NAT{text: string(text)}); n.text == noNAT {
 		return nil
 	}
-	types := append(network.ListRouterTypes(), network.SymmetricBlock)
+	types := network.ListRouterTypes()
 	for part := range strings.SplitSeq(n.text, "+") {
 		name, isShared := strings.CutPrefix(part, cgnatPrefix)
 		routerType := network.RouterType(name)
