@@ -195,7 +195,7 @@ func getLastReleaseKind(rank signaling.Rank, c *choice) feedback.ReleaseKind {
 func (s *search) takeSlotBack() bool {
 	o, state := s.offer, &s.offer.search
 	if state.releaseCount > 0 && s.now.Sub(state.releasedAt) < releaseTimeout {
-		s.holdOffer(state.releasedGroup)
+		s.holdOffer(state.releasedGroup, s.getDemand(true))
 		return true
 	}
 	for index := 0; index < len(s.choices) && state.releaseCount < maxReleaseCount; index++ {
@@ -211,7 +211,7 @@ func (s *search) takeSlotBack() bool {
 			state.releaseCount = maxReleaseCount // The slot comes too late, or for someone else.
 		default:
 			state.releasedAt, state.releasedGroup, state.releaseCount = s.now, c.group, state.releaseCount+1
-			s.holdOffer(c.group)
+			s.holdOffer(c.group, s.getDemand(true))
 			return true
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	// maxFailedWakeCount is how many held offers of a group may fail to use its free slots
 	// before the rest are left to their timers. Some reject every relay that is free.
 	maxFailedWakeCount = 4
+	// Up to maxHeldSpares requests for a first spare wait for spareHoldTimeout in a full pool.
+	maxHeldSpares    = 16
+	spareHoldTimeout = 3 * time.Second
 	// A client prefix gets one match by port prediction per guessInterval on each node, after
 	// guessBurst. That serves a CGNAT with a few thousand sessions.
 	guessInterval = 250 * time.Millisecond
@@ -55,8 +58,8 @@ type searchState struct {
 	// isHeld means that the offer is in Engine.heldOffers[heldGroup].
 	isHeld    bool
 	heldGroup signaling.RelayGroup
-	// isAnnounced means that every node has this request in its waitlist.
-	isAnnounced bool
+	// announcedDemand is what every node's waitlist has for the held offer.
+	announcedDemand demand
 	// returnDeadline ends the wait for returning slots; it is 0 before that wait.
 	returnDeadline timing.Instant
 	// releasedAt is when a slot of releasedGroup was last asked back for the offer.
@@ -109,7 +112,19 @@ func (e *Engine) searchPool(o *activeOffer) bool {
 		}
 	}
 	o.search.demand = s.getDemand(false)
-	return false
+	return s.awaitNewRelay()
+}
+
+// awaitNewRelay holds a spare's first request if few others wait. No user waits for it, and a
+// pool that has just lost a relay usually gets another before a refused client would return.
+func (s *search) awaitNewRelay() bool {
+	o := s.offer
+	index := slices.IndexFunc(s.choices, func(c choice) bool { return s.total[c.group].capacity > 0 && c.aheadCount < maxHeldSpares })
+	if o.rank != signaling.RankSpare || o.Ticket.ID != 0 || len(o.attempts) > 0 || index < 0 || s.now.Sub(o.submittedAt) >= spareHoldTimeout {
+		return false
+	}
+	s.holdOffer(s.choices[index].group, o.search.demand)
+	return true
 }
 
 func (s *search) planSearch(buffer []choice) {
@@ -267,17 +282,17 @@ func (s *search) awaitReturn(choices []choice) bool {
 		return false
 	}
 	state.returnDeadline = cmp.Or(state.returnDeadline, s.now.Add(returnTimeout))
-	s.holdOffer(choices[index].group)
+	s.holdOffer(choices[index].group, s.getDemand(true))
 	return true
 }
 
 // holdOffer keeps the offer's request open until a slot of group is free. The offer joins the
 // waitlist, so that no later one takes that slot on any node.
-func (s *search) holdOffer(group signaling.RelayGroup) {
+func (s *search) holdOffer(group signaling.RelayGroup, d demand) {
 	o := s.offer
-	if !o.search.isAnnounced && len(o.attempts) == 0 {
-		o.search.isAnnounced = true
-		s.listOffer(o, s.getDemand(true), signaling.SearchTimeout)
+	if (o.search.announcedDemand != d || !o.isListed) && len(o.attempts) == 0 {
+		o.search.announcedDemand = d
+		s.listOffer(o, d, signaling.SearchTimeout)
 	}
 	if !o.search.isHeld || o.search.heldGroup != group {
 		s.releaseOffer(o)
@@ -314,12 +329,12 @@ func (e *Engine) wakeHeldOffers() {
 	}
 }
 
-// getDemand returns the groups in which the offer waits. Unless it is held, that excludes
-// those whose free slots it has just turned down, so that it does not keep them from others.
-func (s *search) getDemand(isHeld bool) (d demand) {
+// getDemand returns the groups in which the offer waits. Unless a slot is on its way to it, that
+// excludes those whose free slots it has just turned down, so that it does not keep them from others.
+func (s *search) getDemand(expectsSlot bool) (d demand) {
 	for _, c := range s.choices {
 		switch {
-		case c.penalty > s.choices[0].penalty, c.surplus > 0 && !isHeld:
+		case c.penalty > s.choices[0].penalty, c.surplus > 0 && !expectsSlot:
 		case c.isFallback:
 			d.fallbackGroups.Add(c.group)
 		default:

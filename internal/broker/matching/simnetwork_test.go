@@ -1,0 +1,313 @@
+package matching
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/broker/admission"
+	"pathfrost.org/pathfrost/internal/broker/membership"
+	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// This file models broker processes, their links and the fronts, on one virtual clock. The
+// nodes run the real Engine and admission.Controller. Only the cryptography is left out.
+
+const (
+	// simLinkTimeout is when a real link closes after silence.
+	simLinkTimeout = 2 * time.Second
+	// frontStallTimeout is when a front repeats a request that is at a paused node.
+	frontStallTimeout = time.Second
+)
+
+// simNode is one run of a broker process.
+type simNode struct {
+	index      int
+	engine     *Engine
+	admission  *admission.Controller
+	startedAt  timing.Instant
+	turnTimer  timing.Timer
+	isDead     bool
+	isShedding bool
+	// backlog holds the events of a paused node. It is nil otherwise.
+	backlog []func()
+	// calls are the requests from fronts that have no reply yet.
+	calls []*simCall
+}
+
+// simCall is one copy of a request, at one node.
+type simCall struct {
+	isDone  bool
+	onError func()
+}
+
+// simLink carries the messages of one direction in order.
+type simLink struct {
+	delay    time.Duration
+	cutCount int
+	cutAt    timing.Instant
+	// held are the writes that wait for the cut to end.
+	held []func()
+}
+
+type simNetwork struct {
+	random *rand.Rand
+	now    timing.Instant
+	queue  timing.Queue
+	names  []string
+	nodes  []*simNode
+	links  map[[2]int]*simLink
+	output Output
+	// requests maps the body of a request, which is its index, to its content.
+	requests []*simRequest
+	// replies does the same for forwarded responses.
+	replies []simReply
+	// onAssignment sees every offer that any node gives to a poll.
+	onAssignment func(signaling.OfferID)
+	sequence     timing.Instant
+}
+
+// simRequest is what a sealed offer or query holds.
+type simRequest struct {
+	request signaling.OfferRequest
+	isQuery bool
+}
+
+// simReply is what a client learns from one response.
+type simReply struct {
+	signaling.ExchangeReply
+	answer []byte
+	// decidedAt is when the node fixed the refusal.
+	decidedAt timing.Instant
+}
+
+func newSimNetwork(random *rand.Rand, nodeCount int) *simNetwork {
+	n := &simNetwork{random: random, links: map[[2]int]*simLink{}, nodes: make([]*simNode, nodeCount)}
+	maxDelay := drawOne(random, time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
+	for sender := range nodeCount {
+		n.names = append(n.names, fmt.Sprint("broker-", sender+1))
+		for receiver := range nodeCount {
+			n.links[[2]int{sender, receiver}] = &simLink{delay: n.drawDuration(0, maxDelay)}
+		}
+	}
+	for index := range n.nodes {
+		n.startNode(index)
+	}
+	return n
+}
+
+func drawOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func (n *simNetwork) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(n.random.Int64N(int64(maximum-minimum)+1))
+}
+
+// runAfter keeps the order of calls with equal delays, by a nanosecond each.
+func (n *simNetwork) runAfter(delay time.Duration, event func()) {
+	n.sequence++
+	n.queue.Schedule(&timing.Timer{Fire: event}, n.now.Add(delay)+n.sequence)
+}
+
+func (n *simNetwork) runUntil(isDone func() bool) {
+	for !isDone() {
+		n.now = n.queue.GetDeadline()
+		n.queue.FireDue(n.now)
+	}
+}
+
+func (n *simNetwork) startNode(index int) {
+	node := &simNode{
+		index: index, startedAt: n.now, engine: newTestEngine(n.names[index], n.random.Uint64(), n.names...),
+		admission: admission.New(admission.Config{PrefixRequestRate: 100, DisclosureBurst: 256, Seed: n.random.Uint64()}),
+	}
+	node.turnTimer.Fire = func() { n.runTurn(node, func() {}) }
+	n.nodes[index] = node
+	n.runAfter(0, node.turnTimer.Fire)
+}
+
+// killNode drops everything that the node has written and that has not arrived. Its peers see
+// their links fail at once, unless the whole host has gone.
+func (n *simNetwork) killNode(node *simNode, isSilent bool) {
+	node.isDead = true
+	for _, call := range node.calls {
+		n.runAfter(n.drawDuration(0, 5*time.Millisecond), call.fail)
+	}
+	for _, peer := range n.nodes {
+		if !isSilent && peer != node {
+			n.runAfter(n.links[[2]int{node.index, peer.index}].delay, func() { n.failLink(peer, node.index) })
+		}
+	}
+}
+
+func (c *simCall) fail() {
+	if !c.isDone {
+		c.isDone = true
+		c.onError()
+	}
+}
+
+func (n *simNetwork) failLink(node *simNode, peerIndex int) {
+	n.runTurn(node, func() { node.engine.HandleLinkChange(n.names[peerIndex], false) })
+}
+
+func (n *simNetwork) pauseNode(node *simNode, duration time.Duration) {
+	if node.backlog != nil {
+		return
+	}
+	node.backlog = []func(){}
+	n.runAfter(duration, func() {
+		backlog := node.backlog
+		node.backlog = nil
+		for _, event := range backlog {
+			event()
+		}
+	})
+}
+
+// cutLink holds the writes of one direction. After a long cut they are lost with the link.
+func (n *simNetwork) cutLink(sender, receiver int, duration time.Duration) {
+	link := n.links[[2]int{sender, receiver}]
+	if link.cutCount++; link.cutCount == 1 {
+		link.cutAt = n.now
+	}
+	n.runAfter(duration, func() {
+		if link.cutCount--; link.cutCount > 0 {
+			return
+		}
+		if n.now.Sub(link.cutAt) > simLinkTimeout {
+			link.held = nil
+			n.failLink(n.nodes[sender], receiver)
+			n.failLink(n.nodes[receiver], sender)
+		}
+		for _, deliver := range link.held {
+			n.runAfter(link.delay, deliver)
+		}
+		link.held = nil
+	})
+}
+
+// runOnNode runs event unless the node is dead, and not before a pause ends.
+func (n *simNetwork) runOnNode(node *simNode, event func()) {
+	switch {
+	case node.isDead:
+	case node.backlog != nil:
+		node.backlog = append(node.backlog, func() { n.runOnNode(node, event) })
+	default:
+		event()
+	}
+}
+
+func (n *simNetwork) getLocalTime(node *simNode) timing.Instant { return n.now - node.startedAt }
+
+// runTurn does what Broker.lock and Broker.unlock do around event.
+func (n *simNetwork) runTurn(node *simNode, event func()) {
+	n.runOnNode(node, func() {
+		node.engine.SetTime(n.getLocalTime(node))
+		event()
+		n.output.Reset()
+		n.queue.Schedule(&node.turnTimer, node.startedAt+node.engine.Flush(&n.output))
+		for _, addressed := range n.output.Messages {
+			n.sendMessage(node, addressed)
+		}
+		for _, p := range n.output.Polls {
+			for _, assigned := range p.Assignments {
+				n.onAssignment(assigned.Offer.Offer)
+			}
+			p.Context.(func(membership.Timestamp))(node.engine.members.GetTimestamp(n.getLocalTime(node)))
+		}
+		for _, result := range n.output.Results {
+			result.Offer.Context.(func(simReply))(simReply{
+				signaling.ExchangeReply{HasAnswer: result.Answer != nil, Reason: result.Refusal.Reason, ExclusiveDuration: result.ExclusiveDuration}, result.Answer, n.now,
+			})
+		}
+		for _, reply := range n.output.Replies {
+			reply.Request.Context.(func(simReply))(n.replies[decodeIndex(reply.Body)])
+		}
+		for _, request := range n.output.LocalRequests {
+			routedAt := n.now
+			// A pause can fall between routing and admission.
+			n.runAfter(0, func() { n.runOnNode(node, func() { n.admitRequest(node, request, routedAt) }) })
+		}
+	})
+}
+
+func (n *simNetwork) sendMessage(sender *simNode, addressed AddressedMessage) {
+	receiver := n.nodes[addressed.Peer[len(addressed.Peer)-1]-'1']
+	deliver := func() {
+		if !sender.isDead {
+			n.runTurn(receiver, func() { receiver.engine.ReceiveMessage(n.names[sender.index], addressed.Message) })
+		}
+	}
+	if link := n.links[[2]int{sender.index, receiver.index}]; link.cutCount > 0 {
+		link.held = append(link.held, deliver)
+	} else {
+		n.runAfter(link.delay, deliver)
+	}
+}
+
+// admitRequest does what Broker.admitRequest and a worker do.
+func (n *simNetwork) admitRequest(node *simNode, routed *Request, routedAt timing.Instant) {
+	respond, isLocal := routed.Context.(func(simReply))
+	if !isLocal {
+		respond = func(reply simReply) {
+			n.replies = append(n.replies, reply)
+			n.sendMessage(node, AddressedMessage{routed.Origin.Peer, routed.Origin.MakeReply(http.StatusOK, encodeIndex(len(n.replies)-1))})
+		}
+	}
+	content := n.requests[decodeIndex(routed.Body)]
+	job := &admission.Job{Type: signaling.TypeOffer, Tag: routed.Tag, Priority: admission.PriorityNew, ArrivedAt: n.getLocalTime(node)}
+	if content.isQuery {
+		job.Type = signaling.TypeQuery
+	}
+	if decision := node.admission.Enqueue(job, routed.IsExcess || (node.isShedding && n.random.IntN(4) > 0)); decision.Refusal.Reason != signaling.ReasonNone {
+		respond(simReply{signaling.ExchangeReply{Reason: decision.Refusal.Reason, ExclusiveDuration: min(routed.ExclusiveDuration, decision.UnseenDuration)}, nil, routedAt})
+		return
+	}
+	node.admission.Dequeue(context.Background())
+	n.runAfter(n.drawDuration(0, 20*time.Millisecond), func() {
+		n.runTurn(node, func() {
+			node.engine.SubmitOffer(&Offer{Request: &content.request, IsQuery: content.isQuery, ReceivedTime: int64(n.now) / 1e6, Context: respond})
+		})
+	})
+}
+
+// sendThroughFront passes one copy of a request to a node, and to another if that one dies or
+// stalls. handle runs in a turn of the node, and calls its argument when the node responds.
+func (n *simNetwork) sendThroughFront(handle func(node *simNode, finish func() bool), onError func()) {
+	order, triedCount := n.random.Perm(len(n.nodes)), 0
+	var tryNext func()
+	tryNext = func() {
+		for ; triedCount < len(order) && n.nodes[order[triedCount]].isDead; triedCount++ {
+		}
+		if triedCount == len(order) {
+			onError()
+			return
+		}
+		node, call := n.nodes[order[triedCount]], &simCall{onError: tryNext}
+		triedCount++
+		node.calls = append(node.calls, call)
+		if triedCount < len(order) {
+			n.runAfter(frontStallTimeout, func() {
+				if node.backlog != nil {
+					call.fail() // The node still has its copy.
+				}
+			})
+		}
+		n.runTurn(node, func() {
+			handle(node, func() bool {
+				wasOpen := !call.isDone
+				call.isDone = true
+				return wasOpen
+			})
+		})
+	}
+	tryNext()
+}
+
+func encodeIndex(index int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(index)) }
+
+func decodeIndex(body []byte) int { return int(binary.BigEndian.Uint32(body)) }
