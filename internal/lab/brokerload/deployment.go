@@ -20,15 +20,20 @@ func GenerateDeployment(outputDirectory string, hosts []string) error {
 	})
 }
 
-// generateDeployment lists a front and a bridge that never run: generators stand
-// in for both. The brokers believe any X-Forwarded-For and any claimed NAT class,
+// generateDeployment lists a front and bridges that never run: generators stand
+// in for them. The brokers believe any X-Forwarded-For and any claimed NAT class,
 // so they belong on a closed network.
 func generateDeployment(outputDirectory string, brokerCount int, getAddress func(nodeIndex, portIndex int) string) error {
 	spec := deployment.Spec{
 		PrivateCA: true, TrustedFronts: []string{"10.0.0.0/8", "127.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "198.18.0.0/15"}, STUNServers: []string{"stun.invalid:3478"},
-		Fronts:   []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://front.invalid"}, Host: "broker.invalid", External: true}},
-		Bridges:  []deployment.Node{{Name: "bridge", URL: "wss://bridge.invalid", LinkAddress: "127.0.0.1:1"}},
-		Settings: map[string]deployment.Settings{"broker": {"allow_unproven_classes": true}},
+		Fronts: []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://front.invalid"}, Host: "broker.invalid", External: true}},
+		// A scenario decides whether its clients ask for it.
+		BirthdayPunching: true,
+		Settings:         map[string]deployment.Settings{"broker": {"allow_unproven_classes": true}},
+	}
+	for index := range bridgeCount {
+		name := fmt.Sprint("bridge-", index+1)
+		spec.Bridges = append(spec.Bridges, deployment.Node{Name: name, URL: "wss://" + name + ".invalid", LinkAddress: fmt.Sprint("127.0.0.1:", index+1)})
 	}
 	for index := range brokerCount {
 		spec.Brokers = append(spec.Brokers, deployment.Node{

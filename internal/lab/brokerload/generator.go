@@ -3,7 +3,6 @@ package brokerload
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,12 +20,11 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 const (
-	// sampleInterval is how often gauges are read and spares are released.
+	// sampleInterval is how often gauges are read.
 	sampleInterval = 500 * time.Millisecond
 	// startDelay lets the generator connect, and the brokers link up, before the load.
 	startDelay = 2 * time.Second
@@ -62,7 +60,7 @@ type generator struct {
 	sender        sender
 	http1Sender   *http1Sender
 	tokenKeys     *token.Keys
-	reporter      *feedback.Reporter
+	bridges       []*bridge
 	heldPollCount atomic.Int64
 
 	// mutex guards the fields below, and those of relays, matches and sessions.
@@ -70,8 +68,9 @@ type generator struct {
 	random     population
 	relays     map[*relay]struct{}
 	relayCount int
-	sessions   map[*session]struct{}
-	// openSlotDeficit is the symmetric sessions less the open slots that a broker
+	// sessionCounts counts the sessions in each state.
+	sessionCounts map[sessionState]int
+	// openSlotDeficit is the sessions that need an open relay, less the open slots that a broker
 	// could give them: all those of live relays, unless the scenario abandoned them.
 	openSlotDeficit int
 	// pendingOffers lists, for each offer in flight, the relays of this
@@ -84,7 +83,7 @@ func newGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	return &generator{
 		ctx: ctx, scenario: scenario, options: options, startTime: time.Now().Add(time.Until(options.StartTime)),
 		random: newPopulation(scenario.Seed, options.ShardIndex), records: records{result: newResult()},
-		relays: map[*relay]struct{}{}, sessions: map[*session]struct{}{}, pendingOffers: map[signaling.OfferID][]*match{},
+		relays: map[*relay]struct{}{}, sessionCounts: map[sessionState]int{}, pendingOffers: map[signaling.OfferID][]*match{},
 	}
 }
 
@@ -110,7 +109,10 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	defer closeSenders()
 
 	if g.hasSessions() {
-		go g.reporter.Run(g.ctx)
+		for _, b := range g.bridges {
+			go b.reporter.Run(g.ctx)
+			go g.runSlotPolicy(b)
+		}
 		go g.runEvenly(scenario.Ramp, scenario.Ramp, scenario.Clients.SessionCount, func(int) { g.startSession() })
 		go g.runEvenly(0, scenario.Ramp, scenario.Relays.Count, func(int) { g.startRelay(false) })
 	} else if scenario.Clients.SessionCount == 0 {
@@ -138,7 +140,7 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	return g.summarizeRecords(), ctx.Err()
 }
 
-// connectToDeployment takes the place of the deployment's front and bridge.
+// connectToDeployment takes the place of the deployment's front and bridges.
 func (g *generator) connectToDeployment() (closeSenders func(), err error) {
 	opened, err := deployment.Open(g.options.DeploymentDirectory)
 	if err != nil {
@@ -151,17 +153,23 @@ func (g *generator) connectToDeployment() (closeSenders func(), err error) {
 	if g.options.FrontURL != "" {
 		brokerURLs = []string{g.options.FrontURL}
 	}
-	addresses, addressErr := upstream.ParseURLs(brokerURLs)
-	bridge, bridgeErr := cluster.Open(filepath.Join(opened.Path, opened.Spec.Bridges[0].Name), slog.New(slog.DiscardHandler))
-	if err := errors.Join(addressErr, bridgeErr); err != nil {
+	addresses, err := upstream.ParseURLs(brokerURLs)
+	if err != nil {
 		return nil, err
 	}
-	g.store = directory.NewStore(opened.GetLink(), bridge.View().Directory.Signed, nil)
+	var view *cluster.View
+	for _, node := range opened.Spec.Bridges {
+		member, err := cluster.Open(filepath.Join(opened.Path, node.Name), slog.New(slog.DiscardHandler))
+		if err != nil {
+			return nil, err
+		}
+		g.bridges, view = append(g.bridges, newBridge(member)), member.View()
+	}
+	g.store = directory.NewStore(opened.GetLink(), view.Directory.Signed, nil)
 	if g.encapsulate, err = precomputeEncapsulations(g.store.Current().BrokerKey); err != nil {
 		return nil, err
 	}
-	g.tokenKeys = token.NewKeys(bridge.View().BridgeSecret)
-	g.reporter = feedback.NewReporter(bridge, func() feedback.Load { return feedback.Load{} })
+	g.tokenKeys = token.NewKeys(view.BridgeSecret)
 	g.http1Sender = newHTTP1Sender(addresses)
 	if g.scenario.Transport == transportHTTP1 {
 		g.sender = g.http1Sender
@@ -255,7 +263,7 @@ func (g *generator) sendBenchmarkOffers(event Event) {
 			return
 		}
 		s := g.newSession(true)
-		g.startOffer(s, signaling.Offer{ID: signaling.NewOfferID(), Class: s.class}, func(time.Duration) {})
+		g.startOffer(s, signaling.Offer{ID: signaling.NewOfferID(), Class: s.class}, func(offerResult) {})
 	})
 }
 
@@ -306,10 +314,10 @@ func (g *generator) loseSite(event Event) {
 
 	go g.runEvenly(event.At, event.Duration, len(abandoned), func(index int) {
 		if lost := abandoned[index]; lost.session != nil {
-			g.handleMatchLoss(lost.session, lost)
 			if lost.isAbandoned = true; lost.relay.class == nat.Open {
 				g.openSlotDeficit++
 			}
+			g.handleMatchLoss(lost.session, lost, false)
 			g.runLockedAfter(setupTimeout, func() { g.releaseSlot(lost) })
 		}
 	})

@@ -77,12 +77,12 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				g := newGenerator(ctx, &Scenario{Duration: time.Minute, Relays: Relays{Capacity: 4}, Events: testCase.events}, GeneratorOptions{StartTime: time.Now().Add(-time.Millisecond)})
-				r := &relay{protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1), answerDelay: testCase.broker.answerDelay}
+				r := &relay{generator: g, protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1), answerDelay: testCase.broker.answerDelay}
 				r.ctx, r.disconnect = context.WithCancel(ctx)
 				g.mutex.Lock()
-				g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(time.Duration) {})
+				g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(offerResult) {})
 				g.mutex.Unlock()
-				go g.runRelay(r)
+				go r.run()
 				time.Sleep(time.Minute)
 				g.mutex.Lock()
 				totals := g.summarizeRecords().Totals
@@ -111,7 +111,7 @@ func TestMergedHistogramQuantilesAreWithinOnePercent(t *testing.T) {
 func TestServableResumeTimeOmitsOnlyTheOpenSlotDeficit(t *testing.T) {
 	window := Window{Name: "loss", To: time.Minute}
 	g := newGenerator(t.Context(), &Scenario{Duration: time.Minute}, GeneratorOptions{})
-	g.waits = []waitRecord{{0, 9 * time.Second, nat.Symmetric, true}, {0, 3 * time.Second, nat.Symmetric, true}, {0, 2 * time.Second, nat.Open, true}}
+	g.waits = []waitRecord{{0, 9 * time.Second, nat.Symmetric, true, true}, {0, 3 * time.Second, nat.Symmetric, true, true}, {0, 2 * time.Second, nat.Open, true, false}}
 	g.result.addPeak("loss.open_slot_deficit", 1)
 	g.summarizeWaits(window)
 	figures := g.result.computeFigures(g.scenario)

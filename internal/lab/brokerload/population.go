@@ -55,6 +55,17 @@ func (p population) drawClass(mix ClassMix) nat.Class {
 	return nat.PortRestricted
 }
 
+// drawStatedClass returns class, or for a share of the hosts Unknown or another class in equal parts.
+func (p population) drawStatedClass(class nat.Class, mix ClassMix) nat.Class {
+	switch {
+	case mix.WrongClassShare == 0 || !p.drawBool(mix.WrongClassShare):
+		return class
+	case p.drawBool(0.5):
+		return nat.Unknown
+	}
+	return (class+nat.Class(p.IntN(2)))%nat.Symmetric + 1
+}
+
 func (p population) drawSite() string {
 	return fmt.Sprintf("https://site-%d.example", p.sites.Uint64())
 }

@@ -35,8 +35,8 @@ type records struct {
 type offerRecord struct {
 	id         signaling.OfferID
 	start, end time.Duration
-	// handOutTime is 0 unless a live relay received the offer.
-	handOutTime time.Duration
+	// assignedAt is 0 unless a live relay received the offer.
+	assignedAt time.Duration
 	// brokerTime is the latency of a match without the time spent at relays. It
 	// includes sealing and HTTP in the generator, so it is an upper bound.
 	brokerTime        time.Duration
@@ -49,11 +49,11 @@ type offerRecord struct {
 
 // describeClient says enough of an offer that may break a promise to find the cause.
 func (o offerRecord) describeClient() string {
-	if o.outcome == history.Refused && o.handOutTime == 0 {
+	if o.outcome == history.Refused && o.assignedAt == 0 {
 		return "a client"
 	}
 	return fmt.Sprintf("a %s client (%s; sent at %.3f s, handed out at %.3f s, ended at %.3f s, refusal %s)",
-		o.class, o.kind, o.start.Seconds(), o.handOutTime.Seconds(), o.end.Seconds(), o.refusal.Reason)
+		o.class, o.kind, o.start.Seconds(), o.assignedAt.Seconds(), o.end.Seconds(), o.refusal.Reason)
 }
 
 // waitRecord runs from a client's first asking until it holds a live relay's
@@ -62,6 +62,8 @@ type waitRecord struct {
 	start, end time.Duration
 	class      nat.Class
 	isResume   bool
+	// needsOpenRelay is set for a symmetric client without guesses.
+	needsOpenRelay bool
 }
 
 type timedSample struct{ time, value time.Duration }
@@ -72,8 +74,11 @@ type eventCounts struct {
 	// cancelledWinners were given to the client and cancelled at the relay.
 	cancelledWinners int
 	// deadAnswers came from a relay that had exited or freed the slot since.
-	deadAnswers                                    int
-	setupTimeouts                                  int
+	deadAnswers   int
+	setupTimeouts int
+	// carriedMatches and failedMatches are the answers that clients took, by whether they connected.
+	carriedMatches, failedMatches                  int
+	brokenSessions, releases, moves                int
 	polls, refusedPolls, failedPolls, delayedPolls int
 }
 
@@ -103,7 +108,11 @@ func (g *generator) sampleGauges(sampleTime time.Duration) {
 			g.result.addPeak(window.Name+".open_slot_deficit", float64(g.openSlotDeficit))
 			weight := float64(sampleInterval) / float64(window.To-window.From)
 			g.result.Totals[window.Name+".held_polls"] += weight * float64(g.heldPollCount.Load())
-			g.result.Totals[window.Name+".sessions"] += weight * float64(len(g.sessions))
+			for state, count := range g.sessionCounts {
+				for _, name := range state.listFigures() {
+					g.result.Totals[window.Name+"."+name] += weight * float64(count)
+				}
+			}
 		}
 	}
 }
@@ -137,6 +146,8 @@ func (g *generator) summarizeRecords() *Result {
 	}
 	for key, count := range map[string]int{
 		"violations.count": len(violations), "wrong_answers": g.counts.wrongAnswers, "cancelled_winners": g.counts.cancelledWinners, "dead_answers": g.counts.deadAnswers,
+		"matches_taken": g.counts.carriedMatches + g.counts.failedMatches, "matches_carried": g.counts.carriedMatches,
+		"broken_sessions": g.counts.brokenSessions, "spares_released": g.counts.releases, "moves_requested": g.counts.moves,
 		"setup_timeouts": g.counts.setupTimeouts, "hand_outs": len(g.matches), "polls": g.counts.polls,
 		"polls_refused": g.counts.refusedPolls, "polls_failed": g.counts.failedPolls, "polls_delayed": g.counts.delayedPolls,
 	} {
@@ -203,6 +214,9 @@ func (g *generator) summarizeWaits(window Window) {
 		class, length := wait.class.String(), cmp.Or(wait.end, g.scenario.Duration)-wait.start
 		if !wait.isResume {
 			totals[prefix+"arrivals."+class]++
+			if !wait.needsOpenRelay {
+				g.result.getHistogram(prefix + "newcomer_wait").addSample(length)
+			}
 			if wait.end != 0 {
 				totals[prefix+"served."+class]++
 			}
@@ -210,7 +224,7 @@ func (g *generator) summarizeWaits(window Window) {
 		}
 		g.result.getHistogram(prefix + "resume_time").addSample(length)
 		g.result.getHistogram(prefix + "resume_time_" + class).addSample(length)
-		if wait.class == nat.Symmetric {
+		if wait.needsOpenRelay {
 			symmetricLengths = append(symmetricLengths, length)
 		} else {
 			g.result.getHistogram(prefix + "servable_resume_time").addSample(length)
@@ -248,14 +262,14 @@ func (g *generator) buildHistory() *history.History {
 		if offer.outcome != history.Matched {
 			record.Offers = append(record.Offers, history.Offer{
 				ID: offer.id.String(), Client: offer.describeClient(), Start: getTime(offer.start), End: getTime(offer.end),
-				Outcome: offer.outcome, RetryAfter: offer.refusal.RetryAfter, Answered: getTime(offer.handOutTime),
+				Outcome: offer.outcome, RetryAfter: offer.refusal.RetryAfter, Answered: getTime(offer.assignedAt),
 			})
 		}
 	}
 	for _, handed := range g.matches {
 		entry := history.Match{ID: handed.id.String(), Relay: strconv.Itoa(handed.relay.index), Capacity: g.scenario.Relays.Capacity, PollAge: handed.pollAge}
 		if handed.hasSlot {
-			entry.Start, entry.End = getTime(handed.handOutTime), getTime(handed.endTime)
+			entry.Start, entry.End = getTime(handed.assignedAt), getTime(handed.endTime)
 		}
 		record.Matches = append(record.Matches, entry)
 	}

@@ -10,18 +10,20 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	relaycore "pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 )
 
 const (
 	// slowAnswerDelay is beyond the point at which a broker tries a second relay.
 	slowAnswerDelay = 2 * time.Second
 	// setupTimeout frees the slot of a match whose client never connects.
-	setupTimeout = 10 * time.Second
+	setupTimeout = 11 * time.Second
 	// silentLossDelay is how long a session takes to suspect a silent relay.
 	silentLossDelay = time.Second
-	// maxErrorBackoff bounds the random delay after a transport error.
-	maxErrorBackoff = time.Second
+	// retestDelay is the time from a match that fails until its relay has measured its class again.
+	retestDelay = 3500 * time.Millisecond
 	// staleDeliveryDelay holds a poll back until no broker may hand it out.
 	staleDeliveryDelay = signaling.MaxPollAge + time.Second
 	// floodRetryDelay replaces the retry hint for the relays of a flood.
@@ -30,14 +32,15 @@ const (
 
 // relayProtocol is signaling.Relay, or its counterpart for Snowflake's broker.
 type relayProtocol interface {
-	Register(ctx context.Context) error
-	Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error)
-	PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) ([]signaling.MatchID, error)
+	relaycore.PollSignaler
+	SetClass(class nat.Class, proof []byte)
 }
 
-// relay takes every offer that it is handed, even beyond its capacity, so that
-// the check of P4 tests the broker and not the simulation.
+// relay runs the real poll loop over modelled slots. It is both the loop's host and its
+// signaler, so that it sees every offer that it is handed, even beyond its capacity: the
+// check of P4 then tests the broker and not the simulation.
 type relay struct {
+	generator   *generator
 	index       int
 	protocol    relayProtocol
 	address     netip.Addr
@@ -47,22 +50,30 @@ type relay struct {
 	ctx         context.Context
 	disconnect  context.CancelFunc
 
+	// Only the poll loop uses these. handed has the matches of the last poll.
+	isWaiting  bool
+	handed     []*match
+	receivedAt time.Time
+
 	// generator.mutex guards the fields below.
-	isDead   bool
-	matches  []*match
-	outcomes []signaling.Outcome
-	// cancelFullPoll is set while the relay polls with no free slot.
-	cancelFullPoll context.CancelFunc
+	isDead, hasWrongClass bool
+	matches               []*match
+	// newAnswers and outcomes wait for the next poll.
+	newAnswers []signaling.RelayAnswer
+	outcomes   []signaling.Outcome
+	// interruptFullPoll is set while the relay polls with no free slot.
+	interruptFullPoll context.CancelFunc
 }
 
 // match is one offer handed to one relay. generator.mutex guards its fields.
 type match struct {
 	id    signaling.MatchID
+	token token.Match
 	relay *relay
 	// session is set while the client is connected.
 	session *session
-	// handOutTime and endTime count from the start of the run.
-	handOutTime, endTime time.Duration
+	// assignedAt and endTime count from the start of the run.
+	assignedAt, endTime  time.Duration
 	pollAge              time.Duration
 	hasSlot, isCancelled bool
 	// isAbandoned means that a site loss made its session leave without notice.
@@ -72,7 +83,7 @@ type match struct {
 // startRelay starts one relay of the population, or of a flood. The caller holds g.mutex.
 func (g *generator) startRelay(isFlood bool) {
 	settings := g.scenario.Relays
-	r := &relay{index: g.relayCount, address: g.random.drawRelayAddress(), class: g.random.drawClass(settings.ClassMix), answerDelay: settings.AnswerDelay, isFlood: isFlood}
+	r := &relay{generator: g, index: g.relayCount, address: g.random.drawRelayAddress(), class: g.random.drawClass(settings.ClassMix), answerDelay: settings.AnswerDelay, isFlood: isFlood}
 	g.relayCount++
 	r.ctx, r.disconnect = context.WithCancel(g.ctx)
 	switch {
@@ -89,10 +100,12 @@ func (g *generator) startRelay(isFlood bool) {
 		r.protocol = &snowflakeRelay{transport: transport}
 	} else {
 		protocol := signaling.NewRelay(transport, g.store, g.random.drawSite())
-		protocol.SetClass(r.class, nil)
 		protocol.SetEncapsulator(g.encapsulate)
 		r.protocol = protocol
 	}
+	statedClass := g.random.drawStatedClass(r.class, settings.ClassMix)
+	r.protocol.SetClass(statedClass, nil)
+	r.hasWrongClass = statedClass != r.class
 	if g.relays[r] = struct{}{}; r.class == nat.Open {
 		g.openSlotDeficit -= settings.Capacity
 	}
@@ -104,8 +117,10 @@ func (g *generator) startRelay(isFlood bool) {
 			}
 		})
 	}
-	go g.runRelay(r)
+	go r.run()
 }
+
+func (r *relay) run() { relaycore.RunPollLoop(r.ctx, r, r) }
 
 // removeRelay reports whether the relay was alive. A silent relay's poll stays
 // held. The caller holds g.mutex.
@@ -113,7 +128,7 @@ func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 	if r.isDead {
 		return false
 	}
-	r.isDead, r.cancelFullPoll = true, nil
+	r.isDead, r.interruptFullPoll = true, nil
 	if delete(g.relays, r); r.class == nat.Open {
 		g.openSlotDeficit += g.scenario.Relays.Capacity
 	}
@@ -124,7 +139,7 @@ func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 	}
 	for _, lost := range slices.Clone(r.matches) {
 		if owner := lost.session; owner != nil {
-			g.runLockedAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost) })
+			g.runLockedAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost, isSilent) })
 		}
 		g.releaseSlot(lost)
 	}
@@ -140,53 +155,105 @@ func (g *generator) releaseSlot(released *match) {
 		if released.isAbandoned && r.class == nat.Open {
 			g.openSlotDeficit--
 		}
-		if r.cancelFullPoll != nil {
-			r.cancelFullPoll()
+		if r.interruptFullPoll != nil {
+			r.interruptFullPoll()
 		}
 	}
 }
 
-func (g *generator) releaseCancelledSlots(r *relay, cancelled []signaling.MatchID) {
+// retestClass does what a relay does after a match that does not connect. The caller holds g.mutex.
+func (g *generator) retestClass(r *relay) {
+	if r.hasWrongClass {
+		r.hasWrongClass = false
+		g.runLockedAfter(retestDelay, func() { r.protocol.SetClass(r.class, nil) })
+	}
+}
+
+// PrepareStep implements relaycore.PollHost.
+func (r *relay) PrepareStep(interrupt context.CancelFunc) relaycore.PollStep {
+	g := r.generator
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if r.isDead {
+		r.disconnect()
+		return relaycore.PollStep{Pause: context.Cause}
+	}
+	capacity := g.scenario.Relays.Capacity
+	step := relaycore.PollStep{IsWaiting: r.isWaiting, Poll: signaling.Poll{Capacity: capacity, FreeSlots: max(capacity-len(r.matches), 0)}}
+	if r.interruptFullPoll = nil; r.isWaiting {
+		step.Poll.Answers, step.Poll.Outcomes, r.newAnswers, r.outcomes = r.newAnswers, r.outcomes, nil, nil
+		if step.Poll.FreeSlots == 0 {
+			r.interruptFullPoll = interrupt
+		}
+	}
+	return step
+}
+
+// SetBrokerState implements relaycore.PollHost.
+func (r *relay) SetBrokerState(state relaycore.State) { r.isWaiting = state == relaycore.StateWaiting }
+
+// SuspectNetworkChange implements relaycore.PollHost.
+func (*relay) SuspectNetworkChange() {}
+
+// LogEvent implements relaycore.PollHost.
+func (*relay) LogEvent(string, ...any) {}
+
+// CancelMatches implements relaycore.PollHost.
+func (r *relay) CancelMatches(cancelled []signaling.MatchID) {
+	if len(cancelled) == 0 {
+		return
+	}
+	g := r.generator
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	for _, held := range slices.Clone(r.matches) {
 		if slices.Contains(cancelled, held.id) {
 			held.isCancelled = true
 			if owner := held.session; owner != nil {
 				g.counts.cancelledWinners++
-				g.runLockedAfter(0, func() { g.handleMatchLoss(owner, held) })
+				g.runLockedAfter(0, func() { g.handleMatchLoss(owner, held, false) })
 			}
 			g.releaseSlot(held)
 		}
 	}
 }
 
-func (g *generator) runRelay(r *relay) {
-	defer r.disconnect()
-	var answers []signaling.RelayAnswer
-	for r.ctx.Err() == nil {
-		g.mutex.Lock()
-		isDead := r.isDead
-		poll := signaling.Poll{Capacity: g.scenario.Relays.Capacity, FreeSlots: max(g.scenario.Relays.Capacity-len(r.matches), 0), Answers: answers, Outcomes: r.outcomes}
-		ctx, cancel := context.WithCancel(r.ctx)
-		r.outcomes, answers = nil, nil
-		if poll.FreeSlots == 0 && len(poll.Answers) == 0 {
-			r.cancelFullPoll = cancel
-		}
-		g.mutex.Unlock()
-		switch {
-		case isDead:
-			r.disconnect()
-		case poll.FreeSlots == 0 && len(poll.Answers) > 0:
-			// A full relay's poll may be cancelled, so it carries no answer.
-			g.postAnswers(r, poll.Answers, poll.Outcomes)
-		default:
-			answers = g.sendPoll(ctx, r, poll)
-		}
-		cancel()
+// AcceptOffers implements relaycore.PollHost.
+func (r *relay) AcceptOffers(result signaling.PollResult) (declined []signaling.RelayOffer) {
+	if !sleep(r.ctx, r.answerDelay) {
+		return nil
 	}
+	g := r.generator
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index, offer := range result.Offers {
+		request, answered := readAnnotation(offer.Descriptor), r.handed[index]
+		reply := annotation{offerID: request.offerID, nanoseconds: int64(time.Since(r.receivedAt)), class: r.class, isFlood: r.isFlood}
+		answer := signaling.RelayAnswer{Offer: offer.Offer, Match: offer.Match, Descriptor: reply.makeDescriptor(r.address)}
+		r.newAnswers = append(r.newAnswers, answer)
+		switch {
+		case !request.isDetached:
+			g.scheduleRepost(answered, answer)
+		case request.holdTime == 0:
+			g.releaseSlot(answered)
+		default:
+			g.runLockedAfter(request.holdTime, func() { g.releaseSlot(answered) })
+		}
+	}
+	return nil
 }
 
-// sendPoll returns the answers to the offers that the poll brought.
-func (g *generator) sendPoll(ctx context.Context, r *relay, poll signaling.Poll) []signaling.RelayAnswer {
+// Register implements relaycore.PollSignaler.
+func (r *relay) Register(ctx context.Context) error { return r.protocol.Register(ctx) }
+
+// PostAnswers implements relaycore.PollSignaler.
+func (r *relay) PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) ([]signaling.MatchID, error) {
+	return r.protocol.PostAnswers(ctx, answers, outcomes)
+}
+
+// Poll implements relaycore.PollSignaler. It injects the scenario's delays, and records what the poll brings.
+func (r *relay) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollResult, error) {
+	g := r.generator
 	// Registration comes first, so that the time it takes is not part of the poll's age.
 	err := r.protocol.Register(ctx)
 	sendTime := time.Now()
@@ -200,81 +267,51 @@ func (g *generator) sendPoll(ctx context.Context, r *relay, poll signaling.Poll)
 		result, err = r.protocol.Poll(ctx, poll)
 		g.heldPollCount.Add(-1)
 	}
-	receiveTime := time.Now()
+	r.receivedAt, r.handed = time.Now(), r.handed[:0]
 	offers := slices.Concat(result.Offers, result.Discarded)
-	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
-
-	g.mutex.Lock()
-	r.cancelFullPoll = nil
-	g.releaseCancelledSlots(r, result.Cancelled)
-	g.countPoll(r, deliveryTime != sendTime, isRefused, err != nil && !isRefused && ctx.Err() == nil)
-	var matches []*match
 	for _, offer := range offers {
 		// The broker handed the poll out no earlier than it had both the poll and the offer.
 		offerTime := time.Unix(0, readAnnotation(offer.Descriptor).nanoseconds)
-		handed := &match{id: offer.Match, relay: r, handOutTime: g.getTime(), hasSlot: !r.isDead, pollAge: max(offerTime.Sub(sendTime), deliveryTime.Sub(sendTime))}
-		g.matches, matches = append(g.matches, handed), append(matches, handed)
-		if handed.hasSlot {
-			r.matches = append(r.matches, handed)
+		handed := &match{id: offer.Match, relay: r, pollAge: max(offerTime.Sub(sendTime), deliveryTime.Sub(sendTime))}
+		if g.hasSessions() {
+			handed.token, _ = g.tokenKeys.VerifyMatchToken(offer.MatchToken, r.receivedAt) // Snowflake's broker issues none.
 		}
-		if handOuts, isPending := g.pendingOffers[offer.Offer]; isPending {
-			g.pendingOffers[offer.Offer] = append(handOuts, handed)
-		}
+		r.handed = append(r.handed, handed)
 	}
-	g.mutex.Unlock()
-
-	switch {
-	case isRefused && r.isFlood:
-		sleep(r.ctx, floodRetryDelay)
-	case isRefused:
-		sleep(r.ctx, refusal.RetryAfter)
-	case err != nil:
-		sleep(ctx, rand.N(maxErrorBackoff))
-	case len(offers) > 0 && sleep(r.ctx, r.answerDelay):
-		return g.answerOffers(r, offers, matches, receiveTime)
+	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
+	if isRefused && r.isFlood {
+		refusal.RetryAfter = floodRetryDelay
 	}
-	return nil
-}
 
-func (g *generator) answerOffers(r *relay, offers []signaling.RelayOffer, matches []*match, receiveTime time.Time) (answers []signaling.RelayAnswer) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for index, offer := range offers {
-		request, answered := readAnnotation(offer.Descriptor), matches[index]
-		reply := annotation{offerID: request.offerID, nanoseconds: int64(time.Since(receiveTime)), class: r.class, isFlood: r.isFlood}
-		answer := signaling.RelayAnswer{Offer: offer.Offer, Match: offer.Match, Descriptor: reply.makeDescriptor(r.address)}
-		answers = append(answers, answer)
-		switch {
-		case !request.isDetached:
-			g.scheduleRepost(answered, answer)
-		case request.holdTime == 0:
-			g.releaseSlot(answered)
-		default:
-			g.runLockedAfter(request.holdTime, func() { g.releaseSlot(answered) })
+	g.countPoll(r, deliveryTime != sendTime, isRefused, err != nil && !isRefused && ctx.Err() == nil)
+	for index, handed := range r.handed {
+		g.matches, handed.assignedAt = append(g.matches, handed), g.getTime()
+		if handed.hasSlot = !r.isDead; handed.hasSlot {
+			r.matches = append(r.matches, handed)
+		}
+		if assignments, isPending := g.pendingOffers[offers[index].Offer]; isPending {
+			g.pendingOffers[offers[index].Offer] = append(assignments, handed)
 		}
 	}
-	return answers
+	return result, err
 }
 
 // scheduleRepost posts answer again until its client connects or setupTimeout passes.
 func (g *generator) scheduleRepost(answered *match, answer signaling.RelayAnswer) {
 	g.runLockedAfter(signaling.AnswerRepostInterval, func() {
-		switch {
+		switch r := answered.relay; {
 		case answered.session != nil || answered.endTime != 0 || !answered.hasSlot:
-		case g.getTime()-answered.handOutTime > setupTimeout:
+		case g.getTime()-answered.assignedAt > setupTimeout:
 			g.counts.setupTimeouts++
 			g.releaseSlot(answered)
 		default:
-			go g.postAnswers(answered.relay, []signaling.RelayAnswer{answer}, nil)
+			go func() {
+				cancelled, _ := r.protocol.PostAnswers(r.ctx, []signaling.RelayAnswer{answer}, nil) // The next post is the retry.
+				r.CancelMatches(cancelled)
+			}()
 			g.scheduleRepost(answered, answer)
 		}
 	})
-}
-
-func (g *generator) postAnswers(r *relay, answers []signaling.RelayAnswer, outcomes []signaling.Outcome) {
-	// A failure is covered by the next repost.
-	cancelled, _ := r.protocol.PostAnswers(r.ctx, answers, outcomes)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.releaseCancelledSlots(r, cancelled)
 }

@@ -120,6 +120,9 @@ func (r *Result) computeFigures(scenario *Scenario) map[string]float64 {
 			figures[key+"."+name+"_ms"] = histogram.getQuantile(quantile).Seconds() * 1e3
 		}
 	}
+	if takenCount := figures["matches_taken"]; takenCount > 0 {
+		figures["carried_data_share"] = figures["matches_carried"] / takenCount
+	}
 	for _, window := range scenario.Windows {
 		prefix := window.Name + "."
 		addRatio := func(name, numerator, denominator string, scale float64) {
@@ -129,10 +132,14 @@ func (r *Result) computeFigures(scenario *Scenario) map[string]float64 {
 		}
 		addRatio("broker_cpu_us_per_match", "broker_cores", "matches_per_s", 1e6)
 		addRatio("broker_kib_per_held_poll", "broker_rss_growth_mib", "held_polls", 1024)
+		addRatio("spare_held_share", "sessions_with_spare", "sessions_due_a_spare", 1)
 		if scenario.hasAction(ActionRelayFlood) {
 			addRatio("flood_match_share", "flood_matches_per_s", "matches_per_s", 1)
 		}
 		for key := range r.Totals {
+			if class, isClientCount := strings.CutPrefix(key, prefix+"clients."); isClientCount {
+				addRatio("connected_share."+class, "connected."+class, "clients."+class, 1)
+			}
 			if class, isArrival := strings.CutPrefix(key, prefix+"arrivals."); isArrival {
 				addRatio("served_share."+class, "served."+class, "arrivals."+class, 1)
 			}

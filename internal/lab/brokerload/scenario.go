@@ -58,6 +58,8 @@ type Brokers struct {
 type ClassMix struct {
 	OpenShare      float64 `yaml:"open_share"`
 	SymmetricShare float64 `yaml:"symmetric_share"`
+	// WrongClassShare of the hosts state another class or none, until a match of theirs fails.
+	WrongClassShare float64 `yaml:"wrong_class_share"`
 }
 
 // Relays describes the relay population. A relay that exits is replaced.
@@ -85,6 +87,10 @@ type Clients struct {
 	SessionCount int `yaml:"sessions"`
 	// MeanLifetime is that of a session, which a new one then replaces.
 	MeanLifetime time.Duration `yaml:"mean_lifetime"`
+	// PredictableShare of the symmetric clients have a NAT whose ports can be predicted.
+	PredictableShare float64 `yaml:"predictable_share"`
+	// BirthdayPunching makes the other symmetric clients ask for it.
+	BirthdayPunching bool `yaml:"birthday_punching"`
 	// SpareShare of the sessions ask for a spare.
 	SpareShare float64 `yaml:"spare_share"`
 	// IgnoreHintShare of the clients retry every second whatever the hint.
@@ -198,6 +204,7 @@ func (s *Scenario) validate() error {
 	require(s.Clients.SessionCount >= 0 && s.Clients.MeanLifetime > 0, "clients.sessions must not be negative and clients.mean_lifetime must be positive")
 	for key, share := range map[string]float64{
 		"relays.open_share + symmetric_share": s.Relays.OpenShare + s.Relays.SymmetricShare, "clients.open_share + symmetric_share": s.Clients.OpenShare + s.Clients.SymmetricShare,
+		"relays.wrong_class_share": s.Relays.WrongClassShare, "clients.wrong_class_share": s.Clients.WrongClassShare, "clients.predictable_share": s.Clients.PredictableShare,
 		"relays.silent_share": s.Relays.SilentShare, "relays.slow_share": s.Relays.SlowShare,
 		"relays.unmonitored_share": s.Relays.UnmonitoredShare, "relays.delayed_poll_share": s.Relays.DelayedPollShare,
 		"clients.spare_share": s.Clients.SpareShare, "clients.ignore_hint_share": s.Clients.IgnoreHintShare, "clients.lost_reply_share": s.Clients.LostReplyShare,

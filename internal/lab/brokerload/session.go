@@ -3,25 +3,54 @@ package brokerload
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/token"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
 )
 
+// A session runs the client's real match policy. This file is its driver, with a model of the
+// network in place of ICE and the transport.
+
 const (
-	// ticketCount is how many resume tickets a bridge gives a session.
-	ticketCount = 8
 	// ignoredHintDelay is the retry delay of a client that ignores hints.
 	ignoredHintDelay = time.Second
-	// connectFailureDelay is how long a client tries a relay that is gone.
-	connectFailureDelay = 2 * time.Second
+	// modelledRoundTrip is between a client and its bridge.
+	modelledRoundTrip = 170 * time.Millisecond
+	// connectTimeout is how long a client tries a relay that it cannot reach.
+	connectTimeout = 8 * time.Second
+	// The policy asks to observe its session every busyTick while a relay is silent, and every
+	// quietTick otherwise. Here nothing changes between events, so a million sessions can afford
+	// to wait for slowBusyTick, or for slowQuietTick once settleDuration has passed since the last.
+	busyTick, slowBusyTick   = 100 * time.Millisecond, 400 * time.Millisecond
+	quietTick, slowQuietTick = time.Second, 15 * time.Second
+	settleDuration           = 3 * time.Second
 )
+
+// connection is the model of one method, as measured in the lab.
+type connection struct {
+	// duration runs from the answer to a verified path. allowance is MatchGranted.ExtraSetupTime.
+	duration, allowance time.Duration
+	successShare        float64
+}
+
+func getConnection(method nat.Method) connection {
+	const directDuration = 4 * modelledRoundTrip
+	switch method {
+	case nat.MethodNone:
+		return connection{}
+	case nat.MethodPrediction:
+		return connection{directDuration + 600*time.Millisecond, 1500 * time.Millisecond, 0.99}
+	case nat.MethodBirthday:
+		return connection{directDuration + 4*time.Second, 8 * time.Second, 0.92}
+	}
+	return connection{directDuration, 0, 1}
+}
 
 // clientProtocol is signaling.Client, or its counterpart for Snowflake's broker.
 type clientProtocol interface {
@@ -30,40 +59,82 @@ type clientProtocol interface {
 	ReportOutcome(answer signaling.Answer, result signaling.Result)
 }
 
-// session is one client. Between offers it has a timer and no goroutine, since a
-// surge leaves most of a million waiting. generator.mutex guards its fields.
+// session is one client, which keeps a stream open once it has connected. Between offers it has a
+// timer and no goroutine, since a surge leaves most of a million waiting. generator.mutex
+// guards its fields.
 type session struct {
-	protocol     clientProtocol
-	address      netip.Addr
-	class        nat.Class
-	scarcityRank uint8
-	ignoresHints bool
-	needsSpare   bool
+	protocol clientProtocol
+	address  netip.Addr
+	// statedClass becomes class when a match fails, as a real client then measures again.
+	class, statedClass       nat.Class
+	guessMethod              nat.Method
+	ignoresHints, needsSpare bool
 	// isDetached marks a client whose relay may be in another generator. It stops
 	// at its first match, whose slot the relay frees after holdTime.
 	isDetached bool
 	holdTime   time.Duration
 
-	isEstablished, isEnded, isSending bool
-	paths                             []sessionPath
-	lostDomain                        *signaling.Domain
-	retryTimer                        *time.Timer
+	policy  *policy.Policy
+	id      policy.SessionID
+	matches []*sessionMatch
+	timer   *time.Timer
+	// lastEventAt is the time of the last event, and retryAt the end of the last retry hint.
+	lastEventAt, retryAt time.Duration
+	// owner is set once the session has connected.
+	owner   *bridge
+	slots   feedback.SessionSlots[*sessionMatch]
+	notice  policy.OwnerNotified
+	isEnded bool
+	// state is how the session is counted in generator.sessionCounts.
+	state sessionState
+	// interruptedAt is when the session last lost its last healthy path.
+	interruptedAt time.Duration
 	// waitIndex is the index in generator.waits of the time without a relay, or -1.
 	waitIndex int
 }
 
-type sessionPath struct {
-	match  *match
-	domain signaling.Domain
+// sessionMatch is a match as its client sees it.
+type sessionMatch struct {
+	id     policy.MatchID
+	answer signaling.Answer
+	// matched is set from the answer on.
+	matched         *match
+	hasPath         bool
+	pathState       policy.PathState
+	isOpen, isEnded bool
+}
+
+// sessionState is what the gauges count.
+type sessionState struct {
+	class                           nat.Class
+	isEstablished, isConnected      bool
+	isDueSpare, hasSpare, isPresent bool
+}
+
+func (s sessionState) listFigures() (names []string) {
+	for name, isCounted := range map[string]bool{
+		"clients." + s.class.String(): s.isPresent, "connected." + s.class.String(): s.isConnected, "sessions": s.isEstablished,
+		"sessions_due_a_spare": s.isDueSpare, "sessions_with_spare": s.isDueSpare && s.hasSpare,
+	} {
+		if isCounted {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // newSession draws a client. The caller holds g.mutex.
 func (g *generator) newSession(isBenchmark bool) *session {
 	settings := g.scenario.Clients
 	s := &session{
-		address: g.random.drawClientAddress(isBenchmark), class: g.random.drawClass(settings.ClassMix), scarcityRank: uint8(g.random.Uint32()),
+		address: g.random.drawClientAddress(isBenchmark), class: g.random.drawClass(settings.ClassMix),
 		ignoresHints: g.random.drawBool(settings.IgnoreHintShare), needsSpare: g.random.drawBool(settings.SpareShare),
 		isDetached: isBenchmark || !g.hasSessions(), waitIndex: -1,
+	}
+	if s.statedClass = g.random.drawStatedClass(s.class, settings.ClassMix); g.random.drawBool(settings.PredictableShare) {
+		s.guessMethod = nat.MethodPrediction
+	} else if settings.BirthdayPunching {
+		s.guessMethod = nat.MethodBirthday
 	}
 	if !isBenchmark {
 		s.holdTime = time.Second + g.random.drawLifetime(settings.MeanLifetime)
@@ -79,134 +150,24 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	return s
 }
 
+func (s *session) needsOpenRelay() bool {
+	return s.class == nat.Symmetric && s.guessMethod == nat.MethodNone
+}
+
 // startSession starts a client that retries until it is served. The caller holds g.mutex.
 func (g *generator) startSession() {
-	s := g.newSession(false)
+	s, config := g.newSession(false), policy.Config{MaxMatches: 1, IdleTimeout: time.Hour, Seed: g.random.Uint64()}
+	if s.needsSpare {
+		config.MaxMatches = 2
+	}
+	s.policy = policy.New(config)
 	g.startWait(s)
-	g.requestMatch(s)
+	g.runPolicy(s)
 }
 
 func (g *generator) startWait(s *session) {
 	s.waitIndex = len(g.waits)
-	g.waits = append(g.waits, waitRecord{start: g.getTime(), class: s.class, isResume: s.isEstablished})
-}
-
-// requestMatch sends an offer now if the session needs a match and has no offer
-// outstanding. The caller holds g.mutex.
-func (g *generator) requestMatch(s *session) {
-	if s.retryTimer != nil {
-		s.retryTimer.Stop()
-	}
-	offer := signaling.Offer{ID: signaling.NewOfferID(), Class: s.class}
-	switch {
-	case s.isEnded || s.isSending || g.getTime() >= g.scenario.Duration:
-		return
-	case len(s.paths) == 0 && s.isEstablished:
-		offer.Kind = signaling.KindResume
-	case len(s.paths) == 1 && s.needsSpare:
-		offer.Kind, offer.AvoidDomains = signaling.KindSpare, []signaling.Domain{s.paths[0].domain}
-	case len(s.paths) > 0:
-		return
-	}
-	if s.lostDomain != nil {
-		offer.AvoidDomains = append(offer.AvoidDomains, *s.lostDomain)
-	}
-	s.isSending = true
-	g.startOffer(s, offer, func(retryDelay time.Duration) {
-		s.isSending = false
-		// A spare's hint does not delay a session that has since lost its path.
-		if retryDelay == 0 || offer.Kind == signaling.KindSpare && len(s.paths) == 0 {
-			g.requestMatch(s)
-		} else {
-			s.retryTimer = g.runLockedAfter(retryDelay, func() { g.requestMatch(s) })
-		}
-	})
-}
-
-// startOffer sends offer in the background and passes the delay before the
-// session's next offer to onResult. The caller and onResult hold g.mutex.
-func (g *generator) startOffer(s *session, offer signaling.Offer, onResult func(retryDelay time.Duration)) {
-	record := offerRecord{id: offer.ID, start: g.getTime(), kind: offer.Kind, class: s.class}
-	g.pendingOffers[offer.ID] = nil
-	go func() {
-		offer.Descriptor = annotation{offerID: offer.ID, nanoseconds: time.Now().UnixNano(), holdTime: s.holdTime, isDetached: s.isDetached}.makeDescriptor(s.address)
-		answer, err := s.protocol.SendOffer(g.ctx, offer)
-		record.end = g.getTime()
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		onResult(g.finishOffer(s, record, answer, err))
-	}()
-}
-
-// finishOffer records an offer and applies its result to the session.
-func (g *generator) finishOffer(s *session, record offerRecord, answer signaling.Answer, err error) (retryDelay time.Duration) {
-	handOuts := g.pendingOffers[record.id]
-	delete(g.pendingOffers, record.id)
-	defer func() { g.offers = append(g.offers, record) }()
-	refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
-	// P7 covers an offer from the moment that a live relay has it, however slow the
-	// relay is, and however soon and for whatever reason the broker then refuses it.
-	if index := slices.IndexFunc(handOuts, func(m *match) bool { return !m.relay.isDead }); index >= 0 {
-		record.handOutTime = handOuts[index].handOutTime
-	}
-	switch {
-	case err == nil:
-		record.outcome = history.Matched
-		return g.handleAnswer(s, answer, handOuts, &record)
-	case isRefused:
-		record.outcome, record.refusal = history.Refused, signaling.Refusal(*refusal)
-		if s.ignoresHints {
-			return ignoredHintDelay
-		}
-		return refusal.RetryAfter
-	case g.ctx.Err() == nil:
-		record.outcome = history.Failed
-		g.lastOfferError = err
-	}
-	return 1 + rand.N(maxErrorBackoff)
-}
-
-func (g *generator) handleAnswer(s *session, answer signaling.Answer, handOuts []*match, record *offerRecord) (retryDelay time.Duration) {
-	reply := readAnnotation(answer.Descriptor)
-	record.isFlood, record.brokerTime = reply.isFlood, record.end-record.start-time.Duration(reply.nanoseconds)
-	index := slices.IndexFunc(handOuts, func(m *match) bool { return m.id == answer.Match })
-	if reply.offerID != record.id || !nat.CanConnect(s.class, reply.class) || index < 0 && !s.isDetached {
-		g.counts.wrongAnswers++
-		return connectFailureDelay
-	}
-	if index >= 0 {
-		// Waiting for an earlier relay that was dead or slow is not the broker's share.
-		record.brokerTime -= handOuts[index].handOutTime - handOuts[0].handOutTime
-		record.isHedged = index > 0
-	}
-	if s.isDetached {
-		s.isEnded = true
-		g.endWait(s)
-		return 0
-	}
-	matched := handOuts[index]
-	switch {
-	case matched.isCancelled:
-		g.counts.cancelledWinners++
-		return connectFailureDelay
-	case matched.relay.isDead || matched.endTime != 0:
-		g.counts.deadAnswers++
-		return connectFailureDelay
-	case s.isEnded:
-		g.releaseSlot(matched)
-		return 0
-	}
-	matched.session, s.paths, s.lostDomain = s, append(s.paths, sessionPath{matched, answer.Domain}), nil
-	if r := matched.relay; len(r.outcomes) < signaling.MaxOutcomes {
-		r.outcomes = append(r.outcomes, signaling.Outcome{Match: matched.id, Result: signaling.ResultCarriedData})
-	}
-	s.protocol.ReportOutcome(answer, signaling.ResultCarriedData)
-	g.reporter.ConfirmMatch(matched.id)
-	g.endWait(s)
-	if !s.isEstablished {
-		g.establishSession(s)
-	}
-	return 0
+	g.waits = append(g.waits, waitRecord{start: g.getTime(), class: s.class, isResume: s.owner != nil, needsOpenRelay: s.needsOpenRelay()})
 }
 
 func (g *generator) endWait(s *session) {
@@ -215,18 +176,240 @@ func (g *generator) endWait(s *session) {
 	}
 }
 
-// establishSession does the bridge's part, and schedules the session's end.
-func (g *generator) establishSession(s *session) {
-	if s.isEstablished, g.sessions[s] = true, struct{}{}; s.class == nat.Symmetric {
-		g.openSlotDeficit++
+func (g *generator) handleEvent(s *session, event policy.Event) {
+	s.lastEventAt = g.getTime()
+	s.policy.Handle(g.startTime.Add(s.lastEventAt), event)
+}
+
+// runPolicy lets the policy decide until it has nothing more to do, and sets its timer.
+func (g *generator) runPolicy(s *session) {
+	for !s.isEnded && g.getTime() < g.scenario.Duration {
+		now := g.getTime()
+		if s.owner != nil && !s.state.isConnected && now-s.interruptedAt > history.ReconnectWindow {
+			g.counts.brokenSessions++
+			g.replaceSession(s)
+			return
+		}
+		g.observeSession(s, now)
+		actions, deadline := s.policy.Decide(g.startTime.Add(now))
+		for _, action := range actions {
+			g.executeAction(s, action)
+		}
+		if len(actions) == 0 {
+			g.schedulePolicy(s, now, deadline)
+			return
+		}
 	}
-	ticket := token.Ticket{Session: g.random.Uint64(), IssuedAt: time.Now()}
-	tickets := make([][]byte, ticketCount)
-	for index := range tickets {
-		tickets[index] = g.tokenKeys.IssueTicket(ticket)
+}
+
+func (g *generator) schedulePolicy(s *session, now time.Duration, deadline time.Time) {
+	if s.timer != nil {
+		s.timer.Stop()
 	}
-	s.protocol.SetTickets(tickets)
-	g.scheduleSessionEnd(s, s.holdTime)
+	if deadline.IsZero() {
+		return
+	}
+	delay := deadline.Sub(g.startTime) - now
+	switch isSettled := now-s.lastEventAt > settleDuration && s.state.isConnected && !slices.ContainsFunc(s.matches, func(m *sessionMatch) bool { return !m.isOpen }); {
+	case delay == busyTick:
+		delay = slowBusyTick
+	case delay == quietTick && isSettled:
+		delay = slowQuietTick
+	}
+	if s.retryAt > now {
+		delay = min(delay, s.retryAt-now)
+	}
+	if s.timer == nil {
+		s.timer = g.runLockedAfter(delay, func() { g.runPolicy(s) })
+	} else {
+		s.timer.Reset(delay)
+	}
+}
+
+// observeSession gives the state of the paths to the policy, the owner and the gauges.
+func (g *generator) observeSession(s *session, now time.Duration) {
+	observed := policy.SessionObserved{Session: s.id}
+	var healthy []feedback.HeldMatch[*sessionMatch]
+	for _, m := range s.matches {
+		if m.hasPath {
+			observed.Paths = append(observed.Paths, policy.PathObservation{Match: m.id, State: m.pathState, RoundTrip: modelledRoundTrip, ByteCount: uint64(now)})
+		}
+		if m.hasPath && m.pathState == policy.PathHealthy {
+			healthy = append(healthy, feedback.HeldMatch[*sessionMatch]{Handle: m, Token: m.matched.token})
+		}
+	}
+	if s.state.isConnected && len(healthy) == 0 {
+		if s.interruptedAt = now; s.waitIndex < 0 {
+			g.startWait(s)
+		}
+	}
+	if len(healthy) > 0 {
+		g.endWait(s)
+	}
+	s.slots.SetMatches(healthy)
+	g.setSessionState(s, sessionState{
+		class: s.class, isPresent: true, isEstablished: s.owner != nil, isConnected: len(healthy) > 0, hasSpare: len(healthy) > 1,
+		isDueSpare: len(healthy) > 0 && s.needsSpare && (s.class != nat.Symmetric || s.guessMethod == nat.MethodPrediction),
+	})
+	if s.owner != nil {
+		observed.StreamCount, observed.ResumeTimeLeft = 1, history.ReconnectWindow-(now-s.interruptedAt)
+	}
+	s.policy.Handle(g.startTime.Add(now), observed)
+}
+
+func (g *generator) setSessionState(s *session, state sessionState) {
+	if state != s.state {
+		g.sessionCounts[s.state]--
+		g.sessionCounts[state]++
+		s.state = state
+	}
+}
+
+func (s *session) findMatch(id policy.MatchID) *sessionMatch {
+	if index := slices.IndexFunc(s.matches, func(m *sessionMatch) bool { return m.id == id }); index >= 0 {
+		return s.matches[index]
+	}
+	return &sessionMatch{isEnded: true}
+}
+
+// executeAction ignores those that only a drain or a failed bridge causes. A match is
+// reported where it ends, since the policy's report may come after that.
+func (g *generator) executeAction(s *session, action policy.Action) {
+	switch action := action.(type) {
+	case policy.StartSession:
+		s.id = action.Session
+	case policy.RequestMatch:
+		g.requestMatch(s, action)
+	case policy.OpenPath:
+		g.openPath(s, s.findMatch(action.Match))
+	case policy.RetirePath:
+		g.endPath(s, s.findMatch(action.Match), policy.PathRetired)
+	case policy.ClosePath:
+		g.endPath(s, s.findMatch(action.Match), policy.PathClosed)
+	case policy.CloseMatch:
+		g.endMatch(s, s.findMatch(action.Match), nil)
+	}
+}
+
+func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
+	m := &sessionMatch{id: action.Match}
+	s.matches = append(s.matches, m)
+	offer := signaling.Offer{
+		ID: signaling.NewOfferID(), Kind: action.Kind, Class: s.statedClass, OwnerHint: action.OwnerHint,
+		AvoidDomains: action.AvoidDomains, IsFurther: action.IsFurther, AvoidsOpenRelay: action.AvoidsOpenRelays,
+	}
+	g.startOffer(s, offer, func(result offerResult) {
+		switch {
+		case m.isEnded:
+		case result.err != nil:
+			g.endMatch(s, m, g.convertFailure(s, result.err))
+		case s.isDetached:
+			g.endSession(s)
+		default:
+			g.connectMatch(s, m, result)
+		}
+		g.runPolicy(s)
+	})
+}
+
+func (g *generator) convertFailure(s *session, err error) *policy.Failure {
+	failure := &policy.Failure{Stage: policy.StageSignaling, Cause: err}
+	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused {
+		if failure.RetryAfter, failure.IsShortOfRelays = refusal.RetryAfter, refusal.Reason == signaling.ReasonNoRelay; s.ignoresHints {
+			failure.RetryAfter = ignoredHintDelay
+		}
+		s.retryAt = g.getTime() + failure.RetryAfter + time.Millisecond
+	}
+	return failure
+}
+
+// connectMatch opens the carrier after the method's setup time, if the pair really can connect.
+func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult) {
+	m.answer, m.matched = result.answer, result.matched
+	isLive := func() bool { return m.matched != nil && m.matched.hasSlot && m.matched.endTime == 0 }
+	var model connection
+	if isLive() {
+		model = getConnection(s.selectMethod(m.matched.relay.class, m.answer.Method))
+	} else {
+		g.counts.deadAnswers++
+	}
+	allowance := getConnection(m.answer.Method).allowance
+	g.handleEvent(s, policy.MatchGranted{Match: m.id, Domain: m.answer.Domain, HasMapping: true, IsOpenRelay: m.answer.RelayClass == nat.Open, ExtraSetupTime: allowance})
+	fail := func() {
+		if !m.isEnded {
+			s.protocol.ReportOutcome(m.answer, signaling.ResultNoConnection)
+			g.endMatch(s, m, &policy.Failure{Stage: policy.StageHolePunching})
+			g.runPolicy(s)
+		}
+	}
+	if !g.random.drawBool(model.successShare) {
+		if g.counts.failedMatches++; m.matched != nil {
+			g.retestClass(m.matched.relay)
+		}
+		g.runLockedAfter(signaling.OverdueAge, func() { s.statedClass = s.class })
+		g.runLockedAfter(connectTimeout+allowance, fail)
+		return
+	}
+	g.counts.carriedMatches++
+	g.endWait(s)
+	g.runLockedAfter(model.duration, func() {
+		if !isLive() {
+			g.runLockedAfter(connectTimeout-model.duration, fail)
+		} else if !m.isEnded {
+			m.isOpen, m.matched.session = true, s
+			g.handleEvent(s, policy.CarrierOpened{Match: m.id})
+			g.runPolicy(s)
+		}
+	})
+}
+
+func (g *generator) openPath(s *session, m *sessionMatch) {
+	if m.isEnded || m.hasPath {
+		return
+	}
+	if m.hasPath, m.pathState = true, policy.PathHealthy; s.owner == nil {
+		g.establishSession(s)
+		g.handleEvent(s, policy.SessionCreated{PathID: policy.PathID{Session: s.id, Match: m.id}, Owner: s.owner.name})
+	}
+	if r := m.matched.relay; len(r.outcomes) < signaling.MaxOutcomes {
+		r.outcomes = append(r.outcomes, signaling.Outcome{Match: m.matched.id, Result: signaling.ResultCarriedData})
+	}
+	s.protocol.ReportOutcome(m.answer, signaling.ResultCarriedData)
+	s.owner.reporter.ConfirmMatch(m.matched.id)
+}
+
+func (g *generator) endPath(s *session, m *sessionMatch, reason policy.PathEnding) {
+	if m.hasPath {
+		m.hasPath = false
+		g.handleEvent(s, policy.PathEnded{PathID: policy.PathID{Session: s.id, Match: m.id}, Reason: reason})
+	}
+}
+
+// endMatch frees the relay's slot if the relay notices.
+func (g *generator) endMatch(s *session, m *sessionMatch, failure *policy.Failure) {
+	if m.isEnded {
+		return
+	}
+	m.isEnded, s.matches = true, slices.DeleteFunc(s.matches, func(other *sessionMatch) bool { return other == m })
+	if m.isOpen && !m.matched.isAbandoned {
+		g.releaseSlot(m.matched)
+	}
+	g.handleEvent(s, policy.MatchEnded{Match: m.id, Failure: failure})
+	g.endPath(s, m, policy.PathClosed)
+}
+
+// handleMatchLoss is the session noticing that a match is gone. The caller holds g.mutex.
+func (g *generator) handleMatchLoss(s *session, lost *match, isSilent bool) {
+	index := slices.IndexFunc(s.matches, func(m *sessionMatch) bool { return m.matched == lost })
+	if index < 0 {
+		return
+	}
+	if m := s.matches[index]; isSilent {
+		m.pathState, s.lastEventAt = policy.PathSuspect, g.getTime()
+	} else {
+		g.endMatch(s, m, nil)
+	}
+	g.runPolicy(s)
 }
 
 // scheduleSessionEnd replaces the session with a new one. A session that is
@@ -235,29 +418,24 @@ func (g *generator) scheduleSessionEnd(s *session, delay time.Duration) {
 	g.runLockedAfter(delay, func() {
 		if s.waitIndex >= 0 {
 			g.scheduleSessionEnd(s, history.ReconnectWindow)
-			return
+		} else if !s.isEnded {
+			g.replaceSession(s)
 		}
-		s.isEnded = true
-		if delete(g.sessions, s); s.class == nat.Symmetric {
-			g.openSlotDeficit--
-		}
-		for _, path := range s.paths {
-			g.releaseSlot(path.match)
-		}
-		s.paths = nil
-		g.startSession()
 	})
 }
 
-// handleMatchLoss is the session noticing that a match is gone. The caller holds g.mutex.
-func (g *generator) handleMatchLoss(s *session, lost *match) {
-	index := slices.IndexFunc(s.paths, func(path sessionPath) bool { return path.match == lost })
-	if index < 0 {
-		return
+func (g *generator) replaceSession(s *session) {
+	g.endSession(s)
+	g.startSession()
+}
+
+func (g *generator) endSession(s *session) {
+	g.endWait(s)
+	for _, m := range slices.Clone(s.matches) {
+		g.endMatch(s, m, nil)
 	}
-	s.lostDomain = new(s.paths[index].domain)
-	if s.paths = slices.Delete(s.paths, index, index+1); len(s.paths) == 0 {
-		g.startWait(s)
+	g.setSessionState(s, sessionState{})
+	if s.isEnded = true; s.owner != nil {
+		g.removeSession(s)
 	}
-	g.requestMatch(s)
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -83,6 +84,8 @@ func (snowflakeClient) SetTickets([][]byte) {}
 func (snowflakeClient) ReportOutcome(signaling.Answer, signaling.Result) {}
 
 type snowflakeRelay struct{ transport *simulatedTransport }
+
+func (*snowflakeRelay) SetClass(nat.Class, []byte) {}
 
 func (*snowflakeRelay) Register(context.Context) error { return nil }
 

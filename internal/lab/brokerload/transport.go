@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -65,13 +66,5 @@ func (t *simulatedTransport) Post(ctx context.Context, path string, body []byte,
 
 // sleep reports whether the whole duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
+	return backoff.Sleep(ctx, duration) == nil
 }

@@ -1,0 +1,116 @@
+package brokerload
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/token"
+)
+
+const (
+	// bridgeCount is the operator's.
+	bridgeCount = 20
+	// ticketCount is how many resume tickets a bridge gives a session.
+	ticketCount = 8
+	// indexBatchSize bounds the sessions that are indexed in one turn at the generator's mutex.
+	indexBatchSize = 1000
+)
+
+// bridge runs the owner's real slot policy, and a real link to each broker.
+type bridge struct {
+	name     string
+	reporter *feedback.Reporter
+	// generator.mutex guards sessions.
+	sessions map[*session]struct{}
+}
+
+func newBridge(member *cluster.Member) *bridge {
+	return &bridge{member.Name(), feedback.NewReporter(member, func() feedback.Load { return feedback.Load{} }), map[*session]struct{}{}}
+}
+
+// establishSession does the owner's part, and schedules the session's end.
+func (g *generator) establishSession(s *session) {
+	s.owner, s.interruptedAt = g.bridges[g.random.IntN(len(g.bridges))], g.getTime()
+	if s.owner.sessions[s] = struct{}{}; s.needsOpenRelay() {
+		g.openSlotDeficit++
+	}
+	ticket := token.Ticket{Session: g.random.Uint64(), IssuedAt: time.Now()}
+	tickets := make([][]byte, ticketCount)
+	for index := range tickets {
+		tickets[index] = g.tokenKeys.IssueTicket(ticket)
+	}
+	s.protocol.SetTickets(tickets)
+	s.notice = policy.OwnerNotified{Session: s.id, HasTickets: true}
+	g.handleEvent(s, s.notice)
+	g.scheduleSessionEnd(s, s.holdTime)
+}
+
+func (g *generator) removeSession(s *session) {
+	s.slots.SetMatches(nil)
+	if delete(s.owner.sessions, s); s.needsOpenRelay() {
+		g.openSlotDeficit--
+	}
+}
+
+// runSlotPolicy gives up the slots that the brokers ask for. Every session has a stream, so
+// none is told of scarcity.
+func (g *generator) runSlotPolicy(b *bridge) {
+	ticker := time.NewTicker(feedback.ReportInterval)
+	defer ticker.Stop()
+	var index feedback.ReleaseIndex[*session]
+	for {
+		select {
+		case <-ticker.C:
+			index = g.indexSlots(b)
+		case release := <-b.reporter.Releases():
+			g.mutex.Lock()
+			index.ServeRelease(release, func(s *session) bool { return g.applyRelease(s, release) })
+			g.mutex.Unlock()
+		case <-g.ctx.Done():
+			return
+		}
+		b.reporter.SetReleasable(index.CountCandidates())
+	}
+}
+
+func (g *generator) indexSlots(b *bridge) (index feedback.ReleaseIndex[*session]) {
+	now, count := time.Now(), 0
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for s := range b.sessions {
+		feedback.AddSession(&index, s, &s.slots, now)
+		if s.notice.LeavesOpenRelays && !s.slots.IsMoving(now) {
+			g.notifyMove(s, false)
+		}
+		if count++; count%indexBatchSize == 0 {
+			g.mutex.Unlock()
+			g.mutex.Lock() //nolint:staticcheck // Others take their turn in between.
+		}
+	}
+	return index
+}
+
+func (g *generator) notifyMove(s *session, isMoving bool) {
+	s.notice.LeavesOpenRelays = isMoving
+	g.handleEvent(s, s.notice)
+	g.runPolicy(s)
+}
+
+// applyRelease lets the client close a retired match one round trip later.
+func (g *generator) applyRelease(s *session, release feedback.Release) bool {
+	retired, isApplied := s.slots.ApplyRelease(release, time.Now())
+	if retired != nil {
+		g.counts.releases++
+		retired.pathState = policy.PathRetiring
+		g.runLockedAfter(modelledRoundTrip, func() {
+			g.endPath(s, retired, policy.PathRetired)
+			g.runPolicy(s)
+		})
+	} else if isApplied {
+		g.counts.moves++
+		g.notifyMove(s, true)
+	}
+	return isApplied
+}

@@ -1,0 +1,105 @@
+package brokerload
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// birthdayGuessCount is what a real client asks for among all ports.
+const birthdayGuessCount = 160
+
+// offerResult is the end of one offer.
+type offerResult struct {
+	answer signaling.Answer
+	err    error
+	// matched is nil unless the answer is right and its relay is in this generator.
+	matched *match
+}
+
+// addGuesses does what a client does that knows itself to be symmetric.
+func (s *session) addGuesses(offer *signaling.Offer) {
+	count := uint8(nat.MaxPredictionGuessCount)
+	switch {
+	case offer.Class != nat.Symmetric || s.guessMethod == nat.MethodNone || (s.guessMethod == nat.MethodBirthday && offer.Kind == signaling.KindSpare):
+		return
+	case s.guessMethod == nat.MethodBirthday:
+		count = birthdayGuessCount
+	}
+	offer.ProofSecret = nat.NewProofSecret()
+	proof := nat.AddressProof{Address: s.address, Commitment: offer.ProofSecret.GetCommitment()}
+	offer.Descriptor.Guesses = carrier.Guesses{FirstPort: 20000, Stride: 8, Count: count, AddressProof: proof.Marshal()}
+}
+
+// startOffer sends offer in the background. The caller and onResult hold g.mutex.
+func (g *generator) startOffer(s *session, offer signaling.Offer, onResult func(offerResult)) {
+	record := offerRecord{id: offer.ID, start: g.getTime(), kind: offer.Kind, class: s.class}
+	g.pendingOffers[offer.ID] = nil
+	go func() {
+		offer.Descriptor = annotation{offerID: offer.ID, nanoseconds: time.Now().UnixNano(), holdTime: s.holdTime, isDetached: s.isDetached}.makeDescriptor(s.address)
+		s.addGuesses(&offer)
+		answer, err := s.protocol.SendOffer(g.ctx, offer)
+		record.end = g.getTime()
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		onResult(offerResult{answer, err, g.finishOffer(s, record, answer, err)})
+	}()
+}
+
+// finishOffer records an offer, checks its answer and returns the match that it belongs to.
+func (g *generator) finishOffer(s *session, record offerRecord, answer signaling.Answer, err error) *match {
+	assignments := g.pendingOffers[record.id]
+	delete(g.pendingOffers, record.id)
+	defer func() { g.offers = append(g.offers, record) }()
+	// P7 covers an offer from the moment that a live relay has it, however slow the
+	// relay is, and however soon and for whatever reason the broker then refuses it.
+	if index := slices.IndexFunc(assignments, func(m *match) bool { return !m.relay.isDead }); index >= 0 {
+		record.assignedAt = assignments[index].assignedAt
+	}
+	switch refusal, isRefused := errors.AsType[*signaling.RefusedError](err); {
+	case err == nil:
+		record.outcome = history.Matched
+		return g.checkAnswer(s, answer, assignments, &record)
+	case isRefused:
+		record.outcome, record.refusal = history.Refused, signaling.Refusal(*refusal)
+	case g.ctx.Err() == nil:
+		record.outcome, g.lastOfferError = history.Failed, err
+	}
+	return nil
+}
+
+func (g *generator) checkAnswer(s *session, answer signaling.Answer, assignments []*match, record *offerRecord) *match {
+	reply := readAnnotation(answer.Descriptor)
+	record.isFlood, record.brokerTime = reply.isFlood, record.end-record.start-time.Duration(reply.nanoseconds)
+	index := slices.IndexFunc(assignments, func(m *match) bool { return m.id == answer.Match })
+	hasTrueClasses := g.scenario.Relays.WrongClassShare+g.scenario.Clients.WrongClassShare == 0
+	if reply.offerID != record.id || (hasTrueClasses && s.selectMethod(reply.class, answer.Method) == nat.MethodNone) || (index < 0 && !s.isDetached) {
+		g.counts.wrongAnswers++
+		return nil
+	}
+	if index < 0 {
+		return nil
+	}
+	// Waiting for an earlier relay that was dead or slow is not the broker's share.
+	record.brokerTime -= assignments[index].assignedAt - assignments[0].assignedAt
+	record.isHedged = index > 0
+	if assignments[index].isCancelled {
+		g.counts.cancelledWinners++
+	}
+	return assignments[index]
+}
+
+// selectMethod returns how s really connects to a relay of class. Guesses are made only if
+// the broker chose them.
+func (s *session) selectMethod(class nat.Class, chosen nat.Method) nat.Method {
+	client := nat.Profile{Class: s.class, Families: nat.IPv4}
+	if chosen.UsesGuesses() {
+		client.GuessMethod = s.guessMethod
+	}
+	return nat.SelectMethod(client, nat.Profile{Class: class, Families: nat.IPv4})
+}
