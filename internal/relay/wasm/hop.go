@@ -12,6 +12,11 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
+// maxBufferedAmount bounds the browser's send queue against a peer without congestion
+// control. It is above carrier.MaxQueueSize because Firefox's bufferedAmount briefly
+// passes that size at 40 Mbit/s, and the drops would slow the session.
+const maxBufferedAmount = 4 << 20
+
 // hop is what a WebSocket and an RTCDataChannel have in common. Each call into
 // JavaScript costs about as much as copying a datagram, so the per-message paths
 // reuse their values.
@@ -77,7 +82,7 @@ func (h *hop) waitUntilOpen(ctx context.Context) error {
 }
 
 // getSendSpace returns how many more bytes the browser may queue.
-func (h *hop) getSendSpace() int { return carrier.MaxQueueSize - h.channel.Get("bufferedAmount").Int() }
+func (h *hop) getSendSpace() int { return maxBufferedAmount - h.channel.Get("bufferedAmount").Int() }
 
 // runSends fails if the hop has ended or the browser throws.
 func (h *hop) runSends(sendMessages func()) error {
