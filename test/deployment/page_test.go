@@ -78,7 +78,7 @@ func checkStatusPage(t *testing.T, s *service, browserName string) {
 		return text
 	}
 	user.startScript(t, start)
-	launchURL := strings.TrimSpace(readArguments("xdg-open", 1))
+	launchURL := "file://" + strings.TrimSpace(readArguments("xdg-open", 1))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()

@@ -108,7 +108,7 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 			for _, options := range []string{"", "+tcp", "@$(ip route show default | cut -d' ' -f3)", "@" + target.ListAddresses()[1].String()} {
 				expectText(t, user.runScript(t, "dig +short "+options+" "+originName), s.origin.GetAddress().String())
 			}
-			expectText(t, user.runScript(t, "dig absent"+destinationDomain), "NXDOMAIN")
+			expectText(t, user.runScript(t, "dig absent"+destinationDomain), "NXDOMAIN", "EDNS: version: 0")
 		},
 		"ssh": func(t *testing.T) {
 			s.origin.startSSHServer(t)

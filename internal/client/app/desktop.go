@@ -34,10 +34,14 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	if config.TUN {
 		return errors.New("tun: the status page does not support it; run `pathfrost client --tun`")
 	}
-	launchFile := filepath.Join(config.StateDirectory, launchFileName)
+	// Every system opens a plain path. In a file URL, Windows misreads names outside ASCII.
+	launchFile, err := filepath.Abs(filepath.Join(config.StateDirectory, launchFileName))
+	if err != nil {
+		return err
+	}
 	if page.IsRunning(ctx, launchFile) {
 		fmt.Fprintln(console, "Pathfrost is running already. Opening its page.")
-		return defaultbrowser.OpenFile(launchFile)
+		return defaultbrowser.OpenURL(launchFile)
 	}
 	listener, err := listenForApplications(ctx, config.Listen)
 	if err != nil {
@@ -70,7 +74,7 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	}
 	fmt.Fprintf(console, "Pathfrost runs until you close this window. If its page does not open, open this in a browser:\n\n  %s\n\nFor the commands, run: pathfrost --help\n", location)
 	// This may block for as long as the browser runs. The text above covers its failure.
-	go func() { _ = defaultbrowser.OpenFile(launchFile) }()
+	go func() { _ = defaultbrowser.OpenURL(launchFile) }()
 
 	var workers sync.WaitGroup
 	defer workers.Wait()

@@ -19,6 +19,8 @@ const (
 	destinationPrefix = "dns/"
 	// MaxMessageSize is the limit of DNS over TCP.
 	MaxMessageSize = 1<<16 - 1
+	// minSizeLimit is what every resolver takes over UDP.
+	minSizeLimit = 512
 )
 
 // ErrMalformed does not quote the message, which names a destination.
@@ -91,6 +93,12 @@ func (q *Query) ReadResponse(stream io.Reader, isUDP bool) ([]byte, error) {
 	for index := range response.Answers {
 		response.Answers[index].Header.Name = q.message.Questions[0].Name
 	}
+	if q.findOptions() != nil {
+		// RFC 6891, section 6.1.1. Without it, resolvers repeat the query without extensions.
+		options := dnsmessage.Resource{Body: &dnsmessage.OPTResource{}}
+		_ = options.Header.SetEDNS0(minSizeLimit, dnsmessage.RCodeSuccess, false) // It always returns nil.
+		response.Additionals = append(response.Additionals, options)
+	}
 	if encoded, err = response.Pack(); len(encoded) > q.getSizeLimit(isUDP) {
 		response.Truncated, response.Answers = true, nil
 		encoded, err = response.Pack()
@@ -106,11 +114,17 @@ func (q *Query) getSizeLimit(isUDP bool) int {
 	if !isUDP {
 		return MaxMessageSize
 	}
-	limit := 512
+	if options := q.findOptions(); options != nil {
+		return max(minSizeLimit, int(options.Class))
+	}
+	return minSizeLimit
+}
+
+func (q *Query) findOptions() *dnsmessage.ResourceHeader {
 	for _, record := range q.message.Additionals {
 		if record.Header.Type == dnsmessage.TypeOPT {
-			limit = max(limit, int(record.Header.Class))
+			return &record.Header
 		}
 	}
-	return limit
+	return nil
 }
