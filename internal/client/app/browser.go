@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 
-	"pathfrost.org/pathfrost/internal/client/browser"
+	"pathfrost.org/pathfrost/internal/client/app/browser"
 )
 
 // RunBrowser opens a browser that uses the client at config.Listen, and returns when

@@ -16,9 +16,9 @@ import (
 	defaultbrowser "github.com/pkg/browser"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/client/browser"
+	"pathfrost.org/pathfrost/internal/client/app/browser"
+	"pathfrost.org/pathfrost/internal/client/app/page"
 	"pathfrost.org/pathfrost/internal/client/doctor"
-	"pathfrost.org/pathfrost/internal/client/page"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"pathfrost.org/pathfrost/client"
-	"pathfrost.org/pathfrost/internal/client/browser"
+	"pathfrost.org/pathfrost/internal/client/app/browser"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
