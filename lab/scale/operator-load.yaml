@@ -2,7 +2,8 @@
 # dies; then a bridge stops; then the brokers and two bridges restart one after another. The mix of symmetric routers
 # is an assumption. To cut the bridge's power yourself, add --set timeline.2.action=external.
 seed: 1
-duration: 330s
+# A stopped bridge cannot reset its destinations, so the run ends before they have waited for as long as P2 allows.
+duration: 305s
 servers: {brokers: 3, bridges: 20}
 relays:
   - name: volunteers
@@ -39,14 +40,14 @@ phases:
   - {name: site_loss, start: 180s}
   - {name: recovery, start: 184s}
   - {name: bridge_loss, start: 220s}
-  - {name: restart, start: 290s}
+  - {name: restart, start: 275s}
 timeline:
   - {at: 180s, spread: 3s, action: blackhole, target: volunteers, share: 13.33%, busiest: true, no_replacement: true}
   - {at: 181s, for: 60s, action: kill, target: broker-1}
   - {at: 220s, action: freeze, target: bridge-1}
-  - {at: 290s, spread: 21s, for: 2s, action: close, target: broker}
-  - {at: 295s, for: 3s, action: close, target: bridge-2}
-  - {at: 305s, for: 3s, action: close, target: bridge-3}
+  - {at: 275s, spread: 21s, for: 2s, action: close, target: broker}
+  - {at: 280s, for: 3s, action: close, target: bridge-2}
+  - {at: 290s, for: 3s, action: close, target: bridge-3}
 show: [steady.stall.control.by_cohort.fixed.p99_s, steady.stall.control.by_cohort.mobile.p99_s]
 expect:
   steady.network.added_delay.p99_s: {max: 0.05}

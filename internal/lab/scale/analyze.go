@@ -276,7 +276,9 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
 			firstOpen = min(firstOpen, stream.Opened.Sub(u.started).Seconds())
 		}
 		if stream.Label != connectionTestLabel && stream.IsBroken() {
-			h.addTotal("streams.broken."+h.findBreakCause(u, stream), 1)
+			for _, prefix := range u.listPrefixes("streams.broken." + h.findBreakCause(u, stream)) {
+				h.addTotal(prefix, 1)
+			}
 		}
 		for _, delivery := range slices.Concat(stream.Up.Deliveries, stream.Down.Deliveries) {
 			bytesByPhase[h.findPhaseAt(delivery.Time)] += delivery.ByteCount
