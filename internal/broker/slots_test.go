@@ -409,7 +409,11 @@ func TestOverloadedBridgeGetsNoNewSessionsAndFewReplacements(t *testing.T) {
 			kind     signaling.Kind
 			delay    time.Duration
 			expected string
-		}{{signaling.KindNew, 0, "bridge-2"}, {signaling.KindSpare, 0, ""}, {signaling.KindResume, 0, "bridge-1"}, {signaling.KindResume, 0, ""}, {signaling.KindResume, 20 * time.Second, "bridge-1"}} {
+		}{
+			{signaling.KindNew, 0, "bridge-2"}, {signaling.KindSpare, 0, ""},
+			{signaling.KindResume, 0, "bridge-1"}, {signaling.KindResume, 0, "bridge-1"}, {signaling.KindResume, 0, "bridge-1"},
+			{signaling.KindResume, 0, ""}, {signaling.KindResume, 10 * time.Second, "bridge-1"},
+		} {
 			time.Sleep(test.delay)
 			if bridge, err := sendOffer(test.kind); bridge != test.expected {
 				c.t.Errorf("%+v: got bridge %q and error %v", test, bridge, err)

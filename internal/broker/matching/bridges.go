@@ -28,10 +28,12 @@ const (
 	// scarcityTTL keeps a group scarce between the requests of the clients that wait for it.
 	scarcityTTL = 3 * time.Second
 	// A session of an overloaded bridge gets one match per overloadedResumeInterval on each
-	// node, the first at once. It may have lost its relay, or only believe so.
-	overloadedResumeInterval = 20 * time.Second
+	// node, after a burst. It may only believe that it has lost its relay; but if it has, several
+	// relays may fail to reach the bridge before its 60 s are over.
+	overloadedResumeInterval = 10 * time.Second
+	overloadedResumeBurst    = 3
 	// overloadedBridgeDelay lengthens the hints of the offers that are held back for that.
-	overloadedBridgeDelay = 6 * time.Second
+	overloadedBridgeDelay = 3 * time.Second
 )
 
 // bridgeState is a bridge's last report.
@@ -61,7 +63,7 @@ func newBridgeTable() bridgeTable {
 		confirmations:     timing.NewRateLimiter(time.Second/confirmationRate, confirmationRate),
 		prefixReleases:    timing.NewRateLimiter(prefixReleaseInterval, prefixReleaseBurst),
 		sessionReleases:   timing.NewRateLimiter(sessionReleaseInterval, sessionReleaseBurst),
-		overloadedResumes: timing.NewRateLimiter(overloadedResumeInterval, 1),
+		overloadedResumes: timing.NewRateLimiter(overloadedResumeInterval, overloadedResumeBurst),
 	}
 }
 

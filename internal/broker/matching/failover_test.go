@@ -60,7 +60,7 @@ type simRelay struct {
 }
 
 // simCounts are summed over the seeds.
-type simCounts struct{ offers, matched, recovered, finalRefusals, timedRefusals, lateAnswers atomic.Int64 }
+type simCounts struct{ offers, matched, recovered, finalRefusals, timedRefusals, outages, lateAnswers, separatedAnswers atomic.Int64 }
 
 type simulation struct {
 	*simNetwork
@@ -241,13 +241,10 @@ func (s *simulation) endOffer(o *simOffer, reply simReply, wasQuery bool) {
 		return
 	case wasQuery:
 		s.counts.timedRefusals.Add(1)
-		if o.answeredAt != 0 && o.lastSentAt.Sub(o.answeredAt) > simTransitTime {
-			s.addProblem(o, "an answer was not delivered")
-		} else if o.answeredAt != 0 {
-			s.counts.lateAnswers.Add(1)
-		}
+		s.checkUndeliveredAnswer(o)
 	case reply.Reason == signaling.ReasonNone:
-		s.addProblem(o, "no node replied")
+		s.counts.outages.Add(1) // Every node was dead or paused.
+		s.checkUndeliveredAnswer(o)
 	case reply.Reason == signaling.ReasonNoAnswer:
 		if s.counts.finalRefusals.Add(1); o.answeredAt != 0 {
 			s.addProblem(o, "refused as unanswered")
@@ -260,6 +257,21 @@ func (s *simulation) endOffer(o *simOffer, reply simReply, wasQuery bool) {
 		}
 	}
 	s.endedCount++
+}
+
+// checkUndeliveredAnswer allows the two cases in which no node can help a client that gives up
+// after its timeout: the answer came too late, or it and the client's requests stayed on two
+// sides of a partition or a pause that outlasted the relay's last post.
+func (s *simulation) checkUndeliveredAnswer(o *simOffer) {
+	switch {
+	case o.answeredAt == 0:
+	case o.lastSentAt.Sub(o.answeredAt) <= simTransitTime:
+		s.counts.lateAnswers.Add(1)
+	case o.lastSentAt.Sub(s.splitUntil) <= signaling.AnswerRepostInterval+simTransitTime:
+		s.counts.separatedAnswers.Add(1)
+	default:
+		s.addProblem(o, "an answer was not delivered")
+	}
 }
 
 // connectClient has a bridge confirm the match, and ends it after its relay's further posts.
@@ -371,8 +383,12 @@ func TestAnsweredOfferSurvivesFaults(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d offers: %d matched (%d by a query), %d final refusals, %d refusals after queries; %d answers came after the client's last request",
-		counts.offers.Load(), counts.matched.Load(), counts.recovered.Load(), counts.finalRefusals.Load(), counts.timedRefusals.Load(), counts.lateAnswers.Load())
+	t.Logf("%d offers: %d matched (%d by a query), %d final refusals, %d refusals after queries, %d failures",
+		counts.offers.Load(), counts.matched.Load(), counts.recovered.Load(), counts.finalRefusals.Load(), counts.timedRefusals.Load(), counts.outages.Load())
+	t.Logf("undelivered answers: %d after the client's last request, %d across a partition or a pause", counts.lateAnswers.Load(), counts.separatedAnswers.Load())
+	if undeliveredCount := counts.lateAnswers.Load() + counts.separatedAnswers.Load(); undeliveredCount > 2+counts.offers.Load()/10_000 {
+		t.Errorf("%d answers were not delivered, expected at most 1 in 10,000 offers", undeliveredCount)
+	}
 	if *seedCount >= 100 && min(counts.matched.Load(), counts.recovered.Load(), counts.finalRefusals.Load(), counts.timedRefusals.Load()) == 0 {
 		t.Error("the simulation did not reach every way in which an offer can end")
 	}

@@ -64,6 +64,8 @@ type simNetwork struct {
 	output Output
 	// requests maps the body of a request, which is its index, to its content.
 	requests []*simRequest
+	// splitUntil is when the last cut or pause so far ends.
+	splitUntil timing.Instant
 	// replies does the same for forwarded responses.
 	replies []simReply
 	// onAssignment sees every offer that any node gives to a poll.
@@ -158,7 +160,7 @@ func (n *simNetwork) pauseNode(node *simNode, duration time.Duration) {
 	if node.backlog != nil {
 		return
 	}
-	node.backlog = []func(){}
+	node.backlog, n.splitUntil = []func(){}, max(n.splitUntil, n.now.Add(duration))
 	n.runAfter(duration, func() {
 		backlog := node.backlog
 		node.backlog = nil
@@ -171,6 +173,7 @@ func (n *simNetwork) pauseNode(node *simNode, duration time.Duration) {
 // cutLink holds the writes of one direction. After a long cut they are lost with the link.
 func (n *simNetwork) cutLink(sender, receiver int, duration time.Duration) {
 	link := n.links[[2]int{sender, receiver}]
+	n.splitUntil = max(n.splitUntil, n.now.Add(duration))
 	if link.cutCount++; link.cutCount == 1 {
 		link.cutAt = n.now
 	}

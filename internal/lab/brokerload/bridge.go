@@ -1,6 +1,7 @@
 package brokerload
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
@@ -14,15 +15,12 @@ const (
 	bridgeCount = 20
 	// ticketCount is how many resume tickets a bridge gives a session.
 	ticketCount = 8
-	// indexBatchSize bounds the sessions that are indexed in one turn at the generator's mutex.
-	indexBatchSize = 1000
 )
 
 // bridge runs the owner's real slot policy, and a real link to each broker.
 type bridge struct {
 	name     string
 	reporter *feedback.Reporter
-	// generator.mutex guards sessions.
 	sessions map[*session]struct{}
 }
 
@@ -57,17 +55,16 @@ func (g *generator) removeSession(s *session) {
 // runSlotPolicy gives up the slots that the brokers ask for. Every session has a stream, so
 // none is told of scarcity.
 func (g *generator) runSlotPolicy(b *bridge) {
+	sleep(g.ctx, rand.N(feedback.ReportInterval)) // The bridges take turns in the executor.
 	ticker := time.NewTicker(feedback.ReportInterval)
 	defer ticker.Stop()
 	var index feedback.ReleaseIndex[*session]
 	for {
 		select {
 		case <-ticker.C:
-			index = g.indexSlots(b)
+			g.executor.call(func() { index = g.indexSlots(b) })
 		case release := <-b.reporter.Releases():
-			g.mutex.Lock()
-			index.ServeRelease(release, func(s *session) bool { return g.applyRelease(s, release) })
-			g.mutex.Unlock()
+			g.executor.call(func() { index.ServeRelease(release, func(s *session) bool { return g.applyRelease(s, release) }) })
 		case <-g.ctx.Done():
 			return
 		}
@@ -76,17 +73,11 @@ func (g *generator) runSlotPolicy(b *bridge) {
 }
 
 func (g *generator) indexSlots(b *bridge) (index feedback.ReleaseIndex[*session]) {
-	now, count := time.Now(), 0
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	now := time.Now()
 	for s := range b.sessions {
 		feedback.AddSession(&index, s, &s.slots, now)
 		if s.notice.LeavesOpenRelays && !s.slots.IsMoving(now) {
 			g.notifyMove(s, false)
-		}
-		if count++; count%indexBatchSize == 0 {
-			g.mutex.Unlock()
-			g.mutex.Lock() //nolint:staticcheck // Others take their turn in between.
 		}
 	}
 	return index
@@ -104,7 +95,7 @@ func (g *generator) applyRelease(s *session, release feedback.Release) bool {
 	if retired != nil {
 		g.counts.releases++
 		retired.pathState = policy.PathRetiring
-		g.runLockedAfter(modelledRoundTrip, func() {
+		g.runAfter(modelledRoundTrip, func() {
 			g.endPath(s, retired, policy.PathRetired)
 			g.runPolicy(s)
 		})

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,8 +62,8 @@ type generator struct {
 	bridges       []*bridge
 	heldPollCount atomic.Int64
 
-	// mutex guards the fields below, and those of relays, matches and sessions.
-	mutex      sync.Mutex
+	// Only actions of executor use the fields below, and the changing ones of relays, matches and sessions.
+	executor   executor
 	random     population
 	relays     map[*relay]struct{}
 	relayCount int
@@ -122,7 +121,7 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 		go g.runEvent(event)
 	}
 	for sampleTime := time.Duration(0); sampleTime < scenario.Duration && g.sleepUntil(sampleTime); sampleTime += sampleInterval {
-		g.sampleGauges(sampleTime)
+		g.executor.call(func() { g.sampleGauges(sampleTime) })
 	}
 	g.sleepUntil(scenario.Duration)
 	// Offers in flight get their replies, or count as failed or late.
@@ -132,12 +131,13 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	for g.hasOffersInFlight() {
 		time.Sleep(time.Millisecond)
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.lastOfferError != nil {
-		options.Logger.Warn("some offers failed", "last_error", g.lastOfferError)
-	}
-	return g.summarizeRecords(), ctx.Err()
+	var result *Result
+	g.executor.call(func() {
+		if result = g.summarizeRecords(); g.lastOfferError != nil {
+			options.Logger.Warn("some offers failed", "last_error", g.lastOfferError)
+		}
+	})
+	return result, ctx.Err()
 }
 
 // connectToDeployment takes the place of the deployment's front and bridges.
@@ -187,10 +187,9 @@ func (g *generator) hasSessions() bool {
 	return g.scenario.Clients.SessionCount > 0 && g.options.ShardIndex == 0
 }
 
-func (g *generator) hasOffersInFlight() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return len(g.pendingOffers) > 0
+func (g *generator) hasOffersInFlight() (hasOffers bool) {
+	g.executor.call(func() { hasOffers = len(g.pendingOffers) > 0 })
+	return hasOffers
 }
 
 // getShare returns this shard's part of total.
@@ -212,34 +211,34 @@ func (g *generator) getTime() time.Duration { return time.Since(g.startTime) }
 
 func (g *generator) sleepUntil(offset time.Duration) bool { return sleep(g.ctx, offset-g.getTime()) }
 
-// runLockedAfter calls action with g.mutex held, unless the scenario ends before delay.
-func (g *generator) runLockedAfter(delay time.Duration, action func()) *time.Timer {
+// runAfter runs action in the executor, unless the scenario ends before delay.
+func (g *generator) runAfter(delay time.Duration, action func()) *time.Timer {
 	if g.getTime()+delay >= g.scenario.Duration {
 		return nil
 	}
 	return time.AfterFunc(delay, func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if g.ctx.Err() == nil {
-			action()
-		}
+		g.executor.post(func() {
+			if g.ctx.Err() == nil {
+				action()
+			}
+		})
 	})
 }
 
-// runEvenly calls action count times with g.mutex held, evenly spaced over
-// duration from start. It is open-loop: all calls that are due share one turn at
-// the mutex, so a busy generator does not slow the arrivals down.
+// runEvenly runs action count times in the executor, evenly spaced over
+// duration from start. It is open-loop: all calls that are due share one turn
+// there, so a busy generator does not slow the arrivals down.
 func (g *generator) runEvenly(start, duration time.Duration, count int, action func(index int)) {
 	getDueTime := func(index int) time.Duration {
 		return start + time.Duration(float64(duration)*float64(index)/float64(count))
 	}
 	for index := 0; index < count && g.sleepUntil(getDueTime(index)); {
-		g.mutex.Lock()
-		for now := g.getTime(); index < count && getDueTime(index) <= now; index++ {
-			g.lags = append(g.lags, timedSample{getDueTime(index), now - getDueTime(index)})
-			action(index)
-		}
-		g.mutex.Unlock()
+		g.executor.call(func() {
+			for now := g.getTime(); index < count && getDueTime(index) <= now; index++ {
+				g.lags = append(g.lags, timedSample{getDueTime(index), now - getDueTime(index)})
+				action(index)
+			}
+		})
 	}
 }
 
@@ -267,17 +266,16 @@ func (g *generator) sendBenchmarkOffers(event Event) {
 	})
 }
 
-// loseSite removes the most loaded relays. If they carry fewer than event.Clients
+// selectLosses returns the most loaded relays. If they carry fewer than event.Clients
 // sessions, other sessions abandon their match too, whose slot stays taken for
 // setupTimeout.
-func (g *generator) loseSite(event Event) {
-	g.mutex.Lock()
+func (g *generator) selectLosses(event Event) (lostRelays []*relay, abandoned []*match) {
 	relays := slices.SortedFunc(maps.Keys(g.relays), func(a, b *relay) int { return cmp.Or(len(b.matches)-len(a.matches), a.index-b.index) })
 	var classSizes, lostCounts [nat.ClassCount]int
 	for _, candidate := range relays {
 		classSizes[candidate.class]++
 	}
-	var lostRelays, survivors []*relay
+	var survivors []*relay
 	for _, candidate := range relays {
 		hasClassShare := lostCounts[candidate.class]*len(relays) >= classSizes[candidate.class]*event.Relays
 		if len(lostRelays) == event.Relays || event.HasSameClassMix && hasClassShare {
@@ -304,21 +302,25 @@ func (g *generator) loseSite(event Event) {
 		}
 	}
 	g.result.Totals["lost_matches"] += float64(returningCount)
-	var abandoned []*match
 	for _, survivor := range survivors {
 		if returningCount+len(abandoned) < event.Clients && len(survivor.matches) > 0 {
 			abandoned = append(abandoned, survivor.matches[0])
 		}
 	}
-	g.mutex.Unlock()
+	return lostRelays, abandoned
+}
 
+func (g *generator) loseSite(event Event) {
+	var lostRelays []*relay
+	var abandoned []*match
+	g.executor.call(func() { lostRelays, abandoned = g.selectLosses(event) })
 	go g.runEvenly(event.At, event.Duration, len(abandoned), func(index int) {
 		if lost := abandoned[index]; lost.session != nil {
 			if lost.isAbandoned = true; lost.relay.class == nat.Open {
 				g.openSlotDeficit++
 			}
 			g.handleMatchLoss(lost.session, lost, false)
-			g.runLockedAfter(setupTimeout, func() { g.releaseSlot(lost) })
+			g.runAfter(setupTimeout, func() { g.releaseSlot(lost) })
 		}
 	})
 	g.runEvenly(event.At, event.Duration, len(lostRelays), func(index int) { g.removeRelay(lostRelays[index], index%2 == 0) })

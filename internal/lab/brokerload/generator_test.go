@@ -79,14 +79,13 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 				g := newGenerator(ctx, &Scenario{Duration: time.Minute, Relays: Relays{Capacity: 4}, Events: testCase.events}, GeneratorOptions{StartTime: time.Now().Add(-time.Millisecond)})
 				r := &relay{generator: g, protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1), answerDelay: testCase.broker.answerDelay}
 				r.ctx, r.disconnect = context.WithCancel(ctx)
-				g.mutex.Lock()
-				g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(offerResult) {})
-				g.mutex.Unlock()
+				g.executor.call(func() {
+					g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(offerResult) {})
+				})
 				go r.run()
 				time.Sleep(time.Minute)
-				g.mutex.Lock()
-				totals := g.summarizeRecords().Totals
-				g.mutex.Unlock()
+				var totals map[string]float64
+				g.executor.call(func() { totals = g.summarizeRecords().Totals })
 				if count := totals["violations.count"] + totals["wrong_answers"]; count != totals[testCase.figure] || (count == 0) != (testCase.figure == "") {
 					t.Errorf("expected only %q, got %v", testCase.figure, totals)
 				}

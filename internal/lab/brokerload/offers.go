@@ -36,7 +36,7 @@ func (s *session) addGuesses(offer *signaling.Offer) {
 	offer.Descriptor.Guesses = carrier.Guesses{FirstPort: 20000, Stride: 8, Count: count, AddressProof: proof.Marshal()}
 }
 
-// startOffer sends offer in the background. The caller and onResult hold g.mutex.
+// startOffer sends offer in the background. onResult runs in the executor.
 func (g *generator) startOffer(s *session, offer signaling.Offer, onResult func(offerResult)) {
 	record := offerRecord{id: offer.ID, start: g.getTime(), kind: offer.Kind, class: s.class}
 	g.pendingOffers[offer.ID] = nil
@@ -45,9 +45,7 @@ func (g *generator) startOffer(s *session, offer signaling.Offer, onResult func(
 		s.addGuesses(&offer)
 		answer, err := s.protocol.SendOffer(g.ctx, offer)
 		record.end = g.getTime()
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		onResult(offerResult{answer, err, g.finishOffer(s, record, answer, err)})
+		g.executor.post(func() { onResult(offerResult{answer, err, g.finishOffer(s, record, answer, err)}) })
 	}()
 }
 

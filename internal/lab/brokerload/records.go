@@ -96,8 +96,6 @@ func (g *generator) countPoll(r *relay, isDelayed, isRefused, isFailed bool) {
 
 // sampleGauges adds to the mean of each gauge in the windows that contain sampleTime.
 func (g *generator) sampleGauges(sampleTime time.Duration) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	used, _ := resources.ReadProcess(os.Getpid()) // Without /proc the figure is 0.
 	defer func() { g.lastCPUSeconds = used.CPUSeconds }()
 	for _, window := range g.scenario.Windows {

@@ -55,7 +55,7 @@ type relay struct {
 	handed     []*match
 	receivedAt time.Time
 
-	// generator.mutex guards the fields below.
+	// Only the executor uses the fields below.
 	isDead, hasWrongClass bool
 	matches               []*match
 	// newAnswers and outcomes wait for the next poll.
@@ -65,7 +65,7 @@ type relay struct {
 	interruptFullPoll context.CancelFunc
 }
 
-// match is one offer handed to one relay. generator.mutex guards its fields.
+// match is one offer handed to one relay.
 type match struct {
 	id    signaling.MatchID
 	token token.Match
@@ -80,7 +80,7 @@ type match struct {
 	isAbandoned bool
 }
 
-// startRelay starts one relay of the population, or of a flood. The caller holds g.mutex.
+// startRelay starts one relay of the population, or of a flood.
 func (g *generator) startRelay(isFlood bool) {
 	settings := g.scenario.Relays
 	r := &relay{generator: g, index: g.relayCount, address: g.random.drawRelayAddress(), class: g.random.drawClass(settings.ClassMix), answerDelay: settings.AnswerDelay, isFlood: isFlood}
@@ -111,7 +111,7 @@ func (g *generator) startRelay(isFlood bool) {
 	}
 	if settings.HalfLife > 0 && !isFlood {
 		isSilent := g.random.drawBool(settings.SilentShare)
-		g.runLockedAfter(g.random.drawLifetime(time.Duration(float64(settings.HalfLife)/math.Ln2)), func() {
+		g.runAfter(g.random.drawLifetime(time.Duration(float64(settings.HalfLife)/math.Ln2)), func() {
 			if g.removeRelay(r, isSilent) {
 				g.startRelay(false)
 			}
@@ -123,7 +123,7 @@ func (g *generator) startRelay(isFlood bool) {
 func (r *relay) run() { relaycore.RunPollLoop(r.ctx, r, r) }
 
 // removeRelay reports whether the relay was alive. A silent relay's poll stays
-// held. The caller holds g.mutex.
+// held.
 func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 	if r.isDead {
 		return false
@@ -139,14 +139,14 @@ func (g *generator) removeRelay(r *relay, isSilent bool) bool {
 	}
 	for _, lost := range slices.Clone(r.matches) {
 		if owner := lost.session; owner != nil {
-			g.runLockedAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost, isSilent) })
+			g.runAfter(detectionDelay, func() { g.handleMatchLoss(owner, lost, isSilent) })
 		}
 		g.releaseSlot(lost)
 	}
 	return true
 }
 
-// releaseSlot is idempotent. The caller holds g.mutex.
+// releaseSlot is idempotent.
 func (g *generator) releaseSlot(released *match) {
 	r := released.relay
 	if index := slices.Index(r.matches, released); index >= 0 {
@@ -161,19 +161,22 @@ func (g *generator) releaseSlot(released *match) {
 	}
 }
 
-// retestClass does what a relay does after a match that does not connect. The caller holds g.mutex.
+// retestClass does what a relay does after a match that does not connect.
 func (g *generator) retestClass(r *relay) {
 	if r.hasWrongClass {
 		r.hasWrongClass = false
-		g.runLockedAfter(retestDelay, func() { r.protocol.SetClass(r.class, nil) })
+		g.runAfter(retestDelay, func() { r.protocol.SetClass(r.class, nil) })
 	}
 }
 
 // PrepareStep implements relaycore.PollHost.
-func (r *relay) PrepareStep(interrupt context.CancelFunc) relaycore.PollStep {
+func (r *relay) PrepareStep(interrupt context.CancelFunc) (step relaycore.PollStep) {
+	r.generator.executor.call(func() { step = r.makeStep(interrupt) })
+	return step
+}
+
+func (r *relay) makeStep(interrupt context.CancelFunc) relaycore.PollStep {
 	g := r.generator
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	if r.isDead {
 		r.disconnect()
 		return relaycore.PollStep{Pause: context.Cause}
@@ -200,18 +203,18 @@ func (*relay) LogEvent(string, ...any) {}
 
 // CancelMatches implements relaycore.PollHost.
 func (r *relay) CancelMatches(cancelled []signaling.MatchID) {
-	if len(cancelled) == 0 {
-		return
+	if len(cancelled) > 0 {
+		r.generator.executor.post(func() { r.generator.cancelMatches(r, cancelled) })
 	}
-	g := r.generator
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+}
+
+func (g *generator) cancelMatches(r *relay, cancelled []signaling.MatchID) {
 	for _, held := range slices.Clone(r.matches) {
 		if slices.Contains(cancelled, held.id) {
 			held.isCancelled = true
 			if owner := held.session; owner != nil {
 				g.counts.cancelledWinners++
-				g.runLockedAfter(0, func() { g.handleMatchLoss(owner, held, false) })
+				g.runAfter(0, func() { g.handleMatchLoss(owner, held, false) })
 			}
 			g.releaseSlot(held)
 		}
@@ -220,15 +223,16 @@ func (r *relay) CancelMatches(cancelled []signaling.MatchID) {
 
 // AcceptOffers implements relaycore.PollHost.
 func (r *relay) AcceptOffers(result signaling.PollResult) (declined []signaling.RelayOffer) {
-	if !sleep(r.ctx, r.answerDelay) {
-		return nil
+	if handed, receivedAt := r.handed, r.receivedAt; sleep(r.ctx, r.answerDelay) {
+		r.generator.executor.post(func() { r.generator.answerOffers(r, result.Offers, handed, receivedAt) })
 	}
-	g := r.generator
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for index, offer := range result.Offers {
-		request, answered := readAnnotation(offer.Descriptor), r.handed[index]
-		reply := annotation{offerID: request.offerID, nanoseconds: int64(time.Since(r.receivedAt)), class: r.class, isFlood: r.isFlood}
+	return nil
+}
+
+func (g *generator) answerOffers(r *relay, offers []signaling.RelayOffer, handed []*match, receivedAt time.Time) {
+	for index, offer := range offers {
+		request, answered := readAnnotation(offer.Descriptor), handed[index]
+		reply := annotation{offerID: request.offerID, nanoseconds: int64(time.Since(receivedAt)), class: r.class, isFlood: r.isFlood}
 		answer := signaling.RelayAnswer{Offer: offer.Offer, Match: offer.Match, Descriptor: reply.makeDescriptor(r.address)}
 		r.newAnswers = append(r.newAnswers, answer)
 		switch {
@@ -237,10 +241,9 @@ func (r *relay) AcceptOffers(result signaling.PollResult) (declined []signaling.
 		case request.holdTime == 0:
 			g.releaseSlot(answered)
 		default:
-			g.runLockedAfter(request.holdTime, func() { g.releaseSlot(answered) })
+			g.runAfter(request.holdTime, func() { g.releaseSlot(answered) })
 		}
 	}
-	return nil
 }
 
 // Register implements relaycore.PollSignaler.
@@ -267,7 +270,7 @@ func (r *relay) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollRe
 		result, err = r.protocol.Poll(ctx, poll)
 		g.heldPollCount.Add(-1)
 	}
-	r.receivedAt, r.handed = time.Now(), r.handed[:0]
+	r.receivedAt, r.handed = time.Now(), nil
 	offers := slices.Concat(result.Offers, result.Discarded)
 	for _, offer := range offers {
 		// The broker handed the poll out no earlier than it had both the poll and the offer.
@@ -282,11 +285,16 @@ func (r *relay) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollRe
 	if isRefused && r.isFlood {
 		refusal.RetryAfter = floodRetryDelay
 	}
+	handed, isFailed := r.handed, err != nil && !isRefused && ctx.Err() == nil
+	g.executor.post(func() {
+		g.countPoll(r, deliveryTime != sendTime, isRefused, isFailed)
+		g.recordAssignments(r, offers, handed)
+	})
+	return result, err
+}
 
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.countPoll(r, deliveryTime != sendTime, isRefused, err != nil && !isRefused && ctx.Err() == nil)
-	for index, handed := range r.handed {
+func (g *generator) recordAssignments(r *relay, offers []signaling.RelayOffer, matches []*match) {
+	for index, handed := range matches {
 		g.matches, handed.assignedAt = append(g.matches, handed), g.getTime()
 		if handed.hasSlot = !r.isDead; handed.hasSlot {
 			r.matches = append(r.matches, handed)
@@ -295,12 +303,11 @@ func (r *relay) Poll(ctx context.Context, poll signaling.Poll) (signaling.PollRe
 			g.pendingOffers[offers[index].Offer] = append(assignments, handed)
 		}
 	}
-	return result, err
 }
 
 // scheduleRepost posts answer again until its client connects or setupTimeout passes.
 func (g *generator) scheduleRepost(answered *match, answer signaling.RelayAnswer) {
-	g.runLockedAfter(signaling.AnswerRepostInterval, func() {
+	g.runAfter(signaling.AnswerRepostInterval, func() {
 		switch r := answered.relay; {
 		case answered.session != nil || answered.endTime != 0 || !answered.hasSlot:
 		case g.getTime()-answered.assignedAt > setupTimeout:

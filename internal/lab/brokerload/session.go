@@ -60,8 +60,7 @@ type clientProtocol interface {
 }
 
 // session is one client, which keeps a stream open once it has connected. Between offers it has a
-// timer and no goroutine, since a surge leaves most of a million waiting. generator.mutex
-// guards its fields.
+// timer and no goroutine, since a surge leaves most of a million waiting.
 type session struct {
 	protocol clientProtocol
 	address  netip.Addr
@@ -123,7 +122,7 @@ func (s sessionState) listFigures() (names []string) {
 	return names
 }
 
-// newSession draws a client. The caller holds g.mutex.
+// newSession draws a client.
 func (g *generator) newSession(isBenchmark bool) *session {
 	settings := g.scenario.Clients
 	s := &session{
@@ -154,7 +153,7 @@ func (s *session) needsOpenRelay() bool {
 	return s.class == nat.Symmetric && s.guessMethod == nat.MethodNone
 }
 
-// startSession starts a client that retries until it is served. The caller holds g.mutex.
+// startSession starts a client that retries until it is served.
 func (g *generator) startSession() {
 	s, config := g.newSession(false), policy.Config{MaxMatches: 1, IdleTimeout: time.Hour, Seed: g.random.Uint64()}
 	if s.needsSpare {
@@ -220,7 +219,7 @@ func (g *generator) schedulePolicy(s *session, now time.Duration, deadline time.
 		delay = min(delay, s.retryAt-now)
 	}
 	if s.timer == nil {
-		s.timer = g.runLockedAfter(delay, func() { g.runPolicy(s) })
+		s.timer = g.runAfter(delay, func() { g.runPolicy(s) })
 	} else {
 		s.timer.Reset(delay)
 	}
@@ -346,15 +345,15 @@ func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult
 		if g.counts.failedMatches++; m.matched != nil {
 			g.retestClass(m.matched.relay)
 		}
-		g.runLockedAfter(signaling.OverdueAge, func() { s.statedClass = s.class })
-		g.runLockedAfter(connectTimeout+allowance, fail)
+		g.runAfter(signaling.OverdueAge, func() { s.statedClass = s.class })
+		g.runAfter(connectTimeout+allowance, fail)
 		return
 	}
 	g.counts.carriedMatches++
 	g.endWait(s)
-	g.runLockedAfter(model.duration, func() {
+	g.runAfter(model.duration, func() {
 		if !isLive() {
-			g.runLockedAfter(connectTimeout-model.duration, fail)
+			g.runAfter(connectTimeout-model.duration, fail)
 		} else if !m.isEnded {
 			m.isOpen, m.matched.session = true, s
 			g.handleEvent(s, policy.CarrierOpened{Match: m.id})
@@ -398,7 +397,7 @@ func (g *generator) endMatch(s *session, m *sessionMatch, failure *policy.Failur
 	g.endPath(s, m, policy.PathClosed)
 }
 
-// handleMatchLoss is the session noticing that a match is gone. The caller holds g.mutex.
+// handleMatchLoss is the session noticing that a match is gone.
 func (g *generator) handleMatchLoss(s *session, lost *match, isSilent bool) {
 	index := slices.IndexFunc(s.matches, func(m *sessionMatch) bool { return m.matched == lost })
 	if index < 0 {
@@ -415,7 +414,7 @@ func (g *generator) handleMatchLoss(s *session, lost *match, isSilent bool) {
 // scheduleSessionEnd replaces the session with a new one. A session that is
 // waiting for a relay stays, so that its wait is measured in full.
 func (g *generator) scheduleSessionEnd(s *session, delay time.Duration) {
-	g.runLockedAfter(delay, func() {
+	g.runAfter(delay, func() {
 		if s.waitIndex >= 0 {
 			g.scheduleSessionEnd(s, history.ReconnectWindow)
 		} else if !s.isEnded {
