@@ -8,10 +8,8 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -21,18 +19,15 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-// startTimeout bounds the start of a bridge process on a loaded host.
-const startTimeout = 15 * time.Second
-
 // bridgeCluster is one bridge process, or an ingress and an owner.
 type bridgeCluster struct {
-	processes        process.Group
+	processes        launcher.Cluster
 	ports            deployment.PortAllocator
 	directory        *directory.Directory
 	roots            *x509.CertPool
@@ -67,21 +62,19 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 		},
 		TakesSessions: func() bool { return false }, CountDrop: func() {},
 	})
+	c.processes.Binary, c.processes.LogDirectory = options.Binary, stateDirectory
 	for _, node := range spec.Bridges[:bridgeCount] {
-		command := exec.Command(options.Binary, "bridge", "--config", generated.GetConfigPath(node.Name))
-		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(options.Cores)), os.Stderr
-		if _, err := c.processes.Start(process.Entry{Role: "bridge", Name: node.Name}, command, nil); err != nil {
+		description := launcher.NewNode("bridge", node.Name, generated.GetConfigPath(node.Name))
+		description.Environment = []string{"GOMAXPROCS=" + strconv.Itoa(options.Cores)}
+		description.OnLine = func(line []byte) { fmt.Fprintf(os.Stderr, "%s\n", line) }
+		child, err := c.processes.StartNode(description)
+		if err == nil {
+			err = c.processes.WaitUntilReady(ctx, child, generated.GetConfigPath(node.Name), nil)
+		}
+		if err != nil {
 			return err
 		}
-		address := node.Settings["metrics_listen"].(string)
-		c.metricsAddresses = append(c.metricsAddresses, address)
-		for deadline := time.Now().Add(startTimeout); ; time.Sleep(20 * time.Millisecond) {
-			if sample, err := fetchUsage(ctx, address); sample.isReady {
-				break
-			} else if time.Now().After(deadline) || ctx.Err() != nil {
-				return errors.Join(fmt.Errorf("%s is not ready after %v", node.Name, startTimeout), err)
-			}
-		}
+		c.metricsAddresses = append(c.metricsAddresses, node.Settings["metrics_listen"].(string))
 	}
 	return nil
 }
@@ -106,7 +99,6 @@ func (c *bridgeCluster) dialCarrier(ctx context.Context, isLinked bool) (carrier
 // usage is a bridge process's own account of its resources.
 type usage struct {
 	cpuSeconds, residentBytes float64
-	isReady                   bool
 }
 
 func (c *bridgeCluster) sampleUsage(ctx context.Context) (samples []usage, err error) {
@@ -136,6 +128,6 @@ func fetchUsage(ctx context.Context, address string) (usage, error) {
 		err = errors.Join(err, fmt.Errorf("the bridge has no metric %s", name))
 		return 0
 	}
-	sample := usage{getValue("process_cpu_seconds_total"), getValue("process_resident_memory_bytes"), getValue("pathfrost_ready") == 1}
+	sample := usage{getValue("process_cpu_seconds_total"), getValue("process_resident_memory_bytes")}
 	return sample, err
 }

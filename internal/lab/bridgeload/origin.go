@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/lab/payload"
 )
 
 const (
@@ -51,8 +53,7 @@ type traffic struct {
 }
 
 func newTraffic(reportFailure func(error)) *traffic {
-	pattern := make([]byte, patternPeriod)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(pattern)
+	pattern := payload.New(0, false).Generate(nil, 0, patternPeriod)
 	return &traffic{pattern: append(pattern, pattern[:maxChunkSize]...), reportFailure: reportFailure}
 }
 
