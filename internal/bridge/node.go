@@ -100,6 +100,7 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	if err != nil {
 		return err
 	}
+	roleTelemetry.AddReadinessCheck(member.CheckMembership)
 	if role := member.View().Self.Role; role != cluster.RoleBridge {
 		return fmt.Errorf("state_directory: node %s is a %s, not a bridge", member.Name(), role)
 	}

@@ -39,8 +39,11 @@ type ingressCarrier struct {
 	conn   carrier.Conn
 	socket *batch.Conn
 	match  *matchEntry
-	// sentCount counts datagrams since the last overload sample.
-	sentCount atomic.Int64
+	// sentBytes counts since the last maintenance. offeredRate and pacingRate, in bytes per
+	// second, belong to the maintenance goroutine.
+	sentBytes   atomic.Int64
+	offeredRate float64
+	pacingRate  int
 
 	// channels and isUsed belong to the carrier's goroutine. channels holds those that
 	// are open and the last few that have closed.
@@ -268,7 +271,11 @@ func (c *ingressChannel) Close(closeSignal []byte) {
 
 // WriteDatagrams sends datagrams to the client.
 func (c *ingressChannel) WriteDatagrams(datagrams [][]byte) error {
-	c.carrier.sentCount.Add(int64(len(datagrams)))
+	byteCount := 0
+	for _, datagram := range datagrams {
+		byteCount += len(datagram)
+	}
+	c.carrier.sentBytes.Add(int64(byteCount))
 	return c.carrier.conn.WriteDatagrams(datagrams)
 }
 

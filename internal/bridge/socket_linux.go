@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"math"
 	"net"
 	"time"
 
@@ -15,11 +16,21 @@ func setReceiveLowWater(socket net.Conn, byteCount int) {
 	batch.ControlSocket(socket, func(descriptor int) { _ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount) })
 }
 
+// setPacingRate caps what the kernel sends on socket, retransmissions included. 0 removes the cap.
+func setPacingRate(socket net.Conn, bytesPerSecond int) {
+	if bytesPerSecond == 0 || bytesPerSecond > math.MaxInt32 {
+		bytesPerSecond = -1
+	}
+	batch.ControlSocket(socket, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
+	})
+}
+
 func readTCPCounters(socket net.Conn) (counters tcpCounters, isKnown bool) {
 	batch.ControlSocket(socket, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			queueDelay := (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
-			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans, info.Bytes_acked}, true
+			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans, info.Delivered, info.Bytes_sent}, true
 		}
 	})
 	return counters, isKnown

@@ -8,4 +8,6 @@ import "net"
 
 func setReceiveLowWater(net.Conn, int) {}
 
+func setPacingRate(net.Conn, int) {}
+
 func readTCPCounters(net.Conn) (_ tcpCounters, isKnown bool) { return tcpCounters{}, false }

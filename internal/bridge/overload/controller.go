@@ -1,33 +1,47 @@
 // Package overload decides whether a bridge node is its sessions' bottleneck, and
-// the rate to which each session is then held. It does no I/O and reads no clock:
-// the node passes it one Sample about every second.
+// the rate to which each session is then held. It does no I/O and reads no clock.
+// journal/bridge-overload.md has the measurements.
 package overload
 
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 const (
-	// entrySampleCount congested samples in a row start an overload, so one pause does not.
+	// entrySampleCount bad samples in a row start an overload, so one pause does not.
 	entrySampleCount = 2
-	// exitSampleCount samples in a row without congestion or a limited session end it.
-	exitSampleCount = 5
-	// drainFactor is the share of the capacity that is sent while queues drain.
-	drainFactor = 0.85
-	// Congestion that outlasts drainSampleCount samples at the reduced rate has another
-	// cause, such as other traffic or processes. The rate then grows by competeFactor.
-	drainSampleCount = 10
-	competeFactor    = 1.05
-	// Without congestion the rate grows by growthStep more with each sample. After
-	// probeSampleCount it is well above the old capacity, and grows by recoveryFactor.
-	growthStep       = 0.01
-	probeSampleCount = 8
-	recoveryFactor   = 2
-	// A session below shortfallFactor of its share is bounded by something else, and so is
-	// a node below saturationFactor of its target.
-	shortfallFactor  = 0.8
-	saturationFactor = 0.92
+	// An overload ends after exitDelay without a bad sample or a flow near the share.
+	exitDelay = 5 * time.Second
+	// A flow is near the share at 1/headroomFactor of it.
+	headroomFactor = 2
+
+	// The first share is entryFactor of what the link delivered, since by then sessions have
+	// queued their bytes on two carriers each.
+	entryFactor = 0.35
+	// The share falls by cutFactor at most once in minCutInterval and one queue delay.
+	cutFactor      = 0.8
+	minCutInterval = 300 * time.Millisecond
+	// Queued bytes keep the link full for about backlogDuration, and a share below the
+	// first would only starve the streams that wait for them.
+	backlogDuration = 5 * time.Second
+	// Congested samples less than episodeGap apart form one episode.
+	episodeGap = 1500 * time.Millisecond
+	// Congestion that outlasts cutDuration is caused by other traffic. The node then stops
+	// yielding to it, and tries cutting again once in cutPeriod.
+	cutDuration = 15 * time.Second
+	cutPeriod   = time.Minute
+
+	// Each second without congestion, the share grows by recoveryFactor up to safeFactor
+	// of the share that last congested the link. From there it grows by probeStep more each
+	// second, and after probeCount seconds the capacity has evidently risen: it grows
+	// by recoveryFactor again.
+	recoveryFactor = 1.3
+	safeFactor     = 0.85
+	probeStep      = 0.01
+	probeCount     = 8
+
 	// MinShare, in bytes per second, keeps every session making progress.
 	MinShare = 1500
 )
@@ -40,68 +54,124 @@ type Flow struct {
 	IsBacklogged bool
 }
 
-// Sample is the state of a node over one interval.
-type Sample struct {
-	// IsCongested is the result of IsStarved or IsLinkCongested.
-	IsCongested bool
-	Flows       []Flow
+// Limit is a Controller's decision. The zero value means that the node is not overloaded.
+type Limit struct {
+	// Share caps each session, in bytes per second.
+	Share float64
+	// IsLink is true if the link has been congested during this overload.
+	IsLink bool
+	// HasBacklog is true while the bytes that were queued before the overload drain.
+	HasBacklog bool
 }
 
 // Controller holds a node's output just below its capacity, in max-min fair shares:
 // all sessions have one limit, so those that need less are not affected. The zero value
 // is not overloaded. It is not safe for concurrent use.
 type Controller struct {
-	// share is 0 unless the node is overloaded, and target is then the sum of all rates.
-	share, target, lastDelivered float64
+	limit Limit
 	// The counts are of consecutive samples.
-	congestedCount, clearCount, unlimitedCount int
+	shortfallCount, starvedCount, probedCount int
+	// ceiling is the share at the start of the last episode.
+	ceiling                                              float64
+	episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
+	// measured holds, newest first, the share at which each sample's hops would have filled the link.
+	measured [2 * entrySampleCount]float64
+	// maxHopRate is the highest Hop.OfferedRate since the last AddNodeSample.
+	maxHopRate float64
 }
 
-// AddSample returns the limit for each session in bytes per second, or 0 if the node
-// is not overloaded.
-func (c *Controller) AddSample(sample Sample) float64 {
-	if sample.IsCongested {
-		c.congestedCount, c.clearCount = c.congestedCount+1, 0
-	} else {
-		c.congestedCount, c.clearCount = 0, c.clearCount+1
+// GetLimit returns the current decision.
+func (c *Controller) GetLimit() Limit { return c.limit }
+
+// AddLinkSample takes one Hop for each of some busy relays, several times a second. It
+// must act within a few round trips: TCP's timeouts double for as long as loss is heavy.
+func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
+	var offered, delivered float64
+	var queueDelay time.Duration
+	demands := make([]float64, len(hops))
+	for index, hop := range hops {
+		demands[index], offered, delivered = hop.OfferedRate, offered+hop.OfferedRate, delivered+hop.DeliveredRate
+		c.maxHopRate, queueDelay = max(c.maxHopRate, hop.OfferedRate), queueDelay+hop.QueueDelay/time.Duration(len(hops))
 	}
-	isEntering := c.share == 0
-	if isEntering && c.congestedCount < entrySampleCount {
-		return 0
+	if c.clearAt.IsZero() {
+		c.clearAt = now
 	}
-	// A session's demand is its rate, unless this node is what holds it back.
-	var delivered float64
-	demands, isLimiting := make([]float64, len(sample.Flows)), false
-	for index, flow := range sample.Flows {
-		delivered += flow.Rate
-		if demands[index] = flow.Rate; flow.IsBacklogged && flow.Rate >= shortfallFactor*c.share {
-			demands[index], isLimiting = math.Inf(1), true
+	// Deliveries pause while a queue builds, so one low measurement means little.
+	copy(c.measured[1:], c.measured[:])
+	c.measured[0] = computeShare(demands, delivered)
+	measured := slices.Max(c.measured[:entrySampleCount])
+	if !isLinkCongested(hops) {
+		c.clearAt, c.shortfallCount = now, 0
+		return
+	}
+	if c.shortfallCount++; delivered >= cutFactor*offered {
+		c.shortfallCount = 0
+	}
+	// After a pause of the host, delays look long but the link delivers all that is offered.
+	isConfirmed := c.shortfallCount >= entrySampleCount || now.Sub(c.clearAt) >= episodeGap
+	switch {
+	case isConfirmed && (!c.limit.IsLink || slices.Max(c.measured[:]) < c.limit.Share/headroomFactor && !c.isCompeting(now)):
+		c.limit, c.ceiling = Limit{entryFactor * measured, true, true}, measured
+		c.episodeAt, c.cutAt = now, now
+	case !c.limit.IsLink:
+		return
+	case now.Sub(c.congestedAt) >= episodeGap:
+		// Well below the ceiling, the cause is more likely a late retransmission.
+		c.episodeAt, c.ceiling = now, max(c.limit.Share, cutFactor*c.ceiling)
+	}
+	c.congestedAt, c.lastNeededAt, c.probedCount = now, now, 0
+	if !c.isCompeting(now) && now.Sub(c.cutAt) >= minCutInterval+queueDelay {
+		floor := entryFactor * c.ceiling * math.Pow(cutFactor, max(now.Sub(c.episodeAt)-backlogDuration, 0).Seconds())
+		c.limit.Share, c.cutAt = max(cutFactor*c.limit.Share, min(c.limit.Share, floor)), now
+	}
+	c.limit.Share = max(c.limit.Share, MinShare)
+}
+
+func (c *Controller) isCompeting(now time.Time) bool {
+	return now.Sub(c.congestedAt) < episodeGap && now.Sub(c.episodeAt)%cutPeriod >= cutDuration
+}
+
+// AddNodeSample takes the result of IsStarved and the node's sessions, once a second.
+func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) {
+	maxRate, backloggedSum, backloggedCount := c.maxHopRate, 0.0, 0.0
+	for _, flow := range flows {
+		if maxRate = max(maxRate, flow.Rate); flow.IsBacklogged {
+			backloggedSum, backloggedCount = backloggedSum+flow.Rate, backloggedCount+1
 		}
 	}
-	if c.unlimitedCount++; sample.IsCongested || isLimiting {
-		c.unlimitedCount = 0
+	if c.maxHopRate, c.starvedCount = 0, c.starvedCount+1; !isStarved {
+		c.starvedCount = 0
 	}
-	// One low sample is noise, and two show that the capacity is below the target.
-	higher := max(delivered, c.lastDelivered)
-	c.lastDelivered = delivered
+	c.limit.HasBacklog = c.limit.HasBacklog && now.Sub(c.congestedAt) < time.Second && now.Sub(c.episodeAt) < backlogDuration
+	share := c.limit.Share
+	if share == 0 && c.starvedCount < entrySampleCount {
+		return
+	}
+	isLimiting := headroomFactor*maxRate > share
+	if isStarved || isLimiting {
+		c.lastNeededAt = now
+	}
 	switch {
-	case c.unlimitedCount >= exitSampleCount:
+	case now.Sub(c.lastNeededAt) >= exitDelay:
 		*c = Controller{}
-		return 0
-	case c.clearCount > probeSampleCount:
-		c.target *= recoveryFactor
-	case !sample.IsCongested:
-		c.target *= 1 + growthStep*float64(c.clearCount)
-	case isEntering, c.congestedCount == 1:
-		c.target = drainFactor * delivered
-	case higher < saturationFactor*c.target:
-		c.target, c.congestedCount = drainFactor*higher, 1
-	case c.congestedCount > drainSampleCount:
-		c.target *= competeFactor
+		return
+	case share == 0:
+		share = headroomFactor * maxRate
+	case isStarved && !c.limit.IsLink, c.isCompeting(now):
+		// Sending less would not free the resource, so only unequal shares are cut.
+		if backloggedCount > 0 {
+			share = max(headroomFactor*backloggedSum/backloggedCount, cutFactor*share)
+		}
+	case now.Sub(c.congestedAt) < episodeGap, !isLimiting:
+	case share < safeFactor*c.ceiling:
+		share = min(recoveryFactor*share, safeFactor*c.ceiling)
+	case c.limit.IsLink && c.probedCount < probeCount:
+		c.probedCount++
+		share *= 1 + probeStep*float64(c.probedCount)
+	default:
+		share *= recoveryFactor
 	}
-	c.target = max(c.target, MinShare)
-	c.share = max(computeShare(demands, c.target), MinShare)
-	return c.share
+	c.limit.Share = max(share, MinShare)
 }
 
 // computeShare returns the limit at which the demands add up to total. If they add up

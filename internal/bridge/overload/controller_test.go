@@ -9,96 +9,114 @@ import (
 	"pgregory.net/rapid"
 )
 
-// bottleneck is a fluid model of a queue that its sessions share in proportion to
-// their weights, which may be very unequal.
-type bottleneck struct {
+const step = 100 * time.Millisecond
+
+// simulation is a fluid model of a link with one carrier for each session. It drops what
+// exceeds bufferDuration, from all sessions in proportion to what they send.
+type simulation struct {
+	controller            Controller
+	now                   time.Time
 	capacity, queuedBytes float64
-	demands, weights      []float64
-	// isAlwaysCongested models another process or flow that keeps the queue full.
-	isAlwaysCongested bool
+	bufferDuration        time.Duration
+	demands               []float64
+	// isShared models other traffic that keeps the queue full and takes no capacity.
+	isShared, isStarved bool
 }
 
-// runSecond returns what the node observes in one second under share.
-func (b *bottleneck) runSecond(share float64) (sample Sample, delivered float64) {
-	offered, offeredSum := slices.Clone(b.demands), 0.0
-	for index := range offered {
-		if share > 0 {
-			offered[index] = min(offered[index], share)
-		}
-		offeredSum += offered[index]
-	}
-	delivered = min(b.capacity, offeredSum+b.queuedBytes)
-	b.queuedBytes = min(b.queuedBytes+offeredSum-delivered, b.capacity)
-	// Bisect for the rate per unit of weight at which the sessions fill the link.
-	low, high := 0.0, b.capacity
-	getRate := func(index int, level float64) float64 { return min(offered[index], level*b.weights[index]) }
-	for range 50 {
-		level, sum := (low+high)/2, 0.0
-		for index := range offered {
-			sum += getRate(index, level)
-		}
-		if sum > delivered {
-			high = level
-		} else {
-			low = level
-		}
-	}
-	for index, demand := range b.demands {
-		sample.Flows = append(sample.Flows, Flow{Rate: getRate(index, low), IsBacklogged: getRate(index, low) < demand})
-	}
-	sample.IsCongested = b.isAlwaysCongested || b.queuedBytes > maxQueueDelay.Seconds()*b.capacity
-	return sample, delivered
+// outcome holds means over a run.
+type outcome struct {
+	rates               []float64
+	use, congestedShare float64
 }
 
-func TestSharesAreMaxMinFairAndFillTheCapacity(t *testing.T) {
+func (s *simulation) run(duration time.Duration) outcome {
+	result, stepCount := outcome{rates: make([]float64, len(s.demands))}, int(duration/step)
+	for index := range stepCount {
+		offered, offeredSum := slices.Clone(s.demands), 0.0
+		for session := range offered {
+			if share := s.controller.GetLimit().Share; share > 0 {
+				offered[session] = min(offered[session], share)
+			}
+			offeredSum += offered[session]
+		}
+		delivered := min(s.capacity, offeredSum+s.queuedBytes/step.Seconds())
+		s.queuedBytes += (offeredSum - delivered) * step.Seconds()
+		droppedBytes := max(s.queuedBytes-s.capacity*s.bufferDuration.Seconds(), 0)
+		s.queuedBytes -= droppedBytes
+		hop := Hop{QueueDelay: time.Duration(s.queuedBytes / s.capacity * float64(time.Second)), LossShare: droppedBytes / step.Seconds() / offeredSum}
+		if s.isShared {
+			hop.QueueDelay = max(hop.QueueDelay, 2*maxQueueDelay)
+		}
+		var hops []Hop
+		var flows []Flow
+		for session, rate := range offered {
+			hop.OfferedRate, hop.DeliveredRate = rate, rate*delivered/offeredSum
+			hops, flows = append(hops, hop), append(flows, Flow{hop.DeliveredRate, rate < s.demands[session] || delivered < offeredSum})
+			result.rates[session] += hop.DeliveredRate / float64(stepCount)
+		}
+		if result.use += delivered / s.capacity / float64(stepCount); isLinkCongested(hops) {
+			result.congestedShare += 1 / float64(stepCount)
+		}
+		if s.now = s.now.Add(step); !s.isStarved {
+			s.controller.AddLinkSample(s.now, hops)
+		}
+		if index%10 == 9 {
+			s.controller.AddNodeSample(s.now, s.isStarved, flows)
+		}
+	}
+	return result
+}
+
+func drawSimulation(t *rapid.T) (_ *simulation, totalDemand float64) {
+	s := &simulation{now: time.Unix(0, 0), demands: rapid.SliceOfN(rapid.Float64Range(5e4, 1e7), MinRelayCount, 60).Draw(t, "demands")}
+	s.bufferDuration = time.Duration(rapid.IntRange(20, 1000).Draw(t, "bufferMilliseconds")) * time.Millisecond
+	for _, demand := range s.demands {
+		totalDemand += demand
+	}
+	return s, totalDemand
+}
+
+func TestCongestedLinkIsSharedFairlyAndReleased(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b := &bottleneck{demands: rapid.SliceOfN(rapid.Float64Range(2e4, 1e7), 5, 60).Draw(t, "demands"), isAlwaysCongested: rapid.Bool().Draw(t, "isAlwaysCongested")}
-		b.weights = rapid.SliceOfN(rapid.Float64Range(1, 100), len(b.demands), len(b.demands)).Draw(t, "weights")
-		var totalDemand, share float64
-		for _, demand := range b.demands {
-			totalDemand += demand
-		}
-		var controller Controller
+		s, totalDemand := drawSimulation(t)
 		for _, fraction := range rapid.SliceOfN(rapid.Float64Range(0.1, 0.7), 2, 2).Draw(t, "capacities") {
-			b.capacity, b.queuedBytes = fraction*totalDemand, 0
-			fairShare := computeShare(slices.Clone(b.demands), b.capacity)
-			var deliveredSum, queuedSum float64
-			rateSums := make([]float64, len(b.demands))
-			for second := range 100 {
-				sample, delivered := b.runSecond(share)
-				if share = controller.AddSample(sample); second < 50 {
-					continue
-				}
-				deliveredSum, queuedSum = deliveredSum+delivered, queuedSum+b.queuedBytes
-				for index, flow := range sample.Flows {
-					rateSums[index] += flow.Rate
+			s.capacity = fraction * totalDemand
+			s.run(time.Minute)
+			result, fairShare := s.run(2*time.Minute), computeShare(slices.Clone(s.demands), s.capacity)
+			for index, demand := range s.demands {
+				if expected := min(demand, fairShare); result.rates[index] < 0.6*expected {
+					t.Fatalf("session %d got %.0f B/s, and its fair share is %.0f", index, result.rates[index], expected)
 				}
 			}
-			for index, demand := range b.demands {
-				if rate, expected := rateSums[index]/50, min(demand, fairShare); rate < 0.5*expected {
-					t.Fatalf("session %d got %.0f B/s, and its fair share is %.0f", index, rate, expected)
-				}
-			}
-			if use, delay := deliveredSum/50/b.capacity, queuedSum/50/b.capacity; use < 0.85 || (delay > 0.15 && !b.isAlwaysCongested) {
-				t.Fatalf("%.0f%% of the capacity was used, with a mean queue of %.2f s", 100*use, delay)
+			if result.use < 0.8 || result.congestedShare > 0.25 {
+				t.Fatalf("%.0f%% of the capacity was used, and the link was congested %.0f%% of the time", 100*result.use, 100*result.congestedShare)
 			}
 		}
-		b.capacity, b.isAlwaysCongested = 2*totalDemand, false
-		for range 20 {
-			sample, _ := b.runSecond(share)
-			share = controller.AddSample(sample)
-		}
-		if share != 0 {
-			t.Fatalf("the share is still %.0f B/s after 20 s of spare capacity", share)
+		s.capacity = 2 * totalDemand
+		if s.run(time.Minute); s.controller.GetLimit() != (Limit{}) {
+			t.Fatalf("the limit is still %+v after a minute of spare capacity", s.controller.GetLimit())
 		}
 	})
 }
 
-func TestOneCongestedSampleIsNoOverload(t *testing.T) {
+func TestNodeDoesNotYieldToOtherTrafficOrProcesses(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, totalDemand := drawSimulation(t)
+		s.capacity, s.isStarved = totalDemand*rapid.Float64Range(0.1, 0.7).Draw(t, "capacity"), rapid.Bool().Draw(t, "isStarved")
+		s.isShared = !s.isStarved
+		if result := s.run(5 * time.Minute); result.use < 0.6 || (s.isStarved && result.use < 0.95) || s.controller.GetLimit().Share == 0 {
+			t.Fatalf("%.0f%% of the capacity was used, with the limit %+v", 100*result.use, s.controller.GetLimit())
+		}
+	})
+}
+
+func TestOneBadSampleIsNoOverload(t *testing.T) {
 	var controller Controller
 	for index := range 20 {
-		if share := controller.AddSample(Sample{IsCongested: index%2 == 0, Flows: []Flow{{1e6, true}}}); share != 0 {
-			t.Fatalf("the share is %v after sample %d", share, index)
+		now := time.Unix(int64(index), 0)
+		controller.AddLinkSample(now, slices.Repeat([]Hop{{LossShare: float64(index % 2), OfferedRate: 2e6, DeliveredRate: 1e6}}, 10))
+		if controller.AddNodeSample(now, index%2 == 0, []Flow{{1e6, true}}); controller.GetLimit() != (Limit{}) {
+			t.Fatalf("the limit is %+v after sample %d", controller.GetLimit(), index)
 		}
 	}
 }
@@ -109,20 +127,32 @@ func TestShareLeavesSmallDemandsWhole(t *testing.T) {
 	}
 }
 
+func TestRecentDelayIsRecoveredFromTheSmoothedOne(t *testing.T) {
+	const before, recent = time.Second, 200 * time.Millisecond
+	after := before
+	for acknowledgementCount := 1; acknowledgementCount < 10; acknowledgementCount++ {
+		after += (recent - after) / 8
+		if estimate := EstimateRecentDelay(before, after, 2*acknowledgementCount); (estimate - recent).Abs() > time.Millisecond {
+			t.Errorf("the estimate is %v after %d acknowledgements, expected %v", estimate, acknowledgementCount, recent)
+		}
+	}
+}
+
 func TestLinkIsBlamedOnlyForWhatMostRelaysSee(t *testing.T) {
-	clean, delayed, lossy := []Hop{{QueueDelay: 45 * time.Millisecond, LossShare: 0.02}}, []Hop{{QueueDelay: time.Second}}, []Hop{{LossShare: 0.5}}
+	clean, silent := []Hop{{QueueDelay: 45 * time.Millisecond, LossShare: 0.02, DeliveredRate: 1}}, []Hop{{QueueDelay: time.Second, LossShare: 1}}
+	delayed, lossy := []Hop{{QueueDelay: time.Second, DeliveredRate: 1}}, []Hop{{LossShare: 0.5, DeliveredRate: 1}}
 	for name, test := range map[string]struct {
 		hops        []Hop
 		isCongested bool
 	}{
 		"random loss":         {slices.Repeat(clean, 50), false},
-		"a few relays":        {slices.Repeat(delayed, minRelayCount-1), false},
+		"a few relays":        {slices.Repeat(delayed, MinRelayCount-1), false},
 		"some slow relays":    {slices.Concat(slices.Repeat(clean, 10), slices.Repeat(delayed, 10), lossy, lossy), false},
-		"vanished relays":     {slices.Concat(slices.Repeat([]Hop{{QueueDelay: time.Second, LossShare: 1, IsSilent: true}}, 50), slices.Repeat(clean, 5)), false},
+		"vanished relays":     {slices.Concat(slices.Repeat(silent, 50), slices.Repeat(clean, 5)), false},
 		"a long queue":        {slices.Concat(clean, slices.Repeat(delayed, 5)), true},
 		"a short, full queue": {slices.Concat(clean, clean, slices.Repeat(lossy, 5)), true},
 	} {
-		if IsLinkCongested(test.hops) != test.isCongested {
+		if isLinkCongested(test.hops) != test.isCongested {
 			t.Errorf("%s: expected %v", name, test.isCongested)
 		}
 	}

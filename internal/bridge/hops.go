@@ -1,0 +1,102 @@
+package bridge
+
+import (
+	"net"
+	"net/netip"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/bridge/overload"
+)
+
+const (
+	// A carrier is sampled from minSampledRate, in bytes per second.
+	// maxSampledHops bounds the system calls.
+	minSampledRate = 1200
+	maxSampledHops = 64
+	// A sample lasts until its hops have sent minSampleSegments, or until the next maintenance.
+	minSampleSegments = 60
+	// A carrier is paced at pacingFactor of the fair share plus pacingAllowance, in bytes
+	// per second, which leaves room for framing and probes.
+	pacingFactor    = 1.25
+	pacingAllowance = 1000
+)
+
+// tcpCounters is the kernel's view of a connection.
+type tcpCounters struct {
+	queueDelay                                    time.Duration
+	segmentCount, retransmitCount, deliveredCount uint32
+	sentBytes                                     uint64
+}
+
+// hopSampler follows the TCP connections of a few busy carriers. The zero value has none.
+type hopSampler struct {
+	carriers []*ingressCarrier
+	// previous holds the counters of carriers at sampledAt.
+	previous  []tcpCounters
+	sampledAt time.Time
+}
+
+// chooseHops updates each carrier's rate over interval, and follows busy ones of distinct relays.
+func (s *hopSampler) chooseHops(now time.Time, interval time.Duration, carriers []*ingressCarrier) {
+	*s = hopSampler{sampledAt: now}
+	relays := map[netip.Addr]bool{}
+	for _, candidate := range carriers {
+		candidate.offeredRate = float64(candidate.sentBytes.Swap(0)) / interval.Seconds()
+		if candidate.offeredRate < minSampledRate || len(relays) == maxSampledHops {
+			continue
+		}
+		source, _ := candidate.socket.RemoteAddr().(*net.TCPAddr)
+		if relay := source.AddrPort().Addr(); !relays[relay] {
+			relays[relay] = true
+			counters, _ := readTCPCounters(candidate.socket)
+			s.carriers, s.previous = append(s.carriers, candidate), append(s.previous, counters)
+		}
+	}
+}
+
+// sampleHops describes the hops since the last sample. Unless isFinal is set, it reports
+// false while they have sent too little to judge.
+func (s *hopSampler) sampleHops(now time.Time, isFinal bool) (hops []overload.Hop, isReady bool) {
+	if len(s.carriers) < overload.MinRelayCount {
+		return nil, isFinal
+	}
+	current, totalCount := make([]tcpCounters, len(s.carriers)), uint32(0)
+	for index, sampled := range s.carriers {
+		after, isKnown := readTCPCounters(sampled.socket)
+		if current[index] = after; !isKnown {
+			continue
+		}
+		before, segmentSize := s.previous[index], float64(after.sentBytes)/float64(max(after.segmentCount, 1))
+		segmentCount, deliveredCount := after.segmentCount-before.segmentCount, after.deliveredCount-before.deliveredCount
+		totalCount += segmentCount
+		hops = append(hops, overload.Hop{
+			QueueDelay:  overload.EstimateRecentDelay(before.queueDelay, after.queueDelay, int(deliveredCount)),
+			LossShare:   float64(after.retransmitCount-before.retransmitCount) / float64(max(segmentCount, 1)),
+			OfferedRate: sampled.offeredRate, DeliveredRate: segmentSize * float64(deliveredCount) / now.Sub(s.sampledAt).Seconds(),
+		})
+	}
+	if totalCount < minSampleSegments && !isFinal {
+		return nil, false
+	}
+	s.previous, s.sampledAt = current, now
+	return hops, true
+}
+
+// paceCarrier holds the carrier to limit in the kernel. A limit on sessions alone
+// would not reach bytes that are already queued, retransmissions or forwarded channels.
+func (c *ingressCarrier) paceCarrier(limit overload.Limit) {
+	pacingRate := 0
+	if limit.IsLink {
+		if c.pacingRate > 0 && c.offeredRate < minSampledRate {
+			return // An idle carrier's rate need not be current.
+		}
+		pacingRate = int(pacingFactor*limit.Share) + pacingAllowance
+		if limit.HasBacklog {
+			pacingRate /= 2 // Linux lets a connection that has waited for its window send at twice its rate.
+		}
+	}
+	if c.pacingRate != pacingRate {
+		c.pacingRate = pacingRate
+		setPacingRate(c.socket, pacingRate)
+	}
+}
