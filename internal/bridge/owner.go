@@ -92,7 +92,7 @@ func (n *node) getAdmissionStatus() path.Status {
 	switch {
 	case n.drainDeadline.Load() != nil:
 		return path.StatusDraining
-	case n.sessions.countSessions() >= n.config.MaxSessions-n.config.MaxSessions/50, n.capacity.getUsedPercent() >= newSessionThreshold:
+	case n.sessions.countSessions() >= n.config.MaxSessions-n.config.MaxSessions/50, n.capacity.getUsedPercent() >= newSessionThreshold, n.bufferBudget.IsShort():
 		return path.StatusOverloaded
 	}
 	return path.StatusAccepted
