@@ -87,6 +87,7 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	class := d.checkSTUN(ctx, fronts)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
 		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: fronts,
+		StateDirectory: config.StateDirectory, IsReadOnly: true,
 	})
 	defer dialer.Close()
 	for attemptCount := 1; ; attemptCount++ {
