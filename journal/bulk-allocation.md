@@ -56,3 +56,6 @@ over 50 s at the same rate (one run each).
   samples (0.43 and 1.28 s at `d565211`). Even duplicated chat had a median of 0.36 s, against 0.12 s with native relays, which
   pointed at the host and not at the product. With replacements spread over 9 s, 48 relays and a later scheduler (`59de05a`), p50 was
   0.13 s and p99 0.50 s over 676 samples. Those changes were not measured apart.
+
+## Afterwards
+The datagram transport removed extra carriers and this tuner. [client-policy.md](client-policy.md) has the trials that replaced it.
