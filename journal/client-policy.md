@@ -26,7 +26,7 @@ between the event and the decision; such actions are now withdrawn. 8,000 seeds 
 | `idle-replacement-cost`: bytes per second | 633 | 868, then 410 | No TLS per path. The 868 was a mistake: after the owner closed a dead relay's path, the client attached over that relay again and repeated padded probes. It now closes the match |
 | Silent loss without a spare, median stall of three seeds (CPU 69-84%) | 2.48, 2.51, 2.48 s | 1.74, 1.85, 1.79 s | The transport |
 | The same with the offer gathered in advance | | 1.64, 1.75, 1.69 s | One round trip to the STUN server |
-| `link-limited`: slots | 2.9 | 3.96, then 2.76 | See below |
+| `link-limited`: slots | 2.9 (over 50 s) | 3.96, then 2.76 | See below |
 | 8 downloads on a bridge with 2% of a core: matches | 51 | 31 | The overload notice and the budget |
 
 Of the 1.4 s without a byte after a silent loss, about 0.65 s is detection, 0.25 s the offer, 0.42 s the connection and 0.09 s the first data.

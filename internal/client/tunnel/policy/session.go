@@ -139,9 +139,10 @@ func (p *Policy) selectSessions() {
 		p.current = fallback
 	}
 	// An open of a session that once worked may have been dialed already, so it moves
-	// only to one that works.
+	// only to one that works, or whose owner has just answered its handshake.
+	isCurrentUsable := p.current.isHealthy() || (p.current.state == sessionStarting && p.current.owner != "")
 	for _, s := range p.sessions {
-		if s != p.current && s.observed.PendingOpenCount > 0 && (s.state == sessionStarting || (!s.isHealthy() && p.current.isHealthy())) {
+		if s != p.current && s.observed.PendingOpenCount > 0 && (s.state == sessionStarting || (!s.isHealthy() && isCurrentUsable)) {
 			p.addAction(MoveOpens{s.id})
 		}
 	}
