@@ -207,6 +207,17 @@ func TestLastNodeStillMatchesAndRefuses(t *testing.T) {
 			c.t.Errorf("match took %s, expected one more round trip than with a quorum", time.Since(startedAt))
 		}
 		client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		time.Sleep(30 * time.Second)
+		for _, reason := range []signaling.Reason{signaling.ReasonNoRelay, signaling.ReasonOverloaded} {
+			c.getNode(2).isMemoryShort.Store(reason == signaling.ReasonOverloaded)
+			startedAt = time.Now()
+			if client.requireRefusal(signaling.KindNew, reason); time.Since(startedAt) != 2*oneWayDelay {
+				c.t.Errorf("refusal %s of a node that has long been alone took %s, expected two network delays", reason, time.Since(startedAt))
+			}
+		}
+		c.getNode(2).isMemoryShort.Store(false)
+		c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: 2})
+		client.requireMatch(signaling.KindNew)
 	})
 }
 

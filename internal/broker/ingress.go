@@ -54,7 +54,11 @@ func (b *Broker) admitRequest(routed *matching.Request, responder longpoll.Respo
 	if reason := decision.Refusal.Reason; reason != signaling.ReasonNone {
 		b.metrics.admissionRefusals[r.job.Priority][reason].Inc()
 		b.metrics.refusalSeconds.Observe(b.readClock().Sub(r.job.ArrivedAt).Seconds())
-		responder.Respond(http.StatusOK, envelope.MakeBrokerRefusal(decision.Refusal, min(routed.ExclusiveDuration, decision.UnseenDuration)))
+		if routed.CoversOneCopy && decision.UnseenDuration > 0 {
+			responder.Respond(http.StatusOK, envelope.MakeRefusal(decision.Refusal))
+		} else {
+			responder.Respond(http.StatusOK, envelope.MakeBrokerRefusal(decision.Refusal, min(routed.ExclusiveDuration, decision.UnseenDuration)))
+		}
 	}
 }
 
@@ -123,7 +127,7 @@ func (b *Broker) sendOfferReply(result *matching.Result) {
 	r, keys, request, refusal := result.Offer.Context.(*sealedRequest), b.getKeys(), result.Offer.Request, result.Refusal
 	now := b.readClock()
 	b.admission.SettleDisclosure(r.grant, result.DisclosedCount, now)
-	reply := signaling.OfferReply{Refusal: refusal, Directory: keys.getNewerDirectory(request.DirectoryVersion), ExclusiveDuration: result.ExclusiveDuration}
+	reply := signaling.OfferReply{Refusal: refusal, Directory: keys.getNewerDirectory(request.DirectoryVersion), ExclusiveDuration: result.ExclusiveDuration, CoversOneCopy: result.CoversOneCopy}
 	if r.grant.HasTicket {
 		reply.Ticket = keys.tokens.IssueTicket(r.grant.Ticket)
 	}

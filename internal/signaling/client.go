@@ -153,7 +153,7 @@ func (o *offerCall) sendRequest(ctx context.Context, step ExchangeStep) (Exchang
 		return ExchangeReply{}, err
 	}
 	o.reply = reply
-	return ExchangeReply{HasAnswer: reply.Refusal.Reason == ReasonNone, Reason: reply.Refusal.Reason, ExclusiveDuration: reply.ExclusiveDuration},
+	return ExchangeReply{HasAnswer: reply.Refusal.Reason == ReasonNone, Reason: reply.Refusal.Reason, ExclusiveDuration: reply.ExclusiveDuration, CoversOneCopy: reply.CoversOneCopy},
 		c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
 }
 

@@ -90,8 +90,9 @@ type OfferReply struct {
 	Directory []byte
 	// WaitTicket keeps the client's position among those that wait for a slot.
 	WaitTicket []byte
-	// ExclusiveDuration is described at ExchangeReply.
+	// ExclusiveDuration and CoversOneCopy are described at ExchangeReply.
 	ExclusiveDuration time.Duration
+	CoversOneCopy     bool
 }
 
 // GetFrontID returns the value of StageCount.Front for a front's URL.
@@ -171,13 +172,13 @@ func (d *Decoder) ReadAnswer() Answer {
 // output of Answer.AppendTo follows; brokers pass that on without decoding it.
 func (r *OfferReply) AppendHeader(output []byte) []byte {
 	output = lengthprefix.AppendLong(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
-	return AppendDuration(lengthprefix.AppendShort(output, r.WaitTicket), r.ExclusiveDuration)
+	return AppendBool(AppendDuration(lengthprefix.AppendShort(output, r.WaitTicket), r.ExclusiveDuration), r.CoversOneCopy)
 }
 
 // ParseOfferReply decodes a reply. Its byte slices alias plaintext.
 func ParseOfferReply(plaintext []byte) (*OfferReply, error) {
 	d := NewDecoder(plaintext)
-	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes(), WaitTicket: d.ReadShortBytes(), ExclusiveDuration: d.ReadDuration()}
+	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes(), WaitTicket: d.ReadShortBytes(), ExclusiveDuration: d.ReadDuration(), CoversOneCopy: d.ReadBool()}
 	if r.Refusal.Reason == ReasonNone {
 		r.Answer = d.ReadAnswer()
 	}

@@ -156,8 +156,8 @@ func MakeOfferClaim(ticket [TicketSize]byte, id OfferID) []byte {
 	return append(ticket[:], id[:offerTagSize]...)
 }
 
-// MakeRefusal returns the unauthenticated reply of a front that does not pass the
-// request on, or of a broker to a relay. It costs no cryptography.
+// MakeRefusal returns the unauthenticated reply that costs no cryptography. For an offer it
+// means ExchangeReply.CoversOneCopy.
 func (e *Envelope) MakeRefusal(refusal Refusal) []byte {
 	return refusal.AppendTo(e.makeReplyHeader(replyRefused))
 }

@@ -32,8 +32,9 @@ type ExchangeReply struct {
 	// ExclusiveDuration is for how long no other node than the refusing one could have
 	// given the offer to a relay. It is 0 if that node did so itself, or is not sure.
 	ExclusiveDuration time.Duration
-	// IsFromFront means that a front refused the request without passing it on.
-	IsFromFront bool
+	// CoversOneCopy means that the refusal says only that this copy of the request went no
+	// further. It comes from a front, or from a node that has long been without a majority.
+	CoversOneCopy bool
 }
 
 // ExchangeStep is what a client does next.
@@ -91,7 +92,7 @@ func (x *OfferExchange) HandleReply(now time.Time, reply ExchangeReply) Exchange
 }
 
 func (x *OfferExchange) isFinal(now time.Time, reply ExchangeReply) bool {
-	if reply.IsFromFront {
+	if reply.CoversOneCopy {
 		return x.replyCount == 1
 	}
 	return !x.step.AllowsAnyNode && reply.ExclusiveDuration > now.Sub(x.startTime)

@@ -8,7 +8,7 @@ import (
 func TestOfferEndsAtOnceOnlyOnARefusalThatProvesItUnassigned(t *testing.T) {
 	const roundTrip = 200 * time.Millisecond
 	certain, noQuorum := ExchangeReply{Reason: ReasonNoRelay, ExclusiveDuration: time.Minute}, ExchangeReply{Reason: ReasonNoQuorum}
-	fromFront := ExchangeReply{Reason: ReasonOverloaded, IsFromFront: true}
+	fromFront := ExchangeReply{Reason: ReasonOverloaded, CoversOneCopy: true}
 	for name, test := range map[string]struct {
 		// replies are those to the offer requests.
 		replies        []ExchangeReply

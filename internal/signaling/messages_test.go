@@ -52,7 +52,7 @@ func FuzzParseOfferRequest(f *testing.F) {
 }
 
 func FuzzParseOfferReply(f *testing.F) {
-	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, time.Second}, encodeOfferReply, ParseOfferReply)
+	fuzzMessage(f, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, time.Second, true}, encodeOfferReply, ParseOfferReply)
 }
 
 func FuzzParseRegistration(f *testing.F) {

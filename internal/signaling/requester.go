@@ -85,7 +85,7 @@ func (r *requester) exchange(ctx context.Context, path string, request []byte, r
 			}
 			exclusiveDuration := decoder.ReadDuration()
 			unsealedErr = &unsealedRefusal{newRefusedError(refusal, limit), ExchangeReply{
-				Reason: refusal.Reason, ExclusiveDuration: exclusiveDuration, IsFromFront: !decoder.IsValid(),
+				Reason: refusal.Reason, ExclusiveDuration: exclusiveDuration, CoversOneCopy: !decoder.IsValid(),
 			}}
 			if refusalCount%unsealedRefusalsPerFront == 0 {
 				return fmt.Errorf("front returned %d unsealed refusals in a row", unsealedRefusalsPerFront)

@@ -94,7 +94,7 @@ type Job struct {
 	// Tag is unused in a registration.
 	Tag signaling.OfferTag
 	// PrefixKey identifies the requester's address prefix. It is 0 for a non-public address,
-	// which has no limits: that is a closed network, or a front that is missing from trusted_fronts.
+	// which has no limits, since it is on a closed network.
 	PrefixKey uint64
 	ArrivedAt timing.Instant
 	// Priority starts as PriorityResume. Call ReadClaim or set it; Enqueue may lower it.

@@ -28,6 +28,10 @@ const (
 	// membership.LeaseDuration. It also lets a relay that the previous coordinator chose
 	// post its answer again, so that the offer takes no second slot.
 	TakeoverDelay = signaling.AnswerRepostInterval + 500*time.Millisecond
+	// lastingMinorityDuration is when a node without a majority takes the others for dead rather
+	// than cut off, and lets its refusals end an offer. Otherwise every refused client would
+	// query for signaling.RecoveryTimeout, just when the last node is short of capacity.
+	lastingMinorityDuration = 30 * time.Second
 	// searchInterval paces the searches of an offer that waits.
 	searchInterval = 250 * time.Millisecond
 	// RecordTTL outlasts a client's requests for one offer, and a relay's setup deadline.
@@ -68,8 +72,9 @@ type Offer struct {
 type Result struct {
 	Offer   *Offer
 	Refusal signaling.Refusal
-	// ExclusiveDuration is described at signaling.ExchangeReply.
+	// ExclusiveDuration and CoversOneCopy are described at signaling.ExchangeReply.
 	ExclusiveDuration time.Duration
+	CoversOneCopy     bool
 	// Answer is an encoded signaling.Answer, unless the offer is refused.
 	Answer []byte
 	// Ticket is to be sealed for the client, unless its ID is 0.
@@ -185,7 +190,7 @@ func (e *Engine) continueOffer(o *activeOffer) {
 			return
 		case isAllowed && e.searchPool(o):
 			return
-		case !isAllowed && len(o.attempts) == 0:
+		case !isAllowed && len(o.attempts) == 0 && (!e.isMinorityLasting() || e.hasSlotInReach(o)):
 			// This is not recorded: the client's next request may come here too.
 			e.finishOffer(o, Result{Refusal: e.makeRefusal(signaling.ReasonNoQuorum, o.rank)})
 			return
@@ -208,6 +213,10 @@ func (e *Engine) checkAuthority(o *activeOffer) (delay time.Duration, isAllowed 
 		return membership.HeartbeatInterval, false // The votes are still changing.
 	}
 	return 0, o.allowsAnyNode
+}
+
+func (e *Engine) isMinorityLasting() bool {
+	return 2*(e.members.CountLivePeers()+1) <= len(e.statuses) && e.members.GetStableDuration(e.now) >= lastingMinorityDuration
 }
 
 // awaitAnswers refuses the offer, unless a relay may still answer it.
@@ -342,6 +351,7 @@ func (e *Engine) makeRefusalResult(offer *Offer, record refusalRecord) Result {
 	if record.isCertain {
 		// An offer that this node has forgotten may have been assigned.
 		result.ExclusiveDuration = min(e.members.GetExclusiveDuration(offer.Request.ID.GetTag(), e.now), e.answers.GetRetention(e.now), e.refusals.GetRetention(e.now))
+		result.CoversOneCopy = e.isMinorityLasting()
 	}
 	return result
 }

@@ -34,6 +34,8 @@ type Request struct {
 	Origin Origin
 	// ExclusiveDuration is for a refusal by a node that has never admitted the offer.
 	ExclusiveDuration time.Duration
+	// CoversOneCopy replaces it on a node that has long been without a majority.
+	CoversOneCopy bool
 	// IsExcess means that the request could not be forwarded, and must be refused.
 	IsExcess bool
 
@@ -78,6 +80,7 @@ func (e *Engine) RouteRequest(r *Request) {
 
 func (e *Engine) acceptRequest(r *Request) {
 	r.ExclusiveDuration = e.members.GetExclusiveDuration(r.Tag, e.now)
+	r.CoversOneCopy = r.ExclusiveDuration == 0 && e.isMinorityLasting()
 	e.output.LocalRequests = append(e.output.LocalRequests, r)
 }
 

@@ -127,6 +127,17 @@ func (s *search) awaitNewRelay() bool {
 	return true
 }
 
+// hasSlotInReach reports whether a search could assign the offer or have a slot released for it.
+func (e *Engine) hasSlotInReach(o *activeOffer) bool {
+	var buffer [signaling.RelayGroupCount]choice
+	s := search{Engine: e, offer: o, total: e.getTotalSupply()}
+	s.planSearch(buffer[:0])
+	o.search.demand = s.getDemand(false)
+	return slices.ContainsFunc(s.choices, func(c choice) bool {
+		return c.surplus > 0 || slices.Max(e.bridges.releasable[c.group][:getLastReleaseKind(o.rank, &c)+1]) > 0
+	})
+}
+
 func (s *search) planSearch(buffer []choice) {
 	o, request := s.offer, s.offer.Request
 	client := o.profile

@@ -224,7 +224,7 @@ func (n *simNetwork) runTurn(node *simNode, event func()) {
 		}
 		for _, result := range n.output.Results {
 			result.Offer.Context.(func(simReply))(simReply{
-				signaling.ExchangeReply{HasAnswer: result.Answer != nil, Reason: result.Refusal.Reason, ExclusiveDuration: result.ExclusiveDuration}, result.Answer, n.now,
+				signaling.ExchangeReply{HasAnswer: result.Answer != nil, Reason: result.Refusal.Reason, ExclusiveDuration: result.ExclusiveDuration, CoversOneCopy: result.CoversOneCopy}, result.Answer, n.now,
 			})
 		}
 		for _, reply := range n.output.Replies {
@@ -267,7 +267,7 @@ func (n *simNetwork) admitRequest(node *simNode, routed *Request, routedAt timin
 		job.Type = signaling.TypeQuery
 	}
 	if decision := node.admission.Enqueue(job, routed.IsExcess || (node.isShedding && n.random.IntN(4) > 0)); decision.Refusal.Reason != signaling.ReasonNone {
-		respond(simReply{signaling.ExchangeReply{Reason: decision.Refusal.Reason, ExclusiveDuration: min(routed.ExclusiveDuration, decision.UnseenDuration)}, nil, routedAt})
+		respond(simReply{signaling.ExchangeReply{Reason: decision.Refusal.Reason, ExclusiveDuration: min(routed.ExclusiveDuration, decision.UnseenDuration), CoversOneCopy: routed.CoversOneCopy && decision.UnseenDuration > 0}, nil, routedAt})
 		return
 	}
 	node.admission.Dequeue(context.Background())
