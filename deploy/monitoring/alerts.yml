@@ -70,3 +70,34 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot load its deny list"
+      - alert: ExitFailing
+        expr: pathfrost_bridge_exit_healthy == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches none of its canaries"
+      - alert: ExitAddressFailing
+        expr: pathfrost_bridge_exit_addresses_failing > 0 and pathfrost_bridge_exit_healthy == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some exit addresses of {{ $labels.instance }} reach no canary"
+      - alert: ExitUnmonitored
+        expr: pathfrost_bridge_exit_canaries == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no exit_canaries"
+      - alert: FrontUntrusted
+        expr: rate(pathfrost_broker_untrusted_requests_total[10m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the requests of a front"
+      # A bridge may drain for up to 35 minutes.
+      - alert: NodeNotReady
+        expr: pathfrost_ready{job="pathfrost"} == 0
+        for: 40m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but takes no new work"

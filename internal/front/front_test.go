@@ -41,9 +41,11 @@ type testSite struct {
 	isHTTP1Only bool
 }
 
-func newTestSite(t *testing.T) *testSite {
+func newTestSite(t *testing.T) *testSite { return newSiteWithBrokers(t, 2) }
+
+func newSiteWithBrokers(t *testing.T, brokerCount int) *testSite {
 	var ports deployment.PortAllocator
-	spec := deployment.NewLoopbackSpec(2, 1, &ports)
+	spec := deployment.NewLoopbackSpec(brokerCount, 1, &ports)
 	generated, err := deployment.Generate(spec, t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = ports.Release() })

@@ -37,8 +37,7 @@ type brokeredSite struct {
 }
 
 func startBrokeredSite(t *testing.T) *brokeredSite {
-	site, logger := &brokeredSite{testSite: newTestSite(t)}, slog.New(slog.DiscardHandler)
-	site.settings.Brokers = []string{site.Spec.Brokers[0].URL}
+	site, logger := &brokeredSite{testSite: newSiteWithBrokers(t, 1)}, slog.New(slog.DiscardHandler)
 	// Serve closes the mock's listener, possibly after Close has returned.
 	require.NoError(t, site.brokers[0].Close())
 	settings := broker.DefaultConfig()

@@ -26,6 +26,18 @@ tests:
       - {series: 'pathfrost_broker_expected_peers{instance="good"}', values: 2x40}
       - {series: 'pathfrost_bridge_deny_list_invalid{instance="bad"}', values: 1x40}
       - {series: 'pathfrost_bridge_deny_list_invalid{instance="good"}', values: 0x40}
+      - {series: 'pathfrost_bridge_exit_healthy{instance="bad"}', values: 0x40}
+      - {series: 'pathfrost_bridge_exit_healthy{instance="partial"}', values: 1x40}
+      - {series: 'pathfrost_bridge_exit_healthy{instance="good"}', values: 1x40}
+      - {series: 'pathfrost_bridge_exit_addresses_failing{instance="bad"}', values: 2x40}
+      - {series: 'pathfrost_bridge_exit_addresses_failing{instance="partial"}', values: 1x40}
+      - {series: 'pathfrost_bridge_exit_addresses_failing{instance="good"}', values: 0x40}
+      - {series: 'pathfrost_bridge_exit_canaries{instance="bad"}', values: 0x40}
+      - {series: 'pathfrost_bridge_exit_canaries{instance="good"}', values: 2x40}
+      - {series: 'pathfrost_broker_untrusted_requests_total{instance="bad"}', values: 0+60x40}
+      - {series: 'pathfrost_broker_untrusted_requests_total{instance="good"}', values: 3x40}
+      - {series: 'pathfrost_ready{job="pathfrost", instance="bad"}', values: 0x40}
+      - {series: 'pathfrost_ready{job="pathfrost", instance="good"}', values: 1x10 0x30}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="RelaysUnclassified"}', eval_time: 10m, exp_samples: []}
       - expr: count by (alertname, instance, country, client_class) (ALERTS{alertstate="firing"})
@@ -39,6 +51,11 @@ tests:
           - {labels: '{alertname="NodeDown", instance="bad"}', value: 1}
           - {labels: '{alertname="BrokerPartitioned", instance="bad"}', value: 1}
           - {labels: '{alertname="DenyListInvalid", instance="bad"}', value: 1}
+          - {labels: '{alertname="ExitFailing", instance="bad"}', value: 1}
+          - {labels: '{alertname="ExitAddressFailing", instance="partial"}', value: 1}
+          - {labels: '{alertname="ExitUnmonitored", instance="bad"}', value: 1}
+          - {labels: '{alertname="FrontUntrusted", instance="bad"}', value: 1}
+          - {labels: '{alertname="NodeNotReady", instance="bad"}', value: 1}
   - interval: 5m
     input_series:
       - {series: 'pathfrost_broker_client_stage_total{country="AA", result="success"}', values: 0+500x290 145000x20}
