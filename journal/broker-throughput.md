@@ -71,3 +71,5 @@ now raises the number of offers in flight instead.
 - AVX-512 IFMA can do several X25519 operations at once, but it would be our own cryptographic code.
 - HPKE's one-stage SHAKE key schedule would save about 6%, but it is a draft.
 - Sharding the pool would remove the spinning, and make every search and count visit each shard.
+
+The raw system calls were later removed: their gain in the table above is within the spread of the runs.

@@ -5,6 +5,7 @@ package front
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"net"
@@ -65,23 +66,27 @@ func drawDuration(mean time.Duration) time.Duration {
 // connection of its own. The relays therefore send PINGs, which browsers do not.
 type costLoad struct {
 	store                    *directory.Store
-	replyCount, failureCount atomic.Int64
+	replyCount, refusalCount, failureCount atomic.Int64
 }
 
 func (l *costLoad) postEcho(ctx context.Context, sender *transport.Transport, path string, requestType signaling.RequestType, size int) {
 	body := make([]byte, size)
 	body[0], body[1] = 1, byte(requestType)
-	isEchoed := false
+	var isEchoed, isRefused bool
 	err := sender.Post(ctx, path, body, func(reply []byte) error {
-		isEchoed = bytes.Equal(reply, body)
+		isEchoed, isRefused = bytes.Equal(reply, body), signaling.IsRefusalReply(reply)
 		return nil
 	})
-	if isEchoed {
+	switch {
+	case isEchoed:
 		l.replyCount.Add(1)
-	} else if err == nil || ctx.Err() == nil {
+		return
+	case isRefused || errors.Is(err, transport.ErrHandshakeRefused):
+		l.refusalCount.Add(1)
+	case err == nil || ctx.Err() == nil:
 		l.failureCount.Add(1)
-		_ = backoff.Sleep(ctx, time.Second)
 	}
+	_ = backoff.Sleep(ctx, time.Second) // The caller sees the end of ctx.
 }
 
 // runPeers runs one relay or user after another until ctx ends.
@@ -150,5 +155,6 @@ func BenchmarkFrontCost(b *testing.B) {
 	b.ReportMetric((readStatistics().CPUTime()-first.CPUTime())/costMeasuringDuration.Seconds(), "cores")
 	b.ReportMetric(float64(peakSize)/(1<<20), "peak-MiB")
 	b.ReportMetric(float64(load.replyCount.Load()-firstReplyCount)/costMeasuringDuration.Seconds(), "replies/s")
+	b.ReportMetric(float64(load.refusalCount.Load()), "refusals")
 	b.ReportMetric(float64(load.failureCount.Load()), "failures")
 }
