@@ -24,6 +24,7 @@ Maintainer: The Pathfrost Authors <maintainers@pathfrost.invalid>
 Section: net
 Priority: optional
 Depends: ca-certificates
+Recommends: nftables
 Description: Censorship circumvention through volunteer relays
  The client, relay, broker, bridge, front and probe of Pathfrost.
 CONTROL

@@ -65,7 +65,7 @@ func drawDuration(mean time.Duration) time.Duration {
 // costLoad is the users and relays of one run, each with the product's transport and a
 // connection of its own. The relays therefore send PINGs, which browsers do not.
 type costLoad struct {
-	store                    *directory.Store
+	store                                  *directory.Store
 	replyCount, refusalCount, failureCount atomic.Int64
 }
 

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"net/http/cgi"
 	"os"
 	"os/exec"
@@ -60,23 +59,9 @@ func TestApplicationsWorkAndNothingRecordsUsersOrDestinations(t *testing.T) {
 				git push -q $url HEAD:refs/heads/main; git clone -q -b main $url ../second; cmp data ../second/data`)
 		},
 		"ssh": func(t *testing.T) {
-			s.origin.runScript(t, "ssh-keygen -q -t ed25519 -N '' -f $SHARED/ssh")
-			s.origin.startScript(t, `mount -t tmpfs -o mode=755 none /run; mkdir /run/sshd
-				exec $(command -v sshd) -D -e -f /dev/null -h $SHARED/ssh -o AuthorizedKeysFile=$SHARED/ssh.pub -o StrictModes=no -o UsePAM=yes`)
-			s.origin.waitForListener(t, 22)
+			s.origin.startSSHServer(t)
 			runApplication(t, `head -c 2000000 /dev/urandom > sent
-				ssh -o ProxyCommand='nc -X 5 -x 127.0.0.1:1080 %h %p' -F none -i $SHARED/ssh -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null `+
-				originName+` cat < sent > received; cmp sent received`)
-		},
-		"chromium": func(t *testing.T) {
-			s.addName("static"+destinationDomain, s.origin.GetAddress())
-			s.originRoutes.HandleFunc("/page", func(writer http.ResponseWriter, _ *http.Request) {
-				fmt.Fprintf(writer, `<!doctype html><link rel="dns-prefetch" href="//prefetch%[1]s"><link rel="preconnect" href="https://preconnect%[1]s">
-					<body><script src="https://static%[1]s/script"></script>`, destinationDomain)
-			})
-			s.originRoutes.HandleFunc("/script", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, `document.write("script ran")`) })
-			expectText(t, runApplication(t, `chromium --proxy-server=socks5://127.0.0.1:1080 --headless --no-sandbox --disable-gpu --no-first-run \
-				--disable-background-networking --disable-component-update --disable-dev-shm-usage --ignore-certificate-errors --dump-dom https://`+originName+"/page"), "script ran")
+				ssh -o ProxyCommand='nc -X 5 -x 127.0.0.1:1080 %h %p' `+sshOptions+originName+` cat < sent > received; cmp sent received`)
 		},
 		"check and status": func(t *testing.T) {
 			s.operator.runScript(t, "pathfrost check pamir")

@@ -79,10 +79,12 @@ func TestClientsRecoverFromABlockOfTheOnlyFront(t *testing.T) {
 func TestCertificateDatesDoNotLockOutAClient(t *testing.T) {
 	t.Parallel()
 	s := newService(t, 1, 1)
+	// The brokers trust the fronts that exist when they start.
+	frontByYearOffset := map[int]*host{-5: s.addHost(t, network.HostConfig{Name: "front-past"}), 5: s.addHost(t, network.HostConfig{Name: "front-future"})}
 	s.startServers(t)
 	s.startRelay(t, s.addHomeHost(t, "relay"), "")
-	for _, yearOffset := range []int{-5, 5} {
-		front, user := s.addHost(t, network.HostConfig{Name: fmt.Sprint("dated", yearOffset)}), s.addHomeHost(t, fmt.Sprint("user", yearOffset))
+	for yearOffset, front := range frontByYearOffset {
+		user := s.addHomeHost(t, fmt.Sprint("user", yearOffset))
 		s.issueCertificate(t, front.getPath("dated"), time.Now().AddDate(yearOffset, 0, 0))
 		s.startNginx(t, front, s.getPath("server."), front.getPath("dated."))
 		s.addName(s.front.getDNSName(), front.GetAddress())

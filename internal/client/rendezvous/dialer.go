@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
@@ -60,6 +61,7 @@ type Config struct {
 
 // Dialer is safe for concurrent use.
 type Dialer struct {
+	days                  *state.DayRecorder
 	config                Config
 	usage                 Usage
 	fronts                *transport.Transport
@@ -72,7 +74,7 @@ type Dialer struct {
 
 // NewDialer returns a Dialer that has sent nothing.
 func NewDialer(config Config) *Dialer {
-	d := &Dialer{config: config}
+	d := &Dialer{config: config, days: state.NewDayRecorder(config.StateDirectory, config.IsReadOnly)}
 	d.fronts = transport.NewClient(config.Store, transport.Options{
 		StateDirectory: config.StateDirectory, Logger: config.Logger, DialContext: config.DialContext,
 		AllowPrivate: config.AllowPrivate, IsReadOnly: config.IsReadOnly, Resolver: config.Resolver,
@@ -253,6 +255,9 @@ func (d *Dialer) waitForSTUN(ctx context.Context) bool {
 func (d *Dialer) sendOffer(ctx context.Context, offer signaling.Offer) (signaling.Answer, error) {
 	logger := d.config.Logger.With("offer", offer.ID.String())
 	logger.Debug("offer_sent", "kind", offer.Kind.String(), "class", offer.Class.String())
+	if d.days.RecordUse(time.Now()) {
+		d.signaling.CountDailyUser()
+	}
 	answer, err := d.signaling.SendOffer(ctx, offer)
 	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused {
 		logger.Debug("offer_refused", "reason", refusal.Reason.String(), "retry_after_ms", refusal.RetryAfter.Milliseconds())
