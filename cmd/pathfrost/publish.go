@@ -44,7 +44,7 @@ func newPublishCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", filepath.Join(opened.GetOperatorDirectory(), deployment.SpecFileName), err)
 		}
 		printLines(command, "Publishing will:", plan.Differences)
-		printLines(command, "Left to do on the hosts:", plan.FollowUps)
+		printLines(command, "Left to do on the hosts:", plan.ManualSteps)
 		if err := plan.CheckIsApplicable(); err != nil && !*isEditedOnHosts {
 			return err
 		}

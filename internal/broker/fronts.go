@@ -27,9 +27,9 @@ func parseTrustedFronts(settings Config) (httpserver.TrustedProxies, error) {
 	return fronts, cmp.Or(err, fronts.CheckIsExclusive("trusted_fronts"))
 }
 
-// frontGate passes on only the requests of trusted fronts that name their user. The limits
+// frontFilter passes on only the requests of trusted fronts that name their user. The limits
 // for each prefix and the exclusions could not apply to any other request.
-type frontGate struct {
+type frontFilter struct {
 	broker        *Broker
 	logger        *slog.Logger
 	trustedFronts atomic.Pointer[httpserver.TrustedProxies]
@@ -37,18 +37,18 @@ type frontGate struct {
 	refusalLogs   rate.Sometimes
 }
 
-// newFrontGate also makes the gate and the exclusions of b follow the manifest.
-func newFrontGate(b *Broker, roleTelemetry *telemetry.Telemetry) (*frontGate, error) {
-	g := &frontGate{broker: b, logger: roleTelemetry.Logger, refusalLogs: rate.Sometimes{Interval: refusalLogInterval}}
-	g.refusals = prometheus.NewCounter(prometheus.CounterOpts{
+// newFrontFilter also makes the filter and the exclusions of b follow the manifest.
+func newFrontFilter(b *Broker, roleTelemetry *telemetry.Telemetry) (*frontFilter, error) {
+	f := &frontFilter{broker: b, logger: roleTelemetry.Logger, refusalLogs: rate.Sometimes{Interval: refusalLogInterval}}
+	f.refusals = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "pathfrost_broker_untrusted_requests_total", Help: "Requests refused because their front is not in trusted_fronts or forwards no address.",
 	})
-	roleTelemetry.Registry.MustRegister(g.refusals)
-	return g, b.member.WatchSettings(g.applySettings)
+	roleTelemetry.Registry.MustRegister(f.refusals)
+	return f, b.member.WatchSettings(f.applySettings)
 }
 
-func (g *frontGate) applySettings(view *cluster.View) error {
-	settings, err := cluster.ApplySettings(view, g.broker.settings)
+func (f *frontFilter) applySettings(view *cluster.View) error {
+	settings, err := cluster.ApplySettings(view, f.broker.settings)
 	if err != nil {
 		return err
 	}
@@ -57,37 +57,37 @@ func (g *frontGate) applySettings(view *cluster.View) error {
 		return err
 	}
 	// A seized front is dropped even if the exclusions are wrong.
-	g.trustedFronts.Store(&fronts)
-	return g.broker.geography.setExclusions(settings)
+	f.trustedFronts.Store(&fronts)
+	return f.broker.geography.setExclusions(settings)
 }
 
 // ResolveClientAddress implements longpoll.AddressResolver.
-func (g *frontGate) ResolveClientAddress(peer netip.Addr, forwardedFor []string) netip.Addr {
-	return g.trustedFronts.Load().ResolveClientAddress(peer, forwardedFor)
+func (f *frontFilter) ResolveClientAddress(peer netip.Addr, forwardedFor []string) netip.Addr {
+	return f.trustedFronts.Load().ResolveClientAddress(peer, forwardedFor)
 }
 
 // Handle implements longpoll.Handler.
-func (g *frontGate) Handle(request longpoll.Request, responder longpoll.Responder) longpoll.Canceler {
-	request.IsPeerTrusted = g.trustedFronts.Load().Contains(request.Peer)
+func (f *frontFilter) Handle(request longpoll.Request, responder longpoll.Responder) longpoll.Canceler {
+	request.IsPeerTrusted = f.trustedFronts.Load().Contains(request.Peer)
 	isPassKeyRequest := string(request.Body) == signaling.PassKeyRequest
-	switch err := g.broker.member.CheckMembership(); {
+	switch err := f.broker.member.CheckMembership(); {
 	case frontcheck.IsRequest(request.Body):
 		// It is authenticated, and its reply tells the operator what is wrong.
-		return g.broker.Handle(request, responder)
+		return f.broker.Handle(request, responder)
 	case err != nil:
 		responder.Respond(http.StatusServiceUnavailable, []byte("this broker node is revoked\n"))
 	case !request.IsPeerTrusted:
-		g.refuseRequest(responder, "the front's address is not in trusted_fronts")
+		f.refuseRequest(responder, "the front's address is not in trusted_fronts")
 	case !isPassKeyRequest && !request.IsForwarded && !request.Peer.IsLoopback():
-		g.refuseRequest(responder, "the front sets no X-Forwarded-For header")
+		f.refuseRequest(responder, "the front sets no X-Forwarded-For header")
 	default:
-		return g.broker.Handle(request, responder)
+		return f.broker.Handle(request, responder)
 	}
 	return nil
 }
 
-func (g *frontGate) refuseRequest(responder longpoll.Responder, reason string) {
-	g.refusals.Inc()
-	g.refusalLogs.Do(func() { g.logger.Error("refusing requests; `pathfrost check` names the front", "reason", reason) })
+func (f *frontFilter) refuseRequest(responder longpoll.Responder, reason string) {
+	f.refusals.Inc()
+	f.refusalLogs.Do(func() { f.logger.Error("refusing requests; `pathfrost check` names the front", "reason", reason) })
 	responder.Respond(http.StatusForbidden, []byte(reason+"\n"))
 }

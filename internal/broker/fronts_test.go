@@ -24,13 +24,13 @@ func TestOnlyPublishedFrontsAreServedAndExclusionsFollowTheManifest(t *testing.T
 	settings.TrustedFronts, settings.GeoIPFile = []string{"10.0.0.1"}, writeCountryDatabase(t)
 	b, err := New(settings, c.Nodes["broker-1"].Member, roleTelemetry)
 	require.NoError(t, err)
-	gate, err := newFrontGate(b, roleTelemetry)
+	filter, err := newFrontFilter(b, roleTelemetry)
 	require.NoError(t, err)
 	directoryRequest, _ := signaling.NewDirectoryRequest(c.NewStore())
 	expectStatus := func(peerText string, forwardedFor []string, body string, expected int) {
 		t.Helper()
 		peer, recorder := netip.MustParseAddr(peerText), &statusRecorder{}
-		gate.Handle(longpoll.Request{Body: []byte(body), Peer: peer, Client: gate.ResolveClientAddress(peer, forwardedFor), IsForwarded: forwardedFor != nil}, recorder)
+		filter.Handle(longpoll.Request{Body: []byte(body), Peer: peer, Client: filter.ResolveClientAddress(peer, forwardedFor), IsForwarded: forwardedFor != nil}, recorder)
 		if recorder.status != expected {
 			t.Errorf("a request from %s for %v has status %d, expected %d", peer, forwardedFor, recorder.status, expected)
 		}

@@ -60,7 +60,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 // it releases its polls, finishes the offers in progress and closes both.
 func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener, roleTelemetry *telemetry.Telemetry) error {
 	defer listener.Close()
-	gate, err := newFrontGate(b, roleTelemetry)
+	filter, err := newFrontFilter(b, roleTelemetry)
 	if err != nil {
 		return err
 	}
@@ -82,8 +82,8 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 	b.waitUntil(joinTimeout, func(stats matching.Stats) bool { return stats.LivePeerCount == stats.PeerCount })
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
-			Handler: gate, Paths: []string{signaling.ClientPath, signaling.RelayPath},
-			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: gate,
+			Handler: filter, Paths: []string{signaling.ClientPath, signaling.RelayPath},
+			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: filter,
 		})
 	})
 	roleTelemetry.SetReady(true)

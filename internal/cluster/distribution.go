@@ -15,7 +15,7 @@ import (
 
 const (
 	// fetchProtocol: the dialer sends its version (8 bytes), and the peer sends its
-	// manifest if that is newer, or its roster to a dialer that is not a member, then closes.
+	// manifest if that is newer, or its member list to a dialer that is not a member, then closes.
 	fetchProtocol = "pathfrost-fetch/1"
 	// publishProtocol: the dialer sends a manifest and half-closes. The peer sends
 	// the version that it then has (8 bytes) and the text of any error, then closes.
@@ -67,7 +67,7 @@ func (m *Member) fetchManifest(ctx context.Context, nodeName string) error {
 	}
 	defer conn.Close()
 	signed, err := exchange(ctx, conn.Conn, binary.BigEndian.AppendUint64(nil, m.View().Directory.Version), maxManifestSize)
-	if err != nil || len(signed) == 0 || m.readRoster(signed) {
+	if err != nil || len(signed) == 0 || m.readMemberList(signed) {
 		return err
 	}
 	if err := m.Update(signed); err != nil {

@@ -149,7 +149,7 @@ func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
 		return nil
 	}
 	if _, isMember := m.View().findPeer(getPeerKey(conn.ConnectionState())); !isMember && conn.ConnectionState().NegotiatedProtocol == fetchProtocol {
-		m.serveRoster(conn)
+		m.serveMemberList(conn)
 		return nil
 	}
 	if conn.SetDeadline(time.Time{}) != nil {

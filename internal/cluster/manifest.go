@@ -67,8 +67,8 @@ type Manifest struct {
 	// Signed is the document that this value was parsed from.
 	Signed []byte
 
-	// signedRoster is empty in a manifest of the first release.
-	signedRoster []byte
+	// signedMemberList is empty in a manifest of the first release.
+	signedMemberList []byte
 }
 
 // FindNode returns the node with the given name.
@@ -118,7 +118,7 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 		builder.AddBytes(node.SealingKey[:])
 	})
 	addSettings(&builder, nodes)
-	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signRoster(signer, sequence, nodes)) })
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signMemberList(signer, sequence, nodes)) })
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
@@ -141,7 +141,7 @@ func ParseManifest(rootKey ed25519.PublicKey, signed []byte) (*Manifest, error) 
 	var signedDirectory cryptobyte.String
 	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
 		!readSettings(&document.Payload, manifest.Nodes) ||
-		!document.Payload.Empty() && !document.Payload.ReadUint16LengthPrefixed((*cryptobyte.String)(&manifest.signedRoster)) {
+		!document.Payload.Empty() && !document.Payload.ReadUint16LengthPrefixed((*cryptobyte.String)(&manifest.signedMemberList)) {
 		return nil, errors.New("manifest: payload is malformed")
 	}
 	if manifest.Directory, err = directory.Parse(rootKey, signedDirectory); err != nil {

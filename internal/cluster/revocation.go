@@ -12,17 +12,17 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
-// A roster is a signed list of the hashes of all members' keys. A revoked node gets
+// A member list is a signed list of the hashes of all members' keys. A revoked node gets
 // it in place of the manifest: it proves the revocation, which a seized peer could
 // otherwise claim, and reveals no name, address or setting.
-const rosterContext = "pathfrost roster v1\x00"
+const memberListContext = "pathfrost member list v1\x00"
 
-func signRoster(signer directory.Signer, sequence uint32, nodes []Node) []byte {
+func signMemberList(signer directory.Signer, sequence uint32, nodes []Node) []byte {
 	var hashes []byte
 	for _, node := range nodes {
 		hashes = append(hashes, hashKey(node.PublicKey)...)
 	}
-	return signer.Sign(rosterContext, sequence, hashes)
+	return signer.Sign(memberListContext, sequence, hashes)
 }
 
 func hashKey(key ed25519.PublicKey) []byte {
@@ -30,28 +30,28 @@ func hashKey(key ed25519.PublicKey) []byte {
 	return digest[:]
 }
 
-// serveRoster answers the fetch of a peer that is not a member.
-func (m *Member) serveRoster(conn *tls.Conn) {
+// serveMemberList answers the fetch of a peer that is not a member.
+func (m *Member) serveMemberList(conn *tls.Conn) {
 	defer conn.Close()
 	if _, err := io.Copy(io.Discard, io.LimitReader(conn, maxPublishReplySize)); err == nil {
-		_, _ = conn.Write(m.View().signedRoster)
+		_, _ = conn.Write(m.View().signedMemberList)
 	}
 }
 
-// readRoster reports whether signed is a roster, and records this node's absence from it.
-func (m *Member) readRoster(signed []byte) (isRoster bool) {
-	roster, err := directory.Verify(m.identity.RootKey[:], rosterContext, signed)
+// readMemberList reports whether signed is a member list, and records this node's absence from it.
+func (m *Member) readMemberList(signed []byte) (isMemberList bool) {
+	memberList, err := directory.Verify(m.identity.RootKey[:], memberListContext, signed)
 	if err != nil {
 		return false
 	}
 	ownHash := hashKey(GetPublicKey(m.privateKey))
-	if slices.ContainsFunc(slices.Collect(slices.Chunk([]byte(roster.Payload), sha256.Size)), func(hash []byte) bool { return bytes.Equal(hash, ownHash) }) {
+	if slices.ContainsFunc(slices.Collect(slices.Chunk([]byte(memberList.Payload), sha256.Size)), func(hash []byte) bool { return bytes.Equal(hash, ownHash) }) {
 		return true
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if roster.Version > max(m.View().Directory.Version, m.revokedVersion.Load()) {
-		m.revokedVersion.Store(roster.Version)
+	if memberList.Version > max(m.View().Directory.Version, m.revokedVersion.Load()) {
+		m.revokedVersion.Store(memberList.Version)
 		m.logger.Error("this node must be stopped", "error", m.CheckMembership())
 	}
 	return true

@@ -63,12 +63,12 @@ func (p *Plan) describeChanges(hasNewSigningKey bool) {
 	for _, node := range p.added {
 		addLine("add %s", node.Name)
 	}
-	previous, next := listFacts(p.previous.Directory, p.previous.Nodes, p.Revoked), listFacts(&p.public, p.nodes, p.Added)
-	for _, fact := range subtractItems(previous, next) {
-		addLine("remove %s", fact)
+	previous, next := listEntries(p.previous.Directory, p.previous.Nodes, p.Revoked), listEntries(&p.public, p.nodes, p.Added)
+	for _, entry := range subtractItems(previous, next) {
+		addLine("remove %s", entry)
 	}
-	for _, fact := range subtractItems(next, previous) {
-		addLine("add %s", fact)
+	for _, entry := range subtractItems(next, previous) {
+		addLine("add %s", entry)
 	}
 	if slices.Equal(slices.Sorted(slices.Values(previous)), slices.Sorted(slices.Values(next))) && !slices.Equal(p.previous.Directory.Fronts, p.public.Fronts) {
 		addLine("reorder the fronts")
@@ -82,26 +82,26 @@ func (p *Plan) describeChanges(hasNewSigningKey bool) {
 	p.UnappliedEdits = append(p.UnappliedEdits, p.unapplied.listLines()...)
 }
 
-// listFacts describes a directory and the link addresses, except for the nodes in omittedNames.
-func listFacts(public *directory.Directory, nodes []cluster.Node, omittedNames []string) (facts []string) {
-	addFact := func(words ...string) {
-		facts = append(facts, strings.Join(strings.Fields(strings.Join(words, " ")), " "))
+// listEntries describes a directory and the link addresses, except for the nodes in omittedNames.
+func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames []string) (entries []string) {
+	addEntry := func(words ...string) {
+		entries = append(entries, strings.Join(strings.Fields(strings.Join(words, " ")), " "))
 	}
 	for _, front := range public.Fronts {
-		addFact("front", front.URL, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
+		addEntry("front", front.URL, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
 	}
 	for _, server := range public.STUNServers {
-		addFact("STUN server", server)
+		addEntry("STUN server", server)
 	}
 	for _, server := range public.DoHServers {
-		addFact("DNS over HTTPS server", server)
+		addEntry("DNS over HTTPS server", server)
 	}
 	for _, server := range public.ProofServers {
-		addFact("address proof server", server)
+		addEntry("address proof server", server)
 	}
 	for _, host := range public.Hosts {
 		for _, address := range host.Addresses {
-			addFact("address", address.String(), "of", host.Name)
+			addEntry("address", address.String(), "of", host.Name)
 		}
 	}
 	for _, setting := range []struct {
@@ -112,18 +112,18 @@ func listFacts(public *directory.Directory, nodes []cluster.Node, omittedNames [
 		{public.Switches.DisableBrowserSCTP, "browser_sctp = false"}, {public.IsTestNetwork, "test_network = true"}, {len(public.WebRoot) > 0, "private_ca = true"},
 	} {
 		if setting.isSet {
-			addFact(setting.text)
+			addEntry(setting.text)
 		}
 	}
 	for _, endpoint := range slices.Concat(public.Bridges, public.Probes) {
 		if !slices.Contains(omittedNames, endpoint.Name) {
-			addFact("URL", endpoint.URL, endpoint.BrowserURL, "of", endpoint.Name)
+			addEntry("URL", endpoint.URL, endpoint.BrowserURL, "of", endpoint.Name)
 		}
 	}
 	for _, node := range nodes {
 		if !slices.Contains(omittedNames, node.Name) {
-			addFact("link address", node.LinkAddress, "of", node.Name)
+			addEntry("link address", node.LinkAddress, "of", node.Name)
 		}
 	}
-	return facts
+	return entries
 }

@@ -27,8 +27,8 @@ type Plan struct {
 	Differences []string
 	// UnappliedEdits describes each edit that needs a change on a host.
 	UnappliedEdits []string
-	// FollowUps are steps on hosts that complete a change which is applied.
-	FollowUps []string
+	// ManualSteps are steps on hosts that complete a change which is applied.
+	ManualSteps []string
 
 	previous  *cluster.Manifest
 	authority *tls.Certificate
@@ -112,7 +112,7 @@ func (d *Deployment) planServer(p *Plan, server server, installed flatSettings, 
 	case isKnown || server.role == roleFront && (isListedFront || hasDirectory):
 		p.installed[server.Name] = expected
 		if installed == nil {
-			p.FollowUps = append(p.FollowUps, server.Name+": its config.toml is not on record, so it is assumed to match "+SpecFileName)
+			p.ManualSteps = append(p.ManualSteps, server.Name+": its config.toml is not on record, so it is assumed to match "+SpecFileName)
 		}
 		if isKnown {
 			if node.Settings, err = p.planPublishedSettings(node, installed, defaults); err != nil {
@@ -175,7 +175,7 @@ func (p *Plan) compareLocalSettings(name string, installed flatSettings) {
 	expected := p.installed[name]
 	for _, key := range installed.listDifferentKeys(expected) {
 		if key == frontBrokersKey {
-			p.FollowUps = append(p.FollowUps, fmt.Sprintf("%s: set %s = %s in its config.toml and restart it", name, key, expected[key]))
+			p.ManualSteps = append(p.ManualSteps, fmt.Sprintf("%s: set %s = %s in its config.toml and restart it", name, key, expected[key]))
 		} else {
 			p.unapplied.add(describeEdit(key, installed[key], expected[key]), name)
 		}

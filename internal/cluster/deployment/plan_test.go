@@ -50,7 +50,7 @@ func TestPlanDescribesEachChangeAndWritesNothing(t *testing.T) {
 	expectLines(t, "differences", plan.Differences,
 		"revoke broker-2 at once, without a drain; it can never rejoin with its keys", "revoke bridge-2 at once, without a drain; it can never rejoin with its keys",
 		"add bridge-9", "add birthday_punching = true", "change deny_ports from (not set) to [25, 465] on bridge-1")
-	expectLines(t, "follow-ups", plan.FollowUps, fmt.Sprintf("front-1: set brokers = ['%s'] in its config.toml and restart it", d.Spec.Brokers[0].URL))
+	expectLines(t, "manual steps", plan.ManualSteps, fmt.Sprintf("front-1: set brokers = ['%s'] in its config.toml and restart it", d.Spec.Brokers[0].URL))
 	if readTree(t, d.Path) != before {
 		t.Error("MakePlan changed a file")
 	}
@@ -72,7 +72,7 @@ func TestEditThatPublishingCannotApplyIsNamedUntilAccepted(t *testing.T) {
 	require.NoError(t, d.ApplyPlan(plan))
 	plan, err = makePlan(d)
 	require.NoError(t, err)
-	expectLines(t, "lines after acceptance", slices.Concat(plan.UnappliedEdits, plan.Differences, plan.FollowUps))
+	expectLines(t, "lines after acceptance", slices.Concat(plan.UnappliedEdits, plan.Differences, plan.ManualSteps))
 }
 
 func TestPublishedSettingFollowsTheSpecAndOthersTheHost(t *testing.T) {

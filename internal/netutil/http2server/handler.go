@@ -3,10 +3,10 @@ package http2server
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"runtime/debug"
@@ -24,7 +24,7 @@ func (f cancelFunc) Cancel() { f() }
 // AdaptHandler returns a Handler that runs handler in a goroutine for each request of conn.
 // A response with "Connection: close" drains the connection. Informational responses,
 // trailers and flushing are not supported.
-func AdaptHandler(handler http.Handler, conn *tls.Conn, logger *slog.Logger) Handler {
+func AdaptHandler(handler http.Handler, conn net.Conn, logger *slog.Logger) Handler {
 	return func(request Request, stream *Stream) Canceler {
 		ctx, cancel := context.WithCancel(context.Background())
 		request.Body = bytes.Clone(request.Body)
@@ -53,7 +53,7 @@ func AdaptHandler(handler http.Handler, conn *tls.Conn, logger *slog.Logger) Han
 }
 
 // convertRequest leaves Request.TLS nil, which would cost each request a copy of the state.
-func convertRequest(ctx context.Context, request Request, conn *tls.Conn) (*http.Request, error) {
+func convertRequest(ctx context.Context, request Request, conn net.Conn) (*http.Request, error) {
 	target, err := url.ParseRequestURI(request.GetField(":path"))
 	if err != nil {
 		return nil, err

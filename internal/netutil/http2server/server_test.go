@@ -3,7 +3,6 @@ package http2server
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -53,7 +52,7 @@ func startRawPeer(ctx context.Context, t *testing.T, isReading bool, handler htt
 	})
 	go func() {
 		defer close(p.done)
-		ServeConn(ctx, serverEnd, nil, getTestOptions(), AdaptHandler(countingHandler, tls.Server(serverEnd, nil), slog.New(slog.DiscardHandler)))
+		ServeConn(ctx, serverEnd, nil, getTestOptions(), AdaptHandler(countingHandler, serverEnd, slog.New(slog.DiscardHandler)))
 	}()
 	t.Cleanup(func() { _ = clientEnd.Close() })
 	_, err := io.WriteString(clientEnd, http2.ClientPreface)
@@ -211,7 +210,7 @@ func TestConcurrentResponsesArriveWhole(t *testing.T) {
 			Protocols: &http.Protocols{}, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: rapid.IntRange(1000, 100_000).Draw(property, "window")},
 			DialContext: func(context.Context, string, string) (net.Conn, error) {
 				clientEnd, serverEnd := net.Pipe()
-				go ServeConn(t.Context(), serverEnd, nil, getTestOptions(), AdaptHandler(handler, tls.Server(serverEnd, nil), slog.New(slog.DiscardHandler)))
+				go ServeConn(t.Context(), serverEnd, nil, getTestOptions(), AdaptHandler(handler, serverEnd, slog.New(slog.DiscardHandler)))
 				return clientEnd, nil
 			},
 		}

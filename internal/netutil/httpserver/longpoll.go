@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,10 +24,11 @@ const (
 	maxLongPollBufferedSize = 512 << 10
 )
 
-// longPollListener does the TLS handshakes of a listener and serves the HTTP/2 connections
-// with http2server. Accept returns all others, failed ones included, for net/http.
+// longPollListener finds the protocol of each connection, and serves HTTP/2 with
+// http2server. Accept returns all other connections, failed ones included, for net/http.
 type longPollListener struct {
 	net.Listener
+	// tlsConfig is nil for cleartext.
 	tlsConfig *tls.Config
 	options   *http2server.Options
 	handler   http.Handler
@@ -44,15 +46,15 @@ type acceptResult struct {
 	err  error
 }
 
-func newLongPollListener(listener net.Listener, server *http.Server, maxBodySize int, logger *slog.Logger) *longPollListener {
+func newLongPollListener(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, maxBodySize int, logger *slog.Logger) *longPollListener {
 	l := &longPollListener{
-		Listener: listener, tlsConfig: server.TLSConfig.Clone(), handler: server.Handler, logger: logger, accepted: make(chan acceptResult),
+		Listener: listener, tlsConfig: tlsConfig.Clone(), handler: handler, logger: logger, accepted: make(chan acceptResult),
 		options: &http2server.Options{
 			MaxStreams: maxLongPollStreams, MaxHeaderSize: maxHeaderBytes, MaxBodySize: maxBodySize, MaxBufferedSize: maxLongPollBufferedSize,
 			ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		},
 	}
-	if !slices.Contains(l.tlsConfig.NextProtos, http2.NextProtoTLS) {
+	if tlsConfig != nil && !slices.Contains(l.tlsConfig.NextProtos, http2.NextProtoTLS) {
 		l.tlsConfig.NextProtos = []string{http2.NextProtoTLS, "http/1.1"}
 	}
 	l.draining, l.startDraining = context.WithCancel(context.Background())
@@ -74,10 +76,10 @@ func (l *longPollListener) acceptConnections() {
 }
 
 func (l *longPollListener) dispatchConnection(socket net.Conn) {
-	conn := tls.Server(socket, l.tlsConfig)
 	stopClosing := context.AfterFunc(l.closing, func() { _ = socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(readTimeout)) // The handshake reports a closed socket.
-	if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
+	_ = socket.SetDeadline(time.Now().Add(readTimeout)) // The next read reports a closed socket.
+	conn, isHTTP2 := l.negotiateProtocol(socket)
+	if isHTTP2 {
 		// A new goroutine, because the handshake has grown this one's stack.
 		l.connections.Go(func() {
 			defer stopClosing()
@@ -86,9 +88,36 @@ func (l *longPollListener) dispatchConnection(socket net.Conn) {
 		return
 	}
 	stopClosing()
+	_ = socket.SetDeadline(time.Time{})
 	if !l.passResult(acceptResult{conn: conn}) {
 		_ = socket.Close()
 	}
+}
+
+func (l *longPollListener) negotiateProtocol(socket net.Conn) (_ net.Conn, isHTTP2 bool) {
+	if l.tlsConfig != nil {
+		conn := tls.Server(socket, l.tlsConfig)
+		return conn, conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS
+	}
+	const http2Method = "PRI "
+	input := bufio.NewReader(socket)
+	firstBytes, err := input.Peek(len(http2Method))
+	if err != nil {
+		_ = socket.Close() // net/http would wait for a request once more.
+	}
+	return bufferedConn{socket, input}, string(firstBytes) == http2Method
+}
+
+type bufferedConn struct {
+	net.Conn
+	input *bufio.Reader
+}
+
+func (c bufferedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+
+// CloseWrite lets net/http end a response with a FIN before it closes.
+func (c bufferedConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 }
 
 func (l *longPollListener) passResult(result acceptResult) bool {

@@ -5,6 +5,7 @@ package httpserver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log"
@@ -58,8 +59,8 @@ type Options struct {
 	// MaxStreams bounds the concurrent requests of one HTTP/2 connection. Zero
 	// means net/http's default of 250.
 	MaxStreams int
-	// LongPollBodySize, if not zero, serves HTTP/2 over TLS with package http2server, which
-	// needs a third of the memory for each connection. A request's body is cut one byte after it.
+	// LongPollBodySize, if not zero, serves HTTP/2 with package http2server, which needs
+	// half of the memory for each connection. A request's body is cut one byte after it.
 	LongPollBodySize int
 	// WrapListener, when set, wraps each TCP listener, below TLS.
 	WrapListener func(net.Listener) net.Listener
@@ -174,15 +175,19 @@ func (s *Server) CountConnections() int {
 // hijacked. Request contexts do not derive from ctx.
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	var longPolls *longPollListener
-	if s.tlsListener != nil && s.longPollBodySize > 0 {
-		longPolls = newLongPollListener(s.tlsListener, s.HTTP, s.longPollBodySize, s.logger)
-		group.Go(func() error { return s.HTTP.Serve(longPolls) })
-	} else if s.tlsListener != nil {
-		group.Go(func() error { return s.HTTP.ServeTLS(s.tlsListener, "", "") })
-	}
-	if s.plainListener != nil {
-		group.Go(func() error { return s.HTTP.Serve(s.plainListener) })
+	var longPolls []*longPollListener
+	for listener, tlsConfig := range map[net.Listener]*tls.Config{s.tlsListener: s.HTTP.TLSConfig, s.plainListener: nil} {
+		switch {
+		case listener == nil:
+		case s.longPollBodySize > 0:
+			wrapped := newLongPollListener(listener, tlsConfig, s.HTTP.Handler, s.longPollBodySize, s.logger)
+			longPolls = append(longPolls, wrapped)
+			group.Go(func() error { return s.HTTP.Serve(wrapped) })
+		case tlsConfig != nil:
+			group.Go(func() error { return s.HTTP.ServeTLS(listener, "", "") })
+		default:
+			group.Go(func() error { return s.HTTP.Serve(listener) })
+		}
 	}
 	if s.challengeServer != nil {
 		group.Go(func() error { return s.challengeServer.Serve(s.challengeListener) })
@@ -194,8 +199,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = s.HTTP.Shutdown(shutdownContext)
-	if longPolls != nil {
-		longPolls.closeConnections(shutdownContext)
+	for _, listener := range longPolls {
+		listener.closeConnections(shutdownContext)
 	}
 	s.Close()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {

@@ -21,6 +21,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
@@ -64,7 +65,7 @@ func startServer(t *testing.T, options Options, handler http.HandlerFunc, logger
 
 func TestServerSpeaksEveryProtocol(t *testing.T) {
 	files := newFileConfig(t)
-	roots, err := NewRootPool(writeCertificate(t, files, "site.example"))
+	roots, err := directory.NewRootPool(writeCertificate(t, files, "site.example"))
 	if err != nil {
 		t.Fatal(err)
 	}

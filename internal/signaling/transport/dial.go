@@ -37,7 +37,7 @@ type dialRequest struct {
 
 // stageError is the failure of one connection attempt.
 type stageError struct {
-	stage Stage
+	stage RequestStage
 	err   error
 }
 

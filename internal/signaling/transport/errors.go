@@ -14,21 +14,21 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/resolver"
 )
 
-// Stage is the step at which a front failed.
-type Stage string
+// RequestStage is the step at which a front failed.
+type RequestStage string
 
 // The stages of a request, in order.
 const (
-	StageDNS     Stage = "DNS lookup"
-	StageConnect Stage = "TCP connection"
-	StageTLS     Stage = "TLS handshake"
+	StageDNS     RequestStage = "DNS lookup"
+	StageConnect RequestStage = "TCP connection"
+	StageTLS     RequestStage = "TLS handshake"
 	// StageRequest means that the front was reached but sent no whole response.
-	StageRequest Stage = "request"
+	StageRequest RequestStage = "request"
 	// StageStatus means a status other than 200; the cause is a StatusError.
-	StageStatus Stage = "HTTP status"
+	StageStatus RequestStage = "HTTP status"
 	// StageReply means a body that is not the broker's reply to this request,
 	// such as a block page or a cached reply.
-	StageReply Stage = "reply"
+	StageReply RequestStage = "reply"
 )
 
 var errTimeout = errors.New("timed out")
@@ -42,7 +42,7 @@ func (e StatusError) Error() string { return fmt.Sprintf("status %d", int(e)) }
 // Attempt is one lookup or connection that failed. It has no name or address.
 type Attempt struct {
 	Source resolver.Source
-	Stage  Stage
+	Stage  RequestStage
 	Err    error
 }
 
@@ -67,7 +67,7 @@ type FrontError struct {
 	// Name is the host of the front's URL.
 	Name string
 	// Stage and Err are those of the attempt that got furthest.
-	Stage Stage
+	Stage RequestStage
 	Err   error
 	// Attempts lists what was tried, if the front could not be connected to.
 	Attempts []Attempt
@@ -116,13 +116,13 @@ func (e *Error) Unwrap() []error {
 	return causes
 }
 
-func newFrontError(failed route, stage Stage, err error) *FrontError {
+func newFrontError(failed route, stage RequestStage, err error) *FrontError {
 	return &FrontError{Name: failed.getName(), Stage: stage, Err: summarizeError(err)}
 }
 
 // newDialError needs at least one attempt.
 func newDialError(failed route, attempts []Attempt) *FrontError {
-	stages := []Stage{StageDNS, StageConnect, StageTLS, StageRequest}
+	stages := []RequestStage{StageDNS, StageConnect, StageTLS, StageRequest}
 	furthest := slices.MaxFunc(attempts, func(a, b Attempt) int { return slices.Index(stages, a.Stage) - slices.Index(stages, b.Stage) })
 	return &FrontError{Name: failed.getName(), Stage: furthest.Stage, Err: furthest.Err, Attempts: attempts}
 }

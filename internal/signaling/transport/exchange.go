@@ -135,7 +135,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			}
 		}
 		if received.connection != nil {
-			e.transport.judgeAddress(received.connection, received.reply, err)
+			e.transport.recordAddressResult(received.connection, received.reply, err)
 		}
 		if err == nil {
 			e.transport.promoteFront(current.front, e.request != nil)

@@ -212,9 +212,9 @@ func (t *Transport) CurrentFront() string {
 // GetResolver returns the resolver of the fronts' names, for use with STUN servers too.
 func (t *Transport) GetResolver() *resolver.Resolver { return t.resolver }
 
-// judgeAddress tells the resolver what a request's result says about the address of conn.
+// recordAddressResult tells the resolver what a request's result says about the address of conn.
 // Only a sealed reply proves that it leads to a broker.
-func (t *Transport) judgeAddress(conn *connection, reply []byte, err *FrontError) {
+func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *FrontError) {
 	if err == nil {
 		conn.hasReplied.Store(true)
 		if signaling.IsSealedReply(reply) {

@@ -65,7 +65,7 @@ func TestFailedFrontIsPassedOverAndLastSuccessRemembered(t *testing.T) {
 	for name, failure := range map[string]struct {
 		handler       http.HandlerFunc
 		dialDelay     time.Duration
-		stage         Stage
+		stage         RequestStage
 		failoverDelay time.Duration
 	}{
 		"status 403": {handler: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, stage: StageStatus},
