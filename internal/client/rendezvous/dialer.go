@@ -43,7 +43,7 @@ type Config struct {
 	Logger *slog.Logger
 	// StateDirectory remembers the front and the STUN servers that last worked.
 	StateDirectory string
-	// IsReadOnly leaves what the fronts remember in StateDirectory unchanged.
+	// IsReadOnly leaves StateDirectory unchanged.
 	IsReadOnly bool
 	// Class, unless nat.Unknown, overrides the measured NAT class. Once hole punching
 	// has failed, the more restrictive of the two applies.
@@ -95,7 +95,7 @@ func NewDialer(config Config) *Dialer {
 	d.rtcConfig = rtc.Config{AllowPrivate: config.AllowPrivate, Discovery: discovery.New(discovery.Config{
 		GetServers:     func() []string { return config.Store.Current().STUNServers },
 		StateDirectory: config.StateDirectory, Network: meteredNetwork{network, &d.usage}, Logger: config.Logger,
-		Resolver: d.fronts.GetResolver(),
+		Resolver: d.fronts.GetResolver(), IsReadOnly: config.IsReadOnly,
 	})}
 	d.rtcConfig.SCTPPolicy = &rtc.SCTPPolicy{RequiresConformance: func() bool { return config.Store.Current().Switches.DisableBrowserSCTP }}
 	d.guesser = guess.New(guess.Config{Discovery: d.rtcConfig.Discovery, GetDirectory: config.Store.Current, Logger: config.Logger})

@@ -42,6 +42,8 @@ type Config struct {
 	// StateDirectory keeps the last servers that responded across restarts.
 	// Empty keeps them in memory only.
 	StateDirectory string
+	// IsReadOnly reads that file and never writes it.
+	IsReadOnly bool
 	// Network is nil for the operating system's network.
 	Network stunsocket.Network
 	// Resolver finds the addresses of the servers. Nil asks Network.
@@ -210,7 +212,7 @@ func (d *Discoverer) recordSuccess(bindings []binding) {
 		return
 	}
 	d.preferredServers = servers
-	if d.config.StateDirectory == "" {
+	if d.config.StateDirectory == "" || d.config.IsReadOnly {
 		return
 	}
 	// The file is only a hint, so it is not synced, which would delay an offer.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -53,6 +54,14 @@ func TestGatherFailsOverAndRemembersAcrossRestart(t *testing.T) {
 		checkGather(t, discoverer, true, roundTrip)
 		checkGather(t, newDiscoverer(host, stateDirectory, listSilentServers(), working), true, roundTrip)
 		checkGather(t, newDiscoverer(host, "", []string{"unknown.invalid:3478"}, working), true, roundTrip)
+
+		readOnlyDirectory := t.TempDir()
+		checkGather(t, discovery.New(discovery.Config{
+			Network: host, StateDirectory: readOnlyDirectory, IsReadOnly: true, GetServers: func() []string { return working },
+		}), true, roundTrip)
+		if entries, err := os.ReadDir(readOnlyDirectory); len(entries) > 0 || err != nil {
+			t.Errorf("a read-only state directory has %v, with error %v", entries, err)
+		}
 
 		// A remembered server that the directory no longer lists is not used.
 		blocked := newDiscoverer(host, stateDirectory, listSilentServers())
