@@ -44,6 +44,9 @@ func (e MatchGranted) applyTo(p *Policy) {
 	if m := p.findMatch(e.Match); m != nil && m.state == matchRequested {
 		m.state, m.grant, m.answerTime = matchConnecting, e, p.now
 		p.outage.wasRerouted = m.isRerouted
+		if failure := p.outage.lastFailure; failure != nil && failure.RetryAfter > 0 && e.HasMapping {
+			p.outage.lastFailure = nil // The wait that it announced is over.
+		}
 		p.chargeMatch()
 	}
 }

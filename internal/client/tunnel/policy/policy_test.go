@@ -105,6 +105,20 @@ func TestSessionWithoutStreamsReleasesAScarceSlot(t *testing.T) {
 	s.waitForMatches(0, 2*time.Second)
 }
 
+func TestStatusNamesAFullPoolUntilASlotIsGranted(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.slotCount = 0
+	s.runFor(10 * time.Minute)
+	if failure := s.getStatus().Failure; failure == nil || !failure.IsShortOfRelays {
+		t.Fatalf("the failure is %+v, expected a shortage", failure)
+	}
+	s.slotCount = 1
+	s.runUntil("a slot is granted", retryHint+2*answerDelay, func() bool { return s.grantCount == 1 })
+	if status := s.getStatus(); status.Failure != nil || status.State != StateConnecting {
+		t.Fatalf("status is %+v after the grant", status)
+	}
+}
+
 func TestOpenRelayIsLeftWithoutAnInterruption(t *testing.T) {
 	s := newSimulation(t, 1, 1)
 	s.prepareRelay = func(m *matchModel) { m.isOpenRelay = !m.AvoidsOpenRelays }
