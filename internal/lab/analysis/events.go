@@ -74,6 +74,10 @@ func (m *match) applyEvent(node *Node, event Event) {
 
 // collectOffers fills History.Offers from the clients' logs.
 func (a *analyzer) collectOffers() {
+	// An expectation fails on a figure that is absent.
+	for _, reason := range []string{"no_relay", "no_surplus", "no_answer"} {
+		a.report.Add("offers.refused."+reason+".count", 0)
+	}
 	answersByOffer := map[string][]*match{}
 	for _, match := range a.matches {
 		if match.relay != nil {
