@@ -17,7 +17,7 @@ Figures are single lab runs at a round trip of 170 ms on a shared host, unless n
 
 The tests drive the policy with models of relays, bridges and sessions, and call `Decide` only after a change or at its deadline, so a
 missing deadline fails them. 150 seeds of random faults run by default. At 3,000 seeds one found an action for a match that had ended
-between the event and the decision; such actions are now withdrawn. 8,000 seeds found three faults of the models and none of the policy.
+between the event and the decision; such actions are now withdrawn. 8,000 seeds then found four faults of the models and none of the policy.
 
 ## Results
 | Scenario | Before | After | What did it |

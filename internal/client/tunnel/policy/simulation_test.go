@@ -36,10 +36,10 @@ type matchModel struct {
 type pathModel struct {
 	OpenPath
 	// changeTime is when isWorking last changed.
-	changeTime                                  time.Time
-	isWorking, isVerified, isRetiring, isClosed bool
-	state                                       PathState
-	byteCount                                   float64
+	changeTime                                              time.Time
+	isCreating, isWorking, isVerified, isRetiring, isClosed bool
+	state                                                   PathState
+	byteCount                                               float64
 }
 
 type sessionModel struct {
@@ -255,12 +255,15 @@ func (s *simulation) advancePath(a *pathModel) {
 	case !a.isWorking && a.isVerified && duration >= 2*roundTrip:
 		a.state = PathSuspect
 	case !a.isWorking || duration < roundTrip:
+	case model.owner != "" && a.isCreating:
+		endPath(PathClosed) // Another handshake was answered first.
 	case model.owner != "":
 		a.isVerified, a.state = true, PathHealthy
 	default:
 		if model.owner, a.changeTime = s.chooseOwner(m.ingress, a.AvoidedOwners), s.now; model.owner == "" {
 			endPath(PathRefused)
 		} else {
+			a.isCreating = false
 			s.handle(SessionCreated{a.PathID, model.owner})
 		}
 	}
@@ -370,7 +373,7 @@ func (s *simulation) execute(action Action) {
 		if s.paths[action.PathID] != nil || !s.matches[action.Match].isOpen || s.sessions[action.Session] == nil {
 			s.t.Fatalf("%+v needs an open match, a session and no path", action)
 		}
-		s.paths[action.PathID] = &pathModel{OpenPath: action, changeTime: s.now}
+		s.paths[action.PathID] = &pathModel{OpenPath: action, changeTime: s.now, isCreating: s.sessions[action.Session].owner == ""}
 	case RetirePath:
 		s.paths[action.PathID].isRetiring = true
 	case ClosePath:
