@@ -34,6 +34,8 @@ const (
 	maxGain        = 0.5
 	maxSiblingGain = 0.2
 	emptyRoundLag  = 2
+	// A path in startup beside another grows by joiningShare of both windows in a round.
+	joiningShare = 0.2
 	// competingDrainCount drains in a row that leave a queue show a competing flow.
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
@@ -209,7 +211,7 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 		c.startDrain(now, false)
 	case c.hadHeavyLoss:
 	case c.phase == phaseStartup:
-		c.grow(size, 2)
+		c.grow(size*c.getStartupGain(), 2)
 	case queue > 0:
 		c.grow(PacketSize*size/c.window, 1.25)
 	default:
@@ -218,6 +220,14 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 		gain = min(gain*max(c.siblingWindow/c.window, 1), max(gain, maxSiblingGain))
 		c.grow(max(gain, PacketSize/c.window)*size, 1.25+gain)
 	}
+}
+
+// getStartupGain slows a path that joins a larger one, whose link may already be full.
+func (c *Controller) getStartupGain() float64 {
+	if c.siblingWindow == 0 {
+		return 1
+	}
+	return min(joiningShare*(1+c.siblingWindow/c.window), 1)
 }
 
 // grow adds increase, unless the window is already limit times what the sender uses.

@@ -66,7 +66,10 @@ func (e *engine) compareWithOtherPaths(path *pathState) {
 	}
 	e.bulk.isLinkFull = largestWindow > 0 && (isShared || (path.scoredAt > 0 && path.sharingScore > sharedLimitScore))
 	// Equal shares of a common link show whether each relay could stand in for the other.
-	path.controller.SetSiblingWindow(int(float64(largestWindow) * path.sharingScore))
+	if path.sharingScore <= sharedLimitScore || !e.bulk.isActive {
+		largestWindow = 0
+	}
+	path.controller.SetSiblingWindow(largestWindow)
 }
 
 // updateBulk derives isActive, and returns when it expires.

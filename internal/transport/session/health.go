@@ -189,11 +189,14 @@ func (e *engine) recordProgress(path *pathState, deliveredSize int) {
 	if path.health == healthSuspect && path.unprovenSize > 0 {
 		return
 	}
-	if path.successor != nil {
+	if path.successor != nil && !path.isRetiring {
 		path.successor.controller.HandBack(path.successorWindow)
+		path.successor = nil
 	}
 	e.events.hasStateChange = e.events.hasStateChange || path.health == healthSuspect
-	path.health, path.successor, path.rescueFrom = healthResponsive, nil, 0
+	if path.health != healthResponsive {
+		path.health, path.rescueFrom = healthResponsive, 0
+	}
 }
 
 // getProbeTime returns when path needs a probe.

@@ -135,7 +135,7 @@ func (f *cubicFlow) handleAck(number int) {
 	case number > f.recoveryNumber:
 		sinceCenter := f.simulator.now.Sub(f.epochAt).Seconds() - math.Cbrt(f.peakWindow*(1-beta)/scale)
 		f.renoSize += 3 * (1 - beta) / (1 + beta) / f.window
-		target := max(f.peakWindow+scale*math.Pow(sinceCenter, 3), f.renoSize)
+		target := max(f.peakWindow+scale*sinceCenter*sinceCenter*sinceCenter, f.renoSize)
 		f.window += min(max(target-f.window, 0)/f.window, 0.5)
 	}
 	f.expectedNumber = number + 1

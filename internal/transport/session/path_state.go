@@ -141,8 +141,14 @@ func (e *engine) losePath(path *pathState, cause error) {
 func (e *engine) retirePath(path *pathState) {
 	if path.err == nil && e.err == nil && !path.isRetiring {
 		e.controlFrames.Push(wire.Frame{Type: wire.TypeRetire, Value: uint64(path.id)})
-		path.isRetiring, e.events.hasStateChange = true, true
+		e.markRetiring(path)
 	}
+}
+
+func (e *engine) markRetiring(path *pathState) {
+	path.isRetiring, e.events.hasStateChange = true, true
+	e.handOver(path)
+	path.successorWindow = 0
 }
 
 // isCarrying reports whether this endpoint has sent stream data on path lately.
@@ -162,12 +168,14 @@ func (e *engine) handOver(path *pathState) {
 		return
 	}
 	best := e.findBestPath(path)
-	if best == nil || best.health != healthResponsive {
+	if best == nil || best.getRank() >= path.getRank() && path.err == nil || best.health != healthResponsive {
 		return
 	}
 	rate := path.controller.GetRate()
 	if e.bulk.isActive {
-		rate = path.controller.GetDeliveryRate() * best.sharingScore
+		if rate = path.controller.GetDeliveryRate(); best.sharingScore <= sharedLimitScore {
+			return
+		}
 	}
 	ownRate := 0.0
 	if e.isCarrying(best) {

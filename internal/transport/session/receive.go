@@ -84,8 +84,8 @@ func (e *engine) handleFrame(path *pathState, frame *wire.Frame, packetSize int)
 	case wire.TypeConfirm:
 		path.hasConfirm = !e.isClient
 	case wire.TypeRetire:
-		if other := e.findPath(wire.PathID(frame.Value)); other != nil && !other.isRetiring {
-			other.isRetiring, e.events.hasStateChange = true, true
+		if other := e.findPath(wire.PathID(frame.Value)); other != nil && other.err == nil && !other.isRetiring {
+			e.markRetiring(other)
 		}
 	case wire.TypeAbandon:
 		if other := e.findPath(wire.PathID(frame.Value)); other != nil {
