@@ -34,8 +34,6 @@ const (
 	maxGain        = 0.5
 	maxSiblingGain = 0.2
 	emptyRoundLag  = 2
-	// A path in startup beside another grows by joiningShare of both windows in a round.
-	joiningShare = 0.2
 	// competingDrainCount drains in a row that leave a queue show a competing flow.
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
@@ -107,8 +105,10 @@ type Controller struct {
 	reducedAt monotime.Time
 	// windowBeforeDrains is the window before the drains that drainCount counts.
 	windowBeforeDrains float64
-	// drainTarget is the queue that the last drain aimed for, and emptiedAt the last that aimed for none.
-	drainTarget    time.Duration
+	// gain is the last growth per round on an empty queue.
+	gain float64
+	// emptiedAt is the last drain that was no trim.
+	isTrimming     bool
 	emptiedAt      monotime.Time
 	competingUntil monotime.Time
 }
@@ -195,7 +195,7 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 	isLong := queue > max(minTolerance, c.emptyRTT/toleranceDivisor)
 	switch {
 	case packet.SentAt <= c.reducedAt:
-		if c.phase == phaseDrain {
+		if c.phase == phaseDrain && !c.isTrimming {
 			c.window = c.getDrainWindow()
 		}
 	case c.phase == phaseDrain:
@@ -211,23 +211,16 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 		c.startDrain(now, false)
 	case c.hadHeavyLoss:
 	case c.phase == phaseStartup:
-		c.grow(size*c.getStartupGain(), 2)
+		c.grow(size, 2)
 	case queue > 0:
 		c.grow(PacketSize*size/c.window, 1.25)
 	default:
 		c.phase = phaseSteady
 		gain := min(minGain*float64(int(1)<<min(max(c.emptyRoundCount-emptyRoundLag, 0), 8)), maxGain)
+		c.gain = gain
 		gain = min(gain*max(c.siblingWindow/c.window, 1), max(gain, maxSiblingGain))
 		c.grow(max(gain, PacketSize/c.window)*size, 1.25+gain)
 	}
-}
-
-// getStartupGain slows a path that joins a larger one, whose link may already be full.
-func (c *Controller) getStartupGain() float64 {
-	if c.siblingWindow == 0 {
-		return 1
-	}
-	return min(joiningShare*(1+c.siblingWindow/c.window), 1)
 }
 
 // grow adds increase, unless the window is already limit times what the sender uses.
@@ -240,17 +233,14 @@ func (c *Controller) grow(increase, limit float64) {
 }
 
 func (c *Controller) getDrainWindow() float64 {
-	window := c.rate.getRate() * (c.emptyRTT + c.drainTarget).Seconds()
+	window := c.rate.getRate() * (c.emptyRTT + c.delay.getNoise()/2).Seconds()
 	return min(max(window, minDelayWindow), c.windowBeforeDrains)
 }
 
-// startDrain leaves a short queue, so that the link never idles. After a loss, and often
-// enough to measure the base delay again, it leaves none.
+// startDrain only trims a queue that has grown slowly, so that the link never idles. It
+// empties any other, and does so often enough to measure the base delay again.
 func (c *Controller) startDrain(now monotime.Time, isLoss bool) {
-	c.drainTarget = c.delay.getNoise() + minTolerance/4
-	if isLoss || c.drainCount > 0 || c.phase == phaseCompeting || now.Sub(c.emptiedAt) > basePeriod/3 {
-		c.drainTarget, c.emptiedAt = c.delay.getNoise()/2, now
-	}
+	c.isTrimming = !isLoss && c.phase == phaseSteady && c.gain <= 2*minGain && now.Sub(c.emptiedAt) < basePeriod/3
 	if c.drainCount == 0 {
 		c.windowBeforeDrains = c.window
 	}
@@ -258,7 +248,11 @@ func (c *Controller) startDrain(now monotime.Time, isLoss bool) {
 		c.drainCount = competingDrainCount
 	}
 	c.phase, c.reducedAt, c.emptyRoundCount = phaseDrain, now, 0
-	c.window = c.getDrainWindow()
+	if c.isTrimming {
+		c.window = max(c.window-c.rate.getRate()*(c.GetQueueDelay()+minTolerance/2).Seconds(), min(c.window, minDelayWindow))
+	} else {
+		c.window, c.emptiedAt, c.gain = c.getDrainWindow(), now, 0
+	}
 }
 
 func (c *Controller) endDrain(now monotime.Time, hasQueue bool) {

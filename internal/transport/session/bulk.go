@@ -66,10 +66,7 @@ func (e *engine) compareWithOtherPaths(path *pathState) {
 	}
 	e.bulk.isLinkFull = largestWindow > 0 && (isShared || (path.scoredAt > 0 && path.sharingScore > sharedLimitScore))
 	// Equal shares of a common link show whether each relay could stand in for the other.
-	if path.sharingScore <= sharedLimitScore || !e.bulk.isActive {
-		largestWindow = 0
-	}
-	path.controller.SetSiblingWindow(largestWindow)
+	path.controller.SetSiblingWindow(int(float64(largestWindow) * path.sharingScore))
 }
 
 // updateBulk derives isActive, and returns when it expires.

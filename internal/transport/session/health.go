@@ -131,7 +131,6 @@ func (e *engine) checkPaths() {
 		if isSuspect {
 			path.health, path.suspectAt, e.events.hasStateChange = healthSuspect, e.now, true
 			path.controller.OnTimeout(e.now)
-			path.successorWindow = 0
 		}
 	}
 	e.updateConnection()
@@ -189,9 +188,8 @@ func (e *engine) recordProgress(path *pathState, deliveredSize int) {
 	if path.health == healthSuspect && path.unprovenSize > 0 {
 		return
 	}
-	if path.successor != nil && !path.isRetiring {
-		path.successor.controller.HandBack(path.successorWindow)
-		path.successor = nil
+	if path.hasHandedOver && !path.isRetiring {
+		e.takeBack(path)
 	}
 	e.events.hasStateChange = e.events.hasStateChange || path.health == healthSuspect
 	if path.health != healthResponsive {

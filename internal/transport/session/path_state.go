@@ -48,9 +48,11 @@ type pathState struct {
 	retireAt   monotime.Time
 	// rescueFrom is the next packet to resend on another path.
 	rescueFrom wire.PacketNumber
-	// successor has had successorWindow added to its window since this path became late.
-	successor       *pathState
-	successorWindow int
+	// hasHandedOver is set while other paths have this one's rate. Each of them then has it
+	// as its predecessor, and has had inheritedWindow added to its window.
+	hasHandedOver   bool
+	predecessor     *pathState
+	inheritedWindow int
 	// sharingScore is how alike this path's recent queues were to those of the others, from 0 to 1.
 	sharingScore float64
 	scoredAt     monotime.Time
@@ -117,7 +119,7 @@ func (e *engine) closePath(path *pathState, cause error) {
 		return
 	}
 	e.handOver(path)
-	path.successor = nil
+	path.predecessor = nil
 	for packet := range path.history.Since(0) {
 		e.requeueFrames(packet)
 	}
@@ -148,7 +150,6 @@ func (e *engine) retirePath(path *pathState) {
 func (e *engine) markRetiring(path *pathState) {
 	path.isRetiring, e.events.hasStateChange = true, true
 	e.handOver(path)
-	path.successorWindow = 0
 }
 
 // isCarrying reports whether this endpoint has sent stream data on path lately.
@@ -161,25 +162,35 @@ func (e *engine) isReceiving(path *pathState) bool {
 	return e.now < path.dataReceivedAt.Add(path.rtt.Smoothed+flushTimeout)
 }
 
-// handOver gives the rate of a path that has stopped to the best other one. Paths
-// usually share the client's link, so that rate is free, unless the other has met a limit of its own.
+// handOver divides the rate of a path that has stopped among the others. Paths usually
+// share the client's link, so that rate is free, unless they have met limits of their own.
 func (e *engine) handOver(path *pathState) {
-	if path.successor != nil && path.successor.err == nil || !e.isCarrying(path) {
+	if path.hasHandedOver || !e.isCarrying(path) {
 		return
 	}
-	best := e.findBestPath(path)
-	if best == nil || best.getRank() >= path.getRank() && path.err == nil || best.health != healthResponsive {
-		return
+	successors := slices.DeleteFunc(slices.Clone(e.paths), func(other *pathState) bool {
+		return other == path || other.health != healthResponsive || other.isRetiring
+	})
+	for _, other := range successors {
+		rate := path.controller.GetRate()
+		if e.bulk.isActive {
+			rate = path.controller.GetDeliveryRate() * other.sharingScore / float64(len(successors))
+		}
+		if e.isCarrying(other) {
+			rate += other.controller.GetDeliveryRate()
+		}
+		path.hasHandedOver, other.predecessor, other.inheritedWindow = true, path, other.controller.TakeOver(rate)
 	}
-	rate := path.controller.GetRate()
-	if e.bulk.isActive {
-		if rate = path.controller.GetDeliveryRate(); best.sharingScore <= sharedLimitScore {
-			return
+}
+
+// takeBack undoes handOver for a path that was only late.
+func (e *engine) takeBack(path *pathState) {
+	for _, other := range e.paths {
+		if other.predecessor == path {
+			if other.predecessor = nil; path.health == healthLate {
+				other.controller.HandBack(other.inheritedWindow)
+			}
 		}
 	}
-	ownRate := 0.0
-	if e.isCarrying(best) {
-		ownRate = best.controller.GetDeliveryRate()
-	}
-	path.successor, path.successorWindow = best, best.controller.TakeOver(rate+ownRate)
+	path.hasHandedOver = false
 }
