@@ -34,6 +34,8 @@ const (
 	maxGain        = 0.5
 	maxSiblingGain = 0.2
 	emptyRoundLag  = 2
+	// maxOvershoot bounds growth beyond the window that a measured rate implies.
+	maxOvershoot = 1.2
 	// competingDrainCount drains in a row that leave a queue show a competing flow.
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
@@ -41,7 +43,7 @@ const (
 	// While competing, the window grows by a packet per round and one per competingIncreaseInterval
 	// of queue, because CUBIC grows with time and not with rounds. It shrinks by competingDecrease
 	// on a loss at a full queue, and keeps at most maxCompetingQueue bytes queued.
-	competingIncreaseInterval = 50 * time.Millisecond
+	competingIncreaseInterval = 65 * time.Millisecond
 	competingDecrease         = 0.7
 	maxCompetingQueue         = 64 << 10
 	// Two rounds in a row that each lose heavyLossShare and heavyLossBytes show a policer
@@ -122,7 +124,14 @@ func New(window int, rtt time.Duration) Controller {
 func (c *Controller) GetWindow() int { return int(c.window) }
 
 // GetRate returns the bytes per second that the window allows.
-func (c *Controller) GetRate() float64 { return c.window / max(c.rtt, time.Millisecond).Seconds() }
+func (c *Controller) GetRate() float64 {
+	// The smoothed RTT lags behind a queue that is going away.
+	rtt := c.emptyRTT + c.delay.getNoise()
+	if c.phase != phaseDrain {
+		rtt += c.delay.getQueue()
+	}
+	return c.window / max(min(c.rtt, rtt), time.Millisecond).Seconds()
+}
 
 // GetDeliveryRate returns the bytes per second that were last delivered.
 func (c *Controller) GetDeliveryRate() float64 { return c.rate.roundRate }
@@ -179,7 +188,10 @@ func (c *Controller) OnDelivered(now monotime.Time, packet Delivery) {
 		delay := packet.ReceivedAt.Sub(packet.SentAt)
 		c.delay.addSample(packet.SentAt, delay, c.emptyRTT)
 		queue := delay - c.delay.getBase()
-		c.emptyRTT += (max(elapsed-queue, 0) - c.emptyRTT) / 16
+		// Acknowledgements share the relay's uplink, and therefore part of a long queue.
+		if sample := max(elapsed-queue, 0); sample < c.emptyRTT || queue < 2*c.delay.getNoise()+minTolerance {
+			c.emptyRTT += (sample - c.emptyRTT) / 16
+		}
 		c.rate.addArrival(packet.ReceivedAt, queue > c.delay.getNoise(), c.emptyRTT)
 	}
 	c.roundAckedBytes += packet.Size
@@ -192,9 +204,11 @@ func (c *Controller) OnDelivered(now monotime.Time, packet Delivery) {
 
 func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 	queue, size := c.GetQueueDelay(), float64(packet.Size)
-	isLong := queue > max(minTolerance, c.emptyRTT/toleranceDivisor)
+	tolerance := max(minTolerance, c.emptyRTT/toleranceDivisor)
+	isLong := queue > tolerance
 	switch {
 	case packet.SentAt <= c.reducedAt:
+		c.isTrimming = c.isTrimming && queue < 3*tolerance
 		if c.phase == phaseDrain && !c.isTrimming {
 			c.window = c.getDrainWindow()
 		}
@@ -210,6 +224,8 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 	case isLong:
 		c.startDrain(now, false)
 	case c.hadHeavyLoss:
+	case c.rate.exceedsTrain(c.window/maxOvershoot/(c.emptyRTT+c.delay.getNoise()).Seconds(), c.emptyRTT):
+		// A burst has shown the path's rate, a round before the queue becomes a standing one.
 	case c.phase == phaseStartup:
 		c.grow(size, 2)
 	case queue > 0:

@@ -18,6 +18,9 @@ type rateEstimator struct {
 	// trainRate is measured on the receiver's clock, over packets that all waited in a
 	// queue, so it needs no full round. It is zero while there is no queue.
 	trainRate float64
+	// lastTrainRate is the last value above zero, measured at lastTrainAt.
+	lastTrainRate         float64
+	lastTrainAt, latestAt monotime.Time
 	// Index 0 is the start of the current round of the train and index 1 of the previous.
 	trainStarts [2]arrival
 }
@@ -33,6 +36,7 @@ func (r *rateEstimator) addDelivery(packet Delivery, elapsed time.Duration) {
 }
 
 func (r *rateEstimator) addArrival(at monotime.Time, wasQueued bool, rtt time.Duration) {
+	r.latestAt = at
 	latest := arrival{at, r.deliveredBytes}
 	if !wasQueued {
 		r.trainStarts, r.trainRate = [2]arrival{latest, latest}, 0
@@ -43,7 +47,13 @@ func (r *rateEstimator) addArrival(at monotime.Time, wasQueued bool, rtt time.Du
 	}
 	if start := r.trainStarts[1]; at.Sub(start.at) > max(rtt/minTrainDivisor, time.Millisecond) {
 		r.trainRate = float64(r.deliveredBytes-start.deliveredBytes) / at.Sub(start.at).Seconds()
+		r.lastTrainRate, r.lastTrainAt = r.trainRate, at
 	}
+}
+
+// exceedsTrain reports whether rate is above that of a train within the last rtt.
+func (r *rateEstimator) exceedsTrain(rate float64, rtt time.Duration) bool {
+	return r.lastTrainRate > 0 && r.latestAt.Sub(r.lastTrainAt) < rtt && rate > r.lastTrainRate
 }
 
 func (r *rateEstimator) getRate() float64 { return max(r.roundRate, r.trainRate) }

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// The acknowledgement delay is half of the RTT, within these bounds. The upper one
+	// The acknowledgement delay is two thirds of the RTT, within these bounds. The upper one
 	// keeps a thin stream's acknowledgements to a fifth of its bytes.
 	minAckDelay = time.Millisecond
-	maxAckDelay = 60 * time.Millisecond
+	maxAckDelay = 85 * time.Millisecond
 	// minMargin absorbs the scheduling delay of three processes.
 	minMargin = 30 * time.Millisecond
 	// latenessDecay is the time constant with which a late reply is forgotten.
@@ -49,7 +49,7 @@ func (r *RTT) AddLateness(now monotime.Time, lateness time.Duration) {
 }
 
 // GetAckDelay returns how long either endpoint may hold an acknowledgement.
-func (r *RTT) GetAckDelay() time.Duration { return min(max(r.Min/2, minAckDelay), maxAckDelay) }
+func (r *RTT) GetAckDelay() time.Duration { return min(max(r.Min*2/3, minAckDelay), maxAckDelay) }
 
 // GetMargin returns how overdue a reply must be to be unusual on this path. Recent
 // late replies raise it up to limit.

@@ -51,10 +51,10 @@ func (b *blockBuffer) writeAt(data []byte, offset wire.Offset, isBlocking bool) 
 }
 
 func (b *blockBuffer) chargeBlock(isBlocking bool) bool {
-	if b.budget.hasRoom() {
-		return b.budget.charge(blockSize)
+	if b.budget.hasRoom() && b.budget.charge(blockSize, false) {
+		return true
 	}
-	if !isBlocking || b.hasReserve || b.budget.reserveCount >= maxReserveBlocks || !b.budget.charge(blockSize) {
+	if !isBlocking || b.hasReserve || b.budget.reserveCount >= maxReserveBlocks || !b.budget.charge(blockSize, b.budget.reserveCount < guaranteedBlocks) {
 		return false
 	}
 	b.hasReserve = true

@@ -11,12 +11,15 @@ const (
 	// maxReserveBlocks of a session's buffers may each hold one block beyond its share.
 	// That lets a stream whose reader keeps up go on beside those that hold the share.
 	maxReserveBlocks = 16
+	// The first guaranteedBlocks of them may exceed even the node's limit, so that no number
+	// of other sessions can stop a session.
+	guaranteedBlocks = 2
 )
 
 // MemoryBudget bounds the stream buffers of all sessions of a node. Buffers are
 // charged when they are allocated. Above half of the limit a session's buffers and
 // windows grow only within its share. Above three quarters only sessions within their
-// share get streams and memory, and at the limit none does. A stream that is refused
+// share get streams and memory, and at the limit each has two blocks. A stream that is refused
 // memory waits: its writer blocks, and its peer is told to pause. It is safe for
 // concurrent use. A nil budget is unlimited.
 type MemoryBudget struct {
@@ -70,10 +73,10 @@ func (b *sessionBudget) hasRoom() bool {
 	return b.node == nil || !b.node.IsShort() || (b.usedBytes < b.node.GetShareBytes() && b.node.UsedBytes() < b.node.limitBytes)
 }
 
-// charge takes size bytes, unless the node has reached its limit.
-func (b *sessionBudget) charge(size int) bool {
+// charge takes size bytes, unless the node has reached its limit and they are not guaranteed.
+func (b *sessionBudget) charge(size int, isGuaranteed bool) bool {
 	b.usedBytes += int64(size)
-	if b.node != nil && b.node.usedBytes.Add(int64(size)) > b.node.limitBytes {
+	if b.node != nil && b.node.usedBytes.Add(int64(size)) > b.node.limitBytes && !isGuaranteed {
 		b.release(size)
 		return false
 	}

@@ -85,3 +85,14 @@ func TestMemoryAboveTheShareIsReturnedAfterFiveMinutesWithoutProgress(t *testing
 		}
 	})
 }
+
+func TestOpenStreamContinuesAtTheNodesLimit(t *testing.T) {
+	const limit = 8 << 20
+	budget := NewMemoryBudget(limit)
+	runWithPair(t, Config{}, Config{Budget: budget}, func(t *testing.T, pair *sessionPair, _ *Path) {
+		client, server := pair.openStream(t)
+		budget.usedBytes.Add(limit)
+		checkTransfer(t, client, server, 200_000)
+		checkTransfer(t, server, client, 200_000)
+	})
+}

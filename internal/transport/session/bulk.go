@@ -13,7 +13,7 @@ const (
 	bulkDelay = 200 * time.Millisecond
 	bulkHold  = 1500 * time.Millisecond
 	// sharedLimitScore is how alike the paths' queues are, from 0 to 1, if they are one.
-	sharedLimitScore = 0.6
+	sharedLimitScore = 0.5
 	// sharingWeight is that of one comparison.
 	sharingWeight = 0.3
 )

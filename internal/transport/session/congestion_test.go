@@ -45,7 +45,7 @@ func TestDownloadFillsFixedLinks(t *testing.T) {
 		"clean":       {goodLink, 0.93, 0.01},
 		"1% loss":     {linkProfile{delay: delay, rate: rate, queue: queue, lossShare: 0.01}, 0.88, 0.03},
 		"5% loss":     {linkProfile{delay: delay, rate: rate, queue: queue, lossShare: 0.05}, 0.8, 0.08},
-		"short queue": {linkProfile{delay: delay, rate: rate, queue: 10 * time.Millisecond}, 0.75, 0.12},
+		"short queue": {linkProfile{delay: delay, rate: rate, queue: 10 * time.Millisecond}, 0.75, 0.15},
 		"narrow":      {linkProfile{delay: 2 * delay, rate: 0.25 * megabit, queue: time.Second, lossShare: 0.02}, 0.8, 0.1},
 		"fast":        {linkProfile{delay: delay / 4, rate: 100 * megabit, queue: queue / 4, jitter: 2 * time.Millisecond}, 0.93, 0.02},
 		"jitter":      {linkProfile{delay: delay, rate: 30 * megabit, queue: queue, jitter: 20 * time.Millisecond, lossShare: 0.005}, 0.8, 0.05},

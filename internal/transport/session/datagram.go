@@ -65,7 +65,7 @@ func (s *streamState) getDatagrams() *datagramQueues {
 // chargeDatagram reports whether a queue that holds queuedBytes may take size more.
 func (e *engine) chargeDatagram(queuedBytes, size int) bool {
 	size += datagramOverhead
-	if queuedBytes+size > maxFlowDatagramBytes || e.datagramBytes+size > maxSessionDatagramBytes || !e.budget.hasRoom() || !e.budget.charge(size) {
+	if queuedBytes+size > maxFlowDatagramBytes || e.datagramBytes+size > maxSessionDatagramBytes || !e.budget.hasRoom() || !e.budget.charge(size, false) {
 		return false
 	}
 	e.datagramBytes += size

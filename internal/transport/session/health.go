@@ -18,7 +18,7 @@ const (
 	maxSuspectMargin        = 1200 * time.Millisecond
 	overloadedSuspectMargin = 3 * time.Second
 	// proofRoundTrips is how long small packets may pass while large ones do not.
-	proofRoundTrips = 4
+	proofRoundTrips = 2
 	// suspectPathTimeout outlasts a relay's garbage collection or a Wi-Fi scan.
 	suspectPathTimeout = 6 * time.Second
 	// recoveryGrace applies after all paths were silent. The cause was probably
@@ -36,6 +36,8 @@ const (
 	// Unanswered probes are repeated twice in a round trip, and then at a quarter of the
 	// silence so far, within these bounds.
 	minRetryInterval, maxRetryInterval = 40 * time.Millisecond, time.Second
+	// A path's repeated probes take at most 1/probeRateDivisor of the session's rate limit.
+	probeRateDivisor = 8
 )
 
 type health uint8
@@ -72,11 +74,15 @@ func (p *pathState) getReplyTime() monotime.Time {
 	if oldest == nil {
 		return monotime.Never
 	}
-	sentAt := oldest.SentAt
-	if oldest.Content.isImmediate {
-		sentAt = sentAt.Add(-p.rtt.GetAckDelay())
+	sentAt, ackDelay := oldest.SentAt, p.rtt.GetAckDelay()
+	if inFlight := p.history.GetBytesInFlight(); inFlight > minAckBytes {
+		// The bytes that follow make the peer acknowledge before its delay is over.
+		ackDelay = min(ackDelay, max(ackDuration, p.rtt.Smoothed*minAckBytes/time.Duration(inFlight)))
 	}
-	return max(sentAt.Add(p.rtt.Smoothed), p.progressAt).Add(p.rtt.GetAckDelay())
+	if oldest.Content.isImmediate {
+		sentAt = sentAt.Add(-ackDelay)
+	}
+	return max(sentAt.Add(p.rtt.Smoothed), p.progressAt).Add(ackDelay)
 }
 
 func (p *pathState) getLateTime() monotime.Time {
@@ -88,13 +94,14 @@ func (e *engine) getSuspectTime(path *pathState) monotime.Time {
 	if e.isPeerOverloaded {
 		wait += overloadedSuspectMargin
 	}
-	switch {
-	case path.health == healthLate:
-		return path.lateAt.Add(wait + path.getRetryInterval())
-	case path.unprovenSize > 0:
-		return path.unprovenAt.Add(proofRoundTrips * wait)
+	suspectAt := monotime.Never
+	if path.health == healthLate {
+		suspectAt = path.lateAt.Add(wait + path.getRetryInterval())
 	}
-	return monotime.Never
+	if path.unprovenSize > 0 {
+		suspectAt = min(suspectAt, path.unprovenAt.Add(proofRoundTrips*wait))
+	}
+	return suspectAt
 }
 
 func (e *engine) getCloseTime(path *pathState) monotime.Time {
@@ -240,6 +247,10 @@ func (e *engine) sendProbe(path *pathState) monotime.Time {
 	} else if e.isReceiving(path) && path.receiveMeter.GetRate(e.now) > sparseRate {
 		// The flow has stopped. If its path is the cause, the peer needs to know what arrived.
 		path.needsForeignAck = true
+	}
+	if e.rateLimit > 0 {
+		// Under a low limit, padded probes would otherwise outweigh the data.
+		path.retryAt = max(path.retryAt, e.now.Add(monotime.ConvertSeconds(probeRateDivisor*float64(path.minSize)/e.rateLimit)))
 	}
 	e.output.appendPing(flags)
 	e.output.padTo(path.unprovenSize)

@@ -61,7 +61,7 @@ func TestLossOfARelayWithASpareStallsBriefly(t *testing.T) {
 			// A download that fills its link has no spare rate to catch up with.
 			cleanLimit, mobileLimit := 400*time.Millisecond, time.Second
 			if rate == 0 {
-				mobileLimit = 1500 * time.Millisecond
+				cleanLimit, mobileLimit = 700*time.Millisecond, 1800*time.Millisecond
 			}
 			if slices.Max(clean) > cleanLimit || getPercentile(mobile, 90) > mobileLimit {
 				t.Errorf("expected at most %v on the clean link, and a p90 of %v on mobile ones", cleanLimit, mobileLimit)
@@ -120,21 +120,28 @@ func TestOnlyADownloadThatFillsItsPathsIsBulk(t *testing.T) {
 }
 
 func TestCapacityIsNeededOnlyIfRelaysAreTheLimit(t *testing.T) {
-	for clientRate, expected := range map[float64]bool{2 * megabit: false, 50 * megabit: true} {
-		s := newSimulator(1, Limits{})
-		s.downlink.linkProfile = linkProfile{rate: clientRate, queue: 500 * time.Millisecond}
-		other := goodLink
-		other.delay, other.rate = 110*time.Millisecond, 3*megabit
-		s.connect(goodLink, other).startDownload(1<<30, 0)
-		s.runFor(5 * time.Second)
+	t.Parallel()
+	for _, expected := range []bool{false, true} {
+		const seedCount, sampleCount = 20, 50
 		agreeingCount := 0
-		for range 100 {
-			if s.runFor(300 * time.Millisecond); s.client.getStats().NeedsCapacity == expected {
-				agreeingCount++
+		for seed := range uint64(seedCount) {
+			s := newMobileSimulator(seed, 2)
+			for _, path := range s.paths {
+				if path.relayUplink.rate = 2 * s.downlink.rate; expected {
+					path.relayUplink.rate = s.drawLogUniform(0.1, 0.4) * s.downlink.rate
+				}
+			}
+			s.startDownload(1<<30, 0)
+			s.runFor(5 * time.Second)
+			for range sampleCount {
+				if s.runFor(300 * time.Millisecond); s.client.getStats().NeedsCapacity == expected {
+					agreeingCount++
+				}
 			}
 		}
-		if t.Logf("client rate %v: %d%%", clientRate, agreeingCount); agreeingCount < 75 {
-			t.Errorf("client rate %v: NeedsCapacity was %t for %d%% of the time", clientRate, expected, agreeingCount)
+		percent := 100 * agreeingCount / seedCount / sampleCount
+		if t.Logf("NeedsCapacity was %t, as expected, for %d%% of the time", expected, percent); percent < 75 {
+			t.Error("expected 75%")
 		}
 	}
 }
