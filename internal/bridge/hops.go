@@ -25,7 +25,9 @@ const (
 type tcpCounters struct {
 	queueDelay                                    time.Duration
 	segmentCount, retransmitCount, deliveredCount uint32
-	sentBytes                                     uint64
+	// silence is the time since the peer last sent data.
+	silence   time.Duration
+	sentBytes uint64
 }
 
 // hopSampler follows the TCP connections of a few busy carriers. The zero value has none.

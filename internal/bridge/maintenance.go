@@ -14,6 +14,8 @@ const (
 	maintenanceInterval = time.Second
 	// probeInterval is how often the scheduling delay and the link are measured.
 	probeInterval = 100 * time.Millisecond
+	// starvationTTL is how long after a late probe new work is held back.
+	starvationTTL = 2 * time.Second
 )
 
 // maintainer is the state of a node's periodic work.
@@ -28,9 +30,9 @@ func (n *node) runMaintenance(ctx context.Context) {
 	m := &maintainer{node: n}
 	// The scheduling delay runs from the expiry of a timer through the run queue.
 	var totalDelay time.Duration
-	var delayedAt time.Time
 	for intervalStart, probeCount := time.Now(), 1; ; probeCount++ {
 		wakeTime := time.Now().Add(probeInterval)
+		n.nextProbeAt.Store(&wakeTime)
 		if backoff.Sleep(ctx, probeInterval) != nil {
 			return
 		}
@@ -39,10 +41,10 @@ func (n *node) runMaintenance(ctx context.Context) {
 		totalDelay += now.Sub(wakeTime)
 		isDue := now.Sub(intervalStart) >= maintenanceInterval
 		if n.isStarved(now.Sub(wakeTime)) {
-			delayedAt = now
+			n.delayedAt.Store(&now)
 		}
 		// A pause of this host looks like a congested link for a while.
-		if hops, isReady := m.hops.sampleHops(now, isDue); isReady && now.Sub(delayedAt) >= maintenanceInterval {
+		if hops, isReady := m.hops.sampleHops(now, isDue); isReady && !n.wasDelayedWithin(maintenanceInterval) {
 			m.controller.AddLinkSample(now, hops)
 		}
 		if isDue {
@@ -95,6 +97,17 @@ func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
 		m.logger.Debug("fair_share", "bytes_per_second", int64(limit.Share))
 	}
 	m.applied = limit
+}
+
+func (n *node) wasDelayedWithin(duration time.Duration) bool {
+	delayedAt := n.delayedAt.Load()
+	return delayedAt != nil && time.Since(*delayedAt) < duration
+}
+
+// isShortOfCPU does not wait for maintenance, which a starved process runs late.
+func (n *node) isShortOfCPU() bool {
+	nextProbeAt := n.nextProbeAt.Load()
+	return nextProbeAt != nil && n.isStarved(time.Since(*nextProbeAt)) || n.wasDelayedWithin(starvationTTL)
 }
 
 // getFairShare returns each session's limit in bytes per second, or 0 unless the node is overloaded.

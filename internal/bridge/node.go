@@ -72,6 +72,8 @@ type node struct {
 	streamCount  atomic.Int64
 
 	isStarved func(schedulingDelay time.Duration) bool
+	// nextProbeAt is when maintenance should wake, and delayedAt when it last woke late.
+	nextProbeAt, delayedAt atomic.Pointer[time.Time]
 	// fairShare is in bytes per second, and 0 unless the node is overloaded.
 	fairShare atomic.Int64
 	// exitFailureTime is nil while the exit reaches its canaries.
@@ -159,7 +161,9 @@ func (n *node) listen() (*httpserver.Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+ws.Path, n.acceptWebSocket)
 	options := n.config.getServerOptions()
-	options.WrapListener = func(listener net.Listener) net.Listener { return batch.Listener{Listener: listener} }
+	options.WrapListener = func(listener net.Listener) net.Listener {
+		return batch.Listener{Listener: &gatedListener{Listener: listener, node: n}}
+	}
 	server, err := httpserver.Listen(options, mux, n.logger)
 	if err == nil {
 		server.HTTP.ConnState, server.HTTP.ConnContext = n.countConnection, addSocketToContext
@@ -194,7 +198,7 @@ func (n *node) serve(drainSignal context.Context, server *httpserver.Server, lin
 	workers.Go(func() { n.reporter.Run(ctx) })
 	workers.Go(func() { n.runMaintenance(ctx) })
 	workers.Go(func() { n.runSlotPolicy(ctx) })
-	workers.Go(func() { n.tasks.run(ctx, n.isOverloaded) })
+	workers.Go(func() { n.tasks.run(ctx, n.isShortOfCPU) })
 	n.telemetry.SetReadinessCheck(server.HasCertificates)
 	n.telemetry.SetReady(true)
 	n.logger.Info("bridge is ready", "name", n.member.Name(), "descriptor_limit", n.capacity.descriptorLimit)

@@ -2,12 +2,18 @@
 
 package bridge
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // These have an effect only on Linux.
 
 func setReceiveLowWater(net.Conn, int) {}
 
 func setPacingRate(net.Conn, int) {}
+
+// readCPUTime counts one whole core.
+func readCPUTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 func readTCPCounters(net.Conn) (_ tcpCounters, isKnown bool) { return tcpCounters{}, false }

@@ -13,10 +13,10 @@ import (
 const (
 	// taskQueueSize is a few tenths of a second of work for one core.
 	taskQueueSize = 1024
-	// An overloaded node's workers sleep overloadSleepFactor times as long as each handshake
+	// A starved node's workers sleep starvedSleepFactor times as long as each handshake
 	// took, which leaves nine tenths of their time to the sessions that exist.
-	overloadSleepFactor = 9
-	maxSleepDuration    = time.Second
+	starvedSleepFactor = 9
+	maxSleepDuration   = time.Second
 )
 
 // taskQueue keeps public-key work and searches off the goroutines that read datagrams.
@@ -41,12 +41,12 @@ func (q *taskQueue) addTask(task path.Task, run func()) path.Status {
 }
 
 // run serves each queue with a quarter of the cores at most, until ctx ends.
-func (q *taskQueue) run(ctx context.Context, isOverloaded func() bool) {
+func (q *taskQueue) run(ctx context.Context, isShortOfCPU func() bool) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(runtime.GOMAXPROCS(0)/4, 1) {
 		workers.Go(func() { runTasks(ctx, q.searches, func() bool { return false }) })
-		workers.Go(func() { runTasks(ctx, q.handshakes, isOverloaded) })
+		workers.Go(func() { runTasks(ctx, q.handshakes, isShortOfCPU) })
 	}
 }
 
@@ -56,7 +56,7 @@ func runTasks(ctx context.Context, queue <-chan func(), isThrottled func() bool)
 		case run := <-queue:
 			start := time.Now()
 			if run(); isThrottled() {
-				_ = backoff.Sleep(ctx, min(overloadSleepFactor*time.Since(start), maxSleepDuration))
+				_ = backoff.Sleep(ctx, min(starvedSleepFactor*time.Since(start), maxSleepDuration))
 			}
 		case <-ctx.Done():
 			return

@@ -121,6 +121,21 @@ func TestOneBadSampleIsNoOverload(t *testing.T) {
 	}
 }
 
+func TestGateAdmitsConnectionsInProportionToCPUTime(t *testing.T) {
+	for coreCount, expectedCount := range map[float64]int{0.015: connectionBurst + 20, 4: connectionBurst + 2676} {
+		var gate ConnectionGate
+		admittedCount := 0
+		for elapsed := time.Duration(0); elapsed <= 10*time.Second; elapsed += time.Millisecond {
+			if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed))) {
+				admittedCount++
+			}
+		}
+		if admittedCount < expectedCount-1 || admittedCount > expectedCount {
+			t.Errorf("%d connections were admitted in 10 s on %v cores, expected %d", admittedCount, coreCount, expectedCount)
+		}
+	}
+}
+
 func TestShareLeavesSmallDemandsWhole(t *testing.T) {
 	if share := computeShare([]float64{math.Inf(1), 10, 500, 30}, 240); share != 100 {
 		t.Errorf("the share is %v, expected 100", share)

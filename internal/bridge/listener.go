@@ -1,0 +1,52 @@
+package bridge
+
+import (
+	"net"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/bridge/overload"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+)
+
+const (
+	// gateRetryInterval is how often a waiting connection is offered again.
+	gateRetryInterval = 50 * time.Millisecond
+	// A connection that has waited maxGateWait is closed: its relay would give up before
+	// the handshake ends.
+	maxGateWait = 4 * time.Second
+)
+
+// gatedListener leaves relays' connections in the kernel's queue while the node is short
+// of CPU, apart from the few that its gate admits.
+type gatedListener struct {
+	net.Listener
+	node *node
+	gate overload.ConnectionGate
+}
+
+// Accept is called by one goroutine.
+func (l *gatedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || l.waitForAdmission(conn) {
+			return conn, err
+		}
+		l.node.metrics.countRefusal(refusalOverloaded)
+		_ = conn.Close()
+	}
+}
+
+func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
+	for l.node.isShortOfCPU() {
+		if counters, _ := readTCPCounters(conn); counters.silence >= maxGateWait {
+			return false
+		}
+		if l.gate.AdmitConnection(time.Now(), readCPUTime()) {
+			return true
+		}
+		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,35 @@
+package overload
+
+import "time"
+
+const (
+	// connectionCost is the CPU time of a relay's TLS handshake, upgrade and first path.
+	connectionCost = 1500 * time.Microsecond
+	// A starved node spends 1/connectionShareDivisor of its CPU time on new connections.
+	connectionShareDivisor = 10
+	// It also takes one in each minConnectionInterval, and connectionBurst at first.
+	minConnectionInterval = time.Second
+	connectionBurst       = 16
+)
+
+// ConnectionGate keeps a starved node's CPU for its sessions. Their clients take its
+// silence for the loss of their relays and all get new ones, whose handshakes would prolong
+// that silence for good. The zero value is ready. It is not safe for concurrent use.
+type ConnectionGate struct {
+	// spentCount is the part of connectionBurst that was in use at updatedAt.
+	spentCount float64
+	updatedAt  time.Time
+	cpuTime    time.Duration
+}
+
+// AdmitConnection reports whether a starved node, whose process has used cpuTime since
+// its start, may take a connection now.
+func (g *ConnectionGate) AdmitConnection(now time.Time, cpuTime time.Duration) bool {
+	earnedCount := float64(now.Sub(g.updatedAt))/float64(minConnectionInterval) + float64(cpuTime-g.cpuTime)/float64(connectionShareDivisor*connectionCost)
+	g.spentCount, g.updatedAt, g.cpuTime = max(g.spentCount-earnedCount, 0), now, cpuTime
+	if g.spentCount+1 > connectionBurst {
+		return false
+	}
+	g.spentCount++
+	return true
+}
