@@ -224,6 +224,7 @@ func (s *ownedSession) updatePaths(open []session.PathStats) {
 	for _, owned := range s.paths {
 		index := slices.IndexFunc(open, func(stats session.PathStats) bool { return stats.Path == owned.path })
 		if index < 0 {
+			s.node.logger.Debug("path_ended", "error", owned.path.Err())
 			continue
 		}
 		if open[index].Verified && !owned.isConfirmed {

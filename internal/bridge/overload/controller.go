@@ -42,6 +42,8 @@ const (
 	probeStep      = 0.01
 	probeCount     = 8
 
+	// firstStarvedShare is high, because the rates after a pause say nothing about demand.
+	firstStarvedShare = 1 << 20
 	// MinShare, in bytes per second, keeps every session making progress.
 	MinShare = 1500
 )
@@ -72,8 +74,8 @@ type Controller struct {
 	// The counts are of consecutive samples.
 	shortfallCount, starvedCount, probedCount int
 	// ceiling is the share at the start of the last episode.
-	ceiling                                              float64
-	episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
+	ceiling                                                         float64
+	sampledAt, episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
 	// measured holds, newest first, the share at which each sample's hops would have filled the link.
 	measured [2 * entrySampleCount]float64
 	// maxHopRate is the highest Hop.OfferedRate since the last AddNodeSample.
@@ -131,7 +133,7 @@ func (c *Controller) isCompeting(now time.Time) bool {
 	return now.Sub(c.congestedAt) < episodeGap && now.Sub(c.episodeAt)%cutPeriod >= cutDuration
 }
 
-// AddNodeSample takes the result of IsStarved and the node's sessions, once a second.
+// AddNodeSample takes the result of IsStarved and the node's sessions, about once a second.
 func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) {
 	maxRate, backloggedSum, backloggedCount := c.maxHopRate, 0.0, 0.0
 	for _, flow := range flows {
@@ -144,7 +146,9 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	}
 	c.limit.HasBacklog = c.limit.HasBacklog && now.Sub(c.congestedAt) < time.Second && now.Sub(c.episodeAt) < backlogDuration
 	share := c.limit.Share
-	if share == 0 && c.starvedCount < entrySampleCount {
+	// A sample that comes this late counts for all those that the node had no CPU to take.
+	isLate := isStarved && !c.sampledAt.IsZero() && now.Sub(c.sampledAt) >= (entrySampleCount+1)*time.Second
+	if c.sampledAt = now; share == 0 && c.starvedCount < entrySampleCount && !isLate {
 		return
 	}
 	isLimiting := headroomFactor*maxRate > share
@@ -156,16 +160,18 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 		*c = Controller{}
 		return
 	case share == 0:
-		share = headroomFactor * maxRate
+		share = max(headroomFactor*maxRate, firstStarvedShare)
 	case isStarved && !c.limit.IsLink, c.isCompeting(now):
 		// Sending less would not free the resource, so only unequal shares are cut.
 		if backloggedCount > 0 {
-			share = max(headroomFactor*backloggedSum/backloggedCount, cutFactor*share)
+			share = max(headroomFactor*backloggedSum/backloggedCount, share/headroomFactor)
 		}
 	case now.Sub(c.congestedAt) < episodeGap, !isLimiting:
+	case !c.limit.IsLink:
+		share *= headroomFactor
 	case share < safeFactor*c.ceiling:
 		share = min(recoveryFactor*share, safeFactor*c.ceiling)
-	case c.limit.IsLink && c.probedCount < probeCount:
+	case c.probedCount < probeCount:
 		c.probedCount++
 		share *= 1 + probeStep*float64(c.probedCount)
 	default:
