@@ -122,7 +122,7 @@ func TestOneBadSampleIsNoOverload(t *testing.T) {
 }
 
 func TestGateAdmitsConnectionsInProportionToCPUTime(t *testing.T) {
-	for coreCount, expectedCount := range map[float64]int{0.015: connectionBurst + 20, 4: connectionBurst + 2676} {
+	for coreCount, expectedCount := range map[float64]int{0.015: connectionBurst + 35, 1: connectionBurst + 1676} {
 		var gate ConnectionGate
 		admittedCount := 0
 		for elapsed := time.Duration(0); elapsed <= 10*time.Second; elapsed += time.Millisecond {

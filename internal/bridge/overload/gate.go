@@ -6,7 +6,7 @@ const (
 	// connectionCost is the CPU time of a relay's TLS handshake, upgrade and first path.
 	connectionCost = 1500 * time.Microsecond
 	// A starved node spends 1/connectionShareDivisor of its CPU time on new connections.
-	connectionShareDivisor = 10
+	connectionShareDivisor = 4
 	// It also takes one in each minConnectionInterval, and connectionBurst at first.
 	minConnectionInterval = time.Second
 	connectionBurst       = 16
