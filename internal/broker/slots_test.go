@@ -441,3 +441,19 @@ func TestClientsWithBlockedUDPDoNotDemoteRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestUnprovenOpenRelayTakesOneSymmetricClientAtATime(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		const relayCount = 20
+		relays := c.startRelays(relayCount, relayOptions{class: nat.Open, capacity: 4})
+		client := c.newClient(nat.Symmetric, 0)
+		var answer signaling.Answer
+		for range relayCount {
+			answer = c.newClient(nat.Symmetric, 0).requireMatch(signaling.KindNew)
+		}
+		client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		if c.confirmMatch(answer.Match); findRelay(relays, client.requireMatch(signaling.KindNew)) != findRelay(relays, answer) {
+			c.t.Error("the next client did not get the one relay that has proved open")
+		}
+	})
+}

@@ -5,7 +5,6 @@ name: broker-real-mix
 kind: broker
 seed: 1
 duration: 100s
-brokers: {count: 3}
 relays: {count: 60000, open_share: 0.0175}
 clients: {sessions: 80000, spare_share: 1, symmetric_share: 0.3, predictable_share: 0.667}
 windows:

@@ -5,8 +5,8 @@ kind: broker
 seed: 1
 duration: 175s
 brokers: {count: 3, cores: 4}
-relays: {count: 60000}
-clients: {sessions: 80000, spare_share: 0.5}
+relays: {count: 60000, open_share: 0.0175}
+clients: {sessions: 80000, spare_share: 1, symmetric_share: 0.3, predictable_share: 0.667}
 events:
   - {at: 50s, action: surge, clients: 720000, duration: 60s}
 windows:
@@ -17,6 +17,7 @@ expect:
   surge.refusal_latency.p99_ms: {max: 50}
   # An upper bound: it adds the generator's queueing and two network crossings.
   surge.observed_refusal_latency.p99_ms: {max: 50}
+  broken_sessions: {max: 0}
   surge.missed_windows: {max: 0}
   after.unanswered_offers: {max: 0}
   after.matches_per_s: {min: 400}

@@ -127,7 +127,7 @@ func (e *Engine) applyOutcome(match MatchRecord, result signaling.Result, report
 		Relay: match.Relay, ClientTag: match.ClientTag, Result: result, IsConfirmed: reporter == ReporterBridge,
 		ClientClass: getRevealingClass(match.ClientClass, match.Method), RelayClass: getRevealingClass(match.RelayClass, match.Method),
 	}, e.now)
-	e.hasPoolChanged = true
+	e.hasPoolChanged, e.hasSupplyChanged = true, true
 }
 
 // getRevealingClass returns class, or Unknown if an outcome of method says nothing of NAT classes.

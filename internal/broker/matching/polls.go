@@ -1,6 +1,7 @@
 package matching
 
 import (
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/membership"
@@ -14,6 +15,9 @@ import (
 const (
 	// returnTimeout is how long a consumed poll's other slots are expected back.
 	returnTimeout = HedgeDelay
+	// attemptPollHold is how soon a relay that waits for the proof of its class polls again. By
+	// then it has connected or measured again, or else its next poll repeats the answer.
+	attemptPollHold = 5 * time.Second
 	// maxSequences covers every relay that a node can hold.
 	maxSequences = 1 << 19
 	// announcementBatchSize spreads a new directory to 20,000 relays over 2.5 s, so that
@@ -131,8 +135,14 @@ func (e *Engine) holdPoll(p *Poll, request *PollRequest) bool {
 		return false
 	}
 	p.SentAt, p.timer.Fire = sentAt, func() { e.completePoll(p) }
+	p.HasSymmetricAttempt = p.Measured.Class == nat.Open && slices.ContainsFunc(request.Answers, func(answer Answer) bool {
+		match, _ := e.cluster.Matches.DecodeMatchID(answer.Match)
+		return answer.Encoded != nil && getRevealingClass(match.ClientClass, match.Method) == nat.Symmetric
+	})
+	if e.pool.AddPoll(&p.Poll, e.now); p.HasSymmetricAttempt && p.GetTier().Grade == pool.GradeResumeOnly {
+		deadline = min(deadline, e.now.Add(attemptPollHold))
+	}
 	e.timers.Schedule(&p.timer, deadline)
-	e.pool.AddPoll(&p.Poll, e.now)
 	e.hasPoolChanged, e.hasSupplyChanged = true, true
 	return true
 }

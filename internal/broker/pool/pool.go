@@ -26,6 +26,9 @@ const (
 	shareBurst         = 16
 	shareFactor        = 2
 	blockedShareFactor = 4
+	// An open relay takes one symmetric client at a time until one has connected, since it would
+	// fail them all if its class is wrong. A group of fewer relays on a node cannot afford the wait.
+	minRelaysToAwaitProof = 16
 	// matchedSiteTTL is how long a site counts as present after a match consumed its poll.
 	matchedSiteTTL = 2 * time.Second
 )
@@ -41,7 +44,8 @@ const (
 	GradeNormal Grade = iota
 	// GradeLastResort is for relays that keep failing or are over their prefix's share.
 	GradeLastResort
-	// GradeResumeOnly is for failing relays that have failed again just now.
+	// GradeResumeOnly is for failing relays that have failed again just now, and for open
+	// relays whose first symmetric client is still connecting.
 	GradeResumeOnly
 	// GradeCount is the number of grades that can be matched.
 	GradeCount = 3
@@ -66,6 +70,8 @@ type Poll struct {
 	Measured nat.Profile
 	// IsLongLived means that the relay has outlived most, and so tends to stay longer.
 	IsLongLived bool
+	// HasSymmetricAttempt means that a symmetric client is still connecting to the relay.
+	HasSymmetricAttempt bool
 	// SentAt is the earliest instant at which the relay can have sent the poll.
 	SentAt              timing.Instant
 	FreeSlots, Capacity int
@@ -195,6 +201,9 @@ func (pl *Pool) AddPoll(p *Poll, now timing.Instant) {
 	record, _ := pl.reputations.Get(p.Relay, now)
 	class, grade := record.correctClass(p.Measured.Class, now), record.getGrade(now)
 	p.tier = Tier{signaling.GetRelayGroup(class, p.Measured.Families), max(grade, pl.getShareGrade(p, now))}
+	if p.HasSymmetricAttempt && !record.hasConnected[nat.Symmetric] && pl.counts[p.tier.Group].RelayCount >= minRelaysToAwaitProof {
+		p.tier.Grade = max(p.tier.Grade, GradeResumeOnly)
+	}
 	if p.quality, p.hasConnected = 0, record.hasConnected; record.isConfirmed {
 		p.quality += 2
 	}

@@ -74,10 +74,8 @@ type eventCounts struct {
 	// cancelledWinners were given to the client and cancelled at the relay.
 	cancelledWinners int
 	// deadAnswers came from a relay that had exited or freed the slot since.
-	deadAnswers   int
-	setupTimeouts int
-	// carriedMatches and failedMatches are the answers that clients took, by whether they connected.
-	carriedMatches, failedMatches                  int
+	deadAnswers                                    int
+	setupTimeouts                                  int
 	brokenSessions, releases, moves                int
 	polls, refusedPolls, failedPolls, delayedPolls int
 }
@@ -91,6 +89,21 @@ func (g *generator) countPoll(r *relay, isDelayed, isRefused, isFailed bool) {
 		g.counts.refusedPolls++
 	case isDelayed:
 		g.counts.delayedPolls++
+	}
+}
+
+// countTakenAnswer counts an answer that a client took, for the whole run and for its windows.
+func (g *generator) countTakenAnswer(isCarrying bool) {
+	prefixes := []string{""}
+	for _, window := range g.scenario.Windows {
+		if window.contains(g.getTime()) {
+			prefixes = append(prefixes, window.Name+".")
+		}
+	}
+	for _, prefix := range prefixes {
+		if g.result.Totals[prefix+"matches_taken"]++; isCarrying {
+			g.result.Totals[prefix+"matches_carried"]++
+		}
 	}
 }
 
@@ -144,7 +157,6 @@ func (g *generator) summarizeRecords() *Result {
 	}
 	for key, count := range map[string]int{
 		"violations.count": len(violations), "wrong_answers": g.counts.wrongAnswers, "cancelled_winners": g.counts.cancelledWinners, "dead_answers": g.counts.deadAnswers,
-		"matches_taken": g.counts.carriedMatches + g.counts.failedMatches, "matches_carried": g.counts.carriedMatches,
 		"broken_sessions": g.counts.brokenSessions, "spares_released": g.counts.releases, "moves_requested": g.counts.moves,
 		"setup_timeouts": g.counts.setupTimeouts, "hand_outs": len(g.matches), "polls": g.counts.polls,
 		"polls_refused": g.counts.refusedPolls, "polls_failed": g.counts.failedPolls, "polls_delayed": g.counts.delayedPolls,

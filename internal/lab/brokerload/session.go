@@ -341,15 +341,15 @@ func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult
 			g.runPolicy(s)
 		}
 	}
-	if !g.random.drawBool(model.successShare) {
-		if g.counts.failedMatches++; m.matched != nil {
+	isCarrying := g.random.drawBool(model.successShare)
+	if g.countTakenAnswer(isCarrying); !isCarrying {
+		if m.matched != nil {
 			g.retestClass(m.matched.relay)
 		}
 		g.runAfter(signaling.OverdueAge, func() { s.statedClass = s.class })
 		g.runAfter(connectTimeout+allowance, fail)
 		return
 	}
-	g.counts.carriedMatches++
 	g.endWait(s)
 	g.runAfter(model.duration, func() {
 		if !isLive() {
