@@ -7,8 +7,8 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/testutil/require"
@@ -39,13 +39,15 @@ func TestUserLeavesABridgeWhoseExitTrafficIsDropped(t *testing.T) {
 		return firstIndex >= 0
 	})
 
+	dropTime := time.Now()
 	restoreExit := s.bridges[firstIndex].AddFilter(func(packet *network.Packet) bool { return packet.GetRemote().Addr() != s.origin.GetAddress() })
 	require.WaitUntil(t, waitTimeout, "requests use the other bridge", func() bool { return findExit() == 1-firstIndex })
-	reportsExit := func() bool {
-		output, err := s.operator.tryScript(t, "pathfrost check pamir")
-		return err != nil && strings.Contains(output, "canar")
+	t.Logf("requests worked again after %.1f s", time.Since(dropTime).Seconds())
+	for _, isFailing := range []bool{true, false} {
+		require.WaitUntil(t, waitTimeout, fmt.Sprintf("`pathfrost status` reports a failing exit: %t", isFailing), func() bool {
+			output, err := s.operator.tryScript(t, "pathfrost status pamir")
+			return containsText(output, "no canary can be reached") == isFailing && (isFailing || err == nil)
+		})
+		restoreExit()
 	}
-	require.WaitUntil(t, waitTimeout, "`pathfrost check` fails and names the canaries", reportsExit)
-	restoreExit()
-	require.WaitUntil(t, waitTimeout, "`pathfrost check` reports no exit fault", func() bool { return !reportsExit() })
 }

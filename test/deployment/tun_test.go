@@ -173,6 +173,7 @@ func (h *host) startSSHServer(t testing.TB) {
 
 var (
 	goodputRunCount  = flag.Int("goodput-runs", 1, "downloads by SOCKS and by TUN, for each link")
+	goodputRelayMbit = flag.Int("goodput-relay-mbit", 50, "the relay's limit during those downloads; 0 for none")
 	goodputMegabytes = flag.Int("goodput-megabytes", 1, "size of each of those downloads")
 )
 
@@ -181,7 +182,7 @@ func TestTUNAndSOCKSDeliverTheSameFile(t *testing.T) {
 	t.Parallel()
 	s := newService(t, 1, 1)
 	s.startServers(t)
-	s.startRelay(t, s.addHomeHost(t, "relay"), "")
+	s.startRelay(t, s.addHomeHost(t, "relay"), fmt.Sprint("--max-mbit ", *goodputRelayMbit))
 	content := make([]byte, *goodputMegabytes*1e6)
 	_, _ = rand.Read(content)
 	s.originRoutes.HandleFunc("/file", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(content) })
