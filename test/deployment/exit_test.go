@@ -46,7 +46,7 @@ func TestUserLeavesABridgeWhoseExitTrafficIsDropped(t *testing.T) {
 	for _, isFailing := range []bool{true, false} {
 		require.WaitUntil(t, waitTimeout, fmt.Sprintf("`pathfrost status` reports a failing exit: %t", isFailing), func() bool {
 			output, err := s.operator.tryScript(t, "pathfrost status pamir")
-			return containsText(output, "no canary can be reached") == isFailing && (isFailing || err == nil)
+			return containsText(output, "exit failing") == isFailing && (isFailing || err == nil)
 		})
 		restoreExit()
 	}

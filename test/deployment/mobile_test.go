@@ -12,7 +12,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/testutil/require"
 )
 
@@ -36,6 +38,7 @@ func TestMobilePackageCarriesADownloadAcrossANetworkChange(t *testing.T) {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+	phone.SetLink(network.Link{Delay: 81 * time.Millisecond})
 	listLeaks := phone.captureLeaks(t, s.front, s.probe, relay)
 	// A phone has eight cores, and no resolv.conf.
 	application := phone.startScript(t, fmt.Sprintf("echo $$ > pid; mount --bind /dev/null /etc/resolv.conf; GOMAXPROCS=8 exec ./application %s %s", s.readLink(t), s.nameServer.GetAddress()))
