@@ -21,7 +21,7 @@ test: generate
 
 # Go 1.26 shares one race context between the threads that run a synctest bubble's timers,
 # which can crash the detector. Packages that use synctest therefore get one thread.
-list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
+list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./mobile/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
 
 test-race: generate
 	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
@@ -46,7 +46,8 @@ lint:
 cross-compile:
 	GOOS=darwin GOARCH=arm64 $(GO) build -o /dev/null ./cmd/pathfrost
 	GOOS=windows GOARCH=amd64 $(GO) build -o /dev/null ./cmd/pathfrost
-	GOOS=android GOARCH=arm64 $(GO) build -ldflags=-checklinkname=0 -o /dev/null ./client/... ./cmd/pathfrost
+	GOOS=android GOARCH=arm64 $(GO) build -ldflags=-checklinkname=0 -o /dev/null ./client/... ./mobile ./cmd/pathfrost
+	GOOS=darwin GOARCH=arm64 $(GO) vet ./mobile
 
 # LINK, if set, is written into the volunteer site.
 release: generate

@@ -1,5 +1,7 @@
 # Stalls in a download that fills its paths
 
+This entry is about the first transport, with a reliable stream under each path. [datagram-session.md](datagram-session.md) replaces it.
+
 ## Problem
 `stall-bulk` had a p99 of 1.7-2.0 s against a target of 1 s. Its longest gap was only 0.8 s, and announced exits were as bad as silent
 losses. The lab gives 90 samples in three minutes, too few to compare designs.

@@ -1,5 +1,7 @@
 # Keeping a download from overflowing the relay's queue
 
+This entry is about the first transport, with a reliable stream under each path. [datagram-session.md](datagram-session.md) replaces it.
+
 ## Problem
 Three figures missed: Chromium relays sent 1.22 bytes per payload byte, 10 MB through 1 Mbit/s relays took 29-32 s, and one 50 Mbit/s
 relay gave 16-25 Mbit/s on a busy host. SCTP's congestion control was not to be overridden.

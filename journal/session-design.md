@@ -1,5 +1,7 @@
 # The session's structure
 
+This entry is about the first transport, with a reliable stream under each path. [datagram-session.md](datagram-session.md) replaces it.
+
 ## Problem
 Streams must survive any number of path changes, with nothing resent on the path that carried it, and the logic must be testable
 under thousands of fault schedules.

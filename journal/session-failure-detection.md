@@ -1,5 +1,7 @@
 # Detecting a lost path
 
+This entry is about the first transport, with a reliable stream under each path. [datagram-session.md](datagram-session.md) replaces it.
+
 ## Problem
 45% of relay losses are silent, and a healthy lossy path is silent for an RTT after every packet loss. Reacting late is the stall;
 reacting early costs bytes, or a relay slot.

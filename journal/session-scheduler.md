@@ -1,5 +1,7 @@
 # The path scheduler
 
+This entry is about the first transport, with a reliable stream under each path. [datagram-session.md](datagram-session.md) replaces it.
+
 ## Problem
 Use several unequal paths at once without delaying reassembly, and keep chat responsive during a download.
 

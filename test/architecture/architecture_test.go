@@ -46,7 +46,7 @@ func isTestSupport(packagePath string) bool {
 func parseProduct(t *testing.T) (map[string][]*ast.File, *token.FileSet) {
 	t.Helper()
 	packages, positions := map[string][]*ast.File{}, token.NewFileSet()
-	for _, root := range []string{"client", "internal", "web"} {
+	for _, root := range []string{"client", "internal", "mobile", "web"} {
 		err := filepath.WalkDir(filepath.Join(moduleRoot, root), func(name string, _ fs.DirEntry, err error) error {
 			packagePath := strings.TrimPrefix(filepath.ToSlash(filepath.Dir(name)), moduleRoot+"/")
 			if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") ||

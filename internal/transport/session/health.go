@@ -8,7 +8,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/wire"
 )
 
-// journal/session-failure-detection.md has the measurements.
+// journal/failover.md has the measurements.
 const (
 	// maxLateMargin bounds how far earlier gaps on a lossy path postpone the move to
 	// another, and therefore bounds the stall.

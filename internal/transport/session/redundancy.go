@@ -10,7 +10,7 @@ import (
 
 // A lost frame normally arrives one round trip late. A copy that follows it a quarter of a
 // round trip later arrives sooner, and outlasts most bursts of loss. It is sent for the
-// frames whose loss costs most per byte, within one budget. journal/redundancy.md has the
+// frames whose loss costs most per byte, within one budget. journal/failover.md has the
 // measurements.
 const (
 	copyDelayDivisor = 4

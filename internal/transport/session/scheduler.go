@@ -7,7 +7,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
-// journal/session-scheduler.md has the measurements.
+// journal/failover.md has the measurements.
 const (
 	// urgentAllowance is how far control frames and interactive data may exceed a window.
 	urgentAllowance = 4 * congestion.PacketSize
