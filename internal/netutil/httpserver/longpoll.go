@@ -48,7 +48,7 @@ type acceptResult struct {
 
 func newLongPollListener(listener net.Listener, tlsConfig *tls.Config, handler http.Handler, maxBodySize int, logger *slog.Logger) *longPollListener {
 	l := &longPollListener{
-		Listener: listener, tlsConfig: tlsConfig.Clone(), handler: handler, logger: logger, accepted: make(chan acceptResult),
+		Listener: listener, tlsConfig: tlsConfig, handler: handler, logger: logger, accepted: make(chan acceptResult),
 		options: &http2server.Options{
 			MaxStreams: maxLongPollStreams, MaxHeaderSize: maxHeaderBytes, MaxBodySize: maxBodySize, MaxBufferedSize: maxLongPollBufferedSize,
 			ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,

@@ -176,7 +176,8 @@ func (s *Server) CountConnections() int {
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var longPolls []*longPollListener
-	for listener, tlsConfig := range map[net.Listener]*tls.Config{s.tlsListener: s.HTTP.TLSConfig, s.plainListener: nil} {
+	// The copy is made first, because net/http modifies TLSConfig when it starts to serve.
+	for listener, tlsConfig := range map[net.Listener]*tls.Config{s.tlsListener: s.HTTP.TLSConfig.Clone(), s.plainListener: nil} {
 		switch {
 		case listener == nil:
 		case s.longPollBodySize > 0:
