@@ -36,6 +36,10 @@ func (n *node) runMaintenance(ctx context.Context) {
 		if backoff.Sleep(ctx, probeInterval) != nil {
 			return
 		}
+		if now := time.Now(); now.Sub(wakeTime) >= overload.MinStallDuration && n.isStarved(now.Sub(wakeTime)) {
+			m.controller.AddStall(now)
+			m.applyLimit(now, m.controller.GetLimit())
+		}
 		runtime.Gosched()
 		now := time.Now()
 		totalDelay += now.Sub(wakeTime)

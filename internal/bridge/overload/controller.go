@@ -42,8 +42,13 @@ const (
 	probeStep      = 0.01
 	probeCount     = 8
 
-	// firstStarvedShare is high, because the rates after a pause say nothing about demand.
-	firstStarvedShare = 1 << 20
+	// A node that competes holds each session to competeFactor times the mean busy one.
+	competeFactor = 3
+	// Below minStarvedShare, in bytes per second, pacing would cut a session's bursts into
+	// single packets, which cost several times the CPU per byte.
+	minStarvedShare = 512 << 10
+	// MinStallDuration is about when clients suspect their paths.
+	MinStallDuration = time.Second
 	// MinShare, in bytes per second, keeps every session making progress.
 	MinShare = 1500
 )
@@ -74,8 +79,8 @@ type Controller struct {
 	// The counts are of consecutive samples.
 	shortfallCount, starvedCount, probedCount int
 	// ceiling is the share at the start of the last episode.
-	ceiling                                                         float64
-	sampledAt, episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
+	ceiling                                              float64
+	episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
 	// measured holds, newest first, the share at which each sample's hops would have filled the link.
 	measured [2 * entrySampleCount]float64
 	// maxHopRate is the highest Hop.OfferedRate since the last AddNodeSample.
@@ -146,9 +151,7 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	}
 	c.limit.HasBacklog = c.limit.HasBacklog && now.Sub(c.congestedAt) < time.Second && now.Sub(c.episodeAt) < backlogDuration
 	share := c.limit.Share
-	// A sample that comes this late counts for all those that the node had no CPU to take.
-	isLate := isStarved && !c.sampledAt.IsZero() && now.Sub(c.sampledAt) >= (entrySampleCount+1)*time.Second
-	if c.sampledAt = now; share == 0 && c.starvedCount < entrySampleCount && !isLate {
+	if share == 0 && c.starvedCount < entrySampleCount {
 		return
 	}
 	isLimiting := headroomFactor*maxRate > share
@@ -160,11 +163,11 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 		*c = Controller{}
 		return
 	case share == 0:
-		share = max(headroomFactor*maxRate, firstStarvedShare)
+		share = headroomFactor * maxRate
 	case isStarved && !c.limit.IsLink, c.isCompeting(now):
 		// Sending less would not free the resource, so only unequal shares are cut.
 		if backloggedCount > 0 {
-			share = max(headroomFactor*backloggedSum/backloggedCount, share/headroomFactor)
+			share = max(competeFactor*backloggedSum/backloggedCount, cutFactor*share)
 		}
 	case now.Sub(c.congestedAt) < episodeGap, !isLimiting:
 	case !c.limit.IsLink:
@@ -177,7 +180,17 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	default:
 		share *= recoveryFactor
 	}
-	c.limit.Share = max(share, MinShare)
+	if c.limit.Share = max(share, MinShare); !c.limit.IsLink {
+		c.limit.Share = max(share, minStarvedShare)
+	}
+}
+
+// AddStall starts an overload at once, after the node has not run for MinStallDuration.
+// Its clients are about to replace their relays.
+func (c *Controller) AddStall(now time.Time) {
+	if c.lastNeededAt = now; c.limit.Share == 0 {
+		c.limit.Share = minStarvedShare
+	}
 }
 
 // computeShare returns the limit at which the demands add up to total. If they add up

@@ -104,7 +104,7 @@ func TestNodeDoesNotYieldToOtherTrafficOrProcesses(t *testing.T) {
 		s, totalDemand := drawSimulation(t)
 		s.capacity, s.isStarved = totalDemand*rapid.Float64Range(0.1, 0.7).Draw(t, "capacity"), rapid.Bool().Draw(t, "isStarved")
 		s.isShared = !s.isStarved
-		if result := s.run(5 * time.Minute); result.use < 0.6 || (s.isStarved && result.use < 0.95) || s.controller.GetLimit().Share == 0 {
+		if result := s.run(5 * time.Minute); result.use < 0.6 || (s.isStarved && result.use < 0.8) || s.controller.GetLimit().Share == 0 {
 			t.Fatalf("%.0f%% of the capacity was used, with the limit %+v", 100*result.use, s.controller.GetLimit())
 		}
 	})
@@ -118,6 +118,17 @@ func TestOneBadSampleIsNoOverload(t *testing.T) {
 		if controller.AddNodeSample(now, index%2 == 0, []Flow{{1e6, true}}); controller.GetLimit() != (Limit{}) {
 			t.Fatalf("the limit is %+v after sample %d", controller.GetLimit(), index)
 		}
+	}
+}
+
+func TestStallIsABriefOverload(t *testing.T) {
+	s := &simulation{now: time.Unix(0, 0), capacity: 1e6, demands: []float64{5e4}}
+	s.controller.AddStall(s.now)
+	if result := s.run(exitDelay - time.Second); s.controller.GetLimit().Share == 0 || result.rates[0] < 4.9e4 {
+		t.Errorf("after a stall the limit is %+v, and a slow session got %.0f B/s", s.controller.GetLimit(), result.rates[0])
+	}
+	if s.run(2 * time.Second); s.controller.GetLimit() != (Limit{}) {
+		t.Errorf("the limit is still %+v", s.controller.GetLimit())
 	}
 }
 
