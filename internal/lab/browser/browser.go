@@ -21,6 +21,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -127,13 +128,14 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, stop)() // Stopping the browser ends readEndpoint.
-	url, err := readEndpoint(output)
+	var lastLine atomic.Value
+	url, err := readEndpoint(output, &lastLine)
 	if err == nil {
 		browser.connection, err = selected.connect(ctx, &http.Client{Transport: transport}, url, options.OnConsole)
 	}
 	if err != nil {
 		browser.Close()
-		return nil, fmt.Errorf("start %s: %w", options.Name, err)
+		return nil, fmt.Errorf("start %s: %w; last output: %q", options.Name, errors.Join(err, context.Cause(ctx)), lastLine.Load())
 	}
 	return browser, nil
 }
@@ -167,17 +169,23 @@ func (b *Browser) startProcess() error {
 	return <-started
 }
 
-// readEndpoint returns the URL that the browser prints, and discards what follows.
-func readEndpoint(output io.Reader) (string, error) {
-	var lastLine string
-	for scanner := bufio.NewScanner(output); scanner.Scan(); {
-		lastLine = scanner.Text()
-		if match := endpointPattern.FindStringSubmatch(lastLine); match != nil {
-			go func() { _, _ = io.Copy(io.Discard, output) }()
-			return match[1], nil
+// readEndpoint returns the URL that the browser prints, and goes on storing each line in lastLine.
+func readEndpoint(output io.Reader, lastLine *atomic.Value) (string, error) {
+	urls := make(chan string, 1)
+	go func() {
+		defer close(urls)
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			lastLine.Store(scanner.Text())
+			if match := endpointPattern.FindStringSubmatch(scanner.Text()); match != nil && len(urls) == 0 {
+				urls <- match[1]
+			}
 		}
+		_, _ = io.Copy(io.Discard, output) // A line was too long.
+	}()
+	if url := <-urls; url != "" {
+		return url, nil
 	}
-	return "", fmt.Errorf("it exited without a debugging endpoint; last output: %q", lastLine)
+	return "", errors.New("it exited without a debugging endpoint")
 }
 
 // GetPID returns the ID of the browser's main process.
