@@ -29,3 +29,13 @@ limit that to a quarter of the channels. It was not measured with loss.
   worked 3.5 s later (one run).
 - Reporting the link's own error to its channels was wrong: a link closed locally gives net.ErrClosed, which the ingress
   node took for "the relay left", so it sent no "owner unreachable". Channels now get one fixed error.
+
+## On datagrams
+The credits that bounded a channel's queue went with the reliable carrier. A link now drops instead: each channel has its own queue,
+served in turn, and arrivals are dropped while that queue's oldest byte is over 100 ms old. One shared FIFO was not built, because a
+bulk channel would fill it and take the acknowledgements of all others with it. A byte limit alone does not work either: the 1 MiB
+that a fast download needs is 13 s at 600 kbit/s. For the same reason a write shrinks from 64 to 4 KiB while writes are slow.
+
+The link's reader hands datagrams straight to the session or to the relay's WebSocket, neither of which blocks. So a forwarded path
+has no goroutine at its owner and one at the ingress node, where it had two at each, and the receive queues and their budget are gone.
+Handshakes would stall that reader, and run on a few workers.

@@ -12,9 +12,20 @@ A truncated stream must never end in a clean EOF. The usual proxy, two `io.Copy`
 
 The third was found by reasoning about the kernel's `sk_err`, not by a failure. `TestResetConsumedByWriteIsNotForwardedAsFIN` forces that order.
 
+## The 5 s limit lost acknowledged bytes
+A client wrote 1 MB, and `Drain` and `Close` returned nil; a destination that read 10 kB/s got 778 kB and a reset. The session's
+linger was one cause and the 5 s above another. Both directions now run for as long as they make progress, and end after five
+minutes without any. The objection below was that progress cannot be seen. It can: the size of the send queue changes long before
+a blocked write returns, so the watchdog samples that beside the count of writes. A socket that was sent a FIN and has taken every
+byte is closed without a reset, because some systems discard unread bytes on one. The same run now gives 1,000,000 bytes and EOF
+after 101.6 s, as direct TCP does (101.9 s).
+
+The cost is that an application which neither reads nor has room left learns of a broken stream after five minutes, not 5 s, and
+that an ended session can hold memory for that long. It counts against its match token until then.
+
 ## Rejected
 - A zero-length write to test the socket after EOF. It takes Go's write lock, so it blocks behind a writer whose peer waits for that very FIN.
-- Extending the drain while the reader makes progress. A slow reader's socket wakes the writer only after a third of its buffer is free, so progress cannot be seen, and the error would have no bound.
+- At first, extending the drain while the reader makes progress. A slow reader's socket wakes the writer only after a third of its buffer is free, so progress cannot be seen, and the error would have no bound.
 - `httputil.ReverseProxy` for plain HTTP. `net/http` cancels a request when the application half-closes, and its transport repeats requests on reused connections. The proxy instead rewrites both heads to `Connection: close` and uses the same splice. That costs one round trip per plain HTTP request.
 - Replying to SOCKS before the exit has connected. It would save a round trip (0.39 to about 0.2 s to the first byte), but every failure would become a reset instead of a reply code.
 

@@ -180,6 +180,8 @@ func (c *ServerChannel[S]) joinSession(keys *sessionKeys[S], id pathID, signal *
 		c.refuse(StatusClosed)
 	case c.isEnded.Load(): // Fail ran before the path was known.
 		c.joined.Load().path.Fail(ErrChannelClosed)
+	case c.joined.Load().path.Err() != nil: // The writer may have been closed before that.
+		c.refuse(StatusClosed)
 	}
 }
 
@@ -213,8 +215,9 @@ func (w serverWriter[S]) WritePackets(packets []session.Packet) {
 func (w serverWriter[S]) Close() error {
 	joined := w.channel.joined.Load()
 	if joined == nil {
-		w.channel.refuse(StatusClosed)
-	} else if err := joined.path.Err(); errors.Is(err, session.ErrPathRetired) || errors.Is(err, session.ErrPathClosed) {
+		return nil // joinSession ends the channel.
+	}
+	if err := joined.path.Err(); errors.Is(err, session.ErrPathRetired) || errors.Is(err, session.ErrPathClosed) {
 		w.channel.refuse(StatusReleased)
 	} else {
 		w.channel.refuse(StatusClosed)

@@ -1,0 +1,60 @@
+# A bridge that knows it is the bottleneck
+
+[bridge-congestion.md](bridge-congestion.md) has the client's half. All runs here shared a 32-core host that was 50 to 90% busy, so
+single figures vary by a factor of two. Runs in which a stall of the host started the overload before the fault are left out; they
+"passed" with waits of 2 s, and twice made a useless change look like the cure.
+
+## A congested link
+`congested-bridge.yaml`: 50 downloads of 50 kB/s and 50 chats, on a link that falls to 500 kB/s behind a queue of 200 ms. The limits
+are 2 s for chat at p99 and 5 s for a download's longest wait.
+
+The signal is `TCP_INFO` of the relays' WebSockets. The sessions' own delay and loss were rejected without a trial: most clients are on
+mobile links with long queues, so "many sessions are delayed" is the normal state.
+
+| Step (cumulative) | Chat p99, s | Longest wait, s | Healthy paths closed |
+|---|---|---|---|
+| Limit the sessions once a second, to 85% of what they delivered | 22, 35 | 32, 27 | 183, 155 |
+| Sample every 100 ms; pace each socket with `SO_MAX_PACING_RATE`; control the share itself, not the total | 3.9 | 10.9 | 77 |
+| Undo the smoothing of TCP's round trip; never double the share | 1.1 | 7.6 | 3 |
+| A floor of half the measured share | 5.7, 3.0 | 11.9, 8.5 | 40, 73 |
+| A floor of a third; the session's padded probes obey the rate limit | 2.6, 2.7, 1.5 | 6.9, 7.2, 8.3 | 44, 20, 7 |
+| Start at 35% of the measured share | 1.1, 1.6, 1.2 | 5.4, 6.4, 6.6 | 0, 9, 2 |
+| Blame the link on fewer delayed hops if deliveries have halved; halve the pacing while the backlog drains | 1.4, 1.8, 1.6, 1.4 | 3.8, 7.3, 5.1, 3.7 | 0, 0, 4, 41 |
+
+From the fourth row on the runs were 42 to 55 s long, so the first seconds weigh about three times as much in their p99.
+
+What the steps taught:
+- **A limit on sessions does not control TCP.** In the 2 s before the first limit, megabytes were queued in the sockets. Each connection
+  then lost 40% of its segments and doubled its timeout, whatever the sessions did.
+- **Dividing a total among measured rates runs away.** Starved sessions look like small demands, and the share rose from 11 to 64 kB/s
+  during congestion.
+- **The smoothed round trip lags by ten seconds** on a slow flow, so the share was cut to a fifth of the right one.
+- **Probes outweighed data.** 100 late paths each sent about ten padded probes a second, more than the link carries.
+- **Each session queues on two carriers**, because it fails over when its path is late. Hence the low first share.
+- **Vanished relays look like total loss.** Blackholing 20 relays at once started an overload. A hop that acknowledges nothing no longer counts.
+- **A pause of the host looks like congestion**, so link samples are ignored for a second after a late timer. A pause of the network
+  alone still starts an overload, which then takes about 15 s to lift.
+
+No gain: capping TCP's timeout at 1 s (`TCP_RTO_MAX_MS`: 7.2 and 4.5 s against 5.4 and 7.1), and resending a late path's oldest packets
+first (6.7 and 7.6 s, before the last step).
+
+The roofline for the longest wait is the backlog at the moment of detection over the link's rate: about 0.6 s of 2.5 MB/s, and its copies
+on the spare paths, at 0.5 MB/s is 3 to 4 s. Doing better needs detection within one round trip, or bytes taken back from the kernel.
+
+When other traffic keeps the link congested, cutting only yields to it. After 15 s the node therefore competes, and tries again each
+minute. In the fluid model of the tests it keeps 68% or more of its rate, not the 70% that I had first required.
+
+## A starved CPU
+The reproduction pins the bridge at nice 19 beside a busy loop, with 120 sessions. It gets 2 to 5% of a core, and does not run at all
+for the first 5 to 8 s. The control kills the front, so that no client can get a new match. Mean download rate over the 120 s:
+
+| Step (cumulative) | kB/s | Control, kB/s | Longest gap, s |
+|---|---|---|---|
+| Overload message; path handshakes throttled; share of twice the mean | 151 | 461 | 52 |
+| Relays' TLS handshakes wait in the kernel's queue, admitted in proportion to CPU time used | 394 | not run | 41 |
+| A quarter of the CPU for them; no spare given up while starved | 227 (100 s) | 302 (100 s) | 32 |
+| One long stall is announced at once; no share below 512 KiB/s; clients keep a relay that has worked for 10 s | 344 | 452 | |
+
+No stream broke in any of them. I had expected the handshake without public-key work to end the storm. It did not, because each new
+relay still brings a TLS handshake for its WebSocket. The fair share was harmful here: pacing 13 kB/s in 20 ms bursts means a system
+call and an acknowledgement for every packet.
