@@ -110,7 +110,11 @@ func (p *Policy) releaseStalledMatch() {
 		candidates = p.matches
 	}
 	stalled := findItem(candidates, func(m *match) bool {
-		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, singleMatchSilence)
+		timeout := singleMatchSilence
+		if m.state == matchVerified && p.current.observed.PendingOpenCount == 0 && len(p.lostOwners) == 0 {
+			timeout = slowBridgeSilence // Open streams can wait, and a starved bridge says so only late.
+		}
+		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, timeout)
 	})
 	if stalled != nil && p.hasBudget(1) {
 		p.closeMatch(stalled)

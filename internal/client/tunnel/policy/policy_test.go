@@ -197,6 +197,16 @@ func TestSlowBridgesCauseFewMatches(t *testing.T) {
 	}
 }
 
+func TestPausedBridgeCostsNoSlotOfAFullPool(t *testing.T) {
+	s := startConnected(t, 4)
+	owner := s.getOwner()
+	s.slotCount, owner.isSilent = 0, true
+	s.runFor(8 * time.Second)
+	owner.isSilent = false
+	s.runUntil("it reconnects", 2*roundTrip, s.isConnected)
+	s.expectCount("granted matches", s.grantCount, 2, 2)
+}
+
 func TestSparesThatReachNoBridgeAreRareUnderOverload(t *testing.T) {
 	s := startConnected(t, 4)
 	s.getOwner().isOverloaded = true
