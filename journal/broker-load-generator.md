@@ -68,3 +68,14 @@ They went in together, so their separate gains are unknown: the lag fell from 5.
 
 The P7 check no longer exempts slow relays, and an answer that is delivered and cancelled fails the run. The brokers' own histograms
 and the generator's view are both reported and both limited: the first omits time in socket buffers, and the second adds the generator's.
+
+## Running the real policies
+
+The generator had its own copy of the client's and the relay's logic. It now drives `policy.Policy`, `relay.RunPollLoop` and the owner's
+`feedback.SessionSlots`. Only the network is a model: a setup time and a success rate for each method.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Median match latency of 2.3 s and 110,000 setup timeouts, with the generator at 0.65 cores | A convoy at its one mutex: each turn waited for the scheduler of a busy host | One executor that runs queued functions: 0.15 s and 393 |
+| The policy asks to observe each session every second, or every 100 ms | Nothing changes between a model's events | Those ticks are stretched to 15 s and 400 ms; hints are kept exactly |
+| A surge ran 22 s late and broke 2,651 sessions | 800,000 policies in one executor | `generators: 4` puts the surge in three further processes |

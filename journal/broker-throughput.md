@@ -73,3 +73,17 @@ now raises the number of offers in flight instead.
 - Sharding the pool would remove the spinning, and make every search and count visit each shard.
 
 The raw system calls were later removed: their gain in the table above is within the spread of the runs.
+
+## The collector's pacer, alone
+
+The pacer raised `GOGC` from 50 to as much as 800 with the allocation rate. One node with 4 threads held 20,000 polls and made 6,000 matches
+a second. Both builds ran at the same time, three times, on a host at 80 to 91% CPU.
+
+| | Pacer | The runtime's default |
+|---|---|---|
+| CPU per match (µs) | 263, 248, 286 | 264, 249, 292 |
+| Peak memory under load (MiB) | 169, 179, 170 | 129, 126, 128 |
+| Peak memory when idle (MiB) | 54, 58, 65 | 54, 54, 53 |
+| Broker's share of latency, p99 (ms) | 40, 10, 5 | 50, 40, 5 |
+
+It saved at most 2% of the CPU time and took a third more memory, and the latencies are within this host's noise. It was removed.

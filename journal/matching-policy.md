@@ -1,5 +1,7 @@
 # Matching policy
 
+The reserve and the treatment of spares have since changed: [slot-policy.md](slot-policy.md).
+
 Figures are from `go test -v ./internal/broker`, which runs three real nodes on a virtual clock with 300 clients, unless the
 lab is named.
 

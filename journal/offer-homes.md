@@ -1,5 +1,7 @@
 # Offer homes and failover
 
+This design was replaced by the one in [offer-failover.md](offer-failover.md). A home is now called a coordinator.
+
 **Problem.** An offer, its relay's poll, the answer and the client's retry can each reach a different node, and any node can
 crash or pause between two of them. A match that a relay has answered must survive, without consensus.
 

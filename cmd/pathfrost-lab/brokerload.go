@@ -71,7 +71,7 @@ func newBrokerGenerateCommand() *cobra.Command {
 	options := brokerload.GeneratorOptions{Logger: slog.Default()}
 	command := newBrokerPartCommand("generate", "Send one shard of the load",
 		func(command *cobra.Command, scenario *brokerload.Scenario, deploymentDirectory string, startTime time.Time) (*brokerload.Result, error) {
-			brokerload.PrepareHeap(scenario)
+			brokerload.PrepareHeap(scenario, options)
 			options.DeploymentDirectory, options.StartTime, options.StartTimeOutput = deploymentDirectory, startTime, command.OutOrStdout()
 			return brokerload.RunGenerator(command.Context(), scenario, options)
 		})

@@ -79,6 +79,11 @@ func (s *ownedSession) sendScarcityLocked(scarceGroups signaling.GroupSet, now t
 
 // releaseSlot reports whether the session, as it is now, can serve release.
 func (s *ownedSession) releaseSlot(release feedback.Release, now time.Time) bool {
+	if s.node.isShortOfCPU() {
+		// The health of the session's paths is out of date, and the waiting clients are
+		// probably this node's own, whose relays still work.
+		return false
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeMatchesLocked()

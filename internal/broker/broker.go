@@ -215,7 +215,10 @@ func (b *Broker) lock() {
 	}
 }
 
-func (b *Broker) unlock() {
+func (b *Broker) unlock() { b.sendReplies(b.endTurn()) }
+
+// endTurn releases the mutex, and returns the work that sendReplies has yet to do.
+func (b *Broker) endTurn() *matching.Output {
 	output := b.outputs.Get().(*matching.Output)
 	if deadline := b.engine.Flush(output); deadline != b.nextTurnAt {
 		b.nextTurnAt = deadline
@@ -237,12 +240,12 @@ func (b *Broker) unlock() {
 		}
 	}
 	b.mutex.Unlock()
-	b.sendReplies(output)
-	output.Reset()
-	b.outputs.Put(output)
+	return output
 }
 
 func (b *Broker) sendReplies(output *matching.Output) {
+	defer b.outputs.Put(output)
+	defer output.Reset()
 	for _, p := range output.Polls {
 		b.sendPollReply(p.Context.(*poll))
 	}

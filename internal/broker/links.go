@@ -27,6 +27,9 @@ const (
 	maxOutboundSize = 16 << 20
 	// linkReadSize bounds the messages that are handled in one turn.
 	linkReadSize = 32 << 10
+	// The replies to a batch of more than maxInlineMessages are sent by another goroutine. A
+	// reader that fell behind would delay the peer's heartbeats, and so end its liveness.
+	maxInlineMessages = 8
 )
 
 // peerLink queues the messages for one peer. It outlives its connections.
@@ -156,7 +159,11 @@ func (b *Broker) readFromPeer(name string, conn net.Conn) {
 		for _, message := range messages {
 			b.engine.ReceiveMessage(name, message)
 		}
-		b.unlock()
+		if output := b.endTurn(); len(messages) > maxInlineMessages {
+			go b.sendReplies(output)
+		} else {
+			b.sendReplies(output)
+		}
 		clear(messages)
 		messages = messages[:0]
 	}

@@ -116,7 +116,7 @@ func (m *metrics) countStages(counts []signaling.StageCount, listed *directory.D
 		if count.Stage == signaling.StageFront {
 			front = findFrontName(listed, count.Front)
 		}
-		if count.Stage < signaling.StageTotal {
+		if count.Stage < signaling.CountedStageCount {
 			m.stages.WithLabelValues(count.Stage.String(), front, country, "success").Add(float64(min(count.Successes, maxCountsPerReport)))
 			m.stages.WithLabelValues(count.Stage.String(), front, country, "failure").Add(float64(min(count.Failures, maxCountsPerReport)))
 		}

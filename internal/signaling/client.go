@@ -268,7 +268,7 @@ func (c *Client) CountSTUNResult(isSuccess bool) {
 	c.addStageCount(newStageCount(StageSTUN, 0, isSuccess))
 }
 
-func newStageCount(stage Stage, front uint32, isSuccess bool) StageCount {
+func newStageCount(stage CountedStage, front uint32, isSuccess bool) StageCount {
 	if isSuccess {
 		return StageCount{Stage: stage, Front: front, Successes: 1}
 	}

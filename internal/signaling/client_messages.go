@@ -146,7 +146,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	r.Outcomes = ReadList(d, MaxOutcomes, (*Decoder).ReadOutcome)
 	r.WaitTicket = bytes.Clone(d.ReadShortBytes())
 	r.StageCounts = ReadList(d, MaxStageCounts, func(d *Decoder) StageCount {
-		return StageCount{Stage(d.ReadUint8()), d.ReadUint32(), d.ReadUint8(), d.ReadUint8()}
+		return StageCount{CountedStage(d.ReadUint8()), d.ReadUint32(), d.ReadUint8(), d.ReadUint8()}
 	})
 	if !d.IsValid() {
 		return nil, errors.New("offer request is truncated or has a field out of range")

@@ -140,25 +140,25 @@ type Outcome struct {
 	Result Result
 }
 
-// Stage is a step of getting connected, counted so that a new block is visible.
-type Stage uint8
+// CountedStage is a step of getting connected, counted so that a new block is visible.
+type CountedStage uint8
 
 // The stages, in the order in which a client passes them.
 const (
-	StageFront Stage = iota
+	StageFront CountedStage = iota
 	StageSTUN
 	StageHolePunching
 	StageBridge
-	// StageTotal is the number of stages.
-	StageTotal = 4
+	// CountedStageCount is the number of stages.
+	CountedStageCount = 4
 )
 
 // String returns the name used in metrics.
-func (s Stage) String() string { return getName(s, "front", "stun", "hole_punching", "bridge") }
+func (s CountedStage) String() string { return getName(s, "front", "stun", "hole_punching", "bridge") }
 
 // StageCount counts a client's attempts at one stage since its last report.
 type StageCount struct {
-	Stage Stage
+	Stage CountedStage
 	// Front is GetFrontID of the front's URL for StageFront, and 0 otherwise.
 	Front               uint32
 	Successes, Failures uint8

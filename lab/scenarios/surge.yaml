@@ -4,6 +4,7 @@ name: surge
 kind: broker
 seed: 1
 duration: 175s
+generators: 4
 brokers: {count: 3, cores: 4}
 relays: {count: 60000, open_share: 0.0175}
 clients: {sessions: 80000, spare_share: 1, symmetric_share: 0.3, predictable_share: 0.667}

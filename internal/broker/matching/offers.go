@@ -206,11 +206,14 @@ func (e *Engine) maySearch(o *activeOffer) bool {
 
 // checkAuthority reports whether this node may assign the offer, or how long to wait until it knows.
 func (e *Engine) checkAuthority(o *activeOffer) (delay time.Duration, isAllowed bool) {
-	if tenure, isElected := e.members.GetTenure(o.Request.ID.GetTag(), e.now); isElected {
+	tenure, isElected := e.members.GetTenure(o.Request.ID.GetTag(), e.now)
+	// However often the votes change, an offer waits for one takeover only.
+	remaining := TakeoverDelay + membership.LeaseDuration - e.now.Sub(o.submittedAt)
+	switch {
+	case isElected && TakeoverDelay-tenure <= max(remaining, 0):
 		return TakeoverDelay - tenure, true
-	}
-	if e.members.GetStableDuration(e.now) < TakeoverDelay && e.now.Sub(o.submittedAt) < TakeoverDelay {
-		return membership.HeartbeatInterval, false // The votes are still changing.
+	case remaining > membership.LeaseDuration && e.members.GetStableDuration(e.now) < TakeoverDelay:
+		return membership.HeartbeatInterval, false
 	}
 	return 0, o.allowsAnyNode
 }

@@ -18,11 +18,14 @@ const (
 	maxHeapSize   = 16 << 30
 )
 
-// estimateHeapSize returns the memory that a generator of the whole scenario uses.
-func (s *Scenario) estimateHeapSize() int {
-	size := minHeapSize + hostHeapSize*(s.Relays.Count+s.Clients.SessionCount)
+// estimateHeapSize returns the memory that one generator uses at most.
+func (s *Scenario) estimateHeapSize(options GeneratorOptions) int {
+	g, size := generator{scenario: s, options: options}, minHeapSize
+	if g.hasSessions() || s.Clients.SessionCount == 0 {
+		size += hostHeapSize * (s.Relays.Count + s.Clients.SessionCount)
+	}
 	for _, event := range s.Events {
-		size += offerHeapSize * (event.Clients + event.Rate)
+		size += offerHeapSize * (g.getSurgeShare(event.Clients) + event.Rate)
 	}
 	return min(size, maxHeapSize)
 }
@@ -31,8 +34,8 @@ func (s *Scenario) estimateHeapSize() int {
 // generator. Page faults and collections, which scan the stack of every simulated
 // relay, show up as the broker's latency. So the heap is mapped in advance, on
 // huge pages where the kernel has them, and collected only when it is full.
-func PrepareHeap(scenario *Scenario) {
-	size := scenario.estimateHeapSize()
+func PrepareHeap(scenario *Scenario, options GeneratorOptions) {
+	size := scenario.estimateHeapSize(options)
 	debug.SetGCPercent(-1)
 	heap := make([]byte, size)
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE) // Small pages work too.

@@ -217,26 +217,37 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 		nodes = append(nodes, started)
 	}
 
-	scenarioPath, resultPath := filepath.Join(runDirectory, "scenario.yaml"), filepath.Join(runDirectory, "generator.json")
+	scenarioPath := filepath.Join(runDirectory, "scenario.yaml")
+	getResultPath := func(shardIndex int) string {
+		return filepath.Join(runDirectory, fmt.Sprintf("generator-%d.json", shardIndex))
+	}
 	if err := os.WriteFile(scenarioPath, scenarioText, 0o644); err != nil {
 		return nil, err
 	}
 	parts, ctx := errgroup.WithContext(ctx)
 	startTimeInput, startTimeOutput := io.Pipe()
 	defer startTimeInput.Close()
-	parts.Go(func() error {
-		defer startTimeOutput.Close()
-		// The generator is a process so that all of its sockets are in its namespace.
-		command := exec.Command(options.LabBinary, "broker-load", "generate", scenarioPath, deploymentDirectory,
-			"--result", resultPath, "--snowflake="+strconv.FormatBool(isSnowflake))
+	runShard := func(shardIndex int, flags ...string) error {
+		// A generator is a process so that all of its sockets are in its namespace.
+		command := exec.Command(options.LabBinary, append([]string{
+			"broker-load", "generate", scenarioPath, deploymentDirectory, "--result", getResultPath(shardIndex), "--snowflake=" + strconv.FormatBool(isSnowflake),
+			"--shard", strconv.Itoa(shardIndex), "--shards", strconv.Itoa(scenario.GeneratorCount),
+		}, flags...)...)
 		command.Stdout, command.Stderr = startTimeOutput, options.Output
 		command.Env = append(os.Environ(), generatorEnvironment)
 		return runGeneratorProcess(ctx, command, placement.generator, scenario.Brokers.Count*scenario.Brokers.Cores)
+	}
+	parts.Go(func() error {
+		defer startTimeOutput.Close()
+		return runShard(0)
 	})
 	line, _ := bufio.NewReader(startTimeInput).ReadString('\n')
 	startTime, err := time.Parse(time.RFC3339Nano+"\n", line)
 	if err != nil {
 		return nil, cmp.Or(parts.Wait(), err)
+	}
+	for shardIndex := 1; shardIndex < scenario.GeneratorCount; shardIndex++ {
+		parts.Go(func() error { return runShard(shardIndex, "--start", startTime.Format(time.RFC3339Nano)) })
 	}
 	for _, started := range nodes {
 		parts.Go(func() error { return started.runTimeline(ctx, startTime) })
@@ -244,7 +255,14 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
-	result, err := ReadResult(resultPath)
+	result := newResult()
+	for shardIndex := range scenario.GeneratorCount {
+		part, err := ReadResult(getResultPath(shardIndex))
+		if err != nil {
+			return nil, err
+		}
+		result = MergeResults(result, part)
+	}
 	for _, finished := range nodes {
 		if err = cmp.Or(err, finished.checkRunning()); err == nil {
 			result = MergeResults(result, finished.result)

@@ -34,6 +34,9 @@ type Scenario struct {
 	Ramp time.Duration `yaml:"ramp"`
 	// Transport is h2c, as from "pathfrost front", or http1, as from nginx.
 	Transport string `yaml:"transport"`
+	// GeneratorCount is the number of shards on one machine. Above 1 it needs sessions: the first
+	// shard runs them, and the others the surges.
+	GeneratorCount int `yaml:"generators"`
 	// CompareRuns, if positive, runs Pathfrost's and Snowflake's broker
 	// alternately, that many times each.
 	CompareRuns int      `yaml:"compare_runs"`
@@ -171,7 +174,7 @@ func ReadScenario(path string) (*Scenario, error) {
 // and validates the result.
 func ParseScenario(text []byte) (*Scenario, error) {
 	s := &Scenario{
-		Ramp: signaling.MaxPollHold, Transport: transportH2C,
+		Ramp: signaling.MaxPollHold, Transport: transportH2C, GeneratorCount: 1,
 		Brokers: Brokers{Count: 3},
 		Relays: Relays{
 			ClassMix: ClassMix{OpenShare: 0.10, SymmetricShare: 0.10}, Capacity: signaling.MaxSlots,
@@ -199,6 +202,7 @@ func (s *Scenario) validate() error {
 	require(s.CompareRuns == 0 || s.Transport == transportHTTP1 && s.Brokers.Count == 1 && s.Relays.Capacity == 1,
 		"compare_runs: Snowflake's broker needs transport http1, brokers.count 1 and relays.capacity 1")
 	require(s.Brokers.Count > 0 && s.Brokers.Cores >= 0, "brokers.count must be positive and brokers.cores not negative")
+	require(s.GeneratorCount == 1 || (s.GeneratorCount > 1 && s.Clients.SessionCount > 0), "generators must be 1, or more with clients.sessions")
 	require(s.Relays.Count > 0, "relays.count must be positive")
 	require(s.Relays.Capacity >= 1 && s.Relays.Capacity <= signaling.MaxSlots, "relays.capacity must be from 1 to %d", signaling.MaxSlots)
 	require(s.Clients.SessionCount >= 0 && s.Clients.MeanLifetime > 0, "clients.sessions must not be negative and clients.mean_lifetime must be positive")

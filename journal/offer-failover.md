@@ -1,0 +1,85 @@
+# An answered offer survives by construction
+
+**Problem.** The design in [offer-homes.md](offer-homes.md) kept P7 by a dozen timed rules: announcements, waivers, verdicts, post
+counts, withdrawals and a failover period. At full size it still lost 5 answered offers after a kill. With fronts that duplicate
+requests it lost up to 22 of 5,497, and a repeat that was shed before the announcement arrived was lost every time. The common cause:
+any node could end an offer by refusing it, while no node could know that another had not given it to a relay.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The client confirms before a relay gets the offer | Rejected: one more trip through the front for every match |
+| A majority records each assignment and each refusal | Rejected: shedding would need a round trip between nodes, and one node alone could not serve |
+| Refusals never end an offer; the client returns with it at its hint | Rejected: a relay holds a slot for 11 s, and hints reach 60 s in a surge |
+| The client checks once after every refusal | Rejected: it doubles the fronts' load exactly when they are overloaded |
+| A static coordinator for each offer, with no takeover | Rejected: with one node down, a third of all offers pay a round trip and a slow refusal for good |
+| **Leased votes for a coordinator, and the client decides** | Chosen |
+
+The first five were reasoned about, not built.
+
+A refusal carries one number: for how long the node has been the only one that could assign the offer. The client compares it with the
+offer's age on its own clock. If it is longer, no relay has the offer, whatever was delayed or duplicated. If not, the client queries
+for an answer, which every node stores. The only timing assumption is that clocks run at about the same rate for 750 ms.
+
+Three details were needed for that to hold:
+
+- Requests are routed before they are opened or shed, by a tag in the clear. Otherwise one copy is shed while another is assigned.
+  The cost is that the whole sealed request crosses the link, and that a shed request pays the forward too.
+- Admission remembers its first decision on each tag. A table that a flood rotates early caps the number that a refusal may state.
+- A node without a majority assigns only after the client has said that it will not trust refusals. That costs one round trip.
+
+**Cancelling** no longer depends on who chose the winner. A node cancels an answer only when a bridge has confirmed another answer to
+the same offer. A loser holds its slot about 2 s longer than before.
+
+**A new coordinator waits 1.5 s.** The lease needs 0.75 s. The rest lets the relay that its predecessor chose post again, so that the
+offer takes no second slot. The earlier design avoided that wait for offers that were not marked as retries. Now a third of the offers
+in the 1.5 s after a kill, a restart or a drain wait for up to that long.
+
+## Simulation
+
+`failover_test.go` runs the real engine, admission and client exchange on a virtual clock: 2, 3 or 5 nodes, 60 offers, and one to four
+overlapping kills (silent or not, and dropping held writes), pauses and cuts, with shedding. Fronts duplicate none, 30% or all of the
+requests, 0 to 3 s apart, and a fifth of first replies are lost.
+
+| 100,000 seeds | Offers |
+|---|---|
+| All | 6,000,000 |
+| Matched; of those, by a query | 2,990,651; 54,829 |
+| Final refusals; of those, after an assignment | 2,430,930; **0** |
+| Delivered answers that were cancelled | **0** |
+| Answers made after the client's last request | 150 |
+| Answers that stayed behind a partition or a pause until then | 39 |
+
+The last two rows are not by construction. The first version of the test demanded that every answer made 300 ms before the client's last
+request be delivered, and failed for 36 offers; 34 more found every node dead or paused, 3 of them with an answer. In all 39 a cut or a
+pause lasted to within one repost of the end. The fronts choose nodes at random, so no number of queries is certain to reach the right
+side. A final burst of 12 queries would lower the count, and was not built: it takes a refusal past 10 s. The test now counts these
+cases, bounds them at 1 in 10,000, and fails on any other.
+
+Each rule was removed in turn, on 300 seeds:
+
+| Removed | Violations |
+|---|---|
+| The comparison with the offer's age | 98 |
+| Admission's record of its first decision | 29 |
+| The bridge's confirmation before a cancellation | 1,909 |
+| The client's consent before a node without a majority assigns | 0; 81 on 5,000 seeds |
+
+The older test of whole nodes (`faults_test.go`) had clients that never came back after a refusal. Slots are now kept for refused
+clients, so one seed matched 42 offers where the test asks for 50. Its clients now follow their hints, and half of them are duplicated.
+
+## Where P6 wins
+
+With no majority, every refusal cost the client 7 s and 5 to 17 queries. A front's test with one of two brokers running showed it: the
+last node would have had several times the load. After 30 s without a change, such a node's refusal now ends the offer if it answers
+the client's first request. An overloaded front's refusal is treated alike. A request that is duplicated across so long a partition can
+lose its answer. A crash cannot cause that.
+
+## Overload refusals after a kill
+
+354 offers had been refused as overloaded at 35% CPU. Our reading is that the relays of the dead node poll again together, and that a
+queue stood for the 100 ms that counted as congestion. It must now stand for 500 ms, which replaces the failover period.
+
+Forwarding sealed requests put their admission into the goroutine that reads a peer's heartbeats. In a surge from a generator that was
+20 s behind, nodes lost each other and refused 43,000 offers for want of a quorum. Large batches are now answered by another goroutine.
