@@ -13,9 +13,10 @@ signaling (`go test -v -run FewMappings ./internal/nat/guess`):
 
 | NAT | Prototype's mappings | Mean mappings now | Connect |
 |---|---|---|---|
-| Sequential, quiet or 10 flows/s | 128 | 16 | 100% |
+| Sequential, quiet or 10 flows/s | 128 | 18 to 19 | 100% |
 | Sequential, 100 flows/s | 128 | 25 | 100% |
-| Sequential, 1,000 flows/s | 128 | 240 | 97.9% |
+| Sequential, 300 flows/s | 128 | 73 | 99.7% |
+| Sequential, 1,000 flows/s | 128 | 239 | 98.2% |
 | Block of 64 | 128 | 18 | 97.6% |
 | Block of 512 | 128 | 66 | 99.9% |
 | Block of 2,048 | 128 | 242 | 99.8% |
@@ -24,8 +25,11 @@ signaling (`go test -v -run FewMappings ./internal/nat/guess`):
 
 - A block gets an eighth of its size, because nine connections of ten then need at most 17 guesses, about a second. That is more than
   the prototype used for a block of 2,048, where its 90th percentile was 2.9 s.
+- The first version's burst covered two guesses. In the lab 2 of 41 attempts failed at 300 flows/s, where the simulation had
+  assumed an almost instant burst. With 1 ms for each mapping it gave 97.2% at 300 flows/s and 93.8% at 1,000, because other flows took
+  both ports. Three guesses at two thirds of the spacing cost the same mappings and about 0.2 s.
 - Guessing only the next five ports from one mapping failed in the prototype at 100 flows/s (0 of 20).
-- Sampling the counter again after the answer, to open only the mappings up to the next guess, saves about half of 16 and costs a
+- Sampling the counter again after the answer, to open only the mappings up to the next guess, saves about ten on a quiet NAT and costs a
   round trip. Not built.
 - Opening birthday mappings gradually would use about 630 on average, by calculation, and take 6.3 s in place of 3.9 s. It also needs
   the default TTL throughout. Not built.
@@ -64,3 +68,14 @@ Firefox. With an edited, self-signed or replayed proof another host got none.
 ## One rate for all relays
 Firefox and native relays could guess three times as fast. In the prototype that cut Firefox's 90th percentile for birthday punching from
 9.0 to 2.6 s. It would need browser detection and a second budget for a method that is off by default, so all relays use Chromium's rate.
+
+## Wrong classes
+Guessing does not change `nat-wrong-classes`: with native relays, seeds 1 and 4 gave 95.1% and 95.8% of matches with data, against 94.9%
+and 95.5% before. A host that claims too open a class still costs a match or, as a relay with concurrent offers, up to three.
+
+- **Open clients get port-restricted relays while a quarter of those slots is free.** 13 and 13 failures in place of 14 and 12, since
+  the wrong clients then met relays of unknown class. It also served 221 of 240 clients in the broker's shortage simulation. Rejected.
+- **Measuring at the start although a class is set.** It would remove the fault that the scenario injects, and say nothing about a
+  measurement that is wrong. Not built.
+- **Guessing when a relay that claims to be open does not connect.** It would have saved 2 of those 26 failures, and would make slow
+  links burst without need. Not built.

@@ -15,8 +15,10 @@ import (
 const (
 	// A sequential NAT gets a guess every minStride ports or more, so that one of the first
 	// expectedGuessCount guesses is right after a second of signaling.
-	minStride, maxStride = 8, 128
-	expectedGuessCount   = 8
+	minStride, maxStride = 6, maxPredictionMappingCount / coveredGuessCount
+	expectedGuessCount   = 12
+	// coveredGuessCount guesses lie within a burst, since other flows may take their ports.
+	coveredGuessCount = 3
 	// blockMappingShare of the sampled span is an eighth of the block, since eight samples
 	// cover seven ninths of it. Nine connections of ten then need at most 17 guesses.
 	blockMappingShare = 1.0 / 6
@@ -122,8 +124,7 @@ func (p *Planner) MakePlan(now time.Time, fraction float64) (_ Plan, isPossible 
 			Guesses: carrier.Guesses{
 				FirstPort: uint16(carrier.MinGuessPort + (firstPort-carrier.MinGuessPort)%carrier.GuessPortCount), Stride: uint16(portStride), Count: nat.MaxPredictionGuessCount,
 			},
-			// The burst covers two guesses, in case another flow takes one of their ports.
-			MappingCount: 2 * stride, ExpectedDuration: getGuessDuration(expectedGuessCount),
+			MappingCount: coveredGuessCount * stride, ExpectedDuration: getGuessDuration(expectedGuessCount),
 		}, true
 	case Block:
 		// Four live bursts leave at least a fifth of the block to other flows.

@@ -53,7 +53,7 @@ func (r *router) runAttempt(plan guess.Plan, signalingDelay time.Duration) bool 
 	r.advanceTime(signalingDelay)
 	mappings := map[uint16]bool{}
 	for range plan.MappingCount {
-		r.advanceTime(200 * time.Microsecond)
+		r.advanceTime(time.Millisecond)
 		mappings[r.allocatePort()] = true
 	}
 	for index := range int(plan.Guesses.Count) {
@@ -70,9 +70,10 @@ func TestFirstAttemptConnectsWithFewMappings(t *testing.T) {
 		router                    router
 		minShare, maxMeanMappings float64
 	}{
-		"sequential":             {router{step: 1}, 1, 16},
-		"sequential in steps":    {router{step: 2, flowRate: 10}, 0.99, 17},
+		"sequential":             {router{step: 1}, 1, 18},
+		"sequential in steps":    {router{step: 2, flowRate: 10}, 0.99, 19},
 		"sequential, 100 flows":  {router{step: 1, flowRate: 100}, 0.99, 32},
+		"sequential, 300 flows":  {router{step: 1, flowRate: 300}, 0.99, 80},
 		"sequential, 1000 flows": {router{step: 1, flowRate: 1000}, 0.97, 256},
 		"block of 64":            {router{blockSize: 64}, 0.95, 24},
 		"block of 512":           {router{blockSize: 512}, 0.99, 70},
@@ -111,19 +112,19 @@ func TestOutcomesCorrectThePlan(t *testing.T) {
 		planner.RecordOutcome(r.now, isConnected)
 		return plan.MappingCount, isConnected
 	}
-	r.flowRate = 750 // The measurement saw a quiet moment.
+	r.flowRate = 550 // The measurement saw a quiet moment.
 	if _, isConnected := runAttempt(); isConnected {
 		t.Fatal("the first attempt connected beyond the range of its guesses")
 	}
-	if mappingCount, isConnected := runAttempt(); !isConnected || mappingCount != 32 {
-		t.Errorf("second attempt: connected %v with %d mappings, expected a connection with 32", isConnected, mappingCount)
+	if mappingCount, isConnected := runAttempt(); !isConnected || mappingCount != 36 {
+		t.Errorf("second attempt: connected %v with %d mappings, expected a connection with 36", isConnected, mappingCount)
 	}
 	r.flowRate = 0
 	for range 4 {
 		runAttempt()
 	}
-	if mappingCount, _ := runAttempt(); mappingCount != 16 {
-		t.Errorf("%d mappings after five successes, expected 16 again", mappingCount)
+	if mappingCount, _ := runAttempt(); mappingCount != 18 {
+		t.Errorf("%d mappings after five successes, expected 18 again", mappingCount)
 	}
 	r.flowRate = 20000
 	for range 4 {
