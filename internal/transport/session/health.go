@@ -204,6 +204,16 @@ func (e *engine) recordProgress(path *pathState, deliveredSize int) {
 	}
 }
 
+// getRetryDelay returns the wait after a repeated probe. A suspect path matters less
+// while another works.
+func (e *engine) getRetryDelay(path *pathState) time.Duration {
+	silence := e.now.Sub(path.lateAt)
+	if path.health == healthSuspect && e.isConnected {
+		return silence
+	}
+	return min(max(path.getRetryInterval(), silence/4), maxRetryInterval)
+}
+
 // getProbeTime returns when path needs a probe.
 func (e *engine) getProbeTime(path *pathState) monotime.Time {
 	switch {
@@ -241,7 +251,7 @@ func (e *engine) sendProbe(path *pathState) monotime.Time {
 	path.retryAt = e.now
 	if path.health != healthResponsive {
 		flags = wire.FlagRetry
-		path.retryAt = e.now.Add(min(max(path.getRetryInterval(), e.now.Sub(path.lateAt)/4), maxRetryInterval))
+		path.retryAt = e.now.Add(e.getRetryDelay(path))
 		path.repeatHandshake()
 		e.appendHandshake(path)
 	} else if e.isReceiving(path) && path.receiveMeter.GetRate(e.now) > sparseRate {

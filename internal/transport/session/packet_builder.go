@@ -128,11 +128,11 @@ func (e *engine) findForeignAck(carrier *pathState) *pathState {
 		return nil
 	}
 	for _, path := range e.paths {
-		if path.needsForeignAck && path != carrier {
+		if path.needsForeignAck && path != carrier && path.receiver.HasPackets() {
 			return path
 		}
 	}
-	if e.closedPath != nil && e.closedPath.needsForeignAck {
+	if e.closedPath != nil && e.closedPath.needsForeignAck && e.closedPath.receiver.HasPackets() {
 		return e.closedPath
 	}
 	return nil

@@ -22,6 +22,8 @@ const (
 	maxGapCount = 16384
 	// maxPacketsInFlight bounds the unacknowledged packets of a path.
 	maxPacketsInFlight = 8192
+	// maxAcksPerPacket bounds the passes over the packets in flight that one packet causes.
+	maxAcksPerPacket = 2
 	// maxQueuedControlFrames bounds the resets and window updates that a peer
 	// can cause without acknowledging them.
 	maxQueuedControlFrames = 16384

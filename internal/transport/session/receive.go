@@ -28,12 +28,17 @@ func (e *engine) receive(path *pathState, packet Packet) {
 	path.receivedBytes += uint64(size)
 	path.receiveMeter.Add(e.now, size)
 	e.counters.FrameBytesReceived += uint64(size)
-	heardAt := e.now
+	heardAt, ackCount := e.now, 0
 	isStored, requiresAck, ackDelay := true, false, path.rtt.GetAckDelay()
 	for e.parser.Reset(packet.Payload); e.parser.Next(); {
 		frame := &e.parser.Frame
 		if frame.Type == wire.TypeClose && e.err != nil {
 			e.closePath(path, e.err)
+		}
+		if frame.Type == wire.TypeAck {
+			if ackCount++; ackCount > maxAcksPerPacket {
+				e.fail(newProtocolError("more than %d acknowledgements in one packet", maxAcksPerPacket))
+			}
 		}
 		if e.err != nil {
 			continue

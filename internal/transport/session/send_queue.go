@@ -27,7 +27,9 @@ const (
 
 // sendQueue holds the streams that have something to send, in turns within each class.
 type sendQueue struct {
-	queues         [classCount]container.Queue[sendTicket]
+	queues [classCount]container.Queue[sendTicket]
+	// streamCounts holds the number of valid tickets in each queue.
+	streamCounts   [classCount]int
 	sparseRunBytes int
 }
 
@@ -49,9 +51,25 @@ func (q *sendQueue) setClass(stream *streamState, class sendClass) {
 	if class == stream.turn.class {
 		return
 	}
+	if stream.turn.class != classNone {
+		q.streamCounts[stream.turn.class]--
+	}
 	stream.turn = sendTurn{class: class, serial: stream.turn.serial + 1}
 	if class != classNone {
 		q.queues[class].Push(sendTicket{stream, stream.turn.serial})
+		if q.streamCounts[class]++; q.queues[class].Len() > 2*q.streamCounts[class] {
+			q.removeVoidTickets(class)
+		}
+	}
+}
+
+// removeVoidTickets bounds a queue whose head is blocked while the peer changes windows.
+func (q *sendQueue) removeVoidTickets(class sendClass) {
+	queue := &q.queues[class]
+	for range queue.Len() {
+		if ticket := queue.Pop(); ticket.serial == ticket.stream.turn.serial {
+			queue.Push(ticket)
+		}
 	}
 }
 

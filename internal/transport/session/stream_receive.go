@@ -32,6 +32,11 @@ func (e *engine) handleData(stream *streamState, frame *wire.Frame, payload []by
 	if frame.HasFIN() {
 		stream.hasFIN, stream.finalOffset = true, end
 	}
+	if stream.isFullyReceived() && stream.receiveLimit < stream.finalOffset {
+		// The peer may still have to resend bytes above a lowered limit to get them acknowledged.
+		stream.isPaused = false
+		e.announceWindow(stream, stream.finalOffset)
+	}
 	if stream.received.Prefix > oldPrefix || frame.HasFIN() {
 		if !stream.isOpen {
 			if err := e.parseStreamHeader(stream); err != nil {
@@ -62,6 +67,10 @@ func (e *engine) storeData(stream *streamState, frame *wire.Frame, payload []byt
 	}
 	isInOrder := start == stream.received.Prefix
 	if !isInOrder && e.gapCount >= maxGapCount {
+		return false
+	}
+	// Windows are granted against the memory in use, so their sum can exceed the session's limit.
+	if frame.GetEnd() > stream.readOffset+InitialWindow && e.budget.usedBytes >= int64(e.limits.SessionBufferBytes) {
 		return false
 	}
 	if e.budget.node != nil {

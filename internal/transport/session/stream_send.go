@@ -95,7 +95,7 @@ func (e *engine) getWriteRoom(stream *streamState) int {
 	if e.rateLimit > 0 {
 		rate = min(rate, e.rateLimit)
 	}
-	backlogLimit := max(int(rate*backlogDuration.Seconds())/max(e.sendQueue.queues[classBulk].Len(), 1), minBacklog)
+	backlogLimit := max(int(rate*backlogDuration.Seconds())/max(e.sendQueue.streamCounts[classBulk], 1), minBacklog)
 	buffered := stream.getUnacknowledgedSize()
 	return max(0, min(
 		backlogLimit-int(stream.writeOffset-stream.sentOffset),

@@ -254,6 +254,9 @@ func (e *engine) scheduleSweep() { e.sweepAt = min(e.sweepAt, e.now.Add(sweepInt
 // for memory.
 func (e *engine) sweepStreams() {
 	e.sweepAt = monotime.Never
+	if e.control.isPaused {
+		e.updateWindow(e.control)
+	}
 	for _, stream := range e.getSortedStreams() {
 		idleTime := e.now.Sub(stream.progressAt)
 		holdsMemory := stream.sendBuffer.blocks.Len()+stream.receiveBuffer.blocks.Len() > 0
