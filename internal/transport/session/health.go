@@ -209,7 +209,7 @@ func (e *engine) recordProgress(path *pathState, deliveredSize int) {
 func (e *engine) getRetryDelay(path *pathState) time.Duration {
 	silence := e.now.Sub(path.lateAt)
 	if path.health == healthSuspect && e.isConnected {
-		return silence
+		return max(path.getRetryInterval(), silence)
 	}
 	return min(max(path.getRetryInterval(), silence/4), maxRetryInterval)
 }

@@ -128,6 +128,9 @@ func (e *simulatedEndpoint) apply(action func()) {
 		_ = path.writer.Close()
 	}
 	e.events.closedPaths = nil
+	if deadline <= e.now {
+		panic("the engine's deadline is not in the future")
+	}
 	if deadline < e.timerDeadline {
 		e.timerDeadline = deadline
 		e.simulator.scheduleAt(deadline, func() {
