@@ -13,7 +13,7 @@ import (
 )
 
 func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.PrefixRequestRate = 1 }}, func(c *testCluster) {
+	runCluster(t, clusterOptions{nodeCount: 3, editConfig: func(c *Config) { c.PrefixRequestRate = 1 }}, func(c *testCluster) {
 		client := c.newClient(nat.Open, 0)
 		for range admission.PrefixBurstSeconds {
 			client.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)

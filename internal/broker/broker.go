@@ -116,10 +116,12 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		}
 		b.rejectRequest(responder, err)
 	case signaling.TypeOffer:
+		// The server reuses the body.
+		routed := &matching.Request{Tag: envelope.GetOfferTag(), Body: slices.Clone(request.Body), Address: request.Client, Context: responder}
+		routed.IsOverPrefixRate = !b.admission.AllowReceivedOffer(keys.hashAddress(request.Client).getPrefixKey(), b.readClock())
 		b.lock()
 		defer b.unlock()
-		// The server reuses the body.
-		b.engine.RouteRequest(&matching.Request{Tag: envelope.GetOfferTag(), Body: slices.Clone(request.Body), Address: request.Client, Context: responder})
+		b.engine.RouteRequest(routed)
 	default:
 		if envelope.Type == signaling.TypeQuery && !b.admitQuery(envelope.GetOfferTag()) {
 			responder.Respond(http.StatusOK, envelope.MakeUnansweredReply())

@@ -48,7 +48,7 @@ func (b *Broker) admitRequest(routed *matching.Request, responder longpoll.Respo
 		return
 	}
 	r := &sealedRequest{keys: keys, envelope: envelope, address: routed.Address, source: keys.hashAddress(routed.Address), responder: responder}
-	r.job = admission.Job{Type: envelope.Type, Tag: envelope.GetOfferTag(), PrefixKey: r.source.getPrefixKey(), ArrivedAt: b.readClock(), Context: r}
+	r.job = admission.Job{Type: envelope.Type, Tag: envelope.GetOfferTag(), PrefixKey: r.source.getPrefixKey(), IsOverPrefixRate: routed.IsOverPrefixRate, ArrivedAt: b.readClock(), Context: r}
 	r.job.ReadClaim(&envelope, keys.tokens, time.Now())
 	decision := b.admission.Enqueue(&r.job, routed.IsExcess || b.isMemoryShort.Load())
 	if reason := decision.Refusal.Reason; reason != signaling.ReasonNone {

@@ -96,7 +96,9 @@ type Job struct {
 	// PrefixKey identifies the requester's address prefix. It is 0 for a non-public address,
 	// which has no limits, since it is on a closed network.
 	PrefixKey uint64
-	ArrivedAt timing.Instant
+	// IsOverPrefixRate means that AllowReceivedOffer refused, on the node that received the request.
+	IsOverPrefixRate bool
+	ArrivedAt        timing.Instant
 	// Priority starts as PriorityResume. Call ReadClaim or set it; Enqueue may lower it.
 	Priority Priority
 	// Context is the caller's.
@@ -148,9 +150,9 @@ type Controller struct {
 	// ReasonNone. A client may take that refusal as final, so no copy is admitted after it.
 	firstDecisions timing.ExpiringMap[signaling.OfferTag, signaling.Reason]
 
-	prefixRequests, prefixClaims, prefixPolls, sessionClaims timing.RateLimiter
-	prefixDisclosures, sessionDisclosures                    timing.RateLimiter
-	spentTickets                                             timing.ExpiringMap[uint64, spentTicket]
+	prefixRequests, prefixOffers, prefixClaims, prefixPolls, sessionClaims timing.RateLimiter
+	prefixDisclosures, sessionDisclosures                                  timing.RateLimiter
+	spentTickets                                                           timing.ExpiringMap[uint64, spentTicket]
 }
 
 // New returns a Controller with empty queues.
@@ -161,7 +163,7 @@ func New(config Config) *Controller {
 	c := &Controller{
 		random:         rand.New(rand.NewPCG(config.Seed, 0)),
 		firstDecisions: timing.NewExpiringMap[signaling.OfferTag, signaling.Reason](decisionTTL, maxDecisions),
-		prefixRequests: newPrefixLimiter(), prefixClaims: newPrefixLimiter(), prefixPolls: newPrefixLimiter(),
+		prefixRequests: newPrefixLimiter(), prefixOffers: newPrefixLimiter(), prefixClaims: newPrefixLimiter(), prefixPolls: newPrefixLimiter(),
 		sessionClaims:      timing.NewRateLimiter(sessionClaimInterval, sessionClaimBurst),
 		prefixDisclosures:  timing.NewRateLimiter(PrefixDisclosureInterval, config.DisclosureBurst),
 		sessionDisclosures: timing.NewRateLimiter(sessionDisclosureInterval, SessionDisclosureBurst),
@@ -228,7 +230,7 @@ func (c *Controller) checkLimits(j *Job, isOverloaded bool, now timing.Instant) 
 		(j.PrefixKey != 0 && !c.prefixClaims.TakeToken(j.PrefixKey, now))) {
 		j.Priority = PriorityNew
 	}
-	if j.Priority != PriorityResume && j.PrefixKey != 0 && !c.prefixRequests.TakeToken(j.PrefixKey, now) {
+	if j.Priority != PriorityResume && j.PrefixKey != 0 && (j.IsOverPrefixRate || !c.prefixRequests.TakeToken(j.PrefixKey, now)) {
 		return signaling.ReasonRateLimited
 	}
 	aheadCount := 0
@@ -248,16 +250,24 @@ func (c *Controller) checkLimits(j *Job, isOverloaded bool, now timing.Instant) 
 
 // AllowRequest charges one request that needs no job to its prefix.
 func (c *Controller) AllowRequest(prefixKey uint64, now timing.Instant) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return prefixKey == 0 || c.prefixRequests.TakeToken(prefixKey, now)
+	return c.takeToken(&c.prefixRequests, prefixKey, now)
+}
+
+// AllowReceivedOffer charges an offer that came from a front to its prefix. Its coordinator
+// acts on the result, since only that node may refuse it.
+func (c *Controller) AllowReceivedOffer(prefixKey uint64, now timing.Instant) bool {
+	return c.takeToken(&c.prefixOffers, prefixKey, now)
 }
 
 // AllowPoll charges one poll to its prefix.
 func (c *Controller) AllowPoll(prefixKey uint64, now timing.Instant) bool {
+	return c.takeToken(&c.prefixPolls, prefixKey, now)
+}
+
+func (c *Controller) takeToken(limiter *timing.RateLimiter, prefixKey uint64, now timing.Instant) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return prefixKey == 0 || c.prefixPolls.TakeToken(prefixKey, now)
+	return prefixKey == 0 || limiter.TakeToken(prefixKey, now)
 }
 
 // Dequeue waits for the first job of the highest priority. It returns nil once ctx has

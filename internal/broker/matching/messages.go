@@ -110,26 +110,27 @@ func (m *heartbeatMessage) apply(e *Engine, sender *membership.Node) { e.applyHe
 
 // requestMessage takes a sealed request to its coordinator, which never forwards it again.
 type requestMessage struct {
-	key     uint64
-	tag     signaling.OfferTag
-	address netip.Addr
-	body    []byte
+	key              uint64
+	tag              signaling.OfferTag
+	address          netip.Addr
+	isOverPrefixRate bool
+	body             []byte
 }
 
 func (m requestMessage) AppendTo(output []byte) []byte {
 	output = binary.BigEndian.AppendUint64(appendKey(output, typeRequest, m.key), uint64(m.tag))
-	return lengthprefix.AppendLong(lengthprefix.AppendShort(output, m.address.AsSlice()), m.body)
+	return lengthprefix.AppendLong(signaling.AppendBool(lengthprefix.AppendShort(output, m.address.AsSlice()), m.isOverPrefixRate), m.body)
 }
 
 func readRequest(d *signaling.Decoder) requestMessage {
 	m := requestMessage{key: d.ReadUint64(), tag: signaling.OfferTag(d.ReadUint64())}
 	m.address, _ = netip.AddrFromSlice(d.ReadShortBytes()) // An invalid address counts as non-public.
-	m.body = d.ReadLongBytes()
+	m.isOverPrefixRate, m.body = d.ReadBool(), d.ReadLongBytes()
 	return m
 }
 
 func (m requestMessage) apply(e *Engine, sender *membership.Node) {
-	e.acceptRequest(&Request{Tag: m.tag, Body: m.body, Address: m.address, Origin: Origin{sender.Name, m.key}})
+	e.acceptRequest(&Request{Tag: m.tag, Body: m.body, Address: m.address, IsOverPrefixRate: m.isOverPrefixRate, Origin: Origin{sender.Name, m.key}})
 }
 
 // replyMessage is the HTTP response to a requestMessage.

@@ -21,7 +21,7 @@ func listSampleMessages() []Message {
 			membership.Heartbeat{SentAt: stamp, Echo: membership.Timestamp{Boot: 3, At: 4}, ListDigest: 5, IsDraining: true, Votes: []membership.Vote{{IsEligible: true, Age: time.Second}}},
 			nodeStatus{sites: pool.SiteSummary{HasRelays: true, OnlySite: 5}, supply: supply{3: {[pool.GradeCount]int32{1, 2, 3}, 4, 5, 6}}},
 		},
-		requestMessage{1, 2, netip.MustParseAddr("2001:db8::1"), []byte{3}},
+		requestMessage{1, 2, netip.MustParseAddr("2001:db8::1"), true, []byte{3}},
 		replyMessage{1, 200, []byte{2}},
 		&claimMessage{1, stamp, claim{signaling.RelayOffer{Offer: offer, Descriptor: descriptor, Bridge: "bridge-1"}, 2, nat.Open, nat.MethodDirect, true, true, true, pool.Query{
 			Tier: pool.Tier{Group: 11, Grade: pool.GradeLastResort}, ClientClass: nat.Symmetric, PrefersNewPoll: true, Strictness: pool.AvoidPrefix,

@@ -25,6 +25,8 @@ type Request struct {
 	Tag     signaling.OfferTag
 	Body    []byte
 	Address netip.Addr
+	// IsOverPrefixRate means that the node which received it has had too many from its prefix.
+	IsOverPrefixRate bool
 	// Context is the caller's. It is nil in a request that a peer has forwarded.
 	Context any
 
@@ -75,7 +77,7 @@ func (e *Engine) RouteRequest(r *Request) {
 		e.acceptRequest(r)
 	}
 	e.timers.Schedule(&r.timer, e.now.Add(forwardTimeout))
-	e.sendMessage(r.coordinator, requestMessage{key, r.Tag, r.Address, r.Body})
+	e.sendMessage(r.coordinator, requestMessage{key, r.Tag, r.Address, r.IsOverPrefixRate, r.Body})
 }
 
 func (e *Engine) acceptRequest(r *Request) {
