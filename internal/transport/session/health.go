@@ -116,7 +116,8 @@ func (e *engine) getHealthDeadline(path *pathState) monotime.Time {
 	deadline := min(path.retireAt, path.lossAt)
 	switch path.health {
 	case healthResponsive:
-		return min(deadline, path.getLateTime(), e.getSuspectTime(path))
+		// A packet that was just sent can bring the late time forward.
+		return min(deadline, max(path.getLateTime(), e.now.Add(time.Microsecond)), e.getSuspectTime(path))
 	case healthLate:
 		return min(deadline, e.getSuspectTime(path))
 	default:
