@@ -107,6 +107,8 @@ type Controller struct {
 	reducedAt monotime.Time
 	// windowBeforeDrains is the window before the drains that drainCount counts.
 	windowBeforeDrains float64
+	// firstDrainQueue is what an earlier one of those drains left.
+	firstDrainQueue time.Duration
 	// gain is the last growth per round on an empty queue.
 	gain float64
 	// emptiedAt is the last drain that was no trim.
@@ -276,8 +278,15 @@ func (c *Controller) endDrain(now monotime.Time, hasQueue bool) {
 	case !hasQueue:
 		c.phase, c.drainCount = phaseSteady, 0
 	case c.drainCount < competingDrainCount:
+		if c.drainCount == 1 {
+			c.firstDrainQueue = c.delay.getQueue()
+		}
 		c.startDrain(now, false)
+	case c.delay.adoptNewRoute(c.firstDrainQueue):
+		c.phase, c.drainCount, c.emptyRTT = phaseStartup, 0, c.rtt
+		c.window = max(c.window, c.windowBeforeDrains)
 	default:
+		c.firstDrainQueue = c.delay.getQueue()
 		c.phase, c.drainCount, c.competingUntil = phaseCompeting, 0, now.Add(competingDuration)
 		c.window = max(c.window, competingDecrease*c.windowBeforeDrains)
 	}

@@ -32,6 +32,8 @@ type delayFilter struct {
 	basePeriodAt, intervalAt  monotime.Time
 	sampleCount, totalCount   int
 	previous, largestIncrease time.Duration
+	// step is the largest increase between consecutive samples since there was no queue.
+	step time.Duration
 	// jitter is the typical largest increase between consecutive samples in one round, and
 	// recentJitter the same without the slow fall.
 	jitter, recentJitter time.Duration
@@ -53,6 +55,9 @@ func (f *delayFilter) addSample(sentAt monotime.Time, delay, rtt time.Duration) 
 	f.sampleCount++
 	f.bases[0], f.minima[0] = min(f.bases[0], delay), min(f.minima[0], delay)
 	f.peaks[0] = max(f.peaks[0], f.getQueue())
+	if f.step = max(f.step, delay-f.previous); delay-f.getBase() <= f.getNoise() {
+		f.step = 0
+	}
 	f.largestIncrease, f.previous = max(f.largestIncrease, delay-f.previous), delay
 	if f.totalCount++; f.totalCount < firstSampleCount {
 		f.jitter = max(f.jitter, f.largestIncrease)
@@ -75,6 +80,18 @@ func (f *delayFilter) getBase() time.Duration { return min(f.bases[0], f.bases[1
 // getQueue returns the delay that all recent packets have had above the base.
 func (f *delayFilter) getQueue() time.Duration {
 	return max(min(f.minima[0], f.minima[1])-f.getBase(), 0)
+}
+
+// adoptNewRoute takes the present delay as the base, if it came in one step and has not
+// changed since it was earlierQueue. A competing flow's queue rises and falls.
+func (f *delayFilter) adoptNewRoute(earlierQueue time.Duration) bool {
+	queue := f.getQueue()
+	if f.step < queue/2 || (queue-earlierQueue).Abs() > minNoise+f.recentJitter/2 {
+		return false
+	}
+	base := f.getBase() + min(queue, earlierQueue)
+	f.bases, f.peaks = [2]time.Duration{base, base}, [2]time.Duration{}
+	return true
 }
 
 // mayOverflow reports whether the queue stands out from the present jitter, so that a loss may be its doing.

@@ -103,3 +103,16 @@ func TestWindowFollowsTheLinkRate(t *testing.T) {
 		}
 	}
 }
+
+func TestLongerRouteIsNotTakenForAQueue(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, 3 * time.Second} {
+		s := newConnectedSimulator(1, linkProfile{delay: 10 * time.Millisecond, jitter: time.Millisecond, rate: 20 * megabit, queue: 100 * time.Millisecond})
+		s.timeDownload(5e6)
+		s.runFor(idleTime)
+		s.downlink.delay, s.uplink.delay = 80*time.Millisecond, 80*time.Millisecond
+		const size = 25e6
+		if share := size / s.timeDownload(size).Seconds() / s.getCapacity(); share < 0.7 {
+			t.Errorf("after %v idle, a download on the longer route uses %.2f of its capacity", idleTime, share)
+		}
+	}
+}
