@@ -28,7 +28,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := writeOverlay(t, mutation.file, mutation.original, mutation.replacement)
-			output, err := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^TestSimulatedFaults$", ".").CombinedOutput()
+			output, err := exec.Command("go", "test", "-vet=off", "-timeout", "5m", "-overlay", overlayPath, "-run", "^TestSimulatedFaults$", ".").CombinedOutput()
 			for expected := range strings.SplitSeq(mutation.expected, "|") {
 				if err != nil && strings.Contains(string(output), "violation with") && strings.Contains(string(output), expected) {
 					return

@@ -226,9 +226,10 @@ func (p *Policy) finishTrial(minCount int) {
 		c.releaseFailureCount++
 	case c.rate < minTrialGain*c.baseline:
 		delay := minTrialDelay
-		if c.trial == trialReplacement {
+		switch c.trial {
+		case trialReplacement:
 			delay = minReplacementDelay
-		} else if c.trial == trialFreshFlow {
+		case trialFreshFlow:
 			c.bestRate = c.rate
 		}
 		c.targetCount, c.nextTrialTime = c.previousCount, p.getTrialTime(delay, c.failureCount)
