@@ -58,5 +58,11 @@ says whether its paths share a bottleneck. What failed on the way:
 One stream broke in a run before those changes: its session had no relay left, and the broker granted an overloaded bridge's sessions one
 match in 20 s. The broker now allows more.
 
+Two more came from a starved bridge:
+
+- In a full pool, a bridge that stalled for 5 to 8 s before its notice lost 140 of 240 working matches to the rule that releases a relay which leads
+  nowhere. Waiting 10 s always would make a lost owner cost 12 s there, so the client waits only if no connection is waiting to open.
+- When the notice was lifted, 50 clients with a backlog took 60 further matches within 10 s, and the node declared overload again. Trials now wait 15 to 30 s.
+
 A bridge's overload notice came 5 s after its starvation began. So a client also counts the bridge as slow when a match recovers after a second of
 silence behind a live relay. The cost is that for the next 30 s it takes 10 s to give up an owner that is really lost.

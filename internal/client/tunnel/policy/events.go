@@ -182,6 +182,10 @@ func (e OwnerNotified) applyTo(p *Policy) {
 			m.isReplaceable = m.isReplaceable || m.state == matchVerified
 		}
 	}
+	if s.notice.IsOverloaded && !e.IsOverloaded {
+		// Every session of the node has a backlog now, and trials by all would overload it again.
+		p.capacity.nextTrialTime = p.getTrialTime(minTrialDelay, 0)
+	}
 	s.notice = e
 }
 

@@ -297,6 +297,17 @@ func TestFurtherMatchesStayOnlyWhileTheyRaiseTheRate(t *testing.T) {
 	s.waitForMatches(2, transferEndDelay+roundTrip)
 }
 
+func TestBacklogAfterAnOverloadTakesNoMatchAtOnce(t *testing.T) {
+	s := startConnected(t, 4)
+	s.getOwner().isOverloaded = true
+	s.startTransfer()
+	s.runFor(time.Minute)
+	s.getOwner().isOverloaded = false
+	s.runFor(minTrialDelay / 2)
+	s.expectCount("granted matches", s.grantCount, 2, 2)
+	s.waitForMatches(4, minTrialDelay)
+}
+
 func TestShortTransfersStopTakingMatches(t *testing.T) {
 	s := startConnected(t, 4)
 	for range 50 {

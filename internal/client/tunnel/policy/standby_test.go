@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTransferGetsASpareThatCanStandIn(t *testing.T) {
+func TestTransferGetsASpareThatCanCarryIt(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	// The first relay fills the client's link alone, and the next two are narrow.
 	s.prepareRelay = func(m *matchModel) {
