@@ -63,3 +63,7 @@ value, had added 67 kB more until the size test caught them. `pathfrost web` now
 - An outage showed after three failed requests of 28 s each. One request that hangs is now enough. The first attempt was a 29 s timer
   alone, which never fired with a single front, because that request fails at 28 s: the outage showed after 68 s.
 - Chromium keeps partitioned storage when it blocks third-party cookies, and Firefox does not. The widget tests storage itself.
+
+The released code used 26 and 32% of a core on `good` and 77 and 95% on `fat`, in the two runs of each that reached its usual goodput;
+the datagram core used 23-30% and 61-83%. With a limit of 512 KiB on `bufferedAmount`, Firefox gave 24-28 Mbit/s on `fat`, and with 4 MiB 30-37.
+Through Chromium relays with a spare, the reliable carrier's stall was 0.13 s at the median and 0.50 s at p99 over 676 losses.

@@ -31,6 +31,22 @@ A run would also feed dcSCTP dozens of round-trip samples near 0, and so set its
 long path. dcSCTP takes no sample from a SACK with a gap block, so each optimistic SACK has one. This was derived from the source; the
 variant without the block was not measured.
 
+## Staying ahead of the session
+With a real session, 3 MB on a clean link of 20 Mbit/s and 140 ms took 2.3 s through a native relay and 3.7 to 4.0 s through Chromium. A log
+of the runs showed why: the window always trailed the session's, each round stalled for a round trip, and the session took the stall for a
+queue and left its startup. The ramp to 45 Mbit/s took 5 s.
+
+| Change | 3 MB, median of four clients, s | Notes |
+|---|---|---|
+| None | 3.98, 3.72 | Host CPU 43% |
+| Leading SACKs (chosen) | 2.64, 2.66 | Host CPU 43%. Also faster in seven of eight other pairs on a starved host, where both took 4 to 29 s |
+| One SACK for each received TSN, no optimistic ones | 5.7, 7.2 against 5.9, 6.9 | Host CPU 97%, so this shows only that it is no cure. The SACKs probably arrive before the session's next data, when the window is not full |
+| Leading SACKs and runs of a fixed 88 | Not usable | The window stayed below the spacing: 11% of 36 Mbit/s at 350 ms, and 200 MB in 50-56 s against 42-43 |
+
+Leading SACKs raise the client's upload from 1.2% to 3.7% of the payload at 3.6 Mbit/s, and from 4% to 7% at 0.9. On 200 MB at 50 Mbit/s
+they made no difference beyond the noise (seven pairs, 55-70 s against 52-79 on a starved host). Their first version resumed up to 3 s after
+an outage, because the browser ignored a SACK below the ones it had accepted; they are now repeated after a pause.
+
 ## Long paths
 The first version collapsed at a round trip of 700 ms: 6% delivered, on a clean link. dcSCTP's first timeout is 500 ms, so the first
 packet always timed out, the shim restarted, and the restart reset the timeout to 500 ms. The prototype had stopped at 350 ms.
@@ -47,7 +63,8 @@ three times that, so 200 ms was too early.
 ## Outages
 The prototype restarted after 300 to 500 ms of silence, which cannot tell an idle sender from an outage. The shim instead puts a SACK on
 each outgoing datagram after a pause. Any valid SACK makes dcSCTP send its pending FORWARD-TSN, and that triggers both a run and the
-restart. Data resumes 0.25 to 0.39 s after an outage of 1 or 3 s at 170 ms, and 0.55 to 0.75 s at 350 ms.
+restart. Data resumed 0.25 to 0.39 s after an outage of 1 or 3 s at 170 ms, and 0.55 to 0.75 s at 350 ms. With leading SACKs, which
+release data at once, it is about 0.2 and 0.43 s.
 
 ## Rejected without being built
 | Option | Gain | Why not |
@@ -65,6 +82,9 @@ costs 15.6 kB whatever the client does.
 
 A ClientHello in Chromium's form has a packet of 1,228 bytes. Sending it small at once would have been a fingerprint, so only a repeated
 one is split. A link with a small MTU pays one timeout.
+
+One of 160 setups with Chromium at 3% loss failed, on a host with a load average of 180, and its message was not kept. 200 more at 6% loss,
+with packet traces, all connected.
 
 The lab seeds a link's losses with its host's name. A benchmark that made an unnamed host for each connection lost the same packet every
 time, and showed a median of 1.26 s instead of 0.71.

@@ -69,3 +69,19 @@ cores, 12 MB took 39.1 s with shaping and 38.5 s without through Chromium, and 2
 ## Not measured
 A competing TCP flow on the volunteer's uplink, and Wi-Fi aggregation. Aggregation should raise the estimate, which
 loosens both limits. If two round-trip samples exceed what the window can cause, the window is sized for them, so that it does not yield.
+
+## Last figures of the reliable carrier
+| Scenario | Figure | Runs | Host CPU |
+|---|---|---|---|
+| `fat-download`: 200 MB through one relay of 50 Mbit/s, launch included | Native, Mbit/s | 41.0, 40.8, 40.5 | 37-39% |
+| | Chromium, Mbit/s | 39.2, 39.7, 39.4 | 36-39% |
+| `good-download` through four Firefox relays | 50 MB, s; relay bytes per payload byte | 27.0; 1.12 | 46% |
+| `long/narrow-churn`: 50 MB on a 200 kbit/s link | Time; stalls; longest stall | 2,583 s; 10; 2.6 s | 56% |
+| | Slots per session; bytes received per payload byte | 2.13; 1.28 | |
+| `healthy-paths`: five session-hours at 1-3% loss | Healthy paths closed | 0 | 59% |
+| `idle-release` | Slots held at the end of six minutes | 0 | 54% |
+| `short-pool`: 36 clients, 40 slots | Share served with spares; with one match each | 1, 1, 1; 1, 1, 1 | 56-73% |
+| | Longest launch to first byte, likewise, s | 6.9, 5.9, 4.4; 1.6, 1.6, 1.7 | |
+| The same with 48 clients (`--set clients.2.count=32`) | Share served, likewise | 0.83; 0.83 | |
+
+The fast link carries at most 45.8 Mbit/s of payload. In a short pool a newcomer waits while spares are revoked.

@@ -13,7 +13,7 @@ const sackDelay = 125 * time.Millisecond
 
 // acknowledger decides what the peer is told about its data, and when.
 type acknowledger interface {
-	addData(now time.Time, number tsn, isFragment bool)
+	addData(now time.Time, number tsn, size int, isFragment bool)
 	// skipTo handles a FORWARD-TSN.
 	skipTo(now time.Time, cumulative tsn)
 	// getDeadline returns when writeSACKs needs a packet of its own, or the zero time.
@@ -30,7 +30,7 @@ type livenessAcknowledger struct {
 	deadline time.Time
 }
 
-func (l *livenessAcknowledger) addData(now time.Time, number tsn, _ bool) {
+func (l *livenessAcknowledger) addData(now time.Time, number tsn, _ int, _ bool) {
 	if l.latest = number; l.isRelay && l.deadline.IsZero() {
 		l.deadline = now.Add(sackDelay)
 	}
@@ -62,7 +62,7 @@ type conformantAcknowledger struct {
 	deadline time.Time
 }
 
-func (c *conformantAcknowledger) addData(now time.Time, number tsn, _ bool) {
+func (c *conformantAcknowledger) addData(now time.Time, number tsn, _ int, _ bool) {
 	hadGap := len(c.blocks) > 0
 	if offset := number - c.cumulative; offset > 0 && offset <= math.MaxUint16 {
 		index, _ := slices.BinarySearchFunc(c.blocks, number, func(block tsnRange, target tsn) int { return int(int32(block.first - target)) })

@@ -213,7 +213,7 @@ func (a *Association) handleChunk(now time.Time, tag uint32, kind chunkType, fla
 func (a *Association) handleData(now time.Time, isCurrent bool, flags uint8, body []byte) error {
 	number, payload, isFragment := readTSN(body), body[dataFieldsSize:], ^flags&(flagBeginning|flagEnd) != 0
 	if isCurrent {
-		a.acknowledger.addData(now, number, isFragment)
+		a.acknowledger.addData(now, number, len(payload), isFragment)
 	}
 	if isFragment {
 		if a.reassembler == nil {

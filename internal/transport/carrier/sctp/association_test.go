@@ -174,6 +174,23 @@ func TestFragmentsCauseOneRunOfOptimisticSACKsPerHalfRoundTrip(t *testing.T) {
 	}
 }
 
+func TestDownloadIsAcknowledgedAheadUntilItEnds(t *testing.T) {
+	const flight = 100
+	f := newFixture(t, dcSCTPCookiePrefix, false)
+	for offset := range 5 * flight {
+		_ = f.receiveData(offset, wholeData, make([]byte, carrier.MaxDatagramSize))
+		if f.advanceTime(testRoundTrip / flight); offset == 4*flight {
+			f.sent = nil
+		}
+	}
+	if offsets := f.takeAcknowledged(); slices.Max(offsets) < 6*flight || len(offsets) > 2*flight {
+		t.Fatalf("SACKs acknowledge %v, expected at most %d that reach offset %d", offsets, 2*flight, 6*flight)
+	}
+	if f.advanceTime(time.Second); !f.GetDeadline().IsZero() {
+		t.Fatal("SACKs continue 1 s after the last datagram")
+	}
+}
+
 func TestTimeoutOfBrowserCausesRestart(t *testing.T) {
 	f := newFixture(t, dcSCTPCookiePrefix, false)
 	f.receiveDatagrams(0)

@@ -1,6 +1,10 @@
 package sctp
 
-import "time"
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
 
 // journal/datagram-carrier.md has the measurements behind these values.
 const (
@@ -40,16 +44,19 @@ const (
 //   - Optimistic SACKs acknowledge TSNs one by one before they arrive. Each widens a
 //     full window by one packet. dcSCTP fragments a datagram when its window is full,
 //     which is the signal to send them.
+//   - Leading SACKs (see leadSender) keep the window from filling again.
 type lossHider struct {
 	getRoundTrip func() time.Duration
 	// highest has arrived, and acknowledged was in the last ordinary SACK.
 	highest, acknowledged tsn
 	lastDataTime          time.Time
+	wasLarge              bool
 	// burstLength counts the chunks since the last pause of probeInterval.
 	burstLength     int
 	remainingProbes int
 	deadline        time.Time
 	openingCount    tsn
+	lead            leadSender
 	// hasTimedOut means that the window now grows by only one packet a round trip.
 	hasTimedOut, needsRestart bool
 
@@ -64,9 +71,12 @@ func newLossHider(now time.Time, highest tsn, getRoundTrip func() time.Duration)
 	return &lossHider{getRoundTrip: getRoundTrip, highest: highest, acknowledged: highest, runStart: highest, runEnd: highest, deadline: now.Add(openingInterval)}
 }
 
-func (h *lossHider) addData(now time.Time, number tsn, isFragment bool) {
+func (h *lossHider) addData(now time.Time, number tsn, size int, isFragment bool) {
 	if !number.isAfter(h.highest) {
 		return
+	}
+	if h.wasLarge = size > carrier.MaxDatagramSize/2; h.wasLarge {
+		h.lead.addDatagram(now, h.getRoundTrip)
 	}
 	if h.lastDataTime.IsZero() {
 		h.deadline = now
@@ -93,13 +103,18 @@ func (h *lossHider) addData(now time.Time, number tsn, isFragment bool) {
 // for a backlog: an idle browser would get no opening SACK, and time out again.
 func (h *lossHider) skipTo(now time.Time, cumulative tsn) {
 	h.needsRestart = h.needsRestart || h.burstLength >= tailPacketCount || h.getRoundTrip() < initialTimeout-burstSACKDelay*2
-	h.addData(now, cumulative, h.burstLength >= tailPacketCount)
+	h.addData(now, cumulative, 0, h.burstLength >= tailPacketCount)
 	h.hasTimedOut, h.deadline = true, now
 }
 
-func (h *lossHider) getDeadline() time.Time { return h.deadline }
+func (h *lossHider) getDeadline() time.Time { return getEarlier(h.deadline, h.lead.deadline) }
 
 func (h *lossHider) writeSACKs(now time.Time, writer *packetWriter) {
+	h.writeOwnSACKs(now, writer)
+	h.lead.writeSACKs(now, h.highest, writer)
+}
+
+func (h *lossHider) writeOwnSACKs(now time.Time, writer *packetWriter) {
 	isProbe := h.highest == h.acknowledged
 	switch {
 	case h.isRunDue:
@@ -123,6 +138,9 @@ func (h *lossHider) writeSACKs(now time.Time, writer *packetWriter) {
 		if now.Sub(h.lastDataTime) >= probeInterval {
 			// After an outage this makes the browser send before its timer expires.
 			writer.addSACK(h.highest, nil)
+			if h.wasLarge && h.lead.deadline.IsZero() {
+				h.lead.repeatSACKs(h.highest, writer)
+			}
 		}
 		return
 	}
