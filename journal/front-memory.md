@@ -42,6 +42,19 @@ The longer PING interval means that a native relay notices a dead connection aft
 What remains is about 16 KB of live heap and 6 KB of stack for each connection, half of it inside `crypto/tls`. The CPU target was
 missed by about 0.08 cores on a busy host: a fifth is handshakes, and most of the rest is one wake-up and two system calls for each frame.
 
+## Old and new, alternately
+The host was 73% to 89% busy, so several of these runs are above the 80% at which timings stop being reliable.
+
+| Figure | Before | After |
+|---|---|---|
+| Steady cores (before: three PINGs a poll) | 0.77, 0.83, 0.83 | 0.61, 0.58, 0.56 |
+| Steady peak MiB | 1,323, 1,399, 1,360 | 568, 582, 573 |
+| Surge on one thread: refusal p99, ms | 289, 349, 390 | 235, 136, 156 |
+| Surge: matches a second | 1,492, 1,082, 1,108 | 1,735, 1,776, 1,768 |
+
+An earlier surge series was discarded: another process exhausted the host's memory, and the generator itself ran up to 42 s late. One
+of its runs of the new front left 4,526 offers unanswered; another, with the host 47% busy, had a refusal p99 of 62 ms.
+
 ## The client towards the brokers
 It had only been measured together with other changes. `BenchmarkSend` measures it alone, against the same interface on
 `x/net/http2` (the commit "Try the library's HTTP/2 client towards the brokers"). The figures include the broker's server and the
