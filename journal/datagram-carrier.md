@@ -39,7 +39,7 @@ queue and left its startup. The ramp to 45 Mbit/s took 5 s.
 | Change | 3 MB, median of four clients, s | Notes |
 |---|---|---|
 | None | 3.98, 3.72 | Host CPU 43% |
-| Leading SACKs (chosen) | 2.64, 2.66 | Host CPU 43%. Also faster in seven of eight other pairs on a starved host, where both took 4 to 29 s |
+| Leading SACKs (chosen) | 2.64, 2.66 | Host CPU 43%. Also faster in six of eight other pairs on a starved host, where both took 4 to 29 s |
 | One SACK for each received TSN, no optimistic ones | 5.7, 7.2 against 5.9, 6.9 | Host CPU 97%, so this shows only that it is no cure. The SACKs probably arrive before the session's next data, when the window is not full |
 | Leading SACKs and runs of a fixed 88 | Not usable | The window stayed below the spacing: 11% of 36 Mbit/s at 350 ms, and 200 MB in 50-56 s against 42-43 |
 
@@ -83,7 +83,7 @@ costs 15.6 kB whatever the client does.
 A ClientHello in Chromium's form has a packet of 1,228 bytes. Sending it small at once would have been a fingerprint, so only a repeated
 one is split. A link with a small MTU pays one timeout.
 
-One of 160 setups with Chromium at 3% loss failed, on a host with a load average of 180, and its message was not kept. 200 more at 6% loss,
+One setup with Chromium at 3% loss failed, on a host with a load average of 180, and its message was not kept. 120 more, and 200 at 6% loss
 with packet traces, all connected.
 
 The lab seeds a link's losses with its host's name. A benchmark that made an unnamed host for each connection lost the same packet every
