@@ -19,10 +19,11 @@ import (
 )
 
 // The peers of a host share its address, like the subscribers of one carrier-grade
-// NAT. Predictable routers use these ports, below the kernel's random ones.
+// NAT. Each type of symmetric router has its own range of ports.
 const (
 	firstSequentialPort, sequentialPortCount = 10240, 14336
 	firstBlockPort, blockPortCount           = 24576, 8192
+	firstRandomPort, randomPortCount         = 32768, 32768
 	// maxBindAttempts bounds the search for a port that no other peer uses.
 	maxBindAttempts = 200
 )
@@ -43,7 +44,7 @@ type peerNetwork struct {
 	nat      scenario.NAT
 	options  network.RouterOptions
 	up, down *linkDirection
-	// drawPort returns the next public port to try; 0 leaves the choice to the kernel.
+	// drawPort returns the next public port that a symmetric router tries.
 	drawPort func() int
 	// isBlackholed drops all UDP and signaling traffic from then on.
 	isBlackholed atomic.Bool
@@ -59,8 +60,9 @@ type peerNetwork struct {
 func (h *host) newPeerNetwork(cohort scenario.Cohort, router scenario.NAT, random *rand.Rand) *peerNetwork {
 	link := cohort.Link.Draw(random, network.Link{})
 	n := &peerNetwork{
-		nat: router, options: cohort.Router, openPorts: map[uint16]bool{}, drawPort: func() int { return 0 },
-		up: newLinkDirection(link, link.Up, random), down: newLinkDirection(link, link.Down, random),
+		nat: router, options: cohort.Router, openPorts: map[uint16]bool{},
+		drawPort: func() int { return firstRandomPort + rand.IntN(randomPortCount) },
+		up:       newLinkDirection(link, link.Up, random), down: newLinkDirection(link, link.Down, random),
 	}
 	switch router.GetSymmetricType() {
 	case network.SymmetricSequential:
@@ -74,6 +76,12 @@ func (h *host) newPeerNetwork(cohort scenario.Cohort, router scenario.NAT, rando
 		n.drawPort = func() int { return first + rand.IntN(size) }
 	}
 	return n
+}
+
+// Dial implements stunsocket.Network. It hides the host's IPv6 route, which need not
+// reach the other hosts, so that peers gather no IPv6 candidate.
+func (n *peerNetwork) Dial(_, address string) (net.Conn, error) {
+	return n.HostNetwork.Dial("udp4", address)
 }
 
 // listOpenPorts returns the UDP ports by which others know this peer.

@@ -3,6 +3,7 @@ package scale
 import (
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -83,6 +84,16 @@ func listPublicPorts(t *testing.T, routerType string, options network.RouterOpti
 		}
 	}
 	return ports
+}
+
+func TestPeersHaveNoIPv6Route(t *testing.T) {
+	peer := new(peerNetwork)
+	if source := stunsocket.FindSourceAddress(peer, netip.MustParseAddrPort("[::1]:9")); source.IsValid() {
+		t.Errorf("IPv6 source address %v, expected none", source)
+	}
+	if source := stunsocket.FindSourceAddress(peer, netip.MustParseAddrPort("127.0.0.1:9")); !source.Is4() {
+		t.Errorf("IPv4 source address %v, expected a valid one", source)
+	}
 }
 
 func TestRoutersAllocatePortsByType(t *testing.T) {
