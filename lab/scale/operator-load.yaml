@@ -2,8 +2,7 @@
 # dies; then a bridge stops; then the brokers and two bridges restart one after another. The mix of symmetric routers
 # is an assumption. To cut the bridge's power yourself, add --set timeline.2.action=external.
 seed: 1
-# A stopped bridge cannot reset its destinations, so the run ends before they have waited for as long as P2 allows.
-duration: 305s
+duration: 330s
 servers: {brokers: 3, bridges: 20}
 relays:
   - name: volunteers

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -83,7 +84,13 @@ func (c *checker) checkStream(stream *Stream) {
 		return
 	}
 	name := fmt.Sprintf("stream %d (%s) of %s", stream.ID, stream.Label, stream.Client)
-	c.checkFlow(&stream.Up, name+", upstream", stream.End, maxOriginWait)
+	originWaitLimit := maxOriginWait
+	// A bridge that stopped before its deadline for the reset has not missed it.
+	resetDeadline := stream.GetLastProgress().Add(maxOriginWait)
+	if c.hasFault(SilentBridge, stream.Client, stream.Opened, resetDeadline) {
+		originWaitLimit = math.MaxInt64
+	}
+	c.checkFlow(&stream.Up, name+", upstream", stream.End, originWaitLimit)
 	c.checkFlow(&stream.Down, name+", downstream", stream.End, maxClientWait)
 	if stream.Down.Ending == CleanEOF && stream.Down.IsComplete() && stream.Up.ReceivedBytes < stream.Up.Size {
 		c.addViolation(P3, stream.End, "%s ended cleanly at the sender, but the origin has %d of %d bytes", name, stream.Up.ReceivedBytes, stream.Up.Size)

@@ -34,20 +34,29 @@ func TestCheck(t *testing.T) {
 		change   func(*History)
 		expected Promise
 	}{
-		"valid":                  {func(*History) {}, ""},
-		"cancelled stream":       {func(h *History) { truncateDownstream(h, Cancelled, 0) }, ""},
-		"reset after the window": {func(h *History) { truncateDownstream(h, Reset, 0); h.Streams[0].End = getTime(63) }, ""},
-		"reset by a crash":       {func(h *History) { truncateDownstream(h, Reset, 0); addFault(h, EndpointFault, "") }, ""},
-		"another client's crash": {func(h *History) { truncateDownstream(h, Reset, 0); addFault(h, EndpointFault, "b") }, P1},
-		"early reset":            {func(h *History) { truncateDownstream(h, Reset, 0) }, P1},
-		"repeated bytes":         {func(h *History) { truncateDownstream(h, Mismatched, -10) }, P1},
-		"second dial":            {func(h *History) { h.UnknownConnectionCount = 1 }, P1},
-		"corrupt byte":           {func(h *History) { truncateDownstream(h, Mismatched, 0) }, P2},
-		"clean EOF in a crash":   {func(h *History) { truncateDownstream(h, CleanEOF, 0); addFault(h, EndpointFault, "") }, P2},
-		"never reported":         {func(h *History) { h.Streams[0].Down.LongestWait = 81 * time.Second }, P2},
-		"skipped bytes":          {func(h *History) { truncateDownstream(h, Mismatched, 10) }, P3},
-		"confirmed but missing":  {func(h *History) { h.Streams[0].Up = Flow{Size: 100, ReceivedBytes: 99}; addFault(h, EndpointFault, "") }, P3},
-		"over capacity":          {func(h *History) { h.Matches[0].End = getTime(6) }, P4},
+		"valid":                     {func(*History) {}, ""},
+		"cancelled stream":          {func(h *History) { truncateDownstream(h, Cancelled, 0) }, ""},
+		"reset after the window":    {func(h *History) { truncateDownstream(h, Reset, 0); h.Streams[0].End = getTime(63) }, ""},
+		"reset by a crash":          {func(h *History) { truncateDownstream(h, Reset, 0); addFault(h, EndpointFault, "") }, ""},
+		"another client's crash":    {func(h *History) { truncateDownstream(h, Reset, 0); addFault(h, EndpointFault, "b") }, P1},
+		"early reset":               {func(h *History) { truncateDownstream(h, Reset, 0) }, P1},
+		"repeated bytes":            {func(h *History) { truncateDownstream(h, Mismatched, -10) }, P1},
+		"second dial":               {func(h *History) { h.UnknownConnectionCount = 1 }, P1},
+		"corrupt byte":              {func(h *History) { truncateDownstream(h, Mismatched, 0) }, P2},
+		"clean EOF in a crash":      {func(h *History) { truncateDownstream(h, CleanEOF, 0); addFault(h, EndpointFault, "") }, P2},
+		"never reported":            {func(h *History) { h.Streams[0].Down.LongestWait = 81 * time.Second }, P2},
+		"origin never reset":        {func(h *History) { h.Streams[0].Up.LongestWait = 96 * time.Second }, P2},
+		"origin of a silent bridge": {func(h *History) { h.Streams[0].Up.LongestWait = time.Hour; addFault(h, SilentBridge, "a") }, ""},
+		"client of a silent bridge": {func(h *History) { h.Streams[0].Down.LongestWait = time.Hour; addFault(h, SilentBridge, "a") }, P2},
+		"bridge silent after the deadline": {func(h *History) {
+			h.Streams[0].Up.LongestWait, h.Faults = time.Hour, []Fault{{Kind: SilentBridge, Start: getTime(98), End: getTime(98)}}
+		}, P2},
+		"stream opened after a silent bridge": {func(h *History) {
+			h.Streams[0].Up.LongestWait, h.Faults = time.Hour, []Fault{{Kind: SilentBridge, Start: getTime(0), End: getTime(0)}}
+		}, P2},
+		"skipped bytes":         {func(h *History) { truncateDownstream(h, Mismatched, 10) }, P3},
+		"confirmed but missing": {func(h *History) { h.Streams[0].Up = Flow{Size: 100, ReceivedBytes: 99}; addFault(h, EndpointFault, "") }, P3},
+		"over capacity":         {func(h *History) { h.Matches[0].End = getTime(6) }, P4},
 		"over four": {func(h *History) {
 			for range 5 {
 				h.Matches = append(h.Matches, Match{Relay: "large", Capacity: 9, Start: getTime(0)})

@@ -71,6 +71,9 @@ const (
 	// EndpointFault is the crash of a bridge or client. It may break streams at
 	// any time, which must still be reported as broken.
 	EndpointFault
+	// SilentBridge is the moment at which the client's bridge stops permanently without
+	// closing its sockets. It cannot reset the destinations of streams opened before End.
+	SilentBridge
 )
 
 // FaultRecoveryTime is added to the end of a declared fault, to cover reconnection after it.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -169,19 +170,27 @@ func (u *user) getRate(address netip.Addr, ports []uint16, lossSecond int32) (ra
 	return relayBytes / shareSeconds, relayBytes / totalBytes
 }
 
-// isOwnedBy reports whether the user's newest session at the fault was on its node.
+// isOwnedBy reports whether the user had a session on the fault's node at that time: the
+// newest one, or an older one with a path. A client prefers its oldest working session.
 func (h *host) isOwnedBy(u *user, fault fault) (isOwned bool) {
 	// Hosts' clocks and external faults are not exact. A drain moves users at once, so it gets no margin.
 	margin := connectionTestDelay
 	if fault.action == scenario.Close {
 		margin = 0
 	}
+	pathCount := 0
 	for _, event := range u.log.listEvents() {
-		if event.Message == "session_created" && event.Time.Before(h.Start.Add(fault.at+margin)) {
+		switch {
+		case !event.Time.Before(h.Start.Add(fault.at + margin)):
+		case event.Message == "session_created":
 			isOwned = event.Owner == fault.node
+		case event.Message == "path_attached" && event.Owner == fault.node:
+			pathCount++
+		case event.Message == "path_closed" && event.Owner == fault.node && event.Time.Before(h.Start.Add(fault.at)):
+			pathCount--
 		}
 	}
-	return isOwned
+	return isOwned || pathCount > 0
 }
 
 // addFaults tells the checker of the faults. A bridge's fault excuses only the
@@ -201,22 +210,28 @@ func (h *host) addFaults(record *analysis.Record, users []*user) {
 		for _, u := range users {
 			if h.isOwnedBy(u, fault) {
 				record.History.Faults = append(record.History.Faults, history.Fault{Kind: history.EndpointFault, Client: u.name, Start: start})
+				if fault.duration == 0 && (fault.action == scenario.Freeze || fault.action == scenario.External) {
+					record.History.Faults = append(record.History.Faults, history.Fault{Kind: history.SilentBridge, Client: u.name, Start: start, End: start.Add(2 * time.Second)})
+				}
 			}
 		}
 	}
 }
 
 func (h *host) addEventFigures(u *user) {
-	events, sendTimes := u.log.listEvents(), map[string]time.Time{}
+	events, sendEvents := u.log.listEvents(), map[string]analysis.Event{}
 	for _, event := range events {
 		phase := h.findPhaseAt(event.Time)
 		switch event.Message {
 		case "offer_sent":
-			sendTimes[event.Offer] = event.Time
+			sendEvents[event.Offer] = event
 			h.addTotal(phase+".offers."+event.Kind, 1)
 		case "offer_refused":
 			h.addTotal(phase+".offers.refused."+event.Reason, 1)
-			h.addSample(phase+".offers.refusal_time", "s", event.Time.Sub(sendTimes[event.Offer]).Seconds())
+			sent := sendEvents[event.Offer]
+			for _, subset := range []string{"", ".by_kind." + sent.Kind, ".by_reason." + event.Reason} {
+				h.addSample(phase+".offers.refusal_time"+subset, "s", event.Time.Sub(sent.Time).Seconds())
+			}
 		case "offer_failed":
 			h.addTotal(phase+".offers.failed", 1)
 		case "match_failed":
@@ -259,6 +274,18 @@ func (h *host) findBreakCause(u *user, stream *history.Stream) string {
 	return "other_owner"
 }
 
+// logBrokenStream logs the user's sessions and paths, as evidence for a break that no fault explains.
+func (h *host) logBrokenStream(u *user, stream *history.Stream) {
+	var timeline []string
+	for _, event := range u.log.listEvents() {
+		if event.Owner != "" {
+			timeline = append(timeline, strings.TrimSpace(fmt.Sprintf("%.1f %s %s %s", event.Time.Sub(h.Start).Seconds(), event.Message, event.Owner, event.Reason)))
+		}
+	}
+	slog.Warn("a stream broke without a fault of its owner", "client", u.name, "nat", u.network.nat.String(), "stream", stream.ID,
+		"last_byte", stream.GetLastProgress().Sub(h.Start), "end", stream.End.Sub(h.Start), "timeline", strings.Join(timeline, "; "))
+}
+
 func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
 	fault, hasFault := h.findBridgeLoss()
 	group := "other_owner"
@@ -267,7 +294,9 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
 	}
 	// A user who left before connecting again says nothing about how long it takes.
 	if hasFault && u.started.Before(h.Start.Add(fault.at)) && (u.left.IsZero() || u.connectionTime > 0) {
-		h.addSample("new_connection."+group, "s", cmp.Or(u.connectionTime.Seconds(), math.Inf(1)))
+		for _, prefix := range u.listPrefixes("new_connection." + group) {
+			h.addSample(prefix, "s", cmp.Or(u.connectionTime.Seconds(), math.Inf(1)))
+		}
 	}
 	firstOpen := math.Inf(1)
 	bytesByPhase := map[string]int64{}
@@ -276,8 +305,12 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream) {
 			firstOpen = min(firstOpen, stream.Opened.Sub(u.started).Seconds())
 		}
 		if stream.Label != connectionTestLabel && stream.IsBroken() {
-			for _, prefix := range u.listPrefixes("streams.broken." + h.findBreakCause(u, stream)) {
+			cause := h.findBreakCause(u, stream)
+			for _, prefix := range u.listPrefixes("streams.broken." + cause) {
 				h.addTotal(prefix, 1)
+			}
+			if cause == "other_owner" {
+				h.logBrokenStream(u, stream)
 			}
 		}
 		for _, delivery := range slices.Concat(stream.Up.Deliveries, stream.Down.Deliveries) {
