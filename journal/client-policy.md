@@ -23,7 +23,7 @@ between the event and the decision; such actions are now withdrawn. 8,000 seeds 
 | Scenario | Before | After | What did it |
 |---|---|---|---|
 | `drain-full-pool`: connections that never opened | 9 | 0; slowest first byte 1.6 s | The second session uses the held carrier |
-| `idle-replacement-cost`: bytes per second | 633 | 868, then 410 | No TLS per path. The 868 was a mistake: after the owner closed a dead relay's path, the client attached over that relay again and repeated padded probes. It now closes the match |
+| `idle-replacement-cost`: bytes per second | 633 | 868, then 410 (462-478 in runs where all six relays are lost) | No TLS per path. The 868 was a mistake: after the owner closed a dead relay's path, the client attached over that relay again and repeated padded probes. It now closes the match |
 | Silent loss without a spare, median stall of three seeds (CPU 69-84%) | 2.48, 2.51, 2.48 s | 1.74, 1.85, 1.79 s | The transport |
 | The same with the offer gathered in advance | | 1.64, 1.75, 1.69 s | One round trip to the STUN server |
 | `link-limited`: slots | 2.9 (over 50 s) | 3.96, then 2.76 | See below |
@@ -62,7 +62,9 @@ Two more came from a starved bridge:
 
 - In a full pool, a bridge that stalled for 5 to 8 s before its notice lost 140 of 240 working matches to the rule that releases a relay which leads
   nowhere. Waiting 10 s always would make a lost owner cost 12 s there, so the client waits only if no connection is waiting to open.
-- When the notice was lifted, 50 clients with a backlog took 60 further matches within 10 s, and the node declared overload again. Trials now wait 15 to 30 s.
+- When the notice was lifted, 50 clients with a backlog took 60 further matches within 10 s, and the node declared overload again. Trials now wait 15 to 30 s,
+  which left 28. The total did not fall in that run (228, then 234 matches, at 82 and 85% CPU), because the notice came 20 s late. With an earlier
+  bridge at 55% CPU it was 166, and 160 before the rewrite. The scenario's limit of 200 is missed on a busy host.
 
 A bridge's overload notice came 5 s after its starvation began. So a client also counts the bridge as slow when a match recovers after a second of
 silence behind a live relay. The cost is that for the next 30 s it takes 10 s to give up an owner that is really lost.

@@ -1,5 +1,5 @@
 # bridge-congestion.yaml with carriers that land at random, so that most are forwarded, and with
-# the bridges' input throttled too. Some runs still break a stream and fail.
+# the bridges' input throttled too.
 seed: 1
 duration: 150s
 servers: {bridges: 3, link: {delay: 5ms}}
