@@ -9,5 +9,4 @@ windows:
   - {name: arrival, from: 20s, to: 45s}
   - {name: steady, from: 55s, to: 85s}
 expect:
-  # In the arrival window every host is new, and each that states too good a class fails once.
-  steady.carried_data_share: {min: 0.97}
+  carried_data_share: {min: 0.97}

@@ -72,6 +72,16 @@ func (t *bridgeTable) countSpares(group signaling.RelayGroup) int {
 	return t.releasable[group][feedback.ReleaseFurther] + t.releasable[group][feedback.ReleaseSpare]
 }
 
+// mayBeExhausted reports whether the spares of group are gone if every node has asked for as many
+// as this one since the last reports. An offer that was held for one would be refused late.
+func (t *bridgeTable) mayBeExhausted(group signaling.RelayGroup, nodeCount int) bool {
+	requestedCount := t.countSpares(group)
+	for _, state := range t.states {
+		requestedCount -= state.unrequested[group][feedback.ReleaseFurther] + state.unrequested[group][feedback.ReleaseSpare]
+	}
+	return requestedCount > exactCountLimit && requestedCount*nodeCount > t.countSpares(group)
+}
+
 func (t *bridgeTable) updateTotals() {
 	t.releasable, t.hasOverloaded = feedback.Releasable{}, false
 	for _, state := range t.states {
@@ -209,7 +219,7 @@ func (s *search) takeSlotBack() bool {
 		}
 		switch kind := s.requestRelease(c); {
 		case kind == feedback.ReleaseNone:
-		case kind == feedback.ReleaseByMove || c.surplus+spareCount <= 0:
+		case kind == feedback.ReleaseByMove || c.surplus+spareCount <= 0 || s.bridges.mayBeExhausted(c.group, len(s.statuses)):
 			state.releaseCount = maxReleaseCount // The slot comes too late, or for someone else.
 		default:
 			state.releasedAt, state.releasedGroup, state.releaseCount = s.now, c.group, state.releaseCount+1
