@@ -44,8 +44,11 @@ and twice the jitter were best; a threshold of once the jitter cut the jitter ca
   came from the lag of the queue filter instead.
 - That the queue filter would end startup in time. Startup sends in bursts, and the first packets of each see an empty queue. Windows reached 2.6 times the
   bandwidth-delay product, and every replacement relay overflowed its queue once.
+- That the minimum over a minute would do for a change of route. After the round trip rose from 20 to 180 ms, a download took the rise for a competing flow's
+  queue and used 32% of the link. A delay that came in one step and stays constant through three drains is now the new base.
 
 ## What remains
+- A relay that stops for 50 ms a fifth of the time, as a busy browser does, is 79-86% used; with stops of 150 ms, 57-67%.
 - Jitter that keeps packets in order looks like a standing queue at high rates. With 40 ms of it and 0.5% loss, a 30 Mbit/s link is 70% used.
 - A queue that is shorter than a burst is found only by loss. At 10 ms, 13% of the first 20 s is resent.
 - The controller gives way to a competing flow on the client's own link too, and keeps 0.5-1.4 of 5 Mbit/s.

@@ -46,6 +46,11 @@ parity. The target for bytes leaves about 11%.
 The first 32 kB on a path are also copied to an idle one, because its rate is unknown. For 20 kB on drawn sets of paths, that took the p90 of the time over the
 best path's from 1.75 to 1.11.
 
+## Warming a spare
+A browser's SCTP starts with a window of ten packets. One burst of padding on each new spare, three round trips of the flow, was meant to open it.
+On `stall-spare` with Chromium relays the p99 was 0.59 and 0.39 s with it and 0.42 and 0.47 s without (about 150 samples each), so it was not kept. The
+figure that had suggested it, 1.13 s, came from starting the replacement browsers on the same eight cores at the moment of the loss.
+
 ## Probes
 A probe of a path that has lost packets is padded to their size, and a suspect path pads everything that it sends. A censor that drops only large packets
 then looks like an outage to both ends. On a congested bridge these probes were 600 of 1,050 kB/s, until they were charged to the session's rate limit.

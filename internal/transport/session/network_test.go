@@ -26,6 +26,8 @@ type linkProfile struct {
 	// lossShare of the packets are lost, in outages of mean length burst if that is set.
 	lossShare float64
 	burst     time.Duration
+	// The link stops for pause on average, once in five times that, as a busy browser does.
+	pause time.Duration
 	// Each share of the packets is delayed by up to the link's delay, or delivered twice.
 	reorderShare, duplicateShare float64
 }
@@ -33,10 +35,10 @@ type linkProfile struct {
 // link is a queue that several flows can share.
 type link struct {
 	linkProfile
-	simulator                          *simulator
-	busyUntil, lastDueAt, periodEndsAt monotime.Time
-	isInOutage                         bool
-	sentBytes                          int
+	simulator                                             *simulator
+	busyUntil, lastDueAt, periodEndsAt, pauseAt, resumeAt monotime.Time
+	isInOutage                                            bool
+	sentBytes                                             int
 }
 
 func (s *simulator) newLink(profile linkProfile) *link {
@@ -67,7 +69,11 @@ func (l *link) send(size int, deliver func()) {
 	if l.rate > 0 {
 		l.busyUntil = l.busyUntil.Add(monotime.ConvertSeconds(float64(size) / l.rate))
 	}
-	l.lastDueAt = max(l.lastDueAt, l.busyUntil.Add(l.delay+s.drawDuration(l.jitter)))
+	for l.pause > 0 && l.busyUntil >= l.pauseAt {
+		l.resumeAt = l.pauseAt.Add(time.Duration(s.random.ExpFloat64() * float64(l.pause)))
+		l.pauseAt = l.resumeAt.Add(time.Duration(4 * s.random.ExpFloat64() * float64(l.pause)))
+	}
+	l.lastDueAt = max(l.resumeAt.Add(l.delay), l.lastDueAt, l.busyUntil.Add(l.delay+s.drawDuration(l.jitter)))
 	dueAt := l.lastDueAt
 	if s.drawBool(l.reorderShare) {
 		dueAt = dueAt.Add(s.drawDuration(l.delay))
