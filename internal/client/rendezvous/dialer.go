@@ -69,6 +69,7 @@ type Dialer struct {
 	rtcConfig             rtc.Config
 	hasFailedHolePunching atomic.Bool
 	guesser               *guess.Guesser
+	ipv6                  ipv6History
 	preparedOffer         atomic.Pointer[gatheredOffer]
 }
 
@@ -122,6 +123,7 @@ func (d *Dialer) Run(ctx context.Context, onNetworkChange func()) {
 			d.fronts.ResetConnections()
 			d.signaling.ResetHistory()
 			d.guesser.Reset()
+			d.ipv6.reset()
 			d.replacePreparedOffer(nil)
 			onNetworkChange()
 		},
@@ -170,6 +172,8 @@ type Match struct {
 	dialer *Dialer
 	offer  *rtc.Offer
 	answer signaling.Answer
+	// omitsIPv6 means that the offer left out its IPv6 candidates.
+	requiresIPv6, omitsIPv6 bool
 }
 
 // RequestMatch asks the brokers for a relay. Its error is a *Failure.
@@ -214,22 +218,30 @@ func (d *Dialer) requestOnce(ctx context.Context, request Request) (*Match, erro
 	if d.config.Class == nat.Unknown && offer.HasMapping() {
 		d.rtcConfig.Discovery.WaitForClass(ctx)
 	}
+	gathered := d.filterCandidates(offer.Descriptor())
 	message := signaling.Offer{
 		IsReachable: offer.IsReachable,
-		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: d.filterCandidates(offer.Descriptor()),
+		ID:          signaling.NewOfferID(), Kind: request.Kind, Class: d.GetClass(), Descriptor: d.ipv6.filterCandidates(time.Now(), gathered),
 		OwnerHint: request.OwnerHint, AvoidDomains: request.AvoidDomains, IsFurther: request.IsFurther, AvoidsOpenRelay: request.AvoidsOpenRelay,
 	}
 	attempt := d.prepareGuesses(ctx, offer, request.Kind == signaling.KindSpare)
 	if attempt != nil {
 		message.Descriptor.Guesses, message.ProofSecret = attempt.Guesses, attempt.Secret
 	}
+	omitsIPv6 := len(message.Descriptor.Candidates) < len(gathered.Candidates)
 	answer, err := d.sendOffer(ctx, message)
 	if err != nil {
+		if _, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused && omitsIPv6 && request.Kind != signaling.KindSpare {
+			d.ipv6.endSuspension()
+		}
 		_ = offer.Close()
 		return nil, &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: errors.Join(err, context.Cause(ctx))}
 	}
 	match := &Match{ID: answer.Match, Domain: answer.Domain, HasMapping: offer.HasMapping(), RelayClass: answer.RelayClass, dialer: d, offer: offer.Offer, answer: answer}
-	match.scheduleBurst(nat.GetClientProfile(message.Class, message.Descriptor, nat.GetGuessPolicy(d.config.Store.Current())), attempt)
+	client := nat.GetClientProfile(message.Class, message.Descriptor, nat.GetGuessPolicy(d.config.Store.Current()))
+	relay := nat.Profile{Class: answer.RelayClass, Families: nat.GetFamilies(d.filterCandidates(answer.Descriptor))}
+	match.requiresIPv6, match.omitsIPv6 = requiresIPv6(client, relay), omitsIPv6
+	match.scheduleBurst(client, relay, attempt)
 	return match, nil
 }
 
@@ -279,11 +291,19 @@ func (m *Match) Connect(ctx context.Context) (carrier.ClientConn, error) {
 			m.dialer.hasFailedHolePunching.Store(true)
 			discoverer.RequestRetest()
 			m.recordBurstOutcome(false)
+			if m.requiresIPv6 {
+				m.dialer.ipv6.recordFailure(time.Now())
+			} else if m.omitsIPv6 {
+				m.dialer.ipv6.endSuspension()
+			}
 		}
 	}).Stop()
 	conn, err := connectOffer(ctx, m.offer, m.dialer.filterCandidates(m.answer.Descriptor))
 	if err == nil {
 		m.recordBurstOutcome(true)
+		if m.requiresIPv6 {
+			m.dialer.ipv6.reset()
+		}
 		discoverer.CompareMappings(m.offer.GetMappings())
 		return conn, nil
 	}

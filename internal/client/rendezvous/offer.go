@@ -67,9 +67,8 @@ func (d *Dialer) prepareGuesses(ctx context.Context, offer *gatheredOffer, isSpa
 }
 
 // scheduleBurst makes Connect open the mappings of attempt, if the relay will guess them.
-func (m *Match) scheduleBurst(client nat.Profile, attempt *guess.Attempt) {
+func (m *Match) scheduleBurst(client, relay nat.Profile, attempt *guess.Attempt) {
 	d := m.dialer
-	relay := nat.Profile{Class: m.RelayClass, Families: nat.GetFamilies(d.filterCandidates(m.answer.Descriptor))}
 	if attempt == nil || !nat.ShouldGuess(client, relay) || !d.guesser.StartBurst() {
 		return
 	}
