@@ -41,7 +41,7 @@ func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
 		if counters, _ := readTCPCounters(conn); counters.silence >= maxGateWait {
 			return false
 		}
-		if l.gate.AdmitConnection(time.Now(), readCPUTime()) {
+		if l.gate.AdmitConnection(time.Now(), readCPUTime(), int(l.node.pathlessCount.Load())) {
 			return true
 		}
 		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {

@@ -67,13 +67,17 @@ func (n *node) maintainSessions(now time.Time) (flows []overload.Flow) {
 	n.capacity.sampleMemory()
 	n.sessions.releaseFinishedSessions()
 	n.matches.expireEntries(now)
-	pathCount := 0
+	pathCount, pathlessCount := 0, int64(0)
 	for _, owned := range n.sessions.listSessions() {
 		stats := owned.maintain(now)
+		if len(stats.Paths) == 0 {
+			pathlessCount++
+		}
 		if pathCount += len(stats.Paths); stats.SendRate >= 1 || stats.IsBacklogged {
 			flows = append(flows, overload.Flow{Rate: stats.SendRate, IsBacklogged: stats.IsBacklogged})
 		}
 	}
+	n.pathlessCount.Store(pathlessCount)
 	n.metrics.paths.Set(float64(pathCount))
 	return flows
 }

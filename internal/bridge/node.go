@@ -74,6 +74,8 @@ type node struct {
 	isStarved func(schedulingDelay time.Duration) bool
 	// nextProbeAt is when maintenance should wake, and delayedAt when it last woke late.
 	nextProbeAt, delayedAt atomic.Pointer[time.Time]
+	// pathlessCount is the number of sessions without a path at the last maintenance.
+	pathlessCount atomic.Int64
 	// fairShare is in bytes per second, and 0 unless the node is overloaded.
 	fairShare atomic.Int64
 	// exitFailureTime is nil while the exit reaches its canaries.

@@ -132,12 +132,16 @@ func TestStallIsABriefOverload(t *testing.T) {
 	}
 }
 
-func TestGateAdmitsConnectionsInProportionToCPUTime(t *testing.T) {
-	for coreCount, expectedCount := range map[float64]int{0.015: connectionBurst + 35, 1: connectionBurst + 1676} {
+func TestGateAdmitsConnectionsInProportionToCPUTimeAndPathlessSessions(t *testing.T) {
+	for _, test := range []struct {
+		coreCount                    float64
+		pathlessCount, expectedCount int
+	}{{0.015, 0, 35}, {0.015, 60, 235}, {1, 0, 1676}} {
+		coreCount, expectedCount := test.coreCount, connectionBurst+test.expectedCount
 		var gate ConnectionGate
 		admittedCount := 0
 		for elapsed := time.Duration(0); elapsed <= 10*time.Second; elapsed += time.Millisecond {
-			if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed))) {
+			if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed)), test.pathlessCount) {
 				admittedCount++
 			}
 		}

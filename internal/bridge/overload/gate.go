@@ -10,6 +10,9 @@ const (
 	// It also takes one in each minConnectionInterval, and connectionBurst at first.
 	minConnectionInterval = time.Second
 	connectionBurst       = 16
+	// It takes one more in each resumeInterval for every session that has no path, since a
+	// client has few attempts before its session breaks.
+	resumeInterval = 3 * time.Second
 )
 
 // ConnectionGate keeps a starved node's CPU for its sessions. Their clients take its
@@ -23,9 +26,10 @@ type ConnectionGate struct {
 }
 
 // AdmitConnection reports whether a starved node, whose process has used cpuTime since
-// its start, may take a connection now.
-func (g *ConnectionGate) AdmitConnection(now time.Time, cpuTime time.Duration) bool {
+// its start and which has pathlessCount sessions without a path, may take a connection now.
+func (g *ConnectionGate) AdmitConnection(now time.Time, cpuTime time.Duration, pathlessCount int) bool {
 	earnedCount := float64(now.Sub(g.updatedAt))/float64(minConnectionInterval) + float64(cpuTime-g.cpuTime)/float64(connectionShareDivisor*connectionCost)
+	earnedCount += float64(pathlessCount) * float64(now.Sub(g.updatedAt)) / float64(resumeInterval)
 	g.spentCount, g.updatedAt, g.cpuTime = max(g.spentCount-earnedCount, 0), now, cpuTime
 	if g.spentCount+1 > connectionBurst {
 		return false
