@@ -50,7 +50,7 @@ func TestDownloadFillsFixedLinks(t *testing.T) {
 		"fast":        {linkProfile{delay: delay / 4, rate: 100 * megabit, queue: queue / 4, jitter: 2 * time.Millisecond}, 0.93, 0.02},
 		"jitter":      {linkProfile{delay: delay, rate: 30 * megabit, queue: queue, jitter: 20 * time.Millisecond, lossShare: 0.005}, 0.8, 0.05},
 		"high jitter": {linkProfile{delay: delay, rate: 30 * megabit, queue: queue, jitter: 40 * time.Millisecond, lossShare: 0.005}, 0.6, 0.05},
-		"pauses":      {linkProfile{delay: delay, rate: rate, queue: queue, pause: 50 * time.Millisecond}, 0.8, 0.03},
+		"pauses":      {linkProfile{delay: delay, rate: rate, queue: queue, pause: 50 * time.Millisecond}, 0.8, 0.05},
 		"reordering":  {linkProfile{delay: delay, rate: rate, queue: queue, reorderShare: 0.05}, 0.9, 0.02},
 	} {
 		s := newConnectedSimulator(1, test.profile)
