@@ -44,6 +44,18 @@ up the node's allowance for one host, which then delays others' first datagrams 
 
 Refusing port 123 outright would stop a tunneled device from setting its clock, so NTP's ordinary request passes.
 
+## Measurements on a busy host
+
+The host was shared, and rarely below 80% CPU. Four runs of 24 silent relay losses gave the same medians to within 20 ms.
+Their worst samples from the user were 0.58, 0.34, 2.94 and 0.34 s. The first and third came from runs in which the host
+reached 99% CPU, and in the third it was stalled by another program's memory use; they were not investigated further. One
+download without a relay limit failed outright during the same stall.
+
+Without a relay limit and at 170 ms, TUN had 95%, 79% and 94% of the SOCKS rate in three runs, each the median of five.
+
+Changing the link's round trip from 12 to 170 ms under a live session slowed both SOCKS and TUN to between 11 and
+26 Mbit/s for about 50 s in two early runs. That is the session's congestion control, not the device.
+
 ## Phones
 
 With a memory limit of 16 MiB for the Go runtime and 128 KiB for each TCP buffer, the first measurement was far below 30 MB,
