@@ -13,6 +13,9 @@ WebSocket, WebTransport, beacons, casting, STUN, TURN over UDP, TCP and TLS, and
 and an IPv6 address, a link-local address and a `.local` name. It goes on after the proxy has stopped. The old command is
 the control, and must leak.
 
+The capture ignores what the kernel sends for the link, and one more kind of packet, which failed a run: the ICMP error for a
+DNS response that arrives after the client's own lookup of a front has ended. The query behind any such error is still checked.
+
 ## Attempts, with Chromium 156
 
 | Settings | Leaked packets in about 10 s |

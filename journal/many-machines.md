@@ -115,7 +115,7 @@ The same scenario at commit `d1c0ff4` or a slightly earlier one. The lost bridge
 | Answered offers lost after the broker was killed (P7) | 0 | 0 | **26,921** | **569** |
 
 With 20 bridges the tunnel saturated, and clients added to the load with 4,800 resume offers a second. They now have
-[a budget](../docs/client.md#matches). The early resets were [reproduced in the lab and fixed](resume-window.md), apart from
+[a budget](../docs/client-policy.md#a-silent-or-overloaded-bridge). The early resets were [reproduced in the lab and fixed](resume-window.md), apart from
 [a limit](../docs/reliability.md#deadlines) on paths that deliver one way. With 38 bridges, 522 of the P7 violations came within a second
 of the kill, when the surviving brokers shed repeated offers as overload; they no longer do.
 

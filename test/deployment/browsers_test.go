@@ -68,6 +68,8 @@ func (h *host) startBrowser(t *testing.T, command string) {
 func (h *host) captureLeaks(t *testing.T, serviceHosts ...*host) (listLeaks func() []string) {
 	// Neighbour discovery and multicast listener reports come from the kernel.
 	filter := "not arp and not (icmp6 and ip6[40] >= 133) and not dst host ff02::16"
+	// So does the error for a DNS response whose lookup has ended. Its query is checked like any other.
+	filter += fmt.Sprintf(" and not (icmp and icmp[0] = 3 and icmp[17] = 17 and icmp[28:2] = 53 and dst host %s)", h.internet.nameServer.GetAddress())
 	for _, serviceHost := range serviceHosts {
 		for _, address := range serviceHost.ListAddresses() {
 			filter += " and not host " + address.String()
