@@ -22,3 +22,5 @@ restarts the classification, and its offer waits for the result. The first offer
 
 That alone did not pass `udp-block-recovery.yaml`: the slowest client needed 136 s against a limit of 105. The classes were right, but
 the failures of blocked clients had made the broker demote at least three of the four open relays.
+The broker now demotes no relay for a client that had no mapping, and the slowest client has its first byte
+2.5 s after the block.

@@ -112,3 +112,19 @@ and lose all of the 40% or more of open relays that are; it was not tried, since
 
 Not built: purging the polls of a site that has gone silent. The scenario's victims are spread over all sites, and a resume already
 avoids the site that it lost. A dead poll costs one 300 ms hedge, for about 4% of the resumes.
+
+## 300 clients and 250 relays, before the datagram transport
+
+`scale`, one run of 120 s: mixed routers and traffic, random links (half of the clients with 0.2% or 1% loss), and a
+relay half-life of five minutes. Commit `92263e3`, host CPU 62%.
+
+| Figure | Result |
+|---|---|
+| Stall p50; p99, s (74 samples) | 0.25; **4.6**, and **3.3** with a spare held. The cause is not known |
+| Slots per session | 1.97 |
+| Bytes sent by relays per payload byte | 1.42 |
+| Audio underruns, 60 listeners | **1** |
+
+An earlier run served every client in every NAT class, with no violation and none of its 6,709 streams broken.
+
+The scenario needs about 17 free cores. Two runs on a host at 90-93% CPU broke P6, with offers unanswered for over 10 s.

@@ -79,3 +79,7 @@ and 95.5% before. A host that claims too open a class still costs a match or, as
   measurement that is wrong. Not built.
 - **Guessing when a relay that claims to be open does not connect.** It would have saved 2 of those 26 failures, and would make slow
   links burst without need. Not built.
+
+Two runs during which another program exhausted the host's memory were discarded and repeated: both had offers without a reply for about
+20 s, and one delivered 18% of its packets late and broke five streams. Two more never started, because Firefox closed its automation
+connection at launch.
