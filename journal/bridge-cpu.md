@@ -76,3 +76,24 @@ Before that last change, `capacity` with every WebSocket on a second node carrie
 on each node (three runs, host 79-83%), and `paced-3000` cost 29 to 36 s/GB with a ping p99 of 74 to 149 ms (host 83-88%).
 On a quiet host (6-17%) an earlier version added 0.3 ms to the median ping by forwarding (0.47 to 0.79 ms in bulk, 0.79 to
 1.05 ms paced; one run each).
+
+## On datagrams
+The goal was half the CPU, and it was missed. Runs alternating with the reliable transport (in brackets):
+
+| Scenario | Runs | Host |
+|---|---|---|
+| `bulk`, s/GB | 3.9, 4.2, 3.8 (2.8, 2.9, 3.2) | 80-89% |
+| `bulk`, s/GB | 5.0 (3.9) | 43-46% |
+| `upload`, s/GB | 3.6, 3.9, 4.2 (3.6, 3.8, 3.5) | 65-99% |
+| `paced`, s/GB | 34, 38, 34 (38, 37, 34) | 15-47% |
+| `idle-300`, KiB | 82, 81, 79 (96, 89, 85) | 79-100% |
+
+Bulk is about 30% dearer. Packets of 1,117 bytes take AES-GCM 12% of the profile where TLS's large records take 9%, each byte is copied
+twice more, and a WebSocket message of 32 KiB is one write where 68 KiB were (13,600 against 8,600 writes a second). Joining two
+messages in a write was estimated at 3% and not built.
+
+`paced` is at its floor for this design: one write and three reads for each 3 kB, and 54% of the profile is reading the client's one
+acknowledgement. Halving it means reading every 200 ms, or acknowledging every other burst; both slow the detection of a lost relay.
+
+Reading at intervals still pays: 300, 288 and 257 s/GB without it. Without `SO_RCVLOWAT` it was 46 and 38. The wait used to hold the
+32 KiB read buffer, 41% of the heap at 300 sessions, and now comes after the buffer is returned.

@@ -21,7 +21,8 @@ mobile links with long queues, so "many sessions are delayed" is the normal stat
 | Start at 35% of the measured share | 1.1, 1.6, 1.2 | 5.4, 6.4, 6.6 | 0, 9, 2 |
 | Blame the link on fewer delayed hops if deliveries have halved; halve the pacing while the backlog drains | 1.4, 1.8, 1.6, 1.4 | 3.8, 7.3, 5.1, 3.7 | 0, 0, 4, 41 |
 
-From the fourth row on the runs were 42 to 55 s long, so the first seconds weigh about three times as much in their p99.
+The full scenario on the final code gave 0.69, 0.56 and 1.1 s for chat, and waits of 3.7, 3.8 and 6.1 s.
+All but the first run in the table were 42 to 65 s long, so the first seconds weigh about three times as much in their p99.
 
 What the steps taught:
 - **A limit on sessions does not control TCP.** In the 2 s before the first limit, megabytes were queued in the sockets. Each connection
@@ -54,7 +55,15 @@ for the first 5 to 8 s. The control kills the front, so that no client can get a
 | Relays' TLS handshakes wait in the kernel's queue, admitted in proportion to CPU time used | 394 | not run | 41 |
 | A quarter of the CPU for them; no spare given up while starved | 227 (100 s) | 302 (100 s) | 32 |
 | One long stall is announced at once; no share below 512 KiB/s; clients keep a relay that has worked for 10 s | 344 | 452 | |
+| The same on a busier host, with a first stall of over 15 s: **6 streams broke** | 285 | 456 | 65 |
+| One more connection every 3 s for each session without a path; host at 80-98%: **2 and 0 broke**, and 1 in the control | 164, 196 | 280 | 35, 63 |
+| For comparison, no gate at all, beside that run: **0 and 43 broke** | 134, 103 | 280 | 84, 61 |
+| The gate again; clients keep a relay that has worked for 30 s; host at 55-80% | 607, 712 | 778 | 15, 15 |
 
-No stream broke in any of them. I had expected the handshake without public-key work to end the storm. It did not, because each new
+No other run broke a stream. The last row had a quieter host, so it does not show how much the 30 s gain by themselves. The gate first
+refused the very clients that it should protect: each has a budget of a few attempts, and the bridge cannot tell them from others before
+the handshake.
+
+I had expected the handshake without public-key work to end the storm. It did not, because each new
 relay still brings a TLS handshake for its WebSocket. The fair share was harmful here: pacing 13 kB/s in 20 ms bursts means a system
 call and an acknowledgement for every packet.
