@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/base32"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +23,8 @@ const (
 	// The burst exceeds both a broker's admission queue and its limit for one prefix.
 	burstConnectionCount  = 1000
 	requestsPerConnection = 7
+	// burstSenderAddress is only a header value. No packet is sent to it.
+	burstSenderAddress = "198.19.255.1"
 	// refusalTimeout is "quickly": twice the longest documented queue delay.
 	refusalTimeout = 2 * time.Second
 )
@@ -36,7 +39,8 @@ type brokerReply struct {
 
 // sendOfferBurst posts offers with a valid envelope and a random payload, as in
 // docs/protocol/signaling.md. Each one that is admitted costs public-key work.
-func (r *run) sendOfferBurst(random *rand.Rand, broker *node) {
+// A broker accepts requests only from trusted_fronts, so they come from the namespace of front.
+func (r *run) sendOfferBurst(random *rand.Rand, front, broker *node) {
 	link, err := os.ReadFile(filepath.Join(broker.logDirectory, "../deployment/link.txt"))
 	var decoded []byte
 	if err == nil {
@@ -46,13 +50,13 @@ func (r *run) sendOfferBurst(random *rand.Rand, broker *node) {
 		r.t.Error(err)
 		return
 	}
-	const brokerKeyOffset, claimSize, payloadSize = 1 + 2 + 32 + 8, 52, 32 + 512 + 16
+	const brokerKeyOffset, claimSize, payloadSize = 1 + 2 + 32 + 8, 72 + 8, 32 + 512 + 16
 	header := append(append([]byte{1, 1}, decoded[brokerKeyOffset:brokerKeyOffset+4]...), claimSize)
 	address := broker.Address + ":8000"
 	start := make(chan struct{})
 	var senders sync.WaitGroup
 	for range burstConnectionCount {
-		conn, err := broker.namespace.dial(address)
+		conn, err := front.namespace.dial(address)
 		if err != nil {
 			r.t.Error(err)
 			break
@@ -88,6 +92,7 @@ func postOffer(conn io.ReadWriter, address string, body []byte) (brokerReply, er
 	if err != nil {
 		return brokerReply{}, err
 	}
+	request.Header.Set("X-Forwarded-For", burstSenderAddress)
 	if err := request.Write(conn); err != nil {
 		return brokerReply{}, err
 	}
@@ -98,6 +103,9 @@ func postOffer(conn io.ReadWriter, address string, body []byte) (brokerReply, er
 	defer response.Body.Close()
 	const refusedType, headerSize = 2, 18
 	reply, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusForbidden {
+		return brokerReply{}, errors.New("status 403: the sender is not in trusted_fronts")
+	}
 	if response.StatusCode != http.StatusOK || len(reply) < headerSize+5 || reply[1] != refusedType {
 		return brokerReply{}, err
 	}

@@ -165,7 +165,7 @@ func startScarcity(r *run) {
 	r.scheduleFault(2*time.Second, kill, 25*time.Second, plentiful...)
 	r.startTask(func(random *rand.Rand) {
 		time.Sleep(15 * time.Second)
-		r.sendOfferBurst(random, r.nodes["broker"][0])
+		r.sendOfferBurst(random, r.nodes["front"][0], r.nodes["broker"][0])
 	})
 }
 
