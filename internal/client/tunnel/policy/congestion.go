@@ -25,6 +25,8 @@ const (
 	minRecoveredSilence, slowBridgeTTL = time.Second, 30 * time.Second
 	// slowBridgeSilence is how long a slow bridge may be silent before it counts as lost.
 	slowBridgeSilence = 10 * time.Second
+	// verifiedMatchSilence leaves half of the resume window to find another relay.
+	verifiedMatchSilence = 30 * time.Second
 )
 
 type congestion struct {
@@ -112,7 +114,7 @@ func (p *Policy) releaseStalledMatch() {
 	stalled := findItem(candidates, func(m *match) bool {
 		timeout := singleMatchSilence
 		if m.state == matchVerified && p.current.observed.PendingOpenCount == 0 && len(p.lostOwners) == 0 {
-			timeout = slowBridgeSilence // Open streams can wait, and a starved bridge says so only late.
+			timeout = verifiedMatchSilence // Open streams can wait, and a starved bridge says so only late.
 		}
 		return p.isSilentBeyondRelay(m) && p.hasElapsed(m.suspectTime, timeout)
 	})
