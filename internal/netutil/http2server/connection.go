@@ -85,6 +85,8 @@ type connection struct {
 	conn    net.Conn
 	options *Options
 	handler Handler
+	// headerDeadline is set while a header block arrives. Only the reading goroutine uses it.
+	headerDeadline time.Time
 
 	// mutex guards the fields below, and those of every Stream.
 	mutex sync.Mutex
@@ -123,7 +125,7 @@ func ServeConn(ctx context.Context, conn net.Conn, wrapInput func(io.Reader) io.
 	defer context.AfterFunc(ctx, c.drain)()
 	defer c.cancelStreams()
 	for {
-		frame, err := c.framer.ReadFrame()
+		frame, err := c.readFrame()
 		if err == nil {
 			err = c.handleFrame(frame)
 		}
@@ -157,11 +159,24 @@ func (c *connection) start(input io.Reader) error {
 	return nil
 }
 
-// Read reads from the peer under the idle timeout. It is exported only for io.Reader.
+// readFrame bounds the time of a header block, which empty CONTINUATION frames could extend without end.
+func (c *connection) readFrame() (http2.Frame, error) {
+	c.headerDeadline = time.Time{}
+	header, err := c.framer.ReadFrameHeader()
+	if err != nil {
+		return nil, err
+	}
+	if header.Type == http2.FrameHeaders {
+		c.headerDeadline = time.Now().Add(c.options.ReadTimeout)
+	}
+	return c.framer.ReadFrameForHeader(header)
+}
+
+// Read reads from the peer under headerDeadline or the idle timeout. It is exported only for io.Reader.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	if !c.isAborted && !c.isLingering {
-		_ = c.conn.SetReadDeadline(time.Now().Add(c.options.IdleTimeout)) // Read reports a closed socket.
+		_ = c.conn.SetReadDeadline(cmp.Or(c.headerDeadline, time.Now().Add(c.options.IdleTimeout))) // Read reports a closed socket.
 	}
 	c.mutex.Unlock()
 	return c.conn.Read(buffer)
@@ -195,23 +210,22 @@ func (c *connection) handleError(err error) bool {
 
 func (c *connection) handleFrame(frame http2.Frame) error {
 	c.mutex.Lock()
+	c.replenishWindow(frame.Header())
 	stream := c.streams[frame.Header().StreamID]
-	var err error
+	err := c.checkStreamState(frame, stream)
+	if err != nil {
+		c.mutex.Unlock()
+		return err
+	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		if frame.StreamID > c.lastStreamID {
 			stream, err = c.openStream(frame)
 		}
 		// Any other HEADERS frame is trailers, or belongs to a closed stream.
-		c.unlockAndReceive(stream, nil, frame.StreamEnded())
-		return err
+		return cmp.Or(c.unlockAndReceive(stream, nil, frame.StreamEnded()), err)
 	case *http2.DataFrame:
-		if c.unacknowledgedSize += int(frame.Length); c.unacknowledgedSize > receiveWindowSize/2 {
-			_ = c.framer.WriteWindowUpdate(0, uint32(c.unacknowledgedSize))
-			c.unacknowledgedSize = 0
-		}
-		c.unlockAndReceive(stream, frame.Data(), frame.StreamEnded())
-		return nil
+		return c.unlockAndReceive(stream, frame.Data(), frame.StreamEnded())
 	case *http2.RSTStreamFrame:
 		c.unlockAndCancel(stream)
 		return nil
@@ -220,12 +234,7 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 			_ = c.framer.WritePing(true, frame.Data)
 		}
 	case *http2.WindowUpdateFrame:
-		if frame.StreamID == 0 {
-			c.sendWindow = min(c.sendWindow+int64(frame.Increment), math.MaxInt32)
-		} else if stream != nil {
-			stream.windowIncrease = min(stream.windowIncrease+int64(frame.Increment), math.MaxInt32)
-		}
-		c.resumeBlockedStreams()
+		err = c.increaseSendWindow(frame, stream)
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
 			err = frame.ForeachSetting(c.applySetting)
@@ -237,6 +246,50 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	}
 	c.unlockAndFlush()
 	return err
+}
+
+// replenishWindow also counts the DATA frames that are discarded. It needs the mutex.
+func (c *connection) replenishWindow(header http2.FrameHeader) {
+	if header.Type != http2.FrameData {
+		return
+	}
+	if c.unacknowledgedSize += int(header.Length); c.unacknowledgedSize > receiveWindowSize/2 {
+		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacknowledgedSize))
+		c.unacknowledgedSize = 0
+	}
+}
+
+// checkStreamState applies RFC 9113, sections 5.1 and 8.1. The frames of a closed stream
+// pass, and are then discarded. It needs the mutex.
+func (c *connection) checkStreamState(frame http2.Frame, stream *Stream) error {
+	header := frame.Header()
+	trailers, isHeaders := frame.(*http2.MetaHeadersFrame)
+	isData := header.Type == http2.FrameData
+	switch {
+	case header.StreamID > c.lastStreamID && (isData || header.Type == http2.FrameRSTStream || header.Type == http2.FrameWindowUpdate):
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	case stream == nil || stream.isClosed || !isHeaders && !isData:
+	case stream.partial == nil && !stream.isPeerSending:
+		return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeStreamClosed}
+	case isHeaders && (!trailers.StreamEnded() || len(trailers.PseudoFields()) > 0):
+		return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeProtocol}
+	}
+	return nil
+}
+
+// increaseSendWindow needs the mutex.
+func (c *connection) increaseSendWindow(frame *http2.WindowUpdateFrame, stream *Stream) error {
+	if frame.StreamID == 0 {
+		if c.sendWindow += int64(frame.Increment); c.sendWindow > math.MaxInt32 {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+	} else if stream != nil && !stream.isClosed {
+		if stream.windowIncrease += int64(frame.Increment); c.initialStreamWindow+stream.windowIncrease > math.MaxInt32 {
+			return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeFlowControl}
+		}
+	}
+	c.resumeBlockedStreams()
+	return nil
 }
 
 func (c *connection) applySetting(setting http2.Setting) error {
@@ -252,13 +305,14 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) 
 		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	c.lastStreamID = frame.StreamID
+	contentLength, isValid := validateHeader(frame)
 	switch {
-	case frame.Truncated || frame.PseudoValue("method") == "" || frame.PseudoValue("path") == "":
+	case !isValid:
 		return nil, http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol}
 	case len(c.streams) >= c.options.MaxStreams || c.isDraining:
 		return nil, http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
-	stream := &Stream{connection: c, id: frame.StreamID, partial: &partialRequest{Request: Request{Fields: frame.Fields}}}
+	stream := &Stream{connection: c, id: frame.StreamID, partial: &partialRequest{Request: Request{Fields: frame.Fields}, contentLength: contentLength}}
 	for _, field := range frame.Fields {
 		stream.partial.size += int(field.Size())
 	}
@@ -269,12 +323,16 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) 
 
 // unlockAndReceive adds data to the request of stream, and dispatches it if that completes it.
 // It ignores data for a stream that is nil, closed or dispatched.
-func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) {
+func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) error {
 	if stream == nil || stream.partial == nil {
 		c.unlockAndFlush()
-		return
+		return nil
 	}
 	request := stream.partial.Request
+	if size, expected := len(request.Body)+len(data), stream.partial.contentLength; expected != unknownLength && (size > expected || isEnd && size < expected) {
+		c.unlockAndFlush()
+		return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeProtocol}
+	}
 	data = data[:min(len(data), c.options.MaxBodySize+1-len(request.Body))]
 	if !isEnd && len(request.Body)+len(data) <= c.options.MaxBodySize {
 		stream.partial.Body, stream.partial.size = append(request.Body, data...), stream.partial.size+len(data)
@@ -282,7 +340,7 @@ func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) {
 			stream.reset(http2.ErrCodeRefusedStream)
 		}
 		c.unlockAndFlush()
-		return
+		return nil
 	}
 	if request.Body != nil {
 		data = append(request.Body, data...)
@@ -292,6 +350,7 @@ func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) {
 	stream.isHandlerRunning, stream.isPeerSending = true, !isEnd
 	c.unlockAndFlush()
 	stream.canceler = c.handler(request, stream)
+	return nil
 }
 
 // unlockAndCancel closes stream, which may be nil, and tells its handler.

@@ -93,10 +93,16 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	if w.buffer = append(w.buffer, data...); len(w.buffer) < maxFrameSize {
+	// A large write is not copied, since a peer that does not read would keep both in memory.
+	part := data
+	if len(w.buffer) > 0 || len(data) < maxFrameSize {
+		w.buffer = append(w.buffer, data...)
+		part = w.buffer
+	}
+	if len(part) < maxFrameSize {
 		return len(data), nil
 	}
-	if err := w.sendPart(w.buffer, false); err != nil {
+	if err := w.sendPart(part, false); err != nil {
 		return 0, err
 	}
 	w.buffer = w.buffer[:0]

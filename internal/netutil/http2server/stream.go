@@ -41,6 +41,8 @@ type partialRequest struct {
 	Request
 	// size is this request's share of connection.partialSize.
 	size int
+	// contentLength is the announced length of the body, or unknownLength.
+	contentLength int
 }
 
 // responsePart is the next part of a response.
@@ -119,7 +121,12 @@ func (s *Stream) queuePart(part responsePart) (isDone bool) {
 		for _, field := range part.fields {
 			_ = c.encoder.WriteField(field)
 		}
-		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
+		fragment := c.headerBlock.Next(maxFrameSize)
+		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: fragment, EndHeaders: c.headerBlock.Len() == 0})
+		for c.headerBlock.Len() > 0 {
+			fragment = c.headerBlock.Next(maxFrameSize)
+			_ = c.framer.WriteContinuation(s.id, c.headerBlock.Len() == 0, fragment)
+		}
 	}
 	s.unsent, s.isLastPart = part.body, part.isLast
 	if s.writeData() {
