@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/pion/transport/v5/packetio"
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -28,6 +29,9 @@ const (
 	// maxEarlyDataCount bounds the data packets to an address that has answered no
 	// check, since a check's source can be forged. It covers a handshake with retries.
 	maxEarlyDataCount = 32
+	// The peer's checks are answered at this rate, which is above a browser's. A response
+	// goes to a source that may be forged, and is outside a relay's bandwidth limit.
+	responsesPerSecond, responseBurst = 25, 256
 	// pendingCheckCount is how many unanswered checks of a route stay valid:
 	// at least 1.6 s of them, above any usable round trip.
 	pendingCheckCount = 16
@@ -93,7 +97,8 @@ type Agent struct {
 	// nominationChanged wakes maintainRoute.
 	nominationChanged chan struct{}
 	// packetCount counts data packets sent since the last keepalive decision.
-	packetCount atomic.Int64
+	packetCount     atomic.Int64
+	responseLimiter *rate.Limiter
 
 	// mutex guards the fields below.
 	mutex                    sync.Mutex
@@ -113,6 +118,7 @@ func NewAgent(config Config) *Agent {
 	a := &Agent{
 		config: config, credentials: NewCredentials(), incoming: packetio.NewBuffer(),
 		connected: make(chan struct{}), closed: make(chan struct{}), nominationChanged: make(chan struct{}, 1), roundTrip: assumedRoundTrip,
+		responseLimiter: rate.NewLimiter(responsesPerSecond, responseBurst),
 	}
 	_, _ = rand.Read(a.tieBreaker[:]) // It never fails.
 	a.incoming.SetLimitSize(receiveQueueSize)

@@ -50,7 +50,7 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 		return
 	}
 	r := a.findOrAddRoute(socket, source)
-	if r == nil {
+	if r == nil || !a.responseLimiter.Allow() {
 		return
 	}
 	r.peerUfrag = peerUfrag

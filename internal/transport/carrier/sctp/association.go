@@ -202,7 +202,8 @@ func (a *Association) handleChunk(now time.Time, tag uint32, kind chunkType, fla
 		a.forwarder.handleSACK(now, body, a.config.GetRoundTrip)
 	case kind == chunkForwardTSN:
 		a.acknowledger.skipTo(now, readTSN(body))
-	case kind == chunkHeartbeat && len(body) <= maxCookieSize:
+	case kind == chunkHeartbeat && a.config.Peer == Browser && len(body) <= maxCookieSize:
+		// A native peer sends none. An echo to a client would bypass the relay's limits.
 		a.writer.addChunk(chunkHeartbeatAck, 0, body, nil)
 	case kind == chunkError:
 		a.becomeConformant()

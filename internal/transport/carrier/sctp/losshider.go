@@ -163,11 +163,12 @@ func (h *lossHider) writeOpeningSACKs(now time.Time, writer *packetWriter) {
 // round trip.
 func (h *lossHider) writeOptimisticSACKs(now time.Time, writer *packetWriter) {
 	roundTrip, elapsed := h.getRoundTrip(), now.Sub(h.runTime)
-	length := max(minRunLength, tsn(2*float64(h.highest-h.runStart)*min(1, roundTrip.Seconds()/elapsed.Seconds())))
+	// The peer chooses the TSNs, so the length is computed in a type that cannot wrap around.
+	length := max(minRunLength, 2*float64(h.highest-h.runStart)*min(1, roundTrip.Seconds()/elapsed.Seconds()))
 	if h.runEnd.isAfter(h.highest) && elapsed < 2*roundTrip {
-		length += h.runEnd - h.highest
+		length += float64(h.runEnd - h.highest)
 	}
-	h.isRunDue, h.runTime, h.runStart, h.runEnd = false, now, h.highest, h.highest+min(length, maxRunLength)
+	h.isRunDue, h.runTime, h.runStart, h.runEnd = false, now, h.highest, h.highest+tsn(min(length, maxRunLength))
 	first := h.highest - min(h.highest-h.acknowledged, minRunLength)
 	for number := first + 1; number != h.runEnd; number++ {
 		if number.isAfter(h.highest) {
