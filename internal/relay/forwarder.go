@@ -89,11 +89,11 @@ func (f *forwarder) copyDatagrams(way direction, source carrier.Conn, sourceClos
 			f.match.liveness.recordRequest(time.Now())
 		}
 		// A datagram that the limit drops has used the volunteer's data too.
-		var byteCount int64
+		var byteCount, cost int64
 		for _, datagram := range datagrams {
-			byteCount += int64(len(datagram))
+			byteCount, cost = byteCount+int64(len(datagram)), cost+int64(getCost(datagram))
 		}
-		if err := relay.addUsage(byteCount); err != nil {
+		if err := relay.addUsage(byteCount, cost); err != nil {
 			return err
 		}
 		f.match.byteCount.Add(byteCount)

@@ -47,3 +47,17 @@ func TestInvalidLimitsAreRejected(t *testing.T) {
 		}
 	}
 }
+
+// A datagram of one byte uses far more than that of the volunteer's data.
+func TestTinyDatagramsCountTheirMinimumCostTowardsTheDailyLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{Limits: Limits{Capacity: 1, DailyBytes: 100 * minDatagramCost}})
+		client, _ := f.connectClient()
+		for range 101 {
+			_ = client.WriteDatagrams([][]byte{{1}})
+			synctest.Wait()
+		}
+		f.advanceTime(DrainTimeout)
+		f.expectStatus(StateDailyLimit, 0)
+	})
+}

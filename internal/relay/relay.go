@@ -239,18 +239,18 @@ func (r *Relay) enforceDailyLimit() {
 	}
 }
 
-// addUsage counts byteCount more relayed bytes, unless they would exceed the
-// daily limit.
-func (r *Relay) addUsage(byteCount int64) error {
+// addUsage counts byteCount more relayed bytes, and cost towards the daily limit, unless
+// that would exceed it.
+func (r *Relay) addUsage(byteCount, cost int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer r.enforceDailyLimit()
 	r.usage.advanceTo(time.Now())
-	if r.limits.DailyBytes > 0 && r.usage.Bytes+byteCount > r.limits.DailyBytes {
+	if r.limits.DailyBytes > 0 && r.usage.Bytes+cost > r.limits.DailyBytes {
 		r.usage.Bytes = max(r.usage.Bytes, r.limits.DailyBytes)
 		return endDailyLimit
 	}
-	r.usage.Bytes += byteCount
+	r.usage.Bytes += cost
 	r.relayedBytes += byteCount
 	return nil
 }
