@@ -142,7 +142,7 @@ func (f *flow) send(ctx context.Context, address udp.Address, payload []byte) Ou
 	if !f.AllowUpload(len(payload)) || (!hasConsent && !f.exit.floodGuard.allowDatagram(now, f.Session, destination.target.Addr(), len(payload))) {
 		return OutcomeLimit
 	}
-	socket, err := f.getSocket(destination.target.Addr())
+	socket, err := f.getSocket(ctx, destination.target.Addr())
 	if err == nil {
 		_, err = socket.WriteToUDPAddrPort(payload, destination.target)
 	}
@@ -166,7 +166,7 @@ func (f *flow) resolvePeer(ctx context.Context, address udp.Address) (*peer, err
 	return &peer{address: address, domain: domain, target: targets[index]}, nil
 }
 
-func (f *flow) getSocket(destination netip.Addr) (*net.UDPConn, error) {
+func (f *flow) getSocket(ctx context.Context, destination netip.Addr) (*net.UDPConn, error) {
 	if socket := f.sockets[destination.Is4()]; socket != nil {
 		return socket, nil
 	}
@@ -176,12 +176,15 @@ func (f *flow) getSocket(destination netip.Addr) (*net.UDPConn, error) {
 	} else if destination.Is4() {
 		network = "udp4"
 	}
-	socket, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(netip.AddrPortFrom(sources[0].address, 0)))
-	if err == nil {
-		f.sockets[destination.Is4()] = socket
-		f.receivers.Go(func() { f.receive(socket) })
+	localAddress := net.UDPAddrFromAddrPort(netip.AddrPortFrom(sources[0].address, 0))
+	conn, err := (&net.ListenConfig{Control: disableBroadcast}).ListenPacket(ctx, network, localAddress.String())
+	if err != nil {
+		return nil, err
 	}
-	return socket, err
+	socket := conn.(*net.UDPConn)
+	f.sockets[destination.Is4()] = socket
+	f.receivers.Go(func() { f.receive(socket) })
+	return socket, nil
 }
 
 func (f *flow) receive(socket *net.UDPConn) {

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package exit
+
+import "syscall"
+
+// disableBroadcast has an effect only on Unix systems.
+func disableBroadcast(string, string, syscall.RawConn) error { return nil }
