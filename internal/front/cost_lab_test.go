@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
@@ -132,14 +132,14 @@ func BenchmarkFrontCost(b *testing.B) {
 			_ = longpoll.Serve(ctx, listener, longpoll.Options{Handler: holdingBroker{}, Paths: []string{signaling.ClientPath, signaling.RelayPath}, MaxBodySize: signaling.MaxRequestSize})
 		})
 	}
-	command := exec.Command(*costBinary, "front", "--config", generated.GetConfigPath("front-1"))
-	startProcess(b, strings.TrimPrefix(spec.Fronts[0].URL, "https://"), command)
+	cluster := &launcher.Cluster{Binary: *costBinary, LogDirectory: b.TempDir()}
+	child := startServer(b, cluster, launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1")), strings.TrimPrefix(spec.Fronts[0].URL, "https://"))
 	load := &costLoad{store: directory.NewStore(generated.GetLink(), nil, nil)}
 	for index := range *costUserCount * 7 / 4 {
 		workers.Go(func() { load.runPeers(ctx, index >= *costUserCount) })
 	}
 	readStatistics := func() procfs.ProcStat {
-		front, err := procfs.NewProc(command.Process.Pid)
+		front, err := procfs.NewProc(child.PID)
 		require.NoError(b, err)
 		statistics, err := front.Stat()
 		require.NoError(b, err)

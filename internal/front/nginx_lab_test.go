@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -25,20 +26,13 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
-func startProcess(t testing.TB, listenAddress string, command *exec.Cmd) *process.Process {
-	child, err := new(process.Group).Start(process.Entry{}, command, nil)
+// startServer runs node until the test ends, and returns once it accepts connections at listenAddress.
+func startServer(t testing.TB, cluster *launcher.Cluster, node launcher.Node, listenAddress string) *process.Process {
+	child, err := cluster.StartNode(node)
 	require.NoError(t, err)
 	t.Cleanup(func() { child.Stop(5 * time.Second) })
-	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
-		conn, err := net.Dial("tcp", listenAddress)
-		if err == nil {
-			require.NoError(t, conn.Close())
-			return child
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("%s did not start: %v", command, err)
-		}
-	}
+	require.NoError(t, cluster.WaitForListener(t.Context(), child, new(net.Dialer).DialContext, listenAddress))
+	return child
 }
 
 // startNginx runs the files in deploy/nginx with only their placeholders and
@@ -68,10 +62,7 @@ func (s *testSite) startNginx(t *testing.T, hasHTTP2 bool) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(root, destination, source), []byte(replacer.Replace(string(content))), 0o644))
 	}
-	output, err := os.Create(filepath.Join(root, "stderr.log"))
-	require.NoError(t, err)
 	t.Cleanup(func() {
-		require.NoError(t, output.Close())
 		require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
@@ -83,9 +74,8 @@ func (s *testSite) startNginx(t *testing.T, hasHTTP2 bool) {
 			return err
 		}))
 	})
-	command := exec.Command("nginx", "-p", root, "-c", filepath.Join(root, "nginx.conf"))
-	command.Stderr = output
-	startProcess(t, s.settings.Listen, command)
+	node := launcher.Node{Entry: process.Entry{Name: "nginx"}, Arguments: []string{"-p", root, "-c", filepath.Join(root, "nginx.conf")}}
+	startServer(t, &launcher.Cluster{Binary: "nginx", LogDirectory: root}, node, s.settings.Listen)
 }
 
 func runWithEachHTTPVersion(t *testing.T, test func(t *testing.T, site *testSite, hasHTTP2 bool)) {
@@ -113,10 +103,11 @@ func TestNginxCarriesSealedSignaling(t *testing.T) {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	runWithEachHTTPVersion(t, func(t *testing.T, site *testSite, hasHTTP2 bool) {
+		cluster := &launcher.Cluster{Binary: binary, LogDirectory: t.TempDir()}
 		var brokers []*process.Process
 		for index, node := range site.Spec.Brokers {
 			require.NoError(t, site.brokers[index].Close())
-			brokers = append(brokers, startProcess(t, strings.TrimPrefix(node.URL, "http://"), exec.Command(binary, "broker", "--config", site.GetConfigPath(node.Name))))
+			brokers = append(brokers, startServer(t, cluster, launcher.NewNode("broker", node.Name, site.GetConfigPath(node.Name)), strings.TrimPrefix(node.URL, "http://")))
 		}
 		site.startNginx(t, hasHTTP2)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

@@ -28,8 +28,8 @@ func TestWidgetRemembersOrSaysThatItCannot(t *testing.T) {
 			tab := v.openPage(siteURL)
 			frame := tab.getFrame()
 			frame.waitForState("off")
-			claimsMemory := evaluate[bool](frame, `document.getElementById("consent").innerText.includes("is remembered")`)
-			if !claimsMemory {
+			claimsPersistence := evaluate[bool](frame, `document.getElementById("consent").innerText.includes("is remembered")`)
+			if !claimsPersistence {
 				frame.expectText("consent", "Storage is blocked")
 				tab.saveScreenshots("embed-without-storage")
 			}
@@ -38,8 +38,8 @@ func TestWidgetRemembersOrSaysThatItCannot(t *testing.T) {
 			frame = v.openPage(siteURL).getFrame()
 			frame.waitUntil("document.body.dataset.state")
 			remembers := evaluate[bool](frame, `document.body.dataset.state !== "off"`)
-			if t.Logf("%s: remembers is %t", name, remembers); remembers != claimsMemory || (name == "default" && !remembers) {
-				t.Errorf("%s: the widget says that it remembers: %t; it does: %t", name, claimsMemory, remembers)
+			if t.Logf("%s: remembers is %t", name, remembers); remembers != claimsPersistence || (name == "default" && !remembers) {
+				t.Errorf("%s: the widget says that it remembers: %t; it does: %t", name, claimsPersistence, remembers)
 			}
 			v.Close()
 		}

@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/testutil/require"
@@ -32,6 +33,8 @@ const (
 	// serviceDomain holds every lab host's name, and destinationDomain the names that users visit.
 	serviceDomain     = ".service.test"
 	destinationDomain = ".destination.test"
+	// hostLogName makes all scripts of a host write to its output.log.
+	hostLogName = "output"
 )
 
 // internet is a closed network with a name server and a certificate authority
@@ -52,6 +55,7 @@ type host struct {
 	*network.Host
 	internet        *internet
 	name, directory string
+	cluster         launcher.Cluster
 }
 
 func newInternet(t *testing.T) *internet {
@@ -132,6 +136,7 @@ func (i *internet) addHost(t testing.TB, config network.HostConfig) *host {
 	require.NoError(t, err)
 	h := &host{Host: added, internet: i, name: config.Name, directory: filepath.Join(i.directory, "hosts", config.Name)}
 	require.NoError(t, os.MkdirAll(h.directory, 0o755))
+	h.cluster.LogDirectory = h.directory
 	i.addName(h.getDNSName(), h.GetAddress())
 	return h
 }
@@ -177,12 +182,7 @@ func (h *host) runScript(t testing.TB, script string) string {
 
 // startScript runs a script that ends in exec until the test ends, with its output in the host's log.
 func (h *host) startScript(t testing.TB, script string) *process.Process {
-	log, err := os.OpenFile(h.getPath("output.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	require.NoError(t, err)
-	defer log.Close()
-	command := h.newCommand(context.Background(), script)
-	command.Stdout, command.Stderr = log, log
-	started, err := new(process.Group).Start(process.Entry{Name: h.name}, command, nil)
+	started, err := h.cluster.StartCommand(process.Entry{Name: hostLogName}, h.newCommand(context.Background(), script), nil)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		// Only nginx needs time to stop: a killed master would leave its workers.
@@ -198,7 +198,7 @@ func (h *host) startScript(t testing.TB, script string) *process.Process {
 	return started
 }
 
-func (h *host) readLog(t testing.TB) string { return readFile(t, h.getPath("output.log")) }
+func (h *host) readLog(t testing.TB) string { return readFile(t, h.cluster.GetLogPath(hostLogName)) }
 
 func (h *host) waitForLog(t testing.TB, expected string) {
 	t.Helper()

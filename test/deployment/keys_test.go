@@ -32,14 +32,14 @@ func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
 			lateUser.startClient(t, oldLink+" --max-matches 1")
 			lateUser.waitForOrigin(t)
 			// From here on every party has the new key, so the seized node can open no offer.
-			handOutCount := strings.Count(seized.readLog(t), "poll_handed_out")
+			assignmentCount := strings.Count(seized.readLog(t), "poll_handed_out")
 			s.startRelay(t, s.addHomeHost(t, "relay-2"), "")
 			firstRelay.Stop(0)
 			newUser := s.addHomeHost(t, "new-user")
 			newUser.startClient(t, s.readLink(t))
 			newUser.waitForOrigin(t)
 			user.waitForOrigin(t)
-			if count := strings.Count(seized.readLog(t), "poll_handed_out") - handOutCount; count > 0 {
+			if count := strings.Count(seized.readLog(t), "poll_handed_out") - assignmentCount; count > 0 {
 				t.Errorf("the revoked broker matched %d offers", count)
 			}
 			s.waitForStatus(t, "1 of 1 peers")

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
@@ -36,10 +37,7 @@ func reportStatus(ctx context.Context, running *client.Client, roleTelemetry *te
 	for ctx.Err() == nil {
 		status := running.Status()
 		if status.State == client.StateReconnecting && logged.State == client.StateConnected {
-			select {
-			case <-time.After(reconnectNoticeDelay):
-			case <-ctx.Done():
-			}
+			_ = backoff.Sleep(ctx, reconnectNoticeDelay)
 			status = running.Status()
 		}
 		roleTelemetry.SetReady(status.State == client.StateConnected || status.State == client.StateIdle)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 )
 
@@ -54,12 +55,7 @@ func watchSocket(ctx context.Context, socket *net.TCPConn, in *input, probe []by
 	if hasFIN || errors.Is(err, os.ErrDeadlineExceeded) {
 		err = nil
 	}
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return sentCount, nil
-		case <-time.After(disconnectPollInterval):
-		}
+	for err == nil && backoff.Sleep(ctx, disconnectPollInterval) == nil {
 		if hasFIN && sentCount == 0 {
 			sentCount, err = socket.Write(probe)
 		}

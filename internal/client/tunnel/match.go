@@ -115,7 +115,7 @@ func convertFailure(failure *rendezvous.Failure) *policy.Failure {
 	if failure == nil {
 		return nil
 	}
-	stage := map[rendezvous.Stage]policy.Stage{
+	stage := map[rendezvous.Stage]policy.AttemptStage{
 		rendezvous.StageSTUN: policy.StageSTUN, rendezvous.StageFront: policy.StageSignaling, rendezvous.StageBroker: policy.StageSignaling,
 		rendezvous.StageHolePunching: policy.StageHolePunching, rendezvous.StageHandshake: policy.StageHandshake,
 	}[failure.Stage]

@@ -122,11 +122,6 @@ func (d *Deployment) GetOperatorDirectory() string {
 	return filepath.Join(d.Path, OperatorDirectoryName)
 }
 
-// GetAuthorityPath returns the PEM certificate of the private authority.
-func (d *Deployment) GetAuthorityPath() string {
-	return filepath.Join(d.GetOperatorDirectory(), certificateFileName)
-}
-
 // GetConfigPath returns the config.toml of a node, or of "client", "relay" or "web".
 func (d *Deployment) GetConfigPath(name string) string {
 	return filepath.Join(d.Path, name, ConfigFileName)

@@ -24,11 +24,11 @@ func (a *analyzer) isServed(client *Node) bool {
 			lastProgress = stream.GetLastProgress()
 		}
 	}
-	isOwed := func(stream *history.Stream) bool {
+	hasPendingBytes := func(stream *history.Stream) bool {
 		isFailing := stream.Opened.IsZero() || stream.IsBroken() || max(stream.Up.LongestWait, stream.Down.LongestWait) > servedWindow
 		return isFailing && !stream.IsComplete() && stream.End.After(lastProgress) && stream.Start.Before(windowStart)
 	}
-	return !lastProgress.IsZero() && (lastProgress.After(windowStart) || !slices.ContainsFunc(streams, isOwed))
+	return !lastProgress.IsZero() && (lastProgress.After(windowStart) || !slices.ContainsFunc(streams, hasPendingBytes))
 }
 
 func getClassName(router scenario.NAT) string {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -127,10 +128,7 @@ func (g *generator) measureScenario(ctx context.Context, scenario Scenario) (Res
 
 	before, beforeErr := g.cluster.sampleUsage(ctx)
 	start, startBytes, hostMonitor := time.Now(), g.traffic.verifiedBytes.Load(), report.NewCPUMonitor()
-	select {
-	case <-time.After(g.options.Duration):
-	case <-ctx.Done():
-	}
+	_ = backoff.Sleep(ctx, g.options.Duration)
 	seconds, byteCount := time.Since(start).Seconds(), float64(g.traffic.verifiedBytes.Load()-startBytes)
 	hostReport := report.New(scenario.Name, 0)
 	hostMonitor.Stop(hostReport)

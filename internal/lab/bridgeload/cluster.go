@@ -20,7 +20,6 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/launcher"
-	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -47,7 +46,7 @@ func (c *bridgeCluster) start(ctx context.Context, options Options, bridgeCount 
 		return err
 	}
 	c.directory = generated.Manifest.Directory
-	if c.roots, err = httpserver.NewRootPool(c.directory.WebRoot); err != nil {
+	if c.roots, err = directory.NewRootPool(c.directory.WebRoot); err != nil {
 		return err
 	}
 	member, err := cluster.OpenOffline(filepath.Join(stateDirectory, spec.Bridges[bridgeCount].Name), nil)

@@ -26,7 +26,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // The supported values of Options.Name.
@@ -149,7 +149,7 @@ func waitForInterfaces(ctx context.Context) error {
 		if err != nil || !slices.ContainsFunc(interfaces, func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagRunning) == net.FlagUp }) {
 			return err
 		}
-		if !traffic.Sleep(ctx, pollInterval) {
+		if backoff.Sleep(ctx, pollInterval) != nil {
 			return context.Cause(ctx)
 		}
 	}
@@ -239,10 +239,8 @@ func (t *Tab) WaitUntil(ctx context.Context, condition string) error {
 		if isTrue {
 			return nil
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s: %w", condition, errors.Join(context.Cause(ctx), err))
+		if cause := backoff.Sleep(ctx, pollInterval); cause != nil {
+			return fmt.Errorf("wait until %s: %w", condition, errors.Join(cause, err))
 		}
 	}
 }

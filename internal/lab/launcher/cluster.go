@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,25 +67,34 @@ func (c *Cluster) GetLogPath(name string) string { return filepath.Join(c.LogDir
 
 // StartNode starts the node's process.
 func (c *Cluster) StartNode(node Node) (*process.Process, error) {
-	logFile, err := os.OpenFile(c.GetLogPath(node.Name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	if node.Binary == "" {
-		node.Binary = c.Binary
-	}
-	command := exec.Command(node.Binary, node.Arguments...)
+	command := exec.Command(cmp.Or(node.Binary, c.Binary), node.Arguments...)
 	// The user's PATHFROST_LINK must not point a node at a real deployment.
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "PATHFROST_") }), node.Environment...)
-	if command.Stdout = logFile; node.OnLine != nil {
-		command.Stdout = io.MultiWriter(logFile, &lineWriter{onLine: node.OnLine})
+	if node.OnLine != nil {
+		command.Stdout = &lineWriter{onLine: node.OnLine}
 	}
-	command.Stderr, command.WaitDelay = command.Stdout, outputTimeout
 	var prepareThread func() error
 	if node.Namespace != nil {
 		prepareThread = node.Namespace.Enter
 	}
-	child, err := c.Start(node.Entry, command, prepareThread)
+	return c.StartCommand(node.Entry, command, prepareThread)
+}
+
+// StartCommand is StartNode for a command that the caller has prepared. Both of its
+// outputs go to the log file, and to command.Stdout if that is set. prepareThread is
+// as in process.Group.Start.
+func (c *Cluster) StartCommand(entry process.Entry, command *exec.Cmd, prepareThread func() error) (*process.Process, error) {
+	logFile, err := os.OpenFile(c.GetLogPath(entry.Name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if command.Stdout == nil {
+		command.Stdout = logFile
+	} else {
+		command.Stdout = io.MultiWriter(logFile, command.Stdout)
+	}
+	command.Stderr, command.WaitDelay = command.Stdout, outputTimeout
+	child, err := c.Start(entry, command, prepareThread)
 	if err != nil {
 		return nil, errors.Join(err, logFile.Close())
 	}
@@ -110,20 +120,33 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, child *process.Process, co
 
 // WaitForURL polls url until it returns status 200, child exits or StartTimeout passes.
 func (c *Cluster) WaitForURL(ctx context.Context, child *process.Process, client *http.Client, url string) error {
+	return c.waitUntil(ctx, child, func(ctx context.Context) bool {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+		if err != nil {
+			return false
+		}
+		request.Close = true
+		response, err := client.Do(request)
+		if err != nil {
+			return false
+		}
+		_ = response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	})
+}
+
+// WaitForListener is WaitForURL for a TCP address that dial must be able to connect to.
+func (c *Cluster) WaitForListener(ctx context.Context, child *process.Process, dial func(ctx context.Context, network, address string) (net.Conn, error), address string) error {
+	return c.waitUntil(ctx, child, func(ctx context.Context) bool {
+		conn, err := dial(ctx, "tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func (c *Cluster) waitUntil(ctx context.Context, child *process.Process, isReady func(context.Context) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, StartTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
-	if err != nil {
-		return err
-	}
-	request.Close = true
-	for {
-		if response, err := client.Do(request); err == nil {
-			_ = response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
-		}
+	for !isReady(ctx) {
 		select {
 		case <-child.Done():
 			return c.DescribeExit(child)
@@ -132,6 +155,7 @@ func (c *Cluster) WaitForURL(ctx context.Context, child *process.Process, client
 		case <-time.After(readyPollInterval):
 		}
 	}
+	return nil
 }
 
 // DescribeExit returns an error with the last line that an exited child wrote.

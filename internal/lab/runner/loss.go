@@ -9,7 +9,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -169,7 +169,7 @@ func (l *lab) restartNode(n *node, delay time.Duration, onRestarted func()) {
 		group = &l.workloads
 	}
 	group.Go(func() {
-		if !traffic.Sleep(l.ctx, delay) {
+		if backoff.Sleep(l.ctx, delay) != nil {
 			return
 		}
 		n.signalGroup(syscall.SIGKILL)

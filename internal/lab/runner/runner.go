@@ -24,6 +24,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/report"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -93,7 +94,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	if err := l.startOrigin(); err != nil {
 		return nil, err
 	}
-	traffic.Sleep(l.ctx, s.Warmup)
+	_ = backoff.Sleep(l.ctx, s.Warmup)
 	monitor, startCPUSeconds := report.NewCPUMonitor(), readCPUSeconds()
 	l.play()
 
@@ -138,7 +139,7 @@ func Up(ctx context.Context, s *scenario.Scenario, options Options, onReady func
 	if _, err := l.processes.Start(entry, l.originHost.Command(ctx, "sleep", "infinity"), nil); err != nil {
 		return err
 	}
-	traffic.Sleep(ctx, s.Warmup)
+	_ = backoff.Sleep(ctx, s.Warmup)
 	if err := l.processes.WriteTable(options.StateDirectory); err != nil {
 		return err
 	}
@@ -222,7 +223,7 @@ func (l *lab) start() (err error) {
 	}
 	var launches errgroup.Group
 	for index, relay := range relays {
-		traffic.Sleep(l.ctx, l.system.getRelayStagger(len(relays))*time.Duration(min(index, 1)))
+		_ = backoff.Sleep(l.ctx, l.system.getRelayStagger(len(relays))*time.Duration(min(index, 1)))
 		launches.Go(func() error { return l.launch(relay) })
 	}
 	return launches.Wait()
@@ -293,7 +294,7 @@ func (l *lab) update(change func()) {
 // runAfter calls action after delay, unless the run ends first.
 func (l *lab) runAfter(delay time.Duration, action func()) {
 	l.background.Go(func() {
-		if traffic.Sleep(l.ctx, delay) {
+		if backoff.Sleep(l.ctx, delay) == nil {
 			action()
 		}
 	})

@@ -9,8 +9,8 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -47,10 +47,10 @@ func (l *lab) scheduleEvent(index int, event scenario.Event) {
 		group = &l.workloads
 	}
 	group.Go(func() {
-		if !isImmediate && traffic.Sleep(l.ctx, delay) {
+		if !isImmediate && backoff.Sleep(l.ctx, delay) == nil {
 			apply()
 		}
-		for event.Every.IsSet() && traffic.Sleep(l.ctx, max(minEventInterval, scenario.DrawDuration(event.Every, random, 0))) {
+		for event.Every.IsSet() && backoff.Sleep(l.ctx, max(minEventInterval, scenario.DrawDuration(event.Every, random, 0))) == nil {
 			apply()
 		}
 	})
@@ -98,7 +98,7 @@ func (l *lab) applyEvent(f fault) {
 			if index > 0 {
 				f.action = f.Action.Draw(f.random)
 			}
-			if slices.Contains(scenario.ListLossActions(), f.action) && traffic.Sleep(l.ctx, time.Until(start.Add(f.GetTargetDelay(index, len(targets))))) {
+			if slices.Contains(scenario.ListLossActions(), f.action) && backoff.Sleep(l.ctx, time.Until(start.Add(f.GetTargetDelay(index, len(targets))))) == nil {
 				l.loseNode(n, f)
 			}
 		}

@@ -11,13 +11,14 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/lab/workload"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // scheduleClient launches the client at its start time and runs its workloads.
 func (l *lab) scheduleClient(client *node) {
 	delay := scenario.DrawDuration(client.clientCohort.Start, l.newRandom("start", client.record.Name), 0)
 	l.workloads.Go(func() {
-		if traffic.Sleep(client.ctx, delay) {
+		if backoff.Sleep(client.ctx, delay) == nil {
 			l.runClient(client)
 		}
 	})

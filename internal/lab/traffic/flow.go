@@ -54,7 +54,7 @@ func (f *flow) write(writer io.Writer, buffer []byte, byteCount int) error {
 func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chunkSize int, interval time.Duration) error {
 	buffer := make([]byte, 0, chunkSize+2*payload.SignatureSize)
 	for due := time.Now(); byteCount > 0; due = due.Add(interval) {
-		if !Sleep(ctx, time.Until(due)) {
+		if backoff.Sleep(ctx, time.Until(due)) != nil {
 			return ctx.Err()
 		}
 		size := min(int64(chunkSize), byteCount)

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/payload"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // Request describes one stream. The application sends UpBytes, then the origin
@@ -46,40 +47,40 @@ func newStream(ctx context.Context, id uint64, client string, request Request) *
 	return s
 }
 
-// errorKeeper hands the error of a failed write to the reader. The kernel reports
+// errorSharingConn hands the error of a failed write to the reader. The kernel reports
 // a reset once, so after a write has consumed it, a read would see a clean EOF.
-type errorKeeper struct {
+type errorSharingConn struct {
 	*net.TCPConn
 	// writeMutex guards writeError, and is held during a write.
 	writeMutex sync.Mutex
 	writeError error
 }
 
-func (k *errorKeeper) Write(data []byte) (int, error) {
-	k.writeMutex.Lock()
-	defer k.writeMutex.Unlock()
-	size, err := k.TCPConn.Write(data)
+func (c *errorSharingConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	size, err := c.TCPConn.Write(data)
 	if errors.Is(err, syscall.ECONNRESET) {
-		k.writeError = err
+		c.writeError = err
 	}
 	return size, err
 }
 
-func (k *errorKeeper) Read(buffer []byte) (int, error) {
-	size, err := k.TCPConn.Read(buffer)
+func (c *errorSharingConn) Read(buffer []byte) (int, error) {
+	size, err := c.TCPConn.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		// Nothing is sent after the peer's EOF; the deadline ends a blocked write.
-		_ = k.SetWriteDeadline(time.Now())
-		k.writeMutex.Lock()
-		defer k.writeMutex.Unlock()
-		err = cmp.Or(k.writeError, err)
+		_ = c.SetWriteDeadline(time.Now())
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
+		err = cmp.Or(c.writeError, err)
 	}
 	return size, err
 }
 
 // exchange receives one flow on conn while send runs, and closes conn: cleanly
 // after a clean EOF, and otherwise with a reset.
-func exchange(ctx context.Context, conn *errorKeeper, incoming *flow, onProgress func(int64), send func(context.Context)) history.Ending {
+func exchange(ctx context.Context, conn *errorSharingConn, incoming *flow, onProgress func(int64), send func(context.Context)) history.Ending {
 	sendContext, stopSending := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() { send(sendContext) })
@@ -96,7 +97,7 @@ func exchange(ctx context.Context, conn *errorKeeper, incoming *flow, onProgress
 // serve is the origin's end. Send errors are ignored here and in run, because
 // the receiving side of the same socket records them.
 func (s *stream) serve(ctx context.Context, socket *net.TCPConn) {
-	conn := &errorKeeper{TCPConn: socket}
+	conn := &errorSharingConn{TCPConn: socket}
 	requestReceived := make(chan struct{})
 	var echoedBytes int64
 	onProgress := func(receivedBytes int64) {
@@ -124,7 +125,7 @@ func (s *stream) serve(ctx context.Context, socket *net.TCPConn) {
 
 // run is the application's end. It reports whether the whole reply arrived.
 func (s *stream) run(socket *net.TCPConn) bool {
-	conn := &errorKeeper{TCPConn: socket}
+	conn := &errorSharingConn{TCPConn: socket}
 	s.record.Opened = time.Now()
 	if s.request.UpBytes == 0 || s.request.IsEcho {
 		s.down.addPending(0)
@@ -151,7 +152,7 @@ func (s *stream) run(socket *net.TCPConn) bool {
 			case <-firstReply:
 			}
 			pacingStart = time.Now().Add(s.request.Interval)
-			Sleep(ctx, s.request.Interval)
+			_ = backoff.Sleep(ctx, s.request.Interval)
 		}
 		_ = s.up.send(ctx, conn, remainingBytes, s.request.ChunkSize, s.request.Interval)
 	})

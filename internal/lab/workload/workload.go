@@ -10,6 +10,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // Defaults of a workload, and what an application does after a failure.
@@ -51,7 +52,7 @@ func (r Runner) Run(ctx, startContext context.Context, workloads []scenario.Work
 		running.Go(func() {
 			random := r.NewRandom(index)
 			delay := time.Until(launched.Add(scenario.DrawDuration(workload.Start, random, 0)))
-			for completedCount := 0; (workload.Repeat || completedCount < workload.Count) && traffic.Sleep(startContext, delay); {
+			for completedCount := 0; (workload.Repeat || completedCount < workload.Count) && backoff.Sleep(startContext, delay) == nil; {
 				if delay = retryDelay; r.runTask(ctx, workload, random) {
 					completedCount, delay = completedCount+1, scenario.DrawDuration(workload.Pause, random, 0)
 				}

@@ -2,15 +2,12 @@ package httpserver
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
-
-	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // certificateReloadInterval is how soon a renewed certificate file is served.
@@ -102,6 +99,3 @@ func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	}
 	return f.certificate, nil
 }
-
-// NewRootPool is directory.NewRootPool.
-func NewRootPool(webRoot []byte) (*x509.CertPool, error) { return directory.NewRootPool(webRoot) }

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -68,10 +69,8 @@ func Answer(ctx context.Context, brokerSecret [32]byte, body []byte, observation
 	if age := time.Since(opened.Time).Abs(); age > maxRequestAge {
 		return nil, fmt.Errorf("the request's time differs from this node's clock by %s", age.Round(time.Second))
 	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(min(opened.Hold, signaling.MaxPollHold)):
+	if err := backoff.Sleep(ctx, min(opened.Hold, signaling.MaxPollHold)); err != nil {
+		return nil, err
 	}
 	plaintext, err = json.Marshal(observation)
 	return cipher.Seal(nil, plaintext, body), err

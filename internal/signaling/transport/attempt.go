@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -101,13 +102,8 @@ func (t *Transport) watchConnection(ctx context.Context, conn *connection, isCon
 	if !isConfirmed && conn.checkLiveness(t.lifetime) {
 		report(event{kind: eventConfirmed})
 	}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pingInterval):
-			conn.checkLiveness(t.lifetime)
-		}
+	for backoff.Sleep(ctx, pingInterval) == nil {
+		conn.checkLiveness(t.lifetime)
 	}
 }
 

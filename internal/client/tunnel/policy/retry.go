@@ -34,12 +34,12 @@ const (
 	resumeAttemptCount = 8
 )
 
-// Stage is the step at which an attempt failed.
-type Stage int
+// AttemptStage is the step at which an attempt failed.
+type AttemptStage int
 
-// The values of Stage, in the order of an attempt.
+// The values of AttemptStage, in the order of an attempt.
 const (
-	StageSTUN Stage = iota
+	StageSTUN AttemptStage = iota
 	// StageSignaling is a front's failure, or a broker's failure or refusal.
 	StageSignaling
 	StageHolePunching
@@ -49,7 +49,7 @@ const (
 
 // Failure is a failed attempt to get a path.
 type Failure struct {
-	Stage Stage
+	Stage AttemptStage
 	// LacksMapping is true if no STUN server answered during the attempt.
 	LacksMapping bool
 	// RetryAfter is the hint of a broker's refusal, and 0 for other failures.
