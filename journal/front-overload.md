@@ -47,7 +47,7 @@ the rest with a p99 of 0.8, 0.8 and 2.2 s.
   about 10,000 a second for each free core, the backlog returns. The broker's own epoll server would be the next step.
 - **Moving a request off a stalled node used up that node's only attempt.** If the other node then died, the reply was 502.
 
-# Second round: where requests queue, and who gets through
+# Follow-up: where requests queue, and who gets through
 
 ## Problem
 On cores of its own the front still broke P6 in one of four runs. Its core was at 100% from the surge's start, with a scheduling

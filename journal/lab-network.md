@@ -61,7 +61,7 @@ compare a figure across the two emulators; measure both products with the same l
 The first two full-size runs shared the host with other benchmarks, at 90-93% CPU. They showed stalls of 11-31 s and
 offers unanswered for over 10 s. Host load only hints at the cause, so the links now count packets delivered over 10 ms
 late: 35% in the second run, and 4% in a shorter one at 76% CPU, which broke no promise. A full run at 67% had 2.3%.
-Reports print that share, because mean load can mislead: runs at 65% with bursts from other work had 20%.
+Reports print that share, because mean load can mislead: runs at 65% with bursts from other processes had 20%.
 
 ## Check against an independent measurement
 Snowflake had been measured earlier with another emulator and another traffic generator.

@@ -88,7 +88,7 @@ bridges share four hosts of 2 cores, which were too small. The lost bridge has i
 | Offers that a relay accepted and the client did not get, after the broker was killed (P7) | 0 | 0 | **169** |
 
 All users open their new connection in the same second, with the bridges' hosts above 90% CPU, and its 110 ms hop to the destination
-is part of the figure. With idle bridges, [the lab](../docs/performance/client.md#slots-and-faults) meets the 5 s. The P7 count includes every such offer
+is part of the figure. With idle bridges, [the lab](../docs/performance/client.md#bridge-faults) meets the 5 s. The P7 count includes every such offer
 until the end of the run, whatever delayed it: none of the 169 came within 48 s of the kill.
 
 `site-loss.yaml` at a fortieth, without spares: 704 stalls, p50 0.5 s and p99 3.4 s (target 5), with no broken stream or promise.

@@ -46,7 +46,7 @@ Alternating runs on three seeds, at 60-73% host CPU, with up to 1.8% of packets 
 | `narrow-link`: share of the link; direct TCP gets 90-92% | 80% | 73, 75, 75% | 61, 57, 60% |
 
 The two slow `cold-spare` runs were not traced. They had 0.4-0.8% late packets, and the six earlier runs with change C had given 0.32-0.49 s.
-`mobile-churn` was started and abandoned, because other work had the host above its limit. Browser relays were not measured.
+`mobile-churn` was started and abandoned, because the host was above its CPU limit. Browser relays were not measured.
 
 ## What it costs
 - **Narrow links lose a fifth of their goodput.** The session cannot tell a lost packet from a lost relay, so A copies a whole

@@ -4,7 +4,10 @@
 // The package is linked into the browser relay, so it uses no sockets.
 package nat
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Class is the NAT behaviour that decides which peers a host can reach. The
 // values are part of the wire format.
@@ -44,10 +47,10 @@ func (c Class) String() string {
 	return fmt.Sprintf("Class(%d)", uint8(c))
 }
 
-// ParseClass is the inverse of String. An empty name is Unknown.
+// ParseClass is the inverse of String, and ignores letter case. An empty name is Unknown.
 func ParseClass(name string) (Class, error) {
 	for class := range Class(ClassCount) {
-		if name == class.String() || name == "" {
+		if strings.EqualFold(name, class.String()) || name == "" {
 			return class, nil
 		}
 	}

@@ -33,6 +33,9 @@ func TestParseClass(t *testing.T) {
 			t.Errorf("class is %v with error %v, expected %v", actual, err, expected)
 		}
 	}
+	if actual, err := nat.ParseClass("Port-Restricted"); actual != nat.PortRestricted || err != nil {
+		t.Errorf("a capitalized name gave %v, error %v", actual, err)
+	}
 	if _, err := nat.ParseClass("cone"); err == nil {
 		t.Error("an undefined class was accepted")
 	}

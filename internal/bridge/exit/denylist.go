@@ -58,7 +58,10 @@ func (l *DenyList) addEntry(fields []string) error {
 		l.addPrefix(prefix)
 		return nil
 	}
-	domain, err := idna.ToASCII(strings.ToLower(strings.TrimPrefix(fields[0], "*.")))
+	// The mapping is a browser's, so that a name pasted with full-width letters, separate
+	// accents or zero-width spaces equals the name that clients send.
+	profile := idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.ValidateLabels(false))
+	domain, err := profile.ToASCII(strings.TrimPrefix(fields[0], "*."))
 	domain, isValid := normalizeDomain(domain)
 	// A numeric last label is a mistyped address or port, which would deny nothing.
 	lastLabel := domain[strings.LastIndexByte(domain, '.')+1:]

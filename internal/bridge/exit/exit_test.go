@@ -131,6 +131,26 @@ func TestDenyList(t *testing.T) {
 	}
 }
 
+func TestDenyListMapsPastedNamesAsABrowserDoes(t *testing.T) {
+	for entry, expected := range map[string]string{
+		"blocked.test\u200b":       "blocked.test",
+		"block\u00aded.test":       "blocked.test",
+		"\uff42locked\u3002test":   "blocked.test",
+		"Bu\u0308cher.test":        "xn--bcher-kva.test",
+		"xn--bcher-kva.test":       "xn--bcher-kva.test",
+		"stra\u00dfe.test":         "xn--strae-oqa.test",
+		"r3---edge._service.test.": "r3---edge._service.test",
+	} {
+		if list, err := ParseDenyList(entry); err != nil || !list.containsDomain(expected) {
+			t.Errorf("%+q does not deny %s; error is %v", entry, expected, err)
+		}
+	}
+	// A direction mark is refused or ignored, depending on the Unicode version.
+	if list, err := ParseDenyList("\u200eblocked.test"); err == nil && !list.containsDomain("blocked.test") {
+		t.Error("an entry with a direction mark is accepted and denies nothing")
+	}
+}
+
 func listenLoopback(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

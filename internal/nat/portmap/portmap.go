@@ -48,7 +48,7 @@ type mapper interface {
 	deleteMapping(ctx context.Context, port uint16, granted lease) error
 }
 
-// Config configures a Keeper. Every field is required.
+// Config configures a Maintainer. Every field is required.
 type Config struct {
 	// Discovery must use the host's own network, since that is the one whose router is asked.
 	Discovery *discovery.Discoverer
@@ -58,8 +58,8 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-// Keeper holds one mapping.
-type Keeper struct {
+// Maintainer holds one mapping.
+type Maintainer struct {
 	config Config
 	// listMappers is replaced by tests, which must not reach the host's gateway.
 	listMappers    func(local netip.Addr) ([]mapper, error)
@@ -71,109 +71,109 @@ type Keeper struct {
 	lease  lease
 }
 
-// New returns a Keeper that sends nothing until Run.
-func New(config Config) *Keeper {
-	return &Keeper{config: config, listMappers: listGatewayMappers, networkChanged: make(chan struct{}, 1)}
+// New returns a Maintainer that sends nothing until Run.
+func New(config Config) *Maintainer {
+	return &Maintainer{config: config, listMappers: listGatewayMappers, networkChanged: make(chan struct{}, 1)}
 }
 
 // HandleNetworkChange renews the mapping, or asks the new router, at once.
-func (k *Keeper) HandleNetworkChange() {
+func (p *Maintainer) HandleNetworkChange() {
 	select {
-	case k.networkChanged <- struct{}{}:
+	case p.networkChanged <- struct{}{}:
 	default:
 	}
 }
 
 // Run keeps a port forwarded until ctx ends, and then removes the mapping and closes the
 // socket. End it only after the relay's last connection.
-func (k *Keeper) Run(ctx context.Context) {
+func (p *Maintainer) Run(ctx context.Context) {
 	var err error
-	if k.socket, err = k.config.Discovery.Listen(0); err != nil {
-		k.config.Logger.Debug("port_mapping_failed", "error", err.Error())
+	if p.socket, err = p.config.Discovery.Listen(0); err != nil {
+		p.config.Logger.Debug("port_mapping_failed", "error", err.Error())
 		return
 	}
-	defer k.socket.Close()
+	defer p.socket.Close()
 	for failureCount := 0; ctx.Err() == nil; {
 		var delay time.Duration
-		if err := k.updateMapping(ctx); err == nil {
-			failureCount, delay = 0, max(min(k.lease.lifetime, k.config.Lifetime)/2, minRenewalDelay)
+		if err := p.updateMapping(ctx); err == nil {
+			failureCount, delay = 0, max(min(p.lease.lifetime, p.config.Lifetime)/2, minRenewalDelay)
 		} else if ctx.Err() == nil {
-			k.config.Logger.Debug("port_mapping_failed", "error", err.Error())
-			k.setMapping(nil, lease{})
+			p.config.Logger.Debug("port_mapping_failed", "error", err.Error())
+			p.setMapping(nil, lease{})
 			delay = backoff.Exponential{Initial: minRetryDelay, Limit: maxRetryDelay}.GetDelay(failureCount)
 			failureCount++
 		}
 		select {
 		case <-time.After(delay):
-		case <-k.networkChanged:
+		case <-p.networkChanged:
 			failureCount = 0
 		case <-ctx.Done():
 		}
 	}
-	k.config.Discovery.SetForwardedPort(nil)
-	if k.mapper != nil && k.mapper.deleteMapping(context.WithoutCancel(ctx), k.socket.GetAddress().Port(), k.lease) != nil {
-		k.config.Logger.Warn("the router did not remove the forwarded port, which will expire", "port", k.lease.externalPort)
+	p.config.Discovery.SetForwardedPort(nil)
+	if p.mapper != nil && p.mapper.deleteMapping(context.WithoutCancel(ctx), p.socket.GetAddress().Port(), p.lease) != nil {
+		p.config.Logger.Warn("the router did not remove the forwarded port, which will expire", "port", p.lease.externalPort)
 	}
 }
 
 // updateMapping renews the mapping, or else looks for a router that grants one.
-func (k *Keeper) updateMapping(ctx context.Context) error {
-	port := k.socket.GetAddress().Port()
-	if k.mapper != nil && k.requestMapping(ctx, k.mapper, k.lease.externalPort) {
+func (p *Maintainer) updateMapping(ctx context.Context) error {
+	port := p.socket.GetAddress().Port()
+	if p.mapper != nil && p.requestMapping(ctx, p.mapper, p.lease.externalPort) {
 		return nil
 	}
-	local, err := k.findPrivateAddress(ctx)
+	local, err := p.findPrivateAddress(ctx)
 	if err != nil {
 		return err
 	}
-	mappers, err := k.listMappers(local)
+	mappers, err := p.listMappers(local)
 	if err != nil {
 		return err
 	}
 	for _, candidate := range mappers {
-		if ctx.Err() == nil && k.requestMapping(ctx, candidate, port) {
+		if ctx.Err() == nil && p.requestMapping(ctx, candidate, port) {
 			return nil
 		}
 	}
 	return errNoMapping
 }
 
-func (k *Keeper) requestMapping(ctx context.Context, m mapper, externalPort uint16) (isGranted bool) {
-	granted, err := m.addMapping(ctx, k.socket.GetAddress().Port(), lease{externalPort, k.config.Lifetime})
+func (p *Maintainer) requestMapping(ctx context.Context, m mapper, externalPort uint16) (isGranted bool) {
+	granted, err := m.addMapping(ctx, p.socket.GetAddress().Port(), lease{externalPort, p.config.Lifetime})
 	if err != nil || granted.externalPort == 0 || granted.lifetime == 0 {
 		return false
 	}
-	k.setMapping(m, granted)
+	p.setMapping(m, granted)
 	return true
 }
 
-func (k *Keeper) setMapping(m mapper, granted lease) {
-	isChanged := granted.externalPort != k.lease.externalPort
-	k.mapper, k.lease = m, granted
+func (p *Maintainer) setMapping(m mapper, granted lease) {
+	isChanged := granted.externalPort != p.lease.externalPort
+	p.mapper, p.lease = m, granted
 	if !isChanged {
 		return
 	}
 	if m == nil {
-		k.config.Logger.Info("the router no longer forwards a UDP port to this relay")
-		k.config.Discovery.SetForwardedPort(nil)
+		p.config.Logger.Info("the router no longer forwards a UDP port to this relay")
+		p.config.Discovery.SetForwardedPort(nil)
 	} else {
-		k.config.Logger.Info("the router forwards a UDP port to this relay", "protocol", m.getProtocol(), "port", granted.externalPort)
-		k.config.Discovery.SetForwardedPort(&discovery.ForwardedPort{Socket: k.socket, ExternalPort: granted.externalPort})
+		p.config.Logger.Info("the router forwards a UDP port to this relay", "protocol", m.getProtocol(), "port", granted.externalPort)
+		p.config.Discovery.SetForwardedPort(&discovery.ForwardedPort{Socket: p.socket, ExternalPort: granted.externalPort})
 	}
-	k.config.OnChange()
+	p.config.OnChange()
 }
 
 // findPrivateAddress fails unless a router translates this host to a public address. A
 // server, and a relay of a deployment on loopback or a private network, thus send nothing
 // to their gateway and no multicast.
-func (k *Keeper) findPrivateAddress(ctx context.Context) (netip.Addr, error) {
+func (p *Maintainer) findPrivateAddress(ctx context.Context) (netip.Addr, error) {
 	// The relay's socket would keep the router's entry for this request after the mapping.
-	socket, err := k.config.Discovery.Listen(0)
+	socket, err := p.config.Discovery.Listen(0)
 	if err != nil {
 		return netip.Addr{}, err
 	}
 	defer socket.Close()
-	addresses := k.config.Discovery.Gather(ctx, socket)
+	addresses := p.config.Discovery.Gather(ctx, socket)
 	mapped := addresses.Mapped.Addr()
 	if !addresses.IsTranslated || !mapped.Is4() || !netpolicy.IsPublic(mapped) || len(addresses.Local) == 0 || !isPrivateIPv4(addresses.Local[0].Addr()) {
 		return netip.Addr{}, errNotBehindRouter

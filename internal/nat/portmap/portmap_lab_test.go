@@ -23,15 +23,15 @@ import (
 )
 
 const (
-	// stunServerVariable is set for the child process that runs a Keeper in a lab host.
+	// stunServerVariable is set for the child process that runs a Maintainer in a lab host.
 	stunServerVariable = "PORTMAP_TEST_STUN_SERVER"
 	testLifetime       = 6 * time.Second
 	waitTimeout        = 30 * time.Second
 )
 
-// TestRunKeeperInChildProcess is the body of that child, since the libraries use the
+// TestRunMaintainerInChildProcess is the body of that child, since the libraries use the
 // namespace of their process. It runs until its standard input closes, and does nothing in the parent.
-func TestRunKeeperInChildProcess(t *testing.T) {
+func TestRunMaintainerInChildProcess(t *testing.T) {
 	server := os.Getenv(stunServerVariable)
 	if server == "" {
 		return
@@ -77,7 +77,7 @@ func TestMappingIsRenewedAndRemoved(t *testing.T) {
 				return strings.Join(rulePattern.FindAllString(string(rules), -1), ", ")
 			}
 
-			child := host.Command(t.Context(), os.Args[0], "-test.run=^TestRunKeeperInChildProcess$")
+			child := host.Command(t.Context(), os.Args[0], "-test.run=^TestRunMaintainerInChildProcess$")
 			child.Env, child.Stdout, child.Stderr = append(os.Environ(), stunServerVariable+"="+stunServer), t.Output(), t.Output()
 			stdin, err := child.StdinPipe()
 			require.NoError(t, err)

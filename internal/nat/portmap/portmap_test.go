@@ -36,20 +36,20 @@ func (r *fakeRouter) deleteMapping(context.Context, uint16, lease) error {
 	return nil
 }
 
-func (r *fakeRouter) newKeeper(discoverer *discovery.Discoverer) *Keeper {
-	keeper := New(Config{Discovery: discoverer, Lifetime: DefaultLifetime, OnChange: func() { r.changeCount.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
-	keeper.listMappers = func(netip.Addr) ([]mapper, error) { return []mapper{r}, nil }
-	return keeper
+func (r *fakeRouter) newMaintainer(discoverer *discovery.Discoverer) *Maintainer {
+	maintainer := New(Config{Discovery: discoverer, Lifetime: DefaultLifetime, OnChange: func() { r.changeCount.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
+	maintainer.listMappers = func(netip.Addr) ([]mapper, error) { return []mapper{r}, nil }
+	return maintainer
 }
 
 func TestRelayOfALoopbackDeploymentAsksNoRouter(t *testing.T) {
 	router := &fakeRouter{}
-	keeper := router.newKeeper(discovery.New(discovery.Config{GetServers: probetest.StartOnLoopback(t).ListSTUNServers}))
+	maintainer := router.newMaintainer(discovery.New(discovery.Config{GetServers: probetest.StartOnLoopback(t).ListSTUNServers}))
 	var err error
-	keeper.socket, err = keeper.config.Discovery.Listen(0)
+	maintainer.socket, err = maintainer.config.Discovery.Listen(0)
 	require.NoError(t, err)
-	defer keeper.socket.Close()
-	if err := keeper.updateMapping(t.Context()); err != errNotBehindRouter || router.addCount.Load() > 0 { //nolint:errorlint // It is not wrapped.
+	defer maintainer.socket.Close()
+	if err := maintainer.updateMapping(t.Context()); err != errNotBehindRouter || router.addCount.Load() > 0 { //nolint:errorlint // It is not wrapped.
 		t.Errorf("error is %v after %d requests, expected errNotBehindRouter and none", err, router.addCount.Load())
 	}
 }
@@ -60,7 +60,7 @@ func TestLostMappingIsGivenUpAndRegained(t *testing.T) {
 		discoverer := discovery.New(discovery.Config{Network: internet.AddHost(nat.PortRestricted), GetServers: internet.AddProbe(false).ListSTUNServers})
 		internet.Start()
 		ctx, cancel := context.WithCancel(t.Context())
-		go router.newKeeper(discoverer).Run(ctx)
+		go router.newMaintainer(discoverer).Run(ctx)
 		for index, isEnabled := range []bool{true, false, true} {
 			router.isEnabled.Store(isEnabled)
 			time.Sleep(3 * time.Minute)

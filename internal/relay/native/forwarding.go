@@ -18,7 +18,7 @@ func (r *Relay) setUpForwarding(settings Config) error {
 		r.fixedSocket = socket
 		r.discoverer.SetForwardedPort(&discovery.ForwardedPort{Socket: socket, ExternalPort: uint16(settings.UDPPort)})
 	} else if r.options.MayMapPorts && !settings.DisablePortMapping && !settings.AllowPrivateCandidates {
-		r.portKeeper = portmap.New(portmap.Config{
+		r.portMaintainer = portmap.New(portmap.Config{
 			Discovery: r.discoverer, Lifetime: portmap.DefaultLifetime, OnChange: r.HandleNetworkChange, Logger: r.options.Logger,
 		})
 	}
@@ -30,7 +30,7 @@ func (r *Relay) runForwarding(ctx context.Context) {
 	if r.fixedSocket != nil {
 		<-ctx.Done()
 		r.fixedSocket.Close()
-	} else if r.portKeeper != nil {
-		r.portKeeper.Run(ctx)
+	} else if r.portMaintainer != nil {
+		r.portMaintainer.Run(ctx)
 	}
 }

@@ -51,9 +51,9 @@ type Relay struct {
 	// ownTransport is nil if Options.Transport is set.
 	ownTransport *transport.Transport
 	changed      chan struct{}
-	// At most one of fixedSocket and portKeeper is set.
-	fixedSocket *stunsocket.Socket
-	portKeeper  *portmap.Keeper
+	// At most one of fixedSocket and portMaintainer is set.
+	fixedSocket    *stunsocket.Socket
+	portMaintainer *portmap.Maintainer
 }
 
 // New returns a Relay that does nothing until Run.
@@ -112,8 +112,8 @@ func (r *Relay) Run(ctx context.Context) {
 			if r.ownTransport != nil {
 				r.ownTransport.ResetConnections()
 			}
-			if r.portKeeper != nil {
-				r.portKeeper.HandleNetworkChange()
+			if r.portMaintainer != nil {
+				r.portMaintainer.HandleNetworkChange()
 			}
 			r.HandleNetworkChange()
 		})
