@@ -100,7 +100,9 @@ func (p *Maintainer) Run(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			p.config.Logger.Debug("port_mapping_failed", "error", err.Error())
 			p.setMapping(nil, lease{})
-			delay = backoff.Exponential{Initial: minRetryDelay, Limit: maxRetryDelay}.GetDelay(failureCount)
+			// No jitter: no other relay asks this router, and early retries would reach the long
+			// delays before a restarting router is back.
+			delay = backoff.Exponential{Initial: minRetryDelay, Limit: maxRetryDelay}.GetDelayWithJitter(failureCount, 0)
 			failureCount++
 		}
 		select {
