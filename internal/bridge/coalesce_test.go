@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"io"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,6 +60,30 @@ func TestSteadyFlowWaitsUntilTheClientSends(t *testing.T) {
 			t.Errorf("after a byte from the client, reads waited %v and %v", interrupted, next)
 		}
 	})
+}
+
+// The detector starts in its steady state, so the wait happens however busy the host is.
+func TestOneByteWakesTheReaderAfterACoalescingWait(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	origin, err := listener.Accept()
+	require.NoError(t, err)
+	defer origin.Close()
+
+	stream := newCoalescingStream(oneByteStream{}, socket)
+	stream.detector = flowDetector{periodStart: time.Now().Add(time.Hour), isSteady: true}
+	if stream.WaitToRead(600); stream.timer == nil {
+		t.Fatal("a steady flow did not wait")
+	}
+	// The low-water mark affects only a read that is already blocked.
+	time.AfterFunc(coalesceInterval, func() { _, _ = origin.Write([]byte{1}) })
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(waitTimeout)))
+	_, err = socket.Read(make([]byte, 1))
+	require.NoError(t, err)
 }
 
 // A low-water mark left on the socket would hold back the last bytes for ever.
