@@ -51,7 +51,7 @@ func (b *blockBuffer) writeAt(data []byte, offset wire.Offset, isBlocking bool) 
 }
 
 func (b *blockBuffer) chargeBlock(isBlocking bool) bool {
-	if b.budget.hasRoom() && b.budget.charge(blockSize, false) {
+	if b.budget.hasCapacity() && b.budget.charge(blockSize, false) {
 		return true
 	}
 	if !isBlocking || b.hasReserve || b.budget.reserveCount >= maxReserveBlocks || !b.budget.charge(blockSize, b.budget.reserveCount < guaranteedBlocks) {

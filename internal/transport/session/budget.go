@@ -49,9 +49,9 @@ type sessionBudget struct {
 	reserveCount int
 }
 
-// getGrowthRoom returns how much more the session may buffer, of its own limit of
+// getGrowthAllowance returns how much more the session may buffer, of its own limit of
 // sessionBytes in each direction.
-func (b *sessionBudget) getGrowthRoom(sessionBytes int) int {
+func (b *sessionBudget) getGrowthAllowance(sessionBytes int) int {
 	limit := int64(sessionBytes)
 	if b.isContended() {
 		limit = min(limit, b.node.GetShareBytes())
@@ -68,8 +68,8 @@ func (b *sessionBudget) isOverShare() bool {
 	return b.isContended() && b.usedBytes > b.node.GetShareBytes()
 }
 
-// hasRoom reports whether the session may take another stream or block.
-func (b *sessionBudget) hasRoom() bool {
+// hasCapacity reports whether the session may take another stream or block.
+func (b *sessionBudget) hasCapacity() bool {
 	return b.node == nil || !b.node.IsShort() || (b.usedBytes < b.node.GetShareBytes() && b.node.UsedBytes() < b.node.limitBytes)
 }
 

@@ -65,7 +65,7 @@ func (s *streamState) getDatagrams() *datagramQueues {
 // chargeDatagram reports whether a queue that holds queuedBytes may take size more.
 func (e *engine) chargeDatagram(queuedBytes, size int) bool {
 	size += datagramOverhead
-	if queuedBytes+size > maxFlowDatagramBytes || e.datagramBytes+size > maxSessionDatagramBytes || !e.budget.hasRoom() || !e.budget.charge(size, false) {
+	if queuedBytes+size > maxFlowDatagramBytes || e.datagramBytes+size > maxSessionDatagramBytes || !e.budget.hasCapacity() || !e.budget.charge(size, false) {
 		return false
 	}
 	e.datagramBytes += size
@@ -117,7 +117,7 @@ func (e *engine) appendDatagramFrame(stream *streamState) int {
 	frame := wire.Frame{
 		Type: wire.TypeDatagram, Flags: e.getBacklogFlags(), Stream: stream.id, Offset: queues.sentOffset, Value: queues.sentCount, Length: len(rest),
 	}
-	if frame.Fit(e.output.getRoom()); frame.Length == len(rest) {
+	if frame.Fit(e.output.getFreeBytes()); frame.Length == len(rest) {
 		frame.Flags |= wire.FlagFIN
 		e.popUnsentDatagram(queues)
 	} else {

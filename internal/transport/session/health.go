@@ -53,9 +53,9 @@ const (
 type liveness struct {
 	health            health
 	lateAt, suspectAt monotime.Time
-	// progressAt is the last acknowledgement of a packet, and heardAt the last packet
+	// progressAt is the last acknowledgement of a packet, and lastPacketAt the last packet
 	// from a peer that was not itself waiting for a reply.
-	progressAt, heardAt monotime.Time
+	progressAt, lastPacketAt monotime.Time
 	// retryAt is the next probe of a path that has not replied.
 	retryAt monotime.Time
 	// unprovenSize is the largest packet that went missing, from unprovenAt on, with none as
@@ -230,15 +230,15 @@ func (e *engine) getProbeTime(path *pathState) monotime.Time {
 		// One path is enough to show that an idle session is connected.
 		limit *= 2
 	}
-	interval := min(max(activeProbeInterval, path.heardAt.Sub(e.activeAt)), limit)
-	if path.heardAt.Sub(path.dataReceivedAt) < streamingProbeInterval && !e.isPeerOverloaded {
+	interval := min(max(activeProbeInterval, path.lastPacketAt.Sub(e.activeAt)), limit)
+	if path.lastPacketAt.Sub(path.dataReceivedAt) < streamingProbeInterval && !e.isPeerOverloaded {
 		interval = min(interval, max(streamingProbeInterval, 3*path.dataInterval))
 	}
 	if !e.isClient {
 		// The client's probes normally arrive first, which halves the idle cost.
 		interval += interval/8 + path.rtt.Smoothed + path.rtt.GetMargin(maxLateMargin)
 	}
-	return path.heardAt.Add(interval)
+	return path.lastPacketAt.Add(interval)
 }
 
 // sendProbe sends path's probes if they are due, and returns the time of the next one.

@@ -62,8 +62,8 @@ type packetBuilder struct {
 
 func (b *packetBuilder) getSize() int { return len(b.buffer) - b.start }
 
-// getRoom returns the free bytes, or zero if they may not hold another frame.
-func (b *packetBuilder) getRoom() int {
+// getFreeBytes returns the free bytes, or zero if they may not hold another frame.
+func (b *packetBuilder) getFreeBytes() int {
 	if room := b.sizeLimit - b.getSize(); room > wire.MaxHeaderSize {
 		return room
 	}

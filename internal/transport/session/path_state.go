@@ -87,7 +87,7 @@ func (e *engine) addPath(writer PacketWriter, options PathOptions) (*pathState, 
 	}
 	path := &pathState{
 		writer: writer, id: wire.PathID(options.ID), addedAt: e.now, rtt: recovery.NewRTT(rtt), controller: congestion.New(window, rtt),
-		handshake: handshake{needsHello: true}, liveness: liveness{progressAt: e.now, heardAt: e.now},
+		handshake: handshake{needsHello: true}, liveness: liveness{progressAt: e.now, lastPacketAt: e.now},
 		sizeProbe: sizeProbe{packetSize: options.MinPacketSize, minSize: options.MinPacketSize, maxSize: options.MaxPacketSize},
 		lossAt:    monotime.Never, retireAt: monotime.Never,
 		dataSentAt: monotime.LongAgo, dataReceivedAt: monotime.LongAgo, dataInterval: activeProbeInterval, sharingScore: 1,

@@ -15,8 +15,8 @@ const (
 	minAckBytes, maxAckBytes = 4 << 10, 64 << 10
 )
 
-// errNoRoom leaves a packet unacknowledged, so that the peer sends its frames again.
-var errNoRoom = errors.New("no room to store the frame")
+// errNoBufferSpace leaves a packet unacknowledged, so that the peer sends its frames again.
+var errNoBufferSpace = errors.New("no room to store the frame")
 
 // receive processes a packet from path. A protocol violation ends the session:
 // the packet is authenticated, so only the peer can have caused it.
@@ -28,7 +28,7 @@ func (e *engine) receive(path *pathState, packet Packet) {
 	path.receivedBytes += uint64(size)
 	path.receiveMeter.Add(e.now, size)
 	e.counters.FrameBytesReceived += uint64(size)
-	heardAt, ackCount := e.now, 0
+	lastPacketAt, ackCount := e.now, 0
 	isStored, requiresAck, ackDelay := true, false, path.rtt.GetAckDelay()
 	for e.parser.Reset(packet.Payload); e.parser.Next(); {
 		frame := &e.parser.Frame
@@ -49,9 +49,9 @@ func (e *engine) receive(path *pathState, packet Packet) {
 		}
 		if frame.Type == wire.TypePing && frame.Flags&wire.FlagRetry != 0 {
 			// The peer does not hear this endpoint, which must find that out too.
-			heardAt = path.heardAt
+			lastPacketAt = path.lastPacketAt
 		}
-		if err := e.handleFrame(path, frame, size); errors.Is(err, errNoRoom) {
+		if err := e.handleFrame(path, frame, size); errors.Is(err, errNoBufferSpace) {
 			isStored = false
 		} else if err != nil {
 			e.fail(err)
@@ -60,7 +60,7 @@ func (e *engine) receive(path *pathState, packet Packet) {
 	if err := e.parser.Err(); err != nil {
 		e.fail(fmt.Errorf("%w: %w", ErrProtocol, err))
 	}
-	path.heardAt = heardAt
+	path.lastPacketAt = lastPacketAt
 	if !isStored {
 		return
 	}

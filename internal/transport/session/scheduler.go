@@ -77,7 +77,7 @@ func (e *engine) selectPath(best *pathState, isUrgent bool) (selected *pathState
 		return best, retryAt
 	}
 	for _, path := range e.paths {
-		if path == best || path.getRank() != best.getRank() || !e.allowsStreamFrames(path) || !e.isWorthUsing(path) {
+		if path == best || path.getRank() != best.getRank() || !e.allowsStreamFrames(path) || !e.shortensDelivery(path) {
 			continue
 		}
 		if sendAt := e.getSendTime(path, isUrgent); sendAt > e.now {
@@ -89,9 +89,9 @@ func (e *engine) selectPath(best *pathState, isUrgent bool) (selected *pathState
 	return selected, retryAt
 }
 
-// isWorthUsing reports whether a packet on path would arrive before the faster paths
+// shortensDelivery reports whether a packet on path would arrive before the faster paths
 // have delivered all that is waiting.
-func (e *engine) isWorthUsing(path *pathState) bool {
+func (e *engine) shortensDelivery(path *pathState) bool {
 	var earlierBytes float64
 	for _, other := range e.paths {
 		if lead := e.getBiasedRTT(path) - e.getBiasedRTT(other); lead > 0 && other.getRank() == path.getRank() {
@@ -184,10 +184,10 @@ func (e *engine) getNextClass() sendClass {
 // appendQueuedFrames fills the current packet with control frames, and with the data of
 // streams down to lowestClass.
 func (e *engine) appendQueuedFrames(path *pathState, lowestClass sendClass) {
-	for e.controlFrames.Len() > 0 && e.output.getRoom() > 0 {
+	for e.controlFrames.Len() > 0 && e.output.getFreeBytes() > 0 {
 		e.output.appendReliable(e.controlFrames.Pop(), nil)
 	}
-	for e.output.getRoom() > 0 {
+	for e.output.getFreeBytes() > 0 {
 		stream := e.sendQueue.getNext(lowestClass)
 		if stream == nil {
 			return

@@ -51,7 +51,7 @@ func (e *engine) handleData(stream *streamState, frame *wire.Frame, payload []by
 	}
 	if !isStored {
 		e.pauseStream(stream)
-		return errNoRoom
+		return errNoBufferSpace
 	}
 	if stream.received.Prefix == oldPrefix {
 		e.updateWindow(stream)
@@ -155,7 +155,7 @@ func (e *engine) consumeData(stream *streamState, end wire.Offset) {
 // half of the room that its session has left.
 func (e *engine) updateWindow(stream *streamState) {
 	isReaderWaiting := stream.readOffset == stream.received.Prefix || !stream.isOpen
-	if stream.isFullyReceived() || (stream.isPaused && !isReaderWaiting && !e.budget.hasRoom()) {
+	if stream.isFullyReceived() || (stream.isPaused && !isReaderWaiting && !e.budget.hasCapacity()) {
 		return
 	}
 	window := InitialWindow
@@ -166,8 +166,8 @@ func (e *engine) updateWindow(stream *streamState) {
 			// The reader waits for a retransmission, which must not idle the paths.
 			growth = max(growth, 2*buffered)
 		}
-		window += min(growth, e.limits.StreamBufferBytes-InitialWindow, (e.budget.getGrowthRoom(e.limits.SessionBufferBytes)+buffered)/2)
-		if !e.budget.hasRoom() {
+		window += min(growth, e.limits.StreamBufferBytes-InitialWindow, (e.budget.getGrowthAllowance(e.limits.SessionBufferBytes)+buffered)/2)
+		if !e.budget.hasCapacity() {
 			window = pausedWindow
 		}
 	}

@@ -11,8 +11,8 @@ const (
 	// backlogDuration of unsent data is buffered, so that the scheduler can tell
 	// whether a path with a long RTT would finish before the others.
 	backlogDuration = 300 * time.Millisecond
-	// minWriteRoom is the free buffer space that wakes a blocked writer.
-	minWriteRoom = 8 << 10
+	// minWritableBytes is the free buffer space that wakes a blocked writer.
+	minWritableBytes = 8 << 10
 	// minBacklog is the unsent data that a stream may buffer at any rate.
 	minBacklog = 32 << 10
 )
@@ -60,8 +60,8 @@ func (e *engine) write(stream *streamState, data []byte) (int, error) {
 	if err := stream.getWriteError(); err != nil {
 		return 0, err
 	}
-	size := min(len(data), e.getWriteRoom(stream))
-	if size < min(len(data), minWriteRoom) {
+	size := min(len(data), e.getWritableBytes(stream))
+	if size < min(len(data), minWritableBytes) {
 		size = 0
 	}
 	size = e.appendData(stream, data[:size], stream.isDrained())
@@ -85,9 +85,9 @@ func (e *engine) appendData(stream *streamState, data []byte, isBlocking bool) i
 	return size
 }
 
-// getWriteRoom returns how much more stream may buffer. It takes only what the peer has
+// getWritableBytes returns how much more stream may buffer. It takes only what the peer has
 // granted and the paths will soon carry, so a stream with a blocked reader holds one block.
-func (e *engine) getWriteRoom(stream *streamState) int {
+func (e *engine) getWritableBytes(stream *streamState) int {
 	rate := 0.0
 	for _, path := range e.paths {
 		rate += path.controller.GetRate()
@@ -99,14 +99,14 @@ func (e *engine) getWriteRoom(stream *streamState) int {
 	buffered := stream.getUnacknowledgedSize()
 	return max(0, min(
 		backlogLimit-int(stream.writeOffset-stream.sentOffset),
-		int(stream.sendLimit+minWriteRoom)-int(stream.writeOffset),
+		int(stream.sendLimit+minWritableBytes)-int(stream.writeOffset),
 		e.limits.StreamBufferBytes-buffered,
-		max(e.budget.getGrowthRoom(e.limits.SessionBufferBytes), InitialWindow-buffered),
+		max(e.budget.getGrowthAllowance(e.limits.SessionBufferBytes), InitialWindow-buffered),
 	))
 }
 
 func (e *engine) wakeWriter(stream *streamState) {
-	if stream.isWriterWaiting && !stream.isFINWritten && e.getWriteRoom(stream) >= minWriteRoom {
+	if stream.isWriterWaiting && !stream.isFINWritten && e.getWritableBytes(stream) >= minWritableBytes {
 		stream.isWriterWaiting = false
 		e.notify(stream)
 	}
@@ -177,7 +177,7 @@ func (e *engine) appendDataFrame(stream *streamState, interval container.Range[w
 		Type: wire.TypeData, Flags: e.getBacklogFlags(), Stream: stream.id,
 		Offset: interval.Start, Length: int(min(interval.End, stream.writeOffset) - interval.Start),
 	}
-	if frame.Fit(e.output.getRoom()); frame.GetEnd() == stream.writeOffset && interval.End > stream.writeOffset {
+	if frame.Fit(e.output.getFreeBytes()); frame.GetEnd() == stream.writeOffset && interval.End > stream.writeOffset {
 		frame.Flags |= wire.FlagFIN
 	}
 	e.output.appendReliable(frame, stream)

@@ -105,7 +105,7 @@ func (e *engine) notify(stream *streamState) {
 }
 
 func (e *engine) allowsStream() bool {
-	return len(e.streams) < e.limits.MaxStreams && e.budget.hasRoom()
+	return len(e.streams) < e.limits.MaxStreams && e.budget.hasCapacity()
 }
 
 func (e *engine) addStream(id wire.StreamID) *streamState {
