@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// drainTimeout bounds the delivery of buffered bytes before a reset, as in the proxy.
-	drainTimeout      = 5 * time.Second
 	drainPollInterval = 10 * time.Millisecond
 	// uploadBufferSize is held by each connection, so it is small.
 	uploadBufferSize = 8 << 10
@@ -33,7 +30,8 @@ type tunnelConn interface {
 	Reset(code session.Code)
 }
 
-// localConn is an application's connection, as the user-space stack sees it.
+// localConn is an application's connection, as the user-space stack sees it. It implements
+// splice.Socket.
 type localConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
@@ -73,74 +71,40 @@ func (s *server) serveTCP(request *tcp.ForwarderRequest) {
 		remote.Reset(session.CodeAborted)
 		return
 	}
-	spliceConnection(s.ctx, local, remote)
+	resetStream := func() { remote.Reset(session.CodeAborted) }
+	defer context.AfterFunc(s.ctx, func() {
+		local.Abort()
+		resetStream()
+	})()
+	_ = splice.RunSocket(local, remote, resetStream)
 }
 
-// spliceConnection passes a FIN on as a FIN, and every other ending as a reset that
-// follows the buffered bytes.
-func spliceConnection(ctx context.Context, local *localConn, remote tunnelConn) {
-	resetBoth := sync.OnceFunc(func() {
-		local.endpoint.Abort()
-		remote.Reset(session.CodeAborted)
-	})
-	defer context.AfterFunc(ctx, resetBoth)()
-	finished, markFinished := context.WithCancel(ctx)
-	defer markFinished()
-	// After a failure, an end that does not read must not hold up the reset.
-	startDrainTimeout := sync.OnceFunc(func() {
-		go func() {
-			if backoff.Sleep(finished, drainTimeout) == nil {
-				resetBoth()
-			}
-		}()
-	})
-	stopWatching := context.AfterFunc(remote.Context(), startDrainTimeout)
-
-	var upload sync.WaitGroup
-	var uploadErr error
-	upload.Go(func() {
-		// A failure of remote is left to the download, which has its unread bytes.
-		if uploadErr = copyToTunnel(remote, local); uploadErr != nil && remote.Context().Err() == nil {
-			startDrainTimeout()
-			_ = remote.Drain(ctx)
-			resetBoth()
-		}
-	})
-	_, downloadErr := io.Copy(local, remote)
-	if downloadErr == nil {
-		downloadErr = local.CloseWrite()
-	}
-	if downloadErr == nil {
-		upload.Wait()
-	}
-	if downloadErr != nil || uploadErr != nil {
-		startDrainTimeout()
-		local.waitUntilAcknowledged(ctx)
-		local.endpoint.Abort()
-		upload.Wait()
-		_ = remote.Drain(ctx)
-		resetBoth()
-	}
-	stopWatching()
-	_ = remote.Close()
-	_ = local.Close()
-}
-
-func copyToTunnel(remote tunnelConn, local *localConn) error {
-	if _, err := io.CopyBuffer(remote, local, make([]byte, uploadBufferSize)); err != nil {
+func (c *localConn) CopyTo(destination splice.PacedWriter) error {
+	if _, err := io.CopyBuffer(destination, c.TCPConn, make([]byte, uploadBufferSize)); err != nil {
 		return err
 	}
 	// The stack reports a reset to one call only. If that was a write, reads return io.EOF.
-	if tcp.EndpointState(local.endpoint.State()) == tcp.StateError {
+	if tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
 		return errApplicationReset
 	}
-	return remote.CloseWrite()
+	return nil
 }
 
-// waitUntilAcknowledged also returns when the connection is reset. With a send buffer
+// CountQueuedBytes is unknown, because the stack does not report it.
+func (c *localConn) CountQueuedBytes() int { return 0 }
+
+// WaitUntilSent also returns when the connection is reset. With a send buffer
 // of one byte, only an empty one is writable.
-func (c *localConn) waitUntilAcknowledged(ctx context.Context) {
+func (c *localConn) WaitUntilSent(ctx context.Context) bool {
 	c.endpoint.SocketOptions().SetSendBufferSize(1, false)
-	for c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents == 0 && backoff.Sleep(ctx, drainPollInterval) == nil {
+	for c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents == 0 {
+		if backoff.Sleep(ctx, drainPollInterval) != nil {
+			return false
+		}
 	}
+	return true
 }
+
+func (c *localConn) CloseCleanly() error { return c.Close() }
+
+func (c *localConn) Abort() { c.endpoint.Abort() }

@@ -16,7 +16,7 @@ import (
 )
 
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
-func copyFromSocket(destination streamWriter, socket *net.TCPConn) error {
+func copyFromSocket(destination PacedWriter, socket *net.TCPConn) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		return err

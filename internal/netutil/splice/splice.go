@@ -6,7 +6,6 @@ package splice
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -38,6 +37,30 @@ type Stream interface {
 	Context() context.Context
 }
 
+// Socket is the application's or the destination's TCP connection, in the kernel or in a
+// user-space stack.
+type Socket interface {
+	io.Writer
+	CloseWrite() error
+	SetDeadline(deadline time.Time) error
+	SetReadDeadline(deadline time.Time) error
+	// CopyTo copies until a FIN, and returns an error after any other ending.
+	CopyTo(destination PacedWriter) error
+	// CountQueuedBytes returns the written bytes that are not acknowledged, or 0 if unknown.
+	CountQueuedBytes() int
+	// WaitUntilSent waits until there are none, and returns false if ctx ends first.
+	WaitUntilSent(ctx context.Context) bool
+	// CloseCleanly closes with a FIN after the queued bytes, and Abort with a reset.
+	CloseCleanly() error
+	Abort()
+}
+
+// PacedWriter takes what a Socket reads.
+type PacedWriter interface {
+	io.Writer
+	ReadPacer
+}
+
 // ReadPacer is optionally implemented by a Stream.
 type ReadPacer interface {
 	// WaitToRead is called between reads of the socket, while no buffer is held.
@@ -46,20 +69,17 @@ type ReadPacer interface {
 
 var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// ResetOnClose makes closing socket, also by the death of this process, send a
-// reset. Call it as soon as the socket exists; Run undoes it after a clean end.
-func ResetOnClose(socket *net.TCPConn) error { return socket.SetLinger(0) }
-
-// CloseCleanly closes socket with a FIN after its queued bytes.
-func CloseCleanly(socket *net.TCPConn) error {
-	return errors.Join(socket.SetLinger(-1), socket.Close())
-}
-
 // Run copies in both directions until both have ended, then closes socket and
 // stream. It returns nil after a FIN in each direction. Otherwise it delivers what
 // is buffered, calls resetStream, resets socket unless it was sent a FIN, and returns
 // the first error, whose text may contain addresses and must not be logged.
 func Run(socket *net.TCPConn, stream Stream, resetStream func()) error {
+	_ = ResetOnClose(socket) // It fails only on a closed socket, as the first read then does.
+	return RunSocket(&kernelSocket{TCPConn: socket}, stream, resetStream)
+}
+
+// RunSocket is Run for any Socket.
+func RunSocket(socket Socket, stream Stream, resetStream func()) error {
 	return runSplicer(&splicer{socket: socket, stream: stream, resetStream: sync.OnceFunc(resetStream), stallTimeout: stallTimeout})
 }
 
@@ -67,9 +87,6 @@ func runSplicer(s *splicer) error {
 	socket, stream := s.socket, s.stream
 	s.drainContext, s.endDrain = context.WithCancel(context.Background())
 	defer s.endDrain()
-	if err := ResetOnClose(socket); err != nil {
-		s.fail(err)
-	}
 	stopWatching := context.AfterFunc(stream.Context(), func() { s.failStream(context.Cause(stream.Context())) })
 
 	var uploadErr error
@@ -81,21 +98,21 @@ func runSplicer(s *splicer) error {
 
 	if uploadErr == nil && downloadErr == nil {
 		_ = stream.Close()
-		return CloseCleanly(socket)
+		return socket.CloseCleanly()
 	}
 	s.drainAndResetStream()
 	// A reset would make some systems discard what the reader has not yet taken. After a
 	// FIN its next write causes one anyway.
-	if isSent := waitUntilSent(s.drainContext, socket); isSent && downloadErr == nil {
-		_ = CloseCleanly(socket)
+	if isSent := socket.WaitUntilSent(s.drainContext); isSent && downloadErr == nil {
+		_ = socket.CloseCleanly()
 	} else {
-		_ = socket.Close()
+		socket.Abort()
 	}
 	return *s.firstErr.Load()
 }
 
 type splicer struct {
-	socket       *net.TCPConn
+	socket       Socket
 	stream       Stream
 	resetStream  func()
 	stallTimeout time.Duration
@@ -103,9 +120,8 @@ type splicer struct {
 	drainContext context.Context
 	endDrain     context.CancelFunc
 
-	// writeMutex is held during a socket write and guards writeErr.
-	writeMutex sync.Mutex
-	writeErr   error
+	// hasWriteFailed belongs to the goroutine that writes to the socket.
+	hasWriteFailed bool
 
 	// copyCount counts the writes in both directions.
 	copyCount atomic.Int64
@@ -121,7 +137,7 @@ func (s *splicer) fail(err error) {
 
 func (s *splicer) watchProgress() {
 	// A blocked write returns only after much of the send queue has drained.
-	getProgress := func() [2]int64 { return [2]int64{s.copyCount.Load(), int64(countQueuedBytes(s.socket))} }
+	getProgress := func() [2]int64 { return [2]int64{s.copyCount.Load(), int64(s.socket.CountQueuedBytes())} }
 	var previous [2]int64
 	for stalledCount := 0; stalledCount < stallCheckCount; stalledCount++ {
 		if backoff.Sleep(s.drainContext, s.stallTimeout/stallCheckCount) != nil {
@@ -148,10 +164,7 @@ func (s *splicer) drainAndResetStream() {
 }
 
 func (s *splicer) copyToStream() error {
-	err := copyFromSocket(streamWriter{s}, s.socket)
-	if err == nil {
-		err = s.getConsumedReset()
-	}
+	err := s.socket.CopyTo(streamWriter{s})
 	if err == nil {
 		err = s.stream.CloseWrite()
 	}
@@ -165,26 +178,11 @@ func (s *splicer) copyToStream() error {
 	return err
 }
 
-// getConsumedReset tells a FIN from a reset after a read returned EOF. The kernel
-// reports a reset to one system call only; if that was a write, reads return EOF.
-func (s *splicer) getConsumedReset() error {
-	if isConnected(s.socket) {
-		return nil
-	}
-	// A write on a disconnected socket does not block, so neither does this.
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if isResetBeforeFIN(s.writeErr) {
-		return s.writeErr
-	}
-	return nil
-}
-
 func (s *splicer) copyToSocket() error {
 	_, err := io.Copy(s, s.stream)
 	if err == nil {
 		err = s.socket.CloseWrite()
-	} else if s.writeErr == nil {
+	} else if !s.hasWriteFailed {
 		s.failStream(err)
 	}
 	if err != nil {
@@ -194,12 +192,10 @@ func (s *splicer) copyToSocket() error {
 	return err
 }
 
-// Write writes to the socket and records a failure for getConsumedReset.
+// Write writes to the socket and records the progress.
 func (s *splicer) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	count, err := s.socket.Write(data)
-	s.writeErr = err
+	s.hasWriteFailed = err != nil
 	s.copyCount.Add(1)
 	return count, err
 }

@@ -65,7 +65,8 @@ func startSplice(t *testing.T) (*net.TCPConn, *fakeStream, <-chan error) {
 	stream.farReader, stream.PipeWriter = io.Pipe()
 	result := make(chan error, 1)
 	go func() {
-		result <- runSplicer(&splicer{socket: socket, stream: stream, resetStream: stream.reset, stallTimeout: testStallTimeout})
+		_ = ResetOnClose(socket)
+		result <- runSplicer(&splicer{socket: &kernelSocket{TCPConn: socket}, stream: stream, resetStream: stream.reset, stallTimeout: testStallTimeout})
 	}()
 	return application, stream, result
 }
