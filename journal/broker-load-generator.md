@@ -79,3 +79,78 @@ The generator had its own copy of the client's and the relay's logic. It now dri
 | Median match latency of 2.3 s and 110,000 setup timeouts, with the generator at 0.65 cores | A convoy at its one mutex: each turn waited for the scheduler of a busy host | One executor that runs queued functions: 0.15 s and 393 |
 | The policy asks to observe each session every second, or every 100 ms | Nothing changes between a model's events | Those ticks are stretched to 15 s and 400 ms; hints are kept exactly |
 | A surge ran 22 s late and broke 2,651 sessions | 800,000 policies in one executor | `generators: 4` puts the surge in three further processes |
+
+## Figures of the broker before the split
+
+These were the manual's figures for commit 1930bb9, with the generator's own copy of the policies, 10% open relays and 18% symmetric
+clients. *Idle* gave each node 4 of 32 cores; *shared* ran everything on 9 cores of a busy machine.
+
+### Scenarios
+
+Each name is a file in `lab/scenarios/`, at full size. Lists give every run.
+
+| Scenario | Figure | Target | Measured | Machine, CPU load |
+|---|---|---|---|---|
+| `broker-steady` | The broker's share of match latency, p99 | 10 ms | under 3 ms in two runs; 2 ms on two nodes | shared, 45% |
+| | The same as the generator sees it | 10 ms | 6.2, 7.3 ms; 5.2, 4.7 ms on two nodes | |
+| | Memory of a node | | 100 MiB | |
+| `site-loss` | Asking to a live relay's answer, p99 | 2.5 s | 0.49, 0.48, 0.49 s; symmetric clients 0.8 s | shared, 78% |
+| `site-loss-node-kill` | The same | 4 s | 1.7, 0.47, 0.46 s; symmetric clients 3.4, 0.8, 0.8 s | idle, 29% |
+| | | | 1.3 s | shared, 81% |
+| `surge`, cut to 92 s | Offers a second | | 24,000 | idle, 51% |
+| | Offers with neither a match nor a hint | 0 | 0 | |
+| | Refusal p99 at the broker | 50 ms | under 15, 15, 7 ms | |
+| | The same as the generator sees it | 50 ms | 21, 20, 11 ms | |
+| | Longest resume | 60 s | 1.8, 2.1, 2.4 s | |
+| | Matches a second once the pool is full; memory of a node | | 610; 207 MiB | |
+| `surge`, whole, one run | Refusal p99 at the broker: in the surge; after it | 50 ms | **252**; 20 ms. The generator ran up to 2.6 s late in the surge | idle, 34% |
+| | Longest resume; missed windows | 60 s; 0 | 10.7 s; 0 | |
+| `broker-scarce-open` (2% open) | Clients served | | all open and port-restricted, 31% of symmetric | shared, 49% |
+| | Resume p99, port-restricted | 2.5 s | 0.46 s | |
+| `broker-faults` | Resume p99: kill, 45 s pause, partitions | | at most 0.6, 0.6, 1.9 s | shared, 35% |
+| | Stale polls handed out | 0 | 0 of about 7,000 a run | |
+| | Share of matches for one host with 5,000 relays | its prefix's | 2 matches in 37,000 | |
+| `broker-faults-overload` | Answered offers lost when shedding nodes are killed | 0 | 0, 0, 0 | shared, 66%; 1 core a node |
+
+No run in the table broke P4 to P7, gave a wrong answer or cancelled a delivered one. `broker-faults` ran three times, without its
+clock jumps, which need a machine for each node. P7 depends on timeouts: a host that stalls every process for over 3.5 s breaks it.
+
+`site-loss` has little margin. Open relays carry twice the load of others, so the 8,000 most loaded include about 2,060 of the
+6,000 open ones, and about 700 open slots are left over. With 2,250 lost, some symmetric clients have no slot and the p99 is missed.
+`open_slot_deficit` in the report counts them, and `servable_resume_time` omits them.
+
+`broker_latency` and `refusal_latency` are the upper bounds of buckets in the nodes' histograms, which start when a node reads the
+request. The `observed_` figures add socket buffers, the network and the generator's own queueing. The files limit both.
+
+### Beside Snowflake's broker
+
+In `broker-compare`, Snowflake v2.15.4 and Pathfrost run alternately on the same 4 pinned cores of the shared machine, over HTTP/1.1
+keep-alive, with 15,000 polls held. Both saturate their cores; the generator uses up to 4.1 of its 5.
+
+| | Pathfrost | Snowflake | Ratio by pair | Target |
+|---|---|---|---|---|
+| Highest matches a second | 18,400, 21,800, 20,800 | 9,200, 9,500, 10,000 | 1.99, 2.30, 2.09 | 2 |
+| CPU per match at that rate (µs) | 212, 181, 187 | 431, 419, 399 | | |
+| Memory per held poll (KiB) | 2.3, 2.3, 2.4 | 44, 41, 44 | 0.06 | 0.5 |
+
+The ratio of the medians is 2.2. The scenario divides Pathfrost's worst run by Snowflake's best, which gives **1.84 and fails its
+limit**. X25519, HPKE's key schedule and the kernel's TCP are half of Pathfrost's time. Memory is the peak growth of the resident
+set across a round of repeated polls.
+
+### On several machines
+
+These figures are from virtual machines with 4 cores a node, whose network runs in user space and takes up to 1.4 of them. They
+were measured with a broker that made about 40% fewer matches a second on one machine than the current one.
+
+| Scenario | Nodes | Measured | CPU load |
+|---|---|---|---|
+| `broker-throughput` | 1 | 9,900, 10,000, 8,600, 9,300 matches a second | 90% |
+| | 3 | 24,800, 20,700 | 84% |
+| | 5 | 39,200, 44,100, 35,000 | 86% |
+| `broker-held-polls` | 5 | 605,000 polls at 5,000 matches a second; 1.9 KiB a poll, 254 MiB a node | 73% |
+| `broker-faults` | 3 | Resume p99 of 0.47 s under clock jumps of an hour | 57% |
+
+### Through `pathfrost front`
+
+`broker-through-front` sends 60,000 polls and 80,000 sessions through one front. With the front's earlier HTTP/2 client that took
+2.3 of 8 cores and 2.6 GB, and broke no promise. [The front's page](../docs/performance/front.md) has its current figures.

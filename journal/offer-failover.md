@@ -45,17 +45,20 @@ requests, 0 to 3 s apart, and a fifth of first replies are lost.
 | 100,000 seeds | Offers |
 |---|---|
 | All | 6,000,000 |
-| Matched; of those, by a query | 2,990,651; 54,829 |
-| Final refusals; of those, after an assignment | 2,430,930; **0** |
+| Matched; of those, by a query | 2,991,051; 54,746 |
+| Final refusals; of those, after an assignment | 2,430,842; **0** |
 | Delivered answers that were cancelled | **0** |
-| Answers made after the client's last request | 150 |
-| Answers that stayed behind a partition or a pause until then | 39 |
+| Answers made after the client's last request | 136 |
+| Answers that stayed behind a partition or a pause until then | 21 |
 
 The last two rows are not by construction. The first version of the test demanded that every answer made 300 ms before the client's last
 request be delivered, and failed for 36 offers; 34 more found every node dead or paused, 3 of them with an answer. In all 39 a cut or a
 pause lasted to within one repost of the end. The fronts choose nodes at random, so no number of queries is certain to reach the right
 side. A final burst of 12 queries would lower the count, and was not built: it takes a refusal past 10 s. The test now counts these
 cases, bounds them at 1 in 10,000, and fails on any other.
+
+A later run failed on one seed without a cut or a pause: a node restarted after the relay's last post, and told the client's last two
+queries that there was no answer. A node that has run for less than 1.5 s now leaves such queries to the others.
 
 Each rule was removed in turn, on 300 seeds:
 
@@ -79,7 +82,8 @@ lose its answer. A crash cannot cause that.
 ## Overload refusals after a kill
 
 354 offers had been refused as overloaded at 35% CPU. Our reading is that the relays of the dead node poll again together, and that a
-queue stood for the 100 ms that counted as congestion. It must now stand for 500 ms, which replaces the failover period.
+queue stood for the 100 ms that counted as congestion. It must now stand for 500 ms, which replaces the failover period. `site-loss-node-kill`
+then had no such refusal at 44% CPU. The original cause was not reproduced, so this reading is unconfirmed.
 
 Forwarding sealed requests put their admission into the goroutine that reads a peer's heartbeats. In a surge from a generator that was
 20 s behind, nodes lost each other and refused 43,000 offers for want of a quorum. Large batches are now answered by another goroutine.

@@ -124,7 +124,11 @@ func (b *Broker) Handle(request longpoll.Request, responder longpoll.Responder) 
 		b.engine.RouteRequest(routed)
 	default:
 		if envelope.Type == signaling.TypeQuery && !b.admitQuery(envelope.GetOfferTag()) {
-			responder.Respond(http.StatusOK, envelope.MakeUnansweredReply())
+			if matching.IsCaughtUp(b.readClock()) {
+				responder.Respond(http.StatusOK, envelope.MakeUnansweredReply())
+			} else {
+				responder.Respond(http.StatusServiceUnavailable, []byte("this broker node is starting\n"))
+			}
 			return nil
 		}
 		b.admitRequest(&matching.Request{Body: slices.Clone(request.Body), Address: request.Client}, responder)

@@ -151,7 +151,7 @@ func (s *simulation) drawAccessDelay() time.Duration {
 
 // postRequest sends one or two copies of a request. The first response wins, and onError runs if
 // there is none. handle calls its argument with what the requester does on that response.
-func (s *simulation) postRequest(handle func(node *simNode, respond func(onResponse func())), onError func()) {
+func (s *simulation) postRequest(queried *signaling.OfferID, handle func(node *simNode, respond func(onResponse func())), onError func()) {
 	delays, isDone := []time.Duration{0}, false
 	if s.random.Float64() < s.duplicateShare {
 		delays = append(delays, s.duplicateDelay)
@@ -167,7 +167,7 @@ func (s *simulation) postRequest(handle func(node *simNode, respond func(onRespo
 	accessDelay, failedCount := s.drawAccessDelay(), 0
 	for _, delay := range delays {
 		s.runAfter(accessDelay+delay, func() {
-			s.sendThroughFront(func(node *simNode, finish func() bool) {
+			s.sendThroughFront(queried, func(node *simNode, finish func() bool) {
 				handle(node, func(onResponse func()) {
 					if finish() {
 						finishOnce(onResponse)
@@ -209,7 +209,11 @@ func (s *simulation) sendOfferRequest(o *simOffer, step signaling.ExchangeStep, 
 			s.runAfter(next.Delay, func() { s.sendOfferRequest(o, next, false) })
 		}
 	}
-	s.postRequest(func(node *simNode, respond func(func())) {
+	var queried *signaling.OfferID
+	if content.isQuery {
+		queried = &o.request.ID
+	}
+	s.postRequest(queried, func(node *simNode, respond func(func())) {
 		request := &Request{Tag: tag, Body: body, Context: func(reply simReply) { respond(func() { handleReply(reply) }) }}
 		switch {
 		case !content.isQuery:
@@ -302,7 +306,7 @@ func (s *simulation) postAnswers(r *simRelay, capacity int, answers []Answer, on
 	r.sequence++
 	request := &PollRequest{Sequence: r.sequence, Timestamps: r.timestamps, Answers: answers}
 	freeSlots := max(capacity-len(r.slots), 0)
-	s.postRequest(func(node *simNode, respond func(func())) {
+	s.postRequest(nil, func(node *simNode, respond func(func())) {
 		p := &Poll{Poll: pool.Poll{Relay: r.id, Domain: signaling.Domain{Prefix: uint32(r.id)}, Measured: nat.Profile{Class: nat.Open}, FreeSlots: freeSlots, Capacity: capacity}}
 		p.Context = func(stamp membership.Timestamp) {
 			respond(func() {

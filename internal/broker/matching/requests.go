@@ -113,6 +113,10 @@ func listKeys[V any](values map[uint64]V, isSelected func(V) bool) (keys []uint6
 	return keys
 }
 
+// IsCaughtUp reports whether a node that has run for uptime has seen every answer that relays
+// still post. Until then it must leave the queries that it cannot answer to other nodes.
+func IsCaughtUp(uptime timing.Instant) bool { return uptime.Sub(0) >= TakeoverDelay }
+
 // AdmitQuery reports whether this node has an answer for tag, so that a query is worth opening.
 func (e *Engine) AdmitQuery(tag signaling.OfferTag) bool {
 	record, _ := e.answers.Get(tag, e.now)

@@ -280,11 +280,19 @@ func (n *simNetwork) admitRequest(node *simNode, routed *Request, routedAt timin
 
 // sendThroughFront passes one copy of a request to a node, and to another if that one dies or
 // stalls. handle runs in a turn of the node, and calls its argument when the node responds.
-func (n *simNetwork) sendThroughFront(handle func(node *simNode, finish func() bool), onError func()) {
+// queried is nil unless the request is a query.
+func (n *simNetwork) sendThroughFront(queried *signaling.OfferID, handle func(node *simNode, finish func() bool), onError func()) {
 	order, triedCount := n.random.Perm(len(n.nodes)), 0
+	isUnavailable := func(node *simNode) bool {
+		if node.isDead || queried == nil || IsCaughtUp(n.getLocalTime(node)) {
+			return node.isDead
+		}
+		_, hasAnswer := node.engine.answers.Get(queried.GetTag(), node.engine.now)
+		return !hasAnswer
+	}
 	var tryNext func()
 	tryNext = func() {
-		for ; triedCount < len(order) && n.nodes[order[triedCount]].isDead; triedCount++ {
+		for ; triedCount < len(order) && isUnavailable(n.nodes[order[triedCount]]); triedCount++ {
 		}
 		if triedCount == len(order) {
 			onError()
