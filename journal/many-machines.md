@@ -52,6 +52,75 @@ their stalls from the test network's. The harness now reads the lab's scenario f
 The first small run showed infinite stalls although no session had failed: a bridge's drain timed out and reset its streams
 within 10 s of a relay loss. Those streams are now counted as `drained_owner`, and the samples are left out.
 
+## The first runs on the datagram transport
+`operator-load` at a tenth (8,000 clients, 6,000 relays) on 34 hosts, 305 s, one run before and one after the fixes below.
+[The page](../docs/performance/scale.md#results) has a later run of 330 s.
+
+| Figure | Before | After |
+|---|---|---|
+| Steady: `sym-sequential`; `sym-block`; `sym-random` clients with a relay | 17%; 16%; 20% | 100%; 100%; 52% |
+| Steady: failed hole punching; `no_relay` refusals | 4,385; 27,239 | 2; 8,503 |
+| Steady stall p99, mobile; site loss, mobile | 19 s; 45 s | 13 s; 43 s |
+| Violations; streams broken without a fault of their owner | 4; 10 | 0; 1 |
+| New connection of the lost bridge's users, p50 | 3.3 s | 4.7 s |
+| Test network's added delay in the steady phase, p99 | 28 ms | 64 ms |
+
+### No port was ever guessed
+Every host had an IPv6 address and default route that reached no other host. All peers gathered that address, and the brokers chose the
+method `ipv6`: for all 3,776 matches of one broker in a short run with only predictable routers, in which no client started a burst.
+Port-restricted clients still connected over IPv4, and symmetric ones only to open relays.
+
+- **Harness.** Peers now see no IPv6 route. Random routers draw from 32,768 ports; these hosts' kernels had 16,384, in which eight
+  samples look like a block 3.5% of the time.
+- **Product.** A real symmetric client with a broken or blocked IPv6 route had the same fault. In `regression/broken-ipv6.yaml` no
+  download finished in 30 s; now both clients get their first byte in about 6.5 s. The options were to guess ports beside every IPv6 attempt,
+  which shows the burst to a censor when it is not needed; to test IPv6 with STUN, which needs an IPv6 server and says nothing of the path to
+  a relay; or to omit the IPv6 candidates after two failures, which was chosen.
+- **Wrong guesses.** The counter and blocks that a host's clients share: 164 of 164 guessing clients of one host connected, with 37 failed
+  matches for 655 bursts. The brokers' limit of guesses for each prefix: it already exempts private sources. A relay without a reflexive
+  candidate: it always has one.
+
+The long tails that remain are those of `sym-random` clients, which have only the open relays while birthday punching is off: about 105
+relays of 3.3 slots for 672 clients. Their stall p99 was 33 s in steady churn (16 samples) and 46 s in the site loss (44), against at most 1.5
+and 8.3 s for any other router. The one stream that broke was such a client's, after a full 60 s without a relay.
+
+### The violations
+**P1** was a chat that broke 1.3 s after its last byte, at 281.5 s, just after the 1 s drain of bridge-2 ended. Its stream was opened early in the
+run, so its session was not created during the drain. The harness took a user's newest session for its owner, but a client that has made a second
+session returns to the older one if that recovers. The next run's logs have two such users, each with its older session broken
+1.2 s after a drain began. The first run's client logs were not kept, so for that stream this is an inference. A fault now excuses
+the users who had a path to that bridge as well. The other nine `other_owner` streams were all of symmetric clients, and had been silent for the
+whole window.
+
+**P2** was three chats whose destinations waited 120 s, until the run ended: so from 185 s, the site loss. Their applications were reset on
+time, at about 245 s. The destinations' reset was due by 280 s, and bridge-1 was frozen at 220 s. That it owned them is inferred too.
+
+**The run had been shortened** from 330 to 305 s, so that a frozen bridge's destinations would not wait 95 s. That did not remove these
+three, and it hid two things: an application that the frozen bridge leaves waiting reaches its 80 s limit only at 300 to 305 s, and the last
+restart had 9 s to show any effect. The run lasts 330 s again, and the checker excuses exactly the destinations of a bridge that went
+silent before its deadline. A stream that hangs from the restart at 275 s would still need a run of 370 s to violate P2.
+
+### New connections after a bridge's loss
+At a tenth, all 8,000 users open a connection at one instant while 1,300 replace their relays. Matches then took up to 1.5 s instead of 0.22 s,
+while refusals still took 0.12 s, so the queue was on the relays' side; the test network's added delay from their hosts to the bridges had a p99 of 236 ms.
+The same fault at a fortieth, on the same hosts (CPU of the relays' hosts 36%, added delay p99 7 ms), had no such queue:
+
+| New connection | Users | p50 | p99 |
+|---|---|---|---|
+| Lost bridge, fixed lines | 161 | 1.8 s | 2.7 s |
+| Lost bridge, mobile links | 151 | 4.2 s | 6.6 s |
+| Other bridges, fixed; mobile | 839; 849 | 0.9; 1.4 s | infinite: users without any relay |
+
+All of these include the 0.5 s before the test's dial. On mobile links the time is round trips: 1.5 to 2 s to detect the silence, 0.2 s
+to match, 1 to 2 s to connect and create the session, and the stream's own two. Nothing was changed. Reaching 3 s there needs a spare that
+already leads to another bridge, which costs a forwarded route.
+
+### Slow refusals
+Both are the price of P7, and were left. Refusals of 7.1 s are `RecoveryTimeout`: for about a second after a broker leaves or returns,
+a refusal does not prove that no relay has the offer, so the client asks for an answer until then. The client logs show them only in those
+seconds. Refusals of 1.3 to 1.4 s fell in the seconds after a bridge's loss; they fit the 1 s for which a broker holds an offer for a slot
+that was asked back, which was not confirmed. Other refusals took 0.12 s, of which 0.11 s is the network.
+
 ## Runs on the reliable transport
 These figures were measured before the datagram transport, with the earlier stall measurement.
 
