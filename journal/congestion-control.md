@@ -31,6 +31,8 @@ Shares are of the payload that the link can carry.
 | While competing, grow with the queue's length, react only to loss near its peak, and retest with one drain | 500 ms: 0.15-0.34 Mbit/s | 0.52-0.89 |
 | Trim a slowly grown queue instead of emptying it | Clean link: 0.96 | 0.98 |
 | Stop growing at 1.2 times the rate that a burst has shown; keep a long queue out of the empty RTT | 250 kbit/s: 5.5% resent. Several paths against the best one, worst of 100 at 5 MB: 1.56 | 2.2%; 1.08 |
+| The estimate that judges losses rises slowly and falls fast. In the lab, a host at 70% CPU had left the upload 40-49% at 25 ms; pauses of 3 ms reproduce that | 24-27% | 52-63%, **but 30 Mbit/s with 20 and 40 ms of jitter fell from 0.83 and 0.70 to 0.78 and 0.50**. A factor of 1.5 in place of 2 gave 61-64%, and 0.64 and 0.39. The drawn mobile links lost 0.01 |
+| Grow by a packet for each 42 ms of queue, in place of one plus one for each 65 ms; bound the first jitter estimate | 500 ms: 0.52-0.99 Mbit/s | 0.82-1.04 |
 
 The threshold for a loss with a queue, the depth of a drain and the additive increase were swept together (12 combinations). One packet per round
 and twice the jitter were best; a threshold of once the jitter cut the jitter case to 0.24-0.36.
@@ -49,6 +51,7 @@ and twice the jitter were best; a threshold of once the jitter cut the jitter ca
 
 ## What remains
 - A relay that stops for 50 ms a fifth of the time, as a busy browser does, is 79-86% used; with stops of 150 ms, 57-67%.
-- Jitter that keeps packets in order looks like a standing queue at high rates. With 40 ms of it and 0.5% loss, a 30 Mbit/s link is 70% used.
+- Jitter that keeps packets in order looks like a standing queue at high rates. With 40 ms of it and 0.5% loss, a 30 Mbit/s link is half used.
+- On a host that pauses for milliseconds at a time, a volunteer with a queue of 25 ms keeps 52-63% of the uplink.
 - A queue that is shorter than a burst is found only by loss. At 10 ms, 13% of the first 20 s is resent.
 - The controller gives way to a competing flow on the client's own link too, and keeps 0.5-1.4 of 5 Mbit/s.

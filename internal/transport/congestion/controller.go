@@ -40,10 +40,10 @@ const (
 	// The window is drained again after competingDuration, in case that flow has ended.
 	competingDrainCount = 3
 	competingDuration   = 12 * time.Second
-	// While competing, the window grows by a packet per round and one per competingIncreaseInterval
+	// While competing, the window grows by a packet per round for each competingIncreaseInterval
 	// of queue, because CUBIC grows with time and not with rounds. It shrinks by competingDecrease
 	// on a loss at a full queue, and keeps at most maxCompetingQueue bytes queued.
-	competingIncreaseInterval = 65 * time.Millisecond
+	competingIncreaseInterval = 42 * time.Millisecond
 	competingDecrease         = 0.7
 	maxCompetingQueue         = 64 << 10
 	// Two rounds in a row that each lose heavyLossShare and heavyLossBytes show a policer
@@ -221,7 +221,7 @@ func (c *Controller) updateWindow(now monotime.Time, packet Delivery) {
 		}
 	case c.phase == phaseCompeting && queue > 0 && now < c.competingUntil:
 		if c.rate.roundRate*queue.Seconds() < maxCompetingQueue {
-			c.grow(PacketSize*size/c.window*(1+queue.Seconds()/competingIncreaseInterval.Seconds()), 1.25)
+			c.grow(PacketSize*size/c.window*max(queue.Seconds()/competingIncreaseInterval.Seconds(), 1), 1.25)
 		}
 	case isLong:
 		c.startDrain(now, false)
@@ -267,7 +267,7 @@ func (c *Controller) startDrain(now monotime.Time, isLoss bool) {
 	}
 	c.phase, c.reducedAt, c.emptyRoundCount = phaseDrain, now, 0
 	if c.isTrimming {
-		c.window = max(c.window-c.rate.getRate()*(c.GetQueueDelay()+minTolerance/2).Seconds(), min(c.window, minDelayWindow))
+		c.window = max(c.window-c.rate.getRate()*max(c.GetQueueDelay()-minTolerance/4, 0).Seconds(), min(c.window, minDelayWindow))
 	} else {
 		c.window, c.emptiedAt, c.gain = c.getDrainWindow(), now, 0
 	}

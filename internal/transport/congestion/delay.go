@@ -35,7 +35,7 @@ type delayFilter struct {
 	// step is the largest increase between consecutive samples since there was no queue.
 	step time.Duration
 	// jitter is the typical largest increase between consecutive samples in one round, and
-	// recentJitter the same without the slow fall.
+	// recentJitter a low estimate of the same.
 	jitter, recentJitter time.Duration
 }
 
@@ -60,7 +60,8 @@ func (f *delayFilter) addSample(sentAt monotime.Time, delay, rtt time.Duration) 
 	}
 	f.largestIncrease, f.previous = max(f.largestIncrease, delay-f.previous), delay
 	if f.totalCount++; f.totalCount < firstSampleCount {
-		f.jitter = max(f.jitter, f.largestIncrease)
+		f.jitter = max(f.jitter, min(f.largestIncrease, maxNoise/jitterFactor))
+		f.recentJitter = f.jitter
 	}
 }
 
@@ -71,7 +72,11 @@ func (f *delayFilter) endRound() {
 		divisor = jitterFallDivisor
 	}
 	f.jitter += (min(f.largestIncrease, maxNoise/jitterFactor) - f.jitter) / divisor
-	f.recentJitter += (min(f.largestIncrease, maxNoise) - f.recentJitter) / jitterRiseDivisor
+	// A link's jitter shows in every round, and a busy host's pauses only in some.
+	if divisor = jitterFallDivisor; f.largestIncrease < f.recentJitter {
+		divisor = jitterRiseDivisor
+	}
+	f.recentJitter += (min(f.largestIncrease, maxNoise) - f.recentJitter) / divisor
 	f.largestIncrease = 0
 }
 
@@ -86,7 +91,7 @@ func (f *delayFilter) getQueue() time.Duration {
 // changed since it was earlierQueue. A competing flow's queue rises and falls.
 func (f *delayFilter) adoptNewRoute(earlierQueue time.Duration) bool {
 	queue := f.getQueue()
-	if f.step < queue/2 || (queue-earlierQueue).Abs() > minNoise+f.recentJitter/2 {
+	if f.step < queue/2 || (queue-earlierQueue).Abs() > minNoise+min(f.recentJitter/2, minNoise) {
 		return false
 	}
 	base := f.getBase() + min(queue, earlierQueue)
