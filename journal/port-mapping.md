@@ -24,3 +24,9 @@ still shows another, so the answer has a candidate for it and the prober tests t
 Against miniupnpd 2.3.1, NAT-PMP maps at once and UPnP after its search of 2.5 s. With a lifetime of 6 s the mapping is there after 12 s,
 and gone if renewal is disabled. Three relays behind port-preserving, port-randomizing and symmetric routers each served two clients with
 random ports through one port. No commercial router was tested.
+
+## Retry delays have no jitter
+The delay after a failed request first had the usual jitter, which shortens it by up to half. Early retries then failed while the router
+was still down, and the doubling reached 4 minutes sooner. `TestLostMappingIsGivenUpAndRegained` turns the router off for 3 minutes and
+allows 3 more to recover; it failed 37 of 200 runs. Jitter separates the clients of one server, and a router has one relay, so it was
+removed. The unchanged test then passed 1,000 of 1,000 runs. After a longer outage a relay can still wait about as long as the outage lasted.

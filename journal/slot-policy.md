@@ -49,7 +49,7 @@ which broke a stream whose relays kept failing to dial; it now gets three, and t
 
 ## Runs that measured the host
 
-Three full-size surges and a site loss ran while other work held the host at a load of 150 to 600. With the generator 2 to 22 s behind, thousands
+Three full-size surges and a site loss ran while other processes held the host at a load of 150 to 600. With the generator 2 to 22 s behind, thousands
 of sessions broke. With it on time but the brokers short of CPU, none broke, but 549 offers took over 10 s: nodes lost each other, and each
 refusal then costs its client 7 s of queries. In the site loss the generator's relays answered seconds late, and 6 answers missed the client's 7 s.
 On a quieter host the same scenarios broke nothing. A starved broker is thus slower to refuse than it was, and that is not solved.

@@ -19,6 +19,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -143,7 +144,7 @@ type interruptibleConn struct {
 }
 
 func (c interruptibleConn) Write(data []byte) (int, error) {
-	for c.isCut() && sleep(c.ctx, 10*time.Millisecond) {
+	for c.isCut() && backoff.Sleep(c.ctx, 10*time.Millisecond) == nil {
 	}
 	if err := c.ctx.Err(); err != nil {
 		return 0, err
@@ -152,7 +153,7 @@ func (c interruptibleConn) Write(data []byte) (int, error) {
 }
 
 func (c *testCluster) maintainLink(node *testNode, index, target int) {
-	for sleep(node.ctx, redialDelay) {
+	for backoff.Sleep(node.ctx, redialDelay) == nil {
 		receiver := c.getNode(target)
 		if receiver == nil || receiver.ctx.Err() != nil || c.isLinkCut(index, target) {
 			continue
@@ -166,19 +167,6 @@ func (c *testCluster) maintainLink(node *testNode, index, target int) {
 		node.writeToPeer(node.ctx, getNodeName(target), interruptibleConn{near, node.ctx, func() bool { return c.isLinkCut(index, target) }})
 		stop()
 		_ = near.Close()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration == 0 {
-		// Timer channels that are already due crash the race detector inside a bubble.
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -229,7 +217,7 @@ func (t *testTransport) Post(ctx context.Context, _ string, body []byte, validat
 	if t.intercept != nil {
 		t.intercept(body)
 	}
-	if !sleep(ctx, oneWayDelay) {
+	if backoff.Sleep(ctx, oneWayDelay) != nil {
 		return ctx.Err()
 	}
 	node := t.chooseNode()
@@ -240,7 +228,7 @@ func (t *testTransport) Post(ctx context.Context, _ string, body []byte, validat
 	canceler := node.Handle(longpoll.Request{Body: body, Peer: t.address, Client: t.address}, responses)
 	select {
 	case reply := <-responses:
-		if node.ctx.Err() != nil || (t.isReplyLost != nil && t.isReplyLost()) || !sleep(ctx, oneWayDelay) {
+		if node.ctx.Err() != nil || (t.isReplyLost != nil && t.isReplyLost()) || backoff.Sleep(ctx, oneWayDelay) != nil {
 			return errNodeDown
 		}
 		if reply.status != http.StatusOK {

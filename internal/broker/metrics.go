@@ -62,7 +62,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	)
 	m.resolvePairCounters(
 		newCounters("hand_outs_total", "Offers given to a relay.", "client_class", "relay_class"),
-		newCounters("match_outcomes_total", "Outcomes of matches. Every node counts each one whose witness is a bridge.", "witness", "client_class", "relay_class", "result"),
+		newCounters("match_outcomes_total", "Outcomes of matches. Every node counts each one that a bridge reports.", "witness", "client_class", "relay_class", "result"),
 	)
 	methods := newCounters("methods_total", "Offers given to a relay, by the way in which the pair is to connect.", "method")
 	for method := nat.MethodNone + 1; method < nat.MethodCount; method++ {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
@@ -96,10 +97,10 @@ func (r *testRelay) run(ctx context.Context) {
 		}
 		r.applyCancellations(result.Cancelled)
 		if refusal, isRefusal := errors.AsType[*signaling.RefusedError](err); isRefusal {
-			sleep(ctx, refusal.RetryAfter)
+			_ = backoff.Sleep(ctx, refusal.RetryAfter)
 		}
 		answers = r.acceptOffers(ctx, result.Offers)
-		if len(answers) > 0 && (r.isSilent || !sleep(ctx, r.answerDelay)) {
+		if len(answers) > 0 && (r.isSilent || backoff.Sleep(ctx, r.answerDelay) != nil) {
 			return
 		}
 	}
@@ -123,8 +124,8 @@ func (r *testRelay) acceptOffers(ctx context.Context, offers []signaling.RelayOf
 }
 
 func (r *testRelay) repostAnswer(ctx context.Context, answer signaling.RelayAnswer) {
-	sleep(ctx, r.answerDelay)
-	for deadline := time.Now().Add(setupTimeout); sleep(ctx, signaling.AnswerRepostInterval); {
+	_ = backoff.Sleep(ctx, r.answerDelay)
+	for deadline := time.Now().Add(setupTimeout); backoff.Sleep(ctx, signaling.AnswerRepostInterval) == nil; {
 		r.mutex.Lock()
 		isConnected, isHeld := r.slots[answer.Match]
 		r.mutex.Unlock()

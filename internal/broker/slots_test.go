@@ -10,6 +10,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -36,7 +37,7 @@ func (c *testCluster) startBridge(name string, load feedback.Load) *testBridge {
 		node.bridgeLinks[name] = directives
 		node.unlock()
 		c.workers.Go(func() {
-			for node.handleBridgeReport(name, b.makeReport()); sleep(c.ctx, feedback.ReportInterval); {
+			for node.handleBridgeReport(name, b.makeReport()); backoff.Sleep(c.ctx, feedback.ReportInterval) == nil; {
 				node.handleBridgeReport(name, b.makeReport())
 			}
 		})
@@ -100,7 +101,7 @@ func (c *testClient) waitForMatch(kind signaling.Kind, hintDivisor time.Duration
 	ctx := c.transport.cluster.ctx
 	for {
 		answer, err := c.send(kind)
-		if refusal, isRefusal := errors.AsType[*signaling.RefusedError](err); !isRefusal || !sleep(ctx, refusal.RetryAfter/hintDivisor) {
+		if refusal, isRefusal := errors.AsType[*signaling.RefusedError](err); !isRefusal || backoff.Sleep(ctx, refusal.RetryAfter/hintDivisor) != nil {
 			return answer, err == nil
 		}
 	}

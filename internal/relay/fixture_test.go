@@ -86,7 +86,7 @@ func startFixture(t testing.TB, config Config) *fixture {
 	config.Limits.Capacity = max(config.Limits.Capacity, 1)
 	config.OnEvent = func(name string, attributes ...any) {
 		if name == "match_ended" {
-			f.locked(func() { f.endReasons = append(f.endReasons, attributes[3].(string)) })
+			f.runLocked(func() { f.endReasons = append(f.endReasons, attributes[3].(string)) })
 		}
 	}
 	var err error
@@ -108,7 +108,7 @@ func startFixture(t testing.TB, config Config) *fixture {
 	return f
 }
 
-func (f *fixture) locked(function func()) {
+func (f *fixture) runLocked(function func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	function()
@@ -118,17 +118,17 @@ func (f *fixture) locked(function func()) {
 // that timers cause, which time.Sleep alone does not.
 func (f *fixture) advanceTime(duration time.Duration) {
 	synctest.Wait()
-	f.locked(func() {})
+	f.runLocked(func() {})
 	time.Sleep(duration)
 	synctest.Wait()
 }
 
-func (f *fixture) SetClass(class nat.Class, _ []byte) { f.locked(func() { f.class = class }) }
+func (f *fixture) SetClass(class nat.Class, _ []byte) { f.runLocked(func() { f.class = class }) }
 
 func (*fixture) ObserveDescriptor(carrier.Descriptor) {}
 
 func (f *fixture) Register(context.Context) (err error) {
-	f.locked(func() { err = f.brokerError })
+	f.runLocked(func() { err = f.brokerError })
 	return err
 }
 
@@ -136,7 +136,7 @@ func (f *fixture) Poll(ctx context.Context, poll signaling.Poll) (signaling.Poll
 	if err := f.Register(ctx); err != nil {
 		return signaling.PollResult{}, err
 	}
-	f.locked(func() {
+	f.runLocked(func() {
 		if f.heldPolls++; f.heldPolls > 1 {
 			f.t.Error("two polls are outstanding")
 		}
@@ -145,7 +145,7 @@ func (f *fixture) Poll(ctx context.Context, poll signaling.Poll) (signaling.Poll
 		}
 		f.polls = append(f.polls, poll)
 	})
-	defer f.locked(func() { f.heldPolls-- })
+	defer f.runLocked(func() { f.heldPolls-- })
 	select {
 	case reply := <-f.replies:
 		return reply.result, reply.err
@@ -155,7 +155,7 @@ func (f *fixture) Poll(ctx context.Context, poll signaling.Poll) (signaling.Poll
 }
 
 func (f *fixture) PostAnswers(ctx context.Context, answers []signaling.RelayAnswer, _ []signaling.Outcome) ([]signaling.MatchID, error) {
-	f.locked(func() { f.reposts = append(f.reposts, answers...) })
+	f.runLocked(func() { f.reposts = append(f.reposts, answers...) })
 	return nil, f.Register(ctx)
 }
 
@@ -163,7 +163,7 @@ func (f *fixture) NewAnswer(_ context.Context, offer carrier.Descriptor) (Answer
 	answer := &fakeAnswer{offer: offer, connected: make(chan carrier.RelayConn, 1)}
 	answer.ctx, answer.close = context.WithCancel(context.Background())
 	if len(offer.Candidates) > 0 { // The prober's offer has none.
-		f.locked(func() { f.answers = append(f.answers, answer) })
+		f.runLocked(func() { f.answers = append(f.answers, answer) })
 	}
 	return answer, nil
 }
@@ -189,7 +189,7 @@ func (f *fixture) PostToProbe(_ context.Context, _ directory.Endpoint, path stri
 	if path == nat.OfferPath {
 		return carriertest.NewDescriptor().Marshal(), nil
 	}
-	f.locked(func() { err, f.probeCount = f.probeError, f.probeCount+1 })
+	f.runLocked(func() { err, f.probeCount = f.probeError, f.probeCount+1 })
 	proof := nat.Proof{Class: nat.PortRestricted, Address: netip.MustParseAddr("198.18.9.9"), ProbeName: "probe-1"}
 	proof.Sign(f.cluster.Nodes["probe-1"].Member.PrivateKey())
 	return proof.Marshal(), err

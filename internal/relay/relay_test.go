@@ -96,7 +96,7 @@ func TestAnswerIsPostedAgainUntilConnected(t *testing.T) {
 		f := startFixture(t, Config{})
 		f.sendOffers(newOffer())
 		first := f.getLastPoll().Answers[0]
-		f.locked(func() { f.brokerError = errors.New("node crashed") })
+		f.runLocked(func() { f.brokerError = errors.New("node crashed") })
 		f.advanceTime(3*signaling.AnswerRepostInterval + time.Millisecond)
 		f.connectLastCarrier()
 		f.advanceTime(5 * signaling.AnswerRepostInterval)
@@ -269,11 +269,11 @@ func TestBrokerFailuresSetStateAndRecover(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := startFixture(t, Config{})
-			f.locked(func() { f.brokerError = err })
+			f.runLocked(func() { f.brokerError = err })
 			f.replies <- pollReply{err: err}
 			f.advanceTime(time.Hour)
 			f.expectStatus(state, 0)
-			f.locked(func() { f.brokerError = nil })
+			f.runLocked(func() { f.brokerError = nil })
 			f.advanceTime(maxBackoff)
 			f.connectClient()
 			f.expectStatus(StateRelaying, 1)
@@ -284,10 +284,10 @@ func TestBrokerFailuresSetStateAndRecover(t *testing.T) {
 func TestBlockedUDPPausesPolling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})
-		f.locked(func() { f.probeError = StatusError(503) })
+		f.runLocked(func() { f.probeError = StatusError(503) })
 		f.relay.HandleNetworkChange()
 		f.expectStatus(StateWaiting, 0)
-		f.locked(func() { f.probeError = probeStatusNoPacket })
+		f.runLocked(func() { f.probeError = probeStatusNoPacket })
 		f.relay.HandleNetworkChange()
 		f.expectStatus(StateUDPBlocked, 0)
 		if f.heldPolls != 0 {
@@ -363,7 +363,7 @@ func TestUnreachableBridgesPausePollingUntilOneAnswers(t *testing.T) {
 		if servedCount := f.relay.GetStatus().ServedCount; f.heldPolls != 0 || servedCount != 0 {
 			t.Fatalf("%d held polls and %d clients served, expected none", f.heldPolls, servedCount)
 		}
-		f.locked(func() { f.deadBridge = "" })
+		f.runLocked(func() { f.deadBridge = "" })
 		f.advanceTime(maxBackoff)
 		f.connectClient()
 		f.expectStatus(StateRelaying, 1)

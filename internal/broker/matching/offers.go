@@ -314,7 +314,7 @@ func (e *Engine) acceptAnswer(answer Answer) {
 		result.RelayWait = e.now.Sub(o.attempts[0].startedAt)
 	}
 	e.finishOffer(o, result)
-	e.judgeAttempts(o, answer.Match)
+	e.reportFailedAttempts(o, answer.Match)
 }
 
 // isSuperseded reports whether a bridge has seen the client of answer use another answer.
@@ -326,8 +326,8 @@ func (e *Engine) isSuperseded(answer Answer) bool {
 	})
 }
 
-// judgeAttempts reports the relays before winner that declined, or had time to answer and did not.
-func (e *Engine) judgeAttempts(o *activeOffer, winner signaling.MatchID) {
+// reportFailedAttempts reports the relays before winner that declined, or had time to answer and did not.
+func (e *Engine) reportFailedAttempts(o *activeOffer, winner signaling.MatchID) {
 	for _, a := range o.attempts {
 		if a.match == (signaling.MatchID{}) {
 			continue
@@ -346,7 +346,7 @@ func (e *Engine) refuseOffer(o *activeOffer, refusal signaling.Refusal, isCertai
 	record := refusalRecord{refusal, o.ticket, isCertain}
 	e.refusals.Put(o.Request.ID.GetTag(), record, e.now)
 	e.finishOffer(o, e.makeRefusalResult(o.Offer, record))
-	e.judgeAttempts(o, signaling.MatchID{})
+	e.reportFailedAttempts(o, signaling.MatchID{})
 }
 
 func (e *Engine) makeRefusalResult(offer *Offer, record refusalRecord) Result {

@@ -12,8 +12,8 @@ import (
 // class that has worked for it. One failure is enough for any other class.
 const establishedFailureLimit = 3
 
-// minPlentifulSlots keeps a small pool at its maximum matching.
-const minPlentifulSlots = 1024
+// minSurplusSlots keeps a small pool at its maximum matching.
+const minSurplusSlots = 1024
 
 // cost orders the relay groups for a client: from the relays that fewest others can use to
 // those that most need, with uncertain and conspicuous methods late.
@@ -62,10 +62,10 @@ func (s *situation) hasOpenSlotsAbove(inverse int) bool {
 	return !s.isOpenNeeded && s.open.countUsableSlots(signaling.RankSpare) > int(s.open.capacity)/inverse
 }
 
-// isPortRestrictedPlentiful reports whether clients that could use a less valuable relay
+// hasPortRestrictedSurplus reports whether clients that could use a less valuable relay
 // take none that others need.
-func (s *situation) isPortRestrictedPlentiful() bool {
-	return s.portRestricted.countUsableSlots(signaling.RankSpare) > max(int(s.portRestricted.capacity)/4, minPlentifulSlots)
+func (s *situation) hasPortRestrictedSurplus() bool {
+	return s.portRestricted.countUsableSlots(signaling.RankSpare) > max(int(s.portRestricted.capacity)/4, minSurplusSlots)
 }
 
 // getCost reports false if the pair is not worth trying.
@@ -77,7 +77,7 @@ func (s *situation) getCost(client, relay nat.Class, method nat.Method) (cost, b
 		return costPrediction, true
 	case method == nat.MethodBirthday:
 		return costBirthday, true
-	case relay == nat.Symmetric && method == nat.MethodDirect && s.isPortRestrictedPlentiful():
+	case relay == nat.Symmetric && method == nat.MethodDirect && s.hasPortRestrictedSurplus():
 		return costUncertainPair, true // Only a symmetric relay fails a client that wrongly finds itself open.
 	case method != nat.MethodUncertain:
 		return [nat.ClassCount]cost{nat.Symmetric: costSymmetricRelay, nat.Unknown: costUnknownRelay, nat.PortRestricted: costPortRestrictedRelay, nat.Open: costOpenRelay}[relay], true

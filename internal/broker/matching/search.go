@@ -91,8 +91,8 @@ func (e *Engine) searchPool(o *activeOffer) bool {
 	for index := range s.choices {
 		c := &s.choices[index]
 		// A stalled user takes what is free, unless others will soon need it.
-		isCostly := c.cost >= costUncertainPair && (o.rank != signaling.RankResume || c.surplus <= int(s.total[c.group].capacity)/2)
-		if c.surplus > 0 && isCostly && s.awaitReturn(s.choices[:index]) {
+		isHighCost := c.cost >= costUncertainPair && (o.rank != signaling.RankResume || c.surplus <= int(s.total[c.group].capacity)/2)
+		if c.surplus > 0 && isHighCost && s.awaitReturn(s.choices[:index]) {
 			return true
 		}
 		for _, level := range levels {

@@ -106,8 +106,8 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
 	remainingCount, redrawCount, meanMatches := choiceCount, 0, pl.getMeanMatches(now)
 	// In a group that is over half full every relay is needed, so load counts before record.
-	isCrowded := 2*counts.FreeSlots[q.Tier.Grade] < counts.Capacity
-	isExploring := !q.PrefersNewPoll && !isCrowded && pl.random.IntN(explorationInverse) == 0
+	isOverHalfFull := 2*counts.FreeSlots[q.Tier.Grade] < counts.Capacity
+	isExploring := !q.PrefersNewPoll && !isOverHalfFull && pl.random.IntN(explorationInverse) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		drawn := buckets[(start+offset)%len(buckets)]
 		if scanLength++; !q.acceptsPrefix(drawn.prefix.id) {
@@ -127,7 +127,7 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 			switch isLastSlot := candidate.FreeSlots == 1 && candidate.Capacity > 1; {
 			case !isLastSlot && isExploring:
 				return candidate
-			case !isLastSlot && isCrowded:
+			case !isLastSlot && isOverHalfFull:
 				score += spreadScore * candidate.FreeSlots
 			case !isLastSlot:
 				score += spreadScore

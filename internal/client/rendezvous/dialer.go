@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/guess"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -253,10 +254,8 @@ func (d *Dialer) waitForSTUN(ctx context.Context) bool {
 	}
 	defer socket.Close()
 	for {
-		select {
-		case <-ctx.Done():
+		if backoff.Sleep(ctx, stunPollDelay) != nil {
 			return false
-		case <-time.After(stunPollDelay):
 		}
 		if d.rtcConfig.Discovery.Gather(ctx, socket).Mapped.IsValid() {
 			return true

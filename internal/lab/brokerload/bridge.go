@@ -6,6 +6,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 )
@@ -55,7 +56,7 @@ func (g *generator) removeSession(s *session) {
 // runSlotPolicy gives up the slots that the brokers ask for. Every session has a stream, so
 // none is told of scarcity.
 func (g *generator) runSlotPolicy(b *bridge) {
-	sleep(g.ctx, rand.N(feedback.ReportInterval)) // The bridges take turns in the executor.
+	_ = backoff.Sleep(g.ctx, rand.N(feedback.ReportInterval)) // The bridges take turns in the executor.
 	ticker := time.NewTicker(feedback.ReportInterval)
 	defer ticker.Stop()
 	var index feedback.ReleaseIndex[*session]

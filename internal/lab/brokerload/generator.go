@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 )
@@ -125,7 +126,7 @@ func RunGenerator(ctx context.Context, scenario *Scenario, options GeneratorOpti
 	}
 	g.sleepUntil(scenario.Duration)
 	// Offers in flight get their replies, or count as failed or late.
-	for deadline := scenario.Duration + history.DefaultReplyTimeout + time.Second; g.hasOffersInFlight() && g.getTime() < deadline && sleep(ctx, sampleInterval); {
+	for deadline := scenario.Duration + history.DefaultReplyTimeout + time.Second; g.hasOffersInFlight() && g.getTime() < deadline && backoff.Sleep(ctx, sampleInterval) == nil; {
 	}
 	stopLoad()
 	for g.hasOffersInFlight() {
@@ -209,7 +210,9 @@ func (g *generator) getSurgeShare(total int) int {
 
 func (g *generator) getTime() time.Duration { return time.Since(g.startTime) }
 
-func (g *generator) sleepUntil(offset time.Duration) bool { return sleep(g.ctx, offset-g.getTime()) }
+func (g *generator) sleepUntil(offset time.Duration) bool {
+	return backoff.Sleep(g.ctx, offset-g.getTime()) == nil
+}
 
 // runAfter runs action in the executor, unless the scenario ends before delay.
 func (g *generator) runAfter(delay time.Duration, action func()) *time.Timer {

@@ -11,10 +11,13 @@ import (
 	"github.com/prometheus/common/model"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // scrapeTimeout allows for a node that is starting or saturated.
 const scrapeTimeout = 10 * time.Second
+
+const scrapeRetryDelay = 20 * time.Millisecond
 
 // bucketKey is one bucket of one of a broker's own histograms.
 type bucketKey struct {
@@ -58,7 +61,7 @@ func (n *node) scrapeHistograms(ctx context.Context) (counts map[bucketKey]int, 
 	}
 	client := http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DialContext: n.dial, DisableKeepAlives: true}}
 	response, err := client.Do(request)
-	for deadline := time.Now().Add(scrapeTimeout); err != nil && time.Now().Before(deadline) && sleep(ctx, startPollInterval); {
+	for deadline := time.Now().Add(scrapeTimeout); err != nil && time.Now().Before(deadline) && backoff.Sleep(ctx, scrapeRetryDelay) == nil; {
 		response, err = client.Do(request)
 	}
 	if err != nil {

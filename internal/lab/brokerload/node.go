@@ -18,15 +18,15 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/history"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/resources"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
-	// startTimeout is generous for a busy two-core machine.
-	startTimeout      = time.Minute
-	startPollInterval = 20 * time.Millisecond
+
 	// lingerTime keeps a broker up while generators collect their last replies.
 	lingerTime      = history.DefaultReplyTimeout + 2*time.Second
 	stopGracePeriod = 2 * time.Second
@@ -42,8 +42,11 @@ type NodeOptions struct {
 	Index int
 	// IsDedicatedHost allows the scenario to change this machine's routes and clock.
 	IsDedicatedHost bool
-	// Log receives the broker's output.
+	// Log, if set, receives a copy of the broker's log.
 	Log io.Writer
+
+	// logDirectory gets the broker's log file. The default is DeploymentDirectory.
+	logDirectory string
 
 	// namespace, if set, is where the broker runs and its routes are changed.
 	namespace *network.Namespace
@@ -58,7 +61,7 @@ type node struct {
 	scenario   *Scenario
 	options    NodeOptions
 	deployment *deployment.Deployment
-	group      process.Group
+	cluster    launcher.Cluster
 	// child is nil while the scenario has the broker killed.
 	child    *process.Process
 	isPaused bool
@@ -74,11 +77,11 @@ func RunNode(ctx context.Context, scenario *Scenario, options NodeOptions, start
 	if err != nil {
 		return nil, err
 	}
-	defer n.group.Stop(stopGracePeriod)
+	defer n.cluster.Stop(stopGracePeriod)
 	if err := n.runTimeline(ctx, startTime); err != nil {
 		return nil, err
 	}
-	sleep(ctx, lingerTime)
+	_ = backoff.Sleep(ctx, lingerTime)
 	return n.result, nil
 }
 
@@ -92,19 +95,15 @@ func startNode(ctx context.Context, scenario *Scenario, options NodeOptions) (*n
 		return nil, fmt.Errorf("node %d does not exist; the deployment has nodes 1 to %d", options.Index+1, count)
 	}
 	n := &node{scenario: scenario, options: options, deployment: opened, result: newResult(), undoSteps: map[int]func() error{}}
+	n.cluster.LogDirectory = cmp.Or(options.logDirectory, options.DeploymentDirectory)
 	if err := n.startBroker(); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(startTimeout); ; {
-		conn, err := n.dial(ctx, "tcp", n.getAddress())
-		if err == nil {
-			return n, conn.Close()
-		}
-		if err = cmp.Or(n.checkRunning(), err); n.checkRunning() != nil || time.Now().After(deadline) || !sleep(ctx, startPollInterval) {
-			n.group.Stop(0)
-			return nil, fmt.Errorf("start %s: %w", n.getName(), err)
-		}
+	if err := n.cluster.WaitForListener(ctx, n.child, n.dial, n.getAddress()); err != nil {
+		n.cluster.Stop(0)
+		return nil, err
 	}
+	return n, nil
 }
 
 func (n *node) dial(ctx context.Context, protocol, address string) (net.Conn, error) {
@@ -127,17 +126,17 @@ func (n *node) startBroker() (err error) {
 			return err
 		}
 	}
-	command.Stdout, command.Stderr = n.options.Log, n.options.Log
-	n.child, err = n.group.Start(process.Entry{Role: "broker", Name: n.getName()}, command, func() error {
-		return placeThread(n.options.namespace, n.options.cpuOffset, n.scenario.Brokers.Cores)
+	command.Stdout = n.options.Log
+	n.child, err = n.cluster.StartCommand(process.Entry{Role: "broker", Name: n.getName()}, command, func() error {
+		return confineThread(n.options.namespace, n.options.cpuOffset, n.scenario.Brokers.Cores)
 	})
 	return err
 }
 
-// placeThread moves the calling thread, and so the process that it forks, into
+// confineThread moves the calling thread, and so the process that it forks, into
 // namespace unless that is nil. It restricts it to coreCount of its CPUs unless
 // that is 0, counting back from the last after skipping offset.
-func placeThread(namespace *network.Namespace, offset, coreCount int) error {
+func confineThread(namespace *network.Namespace, offset, coreCount int) error {
 	if namespace != nil {
 		if err := namespace.Enter(); err != nil {
 			return err
@@ -168,7 +167,7 @@ func (n *node) checkRunning() error {
 	}
 	select {
 	case <-n.child.Done():
-		return errors.Join(fmt.Errorf("%s exited by itself; see its log", n.getName()), n.child.Wait())
+		return n.cluster.DescribeExit(n.child)
 	default:
 		return nil
 	}
@@ -208,7 +207,7 @@ func (n *node) runTimeline(ctx context.Context, startTime time.Time) error {
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	for _, next := range steps {
-		if !sleep(ctx, next.at-time.Since(startTime)) {
+		if backoff.Sleep(ctx, next.at-time.Since(startTime)) != nil {
 			return ctx.Err()
 		}
 		if err := cmp.Or(n.checkRunning(), next.run()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	relaycore "pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -223,7 +224,7 @@ func (g *generator) cancelMatches(r *relay, cancelled []signaling.MatchID) {
 
 // AcceptOffers implements relaycore.PollHost.
 func (r *relay) AcceptOffers(result signaling.PollResult) (declined []signaling.RelayOffer) {
-	if handed, receivedAt := r.handed, r.receivedAt; sleep(r.ctx, r.answerDelay) {
+	if handed, receivedAt := r.handed, r.receivedAt; backoff.Sleep(r.ctx, r.answerDelay) == nil {
 		r.generator.executor.post(func() { r.generator.answerOffers(r, result.Offers, handed, receivedAt) })
 	}
 	return nil

@@ -200,12 +200,7 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 	}
 	var nodes []*node
 	for index, namespace := range placement.nodes {
-		logFile, err := os.Create(filepath.Join(runDirectory, fmt.Sprintf("broker-%d.log", index+1)))
-		if err != nil {
-			return nil, err
-		}
-		defer logFile.Close()
-		nodeOptions := NodeOptions{DeploymentDirectory: deploymentDirectory, Binary: options.Binary, Index: index, Log: logFile, namespace: namespace, cpuOffset: index * scenario.Brokers.Cores}
+		nodeOptions := NodeOptions{DeploymentDirectory: deploymentDirectory, Binary: options.Binary, Index: index, logDirectory: runDirectory, namespace: namespace, cpuOffset: index * scenario.Brokers.Cores}
 		if isSnowflake {
 			nodeOptions.snowflakeBinary = filepath.Join(options.SnowflakeDirectory, "broker")
 		}
@@ -213,7 +208,7 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 		if err != nil {
 			return nil, err
 		}
-		defer started.group.Stop(stopGracePeriod)
+		defer started.cluster.Stop(stopGracePeriod)
 		nodes = append(nodes, started)
 	}
 
@@ -273,7 +268,9 @@ func runOnce(ctx context.Context, scenario *Scenario, scenarioText []byte, optio
 
 // runGeneratorProcess keeps the generator off the brokers' CPUs, if there are others.
 func runGeneratorProcess(ctx context.Context, command *exec.Cmd, namespace *network.Namespace, brokerCoreCount int) error {
-	prepareThread := func() error { return placeThread(namespace, brokerCoreCount, max(runtime.NumCPU()-brokerCoreCount, 0)) }
+	prepareThread := func() error {
+		return confineThread(namespace, brokerCoreCount, max(runtime.NumCPU()-brokerCoreCount, 0))
+	}
 	var group process.Group
 	child, err := group.Start(process.Entry{Role: "generator", Name: "generator"}, command, prepareThread)
 	if err != nil {

@@ -42,7 +42,7 @@ type simulatedTransport struct {
 }
 
 func (t *simulatedTransport) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
-	if delay, isDelayed := ctx.Value(deliveryDelayKey{}).(time.Duration); isDelayed && !sleep(ctx, delay) {
+	if delay, isDelayed := ctx.Value(deliveryDelayKey{}).(time.Duration); isDelayed && backoff.Sleep(ctx, delay) != nil {
 		return ctx.Err()
 	}
 	if t.timeout > 0 {
@@ -62,9 +62,4 @@ func (t *simulatedTransport) Post(ctx context.Context, path string, body []byte,
 		return errReplyLost
 	}
 	return validate(response.Body)
-}
-
-// sleep reports whether the whole duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	return backoff.Sleep(ctx, duration) == nil
 }

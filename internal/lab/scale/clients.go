@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/lab/workload"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -160,7 +161,7 @@ func (h *host) testNewConnection(ctx context.Context, u *user, application *traf
 	if !exists || u.connectionTime > 0 || u.started.After(h.Start.Add(fault.at)) {
 		return
 	}
-	for isRunning := h.waitUntil(ctx, fault.at+connectionTestDelay); isRunning; isRunning = traffic.Sleep(ctx, reconnectDelay) {
+	for isRunning := h.waitUntil(ctx, fault.at+connectionTestDelay); isRunning; isRunning = backoff.Sleep(ctx, reconnectDelay) == nil {
 		if application.RunStream(ctx, traffic.Request{Label: connectionTestLabel, UpBytes: 100, DownBytes: 100}) {
 			u.connectionTime = time.Since(h.Start.Add(fault.at))
 			return

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 const (
@@ -59,7 +59,7 @@ func (h *host) measureNetwork(ctx context.Context, ownRole scenario.Role) error 
 		}
 	})
 	peers, request := h.drawEchoPeers(), make([]byte, echoSize)
-	for isRunning := h.waitUntil(ctx, 0); isRunning && time.Since(h.Start) < h.plan.Duration; isRunning = traffic.Sleep(ctx, echoInterval) {
+	for isRunning := h.waitUntil(ctx, 0); isRunning && time.Since(h.Start) < h.plan.Duration; isRunning = backoff.Sleep(ctx, echoInterval) == nil {
 		next := peers[rand.IntN(len(peers))]
 		mutex.Lock()
 		next.sent, request[0] = time.Now(), echoRequest
@@ -68,7 +68,7 @@ func (h *host) measureNetwork(ctx context.Context, ownRole scenario.Role) error 
 		mutex.Unlock()
 		_, _ = socket.WriteToUDPAddrPort(request, next.address) // A failed write is a lost packet.
 	}
-	traffic.Sleep(ctx, echoTimeout)
+	_ = backoff.Sleep(ctx, echoTimeout)
 	mutex.Lock()
 	defer mutex.Unlock()
 	h.addEchoFigures(ownRole, echoes)

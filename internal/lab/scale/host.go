@@ -16,7 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/analysis"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
-	"pathfrost.org/pathfrost/internal/lab/traffic"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
 // HostOptions select one host's part of a run.
@@ -76,7 +76,7 @@ func RunHost(ctx context.Context, plan *Scenario, options HostOptions) error {
 
 // waitUntil returns false if ctx ends before the scenario's time offset.
 func (h *host) waitUntil(ctx context.Context, offset time.Duration) bool {
-	return traffic.Sleep(ctx, time.Until(h.Start.Add(offset)))
+	return backoff.Sleep(ctx, time.Until(h.Start.Add(offset))) == nil
 }
 
 func (h *host) findPhaseAt(at time.Time) string {

@@ -132,8 +132,3 @@ func (f *flow) finish(ending history.Ending, displacement int64) history.Ending 
 	f.record.Ending, f.record.Displacement = ending, displacement
 	return ending
 }
-
-// Sleep waits for duration and returns true, or returns false when ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	return ctx.Err() == nil && (duration <= 0 || backoff.Sleep(ctx, duration) == nil)
-}
