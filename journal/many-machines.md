@@ -84,6 +84,10 @@ The long tails that remain are those of `sym-random` clients, which have only th
 relays of 3.3 slots for 672 clients. Their stall p99 was 33 s in steady churn (16 samples) and 46 s in the site loss (44), against at most 1.5
 and 8.3 s for any other router. The one stream that broke was such a client's, after a full 60 s without a relay.
 
+**Not diagnosed:** the later run broke one stream in the same way, and both clients had their last byte at 221.1 s and lost their only path
+at about 222.4 s, although neither had the frozen bridge as its owner. That is when the relays' hosts were overloaded and every user had an open
+pending. `releaseStalledMatch` may have given up a working relay there, whose scarce slot another client then took. No log confirms it.
+
 ### The violations
 **P1** was a chat that broke 1.3 s after its last byte, at 281.5 s, just after the 1 s drain of bridge-2 ended. Its stream was opened early in the
 run, so its session was not created during the drain. The harness took a user's newest session for its owner, but a client that has made a second
