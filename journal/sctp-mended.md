@@ -46,7 +46,10 @@ Alternating runs on three seeds, at 60-73% host CPU, with up to 1.8% of packets 
 | `narrow-link`: share of the link; direct TCP gets 90-92% | 80% | 73, 75, 75% | 61, 57, 60% |
 
 The two slow `cold-spare` runs were not traced. They had 0.4-0.8% late packets, and the six earlier runs with change C had given 0.32-0.49 s.
-`mobile-churn` was started and abandoned, because the host was above its CPU limit. Browser relays were not measured.
+Browser relays were not measured.
+
+`mobile-churn` ran later on 8-core machines of its own, at 80-83% CPU. The mended commit gave a stall p90 of 2.1 s, a p99 of 4.1 s with a spare,
+21-35 audio underruns per run and 1.48-1.58 client bytes per payload byte. The datagram transport gave 0.9-1.1 s, 1.4-1.9 s, 1-5 and 1.20-1.23.
 
 ## What it costs
 - **Narrow links lose a fifth of their goodput.** The session cannot tell a lost packet from a lost relay, so A copies a whole

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -27,14 +28,13 @@ const (
 	measurementTimeout = 15 * time.Second
 	// RetestInterval renews a proof three times within ProofLifetime.
 	RetestInterval = ProofLifetime / 4
-	// The retry delay doubles between these bounds. The first retry is early
-	// because a host is matched badly while its class is unknown.
-	minRetryDelay = 2 * time.Second
-	maxRetryDelay = 2 * time.Minute
 	// maxProbesPerAttempt keeps a failure from multiplying the load on probes that
 	// are already overloaded.
 	maxProbesPerAttempt = 2
 )
+
+// measurementBackoff retries early, because a host is matched badly while its class is unknown.
+var measurementBackoff = backoff.Exponential{Initial: 3 * time.Second, Limit: 3 * time.Minute}
 
 // ErrNoProbe means that the directory lists no prober, or has not arrived yet.
 var ErrNoProbe = errors.New("the directory lists no probe")
@@ -158,18 +158,18 @@ func ParseAnswerRequest(body []byte) (offerUfrag string, answer carrier.Descript
 // RepeatMeasurement calls measure until ctx ends: at once, on each signal of
 // retest, about RetestInterval after a success, and with backoff after a failure.
 func RepeatMeasurement(ctx context.Context, retest <-chan struct{}, measure func() error) {
-	for retryDelay := minRetryDelay; ctx.Err() == nil; {
+	for failureCount := 0; ctx.Err() == nil; {
 		delay := RetestInterval - rand.N(RetestInterval/4)
 		if measure() == nil {
-			retryDelay = minRetryDelay
+			failureCount = 0
 		} else {
-			// The wide jitter separates hosts that started together.
-			delay, retryDelay = retryDelay/2+rand.N(retryDelay), min(2*retryDelay, maxRetryDelay)
+			delay = measurementBackoff.GetDelay(failureCount)
+			failureCount++
 		}
 		select {
 		case <-time.After(delay):
 		case <-retest:
-			retryDelay = minRetryDelay
+			failureCount = 0
 		case <-ctx.Done():
 		}
 	}
