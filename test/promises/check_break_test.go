@@ -25,6 +25,9 @@ func getLater(first, second time.Time) time.Time {
 // affectsSession reports whether the fault separates the stream's client from its owner.
 // The owner of a stream that was never dialed is unknown, so any bridge may be it.
 func (f *faultRecord) affectsSession(stream *streamRecord) bool {
+	if f.Action.isOverload() {
+		return false
+	}
 	switch f.Role {
 	case "client":
 		return f.Node == stream.Client
@@ -57,6 +60,7 @@ func (f *faultRecord) findReadyTime(h *history) time.Time {
 // findBreakWindows lists the documented causes for which the stream may fail.
 func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 	var windows []breakWindow
+	drainTimeout := h.getDrainTimeout()
 	longestReport := resumeWindow + idleDetection + destinationDelay
 	for _, aborted := range []time.Time{stream.Application.Aborted, stream.Destination.Aborted} {
 		if !aborted.IsZero() {
@@ -128,6 +132,9 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 
 // checkBreak requires a cause for every failure, and a report inside that cause's window.
 func checkBreak(v *verdict, h *history, stream *streamRecord) {
+	if h.HasMemoryPressure && stream.isRefusedForLimit() {
+		return
+	}
 	windows := findBreakWindows(h, stream)
 	for side, end := range map[string]*endpointRecord{"application": &stream.Application, "destination": &stream.Destination} {
 		if end.Failed.IsZero() {
@@ -174,7 +181,12 @@ func checkBreak(v *verdict, h *history, stream *streamRecord) {
 	}
 }
 
+// isRefusedForLimit reports whether the proxy refused the open for a stream or memory limit.
+func (s *streamRecord) isRefusedForLimit() bool {
+	return s.Application.Connected.IsZero() && strings.HasPrefix(s.Application.Error, "SOCKS5 reply 1 ") && s.Destination.ReceivedCount == 0
+}
+
 // isErrorImmediate reports whether Failed is the time at which the socket was reset.
 func (e *endpointRecord) isErrorImmediate() bool {
-	return e.IsReadError && e.Plan.ReadDelay+e.Plan.ReadInterval == 0 && !e.Plan.IsReaderBlocked
+	return e.IsReadError && e.Plan.ReadDelay+e.Plan.ReadInterval == 0 && e.Plan.ReadRate == 0 && !e.Plan.IsReaderBlocked
 }

@@ -194,12 +194,15 @@ func checkOffers(v *verdict, h *history) {
 	}
 }
 
-// checkLogText looks for panics, and for lab addresses other than the servers'.
+// checkLogText looks for panics, for the origin's name, and for lab addresses other than the servers'.
 func checkLogText(v *verdict, h *history) {
-	addressPattern := regexp.MustCompile(`\b(198\.1[89]|192\.168)\.\d+\.\d+`)
+	addressPattern := regexp.MustCompile(`\b(198\.1[89]|192\.168)\.\d+\.\d+|2001:db8:[0-9a-f:]+|` + regexp.QuoteMeta(originName))
 	for _, e := range h.Events {
 		if strings.HasPrefix(e.line, "panic:") || strings.HasPrefix(e.line, "fatal error:") {
 			v.addViolation(processFailure, "%s: %s", e.process, e.line)
+		}
+		if strings.HasPrefix(e.Message, "this node is overloaded") {
+			v.counts["overload.logged"]++
 		}
 		for _, address := range addressPattern.FindAllString(e.line, -1) {
 			// The probe's log names its own further addresses.

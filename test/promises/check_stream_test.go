@@ -20,8 +20,9 @@ const (
 	lateDialReset    = 91 * time.Second // from the request, if the dial followed the start of a fault
 	reactionTimeout  = time.Second      // "at once" and "when it resumes"
 	requestTimeout   = 30 * time.Second // from the proxy's accept to its reading of the request
-	resetDrain       = 5 * time.Second  // delivery of buffered bytes before a reset
+	resetDrain       = 5 * time.Second  // from the end of a drain or a client's SIGTERM to the reset
 	ownerFailover    = 10 * time.Second // "within seconds"
+	drainFailover    = 5 * time.Second  // opening a stream during a drain
 	// survivableOutage leaves time to reconnect within resumeWindow.
 	survivableOutage = 57 * time.Second
 )
@@ -37,7 +38,10 @@ const (
 	hang            = "P2 stream neither ended nor failed"
 	lostBytes       = "P3 bytes lost with no error at either end"
 	lostReply       = "P3 bytes before a reset not delivered"
-	slowOpen        = "new stream not opened soon after its owner was lost"
+	slowOpen        = "new stream not opened soon after its owner was lost or began to drain"
+	starvedStream   = "stream got no byte for 60 s of an overload"
+	wrongDatagram   = "datagram altered or never sent"
+	brokenFlow      = "UDP flow ended or changed its source address"
 	overCapacity    = "P4 capacity exceeded"
 	stalePoll       = "P5 stale poll handed out"
 	slowRefusal     = "P6 no quick reply"
@@ -83,6 +87,16 @@ func checkHistory(h *history) *verdict {
 		checkBreak(v, h, stream)
 		checkReplyBeforeAbort(v, h, stream)
 		checkOpenAfterOwnerLoss(v, h, stream)
+		checkProgress(v, h, stream)
+	}
+	for _, flow := range h.Flows {
+		checkFlow(v, flow)
+	}
+	for _, share := range h.BufferShares {
+		v.addSample("memory.buffer_share", share)
+		if share >= shortBufferShare {
+			v.counts["memory.short_samples"]++
+		}
 	}
 	checkCapacity(v, h)
 	checkServedClients(v, h)
@@ -136,12 +150,53 @@ func checkContent(v *verdict, stream *streamRecord) {
 	switch {
 	case isAborted:
 		v.counts["streams.aborted"]++
+	case stream.isRefusedForLimit():
+		v.counts["streams.refused"]++
 	case hasFailed:
 		v.counts["streams.broken"]++
 	default:
 		v.counts["streams.complete"]++
+		if strings.HasPrefix(stream.Kind, slowReader) {
+			v.addSample("slow_reader.after_fin_s", max(getReadDurationAfterFIN(application, destination), getReadDurationAfterFIN(destination, application)).Seconds())
+		}
+		if stream.Protocol == direct {
+			v.counts["streams.complete.tun"]++
+		}
+		if stream.AddressType != "" {
+			v.counts["streams.complete."+stream.AddressType]++
+		}
 		if stream.Kind == "chat" {
 			v.addSample("chat.longest_gap_s", application.LongestGap.Seconds())
+		}
+	}
+}
+
+// getReadDurationAfterFIN is 0 unless receiver has a ReadRate.
+func getReadDurationAfterFIN(sender, receiver *endpointRecord) time.Duration {
+	if receiver.Plan.ReadRate == 0 {
+		return 0
+	}
+	return receiver.ReceivedEOF.Sub(sender.SentFIN)
+}
+
+// checkProgress counts the large downloads that were running when a fault began, and bounds the gaps in an overload.
+func checkProgress(v *verdict, h *history, stream *streamRecord) {
+	application := &stream.Application
+	if stream.Kind == largeDownload && application.ReceivedCount == largeDownloadSize && !application.ReceivedEOF.IsZero() {
+		if slices.ContainsFunc(h.Faults, func(fault faultRecord) bool {
+			return stream.Started.Before(fault.Applied) && application.ReceivedEOF.After(fault.Applied)
+		}) {
+			v.counts["large_download.across_fault"]++
+		}
+		v.addSample("large_download.time_s", application.ReceivedEOF.Sub(stream.Started).Seconds())
+	}
+	for _, fault := range h.Faults {
+		if !fault.Action.isOverload() {
+			continue
+		}
+		v.addSample("overload.longest_gap_s", application.LongestGap.Seconds())
+		if application.LongestGap > resumeWindow+h.Slack {
+			v.addViolation(starvedStream, "%v: %v", application.LongestGap, stream)
 		}
 	}
 }
@@ -198,7 +253,11 @@ func checkOpenAfterOwnerLoss(v *verdict, h *history, stream *streamRecord) {
 		delay = stream.Destination.Connected.Sub(stream.Started)
 	}
 	v.addSample("owner_loss.open_s", delay.Seconds())
-	if delay > ownerFailover+h.Slack {
+	bound := ownerFailover
+	if !slices.ContainsFunc(h.Faults, func(fault faultRecord) bool { return fault.Action != terminate }) {
+		bound = drainFailover
+	}
+	if delay > bound+h.Slack {
 		v.addViolation(slowOpen, "%v: %v", delay, stream)
 	}
 }

@@ -43,6 +43,7 @@ type endpointPlan struct {
 	Ending          ending
 	ReadDelay       time.Duration // pause before the first read
 	ReadInterval    time.Duration // pause after each read
+	ReadRate        int           // bytes per second; 0 is unlimited
 	IsReaderBlocked bool          // reads nothing until every other stream has ended
 }
 
@@ -197,6 +198,9 @@ func (e *endpoint) read(ctx context.Context, triggers map[trigger]chan struct{})
 		record.ReceivedCount += count
 		record.LongestGap = max(record.LongestGap, now.Sub(previous))
 		previous = now
+		if rate := record.Plan.ReadRate; rate > 0 {
+			time.Sleep(time.Duration(count) * time.Second / time.Duration(rate))
+		}
 	}
 }
 

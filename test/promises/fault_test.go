@@ -11,8 +11,12 @@ import (
 	"time"
 )
 
-// drainTimeout is the bridges' drain_timeout in every topology.
-const drainTimeout = 12 * time.Second
+const (
+	// shortDrainTimeout is the bridges' drain_timeout, unless history.HasLongDrain.
+	shortDrainTimeout = 12 * time.Second
+	// longDrainTimeout exceeds every scenario's duration, so a drain excuses no break.
+	longDrainTimeout = 10 * time.Minute
+)
 
 type action string
 
@@ -25,7 +29,12 @@ const (
 	dropOutgoing action = "drop-outgoing"
 	dropLarge    action = "drop-large" // passes only packets of up to 600 bytes
 	dropPeers    action = "drop-peers" // drops packets from other nodes of the same role
+	limitCPU     action = "limit-cpu"  // a quota of limitedCPUShare
+	limitLink    action = "limit-link" // outgoing packets are shaped to limitedLinkRate
 )
+
+// isOverload reports whether the action only slows its target, which excuses no break however long it lasts.
+func (a action) isOverload() bool { return a == limitCPU || a == limitLink }
 
 // faultRecord is one fault. It took effect between Started and Applied.
 type faultRecord struct {
@@ -43,7 +52,7 @@ func (r *run) injectFault(action action, duration time.Duration, targets ...*nod
 	r.forEachNode(targets, func(target *node) error { return r.applyAction(action, target) })
 	fault.Applied = time.Now()
 	time.Sleep(duration - time.Since(fault.Started))
-	r.forEachNode(targets, func(target *node) error { return undoAction(action, target) })
+	r.forEachNode(targets, func(target *node) error { return r.undoAction(action, target) })
 	fault.Ended = time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -71,6 +80,11 @@ func (r *run) applyAction(action action, target *node) error {
 		return target.process.Signal(syscall.SIGTERM)
 	case pause:
 		return target.process.Signal(syscall.SIGSTOP)
+	case limitCPU:
+		target.endCPUQuota = startCPUQuota(target.process, limitedCPUShare)
+		return nil
+	case limitLink:
+		return target.namespace.runCommand("", "tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", limitedLinkRate, "burst", "16kb", "latency", "200ms")
 	case dropAll:
 		incoming, outgoing = "drop", "drop"
 	case dropIncoming:
@@ -96,15 +110,21 @@ func (r *run) applyAction(action action, target *node) error {
 	}`, r.nodes["origin"][0].Address, incoming, outgoing))
 }
 
-func undoAction(action action, target *node) error {
+func (r *run) undoAction(action action, target *node) error {
 	switch action {
 	case kill, terminate:
-		if timeout := drainTimeout + 20*time.Second; !waitUntil(timeout, func() bool { return !target.isRunning() }) {
+		// With a long drain_timeout the process ends after its streams, which hangTimeout bounds.
+		timeout := min(r.history.getDrainTimeout(), max(shortDrainTimeout, time.Until(r.loadEnd)+hangTimeout)) + 20*time.Second
+		if !waitUntil(timeout, func() bool { return !target.isRunning() }) {
 			return fmt.Errorf("still running %v after %s", timeout, action)
 		}
 		return target.restart()
 	case pause:
 		return target.process.Signal(syscall.SIGCONT)
+	case limitCPU:
+		return target.endCPUQuota()
+	case limitLink:
+		return target.namespace.runCommand("", "tc", "qdisc", "del", "dev", "eth0", "root")
 	default:
 		return target.namespace.applyRules("delete table netdev fault")
 	}

@@ -62,7 +62,7 @@ func enterNamespace(file *os.File) error {
 func (n namespace) dial(address string) (*net.TCPConn, error) {
 	var conn net.Conn
 	err := n.run(func() (err error) {
-		conn, err = (&net.Dialer{Timeout: startTimeout, KeepAlive: -1}).Dial("tcp4", address)
+		conn, err = (&net.Dialer{Timeout: startTimeout, KeepAlive: -1}).Dial("tcp", address)
 		return err
 	})
 	if err != nil {
@@ -71,12 +71,14 @@ func (n namespace) dial(address string) (*net.TCPConn, error) {
 	return conn.(*net.TCPConn), nil
 }
 
-func (n namespace) applyRules(rules string) error {
+func (n namespace) applyRules(rules string) error { return n.runCommand(rules, "nft", "-f", "-") }
+
+func (n namespace) runCommand(input, name string, arguments ...string) error {
 	return n.run(func() error {
-		command := exec.Command("nft", "-f", "-")
-		command.Stdin = strings.NewReader(rules)
+		command := exec.Command(name, arguments...)
+		command.Stdin = strings.NewReader(input)
 		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("nft %q: %w: %s", rules, err, output)
+			return fmt.Errorf("%v with input %q: %w: %s", command.Args, input, err, output)
 		}
 		return nil
 	})
@@ -100,6 +102,8 @@ type node struct {
 	arguments    []string
 	logDirectory string
 	restartCount int
+	endCPUQuota  func() error
+	hasTUN       bool // applications connect to destinations directly
 }
 
 // getLogPath returns the log of the running process. Each restart has its own.

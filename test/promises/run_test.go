@@ -18,14 +18,15 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("seed", 1, "first seed")
-	seedCount       = flag.Uint64("seeds", 1, "number of consecutive seeds for each scenario")
-	networkCount    = flag.Int("networks", 10, "networks that run at the same time")
-	loadDuration    = flag.Duration("duration", 45*time.Second, "duration of the load in scenarios with repeated faults")
-	slack           = flag.Duration("slack", 5*time.Second, "added to each upper time bound for scheduling delay on a loaded host")
-	shortOutage     = flag.Duration("short-outage", 50*time.Second, "duration of the outages that every stream must survive")
-	binaryDirectory = flag.String("bin", "../../bin", "directory of pathfrost and pathfrost-lab")
-	keepsOutput     = flag.Bool("keep", false, "keep history.json and the logs of a scenario that passes")
+	firstSeed          = flag.Uint64("seed", 1, "first seed")
+	seedCount          = flag.Uint64("seeds", 1, "number of consecutive seeds for each scenario")
+	networkCount       = flag.Int("networks", 20, "networks that run at the same time")
+	loadDuration       = flag.Duration("duration", 45*time.Second, "duration of the load in scenarios with repeated faults")
+	slack              = flag.Duration("slack", 5*time.Second, "added to each upper time bound for scheduling delay on a loaded host")
+	shortOutage        = flag.Duration("short-outage", 50*time.Second, "duration of the outages that every stream must survive")
+	binaryDirectory    = flag.String("bin", "../../bin", "directory of pathfrost and pathfrost-lab")
+	runsLargeScenarios = flag.Bool("large", false, "also run the scenarios that need many processes or browsers")
+	keepsOutput        = flag.Bool("keep", false, "keep history.json and the logs of a scenario that passes")
 )
 
 // hangTimeout starts when the load and the faults have ended. It exceeds every documented timeout.
@@ -37,6 +38,12 @@ type history struct {
 	Faults      []faultRecord
 	IdleClients []string // clients that have only idle streams
 	Replies     []brokerReply
+	Flows       []*flowRecord
+	// BufferShares are samples of a bridge's stream buffers, as a fraction of their limit.
+	BufferShares []float64
+	// HasMemoryPressure allows refused opens, but no reset of an open stream.
+	HasMemoryPressure bool
+	HasLongDrain      bool
 	// ScarceSlotCount, if positive, is the capacity that a fault of several relays leaves.
 	ScarceSlotCount int
 	// HasStableSignaling means that no front or client has a fault.
@@ -45,6 +52,13 @@ type history struct {
 	ServerAddresses     []string
 	Events              []event `json:"-"`
 	Slack               time.Duration
+}
+
+func (h *history) getDrainTimeout() time.Duration {
+	if h.HasLongDrain {
+		return longDrainTimeout
+	}
+	return shortDrainTimeout
 }
 
 // run is one scenario with one seed.
@@ -57,7 +71,7 @@ type run struct {
 	tasks    sync.WaitGroup
 	blocked  sync.WaitGroup // streams with a blocked reader
 
-	mutex   sync.Mutex // guards history.Faults and history.Replies
+	mutex   sync.Mutex // guards the slices of history that tasks append to
 	history history
 }
 
@@ -156,6 +170,13 @@ func runScenario(t *testing.T, scenario scenario, seed uint64) {
 		r.history.ServerAddresses = append(r.history.ServerAddresses, server.Address)
 	}
 
+	r.forEachNode(r.nodes["client"], func(client *node) error {
+		if !strings.HasPrefix(client.Name, tunCohort) {
+			return nil
+		}
+		return client.restartWithTUN()
+	})
+
 	hangTimer := time.AfterFunc(hangTimeout, cancel)
 	defer hangTimer.Stop()
 	r.exchangeOnEachClient("initial")
@@ -164,6 +185,10 @@ func runScenario(t *testing.T, scenario scenario, seed uint64) {
 	scenario.start(r)
 	r.tasks.Wait()
 	close(r.recorder.unblockReaders)
+	// A bridge may refuse new streams until the blocked readers have released its memory.
+	if r.history.HasMemoryPressure {
+		r.blocked.Wait()
+	}
 	r.exchangeOnEachClient("final")
 	r.blocked.Wait()
 	r.recorder.listeners.Wait()
@@ -201,9 +226,13 @@ func TestPromises(t *testing.T) {
 	t.Parallel()
 	// Scenarios mostly wait, so their number is not tied to GOMAXPROCS as with t.Parallel.
 	semaphore := make(chan struct{}, *networkCount)
+	scenarios := slices.Concat(listFaultScenarios(), listShortageScenarios(), listFeatureScenarios())
+	if *runsLargeScenarios {
+		scenarios = append(scenarios, listLargeScenarios()...)
+	}
 	var group sync.WaitGroup
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		for _, scenario := range listScenarios() {
+		for _, scenario := range scenarios {
 			semaphore <- struct{}{}
 			group.Go(func() {
 				defer func() { <-semaphore }()

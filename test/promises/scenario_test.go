@@ -20,6 +20,12 @@ const (
 	longOutage = 82 * time.Second
 )
 
+const lateReadersTopology = `servers: {brokers: 3, bridges: 3, fronts: 2, link: {delay: 2ms}}
+config: {broker: {random_bridges: true}, bridge: {drain_timeout: 12s}, client: {idle_timeout: 1s}}
+relays: [{count: 5}]
+clients: [{count: 6, nat: port}, {name: client-tun, count: 2, nat: port}]
+`
+
 type scenario struct {
 	name            string
 	topology        string
@@ -35,10 +41,10 @@ config:
   bridge: {drain_timeout: %v}
 relays: [%s]
 clients: [{count: %d, nat: port, %s}]
-`, drainTimeout, relays, clientCount, clientKeys)
+`, shortDrainTimeout, relays, clientCount, clientKeys)
 }
 
-func listScenarios() []scenario {
+func listFaultScenarios() []scenario {
 	const (
 		relays     = "{count: 8, nat: {none: 1, port: 1}, link: {delay: 5ms..40ms, up: 3Mbit}}"
 		clientLink = "link: {delay: 5ms..30ms, up: 3Mbit, down: 3Mbit, loss: [0%, 0%, 0.5%]}"
@@ -53,7 +59,7 @@ func listScenarios() []scenario {
 		{"bridge-outages", formatTopology(relays, 5, clientLink), outageDuration, startBridgeOutages, []string{"owner_loss.open_s"}},
 		{"pool-outage", standard, outageStart + *shortOutage + 3*time.Second, startPoolOutage, []string{"outage.survived", "P5.poll_age_s"}},
 		{"scarcity", formatTopology("{name: scarce, count: 2, capacity: {1: 1, 2: 1}}, {count: 3}", 6, clientLink), 35 * time.Second, startScarcity, []string{"P4.scarce_clients_served", "P6.refusal_s", "P6.burst_refusal_s"}},
-		{"late-readers", formatTopology("{count: 4}", 6, "config: {idle_timeout: 1s}"), *loadDuration, startLateReaders, []string{"streams.complete"}},
+		{"late-readers", lateReadersTopology, *loadDuration, startLateReaders, []string{"streams.complete", "streams.complete.tun"}},
 		{"dial-crashes", strings.Replace(formatTopology("{count: 4}", 3, ""), "delay: 2ms", "delay: 20ms", 1), *loadDuration / 2, startDialCrashes, []string{"streams.broken"}},
 		{"broker-crashes", formatTopology("{count: 5, link: {delay: 60ms}}", 4, "config: {idle_timeout: 1s}"), *loadDuration, startBrokerCrashes, []string{"P7.matches_across_crash"}},
 	}
@@ -200,7 +206,7 @@ func startLateReaders(r *run) {
 	for _, client := range r.nodes["client"] {
 		r.repeatStreams(client, 8*time.Second, func(random *rand.Rand) streamPlan {
 			sender := endpointPlan{ByteCount: drawOne(random, 40, 90, 200, 300) << 10, ChunkSize: 16 << 10}
-			// The delay exceeds resetDrain, and is below drainTimeout.
+			// The delay exceeds resetDrain, and is below shortDrainTimeout.
 			reader := endpointPlan{ReadDelay: 9 * time.Second}
 			if random.IntN(2) == 0 {
 				return streamPlan{"late-reader/application", socks, reader, sender}

@@ -36,7 +36,8 @@ const (
 	socksPipelined   protocol = "socks5-pipelined" // sends content without waiting for the reply
 	connect          protocol = "connect"
 	connectPipelined protocol = "connect-pipelined"
-	plainHTTP        protocol = "http" // a POST whose response ends at EOF
+	plainHTTP        protocol = "http"   // a POST whose response ends at EOF
+	direct           protocol = "direct" // no proxy: the client has a TUN device
 )
 
 type streamPlan struct {
@@ -50,6 +51,7 @@ type streamRecord struct {
 	ID                       int
 	Kind                     string
 	Protocol                 protocol
+	AddressType              string // empty for IPv4
 	Client                   string
 	Owner                    string // the bridge whose address dialed the destination
 	Started                  time.Time
@@ -90,6 +92,8 @@ type recorder struct {
 	ctx            context.Context // ends at the drain timeout
 	origin         *node
 	bridgeNames    map[string]string // by IP address
+	addressTypes   []string          // streams use these in rotation; none means IPv4
+	lastOwners     sync.Map          // by client name, the bridge that last dialed for it
 	unblockReaders chan struct{}
 	listeners      sync.WaitGroup
 	portIndex      atomic.Uint64
@@ -101,6 +105,9 @@ type recorder struct {
 
 // runStream returns when the application's end has finished, and reports whether it saw no error.
 func (r *recorder) runStream(client *node, plan streamPlan) bool {
+	if client.hasTUN {
+		plan.Protocol = direct
+	}
 	stream := &streamRecord{Kind: plan.Kind, Protocol: plan.Protocol, Client: client.Name, Started: time.Now()}
 	stream.Application.Plan, stream.Destination.Plan = plan.Application, plan.Destination
 	r.mutex.Lock()
@@ -108,7 +115,18 @@ func (r *recorder) runStream(client *node, plan streamPlan) bool {
 	r.streams = append(r.streams, stream)
 	r.mutex.Unlock()
 
-	listener, err := r.listenOnNextPort()
+	if len(r.addressTypes) > 0 {
+		stream.AddressType = r.addressTypes[stream.ID%len(r.addressTypes)]
+	}
+	// The test's resolver would not use the client's namespace.
+	if stream.AddressType == hostName && client.hasTUN {
+		stream.AddressType = ""
+	}
+	address := r.origin.Address
+	if stream.AddressType == ipv6Address {
+		address = originIPv6Address
+	}
+	listener, err := r.listenOnNextPort(address)
 	if err != nil {
 		r.reportError(err)
 		return false
@@ -124,12 +142,12 @@ func (r *recorder) runStream(client *node, plan streamPlan) bool {
 }
 
 // listenOnNextPort takes ports in rotation, so that a late dial cannot reach another stream's listener.
-func (r *recorder) listenOnNextPort() (listener net.Listener, err error) {
+func (r *recorder) listenOnNextPort(host string) (listener net.Listener, err error) {
 	for range portCount {
-		address := fmt.Sprintf("%s:%d", r.origin.Address, firstPort+r.portIndex.Add(1)%portCount)
+		address := net.JoinHostPort(host, fmt.Sprint(firstPort+r.portIndex.Add(1)%portCount))
 		err = r.origin.namespace.run(func() (err error) {
 			// Without keepalives, only the product can end a connection.
-			listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp4", address)
+			listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 			return err
 		})
 		if !errors.Is(err, syscall.EADDRINUSE) {
@@ -154,6 +172,7 @@ func (r *recorder) serveDestination(listener net.Listener, stream *streamRecord)
 			r.reportError(err)
 		}
 		dials = append(dials, dial)
+		r.lastOwners.Store(stream.Client, dial.Owner)
 		destination := &endpoint{
 			conn: conn.(*net.TCPConn), record: &dial.endpointRecord, unblockReader: r.unblockReaders,
 			sendKey: uint64(2 * stream.ID), receiveKey: uint64(2*stream.ID + 1), expectedCount: stream.Application.Plan.ByteCount,
@@ -185,12 +204,20 @@ func getHandshakeTime(conn *net.TCPConn) (time.Time, error) {
 	return now.Add(-time.Duration(info.Last_data_sent) * time.Millisecond), nil
 }
 
-func (r *recorder) runApplication(client *node, destination netip.AddrPort, stream *streamRecord) {
+func (r *recorder) runApplication(client *node, address netip.AddrPort, stream *streamRecord) {
 	application := &endpoint{
 		record: &stream.Application, unblockReader: r.unblockReaders,
 		sendKey: uint64(2*stream.ID + 1), receiveKey: uint64(2 * stream.ID), expectedCount: stream.Destination.Plan.ByteCount,
 	}
-	conn, err := client.namespace.dial(client.Address)
+	destination, socksAddress, dialAddress := address.String(), encodeSOCKSAddress(address), client.Address
+	if stream.AddressType == hostName {
+		destination = fmt.Sprintf("%s:%d", originName, address.Port())
+		socksAddress = binary.BigEndian.AppendUint16(append([]byte{3, byte(len(originName))}, originName...), address.Port())
+	}
+	if stream.Protocol == direct {
+		dialAddress = destination
+	}
+	conn, err := client.namespace.dial(dialAddress)
 	if err != nil {
 		application.recordError(err, true)
 		return
@@ -200,9 +227,13 @@ func (r *recorder) runApplication(client *node, destination netip.AddrPort, stre
 	application.readPreamble = func() error { return readHTTPHead(conn, " 200") }
 	switch stream.Protocol {
 	case socks, socksPipelined:
-		request := append([]byte{5, 1, 0, 5, 1, 0, 1}, destination.Addr().Unmap().AsSlice()...)
-		application.sendPreamble = string(binary.BigEndian.AppendUint16(request, destination.Port()))
-		application.readPreamble = func() error { return readSOCKSReplies(conn) }
+		application.sendPreamble = "\x05\x01\x00\x05\x01\x00" + string(socksAddress)
+		application.readPreamble = func() error {
+			_, err := readSOCKSReplies(conn)
+			return err
+		}
+	case direct:
+		application.readPreamble = nil
 	case connect, connectPipelined:
 		application.sendPreamble = fmt.Sprintf("CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", destination)
 	case plainHTTP:
@@ -222,16 +253,24 @@ func (r *recorder) runApplication(client *node, destination netip.AddrPort, stre
 	application.run(r.ctx)
 }
 
-// readSOCKSReplies reads the method selection and a reply with an IPv4 address.
-func readSOCKSReplies(conn io.Reader) error {
+func encodeSOCKSAddress(address netip.AddrPort) []byte {
+	addressType := byte(1)
+	if address.Addr().Unmap().Is6() {
+		addressType = 4
+	}
+	return binary.BigEndian.AppendUint16(append([]byte{addressType}, address.Addr().Unmap().AsSlice()...), address.Port())
+}
+
+// readSOCKSReplies reads the method selection and a reply, and returns the reply's IPv4 address.
+func readSOCKSReplies(conn io.Reader) (netip.AddrPort, error) {
 	var replies [2 + 10]byte
 	if _, err := io.ReadFull(conn, replies[:]); err != nil {
-		return fmt.Errorf("SOCKS5 reply: %w", err)
+		return netip.AddrPort{}, fmt.Errorf("SOCKS5 reply: %w", err)
 	}
 	if string(replies[:6]) != "\x05\x00\x05\x00\x00\x01" {
-		return fmt.Errorf("SOCKS5 reply %d (% x)", replies[3], replies)
+		return netip.AddrPort{}, fmt.Errorf("SOCKS5 reply %d (% x)", replies[3], replies)
 	}
-	return nil
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(replies[6:10])), binary.BigEndian.Uint16(replies[10:])), nil
 }
 
 // readHTTPHead reads no byte beyond the head.
