@@ -225,9 +225,9 @@ func checkDials(v *verdict, h *history, stream *streamRecord) {
 	}
 }
 
-// checkReplyBeforeAbort applies only without faults, which may let a reset overtake unacknowledged bytes.
+// checkReplyBeforeAbort applies only without faults other than a long drain, since they may let a reset overtake unacknowledged bytes.
 func checkReplyBeforeAbort(v *verdict, h *history, stream *streamRecord) {
-	if len(h.Faults) > 0 || !strings.HasPrefix(stream.Kind, replyThenAbort) {
+	if len(h.Faults) > 0 && !h.HasLongDrain || !strings.HasPrefix(stream.Kind, replyThenAbort) {
 		return
 	}
 	sender, receiver := &stream.Application, &stream.Destination

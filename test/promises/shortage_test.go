@@ -65,7 +65,7 @@ func listShortageScenarios() []scenario {
 		{"congested-bridge", overloadTopology, overloadScenarioDuration, func(r *run) { startOverload(r, limitLink) }, overloadFigures},
 		{"memory-pressure", memoryTopology, *loadDuration, startMemoryPressure, []string{"large_download.time_s", "memory.short_samples"}},
 		{"full-pool-drain", drainTopology, *loadDuration, startFullPoolDrain, []string{"large_download.across_fault", "owner_loss.open_s"}},
-		{"slow-readers", slowReadersTopology, slowReadDuration, startSlowReaders, []string{"slow_reader.after_fin_s"}},
+		{"slow-readers", slowReadersTopology, slowReadDuration, startSlowReaders, []string{"slow_reader.after_fin_s", "P3.replies_before_reset"}},
 	}
 }
 
@@ -78,6 +78,9 @@ func (r *run) startLargeDownload(client *node, duration time.Duration) {
 
 // startOverload slows the only bridge, while every client downloads without a rate limit of its own.
 func startOverload(r *run, action action) {
+	// The IPv6 origin has its own link, so limitLink drops no packet to a destination.
+	r.addIPv6Origin()
+	r.recorder.addressTypes = []string{ipv6Address}
 	r.startLargeDownload(r.nodes["client"][0], time.Until(r.loadEnd))
 	for _, client := range r.nodes["client"] {
 		r.startLongStreams(client, "chat", "upload")
@@ -222,6 +225,9 @@ func startSlowReaders(r *run) {
 		requireNoError(r.t, n.namespace.limitSocketBuffers(16<<10))
 	}
 	for index, client := range clients {
+		if index%2 == 0 {
+			r.startSlowReadsBeforeAbort(client)
+		}
 		// Clients with only a small download have no stream left in their session.
 		byteCounts := []int{60_000}
 		if index%2 == 0 {
@@ -237,4 +243,17 @@ func startSlowReaders(r *run) {
 		}
 	}
 	r.scheduleFault(outageStart, terminate, 0, r.findOwner(clients[slices.IndexFunc(clients, func(n *node) bool { return n.hasTUN })]))
+}
+
+// startSlowReadsBeforeAbort has a sender on each side abort once its bytes, which fit
+// the initial window, have had time to be acknowledged. Their readers are far behind.
+func (r *run) startSlowReadsBeforeAbort(client *node) {
+	sender := endpointPlan{ByteCount: 60_000, ChunkSize: 32 << 10, EndDelay: 20 * time.Second, Ending: abort}
+	reader := endpointPlan{ReadRate: 1000, EndTrigger: afterEOF}
+	r.tasks.Go(func() {
+		r.recorder.runStream(client, streamPlan{replyThenAbort + "/slow-application", socks, reader, sender})
+	})
+	r.tasks.Go(func() {
+		r.recorder.runStream(client, streamPlan{replyThenAbort + "/slow-destination", socks, sender, reader})
+	})
 }

@@ -1,0 +1,74 @@
+# The promise check
+
+## Runs on the stream-based transport
+
+These runs predate the datagram transport, the brokers' coordinators and the client's policy machine. They had ten scenarios, with up
+to nine clients and eight native relays. [Reliability](../docs/reliability.md) has the current figures.
+
+### Results
+
+```sh
+go test -tags lab ./test/promises -v -timeout 0 -seed 21 -seeds 2 -networks 20 -slack 0s -short-outage 57s
+```
+
+At commit `7605f6f`, on a 32-core AMD EPYC host at 56% mean CPU, all 20 runs pass. They hold 292 faults and 10,789 streams: 6,822
+complete, 3,658 aborted on purpose, and 309 broken by a crash, a drain or a long outage.
+
+| Figure | Result |
+|---|---|
+| Wrong bytes, false EOFs, replayed requests, hangs, early breaks, late reports | 0, in 296 MB |
+| Streams that survived an outage of 57 s | 49 |
+| Reset after a lasting outage, with idle sessions included | application 62.5 to 66.0 s; destination 62.4 to 77.6 s |
+| Opening a stream while two of three bridges are lost | at most 4.0 s, of 1,103 |
+| Abandoned connections of moved opens | 23, all empty and reset |
+| P4: most matches on a relay; most clients served by three slots | 4; 3 |
+| P5: oldest poll handed out | 23.9 s, of 963 |
+| P6: slowest refusal in a burst; slowest as a client saw it | 0.06 s, of 9,871 (10 of them for overload); 0.13 s, of 266 |
+| P7: answered offers that spanned a broker crash | 21, none lost |
+
+On a host at 80% CPU, replies to a burst have taken up to 2.4 s. The default slack allows this.
+
+**At larger scale** promises were broken: P1, P2, P6 and P7 at [80,000 sessions on a saturated network](../docs/performance/scale.md).
+That run has not been repeated since the fixes. No run delivered a wrong byte or a false EOF.
+
+**Not covered.** The networks have up to nine clients and eight native relays. There are no browser relays, no host names and
+no IPv6. P5 and P7 rely on the roles' own logs, P7 does not see a new hand-out within 1.5 s, and P3 is seen only through its effect on streams.
+
+### Soak
+
+Twelve chat sessions, each with one message every 30 s, ran for two hours in the lab on 16 relays with a five-minute half-life,
+3 brokers and 3 bridges, at commit `d565211` and 49% mean host CPU. No stream broke across 432 matches, no healthy path was closed,
+and no promise was broken. Descriptor counts did not grow. The bridge's memory rose by 1 MiB, and the others' by under 0.3.
+A run of 70 minutes at `f849717` had the same outcome, with the front at 19 to 20 MiB.
+
+| Anonymous memory per process, MiB | Minute 14 | Minute 59 | Minute 119 |
+|---|---|---|---|
+| Client | 6.5 | 6.4 | 6.7 |
+| Bridge | 11.8 | 12.3 | 12.8 |
+| Broker | 6.9 | 7.0 | 7.2 |
+| Front | 11.8 | 11.7 | 11.9 |
+
+```sh
+bin/pathfrost-lab run lab/scenarios/bench/long/soak.yaml
+```
+
+## Extending the check to shortages
+
+| Question | Options | Choice |
+|---|---|---|
+| How to starve a bridge | A low priority beside a busy process, as the lab does; a cgroup quota; SIGSTOP whenever the process's CPU clock is over its share | SIGSTOP. A priority gives a share that depends on the host's load, and undoing it needs root, as a cgroup does. It is also a second method beside the lab's |
+| How to congest its link | The lab's links, which `up` cannot change at run time; `tc tbf` in the bridge's namespace | `tbf`. The queue is then on the bridge's own host, unlike in the lab's scenarios |
+| How to know that memory was short | Infer it from refusals; read `buffer_bytes` | The metric. The scenario fails if no sample reaches 70% of the limit |
+| How to reach an IPv6 destination | The lab's origin has only IPv4 | A veth pair from each bridge to the origin |
+| How to start a TUN client | `tun: true` in the topology; restart it with an empty `/run` | The restart, so that it cannot reconfigure the host's systemd-resolved |
+
+The offer burst used to come from the broker's own namespace. Once brokers refused senders outside `trusted_fronts`, it got only
+status 403 and produced no sample. It now comes from a front's namespace, and a 403 is a violation.
+
+A wrong guess: reading the TUN code suggested that a download which was acknowledged in full would be cut 5 s after its session closed.
+It was not, because the session delays a stream's cancellation for a late reader. After an abort, though, the same timer did cut a
+reader that made progress, at 32,568 of 60,000 acknowledged bytes. TUN connections now use the same copy code as the proxy.
+
+The first `congested-bridge` also dropped packets to the origin, and one exchange then waited 25 s, probably for TCP's retransmissions. The
+origin now has its own link. In that first run, at 2 Mbit/s, the fair share of eight sessions stayed between 10 and 17 kB/s, about half of the link in sum. After the
+link was restored, the share took 23 s to reach 1 MB/s. Neither breaks a promise.
