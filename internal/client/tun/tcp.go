@@ -96,7 +96,7 @@ func (c *localConn) CountQueuedBytes() int { return 0 }
 // WaitUntilSent also returns when the connection is reset. With a send buffer
 // of one byte, only an empty one is writable.
 func (c *localConn) WaitUntilSent(ctx context.Context) bool {
-	c.endpoint.SocketOptions().SetSendBufferSize(1, false)
+	c.endpoint.SocketOptions().SetSendBufferSize(1, true)
 	for c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents == 0 {
 		if backoff.Sleep(ctx, drainPollInterval) != nil {
 			return false
