@@ -68,6 +68,11 @@ status 403 and produced no sample. It now comes from a front's namespace, and a 
 A wrong guess: reading the TUN code suggested that a download which was acknowledged in full would be cut 5 s after its session closed.
 It was not, because the session delays a stream's cancellation for a late reader. After an abort, though, the same timer did cut a
 reader that made progress, at 32,568 of 60,000 acknowledged bytes. TUN connections now use the same copy code as the proxy.
+The reader then still got only 47,000 bytes. The wait for an empty send buffer shrank that buffer to one byte, but gVisor's auto-tuning
+enlarged it at the next acknowledgement. Setting the size with `notify` turns auto-tuning off.
+
+`crowd` first allowed no failed open, and one run reported 24 violations. With up to five of 30 relays down there were 100 to 116 slots for
+120 clients, and 12 clients got the documented refusal after 75 s. The scenario now allows that refusal, and still no reset of an open stream.
 
 The first `congested-bridge` also dropped packets to the origin, and one exchange then waited 25 s, probably for TCP's retransmissions. The
 origin now has its own link. In that first run, at 2 Mbit/s, the fair share of eight sessions stayed between 10 and 17 kB/s, about half of the link in sum. After the

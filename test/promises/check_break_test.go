@@ -132,7 +132,7 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 
 // checkBreak requires a cause for every failure, and a report inside that cause's window.
 func checkBreak(v *verdict, h *history, stream *streamRecord) {
-	if h.HasMemoryPressure && stream.isRefusedForLimit() {
+	if h.HasMemoryPressure && stream.isRefusedForLimit() || h.HasTooFewSlots && stream.isRefusedForNoRelay(h.Slack) {
 		return
 	}
 	windows := findBreakWindows(h, stream)
@@ -184,6 +184,17 @@ func checkBreak(v *verdict, h *history, stream *streamRecord) {
 // isRefusedForLimit reports whether the proxy refused the open for a stream or memory limit.
 func (s *streamRecord) isRefusedForLimit() bool {
 	return s.Application.Connected.IsZero() && strings.HasPrefix(s.Application.Error, "SOCKS5 reply 1 ") && s.Destination.ReceivedCount == 0
+}
+
+// isRefusedForNoRelay reports whether an unanswered open got the documented reply at the documented
+// time. If its bridge had dialed, that connection must have carried nothing and been reset in time.
+func (s *streamRecord) isRefusedForNoRelay(slack time.Duration) bool {
+	delay := s.Application.Failed.Sub(s.Started)
+	destination := &s.Destination
+	isAbandoned := destination.ReceivedCount == 0 && destination.ReceivedEOF.IsZero() &&
+		(!destination.isErrorImmediate() || destination.Failed.Sub(s.Started) <= lateDialReset+slack)
+	return isAbandoned && delay >= openTimeout-time.Second && delay <= openTimeout+slack &&
+		(strings.HasPrefix(s.Application.Error, "SOCKS5 reply 3 ") || strings.Contains(s.Application.Error, " 503 "))
 }
 
 // isErrorImmediate reports whether Failed is the time at which the socket was reset.

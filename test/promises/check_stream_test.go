@@ -82,7 +82,7 @@ func (v *verdict) formatFigures() string {
 func checkHistory(h *history) *verdict {
 	v := &verdict{violations: map[string][]string{}, counts: map[string]int{"faults": len(h.Faults)}, minima: map[string]float64{}, maxima: map[string]float64{}}
 	for _, stream := range h.Streams {
-		checkContent(v, stream)
+		checkContent(v, h, stream)
 		checkDials(v, h, stream)
 		checkBreak(v, h, stream)
 		checkReplyBeforeAbort(v, h, stream)
@@ -125,7 +125,7 @@ func formatTime(instant time.Time) string {
 }
 
 // checkContent applies the rules that no fault excuses.
-func checkContent(v *verdict, stream *streamRecord) {
+func checkContent(v *verdict, h *history, stream *streamRecord) {
 	application, destination := &stream.Application, &stream.Destination
 	isAborted := !application.Aborted.IsZero() || !destination.Aborted.IsZero()
 	hasFailed := !application.Failed.IsZero() || !destination.Failed.IsZero()
@@ -150,7 +150,7 @@ func checkContent(v *verdict, stream *streamRecord) {
 	switch {
 	case isAborted:
 		v.counts["streams.aborted"]++
-	case stream.isRefusedForLimit():
+	case stream.isRefusedForLimit() || h.HasTooFewSlots && stream.isRefusedForNoRelay(h.Slack):
 		v.counts["streams.refused"]++
 	case hasFailed:
 		v.counts["streams.broken"]++

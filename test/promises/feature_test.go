@@ -130,8 +130,10 @@ func startRelayOutages(r *run) {
 	}
 }
 
-// startCrowd fails relays and brokers while there are as many sessions as slots.
+// startCrowd fails relays and brokers while there are as many sessions as
+// slots. Each failed relay therefore leaves four clients without one.
 func startCrowd(r *run) {
+	r.history.HasTooFewSlots = true
 	for relays := range slices.Chunk(r.nodes["relay"], 6) {
 		r.repeatFaults(relays, 4*time.Second, 10*time.Second, kill, terminate, pause, dropAll)
 	}

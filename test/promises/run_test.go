@@ -43,7 +43,9 @@ type history struct {
 	BufferShares []float64
 	// HasMemoryPressure allows refused opens, but no reset of an open stream.
 	HasMemoryPressure bool
-	HasLongDrain      bool
+	// HasTooFewSlots allows an open to fail after 75 s without a relay, but no reset of an open stream.
+	HasTooFewSlots bool
+	HasLongDrain   bool
 	// ScarceSlotCount, if positive, is the capacity that a fault of several relays leaves.
 	ScarceSlotCount int
 	// HasStableSignaling means that no front or client has a fault.

@@ -300,25 +300,31 @@ func TestShortageChecksFail(t *testing.T) {
 		application.IsReadError = true
 		return []*streamRecord{{Owner: "bridge-1", DialCount: 1, Started: getTime(1), Application: application}}
 	}
+	newUnservedStreams := func(failed float64) []*streamRecord {
+		return []*streamRecord{{Started: getTime(1), Application: endpointRecord{Failed: getTime(failed), Error: "SOCKS5 reply 3 (05 00 05 03)"}}}
+	}
 	refused := endpointRecord{Failed: getTime(2), Error: "SOCKS5 reply 1 (05 00 05 01)"}
 	for name, c := range map[string]struct {
 		history  history
 		expected string
 	}{
-		"reset in an overload":     {history{Faults: overload, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(63)})}, earlyBreak},
-		"gap of 59 s":              {history{Faults: overload, Streams: newStreams(endpointRecord{LongestGap: 59 * time.Second})}, ""},
-		"gap of 61 s":              {history{Faults: overload, Streams: newStreams(endpointRecord{LongestGap: 61 * time.Second})}, starvedStream},
-		"refusal for memory":       {history{HasMemoryPressure: true, Streams: newStreams(refused)}, ""},
-		"refusal without pressure": {history{Streams: newStreams(refused)}, earlyBreak},
-		"reset for memory":         {history{HasMemoryPressure: true, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(9)})}, earlyBreak},
-		"reset in a long drain":    {history{HasLongDrain: true, Faults: drain, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(13)})}, earlyBreak},
-		"slow open in a drain":     {history{HasOnlyBridgeFaults: true, Faults: drain, Streams: newStreams(endpointRecord{Connected: getTime(6.1)})}, slowOpen},
-		"lossy flow":               {history{Flows: []*flowRecord{{SentCount: 9, Sources: []string{"a"}, HasFinalEcho: true}}}, ""},
-		"altered datagram":         {history{Flows: []*flowRecord{{WrongCount: 1, Sources: []string{"a"}, HasFinalEcho: true}}}, wrongDatagram},
-		"changed source":           {history{Flows: []*flowRecord{{Sources: []string{"a", "b"}, HasFinalEcho: true}}}, brokenFlow},
-		"no final echo":            {history{Flows: []*flowRecord{{Sources: []string{"a"}}}}, brokenFlow},
-		"name in a log":            {history{Events: []event{{line: "dial " + originName}}}, leakedAddress},
-		"IPv6 address in a log":    {history{Events: []event{{line: "dial " + originIPv6Address}}}, leakedAddress},
+		"reset in an overload":       {history{Faults: overload, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(63)})}, earlyBreak},
+		"gap of 59 s":                {history{Faults: overload, Streams: newStreams(endpointRecord{LongestGap: 59 * time.Second})}, ""},
+		"gap of 61 s":                {history{Faults: overload, Streams: newStreams(endpointRecord{LongestGap: 61 * time.Second})}, starvedStream},
+		"refusal for memory":         {history{HasMemoryPressure: true, Streams: newStreams(refused)}, ""},
+		"refusal without pressure":   {history{Streams: newStreams(refused)}, earlyBreak},
+		"no relay for 75 s":          {history{HasTooFewSlots: true, Streams: newUnservedStreams(76.1)}, ""},
+		"no relay for 74 s":          {history{HasTooFewSlots: true, Streams: newUnservedStreams(75)}, earlyBreak},
+		"no relay with enough slots": {history{Streams: newUnservedStreams(76.1)}, earlyBreak},
+		"reset for memory":           {history{HasMemoryPressure: true, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(9)})}, earlyBreak},
+		"reset in a long drain":      {history{HasLongDrain: true, Faults: drain, Streams: newStreams(endpointRecord{Connected: getTime(1), Failed: getTime(13)})}, earlyBreak},
+		"slow open in a drain":       {history{HasOnlyBridgeFaults: true, Faults: drain, Streams: newStreams(endpointRecord{Connected: getTime(6.1)})}, slowOpen},
+		"lossy flow":                 {history{Flows: []*flowRecord{{SentCount: 9, Sources: []string{"a"}, HasFinalEcho: true}}}, ""},
+		"altered datagram":           {history{Flows: []*flowRecord{{WrongCount: 1, Sources: []string{"a"}, HasFinalEcho: true}}}, wrongDatagram},
+		"changed source":             {history{Flows: []*flowRecord{{Sources: []string{"a", "b"}, HasFinalEcho: true}}}, brokenFlow},
+		"no final echo":              {history{Flows: []*flowRecord{{Sources: []string{"a"}}}}, brokenFlow},
+		"name in a log":              {history{Events: []event{{line: "dial " + originName}}}, leakedAddress},
+		"IPv6 address in a log":      {history{Events: []event{{line: "dial " + originIPv6Address}}}, leakedAddress},
 	} {
 		t.Run(name, func(t *testing.T) { requireViolations(t, &c.history, c.expected) })
 	}
