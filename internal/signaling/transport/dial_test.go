@@ -242,13 +242,14 @@ func TestProxyEnvironment(t *testing.T) {
 		t.Setenv(strings.ToUpper(name), "")
 	}
 	for _, step := range []struct{ name, value, expected string }{
+		{"http_proxy", "", "http://system.example:3128"},
 		{"http_proxy", "a.example:8080", "http://a.example:8080"},
 		{"ALL_PROXY", "socks5h://b.example:1080", "socks5h://b.example:1080"},
 		{"HTTPS_PROXY", "https://c.example", "https://c.example"},
 		{"NO_PROXY", ".front.example", ""},
 	} {
 		t.Setenv(step.name, step.value)
-		actual, err := readProxyEnvironment()(&url.URL{Scheme: "https", Host: frontName})
+		actual, err := readProxySettings("http://system.example:3128")(&url.URL{Scheme: "https", Host: frontName})
 		if err != nil || (actual == nil) != (step.expected == "") || actual != nil && actual.String() != step.expected {
 			t.Errorf("with %s the proxy is %v and the error %v, expected %q", step.name, actual, err, step.expected)
 		}

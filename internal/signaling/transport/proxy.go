@@ -18,11 +18,11 @@ import (
 	"golang.org/x/net/proxy"
 )
 
-// readProxyEnvironment follows HTTPS_PROXY, HTTP_PROXY, ALL_PROXY and NO_PROXY, in
-// either letter case.
-func readProxyEnvironment() func(*url.URL) (*url.URL, error) {
+// readProxySettings follows HTTPS_PROXY, HTTP_PROXY, ALL_PROXY and NO_PROXY, in
+// either letter case. systemURL applies if none of them names a proxy.
+func readProxySettings(systemURL string) func(*url.URL) (*url.URL, error) {
 	settings, allProxy := httpproxy.FromEnvironment(), cmp.Or(os.Getenv("ALL_PROXY"), os.Getenv("all_proxy"))
-	settings.HTTPSProxy = cmp.Or(settings.HTTPSProxy, allProxy, settings.HTTPProxy)
+	settings.HTTPSProxy = cmp.Or(settings.HTTPSProxy, allProxy, settings.HTTPProxy, systemURL)
 	settings.HTTPProxy = cmp.Or(settings.HTTPProxy, allProxy)
 	return settings.ProxyFunc()
 }

@@ -27,6 +27,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/resolver"
+	"pathfrost.org/pathfrost/internal/signaling/systemproxy"
 )
 
 const (
@@ -64,7 +65,7 @@ type Options struct {
 	// Resolver, if set, is the system's resolver.
 	Resolver *net.Resolver
 	// FindProxy returns the proxy to try if a server cannot be reached directly, or
-	// nil. Nil follows the environment.
+	// nil. Nil follows the environment and the system's settings.
 	FindProxy func(server *url.URL) (*url.URL, error)
 	// MapAddress, if set, translates each address before it is dialed, as NAT64 requires.
 	MapAddress func(ctx context.Context, address netip.Addr) netip.Addr
@@ -147,7 +148,7 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		options.MapAddress = func(_ context.Context, address netip.Addr) netip.Addr { return address }
 	}
 	if options.FindProxy == nil {
-		options.FindProxy = readProxyEnvironment()
+		options.FindProxy = readProxySettings(systemproxy.GetURL())
 	}
 	t := &Transport{
 		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
