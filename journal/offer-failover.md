@@ -87,3 +87,65 @@ then had no such refusal at 44% CPU. The original cause was not reproduced, so t
 
 Forwarding sealed requests put their admission into the goroutine that reads a peer's heartbeats. In a surge from a generator that was
 20 s behind, nodes lost each other and refused 43,000 offers for want of a quorum. Large batches are now answered by another goroutine.
+
+## Independent check of the changed tests
+
+**The simulation's exemptions.** P7 is about crashes. No client with a timeout can get an answer from behind a partition that outlasts
+it, so the first test asked for more than the promise, and counting those cases is right. But the replacement was weaker than it had to
+be: its allowance of 1 in 10,000 also covered runs with crashes alone, and "no node replied" had become a count without a bound.
+`TestAnsweredOfferSurvivesCrashes` now injects only kills, shedding and duplicates, and allows no loss of an offer that a relay was given
+before a crash. "No node replied" fails again, unless a pause or a cut overlaps the offer.
+
+The first two forms of that check each failed on one seed, and were corrected. "No answer is undelivered" failed where a duplicate
+came 3 s late, after the only crash. "No offer that was assigned before a crash" failed where the first assignment seems never to have reached
+its relay, and the answer came 9 s later. The cause of such late answers is real, and remains: the client counts its 7 s from
+sending, and a node counts its 3.5 s of search from the arrival of its copy.
+
+| 8,000 seeds and 480,000 offers each | Violations | Late answers | Behind a partition or a pause |
+|---|---|---|---|
+| Crashes | 0 | 5, all assigned after the last crash | 0 |
+| With pauses and partitions | 0 | 8 | 2 |
+| With links that are read late as well | 0 | 11 | 4 |
+
+**The workload of `faults_test.go`.** The test was right and the system was wrong. Every refusal kept a slot for 5 s or more, so ten
+clients a second that never returned kept a pool of 48 slots idle, and each refusal caused the next. The original workload is back,
+beside the new one. Slots are now kept for the measured share of new sessions that return.
+
+| Matches on the four seeds with 48 slots | Clients return | Refused clients never return |
+|---|---|---|
+| A slot for every refused client | 334 to 442 | 43, 82, 138, 261 |
+| A slot for the share that returns | at least 301 | at least 301 |
+
+Keeping no slot until a client's first return was not built: newcomers would overtake every client once.
+
+**`spare-refused.yaml`.** Slots per session does not imply either of the file's limits, so it was a weaker test. The lab test checks all
+three again. The file's own passed in five of five runs, at 65% and 92% host CPU, with a longest stall of 0.28 s.
+
+## Nodes that are short of CPU
+
+Starved nodes lost each other for 100 to 700 ms at a time, whenever an echo was 750 ms old. Each loss restarted the tenures, so refusals
+stopped being final, and each refused client added its queries to the load. `broker-starved` with a cgroup quota reproduces it. So does
+`TestRefusalsStayFinalWhileHeartbeatsAreLate`, on a virtual clock, where every echo is about 1 s old.
+
+| At 15% of a core for each node | P6 violations | Refusal p50 | Peers lost |
+|---|---|---|---|
+| Before, two runs | 11,600; 11,462 | 7.8; 7.8 s | 55; 44 |
+| Shedding while heartbeats are read late (with the spinlock change below) | 8,162 | 2.6 s | 25 |
+| A late peer keeps its votes | 250 | 1.1 s | 8 |
+| Both, three runs | 0; 0; 0 | 1.0; 1.0; 0.5 s | not counted |
+
+- **A late peer keeps its votes.** Safety rests on how long a vote is believed, and not on how a voter decides. A successor assigns
+  nothing for 1.5 s, so a vote proves a refusal for 1.5 s, while it allows an assignment only for 0.75 s. Believing it three times as long
+  fails `TestExclusiveDurationsHoldWithLateHeartbeats`. The cost is that a silent node is noticed up to a round trip later.
+- **Shedding** starts when heartbeats have been read 150 ms later than the fastest for 100 ms, and 64 requests have come since.
+- In the simulation, refusals that took 7 s fell from 16,733 to 3,054 of 18,000 offers. The rest had to allow any node, since a slot was
+  free and no node had a fresh majority, and were then refused. With duplicates and lost replies as well, an earlier form of that
+  run had 5 answers after the client's last request, against 0 before: requests are still forwarded over the slow links.
+- At 10% of a core violations fell from 36,901 to 18,983, and the median refusal still takes 6.4 s.
+
+| Other option | Verdict |
+|---|---|
+| Any broker's refusal of a first request is final | Rejected: a front repeats a request when its node crashes, so the client's first request may be a node's second |
+| Heartbeats on a link of their own | Rejected: `no_answer` is final only because a heartbeat follows every earlier answer |
+| A longer lease | Rejected: every takeover would wait longer |
+| No spinning on the mutex while a goroutine sleeps on it | Tried and dropped: 36,421 violations at 10%, against 36,901 |

@@ -56,7 +56,7 @@ func (t duplicatingTransport) Post(ctx context.Context, path string, body []byte
 }
 
 // checkOneClient follows the hints of refusals, as a client must to use the slot that is kept for it.
-func (c *testCluster) checkOneClient(relays []*testRelay, isReplyLost, isDuplicated bool, isDone *atomic.Bool) (isMatched bool) {
+func (c *testCluster) checkOneClient(relays []*testRelay, isReplyLost, isDuplicated, isReturning bool, isDone *atomic.Bool) (isMatched bool) {
 	client := c.newClient(nat.Open, anyNode)
 	if isDuplicated {
 		client.Client = signaling.NewClient(duplicatingTransport{client.transport}, c.deployment.NewStore())
@@ -66,7 +66,7 @@ func (c *testCluster) checkOneClient(relays []*testRelay, isReplyLost, isDuplica
 	for !isDone.Load() {
 		err := c.checkOneOffer(client, relays)
 		refusal, isRefused := errors.AsType[*signaling.RefusedError](err)
-		if !isRefused {
+		if !isRefused || !isReturning {
 			return err == nil
 		}
 		time.Sleep(refusal.RetryAfter)
@@ -98,6 +98,11 @@ func (c *testCluster) checkOneOffer(client *testClient, relays []*testRelay) err
 }
 
 func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
+	t.Run("returning clients", func(t *testing.T) { checkRandomFaults(t, true) })
+	t.Run("refused clients never return", func(t *testing.T) { checkRandomFaults(t, false) })
+}
+
+func checkRandomFaults(t *testing.T, isReturning bool) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -112,7 +117,9 @@ func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
 				var matchCount atomic.Int32
 				clients.Go(func() {
 					for index := 0; !isDone.Load(); index++ {
-						clients.Go(func() { matchCount.Add(int32(countIf(c.checkOneClient(relays, index%3 == 0, index%2 == 0, &isDone)))) })
+						clients.Go(func() {
+							matchCount.Add(int32(countIf(c.checkOneClient(relays, index%3 == 0, isReturning && index%2 == 0, isReturning, &isDone))))
+						})
 						time.Sleep(100 * time.Millisecond)
 					}
 				})
@@ -124,6 +131,7 @@ func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
 				if clients.Wait(); matchCount.Load() < 50 {
 					c.t.Errorf("%d offers were matched, expected at least 50", matchCount.Load())
 				}
+				c.t.Logf("%d offers were matched", matchCount.Load())
 			})
 		})
 	}

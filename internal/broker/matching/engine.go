@@ -110,6 +110,9 @@ type Engine struct {
 	tickTimer  timing.Timer
 	tickCount  int
 	isDraining bool
+	// A link has a backlog until backlogUntil, and has had it for backlogRequestCount requests.
+	backlogUntil        timing.Instant
+	backlogRequestCount int
 
 	pool             *pool.Pool
 	sequences        timing.ExpiringMap[pool.RelayID, uint32]
@@ -252,6 +255,9 @@ func (e *Engine) applyHeartbeat(peer *membership.Node, message *heartbeatMessage
 	}
 	wasLive, status := peer.IsLive, &e.statuses[peer.Index]
 	e.members.ApplyHeartbeat(peer, &message.heartbeat, e.now)
+	if peer.HasBacklog() {
+		e.extendBacklog()
+	}
 	if peer.IsLive && !wasLive {
 		e.output.PeerChanges = append(e.output.PeerChanges, PeerChange{peer.Name, true})
 		e.isStatusUrgent = true

@@ -21,8 +21,8 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 300, "number of seeds of TestAnsweredOfferSurvivesFaults")
-	firstSeed = flag.Uint64("first-seed", 0, "its first seed")
+	seedCount = flag.Uint64("seeds", 300, "number of seeds of each TestAnsweredOfferSurvives test")
+	firstSeed = flag.Uint64("first-seed", 0, "their first seed")
 )
 
 const (
@@ -38,10 +38,12 @@ const (
 type simOffer struct {
 	request  signaling.OfferRequest
 	exchange signaling.OfferExchange
+	// assignmentTimes includes the matches that never reached their relay.
+	assignmentTimes map[signaling.MatchID]timing.Instant
 	// These are 0 until the first time.
 	assignedAt, answeredAt timing.Instant
 	startedAt, lastSentAt  timing.Instant
-	isEnded                bool
+	isEnded, allowsAnyNode bool
 	taken                  signaling.MatchID
 }
 
@@ -62,9 +64,24 @@ type simRelay struct {
 // simCounts are summed over the seeds.
 type simCounts struct{ offers, matched, recovered, finalRefusals, timedRefusals, outages, lateAnswers, separatedAnswers atomic.Int64 }
 
+// simFaults selects what a simulation injects.
+type simFaults int
+
+const (
+	// simCrashes are kills and shedding.
+	simCrashes simFaults = iota
+	// simSplits adds pauses and partitions.
+	simSplits
+	// simSplitsAndBacklogs adds links that are read late.
+	simSplitsAndBacklogs
+	// simBacklogsOnly has every link read late and every node shedding, and nothing else.
+	simBacklogsOnly
+)
+
 type simulation struct {
 	*simNetwork
 	counts *simCounts
+	faults simFaults
 	// duplicateShare of all requests reach a second node, duplicateDelay after the first.
 	duplicateShare float64
 	duplicateDelay time.Duration
@@ -74,15 +91,16 @@ type simulation struct {
 	problems       []string
 }
 
-func runSimulation(seed uint64, counts *simCounts) (problems []string) {
+func runSimulation(seed uint64, faults simFaults, counts *simCounts) (problems []string) {
 	random := rand.New(rand.NewPCG(seed, 7))
 	s := &simulation{
-		simNetwork: newSimNetwork(random, drawOne(random, 3, 3, 3, 3, 3, 2, 5)), counts: counts,
+		simNetwork: newSimNetwork(random, drawOne(random, 3, 3, 3, 3, 3, 2, 5)), counts: counts, faults: faults,
 		duplicateShare: drawOne(random, 0, 0.3, 1), duplicateDelay: drawOne(random, 0, 0, 500*time.Millisecond, 3*time.Second),
 		offers: map[signaling.OfferID]*simOffer{}, relayByMatch: map[signaling.MatchID]*simRelay{},
 	}
-	s.onAssignment = func(id signaling.OfferID) {
-		if o := s.offers[id]; o.assignedAt == 0 {
+	s.onAssignment = func(assigned signaling.RelayOffer) {
+		o := s.offers[assigned.Offer]
+		if o.assignmentTimes[assigned.Match] = s.now; o.assignedAt == 0 {
 			o.assignedAt = s.now
 		}
 	}
@@ -96,18 +114,44 @@ func runSimulation(seed uint64, counts *simCounts) (problems []string) {
 	for range simOfferCount {
 		s.runAfter(s.drawDuration(simStart, simEnd), s.startOffer)
 	}
-	for range 1 + random.IntN(4) {
-		s.runAfter(s.drawDuration(simStart, simEnd), s.injectFault)
+	if faults == simBacklogsOnly {
+		s.duplicateShare = 0
+		s.runAfter(simStart, s.starveNodes)
+	} else {
+		for range 1 + random.IntN(4) {
+			s.runAfter(s.drawDuration(simStart, simEnd), s.injectFault)
+		}
+	}
+	for index := 0; faults == simSplitsAndBacklogs && index < 2*len(s.nodes); index++ {
+		s.runAfter(s.drawDuration(simStart, simEnd), func() {
+			maxQueueDelay, duration := s.drawDuration(0, 1500*time.Millisecond), s.drawDuration(time.Second, 8*time.Second)
+			s.slowLink(random.IntN(len(s.nodes)), random.IntN(len(s.nodes)), maxQueueDelay, duration)
+			s.splitUntil = max(s.splitUntil, s.now.Add(duration+maxQueueDelay))
+		})
 	}
 	s.runUntil(func() bool { return s.endedCount == simOfferCount })
 	return s.problems
+}
+
+// starveNodes makes every echo about a second old, which is longer than a lease.
+func (s *simulation) starveNodes() {
+	for sender, node := range s.nodes {
+		node.isShedding = true
+		for receiver := range s.nodes {
+			s.slowLink(sender, receiver, 450*time.Millisecond-s.links[[2]int{sender, receiver}].delay, simEnd)
+		}
+	}
 }
 
 // injectFault may overlap others.
 func (s *simulation) injectFault() {
 	node, duration := drawOne(s.random, s.nodes...), s.drawDuration(100*time.Millisecond, drawOne(s.random, 2*time.Second, 8*time.Second))
 	other := (node.index + 1 + s.random.IntN(len(s.nodes)-1)) % len(s.nodes)
-	switch kind := s.random.IntN(8); {
+	kind := s.random.IntN(8)
+	if s.faults == simCrashes {
+		kind %= 3
+	}
+	switch {
 	case node.isDead:
 	case kind < 3 && s.countRunningNodes() > 1:
 		// The node may have been cut off before, so that it dies with writes held.
@@ -121,6 +165,7 @@ func (s *simulation) injectFault() {
 				s.runAfter(duration, func() { s.startNode(node.index) })
 			}
 		})
+	case s.faults == simCrashes:
 	case kind == 3:
 		s.pauseNode(node, duration)
 	case kind == 4:
@@ -185,19 +230,19 @@ func (s *simulation) postRequest(queried *signaling.OfferID, handle func(node *s
 func (s *simulation) getTime() time.Time { return time.Time{}.Add(s.now.Sub(0)) }
 
 func (s *simulation) startOffer() {
-	o := &simOffer{startedAt: s.now}
+	o := &simOffer{startedAt: s.now, assignmentTimes: map[signaling.MatchID]timing.Instant{}}
 	o.request.Class, o.request.Kind = nat.Open, drawOne(s.random, signaling.KindNew, signaling.KindResume)
 	binary.BigEndian.PutUint64(o.request.ID[:], s.random.Uint64())
 	s.offers[o.request.ID] = o
 	var step signaling.ExchangeStep
 	o.exchange, step = signaling.StartOfferExchange(s.getTime())
-	s.sendOfferRequest(o, step, s.random.IntN(5) == 0)
+	s.sendOfferRequest(o, step, s.random.IntN(5) == 0 && s.faults != simBacklogsOnly)
 }
 
 func (s *simulation) sendOfferRequest(o *simOffer, step signaling.ExchangeStep, isReplyLost bool) {
 	content := &simRequest{o.request, step.Type == signaling.TypeQuery}
 	content.request.AllowsAnyNode, o.lastSentAt = step.AllowsAnyNode, s.now
-	s.requests = append(s.requests, content)
+	s.requests, o.allowsAnyNode = append(s.requests, content), step.AllowsAnyNode
 	body, tag := encodeIndex(len(s.requests)-1), o.request.ID.GetTag()
 	handleReply := func(reply simReply) {
 		if isReplyLost {
@@ -227,14 +272,19 @@ func (s *simulation) sendOfferRequest(o *simOffer, step signaling.ExchangeStep, 
 }
 
 func (s *simulation) addProblem(o *simOffer, problem string) {
-	s.problems = append(s.problems, fmt.Sprintf("%s: offer sent at %s, assigned at %s, answered at %s, last request at %s, now %s",
-		problem, o.startedAt.Sub(0), o.assignedAt.Sub(0), o.answeredAt.Sub(0), o.lastSentAt.Sub(0), s.now.Sub(0)))
+	s.problems = append(s.problems, fmt.Sprintf("%s: offer sent at %s, assigned at %s, answered at %s, last request at %s, last kill at %s, duplicate delay %s, now %s",
+		problem, o.startedAt.Sub(0), o.assignedAt.Sub(0), o.answeredAt.Sub(0), o.lastSentAt.Sub(0), s.lastKillAt.Sub(0), s.duplicateDelay, s.now.Sub(0)))
 }
 
 // endOffer checks the promise.
 func (s *simulation) endOffer(o *simOffer, reply simReply, wasQuery bool) {
 	s.counts.offers.Add(1)
 	o.isEnded = true
+	for match, assignedAt := range o.assignmentTimes {
+		if s.faults == simCrashes && !reply.HasAnswer && s.relayByMatch[match] != nil && assignedAt <= s.lastKillAt {
+			s.addProblem(o, "an offer that a relay was given before a crash was lost")
+		}
+	}
 	switch {
 	case reply.HasAnswer:
 		if s.counts.matched.Add(1); wasQuery {
@@ -244,10 +294,14 @@ func (s *simulation) endOffer(o *simOffer, reply simReply, wasQuery bool) {
 		s.runAfter(s.drawDuration(300*time.Millisecond, 1500*time.Millisecond), func() { s.connectClient(o) })
 		return
 	case wasQuery:
-		s.counts.timedRefusals.Add(1)
+		if s.counts.timedRefusals.Add(1); s.faults == simBacklogsOnly && !o.allowsAnyNode && o.assignedAt == 0 {
+			s.addProblem(o, "the refusal of a first request was not final")
+		}
 		s.checkUndeliveredAnswer(o)
 	case reply.Reason == signaling.ReasonNone:
-		s.counts.outages.Add(1) // Every node was dead or paused.
+		if s.counts.outages.Add(1); s.faults == simCrashes || s.splitUntil < o.startedAt {
+			s.addProblem(o, "no node replied, although one was running")
+		}
 		s.checkUndeliveredAnswer(o)
 	case reply.Reason == signaling.ReasonNoAnswer:
 		if s.counts.finalRefusals.Add(1); o.answeredAt != 0 {
@@ -371,16 +425,41 @@ func (s *simulation) scheduleRepost(r *simRelay, answer Answer, deadline timing.
 	})
 }
 
-// TestAnsweredOfferSurvivesFaults checks P7 under kills, pauses, partitions and fronts that
-// duplicate requests. For a long run add -seeds 100000.
-func TestAnsweredOfferSurvivesFaults(t *testing.T) {
+// TestAnsweredOfferSurvivesCrashes checks P7 as it is promised: under kills, shedding and fronts
+// that duplicate requests, no offer that a relay had at a crash is lost. For a long run add -seeds 100000.
+func TestAnsweredOfferSurvivesCrashes(t *testing.T) { checkSurvival(t, simCrashes) }
+
+// TestAnsweredOfferSurvivesFaults adds pauses and partitions, which may outlast a client's queries.
+func TestAnsweredOfferSurvivesFaults(t *testing.T) { checkSurvival(t, simSplits) }
+
+func TestAnsweredOfferSurvivesFaultsWithBacklogs(t *testing.T) {
+	checkSurvival(t, simSplitsAndBacklogs)
+}
+
+// TestRefusalsStayFinalWhileHeartbeatsAreLate checks P6 on nodes that are short of CPU.
+func TestRefusalsStayFinalWhileHeartbeatsAreLate(t *testing.T) {
+	// An offer that needed "allows any node" for a free slot, and was then refused, still ends in queries.
+	counts := runSimulations(t, simBacklogsOnly)
+	if timedCount, finalCount := counts.timedRefusals.Load(), counts.finalRefusals.Load(); timedCount >= finalCount {
+		t.Errorf("%d refusals took signaling.RecoveryTimeout and %d were final at once, expected fewer of the former", timedCount, finalCount)
+	}
+}
+
+func checkSurvival(t *testing.T, faults simFaults) {
+	counts := runSimulations(t, faults)
+	if *seedCount >= 100 && min(counts.matched.Load(), counts.recovered.Load(), counts.finalRefusals.Load(), counts.timedRefusals.Load()) == 0 {
+		t.Error("the simulation did not reach every way in which an offer can end")
+	}
+}
+
+func runSimulations(t *testing.T, faults simFaults) *simCounts {
 	var counts simCounts
 	var nextSeed atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextSeed.Add(1) - 1; index < *seedCount; index = nextSeed.Add(1) - 1 {
-				for _, problem := range runSimulation(*firstSeed+index, &counts) {
+				for _, problem := range runSimulation(*firstSeed+index, faults, &counts) {
 					t.Errorf("seed %d: %s", *firstSeed+index, problem)
 				}
 			}
@@ -393,7 +472,5 @@ func TestAnsweredOfferSurvivesFaults(t *testing.T) {
 	if undeliveredCount := counts.lateAnswers.Load() + counts.separatedAnswers.Load(); undeliveredCount > 2+counts.offers.Load()/10_000 {
 		t.Errorf("%d answers were not delivered, expected at most 1 in 10,000 offers", undeliveredCount)
 	}
-	if *seedCount >= 100 && min(counts.matched.Load(), counts.recovered.Load(), counts.finalRefusals.Load(), counts.timedRefusals.Load()) == 0 {
-		t.Error("the simulation did not reach every way in which an offer can end")
-	}
+	return &counts
 }

@@ -24,10 +24,10 @@ const (
 	maxHedgeDelay = 2 * time.Second
 	// MaxAttempts bounds the relays that one offer occupies and is disclosed to.
 	MaxAttempts = 4
-	// TakeoverDelay is how long a new coordinator assigns nothing. It must exceed
-	// membership.LeaseDuration. It also lets a relay that the previous coordinator chose
+	// TakeoverDelay is how long a new coordinator assigns nothing. It is at least
+	// membership.MaxEchoAge, on which final refusals rely. It also lets a relay that the previous coordinator chose
 	// post its answer again, so that the offer takes no second slot.
-	TakeoverDelay = signaling.AnswerRepostInterval + 500*time.Millisecond
+	TakeoverDelay = max(signaling.AnswerRepostInterval+500*time.Millisecond, membership.MaxEchoAge)
 	// lastingMinorityDuration is when a node without a majority takes the others for dead rather
 	// than cut off, and lets its refusals end an offer. Otherwise every refused client would
 	// query for signaling.RecoveryTimeout, just when the last node is short of capacity.
@@ -159,6 +159,8 @@ func (e *Engine) startOffer(offer *Offer) {
 	}
 	if o.isListed = o.ticket.ID != 0 && !e.waitlist.isSpent(o.ticket.ID, e.now); !o.isListed {
 		o.ticket = WaitTicket{ArrivalTime: offer.ReceivedTime}
+	} else if o.rank == signaling.RankNew {
+		e.waitlist.returns.AddEvent(e.now)
 	}
 	o.timer.Fire = func() { e.advanceOffer(o) }
 	e.offers[request.ID.GetTag()] = o
@@ -190,7 +192,7 @@ func (e *Engine) continueOffer(o *activeOffer) {
 			return
 		case isAllowed && e.searchPool(o):
 			return
-		case !isAllowed && len(o.attempts) == 0 && (!e.isMinorityLasting() || e.hasSlotInReach(o)):
+		case !isAllowed && len(o.attempts) == 0 && (!e.mayRefuseFinally(o) || e.hasSlotInReach(o)):
 			// This is not recorded: the client's next request may come here too.
 			e.finishOffer(o, Result{Refusal: e.makeRefusal(signaling.ReasonNoQuorum, o.rank)})
 			return
@@ -216,6 +218,11 @@ func (e *Engine) checkAuthority(o *activeOffer) (delay time.Duration, isAllowed 
 		return membership.HeartbeatInterval, false
 	}
 	return 0, o.allowsAnyNode
+}
+
+// mayRefuseFinally reports whether a client would accept a refusal from this node, which may not assign o.
+func (e *Engine) mayRefuseFinally(o *activeOffer) bool {
+	return e.isMinorityLasting() || e.members.GetExclusiveDuration(o.Request.ID.GetTag(), e.now) > TakeoverDelay+e.now.Sub(o.submittedAt)
 }
 
 func (e *Engine) isMinorityLasting() bool {

@@ -17,6 +17,10 @@ const (
 	maxForwardedRequests = 1 << 16
 	// maxQueryCount bounds the queries for one answer that get public-key work on one node.
 	maxQueryCount = 8
+	// backlogHold is how long a node sheds after a heartbeat that showed a backlog.
+	backlogHold = 500 * time.Millisecond
+	// minBacklogRequests are admitted first: shedding fewer would not shorten the backlog.
+	minBacklogRequests = 64
 )
 
 // Request is a sealed offer request. Only its coordinator may shed or open it, so that the
@@ -38,7 +42,8 @@ type Request struct {
 	ExclusiveDuration time.Duration
 	// CoversOneCopy replaces it on a node that has long been without a majority.
 	CoversOneCopy bool
-	// IsExcess means that the request could not be forwarded, and must be refused.
+	// IsExcess means that the request could not be forwarded, or that the node is behind with
+	// its peers' heartbeats. Unless it is a resume, it must be refused.
 	IsExcess bool
 
 	coordinator *membership.Node
@@ -80,7 +85,21 @@ func (e *Engine) RouteRequest(r *Request) {
 	e.sendMessage(r.coordinator, requestMessage{key, r.Tag, r.Address, r.IsOverPrefixRate, r.Body})
 }
 
+// extendBacklog puts heartbeats before offers. A node that spent its CPU on public-key work
+// until its lease expired could no longer prove that a refusal is final, and every refused
+// client would add its queries to the load.
+func (e *Engine) extendBacklog() {
+	if e.now >= e.backlogUntil {
+		e.backlogRequestCount = 0
+	}
+	e.backlogUntil = e.now.Add(backlogHold)
+}
+
 func (e *Engine) acceptRequest(r *Request) {
+	if e.now < e.backlogUntil {
+		e.backlogRequestCount++
+		r.IsExcess = r.IsExcess || e.backlogRequestCount > minBacklogRequests
+	}
 	r.ExclusiveDuration = e.members.GetExclusiveDuration(r.Tag, e.now)
 	r.CoversOneCopy = r.ExclusiveDuration == 0 && e.isMinorityLasting()
 	e.output.LocalRequests = append(e.output.LocalRequests, r)

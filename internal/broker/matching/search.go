@@ -147,7 +147,7 @@ func (s *search) planSearch(buffer []choice) {
 	current := situation{s.total.sumClass(nat.Open), s.total.sumClass(nat.PortRestricted), s.waitlist.isOpenNeeded()}
 	// The draw is by the offer, so that searching again does not repeat it.
 	s.choices = current.appendChoices(buffer, request, client, &s.total, uint32(request.ID[len(request.ID)-1]))
-	ahead := s.waitlist.countAhead(o.rank, o.ticket)
+	ahead := s.countExpectedAhead(o)
 	for index := range s.choices {
 		c := &s.choices[index]
 		group := &s.total[c.group]

@@ -52,6 +52,11 @@ type simLink struct {
 	cutAt    timing.Instant
 	// held are the writes that wait for the cut to end.
 	held []func()
+	// From slowAt until slowUntil the link's queue grows to maxQueueDelay.
+	slowAt, slowUntil timing.Instant
+	maxQueueDelay     time.Duration
+	// deliveryAt is when the last write arrives.
+	deliveryAt timing.Instant
 }
 
 type simNetwork struct {
@@ -66,10 +71,11 @@ type simNetwork struct {
 	requests []*simRequest
 	// splitUntil is when the last cut or pause so far ends.
 	splitUntil timing.Instant
+	lastKillAt timing.Instant
 	// replies does the same for forwarded responses.
 	replies []simReply
 	// onAssignment sees every offer that any node gives to a poll.
-	onAssignment func(signaling.OfferID)
+	onAssignment func(signaling.RelayOffer)
 	sequence     timing.Instant
 }
 
@@ -134,7 +140,7 @@ func (n *simNetwork) startNode(index int) {
 // killNode drops everything that the node has written and that has not arrived. Its peers see
 // their links fail at once, unless the whole host has gone.
 func (n *simNetwork) killNode(node *simNode, isSilent bool) {
-	node.isDead = true
+	node.isDead, n.lastKillAt = true, n.now
 	for _, call := range node.calls {
 		n.runAfter(n.drawDuration(0, 5*time.Millisecond), call.fail)
 	}
@@ -187,10 +193,25 @@ func (n *simNetwork) cutLink(sender, receiver int, duration time.Duration) {
 			n.failLink(n.nodes[receiver], sender)
 		}
 		for _, deliver := range link.held {
-			n.runAfter(link.delay, deliver)
+			n.deliverInOrder(link, deliver)
 		}
 		link.held = nil
 	})
+}
+
+// slowLink models a receiver that is short of CPU: it reads the link ever later, but never stops.
+func (n *simNetwork) slowLink(sender, receiver int, maxQueueDelay, duration time.Duration) {
+	link := n.links[[2]int{sender, receiver}]
+	link.slowAt, link.slowUntil, link.maxQueueDelay = n.now, n.now.Add(duration), maxQueueDelay
+}
+
+func (n *simNetwork) deliverInOrder(link *simLink, deliver func()) {
+	delay := link.delay
+	if n.now < link.slowUntil {
+		delay += min(n.now.Sub(link.slowAt), link.maxQueueDelay)
+	}
+	link.deliveryAt = max(link.deliveryAt, n.now.Add(delay))
+	n.runAfter(link.deliveryAt.Sub(n.now), deliver)
 }
 
 // runOnNode runs event unless the node is dead, and not before a pause ends.
@@ -218,7 +239,7 @@ func (n *simNetwork) runTurn(node *simNode, event func()) {
 		}
 		for _, p := range n.output.Polls {
 			for _, assigned := range p.Assignments {
-				n.onAssignment(assigned.Offer.Offer)
+				n.onAssignment(assigned.Offer)
 			}
 			p.Context.(func(membership.Timestamp))(node.engine.members.GetTimestamp(n.getLocalTime(node)))
 		}
@@ -248,7 +269,7 @@ func (n *simNetwork) sendMessage(sender *simNode, addressed AddressedMessage) {
 	if link := n.links[[2]int{sender.index, receiver.index}]; link.cutCount > 0 {
 		link.held = append(link.held, deliver)
 	} else {
-		n.runAfter(link.delay, deliver)
+		n.deliverInOrder(link, deliver)
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 	// wait assumes that a slot is freed once in assumedSlotLifetime.
 	minRateSampleCount  = 3
 	assumedSlotLifetime = 10 * time.Minute
+	// assumedReturnCount is added to the recent returns, so that a few clients that leave
+	// do not change the order of the others.
+	assumedReturnCount = 16
 	// expiryResolution is the width of the slots of waitlist.expiries.
 	expiryResolution = 250 * time.Millisecond
 )
@@ -146,6 +149,9 @@ type waitlist struct {
 	spentTickets timing.ExpiringMap[uint64, struct{}]
 	// admissions counts the waiters that got a slot.
 	admissions [signaling.RankCount][signaling.RelayGroupCount]timing.DecayingCount
+	// returns counts the new sessions that came back to this node with their tickets, and
+	// expirations those that came back to no node.
+	returns, expirations timing.DecayingCount
 }
 
 func newWaitlist() *waitlist {
@@ -196,7 +202,10 @@ func (l *waitlist) admitWaiter(id uint64, now timing.Instant) {
 func (l *waitlist) expireWaiters(now timing.Instant) {
 	for ; l.expiredSlot < int64(now)/int64(expiryResolution); l.expiredSlot++ {
 		for _, id := range l.expiries[l.expiredSlot] {
-			if l.waiters[id].expiresAt <= now {
+			if w, found := l.waiters[id]; found && w.expiresAt <= now {
+				if w.rank == signaling.RankNew {
+					l.expirations.AddEvent(now)
+				}
 				l.removeWaiter(id)
 			}
 		}
@@ -233,6 +242,23 @@ func (l *waitlist) countAhead(rank signaling.Rank, ticket WaitTicket) position {
 		counts := &l.trees[higherRank].counts
 		for group := range p.higher {
 			p.higher[group] += counts[0][group] + counts[1][group]
+		}
+	}
+	return p
+}
+
+// countExpectedAhead is countAhead, less the new sessions that are not expected to return. With
+// a slot for each of those, refusals alone could keep a whole pool idle: each causes the next.
+func (e *Engine) countExpectedAhead(o *activeOffer) position {
+	p := e.waitlist.countAhead(o.rank, o.ticket)
+	if o.rank != signaling.RankNew {
+		return p
+	}
+	returnCount := assumedReturnCount + e.waitlist.returns.GetCount(e.now)*float64(e.members.CountLivePeers()+1)
+	returnShare := returnCount / (returnCount + e.waitlist.expirations.GetCount(e.now))
+	for _, counts := range [...]*[signaling.RelayGroupCount]int32{&p.earlier[0], &p.earlier[1], &p.dependent} {
+		for group, count := range counts {
+			counts[group] = int32(math.Ceil(float64(count) * returnShare))
 		}
 	}
 	return p

@@ -41,12 +41,19 @@ func (n *Node) IsFromNewProcess(heartbeat *Heartbeat) bool {
 
 // ApplyHeartbeat may make peer live.
 func (m *Membership) ApplyHeartbeat(peer *Node, heartbeat *Heartbeat, now timing.Instant) {
+	if peer.IsFromNewProcess(heartbeat) {
+		peer.backlog = backlog{}
+	}
+	peer.backlog.addHeartbeat(heartbeat.SentAt.At, now)
 	if peer.lastHeartbeat = heartbeat.SentAt; heartbeat.Echo.Boot != m.boot {
 		return
 	}
 	m.observeClock(heartbeat.SentAt, heartbeat.Echo.At, now)
-	if heartbeat.Echo.At < peer.lostAt || now.Sub(heartbeat.Echo.At) >= LeaseDuration {
+	if heartbeat.Echo.At < peer.lostAt || (!peer.IsLive && now.Sub(heartbeat.Echo.At) >= LeaseDuration) {
 		return
+	}
+	if !peer.IsLive || heartbeat.Echo.At > peer.echoedAt {
+		peer.progressAt = now
 	}
 	peer.IsLive, peer.echoedAt, peer.votes = true, heartbeat.Echo.At, peer.votes[:0]
 	peer.vote.update(!heartbeat.IsDraining, now)

@@ -5,6 +5,9 @@
 // hash. Heartbeats carry the votes with their ages, and a vote is believed for LeaseDuration.
 // Two majorities share a voter, so a node whose majority is older than LeaseDuration knows
 // that no other node has had one since.
+//
+// A peer whose heartbeats are late but still arrive keeps this node's vote. Otherwise a
+// shortage of CPU would restart every tenure, and refusals would stop being final.
 package membership
 
 import (
@@ -24,6 +27,9 @@ const (
 	// LeaseDuration is how old the last heartbeat that a peer echoed may be. It
 	// allows a round trip between continents, and ends a forward to a paused node.
 	LeaseDuration = 750 * time.Millisecond
+	// MaxEchoAge is how old that heartbeat may be in a live peer. No node may assign an offer
+	// with a shorter tenure than this, so such a peer's votes still prove a refusal.
+	MaxEchoAge = 2 * LeaseDuration
 	// MaxNodeCount bounds the brokers of one deployment.
 	MaxNodeCount = 254
 )
@@ -33,17 +39,19 @@ type Node struct {
 	Name string
 	// Index is the node's position in Membership.ListNodes.
 	Index int
-	// IsLive means that the node is a peer that echoed a heartbeat within LeaseDuration,
-	// which shows that both directions work.
+	// IsLive means that the node is a peer that keeps echoing newer heartbeats, which
+	// shows that both directions work.
 	IsLive bool
 
 	nameHash uint64
 	// vote is this node's opinion of the node.
 	vote vote
-	// echoedAt is when this node sent the last heartbeat that the peer echoed.
-	echoedAt, lostAt timing.Instant
+	// echoedAt is when this node sent the last heartbeat that the peer echoed, and
+	// progressAt when the first echo of it arrived.
+	echoedAt, progressAt, lostAt timing.Instant
 	// lastHeartbeat is the peer's clock in its last heartbeat, for the echo.
 	lastHeartbeat Timestamp
+	backlog       backlog
 	// votes are the peer's opinions, by node index. They are empty unless it has this node's list.
 	votes []vote
 }
@@ -131,9 +139,9 @@ func (m *Membership) CountLivePeers() (count int) {
 // StartDrain makes this node ineligible as a coordinator, for good.
 func (m *Membership) StartDrain(now timing.Instant) { m.self.vote.update(false, now) }
 
-// IsExpired reports whether peer is live but has not echoed a heartbeat in time.
+// IsExpired reports whether the peer is live but must be marked as lost.
 func (n *Node) IsExpired(now timing.Instant) bool {
-	return n.IsLive && now.Sub(n.echoedAt) >= LeaseDuration
+	return n.IsLive && (now.Sub(n.progressAt) >= LeaseDuration || now.Sub(n.echoedAt) >= MaxEchoAge)
 }
 
 // MarkLost ends a peer's liveness until it echoes a later heartbeat.
@@ -160,13 +168,18 @@ func (m *Membership) FindCoordinator(tag signaling.OfferTag) *Node {
 // GetTenure returns for how long a majority that includes this node has voted for it as
 // the coordinator of tag. It reports false if none does.
 func (m *Membership) GetTenure(tag signaling.OfferTag, now timing.Instant) (time.Duration, bool) {
+	return m.getTenure(tag, now, LeaseDuration)
+}
+
+// getTenure believes the votes of the peers whose echo is younger than maxEchoAge.
+func (m *Membership) getTenure(tag signaling.OfferTag, now timing.Instant, maxEchoAge time.Duration) (time.Duration, bool) {
 	ownStart, isElected := m.getVoteStart(m.listOwnVotes(), tag)
 	if !isElected {
 		return 0, false
 	}
 	starts := append(make([]timing.Instant, 0, 8), ownStart)
 	for _, peer := range m.nodes {
-		if len(peer.votes) == 0 || peer.IsExpired(now) {
+		if len(peer.votes) == 0 || peer.IsExpired(now) || now.Sub(peer.echoedAt) >= maxEchoAge {
 			continue
 		}
 		if start, isElected := m.getVoteStart(peer.votes, tag); isElected {
@@ -181,9 +194,9 @@ func (m *Membership) GetTenure(tag signaling.OfferTag, now timing.Instant) (time
 }
 
 // GetExclusiveDuration returns for how long no other node can have had a tenure of tag
-// beyond LeaseDuration. It is 0 unless this node has one.
+// beyond MaxEchoAge. It is 0 unless a majority of live nodes votes for this one.
 func (m *Membership) GetExclusiveDuration(tag signaling.OfferTag, now timing.Instant) time.Duration {
-	tenure, _ := m.GetTenure(tag, now)
+	tenure, _ := m.getTenure(tag, now, MaxEchoAge)
 	if len(m.nodes) > 1 {
 		tenure -= LeaseDuration // The previous coordinator believed its last votes for this long.
 	}
@@ -218,7 +231,7 @@ func (m *Membership) listOwnVotes() []vote {
 func (m *Membership) GetStableDuration(now timing.Instant) time.Duration {
 	var lastChange timing.Instant
 	for _, node := range m.nodes {
-		if lastChange = max(lastChange, node.vote.since); node.IsExpired(now) {
+		if lastChange = max(lastChange, node.vote.since); node.IsLive && now.Sub(node.echoedAt) >= LeaseDuration {
 			return 0
 		}
 		for _, peerVote := range node.votes {
