@@ -77,3 +77,10 @@ enlarged it at the next acknowledgement. Setting the size with `notify` turns au
 The first `congested-bridge` also dropped packets to the origin, and one exchange then waited 25 s, probably for TCP's retransmissions. The
 origin now has its own link. In that first run, at 2 Mbit/s, the fair share of eight sessions stayed between 10 and 17 kB/s, about half of the link in sum. After the
 link was restored, the share took 23 s to reach 1 MB/s. Neither breaks a promise.
+
+## Left unexplained
+
+- With the origin on its own link, small exchanges on the congested bridge still waited up to 27 s for a byte in two recorded runs, while no
+  chat waited over 7 s. So TCP to the origin was not the whole cause of the 25 s above. The longest wait in any run was 42 s.
+- On an overloaded host, a client in `crowd` released its only match 0.2 s after its session was created, because the bridge had been slow. It then
+  queued as a new session, and got no slot for 75 s. No stream was open yet.
