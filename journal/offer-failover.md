@@ -149,3 +149,15 @@ stopped being final, and each refused client added its queries to the load. `bro
 | Heartbeats on a link of their own | Rejected: `no_answer` is final only because a heartbeat follows every earlier answer |
 | A longer lease | Rejected: every takeover would wait longer |
 | No spinning on the mutex while a goroutine sleeps on it | Tried and dropped: 36,421 violations at 10%, against 36,901 |
+
+## 100,000 seeds on the final tests
+
+Each of the three `Survives` tests ran seeds 0 to 99,999: 18 million offers, 357 answers after the client's last request, and 90 kept behind a partition or a pause.
+The 8,000 seeds above were too few, because 11 seeds fail.
+
+| Test | Seeds | What the output shows |
+|---|---|---|
+| Crashes | 12919, 17000, 33372, 35390, 64529, 73577, 74773, 81731, 91606, 92882 | The last kill came within 1.5 s of the client's last request, 7 s or more after its offer. The relay answered after that request, or had not answered |
+| Faults with backlogs | 54976 | With a duplicate delayed by 3 s, an answer was cancelled that the client took or might still take. Not diagnosed |
+
+The first kind suggests restarting the client's 7 s when a query meets a crash. That has not been tried.

@@ -90,8 +90,9 @@ func (e *engine) planCopy(path *pathState, stream *streamState, frame *wire.Fram
 	}
 }
 
-// sendCopies sends the copies that are due, on another path if one is about as fast.
-func (e *engine) sendCopies() {
+// sendCopies sends the copies that are due, on another path if one is about as fast, and
+// returns when the next is due. New data can make a copy needless, and uncover one that is due.
+func (e *engine) sendCopies() monotime.Time {
 	for e.copies.getDueTime() <= e.now {
 		next := e.copies.pending.Pop()
 		path := e.findBestPath(nil)
@@ -100,6 +101,7 @@ func (e *engine) sendCopies() {
 		}
 		e.sendCopy(path, next.stream, next.start, next.end)
 	}
+	return e.copies.getDueTime()
 }
 
 // sendCopy sends [start, end) of stream again, and reports false if a limit forbids that.

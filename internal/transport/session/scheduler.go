@@ -136,7 +136,7 @@ func (e *engine) schedule() monotime.Time {
 		class := e.getNextClass()
 		if class == classNone {
 			e.backlogAt = monotime.Never
-			return min(e.copies.getDueTime(), e.rescueSlowPackets())
+			return min(e.sendCopies(), e.rescueSlowPackets())
 		}
 		isUrgent := class == classInteractive
 		path, retryAt := (*pathState)(nil), e.getRateLimitTime(isUrgent)
@@ -145,7 +145,7 @@ func (e *engine) schedule() monotime.Time {
 		}
 		if path == nil {
 			e.backlogAt = min(e.backlogAt, e.now)
-			return min(e.copies.getDueTime(), retryAt)
+			return min(e.sendCopies(), retryAt)
 		}
 		lowestClass := classBulk
 		if e.bulk.isRateLimited {

@@ -341,7 +341,12 @@ func (s *faultSchedule) checkOutcome() {
 		s.reportViolation("P1: %d of %d control messages arrived", s.deliveredControlCount, len(s.controlSizes))
 	}
 	for _, e := range []*simulatedEndpoint{s.client, s.server} {
-		if s.brokenAt != monotime.Never && (e.err == nil || e.endedAt.Sub(s.brokenAt) > ResumeWindow+20*time.Second) {
+		// The deadlines of docs/reliability.md. An idle session notices an outage later.
+		detectionTime := 20 * time.Second
+		if s.brokenAt.Sub(e.activeAt) > idleProbeInterval {
+			detectionTime = 30 * time.Second
+		}
+		if s.brokenAt != monotime.Never && (e.err == nil || e.endedAt.Sub(s.brokenAt) > ResumeWindow+detectionTime) {
 			s.reportViolation("P2: the session outlived an outage that began at %v", s.brokenAt)
 		}
 		totals := [...]int{len(e.streams), int(e.budget.usedBytes), e.sendableBytes, e.gapCount, e.budget.reserveCount}
@@ -393,6 +398,15 @@ func TestSimulatedFaults(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// In these schedules new data cancels the first queued copy while a later one is due.
+func TestDeadlineIsInTheFutureAfterACancelledCopy(t *testing.T) {
+	for _, seed := range []uint64{9410, 35701, 38818} {
+		if err := runFaultSchedule(seed, newPattern()).violation; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 
