@@ -47,3 +47,7 @@ fourteen packets. Acknowledgements and TCP's own add about 1% on the relay's upl
 A later run of 100,000 schedules found two more things. About one in 10,000 returned a deadline in the past: new data had cancelled the first queued copy and uncovered
 one that was due, which cost a real session one extra wake-up. And two idle sessions ended 82 s into an outage, within the documented 90 s but beyond the test's 80 s,
 which now applies only to sessions with traffic.
+
+Those panics had hidden seed 86844, a real P1 fault. A relay froze for 10 s, so its round trip was 10 s, and the next path inherited that. Its first hello was lost and was not
+repeated before the window ended. The inherited round trip is now at most 2 s. One seed of the 100,000 still fails, 62400: the bridge still received packets 18 s after the
+test's outage began, and ended the session 62 s after it lost the path, which is 0.8 s beyond the test's limit.

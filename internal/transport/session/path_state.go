@@ -15,6 +15,9 @@ import (
 const (
 	// initialRTT applies until any path's first acknowledgement.
 	initialRTT = 400 * time.Millisecond
+	// maxInheritedRTT covers a mobile link with a full queue. A longer round trip is that of a
+	// relay that froze, and would delay a new path's repeated hello beyond the resume window.
+	maxInheritedRTT = 2 * time.Second
 	// A session's first path starts with a window that stands for the several connections
 	// of a browser. A client's uplink is narrower, and so may a further relay's be.
 	firstServerWindow = 32 * congestion.PacketSize
@@ -80,7 +83,7 @@ func (e *engine) addPath(writer PacketWriter, options PathOptions) (*pathState, 
 	}
 	rtt, window := initialRTT, initialWindow
 	if e.primaryPath != nil {
-		rtt = e.primaryPath.rtt.Smoothed
+		rtt = min(e.primaryPath.rtt.Smoothed, maxInheritedRTT)
 	}
 	if !e.isClient && !e.isConnected {
 		window = firstServerWindow

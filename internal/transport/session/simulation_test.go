@@ -410,6 +410,13 @@ func TestDeadlineIsInTheFutureAfterACancelledCopy(t *testing.T) {
 	}
 }
 
+// In this schedule the last path froze for 10 s, and the hello of its replacement is lost.
+func TestNewPathDoesNotInheritAFrozenRelaysRTT(t *testing.T) {
+	if err := runFaultSchedule(86844, newPattern()).violation; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	content := newPattern()
 	for seed := range uint64(50) {
