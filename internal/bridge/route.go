@@ -68,7 +68,7 @@ func (c *ingressCarrier) routeDatagrams() refusal {
 		}
 	}
 	for _, channel := range c.channels {
-		channel.closeOwnerEnd()
+		channel.closeOwnerEnd(path.StatusClosed)
 	}
 	switch {
 	case len(c.channels) > 0:
@@ -206,25 +206,26 @@ func (c *ingressChannel) setOwner(owner forward.Receiver) {
 
 // passToOwner handles datagrams from the client.
 func (c *ingressChannel) passToOwner(datagrams [][]byte) {
-	hasCloseSignal := slices.ContainsFunc(datagrams, isCloseSignal)
+	closeIndex := slices.IndexFunc(datagrams, isCloseSignal)
 	if closeSignal := c.closeSignal.Load(); closeSignal != nil {
-		if !hasCloseSignal && time.Since(c.repeatTime) >= closeRepeatInterval {
+		if closeIndex < 0 && time.Since(c.repeatTime) >= closeRepeatInterval {
 			c.repeatTime = time.Now()
 			_ = c.WriteDatagrams(*closeSignal) // The reader reports the end of the carrier.
 		}
 		return
 	}
+	if closeIndex >= 0 {
+		header, _ := path.ParseHeader(datagrams[closeIndex])
+		defer c.closeOwnerEnd(header.Status)
+	}
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.owner != nil {
 		c.owner.ReceiveDatagrams(datagrams)
 	} else {
 		for _, datagram := range datagrams[:min(len(datagrams), maxHeldDatagrams-len(c.held))] {
 			c.held = append(c.held, bytes.Clone(datagram))
 		}
-	}
-	c.mutex.Unlock()
-	if hasCloseSignal {
-		c.closeOwnerEnd()
 	}
 }
 
@@ -234,10 +235,10 @@ func isCloseSignal(datagram []byte) bool {
 }
 
 // closeOwnerEnd ends the channel for a reason on the client's side.
-func (c *ingressChannel) closeOwnerEnd() {
+func (c *ingressChannel) closeOwnerEnd(status path.Status) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.markClosed(path.MarshalClose(c.number, path.StatusClosed)) && c.owner != nil {
+	if c.markClosed(path.MarshalClose(c.number, status)) && c.owner != nil {
 		c.owner.HandleClose(nil)
 	}
 }

@@ -220,10 +220,22 @@ func (c *Channel) Err() error {
 
 // Close ends the channel and tells the bridge. The carrier stays open.
 func (c *Channel) Close() error {
-	if c.end(net.ErrClosed) {
-		_ = c.mux.conn.WriteDatagrams([][]byte{MarshalClose(c.number, StatusClosed)}) // Otherwise the owner's path times out.
+	c.mutex.Lock()
+	path := c.path
+	c.mutex.Unlock()
+	if status := getCloseStatus(path); c.end(net.ErrClosed) {
+		_ = c.mux.conn.WriteDatagrams([][]byte{MarshalClose(c.number, status)}) // Otherwise the owner's path times out.
 	}
 	return nil
+}
+
+// getCloseStatus tells the ingress of a retired path, since the client's signal may reach it
+// before the owner's. path may be nil.
+func getCloseStatus(path *session.Path) Status {
+	if path != nil && errors.Is(path.Err(), session.ErrPathRetired) {
+		return StatusReleased
+	}
+	return StatusClosed
 }
 
 // end reports whether the channel was open.
