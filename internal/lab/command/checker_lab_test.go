@@ -53,7 +53,7 @@ func TestDeliberateFaultsFailTheRun(t *testing.T) {
 		// The sockets of a killed client close with a FIN.
 		"P2": {
 			assignments: []string{pacedDownload, "duration=20s", "timeline=[{at: 12s, action: kill, target: client}]"},
-			mutations:   []mutation{{"internal/netutil/splice/splice.go", `SetLinger\(0\)`, "SetLinger(-1)"}},
+			mutations:   []mutation{{"internal/netutil/splice/kernel_socket.go", `SetLinger\(0\)`, "SetLinger(-1)"}},
 		},
 		// A sender reports bytes as written and does not keep them.
 		"P3": {
