@@ -3,16 +3,15 @@
 package exit
 
 import (
-	"errors"
 	"syscall"
+
+	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 )
 
 // disableBroadcast clears the option that Go sets on every UDP socket. The broadcast address
 // of a public subnet passes the policy, and would reach this host and its neighbours.
 func disableBroadcast(_, _ string, socket syscall.RawConn) error {
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_BROADCAST, 0)
+	return sockopt.Apply(socket, func(descriptor uintptr) error {
+		return syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_BROADCAST, 0)
 	})
-	return errors.Join(err, optionErr)
 }

@@ -2,13 +2,13 @@ package tun
 
 import (
 	"context"
-	"errors"
 	"net"
 	"syscall"
 	"time"
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 )
 
 // resolveTimeout bounds a lookup whose caller has no context.
@@ -29,9 +29,7 @@ func (b Bypass) Configure(config *client.Config) {
 }
 
 func (b Bypass) control(_, _ string, socket syscall.RawConn) error {
-	var protectErr error
-	err := socket.Control(func(descriptor uintptr) { protectErr = b.Protect(descriptor) })
-	return errors.Join(err, protectErr)
+	return sockopt.Apply(socket, b.Protect)
 }
 
 func (b Bypass) newResolver() *net.Resolver {

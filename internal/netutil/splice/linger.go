@@ -5,17 +5,17 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 )
 
 // PrepareResetOnClose is ResetOnClose as the Control function of a net.Dialer or a
 // net.ListenConfig. It leaves no moment after the TCP handshake in which a killed
 // process or a cancelled dial sends a FIN. Accepted sockets inherit the option.
 func PrepareResetOnClose(_, _ string, socket syscall.RawConn) error {
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		optionErr = syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	return sockopt.Apply(socket, func(descriptor uintptr) error {
+		return os.NewSyscallError("setsockopt", syscall.SetsockoptLinger(socketHandle(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}))
 	})
-	return errors.Join(err, os.NewSyscallError("setsockopt", optionErr))
 }
 
 // TakeSocketError returns the error that ended the connection, without reading from
