@@ -39,6 +39,8 @@ type transfer struct {
 	cause         *trialCause
 	previousCount int
 	baseline      float64
+	// trialShare is the share of the rate that the trial's matches had at its last measurement.
+	trialShare float64
 }
 
 // trialCause is a condition that starts a trial once it has lasted. It is timed by the backlog's
@@ -90,9 +92,8 @@ func (p *Policy) updateTransfer(minCount int) int {
 		t.relayLimitTime = p.now
 	}
 	switch {
-	case t.cause != nil && (hasRates || observed.BacklogDuration == 0 || p.hasElapsed(t.cause.trialTime, p.scaleTimeout(trialTimeout, 24))):
-		p.finishTrial(observed, working, slow)
 	case t.cause != nil:
+		p.updateTrial(observed, working, slow, hasRates)
 	case mayAdd && areRelaysLimit && t.targetCount < p.config.MaxMatches:
 		p.startTrial(&p.relayLimit, p.config.MaxMatches) // One after another would take longer than most transfers.
 	case t.targetCount > minCount && !observed.NeedsCapacity && (hasSlowMatch || p.hasElapsed(t.relayLimitTime, holdDuration)):
@@ -133,18 +134,29 @@ func (p *Policy) isSlow(m *match, totalRate float64) bool {
 
 func (p *Policy) startTrial(cause *trialCause, count int) {
 	t := &p.transfer
-	t.cause, t.previousCount, t.targetCount, cause.trialTime = cause, t.targetCount, count, p.now
+	t.cause, t.previousCount, t.targetCount, t.trialShare, cause.trialTime = cause, t.targetCount, count, 0, p.now
 }
 
-func (p *Policy) finishTrial(observed SessionObserved, working, slow []*match) {
+// updateTrial ends the trial once its result is known, or cannot be measured any more.
+func (p *Policy) updateTrial(observed SessionObserved, working, slow []*match, hasRates bool) {
 	t, cause := &p.transfer, p.transfer.cause
+	mustEnd := observed.BacklogDuration == 0 || p.hasElapsed(cause.trialTime, p.scaleTimeout(trialTimeout, 24))
+	if !hasRates && !mustEnd {
+		return
+	}
+	added := filterItems(working, func(m *match) bool { return m.openTime.After(cause.trialTime) })
+	trialShare := sumMatchRates(added) / max(sumMatchRates(working), 1)
 	hasGrown := cause == &p.relayLimit && (observed.Rate >= minTrialGain*t.baseline || (observed.NeedsCapacity && len(working) == t.targetCount))
 	// The end of a fade raises the rate too, but leaves no match slow.
-	hasReplaced := cause == &p.slowMatch && len(slow) > 0 &&
-		slices.ContainsFunc(working, func(m *match) bool { return m.openTime.After(cause.trialTime) && !slices.Contains(slow, m) })
+	needsReplacement := cause == &p.slowMatch && len(slow) > 0
+	hasReplaced := needsReplacement && slices.ContainsFunc(added, func(m *match) bool { return !slices.Contains(slow, m) })
 	switch {
 	case observed.BacklogDuration > 0 && (hasGrown || hasReplaced):
 		cause.doublingCount = 0
+	case needsReplacement && !mustEnd && trialShare > minTrialGain*t.trialShare:
+		// Loss on a throttled match bounds the whole session, so the added ones can need several ramp-ups.
+		t.trialShare, t.changeTime = trialShare, p.now
+		return
 	case observed.NeedsCapacity: // Another slow relay is only bad luck.
 		cause.doublingCount, cause.startBacklog = cause.doublingCount+1, observed.BacklogDuration
 	default: // The client's link is the limit, and may have become slower.
@@ -156,4 +168,11 @@ func (p *Policy) finishTrial(observed SessionObserved, working, slow []*match) {
 	} else {
 		t.targetCount = t.previousCount
 	}
+}
+
+func sumMatchRates(matches []*match) (rate float64) {
+	for _, m := range matches {
+		rate += m.paths.sumRates()
+	}
+	return rate
 }

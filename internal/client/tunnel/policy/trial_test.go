@@ -112,6 +112,27 @@ func TestThrottledFlowsAreReplaced(t *testing.T) {
 	}
 }
 
+// The loss on throttled flows bounds the sender's rate, so a fresh flow starts far below them.
+func TestThrottledFlowsAreReplacedByMatchesThatRampUpSlowly(t *testing.T) {
+	const fullRate, throttledRate, doublingInterval = 600_000, 16_000, 500 * time.Millisecond
+	s := startConnected(t, 2)
+	s.throttleBytes, s.throttledRate = 5e6, throttledRate
+	s.startTransfer()
+	s.prepareRelay = func(m *matchModel) { m.rate = 2000 }
+	s.runUntil("every flow is throttled", time.Minute, func() bool { return s.getRelayRate() < 3*throttledRate })
+	s.waitForMatches(4, 5*time.Second)
+	for range 10 {
+		s.runFor(doublingInterval)
+		for _, m := range s.matches {
+			m.rate = min(2*m.rate, fullRate)
+		}
+	}
+	s.expectCount("granted matches", s.grantCount, 4, 4)
+	if rate := s.getRelayRate(); rate != 2*fullRate {
+		t.Fatalf("the relays can carry %.0f bytes/s, expected %d from the two fresh flows alone", rate, 2*fullRate)
+	}
+}
+
 func TestFadesOfTheOwnLinkCauseFewTrials(t *testing.T) {
 	s := startConnected(t, 4)
 	s.startTransfer()
