@@ -22,6 +22,7 @@ import (
 	"pathfrost.org/pathfrost/internal/client/doctor"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
@@ -31,6 +32,7 @@ const (
 	fallbackAddress = "127.0.0.1:21080"
 	// startTimeout bounds the wait for the page of a process that holds the lock.
 	startTimeout, startPollInterval = 30 * time.Second, 50 * time.Millisecond
+	launchRetryInterval             = time.Second
 )
 
 // RunDesktop runs the proxy and the status page, and opens the page in the user's
@@ -80,28 +82,39 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	defer d.replaceClient(nil)
 
 	server, err := page.Listen(d)
-	if err == nil {
-		err = server.WriteLaunchFile(launchFile)
-	}
 	if err != nil {
 		return fmt.Errorf("start the status page: %w", err)
 	}
 	defer os.Remove(launchFile)
+	launchError := server.WriteLaunchFile(launchFile)
 	printPageLocation(console, "Pathfrost runs until you close this window.", server.GetURL(), launchFile)
-	// This may block for as long as the browser runs. The text above covers its failure.
-	go func() { _ = defaultbrowser.OpenURL(launchFile) }()
 
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer quit()
+	if launchError == nil {
+		// This may block for as long as the browser runs. The text above covers its failure.
+		go func() { _ = defaultbrowser.OpenURL(launchFile) }()
+	} else {
+		logger.Warn("The file that opens the page is not saved. The proxy runs, and Pathfrost keeps trying.", "error", launchError)
+		workers.Go(func() { retryLaunchFile(ctx, server, launchFile) })
+	}
 	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, logger) })
 	return server.Serve(ctx)
+}
+
+func retryLaunchFile(ctx context.Context, server *page.Server, launchFile string) {
+	for backoff.Sleep(ctx, launchRetryInterval) == nil {
+		if server.WriteLaunchFile(launchFile) == nil {
+			return
+		}
+	}
 }
 
 // lockDesktop returns the lock that makes this process the only one with launchFile,
 // or nil and the URL of the other process's page.
 func lockDesktop(ctx context.Context, launchFile string) (lock *flock.Flock, runningURL string, _ error) {
-	if err := os.MkdirAll(filepath.Dir(launchFile), 0o700); err != nil {
+	if err := atomicfile.MakeStateDirectory(filepath.Dir(launchFile)); err != nil {
 		return nil, "", fmt.Errorf("state_directory: %w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -194,7 +207,7 @@ func (d *desktop) UseLink(link *directory.Link) error {
 		return err
 	}
 	// The user has confirmed the choice, and the page offers the other saved links.
-	return state.SelectLink(d.config.StateDirectory, link.String())
+	return state.SelectOperator(d.config.StateDirectory, link)
 }
 
 func (d *desktop) Diagnose(ctx context.Context, report io.Writer) error {

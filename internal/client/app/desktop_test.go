@@ -86,11 +86,12 @@ func TestSimultaneousStartsLeaveOneDesktop(t *testing.T) {
 	require.NoError(t, <-results)
 }
 
+func formatLink(operator byte, version uint64) string {
+	bootstrap := &directory.Directory{Fronts: []directory.Front{{URL: "https://127.0.0.1:1"}}}
+	return (&directory.Link{RootKey: slices.Repeat([]byte{operator}, 32), MinVersion: version, Bootstrap: bootstrap}).String()
+}
+
 func TestLinkOfASecondStartReachesTheRunningDesktop(t *testing.T) {
-	formatLink := func(operator byte, version uint64) string {
-		bootstrap := &directory.Directory{Fronts: []directory.Front{{URL: "https://127.0.0.1:1"}}}
-		return (&directory.Link{RootKey: slices.Repeat([]byte{operator}, 32), MinVersion: version, Bootstrap: bootstrap}).String()
-	}
 	config := newDesktopConfig(t)
 	_, stop := startDesktop(t, config)
 	defer stop()
@@ -110,4 +111,42 @@ func TestLinkOfASecondStartReachesTheRunningDesktop(t *testing.T) {
 			t.Fatalf("after step %d the links are %+v, expected the default %s", index, links, step.expectedDefault)
 		}
 	}
+}
+
+func TestSwitchOfTheOperatorSelectsItsNewestLink(t *testing.T) {
+	makeLink := func(operator byte, version uint64) *directory.Link {
+		link, err := directory.ParseLink(formatLink(operator, version))
+		require.NoError(t, err)
+		return link
+	}
+	d := &desktop{config: newDesktopConfig(t), logger: slog.New(slog.DiscardHandler)}
+	defer d.replaceClient(nil)
+	for _, link := range []*directory.Link{makeLink(1, 2), makeLink(2, 1), makeLink(1, 1)} {
+		require.NoError(t, d.UseLink(link))
+	}
+	if links := d.ListLinks(); links[0].Link != formatLink(1, 2) {
+		t.Errorf("the links are %+v, expected the default %s", links, formatLink(1, 2))
+	}
+}
+
+func TestDesktopRunsWhileItsLaunchFileCannotBeSaved(t *testing.T) {
+	config := newDesktopConfig(t)
+	launchFile := filepath.Join(config.StateDirectory, launchFileName)
+	require.NoError(t, os.Mkdir(launchFile, 0o700))
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- runDesktop(ctx, config) }()
+	defer func() {
+		cancel()
+		require.NoError(t, <-result)
+	}()
+	require.WaitUntil(t, time.Minute, "the proxy runs", func() bool {
+		_, err := findRunningProxy(ctx, config)
+		return err == nil
+	})
+	require.NoError(t, os.Remove(launchFile))
+	require.WaitUntil(t, time.Minute, "the launch file opens the page", func() bool {
+		_, isRunning := page.FindRunningURL(ctx, launchFile)
+		return isRunning
+	})
 }

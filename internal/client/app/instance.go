@@ -79,7 +79,7 @@ func serveBrowserProxy(ctx context.Context, config Config, clientPort int, runni
 	defer listener.Close()
 	record, path := instance{proxy, rand.Text()}, getInstancePath(stateDirectory, fmt.Sprint(clientPort))
 	content, err := json.Marshal(record)
-	if err = errors.Join(err, os.MkdirAll(stateDirectory, 0o700), atomicfile.Write(path, content)); err != nil {
+	if err = errors.Join(err, atomicfile.MakeStateDirectory(stateDirectory), atomicfile.Write(path, content)); err != nil {
 		return err
 	}
 	defer os.Remove(path)

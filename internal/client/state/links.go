@@ -72,6 +72,12 @@ func SelectLink(stateDirectory, idOrLink string) error {
 	return stored.runLocked(func() error { return stored.setDefault(link) })
 }
 
+// SelectOperator makes link the default, or the newest saved link of its operator if that is newer.
+func SelectOperator(stateDirectory string, link *directory.Link) error {
+	stored := files{path: stateDirectory}
+	return stored.runLocked(func() error { return stored.setDefault(stored.findNewestLink(link)) })
+}
+
 // RemoveLink deletes a saved link other than the default, and with an operator's last
 // link every file that names its servers.
 func RemoveLink(stateDirectory, id string) error {

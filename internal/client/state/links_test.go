@@ -176,3 +176,16 @@ func TestOlderLinkGivesWayToANewerOneThatIsNotTheDefault(t *testing.T) {
 		t.Errorf("version %d is in use and the default is %s, expected version 2 for both", used.MinVersion, ListLinks(stateDirectory)[0].FrontName)
 	}
 }
+
+func TestMessageWithSeveralLinksGivesTheNewestOfItsFirstOperator(t *testing.T) {
+	olderLink, newerLink, otherLink := formatLink(1, 1, "https://first"), formatLink(1, 2, "https://second"), formatLink(2, 3, "https://other")
+	for _, message := range []string{
+		"> " + olderLink + " is blocked\nUse this one: " + newerLink,
+		newerLink + "\n\n> " + olderLink + " is blocked",
+		olderLink + " " + otherLink + " " + newerLink + " pathfrost://",
+	} {
+		if used := openState(t, "", message).GetLink(); used.String() != newerLink {
+			t.Errorf("%q gives the link of %s, expected that of second", message, used.GetFrontName())
+		}
+	}
+}

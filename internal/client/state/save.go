@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
@@ -126,7 +126,7 @@ func (f files) runLocked(update func() error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
 	lock := NewLock(filepath.Join(f.path, lockFileName))
-	err := os.MkdirAll(f.path, 0o700)
+	err := atomicfile.MakeStateDirectory(f.path)
 	if err == nil {
 		_, err = lock.TryLockContext(ctx, lockPollInterval)
 	}
@@ -134,5 +134,8 @@ func (f files) runLocked(update func() error) error {
 		return fmt.Errorf("state_directory: lock %s: %w", lockFileName, err)
 	}
 	defer lock.Close()
+	if err := f.checkDefaultLinkReadable(); err != nil {
+		return err // An update would take the link for missing, and overwrite it.
+	}
 	return update()
 }

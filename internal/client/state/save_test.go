@@ -124,3 +124,18 @@ func TestOtherUsersCanOpenTheLockFile(t *testing.T) {
 		t.Errorf("the lock file has mode %v, expected %v", actual.Mode(), expected.Mode())
 	}
 }
+
+func TestUnreadableDefaultLinkIsReportedAndNotReplaced(t *testing.T) {
+	stateDirectory := t.TempDir()
+	path := filepath.Join(stateDirectory, linkFileName)
+	require.NoError(t, os.Symlink(path, path)) // Not even root can read it, and a rename replaces it.
+	if _, err := Open(stateDirectory, ""); !errors.Is(err, ErrNoLink) || !strings.Contains(err.Error(), path) {
+		t.Errorf("Open returned %v, expected ErrNoLink and the name %s", err, path)
+	}
+	link := formatLink(2, 1, "https://other")
+	if _, err := openState(t, stateDirectory, link).ReplaceLink(link); !errors.Is(err, ErrNotSaved) {
+		t.Errorf("ReplaceLink returned %v, expected ErrNotSaved", err)
+	}
+	_, err := os.Readlink(path)
+	require.NoError(t, err)
+}

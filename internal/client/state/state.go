@@ -78,6 +78,9 @@ func load(stored files, linkText string) (*State, error) {
 		}
 	}
 	if state.link == nil {
+		if err := stored.checkDefaultLinkReadable(); err != nil {
+			return nil, errors.Join(err, ErrNoLink)
+		}
 		return nil, ErrNoLink
 	}
 	state.Store = directory.NewStore(state.link, stored.findDirectory(state.link), func(signed []byte) error {
@@ -128,7 +131,18 @@ type files struct {
 	isReadOnly bool
 }
 
-// read returns nil for a missing file.
+// checkDefaultLinkReadable fails if the default link's file exists and cannot be read.
+func (f files) checkDefaultLinkReadable() error {
+	if f.path == "" {
+		return nil
+	}
+	if _, err := os.ReadFile(filepath.Join(f.path, linkFileName)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("state_directory: %w", err)
+	}
+	return nil
+}
+
+// read returns nil for a file that is missing or cannot be read.
 func (f files) read(name string) []byte {
 	if f.path == "" {
 		return nil
@@ -142,9 +156,9 @@ func (f files) write(name string, content []byte) error {
 		return nil
 	}
 	path := filepath.Join(f.path, name)
-	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	err := atomicfile.MakeStateDirectory(filepath.Dir(path))
 	if err == nil {
-		err = atomicfile.Write(path, content)
+		err = atomicfile.WriteState(path, content)
 	}
 	if err != nil {
 		return fmt.Errorf("state_directory: %w", err)

@@ -88,8 +88,8 @@ func (l *Link) GetFrontName() string {
 	return front.Host
 }
 
-// ParseLink returns the first valid link in pasted text. It ignores surrounding text,
-// letter case, and whitespace, punctuation or invisible characters inside the link.
+// ParseLink returns the newest valid link of the first operator in pasted text. It ignores surrounding
+// text, letter case, and whitespace, punctuation or invisible characters inside the link.
 // Its error is about the last of the candidates that are most like a link.
 func ParseLink(text string) (*Link, error) {
 	text = strings.Map(func(character rune) rune {
@@ -98,17 +98,21 @@ func ParseLink(text string) (*Link, error) {
 		}
 		return unicode.ToLower(character)
 	}, text)
+	var newest *Link
 	bestErr, bestProgress := ErrMissingLink, matchedScheme
 	for _, candidate := range strings.Split(text, linkScheme)[1:] {
 		link, progress, err := decodeLink(candidate)
-		if err == nil {
-			return link, nil
-		}
-		if progress >= bestProgress {
+		switch {
+		case err == nil && (newest == nil || (link.RootKey.Equal(newest.RootKey) && link.MinVersion > newest.MinVersion)):
+			newest = link
+		case err != nil && progress >= bestProgress:
 			bestErr, bestProgress = err, progress
 		}
 	}
-	return nil, bestErr
+	if newest == nil {
+		return nil, bestErr
+	}
+	return newest, nil
 }
 
 // decodeProgress tells a damaged link from a mention of the scheme in a sentence.

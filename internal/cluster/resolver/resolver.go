@@ -116,7 +116,7 @@ func (r *Resolver) writeRecords(records []record) error {
 	for _, saved := range merged {
 		text = fmt.Appendln(text, saved.host, saved.address)
 	}
-	return atomicfile.Write(filepath.Join(r.config.StateDirectory, stateFileName), text)
+	return atomicfile.WriteState(filepath.Join(r.config.StateDirectory, stateFileName), text)
 }
 
 // replaceRecord prepends first, and deletes the record with its host and address family.

@@ -13,13 +13,37 @@ import (
 // Write replaces the file at path durably, with mode 0600. The temporary file is in the
 // same directory, so a killed process leaves no copy of content anywhere else.
 // The next successful Write of path removes that copy.
-func Write(path string, content []byte) error {
+func Write(path string, content []byte) error { return replaceFile(path, content, func(*os.File) {}) }
+
+// WriteState is Write for a state directory. If root writes, the file belongs to the directory's owner,
+// who could otherwise not read it in the next run.
+func WriteState(path string, content []byte) error { return replaceFile(path, content, inheritOwner) }
+
+// MakeStateDirectory creates path and its missing parents with mode 0700, and with owners as in WriteState.
+func MakeStateDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return os.MkdirAll(path, 0o700)
+	}
+	if err := MakeStateDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	inheritDirectoryOwner(path)
+	return nil
+}
+
+// replaceFile calls prepare with the temporary file.
+func replaceFile(path string, content []byte, prepare func(*os.File)) error {
 	parent, prefix := filepath.Dir(path), "."+filepath.Base(path)+"."
 	for {
 		file, err := os.CreateTemp(parent, prefix+"*"+temporarySuffix)
 		if err != nil {
 			return err
 		}
+		prepare(file)
 		_, err = file.Write(content)
 		if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 			err = Rename(file.Name(), path)

@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/nat/portmap"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
@@ -202,7 +203,7 @@ func createDefaultStateDirectory() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(parent, "pathfrost", "relay")
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := atomicfile.MakeStateDirectory(path); err != nil {
 		return "", err
 	}
 	probe, err := os.MkdirTemp(path, "")

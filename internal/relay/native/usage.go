@@ -38,7 +38,7 @@ func (f *usageFile) save(usage relay.Usage) error {
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(f.path, content); err != nil {
+	if err := atomicfile.WriteState(f.path, content); err != nil {
 		return err
 	}
 	f.saved = usage

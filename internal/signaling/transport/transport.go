@@ -387,7 +387,7 @@ func (t *Transport) promoteFront(target *front, hasReplied bool) {
 	t.lastSuccess = target.route.String()
 	if t.options.StateDirectory != "" && !t.options.IsReadOnly {
 		if err := t.saver.Save(func() error {
-			return atomicfile.Write(filepath.Join(t.options.StateDirectory, stateFileName), []byte(target.route.String()))
+			return atomicfile.WriteState(filepath.Join(t.options.StateDirectory, stateFileName), []byte(target.route.String()))
 		}); err != nil {
 			t.options.Logger.Warn("cannot save the working front", "error", err)
 		}

@@ -1,0 +1,34 @@
+//go:build lab
+
+package state
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+func TestFilesThatRootSavesBelongToTheOwnerOfTheirDirectory(t *testing.T) {
+	const userID, groupID = 1234, 2345
+	homeDirectory := t.TempDir()
+	require.NoError(t, os.Chown(homeDirectory, userID, groupID))
+	stateDirectory := filepath.Join(homeDirectory, ".config", "pathfrost")
+	openState(t, stateDirectory, formatLink(1, 1, "https://first"))
+	openState(t, stateDirectory, formatLink(2, 1, "https://second"))
+	if links := ListLinks(stateDirectory); len(links) != 2 {
+		t.Fatalf("%d links are saved, expected 2", len(links))
+	}
+	require.NoError(t, filepath.Walk(homeDirectory, func(path string, info fs.FileInfo, err error) error {
+		if err != nil || info.Name() == lockFileName {
+			return err
+		}
+		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != userID || owner.Gid != groupID {
+			t.Errorf("%s belongs to %d:%d, expected %d:%d", path, owner.Uid, owner.Gid, userID, groupID)
+		}
+		return nil
+	}))
+}
