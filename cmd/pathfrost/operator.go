@@ -36,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 
 func newCheckCommand() *cobra.Command {
 	return newOperatorCommand("check", "Test ports, certificates, node links, exits and fronts; takes 20 s", func(command *cobra.Command, opened *deployment.Deployment) error {
-		return operator.Check(command.Context(), opened, command.OutOrStdout())
+		return operator.Check(command.Context(), opened, getDefaultsByRole(), command.OutOrStdout())
 	})
 }
 

@@ -21,8 +21,6 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 )
 
 const (
@@ -68,6 +66,8 @@ type checker struct {
 	secrets    cluster.Secrets
 	roots      *x509.CertPool
 	transport  *http.Transport
+	// defaultsByRole is the parameter of MakePlan.
+	defaultsByRole map[string]any
 	// exitCheckTime is when the bridges have tested the canaries that they had at the start.
 	exitCheckTime time.Time
 	// getPublicAddresses returns the addresses of this machine that STUN reports.
@@ -76,7 +76,7 @@ type checker struct {
 
 // Check tests every node, front and STUN server of d from this machine, writes one
 // line per test, and returns an error if any failed.
-func Check(ctx context.Context, d *deployment.Deployment, output io.Writer) error {
+func Check(ctx context.Context, d *deployment.Deployment, defaultsByRole map[string]any, output io.Writer) error {
 	secrets, secretsError := d.ReadSecrets()
 	roots, rootsError := directory.NewRootPool(d.Manifest.Directory.WebRoot)
 	if err := errors.Join(secretsError, rootsError); err != nil {
@@ -85,7 +85,7 @@ func Check(ctx context.Context, d *deployment.Deployment, output io.Writer) erro
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	shared := &checker{deployment: d, secrets: secrets, roots: roots, transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
-	shared.exitCheckTime = time.Now().Add(canaryDelay)
+	shared.defaultsByRole, shared.exitCheckTime = defaultsByRole, time.Now().Add(canaryDelay)
 	defer shared.transport.CloseIdleConnections()
 	shared.getPublicAddresses = sync.OnceValue(func() []netip.Addr { return findPublicAddresses(ctx, d.Manifest.Directory.STUNServers) })
 	checks := shared.listChecks()
@@ -120,6 +120,7 @@ func (c *checker) listChecks() []check {
 	}
 	for _, node := range c.deployment.Manifest.ListNodes(cluster.RoleBridge) {
 		checks = append(checks, check{node.Name, "exit", func(ctx context.Context) (string, error) { return c.checkBridgeExit(ctx, node) }})
+		checks = append(checks, check{node.Name, "deny list", func(ctx context.Context) (string, error) { return c.checkDenyList(ctx, node) }})
 	}
 	for _, bridge := range public.Bridges {
 		checks = append(checks, c.listEndpointChecks(bridge, "WebSocket", c.checkBridge)...)
@@ -182,11 +183,14 @@ func (c *checker) checkPublication() (string, error) {
 	if c.deployment.HasPendingPublish() {
 		return "", errors.New("the last publish did not finish: run `pathfrost publish`")
 	}
-	plan, err := c.deployment.MakePlan(nil)
-	if err == nil && len(plan.Differences) > 0 {
-		err = warning(deployment.SpecFileName + " has edits that are not published: " + strings.Join(plan.Differences, "; "))
+	plan, err := c.deployment.MakePlan(c.defaultsByRole)
+	if err != nil {
+		return "", err
 	}
-	return "is complete", err
+	if edits := slices.Concat(plan.Differences, plan.UnappliedEdits); len(edits) > 0 {
+		return "", warning(deployment.SpecFileName + " has edits that are not published: " + strings.Join(edits, "; "))
+	}
+	return "is complete", nil
 }
 
 func (c *checker) checkNode(ctx context.Context, node cluster.Node) (string, error) {
@@ -262,34 +266,4 @@ func (c *checker) checkOriginCertificate(ctx context.Context, front deployment.F
 		return "", err
 	}
 	return "", warning(detail + ", but its issuer is unknown: check that the CDN trusts it")
-}
-
-func (c *checker) checkBridge(ctx context.Context, bridge directory.Endpoint) (string, error) {
-	conn, err := ws.Dial(ctx, bridge.URL, c.roots)
-	if err != nil {
-		return "", err
-	}
-	_ = conn.Close()
-	return "accepts carriers", nil
-}
-
-func (c *checker) checkBridgeExit(ctx context.Context, node cluster.Node) (string, error) {
-	own, err := fetchSamples(ctx, c.deployment, node)
-	if err != nil {
-		return "", err
-	}
-	if own.selectMetric("bridge_exit_canaries").sum() == 0 {
-		return "", warning("not monitored: set exit_canaries under [settings.bridge]")
-	}
-	// An exit counts as healthy until a test has failed.
-	if err := checkExit(own); err != nil {
-		return "", err
-	}
-	if err := backoff.Sleep(ctx, time.Until(c.exitCheckTime)); err != nil {
-		return "", err
-	}
-	if own, err = fetchSamples(ctx, c.deployment, node); err != nil {
-		return "", err
-	}
-	return "reaches its canaries", checkExit(own)
 }

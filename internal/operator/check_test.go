@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/bridge"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -126,7 +127,7 @@ func TestCheckReportsCanariesThatFailInTheirFirstTest(t *testing.T) {
 		return err
 	})})
 	var output strings.Builder
-	_ = Check(t.Context(), d, &output) // The other nodes do not run, so there is always an error.
+	_ = Check(t.Context(), d, nil, &output) // The other nodes do not run, so there is always an error.
 	if !regexp.MustCompile(`FAIL +bridge-1 +exit .*canar`).MatchString(output.String()) {
 		t.Errorf("the output lacks a failure of the canaries of bridge-1:\n%s", &output)
 	}
@@ -162,5 +163,19 @@ func TestStatusAndCheckFailWhenNoBridgeTakesSessions(t *testing.T) {
 		if _, err := (&checker{deployment: d}).checkOpenBridges(t.Context()); (err != nil) != isFailure || (status.CheckNodes() != nil) != isFailure {
 			t.Errorf("check gives %v and status %v; expected a failure: %t", err, status.CheckNodes(), isFailure)
 		}
+	}
+}
+
+func TestCheckWarnsOfRemovedSettingsAndEditsThatNeedAHost(t *testing.T) {
+	d := generateDeployment(t, func(spec *deployment.Spec) {
+		spec.Settings = map[string]deployment.Settings{"bridge": {"allow_destinations": []string{"127.0.0.0/8"}}}
+	})
+	c := &checker{deployment: d, defaultsByRole: map[string]any{"bridge": bridge.DefaultConfig()}}
+	_, err := c.checkPublication()
+	require.NoError(t, err)
+	d.Spec.Settings["bridge"] = deployment.Settings{"deny_list_file": "deny.txt"}
+	_, err = c.checkPublication()
+	if getVerdict(err) != "warn" || !strings.Contains(err.Error(), "allow_destinations") || !strings.Contains(err.Error(), "deny_list_file") {
+		t.Errorf("error is %v, expected a warning that names both settings", err)
 	}
 }
