@@ -12,7 +12,7 @@ build_package() {
   install -D -m 755 "$binary" "$root/usr/bin/pathfrost"
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*
   install -D -m 644 LICENSE "$root/usr/share/doc/pathfrost/copyright"
-  cp -r README.md docs "$root/usr/share/doc/pathfrost/"
+  cp -r README.md CHANGELOG.md docs "$root/usr/share/doc/pathfrost/"
   mkdir -p "$root/usr/share/pathfrost" "$root/DEBIAN"
   cp -r deploy/deployment.toml deploy/monitoring deploy/nginx "$root/usr/share/pathfrost/"
   ln -s ../../pathfrost "$root/usr/share/doc/pathfrost/deploy" # The documents link to ../deploy.

@@ -1,4 +1,4 @@
-# Lists each node's metrics_listen. The alert rules rely on the job name.
+# List the metrics_listen of each broker, bridge, probe and front. The alert rules rely on the job name.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

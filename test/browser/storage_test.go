@@ -39,6 +39,21 @@ func TestPageRelaysWithSiteDataBlocked(t *testing.T) {
 	})
 }
 
+// A full disk aborts a transaction at its commit, after its request has succeeded.
+func TestFailedSaveOfTheChoiceIsShownAndRetried(t *testing.T) {
+	runInBothBrowsers(t, func(t *testing.T, browserName string) {
+		b := startTestbed(t, network.Link{}, nil)
+		_, p := b.startVolunteer(browserName, b.addHomeHost(network.PortRestricted), relay.Limits{Capacity: 1})
+		evaluate[any](p, `(window.isDiskFull = true, IDBTransaction.prototype.commit = function () {
+			if (isDiskFull) this.objectStore("values").count().onsuccess = () => this.abort();
+		}, null)`)
+		p.clickSwitch()
+		p.waitUntil(`document.getElementById("memory").innerText.includes("could not save")`)
+		evaluate[any](p, `isDiskFull = false`)
+		p.waitUntil(`document.getElementById("memory").innerText.includes("is remembered")`)
+	})
+}
+
 func TestTotalsSurviveReloadAndShowWhileOffAndResetAtMidnight(t *testing.T) {
 	runInBrowsers(t, func(t *testing.T, browserName string) {
 		b := startTestbed(t, network.Link{}, nil)

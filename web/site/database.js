@@ -29,7 +29,7 @@ async function openDatabase() {
 }
 
 /**
- * Resolves with undefined if the request fails.
+ * Resolves with undefined if the request or its commit fails.
  * @template T
  * @param {IDBTransactionMode} mode
  * @param {(store: IDBObjectStore) => IDBRequest<T>} sendRequest
@@ -39,7 +39,11 @@ async function runTransaction(mode, sendRequest) {
     const transaction = (await (database ??= openDatabase())).transaction(STORE_NAME, mode, { durability: "strict" });
     const request = sendRequest(transaction.objectStore(STORE_NAME));
     transaction.commit();
-    return await waitForResult(request);
+    await new Promise((resolve, reject) => {
+      transaction.oncomplete = resolve;
+      transaction.onabort = reject;
+    });
+    return request.result;
   } catch {
     database = undefined;
     return undefined;

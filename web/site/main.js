@@ -3,7 +3,7 @@
 import { isSupported } from "./loader.js";
 import { loadLocale } from "./locale.js";
 import { createIdleStatus, Runner } from "./runner.js";
-import { readSettings, restoreValues, updateSettings, watchSettings } from "./storage.js";
+import { readSettings, restoreValues, updateSettings, watchSaveFailure, watchSettings } from "./storage.js";
 import { View } from "./view.js";
 
 await restoreValues();
@@ -67,5 +67,6 @@ document.addEventListener("freeze", () => runner.stop());
 addEventListener("pageshow", applySettings);
 document.addEventListener("resume", applySettings);
 
+watchSaveFailure(() => view.drawSettings(readSettings()));
 watchSettings(applySettings);
 applySettings();

@@ -65,7 +65,45 @@ export function writeText(name, text) {
   if (!unsavedValues.has(name) && text === readText(name)) return;
   const copy = { text, revision: Math.max(Date.now(), readRevision(name) + 1) };
   storeLocally(name, copy);
-  if (scope) writeCopy(getKey(name), copy);
+  if (scope) saveCopy(name, copy);
+}
+
+const SAVE_RETRY_MILLISECONDS = 5000;
+
+/**
+ * The timers of the values whose last commit failed. On a full disk localStorage reports no error.
+ * @type {Map<string, ReturnType<typeof setTimeout>>}
+ */
+const retryTimers = new Map();
+
+let failureListener = () => {};
+
+/**
+ * Calls listener when hasSaveFailed changes.
+ * @param {() => void} listener
+ */
+export function watchSaveFailure(listener) {
+  failureListener = listener;
+}
+
+/** Reports whether the settings may be missing from the disk. */
+export const hasSaveFailed = () => retryTimers.has("settings");
+
+/**
+ * @param {string} name
+ * @param {import("./database.js").Copy} copy
+ */
+async function saveCopy(name, copy) {
+  const isSaved = (await writeCopy(getKey(name), copy)) !== undefined;
+  const hadFailed = hasSaveFailed();
+  clearTimeout(retryTimers.get(name));
+  retryTimers.delete(name);
+  if (!isSaved) {
+    // Another tab may have changed the value by then.
+    const retrySave = () => saveCopy(name, { text: readText(name), revision: Math.max(copy.revision, readRevision(name)) });
+    retryTimers.set(name, setTimeout(retrySave, SAVE_RETRY_MILLISECONDS));
+  }
+  if (hasSaveFailed() !== hadFailed) failureListener();
 }
 
 /** @param {string} name */

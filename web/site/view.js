@@ -2,7 +2,7 @@
 
 import { computePaths, RateHistory } from "./chart.js";
 import { LANGUAGES } from "./locale.js";
-import { canRemember } from "./storage.js";
+import { canRemember, hasSaveFailed } from "./storage.js";
 
 /** @typedef {import("./locale.js").Locale} Locale */
 /** @typedef {import("./storage.js").Settings} Settings */
@@ -100,8 +100,9 @@ export class View {
     this.#switch.setAttribute("aria-checked", String(settings.isEnabled));
     this.#meteredCheckbox.checked = settings.pauseOnMetered;
     const isEmbed = document.body.classList.contains("embed");
-    setText("memory", canRemember() ? (isEmbed ? strings.rememberedForSite : strings.remembered) : strings.notRemembered);
-    document.body.classList.toggle("forgetful", !canRemember());
+    const savedText = isEmbed ? strings.rememberedForSite : strings.remembered;
+    setText("memory", canRemember() ? (hasSaveFailed() ? strings.notSaved : savedText) : strings.notRemembered);
+    document.body.classList.toggle("forgetful", !canRemember() || hasSaveFailed());
     const formats = { capacity: formatCount, bitsPerSecond: formatRate, dailyBytes: formatBytes };
     for (const name of /** @type {(keyof Limits)[]} */ (Object.keys(formats))) {
       const select = findSelect(name);

@@ -12,6 +12,7 @@ export default {
   countryWarning: "Do not turn this on in a country that censors the internet.",
   remembered: "Your choice is remembered in this browser.",
   rememberedForSite: "Your choice is remembered for this site only.",
+  notSaved: "This browser could not save your choice. Its disk may be full. Check the switch at your next visit.",
   notRemembered: "Storage is blocked here, so your choice, limits and totals last only until you leave this page.",
   keepOpen: "Keep this tab open, in the background if you like.",
   keepInFront: "Keep this page in front and the screen on, or sharing stops.",
