@@ -115,7 +115,7 @@ func (c *Connection) Release() {
 // New returns an Exit with an empty deny list and no own nodes.
 func New(config Config) *Exit {
 	exit := &Exit{
-		config: config, nameServers: nameServers{new(net.Dialer).DialContext},
+		config: config, nameServers: nameServers{dial: new(net.Dialer).DialContext},
 		sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), floodGuard: newFloodGuard(), connections: map[*Connection]struct{}{},
 	}
 	exit.ports = newPortBudget(countEphemeralPorts())

@@ -26,36 +26,44 @@ type sessionAddress struct {
 func (e *Exit) Lookup(ctx context.Context, session SessionKey, question lookup.Question) lookup.Answer {
 	domain, isValid := normalizeName(question.Name)
 	zone := domain[strings.LastIndexByte(domain, '.')+1:]
-	if !isValid || zone == domain || zone == "local" || zone == "internal" || zone == "arpa" || e.policy.Load().denyList.containsDomain(domain) {
+	servers, names, policyDomain := e.nameServers, e.names, domain
+	if servers.dotSubstitute = question.DotSubstitute; servers.dotSubstitute != 0 {
+		// In e.names, domain is the key of another name.
+		names = newNameCache(servers.resolveType, e.ports)
+		// A name server may take a dot inside a label for a separator, so the policy does too. No top-level domain has one.
+		substitute := string([]byte{byte(servers.dotSubstitute)})
+		policyDomain, isValid = strings.ReplaceAll(domain, substitute, "."), isValid && !strings.Contains(zone, substitute)
+	}
+	if !isValid || zone == domain || zone == "local" || zone == "internal" || zone == "arpa" || e.policy.Load().denyList.containsDomain(policyDomain) {
 		return lookup.Answer{Code: dnsmessage.RCodeNameError}
 	}
 	ctx, cancel := withDialTimeout(ctx)
 	defer cancel()
 	switch question.Type {
 	case dnsmessage.TypeA, dnsmessage.TypeAAAA:
-		return newAnswer(e.lookUpAddresses(ctx, session, nameKey{domain, question.Type}))
+		return newAnswer(e.selectAddresses(session, policyDomain, names.getResolution(ctx, session, nameKey{domain, question.Type})))
 	case dnsmessage.TypeMX, dnsmessage.TypeSRV, dnsmessage.TypeTXT:
 		releasePort, isAdmitted := e.ports.acquirePort(portHolder{session: session, isLookup: true})
 		if !isAdmitted {
 			return newAnswer(recordSet{err: ErrResourceLimit})
 		}
 		defer releasePort()
-		return newAnswer(e.nameServers.queryRecords(ctx, domain, question.Type))
+		return newAnswer(servers.queryRecords(ctx, domain, question.Type))
 	default:
 		// The response code of another question shows whether the name exists.
-		result := e.names.getResolution(ctx, session, nameKey{domain, dnsmessage.TypeA})
+		result := names.getResolution(ctx, session, nameKey{domain, dnsmessage.TypeA})
 		return newAnswer(recordSet{err: result.err, ttl: time.Until(result.expiry)})
 	}
 }
 
-func (e *Exit) lookUpAddresses(ctx context.Context, session SessionKey, key nameKey) recordSet {
-	result := e.names.getResolution(ctx, session, key)
+// selectAddresses returns the addresses of result that session may use, and records that they belong to domain.
+func (e *Exit) selectAddresses(session SessionKey, domain string, result resolution) recordSet {
 	answer := recordSet{err: result.err, ttl: time.Until(result.expiry)}
 	for _, address := range result.addresses {
 		if !e.policy.Load().allowsAddress(netip.AddrPortFrom(address.Unmap(), 0)) || !e.canRouteTo(address.Unmap()) {
 			continue
 		}
-		e.answeredDomains.Add(sessionAddress{session, address.Unmap()}, key.domain)
+		e.answeredDomains.Add(sessionAddress{session, address.Unmap()}, domain)
 		if address.Is4() {
 			answer.records = append(answer.records, &dnsmessage.AResource{A: address.As4()})
 		} else {

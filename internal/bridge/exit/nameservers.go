@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
 const (
@@ -46,6 +48,8 @@ type recordSet struct {
 // nameServers asks the system's name servers.
 type nameServers struct {
 	dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// dotSubstitute applies to each domain, and to the names in the records.
+	dotSubstitute lookup.DotSubstitute
 }
 
 // queryRecords takes a result of normalizeName. Go's resolver supplies the system's name servers
@@ -98,6 +102,7 @@ func (s nameServers) exchangeQuery(ctx context.Context, network, address string,
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 	query.ID = uint16(rand.Uint32())
 	encoded, _ := query.Pack() // queryRecords has checked it.
+	encoded = s.dotSubstitute.SwapDots(encoded)
 	_, isUDP := conn.(net.PacketConn)
 	if !isUDP {
 		encoded = append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
@@ -105,7 +110,7 @@ func (s nameServers) exchangeQuery(ctx context.Context, network, address string,
 	for _, err = conn.Write(encoded); err == nil; {
 		var response []byte
 		if response, err = readMessage(conn, isUDP); err == nil {
-			if result := parseResponse(response, query); !errors.Is(result.err, errUnrelatedResponse) {
+			if result := parseResponse(s.dotSubstitute.SwapDots(response), query); !errors.Is(result.err, errUnrelatedResponse) {
 				return result
 			}
 		}

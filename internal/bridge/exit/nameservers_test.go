@@ -158,7 +158,7 @@ func TestForgedResponseIsIgnoredAndTruncatedOneRepeatedOverTCP(t *testing.T) {
 			_, _ = socket.WriteTo(encoded, peer)
 		}
 	}()
-	result := nameServers{func(ctx context.Context, network, address string) (net.Conn, error) {
+	result := nameServers{dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if network == "tcp" {
 			return server.dial(ctx, network, address)
 		}

@@ -91,7 +91,7 @@ func (s *fakeNameServer) dial(context.Context, string, string) (net.Conn, error)
 
 // The resolver's own semaphore must be created outside a synctest bubble.
 func initializeResolver(t *testing.T) {
-	require.NoError(t, nameServers{new(fakeNameServer).dial}.resolveType(t.Context(), "minute.test", dnsmessage.TypeA).err)
+	require.NoError(t, nameServers{dial: new(fakeNameServer).dial}.resolveType(t.Context(), "minute.test", dnsmessage.TypeA).err)
 }
 
 func TestCacheRespectsTTLs(t *testing.T) {
@@ -101,7 +101,7 @@ func TestCacheRespectsTTLs(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server := &fakeNameServer{}
-			cache := newNameCache(nameServers{server.dial}.resolveType, newPortBudget(dynamicPortCount))
+			cache := newNameCache(nameServers{dial: server.dial}.resolveType, newPortBudget(dynamicPortCount))
 			countQueries := func(streamCount int) int64 {
 				var streams sync.WaitGroup
 				for range streamCount {
@@ -155,7 +155,7 @@ func TestTTLIsReadFromUDP(t *testing.T) {
 		}
 	}()
 	startTime := time.Now()
-	result := nameServers{func(context.Context, string, string) (net.Conn, error) {
+	result := nameServers{dial: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", socket.LocalAddr().String())
 	}}.resolveType(t.Context(), "minute.test", dnsmessage.TypeA)
 	if result.err != nil || result.expiry.Before(startTime.Add(time.Minute)) || time.Until(result.expiry) > time.Minute {

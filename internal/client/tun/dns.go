@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/publicsuffix"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
@@ -50,8 +51,8 @@ func (s *server) startQuery(destination netip.AddrPort, query []byte, sendRespon
 
 // exchangeDNS returns nil if the query gets no response.
 func (s *server) exchangeDNS(network string, destination netip.AddrPort, query []byte) []byte {
-	var message dnsmessage.Message
-	isValid := message.Unpack(query) == nil && len(message.Questions) == 1
+	message, _, err := lookup.UnpackQuery(query)
+	isValid := err == nil
 	// This needs no slot, because other queries hold them all while the tunnel is down.
 	if isValid && s.lookups.recordUpstream(&message, destination) {
 		// A failure makes the resolver try its other servers.
@@ -189,8 +190,8 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 }
 
 func isZoneTransfer(query []byte) bool {
-	var message dnsmessage.Message
-	return message.Unpack(query) == nil && len(message.Questions) == 1 && (message.Questions[0].Type == dnsmessage.TypeAXFR || message.Questions[0].Type == typeIXFR)
+	message, _, err := lookup.UnpackQuery(query)
+	return err == nil && (message.Questions[0].Type == dnsmessage.TypeAXFR || message.Questions[0].Type == typeIXFR)
 }
 
 // transferZone connects local to destination, whose response to query has any number of messages.

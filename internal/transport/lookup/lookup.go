@@ -3,6 +3,9 @@
 // The question is the destination of a stream, "dns/TYPE/NAME", so the answer takes
 // one round trip and is recovered from loss like any data. The exit writes a DNS
 // message with a response code and answers, and closes the stream.
+//
+// If a label contains a dot, the destination is "dns/TYPE,SUBSTITUTE/NAME". SUBSTITUTE
+// is the decimal value of the byte that NAME has in the place of each such dot.
 package lookup
 
 import (
@@ -31,14 +34,24 @@ var ErrMalformed = errors.New("DNS message is malformed, or is not one question"
 type Question struct {
 	Name string
 	Type dnsmessage.Type
+	// DotSubstitute applies to Name, and to the names in the Answer.
+	DotSubstitute DotSubstitute
 }
 
 // ParseDestination reports false for the destination of any other stream.
 func ParseDestination(destination string) (question Question, isLookup bool) {
 	rest, hasPrefix := strings.CutPrefix(destination, destinationPrefix)
 	typeText, name, hasName := strings.Cut(rest, "/")
+	typeText, substituteText, hasSubstitute := strings.Cut(typeText, ",")
 	number, err := strconv.ParseUint(typeText, 10, 16)
-	return Question{name, dnsmessage.Type(number)}, hasPrefix && hasName && err == nil
+	question = Question{Name: name, Type: dnsmessage.Type(number)}
+	if hasSubstitute {
+		character, err := strconv.ParseUint(substituteText, 10, 8)
+		if question.DotSubstitute = DotSubstitute(character); err != nil || !question.DotSubstitute.isValid() {
+			return Question{}, false
+		}
+	}
+	return question, hasPrefix && hasName && err == nil
 }
 
 // Answer is the exit's reply.
@@ -69,15 +82,18 @@ func (a Answer) Marshal() []byte {
 }
 
 // Query is an application's DNS query.
-type Query struct{ message dnsmessage.Message }
+type Query struct {
+	message       dnsmessage.Message
+	dotSubstitute DotSubstitute
+}
 
 // ParseQuery parses a DNS message without a length prefix.
 func ParseQuery(encoded []byte) (*Query, error) {
-	var message dnsmessage.Message
-	if message.Unpack(encoded) != nil || message.Response || message.OpCode != 0 || len(message.Questions) != 1 {
+	message, dotSubstitute, err := UnpackQuery(encoded)
+	if err != nil || message.Response || message.OpCode != 0 {
 		return nil, ErrMalformed
 	}
-	return &Query{message}, nil
+	return &Query{message, dotSubstitute}, nil
 }
 
 // GetDestination returns the destination of the stream that answers q.
@@ -85,6 +101,9 @@ func (q *Query) GetDestination() string {
 	question := q.message.Questions[0]
 	if question.Class != dnsmessage.ClassINET {
 		question.Name = dnsmessage.MustNewName(".") // The exit asks no name server for it.
+	}
+	if q.dotSubstitute != 0 {
+		return fmt.Sprintf("%s%d,%d/%s", destinationPrefix, question.Type, q.dotSubstitute, question.Name)
 	}
 	return fmt.Sprintf("%s%d/%s", destinationPrefix, question.Type, question.Name)
 }
@@ -122,7 +141,7 @@ func (q *Query) ReadResponse(stream io.Reader, isUDP bool) ([]byte, error) {
 	if err != nil {
 		return nil, ErrMalformed
 	}
-	return encoded, nil
+	return q.dotSubstitute.SwapDots(encoded), nil
 }
 
 // getSizeLimit applies RFC 6891, section 6.2.3.

@@ -22,7 +22,7 @@ func newAnswer(recordCount int) (answer Answer) {
 func TestResponseMatchesTheQueryAndItsSizeLimit(t *testing.T) {
 	query, err := ParseQuery([]byte(encodedQuery))
 	require.NoError(t, err)
-	if question, isLookup := ParseDestination(query.GetDestination()); !isLookup || question != (Question{"wWw.test.", dnsmessage.TypeA}) {
+	if question, isLookup := ParseDestination(query.GetDestination()); !isLookup || question != (Question{Name: "wWw.test.", Type: dnsmessage.TypeA}) {
 		t.Fatalf("the exit reads %v", question)
 	}
 	for _, test := range []struct {
@@ -53,6 +53,7 @@ func TestQuestionOfAnotherClassIsRefused(t *testing.T) {
 
 func FuzzExchange(f *testing.F) {
 	f.Add([]byte(encodedQuery), newAnswer(1).Marshal())
+	f.Add(encodeQueryWithLabel("2.1"), newAnswer(1).Marshal())
 	f.Fuzz(func(t *testing.T, encodedQuery, encodedAnswer []byte) {
 		query, err := ParseQuery(encodedQuery)
 		if err != nil {
