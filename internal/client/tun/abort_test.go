@@ -1,11 +1,15 @@
 package tun
 
 import (
+	"context"
+	"sync"
 	"testing"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 var (
@@ -39,6 +43,48 @@ func TestOnlyAResetWithAnACKFlagIsAnAbort(t *testing.T) {
 				t.Errorf("%v, flags %v: WasAborted is %v, and %v for another port, expected %v and false", endpointID, flags, local.WasAborted(), other.WasAborted(), isAbortExpected)
 			}
 		}
+	}
+}
+
+// idleStream has no data until ctx ends. It calls onRead at each Read.
+type idleStream struct {
+	tunnelConn
+	ctx    context.Context
+	onRead func()
+}
+
+func (s idleStream) Read([]byte) (int, error) {
+	s.onRead()
+	<-s.ctx.Done()
+	return 0, s.ctx.Err()
+}
+
+func (s idleStream) Context() context.Context  { return s.ctx }
+func (idleStream) Drain(context.Context) error { return nil }
+func (idleStream) CloseRead()                  {}
+func (idleStream) CloseWrite() error           { return nil }
+func (idleStream) Close() error                { return nil }
+func (idleStream) Reset(session.Code)          {}
+
+func TestSplicedConnectionIsWatchedForAnAbort(t *testing.T) {
+	application := connectApplication(t)
+	s := &server{ctx: t.Context()}
+	application.link.aborts = &s.aborts
+	streamContext, endStream := context.WithCancel(t.Context())
+	spliceStarted := make(chan struct{})
+	var handler sync.WaitGroup
+	handler.Go(func() {
+		s.spliceConnection(application.local, idleStream{ctx: streamContext, onRead: sync.OnceFunc(func() { close(spliceStarted) })})
+	})
+	<-spliceStarted
+	application.sendSegment(header.TCPFlagRst|header.TCPFlagAck, 1, application.firstNumber)
+	if !application.local.WasAborted() {
+		t.Error("WasAborted is false after the application's reset")
+	}
+	endStream()
+	handler.Wait()
+	if _, isWatched := s.aborts.connections.Load(application.local.endpointID); isWatched {
+		t.Error("the connection is still watched after its splice has ended")
 	}
 }
 

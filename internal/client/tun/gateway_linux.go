@@ -9,11 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// listNextHops covers routes with one path and with several. A result's Gw may be nil.
+func listNextHops(route netlink.Route) []*netlink.NexthopInfo {
+	return append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex, Gw: route.Gw, Flags: route.Flags})
+}
+
 // listOnlinkGateways returns the main table's IPv4 gateways that need no local route.
 func listOnlinkGateways() (gateways []net.IP, _ error) {
 	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
 	for _, route := range routes {
-		for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{Gw: route.Gw, Flags: route.Flags}) {
+		for _, hop := range listNextHops(route) {
 			if hop.Gw != nil && hop.Flags&unix.RTNH_F_ONLINK != 0 {
 				gateways = append(gateways, hop.Gw)
 			}

@@ -42,8 +42,10 @@ func listNameServers(configured netip.AddrPort) (servers []netip.AddrPort) {
 	// A probe cannot find a link-local upstream, because the redirection replaces its address.
 	routes, _ := netlink.RouteListFiltered(netlink.FAMILY_V6, &netlink.Route{}, netlink.RT_FILTER_DST) // A host may lack IPv6.
 	for _, route := range routes {
-		if link, err := net.InterfaceByIndex(route.LinkIndex); err == nil && route.Gw.IsLinkLocalUnicast() {
-			addServer(route.Gw.String() + "%" + link.Name)
+		for _, hop := range listNextHops(route) {
+			if link, err := net.InterfaceByIndex(hop.LinkIndex); err == nil && hop.Gw.IsLinkLocalUnicast() {
+				addServer(hop.Gw.String() + "%" + link.Name)
+			}
 		}
 	}
 	return servers
