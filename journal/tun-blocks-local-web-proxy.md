@@ -6,6 +6,14 @@
 
 **Cause.** Only the client's own sockets bypass the device, so the proxy's connection waits for the tunnel that needs it.
 
-**Fix.** None. Exempting the proxy would let every program that uses it bypass the tunnel.
+**Fix.** None. Exempting the proxy would let every program that uses it bypass the tunnel. These narrower designs were analysed, not built:
+
+| Exempt | Why not |
+|---|---|
+| The proxy's process, with its port closed to other programs | Its own lookups and updates, and requests on its other ports and Unix sockets, would leave directly |
+| Connections to the fronts' addresses | A CDN serves other sites there, which would see the user's address. A proxy with an upstream never connects to them |
+| A connection that starts with the client's own TLS ClientHello | It leaks nothing, but matches only a proxy that connects directly, which the client can do itself. A proxy that encrypts or multiplexes hides whose bytes it sends |
+
+No fix without a leak is left to try.
 
 **Test.** `TestTUNConnectsThroughAProxyOnItsHost` is expected to fail.

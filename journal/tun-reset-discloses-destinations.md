@@ -9,10 +9,21 @@ Connected UDP sockets went on sending from that address, which identifies Pathfr
 
 **Fix.** It aborts TCP sockets and IPv6 UDP sockets before it removes the routing rules, and again before it removes the firewall.
 
-**Open.** A UDP socket that was bound to the address keeps it after an abort, and some kernels cannot abort sockets. Only a rule that stays on the host could block those,
-and that rule would itself be a trace of Pathfrost.
+A socket that was bound to the address keeps it after an abort. `ResetHost` therefore copies the descriptor of each such UDP socket with `pidfd_getfd` and shuts down its
+sending side. Routing rule 5096 refuses the address meanwhile, and stays if any socket could still send from it, or if the kernel cannot list sockets.
+
+**Rejected or failed.**
+
+- A rule that always stays: Ctrl-C promises to leave the network as it was, and a browser with WebRTC has such sockets in plain use.
+- A shutdown of every kind of socket: a raw socket still sent.
+- A random address: it would not name Pathfrost, but would still show a tunnel and its destinations.
+
+**Limits.** Linux lists a bound, unconnected TCP socket only from 6.8. Before that, one that is bound before the stop and connects after it sends its SYN.
+The rule does not cover multicast, whose routes are in the local table. Neither case was run, nor a kernel without `CONFIG_INET_DIAG_DESTROY`.
+Only a rule and a firewall table that always stay would close both.
 
 **Cost.** A connected IPv6 UDP socket gets an error at the stop. The abort disconnects it, so a program that names the destination in each send goes on from the host's address,
 as one with an unconnected socket does. An independent tester found that the first fix did this to IPv4 sockets too, which could send nothing before. Those are now left alone.
+A bound UDP socket gets `EPIPE` for good, also after a new start. Where the rule stays, the stop takes 2 s longer, and the rule is a trace on the host until a reboot or a later `reset-tun`.
 
-**Test.** `TestStopKeepsAnIPv4FlowOffTheHostsAddress`, and `TestResetTUNSendsNothingToAnIPv6Destination`. Its last part, with a bound socket, is expected to fail.
+**Test.** `TestStopKeepsAnIPv4FlowOffTheHostsAddress`, `TestResetTUNSendsNothingToAnIPv6Destination` and `TestBoundSocketSendsNothingAfterResetTUN`.

@@ -19,7 +19,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/netutil/sockopt"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -261,6 +260,16 @@ func TestTUNAnswersALinkLocalQueryOfAnUnconnectedSocket(t *testing.T) {
 
 func TestTUNAsksALinkLocalRouterForItsFronts(t *testing.T) {
 	t.Parallel()
+	expectQueryAtLinkLocalRouter(t, "via fe80::1 dev eth0")
+}
+
+func TestTUNAsksTheRoutersOfAMultipathRouteForItsFronts(t *testing.T) {
+	t.Parallel()
+	expectQueryAtLinkLocalRouter(t, "nexthop via fe80::1 dev eth0 nexthop via fe80::3 dev eth0")
+}
+
+// expectQueryAtLinkLocalRouter starts a client whose IPv6 default route has nextHops, and waits for its query at fe80::1.
+func expectQueryAtLinkLocalRouter(t *testing.T, nextHops string) {
 	s := newService(t, 1, 1)
 	s.runInit(t)
 	user := s.addHost(t, network.HostConfig{Name: "user", Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
@@ -270,7 +279,7 @@ func TestTUNAsksALinkLocalRouterForItsFronts(t *testing.T) {
 	server, err := user.GetRouter(0).ListenPacket("udp6", "[::]:53")
 	require.NoError(t, err)
 	defer server.Close()
-	user.runScript(t, "ip address replace fe80::2/64 nodad dev eth0; ip -6 route replace default via fe80::1 dev eth0; echo nameserver 127.0.0.1 > resolv.conf")
+	user.runScript(t, "ip address replace fe80::2/64 nodad dev eth0; ip -6 route replace default "+nextHops+"; echo nameserver 127.0.0.1 > resolv.conf")
 	user.startScript(t, "mount --bind resolv.conf /etc/resolv.conf; "+mountOwnRun+"exec pathfrost client --tun "+s.readLink(t))
 	require.NoError(t, server.SetDeadline(time.Now().Add(waitTimeout)))
 	for query := make([]byte, 512); !strings.Contains(string(query), s.front.name); {
@@ -377,13 +386,53 @@ func TestResetTUNSendsNothingToAnIPv6Destination(t *testing.T) {
 	expectText(t, user.runScript(t, "nft list table ip6 test"), "packets 0 ")
 
 	_, _ = boundSocket.WriteTo([]byte("datagram"), flow.RemoteAddr())
-	counters := user.runScript(t, "nft list table ip6 test")
-	knownbug.ExpectFailure(t, "tun-reset-discloses-destinations", func() error {
-		if !strings.Contains(counters, "packets 0 ") {
-			return errors.New("a socket that is bound to the device's address still sends from it")
+	expectText(t, user.runScript(t, "nft list table ip6 test"), "packets 0 ")
+}
+
+func TestBoundSocketSendsNothingAfterResetTUN(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	source := &unix.SockaddrInet6{Addr: netip.MustParseAddr("fd70:6672:6f73::1").As16()}
+	subtests := map[string]func(*testing.T){}
+	for name, testCase := range map[string]struct{ socketType, protocol, port int }{
+		"udp":  {unix.SOCK_DGRAM, unix.IPPROTO_UDP, 443},
+		"ping": {unix.SOCK_DGRAM, unix.IPPROTO_ICMPV6, 0},
+		"raw":  {unix.SOCK_RAW, unix.IPPROTO_ICMPV6, 0},
+		"tcp":  {unix.SOCK_STREAM, unix.IPPROTO_TCP, 443},
+	} {
+		subtests[name] = func(t *testing.T) {
+			user := s.addHost(t, network.HostConfig{Name: name, Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
+			initialRules := user.runScript(t, `echo 0 0 > /proc/sys/net/ipv4/ping_group_range; ip -6 rule
+				nft 'add table ip6 test; add chain ip6 test sent { type filter hook postrouting priority 0; }; add rule ip6 test sent oifname eth0 ip6 daddr 2001:db8:ffff::1 counter drop'`)
+			client := user.startTUN(t, s.readLink(t))
+			var descriptor int
+			require.NoError(t, user.Do(func() (err error) {
+				descriptor, err = unix.Socket(unix.AF_INET6, testCase.socketType|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, testCase.protocol)
+				return err
+			}))
+			socket := os.NewFile(uintptr(descriptor), name)
+			defer socket.Close()
+			require.NoError(t, unix.Bind(descriptor, source))
+			client.Signal(syscall.SIGKILL)
+			user.waitForSuccess(t, "! ip link show pathfrost0")
+			user.runScript(t, mountOwnRun+"pathfrost reset-tun")
+
+			const echoRequest = "\x80\x00\x00\x00\x00\x00\x00\x00"
+			_ = unix.Connect(descriptor, &unix.SockaddrInet6{Addr: netip.MustParseAddr("2001:db8:ffff::1").As16(), Port: testCase.port})
+			_, _ = unix.Write(descriptor, []byte(echoRequest))
+			expectText(t, user.runScript(t, "nft list table ip6 test"), "packets 0 ")
+			// A UDP socket needs no routing rule, and the others need it only until they are closed.
+			if testCase.protocol != unix.IPPROTO_UDP {
+				require.NoError(t, socket.Close())
+				user.waitForSuccess(t, mountOwnRun+"pathfrost reset-tun; ! ip -6 rule | grep unreachable")
+			}
+			if rules := user.runScript(t, "ip -6 rule"); rules != initialRules {
+				t.Errorf("the rules are %q after reset-tun, expected %q", rules, initialRules)
+			}
 		}
-		return nil
-	})
+	}
+	runSubtests(t, subtests)
 }
 
 func TestStopKeepsAnIPv4FlowOffTheHostsAddress(t *testing.T) {

@@ -95,5 +95,5 @@ func ResetHost() error {
 	}
 	// An aborted IPv6 socket sends a reset even without its address, so a rule must still block that.
 	// The firewall may be missing, and sockets can take the address until removeRouting.
-	return errors.Join(abortDeviceSockets(), removeRouting(), abortDeviceSockets(), removeFirewall())
+	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), unblockDeviceSource(), removeFirewall())
 }

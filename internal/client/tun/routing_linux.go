@@ -26,6 +26,8 @@ const (
 	localPriority
 	defaultPriority
 	endPriority
+	// Packets from deviceIPv6 are refused. This rule follows the others, so it has no effect on a running client.
+	sourcePriority
 )
 
 const (
@@ -55,10 +57,15 @@ type addressFamily struct {
 	dhcpClientPort, dhcpServerPort uint16
 }
 
+func hasIPv6() bool {
+	_, err := os.Stat("/proc/sys/net/ipv6")
+	return err == nil
+}
+
 // listFamilies omits IPv6 if the kernel lacks it.
 func listFamilies() []addressFamily {
 	families := []addressFamily{{netlink.FAMILY_V4, unix.IPPROTO_ICMP, deviceIPv4, "0.0.0.0/0", "0.0.0.0/0", 68, 67}}
-	if _, err := os.Stat("/proc/sys/net/ipv6"); err == nil {
+	if hasIPv6() {
 		families = append(families, addressFamily{netlink.FAMILY_V6, unix.IPPROTO_ICMPV6, deviceIPv6, "::/0", "fe80::/10", 546, 547})
 	}
 	return families
@@ -244,6 +251,30 @@ func removeRouting() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// blockDeviceSource refuses packets from deviceIPv6 until unblockDeviceSource.
+func blockDeviceSource() error {
+	var changes routingChanges
+	if hasIPv6() {
+		changes.recordResult(fmt.Sprint("add routing rule ", sourcePriority), netlink.RuleAdd(newSourceRule()))
+	}
+	return changes.err
+}
+
+// unblockDeviceSource keeps the rule if a socket can still send from deviceIPv6. No device may have that address.
+func unblockDeviceSource() error {
+	if !hasIPv6() || !disableBoundSockets() {
+		return nil
+	}
+	return removeRule(newSourceRule())
+}
+
+func newSourceRule() *netlink.Rule {
+	source, _, _ := net.ParseCIDR(deviceIPv6) // The constant is valid.
+	rule := netlink.NewRule()
+	rule.Family, rule.Protocol, rule.Priority, rule.Type, rule.Src = netlink.FAMILY_V6, routingProtocol, sourcePriority, unix.FR_ACT_UNREACHABLE, netlink.NewIPNet(source)
+	return rule
 }
 
 func enableValidMarks() error {

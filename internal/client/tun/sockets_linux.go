@@ -15,11 +15,19 @@ import (
 // socketRequest is Linux's inet_diag_req_v2. Ports are big-endian.
 type socketRequest struct {
 	Family, Protocol            uint8
-	_                           [6]byte
+	_                           [2]byte
+	States                      uint32
 	SourcePort, DestinationPort [2]byte
 	Source, Destination         [net.IPv6len]byte
 	Interface                   uint32
 	Cookie                      [2]uint32
+}
+
+func (r socketRequest) sendRequest(messageType, flags int) (messages [][]byte, _ error) {
+	encoded, _ := binary.Append(nil, binary.NativeEndian, r) // Its size is fixed.
+	request := nl.NewNetlinkRequest(messageType, flags)
+	request.AddRawData(encoded)
+	return request.Execute(unix.NETLINK_INET_DIAG, 0)
 }
 
 // abortDeviceSockets fails the sockets that are connected from the device's addresses. Without their address,
@@ -61,11 +69,8 @@ func abortSocket(socket *netlink.Socket, protocol uint8) error {
 	}
 	copy(fields.Source[:], id.Source)
 	copy(fields.Destination[:], id.Destination)
-	encoded, _ := binary.Append(nil, binary.NativeEndian, fields) // Its size is fixed.
-	request := nl.NewNetlinkRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK)
-	request.AddRawData(encoded)
 	// The socket may have closed since, and some kernels are built without this request.
-	if _, err := request.Execute(unix.NETLINK_INET_DIAG, 0); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EOPNOTSUPP) {
+	if _, err := fields.sendRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK); !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EOPNOTSUPP) {
 		return err
 	}
 	return nil
