@@ -8,7 +8,7 @@
 
 **Fix.** Pathfrost sets no `TMPDIR`. Firefox gets `tmp` as its download directory on every system. The cleanup deletes only regular files.
 
-**Cost.** Firefox shows a file dialog after its prompt, and its Settings page can now move unsaved downloads out of the profile on every system.
+**Cost.** Firefox shows a file dialog after its prompt, and its Settings page [could then move unsaved downloads](browser-settings-move-downloads.md) out of the profile.
 Its other temporary files, such as a dragged image, are in the system's temporary directory again.
 
 **Test.** `TestProgramThatFirefoxStartsKeepsItsTemporaryFiles`, and the private directory in `TestStartAndWaitDeleteOnlyUnsavedDownloads`.

@@ -15,10 +15,16 @@ On Linux the cleanup also keeps a file whose birth time is after its modificatio
 - The birth time alone: it kept the tester's copy, but not one that was rotated first.
 - Deleting only `.part` files, or only after a crash: Firefox leaves opened attachments even at a clean exit.
 - Keeping every writable file: a download that Firefox had renamed and not yet made read-only would stay after a crash.
+- A prompt for every download, so that only `.part` files need deleting. In Firefox 153, a page with eight PDF, WebP and AVIF downloads left six renamed files in `tmp`.
+  An empty `browser.download.viewableInternally.enabledTypes` left three. With `force_save_internally_handled_attachments` too, it left one: a PDF sent inline as `application/octet-stream`.
+  Setting the PDF handler to "always ask" left none, but then PDFs that Firefox had shown in the tab got a prompt too. Users would have to save them,
+  and saved images would no longer be opened by Firefox itself. That risks more than this bug does.
 
 **Open.** Another program can still get a file in `tmp`: an attachment without a prompt (WebP, AVIF, some PDFs) through the downloads panel, or a type that
 Firefox's settings assign to that program. A read-only or private copy in `tmp` is then deleted if it has a new modification time, as the viewer's edited copy has, or without Linux's birth times.
 So is an empty file, or one named `*.part`. `TestSavedCopyWithOnlyTheModeOfADownloadIsKept` is expected to fail.
+Such a copy has the mode and times of a download, so no rule on the file alone tells them apart. One partial fix is untried: on Linux, record with inotify which files were not renamed from a `.part` file.
+It would miss what is saved while no Pathfrost process runs.
 
 **Cost.** A file for another program must be saved first, and so stays on the disk. An opened download stays if the clock is set back past its start while it arrives.
 

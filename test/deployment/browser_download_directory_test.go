@@ -6,22 +6,28 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
-// downloadDirectoryScript runs `pathfrost browser` with a wrapper of Firefox that sets the preference as the
-// Settings page does. It waits for the unaccepted download, and lists its files outside the state directory.
+// downloadDirectoryScript runs `pathfrost browser` with an AutoConfig script that selects a directory as the Settings
+// page does, whose control is disabled if browser.download.folderList is locked. /etc is the overlay of browserEnvironment.
+// It waits for the unaccepted download, and lists its files outside the state directory.
 const downloadDirectoryScript = `host=$1 site=$2
 (cd "$host"; cp --parents .config/pathfrost/client/proxy-*.json ~)
-mkdir ~/wrapper ~/selected
-cat > ~/wrapper/firefox <<WRAPPER
-#!/bin/sh
-echo 'user_pref("browser.download.dir", "$HOME/selected");' >> "\$2/user.js"
-exec $(command -v firefox || command -v firefox-esr) "\$@"
-WRAPPER
-chmod +x ~/wrapper/firefox
-PATH=~/wrapper:$PATH pathfrost browser --browser firefox "https://$site/frame" &
+mkdir -p ~/selected /run/autoconfig
+cat > /etc/firefox-esr/autoconfig.js <<PREFERENCES
+pref("general.config.filename", "select-directory.js");
+pref("general.config.obscure_value", 0);
+pref("general.config.sandbox_enabled", false);
+PREFERENCES
+cat > /run/autoconfig/select-directory.js <<SCRIPT
+// Firefox skips the first line.
+Services.obs.addObserver(() => {
+	if (!Services.prefs.prefIsLocked("browser.download.folderList")) Services.prefs.setStringPref("browser.download.dir", "$HOME/selected");
+	dump("selection attempted");
+}, "final-ui-startup");
+SCRIPT
+mount -t overlay -o lowerdir=/run/autoconfig:/usr/lib/firefox-esr none /usr/lib/firefox-esr || exit
+pathfrost browser --browser firefox "https://$site/frame" > "$host/firefox-output" &
 until find . -name '*.part' > "$host/downloads"; test -s "$host/downloads"; do sleep 0.1; done
 grep -v '^./.config/pathfrost/client/' "$host/downloads" > "$host/external-downloads"
 touch "$host/listed"
@@ -45,11 +51,8 @@ func TestUnsavedDownloadStaysInTheProfileAfterASettingsChange(t *testing.T) {
 	user.runScript(t, "cat > download.sh <<'END'\n"+downloadDirectoryScript+"END")
 	user.startBrowser(t, fmt.Sprintf("sh '%s' '%s' %s", user.getPath("download.sh"), user.directory, originName))
 	user.waitForSuccess(t, "test -e listed")
-	paths := readFile(t, user.getPath("external-downloads"))
-	knownbug.ExpectFailure(t, "browser-crash-leaves-pending-downloads", func() error {
-		if paths != "" {
-			return fmt.Errorf("these unaccepted downloads are outside the state directory:\n%s", paths)
-		}
-		return nil
-	})
+	expectText(t, readFile(t, user.getPath("firefox-output")), "selection attempted")
+	if paths := readFile(t, user.getPath("external-downloads")); paths != "" {
+		t.Errorf("these unaccepted downloads are outside the state directory:\n%s", paths)
+	}
 }

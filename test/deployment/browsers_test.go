@@ -70,7 +70,8 @@ func (h *host) startBrowser(t *testing.T, command string) {
 	})
 	h.waitForDevices(t)
 	t.Cleanup(func() { printLogOnFailure(t, h.name+"'s browser", h.getPath("browser.log")) })
-	h.startScript(t, fmt.Sprintf("export HOME='%s'; cd; %s exec %s 2> browser.log", createHomeDirectory(t), browserEnvironment, command))
+	// A browser can outlive its parent and its display. The PID namespace ends it, also if the test binary is killed.
+	h.startScript(t, fmt.Sprintf("export HOME='%s'; cd; %s exec unshare --pid --kill-child --mount-proc %s 2> browser.log", createHomeDirectory(t), browserEnvironment, command))
 }
 
 func (h *host) waitForDevices(t *testing.T) {

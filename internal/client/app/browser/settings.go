@@ -15,6 +15,9 @@ func listEnvironmentVariables(profileDirectory string, proxy netip.AddrPort) []s
 		"TZ=UTC",
 		// Firefox's crash reporter is a separate program that ignores the profile's proxy.
 		"MOZ_CRASHREPORTER_DISABLE=1",
+		// Locking this preference, which user.js cannot do, disables the download directory in Firefox's settings.
+		// browser.download.dir stays unlocked, because a Firefox with another profile can inherit this variable.
+		`MOZ_DEFAULT_PREFS=pref("browser.download.folderList", 2, locked);`,
 		"BREAKPAD_DUMP_LOCATION=" + filepath.Join(profileDirectory, crashDirectoryName),
 		"XDG_CACHE_HOME=" + filepath.Join(profileDirectory, cacheDirectoryName),
 		"no_proxy=", "NO_PROXY=",
