@@ -10,7 +10,8 @@ Connected UDP sockets went on sending from that address, which identifies Pathfr
 **Fix.** It aborts TCP sockets and IPv6 UDP sockets before it removes the routing rules, and again before it removes the firewall.
 
 A socket that was bound to the address keeps it after an abort. `ResetHost` therefore copies the descriptor of each such UDP socket with `pidfd_getfd` and shuts down its
-sending side. Routing rule 5096 refuses the address meanwhile, and stays if any socket could still send from it, or if the kernel cannot list sockets.
+sending side. Routing rule 5096 refuses the address meanwhile. If any socket could still send from it, or the kernel cannot list sockets,
+that rule stays, with one in the firewall for multicast.
 
 **Rejected or failed.**
 
@@ -18,9 +19,8 @@ sending side. Routing rule 5096 refuses the address meanwhile, and stays if any 
 - A shutdown of every kind of socket: a raw socket still sent.
 - A random address: it would not name Pathfrost, but would still show a tunnel and its destinations.
 
-**Limits.** Linux lists a bound, unconnected TCP socket only from 6.8. Before that, one that is bound before the stop and connects after it sends its SYN.
-The rule does not cover multicast, whose routes are in the local table. Neither case was run, nor a kernel without `CONFIG_INET_DIAG_DESTROY`.
-Only a rule and a firewall table that always stay would close both.
+**Open.** Linux lists a bound, unconnected TCP socket only from 6.8. Before that, one that is bound before the stop and connects after it sends its SYN.
+No such kernel was run, nor one without `CONFIG_INET_DIAG_DESTROY`. One fix is untried: reading the address of every socket of every process through `pidfd_getfd`.
 
 **Cost.** A connected IPv6 UDP socket gets an error at the stop. The abort disconnects it, so a program that names the destination in each send goes on from the host's address,
 as one with an unconnected socket does. An independent tester found that the first fix did this to IPv4 sockets too, which could send nothing before. Those are now left alone.

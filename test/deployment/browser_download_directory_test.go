@@ -23,11 +23,13 @@ cat > /run/autoconfig/select-directory.js <<SCRIPT
 // Firefox skips the first line.
 Services.obs.addObserver(() => {
 	if (!Services.prefs.prefIsLocked("browser.download.folderList")) Services.prefs.setStringPref("browser.download.dir", "$HOME/selected");
-	dump("selection attempted");
+	const marker = Components.classes["@mozilla.org/file/local;1"].createInstance(Components.interfaces.nsIFile);
+	marker.initWithPath("$host/selection-attempted");
+	marker.create(marker.NORMAL_FILE_TYPE, 0o600);
 }, "final-ui-startup");
 SCRIPT
 mount -t overlay -o lowerdir=/run/autoconfig:/usr/lib/firefox-esr none /usr/lib/firefox-esr || exit
-pathfrost browser --browser firefox "https://$site/frame" > "$host/firefox-output" &
+pathfrost browser --browser firefox "https://$site/frame" &
 until find . -name '*.part' > "$host/downloads"; test -s "$host/downloads"; do sleep 0.1; done
 grep -v '^./.config/pathfrost/client/' "$host/downloads" > "$host/external-downloads"
 touch "$host/listed"
@@ -51,7 +53,7 @@ func TestUnsavedDownloadStaysInTheProfileAfterASettingsChange(t *testing.T) {
 	user.runScript(t, "cat > download.sh <<'END'\n"+downloadDirectoryScript+"END")
 	user.startBrowser(t, fmt.Sprintf("sh '%s' '%s' %s", user.getPath("download.sh"), user.directory, originName))
 	user.waitForSuccess(t, "test -e listed")
-	expectText(t, readFile(t, user.getPath("firefox-output")), "selection attempted")
+	user.runScript(t, "test -e selection-attempted")
 	if paths := readFile(t, user.getPath("external-downloads")); paths != "" {
 		t.Errorf("these unaccepted downloads are outside the state directory:\n%s", paths)
 	}

@@ -404,7 +404,7 @@ func TestBoundSocketSendsNothingAfterResetTUN(t *testing.T) {
 		subtests[name] = func(t *testing.T) {
 			user := s.addHost(t, network.HostConfig{Name: name, Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
 			initialRules := user.runScript(t, `echo 0 0 > /proc/sys/net/ipv4/ping_group_range; ip -6 rule
-				nft 'add table ip6 test; add chain ip6 test sent { type filter hook postrouting priority 0; }; add rule ip6 test sent oifname eth0 ip6 daddr 2001:db8:ffff::1 counter drop'`)
+				nft 'add table ip6 test; add chain ip6 test sent { type filter hook postrouting priority 0; }; add rule ip6 test sent oifname eth0 ip6 saddr fd70:6672:6f73::1 counter drop'`)
 			client := user.startTUN(t, s.readLink(t))
 			var descriptor int
 			require.NoError(t, user.Do(func() (err error) {
@@ -419,14 +419,17 @@ func TestBoundSocketSendsNothingAfterResetTUN(t *testing.T) {
 			user.runScript(t, mountOwnRun+"pathfrost reset-tun")
 
 			const echoRequest = "\x80\x00\x00\x00\x00\x00\x00\x00"
+			_ = unix.Sendto(descriptor, []byte(echoRequest), unix.MSG_NOSIGNAL, &unix.SockaddrInet6{Addr: netip.MustParseAddr("ff05::1").As16(), Port: testCase.port})
 			_ = unix.Connect(descriptor, &unix.SockaddrInet6{Addr: netip.MustParseAddr("2001:db8:ffff::1").As16(), Port: testCase.port})
 			_, _ = unix.Write(descriptor, []byte(echoRequest))
 			expectText(t, user.runScript(t, "nft list table ip6 test"), "packets 0 ")
-			// A UDP socket needs no routing rule, and the others need it only until they are closed.
+			user.runScript(t, "ip route get 2001:db8:ffff::1 | grep eth0; ! nft list ruleset | grep 'policy drop'")
+			// A UDP socket needs no rules, and the others need them only until they are closed.
 			if testCase.protocol != unix.IPPROTO_UDP {
 				require.NoError(t, socket.Close())
 				user.waitForSuccess(t, mountOwnRun+"pathfrost reset-tun; ! ip -6 rule | grep unreachable")
 			}
+			user.runScript(t, "! nft list table inet pathfrost")
 			if rules := user.runScript(t, "ip -6 rule"); rules != initialRules {
 				t.Errorf("the rules are %q after reset-tun, expected %q", rules, initialRules)
 			}

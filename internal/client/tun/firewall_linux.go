@@ -3,6 +3,7 @@ package tun
 import (
 	_ "embed"
 	"fmt"
+	"net/netip"
 	"strings"
 )
 
@@ -16,6 +17,13 @@ var firewallRules string
 func installFirewall(linkLocalDNSPort int) error {
 	definitions := fmt.Sprintf("define device_name = %q\ndefine socket_mark = %d\ndefine link_local_dns_port = %d\n", deviceName, socketMark, linkLocalDNSPort)
 	_, err := runNFT(definitions + removeFirewallScript + firewallRules)
+	return err
+}
+
+// installSourceFirewall atomically replaces the table with one that drops only packets from deviceIPv6.
+func installSourceFirewall() error {
+	const rules = "table inet pathfrost {\nchain output { type filter hook output priority filter; ip6 saddr %s drop; }\n}\n"
+	_, err := runNFT(removeFirewallScript + fmt.Sprintf(rules, netip.MustParsePrefix(deviceIPv6).Addr()))
 	return err
 }
 

@@ -95,5 +95,18 @@ func ResetHost() error {
 	}
 	// An aborted IPv6 socket sends a reset even without its address, so a rule must still block that.
 	// The firewall may be missing, and sockets can take the address until removeRouting.
-	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), unblockDeviceSource(), removeFirewall())
+	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), removeLastRules())
+}
+
+// removeLastRules removes the firewall and the rule of blockDeviceSource. If a socket can still send from
+// deviceIPv6, which no device may have any more, both go on refusing that address.
+func removeLastRules() error {
+	switch {
+	case !hasIPv6():
+		return removeFirewall()
+	case disableBoundSockets():
+		return errors.Join(removeRule(newSourceRule()), removeFirewall())
+	default:
+		return installSourceFirewall()
+	}
 }

@@ -253,21 +253,13 @@ func removeRouting() error {
 	return errors.Join(errs...)
 }
 
-// blockDeviceSource refuses packets from deviceIPv6 until unblockDeviceSource.
+// blockDeviceSource refuses packets from deviceIPv6, except multicast.
 func blockDeviceSource() error {
 	var changes routingChanges
 	if hasIPv6() {
 		changes.recordResult(fmt.Sprint("add routing rule ", sourcePriority), netlink.RuleAdd(newSourceRule()))
 	}
 	return changes.err
-}
-
-// unblockDeviceSource keeps the rule if a socket can still send from deviceIPv6. No device may have that address.
-func unblockDeviceSource() error {
-	if !hasIPv6() || !disableBoundSockets() {
-		return nil
-	}
-	return removeRule(newSourceRule())
 }
 
 func newSourceRule() *netlink.Rule {
