@@ -119,7 +119,10 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 	s.isStopped = true
 	s.mutex.Unlock()
 	s.abortHandlers(time.Now().Add(stopHandshakeTimeout))
-	s.stack.Close()
+	// Stack.Close would do this too, but a closed stack deadlocks after an IPv6 fragment, and the reader still runs.
+	for _, endpoint := range s.stack.RegisteredEndpoints() {
+		endpoint.Abort()
+	}
 	_ = device.Close()
 	reader.Wait()
 	s.stack.Destroy()
