@@ -7,30 +7,60 @@ import (
 	"strings"
 )
 
-// removeFirewallScript succeeds whether or not the table exists.
-const removeFirewallScript = "table inet pathfrost\ndelete table inet pathfrost\n"
+// These scripts succeed whether or not their table exists.
+const (
+	removeFirewallScript = "table inet pathfrost\ndelete table inet pathfrost\n"
+	removeARPTableScript = "table arp pathfrost\ndelete table arp pathfrost\n"
+)
 
-//go:embed firewall.nft
-var firewallRules string
+var (
+	//go:embed firewall.nft
+	firewallRules string
+	//go:embed firewall_arp.nft
+	arpRules string
+)
 
-// installFirewall replaces the table atomically.
+// installFirewall replaces the tables atomically. It omits the ARP table if the kernel or nft does not support it.
 func installFirewall(linkLocalDNSPort int) error {
-	definitions := fmt.Sprintf("define device_name = %q\ndefine socket_mark = %d\ndefine link_local_dns_port = %d\n", deviceName, socketMark, linkLocalDNSPort)
-	_, err := runNFT(definitions + removeFirewallScript + firewallRules)
+	definitions := fmt.Sprintf("define device_name = %q\ndefine device_ipv4 = %s\ndefine device_ipv6 = %s\ndefine socket_mark = %d\ndefine link_local_dns_port = %d\n",
+		deviceName, netip.MustParsePrefix(deviceIPv4).Addr(), netip.MustParsePrefix(deviceIPv6).Addr(), socketMark, linkLocalDNSPort)
+	script := definitions + removeFirewallScript + firewallRules
+	_, err := runNFT(script + removeARPTableScript + arpRules)
+	if err != nil {
+		_, err = runNFT(script)
+	}
 	return err
 }
 
-// installSourceFirewall atomically replaces the table with one that drops only packets from deviceIPv6.
+// installSourceFirewall atomically replaces the tables with one that drops only packets from deviceIPv6.
 func installSourceFirewall() error {
 	const rules = "table inet pathfrost {\nchain output { type filter hook output priority filter; ip6 saddr %s drop; }\n}\n"
-	_, err := runNFT(removeFirewallScript + fmt.Sprintf(rules, netip.MustParsePrefix(deviceIPv6).Addr()))
-	return err
+	return replaceFirewall(fmt.Sprintf(rules, netip.MustParsePrefix(deviceIPv6).Addr()))
 }
 
-func readFirewall() (string, error) { return runNFT("list table inet pathfrost\n") }
+func readFirewall() (string, error) {
+	table, err := runNFT("list table inet pathfrost\n")
+	if err != nil {
+		return "", err
+	}
+	return table + readARPTable(), nil
+}
 
-func removeFirewall() error {
-	_, err := runNFT(removeFirewallScript)
+// readARPTable returns "" if the table does not exist.
+func readARPTable() string {
+	table, _ := runNFT("list table arp pathfrost\n")
+	return table
+}
+
+func removeFirewall() error { return replaceFirewall("") }
+
+// replaceFirewall removes both tables and runs replacementScript in one transaction.
+func replaceFirewall(replacementScript string) error {
+	script := removeFirewallScript
+	if readARPTable() != "" {
+		script += removeARPTableScript
+	}
+	_, err := runNFT(script + replacementScript)
 	return err
 }
 

@@ -95,7 +95,7 @@ func ResetHost() error {
 	}
 	// An aborted IPv6 socket sends a reset even without its address, so a rule must still block that.
 	// The firewall may be missing, and sockets can take the address until removeRouting.
-	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), removeLastRules())
+	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), removeXFRMPolicies(), removeLastRules())
 }
 
 // removeLastRules removes the firewall and the rule of blockDeviceSource. If a socket can still send from
@@ -105,7 +105,7 @@ func removeLastRules() error {
 	case !hasIPv6():
 		return removeFirewall()
 	case disableBoundSockets():
-		return errors.Join(removeRule(newSourceRule()), removeFirewall())
+		return errors.Join(removeRule(newSourceRule()), removeXFRMPolicies(), removeFirewall())
 	default:
 		return installSourceFirewall()
 	}

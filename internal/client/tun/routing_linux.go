@@ -42,11 +42,6 @@ const (
 	loopbackName, loopbackIndex = "lo", 1
 	// routingProtocol keeps systemd-networkd from deleting the rules and routes as foreign.
 	routingProtocol = unix.RTPROT_KERNEL
-
-	// With validMarkPath set to 1, reverse-path filtering takes marks into account.
-	validMarkPath = "/proc/sys/net/ipv4/conf/all/src_valid_mark"
-	// validMarkRecordPath exists while that setting is 1 only for Pathfrost, also after a crash.
-	validMarkRecordPath = "/run/pathfrost-src_valid_mark"
 )
 
 // addressFamily holds what differs between IPv4 and IPv6.
@@ -153,7 +148,7 @@ func ensureRouting(standbyDevice *standbyDevice) (hasChanged bool, _ error) {
 		return other.Name == deviceName || other.Name == standbyDeviceName || other.Flags&net.FlagLoopback != 0
 	})
 	// Loose filtering accepts a DNS response from an address of the local network.
-	changes := routingChanges{err: errors.Join(enableValidMarks(), os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/rp_filter", []byte("2"), 0))}
+	changes := routingChanges{err: errors.Join(ensureSysctls(), os.WriteFile("/proc/sys/net/ipv4/conf/"+deviceName+"/rp_filter", []byte("2"), 0))}
 	for _, link := range []netlink.Link{device, standby} {
 		if link.Attrs().Flags&net.FlagUp == 0 {
 			changes.recordResult("start "+link.Attrs().Name, netlink.LinkSetUp(link))
@@ -233,9 +228,7 @@ func removeRouting() error {
 	if standby, err := netlink.LinkByName(standbyDeviceName); err == nil {
 		errs = append(errs, netlink.LinkDel(standby))
 	}
-	if os.Remove(validMarkRecordPath) == nil {
-		errs = append(errs, os.WriteFile(validMarkPath, []byte("0"), 0))
-	}
+	errs = append(errs, restoreSysctls())
 	for _, family := range listFamilies() {
 		errs = append(errs, family.removeBoundRules(nil))
 		for _, rule := range family.listRules(nil) {
@@ -267,11 +260,4 @@ func newSourceRule() *netlink.Rule {
 	rule := netlink.NewRule()
 	rule.Family, rule.Protocol, rule.Priority, rule.Type, rule.Src = netlink.FAMILY_V6, routingProtocol, sourcePriority, unix.FR_ACT_UNREACHABLE, netlink.NewIPNet(source)
 	return rule
-}
-
-func enableValidMarks() error {
-	if current, err := os.ReadFile(validMarkPath); err != nil || current[0] != '0' {
-		return err
-	}
-	return errors.Join(os.WriteFile(validMarkRecordPath, nil, 0o600), os.WriteFile(validMarkPath, []byte("1"), 0))
 }

@@ -31,6 +31,8 @@ func listHostSettings(linkLocalDNSPort int) []hostSetting {
 	var standby standbyDevice
 	return []hostSetting{
 		{"firewall", newEnsureFunc(readFirewall, func() error { return installFirewall(linkLocalDNSPort) })},
+		// The policies must exist before the routing adds the device's addresses.
+		{"xfrm", func() (bool, error) { return ensureXFRMPolicies(), nil }},
 		{"routing", func() (bool, error) { return ensureRouting(&standby) }},
 		{"resolver", newEnsureFunc(readResolvedSettings, configureResolved)},
 	}
