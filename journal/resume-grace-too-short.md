@@ -20,11 +20,22 @@ new relay has answered, where UDP or large packets are blocked. A constant 4.5 s
 **Cost.** A break is reported up to 2.5 s later.
 
 **Still open** if a reconnection needs more than the grace, which the 65 s bound. The open test reconnects after 65 s, and until then its client sees what it would in an endless outage,
-so no deadline can pass both it and the test of the report. After 59-60 s at 1 kbit/s, a request that had begun during the throttling
-was answered 5-12 s after its end in two runs of five, probably because of TCP's backoff. A second request on a new connection, near the end of the window, is untried. With a message every few seconds the grace can be 2 s.
-With that minimum, which is the old grace, an idle client still exceeds its 75 s in the simulator: 76 s at a round trip of 700 ms, and 81 s at 1.4 s.
+so no deadline can pass both it and the test of the report. Two causes have their own fixes: [a dial in TCP's backoff](stalled-dial-outlasts-resume-window.md)
+and [an idle client's late report](idle-client-reports-late.md).
+
+**A client with traffic still reports late** if it needs over 3 s to detect the outage, because the grace is at least 2 s. With two paths and 5% loss, the latest of 150 simulated
+reports came after 65.7 s at a round trip of 170 ms, 67.6 s at 700 ms and 70.7 s at 1.4 s. We tried to count from the last path's first overdue reply instead.
+The reports below are of a chat with a message every 3 s and no loss. The 200 sessions had 2% loss, an outage of 55-60 s and a rendezvous of eight round trips.
+
+| The client waits at least | Latest report at 340 ms; 700 ms | Sessions that resumed |
+|---|---|---|
+| 62 s after the last path is suspect (kept) | 66.0; 66.8 s | 200; 158 |
+| 62 s after it is late | 65.3; 65.5 s | 199; 120 |
+| 60 s after it is late | 64.5; 64.5 s | 190; 95 |
+
+Both break connections to report a break 2 s sooner, so we kept neither. A client knows an outage's start only to within a probe interval and two round trips.
+Once those exceed 5 s, no deadline is both 60 s after the latest start and 65 s after the earliest. Below that, only more probes in every chat would help.
 
 **Tests.** `TestOutageOfJustUnderAMinuteLeavesTimeToReconnect`, with `TestClientWaitsUntilJustBeforeItsReportDeadline` and
 `TestIdleServerOnASlowLinkReportsWithin90Seconds` for the deadlines.
-`TestSlowRendezvousAfterAnOutageOfJustUnderAMinute` is expected to fail.
-The late report has `TestIdleClientOnASlowLinkReportsWithin75Seconds`, which is expected to fail.
+`TestSlowRendezvousAfterAnOutageOfJustUnderAMinute` and `TestBusyClientOnASlowLinkReportsWithin65Seconds` are expected to fail.

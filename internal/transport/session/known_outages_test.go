@@ -2,7 +2,7 @@ package session
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -24,14 +24,17 @@ func TestQueueOfOverAMinuteBreaksNoSession(t *testing.T) {
 	knownbug.ExpectFailure(t, "resume-window-edges", func() error { return cmp.Or(s.client.err, s.server.err) })
 }
 
-func TestIdleClientOnASlowLinkReportsWithin75Seconds(t *testing.T) {
+func TestBusyClientOnASlowLinkReportsWithin65Seconds(t *testing.T) {
 	slowLink := goodLink
 	slowLink.delay = 700 * time.Millisecond
+	s := newConnectedSimulator(1, slowLink)
+	s.startChat(200 * time.Millisecond)
+	s.runFor(20 * time.Second)
+	s.paths[0].dropSilently()
+	s.runFor(65 * time.Second)
 	knownbug.ExpectFailure(t, "resume-grace-too-short", func() error {
-		for seed := range uint64(120) {
-			if s := cutIdleDownlink(seed, slowLink, 75*time.Second); s.client.err == nil {
-				return fmt.Errorf("seed %d: the client has reported no break after 75 s", seed)
-			}
+		if s.client.err == nil {
+			return errors.New("the client has reported no break after 65 s")
 		}
 		return nil
 	})
