@@ -81,6 +81,20 @@ func MarkUrgent(ctx context.Context) context.Context {
 // IsUrgent reports whether ctx comes from MarkUrgent.
 func IsUrgent(ctx context.Context) bool { return ctx.Value(urgencyKey{}) != nil }
 
+// resumeDeadlineKey is the context key of the value that GetResumeDeadline returns.
+type resumeDeadlineKey struct{}
+
+// WithResumeDeadline returns the context for the requests of a session that breaks at deadline. The zero time means none.
+func WithResumeDeadline(ctx context.Context, deadline time.Time) context.Context {
+	return context.WithValue(ctx, resumeDeadlineKey{}, deadline)
+}
+
+// GetResumeDeadline returns the deadline of WithResumeDeadline, or the zero time.
+func GetResumeDeadline(ctx context.Context) time.Time {
+	deadline, _ := ctx.Value(resumeDeadlineKey{}).(time.Time)
+	return deadline
+}
+
 // OfferID identifies one offer, across retries. It is random.
 type OfferID [16]byte
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -40,7 +41,7 @@ func isRefusal(err *FrontError) bool {
 
 // dialWithBackoff dials unless the front refused a handshake recently. After a
 // refusal it dials with a pass, if it has one.
-func (f *front) dialWithBackoff() (*connection, *FrontError) {
+func (f *front) dialWithBackoff(ctx context.Context) (*connection, *FrontError) {
 	f.mutex.Lock()
 	state := f.backoff
 	f.mutex.Unlock()
@@ -50,7 +51,7 @@ func (f *front) dialWithBackoff() (*connection, *FrontError) {
 		f.backoff = state
 	}()
 	if time.Now().After(state.retryTime) {
-		conn, err := f.dialFront(nil)
+		conn, err := f.dialFront(ctx, nil)
 		if !isRefusal(err) {
 			state = handshakeBackoff{}
 			return conn, err
@@ -60,7 +61,7 @@ func (f *front) dialWithBackoff() (*connection, *FrontError) {
 	}
 	if time.Now().After(state.nextPassTime) {
 		if pass, hasPass := f.transport.options.TakePass(); hasPass {
-			conn, err := f.dialFront(pass[:])
+			conn, err := f.dialFront(ctx, pass[:])
 			if !isRefusal(err) {
 				return conn, err
 			}

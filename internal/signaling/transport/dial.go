@@ -48,11 +48,11 @@ func (e *stageError) Error() string { return e.err.Error() }
 func (e *stageError) Unwrap() error { return e.err }
 
 // dialFront connects to f by the first way that works.
-func (f *front) dialFront(pass []byte) (_ *connection, failure *FrontError) {
+func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, failure *FrontError) {
 	t, target := f.transport, f.route
 	minTimeout, finishAttempt := f.handshakeTimeout.StartAttempt()
 	defer func() { finishAttempt(failure == nil || failure.Stage == StageTLS) }()
-	ctx, cancel := context.WithTimeout(t.lifetime, t.roundTrip.scaleTimeout(max(dialTimeout, minTimeout), 8))
+	ctx, cancel := context.WithTimeout(ctx, t.roundTrip.scaleTimeout(max(dialTimeout, minTimeout), 8))
 	defer cancel()
 	parsed, err := url.Parse(target.baseURL)
 	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {

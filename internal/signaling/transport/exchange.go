@@ -60,7 +60,7 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 	if len(fronts) > 1 && t.isRefusingFront(fronts[1]) {
 		e.queue[0].isProbe = true
 	}
-	attemptContext, cancelAttempts := context.WithCancel(t.lifetime)
+	attemptContext, cancelAttempts := context.WithCancel(signaling.WithResumeDeadline(t.lifetime, signaling.GetResumeDeadline(ctx)))
 	defer func() {
 		if e.overtakenProbe == nil {
 			cancelAttempts()

@@ -5,13 +5,23 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// A dial that began on a throttled link stays in TCP's backoff for seconds after the link has recovered. A
+// parallel dial starts at each lead time before a resume deadline, unless one is younger than minStalledDialAge.
+const (
+	firstParallelDialLeadTime = 6500 * time.Millisecond
+	lastParallelDialLeadTime  = 3500 * time.Millisecond
+	minStalledDialAge         = 2 * time.Second
 )
 
 // front holds the connections to one route: one for HTTP/2, and one for each
-// concurrent request for HTTP/1.1. It dials one at a time, because a burst of
-// handshakes with one server name has been used to detect circumvention.
+// concurrent request for HTTP/1.1. Except just before a resume deadline it dials one at a time,
+// because a burst of handshakes with one server name has been used to detect circumvention.
 type front struct {
 	route            route
 	transport        *Transport
@@ -29,7 +39,13 @@ type front struct {
 // pendingDial outlives the requests that wait for it, so that a slow handshake
 // is not started over by every retry.
 type pendingDial struct {
-	done chan struct{}
+	// ctx ends once the results are set, which cancels any parallel dial.
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+	// front.mutex guards lastStartTime and runningCount.
+	lastStartTime time.Time
+	runningCount  int
 	// The results are set before done is closed.
 	connection *connection
 	err        *FrontError
@@ -47,15 +63,14 @@ func (f *front) getConnection(ctx context.Context, claim func(*connection) bool)
 		}
 		if f.pendingDial == nil {
 			f.pendingDial = &pendingDial{done: make(chan struct{})}
-			go f.completeDial(f.pendingDial)
+			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
+			f.startDial(f.pendingDial)
 		}
 		dial := f.pendingDial
 		f.mutex.Unlock()
 
-		select {
-		case <-ctx.Done():
-			return nil, false, newFrontError(StageConnect, ctx.Err())
-		case <-dial.done:
+		if err := f.awaitDial(ctx, dial); err != nil {
+			return nil, false, newFrontError(StageConnect, err)
 		}
 		switch {
 		case dial.err != nil:
@@ -82,11 +97,51 @@ func (f *front) reserveLateConnection() *connection {
 	return nil
 }
 
-func (f *front) completeDial(dial *pendingDial) {
-	defer close(dial.done)
-	dial.connection, dial.err = f.dialWithBackoff()
+// awaitDial returns nil once dial has its results, or the error of ctx.
+func (f *front) awaitDial(ctx context.Context, dial *pendingDial) error {
+	for _, leadTime := range []time.Duration{firstParallelDialLeadTime, lastParallelDialLeadTime} {
+		if timeLeft := time.Until(signaling.GetResumeDeadline(ctx)); timeLeft > leadTime {
+			defer time.AfterFunc(timeLeft-leadTime, func() { f.startParallelDial(dial) }).Stop()
+		}
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-dial.done:
+		return nil
+	}
+}
+
+func (f *front) startParallelDial(dial *pendingDial) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if dial.ctx.Err() == nil && time.Since(dial.lastStartTime) >= minStalledDialAge {
+		f.startDial(dial)
+	}
+}
+
+// startDial needs f.mutex.
+func (f *front) startDial(dial *pendingDial) {
+	dial.lastStartTime = time.Now()
+	dial.runningCount++
+	go f.completeDial(dial)
+}
+
+// completeDial sets the results of dial after its first success or its last failure.
+func (f *front) completeDial(dial *pendingDial) {
+	conn, err := f.dialWithBackoff(dial.ctx)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	dial.runningCount--
+	if dial.connection != nil || err != nil && dial.runningCount > 0 {
+		if conn != nil {
+			conn.close()
+		}
+		return
+	}
+	defer close(dial.done)
+	dial.connection, dial.err = conn, err
+	dial.cancel()
 	if f.pendingDial == dial {
 		f.pendingDial = nil
 	}

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -28,6 +30,8 @@ type MoveOpens struct{ Session SessionID }
 type RequestMatch struct {
 	Match MatchID
 	rendezvous.Request
+	// ResumeDeadline is when streams break unless a path is found, or zero.
+	ResumeDeadline time.Time
 }
 
 // RequestRedial asks a relay to replace its WebSocket. RelayObserved shows IsRedialing until it is done.

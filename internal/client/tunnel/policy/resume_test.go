@@ -160,3 +160,21 @@ func TestPartitionedOwnersShareOneSlot(t *testing.T) {
 		s.expectCount("broken streams", s.brokenCount, 0, 0)
 	}
 }
+
+func TestOnlyARequestDuringAnOutageHasAResumeDeadline(t *testing.T) {
+	s := startConnected(t, 4)
+	requestCount, expected := len(s.requests), s.now.Add(resumeWindow)
+	s.slotCount = -len(s.matches) // No request succeeds.
+	for _, m := range s.matches {
+		m.isSilent = true
+	}
+	s.runFor(resumeWindow - 5*time.Second)
+	s.expectCount("requests during the outage", len(s.requests)-requestCount, 2, 100)
+	for index, request := range s.requests {
+		if deadline := request.ResumeDeadline; index < requestCount && !deadline.IsZero() {
+			t.Errorf("request %d, before the outage, has ResumeDeadline %v", index, deadline)
+		} else if index >= requestCount && deadline.Sub(expected).Abs() > 2*time.Second {
+			t.Errorf("request %d has ResumeDeadline %v, expected %v", index, deadline, expected)
+		}
+	}
+}
