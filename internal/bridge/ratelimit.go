@@ -12,6 +12,9 @@ const (
 	uploadChunkSize = 16 << 10
 	// uploadBurstDuration is the burst of a session's upload limit, as time at its rate.
 	uploadBurstDuration = 100 * time.Millisecond
+	// Writes of up to maxMessageSize go before uploads, within 1/messageRateDivisor of the upload limit.
+	maxMessageSize     = 4 << 10
+	messageRateDivisor = 4
 )
 
 // sharedLimiter is one rate for streams, which wait for it, and datagrams, which cannot. Waiting
@@ -32,6 +35,27 @@ func (l *sharedLimiter) allowImmediately(count int) bool {
 	return l.datagrams.AllowN(now, count) && l.ReserveN(now, count).OK()
 }
 
+// uploadLimiter adds a bucket for small writes, which would otherwise wait for a chunk of every upload.
+type uploadLimiter struct {
+	*sharedLimiter
+	messages *rate.Limiter
+}
+
+func newUploadLimiter(bytesPerSecond float64) *uploadLimiter {
+	limit, burst := rate.Limit(bytesPerSecond), max(uploadChunkSize, int(bytesPerSecond*uploadBurstDuration.Seconds()))
+	return &uploadLimiter{newSharedLimiter(limit, burst), rate.NewLimiter(limit/messageRateDivisor, uploadChunkSize)}
+}
+
+// reserveWrite charges size bytes to the streams' bucket, and returns how long their write must wait.
+func (l *uploadLimiter) reserveWrite(size int) time.Duration {
+	now := time.Now()
+	delay := l.ReserveN(now, size).DelayFrom(now)
+	if delay > 0 && size <= maxMessageSize && l.messages.AllowN(now, size) {
+		return 0
+	}
+	return delay
+}
+
 // applyRateLimits applies session_max_mbit to both directions, and fairShare, in bytes
 // per second, to downloads. 0 means no limit.
 func (s *ownedSession) applyRateLimits(fairShare float64) {
@@ -50,7 +74,7 @@ func (s *ownedSession) applyRateLimits(fairShare float64) {
 	if uploadRate == 0 {
 		s.uploadLimiter.Store(nil)
 	} else if limiter == nil || limiter.Limit() != rate.Limit(uploadRate) {
-		s.uploadLimiter.Store(newSharedLimiter(rate.Limit(uploadRate), max(uploadChunkSize, int(uploadRate*uploadBurstDuration.Seconds()))))
+		s.uploadLimiter.Store(newUploadLimiter(uploadRate))
 	}
 }
 
@@ -84,7 +108,7 @@ func (p *exitPacer) GetMaxWriteSize() int {
 func (p *exitPacer) ReserveWrite(size int) (delay time.Duration, hasResumedReads bool) {
 	if limiter := p.owner.uploadLimiter.Load(); limiter != nil {
 		// size exceeds uploadChunkSize only if the limit was set after GetMaxWriteSize.
-		delay = limiter.ReserveN(time.Now(), min(size, uploadChunkSize)).Delay()
+		delay = limiter.reserveWrite(min(size, uploadChunkSize))
 	}
 	return delay, p.recordClientBytes()
 }

@@ -1,6 +1,8 @@
 package bridge
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +32,49 @@ func TestWaitingUploadDoesNotStarveDatagrams(t *testing.T) {
 		}
 		if !limiter.allowImmediately(uploadChunkSize/2) || limiter.allowImmediately(uploadChunkSize) {
 			t.Error("expected datagrams to pass only within the burst")
+		}
+	})
+}
+
+// startWriters has streamCount streams write size bytes at a time for duration. waitForTotal returns the written bytes.
+func startWriters(limiter *uploadLimiter, streamCount, size int, duration time.Duration) (waitForTotal func() int) {
+	var writers sync.WaitGroup
+	var total atomic.Int64
+	deadline := time.Now().Add(duration)
+	for range streamCount {
+		writers.Go(func() {
+			for time.Sleep(limiter.reserveWrite(size)); time.Now().Before(deadline); time.Sleep(limiter.reserveWrite(size)) {
+				total.Add(int64(size))
+			}
+		})
+	}
+	return func() int {
+		writers.Wait()
+		return int(total.Load())
+	}
+}
+
+func TestWaitingUploadsDoNotDelayMessages(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		limiter := newUploadLimiter(125_000)
+		defer startWriters(limiter, 125, uploadChunkSize, time.Minute)()
+		for range 500 {
+			time.Sleep(100 * time.Millisecond)
+			if delay := limiter.reserveWrite(2000); delay > 0 {
+				t.Fatalf("a write of 2000 bytes waits %v, expected no delay", delay)
+			}
+		}
+	})
+}
+
+func TestMessagesNeitherExceedTheUploadLimitNorStarveUploads(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		const bytesPerMinute = 60 * 125_000
+		limiter := newUploadLimiter(bytesPerMinute / 60)
+		waitForUploads, waitForMessages := startWriters(limiter, 8, uploadChunkSize, time.Minute), startWriters(limiter, 8, maxMessageSize, time.Minute)
+		uploadBytes, messageBytes := waitForUploads(), waitForMessages()
+		if uploadBytes+messageBytes > bytesPerMinute*1.02 || uploadBytes < bytesPerMinute/2 {
+			t.Errorf("uploads wrote %d bytes and messages %d, expected at most %d in all and half of that for uploads", uploadBytes, messageBytes, bytesPerMinute)
 		}
 	})
 }
