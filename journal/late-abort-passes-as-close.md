@@ -19,5 +19,11 @@ Forwarding every reset cuts slow readers, which loses data. Without keepalives a
 - A destination has sent 64 KiB or more. Windows and some firewalls are believed to send an unsolicited reset when a closed socket expires, which we did not measure. The tunnel's buffers let
   the destination close long before a slow reader finishes, so forwarding that reset could lose bytes that a direct connection delivers.
 
+We tried forwarding that reset, on real processes. A destination sent 300 kB and a FIN, and a reset 55 s after the FIN's acknowledgement, as such a system would. The application paused for 65 s,
+read slowly and sent one byte near the end. It read everything over direct TCP and with the present rule. With the reset forwarded, its send failed after 284 kB, in 4 of 4 streams.
+
+That reset and an abort are the same packet, so no rule is right for both while the reader is behind. For a reader that has kept up, a new flag in the reset frame could let the client decide.
+That is untried. It would change only whether one send fails, whose bytes are lost either way.
+
 **Test.** `TestLateAbortAfterAHalfCloseIsForwarded`, `TestResetThatAnswersAKeepaliveIsForwardedAsAClose`, `TestOnlyAResetWithAnACKFlagIsAnAbort`.
 `TestLateAbortAfterALargeResponseIsForwarded` is expected to fail.

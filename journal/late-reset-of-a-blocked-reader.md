@@ -13,4 +13,7 @@ and the client and the exit each wait in turn for the bytes that they hold.
 acknowledged bytes and send queue for 327 s, and a slower reader or a larger buffer takes longer. Any timeout that resets the one cuts the other. A shorter timeout only for senders that were blocked
 would cut the same readers in larger transfers. The first sample always counted as progress, which made the wait 22 minutes; that is fixed.
 
+A timeout of 350 s passes the open test, and resets the slow reader of `TestLimitsOfTheWaitForAReader` five minutes before it would take its bytes. Until then the two tests' sockets
+answer every call alike, so no rule passes both, and no fix is left.
+
 **Test.** `TestAbortSoonReachesAPeerThatNeverReads` is expected to fail. `TestLimitsOfTheWaitForAReader` shows the 20 minutes.

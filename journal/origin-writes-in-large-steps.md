@@ -34,6 +34,9 @@ stream endings failed.
 | 40 KiB | 55 to 83 s |
 | 24 KiB | 50 to 65 s |
 
+In a later run with nginx, 4 of 6 streams were cut with the present 72 KiB, none with 24 KiB (42 to 55 s), and one with 8 KiB. Direct streams waited 30 to 42 s, at load averages of about 160.
+So no size of that buffer is a fix. What is left is to make the client's and the session's buffers smaller for every stream.
+
 Shrinking the session's buffers by 1/16 of each read instead of 1/8 took the longest interval at 8 kB/s to 44 s, in 32 streams. We did not keep it,
 because `TestDownloadFillsFixedLinks` then resent more than its limit on a link that pauses.
 

@@ -14,4 +14,7 @@ misses the 65 s in that case. Counting one-way data as connectivity would not be
 within about 40 s, in a browser sooner, and the bridge's window ends before a front can be reached. The sender cannot prevent the queue: the data in flight at
 the old rate takes over a minute at the new one.
 
+We ran the test's case twice, once with the uplink also cut at the change. The client received the same 394 packets at the same times, and the first difference came after 100.8 s.
+No fix is left that keeps the 65 s.
+
 **Test.** `TestQueueOfOverAMinuteBreaksNoSession` is expected to fail, and so is the scenario `known-bugs/resume-window-edges`.
