@@ -7,7 +7,7 @@
 | Cause | Fix |
 |---|---|
 | Detection takes the probe interval of 10 s and about six round trips | Above a round trip of 417 ms the client shortens the interval, to 2.5 s at least |
-| A spare was probed only after the first path had become suspect | It is probed once that path is late |
+| A spare was probed only after the first path had become suspect | Above a round trip of 250 ms it is probed once that path is late. On faster links that added 15 B/s in `client-idle-replacement`, for no gain |
 | Any packet of the bridge postponed the probe, although it does not show that the uplink works | The longest interval counts from the last acknowledgement |
 
 The 18 applications are now reset after 68.7-74.1 s (load average 100 on 32 cores). The latest of 18,000 simulated reports came after 74.7 s,
