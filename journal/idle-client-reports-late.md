@@ -22,7 +22,7 @@ Without it the bridge exceeded its 90 s in one setting: 90.2 s at a round trip o
 |---|---|---|
 | Round trip of 170 or 340 ms | 34 | 34 |
 | 700 ms; 1.4 s | 33; 31 | 37; 53 |
-| 15% loss | 78 | 85 |
+| 15% loss | 78 | 79 |
 | Jitter of 1.5 s | 72 | 128 |
 
 **Test.** `TestIdleClientOnASlowLinkReportsWithin75Seconds`, `TestServerProbeDoesNotPostponeTheReportOfACutUplink`.
