@@ -177,3 +177,22 @@ func TestLateNominationSurvivesLostChecks(t *testing.T) {
 		}
 	})
 }
+
+func TestPausedAnswererSoonEndsOnlyIfItsPeerHasLeft(t *testing.T) {
+	for lossCount, expected := range map[int]error{0: nil, 3: nil, allChecks: ErrConsentExpired} {
+		synctest.Test(t, func(t *testing.T) {
+			peer := connectScriptedPeer(t, false)
+			peer.sendKeepalives(time.Second)
+			peer.loseChecks(0, lossCount)
+			// The agent wakes 45 s after its last check.
+			peer.agent.mutex.Lock()
+			peer.agent.selected.Load().consentTime = time.Now().Add(-45 * time.Second)
+			peer.agent.mutex.Unlock()
+			peer.agent.nominationChanged <- struct{}{}
+			time.Sleep(5 * time.Second)
+			if err := peer.agent.Err(); !errors.Is(err, expected) {
+				t.Errorf("%d lost checks: error is %v, expected %v", lossCount, err, expected)
+			}
+		})
+	}
+}
