@@ -63,10 +63,14 @@ func (m *Match) scheduleBurst(client, relay nat.Profile, attempt *guess.Attempt)
 	m.ExtraSetupTime = attempt.ExpectedDuration
 	burst := ice.Burst{
 		OpenSocket: d.rtcConfig.Discovery.OpenSocket, ReserveMapping: func() time.Duration { return d.guesser.ReserveMapping(attempt.Plan) },
-		MappingCount: attempt.MappingCount, ResendDelay: attempt.ExpectedDuration, Duration: attempt.GetMaxDuration(),
+		MappingCount: attempt.MappingCount, ResendDelay: attempt.ExpectedDuration, LateResendCount: attempt.LateResendCount, Duration: attempt.GetMaxDuration(),
 	}
 	if m.IsPaced {
 		burst.PacedLifetime = guess.MappingLifetime
+	}
+	// A relay of unknown class may be open, and among random ports a guess rarely meets an ordinary check.
+	if relay.Class == nat.PortRestricted && attempt.Allocation != guess.Random {
+		burst.CheckDelay = attempt.ExpectedDuration
 	}
 	m.offer.ScheduleBurst(burst)
 	d.config.Logger.Debug("burst_started", "match", m.ID.String(), "allocation", attempt.Allocation.String(), "mappings", attempt.MappingCount,

@@ -43,8 +43,8 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 		call.abandonOffer("offer_cancelled")
 	case call.IsOpen():
 		failure.AwaitLateMatch = call.keepOpen()
-	case len(d.pacedAttempt) > 0 && failure.GetRetryAfter() > 0:
-		// A new socket for each retry would take a quarter of the attempt's mappings.
+	case (len(d.pacedAttempt) > 0 || message.Descriptor.Guesses.IsPaced) && failure.GetRetryAfter() > 0:
+		// A new socket for each retry would take a quarter of the attempt's mappings, and all that a prediction has left.
 		d.replacePreparedOffer(offer)
 	default:
 		_ = offer.Close() // It never fails before Connect.

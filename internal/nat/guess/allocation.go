@@ -35,6 +35,9 @@ const (
 	maxSequentialStep = 256
 	// maxReorderedSpan is the span within which samples are sequential in any order.
 	maxReorderedSpan = 4 * SampleCount
+	// maxInversionCount pairs of samples within maxSequentialStep may be out of order, because a busy
+	// host delays some requests. Random ports pass that once in 363.
+	maxInversionCount = 3
 	// maxBlockSpan is the largest range in which a prediction still succeeds more often than not.
 	maxBlockSpan = 8192
 )
@@ -77,7 +80,7 @@ func fitModel(samples []Sample) model {
 	switch span := m.getSpan(); {
 	case m.step == 0:
 		return model{} // A NAT that gives every socket one port is answering for the server.
-	case isIncreasing || span <= maxReorderedSpan:
+	case isIncreasing || span <= maxReorderedSpan || (span <= maxSequentialStep && countInversions(samples) <= maxInversionCount):
 		m.allocation = Sequential
 		if duration := samples[len(samples)-1].Time.Sub(samples[0].Time); duration > 0 {
 			m.flowRate = float64(max(0, (span-1)/m.step+1-len(samples))) / duration.Seconds()
@@ -88,6 +91,18 @@ func fitModel(samples []Sample) model {
 		m.allocation = Random
 	}
 	return m
+}
+
+// countInversions returns the pairs of samples in which the earlier has the higher port.
+func countInversions(samples []Sample) (inversionCount int) {
+	for index, sample := range samples {
+		for _, later := range samples[index+1:] {
+			if sample.Address.Port() > later.Address.Port() {
+				inversionCount++
+			}
+		}
+	}
+	return inversionCount
 }
 
 func (m model) getSpan() int { return m.maxPort - m.minPort + 1 }

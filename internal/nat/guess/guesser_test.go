@@ -147,3 +147,33 @@ func TestNetworkChangeDuringAMeasurementRepeatsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstOfferFromALinkHasGuesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.directory = *directory.NewLink(nil, &f.directory).Bootstrap
+		if attempt, _ := f.prepareAttempt(); attempt == nil {
+			t.Error("no attempt before the first directory")
+		}
+	})
+}
+
+func TestRepeatedOfferCountsOnceAgainstTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		socket, err := f.discoverer.OpenSocket()
+		require.NoError(t, err)
+		defer socket.Close()
+		sample := guess.Sample{Time: time.Now(), Address: f.discoverer.Gather(t.Context(), socket).Mapped}
+		for range 10 {
+			f.guesser.Prepare(t.Context(), sample, guess.Request{})
+		}
+		freeCount := 0
+		for f.guesser.ReserveMapping(guess.Plan{}) == 0 {
+			freeCount++
+		}
+		if expected := 200 - 2 - guess.SampleCount; freeCount != expected {
+			t.Errorf("%d free mappings after one offer and one measurement, expected %d", freeCount, expected)
+		}
+	})
+}

@@ -232,3 +232,22 @@ func TestOutageAllowsForABusierNAT(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedRequestLeavesABusyCounterSequential(t *testing.T) {
+	for offsets, expected := range map[[guess.SampleCount]uint16]guess.Allocation{
+		{0, 4, 30, 29, 35, 41, 60, 64}:        guess.Sequential,
+		{0, 40, 9, 14, 35, 41, 60, 64}:        guess.Sequential,
+		{41, 4, 60, 29, 0, 64, 35, 30}:        guess.Block,
+		{0, 40, 300, 290, 350, 410, 460, 500}: guess.Block,
+	} {
+		var samples []guess.Sample
+		for _, offset := range offsets {
+			samples = append(samples, guess.Sample{Address: netip.AddrPortFrom(netip.MustParseAddr("198.18.0.1"), 20000+offset)})
+		}
+		var planner guess.Planner
+		planner.SetSamples(samples)
+		if actual := planner.GetAllocation(); actual != expected {
+			t.Errorf("port offsets %v give allocation %v, expected %v", offsets, actual, expected)
+		}
+	}
+}

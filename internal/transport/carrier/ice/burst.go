@@ -39,6 +39,12 @@ type Burst struct {
 	// ResendDelay is when the checks are sent once more, with the default TTL. They then
 	// pass a NAT beyond burstTTL, and meet guesses that came too early or were lost.
 	ResendDelay time.Duration
+	// LateResendCount is how many of the first mappings are resent after Duration instead. A sequential
+	// NAT's guesses meet those first, so a guess after ResendDelay still keeps its port (see burstTTL).
+	LateResendCount int
+	// CheckDelay holds back the agent's ordinary checks to the burst's target. They have the default TTL,
+	// and a router that changes the port of one guess (see burstTTL) keeps the new port for all later ones.
+	CheckDelay time.Duration
 	// Duration is the time that the peer takes for all its guesses.
 	Duration time.Duration
 }
@@ -96,7 +102,13 @@ func (a *Agent) startBurst(peer nat.Descriptor) {
 	candidates := peer.FilterCandidates(a.config.AllowPrivate).Candidates
 	index := slices.IndexFunc(candidates, func(c nat.Candidate) bool { return c.Type == nat.CandidateServerReflexive && c.Address.Addr().Is4() })
 	if burst := a.burst; burst.MappingCount > 0 && index >= 0 && a.err == nil {
-		a.burstGroup.Go(func() { a.runBurst(burst, candidates[index].Address) })
+		target := candidates[index].Address
+		for _, r := range a.routes {
+			if r.remote == target {
+				r.startDelay = max(r.startDelay, burst.CheckDelay)
+			}
+		}
+		a.burstGroup.Go(func() { a.runBurst(burst, target) })
 	}
 }
 
@@ -120,7 +132,7 @@ func (a *Agent) runBurst(burst Burst, target netip.AddrPort) {
 
 func (a *Agent) openMappingsAtOnce(burst Burst, target netip.AddrPort) (sockets []*stunsocket.Socket) {
 	shouldSend := func(index int) bool { return (index+1)%burstBatchSize != 0 || a.waitWhileConnecting(burstPause) }
-	resendTime := time.Now().Add(burst.ResendDelay)
+	startTime := time.Now()
 	for len(sockets) < burst.MappingCount && shouldSend(len(sockets)) && burst.ReserveMapping() == 0 {
 		socket, err := a.openMapping(burst, target, true)
 		if err != nil {
@@ -128,11 +140,16 @@ func (a *Agent) openMappingsAtOnce(burst Burst, target netip.AddrPort) (sockets 
 		}
 		sockets = append(sockets, socket)
 	}
-	if a.waitWhileConnecting(time.Until(resendTime)) {
-		for index := 0; index < len(sockets) && shouldSend(index); index++ {
-			sockets[index].Send(a.buildCheck(false).Raw, target)
+	resendChecks := func(delay time.Duration, sockets []*stunsocket.Socket) {
+		if a.waitWhileConnecting(delay - time.Since(startTime)) {
+			for index := 0; index < len(sockets) && shouldSend(index); index++ {
+				sockets[index].Send(a.buildCheck(false).Raw, target)
+			}
 		}
 	}
+	lateCount := min(burst.LateResendCount, len(sockets))
+	resendChecks(burst.ResendDelay, sockets[lateCount:])
+	resendChecks(burst.Duration, sockets[:lateCount])
 	return sockets
 }
 
