@@ -23,6 +23,9 @@ const firstClassTimeout = 800 * time.Millisecond
 // addresses at once.
 const addressRetestInterval = 5 * time.Minute
 
+// emptyAnswerRetestInterval limits retests of a relay that often loses STUN responses.
+const emptyAnswerRetestInterval = time.Minute
+
 // maxDirectoryRetestDelay spreads the retests of all relays after one publish, within a client's 60 s window.
 const maxDirectoryRetestDelay = 30 * time.Second
 
@@ -231,10 +234,13 @@ func (r *Relay) checkMappedAddress(answer nat.Descriptor) {
 
 // retestAfterFailure has the prober measure again. The prober decides, so no client can
 // demote the relay by failing on purpose; the rate limit at most doubles the probes' load.
-func (r *Relay) retestAfterFailure() {
+// An answer without candidates is the relay's own evidence of a loss of UDP, and has a separate limit.
+func (r *Relay) retestAfterFailure(offer, answer nat.Descriptor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if (r.natClass == nat.Open || r.natClass == nat.PortRestricted) && r.failureRetests.Allow() {
+	mayHaveWrongClass := !offer.Guesses.IsPaced && (r.natClass == nat.Open || r.natClass == nat.PortRestricted)
+	mayLackUDP := len(answer.Candidates) == 0 && r.natClass != nat.Unknown
+	if (mayHaveWrongClass && r.failureRetests.Allow()) || (mayLackUDP && r.emptyAnswerRetests.Allow()) {
 		r.requestRetest()
 		r.signalSetupFailure()
 	}

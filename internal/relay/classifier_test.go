@@ -1,14 +1,12 @@
 package relay
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestExcludedRelayPollsAgainAfterAMeasurement(t *testing.T) {
@@ -67,16 +65,40 @@ func TestSTUNChecksEndAndContactNoProber(t *testing.T) {
 func TestAnswerWithoutCandidatesStartsARetest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})
-		f.runLocked(func() { f.measuredDescriptor = new(carriertest.NewDescriptor()) })
-		f.relay.checkMappedAddress(carriertest.NewDescriptor())
-		synctest.Wait()
-		f.relay.mutex.Lock()
-		defer f.relay.mutex.Unlock()
-		knownbug.ExpectFailure(t, "second-udp-outage-unnoticed", func() error {
-			if !f.relay.isUDPBlocked {
-				return errors.New("the relay has not noticed the loss of UDP")
+		for range 3 {
+			f.runLocked(func() {
+				f.measuredDescriptor, f.answerDescriptor = new(carriertest.NewDescriptor()), new(carriertest.NewDescriptor())
+			})
+			f.sendOffers(newOffer())
+			if answers := f.getLastPoll().Answers; len(answers) != 1 {
+				t.Fatalf("the last poll has the answers %+v, expected one", answers)
 			}
-			return nil
-		})
+			f.advanceTime(overdueSetupTimeout)
+			f.expectStatus(StateUDPBlocked, 1)
+			f.advanceTime(45 * time.Second)
+			f.runLocked(func() { f.measuredDescriptor = new(carriertest.NewDescriptor(publicAddress)) })
+			f.advanceTime(25 * time.Second)
+			f.expectStatus(StateWaiting, 0)
+		}
 	})
+}
+
+func TestFailingClientsCauseABoundedNumberOfRetests(t *testing.T) {
+	const minuteCount = 10
+	// One retest follows a failure. The others follow empty answers, or an address other than the measured one.
+	for hasCandidates, maxRetestCount := range map[bool]int{false: 1 + minuteCount, true: 1 + 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, Config{})
+			if !hasCandidates {
+				f.runLocked(func() { f.answerDescriptor = new(carriertest.NewDescriptor()) })
+			}
+			for range minuteCount * time.Minute / setupTimeout {
+				f.sendOffers(newOffer())
+				f.advanceTime(setupTimeout)
+			}
+			if retestCount := f.probeOfferCount - 1; retestCount > maxRetestCount {
+				t.Errorf("hasCandidates %t: %d retests, expected at most %d", hasCandidates, retestCount, maxRetestCount)
+			}
+		})
+	}
 }

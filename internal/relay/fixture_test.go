@@ -65,6 +65,8 @@ type fixture struct {
 	measuredDescriptor *nat.Descriptor
 	measurements       []*fakeAnswer
 	probeOfferCount    int
+	// answerDescriptor, if not nil, is the result of each gathering for a client.
+	answerDescriptor *nat.Descriptor
 }
 
 type pollReply struct {
@@ -199,6 +201,8 @@ func (f *fixture) NewAnswer(_ context.Context, offer nat.Descriptor, options Ans
 	answer.ctx, answer.close = context.WithCancel(context.Background())
 	if options.IsMeasurement {
 		f.runLocked(func() { answer.descriptor, f.measurements = f.measuredDescriptor, append(f.measurements, answer) })
+	} else {
+		f.runLocked(func() { answer.descriptor = f.answerDescriptor })
 	}
 	if len(offer.Candidates) > 0 || offer.Guesses.IsPaced { // The prober's offer has none.
 		f.runLocked(func() { f.answers = append(f.answers, answer) })

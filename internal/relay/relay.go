@@ -70,6 +70,7 @@ type Relay struct {
 	isIPv6Only                     atomic.Bool // of the latest answer with a candidate
 	retest                         chan struct{}
 	addressRetests, failureRetests *rate.Limiter
+	emptyAnswerRetests             *rate.Limiter
 	// signalSetupFailure closes setupFailed, at the first match that does not connect.
 	setupFailed        <-chan struct{}
 	signalSetupFailure func()
@@ -119,16 +120,17 @@ func New(config Config) (*Relay, error) {
 		config.OnDemotion = func() {}
 	}
 	r := &Relay{
-		config:         config,
-		bandwidth:      newBandwidthLimiter(config.Limits.BitsPerSecond),
-		guesses:        newGuessState(),
-		retest:         make(chan struct{}, 1),
-		failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
-		addressRetests: rate.NewLimiter(rate.Every(addressRetestInterval), 1),
-		limits:         config.Limits,
-		interruptPoll:  func() {},
-		brokerState:    StateStarting,
-		usage:          config.Usage,
+		config:             config,
+		bandwidth:          newBandwidthLimiter(config.Limits.BitsPerSecond),
+		guesses:            newGuessState(),
+		retest:             make(chan struct{}, 1),
+		failureRetests:     rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
+		addressRetests:     rate.NewLimiter(rate.Every(addressRetestInterval), 1),
+		emptyAnswerRetests: rate.NewLimiter(rate.Every(emptyAnswerRetestInterval), 1),
+		limits:             config.Limits,
+		interruptPoll:      func() {},
+		brokerState:        StateStarting,
+		usage:              config.Usage,
 	}
 	for range MaxCapacity {
 		r.redialLimiters = append(r.redialLimiters, rate.NewLimiter(rate.Every(redialInterval), redialBurst))
