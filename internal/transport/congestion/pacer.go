@@ -10,6 +10,9 @@ import (
 // leaves in one write.
 const minBurstBytes, MaxChunkSize = 1.5 * PacketSize, 16 << 10
 
+// maxPacingDebt bounds how far packets that do not wait for a congestion pacer advance its nextSendTime.
+const maxPacingDebt = time.Second
+
 // Pacer spaces bursts at a rate. The zero value permits a burst at once.
 type Pacer struct {
 	// nextSendTime is when the bytes sent so far will have left at their rate.
@@ -39,5 +42,7 @@ func (p *Pacer) chargePacket(now monotime.Time, packet Departure, rate float64, 
 		credit = max(burst, monotime.ConvertSeconds(MaxChunkSize/rate))
 	}
 	p.Charge(now, packet.Size, rate, credit)
+	// A packet that waited adds less than burst, so it is charged in full at any rate.
+	p.nextSendTime = min(p.nextSendTime, now.Add(max(maxPacingDebt, burst)))
 	p.burst = burst
 }

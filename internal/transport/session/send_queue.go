@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 
+	"pathfrost.org/pathfrost/internal/transport/congestion"
 	"pathfrost.org/pathfrost/internal/transport/container"
 )
 
@@ -16,6 +17,10 @@ const (
 	turnBytes = 8 << 10
 	// maxSparseRun bytes of sparse streams are followed by a bulk frame, against starvation.
 	maxSparseRun = 8 << 10
+	// Classes below classInteractive that wait get 1/minShareDivisor of the bytes of urgent
+	// packets, as one frame after maxUrgentRun bytes.
+	minShareDivisor = 5
+	maxUrgentRun    = minShareDivisor * congestion.PacketSize
 )
 
 // sendClass is the priority of a stream that has something to send. Lower goes first.
@@ -36,6 +41,7 @@ type sendQueue struct {
 	// streamCounts holds the number of valid tickets in each queue.
 	streamCounts   [classCount]int
 	sparseRunBytes int
+	urgentRunBytes int
 }
 
 // sendTicket is a stream's position. It is void once the stream has another.
@@ -90,8 +96,9 @@ func (q *sendQueue) getHead(class sendClass) *streamState {
 
 func (q *sendQueue) hasClass(class sendClass) bool { return q.getHead(class) != nil }
 
-func (q *sendQueue) getFirstClass() sendClass {
-	for class := classInteractive; class < classCount; class++ {
+// getFirstClass returns the first class from highestClass on that has a stream, or classNone.
+func (q *sendQueue) getFirstClass(highestClass sendClass) sendClass {
+	for class := highestClass; class < classCount; class++ {
 		if q.hasClass(class) {
 			return class
 		}
@@ -99,9 +106,14 @@ func (q *sendQueue) getFirstClass() sendClass {
 	return classNone
 }
 
-// getNext returns the stream whose turn it is, among the classes down to lowestClass.
+// getNext returns the stream whose turn it is, among the classes down to lowestClass. After
+// maxUrgentRun bytes a lower class takes a turn of classInteractive, and so its limits: urgent
+// traffic can keep the windows, the pacers and the rate limit closed to all other packets.
 func (q *sendQueue) getNext(lowestClass sendClass) *streamState {
-	class := q.getFirstClass()
+	class := q.getFirstClass(classInteractive)
+	if q.urgentRunBytes >= maxUrgentRun && lowestClass != classNone {
+		class, lowestClass = cmp.Or(q.getFirstClass(classSparse), class), classBulk
+	}
 	if class == classNone || class > lowestClass {
 		return nil
 	}
@@ -109,6 +121,14 @@ func (q *sendQueue) getNext(lowestClass sendClass) *streamState {
 		return cmp.Or(q.getHead(classResend), q.getHead(classBulk), q.getHead(classSparse))
 	}
 	return q.getHead(class)
+}
+
+// chargeUrgentPacket records a packet of size bytes that left under the limits of classInteractive.
+func (q *sendQueue) chargeUrgentPacket(size int) {
+	q.urgentRunBytes = min(q.urgentRunBytes+size, maxUrgentRun)
+	if q.getFirstClass(classSparse) == classNone {
+		q.urgentRunBytes = 0
+	}
 }
 
 // charge records that stream has sent size bytes, and ends its turn if that is used up.
@@ -119,6 +139,9 @@ func (q *sendQueue) charge(stream *streamState, size int) {
 	case classResend, classBulk:
 		q.sparseRunBytes = 0
 	default:
+	}
+	if stream.turn.class > classInteractive {
+		q.urgentRunBytes = max(q.urgentRunBytes-minShareDivisor*size, 0)
 	}
 	stream.turn.usedBytes += size
 	if stream.turn.usedBytes >= turnBytes {
