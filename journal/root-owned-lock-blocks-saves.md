@@ -6,6 +6,6 @@
 
 **Cause.** The lock file was root's, with mode 0600. Unlike the other files, it is never replaced.
 
-**Fix.** Both lock files, which are empty, get mode 0644. The state directory's mode is 0700. A root whose umask is 077 still creates a lock that the user must delete.
+**Fix.** Both lock files, which are empty, get mode 0644. The state directory's mode is 0700. They also [get the directory's owner](root-run-loses-link.md), which covers a umask of 077.
 
 **Test.** `TestOtherUsersCanOpenTheLockFile`.

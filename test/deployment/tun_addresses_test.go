@@ -206,3 +206,33 @@ func newMarkControl(mark int) func(string, string, syscall.RawConn) error {
 		})
 	}
 }
+
+// dhcpcd renews its lease through a raw UDP socket, and receives the reply at the interface's address.
+func TestTUNLetsARawSocketRenewADHCPLease(t *testing.T) {
+	t.Parallel()
+	const serverIP, clientAddress = "192.168.77.1", "192.168.77.2:68"
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	user, neighbour := s.addLinkLocalHosts(t, "user")
+	user.runScript(t, "ip address add 192.168.77.2/24 dev lan0")
+	neighbour.runScript(t, "ip address add "+serverIP+"/24 dev lan0")
+	user.startTUN(t, s.readLink(t))
+	server, receiver := neighbour.listenUDP(t, ":67"), user.listenUDP(t, clientAddress)
+	deadline := time.Now().Add(waitTimeout)
+	require.NoError(t, errors.Join(server.SetDeadline(deadline), receiver.SetDeadline(deadline)))
+	sender, err := user.ListenPacket("ip4:17", "0.0.0.0")
+	require.NoError(t, err)
+	defer sender.Close()
+	_, err = sender.WriteTo([]byte{0, 68, 0, 67, 0, 9, 0, 0, 'x'}, &net.IPAddr{IP: net.ParseIP(serverIP)})
+	require.NoError(t, err)
+	buffer := make([]byte, 100)
+	_, source, err := server.ReadFrom(buffer)
+	require.NoError(t, err)
+	if source.String() != clientAddress {
+		t.Fatalf("the request's source is %v, expected %s", source, clientAddress)
+	}
+	_, err = server.WriteTo([]byte("reply"), source)
+	require.NoError(t, err)
+	_, _, err = receiver.ReadFrom(buffer)
+	require.NoError(t, err)
+}

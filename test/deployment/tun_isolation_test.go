@@ -438,6 +438,28 @@ func TestBoundSocketSendsNothingAfterResetTUN(t *testing.T) {
 	runSubtests(t, subtests)
 }
 
+func TestUnprivilegedResetTUNDisablesNoSocket(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	user := s.addHost(t, network.HostConfig{Name: "user", Routers: []network.RouterType{network.PortRestricted}, IPv6: true})
+	client := user.startTUN(t, s.readLink(t))
+	var descriptor int
+	require.NoError(t, user.Do(func() (err error) {
+		descriptor, err = unix.Socket(unix.AF_INET6, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+		return err
+	}))
+	defer unix.Close(descriptor)
+	require.NoError(t, unix.Connect(descriptor, &unix.SockaddrInet6{Addr: netip.MustParseAddr("2001:db8:ffff::1").As16(), Port: 443}))
+	client.Signal(syscall.SIGKILL)
+	user.waitForSuccess(t, "! ip link show pathfrost0")
+	user.runScript(t, mountOwnRun+"! setpriv --bounding-set -net_admin --inh-caps -net_admin pathfrost reset-tun")
+	user.runScript(t, mountOwnRun+"pathfrost reset-tun")
+
+	_, _ = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ERROR) // This clears the error of the abort.
+	require.NoError(t, unix.Sendto(descriptor, []byte("datagram"), 0, &unix.SockaddrInet6{Addr: netip.IPv6Loopback().As16(), Port: 443}))
+}
+
 func TestStopKeepsAnIPv4FlowOffTheHostsAddress(t *testing.T) {
 	t.Parallel()
 	s, _ := startServiceWithRelay(t)

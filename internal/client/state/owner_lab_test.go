@@ -23,7 +23,7 @@ func TestFilesThatRootSavesBelongToTheOwnerOfTheirDirectory(t *testing.T) {
 		t.Fatalf("%d links are saved, expected 2", len(links))
 	}
 	require.NoError(t, filepath.Walk(homeDirectory, func(path string, info fs.FileInfo, err error) error {
-		if err != nil || info.Name() == lockFileName {
+		if err != nil {
 			return err
 		}
 		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != userID || owner.Gid != groupID {
@@ -31,4 +31,18 @@ func TestFilesThatRootSavesBelongToTheOwnerOfTheirDirectory(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// SystemCallFilter=~@privileged kills a process that calls fchown. A call would change the file's group.
+func TestRootDoesNotChangeOwnersInItsOwnDirectory(t *testing.T) {
+	const groupID = 2345
+	stateDirectory := t.TempDir()
+	require.NoError(t, os.Chown(stateDirectory, 0, groupID))
+	require.NoError(t, os.Chmod(stateDirectory, 0o700)) // Clears an inherited set-group-ID bit.
+	openState(t, stateDirectory, formatLink(1, 1, "https://first"))
+	info, err := os.Stat(filepath.Join(stateDirectory, linkFileName))
+	require.NoError(t, err)
+	if info.Sys().(*syscall.Stat_t).Gid == groupID {
+		t.Errorf("%s has the directory's group %d, expected the process's group", linkFileName, groupID)
+	}
 }

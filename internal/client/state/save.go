@@ -116,7 +116,11 @@ func (s *State) writeChanges() error {
 
 // NewLock returns a lock whose empty file every user can open, so that one which root creates
 // does not lock the state directory's owner out. The directory's mode keeps other users away.
-func NewLock(path string) *flock.Flock { return flock.New(path, flock.SetPermissions(0o644)) }
+func NewLock(path string) *flock.Flock {
+	const mode = 0o644
+	_ = atomicfile.CreateLockFile(path, mode) // It may exist, and locking reports any other error.
+	return flock.New(path, flock.SetPermissions(mode))
+}
 
 // runLocked runs update while no other process or State changes links or directories.
 func (f files) runLocked(update func() error) error {
@@ -125,8 +129,8 @@ func (f files) runLocked(update func() error) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	lock := NewLock(filepath.Join(f.path, lockFileName))
 	err := atomicfile.MakeStateDirectory(f.path)
+	lock := NewLock(filepath.Join(f.path, lockFileName))
 	if err == nil {
 		_, err = lock.TryLockContext(ctx, lockPollInterval)
 	}

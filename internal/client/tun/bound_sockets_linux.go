@@ -39,7 +39,8 @@ func disableBoundSockets() (areAllDisabled bool) {
 	source, disabledInodes := netip.MustParsePrefix(deviceIPv6).Addr(), map[uint32]bool{}
 	for range maxDisableAttempts {
 		inodes, err := listSocketInodes(unix.IPPROTO_UDP, source)
-		if err != nil {
+		// If another client has started meanwhile, inodes includes the sockets that use its device.
+		if err != nil || hasDevice() {
 			return false
 		}
 		inodes = slices.DeleteFunc(inodes, func(inode uint32) bool { return disabledInodes[inode] })

@@ -88,14 +88,24 @@ func explainBlock(cause error) error {
 	return fmt.Errorf("tun: %w; traffic stays blocked until the client runs again, or `pathfrost reset-tun` does", cause)
 }
 
+func hasDevice() bool {
+	_, err := net.InterfaceByName(deviceName)
+	return err == nil
+}
+
 // ResetHost undoes what ServeHost has left behind, which opens the network.
 func ResetHost() error {
-	if _, err := net.InterfaceByName(deviceName); err == nil {
+	if hasDevice() {
 		return fmt.Errorf("a client is using %s: stop it first, with Ctrl-C if it has a terminal", deviceName)
+	}
+	// Without CAP_NET_ADMIN, only disableBoundSockets would take effect, also on sockets that are connected but not bound.
+	blockError := blockDeviceSource()
+	if errors.Is(blockError, unix.EPERM) {
+		return fmt.Errorf("opening the network needs root: %w", blockError)
 	}
 	// An aborted IPv6 socket sends a reset even without its address, so a rule must still block that.
 	// The firewall may be missing, and sockets can take the address until removeRouting.
-	return errors.Join(abortDeviceSockets(), blockDeviceSource(), removeRouting(), abortDeviceSockets(), removeXFRMPolicies(), removeLastRules())
+	return errors.Join(abortDeviceSockets(), blockError, removeRouting(), abortDeviceSockets(), removeXFRMPolicies(), removeLastRules())
 }
 
 // removeLastRules removes the firewall and the rule of blockDeviceSource. If a socket can still send from
@@ -106,6 +116,8 @@ func removeLastRules() error {
 		return removeFirewall()
 	case disableBoundSockets():
 		return errors.Join(removeRule(newSourceRule()), removeXFRMPolicies(), removeFirewall())
+	case hasDevice():
+		return fmt.Errorf("another client has started to use %s", deviceName)
 	default:
 		return installSourceFirewall()
 	}

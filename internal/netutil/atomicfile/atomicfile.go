@@ -35,6 +35,16 @@ func MakeStateDirectory(path string) error {
 	return nil
 }
 
+// CreateLockFile creates an empty file, with an owner as in WriteState. It fails if path exists.
+func CreateLockFile(path string, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	inheritOwner(file)
+	return file.Close()
+}
+
 // replaceFile calls prepare with the temporary file.
 func replaceFile(path string, content []byte, prepare func(*os.File)) error {
 	parent, prefix := filepath.Dir(path), "."+filepath.Base(path)+"."

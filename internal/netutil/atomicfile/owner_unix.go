@@ -14,8 +14,10 @@ func inheritOwner(file *os.File) {
 		return
 	}
 	if info, err := os.Stat(filepath.Dir(file.Name())); err == nil {
-		parent := info.Sys().(*syscall.Stat_t)
-		_ = file.Chown(int(parent.Uid), int(parent.Gid)) // Some file systems have no owners.
+		// A service's system call filter can kill the process at fchown, which root's own directory does not need.
+		if parent := info.Sys().(*syscall.Stat_t); parent.Uid != 0 {
+			_ = file.Chown(int(parent.Uid), int(parent.Gid)) // Some file systems have no owners.
+		}
 	}
 }
 

@@ -42,6 +42,13 @@ func TestFirefoxHasNoCrashReporterAndKeepsItsProfile(t *testing.T) {
 	}
 }
 
+func TestFirefoxDownloadLockIsSticky(t *testing.T) {
+	const expected = `MOZ_DEFAULT_PREFS=pref("browser.download.folderList", 2, locked, sticky);`
+	if !slices.Contains(runFakeBrowser(t, Firefox, t.TempDir()), expected) {
+		t.Errorf("the browser did not get %q", expected)
+	}
+}
+
 func TestChromiumProfileIsForcedPrivateAndKeepsItsPreferences(t *testing.T) {
 	const kept = `"kept":{"time":13400000000000000001}`
 	for _, existing := range []string{"{" + kept + `,"incognito":{"mode_availability":[0]}}`, "null", "damaged"} {

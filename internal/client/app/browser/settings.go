@@ -17,7 +17,8 @@ func listEnvironmentVariables(profileDirectory string, proxy netip.AddrPort) []s
 		"MOZ_CRASHREPORTER_DISABLE=1",
 		// Locking this preference, which user.js cannot do, disables the download directory in Firefox's settings.
 		// browser.download.dir stays unlocked, because a Firefox with another profile can inherit this variable.
-		`MOZ_DEFAULT_PREFS=pref("browser.download.folderList", 2, locked);`,
+		// Without sticky, that Firefox would delete its user's value of 2 from prefs.js, as equal to the default.
+		`MOZ_DEFAULT_PREFS=pref("browser.download.folderList", 2, locked, sticky);`,
 		"BREAKPAD_DUMP_LOCATION=" + filepath.Join(profileDirectory, crashDirectoryName),
 		"XDG_CACHE_HOME=" + filepath.Join(profileDirectory, cacheDirectoryName),
 		"no_proxy=", "NO_PROXY=",

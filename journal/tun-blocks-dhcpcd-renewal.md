@@ -1,0 +1,13 @@
+# With `--tun`, dhcpcd could not renew its lease
+
+**Found by** an independent tester of [the fix for the device's address](tun-device-address-as-source.md), which caused it.
+
+**Symptom.** None of dhcpcd's renewals reached the server. Before that fix they did, but from the device's address.
+
+**Cause.** A raw socket's route lookup has no ports, so it misses the rule for DHCP and selects the device's address.
+
+**Fix.** The firewall gives such a request the interface's address.
+
+**Cost.** `--tun` needs nftables' `masquerade`.
+
+**Test.** `TestTUNLetsARawSocketRenewADHCPLease` (tag `lab`).
