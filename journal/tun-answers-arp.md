@@ -14,4 +14,7 @@ If nft refuses that table, the client starts without it. While the firewall is m
 
 **Cost.** With `arp_ignore`, no interface answers ARP for another interface's address. The `reset-tun` of 0.3.0 does not remove the new settings.
 
-**Test.** `TestTUNKeepsItsAddressesOffTheLink`.
+**Faults of the first fix,** which its tester found. A host whose address is on another interface than its link could not connect, so there only the firewall drops the replies.
+With a read-only `/proc/sys`, `reset-tun` failed to restore a value that had never been set.
+
+**Test.** `TestTUNKeepsItsAddressesOffTheLink`, `TestTUNAnswersARPForTheSourceOfAnUnnumberedRoute`, `TestResetTUNSucceedsAfterAStartWithReadOnlySysctls`.

@@ -236,3 +236,27 @@ func TestTUNLetsARawSocketRenewADHCPLease(t *testing.T) {
 	_, _, err = receiver.ReadFrom(buffer)
 	require.NoError(t, err)
 }
+
+func TestTUNAnswersARPForTheSourceOfAnUnnumberedRoute(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	user, neighbour := s.addLinkLocalHosts(t, "user")
+	user.runScript(t, "ip address add 192.168.77.2/32 dev lo; ip route add 192.168.77.0/24 dev lan0 src 192.168.77.2")
+	neighbour.runScript(t, "ip address add 192.168.77.1/24 dev lan0; nft add rule netdev test received arp daddr ip 192.168.77.1 counter")
+	user.startTUN(t, s.readLink(t))
+	socket := neighbour.listenUDP(t, "192.168.77.1:0")
+	require.WaitUntil(t, waitTimeout, "the ARP request has a reply", func() bool {
+		_, err := socket.WriteTo([]byte("datagram"), &net.UDPAddr{IP: net.ParseIP("192.168.77.2"), Port: 9})
+		require.NoError(t, err)
+		return neighbour.hasARPReply(t, "192.168.77.1")
+	})
+}
+
+func TestResetTUNSucceedsAfterAStartWithReadOnlySysctls(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	user, _ := s.addLinkLocalHosts(t, "user")
+	user.runScript(t, mountOwnRun+"mount --bind -o ro /proc/sys /proc/sys && ! pathfrost client --tun "+s.readLink(t)+" && pathfrost reset-tun")
+}

@@ -3,6 +3,9 @@ package tun
 import (
 	"errors"
 	"os"
+	"slices"
+
+	"github.com/vishvananda/netlink"
 )
 
 const (
@@ -17,8 +20,23 @@ const (
 
 // ensureSysctls tolerates a failure to set arpIgnoreSysctl, since the firewall drops the same replies.
 func ensureSysctls() error {
-	_ = enableSysctl(arpIgnoreSysctl)
+	if hasUnnumberedRoute() {
+		_ = restoreSysctl(arpIgnoreSysctl)
+	} else {
+		_ = enableSysctl(arpIgnoreSysctl)
+	}
 	return enableSysctl(validMarkSysctl)
+}
+
+// hasUnnumberedRoute reports whether a route's source address belongs to another interface. Its router then needs ARP replies for that address.
+func hasUnnumberedRoute() bool {
+	routes, routeError := netlink.RouteList(nil, netlink.FAMILY_V4)
+	addresses, addressError := netlink.AddrList(nil, netlink.FAMILY_V4)
+	return routeError == nil && addressError == nil && slices.ContainsFunc(routes, func(route netlink.Route) bool {
+		return route.Src != nil && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool {
+			return address.LinkIndex == route.LinkIndex && address.IP.Equal(route.Src)
+		})
+	})
 }
 
 func enableSysctl(name string) error {
@@ -28,15 +46,20 @@ func enableSysctl(name string) error {
 	if err := os.WriteFile(sysctlRecordPrefix+name, nil, 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(sysctlDirectory+name, []byte("1"), 0)
+	if err := os.WriteFile(sysctlDirectory+name, []byte("1"), 0); err != nil {
+		return errors.Join(err, os.Remove(sysctlRecordPrefix+name))
+	}
+	return nil
 }
 
 // restoreSysctls undoes ensureSysctls.
-func restoreSysctls() (err error) {
-	for _, name := range []string{validMarkSysctl, arpIgnoreSysctl} {
-		if os.Remove(sysctlRecordPrefix+name) == nil {
-			err = errors.Join(err, os.WriteFile(sysctlDirectory+name, []byte("0"), 0))
-		}
+func restoreSysctls() error {
+	return errors.Join(restoreSysctl(validMarkSysctl), restoreSysctl(arpIgnoreSysctl))
+}
+
+func restoreSysctl(name string) (err error) {
+	if os.Remove(sysctlRecordPrefix+name) == nil {
+		err = os.WriteFile(sysctlDirectory+name, []byte("0"), 0)
 	}
 	return err
 }
