@@ -175,7 +175,7 @@ func TestCheckWarnsOfRemovedSettingsAndEditsThatNeedAHost(t *testing.T) {
 	require.NoError(t, err)
 	d.Spec.Settings["bridge"] = deployment.Settings{"deny_list_file": "deny.txt"}
 	_, err = c.checkPublication()
-	if getVerdict(err) != "warn" || !strings.Contains(err.Error(), "allow_destinations") || !strings.Contains(err.Error(), "deny_list_file") {
+	if getVerdict(err) != "warn" || !strings.Contains(err.Error(), "change allow_destinations") || !strings.Contains(err.Error(), "deny_list_file") {
 		t.Errorf("error is %v, expected a warning that names both settings", err)
 	}
 }
