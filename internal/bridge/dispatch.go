@@ -77,6 +77,10 @@ func (r *channelRoute) setOwner(owner forward.Receiver) {
 // parsed form. It does not block, since the caller serves other channels too.
 func (r *channelRoute) findOwner(signal []byte, header path.Header) {
 	n := r.node
+	if n.member.IsRevoked() {
+		r.refuseWithReason(path.StatusOwnerUnreachable, refusalRevoked)
+		return
+	}
 	self := path.GetNodeID(n.publicKey)
 	if header.Kind == path.KindHello {
 		r.output = newSessionOutput{r.output}

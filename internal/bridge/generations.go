@@ -120,6 +120,7 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 		if view := n.member.View(); view.Directory.Version > report.ManifestVersion {
 			directive.Manifest = view.Signed
 		}
+		directive.RevocationProof = n.member.GetRevocationProof()
 		n.updateOldGenerations(func() {
 			directive.OtherUsage, directive.Reclaims = old.sumUsage(state).Add(n.getOwnUsage()), state.reclaims
 			state.usage, state.reclaimable, state.reclaims = report.Usage, report.Reclaimable, nil
@@ -183,6 +184,9 @@ func (n *node) applyDirective(ctx context.Context, directive generation.Directiv
 		if err := n.member.Update(directive.Manifest); err != nil {
 			n.logger.Warn("manifest from the newest process was not stored", "error", err)
 		}
+	}
+	if directive.RevocationProof != nil {
+		n.member.AddRevocationProof(directive.RevocationProof)
 	}
 	if shared := new(DefaultConfig().SharedSettings); json.Unmarshal(directive.Settings, shared) == nil {
 		select {

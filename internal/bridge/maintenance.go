@@ -59,6 +59,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			m.controller.AddLinkSample(now, hops)
 		}
 		if isDue {
+			n.enforceRevocation()
 			m.hops.chooseHops(now, now.Sub(intervalStart), n.carriers.listCarriers())
 			m.controller.AddNodeSample(now, n.isStarved(totalDelay/time.Duration(probeCount)), n.maintainSessions(now))
 			intervalStart, probeCount, totalDelay = now, 0, 0

@@ -26,6 +26,7 @@ const (
 	refusalHandshake        refusal = "handshake" // abandoned, replayed or not authentic
 	refusalUnknownSession   refusal = "unknown_session"
 	refusalPathLimit        refusal = "path_limit"
+	refusalRevoked          refusal = "revoked"
 )
 
 func getRefusal(status path.Status) refusal {

@@ -95,7 +95,7 @@ func (n *node) acceptGenerationChannel(channel *forward.Channel, header forward.
 // 2% short of max_sessions, which leaves room for the handshakes in progress.
 func (n *node) getAdmissionStatus() path.Status {
 	switch {
-	case n.drainDeadline.Load() != nil, !n.settings.Load().AcceptSessions:
+	case n.drainDeadline.Load() != nil, !n.settings.Load().AcceptSessions, n.member.IsRevoked():
 		return path.StatusDraining
 	case n.sessions.countSessions() >= n.config.MaxSessions-n.config.MaxSessions/50, n.capacity.getUsedPercent() >= newSessionThreshold, n.bufferBudget.IsShort():
 		return path.StatusOverloaded

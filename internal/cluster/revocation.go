@@ -77,6 +77,24 @@ func (m *Member) getRevocation() *MemberList {
 	return nil
 }
 
+// IsRevoked reports whether this node has a proof of its revocation. A newer manifest that lists it undoes that.
+func (m *Member) IsRevoked() bool { return m.getRevocation() != nil }
+
+// GetRevocationProof returns the signed member list that revokes this node, or nil.
+func (m *Member) GetRevocationProof() []byte {
+	if list := m.getRevocation(); list != nil {
+		return list.signed
+	}
+	return nil
+}
+
+// AddRevocationProof takes the GetRevocationProof of another process. It ignores signed unless that revokes this node.
+func (m *Member) AddRevocationProof(signed []byte) {
+	if list := parseMemberList(m.identity.RootKey[:], signed); list != nil {
+		m.recordRevocation(list)
+	}
+}
+
 // CheckMembership returns an error while this node must serve no client: it is revoked, or an
 // outdated copy of the operator directory may have added it. It takes no lock.
 func (m *Member) CheckMembership() error { return cmp.Or(m.checkRejection(), m.checkJoin()) }

@@ -56,6 +56,8 @@ type Directive struct {
 	OtherUsage Usage
 	// Manifest is set if it is newer than the Report's.
 	Manifest []byte `json:",omitempty"`
+	// RevocationProof is set while the node is revoked.
+	RevocationProof []byte `json:",omitempty"`
 	// Settings, in the first Directive of a link, holds the sender's bridge.SharedSettings.
 	Settings json.RawMessage `json:",omitempty"`
 	// DrainDeadline is set once the whole node stops.

@@ -1,0 +1,111 @@
+//go:build unix
+
+package bridge
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+// revokedSequence follows that of a test cluster's first manifest.
+const revokedSequence = 2
+
+// revokeBridge gives only that node the proof, as a peer would.
+func (c *testCluster) revokeBridge(name string) {
+	var keyHashes []byte
+	for _, node := range c.Manifest.Nodes {
+		if hash := cluster.HashKey(node.PublicKey); node.Name != name {
+			keyHashes = append(keyHashes, hash[:]...)
+		}
+	}
+	c.nodes[name].member.AddRevocationProof(c.Signer.Sign("pathfrost member list v1\x00", revokedSequence, keyHashes))
+}
+
+// signManifest returns a manifest with every node that is newer than the revocation.
+func (c *testCluster) signManifest(history cluster.History) []byte {
+	signed, err := cluster.SignManifest(c.Signer, revokedSequence+1, *c.Manifest.Directory, c.Manifest.Nodes, c.Secrets, history)
+	require.NoError(c.t, err)
+	return signed
+}
+
+func (c *testClient) waitForNoPath() {
+	c.cluster.t.Helper()
+	require.WaitUntil(c.cluster.t, waitTimeout, "the client has no path", func() bool { return len(c.Stats().Paths) == 0 })
+}
+
+func TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted(t *testing.T) {
+	c := startUpgradableCluster(t, 1, nil)
+	oldClient, oldStream := c.startChat("bridge-1")
+	old := c.upgradeNode("bridge-1")
+	newClient, newStream := c.startChat("bridge-1")
+	newest := c.nodes["bridge-1"]
+	c.revokeBridge("bridge-1")
+	oldClient.waitForNoPath()
+	newClient.waitForNoPath()
+	require.WaitUntil(t, waitTimeout, "no carrier is left", func() bool { return old.carriers.countCarriers()+newest.carriers.countCarriers() == 0 })
+	if hop, err := bridgetest.DialCarrier(t.Context(), newest.url, nil, c.issueToken()); err == nil {
+		_ = hop.Close()
+		t.Fatal("the revoked bridge accepted a WebSocket")
+	}
+
+	require.NoError(t, newest.member.Update(c.signManifest(cluster.History{})))
+	require.WaitUntil(t, waitTimeout, "the old generation is readmitted", func() bool { return !old.member.IsRevoked() })
+	oldClient.addPath("bridge-1")
+	newClient.addPath("bridge-1")
+	startEcho(t, oldStream, 1000)()
+	startEcho(t, newStream, 1000)()
+}
+
+func TestRevokedBridgeClosesCarriersWithoutTheEndSignal(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	hop := c.dialHop("bridge-1", c.issueToken())
+	c.waitForMetrics(c.nodes["bridge-1"], "bridge_carriers 1")
+	c.revokeBridge("bridge-1")
+	c.waitForMetrics(c.nodes["bridge-1"], "bridge_carriers 0")
+	for datagrams, err := hop.ReadDatagrams(); err == nil; datagrams, err = hop.ReadDatagrams() {
+		if _, signals := carrier.ExtractHopSignals(datagrams); signals&carrier.SignalEnd != 0 {
+			t.Fatal("the relay got SignalEnd, expected only a close")
+		}
+	}
+}
+
+func TestLaggingBridgeServesButReachesNoRevokedOwner(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	forwarded := c.newClient()
+	forwarded.addPath("bridge-2", "bridge-2")
+	_, localStream := c.startChat("bridge-2")
+	spare := c.dialCarrier("bridge-2")
+	c.revokeBridge("bridge-1")
+	// This list is newer than the manifest of bridge-2, and contains it.
+	c.nodes["bridge-2"].member.AddRevocationProof(c.nodes["bridge-1"].member.GetRevocationProof())
+	forwarded.waitForNoPath()
+	if _, err := forwarded.connect(spare); err == nil {
+		t.Error("the revoked owner accepted a forwarded path")
+	}
+	c.nodes["bridge-2"].enforceRevocation()
+	startEcho(t, localStream, 1000)()
+}
+
+func TestBridgeThatNoMemberHasAdmittedServes(t *testing.T) {
+	c := newCluster(t, 1)
+	added := c.Nodes["bridge-1"]
+	signed := c.signManifest(cluster.History{Precondition: &cluster.Precondition{MemberKeys: []cluster.Key{cluster.HashKey(c.Nodes["broker-1"].PublicKey)}}})
+	require.NoError(t, os.WriteFile(filepath.Join(added.StateDirectory, cluster.ManifestFileName), signed, 0o600))
+	var err error
+	added.Member, err = cluster.OpenOffline(added.StateDirectory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	started := c.startNode("bridge-1")
+	_, stream := c.startChat("bridge-1")
+	started.enforceRevocation()
+	startEcho(t, stream, 1000)()
+	if added.Member.CheckMembership() == nil {
+		t.Error("CheckMembership is nil, expected a node that waits for its admission")
+	}
+}
