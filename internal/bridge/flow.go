@@ -32,7 +32,7 @@ func (s *ownedSession) serveFlow(stream *session.Stream) {
 		AllowNewPeer: func() bool { return s.dialLimiter.allowImmediately(1) },
 		AllowUpload: func(size int) bool {
 			limiter := s.uploadLimiter.Load()
-			return limiter == nil || limiter.allowImmediately(size)
+			return limiter == nil || limiter.allowDatagram(size)
 		},
 	})
 	if !errors.Is(err, io.EOF) {

@@ -15,6 +15,8 @@ const (
 	// Writes of up to maxMessageSize go before uploads, within 1/messageRateDivisor of the upload limit.
 	maxMessageSize     = 4 << 10
 	messageRateDivisor = 4
+	// While uploads wait, datagrams and messages together leave them 1/minUploadShareDivisor of the upload limit.
+	minUploadShareDivisor = 5
 )
 
 // sharedLimiter is one rate for streams, which wait for it, and datagrams, which cannot. Waiting
@@ -46,11 +48,24 @@ func newUploadLimiter(bytesPerSecond float64) *uploadLimiter {
 	return &uploadLimiter{newSharedLimiter(limit, burst), rate.NewLimiter(limit/messageRateDivisor, uploadChunkSize)}
 }
 
+// addUploadShare returns the cost in the datagrams' bucket of size bytes that pass waiting uploads.
+func addUploadShare(size int) int { return size + size/(minUploadShareDivisor-1) }
+
+// allowDatagram is allowImmediately for size bytes, at a rate that lets the streams' bucket repay its debt.
+func (l *uploadLimiter) allowDatagram(size int) bool {
+	now, cost := time.Now(), size
+	if l.TokensAt(now) < 0 {
+		cost = addUploadShare(size)
+	}
+	return l.datagrams.AllowN(now, cost) && l.ReserveN(now, size).OK()
+}
+
 // reserveWrite charges size bytes to the streams' bucket, and returns how long their write must wait.
 func (l *uploadLimiter) reserveWrite(size int) time.Duration {
 	now := time.Now()
 	delay := l.ReserveN(now, size).DelayFrom(now)
 	if delay > 0 && size <= maxMessageSize && l.messages.AllowN(now, size) {
+		l.datagrams.ReserveN(now, addUploadShare(size))
 		return 0
 	}
 	return delay

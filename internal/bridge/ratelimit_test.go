@@ -78,3 +78,24 @@ func TestMessagesNeitherExceedTheUploadLimitNorStarveUploads(t *testing.T) {
 		}
 	})
 }
+
+func TestDatagramsAtTheUploadLimitLeaveNoDebt(t *testing.T) {
+	for _, writeSize := range []int{1000, uploadChunkSize} {
+		faketime.RunTest(t, func(t *testing.T) {
+			const bytesPerMinute = 60 * 125_000
+			limiter := newUploadLimiter(bytesPerMinute / 60)
+			waitForTotal, datagramBytes := startWriters(limiter, 8, writeSize, time.Minute), 0
+			for range time.Minute / (5 * time.Millisecond) {
+				time.Sleep(5 * time.Millisecond)
+				if limiter.allowDatagram(1000) {
+					datagramBytes += 1000
+				}
+			}
+			delay := limiter.reserveWrite(uploadChunkSize)
+			if totalBytes := datagramBytes + waitForTotal(); totalBytes > bytesPerMinute*1.1 || datagramBytes < bytesPerMinute/2 || delay > 6*time.Second {
+				t.Errorf("writeSize %d: %d bytes passed, %d of them in datagrams, and the next write waits %v; expected at most 110%% of %d, at least 50%% and at most 6 s",
+					writeSize, totalBytes, datagramBytes, delay, bytesPerMinute)
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# UDP at `session_max_mbit` exceeded the limit and left uploads in debt
+
+**Found by** an independent tester of [the fix for small writes](upload-limit-delays-messages.md), which made an older fault worse.
+
+**Symptom.** Beside UDP at the full rate, a session sent 1.22 times its limit. After four minutes of that, an upload of 30 kB waited 52 s.
+
+**Cause.** Datagrams passed at the full rate and small writes at a further quarter. Both were charged to the streams' bucket, whose debt grew without a bound.
+
+**Fix.** While that bucket is in debt, datagrams and small writes together get four fifths of the rate. The session then sent 1.00 times its limit and the upload took 0.1 s, in one run.
+
+**Cost.** A call that needs over four fifths of the limit loses datagrams beside an upload.
+
+**Test.** `TestDatagramsAtTheUploadLimitLeaveNoDebt`.
