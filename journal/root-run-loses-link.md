@@ -12,6 +12,7 @@ While `link.txt` exists and cannot be read, no link is changed, and the error na
 **Cost.** A user whose `link.txt` already belongs to root must change its owner before another link can be saved.
 
 **Faults of the first fix,** which its tester found. A system call filter killed root at a needless `fchown` in its own directory. With umask 077 the locks still belonged to root.
-Syncing the hint about STUN servers delayed an offer, so that file is only replaced.
+Syncing the hint about STUN servers delayed an offer, so that file is replaced without a sync. That deleted the FIFO with which
+`TestStalledStateFileDelaysOneGathering` stalled the write, so the test now blocks the write itself.
 
 **Test.** `TestFilesThatRootSavesBelongToTheOwnerOfTheirDirectory` (tag `lab`), `TestUnreadableDefaultLinkIsReportedAndNotReplaced`.

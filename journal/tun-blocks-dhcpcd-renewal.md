@@ -6,8 +6,9 @@
 
 **Cause.** A raw socket's route lookup has no ports, so it misses the rule for DHCP and selects the device's address.
 
-**Fix.** The firewall gives such a request the interface's address.
+**Fix.** The firewall gives such a request the interface's address, and keeps that address on the reply.
+Leaving replies untracked did the latter too, but a host's own stateful firewall then dropped them.
 
 **Cost.** `--tun` needs nftables' `masquerade`.
 
-**Test.** `TestTUNLetsARawSocketRenewADHCPLease` (tag `lab`).
+**Test.** `TestTUNLetsARawSocketRenewADHCPLease`, `TestTUNLetsADHCPReplyPassAStatefulFirewall` (tag `lab`).

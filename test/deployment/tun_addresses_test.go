@@ -241,16 +241,26 @@ func TestTUNAnswersARPForTheSourceOfAnUnnumberedRoute(t *testing.T) {
 	t.Parallel()
 	s := newService(t, 1, 1)
 	s.runInit(t)
-	user, neighbour := s.addLinkLocalHosts(t, "user")
-	user.runScript(t, "ip address add 192.168.77.2/32 dev lo; ip route add 192.168.77.0/24 dev lan0 src 192.168.77.2")
-	neighbour.runScript(t, "ip address add 192.168.77.1/24 dev lan0; nft add rule netdev test received arp daddr ip 192.168.77.1 counter")
-	user.startTUN(t, s.readLink(t))
-	socket := neighbour.listenUDP(t, "192.168.77.1:0")
-	require.WaitUntil(t, waitTimeout, "the ARP request has a reply", func() bool {
-		_, err := socket.WriteTo([]byte("datagram"), &net.UDPAddr{IP: net.ParseIP("192.168.77.2"), Port: 9})
-		require.NoError(t, err)
-		return neighbour.hasARPReply(t, "192.168.77.1")
-	})
+	subtests := map[string]func(*testing.T){}
+	for name, routeScript := range map[string]string{
+		"source":    "ip route add 192.168.77.0/24 dev lan0 src 192.168.77.2",
+		"table":     "ip route add 192.168.77.0/24 dev lan0 src 192.168.77.2 table 7",
+		"no-source": "ip -4 address flush dev lan0; ip route add 192.168.77.0/24 dev lan0; ip route replace default via 192.168.77.1",
+	} {
+		subtests[name] = func(t *testing.T) {
+			user, neighbour := s.addLinkLocalHosts(t, name)
+			user.runScript(t, "ip address add 192.168.77.2/32 dev lo; "+routeScript)
+			neighbour.runScript(t, "ip address add 192.168.77.1/24 dev lan0; nft add rule netdev test received arp daddr ip 192.168.77.1 counter")
+			user.startTUN(t, s.readLink(t))
+			socket := neighbour.listenUDP(t, "192.168.77.1:0")
+			require.WaitUntil(t, waitTimeout, "the ARP request has a reply", func() bool {
+				_, err := socket.WriteTo([]byte("datagram"), &net.UDPAddr{IP: net.ParseIP("192.168.77.2"), Port: 9})
+				require.NoError(t, err)
+				return neighbour.hasARPReply(t, "192.168.77.1")
+			})
+		}
+	}
+	runSubtests(t, subtests)
 }
 
 func TestResetTUNSucceedsAfterAStartWithReadOnlySysctls(t *testing.T) {
@@ -259,4 +269,30 @@ func TestResetTUNSucceedsAfterAStartWithReadOnlySysctls(t *testing.T) {
 	s.runInit(t)
 	user, _ := s.addLinkLocalHosts(t, "user")
 	user.runScript(t, mountOwnRun+"mount --bind -o ro /proc/sys /proc/sys && ! pathfrost client --tun "+s.readLink(t)+" && pathfrost reset-tun")
+}
+
+// systemd-networkd renews through a UDP socket, and a host's firewall may accept the reply only by its tracking state.
+func TestTUNLetsADHCPReplyPassAStatefulFirewall(t *testing.T) {
+	t.Parallel()
+	const serverIP = "192.168.77.1"
+	s := newService(t, 1, 1)
+	s.runInit(t)
+	user, neighbour := s.addLinkLocalHosts(t, "user")
+	user.runScript(t, `ip address add 192.168.77.2/24 dev lan0 && nft 'add table ip host
+		add chain ip host input { type filter hook input priority 10; }
+		add rule ip host input udp dport 68 ct state != established drop'`)
+	neighbour.runScript(t, "ip address add "+serverIP+"/24 dev lan0")
+	user.startTUN(t, s.readLink(t))
+	server, client := neighbour.listenUDP(t, ":67"), user.listenUDP(t, "192.168.77.2:68")
+	deadline := time.Now().Add(waitTimeout)
+	require.NoError(t, errors.Join(server.SetDeadline(deadline), client.SetDeadline(deadline)))
+	_, err := client.WriteTo([]byte("request"), &net.UDPAddr{IP: net.ParseIP(serverIP), Port: 67})
+	require.NoError(t, err)
+	buffer := make([]byte, 100)
+	_, source, err := server.ReadFrom(buffer)
+	require.NoError(t, err)
+	_, err = server.WriteTo([]byte("reply"), source)
+	require.NoError(t, err)
+	_, _, err = client.ReadFrom(buffer)
+	require.NoError(t, err)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -28,13 +29,14 @@ func ensureSysctls() error {
 	return enableSysctl(validMarkSysctl)
 }
 
-// hasUnnumberedRoute reports whether a route's source address belongs to another interface. Its router then needs ARP replies for that address.
+// hasUnnumberedRoute reports whether the source address of a route, in any table, belongs to another interface. Its router then needs ARP replies for that address.
 func hasUnnumberedRoute() bool {
-	routes, routeError := netlink.RouteList(nil, netlink.FAMILY_V4)
+	routes, routeError := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Type: unix.RTN_UNICAST}, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_TYPE)
 	addresses, addressError := netlink.AddrList(nil, netlink.FAMILY_V4)
 	return routeError == nil && addressError == nil && slices.ContainsFunc(routes, func(route netlink.Route) bool {
-		return route.Src != nil && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool {
-			return address.LinkIndex == route.LinkIndex && address.IP.Equal(route.Src)
+		// Without Src, Linux uses another interface's address if the route's interface has none.
+		return (route.Src != nil || route.Gw != nil) && !slices.ContainsFunc(addresses, func(address netlink.Addr) bool {
+			return address.LinkIndex == route.LinkIndex && (route.Src == nil || address.IP.Equal(route.Src))
 		})
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/resolver"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/statefile"
 )
 
@@ -233,9 +234,7 @@ func (d *Discoverer) recordSuccess(bindings []binding) {
 	// The file is only a hint, so it is not synced, which would delay an offer.
 	text := strings.Join(servers, "\n") + "\n"
 	if err := d.saver.Save(func() error {
-		path := filepath.Join(d.config.StateDirectory, stateFileName)
-		_ = os.Remove(path) // It belongs to root after a run as root.
-		return os.WriteFile(path, []byte(text), 0o600)
+		return atomicfile.WriteHint(filepath.Join(d.config.StateDirectory, stateFileName), []byte(text))
 	}); err != nil {
 		d.config.Logger.Warn("cannot save the preferred STUN servers", "error", err)
 	}

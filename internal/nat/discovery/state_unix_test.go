@@ -5,23 +5,29 @@ package discovery_test
 import (
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/probe/nattest"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-// A write to a FIFO without a reader blocks like one to a stalled disk.
+// GuardSave blocks the write, as a stalled disk does, until diskResumed is closed.
 func TestStalledStateFileDelaysOneGathering(t *testing.T) {
 	t.Parallel()
 	internet, stateDirectory := nattest.New(t, time.Millisecond), t.TempDir()
 	host, servers := internet.AddHost(nat.PortRestricted), internet.AddProbe(false).ListSTUNServers()
 	internet.Start()
-	discoverer, statePath := newDiscoverer(host, stateDirectory, servers[:1]), filepath.Join(stateDirectory, "stun-servers.txt")
-	require.NoError(t, syscall.Mkfifo(statePath, 0o600))
+	statePath, diskResumed := filepath.Join(stateDirectory, "stun-servers.txt"), make(chan struct{})
+	discoverer := discovery.New(discovery.Config{
+		Network: host, StateDirectory: stateDirectory, GetServers: func() []string { return servers[:1] },
+		GuardSave: func(write func() error) error {
+			<-diskResumed
+			return write()
+		},
+	})
 	socket, err := discoverer.OpenSocket()
 	require.NoError(t, err)
 	defer socket.Close()
@@ -37,6 +43,8 @@ func TestStalledStateFileDelaysOneGathering(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("Gather waits for the state file")
 	}
+	close(diskResumed)
+	discoverer.FlushState()
 	if saved, err := os.ReadFile(statePath); string(saved) != servers[0]+"\n" {
 		t.Errorf("the state file got %q and %v, expected %q", saved, err, servers[0])
 	}

@@ -45,6 +45,18 @@ func CreateLockFile(path string, mode fs.FileMode) error {
 	return file.Close()
 }
 
+// WriteHint is WriteState for content that a crash may lose. It does not sync.
+func WriteHint(path string, content []byte) error {
+	_ = os.Remove(path) // An earlier version may have left a file that belongs to root.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	inheritOwner(file)
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
 // replaceFile calls prepare with the temporary file.
 func replaceFile(path string, content []byte, prepare func(*os.File)) error {
 	parent, prefix := filepath.Dir(path), "."+filepath.Base(path)+"."
