@@ -20,3 +20,7 @@ A newer manifest that lists the node undoes this. In the tester's script the las
 Those sessions end when the relay or the client gets the directory.
 
 **Test.** `TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted`, `TestRevokedBridgeClosesCarriersWithoutTheEndSignal`, `TestLaggingBridgeServesButReachesNoRevokedOwner`, `TestBridgeThatNoMemberHasAdmittedServes`.
+
+**A further cost,** which the fix's tester found. A member list does not tell a revoked node from one that its signer never knew. So an outdated copy of `operator/` that revokes
+another node and reaches a higher version during a partition stops a bridge that only the current copy lists, in 4 of 4 runs. A new signing key with `--readmit` restored it within 2 s.
+We kept the fix, because a revoked host that goes on seeing destinations is worse. Signing the revoked keys into the list was not tried.
