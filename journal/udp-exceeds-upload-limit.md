@@ -7,6 +7,7 @@
 **Cause.** Datagrams passed at the full rate and small writes at a further quarter. Both were charged to the streams' bucket, whose debt grew without a bound.
 
 **Fix.** While that bucket is in debt, datagrams and small writes together get four fifths of the rate. The session then sent 1.00 times its limit and the upload took 0.1 s, in one run.
+At first small writes were charged to the datagrams' bucket even when it was empty, so a call at 70% of the limit lost 18%. Such writes now wait with the uploads.
 
 **Cost.** A call that needs over four fifths of the limit loses datagrams beside an upload.
 

@@ -64,7 +64,9 @@ func (l *uploadLimiter) allowDatagram(size int) bool {
 func (l *uploadLimiter) reserveWrite(size int) time.Duration {
 	now := time.Now()
 	delay := l.ReserveN(now, size).DelayFrom(now)
-	if delay > 0 && size <= maxMessageSize && l.messages.AllowN(now, size) {
+	// Messages can wait and datagrams cannot, so messages use only the upper half of the datagrams' bucket.
+	hasSpareTokens := l.datagrams.TokensAt(now) >= float64(l.datagrams.Burst())/2
+	if delay > 0 && size <= maxMessageSize && hasSpareTokens && l.messages.AllowN(now, size) {
 		l.datagrams.ReserveN(now, addUploadShare(size))
 		return 0
 	}

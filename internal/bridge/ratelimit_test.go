@@ -99,3 +99,17 @@ func TestDatagramsAtTheUploadLimitLeaveNoDebt(t *testing.T) {
 		})
 	}
 }
+
+func TestMessagesDoNotDisplaceDatagrams(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		const interval = 10 * time.Millisecond
+		limiter := newUploadLimiter(125_000)
+		defer startWriters(limiter, 8, 1000, time.Minute)()
+		for index := range int(time.Minute / interval) {
+			time.Sleep(interval)
+			if !limiter.allowDatagram(875) {
+				t.Fatalf("datagram %d was dropped, expected no loss at 70%% of the limit", index)
+			}
+		}
+	})
+}

@@ -250,7 +250,7 @@ func TestTUNAnswersARPForTheSourceOfAnUnnumberedRoute(t *testing.T) {
 		subtests[name] = func(t *testing.T) {
 			user, neighbour := s.addLinkLocalHosts(t, name)
 			user.runScript(t, "ip address add 192.168.77.2/32 dev lo; "+routeScript)
-			neighbour.runScript(t, "ip address add 192.168.77.1/24 dev lan0; nft add rule netdev test received arp daddr ip 192.168.77.1 counter")
+			neighbour.runScript(t, "ip address add 192.168.77.1/24 dev lan0; nft add rule netdev test received arp operation reply arp daddr ip 192.168.77.1 counter")
 			user.startTUN(t, s.readLink(t))
 			socket := neighbour.listenUDP(t, "192.168.77.1:0")
 			require.WaitUntil(t, waitTimeout, "the ARP request has a reply", func() bool {

@@ -69,7 +69,8 @@ func (m *Match) scheduleBurst(client, relay nat.Profile, attempt *guess.Attempt)
 		burst.PacedLifetime = guess.MappingLifetime
 	}
 	// A relay of unknown class may be open, and among random ports a guess rarely meets an ordinary check.
-	if relay.Class == nat.PortRestricted && attempt.Allocation != guess.Random {
+	// A paced attempt would delay the checks until its end, although they reach an open relay with the wrong class.
+	if relay.Class == nat.PortRestricted && attempt.Allocation != guess.Random && !m.IsPaced {
 		burst.CheckDelay = attempt.ExpectedDuration
 	}
 	m.offer.ScheduleBurst(burst)

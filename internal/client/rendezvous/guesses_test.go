@@ -223,3 +223,33 @@ func TestRefusedPacedOfferKeepsItsMappings(t *testing.T) {
 		}
 	})
 }
+
+func TestPacedAttemptSendsOrdinaryChecksAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reply := newSilentRelayReply(nat.PortRestricted)
+		reply.Answer.Method = nat.MethodPaced
+		b, _ := startBrokerTestbed(t, reply)
+		plan := newPlan(guess.Block)
+		plan.Guesses.Count, plan.Guesses.IsPaced = nat.MaxGuessCount, true
+		plan.ExpectedDuration = plan.GetMaxDuration()
+		_, match := b.sendPlannedOffer(t, plan)
+		var sources sync.Map
+		var hasOrdinaryChecks atomic.Bool
+		b.internet.SetFilter(func(source, destination netip.AddrPort, _ []byte) bool {
+			if destination != silentRelayAddress {
+				return true
+			}
+			// A paced mapping sends one check, so only the offer's socket repeats a source address.
+			if _, isRepeated := sources.LoadOrStore(source, nil); isRepeated {
+				hasOrdinaryChecks.Store(true)
+			}
+			return false
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = match.Connect(ctx)
+		if !match.IsPaced || !hasOrdinaryChecks.Load() {
+			t.Errorf("IsPaced is %t and hasOrdinaryChecks is %t after 1 s, expected both to be true", match.IsPaced, hasOrdinaryChecks.Load())
+		}
+	})
+}

@@ -43,6 +43,9 @@ func TestStalledStateFileDelaysOneGathering(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("Gather waits for the state file")
 	}
+	if _, err := os.Stat(statePath); err == nil {
+		t.Error("the state file exists before diskResumed is closed, so GuardSave did not block its write")
+	}
 	close(diskResumed)
 	discoverer.FlushState()
 	if saved, err := os.ReadFile(statePath); string(saved) != servers[0]+"\n" {
