@@ -10,5 +10,6 @@
 At first small writes were charged to the datagrams' bucket even when it was empty, so a call at 70% of the limit lost 18%. Such writes now wait with the uploads.
 
 **Cost.** A call that needs over four fifths of the limit loses datagrams beside an upload.
+Beside a call and eight uploads at 1 Mbit/s, a message waits up to 5 s instead of 1 s.
 
-**Test.** `TestDatagramsAtTheUploadLimitLeaveNoDebt`.
+**Test.** `TestDatagramsAtTheUploadLimitLeaveNoDebt`, `TestMessagesDoNotDisplaceDatagrams`.
