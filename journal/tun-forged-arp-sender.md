@@ -6,7 +6,15 @@
 
 **Cause.** Linux discards ARP requests from its own addresses, and the device's address is a constant.
 
-**Open.** No fix was tried. `accept_local` would turn off the host's check against forged sources, and would not help under strict reverse-path filtering.
-A random address for each host would make a neighbour guess, but changes a documented value, and must survive a crash.
+**Open.** Four changes were tried by hand, in a namespace with the device's address and one of its routing rules, at each value of `rp_filter` for the first three. Each leaves a way to detect the host.
+
+| Change | Result |
+|---|---|
+| `accept_local` | No reply under strict filtering. The host also answers a request that claims its own address, which other hosts ignore |
+| No local route for the address | No reply under strict filtering, and no program can bind to the address |
+| nftables replaces the sender, and restores it in the reply | The request is answered, but one from the substitute address gets a reply that names `172.29.254.1` |
+| A random /30 of 172.16.0.0/12 | A neighbour tried all of them in 5 s. Only the right one got no reply, and 16 at the end, when the neighbour table was full |
+
+A program could send the missing reply itself, but not after a crash, when the address remains.
 
 **Test.** `TestTUNAnswersARPWhateverTheSender` is expected to fail.
