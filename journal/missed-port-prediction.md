@@ -26,4 +26,4 @@ Behind a sequential NAT more than six hops away, a third of the mappings opens 3
 
 **Left.** Guessing stays a matter of chance. A block of 2,048 misses 1% of first attempts, and 6 to 14% at a `port-collision` router. Ten paced retries then took 1 to 13 s, and an eleventh
 waited 16 s because a relay runs one at a time. A spare's prediction that misses holds its slot for 8 s, and cannot be taken back.
-Behind a sequential NAT that is over six hops away and opens 300 flows/s, 2 of 80 clients were unserved after 70 s; 4 were before this fix, and none with 0.2.0. The budget of mappings is the probable cause.
+Clients behind a busy sequential NAT that is over six hops away needed [a further fix](budget-narrows-prediction-retry.md).

@@ -251,3 +251,70 @@ func TestDelayedRequestLeavesABusyCounterSequential(t *testing.T) {
 		}
 	}
 }
+
+// runDistantAttempt is runAttempt for a NAT beyond the burst's low TTL, whose mappings open at the resends. If the
+// first right guess follows its mapping's check, the relay's router changes the source port of that guess and all later ones.
+func (r *router) runDistantAttempt(plan guess.Plan, signalingDelay time.Duration) bool {
+	answerTime, resendDelays := r.now.Add(signalingDelay), map[uint16]time.Duration{}
+	resendChecks := func(delay time.Duration, mappingCount int) {
+		r.advanceTime(answerTime.Add(delay).Sub(r.now))
+		for range mappingCount {
+			r.advanceTime(time.Millisecond / 2)
+			resendDelays[r.allocatePort()] = delay
+		}
+	}
+	resendChecks(plan.ExpectedDuration, plan.MappingCount-plan.LateResendCount)
+	resendChecks(plan.GetMaxDuration(), plan.LateResendCount)
+	for index := range plan.Guesses.CountPorts() {
+		if delay, isMapped := resendDelays[plan.Guesses.GetPort(index)]; isMapped {
+			return nat.GetGuessDuration(index) <= delay
+		}
+	}
+	return false
+}
+
+// reservePlan measures the router as an offer after a failure does, and reserves the mappings of the next plan.
+func (r *router) reservePlan(planner *guess.Planner) (_ guess.Plan, isPossible bool) {
+	planner.SetSamples(r.takeSamples())
+	planner.AddMappings(r.now, guess.SampleCount)
+	plan, isPossible := planner.MakePlan(r.now, guess.Request{}, 0)
+	for index := 0; isPossible && index < plan.MappingCount; index++ {
+		planner.ReserveMapping(r.now, plan)
+	}
+	return plan, isPossible
+}
+
+func TestRetryConnectsThroughADistantBusyNAT(t *testing.T) {
+	const clientCount, minConnectedCount = 1000, 850
+	connectedCount := 0
+	for seed := range uint64(clientCount) {
+		r, planner := router{random: rand.New(rand.NewPCG(seed, 2)), port: 20000, step: 1, flowRate: 300}, guess.Planner{}
+		for range 2 {
+			if plan, isPossible := r.reservePlan(&planner); isPossible && r.runDistantAttempt(plan, 300*time.Millisecond) {
+				connectedCount++
+				break
+			}
+			planner.RecordOutcome(r.now, false)
+		}
+	}
+	if connectedCount < minConnectedCount {
+		t.Errorf("%d of %d clients connected in two attempts, expected at least %d", connectedCount, clientCount, minConnectedCount)
+	}
+}
+
+func TestLastAttemptBeforeASuspensionWaitsForMappings(t *testing.T) {
+	for flowRate, expectsWait := range map[float64]bool{0: false, 300: true} {
+		r, planner := router{random: rand.New(rand.NewPCG(1, 2)), port: 20000, step: 1, flowRate: flowRate}, guess.Planner{}
+		planner.AddMappings(r.now, 150)
+		for range 3 {
+			planner.RecordOutcome(r.now, false)
+		}
+		if _, isPossible := r.reservePlan(&planner); isPossible == expectsWait {
+			t.Errorf("flowRate %v: isPossible is %t with 150 live mappings, expected %t", flowRate, isPossible, !expectsWait)
+		}
+		r.advanceTime(guess.MappingLifetime)
+		if _, isPossible := r.reservePlan(&planner); !isPossible {
+			t.Errorf("flowRate %v: isPossible is false after the mappings have expired, expected true", flowRate)
+		}
+	}
+}

@@ -83,8 +83,8 @@ func (p *Policy) isUseless(m *match) bool {
 		if p.isAwaitingRecovery(m, timeout) {
 			return false
 		}
-		if p.isWorking && len(m.paths) > 0 && !slices.ContainsFunc(m.paths, func(a *path) bool { return a.state != pathWaiting }) {
-			timeout = p.getReplyTimeout() // The owner has lost the relay too.
+		if p.isWorking && len(m.paths) > 0 && !slices.ContainsFunc(m.paths, func(a *path) bool { return a.state != pathWaiting && a.failureCount == 0 }) {
+			timeout = p.getReplyTimeout() // The owner has lost the relay too, and no later path has been verified.
 		}
 		// While no match works, the client's link may be the cause, so m stays until its paths end.
 		return p.isSilent(m) && p.hasElapsed(m.silentTime, timeout) && (!m.paths.hasState(PathSuspect) || (p.isWorking && p.hasRelayFailed(m)))

@@ -310,3 +310,14 @@ func TestRelayThatTheOwnerHasLostGetsNoFurtherPath(t *testing.T) {
 	s.runUntil("it is closed or has a path", time.Second, func() bool { return lost.isClosed || s.paths[id] != nil })
 	s.expectCount("paths", len(s.paths), 1, 1)
 }
+
+func TestPathOpenedInAShortOutageDoesNotKeepALostRelay(t *testing.T) {
+	s := startConnected(t, 4)
+	lost, other, id := s.getFirstMatch(), s.matches[s.listMatchIDs()[1]], s.listPathIDs()[0]
+	lost.isSilent, other.isSilent = true, true
+	delete(s.paths, id)
+	s.handle(PathEnded{PathID: id})
+	s.runUntil("the lost relay has a path", 2*time.Second, func() bool { return s.paths[id] != nil })
+	other.isSilent = false
+	s.runUntil("the lost relay is closed", time.Second, func() bool { return lost.isClosed })
+}
