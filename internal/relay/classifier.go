@@ -17,7 +17,9 @@ import (
 
 // firstClassTimeout is how long the first poll waits for the NAT class. After it
 // the relay polls as Unknown, which only some clients can use, until the class arrives.
-const firstClassTimeout = 800 * time.Millisecond
+// Replacing that poll loses the offers in transit, so the timeout covers a measurement
+// on a slow link: the prober's filtering test of 500 ms and about eight round trips of 300 ms.
+const firstClassTimeout = 3 * time.Second
 
 // addressRetestInterval limits retests behind a NAT that uses several public
 // addresses at once.

@@ -5,9 +5,31 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
+
+func TestFirstPollIsNotReplacedAfterAMeasurementOverALongRoundTrip(t *testing.T) {
+	const probeDelay = 2500 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixtureWithProbeDelay(t, Config{}, probeDelay)
+		f.advanceTime(probeDelay)
+		if len(f.polls) != 1 || f.class != nat.PortRestricted {
+			t.Fatalf("%d polls and class %s after the measurement, expected 1 and %s", len(f.polls), f.class, nat.PortRestricted)
+		}
+	})
+}
+
+func TestUnresponsiveProberDelaysTheFirstPollByAtMostThreeSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixtureWithProbeDelay(t, Config{}, time.Hour)
+		f.advanceTime(3 * time.Second)
+		if f.heldPolls != 1 || f.class != nat.Unknown {
+			t.Fatalf("%d held polls and class %s, expected 1 and %s", f.heldPolls, f.class, nat.Unknown)
+		}
+	})
+}
 
 func TestExcludedRelayPollsAgainAfterAMeasurement(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

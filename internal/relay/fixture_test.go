@@ -42,6 +42,8 @@ type fixture struct {
 	// before the first offer.
 	slowBridge string
 	dialDelay  time.Duration
+	// probeDelay is the duration of each measurement.
+	probeDelay time.Duration
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -113,7 +115,11 @@ func (c fakeBridgeConn) WriteDatagrams(datagrams [][]byte) error {
 func (c fakeBridgeConn) WriteToken(token []byte) error { return c.WriteDatagrams([][]byte{token}) }
 
 func startFixture(t testing.TB, config Config) *fixture {
-	f := &fixture{t: t, stopped: make(chan struct{}), replies: make(chan pollReply)}
+	return startFixtureWithProbeDelay(t, config, 0)
+}
+
+func startFixtureWithProbeDelay(t testing.TB, config Config, probeDelay time.Duration) *fixture {
+	f := &fixture{t: t, stopped: make(chan struct{}), replies: make(chan pollReply), probeDelay: probeDelay}
 	f.cluster = clustertest.New(t, clustertest.Options{Bridges: 2, Probes: 1})
 	config.Store = f.cluster.NewStore()
 	config.Platform = f
@@ -227,10 +233,13 @@ func (f *fixture) DialBridge(ctx context.Context, bridge directory.Endpoint) (Br
 }
 
 // PostToProbe measures an address other than publicAddress.
-func (f *fixture) PostToProbe(_ context.Context, _ directory.Endpoint, path string, _ []byte) (_ []byte, err error) {
+func (f *fixture) PostToProbe(ctx context.Context, _ directory.Endpoint, path string, _ []byte) (_ []byte, err error) {
 	if path == nat.OfferPath {
 		f.runLocked(func() { f.probeOfferCount++ })
 		return carriertest.NewDescriptor().Marshal(), nil
+	}
+	if err := backoff.Sleep(ctx, f.probeDelay); err != nil {
+		return nil, err
 	}
 	proof := nat.Proof{Address: netip.MustParseAddr("198.18.9.9"), IssuedAt: time.Now(), ProbeName: "probe-1"}
 	f.runLocked(func() {
