@@ -29,6 +29,8 @@ const (
 	usageSaveInterval = 15 * time.Second
 	// summaryInterval is how often the totals are logged.
 	summaryInterval = time.Hour
+	// shutdownMargin is the part of relay.DrainTimeout that is reserved for closing connections and saving state.
+	shutdownMargin = 250 * time.Millisecond
 )
 
 // Options replaces parts of the environment, so that thousands of relays can run
@@ -125,10 +127,12 @@ func (r *Relay) Run(ctx context.Context) {
 			r.HandleNetworkChange()
 		})
 	})
+	closeDelay := relay.DrainTimeout - shutdownMargin
 	if r.portMaintainer != nil {
 		// The removal of the mapping has to fit into DrainTimeout too.
-		defer context.AfterFunc(ctx, func() { time.AfterFunc(relay.DrainTimeout-portmap.DeleteTimeout, r.Close) })()
+		closeDelay -= portmap.DeleteTimeout
 	}
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeDelay, r.Close) })()
 	r.Relay.Run(ctx)
 	stopBackground()
 	group.Wait()

@@ -175,6 +175,16 @@ func (b *testbed) connectClient() carrier.ClientConn {
 	return conn
 }
 
+// newPacedDescriptor returns an offer whose match never connects, and therefore dials no bridge.
+func (b *testbed) newPacedDescriptor() nat.Descriptor {
+	proof := nat.AddressProof{Address: b.lastAddress.Next()}
+	proof.Sign(b.probeKey, time.Now())
+	return nat.Descriptor{
+		Ufrag: "abcd", Password: strings.Repeat("a", 24),
+		Guesses: nat.Guesses{FirstPort: 2000, Stride: 1, Count: nat.MaxGuessCount, IsPaced: true, AddressProof: proof.Marshal()},
+	}
+}
+
 func receiveWithTimeout[T any](t *testing.T, channel <-chan T, subject string) (value T) {
 	t.Helper()
 	select {
@@ -259,17 +269,39 @@ func TestGuessesAreSavedWhenAnAttemptStarts(t *testing.T) {
 		var group sync.WaitGroup
 		group.Go(func() { first.Run(t.Context()) })
 		t.Cleanup(group.Wait)
-		proof := nat.AddressProof{Address: b.lastAddress.Next()}
-		proof.Sign(b.probeKey, time.Now())
-		b.offers <- signaling.RelayOffer{Bridge: "bridge-1", MatchToken: []byte("token"), Descriptor: nat.Descriptor{
-			Ufrag: "abcd", Password: strings.Repeat("a", 24),
-			Guesses: nat.Guesses{FirstPort: 2000, Stride: 1, Count: nat.MaxGuessCount, IsPaced: true, AddressProof: proof.Marshal()},
-		}}
+		b.offers <- signaling.RelayOffer{Bridge: "bridge-1", MatchToken: []byte("token"), Descriptor: b.newPacedDescriptor()}
 		time.Sleep(nat.GuessDelay + nat.GuessInterval)
 		second, err := native.New(settings, native.Options{Network: host, Transport: b})
 		require.NoError(t, err)
 		if saved := second.GetStatus().Usage.Guesses; saved.Counts[0] != nat.MaxPacedGuessCount {
 			t.Errorf("the saved guesses are %+v, expected %d in the newest minute", saved, nat.MaxPacedGuessCount)
+		}
+	})
+}
+
+func TestRunLeavesTimeToExitWithinFiveSeconds(t *testing.T) {
+	const maxDuration = 4750 * time.Millisecond
+	b := newTestbed(t)
+	settings := native.DefaultConfig()
+	settings.Link, settings.NATClass = b.link, nat.PortRestricted
+	synctest.Test(t, func(t *testing.T) {
+		host, err := vnet.NewNet(&vnet.NetConfig{})
+		require.NoError(t, err)
+		b.offers = make(chan signaling.RelayOffer)
+		started, err := native.New(settings, native.Options{Network: host, Transport: b})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		group.Go(func() { started.Run(ctx) })
+		b.offers <- signaling.RelayOffer{Bridge: "bridge-1", MatchToken: []byte("token"), Descriptor: b.newPacedDescriptor()}
+		synctest.Wait()
+		startTime := time.Now()
+		cancel()
+		time.Sleep(4500 * time.Millisecond)
+		matchCount := started.GetStatus().MatchCount
+		group.Wait()
+		if elapsed := time.Since(startTime); elapsed > maxDuration || matchCount != 1 {
+			t.Errorf("Run returned after %v and had %d matches after 4.5 s, expected at most %v and 1", elapsed, matchCount, maxDuration)
 		}
 	})
 }
