@@ -24,7 +24,24 @@ A packet capture of an outage from 15 s to 60 s shows:
 
 A shorter timeout cannot help, since three aborted requests in a row used the same connection.
 
-**Open.** Two changes are untried: polling over a WebSocket, and serving relays over HTTP/1.1, where an abort closes the connection. Neither works with existing fronts.
-A page moves to the next front after a timeout, so a second front at another address may avoid the delay. That was not measured.
+A second attempt looked for another key of Firefox's connection pool. A server with a trusted certificate recorded the source port of each request.
+
+| Request | Result |
+|---|---|
+| From a `blob:` or `data:` worker, a shared worker, a sandboxed frame or a `data:` frame | The same connection |
+| To the host name with a final dot | Go's TLS server refuses the handshake |
+| To another port, or another name of the certificate | A new connection, but a page knows only the directory's URLs |
+| A WebSocket | A new connection each time, but fronts accept none |
+
+It then measured when an idle Firefox relay was back after an outage, with one run each:
+
+| Setup | 40 s | 45 s | 52 s |
+|---|---|---|---|
+| One front | 15.3 s | 11.1 s | 4.2 s |
+| Two fronts at different addresses | 1.7 s | 3.0 s | 4.0 s |
+| One front, with HTTP/2 turned off in Firefox | 1.5 s | 0.1 s | 0.4 s |
+
+**Open.** None of the changes to the page alone helps, and a second front does. A front chooses the HTTP version before it sees a path, so HTTP/1.1 for relays needs a name or port of
+its own, or else applies to clients too. Polling over a WebSocket needs a new protocol in pages, fronts and the nginx configuration. Both were judged riskier than the delay.
 
 **Test.** `TestFirefoxReplacesAStalledFrontConnection` is expected to fail. It shows the reuse of the connection, and does not wait for streams to break.
