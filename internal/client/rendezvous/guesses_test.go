@@ -138,8 +138,12 @@ func (c checkTimes) countSources(checkCount int, deadline time.Duration) (source
 }
 
 // recordChecks runs plan against a relay that sends nothing.
-func recordChecks(t *testing.T, plan guess.Plan, relayClass nat.Class) (checks checkTimes) {
-	b, _ := startBrokerTestbed(t, newSilentRelayReply(relayClass))
+func recordChecks(t *testing.T, plan guess.Plan, relayClass nat.Class) checkTimes {
+	return recordReplyChecks(t, plan, newSilentRelayReply(relayClass))
+}
+
+func recordReplyChecks(t *testing.T, plan guess.Plan, reply signaling.OfferReply) (checks checkTimes) {
+	b, _ := startBrokerTestbed(t, reply)
 	_, match := b.sendPlannedOffer(t, plan)
 	var mutex sync.Mutex
 	timesByPort, startTime := map[uint16][]time.Duration{}, time.Now()
