@@ -14,4 +14,5 @@ The rule that releases a lost relay early applied only while the path waited to 
 
 **Left.** This was the one failure of 16 runs that shared two cores with 60 busy loops. With those loops at nice -5, 5 of 16 runs took 850 to 1,186 bytes a second for other reasons.
 Processes then wait up to 0.8 s for a core, which their peers cannot tell from loss. They repeat hellos, probes and DTLS flights, and request a second match beside a slow one.
-Repeated hellos and padded probes were 6 to 24 kB of such a run, and without any of them these runs would still exceed the limit, so their backoff is unchanged. So is the scenario.
+Repeated hellos and padded probes were 6 to 24 kB of such a run, and the worst four would exceed the limit even without them, so their backoff is unchanged. So is the scenario.
+With the fix, 3 of 16 runs still failed beside the loops at normal priority. Side by side, 3 of 8 failed with it and 2 of 8 without, so it does not make the scenario reliable on starved cores.
