@@ -1,12 +1,14 @@
 package bridge
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/test/testutil/faketime"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestWaitingUploadDoesNotStarveDatagrams(t *testing.T) {
@@ -111,5 +113,26 @@ func TestMessagesDoNotDisplaceDatagrams(t *testing.T) {
 				t.Fatalf("datagram %d was dropped, expected no loss at 70%% of the limit", index)
 			}
 		}
+	})
+}
+
+func TestUploadsDoNotDelayMessagesBesideDatagramsNearTheLimit(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		const datagramInterval, datagramSize, datagramsPerMessage, messageSize = 10 * time.Millisecond, 1125, 50, 100
+		limiter, maxDelay := newUploadLimiter(125_000), time.Duration(0)
+		defer startWriters(limiter, 6, uploadChunkSize, time.Minute)()
+		for index := 1; index <= int(time.Minute/datagramInterval); index++ {
+			time.Sleep(datagramInterval)
+			limiter.allowDatagram(datagramSize)
+			if index%datagramsPerMessage == 0 {
+				maxDelay = max(maxDelay, limiter.reserveWrite(messageSize))
+			}
+		}
+		knownbug.ExpectFailure(t, "messages-wait-beside-udp", func() error {
+			if maxDelay > time.Second {
+				return fmt.Errorf("a write of %d bytes waits %v beside datagrams at 90%% of the limit, expected at most 1s", messageSize, maxDelay)
+			}
+			return nil
+		})
 	})
 }

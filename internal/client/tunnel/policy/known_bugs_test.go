@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
@@ -70,6 +71,33 @@ func TestMatchThatCannotRedialOutlastsAPauseInAFullPool(t *testing.T) {
 	knownbug.ExpectFailure(t, "pause-loses-irreplaceable-match", func() error {
 		if s.grantCount != grantCount {
 			return errors.New("the client released its slot, which another resume could have taken")
+		}
+		return nil
+	})
+}
+
+func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
+	s := startConnected(t, 4)
+	s.notice.IsScarce = true
+	s.decide()
+	// STUN still answers, but no carrier passes data or opens.
+	s.prepareRelay = func(m *matchModel) { m.isSilent = true }
+	for _, m := range s.matches {
+		m.isSilent = true
+	}
+	maxSlotCount := 0
+	for range resumeWindow / 2 / tickDuration {
+		s.advance()
+		maxSlotCount = max(maxSlotCount, s.countMatches(func(m *matchModel) bool {
+			return m.Kind == signaling.KindResume && m.isGranted && !m.isOpen && !m.isClosed
+		}))
+	}
+	if maxSlotCount == 0 {
+		t.Fatal("no resume request was granted")
+	}
+	knownbug.ExpectFailure(t, "blocked-clients-hold-slots", func() error {
+		if maxSlotCount > 1 {
+			return fmt.Errorf("failing resume attempts hold %d slots at once, expected 1", maxSlotCount)
 		}
 		return nil
 	})

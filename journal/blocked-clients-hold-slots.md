@@ -1,0 +1,14 @@
+# Clients whose DTLS is blocked stall other users in a full pool
+
+**Found by** an independent tester of the core, in 0.3.1.
+
+**Symptom.** 26 clients shared 28 slots on seven relays, and DTLS was blocked for 16 of them. Three relays were killed and returned after 2 s.
+Four of the ten other users' chats stalled for 30-49 s, and none broke. Without the block, the longest gap of any chat was 5.3 s. Each case ran once.
+
+**Likely cause.** `requestUrgentMatch` lets a client without a working match hold up to four attempts, even when slots are scarce.
+They have a resume's rank, so a user who has just lost a relay has no priority over them. No run has shown that fewer attempts end the stalls.
+
+**Open.** No fix was tried. Parallel attempts are how a client quickly finds a relay when a censor blocks only some, so a lower limit would delay those users.
+
+**Test.** `TestBlockedClientHoldsOneSlotWhileSlotsAreScarce` is expected to fail. It shows the likely cause and not the stall:
+one simulated client, whose relays are all silent while STUN answers, holds four slots at a resume's rank.
