@@ -202,16 +202,7 @@ func TestTUNWorksWithResolved(t *testing.T) {
 			user := s.addHomeHost(t, "user")
 			// systemd-resolved does not validate names below "test".
 			s.addName("www.example.org", s.origin.GetAddress())
-			writeFile(t, user.getPath("bus.conf"), `<busconfig><listen>unix:path=/run/dbus/system_bus_socket</listen>
-				<policy context="default"><allow user="*"/><allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`)
-			user.runScript(t, fmt.Sprintf(`umask 022; mkdir -p run/dbus run/systemd/resolved.conf.d; echo nameserver 127.0.0.53 > stub.conf
-				(cat /etc/passwd; echo systemd-resolve:x:65534:65534::/:/bin/false) > passwd
-				printf '[Resolve]\nDNS=%s\nFallbackDNS=\nLLMNR=no\nMulticastDNS=no\n%s\n' > run/systemd/resolved.conf.d/test.conf`, s.nameServer.GetAddress(), setting))
-			const environment = "umask 022; " + mountOwnRun + "mount -t sysfs -o ro none /sys; mount --bind passwd /etc/passwd; mount --bind stub.conf /etc/resolv.conf; PATH=" + resolvedRoot + "/usr/bin:$PATH; "
-			user.startScript(t, environment+"exec dbus-daemon --config-file=bus.conf")
-			user.waitForSuccess(t, "test -S run/dbus/system_bus_socket")
-			user.startScript(t, environment+"exec $(find "+resolvedRoot+" -type f -path '*/systemd/systemd-resolved')")
-			user.waitForSuccess(t, environment+"resolvectl dns; test -f /run/systemd/resolve/resolv.conf")
+			environment, _ := s.startResolved(t, user, setting)
 			user.startScript(t, environment+"exec pathfrost client --tun "+s.readLink(t))
 			user.waitForLog(t, tunReadyText)
 			user.waitForOrigin(t)

@@ -1,7 +1,6 @@
 package tun
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -12,7 +11,7 @@ import (
 	"github.com/vishvananda/netlink"
 )
 
-// resolvedConfigPath exists while systemd-resolved runs, and lists the servers behind its stub.
+// resolvedConfigPath exists once systemd-resolved has run, and lists the servers behind its stub.
 const resolvedConfigPath, resolvedStub = "/run/systemd/resolve/resolv.conf", "127.0.0.53:53"
 
 // listNameServers returns the servers for the client's own lookups when the configured one
@@ -49,39 +48,4 @@ func listNameServers(configured netip.AddrPort) (servers []netip.AddrPort) {
 		}
 	}
 	return servers
-}
-
-// configureResolved gives systemd-resolved a server behind the device. It binds its queries
-// to an interface, so routing cannot move them. That server is reached through the encrypted
-// tunnel, and has neither TLS nor signatures. The settings go with the device.
-func configureResolved() error {
-	for _, setting := range [][2]string{{"dnsovertls", "no"}, {"dnssec", "no"}, {"dns", deviceNameServer}, {"domain", "~."}} {
-		if _, err := runResolvectl(setting[0], deviceName, setting[1]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func readResolvedSettings() (settings string, _ error) {
-	for _, name := range []string{"dnsovertls", "dnssec", "dns", "domain"} {
-		value, err := runResolvectl(name, deviceName)
-		if err != nil {
-			return "", err
-		}
-		settings += value
-	}
-	return settings, nil
-}
-
-// runResolvectl does nothing unless systemd-resolved runs.
-func runResolvectl(arguments ...string) (string, error) {
-	if _, err := os.Stat(resolvedConfigPath); err != nil {
-		return "", nil
-	}
-	output, err := newCommand("resolvectl", arguments...).CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("resolvectl %s: %w: %s", arguments[0], err, output)
-	}
-	return string(output), nil
 }

@@ -34,7 +34,7 @@ func listHostSettings(linkLocalDNSPort int) []hostSetting {
 		// The policies must exist before the routing adds the device's addresses.
 		{"xfrm", func() (bool, error) { return ensureXFRMPolicies(), nil }},
 		{"routing", func() (bool, error) { return ensureRouting(&standby) }},
-		{"resolver", newEnsureFunc(readResolvedSettings, configureResolved)},
+		{"resolver", newResolvedEnsureFunc()},
 	}
 }
 
