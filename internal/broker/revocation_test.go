@@ -10,6 +10,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -76,4 +77,29 @@ func TestTicketKeepsItsRankForTheGracePeriodAfterRevocations(t *testing.T) {
 	expectPriority(ticket, expiryTime, admission.PriorityNew)
 	expectPriority(replacement, expiryTime, admission.PriorityNew)
 	expectPriority(b.getKeys().tokens.IssueTicket(content), expiryTime, admission.PriorityResume)
+}
+
+func TestRenewedTicketExpiresWithTheReplacedSecret(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		ticket := token.NewKeys(c.deployment.Secrets.BridgeSecret).IssueTicket(token.Ticket{Session: 1, IssuedAt: time.Now()})
+		c.deployment.Publish(c.t, "bridge-3")
+		withOldSecret, withNewSecret := c.newClient(nat.Symmetric, 0), c.newClient(nat.Symmetric, 0)
+		withOldSecret.SetTickets([][]byte{ticket})
+		withNewSecret.issueTickets(1)
+		// Each client has one ticket, so each resume spends the renewal from the previous reply.
+		requireResumePriority := func(client *testClient, isExpected bool) {
+			c.t.Helper()
+			client.requireRefusal(signaling.KindResume, signaling.ReasonNoRelay)
+			if hasPriority := !client.LacksResumePriority(); hasPriority != isExpected {
+				c.t.Fatalf("resume priority is %t, expected %t", hasPriority, isExpected)
+			}
+		}
+		for range 2 {
+			requireResumePriority(withOldSecret, true)
+			requireResumePriority(withNewSecret, true)
+		}
+		time.Sleep(ticketGracePeriod)
+		requireResumePriority(withOldSecret, false)
+		requireResumePriority(withNewSecret, true)
+	})
 }
