@@ -26,6 +26,8 @@ const (
 	// queryTimeout is twice the time after which resolvers repeat a query. It is also
 	// how long an idle DNS connection is kept.
 	queryTimeout = 10 * time.Second
+	// exitQueryTimeout exceeds the 20 s within which the exit answers, with SERVFAIL if its name servers are silent.
+	exitQueryTimeout = 25 * time.Second
 	// maxValidatedDomains is more than a user visits in a day.
 	maxValidatedDomains = 1024
 	// These are the record types of RFC 4034 that only a validator asks for.
@@ -66,11 +68,13 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	default:
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
-	defer cancel()
 	if isValid && s.needsOriginalServer(&message, destination.Addr()) {
+		ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
+		defer cancel()
 		return forwardQuery(ctx, s.dialThroughTunnel, network, destination, query)
 	}
+	ctx, cancel := context.WithTimeout(s.ctx, exitQueryTimeout)
+	defer cancel()
 	response, _ := s.tunnel.ExchangeDNS(ctx, network, query)
 	return response
 }

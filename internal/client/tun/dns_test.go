@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/net/dns/dnsmessage"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -75,6 +77,33 @@ func TestOnlyAProbeInProgressAddsAnUpstream(t *testing.T) {
 		}
 		expectTunnel(probe.Questions[0].Name.String())
 	})
+}
+
+// delayedTunnel answers each query after delay.
+type delayedTunnel struct {
+	Tunnel
+	delay time.Duration
+}
+
+func (t delayedTunnel) ExchangeDNS(ctx context.Context, _ string, _ []byte) ([]byte, error) {
+	if err := backoff.Sleep(ctx, t.delay); err != nil {
+		return nil, err
+	}
+	return []byte(tunnelResponse), nil
+}
+
+func TestQueryTimeoutExceedsThatOfTheExit(t *testing.T) {
+	const exitTimeout, roundTrip = 20 * time.Second, 2 * time.Second
+	for delay, expected := range map[time.Duration]string{exitTimeout + roundTrip: tunnelResponse, 30 * time.Second: ""} {
+		synctest.Test(t, func(t *testing.T) {
+			device := &server{ctx: t.Context(), tunnel: delayedTunnel{delay: delay}, querySlots: make(chan struct{}, 1)}
+			for _, network := range []string{"udp", "tcp"} {
+				if actual := device.exchangeDNS(network, netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, "origin.test.")); string(actual) != expected {
+					t.Errorf("the %s response with a delay of %v is %q, expected %q", network, delay, actual, expected)
+				}
+			}
+		})
+	}
 }
 
 func TestKeyQueryDisclosesNoOtherDomain(t *testing.T) {
