@@ -32,7 +32,7 @@ const (
 	fallbackAddress = "127.0.0.1:21080"
 	// startTimeout bounds the wait for the page of a process that holds the lock.
 	startTimeout, startPollInterval = 30 * time.Second, 50 * time.Millisecond
-	launchRetryInterval             = time.Second
+	saveRetryInterval               = time.Second
 )
 
 // RunDesktop runs the proxy and the status page, and opens the page in the user's
@@ -97,15 +97,16 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 		go func() { _ = defaultbrowser.OpenURL(launchFile) }()
 	} else {
 		logger.Warn("The file that opens the page is not saved. The proxy runs, and Pathfrost keeps trying.", "error", launchError)
-		workers.Go(func() { retryLaunchFile(ctx, server, launchFile) })
+		workers.Go(func() { retrySave(ctx, func() error { return server.WriteLaunchFile(launchFile) }) })
 	}
 	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, logger) })
 	return server.Serve(ctx)
 }
 
-func retryLaunchFile(ctx context.Context, server *page.Server, launchFile string) {
-	for backoff.Sleep(ctx, launchRetryInterval) == nil {
-		if server.WriteLaunchFile(launchFile) == nil {
+// retrySave calls save after each saveRetryInterval, until it succeeds or ctx ends.
+func retrySave(ctx context.Context, save func() error) {
+	for backoff.Sleep(ctx, saveRetryInterval) == nil {
+		if save() == nil {
 			return
 		}
 	}

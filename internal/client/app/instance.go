@@ -79,10 +79,19 @@ func serveBrowserProxy(ctx context.Context, config Config, clientPort int, runni
 	defer listener.Close()
 	record, path := instance{proxy, rand.Text()}, getInstancePath(stateDirectory, fmt.Sprint(clientPort))
 	content, err := json.Marshal(record)
-	if err = errors.Join(err, atomicfile.MakeStateDirectory(stateDirectory), atomicfile.Write(path, content)); err != nil {
+	if err != nil {
 		return err
 	}
 	defer os.Remove(path)
+	saveRecord := func() error {
+		return errors.Join(atomicfile.MakeStateDirectory(stateDirectory), atomicfile.Write(path, content))
+	}
+	var retries sync.WaitGroup
+	defer retries.Wait()
+	if err := saveRecord(); err != nil {
+		logger.Warn("`pathfrost browser` will not find this client until its record is saved. Pathfrost keeps trying.", "error", err)
+		retries.Go(func() { retrySave(ctx, saveRecord) })
+	}
 	ServeProxy(ctx, listener, provingTunnel{running, record}, logger)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -65,6 +66,40 @@ func TestBrowserFindsOnlyTheClientOfItsStateDirectory(t *testing.T) {
 	staleRecord := strings.Replace(string(record), proxyByAddress[first].Address.String(), proxyByAddress[otherProgram].Address.String(), 1)
 	require.NoError(t, os.WriteFile(recordPath, []byte(staleRecord), 0o600))
 	expectProxy("another program has the port of a crashed client", first, netip.AddrPort{})
+}
+
+func TestFailedSaveOfTheInstanceRecordIsRetried(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	listener, err := listenForApplications(ctx, "127.0.0.1:0")
+	require.NoError(t, err)
+	proxyAddress := getProxyAddress(listener.Addr())
+	config := newTestConfig(t.TempDir(), proxyAddress)
+	// A directory at recordPath makes each save fail.
+	recordPath := getInstancePath(config.StateDirectory, strconv.Itoa(int(proxyAddress.Port())))
+	require.NoError(t, os.Mkdir(recordPath, 0o700))
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	var server sync.WaitGroup
+	t.Cleanup(server.Wait)
+	server.Go(func() {
+		serveRecordedProxy(ctx, config, listener, &desktop{}, slog.New(slog.NewTextHandler(logFile, nil)))
+	})
+	require.WaitUntil(t, time.Minute, "the failed save is logged", func() bool {
+		content, _ := os.ReadFile(logFile.Name())
+		return strings.Contains(string(content), filepath.Base(recordPath))
+	})
+
+	require.NoError(t, os.Remove(recordPath))
+	require.WaitUntil(t, time.Minute, "findRunningProxy finds the client", func() bool {
+		_, err := findRunningProxy(ctx, config)
+		return err == nil
+	})
+	cancel()
+	server.Wait()
+	if _, err := os.Stat(recordPath); err == nil {
+		t.Error("the record exists after the client has stopped")
+	}
 }
 
 func newTestConfig(stateDirectory string, listen netip.AddrPort) Config {
