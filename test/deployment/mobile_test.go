@@ -3,6 +3,7 @@
 package deployment_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -64,6 +66,37 @@ func TestMobilePackageBoundsTheMemoryOfPausedDownloads(t *testing.T) {
 	t.Logf("peak memory: %.1f MB anonymous", float64(peakBytes)/1e6)
 	if peakBytes > maxBytes {
 		t.Errorf("%d bytes of memory, expected at most %d", peakBytes, maxBytes)
+	}
+}
+
+func TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers(t *testing.T) {
+	t.Parallel()
+	const transferCount, maxBytes, socketBufferBytes = 800, 50 << 20, 16 << 10
+	for _, direction := range []string{"download", "upload"} {
+		t.Run(direction, func(t *testing.T) {
+			s := newService(t, 1, 1)
+			s.startServers(t)
+			relay, phone := s.addHomeHost(t, "relay"), s.addHomeHost(t, "phone")
+			s.startRelay(t, relay, "--max-mbit 0")
+			_, pid := s.startMobileApplication(t, phone)
+			content := make([]byte, 16<<20)
+			knownbug.ExpectFailure(t, "mobile-memory-per-connection", func() error {
+				for index := range transferCount {
+					receiver, sender := phone.dialThroughTUN(t, s.origin)
+					if direction == "upload" {
+						receiver, sender = sender, receiver
+					}
+					require.NoError(t, errors.Join(receiver.SetReadBuffer(socketBufferBytes), sender.SetWriteBuffer(socketBufferBytes)))
+					go func() { _, _ = sender.Write(content) }()
+					_, err := receiver.Read(make([]byte, 1))
+					require.NoError(t, err)
+					if usedBytes := readMemoryBytes(t, pid, "RssAnon"); usedBytes > maxBytes {
+						return fmt.Errorf("%d bytes of memory with %d blocked transfers, expected at most %d", usedBytes, index+1, maxBytes)
+					}
+				}
+				return nil
+			})
+		})
 	}
 }
 
