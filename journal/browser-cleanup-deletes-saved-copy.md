@@ -10,6 +10,9 @@ The cleanup recognizes Firefox's unsaved downloads by those modes.
 **Fix.** Firefox's prompt no longer offers "Open with", so the user first saves the file outside the profile, as in Chromium.
 On Linux the cleanup also keeps a file whose birth time is after its modification time, as is a copy with its source's metadata. Firefox creates no such file.
 
+An edited copy has mode 0600, which a download has only for an instant. So the cleanup keeps a private, writable file if Firefox wrote `sessionCheckpoints.json`
+over 2 s later, as it does at a clean exit. Debian's Firefox was quit five times while a page downloaded several images a second: each time a file saved with mode 0600 stayed, and none of the 45 or more downloads.
+
 **Rejected or failed.**
 
 - The birth time alone: it kept the tester's copy, but not one that was rotated first.
@@ -21,11 +24,12 @@ On Linux the cleanup also keeps a file whose birth time is after its modificatio
   and saved images would no longer be opened by Firefox itself. That risks more than this bug does.
 
 **Open.** Another program can still get a file in `tmp`: an attachment without a prompt (WebP, AVIF, some PDFs) through the downloads panel, or a type that
-Firefox's settings assign to that program. A read-only or private copy in `tmp` is then deleted if it has a new modification time, as the viewer's edited copy has, or without Linux's birth times.
-So is an empty file, or one named `*.part`. `TestSavedCopyWithOnlyTheModeOfADownloadIsKept` is expected to fail.
+Firefox's settings assign to that program. A read-only copy in `tmp` is then deleted if it has a new modification time, or without Linux's birth times.
+So is a private one, if Firefox crashes, is killed, or exits within 2 s of the save. An empty file, or one named `*.part`, is always deleted. `TestSavedCopyWithOnlyTheModeOfADownloadIsKept` is expected to fail.
 Such a copy has the mode and times of a download, so no rule on the file alone tells them apart. One partial fix is untried: on Linux, record with inotify which files were not renamed from a `.part` file.
 It would miss what is saved while no Pathfrost process runs.
 
-**Cost.** A file for another program must be saved first, and so stays on the disk. An opened download stays if the clock is set back past its start while it arrives.
+**Cost.** A file for another program must be saved first, and so stays on the disk. An opened download stays if the clock is set back past its start while it arrives,
+or if Firefox runs on for 2 s, and exits cleanly, without having made it read-only.
 
-**Test.** `TestSavedCopyWithTheModeAndTimeOfADownloadIsKept`. `TestFirefoxProfileForbidsOpenWith` checks only the preference; the prompt was tried on Debian's Firefox.
+**Test.** `TestSavedCopyWithTheModeAndTimeOfADownloadIsKept`, `TestPrivateCopySavedBeforeACleanExitIsKept`. `TestFirefoxProfileForbidsOpenWith` checks only the preference; the prompt was tried on Debian's Firefox.

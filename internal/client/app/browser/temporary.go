@@ -20,6 +20,10 @@ const (
 	temporaryDirectoryName = "tmp"
 	// defaultModeFileName is an empty file in the profile with the mode that the browser's umask gives a saved file.
 	defaultModeFileName = "default-mode"
+	// firefoxCheckpointFileName is a file in the profile that Firefox writes at its start and at a clean exit.
+	firefoxCheckpointFileName = "sessionCheckpoints.json"
+	// maxReadOnlyDelay exceeds the time from a download's last write until Firefox makes it read-only.
+	maxReadOnlyDelay = 2 * time.Second
 
 	cleanupInterval = 2 * time.Second
 )
@@ -118,7 +122,7 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 			return !chromiumDownloadPattern.MatchString(entry.Name())
 		}
 		info, err := entry.Info()
-		return err != nil || !isFirefoxTemporaryFile(temporaryDirectory, info, defaultModeFile.Mode())
+		return err != nil || !isFirefoxTemporaryFile(profile, info, defaultModeFile.Mode())
 	})
 	if err != nil || len(entries) == 0 {
 		return err
@@ -133,13 +137,20 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 	return err
 }
 
-// isFirefoxTemporaryFile is false for a saved file in directory, which has defaultMode or is a copy. A download that
+// isFirefoxTemporaryFile is false for a saved file, which has defaultMode or is a copy. A download that
 // Firefox only opens has the name that the site chose. It is first empty, then private, and finally read-only.
-func isFirefoxTemporaryFile(directory string, info fs.FileInfo, defaultMode fs.FileMode) bool {
+func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.FileMode) bool {
 	if info.Size() == 0 || strings.HasSuffix(info.Name(), ".part") {
 		return true
 	}
 	const ownerWrite, groupAndOthers = 0o200, 0o077
 	isPrivate := info.Mode()&groupAndOthers == 0 && defaultMode&groupAndOthers != 0
-	return (isPrivate || info.Mode()&ownerWrite == 0) && !isCopiedFile(filepath.Join(directory, info.Name()))
+	hasDownloadMode := info.Mode()&ownerWrite == 0 || (isPrivate && !hasFirefoxCheckpointAfter(profile, info.ModTime().Add(maxReadOnlyDelay)))
+	return hasDownloadMode && !isCopiedFile(filepath.Join(profile.Name(), temporaryDirectoryName, info.Name()))
+}
+
+// hasFirefoxCheckpointAfter reports whether Firefox is known to have run after minTime.
+func hasFirefoxCheckpointAfter(profile *os.Root, minTime time.Time) bool {
+	checkpoint, err := profile.Stat(firefoxCheckpointFileName)
+	return err == nil && checkpoint.ModTime().After(minTime)
 }

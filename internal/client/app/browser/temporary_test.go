@@ -209,6 +209,34 @@ func TestSavedCopyWithTheModeAndTimeOfADownloadIsKept(t *testing.T) {
 	}
 }
 
+func TestPrivateCopySavedBeforeACleanExitIsKept(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o022))
+	for _, testCase := range []struct {
+		description, fileName string
+		mode                  fs.FileMode
+		checkpointDelay       time.Duration
+		isKept                bool
+	}{
+		{"edited copy", "copy.webp", 0o600, time.Minute, true},
+		{"opened download", "image.webp", 0o400, time.Minute, false},
+		{"pending download", "image.webp.part", 0o600, time.Minute, false},
+		{"download renamed during the exit", "image.webp", 0o600, time.Second, false},
+		{"download renamed at a crash", "image.webp", 0o600, -time.Minute, false},
+	} {
+		profileDirectory := filepath.Join(t.TempDir(), "firefox-1080")
+		require.NoError(t, prepareTemporaryDirectory(profileDirectory))
+		path := filepath.Join(profileDirectory, temporaryDirectoryName, testCase.fileName)
+		createFile(t, path, "a", testCase.mode)
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		checkpointPath := filepath.Join(profileDirectory, "sessionCheckpoints.json")
+		createFile(t, checkpointPath, "{}", 0o644)
+		require.NoError(t, os.Chtimes(checkpointPath, time.Time{}, info.ModTime().Add(testCase.checkpointDelay)))
+		require.NoError(t, removeTemporaryFiles(profileDirectory))
+		expectExistence(t, testCase.description, path, testCase.isKept)
+	}
+}
+
 func TestSavedCopyWithOnlyTheModeOfADownloadIsKept(t *testing.T) {
 	for _, mode := range []fs.FileMode{0o400, 0o600} {
 		knownbug.ExpectFailure(t, "browser-cleanup-deletes-saved-copy", func() error {
