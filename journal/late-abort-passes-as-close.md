@@ -22,8 +22,19 @@ Forwarding every reset cuts slow readers, which loses data. Without keepalives a
 We tried forwarding that reset, on real processes. A destination sent 300 kB and a FIN, and a reset 55 s after the FIN's acknowledgement, as such a system would. The application paused for 65 s,
 read slowly and sent one byte near the end. It read everything over direct TCP and with the present rule. With the reset forwarded, its send failed after 284 kB, in 4 of 4 streams.
 
-That reset and an abort are the same packet, so no rule is right for both while the reader is behind. For a reader that has kept up, a new flag in the reset frame could let the client decide.
-That is untried. It would change only whether one send fails, whose bytes are lost either way.
+That reset and an abort are the same packet, so no rule is right for both while the reader is behind.
+
+We then tried a flag in the reset frame, which old peers ignore. The exit set it if the reset answered no keepalive and the client had acknowledged the FIN within 2 s.
+The proxy aborted if the application's kernel had acknowledged the FIN, and its window had limited the proxy for under 1 s (`tcpi_rwnd_limited`). With the same destination, and 4 streams in each case, the application's send did this:
+
+| Reader | Direct | Present rule | With the flag: SOCKS5 | With the flag: TUN |
+|---|---|---|---|---|
+| Reads at once | fails | succeeds | fails | succeeds |
+| Pauses for 3 s | fails | succeeds | succeeds | succeeds |
+| Pauses for 65 s, then reads slowly | succeeds | succeeds | succeeds | succeeds |
+
+We did not keep it. It corrects only a reader that never paused, through the proxy on Linux, which has that counter. Whatever lag the rule tolerates, the reset comes that much earlier than over
+direct TCP, and can cut a reader. The gain is only that one send fails, whose bytes are lost either way.
 
 **Test.** `TestLateAbortAfterAHalfCloseIsForwarded`, `TestResetThatAnswersAKeepaliveIsForwardedAsAClose`, `TestOnlyAResetWithAnACKFlagIsAnAbort`.
 `TestLateAbortAfterALargeResponseIsForwarded` is expected to fail.

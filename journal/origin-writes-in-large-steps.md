@@ -35,7 +35,21 @@ stream endings failed.
 | 24 KiB | 50 to 65 s |
 
 In a later run with nginx, 4 of 6 streams were cut with the present 72 KiB, none with 24 KiB (42 to 55 s), and one with 8 KiB. Direct streams waited 30 to 42 s, at load averages of about 160.
-So no size of that buffer is a fix. What is left is to make the client's and the session's buffers smaller for every stream.
+So no size of that buffer is a fix.
+
+We then made the other buffers smaller too. In each row 8 players read 4 kB/s for 330 s from a BBR origin that calls `sendfile` whenever its socket is writable. Direct streams waited 47 to 49 s, at load averages of 15 to 50.
+
+| The proxy's unsent bytes | The session's initial window, gain and backlog | The exit's buffer | Longest interval of each stream |
+|---|---|---|---|
+| Unchanged | Unchanged | 72 KiB | 83 to 92 s |
+| An eighth | Unchanged | 72 KiB | 62 to 105 s |
+| An eighth | Half | 72 KiB | 57 to 112 s |
+| Unchanged | Unchanged | 24 KiB | 42 to 63 s |
+| An eighth | Unchanged | 24 KiB | 46 to 64 s |
+| An eighth | Half | 24 KiB | 45 to 54 s |
+
+Only the last stays under 60 s, and we did not keep it. The initial window is not negotiated, so a peer of an earlier release would exceed the smaller one, which ends the session.
+A download of 1 MB from an origin 85 ms away also took 5.1 s instead of 2.0 s.
 
 Shrinking the session's buffers by 1/16 of each read instead of 1/8 took the longest interval at 8 kB/s to 44 s, in 32 streams. We did not keep it,
 because `TestDownloadFillsFixedLinks` then resent more than its limit on a link that pauses.
