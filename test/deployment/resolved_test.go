@@ -39,7 +39,8 @@ func TestTUNResolvesNamesBelowTheNetworksSearchDomain(t *testing.T) {
 	server.waitForListener(t, 53)
 	environment, _ := s.startResolved(t, user, "DNSSEC=no")
 	user.runScript(t, environment+fmt.Sprintf("resolvectl dns eth0 %s; resolvectl domain eth0 example.org", server.GetAddress()))
-	expectText(t, user.runScript(t, environment+"dig +short cached.example.org"), forgedAddress)
+	// systemd-resolved uses an interface only once the kernel reports it as up.
+	user.waitForSuccess(t, environment+"dig +short cached.example.org | grep -F "+forgedAddress)
 
 	user.startScript(t, environment+"exec pathfrost client --tun "+s.readLink(t))
 	user.waitForLog(t, tunReadyText)
