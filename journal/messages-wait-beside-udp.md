@@ -9,5 +9,6 @@ Without the UDP it had none over 2 s, the smallest that was recorded. With two s
 The write then waits for a chunk of 16 KiB from every upload, at a fifth of the limit: 0.65 s for each at 1 Mbit/s.
 
 **Open.** The tester proposed a small guaranteed rate for messages, such as a twentieth of the limit, which needs no spare tokens.
+A trial removed the gaps in one run, but a call at 70-78% of the limit then lost up to 3.8% beside continuous small writes, so it was not kept.
 
 **Test.** `TestUploadsDoNotDelayMessagesBesideDatagramsNearTheLimit` is expected to fail. Its write of 100 bytes waits 3.9 s.
