@@ -50,11 +50,12 @@ func (l *DenyList) addEntry(fields []string) error {
 	case len(fields) > 1 || fields[0] == "port":
 		return errors.New(`expected one domain, address or CIDR prefix, or "port N" or "port N-M"`)
 	}
-	if address, err := netip.ParseAddr(fields[0]); err == nil {
+	addressText := strings.Map(normalizeAddressRune, fields[0])
+	if address, err := netip.ParseAddr(addressText); err == nil {
 		l.addPrefix(netip.PrefixFrom(address.WithZone(""), address.BitLen()))
 		return nil
 	}
-	if prefix, err := netip.ParsePrefix(fields[0]); err == nil {
+	if prefix, err := netip.ParsePrefix(addressText); err == nil {
 		l.addPrefix(prefix)
 		return nil
 	}
@@ -64,6 +65,19 @@ func (l *DenyList) addEntry(fields []string) error {
 		return l.addEntry(strings.Fields(withoutJoiners))
 	}
 	return l.addDomain(fields[0])
+}
+
+// normalizeAddressRune maps Persian and Arabic digits and their decimal separator to ASCII, which IDNA does not.
+func normalizeAddressRune(character rune) rune {
+	switch {
+	case '\u06f0' <= character && character <= '\u06f9':
+		return character - '\u06f0' + '0'
+	case '\u0660' <= character && character <= '\u0669':
+		return character - '\u0660' + '0'
+	case character == '\u066b':
+		return '.'
+	}
+	return character
 }
 
 func (l *DenyList) addDomain(entry string) error {

@@ -1,0 +1,18 @@
+# A deny list address with Persian digits denied nothing
+
+**Found by** an independent tester of the operator's tools.
+
+**Symptom.** With `deny_list = ["۱۲۷.۰.۲۰.۱"]`, `publish` succeeded and streams still reached 127.0.20.1.
+
+**Cause.** IDNA does not map these digits to ASCII, so the entry became an `xn--` domain.
+
+**Fix.** Persian and Arabic digits and U+066B are mapped to ASCII when an entry is parsed as an address or prefix. Domains are unchanged.
+Refusing the entry would have stopped bridges whose list has one from starting.
+
+**Not fixed.** For the same reason, a mistyped address with such digits still passes as a domain. An entry after a comment that ends in
+U+2028 is still part of the comment; no fix was tried.
+
+**Cost.** Such an entry in an existing list takes effect at the upgrade. Older bridges ignore such an IPv4 address, and refuse a list with
+such a prefix or IPv6 address.
+
+**Test.** `TestDenyListReadsAddressesWithPersianAndArabicDigits`, `TestDenyListKeepsPersianDigitsInDomains`.
