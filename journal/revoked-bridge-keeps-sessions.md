@@ -16,7 +16,7 @@ A newer manifest that lists the node undoes this. In the tester's script the las
 
 **Cost.** One optional field between a node's processes, and the refusal reason `revoked`. A revocation with a stolen signing key now stops a bridge at once.
 
-**Limits.** An old process of an earlier release ignores the proof and keeps its own carriers. So can a modified bridge, and one that reaches no peer has no proof.
+**Limits.** A modified bridge can ignore the proof, and one that reaches no peer has no proof.
 Those sessions end when the relay or the client gets the directory.
 
 **Test.** `TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted`, `TestRevokedBridgeClosesCarriersWithoutTheEndSignal`, `TestLaggingBridgeServesButReachesNoRevokedOwner`, `TestBridgeThatNoMemberHasAdmittedServes`.

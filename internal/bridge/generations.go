@@ -121,12 +121,19 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 			directive.Manifest = view.Signed
 		}
 		directive.RevocationProof = n.member.GetRevocationProof()
+		mustStop := directive.RevocationProof != nil && !report.AcceptsRevocationProof
+		if mustStop {
+			directive.DrainDeadline = new(time.Now())
+		}
 		n.updateOldGenerations(func() {
 			directive.OtherUsage, directive.Reclaims = old.sumUsage(state).Add(n.getOwnUsage()), state.reclaims
 			state.usage, state.reclaimable, state.reclaims = report.Usage, report.Reclaimable, nil
 		})
 		if err = encoder.Encode(directive); err == nil && directive.DrainDeadline != nil {
 			n.updateOldGenerations(func() { state.hasDrainDeadline = true })
+		}
+		if mustStop {
+			return // A process that already drains ignores a new deadline, but stops when this link closes.
 		}
 	}
 }
@@ -157,7 +164,7 @@ func (n *node) exchangeReports(ctx context.Context, newest generation.Entry) {
 	decoder, encoder := json.NewDecoder(conn), json.NewEncoder(conn)
 	for isNodeStopping := false; ; {
 		isLast := ctx.Err() != nil
-		report := generation.Report{ManifestVersion: n.member.View().Directory.Version, Increases: n.metrics.counters.takeIncreases()}
+		report := generation.Report{ManifestVersion: n.member.View().Directory.Version, Increases: n.metrics.counters.takeIncreases(), AcceptsRevocationProof: true}
 		n.updateOldGenerations(func() { report.Usage = n.getOwnUsage() })
 		report.Reclaimable, report.ConfirmedMatches = n.reporter.takeReport()
 		var directive generation.Directive

@@ -3,12 +3,17 @@
 package bridge
 
 import (
+	"encoding/json"
+	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
+	"pathfrost.org/pathfrost/internal/bridge/generation"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -107,5 +112,48 @@ func TestBridgeThatNoMemberHasAdmittedServes(t *testing.T) {
 	startEcho(t, stream, 1000)()
 	if added.Member.CheckMembership() == nil {
 		t.Error("CheckMembership is nil, expected a node that waits for its admission")
+	}
+}
+
+func TestRevokedBridgeStaysRevokedAfterARestartWithoutPeers(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	reopenMember := func() *cluster.Member {
+		member, err := cluster.OpenOffline(c.Nodes["bridge-1"].StateDirectory, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		return member
+	}
+	c.revokeBridge("bridge-1")
+	restarted := reopenMember()
+	if !restarted.IsRevoked() {
+		t.Fatal("IsRevoked is false after a restart, expected the stored proof to apply")
+	}
+	require.NoError(t, restarted.Update(c.signManifest(cluster.History{})))
+	if reopenMember().IsRevoked() {
+		t.Error("IsRevoked is true after a readmission and a restart")
+	}
+}
+
+func TestRevokedBridgeStopsAnOldProcessThatIgnoresTheProof(t *testing.T) {
+	c := startUpgradableCluster(t, 1, nil)
+	newest := c.nodes["bridge-1"]
+	conn, err := newest.member.DialSelf(t.Context(), newest.generation.GetAddress(), generation.ReportProtocol)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	decoder := json.NewDecoder(conn)
+	fetchDrainDeadline := func() *time.Time {
+		var directive generation.Directive
+		require.NoError(t, errors.Join(json.NewEncoder(conn).Encode(generation.Report{}), decoder.Decode(&directive)))
+		return directive.DrainDeadline
+	}
+	if deadline := fetchDrainDeadline(); deadline != nil {
+		t.Fatalf("DrainDeadline is %v before the revocation, expected nil", deadline)
+	}
+	c.revokeBridge("bridge-1")
+	if deadline := fetchDrainDeadline(); !hasPassed(deadline) {
+		t.Fatalf("DrainDeadline is %v, expected a time in the past", deadline)
+	}
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the link stays open, expected the close that stops a draining process")
 	}
 }

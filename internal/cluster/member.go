@@ -94,6 +94,9 @@ func OpenOffline(stateDirectory string, logger *slog.Logger) (*Member, error) {
 	member.view.Store(view)
 	_, err = member.storage.readFile(joinedFileName)
 	member.hasJoined.Store(err == nil)
+	if err := member.loadRevocation(); err != nil {
+		return nil, err
+	}
 	return member, nil
 }
 

@@ -3,7 +3,9 @@ package cluster
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -58,15 +60,36 @@ func parseMemberList(rootKey ed25519.PublicKey, signed []byte) *MemberList {
 	return list
 }
 
-// recordRevocation keeps list if it is the newest proof that this node is revoked.
+// recordRevocation keeps and saves list if it is the newest proof that this node is revoked.
 func (m *Member) recordRevocation(list *MemberList) {
+	if m.adoptRevocation(list) {
+		_ = m.saveState() // It logs a failure, and pollPeers retries it.
+	}
+}
+
+// loadRevocation restores the saved proof, since a restarted node may reach no peer. It writes no file.
+func (m *Member) loadRevocation() error {
+	signed, err := m.storage.readFile(revocationFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	// The list is nil if the directory was used under another root key.
+	if list := parseMemberList(m.identity.RootKey[:], []byte(signed)); list != nil {
+		m.adoptRevocation(list)
+	}
+	return err
+}
+
+func (m *Member) adoptRevocation(list *MemberList) (isAdopted bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	known := m.getRevocation()
 	if !list.Contains(GetPublicKey(m.privateKey)) && list.Version > m.View().Directory.Version && (known == nil || list.Version > known.Version) {
 		m.revocation.Store(list)
 		m.logger.Error("this node must be stopped", "error", m.CheckMembership())
+		return true
 	}
+	return false
 }
 
 // getRevocation returns nil unless a member list that is newer than the manifest lacks this node.

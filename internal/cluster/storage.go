@@ -16,6 +16,8 @@ const (
 	appliedSettingsFileName = "applied-settings.toml"
 	// joinedFileName is empty, and exists if Member.hasJoined is set.
 	joinedFileName = "joined"
+	// revocationFileName holds the signed member list of Member.revocation.
+	revocationFileName = "revocation.bin"
 )
 
 // storage tracks the files that a Member writes in its state directory.
@@ -52,7 +54,7 @@ func (s *storage) writeFileLocked(name, content string) error {
 	return nil
 }
 
-// saveState returns nil once the current manifest and the applied settings are on disk.
+// saveState returns nil once the current manifest, the applied settings and any proof of revocation are on disk.
 // Each call repeats a write that failed.
 func (m *Member) saveState() (err error) {
 	m.storage.mutex.Lock()
@@ -62,6 +64,9 @@ func (m *Member) saveState() (err error) {
 	}
 	if m.hasJoined.Load() {
 		err = errors.Join(m.storage.writeFileLocked(joinedFileName, ""), err)
+	}
+	if proof := m.GetRevocationProof(); proof != nil {
+		err = errors.Join(m.storage.writeFileLocked(revocationFileName, string(proof)), err)
 	}
 	err = errors.Join(m.storage.writeFileLocked(ManifestFileName, string(m.View().Signed)), err)
 	if err != nil && !m.storage.isFailing {

@@ -41,6 +41,8 @@ type Report struct {
 	// Reclaimable and ConfirmedMatches are passed on to the brokers.
 	Reclaimable      feedback.Reclaimable
 	ConfirmedMatches []signaling.MatchID
+	// AcceptsRevocationProof means that the sender stops serving on Directive.RevocationProof.
+	AcceptsRevocationProof bool
 }
 
 // CounterIncrease is the growth of one Prometheus counter.
@@ -60,7 +62,7 @@ type Directive struct {
 	RevocationProof []byte `json:",omitempty"`
 	// Settings, in the first Directive of a link, holds the sender's bridge.SharedSettings.
 	Settings json.RawMessage `json:",omitempty"`
-	// DrainDeadline is set once the whole node stops.
+	// DrainDeadline is set once the whole node stops, or is revoked while the Report lacks AcceptsRevocationProof.
 	DrainDeadline *time.Time `json:",omitempty"`
 	// ScarceGroups and Reclaims come from the brokers.
 	ScarceGroups signaling.GroupSet
