@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -51,4 +52,29 @@ func TestOriginServesOnlyItsCDN(t *testing.T) {
 		})
 		_, _ = site.brokers[0].Close(), site.brokers[1].Close()
 	}
+}
+
+func TestOriginReportsAnInvalidSecretFileOnlyToACheck(t *testing.T) {
+	secret, site := strings.Repeat("a", minOriginSecretLength), newTestSite(t)
+	site.settings.OriginSecretFile = filepath.Join(t.TempDir(), "origin.secret")
+	require.NoError(t, os.WriteFile(site.settings.OriginSecretFile, []byte(secret), 0o600))
+	defer site.startFront(t)()
+	checkBody, err := frontcheck.NewRequest([32]byte{}, frontcheck.Options{})
+	require.NoError(t, err)
+	expectHeader := func(body, expected string) {
+		t.Helper()
+		request, err := http.NewRequest(http.MethodPost, site.Spec.Fronts[0].URL+signaling.ClientPath, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header = http.Header{originSecretHeader: {secret}, "X-Forwarded-For": {"198.51.100.9"}}
+		response, err := site.client.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		if actual := response.Header.Get(frontcheck.InvalidFileHeader); actual != expected || response.StatusCode != http.StatusOK {
+			t.Errorf("status %d and header %q, expected 200 and %q", response.StatusCode, actual, expected)
+		}
+	}
+	expectHeader(string(checkBody), "")
+	require.NoError(t, os.WriteFile(site.settings.OriginSecretFile, []byte("short"), 0o600))
+	expectHeader(string(checkBody), "origin_secret_file")
+	expectHeader("sealed", "")
 }

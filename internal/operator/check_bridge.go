@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -46,12 +49,24 @@ func (c *checker) checkBridge(ctx context.Context, bridge directory.Endpoint) (s
 	return "", fmt.Errorf("closes a carrier with a valid match token, as a revoked bridge does: %w", err)
 }
 
-func (c *checker) checkDenyList(ctx context.Context, node cluster.Node) (string, error) {
-	own, err := fetchSamples(ctx, c.deployment, node)
-	if err == nil && own.selectMetric("bridge_deny_list_invalid").sum() > 0 {
-		err = errors.New("deny_list_file cannot be loaded, so its changes are not in force and the bridge would not start again: see its log")
+// checkBridgeURL adds to checkBridge the request that a page sends after a failed WebSocket.
+func (c *checker) checkBridgeURL(ctx context.Context, bridge directory.Endpoint) (string, error) {
+	detail, err := c.checkBridge(ctx, bridge)
+	if err != nil || bridge.URL != cmp.Or(bridge.BrowserURL, bridge.URL) {
+		return detail, err
 	}
-	return "has no load error", err
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http"+strings.TrimPrefix(bridge.URL, "ws")+ws.Path, nil)
+	if err != nil {
+		return "", err
+	}
+	header, _, err := c.sendRequest(request)
+	if err == nil && header.Get("Access-Control-Allow-Origin") != "*" {
+		err = errors.New("the reply lacks `Access-Control-Allow-Origin: *`")
+	}
+	if err != nil {
+		return "", fmt.Errorf("HEAD %s fails, so web pages reconnect late; a proxy before the bridge must pass it: %w", ws.Path, err)
+	}
+	return detail, nil
 }
 
 func (c *checker) checkBridgeExit(ctx context.Context, node cluster.Node) (string, error) {

@@ -187,6 +187,9 @@ func (c *checker) observeRequest(ctx context.Context, target route, body []byte)
 	if target.host == "" && header.Get("Access-Control-Allow-Origin") != "*" {
 		return observation, nil, errNoCORS
 	}
+	if settingNames := header.Values(frontcheck.InvalidFileHeader); len(settingNames) > 0 {
+		return observation, nil, newLoadError(strings.Join(settingNames, " and "), "front")
+	}
 	return observation, reply, nil
 }
 

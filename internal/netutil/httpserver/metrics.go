@@ -18,6 +18,13 @@ func (s *Server) RegisterMetrics(registry prometheus.Registerer) {
 			func() float64 { return float64(s.budget.GetUsage().EvictionCount) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_certificate_expiry_timestamp_seconds", Help: "When the first TLS certificate expires; +Inf without one."},
 			s.getFirstExpiry),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "pathfrost_certificate_files_invalid", Help: "1 while tls.certificate_file and tls.key_file cannot be loaded."},
+			func() float64 {
+				if s.HasInvalidCertificateFiles() {
+					return 1
+				}
+				return 0
+			}),
 	)
 }
 

@@ -95,6 +95,9 @@ func (o Options) Validate() error {
 
 // Server is a set of open listeners.
 type Server struct {
+	// certificateFiles is nil unless the certificate comes from files.
+	certificateFiles *certificateFiles
+
 	// HTTP may be adjusted between Listen and Serve.
 	HTTP *http.Server
 

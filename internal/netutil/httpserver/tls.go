@@ -45,7 +45,7 @@ func (s *Server) configureTLS(options Options, logger *slog.Logger) error {
 	if len(options.TLS.ACMEDomains) == 0 {
 		files := &certificateFiles{config: options.TLS, logger: logger}
 		s.HTTP.TLSConfig = &tls.Config{GetCertificate: files.getCertificate, MinVersion: tls.VersionTLS12}
-		s.listCertificates = files.listCertificates
+		s.listCertificates, s.certificateFiles = files.listCertificates, files
 		return files.loadCertificate()
 	}
 	if options.StateDirectory == "" {
@@ -74,6 +74,11 @@ type certificateFiles struct {
 	mutex       sync.Mutex
 	certificate *tls.Certificate
 	loadTime    time.Time
+}
+
+// HasInvalidCertificateFiles reads the files anew, and reports whether a reload or a restart would fail on them.
+func (s *Server) HasInvalidCertificateFiles() bool {
+	return s.certificateFiles != nil && (&certificateFiles{config: s.certificateFiles.config}).loadCertificate() != nil
 }
 
 func (f *certificateFiles) loadCertificate() error {

@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// InvalidFileHeader, in a front's response to an authenticated request, names a setting whose file it cannot load.
+	InvalidFileHeader = "X-Invalid-File"
 	// requestMarker is a first byte that no signaling request has.
 	requestMarker = 0xff
 	// maxRequestAge bounds how long a front can replay a request to hold connections.
