@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -129,16 +130,31 @@ func (c *testCluster) waitForExit(exiting *testNode) {
 	}
 }
 
+// dialIdleCarrier returns a carrier that is exempt from firstChannelTimeout.
+func (c *testCluster) dialIdleCarrier(ingress string) *path.Mux {
+	previous := c.nodes[ingress].carriers.listCarriers()
+	hop := c.dialHop(ingress, c.issueToken())
+	carrier.WriteHopSignal(hop, carrier.SignalPing)
+	_, err := hop.ReadDatagrams() // The pong follows the admission, which starts the timer.
+	require.NoError(c.t, err)
+	for _, open := range c.nodes[ingress].carriers.listCarriers() {
+		if !slices.Contains(previous, open) {
+			open.closeTimer.Stop()
+		}
+	}
+	return path.NewMux(hop)
+}
+
 func TestEveryGenerationReachesEverySession(t *testing.T) {
 	c := startUpgradableCluster(t, 2, nil)
-	first, firstOfPeer := c.dialCarrier("bridge-1"), c.dialCarrier("bridge-2")
+	first, firstOfPeer := c.dialIdleCarrier("bridge-1"), c.dialIdleCarrier("bridge-2")
 	var clients [3]*testClient
 	var streams [3]*session.Stream
 	// Each client gets a carrier to every generation of both nodes.
 	var carriers [3][]*path.Mux
 	for round := range 3 {
 		for index := range carriers {
-			carriers[index] = append(carriers[index], c.dialCarrier("bridge-1"), c.dialCarrier("bridge-2"))
+			carriers[index] = append(carriers[index], c.dialIdleCarrier("bridge-1"), c.dialIdleCarrier("bridge-2"))
 		}
 		// The first generation's carrier leads to the newest one.
 		client := c.newClient()
