@@ -34,6 +34,12 @@ func (h *host) waitForSuccess(t *testing.T, script string) {
 	})
 }
 
+// waitForIPv6LocalRoutes waits for the work queue, shared by all namespaces, that adds the local route of each IPv6 address.
+func (h *host) waitForIPv6LocalRoutes(t *testing.T) {
+	t.Helper()
+	h.waitForSuccess(t, `test "$(ip -6 -oneline address | wc -l)" = "$(ip -6 route show table local type local | wc -l)"`)
+}
+
 func TestTUNBlocksWithEitherLayerAndRestoresBoth(t *testing.T) {
 	t.Parallel()
 	const (
@@ -53,7 +59,15 @@ func TestTUNBlocksWithEitherLayerAndRestoresBoth(t *testing.T) {
 	user.waitForOrigin(t)
 	// The kernel updates the state of a device without a carrier up to a second late.
 	user.waitForSuccess(t, "ip -br link show pathfrost1 | grep DOWN")
+	user.waitForDevices(t)
+	user.waitForIPv6LocalRoutes(t)
 	expectedState := user.runScript(t, printState)
+	state := expectedState
+	defer func() {
+		if state != expectedState {
+			t.Logf("the host's state is:\n%s\nexpected:\n%s", state, expectedState)
+		}
+	}()
 	expectNoLeak := func(description string) {
 		t.Helper()
 		user.runScript(t, fmt.Sprintf(`for address in %s [%s] %s $(ip route show default | cut -d' ' -f3); do for option in -s '-s --interface eth0'; do
@@ -73,7 +87,8 @@ func TestTUNBlocksWithEitherLayerAndRestoresBoth(t *testing.T) {
 		expectNoLeak(damage)
 		client.Signal(syscall.SIGCONT)
 		require.WaitUntil(t, waitTimeout, "the client undoes and logs "+damage, func() bool {
-			return user.runScript(t, printState) == expectedState && strings.Contains(user.readLog(t)[logSize:], "has restored")
+			state = user.runScript(t, printState)
+			return state == expectedState && strings.Contains(user.readLog(t)[logSize:], "has restored")
 		})
 		expectText(t, user.runScript(t, "curl -sS https://"+originName), originText)
 	}

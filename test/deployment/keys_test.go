@@ -25,7 +25,8 @@ func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
 	expectText(t, s.publish(t), "revoked broker-3", "saved on 4 of 4 nodes")
 	runSubtests(t, map[string]func(*testing.T){
 		"check finds the front's stale entry": func(t *testing.T) {
-			expectText(t, s.operator.runScript(t, "! pathfrost check pamir"), "FAIL front-1.service.test client route", "revoked broker")
+			// nginx leaves the broker out for 10 s once it has refused a relay, so the routes may pass.
+			expectText(t, s.operator.runScript(t, "! pathfrost check pamir"), "FAIL front-1 brokers", "remove the revoked broker broker-3")
 		},
 		"service continues": func(t *testing.T) {
 			lateUser := s.addHomeHost(t, "late-user")
@@ -45,6 +46,15 @@ func TestSeizedBrokerIsRevokedWhileItRunsAndTheFrontListsIt(t *testing.T) {
 			s.waitForStatus(t, "1 of 1 peers")
 		},
 	})
+}
+
+func TestCheckReachesARevokedBrokerBehindAnIdleFront(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 3, 1)
+	s.startServers(t)
+	delete(s.entries, s.brokers[2].name)
+	expectText(t, s.publish(t), "revoked broker-3", "saved on 4 of 4 nodes")
+	expectText(t, s.operator.runScript(t, "! pathfrost check pamir"), "FAIL front-1.service.test client route a broker behind the front has another key: remove a revoked broker")
 }
 
 func TestReplacedSigningKeyLocksOutTheOldOne(t *testing.T) {
