@@ -9,8 +9,7 @@
 **Fix.** Persian and Arabic digits and U+066B are mapped to ASCII when an entry is parsed as an address or prefix. Domains are unchanged.
 Refusing the entry would have stopped bridges whose list has one from starting.
 
-**Not fixed.** For the same reason, a mistyped address with such digits still passes as a domain. An entry after a comment that ends in
-U+2028 is still part of the comment; no fix was tried.
+For mistyped addresses, see [the entries that were ignored](deny-list-ignored-entries.md).
 
 **Cost.** Such an entry in an existing list takes effect at the upgrade. Older bridges ignore such an IPv4 address, and refuse a list with
 such a prefix or IPv6 address.

@@ -87,7 +87,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot load its deny list"
+          summary: "{{ $labels.instance }} cannot load all of its deny list"
       - alert: ExitFailing
         expr: pathfrost_bridge_exit_healthy == 0
         for: 1m

@@ -100,6 +100,18 @@ func (c Config) Validate() error {
 	return errors.Join(c.getServerOptions().Validate(), config.ValidateHostPort("link_listen", c.LinkListen), exitErr)
 }
 
+// ValidateDeployment is for config.ValidateDocument. A node starts despite its error.
+func (c Config) ValidateDeployment() error {
+	list, err := exit.ParseDenyList(strings.Join(c.DenyList, "\n"))
+	if err == nil {
+		err = list.CheckEntries()
+	}
+	if err != nil {
+		return fmt.Errorf("deny_list: %w", err)
+	}
+	return nil
+}
+
 // handshakeBudgetDivisor gives the share of memory_limit_mib for connections that are not yet WebSockets.
 const handshakeBudgetDivisor = 8
 

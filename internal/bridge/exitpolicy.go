@@ -25,6 +25,8 @@ type exitPolicyWatcher struct {
 	lastRead *denyListRead
 	// denyListText is the last valid version.
 	denyListText string
+	// isFileInvalid describes lastRead, and hasIgnoredEntry the list in force.
+	isFileInvalid, hasIgnoredEntry bool
 	// acceptedView is the last view with valid settings.
 	acceptedView atomic.Pointer[cluster.View]
 }
@@ -49,7 +51,7 @@ func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}
 		case w.local.SharedSettings = <-w.node.sharedSettings:
 			w.lastRead = nil
 			if w.local.DenyListFile == "" {
-				w.denyListText = ""
+				w.denyListText, w.isFileInvalid = "", false
 			}
 			if err := w.reloadSettings(); err != nil {
 				w.node.logger.Error("the newest process's settings are not in force in this one", "error", err)
@@ -95,7 +97,20 @@ func (w *exitPolicyWatcher) applyRules(settings *Config, denyListText string) er
 	w.node.exit.SetRules(settings.AllowDestinations, settings.DenyPorts, list)
 	w.node.exit.SetCanaries(settings.ExitCanaries)
 	w.node.metrics.denyListEntries.Set(float64(list.CountEntries()))
+	err = list.CheckEntries()
+	if w.hasIgnoredEntry = err != nil; w.hasIgnoredEntry {
+		w.node.logger.Error("an entry of deny_list_file, or of deny_list after it, denies nothing; the others are in force", "error", err)
+	}
+	w.updateInvalidGauge()
 	return nil
+}
+
+func (w *exitPolicyWatcher) updateInvalidGauge() {
+	value := 0.0
+	if w.isFileInvalid || w.hasIgnoredEntry {
+		value = 1
+	}
+	w.node.metrics.denyListInvalid.Set(value)
 }
 
 // reloadDenyList applies the file if its content has changed, and reports each bad version once.
@@ -113,11 +128,11 @@ func (w *exitPolicyWatcher) reloadDenyList() error {
 	if err == nil {
 		err = w.applyRules(n.settings.Load(), text)
 	}
+	w.isFileInvalid = err != nil
+	w.updateInvalidGauge()
 	if err != nil {
-		n.metrics.denyListInvalid.Set(1)
 		return fmt.Errorf("deny_list_file %s: %w", fileName, err)
 	}
-	n.metrics.denyListInvalid.Set(0)
 	n.logger.Info("loaded the deny list")
 	return nil
 }

@@ -134,7 +134,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 		carriers:        newGauge("carriers", "Relays' open WebSockets."),
 		counters:        counters,
 		denyListEntries: newGauge("deny_list_entries", "Entries of the deny list in force."),
-		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded."),
+		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded, or an entry of the deny list denies nothing."),
 		forwardDrops:    newCounter("forward_drops_total", "Datagrams dropped because a link to another bridge was congested."),
 		sessionsCreated: newCounter("sessions_created_total", "Sessions created."),
 		sparesClosed:    newCounter("spares_closed_total", "Matches closed because relays were scarce."),

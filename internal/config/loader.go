@@ -143,14 +143,19 @@ func overlayValue(target reflect.Value, text string) error {
 }
 
 // ValidateDocument overlays text on a copy of defaults, a role's configuration, and
-// returns the result of its Validate method.
+// returns the result of its Validate method, and then of its optional ValidateDeployment
+// method, which finds the mistakes that must not stop an installed node.
 func ValidateDocument(text string, defaults any) error {
 	merged := reflect.New(reflect.TypeOf(defaults)).Elem()
 	merged.Set(reflect.ValueOf(defaults))
 	if err := overlayValue(merged, text); err != nil {
 		return err
 	}
-	return merged.Interface().(interface{ Validate() error }).Validate()
+	err := merged.Interface().(interface{ Validate() error }).Validate()
+	if strict, isStrict := merged.Interface().(interface{ ValidateDeployment() error }); isStrict && err == nil {
+		return strict.ValidateDeployment()
+	}
+	return err
 }
 
 // GetValue returns the value of a dotted key in a configuration struct, or nil.

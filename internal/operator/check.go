@@ -118,12 +118,12 @@ func (c *checker) listChecks() []check {
 	for _, node := range c.deployment.Manifest.Nodes {
 		checks = append(checks, check{node.Name, "node links", func(ctx context.Context) (string, error) { return c.checkNode(ctx, node) }})
 		if node.Role != cluster.RoleBroker {
-			checks = append(checks, c.newFileCheck(node, "TLS files", "certificate_files_invalid", "tls.certificate_file or tls.key_file"))
+			checks = append(checks, c.newFileCheck(node, "TLS files", "certificate_files_invalid", newLoadError("tls.certificate_file or tls.key_file", string(node.Role))))
 		}
 	}
 	for _, node := range c.deployment.Manifest.ListNodes(cluster.RoleBridge) {
 		checks = append(checks, check{node.Name, "exit", func(ctx context.Context) (string, error) { return c.checkBridgeExit(ctx, node) }})
-		checks = append(checks, c.newFileCheck(node, "deny list", "bridge_deny_list_invalid", "deny_list_file"))
+		checks = append(checks, c.newFileCheck(node, "deny list", "bridge_deny_list_invalid", errDenyList))
 	}
 	for _, bridge := range public.Bridges {
 		checks = append(checks, c.listEndpointChecks(bridge, "WebSocket", c.checkBridgeURL)...)

@@ -11,12 +11,14 @@ func newLoadError(settingName, role string) error {
 	return fmt.Errorf("%s cannot be loaded, so its changes are not in force and the %s would not start again: see its log", settingName, role)
 }
 
-// newFileCheck fails while the gauge metricName says that node cannot load the file of settingName.
-func (c *checker) newFileCheck(node cluster.Node, checkName, metricName, settingName string) check {
+var errDenyList = fmt.Errorf("an entry of the deny list denies nothing, or %w", newLoadError("deny_list_file", "bridge"))
+
+// newFileCheck fails with problem while the gauge metricName says that node cannot load a file.
+func (c *checker) newFileCheck(node cluster.Node, checkName, metricName string, problem error) check {
 	return check{node.Name, checkName, func(ctx context.Context) (string, error) {
 		own, err := fetchSamples(ctx, c.deployment, node)
 		if err == nil && own.selectMetric(metricName).sum() > 0 {
-			err = newLoadError(settingName, string(node.Role))
+			err = problem
 		}
 		return "has no load error", err
 	}}

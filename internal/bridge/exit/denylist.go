@@ -1,17 +1,25 @@
 package exit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/idna"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 )
+
+// lineSeparators end a line in an editor, as "\n" does.
+const lineSeparators = "\r\v\f\u0085\u2028\u2029"
+
+// errMistypedAddress is for a name whose last label has no letter, such as an address with other digits than ASCII.
+var errMistypedAddress = errors.New("the entry is neither a valid IP address nor a domain with a letter in its last label")
 
 // DenyList is the operator's list of refused destinations. It is immutable once
 // parsed, and the zero value denies nothing.
@@ -22,6 +30,8 @@ type DenyList struct {
 	// one map access per length however long the list is.
 	prefixLengths []int
 	portRanges    [][2]uint16
+	// ignoredEntryErr is the result of CheckEntries.
+	ignoredEntryErr error
 }
 
 // ParseDenyList parses one entry per line: a domain (with its subdomains), an IP
@@ -30,12 +40,32 @@ type DenyList struct {
 func ParseDenyList(text string) (*DenyList, error) {
 	list := &DenyList{domains: map[string]struct{}{}, prefixes: map[netip.Prefix]struct{}{}}
 	for index, line := range strings.Split(text, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		if err := list.addEntry(strings.Fields(line)); err != nil {
+		entry, comment, _ := strings.Cut(line, "#")
+		err := list.addEntry(strings.Fields(entry))
+		if err != nil && !errors.Is(err, errMistypedAddress) {
 			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		if err = cmp.Or(err, list.addEntriesAfterComment(comment)); err != nil && list.ignoredEntryErr == nil {
+			list.ignoredEntryErr = fmt.Errorf("line %d: %w", index+1, err)
 		}
 	}
 	return list, nil
+}
+
+// CheckEntries returns an error for the first entry that denies nothing. ParseDenyList accepts
+// those that earlier releases accepted, so that the other entries of such a list stay in force.
+func (l *DenyList) CheckEntries() error { return l.ignoredEntryErr }
+
+// addEntriesAfterComment adds every valid entry that follows one of lineSeparators, and returns the first error.
+func (l *DenyList) addEntriesAfterComment(comment string) (firstErr error) {
+	// The prefix makes the rest of the comment's own line a comment too.
+	for line := range strings.FieldsFuncSeq("#"+comment, func(character rune) bool { return strings.ContainsRune(lineSeparators, character) }) {
+		entry, _, _ := strings.Cut(line, "#")
+		if err := l.addEntry(strings.Fields(entry)); err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("after a comment that ends in another line separator than a newline: %w", err)
+		}
+	}
+	return firstErr
 }
 
 // CountEntries returns the number of distinct entries.
@@ -92,6 +122,9 @@ func (l *DenyList) addDomain(entry string) error {
 		return errors.New(`the entry is not a domain, an IP address, a CIDR prefix or "port N"`)
 	}
 	l.domains[domain] = struct{}{}
+	if label, err := idna.Punycode.ToUnicode(lastLabel); err == nil && !strings.ContainsFunc(label, unicode.IsLetter) {
+		return errMistypedAddress
+	}
 	return nil
 }
 

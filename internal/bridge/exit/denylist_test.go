@@ -2,6 +2,7 @@ package exit
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -28,5 +29,33 @@ func TestDenyListKeepsPersianDigitsInDomains(t *testing.T) {
 	require.NoError(t, err)
 	if !list.containsDomain("xn--embcd.test") || list.containsDomain("123.test") {
 		t.Errorf("domains are %v, expected only xn--embcd.test", list.domains)
+	}
+}
+
+func TestDenyListEndsACommentAtEveryLineSeparator(t *testing.T) {
+	for _, separator := range []string{"\r", "\v", "\f", "\u0085", "\u2028", "\u2029"} {
+		list, err := ParseDenyList(strings.ReplaceAll("a.test #comment.test|b.test # comment|#c.test||port 22|\nport|23", "|", separator))
+		require.NoError(t, err)
+		require.NoError(t, list.CheckEntries())
+		if !list.containsDomain("a.test") || !list.containsDomain("b.test") || !list.containsPort(22) || !list.containsPort(23) || list.CountEntries() != 4 {
+			t.Errorf("%+q: domains are %v and ports %v, expected a.test, b.test, 22 and 23", separator, list.domains, list.portRanges)
+		}
+	}
+}
+
+func TestDenyListReportsAnIgnoredEntryAndKeepsTheOthers(t *testing.T) {
+	for line, isIgnored := range map[string]bool{
+		"۱۲۷.۰.۲۰": true, "۱۲۷.۰.۲۰.۳۰۰": true, "127.0.20.١.٢": true, "۱۲۷،۰،۲۰،۱": true, "۴۴۳": true, "१२७.०.२०.१": true, "۱۲۷.۰.۲۰\u200c": true,
+		"# first\u2028second line of text": true, "# first\u202810.0.0.256": true,
+		"۱۲۷.۰.۲۰.۱\u200c": false, "۱۲۳.test": false, "مثال.ایران": false, "example.भारत": false, "# text\r": false,
+	} {
+		list, err := ParseDenyList("a.test\n" + line + " #\u2028b.test\nc.test")
+		require.NoError(t, err)
+		if !list.containsDomain("a.test") || !list.containsDomain("b.test") || !list.containsDomain("c.test") {
+			t.Errorf("%+q: domains are %v, expected a.test, b.test and c.test", line, list.domains)
+		}
+		if err := list.CheckEntries(); (err != nil) != isIgnored || isIgnored && !strings.HasPrefix(err.Error(), "line 2:") {
+			t.Errorf("%+q: CheckEntries returned %v, but isIgnored is %v", line, err, isIgnored)
+		}
 	}
 }
