@@ -39,7 +39,9 @@ groups:
         annotations:
           summary: Most relays have no NAT class
       - alert: BrokerOverloaded
-        expr: sum by (instance) (rate(pathfrost_broker_admission_refusals_total{reason="overloaded"}[5m])) > 1
+        expr: |
+          sum by (instance) (rate(pathfrost_broker_admission_refusals_total{reason="overloaded"}[5m])) > 1
+          or sum by (instance) (rate(pathfrost_broker_relay_refusals_total{reason="overloaded"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:

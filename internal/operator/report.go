@@ -227,6 +227,9 @@ func (s *Status) addRequests(all reading) {
 	for key, count := range all.selectMetric("broker_admission_refusals_total").sumBy("priority", "reason") {
 		counts[key] = Counter{counts[key].Total + count.Total, counts[key].PerSecond + count.PerSecond}
 	}
+	for reason, count := range all.selectMetric("broker_relay_refusals_total").sumBy("reason") {
+		counts["relay\t"+reason] = count
+	}
 	for _, key := range slices.Sorted(maps.Keys(counts)) {
 		kind, result, _ := strings.Cut(key, "\t")
 		s.Requests = append(s.Requests, RequestRow{kind, result, counts[key]})

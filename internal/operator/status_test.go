@@ -106,3 +106,12 @@ pathfrost_bridge_old_processes 2
 		}
 	}
 }
+
+func TestStatusListsRefusedRelays(t *testing.T) {
+	d := serveMetrics(t, map[string]string{"broker-1": "pathfrost_broker_relay_refusals_total{reason=\"overloaded\"} 7\n"})
+	status, err := FetchStatus(t.Context(), d, time.Millisecond)
+	require.NoError(t, err)
+	if expected := (RequestRow{"relay", "overloaded", Counter{Total: 7}}); len(status.Requests) != 1 || status.Requests[0] != expected {
+		t.Errorf("requests are %+v, expected only %+v", status.Requests, expected)
+	}
+}

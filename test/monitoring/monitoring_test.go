@@ -36,6 +36,12 @@ func TestPromtoolAcceptsTheRulesAndEachOneFires(t *testing.T) {
 	}
 }
 
+func TestRefusedPollsRaiseBrokerOverloaded(t *testing.T) {
+	if output, err := exec.Command("promtool", "test", "rules", "refused_polls_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool: %v\n%s", err, output)
+	}
+}
+
 // listQueries returns the dashboard's queries and every selector in the alert rules.
 func listQueries(t *testing.T) (queries []string) {
 	content, err := os.ReadFile(monitoringDirectory + "dashboard.json")

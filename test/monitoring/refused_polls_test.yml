@@ -5,6 +5,7 @@ tests:
     input_series:
       - {series: 'pathfrost_broker_admission_refusals_total{instance="bad", reason="overloaded"}', values: 0+0x20}
       - {series: 'pathfrost_broker_relay_refusals_total{instance="bad", reason="overloaded"}', values: 0+120x20}
+      - {series: 'pathfrost_broker_relay_refusals_total{instance="good", reason="rate_limited"}', values: 0+120x20}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="BrokerOverloaded", alertstate="firing"})
         eval_time: 20m
