@@ -17,6 +17,11 @@ const (
 	// minPollsPerMiB of the limit are held however short memory is, since only relays end the retries
 	// of the sessions that fill it. At 1 KiB each, without the connection, that is an eighth of the limit.
 	minPollsPerMiB = 128
+	// connectionBudgetDivisor gives the share of the limit for connections.
+	connectionBudgetDivisor = 4
+	// budgetShortPercent of that share leaves room for offers and responses. At 100% a front's
+	// connection is closed, with every request that it carries.
+	budgetShortPercent = 75
 	// fullTablesLimitMiB is the least limit that holds every table at its full bound.
 	fullTablesLimitMiB = 1024
 )
@@ -40,13 +45,18 @@ func (b *Broker) checkMemory(liveSize uint64) {
 		pollCount += count
 	}
 	b.isMemoryShort.Store(isShort)
-	b.isPollShareFull.Store(isShort && pollCount >= b.settings.MemoryLimitMiB*minPollsPerMiB)
+	b.isPollShareFull.Store(pollCount >= b.settings.MemoryLimitMiB*minPollsPerMiB)
 }
 
 // lacksMemory reports whether a request of the given type is refused for a shortage of memory, unless it is a resume.
 func (b *Broker) lacksMemory(requestType signaling.RequestType) bool {
 	if requestType == signaling.TypePoll || requestType == signaling.TypeRegistration {
-		return b.isPollShareFull.Load()
+		return b.isPollShareFull.Load() && (b.isMemoryShort.Load() || b.isConnectionBudgetShort())
 	}
 	return b.isMemoryShort.Load()
+}
+
+func (b *Broker) isConnectionBudgetShort() bool {
+	usage := b.connectionBudget.GetUsage()
+	return usage.UsedBytes*100 > usage.LimitBytes*budgetShortPercent
 }

@@ -235,6 +235,31 @@ func TestPollIsRefusedWhileMemoryIsShort(t *testing.T) {
 	})
 }
 
+func TestRelaysAreRefusedBeforeTheConnectionBudgetIsFull(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.MemoryLimitMiB = 1 }}, func(c *testCluster) {
+		node := c.getNode(0)
+		account := node.connectionBudget.OpenAccount(func() { c.t.Error("the connection was evicted") })
+		account.Add(node.connectionBudget.GetUsage().LimitBytes * 4 / 5)
+		node.checkMemory(0)
+		// Below their minimum share, polls are held although other requests fill the budget.
+		late := c.newRelay(relayOptions{})
+		if err := late.Register(c.ctx); err != nil {
+			c.t.Fatal(err)
+		}
+		c.startRelay(relayOptions{class: nat.Open, capacity: 1})
+		c.startRelays(minPollsPerMiB, relayOptions{class: nat.Symmetric, capacity: 1})
+		node.checkMemory(0)
+		requireRefusal(c.t, c.newRelay(relayOptions{}).Register(c.ctx), signaling.ReasonOverloaded)
+		_, err := late.Poll(context.Background(), signaling.Poll{FreeSlots: 1, Capacity: 1})
+		requireRefusal(c.t, err, signaling.ReasonOverloaded)
+		c.newClient(nat.Symmetric, 0).requireMatch(signaling.KindNew)
+		account.Close()
+		if err := c.newRelay(relayOptions{}).Register(c.ctx); err != nil {
+			c.t.Errorf("Register returned %v with an empty budget", err)
+		}
+	})
+}
+
 func TestCrowdedClassIsLoadedEvenly(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
 		relays := c.startRelays(100, relayOptions{class: nat.Open, capacity: 4})

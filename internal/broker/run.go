@@ -83,7 +83,7 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
 			Handler: filter, Paths: []string{signaling.ClientPath, signaling.RelayPath},
-			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: filter, MemoryBudget: int64(b.settings.MemoryLimitMiB) << 20 / 4,
+			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: filter, MemoryBudget: b.connectionBudget,
 		})
 	})
 	roleTelemetry.SetReady(true)

@@ -4,6 +4,7 @@ import (
 	"net"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/test/testutil/require"
 	"pathfrost.org/pathfrost/test/testutil/stalledpeer"
 )
@@ -15,7 +16,7 @@ func TestMemoryStaysWithinBudget(t *testing.T) {
 			require.NoError(t, err)
 			results := make(chan error)
 			go func() {
-				results <- Serve(t.Context(), listener, Options{Handler: testHandler{}, Paths: []string{testPath}, MaxBodySize: testMaxBody, MemoryBudget: stalledpeer.Budget})
+				results <- Serve(t.Context(), listener, Options{Handler: testHandler{}, Paths: []string{testPath}, MaxBodySize: testMaxBody, MemoryBudget: memorybudget.New(stalledpeer.Budget)})
 			}()
 			t.Cleanup(func() { require.NoError(t, <-results) })
 			workload.CheckMemory(t, func() (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) })

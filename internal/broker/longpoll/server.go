@@ -8,7 +8,6 @@ package longpoll
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -104,14 +103,13 @@ type Options struct {
 	// MaxConnections bounds the open connections. One beyond it is closed at once.
 	// Zero derives it from the process's open-file limit.
 	MaxConnections int
-	// MemoryBudget bounds the bytes that all connections hold. Zero derives it from the host's memory.
-	MemoryBudget int64
+	// MemoryBudget bounds the bytes that all connections hold. If it is nil, the limit follows the host's memory.
+	MemoryBudget *memorybudget.Budget
 }
 
 type server struct {
 	Options
 	driver          *driver
-	budget          *memorybudget.Budget
 	connectionCount atomic.Int64
 	// http1Connections holds each open *http1Connection as a key.
 	http1Connections sync.Map
@@ -131,8 +129,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	if options.TrustedProxies == nil {
 		options.TrustedProxies = httpserver.TrustedProxies{}
 	}
+	if options.MemoryBudget == nil {
+		options.MemoryBudget = memorybudget.New(memorybudget.GetHostBudget())
+	}
 	s := &server{Options: options, responseBuffers: sync.Pool{New: func() any { return new([]byte) }}}
-	s.budget = memorybudget.New(cmp.Or(options.MemoryBudget, memorybudget.GetHostBudget()))
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
@@ -164,7 +164,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
 	const http2Method = "PRI "
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	account := s.budget.OpenAccount(func() { _ = conn.Close() })
+	account := s.MemoryBudget.OpenAccount(func() { _ = conn.Close() })
 	defer account.Close()
 	account.Add(newConnectionCost)
 	input, size := make([]byte, firstReadSize), 0
@@ -189,7 +189,7 @@ func getPeerAddress(conn net.Conn) netip.Addr {
 
 func (s *server) initConnection(c *http1Connection, conn net.Conn, socket socket) {
 	c.server, c.peer, c.socket, c.deadline = s, getPeerAddress(conn), socket, time.Now().Add(readTimeout)
-	c.account = s.budget.OpenAccount(c.abort)
+	c.account = s.MemoryBudget.OpenAccount(c.abort)
 	s.http1Connections.Store(c, nil)
 }
 
