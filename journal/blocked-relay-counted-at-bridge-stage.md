@@ -1,4 +1,4 @@
-# A block of relays' addresses is counted at stage `bridge`
+# A block of relays' addresses was counted at stage `bridge`
 
 **Found by** an independent tester of the operator's tools.
 
@@ -6,6 +6,10 @@
 
 **Cause.** ICE selects a route on the relay's inbound check alone, so the attempt ends with `ErrHandshake`, which is reported as `ResultNoData`.
 
-**Fix.** Open. No fix was tried. The tester proposes reporting `hole_punching` if the relay never responded, which also changes what brokers learn about NAT classes.
+**Fix.** If the relay has answered no check, the error is also `ErrHolePunching`. The client then counts a failure at `hole_punching` and none at
+`bridge`, and says that the relay cannot be reached. The outcome stays `ResultNoData` and the `Failure` keeps its stage, so that matching,
+port guessing and retries are unchanged.
 
-**Test.** `TestBlockedRelayAddressFailsAtHolePunching`, expected to fail. It checks the error from which the stage is derived.
+**Cost.** None. Older clients still count such a block at `bridge`.
+
+**Test.** `TestBlockedRelayAddressFailsAtHolePunching`, `TestFailedHandshakeIsCountedAtTheStageThatIsBlocked`.

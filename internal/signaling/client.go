@@ -166,6 +166,14 @@ func (c *Client) takeTicket(kind Kind) (ticket heldTicket, hasTicket bool) {
 // match. Later offers carry the report and steer away from what failed. It also
 // counts StageHolePunching and StageBridge.
 func (c *Client) ReportOutcome(answer Answer, result Result) {
+	c.recordOutcome(answer, result, result != ResultNoConnection)
+}
+
+// ReportUnansweredChecks replaces ReportOutcome if the relay's packets arrived, but none was shown to reach it.
+// That is ResultNoData for matching, since the NAT classes suit each other, and a failure of StageHolePunching.
+func (c *Client) ReportUnansweredChecks(answer Answer) { c.recordOutcome(answer, ResultNoData, false) }
+
+func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
@@ -174,7 +182,10 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 		c.waitTickets[answer.rank] = nil // Until now a failed match could have kept the client's position.
 		c.consecutiveFailureCount = 0
 	}
-	c.addStageCount(newStageCount(StageHolePunching, 0, result != ResultNoConnection))
+	c.addStageCount(newStageCount(StageHolePunching, 0, hasReachedRelay))
+	if hasReachedRelay {
+		c.addStageCount(newStageCount(StageBridge, 0, result == ResultCarriedData))
+	}
 	if answer.Method.UsesGuesses() && result == ResultNoConnection {
 		return // Guessing can fail with any relay.
 	}
@@ -183,7 +194,6 @@ func (c *Client) ReportOutcome(answer Answer, result Result) {
 		history.FailureCount = addSaturating(history.FailureCount, 1)
 	} else {
 		*history = ClassHistory{HasConnected: true}
-		c.addStageCount(newStageCount(StageBridge, 0, result == ResultCarriedData))
 	}
 	if result != ResultCarriedData {
 		c.failedPrefixes = keepLast(append(c.failedPrefixes, answer.Domain.Prefix), MaxAvoidDomains)

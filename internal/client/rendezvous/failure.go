@@ -11,6 +11,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/protocol"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
@@ -115,7 +116,7 @@ func (f *Failure) describe() (problem Problem, description, advice string) {
 		return ProblemUDPBlocked, "UDP appears to be blocked on this network: no STUN server or relay answers", adviceAllowUDP
 	case f.Stage == StageSTUN:
 		return ProblemNoSocket, "no UDP socket can be opened", "Check that this device is online and that a firewall allows Pathfrost."
-	case f.Stage == StageHolePunching:
+	case f.Stage == StageHolePunching || errors.Is(f.Cause, rtc.ErrHolePunching):
 		return ProblemRelayFailed, "the relay cannot be reached through your router or firewall", adviceWait + " " + adviceOtherNetwork
 	case f.Stage == StageHandshake:
 		return ProblemRelayFailed, "the relay was reached, but the encrypted handshake with it did not finish", adviceWait + " " + adviceOtherNetwork

@@ -97,7 +97,7 @@ func (m *Match) connectPaced(ctx context.Context) (carrier.ClientConn, error) {
 	startTime := time.Now()
 	conn, err := m.connectOffer(ctx, 0)
 	if ctx.Err() == nil {
-		d.guesser.RecordOutcome(!errors.Is(err, rtc.ErrHolePunching))
+		d.guesser.RecordOutcome(!errors.Is(err, rtc.ErrHolePunching) || errors.Is(err, rtc.ErrHandshake))
 	}
 	d.config.Logger.Debug("paced_attempt_ended", "match", m.ID.String(), "connected", err == nil,
 		"relay_left", errors.Is(err, errRelayLeft), "duration_ms", time.Since(startTime).Milliseconds())

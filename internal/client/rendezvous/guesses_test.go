@@ -34,6 +34,8 @@ type fakeBroker struct {
 	privateKey      hpke.PrivateKey
 	reply           signaling.OfferReply
 	withdrawalCount atomic.Int32
+	// lastOffer is the plaintext of the last offer.
+	lastOffer atomic.Pointer[[]byte]
 }
 
 func (b *fakeBroker) Post(_ context.Context, _ string, body []byte, validate func([]byte) error) error {
@@ -45,10 +47,11 @@ func (b *fakeBroker) Post(_ context.Context, _ string, body []byte, validate fun
 		b.withdrawalCount.Add(1)
 		return validate(envelope.MakeUnansweredReply())
 	}
-	_, replyKey, err := envelope.OpenWithPrivateKey(b.privateKey)
+	offer, replyKey, err := envelope.OpenWithPrivateKey(b.privateKey)
 	if err != nil {
 		return err
 	}
+	b.lastOffer.Store(&offer)
 	plaintext := b.reply.AppendHeader(nil)
 	if b.reply.Refusal.Reason == signaling.ReasonNone {
 		plaintext = b.reply.Answer.AppendTo(plaintext)
@@ -58,12 +61,16 @@ func (b *fakeBroker) Post(_ context.Context, _ string, body []byte, validate fun
 
 // startBrokerTestbed returns a Dialer that sends only what the test causes, and its broker.
 func startBrokerTestbed(t *testing.T, reply signaling.OfferReply) (testbed, *fakeBroker) {
+	return startBrokerTestbedBehind(t, nat.Symmetric, reply)
+}
+
+func startBrokerTestbedBehind(t *testing.T, clientClass nat.Class, reply signaling.OfferReply) (testbed, *fakeBroker) {
 	privateKey, err := hpke.DHKEM(ecdh.X25519()).GenerateKey()
 	require.NoError(t, err)
 	internet, broker := nattest.New(t, 100*time.Millisecond), &fakeBroker{privateKey: privateKey, reply: reply}
 	bootstrap := &directory.Directory{IsTestNetwork: true, STUNServers: internet.AddProbe(false).ListSTUNServers(), BrokerKey: [32]byte(privateKey.PublicKey().Bytes())}
 	store := directory.NewStore(&directory.Link{Bootstrap: bootstrap}, nil, nil)
-	dialer := NewDialer(Config{Store: store, Logger: slog.New(slog.DiscardHandler), Network: internet.AddHost(nat.Symmetric), Transport: broker})
+	dialer := NewDialer(Config{Store: store, Logger: slog.New(slog.DiscardHandler), Network: internet.AddHost(clientClass), Transport: broker})
 	relayDiscovery := discovery.New(discovery.Config{Network: internet.AddHost(nat.Open), GetServers: func() []string { return bootstrap.STUNServers }})
 	internet.Start()
 	t.Cleanup(dialer.Close)
