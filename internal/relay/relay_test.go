@@ -242,6 +242,20 @@ func TestCloseEndsEverythingAtOnce(t *testing.T) {
 	})
 }
 
+func TestStoppedRelayCountsNoClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		client, bridge := f.connectClient()
+		expectForwarding(t, bridge, client)
+		synctest.Wait()
+		runningCount := f.relay.GetStatus().ClientCount
+		f.relay.Close() // The match releases its slot only later.
+		if status := f.relay.GetStatus(); runningCount != 1 || status.State != StateStopped || status.ClientCount != 0 {
+			t.Errorf("ClientCount was %d before Close and the status is %+v, expected 1, and then state %s with 0", runningCount, status, StateStopped)
+		}
+	})
+}
+
 func TestLoweredCapacityDrainsNewestMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{Limits: Limits{Capacity: 2}})

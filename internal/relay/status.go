@@ -76,7 +76,7 @@ func (r *Relay) GetStatus() Status {
 	}
 	switch {
 	case r.lifetime.Err() != nil:
-		status.State = StateStopped
+		status.State, status.ClientCount = StateStopped, 0 // The matches have ended, even if they still hold slots.
 	case r.isDraining:
 		status.State = StateDraining
 	case status.ClientCount > 0 && pauseReason != StateDailyLimit:
