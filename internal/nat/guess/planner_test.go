@@ -318,3 +318,20 @@ func TestLastAttemptBeforeASuspensionWaitsForMappings(t *testing.T) {
 		}
 	}
 }
+
+func TestFailuresDoNotSuspendGuessingInAnOutage(t *testing.T) {
+	for _, r := range []router{{step: 1}, {step: 1, flowRate: 300}, {blockSize: 512}, {blockSize: nat.GuessPortCount}} {
+		r.random, r.port = rand.New(rand.NewPCG(1, 2)), nat.MinGuessPort
+		var planner guess.Planner
+		planner.SetSamples(r.takeSamples())
+		planner.AddMappings(r.now, 150)
+		for range 4 {
+			planner.RecordOutcome(r.now, false)
+		}
+		for _, isOutage := range []bool{false, true} {
+			if _, isPossible := planner.MakePlan(r.now, guess.Request{IsOutage: isOutage}, 0); isPossible != isOutage {
+				t.Errorf("blockSize %d, flowRate %v, IsOutage %t: isPossible is %t after four failures, expected %t", r.blockSize, r.flowRate, isOutage, isPossible, isOutage)
+			}
+		}
+	}
+}
