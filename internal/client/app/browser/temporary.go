@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,9 @@ const (
 	defaultModeFileName = "default-mode"
 	// firefoxCheckpointFileName is a file in the profile that Firefox writes at its start and at a clean exit.
 	firefoxCheckpointFileName = "sessionCheckpoints.json"
+	// cleanupMarkerFileName is an empty file in the profile. It has the modification time of
+	// firefoxCheckpointFileName once the downloads of that run of Firefox are deleted.
+	cleanupMarkerFileName = "cleanup-marker"
 	// maxReadOnlyDelay exceeds the time from a download's last write until Firefox makes it read-only.
 	maxReadOnlyDelay = 2 * time.Second
 
@@ -112,6 +116,14 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 	if err != nil {
 		return err
 	}
+	checkpoint, err := profile.Stat(firefoxCheckpointFileName)
+	needsMarker := err == nil && !hasCleanupMarker(profile, checkpoint)
+	if needsMarker {
+		// This check precedes the listing, so entries has every download of the run that wrote checkpoint.
+		if isOpen, err := isProfileOpen(profile); isOpen || err != nil {
+			return err
+		}
+	}
 	entries, err := fs.ReadDir(profile.FS(), temporaryDirectoryName)
 	// The user can also save files in this directory, and a program that opened a download proposes it.
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
@@ -124,7 +136,7 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 		info, err := entry.Info()
 		return err != nil || !isFirefoxTemporaryFile(profile, info, defaultModeFile.Mode())
 	})
-	if err != nil || len(entries) == 0 {
+	if err != nil || (len(entries) == 0 && !needsMarker) {
 		return err
 	}
 	// The listing precedes this check, so entries has no download of a browser that starts after it.
@@ -134,7 +146,22 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 	for _, entry := range entries {
 		err = errors.Join(err, profile.Remove(filepath.Join(temporaryDirectoryName, entry.Name())))
 	}
+	if err == nil && needsMarker {
+		writeCleanupMarker(profile, checkpoint)
+	}
 	return err
+}
+
+func hasCleanupMarker(profile *os.Root, checkpoint fs.FileInfo) bool {
+	marker, err := profile.Stat(cleanupMarkerFileName)
+	return err == nil && marker.ModTime().Equal(checkpoint.ModTime())
+}
+
+// writeCleanupMarker ignores errors, because the next cleanup repeats the write.
+func writeCleanupMarker(profile *os.Root, checkpoint fs.FileInfo) {
+	_ = profile.Remove(cleanupMarkerFileName) // It may belong to root.
+	_ = profile.WriteFile(cleanupMarkerFileName, nil, 0o600)
+	_ = profile.Chtimes(cleanupMarkerFileName, checkpoint.ModTime(), checkpoint.ModTime())
 }
 
 // isFirefoxTemporaryFile is false for a saved file, which has defaultMode or is a copy. A download that
@@ -145,12 +172,27 @@ func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.F
 	}
 	const ownerWrite, groupAndOthers = 0o200, 0o077
 	isPrivate := info.Mode()&groupAndOthers == 0 && defaultMode&groupAndOthers != 0
-	hasDownloadMode := info.Mode()&ownerWrite == 0 || (isPrivate && !hasFirefoxCheckpointAfter(profile, info.ModTime().Add(maxReadOnlyDelay)))
+	hasDownloadMode := info.Mode()&ownerWrite == 0 || (isPrivate && canBeInterruptedDownload(profile, info.ModTime()))
 	return hasDownloadMode && !isCopiedFile(filepath.Join(profile.Name(), temporaryDirectoryName, info.Name()))
 }
 
-// hasFirefoxCheckpointAfter reports whether Firefox is known to have run after minTime.
-func hasFirefoxCheckpointAfter(profile *os.Root, minTime time.Time) bool {
+// canBeInterruptedDownload reports whether Firefox may have written a file at modificationTime,
+// and then ended before it made the file read-only.
+func canBeInterruptedDownload(profile *os.Root, modificationTime time.Time) bool {
 	checkpoint, err := profile.Stat(firefoxCheckpointFileName)
-	return err == nil && checkpoint.ModTime().After(minTime)
+	if err != nil {
+		return true
+	}
+	delay := modificationTime.Sub(checkpoint.ModTime())
+	if delay < -maxReadOnlyDelay || hasCleanupMarker(profile, checkpoint) {
+		return false
+	}
+	// Only after a clean exit is the checkpoint's time that of Firefox's end.
+	return delay <= maxReadOnlyDelay || !hasFirefoxExitedCleanly(profile)
+}
+
+func hasFirefoxExitedCleanly(profile *os.Root) bool {
+	var isPhaseReached map[string]bool
+	content, err := profile.ReadFile(firefoxCheckpointFileName)
+	return err == nil && json.Unmarshal(content, &isPhaseReached) == nil && isPhaseReached["profile-before-change"]
 }

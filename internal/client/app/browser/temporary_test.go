@@ -237,6 +237,49 @@ func TestPrivateCopySavedBeforeACleanExitIsKept(t *testing.T) {
 	}
 }
 
+func TestPrivateCopySavedAfterFirefoxHasEndedIsKept(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o022))
+	const startPhases, exitPhases = `{"profile-after-change":true}`, `{"profile-after-change":true,"profile-before-change":true}`
+	profileDirectory := filepath.Join(t.TempDir(), "firefox-1080")
+	require.NoError(t, prepareTemporaryDirectory(profileDirectory))
+	checkpointTime := time.Now()
+	writeCheckpoint := func(phases string) {
+		checkpointTime = checkpointTime.Add(time.Hour)
+		path := filepath.Join(profileDirectory, firefoxCheckpointFileName)
+		createFile(t, path, phases, 0o644)
+		require.NoError(t, os.Chtimes(path, time.Time{}, checkpointTime))
+	}
+	expectAfterCleanup := func(fileName string, checkpointAge time.Duration, isKept bool) {
+		t.Helper()
+		path := filepath.Join(profileDirectory, temporaryDirectoryName, fileName)
+		createFile(t, path, "a", 0o600)
+		require.NoError(t, os.Chtimes(path, time.Time{}, checkpointTime.Add(checkpointAge)))
+		require.NoError(t, removeTemporaryFiles(profileDirectory))
+		expectExistence(t, "after the cleanup", path, isKept)
+	}
+
+	writeCheckpoint(exitPhases)
+	expectAfterCleanup("saved-after-clean-exit", time.Minute, true)
+	writeCheckpoint(exitPhases)
+	expectAfterCleanup("renamed-during-clean-exit", time.Second, false)
+
+	writeCheckpoint(startPhases)
+	lockFile, err := os.Create(filepath.Join(profileDirectory, ".parentlock"))
+	require.NoError(t, err)
+	require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+	require.NoError(t, removeTemporaryFiles(profileDirectory))
+	require.NoError(t, lockFile.Close())
+	expectAfterCleanup("renamed-at-first-crash", time.Minute, false)
+	expectAfterCleanup("saved-after-first-crash", 2*time.Minute, true)
+
+	writeCheckpoint(startPhases)
+	expectAfterCleanup("renamed-at-second-crash", time.Minute, false)
+	writeCheckpoint(startPhases)
+	require.NoError(t, removeTemporaryFiles(profileDirectory))
+	expectAfterCleanup("saved-after-crash-without-downloads", time.Minute, true)
+	expectExistence(t, "after later runs", filepath.Join(profileDirectory, temporaryDirectoryName, "saved-after-first-crash"), true)
+}
+
 func TestSavedCopyWithOnlyTheModeOfADownloadIsKept(t *testing.T) {
 	for _, mode := range []fs.FileMode{0o400, 0o600} {
 		knownbug.ExpectFailure(t, "browser-cleanup-deletes-saved-copy", func() error {
