@@ -24,6 +24,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 )
 
 const (
@@ -86,30 +87,42 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 		return fmt.Errorf("start the status page: %w", err)
 	}
 	defer os.Remove(launchFile)
-	launchError := server.WriteLaunchFile(launchFile)
-	printPageLocation(console, "Pathfrost runs until you close this window.", server.GetURL(), launchFile)
 
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer quit()
-	if launchError == nil {
-		// This may block for as long as the browser runs. The text above covers its failure.
-		go func() { _ = defaultbrowser.OpenURL(launchFile) }()
-	} else {
+	isFirstAttempt := true
+	launchError := saveWithRetries(ctx, &workers, func() error {
+		err := server.WriteLaunchFile(launchFile)
+		if err == nil && isFirstAttempt {
+			// This may block for as long as the browser runs. The text below covers its failure.
+			go func() { _ = defaultbrowser.OpenURL(launchFile) }()
+		}
+		isFirstAttempt = false
+		return err
+	})
+	printPageLocation(console, "Pathfrost runs until you close this window.", server.GetURL(), launchFile)
+	if launchError != nil {
 		logger.Warn("The file that opens the page is not saved. The proxy runs, and Pathfrost keeps trying.", "error", launchError)
-		workers.Go(func() { retrySave(ctx, func() error { return server.WriteLaunchFile(launchFile) }) })
 	}
 	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, logger) })
 	return server.Serve(ctx)
 }
 
-// retrySave calls save after each saveRetryInterval, until it succeeds or ctx ends.
-func retrySave(ctx context.Context, save func() error) {
-	for backoff.Sleep(ctx, saveRetryInterval) == nil {
-		if save() == nil {
-			return
-		}
+// saveWithRetries returns the result of statefile.Saver.Save, which does not wait for a stalled disk.
+// After an error, a goroutine in workers repeats a failed save at each saveRetryInterval until ctx ends.
+func saveWithRetries(ctx context.Context, workers *sync.WaitGroup, save func() error) error {
+	var saver statefile.Saver
+	err := saver.Save(save)
+	if err != nil {
+		workers.Go(func() {
+			defer saver.Flush()
+			for backoff.Sleep(ctx, saveRetryInterval) == nil {
+				saver.RetryFailed()
+			}
+		})
 	}
+	return err
 }
 
 // lockDesktop returns the lock that makes this process the only one with launchFile,

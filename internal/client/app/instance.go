@@ -88,9 +88,8 @@ func serveBrowserProxy(ctx context.Context, config Config, clientPort int, runni
 	}
 	var retries sync.WaitGroup
 	defer retries.Wait()
-	if err := saveRecord(); err != nil {
+	if err := saveWithRetries(ctx, &retries, saveRecord); err != nil {
 		logger.Warn("`pathfrost browser` will not find this client until its record is saved. Pathfrost keeps trying.", "error", err)
-		retries.Go(func() { retrySave(ctx, saveRecord) })
 	}
 	ServeProxy(ctx, listener, provingTunnel{running, record}, logger)
 	return nil

@@ -3,6 +3,7 @@ package app
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -10,10 +11,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/app/browser"
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -100,6 +104,32 @@ func TestFailedSaveOfTheInstanceRecordIsRetried(t *testing.T) {
 	if _, err := os.Stat(recordPath); err == nil {
 		t.Error("the record exists after the client has stopped")
 	}
+}
+
+func TestStalledSaveBlocksNeitherTheStartNorTheExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallDuration = time.Hour
+		ctx, cancel := context.WithCancel(t.Context())
+		var workers sync.WaitGroup
+		var attemptCount atomic.Int64
+		startTime := time.Now()
+		err := saveWithRetries(ctx, &workers, func() error {
+			attemptCount.Add(1)
+			time.Sleep(stallDuration)
+			return os.ErrDeadlineExceeded
+		})
+		if elapsed := time.Since(startTime); elapsed > time.Second || !errors.Is(err, statefile.ErrPending) {
+			t.Errorf("saveWithRetries returned %v after %s, expected ErrPending within 1s", err, elapsed)
+		}
+		time.Sleep(stallDuration + time.Minute)
+		cancel()
+		startTime = time.Now()
+		workers.Wait()
+		if elapsed := time.Since(startTime); elapsed > 10*time.Second || attemptCount.Load() != 2 {
+			t.Errorf("the exit took %s after %d attempts, expected at most 10s and 2 attempts", elapsed, attemptCount.Load())
+		}
+		time.Sleep(stallDuration) // synctest.Test requires the second attempt to return.
+	})
 }
 
 func newTestConfig(stateDirectory string, listen netip.AddrPort) Config {
