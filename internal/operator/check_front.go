@@ -85,12 +85,15 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 	brokerNames := map[string]bool{}
 	stallCount := 0
 	for range routeRequestCount {
-		observation, reply, err := c.observeRequest(ctx, target, body)
+		observation, header, reply, err := c.observeRequest(ctx, target, body)
 		if target.isStallError(err) && stallCount < maxStallCount {
 			stallCount++
 			continue
 		} else if err != nil {
 			return "", err
+		}
+		if settingNames := header.Values(frontcheck.InvalidFileHeader); len(settingNames) > 0 {
+			return "", newLoadError(strings.Join(settingNames, " and "), "front behind "+target.url)
 		}
 		if bytes.Equal(reply, previousReply) {
 			return "", errors.New("the front caches replies: turn caching off for /v1/")
@@ -116,7 +119,7 @@ func (c *checker) checkRepeatedOffers(ctx context.Context, target route) (string
 		if err != nil {
 			return "", err
 		}
-		observation, _, err := c.observeRequest(ctx, target, body)
+		observation, _, _, err := c.observeRequest(ctx, target, body)
 		switch status, _ := errors.AsType[transport.StatusError](err); {
 		case status >= http.StatusInternalServerError && options.FailingNode != "":
 			return "passes a broker's failure on to the client", nil
@@ -158,7 +161,7 @@ func (c *checker) checkLongPoll(ctx context.Context, target route) (string, erro
 		return "", err
 	}
 	startTime := time.Now()
-	if _, _, err := c.observeRequest(ctx, target, body); err != nil {
+	if _, _, _, err := c.observeRequest(ctx, target, body); err != nil {
 		elapsed := time.Since(startTime)
 		if elapsed < minFrontTimeout || errors.Is(err, errNoCORS) {
 			return "", err
@@ -168,29 +171,26 @@ func (c *checker) checkLongPoll(ctx context.Context, target route) (string, erro
 	return fmt.Sprintf("holds a request for %s", signaling.MaxPollHold), nil
 }
 
-func (c *checker) observeRequest(ctx context.Context, target route, body []byte) (observation frontcheck.Observation, reply []byte, err error) {
+func (c *checker) observeRequest(ctx context.Context, target route, body []byte) (observation frontcheck.Observation, header http.Header, reply []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.url, bytes.NewReader(body))
 	if err != nil {
-		return observation, nil, err
+		return observation, nil, nil, err
 	}
 	request.Host = target.host
 	request.Header.Set(httpserver.ForwardedForHeader, forgedAddress)
-	header, reply, err := c.sendRequest(request)
+	header, reply, err = c.sendRequest(request)
 	if bytes.HasPrefix(reply, []byte(signaling.ErrAuthentication.Error())) {
-		return observation, nil, errors.New("a broker behind the front has another key: remove a revoked broker from the front, or run `pathfrost publish`")
+		return observation, nil, nil, errors.New("a broker behind the front has another key: remove a revoked broker from the front, or run `pathfrost publish`")
 	} else if err != nil {
-		return observation, nil, err
+		return observation, nil, nil, err
 	}
 	if observation, err = frontcheck.OpenReply(c.secrets.BrokerSecret, body, reply); err != nil {
-		return observation, nil, fmt.Errorf("the reply is cached or is not from a broker: %q", reply[:min(len(reply), maxQuotedReplySize)])
+		return observation, nil, nil, fmt.Errorf("the reply is cached or is not from a broker: %q", reply[:min(len(reply), maxQuotedReplySize)])
 	}
 	if target.host == "" && header.Get("Access-Control-Allow-Origin") != "*" {
-		return observation, nil, errNoCORS
+		return observation, nil, nil, errNoCORS
 	}
-	if settingNames := header.Values(frontcheck.InvalidFileHeader); len(settingNames) > 0 {
-		return observation, nil, newLoadError(strings.Join(settingNames, " and "), "front")
-	}
-	return observation, reply, nil
+	return observation, header, reply, nil
 }
 
 // sendRequest follows no redirect, and requires status 200.

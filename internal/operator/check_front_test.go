@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -45,5 +46,26 @@ func TestClientRouteChecksTolerateABriefStallOfABroker(t *testing.T) {
 		if actual != expected {
 			t.Errorf("after %d responses with status 502 the verdicts are %v, expected %v", failureCount, actual, expected)
 		}
+	}
+}
+
+func TestInvalidFileOfAFrontFailsItsRouteAndNotItsLongPoll(t *testing.T) {
+	t.Parallel()
+	c := &checker{deployment: generateDeployment(t, func(*deployment.Spec) {}), transport: &http.Transport{DisableKeepAlives: true}}
+	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		loopback := netip.MustParseAddr("127.0.0.1")
+		reply, _ := frontcheck.Answer(request.Context(), c.secrets.BrokerSecret, body,
+			frontcheck.Observation{Node: "broker-1", Peer: loopback, Client: loopback, IsPeerTrusted: true})
+		writer.Header().Set(frontcheck.InvalidFileHeader, "origin_secret_file")
+		_, _ = writer.Write(reply)
+	}))
+	defer front.Close()
+	relays := route{front.URL + signaling.RelayPath, "front"}
+	if _, err := c.checkRoute(t.Context(), relays); err == nil || !strings.Contains(err.Error(), "origin_secret_file") || !strings.Contains(err.Error(), front.URL) {
+		t.Errorf("checkRoute returned %v, expected an error that names origin_secret_file and %s", err, front.URL)
+	}
+	if _, err := c.checkLongPoll(t.Context(), relays); err != nil {
+		t.Errorf("checkLongPoll returned %v, expected no error", err)
 	}
 }
