@@ -12,6 +12,7 @@ Refusing the entry would have stopped bridges whose list has one from starting.
 For mistyped addresses, see [the entries that were ignored](deny-list-ignored-entries.md).
 
 **Cost.** Such an entry in an existing list takes effect at the upgrade. Older bridges ignore such an IPv4 address, and refuse a list with
-such a prefix or IPv6 address.
+such a prefix or IPv6 address. An independent tester of upgrades showed that this includes a bridge's old process of 0.3.1: it keeps its previous list, so no new rule resets its streams,
+while `publish` and `check` exit with 0. That process cannot be changed, so the changelog's upgrade step is to use such digits only once `old_processes` is 0.
 
 **Test.** `TestDenyListReadsAddressesWithPersianAndArabicDigits`, `TestDenyListKeepsPersianDigitsInDomains`.
