@@ -55,6 +55,33 @@ func TestTUNResolvesNamesBelowTheNetworksSearchDomain(t *testing.T) {
 	expectText(t, user.runScript(t, environment+"dig +short www.example.net"), exitAnswer)
 }
 
+func TestTUNLeavesADomainToItsServerOnTheHost(t *testing.T) {
+	t.Parallel()
+	const localAddress = "127.0.0.7"
+	s, _ := startServiceWithRelay(t)
+	user := s.addHomeHost(t, "user")
+	s.addName("app.example.org", s.origin.GetAddress())
+	user.startScript(t, "exec dnsmasq -k -C /dev/null -x '' -u root -R -h -z -a 127.0.0.1 -p 5353 --address=/example.org/"+localAddress)
+	user.waitForListener(t, 5353)
+	environment, _ := s.startResolved(t, user, "DNSSEC=no\nDNS=\nDNS=127.0.0.1:5353\nDomains=~example.org")
+	user.runScript(t, environment+fmt.Sprint("resolvectl dns eth0 ", s.nameServer.GetAddress()))
+	user.waitForSuccess(t, environment+"dig +short "+originName+" | grep -F "+s.origin.GetAddress().String())
+	user.startScript(t, environment+"exec pathfrost client --tun "+s.readLink(t))
+	user.waitForLog(t, tunReadyText)
+	user.waitForOrigin(t)
+	queryCount := s.nameServer.countPackets(func(packet *network.Packet) bool {
+		return strings.Contains(string(packet.Payload), "\x03app\x07example")
+	})
+	if answers := user.runScript(t, environment+"for index in $(seq 20); do dig +short app.example.org; done"); answers != strings.Repeat(localAddress+"\n", 20) {
+		t.Errorf("the answers are %q, expected only %s", answers, localAddress)
+	}
+	// This answer follows any query that the lookups have sent through the tunnel.
+	expectText(t, user.runScript(t, environment+"dig missing.example.com"), "NXDOMAIN")
+	if count := queryCount.Load(); count > 0 {
+		t.Errorf("%d packets with the local name reached the public name server", count)
+	}
+}
+
 func TestTUNReportsAMissingNameBelowTheSearchDomain(t *testing.T) {
 	t.Parallel()
 	s, _ := startServiceWithRelay(t)

@@ -8,10 +8,12 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/net/publicsuffix"
+	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
@@ -23,6 +25,8 @@ const (
 	// maxPendingQueries leaves most of a session's streams to connections. A further
 	// query is dropped, and the application repeats it.
 	maxPendingQueries = 256
+	// maxConnectionQueries bounds the pending queries of one TCP connection. A further one waits.
+	maxConnectionQueries = maxPendingQueries / 2
 	// queryTimeout is twice the time after which resolvers repeat a query. It is also
 	// how long an idle DNS connection is kept.
 	queryTimeout = 10 * time.Second
@@ -170,26 +174,45 @@ func writeDNSMessage(stream io.Writer, message []byte) error {
 	return err
 }
 
+// serveDNSConnection answers queries concurrently and in any order (RFC 7766), because a resolver
+// may send all of the host's queries on one connection. A query without a response closes it.
 func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) {
 	defer local.Close()
 	cancelClose := context.AfterFunc(s.ctx, func() { _ = local.Close() })
 	defer cancelClose()
-	for {
-		_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
-		query := readDNSMessage(local)
-		if query == nil {
-			return
-		}
+	var exchanges errgroup.Group
+	exchanges.SetLimit(maxConnectionQueries)
+	defer func() { _ = exchanges.Wait() }()
+	// mutex orders the writes, and guards pendingCount and the read deadline, which only an idle connection has.
+	var mutex sync.Mutex
+	pendingCount := 0
+	_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
+	for query := readDNSMessage(local); query != nil; query = readDNSMessage(local) {
 		if deviceConn, isFromDevice := local.(*localConn); isFromDevice && isZoneTransfer(query) && netpolicy.IsPublic(destination.Addr()) {
-			cancelClose()
-			s.transferZone(deviceConn, destination, query)
+			if exchanges.Wait() == nil {
+				cancelClose()
+				s.transferZone(deviceConn, destination, query)
+			}
 			return
 		}
-		response := s.exchangeDNS("tcp", destination, query)
-		_ = local.SetWriteDeadline(time.Now().Add(queryTimeout))
-		if response == nil || writeDNSMessage(local, response) != nil {
-			return
-		}
+		mutex.Lock()
+		pendingCount++
+		_ = local.SetReadDeadline(time.Time{})
+		mutex.Unlock()
+		exchanges.Go(func() error {
+			response := s.exchangeDNS("tcp", destination, query)
+			mutex.Lock()
+			defer mutex.Unlock()
+			_ = local.SetWriteDeadline(time.Now().Add(queryTimeout))
+			if response == nil || writeDNSMessage(local, response) != nil {
+				_ = local.Close()
+				return net.ErrClosed
+			}
+			if pendingCount--; pendingCount == 0 {
+				_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
+			}
+			return nil
+		})
 	}
 }
 

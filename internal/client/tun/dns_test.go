@@ -106,6 +106,65 @@ func TestQueryTimeoutExceedsThatOfTheExit(t *testing.T) {
 	}
 }
 
+// echoingTunnel returns each query as its response, after 20 s if its name has the label "silent".
+type echoingTunnel struct{ Tunnel }
+
+func (echoingTunnel) ExchangeDNS(ctx context.Context, _ string, query []byte) ([]byte, error) {
+	if bytes.Contains(query, []byte("silent")) {
+		return query, backoff.Sleep(ctx, 20*time.Second)
+	}
+	return query, nil
+}
+
+// dialDNSConnection returns the application's end of a connection that serveDNSConnection serves.
+func dialDNSConnection(t *testing.T) net.Conn {
+	device := &server{ctx: t.Context(), tunnel: echoingTunnel{}, querySlots: make(chan struct{}, maxPendingQueries)}
+	application, local := net.Pipe()
+	go device.serveDNSConnection(local, netip.MustParseAddrPort("10.0.0.1:53"))
+	return application
+}
+
+func TestSlowQueryDelaysNoOtherOnItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, startTime := dialDNSConnection(t), time.Now()
+		expectResponse := func(expected []byte, expectedTime time.Duration) {
+			t.Helper()
+			if response := readDNSMessage(conn); !bytes.Equal(response, expected) || time.Since(startTime) != expectedTime {
+				t.Fatalf("got %q after %v, expected %q after %v", response, time.Since(startTime), expected, expectedTime)
+			}
+		}
+		slowQuery, query := encodeQuery(t, "silent.test."), encodeQuery(t, "origin.test.")
+		require.NoError(t, writeDNSMessage(conn, slowQuery))
+		// The second of these follows a pause of more than queryTimeout.
+		for _, sendTime := range []time.Duration{time.Second, 15 * time.Second} {
+			time.Sleep(time.Until(startTime.Add(sendTime)))
+			go func() { _ = writeDNSMessage(conn, query) }()
+			expectResponse(query, sendTime)
+		}
+		expectResponse(slowQuery, 20*time.Second)
+		expectResponse(nil, 20*time.Second+queryTimeout)
+	})
+}
+
+func TestConnectionAnswersMoreQueriesThanThereAreSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queryCount = 2 * maxPendingQueries
+		conn, query := dialDNSConnection(t), encodeQuery(t, "silent.test.")
+		go func() {
+			for range queryCount {
+				_ = writeDNSMessage(conn, query)
+			}
+		}()
+		responseCount := 0
+		for bytes.Equal(readDNSMessage(conn), query) {
+			responseCount++
+		}
+		if responseCount != queryCount {
+			t.Errorf("got %d responses, expected %d", responseCount, queryCount)
+		}
+	})
+}
+
 func TestKeyQueryDisclosesNoOtherDomain(t *testing.T) {
 	var device server
 	device.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)

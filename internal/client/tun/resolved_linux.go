@@ -17,8 +17,14 @@ const (
 	maxResolvedDomains = 256
 )
 
-// domainEntryPattern matches the interface index and the quoted name of an entry of the property Domains.
-var domainEntryPattern = regexp.MustCompile(`(\d+) ("\S+") (?:true|false)`)
+var (
+	// domainEntryPattern matches the interface index and the quoted name of an entry of the property Domains.
+	domainEntryPattern = regexp.MustCompile(`(\d+) ("\S+") (?:true|false)`)
+	// serverHeaderPattern matches the type and the entry count of the property DNS.
+	serverHeaderPattern = regexp.MustCompile(`^\S+ \d+`)
+	// serverEntryPattern matches the interface index and the IPv4 or IPv6 bytes of an entry of the property DNS.
+	serverEntryPattern = regexp.MustCompile(` (\d+) (?:2 4((?: \d+){4})|10 16((?: \d+){16}))`)
+)
 
 // newResolvedEnsureFunc returns the hostSetting.ensure for systemd-resolved. The settings go with the device.
 func newResolvedEnsureFunc() func() (bool, error) {
@@ -68,18 +74,23 @@ func readResolvedSettings() (settings string, _ error) {
 	return settings, nil
 }
 
-// ensureResolvedDomains gives the device the root domain and every other domain of the host,
-// because systemd-resolved sends a query only to the interfaces with the longest matching domain.
+// ensureResolvedDomains gives the device the root domain and each domain that has a server on another
+// host, because systemd-resolved sends a query only to the interfaces with the longest matching domain.
 func ensureResolvedDomains() (hasChanged bool, _ error) {
 	device, err := net.InterfaceByName(deviceName)
 	if err != nil {
 		return false, err
 	}
-	property, err := runResolvedTool("busctl", "get-property", resolvedBusName, "/org/freedesktop/resolve1", resolvedBusName+".Manager", "Domains")
+	ownAddresses, err := net.InterfaceAddrs()
 	if err != nil {
 		return false, err
 	}
-	current, expected := parseRoutingDomains(property, device.Index)
+	properties, err := runResolvedTool("busctl", "get-property", resolvedBusName, "/org/freedesktop/resolve1", resolvedBusName+".Manager", "DNS", "Domains")
+	if err != nil {
+		return false, err
+	}
+	servers, domains, _ := strings.Cut(properties, "\n")
+	current, expected := parseRoutingDomains(domains, device.Index, parseRemoteInterfaces(servers, ownAddresses))
 	if slices.Equal(current, expected) {
 		return false, nil
 	}
@@ -91,9 +102,25 @@ func ensureResolvedDomains() (hasChanged bool, _ error) {
 	return true, err
 }
 
+// parseRemoteInterfaces takes busctl's output for the property DNS. It returns the index of each interface
+// with a server that is neither on loopback nor among ownAddresses. The global settings have index 0.
+func parseRemoteInterfaces(property string, ownAddresses []net.Addr) (indexes []string) {
+	for _, entry := range serverEntryPattern.FindAllStringSubmatch(serverHeaderPattern.ReplaceAllString(property, ""), -1) {
+		var server net.IP
+		for _, field := range strings.Fields(entry[2] + entry[3]) {
+			value, _ := strconv.ParseUint(field, 10, 8) // busctl prints bytes.
+			server = append(server, byte(value))
+		}
+		if !server.IsLoopback() && !slices.ContainsFunc(ownAddresses, func(own net.Addr) bool { return own.(*net.IPNet).IP.Equal(server) }) {
+			indexes = append(indexes, entry[1])
+		}
+	}
+	return indexes
+}
+
 // parseRoutingDomains takes busctl's output for the property Domains. It returns the domains that
-// the interface deviceIndex has and those that it needs, sorted, as arguments for resolvectl.
-func parseRoutingDomains(property string, deviceIndex int) (current, expected []string) {
+// the interface deviceIndex has and those that it needs from remoteIndexes, sorted, as arguments for resolvectl.
+func parseRoutingDomains(property string, deviceIndex int, remoteIndexes []string) (current, expected []string) {
 	expected = []string{"~."}
 	for _, entry := range domainEntryPattern.FindAllStringSubmatch(property, -1) {
 		name, err := strconv.Unquote(entry[2])
@@ -101,7 +128,7 @@ func parseRoutingDomains(property string, deviceIndex int) (current, expected []
 		case err != nil:
 		case entry[1] == strconv.Itoa(deviceIndex):
 			current = append(current, domain)
-		case len(expected) < maxResolvedDomains && !slices.Contains(expected, domain):
+		case slices.Contains(remoteIndexes, entry[1]) && len(expected) < maxResolvedDomains && !slices.Contains(expected, domain):
 			expected = append(expected, domain)
 		}
 	}
