@@ -18,6 +18,8 @@ import (
 
 func (c *testCluster) requireCheckFailures(patterns ...string) {
 	c.t.Helper()
+	// A front that started before its broker responds with status 502 until its next health check.
+	require.WaitUntil(c.t, waitTimeout, "the front reaches the broker", func() bool { return len(c.listEvents("front", "broker node is up")) > 0 })
 	output, err := c.runCommand("check")
 	for _, pattern := range patterns {
 		if err == nil || !regexp.MustCompile("FAIL +"+pattern).MatchString(output) {
