@@ -263,3 +263,67 @@ func TestTimeoutsFollowALongRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// A transaction that spans the end of an outage takes seconds on a fast link.
+func TestOutageDoesNotInflateTheRoundTrip(t *testing.T) {
+	for _, hasFailedGathering := range []bool{false, true} {
+		for outage := 2100 * time.Millisecond; outage < 9*time.Second; outage += 700 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				internet := nattest.New(t, roundTrip)
+				discoverer := newDiscoverer(internet.AddHost(nat.PortRestricted), "", internet.AddProbe(true).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
+				startOutage := func(duration time.Duration) {
+					end := time.Now().Add(duration)
+					internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return !time.Now().Before(end) })
+				}
+				internet.Start()
+				go discoverer.Run(t.Context(), discovery.Callbacks{})
+				time.Sleep(10 * time.Second)
+				startOutage(outage)
+				if hasFailedGathering {
+					checkGather(t, discoverer, false, 2*time.Second)
+				} else {
+					discoverer.RequestRetest()
+				}
+				time.Sleep(30 * time.Second)
+				if actual := discoverer.GetRoundTrip(); actual > roundTrip+250*time.Millisecond {
+					t.Errorf("round trip is %v after an outage of %v (hasFailedGathering %v), expected %v and at most one retransmission interval",
+						actual, outage, hasFailedGathering, roundTrip)
+				}
+				startOutage(time.Minute)
+				checkGather(t, discoverer, false, 2*time.Second)
+			})
+		}
+	}
+}
+
+func TestLongRoundTripIsMeasuredAgainOnceAndKept(t *testing.T) {
+	const longRoundTrip = 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			mutex   sync.Mutex // guards sources
+			sources = map[netip.AddrPort]bool{}
+		)
+		internet := nattest.New(t, longRoundTrip)
+		servers := slices.Concat(internet.AddProbe(false).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
+		discoverer := newDiscoverer(internet.AddHost(nat.PortRestricted), "", servers)
+		internet.SetFilter(func(source, destination netip.AddrPort, _ []byte) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if slices.Contains(servers, destination.String()) {
+				sources[source] = true
+			}
+			return true
+		})
+		internet.Start()
+		go discoverer.Run(t.Context(), discovery.Callbacks{})
+		time.Sleep(time.Minute)
+		checkGather(t, discoverer, true, longRoundTrip)
+		time.Sleep(time.Minute)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if actual := discoverer.GetRoundTrip(); actual != longRoundTrip || len(sources) != 3 {
+			t.Errorf("round trip is %v after requests from %d sockets, expected %v and 3: classification, second measurement and gathering",
+				actual, len(sources), longRoundTrip)
+		}
+	})
+}

@@ -38,6 +38,7 @@ type Callbacks struct {
 func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
+	watcher.Go(func() { d.verifyRoundTrips(ctx) })
 	watcher.Go(func() {
 		d.watch(ctx, func(isLocal bool) {
 			d.mutex.Lock()

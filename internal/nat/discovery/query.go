@@ -130,7 +130,7 @@ func (d *Discoverer) requestBinding(ctx context.Context, socket *stunsocket.Sock
 	if err != nil {
 		return binding{}, err
 	}
-	d.recordResponseTime(time.Since(startTime))
+	d.recordResponseTime(server, time.Since(startTime))
 	return parseBinding(response.Message, server)
 }
 

@@ -1,6 +1,10 @@
 package discovery
 
-import "time"
+import (
+	"context"
+	"net/netip"
+	"time"
+)
 
 const (
 	// maxRoundTrip is the longest round trip at which STUN works.
@@ -21,14 +25,47 @@ func (d *Discoverer) scaleTimeout(minTimeout time.Duration) time.Duration {
 	return max(minTimeout, timeoutRoundTrips*d.GetRoundTrip())
 }
 
-// recordResponseTime takes the duration of a transaction. A lost packet makes it longer than
+// recordResponseTime takes the duration of a transaction with server. A lost packet makes it longer than
 // the round trip, so the lesser of two counts, unless the earlier one has proved too short.
-func (d *Discoverer) recordResponseTime(duration time.Duration) {
+func (d *Discoverer) recordResponseTime(server netip.AddrPort, duration time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	previous := d.roundTrip
 	d.roundTrip = min(duration, maxRoundTrip)
 	if d.lastResponseTime > 0 && !d.isSTUNFailing {
 		d.roundTrip = min(d.roundTrip, d.lastResponseTime)
 	}
 	d.lastResponseTime = duration
+	if d.roundTrip > previous && timeoutRoundTrips*d.roundTrip > gatherTimeout {
+		select {
+		case d.slowServers <- server:
+		default: // A measurement is already pending.
+		}
+	}
+}
+
+// verifyRoundTrips measures again after each increase that extends gatherTimeout, until ctx ends.
+// Retransmissions share a transaction ID, as in a browser, so a transaction that spans the end of an
+// outage looks like one on a slow link. Only a transaction that starts after it tells them apart.
+func (d *Discoverer) verifyRoundTrips(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case server := <-d.slowServers:
+			d.measureRoundTrip(ctx, server)
+		}
+	}
+}
+
+// measureRoundTrip lowers the round trip if server responds within it, and otherwise keeps it.
+func (d *Discoverer) measureRoundTrip(ctx context.Context, server netip.AddrPort) {
+	socket, err := d.OpenSocket()
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	ctx, cancel := context.WithTimeout(ctx, d.GetRoundTrip())
+	defer cancel()
+	_, _ = d.requestBinding(ctx, socket, server) // It records the response time.
 }
