@@ -2,7 +2,7 @@
 
 **Found by** a code review.
 
-**Symptom.** Pages reconnect late behind such a proxy, but `check` exited with 0.
+**Symptom.** Pages reconnect late behind such a proxy, but no row of `check` failed for that.
 
 **Cause.** It opened only a WebSocket.
 

@@ -8,6 +8,7 @@
 
 **Fix.** It is saved as `revocation.bin` and read at the start.
 
-**Cost.** One file, which earlier releases ignore.
+**Cost.** One file, which earlier releases ignore. A damaged one is ignored until a peer answers, and an unreadable one prevents the start.
+A restart no longer recovers a node that a second copy of `operator/` revoked by mistake: use a new signing key with `--readmit`.
 
 **Test.** `TestRevokedBridgeStaysRevokedAfterARestartWithoutPeers`.

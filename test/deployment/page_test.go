@@ -45,7 +45,8 @@ func (p statusPage) waitUntil(condition string) {
 	p.t.Helper()
 	if err := p.WaitUntil(p.ctx, condition); err != nil {
 		p.ctx = p.t.Context()
-		p.t.Fatalf("%v; the page says:\n%s", err, p.run("return document.body.innerText"))
+		p.t.Error(err)
+		p.t.Fatalf("the page says:\n%s", p.run("return document.body.innerText"))
 	}
 }
 
