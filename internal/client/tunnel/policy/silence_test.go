@@ -321,3 +321,43 @@ func TestPathOpenedInAShortOutageDoesNotKeepALostRelay(t *testing.T) {
 	other.isSilent = false
 	s.runUntil("the lost relay is closed", time.Second, func() bool { return lost.isClosed })
 }
+
+// startOutageAfterRefusal returns a client in a full pool whose link fails after its only relay has
+// left the paused owner, and the new ingress has refused the path.
+func startOutageAfterRefusal(t *testing.T) (*simulation, *matchModel) {
+	s := startConnected(t, 1)
+	relay := s.getFirstMatch()
+	s.slotCount = -1 // A waiting user would take a released slot.
+	s.getOwner().isSilent = true
+	s.runUntil("the path is refused", 10*time.Second, func() bool { return s.policy.primary.refusal != nil })
+	relay.isSilent, s.isFrontBlocked = true, true
+	return s, relay
+}
+
+func TestOutageDuringOwnerPauseKeepsLastSlot(t *testing.T) {
+	s, relay := startOutageAfterRefusal(t)
+	s.runFor(15 * time.Second)
+	s.setBridges(bridgeModel{})
+	relay.isSilent, s.isFrontBlocked = false, false
+	s.runFor(resumeWindow)
+	s.expectCount("broken streams", s.brokenCount, 0, 0)
+	s.expectCount("granted matches", s.grantCount, 1, 1)
+}
+
+func TestRelayLostAfterRefusalIsReleasedOnceReplaced(t *testing.T) {
+	s, relay := startOutageAfterRefusal(t)
+	s.runFor(15 * time.Second)
+	s.setBridges(bridgeModel{})
+	s.slotCount, s.isFrontBlocked = 1, false
+	s.runUntil("it reconnects", 15*time.Second, s.isConnected)
+	s.runUntil("the lost relay is closed", minBridgeSilence+roundTrip, func() bool { return relay.isClosed })
+}
+
+func TestRelayLostAfterRefusalIsReleasedWithinResumeWindow(t *testing.T) {
+	s, relay := startOutageAfterRefusal(t)
+	s.runFor(24 * time.Second)
+	if relay.isClosed {
+		t.Fatal("the relay was released within 24 s of its last packet")
+	}
+	s.runUntil("the lost relay is closed", 2*time.Second, func() bool { return relay.isClosed })
+}
