@@ -7,8 +7,9 @@
 **Cause.** systemd-resolved changes to TCP while the tunnel is down, and then sends all queries on one connection. The device answered them in turn.
 The longer timeout of [tun-dns-timeout.md](tun-dns-timeout.md) made that worse, because the old one closed the connection and so dropped the backlog.
 
-**Fix.** A connection has up to 128 queries in progress, and its idle timeout runs only while it has none. In the tester's script the other names now load within 25 ms.
+**Fix.** The connections share 128 queries in progress, beyond which each has one. A first version allowed 128 to each, so that three took all 256 slots and one was reset.
+A connection's idle timeout runs only while it has no query. In the tester's script the other names now load within 25 ms.
 
 **Cost.** Responses can come in another order than the queries, as RFC 7766 allows.
 
-**Test.** `TestSlowQueryDelaysNoOtherOnItsConnection`, `TestConnectionAnswersMoreQueriesThanThereAreSlots`.
+**Test.** `TestSlowQueryDelaysNoOtherOnItsConnection`, `TestConnectionAnswersMoreQueriesThanThereAreSlots`, `TestPipeliningConnectionsDoNotExhaustTheQuerySlots`.

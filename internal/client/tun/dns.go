@@ -25,7 +25,8 @@ const (
 	// maxPendingQueries leaves most of a session's streams to connections. A further
 	// query is dropped, and the application repeats it.
 	maxPendingQueries = 256
-	// maxConnectionQueries bounds the pending queries of one TCP connection. A further one waits.
+	// maxConnectionQueries bounds the pending queries of all TCP connections. A further one
+	// waits, unless its connection has none pending.
 	maxConnectionQueries = maxPendingQueries / 2
 	// queryTimeout is twice the time after which resolvers repeat a query. It is also
 	// how long an idle DNS connection is kept.
@@ -181,11 +182,11 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 	cancelClose := context.AfterFunc(s.ctx, func() { _ = local.Close() })
 	defer cancelClose()
 	var exchanges errgroup.Group
-	exchanges.SetLimit(maxConnectionQueries)
 	defer func() { _ = exchanges.Wait() }()
 	// mutex orders the writes, and guards pendingCount and the read deadline, which only an idle connection has.
 	var mutex sync.Mutex
 	pendingCount := 0
+	exchangeDone := sync.NewCond(&mutex)
 	_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
 	for query := readDNSMessage(local); query != nil; query = readDNSMessage(local) {
 		if deviceConn, isFromDevice := local.(*localConn); isFromDevice && isZoneTransfer(query) && netpolicy.IsPublic(destination.Addr()) {
@@ -196,6 +197,10 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 			return
 		}
 		mutex.Lock()
+		for pendingCount > 0 && s.connectionQueryCount.Load() >= maxConnectionQueries {
+			exchangeDone.Wait()
+		}
+		s.connectionQueryCount.Add(1)
 		pendingCount++
 		_ = local.SetReadDeadline(time.Time{})
 		mutex.Unlock()
@@ -203,12 +208,15 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 			response := s.exchangeDNS("tcp", destination, query)
 			mutex.Lock()
 			defer mutex.Unlock()
+			s.connectionQueryCount.Add(-1)
+			pendingCount--
+			exchangeDone.Signal()
 			_ = local.SetWriteDeadline(time.Now().Add(queryTimeout))
 			if response == nil || writeDNSMessage(local, response) != nil {
 				_ = local.Close()
 				return net.ErrClosed
 			}
-			if pendingCount--; pendingCount == 0 {
+			if pendingCount == 0 {
 				_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
 			}
 			return nil

@@ -200,3 +200,38 @@ func FuzzQueryToAPrivateServerGoesToTheExit(f *testing.F) {
 		}
 	})
 }
+
+func TestPipeliningConnectionsDoNotExhaustTheQuerySlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, queryCount = 4, maxConnectionQueries
+		device := &server{ctx: t.Context(), tunnel: echoingTunnel{}, querySlots: make(chan struct{}, maxPendingQueries)}
+		destination, slowQuery := netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, "silent.test.")
+		responseCounts := make(chan int)
+		for range connectionCount {
+			conn, local := net.Pipe()
+			go device.serveDNSConnection(local, destination)
+			go func() {
+				for range queryCount {
+					_ = writeDNSMessage(conn, slowQuery)
+				}
+			}()
+			go func() {
+				responseCount := 0
+				for bytes.Equal(readDNSMessage(conn), slowQuery) {
+					responseCount++
+				}
+				responseCounts <- responseCount
+			}()
+		}
+		synctest.Wait()
+		if device.exchangeDNS("udp", destination, encodeQuery(t, "origin.test.")) == nil {
+			t.Error("the UDP query got no response")
+		}
+		for range connectionCount {
+			if responseCount := <-responseCounts; responseCount != queryCount {
+				t.Errorf("got %d responses, expected %d", responseCount, queryCount)
+			}
+		}
+		time.Sleep(exitQueryTimeout) // synctest.Test requires every exchange to return.
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -68,6 +69,8 @@ type server struct {
 	ctx context.Context
 	// querySlots bounds the DNS queries in progress.
 	querySlots chan struct{}
+	// connectionQueryCount counts the pending DNS queries of all TCP connections.
+	connectionQueryCount atomic.Int64
 	// lookups is nil unless the device takes a Linux host.
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
