@@ -46,6 +46,14 @@ func (f *faultRecord) canExpireRequest(stream *streamRecord, slack time.Duration
 		stream.Started.Before(f.Applied) && stream.Started.After(f.Started.Add(-reactionTimeout-slack))
 }
 
+// canExpireLookup reports whether the fault may have dropped both of the exit's queries
+// for the name of a stream that was never dialed and got the proxy's timeout reply.
+func (f *faultRecord) canExpireLookup(stream *streamRecord) bool {
+	return f.Role == "bridge" && slices.Contains([]action{dropAll, dropIncoming, dropOutgoing}, f.Action) && f.Ended.Sub(f.Started) >= queryTimeout &&
+		stream.AddressType == hostName && stream.DialCount == 0 && stream.Started.Before(f.Ended.Add(queryTimeout)) &&
+		(strings.HasPrefix(stream.Application.Error, "SOCKS5 reply 6 ") || strings.Contains(stream.Application.Error, " 504 "))
+}
+
 // findReadyTime returns when the restarted bridge became ready, or else Ended. An earlier
 // dial belongs to the previous process, whose handshake can be in flight at the restart.
 func (f *faultRecord) findReadyTime(h *history) time.Time {
@@ -82,6 +90,10 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		if fault.canExpireRequest(stream, h.Slack) {
 			// Ended is recorded after SIGCONT, so the reset can precede it.
 			windows = append(windows, breakWindow{earliest: getLater(stream.Started.Add(requestTimeout), fault.Ended.Add(-reactionTimeout-h.Slack)), applicationDeadline: fault.Ended.Add(reactionTimeout)})
+		}
+		if fault.canExpireLookup(stream) {
+			// The stream can have joined a lookup that began at the start of the fault.
+			windows = append(windows, breakWindow{earliest: fault.Started.Add(2*queryTimeout - reactionTimeout), applicationDeadline: fault.Ended.Add(queryTimeout + activeDetection)})
 		}
 		window := breakWindow{earliest: fault.Started, applicationDeadline: fault.Applied.Add(resumeWindow + detection)}
 		window.destinationDeadline = window.applicationDeadline.Add(destinationDelay)

@@ -23,6 +23,7 @@ const (
 	resetDrain       = 5 * time.Second  // from the end of a drain or a client's SIGTERM to the reset
 	ownerFailover    = 10 * time.Second // "within seconds"
 	drainFailover    = 5 * time.Second  // opening a stream during a drain
+	queryTimeout     = 5 * time.Second  // each of the exit's two queries, by the default of resolv.conf
 	// survivableOutage leaves time to reconnect within resumeWindow.
 	survivableOutage = 57 * time.Second
 )

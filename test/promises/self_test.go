@@ -204,6 +204,34 @@ func TestOpenWindows(t *testing.T) {
 	}
 }
 
+// TestLookupWindows checks which failed opens a fault of the bridge, which began at time 0, explains.
+func TestLookupWindows(t *testing.T) {
+	const timeoutReply = "SOCKS5 reply 6 (05 00 05 06)"
+	for name, c := range map[string]struct {
+		action                     action
+		duration, applicationError float64
+		addressType, reply         string
+		expected                   string
+	}{
+		"both queries dropped": {dropOutgoing, 7.7, 10.2, hostName, timeoutReply, ""},
+		"one query dropped":    {dropOutgoing, 4.9, 10.2, hostName, timeoutReply, earlyBreak},
+		"early timeout":        {dropOutgoing, 7.7, 8.9, hostName, timeoutReply, earlyBreak},
+		"late timeout":         {dropOutgoing, 7.7, 17.8, hostName, timeoutReply, lateReport},
+		"no name":              {dropOutgoing, 7.7, 10.2, "", timeoutReply, earlyBreak},
+		"another reply":        {dropOutgoing, 7.7, 10.2, hostName, "SOCKS5 reply 4 (05 00 05 04)", earlyBreak},
+		"name server reached":  {dropPeers, 7.7, 10.2, hostName, timeoutReply, earlyBreak},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := &streamRecord{
+				Client: "client-1", AddressType: c.addressType, Started: getTime(0.1),
+				Application: endpointRecord{Failed: getTime(c.applicationError), Error: c.reply, IsReadError: true},
+			}
+			fault := faultRecord{c.action, "bridge", "bridge-1", getTime(0), getTime(0), getTime(c.duration)}
+			requireViolations(t, &history{Streams: []*streamRecord{stream}, Faults: []faultRecord{fault}}, c.expected)
+		})
+	}
+}
+
 func TestSignalingChecksFail(t *testing.T) {
 	newEvent := func(seconds float64, process, message, match string) event {
 		return event{Time: getTime(seconds), process: process, Message: message, Offer: "offer", Match: match, Capacity: 1, RetryAfter: 500}
