@@ -16,6 +16,8 @@ In the lab, eight clients had only blocked relays for 30 s, and then reachable o
 **Wrong guess.** The wider retry was suspected, but 0.3.1 breaks streams in the tester's scenario too.
 
 **Cost.** A client whose guesses can never succeed goes on taking relays' slots and guesses while it tries to resume.
+With 10 such clients and 24 slots, the 90th percentile of new users' time to the first byte rose from 17-21 s to 26-35 s in four runs; all were served.
+The suspension also starts later: after a block of 70 s, 7 of 8 clients reconnected in 39-61 s instead of 17-31 s, and after one of 103 s in 6-27 s instead of 1-56 s (one run each).
 
 **Test.** `TestFailuresDoNotSuspendGuessingInAnOutage`.
 

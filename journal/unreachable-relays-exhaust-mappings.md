@@ -13,6 +13,8 @@ A failed guess does not count against a relay, so blocked relays keep their free
 | The same, and a refused offer without guesses is reused | 120 | 4 | 1 |
 | No suspension and no wait for mappings while resuming (kept) | 240 | 2 | 5 |
 
+An outage of the client's own path to all relays spends the budget too: with outages of 12 to 48 s, 2 of 40 clients lost a stream, both after 48 s (0.3.1: 16; one run each).
+
 **Attempt.** Refused offers take up to half of the budget, but reusing them showed no gain, so that was dropped.
 A larger budget would use up the subscriber's quota of mappings. Counting failed guesses against a relay would demote working ones, since guesses also miss by chance.
 
