@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -296,6 +298,17 @@ func TestOutageDoesNotInflateTheRoundTrip(t *testing.T) {
 	}
 }
 
+// uniquePortNetwork binds each socket to a new port. The virtual host can otherwise
+// reuse the port of a closed socket, and with it that socket's NAT mapping.
+type uniquePortNetwork struct {
+	stunsocket.Network
+	socketCount atomic.Int32
+}
+
+func (n *uniquePortNetwork) ListenPacket(network, _ string) (net.PacketConn, error) {
+	return n.Network.ListenPacket(network, fmt.Sprintf("0.0.0.0:%d", 10000+n.socketCount.Add(1)))
+}
+
 func TestLongRoundTripIsMeasuredAgainOnceAndKept(t *testing.T) {
 	const longRoundTrip = 4 * time.Second
 	synctest.Test(t, func(t *testing.T) {
@@ -305,7 +318,7 @@ func TestLongRoundTripIsMeasuredAgainOnceAndKept(t *testing.T) {
 		)
 		internet := nattest.New(t, longRoundTrip)
 		servers := slices.Concat(internet.AddProbe(false).ListSTUNServers(), internet.AddProbe(false).ListSTUNServers())
-		discoverer := newDiscoverer(internet.AddHost(nat.PortRestricted), "", servers)
+		discoverer := newDiscoverer(&uniquePortNetwork{Network: internet.AddHost(nat.PortRestricted)}, "", servers)
 		internet.SetFilter(func(source, destination netip.AddrPort, _ []byte) bool {
 			mutex.Lock()
 			defer mutex.Unlock()
