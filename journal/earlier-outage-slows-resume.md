@@ -1,4 +1,4 @@
-# An earlier outage slowed the resume after the next one
+# Partly open: an earlier outage slowed the resume after the next one
 
 **Found by** an independent tester who checked clients' histories under faults.
 
@@ -15,7 +15,11 @@ That transaction starts after the outage, and can only lower the value. All time
 A transaction ID for each retransmission and a limit of 1 s on their interval were rejected, because Chromium has neither.
 The script that showed the bug now passes with seeds 1 and 2.
 
-**Cost.** One more STUN transaction, from a new socket, for each increase to a round trip above 0.67 s. If the link fails again
-before that transaction ends, the high value stays until a later response.
+**Cost.** One more STUN transaction, from a new socket, for each increase to a round trip above 0.67 s.
+
+**Still open** if the link fails again before that transaction ends: the high value then stays until a later response. A second tester gave 176
+clients, in four runs, an outage of 18.5 s, under 4 s online, and an outage of 54 or 55.5 s. 21 of them gathered for 15 s, and the streams of 2 were
+reset. With 6.5 s online, none of 88 was reset.
 
 **Test.** `TestOutageDoesNotInflateTheRoundTrip` and `TestLongRoundTripIsMeasuredAgainOnceAndKept` in `internal/nat/discovery`.
+`TestOutageDuringTheSecondMeasurementDoesNotExtendGatherings` is expected to fail.
