@@ -12,4 +12,5 @@ A connection's idle timeout runs only while it has no query. In the tester's scr
 
 **Cost.** Responses can come in another order than the queries, as RFC 7766 allows.
 
-**Test.** `TestSlowQueryDelaysNoOtherOnItsConnection`, `TestConnectionAnswersMoreQueriesThanThereAreSlots`, `TestPipeliningConnectionsDoNotExhaustTheQuerySlots`.
+**Test.** `TestSlowQueryDelaysNoOtherOnItsConnection`, `TestConnectionAnswersMoreQueriesThanThereAreSlots`, `TestPipeliningConnectionsDoNotExhaustTheQuerySlots`,
+`TestWaitingQueryTakesASlotThatAnotherConnectionReleases`.

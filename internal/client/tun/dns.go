@@ -25,8 +25,8 @@ const (
 	// maxPendingQueries leaves most of a session's streams to connections. A further
 	// query is dropped, and the application repeats it.
 	maxPendingQueries = 256
-	// maxConnectionQueries bounds the pending queries of all TCP connections. A further one
-	// waits, unless its connection has none pending.
+	// maxConnectionQueries bounds the pending queries of all TCP connections, beyond one for
+	// each. A further one waits.
 	maxConnectionQueries = maxPendingQueries / 2
 	// queryTimeout is twice the time after which resolvers repeat a query. It is also
 	// how long an idle DNS connection is kept.
@@ -186,7 +186,7 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 	// mutex orders the writes, and guards pendingCount and the read deadline, which only an idle connection has.
 	var mutex sync.Mutex
 	pendingCount := 0
-	exchangeDone := sync.NewCond(&mutex)
+	ownSlot := make(chan struct{}, 1)
 	_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
 	for query := readDNSMessage(local); query != nil; query = readDNSMessage(local) {
 		if deviceConn, isFromDevice := local.(*localConn); isFromDevice && isZoneTransfer(query) && netpolicy.IsPublic(destination.Addr()) {
@@ -196,21 +196,22 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 			}
 			return
 		}
-		mutex.Lock()
-		for pendingCount > 0 && s.connectionQueryCount.Load() >= maxConnectionQueries {
-			exchangeDone.Wait()
+		slots := ownSlot
+		select {
+		case ownSlot <- struct{}{}:
+		case s.connectionQuerySlots <- struct{}{}:
+			slots = s.connectionQuerySlots
 		}
-		s.connectionQueryCount.Add(1)
+		mutex.Lock()
 		pendingCount++
 		_ = local.SetReadDeadline(time.Time{})
 		mutex.Unlock()
 		exchanges.Go(func() error {
+			defer func() { <-slots }()
 			response := s.exchangeDNS("tcp", destination, query)
 			mutex.Lock()
 			defer mutex.Unlock()
-			s.connectionQueryCount.Add(-1)
 			pendingCount--
-			exchangeDone.Signal()
 			_ = local.SetWriteDeadline(time.Now().Add(queryTimeout))
 			if response == nil || writeDNSMessage(local, response) != nil {
 				_ = local.Close()

@@ -3,6 +3,7 @@ package tun
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -116,9 +117,16 @@ func (echoingTunnel) ExchangeDNS(ctx context.Context, _ string, query []byte) ([
 	return query, nil
 }
 
+func newEchoingServer(t *testing.T) *server {
+	return &server{
+		ctx: t.Context(), tunnel: echoingTunnel{},
+		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
+	}
+}
+
 // dialDNSConnection returns the application's end of a connection that serveDNSConnection serves.
 func dialDNSConnection(t *testing.T) net.Conn {
-	device := &server{ctx: t.Context(), tunnel: echoingTunnel{}, querySlots: make(chan struct{}, maxPendingQueries)}
+	device := newEchoingServer(t)
 	application, local := net.Pipe()
 	go device.serveDNSConnection(local, netip.MustParseAddrPort("10.0.0.1:53"))
 	return application
@@ -204,7 +212,7 @@ func FuzzQueryToAPrivateServerGoesToTheExit(f *testing.F) {
 func TestPipeliningConnectionsDoNotExhaustTheQuerySlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount, queryCount = 4, maxConnectionQueries
-		device := &server{ctx: t.Context(), tunnel: echoingTunnel{}, querySlots: make(chan struct{}, maxPendingQueries)}
+		device := newEchoingServer(t)
 		destination, slowQuery := netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, "silent.test.")
 		responseCounts := make(chan int)
 		for range connectionCount {
@@ -232,6 +240,29 @@ func TestPipeliningConnectionsDoNotExhaustTheQuerySlots(t *testing.T) {
 				t.Errorf("got %d responses, expected %d", responseCount, queryCount)
 			}
 		}
+		time.Sleep(exitQueryTimeout) // synctest.Test requires every exchange to return.
+	})
+}
+
+func TestWaitingQueryTakesASlotThatAnotherConnectionReleases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device, startTime := newEchoingServer(t), time.Now()
+		busy, busyLocal := net.Pipe()
+		conn, local := net.Pipe()
+		go device.serveDNSConnection(busyLocal, netip.MustParseAddrPort("10.0.0.1:53"))
+		go func() { _, _ = io.Copy(io.Discard, busy) }()
+		slowQuery, query := encodeQuery(t, "silent.test."), encodeQuery(t, "origin.test.")
+		for range maxConnectionQueries + 1 {
+			require.NoError(t, writeDNSMessage(busy, slowQuery))
+		}
+		time.Sleep(15 * time.Second)
+		go device.serveDNSConnection(local, netip.MustParseAddrPort("10.0.0.1:53"))
+		require.NoError(t, writeDNSMessage(conn, slowQuery))
+		require.NoError(t, writeDNSMessage(conn, query))
+		if response := readDNSMessage(conn); !bytes.Equal(response, query) || time.Since(startTime) != 20*time.Second {
+			t.Errorf("got %q after %v, expected %q after 20s", response, time.Since(startTime), query)
+		}
+		_, _ = io.Copy(io.Discard, conn)
 		time.Sleep(exitQueryTimeout) // synctest.Test requires every exchange to return.
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -69,8 +68,8 @@ type server struct {
 	ctx context.Context
 	// querySlots bounds the DNS queries in progress.
 	querySlots chan struct{}
-	// connectionQueryCount counts the pending DNS queries of all TCP connections.
-	connectionQueryCount atomic.Int64
+	// connectionQuerySlots bounds the pending DNS queries of all TCP connections.
+	connectionQuerySlots chan struct{}
 	// lookups is nil unless the device takes a Linux host.
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
@@ -94,7 +93,10 @@ func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error
 func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, lookups *ownLookups, linkLocal *linkLocalDNS) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &server{tunnel: tunnel, lookups: lookups, ctx: ctx, querySlots: make(chan struct{}, maxPendingQueries)}
+	s := &server{
+		tunnel: tunnel, lookups: lookups, ctx: ctx,
+		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
+	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)
 	s.flows, _ = lru.NewWithEvict(maxFlows, func(_ netip.AddrPort, evicted *flow) { evicted.stop() }) // Both fail only for a size below 1.
 	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, aborts: &s.aborts}
