@@ -12,6 +12,9 @@ polls are refused, and the budget then closed a whole HTTP/2 connection.
 holds, so waiting offers cannot keep every relay out; a test in `Responder.CanHold` would have lacked that minimum.
 The same run then had 13,105 refused polls, no failed poll and no violation. With 8,000 clients it had no failed poll or violation either.
 
-**Cost.** A node holds at most about 192 polls for each MiB instead of 256: 393,000 at the default limit.
+A first version sampled the number of polls every 250 ms. When two of three brokers with 23,000 relays were killed, the third passed its budget between two samples,
+and 1,500 to 1,800 polls failed. The number is now read for each request, and none failed in three runs.
+
+**Cost.** While memory is short, each poll takes the broker's mutex once more. A node holds at most about 192 polls for each MiB instead of 256: 393,000 at the default limit.
 
 **Test.** `TestRelaysAreRefusedBeforeTheConnectionBudgetIsFull`.

@@ -10,8 +10,8 @@
 stop a bridge whose list loads today, so the parser keeps every other entry and records the first mistake. The bridge logs it and sets
 `deny_list_invalid`, and `init` and `publish` refuse it. Outside comments the separators are still white space, so `port` U+2028 `22` still loads.
 
-**Cost.** An entry after such a comment takes effect at the upgrade; older bridges ignore it. A `deployment.toml` with such a mistake must be
-corrected before the next publish.
+**Cost.** An entry after such a comment takes effect at the upgrade; older bridges ignore it. `publish` still accepts a list whose first mistake is that of the installed list,
+so that an urgent change is not held up. `check` then fails.
 
 **Test.** `TestDenyListEndsACommentAtEveryLineSeparator`, `TestDenyListReportsAnIgnoredEntryAndKeepsTheOthers`,
 `TestIgnoredDenyEntryIsReportedWhileTheOthersApply`, `TestIgnoredDenyEntryStopsAPublishButNoNode`.

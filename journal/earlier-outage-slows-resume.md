@@ -21,5 +21,7 @@ The script that showed the bug now passes with seeds 1 and 2.
 clients, in four runs, an outage of 18.5 s, under 4 s online, and an outage of 54 or 55.5 s. 21 of them gathered for 15 s, and the streams of 2 were
 reset. With 6.5 s online, none of 88 was reset.
 
+The test of a long round trip failed 4 of 8,000 runs, when the virtual host reused a closed socket's port. With a port for each socket it passed 8,000 of 8,000.
+
 **Test.** `TestOutageDoesNotInflateTheRoundTrip` and `TestLongRoundTripIsMeasuredAgainOnceAndKept` in `internal/nat/discovery`.
 `TestOutageDuringTheSecondMeasurementDoesNotExtendGatherings` is expected to fail.

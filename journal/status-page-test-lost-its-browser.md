@@ -1,6 +1,6 @@
 # A test of the status page lost its browser
 
-**Found by** repeating `test/deployment` on a shared machine.
+**Found by** repeating `test/deployment` under load.
 
 **Symptom.** `TestStatusPageFollowsAFrozenAndRestartedProgram` failed once: the page never appeared, and the debugging connection had a broken pipe. The client still ran.
 

@@ -6,7 +6,7 @@
 
 **Cause.** systemd-resolved asks only the interfaces with the longest matching domain, and the device had only the root. The other interface's queries are blocked, but its cache still answers.
 
-**Fix.** The device gets each domain of the host as a routing domain, up to 256, and the caches are flushed first. The list comes from one property of the bus, which cannot fail on an interface that has just vanished.
+**Fix.** The device gets up to 255 domains of the host, [those with a remote server](tun-resolved-local-domain.md), as routing domains, and the caches are flushed first. The list comes from the service's own properties on the bus, which cannot fail on an interface that has just vanished.
 
 **Cost.** A new domain can fail for up to 15 s. The exit sees names below the search domain, as it does without systemd-resolved.
 

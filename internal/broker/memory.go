@@ -40,18 +40,22 @@ func (b *Broker) manageMemory(ctx context.Context) {
 }
 
 func (b *Broker) checkMemory(liveSize uint64) {
-	isShort, pollCount := liveSize > uint64(b.settings.MemoryLimitMiB)<<20/100*memoryShortPercent, 0
+	b.isMemoryShort.Store(liveSize > uint64(b.settings.MemoryLimitMiB)<<20/100*memoryShortPercent)
+}
+
+// isPollShareFull reports whether the held polls have their minimum share of memory. It takes the mutex.
+func (b *Broker) isPollShareFull() bool {
+	pollCount := 0
 	for _, count := range b.getStats().RelayCount {
 		pollCount += count
 	}
-	b.isMemoryShort.Store(isShort)
-	b.isPollShareFull.Store(pollCount >= b.settings.MemoryLimitMiB*minPollsPerMiB)
+	return pollCount >= b.settings.MemoryLimitMiB*minPollsPerMiB
 }
 
 // lacksMemory reports whether a request of the given type is refused for a shortage of memory, unless it is a resume.
 func (b *Broker) lacksMemory(requestType signaling.RequestType) bool {
 	if requestType == signaling.TypePoll || requestType == signaling.TypeRegistration {
-		return b.isPollShareFull.Load() && (b.isMemoryShort.Load() || b.isConnectionBudgetShort())
+		return (b.isMemoryShort.Load() || b.isConnectionBudgetShort()) && b.isPollShareFull()
 	}
 	return b.isMemoryShort.Load()
 }

@@ -248,7 +248,7 @@ func TestRelaysAreRefusedBeforeTheConnectionBudgetIsFull(t *testing.T) {
 		}
 		c.startRelay(relayOptions{class: nat.Open, capacity: 1})
 		c.startRelays(minPollsPerMiB, relayOptions{class: nat.Symmetric, capacity: 1})
-		node.checkMemory(0)
+		// No memory check has run since the polls arrived.
 		requireRefusal(c.t, c.newRelay(relayOptions{}).Register(c.ctx), signaling.ReasonOverloaded)
 		_, err := late.Poll(context.Background(), signaling.Poll{FreeSlots: 1, Capacity: 1})
 		requireRefusal(c.t, err, signaling.ReasonOverloaded)
