@@ -15,8 +15,6 @@ const (
 	cutMatchAge, cutMatchBytes = 30 * time.Second, 64 << 10
 	// A client without resume priority keeps its last slot until lastReleaseTimeLeft remains of the resume window.
 	lastReleaseTimeLeft = 10 * time.Second
-	// maxOutageDuration is how long a session keeps its only path without an acknowledgement.
-	maxOutageDuration = 25 * time.Second
 )
 
 type matchState int
@@ -84,9 +82,6 @@ func (p *Policy) isUseless(m *match) bool {
 	if !p.isBridgeUnresponsive(m) {
 		if p.isAwaitingRecovery(m, timeout) {
 			return false
-		}
-		if !p.isWorking && m.state == matchVerified && p.getResumeTimeLeft() > 0 && !p.hasElapsed(m.lastReceiveTime, maxOutageDuration) {
-			return false // After a refusal or a redial, m has no suspect path to keep it through an outage of the client's link.
 		}
 		if p.isWorking && len(m.paths) > 0 && !slices.ContainsFunc(m.paths, func(a *path) bool { return a.state != pathWaiting && a.failureCount == 0 }) {
 			timeout = p.getReplyTimeout() // The owner has lost the relay too, and no later path has been verified.
