@@ -11,3 +11,6 @@ that context for late readers, so that the splice's five-minute timer would not 
 The postponement is gone, and one timer in the splice serves every ending. docs/reliability.md states the rule.
 
 **Test.** `TestStreamsEndAsOverDirectTCP` runs four endings, four readers and both directions through four connectors, with and without loss, and compares each with direct TCP.
+
+The script for the expired drain assumes that the client has the whole download once the bridge has read it. It now fails in most runs, also without the reader's writes and on 0.3.1,
+probably because the window follows the reader's rate and leaves the last bytes at the bridge. The reader gets a reset, not an EOF. With the bridge stopped 4 s later it passed 4 of 4 runs.
