@@ -24,8 +24,9 @@ const (
 	flagMasksHelloTime = 0x01
 	flagIPv6Only       = 0x02
 	flagHasGuesses     = 0x04
-	flagCanRedial      = 0x20
 	flagPacedGuesses   = 0x08
+	// flagCanRedial is always sent and never read. Released peers exchange hop states only if it is set.
+	flagCanRedial = 0x20
 	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
 	minUfragLength      = 4
 	minPasswordLength   = 22
@@ -74,8 +75,6 @@ type Descriptor struct {
 	MasksHelloTime bool
 	// IsIPv6Only is set by a peer that cannot send to IPv4 addresses, even through NAT64.
 	IsIPv6Only bool
-	// CanRedial is set by an offerer that handles hop states, and by an answerer that will send them.
-	CanRedial bool
 	// Guesses is set only by an offerer behind a symmetric NAT.
 	Guesses Guesses
 }
@@ -164,15 +163,12 @@ func (d *Descriptor) AddCandidate(candidate Candidate) {
 // Marshal returns the encoding that ParseDescriptor reads. ParseDescriptor
 // rejects the encoding of a descriptor that is not valid.
 func (d Descriptor) Marshal() []byte {
-	var flags uint8
+	flags := uint8(flagCanRedial)
 	if d.MasksHelloTime {
 		flags |= flagMasksHelloTime
 	}
 	if d.IsIPv6Only {
 		flags |= flagIPv6Only
-	}
-	if d.CanRedial {
-		flags |= flagCanRedial
 	}
 	if d.Guesses.Count > 0 {
 		flags |= flagHasGuesses
@@ -225,7 +221,6 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		return Descriptor{}, errors.New("descriptor is truncated")
 	}
 	descriptor.Ufrag, descriptor.Password = string(ufrag), string(password)
-	descriptor.CanRedial = flags&flagCanRedial != 0
 	descriptor.Guesses.IsPaced = flags&flagHasGuesses != 0 && flags&flagPacedGuesses != 0
 	descriptor.IsIPv6Only = flags&flagIPv6Only != 0
 	descriptor.MasksHelloTime = flags&flagMasksHelloTime != 0 // Other flags are for later versions.

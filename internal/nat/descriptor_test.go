@@ -160,3 +160,9 @@ func FuzzParseSDP(f *testing.F) {
 		}
 	})
 }
+
+func TestDescriptorSetsTheRedialFlagThatReleasedPeersRead(t *testing.T) {
+	if flags := carriertest.NewDescriptor().Marshal()[1]; flags&0x20 == 0 {
+		t.Fatalf("the flags are %#x, expected 0x20 among them", flags)
+	}
+}

@@ -83,9 +83,7 @@ func (f *forwarder) advanceHop(ctx context.Context, bridge *bridgeHop) error {
 	}
 	state := bridge.getState()
 	f.match.setHopStatus(state.Status)
-	if f.match.offer.Descriptor.CanRedial {
-		f.client.ReportHop(state)
-	}
+	f.client.ReportHop(state)
 	return nil
 }
 

@@ -45,8 +45,9 @@ func TestLastBridgeDatagramsReachClient(t *testing.T) {
 		f := startFixture(t, Config{Limits: Limits{BitsPerSecond: MinBitsPerSecond}})
 		client, bridge := f.connectClient()
 		_ = bridge.WriteDatagrams(newDatagrams(8, 1000))
+		carrier.WriteHopSignal(bridge, carrier.SignalEnd)
 		_ = bridge.Close()
-		f.expectEndReason(endBridgeClosed)
+		f.expectEndReason(endBridgeEnded)
 		carriertest.ExpectDatagrams(t, client, newDatagrams(8, 1000)...)
 	})
 }

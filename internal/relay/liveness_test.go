@@ -15,7 +15,7 @@ func TestClientCountsOnlyWhileItsBridgeAnswers(t *testing.T) {
 		f := startFixture(t, Config{})
 		client, bridge := f.connectClient()
 		// Three unanswered bursts, 2 s apart.
-		f.runLocked(func() { f.silentBridge = "bridge-1" })
+		f.runLocked(func() { f.silentBridge, f.deadBridge = "bridge-1", "bridge" })
 		for range 3 {
 			f.expectStatus(StateRelaying, 1)
 			f.advanceTime(2 * time.Second)
@@ -38,7 +38,7 @@ func TestIdleMatchShowsBridgeOutageWithin20Seconds(t *testing.T) {
 		f.connectClient()
 		f.advanceTime(time.Minute)
 		f.expectStatus(StateRelaying, 1)
-		f.runLocked(func() { f.silentBridge = "bridge-1" })
+		f.runLocked(func() { f.silentBridge, f.deadBridge = "bridge-1", "bridge" })
 		f.advanceTime(20 * time.Second)
 		f.expectStatus(StateBridgeUnreachable, 1)
 	})

@@ -133,8 +133,8 @@ func (h *bridgeHop) handleRequest(ctx context.Context, request carrier.RedialReq
 
 // advance acts on the links' status. Its error ends the match.
 func (h *bridgeHop) advance(ctx context.Context) error {
-	status, canRedial := h.current.Load().getStatus(), h.match.offer.Descriptor.CanRedial
-	if status.err != nil && (!errors.Is(status.err, endBridgeClosed) || !canRedial) {
+	status := h.current.Load().getStatus()
+	if status.err != nil && !errors.Is(status.err, endBridgeClosed) {
 		return status.err
 	}
 	if status.hasDelivered {
@@ -145,10 +145,10 @@ func (h *bridgeHop) advance(ctx context.Context) error {
 	}
 	if h.getState().Status == carrier.HopConnected {
 		h.failureCount, h.isTokenRefused = 0, false
-		if current := h.current.Load(); current.getStatus().needsRedial && canRedial && h.attempt == nil {
+		if current := h.current.Load(); current.getStatus().needsRedial && h.attempt == nil {
 			h.startAttempt(ctx, &carrier.RedialRequest{Bridge: current.endpoint.Name})
 		}
-	} else if canRedial && h.attempt == nil {
+	} else if h.attempt == nil {
 		h.startAttempt(ctx, nil)
 	}
 	if h.attempt != nil && h.unusedLinkCount >= maxUnusedLinks {

@@ -10,7 +10,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
-// redialingClient is a client that has announced CanRedial.
+// redialingClient is a client that reads the hop states.
 type redialingClient struct {
 	*carriertest.PipeEnd
 	f     *fixture
@@ -18,12 +18,7 @@ type redialingClient struct {
 }
 
 func (f *fixture) connectRedialingClient() (*redialingClient, *carriertest.PipeEnd) {
-	offer := newOffer()
-	offer.Descriptor.CanRedial = true
-	f.sendOffers(offer)
-	if answer := f.getLastPoll().Answers[0]; !answer.Descriptor.CanRedial {
-		f.t.Fatal("the answer lacks CanRedial")
-	}
+	f.sendOffers(newOffer())
 	pipe, bridge := f.connectLastCarrier()
 	client := &redialingClient{PipeEnd: pipe, f: f}
 	client.expectState(carrier.HopState{Bridge: "bridge-1"})

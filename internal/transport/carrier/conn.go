@@ -51,9 +51,6 @@ type ClientConn interface {
 	GetLastReceiveTime() time.Time
 	// GetRoundTrip returns the round trip to the relay, as ICE has measured it.
 	GetRoundTrip() time.Duration
-	// CanRedial reports whether the carrier outlives its WebSocket. If not, there are no
-	// hop states and RequestRedial does nothing.
-	CanRedial() bool
 	// RequestRedial replaces any unfinished request. It never blocks.
 	RequestRedial(request RedialRequest)
 	// HopStates holds the newest state that its one reader has not seen.
@@ -80,6 +77,6 @@ type RelayConn interface {
 	// RedialRequests holds the client's newest request that its one reader has not seen.
 	RedialRequests() <-chan RedialRequest
 	// ReportHop reliably sends state if it has changed, and acknowledges the requests
-	// that were read. The client must have announced CanRedial.
+	// that were read.
 	ReportHop(state HopState)
 }

@@ -57,7 +57,7 @@ func (c *Control) Exiting() <-chan struct{} { return c.exiting }
 // HopStates implements ClientConn.
 func (c *Control) HopStates() <-chan HopState { return c.states }
 
-// RequestRedial implements ClientConn. The relay must have announced CanRedial.
+// RequestRedial implements ClientConn.
 func (c *Control) RequestRedial(request RedialRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

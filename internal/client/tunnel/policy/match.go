@@ -99,19 +99,18 @@ func (p *Policy) isUseless(m *match) bool {
 	return (p.isWorking || liveCount > 1) && p.hasRelayFailed(m) && (p.hasElapsed(m.silentTime, timeout) || len(p.listPending()) >= maxPendingMatches)
 }
 
-// needsSlotForReplacement reports whether the live relay of m cannot leave its silent bridge, as one of 0.2.0 that
-// reports no hop state or one whose token is void, while the pool is full. It waits for the next request, which can then take the slot.
+// needsSlotForReplacement reports whether the live relay of m cannot leave its silent bridge, because
+// its token is void, while the pool is full. It waits for the next request, which can then take the slot.
 func (p *Policy) needsSlotForReplacement(m *match) bool {
 	urgent := &p.retries.urgent
-	if (m.hop.Bridge != "" && !m.hop.IsTokenRefused) || p.isWorking || urgent.lastFailure == nil {
+	if !m.hop.IsTokenRefused || p.isWorking || urgent.lastFailure == nil {
 		return false
 	}
 	if urgent.lastFailure.LacksPriority && p.getResumeTimeLeft() > lastReleaseTimeLeft {
 		return false // A waiting user would get the slot, and the bridge may only be paused.
 	}
 	problem := urgent.lastFailure.GetProblem()
-	return (problem == rendezvous.ProblemNoRelay || problem == rendezvous.ProblemQueued) && p.hasRelayFailed(m) &&
-		(m.hop.IsTokenRefused || p.hasElapsed(m.silentTime, p.scaleTimeout(minBridgeSilence, 8))) && p.hasPassed(urgent.getTime(p.getResumeTimeLeft()))
+	return (problem == rendezvous.ProblemNoRelay || problem == rendezvous.ProblemQueued) && p.hasPassed(urgent.getTime(p.getResumeTimeLeft()))
 }
 
 // isAwaitingRecovery reports whether m is a paced match that fell silent in an outage of all matches,

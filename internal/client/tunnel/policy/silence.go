@@ -190,7 +190,7 @@ func (p *Policy) hasRelayFailed(m *match) bool {
 }
 
 func (m *match) isAwaitingFirstDial() bool {
-	return m.state == matchOpen && m.grant.CanRedial && m.hop.Bridge == ""
+	return m.state == matchOpen && m.hop.Bridge == ""
 }
 
 // isFirstDialOverdue reports whether the relay of m, which dials when it answers, seems to have no

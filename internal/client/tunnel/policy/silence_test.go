@@ -26,24 +26,6 @@ func TestLastLiveRelayIsKept(t *testing.T) {
 	}
 }
 
-func TestRelayWithoutRedialIsReleasedForItsReplacementInAFullPool(t *testing.T) {
-	for _, maxMatches := range []int{1, 2} {
-		s, ingress := newSimulation(t, maxMatches, 1), &bridgeModel{}
-		s.slotCount, s.prepareRelay = maxMatches, func(m *matchModel) { m.lacksRedial = true }
-		s.openStream()
-		s.waitForMatches(maxMatches, 5*time.Second)
-		s.bridges["ingress"] = ingress
-		for _, m := range s.matches {
-			m.ingress = "ingress"
-		}
-		ingress.isSilent = true
-		s.runFor(minBridgeSilence - time.Second)
-		s.expectCount("granted matches", s.grantCount, maxMatches, maxMatches)
-		s.runUntil("it reconnects", 5*time.Second, s.isConnected)
-		s.expectCount("created sessions", s.createdCount, 1, 1)
-	}
-}
-
 func TestMatchWithAVoidTokenIsReleasedOnlyAfterABrokerRefusal(t *testing.T) {
 	for _, reachesBrokers := range []bool{true, false} {
 		s, ingress := startConnected(t, 1), &bridgeModel{isSilent: true}
@@ -61,7 +43,7 @@ func TestMatchWithAVoidTokenIsReleasedOnlyAfterABrokerRefusal(t *testing.T) {
 
 func TestClientWithVoidTicketsKeepsItsSlotUntilLateInTheResumeWindow(t *testing.T) {
 	s := newSimulation(t, 1, 1)
-	s.slotCount, s.hasVoidTickets, s.prepareRelay = 1, true, func(m *matchModel) { m.lacksRedial = true }
+	s.slotCount, s.hasVoidTickets, s.prepareRelay = 1, true, func(m *matchModel) { m.hasVoidToken = true }
 	s.openStream()
 	s.waitForMatches(1, 5*time.Second)
 	s.bridges["ingress"], s.getFirstMatch().ingress = &bridgeModel{isSilent: true}, "ingress"

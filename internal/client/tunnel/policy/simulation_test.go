@@ -47,8 +47,6 @@ type matchModel struct {
 	isSilent, isOneWay, reportsBridgeFailure, isOpenRelay bool
 	// unreachableBridge is a node to which the relay has no route.
 	unreachableBridge string
-	// A relay of 0.2.0 reports no hop state and never redials.
-	lacksRedial bool
 	// lacksBridgeRoute means that the first dial gets no answer, and ends the match after redialTimeout.
 	lacksBridgeRoute bool
 	// Bridges refuse every redial of a match with a void token.
@@ -94,7 +92,7 @@ type simulation struct {
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
 	slotCount, openSlotCount                    int
 	needsPacing, hasVoidTickets, isFrontBlocked bool
-	// isScarcityIncomplete models brokers that are of 0.2.0, or partitioned.
+	// isScarcityIncomplete models brokers that are partitioned.
 	isScarcityIncomplete bool
 	// prepareRelay adjusts each granted relay.
 	prepareRelay                                    func(*matchModel)
@@ -304,7 +302,7 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	s.expectCount("paced attempts", s.countPacedAttempts(), 0, 1)
 	grant := MatchGranted{
 		Match: m.Match, Domain: signaling.Domain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
-		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing, CanRedial: !m.lacksRedial,
+		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing,
 	}
 	if m.isOpenRelay {
 		grant.RelayClass = nat.Open
@@ -325,9 +323,6 @@ func (s *simulation) canReach(m *matchModel, bridge string) bool {
 
 // advanceHop models a relay's pings and redials.
 func (s *simulation) advanceHop(m *matchModel) {
-	if m.lacksRedial {
-		return
-	}
 	hop, target := carrier.HopState{Generation: m.hop.Generation}, ""
 	if s.canReach(m, m.ingress) && !m.reportsBridgeFailure {
 		m.pongTime = s.now

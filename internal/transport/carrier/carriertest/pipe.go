@@ -124,9 +124,6 @@ func (p *PipeEnd) GetLastReceiveTime() time.Time {
 // GetRoundTrip implements carrier.ClientConn.
 func (*PipeEnd) GetRoundTrip() time.Duration { return 0 }
 
-// CanRedial implements carrier.ClientConn.
-func (*PipeEnd) CanRedial() bool { return true }
-
 // Close implements carrier.Conn.
 func (p *PipeEnd) Close() error {
 	p.closeOnce.Do(func() { close(p.closed) })

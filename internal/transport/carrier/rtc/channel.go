@@ -29,7 +29,6 @@ type channel struct {
 	*carrier.Control
 	agent     *ice.Agent
 	transport net.Conn
-	canRedial bool
 	closeOnce sync.Once
 	// texts are the string messages of the packet being read.
 	texts []string
@@ -49,7 +48,7 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 	if err != nil {
 		return nil, fmt.Errorf("DTLS: %w", err)
 	}
-	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, transport: transport, canRedial: remote.CanRedial}
+	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, transport: transport}
 	c.Control = carrier.NewControl(func(text string) {
 		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
 	})
@@ -148,16 +147,6 @@ func (c *channel) handleTimeout() {
 // WriteDatagrams implements carrier.Conn. The only queue is the UDP socket's.
 func (c *channel) WriteDatagrams(datagrams [][]byte) error {
 	return c.update(func(now time.Time) { c.association.WriteDatagrams(now, datagrams) })
-}
-
-// CanRedial implements carrier.ClientConn.
-func (c *channel) CanRedial() bool { return c.canRedial }
-
-// RequestRedial implements carrier.ClientConn.
-func (c *channel) RequestRedial(request carrier.RedialRequest) {
-	if c.canRedial {
-		c.Control.RequestRedial(request)
-	}
 }
 
 // GetRoundTrip implements carrier.ClientConn.
