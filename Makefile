@@ -4,7 +4,7 @@ DIST ?= dist
 # The test cache cannot see changes to the binary that the process tests build.
 TEST_FLAGS ?= -timeout 30m -count 1
 
-.PHONY: build generate demo test test-race test-lab bench lint cross-compile release clean
+.PHONY: build generate demo test-fast test test-race test-lab bench lint cross-compile release clean
 
 build: generate
 	$(GO) build -trimpath -o bin/ ./cmd/pathfrost $(if $(filter linux,$(shell $(GO) env GOOS)),./cmd/pathfrost-lab)
@@ -15,6 +15,10 @@ generate:
 
 demo: build
 	exec bin/pathfrost demo $(ARGS)
+
+# Leaves out test/, whose tests start whole processes, and the tests that call fulltier.Require.
+test-fast:
+	$(GO) test -short ./client/... ./mobile/... ./internal/... ./test/architecture
 
 test: generate
 	$(GO) test $(TEST_FLAGS) ./...

@@ -71,7 +71,7 @@ Three limits remain.
 - The original test then completed 71 of 72 tunnelled streams. The other was not reset. Its reader's kernel held 38 MB in a buffer of 32 MiB and dropped a segment. The bridge's kernel
   backed off to 120 s, and the reader gave up after 100 s. A lower `TCP_RTO_MAX_MS` was not tried: it would also end closed sockets sooner.
 - The read-ahead lasts eight minutes on loopback. With buffers forced to 12, 20 and 32 MiB and 20 minutes at 2 kB/s, six of six streams were reset: before, now, and over direct TCP.
-- A socket whose reader had half-closed was closed with its queue, and had only the kernel's six minutes. That was [fixed later](socket-closed-with-queued-bytes.md).
+- A socket whose reader had half-closed was closed with its queue, and had only the kernel's six minutes. That was [fixed later](bugs/socket-closed-with-queued-bytes.md).
 
 The TUN device has no read-ahead, because its queue would be the phone's memory. There the reader's buffer stayed below 5.7 MB in 100 downloads, and 16 of 16 at 2 kB/s completed.
 

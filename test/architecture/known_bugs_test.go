@@ -10,11 +10,10 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-func TestEveryKnownBugHasAJournalFileAndALineInTheREADME(t *testing.T) {
+func TestEveryKnownBugHasAReportAndARowInTheKnownIssues(t *testing.T) {
 	root := os.DirFS(moduleRoot)
-	readme, err := fs.ReadFile(root, "README.md")
+	knownIssues, err := fs.ReadFile(root, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, knownIssues, _ := strings.Cut(string(readme), "## Known issues")
 	marker, markedCount := regexp.MustCompile(`knownbug\.(?:Expect|Allow)Failure\(t, "([^"]+)"`), 0
 	require.NoError(t, fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
@@ -25,11 +24,11 @@ func TestEveryKnownBugHasAJournalFileAndALineInTheREADME(t *testing.T) {
 			testName, _, _ := strings.Cut(function, "(")
 			for _, match := range marker.FindAllStringSubmatch(function, -1) {
 				markedCount++
-				if _, err := fs.Stat(root, "journal/"+match[1]+".md"); err != nil {
+				if _, err := fs.Stat(root, "journal/bugs/"+match[1]+".md"); err != nil {
 					t.Errorf("%s: %v", testName, err)
 				}
-				if !strings.Contains(knownIssues, "`"+testName+"`") {
-					t.Errorf("the README's known issues do not name %s", testName)
+				if !strings.Contains(string(knownIssues), "`"+testName+"`") {
+					t.Errorf("docs/known-issues.md does not name %s", testName)
 				}
 			}
 		}

@@ -2,7 +2,7 @@
 //
 // A marked test runs like any other. It reports a failed setup through t, which fails it, and
 // returns the symptom of its bug as an error, which does not. The bug argument names a file of
-// journal/, without the extension, and the README's known issues must name the test.
+// journal/bugs, without the extension, and docs/known-issues.md must name the test.
 package knownbug
 
 import "testing"
@@ -11,7 +11,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bug string, check func() error) {
 	t.Helper()
 	if !runCheck(t, bug, check) {
-		t.Errorf("the known bug %q no longer shows: make this an ordinary test and remove the bug from the README's known issues", bug)
+		t.Errorf("the known bug %q no longer shows: make this an ordinary test and remove the bug from docs/known-issues.md", bug)
 	}
 }
 
@@ -26,7 +26,7 @@ func runCheck(t testing.TB, bug string, check func() error) bool {
 	t.Helper()
 	err := check()
 	if err != nil {
-		t.Logf("expected failure, see journal/%s.md: %v", bug, err)
+		t.Logf("expected failure, see journal/bugs/%s.md: %v", bug, err)
 	}
 	return err != nil
 }

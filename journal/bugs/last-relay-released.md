@@ -6,7 +6,7 @@
 
 **Cause.** A client released a silent match before it had another, although the relay was live.
 
-**Fix.** Since 0.3.0 the last live relay stays, and redials ([client-redials.md](client-redials.md)). The original case, repeated later, broke no
+**Fix.** Since 0.3.0 the last live relay stays, and redials ([client-redials.md](../client-redials.md)). The original case, repeated later, broke no
 chat.
 
 **Test.** `TestLastLiveRelayIsKept`, `TestPausedBridgeCostsNoSlotOfAFullPool`, `lab/scenarios/regression/client-last-relay.yaml`.

@@ -6,7 +6,7 @@
 
 **Cause.** Go's resolver reports both as "not found".
 
-**Fix.** The response code is passed on. [exit-answers.md](exit-answers.md) has the first fix, and
+**Fix.** The response code is passed on. [exit-answers.md](../exit-answers.md) has the first fix, and
 [exit-dns-altered-answers.md](exit-dns-altered-answers.md) what replaced it.
 
 **Test.** `TestEmptyAnswersKeepTheirMeaning`.

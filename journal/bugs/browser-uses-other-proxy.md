@@ -6,7 +6,7 @@
 
 **Cause.** The command checked only that the port was open, and passed no private flag that Edge reads and no time zone.
 
-**Fix.** The browser has a port of its own, which must prove a secret from the state directory. [browser-leaks.md](browser-leaks.md) has the rejected options.
+**Fix.** The browser has a port of its own, which must prove a secret from the state directory. [browser-leaks.md](../browser-leaks.md) has the rejected options.
 Chrome and Edge on Windows still reveal the time zone: they read no variable, flag or policy for it. Edge has never been run.
 
 **Test.** `TestBrowserFindsOnlyTheClientOfItsStateDirectory`, `TestBrowserThatOutlivesTheClientUsesNoOtherProgram`, `TestDocumentedBrowserSetupsLeakNothing`.

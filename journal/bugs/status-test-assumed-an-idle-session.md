@@ -5,7 +5,7 @@
 **Symptom.** `TestApplicationsWorkAndNothingRecordsUsersOrDestinations` waited 90 s for `pathfrost status` to show one session.
 
 **Cause.** The test was wrong. Stalls made the client take three of the only relay's four slots, so slots were scarce, and the client ended its session 2 s after its last
-connection, as [its policy](../docs/client-policy.md) says. The test read the status about 15 s later.
+connection, as [its policy](../../docs/client-policy.md) says. The test read the status about 15 s later.
 
 **Fix.** The test holds a download open until it has read the status. It expects the same output.
 

@@ -7,6 +7,6 @@
 **Cause.** A process cannot refuse a request that it has not read. The front leaves a stalled broker only while another is responsive.
 
 **Fix.** None. The front could give up after 3.5 s, but when all brokers look stalled the delay is often its own, and the clients would repeat offers
-that the brokers still get. [front-overload.md](front-overload.md) has what such repeats cost.
+that the brokers still get. [front-overload.md](../front-overload.md) has what such repeats cost.
 
 **Test.** `TestClientGetsATimelyResultWhileNoBrokerIsScheduled`, expected to fail, pauses a front's only broker. No test shows the front's own case, which needs real CPU load.

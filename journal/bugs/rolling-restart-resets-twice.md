@@ -7,6 +7,6 @@
 **Cause.** A session lives in one process, and no node knows which will be stopped next.
 
 **Fix.** None for plain restarts. `pathfrost upgrade` resets nobody, and `accept_sessions = false` tells the cluster in advance which hosts will
-reboot ([bridge-upgrade.md](bridge-upgrade.md)). Preferring the most recently started bridge was not built: it would send every displaced user to one node.
+reboot ([bridge-upgrade.md](../bridge-upgrade.md)). Preferring the most recently started bridge was not built: it would send every displaced user to one node.
 
 **Test.** `TestRollingRestartResetsAUserOnce`, expected to fail.

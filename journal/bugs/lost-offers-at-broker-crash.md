@@ -6,6 +6,6 @@
 
 **Cause.** Each copy of a request started a new search, also after the client had stopped asking. A match ID was unique only by its millisecond.
 
-**Fix.** [offers-without-coordinators.md](offers-without-coordinators.md) has the protocol. Match IDs hold a counter, and the test tolerates no loss.
+**Fix.** [offers-without-coordinators.md](../offers-without-coordinators.md) has the protocol. Match IDs hold a counter, and the test tolerates no loss.
 
 **Test.** `TestAnsweredOfferSurvivesCrashes`, `TestAnsweredOfferSurvivesFaults`, `TestOffersAssignedInOneTurnGetDistinctMatchIDs`.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a client connects by address, so its connections had no name.
 
-**Fix.** A connection has the name for which its session last looked up the address. [exit-answers.md](exit-answers.md) has the alternatives
+**Fix.** A connection has the name for which its session last looked up the address. [exit-answers.md](../exit-answers.md) has the alternatives
 and the limits.
 
 **Test.** `TestDeniedDomainCoversTheAddressThatItsLookupGave`.

@@ -6,6 +6,6 @@
 
 **Cause.** The page knew only of its own dials, a new tab took the leader's total for one second's traffic, and it kept the last status of a closed tab.
 
-**Fix.** See [page-states.md](page-states.md). Brokers report missing bridges in each poll's reply, and a new leader announces `starting`.
+**Fix.** See [page-states.md](../page-states.md). Brokers report missing bridges in each poll's reply, and a new leader announces `starting`.
 
 **Test.** `TestIdlePageReportsPausedBridges`, `TestFullPageReportsPausedBridges`, `TestOtherTabsShowOnlyWhatTheRunningCoreDoes`, `TestWidgetWarnsAndFitsAPhone`, `TestPageBehindTheWidgetsLinkSpeaksOnlyOfItselfAndWarnsBesideTheSwitch`.

@@ -6,6 +6,6 @@
 
 **Cause.** A reply lifted the limit on unanswered datagrams only for the flow that received it.
 
-**Fix.** It does so for the session; see [exit-answers.md](exit-answers.md). 500 of 500 requests now get a response.
+**Fix.** It does so for the session; see [exit-answers.md](../exit-answers.md). 500 of 500 requests now get a response.
 
 **Test.** `TestReplyGivesConsentToEveryFlowOfItsSession`.

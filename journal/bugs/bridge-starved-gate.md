@@ -2,7 +2,7 @@
 
 **Found by** a fault test of a bridge that is short of CPU.
 
-**Symptom.** At 2 to 5% of a core with 120 sessions, 2 to 6 streams broke in some runs of [bridge-overload.md](bridge-overload.md). Three
+**Symptom.** At 2 to 5% of a core with 120 sessions, 2 to 6 streams broke in some runs of [bridge-overload.md](../bridge-overload.md). Three
 further runs of `starved-bridge` with 120 clients at 2 to 3% broke none, but on a host so busy that two of them opened under half of their
 streams.
 

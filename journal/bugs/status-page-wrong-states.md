@@ -6,6 +6,6 @@
 
 **Cause.** The page kept its last answer, and derived its texts separately from the log and the diagnosis.
 
-**Fix.** [page-states.md](page-states.md) has each change.
+**Fix.** [page-states.md](../page-states.md) has each change.
 
 **Test.** `TestStatusPageKeepsAnOutageAndDropsItsDiagnosisAfterwards`, `TestStatusPageFollowsAFrozenAndRestartedProgram`, `TestStatusPageTakesAUserFromALinkToABrowser`.

@@ -1,0 +1,146 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its figures, and the failures. A *current* decision is in the code, though
+its figures are those of its day. [bugs/](bugs) has one report for each bug; [Known issues](../docs/known-issues.md) lists the open ones.
+
+## `transport/session`, `congestion`, `path`
+
+| Decision | State |
+|---|---|
+| [A session on datagram paths](datagram-session.md) | Current |
+| [Congestion control for the whole session](session-congestion-control.md) | Current |
+| [Which congestion rules pay](congestion-ablation.md) | Current |
+| [Moving off a lost relay](failover.md) | Current |
+| [One rule for early resends](early-resend.md) | Current |
+| [Stalls in a download that fills its paths](bulk-stalls.md) | Current |
+| [The stall of a full download whose spare is narrow](narrow-spare-stall.md) | Current |
+| [Receive windows](receive-windows.md) | Current |
+| [Two resume windows that must agree](resume-window.md) | Current |
+| [Bursts of cancelled opens](cancelled-opens.md) | Current |
+| [Path handshake: one round trip without replay](path-handshake.md) | Current |
+| [Review of the path protocol and the session](transport-review.md) | Current |
+| [Congestion control](congestion-control.md) | Replaced by [session-congestion-control](session-congestion-control.md) |
+| [The session's structure](session-design.md) | Replaced by [datagram-session](datagram-session.md) |
+| [Detecting a lost path](session-failure-detection.md) | Replaced by [datagram-session](datagram-session.md) |
+| [The path scheduler](session-scheduler.md) | Replaced by [datagram-session](datagram-session.md) |
+| [Keeping a download from overflowing the relay's queue](download-shaping.md) | Replaced by [datagram-session](datagram-session.md) |
+
+## `transport/carrier`
+
+| Decision | State |
+|---|---|
+| [The data channel as a datagram pipe](datagram-carrier.md) | Current |
+| [Carrier setup under loss and long round trips](carrier-setup.md) | Current |
+| [A small ICE agent under pion's DTLS and SCTP](ice-agent.md) | Current |
+| [Skipping gaps at a browser](browser-gaps.md) | Current |
+| [Handshakes in Chromium's form](handshake-fingerprints.md) | Current |
+| [The cheap design: keep SCTP and mend the session](sctp-mended.md) | Replaced by [datagram-session](datagram-session.md) |
+| [SCTP settings](sctp-settings.md) | Replaced by [datagram-carrier](datagram-carrier.md) |
+
+## `client`
+
+| Decision | State |
+|---|---|
+| [The client's match policy as a state machine](client-policy.md) | Current |
+| [A smaller client policy](policy-ablation.md) | Current |
+| [When the client asks for a relay](client-reconnection.md) | Current |
+| [Matches only for failed relays](client-redials.md) | Current |
+| [The tail when the only relay is lost](only-relay-tail.md) | Current |
+| [How many matches and carriers a transfer gets](bulk-allocation.md) | Current |
+| [Keep-alive for plain HTTP](http-keep-alive.md) | Current |
+| [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
+| [Two layers that each block](tun-layers.md) | Current |
+| [Browsers that send nothing around the proxy](browser-leaks.md) | Current |
+| [What the two pages say when the service fails](page-states.md) | Current |
+
+## `nat`
+
+| Decision | State |
+|---|---|
+| [Measuring NAT classes](nat-classification.md) | Current |
+| [Dual-stack relays, NAT64, and the class after a UDP block](address-families.md) | Current |
+| [Symmetric clients reach port-restricted relays by guessed ports](port-guessing.md) | Current |
+| [Clients behind random ports get spares by paced punching](paced-punching.md) | Current |
+| [Native relays open a port on their router](port-mapping.md) | Current |
+
+## `signaling`
+
+| Decision | State |
+|---|---|
+| [Failover between fronts](fronted-transport.md) | Current |
+| [Reaching fronts when DNS is poisoned](name-resolution.md) | Current |
+| [The system's proxy settings](system-proxy.md) | Current |
+
+## `front`
+
+| Decision | State |
+|---|---|
+| [What a front's connections cost](front-memory.md) | Current |
+| [Shedding load in the front](front-overload.md) | Current |
+
+## `broker`
+
+| Decision | State |
+|---|---|
+| [Offers without coordinators](offers-without-coordinators.md) | Current |
+| [Matching policy](matching-policy.md) | Current |
+| [One slot policy](slot-policy.md) | Current |
+| [Spares that kept a slot from a waiting session](scarce-slots.md) | Current |
+| [Poll freshness without wall clocks](poll-freshness.md) | Current |
+| [Slow refusals in a surge](admission-queue.md) | Current |
+| [Broker throughput and memory](broker-throughput.md) | Current |
+| [The tail of a site loss at full size](site-loss-tail.md) | Current |
+| [Offer homes and failover](offer-homes.md) | Replaced by [offer-failover](offer-failover.md) |
+| [An answered offer survives by construction](offer-failover.md) | Replaced by [offers-without-coordinators](offers-without-coordinators.md) |
+
+## `relay`, `web`
+
+| Decision | State |
+|---|---|
+| [Relay slots, polling and limits](relay-slots.md) | Current |
+| [A match outlives its WebSocket](relay-redial.md) | Current |
+| [The relay in a web page](browser-relay.md) | Current |
+
+## `bridge`
+
+| Decision | State |
+|---|---|
+| [Forwarding carriers to their owner](bridge-forwarding.md) | Current |
+| [Upgrading a bridge in place](bridge-upgrade.md) | Current |
+| [A bridge that knows it is the bottleneck](bridge-overload.md) | Current |
+| [When the bottleneck is the bridge](bridge-congestion.md) | Current |
+| [Bridge CPU and memory](bridge-cpu.md) | Current |
+| [The bridge's event loop](bridge-event-loop.md) | Current |
+| [Fewer events per user, and bursts of carriers](bridge-events.md) | Current |
+| [What the exit knows about names and replies](exit-answers.md) | Current |
+| [The exit's cache, addresses and canaries](exit-cache-and-canaries.md) | Current |
+
+## `cluster`, `operator`
+
+| Decision | State |
+|---|---|
+| [Trust, revocation and how secrets reach nodes](trust-and-revocation.md) | Current |
+| [Settings in the manifest, and what `publish` may claim](published-settings.md) | Current |
+| [What `check` and `publish` must catch](operator-checks.md) | Current |
+
+## `netutil`
+
+| Decision | State |
+|---|---|
+| [Carrying FINs and resets between sockets and streams](socket-endings.md) | Current |
+| [A total memory budget for HTTP listeners](memory-budget.md) | Current |
+
+## `lab`, tests and reviews
+
+| Decision | State |
+|---|---|
+| [Baseline](baseline.md) | Current |
+| [The lab's network](lab-network.md) | Current |
+| [Measuring the stall per relay loss](stall-measurement.md) | Current |
+| [One scenario vocabulary, and a runner for every file](scenario-formats.md) | Current |
+| [Load-testing the broker](broker-load-generator.md) | Current |
+| [Running the operator's load on many machines](many-machines.md) | Current |
+| [The promise check](promise-check.md) | Current |
+| [Test reliability](test-reliability.md) | Current |
+| [Code review](review.md) | Current |
+| [Review of the code that faces untrusted peers](exposure-review.md) | Current |
