@@ -146,6 +146,7 @@ func TestSwitchesAndAddressesReachTheLink(t *testing.T) {
 	require.NoError(t, os.WriteFile(specPath, append([]byte(`port_prediction = false
 birthday_punching = true
 browser_sctp = false
+standby = false
 stun_servers = ["stun.test:3478"]
 doh_servers = ["https://doh.test/dns-query"]
 addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.2"]}
@@ -157,7 +158,7 @@ addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.
 	link, err := directory.ParseLink(d.GetLink().String())
 	require.NoError(t, err)
 	actual := fmt.Sprint(link.Bootstrap.Switches, link.Bootstrap.FindAddresses("stun.test."), link.Bootstrap.DoHServers)
-	if expected := "{true true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
+	if expected := "{true true true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
 		t.Errorf("the link has %s, expected %s", actual, expected)
 	}
 }

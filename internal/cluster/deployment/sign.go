@@ -70,6 +70,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 			DisablePacedPunching:   !*cmp.Or(d.Spec.PacedPunching, d.Spec.PortPrediction, new(true)),
 			EnableBirthdayPunching: d.Spec.BirthdayPunching,
 			DisableBrowserSCTP:     d.Spec.BrowserSCTP != nil && !*d.Spec.BrowserSCTP,
+			DisableStandby:         d.Spec.Standby != nil && !*d.Spec.Standby,
 		},
 	}
 	if !public.Switches.DisablePortPrediction || !public.Switches.DisablePacedPunching || public.Switches.EnableBirthdayPunching {

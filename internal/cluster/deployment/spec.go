@@ -54,6 +54,8 @@ type Spec struct {
 	PortPrediction   *bool `toml:"port_prediction,omitempty"`
 	BirthdayPunching bool  `toml:"birthday_punching,omitempty"`
 	BrowserSCTP      *bool `toml:"browser_sctp,omitempty"`
+	// Standby lets fronts carry sessions that have no working relay. Nil means true.
+	Standby *bool `toml:"standby,omitempty"`
 	// PacedPunching defaults to PortPrediction, since a censor can recognize both.
 	PacedPunching *bool `toml:"paced_punching,omitempty"`
 	// DoHServers are the URLs of DNS over HTTPS servers. There is no default.

@@ -30,6 +30,7 @@ const (
 	flagDisableBrowserSCTP
 	// flagPacedPunchingDiffers is relative to port prediction, which a directory of 0.2.0 can switch off.
 	flagPacedPunchingDiffers
+	flagDisableStandby
 )
 
 // Directory is immutable once parsed.
@@ -77,6 +78,8 @@ type Switches struct {
 	// DisableBrowserSCTP turns off the carrier's techniques that depend on a browser's
 	// SCTP implementation: hiding loss, probe SACKs and restarts.
 	DisableBrowserSCTP bool
+	// DisableStandby stops fronts from carrying sessions that have no working relay.
+	DisableStandby bool
 }
 
 // Front is one route to the brokers.
@@ -183,6 +186,7 @@ func (d *Directory) getFlagFields() map[uint8]*bool {
 		flagDisablePortPrediction:  &d.Switches.DisablePortPrediction,
 		flagEnableBirthdayPunching: &d.Switches.EnableBirthdayPunching,
 		flagDisableBrowserSCTP:     &d.Switches.DisableBrowserSCTP,
+		flagDisableStandby:         &d.Switches.DisableStandby,
 	}
 }
 

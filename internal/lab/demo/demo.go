@@ -27,6 +27,8 @@ type Options struct {
 	// RelayHalfLife is the median lifetime of a relay; 0 turns churn off.
 	RelayHalfLife time.Duration
 	SOCKSAddress  string
+	// HasStandby sets the deployment's key standby.
+	HasStandby bool
 	// StateDirectory keeps keys, logs and processes.json. If empty, a temporary
 	// directory is used and removed after a clean stop.
 	StateDirectory string
@@ -92,6 +94,7 @@ func runCluster(ctx context.Context, options Options, output io.Writer) error {
 
 	var ports deployment.PortAllocator
 	spec := deployment.NewLoopbackSpec(options.BrokerCount, options.BridgeCount, &ports)
+	spec.Standby = &options.HasStandby
 	webAddress := ports.AllocateAddress()
 	defer func() { _ = ports.Release() }()
 	if err := ports.Err(); err != nil {
