@@ -106,7 +106,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 	addresses := b.servers.ListAddresses()
 	at := func(port int) string { return netip.AddrPortFrom(addresses[0], uint16(port)).String() }
 	spec := deployment.Spec{
-		PrivateCA: true, TestNetwork: true, TrustedFronts: []string{"127.0.0.0/8"}, Settings: settings,
+		PrivateCA: true, TestNetwork: true, Standby: new(false), TrustedFronts: []string{"127.0.0.0/8"}, Settings: settings,
 		Fronts:  []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://" + at(443)}, Host: "broker.invalid"}},
 		Brokers: []deployment.Node{{Name: "broker", URL: "http://127.0.0.1:8000", LinkAddress: "127.0.0.1:7000"}},
 		Bridges: []deployment.Node{

@@ -32,6 +32,8 @@ const (
 // service is a deployment with each node on a host of its own. Its methods are
 // the steps of docs/operators.md, run with the installed package.
 type service struct {
+	// hasStandby is false by default, because the standby would hide a broken relay path.
+	hasStandby bool
 	*internet
 	operator, origin, probe *host
 	brokers, bridges        []*host
@@ -114,7 +116,7 @@ func (s *service) formatSpec() string {
 	for _, name := range slices.Sorted(maps.Keys(s.entries)) {
 		entries = append(entries, s.entries[name])
 	}
-	return fmt.Sprintf("test_network = true\ntrusted_fronts = [%s]\n%s", strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
+	return fmt.Sprintf("test_network = true\nstandby = %t\ntrusted_fronts = [%s]\n%s", s.hasStandby, strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
 }
 
 func (s *service) runInit(t testing.TB) {

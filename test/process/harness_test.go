@@ -88,6 +88,7 @@ type testCluster struct {
 func startCluster(t testing.TB, brokerCount, bridgeCount int, edit func(*deployment.Spec, *deployment.PortAllocator)) *testCluster {
 	var ports deployment.PortAllocator
 	spec := deployment.NewLoopbackSpec(brokerCount, bridgeCount, &ports)
+	spec.Standby = new(false) // It would hide a broken relay path.
 	if edit != nil {
 		edit(&spec, &ports)
 	}

@@ -84,6 +84,9 @@ func findBreakWindows(h *history, stream *streamRecord) []breakWindow {
 		if window, isRequired := fault.findRequiredReset(h, stream); isRequired {
 			windows = append(windows, window)
 		}
+		if h.HasReachableStandby && fault.Role == "relay" {
+			continue
+		}
 		if !fault.affectsSession(stream) || stream.Started.After(fault.Ended.Add(idleDetection)) {
 			continue
 		}

@@ -154,7 +154,7 @@ func (n *node) restart() error {
 }
 
 // startNetwork runs `pathfrost-lab up` until the test ends, and returns the nodes by role.
-func startNetwork(t *testing.T, topology, outputDirectory string) map[string][]*node {
+func startNetwork(t *testing.T, topology string, hasStandby bool, outputDirectory string) map[string][]*node {
 	t.Helper()
 	topologyPath := filepath.Join(outputDirectory, "topology.yaml")
 	requireNoError(t, os.WriteFile(topologyPath, []byte(topology), 0o600))
@@ -162,7 +162,7 @@ func startNetwork(t *testing.T, topology, outputDirectory string) map[string][]*
 	output, err := os.Create(filepath.Join(outputDirectory, "lab.txt"))
 	requireNoError(t, err)
 	defer output.Close()
-	lab := exec.Command(filepath.Join(*binaryDirectory, "pathfrost-lab"), "up", topologyPath, "--state-dir", stateDirectory)
+	lab := exec.Command(filepath.Join(*binaryDirectory, "pathfrost-lab"), "up", topologyPath, "--state-dir", stateDirectory, "--set", fmt.Sprint("deployment.standby=", hasStandby))
 	lab.Env = append(os.Environ(), "GOMAXPROCS=2")
 	lab.Stdout, lab.Stderr = output, output
 	lab.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

@@ -26,6 +26,7 @@ var (
 	shortOutage        = flag.Duration("short-outage", 50*time.Second, "duration of the outages that every stream must survive")
 	binaryDirectory    = flag.String("bin", "../../bin", "directory of pathfrost and pathfrost-lab")
 	runsLargeScenarios = flag.Bool("large", false, "also run the scenarios that need many processes, browsers or much CPU time")
+	runsAllWithStandby = flag.Bool("standby", false, "repeat every scenario with the standby on, instead of a few")
 	keepsOutput        = flag.Bool("keep", false, "keep history.json and the logs of a scenario that passes")
 )
 
@@ -56,6 +57,8 @@ type history struct {
 	Mappings map[string][]mappingRecord
 	// ScarceSlotCount, if positive, is the capacity that a fault of several relays leaves.
 	ScarceSlotCount int
+	// HasReachableStandby means that a front always carries sessions, so the loss of every relay is no outage.
+	HasReachableStandby bool
 	// HasStableSignaling means that no front or client has a fault.
 	HasStableSignaling  bool
 	HasOnlyBridgeFaults bool
@@ -155,7 +158,7 @@ func (r *run) exchangeOnEachClient(kind string) {
 	})
 }
 
-func runScenario(t *testing.T, scenario scenario, seed uint64) {
+func runScenario(t *testing.T, scenario scenario, seed uint64, hasStandby bool) {
 	outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("promises-%s-%d-", scenario.name, seed))
 	requireNoError(t, err)
 	t.Cleanup(func() {
@@ -166,7 +169,7 @@ func runScenario(t *testing.T, scenario scenario, seed uint64) {
 		}
 	})
 	r := &run{t: t, random: rand.New(rand.NewPCG(seed, 0)), history: history{Slack: *slack, SurvivingPorts: map[string][]uint16{}, Mappings: map[string][]mappingRecord{}}}
-	r.nodes = startNetwork(t, fmt.Sprintf("seed: %d\nduration: 1s\n%s", seed, scenario.topology), outputDirectory)
+	r.nodes = startNetwork(t, fmt.Sprintf("seed: %d\nduration: 1s\n%s", seed, scenario.topology), hasStandby, outputDirectory)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	r.recorder = &recorder{
@@ -247,14 +250,19 @@ func TestPromises(t *testing.T) {
 		scenarios = slices.Concat(scenarios, listLargeScenarios(), listLargeBridgeScenarios())
 	}
 	var group sync.WaitGroup
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	startScenarios := func(scenarios []scenario, seed uint64, hasStandby bool) {
 		for _, scenario := range scenarios {
 			semaphore <- struct{}{}
 			group.Go(func() {
 				defer func() { <-semaphore }()
-				t.Run(fmt.Sprintf("%s/seed=%d", scenario.name, seed), func(t *testing.T) { runScenario(t, scenario, seed) })
+				t.Run(fmt.Sprintf("%s/seed=%d/standby=%t", scenario.name, seed, hasStandby), func(t *testing.T) { runScenario(t, scenario, seed, hasStandby) })
 			})
 		}
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		// The standby would hide a broken relay path, so every scenario runs without it.
+		startScenarios(scenarios, seed, false)
+		startScenarios(listStandbyScenarios(scenarios), seed, true)
 	}
 	group.Wait()
 }

@@ -84,6 +84,8 @@ type Event struct {
 	RelayClass   string    `json:"relay_class"`
 	PollAgeMS    float64   `json:"poll_age_ms"`
 	RetryAfterMS float64   `json:"retry_after_ms"`
+	StandbyBytes float64   `json:"standby_bytes"`
+	TotalBytes   float64   `json:"total_bytes"`
 }
 
 // Loss is a relay leaving service, or being cut off from clients or bridges.
@@ -172,6 +174,7 @@ func Analyze(record *Record, result *report.Report) {
 	if !a.HasSessionPerStream {
 		a.addSessionFigures()
 		a.addMatchingFigures()
+		a.addStandbyFigures()
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	repositoryRoot = "../../.."
 	// parallelLabCount exceeds the cores of a small machine because labs mostly wait.
 	parallelLabCount = 6
+	standbyOn        = "deployment.standby=true"
 )
 
 // binaryDirectory holds pathfrost and pathfrost-lab. Only TestMain writes it.
@@ -46,9 +47,10 @@ func buildCommands(outputDirectory string, arguments ...string) error {
 	return nil
 }
 
-// newLabCommand returns `pathfrost-lab verb` for a shipped scenario with overrides.
+// newLabCommand returns `pathfrost-lab verb` for a shipped scenario with overrides. The standby
+// would hide a broken relay path, so it is off unless an override is standbyOn.
 func newLabCommand(t *testing.T, verb, scenarioName, stateDirectory string, assignments ...string) *exec.Cmd {
-	arguments := []string{verb, filepath.Join(repositoryRoot, "lab/scenarios", scenarioName+".yaml"), "--state-dir", stateDirectory}
+	arguments := []string{verb, filepath.Join(repositoryRoot, "lab/scenarios", scenarioName+".yaml"), "--state-dir", stateDirectory, "--set", "deployment.standby=false"}
 	for _, assignment := range assignments {
 		arguments = append(arguments, "--set", assignment)
 	}

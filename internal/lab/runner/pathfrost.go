@@ -73,6 +73,9 @@ func (s *pathfrostSystem) describeServer(n *node) deployment.Settings {
 	case scenario.Front:
 		entry["host"] = "broker.invalid"
 		delete(entry, "link_address")
+		if s.scenario.Servers.CDN != nil {
+			entry["origin_url"] = "https://" + net.JoinHostPort(s.getHostName(n), cdnOriginPort)
+		}
 	case scenario.Probe:
 		entry["probe_addresses"], entry["stun_listen"] = listProbeAddresses(n), listSTUNAddresses(n)
 	}
@@ -117,7 +120,10 @@ func (s *pathfrostSystem) prepare() (err error) {
 	}
 	// The operator works inside the lab, where the servers' names resolve.
 	s.deployment, err = launcher.Initialize(s.originHost.Command(s.ctx, s.options.Binary), spec, s.getPath(deploymentDirectoryName))
-	return err
+	if err != nil || s.scenario.Servers.CDN == nil {
+		return err
+	}
+	return runParallel(s.listNodes(string(scenario.Front)), s.startCDN)
 }
 
 func (s *pathfrostSystem) describeProcess(n *node) (*launcher.Node, error) {

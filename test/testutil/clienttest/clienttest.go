@@ -44,11 +44,24 @@ type Cluster struct {
 }
 
 // Start returns a running cluster without relays, which stops when the test ends.
+// Its standby is off, because that would hide a broken relay path.
 func Start(t testing.TB, bridgeCount int) *Cluster {
+	t.Helper()
+	return startCluster(t, bridgeCount, false)
+}
+
+// StartWithStandby is Start with the standby on.
+func StartWithStandby(t testing.TB, bridgeCount int) *Cluster {
+	t.Helper()
+	return startCluster(t, bridgeCount, true)
+}
+
+func startCluster(t testing.TB, bridgeCount int, hasStandby bool) *Cluster {
 	t.Helper()
 	var ports deployment.PortAllocator
 	t.Cleanup(func() { _ = ports.Release() })
 	spec := deployment.NewLoopbackSpec(1, bridgeCount, &ports)
+	spec.Standby = &hasStandby
 	spec.Settings["bridge"]["drain_timeout"] = drainTimeout.String()
 	generated, err := deployment.Generate(spec, t.TempDir())
 	if err == nil {

@@ -1,0 +1,21 @@
+# The operator's mobile users. Every 22 s a third of the relays vanish silently at once, spares included.
+seed: 1
+duration: 110s
+servers: {brokers: 3, bridges: 2, link: {delay: 8ms}}
+relays:
+  - {name: volunteers, count: 110, nat: port, site_count: 50, link: {delay: 4ms..25ms, up: log(1Mbit..30Mbit), loss: 0.1%, queue: 50ms..300ms}, replace_after: 3s..6s}
+clients:
+  - count: 130
+    nat: {port: 70%, sym-sequential: 15%, sym-block: 15%}
+    start: 0s..8s
+    link: {delay: 60ms..160ms, jitter: 10ms..50ms, down: log(1Mbit..10Mbit), up: log(300kbit..2Mbit), loss: 0.5%..3%, burst: 20ms..50ms, queue: 200ms..1200ms}
+    traffic:
+      - {weight: 30, kind: chat, interval: 1s}
+      - {weight: 45, kind: download, size: 1GB, rate: 64kbit, interval: 200ms}
+      - {weight: 25, kind: download, size: 1GB, rate: 240kbit, interval: 200ms}
+timeline:
+  - {at: 20s, every: 22s, action: blackhole, target: volunteers, share: 33%}
+show: [stall.no_spare.count, stall.no_spare.p50_s, clients.launch_to_first_byte.p90_s, clients.launch_to_first_byte.max_s]
+expect:
+  streams.broken: {max: 0}
+  stall.p99_s: {max: 1.8}
