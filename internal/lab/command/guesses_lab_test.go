@@ -89,7 +89,7 @@ func TestLyingClientCannotDirectGuessesAtAnotherHost(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, map[string]string{"native": "native", "chromium": "chromium", "firefox": "firefox"}, func(t *testing.T, implementation string) {
 		stateDirectory := t.TempDir()
-		lab := newLabCommand(t, "up", "good", stateDirectory, "deployment={birthday_punching: true}",
+		lab := newLabCommand(t, "up", "good", stateDirectory, "deployment.birthday_punching=true",
 			"relays=[{count: 2, nat: port, implementation: "+implementation+"}]", "clients=[{name: host, count: 2, nat: none}]")
 		lab.Stderr = t.Output()
 		require.NoError(t, lab.Start())

@@ -19,7 +19,6 @@ const (
 	repositoryRoot = "../../.."
 	// parallelLabCount exceeds the cores of a small machine because labs mostly wait.
 	parallelLabCount = 6
-	standbyOn        = "deployment.standby=true"
 )
 
 // binaryDirectory holds pathfrost and pathfrost-lab. Only TestMain writes it.
@@ -48,7 +47,7 @@ func buildCommands(outputDirectory string, arguments ...string) error {
 }
 
 // newLabCommand returns `pathfrost-lab verb` for a shipped scenario with overrides. The standby
-// would hide a broken relay path, so it is off unless an override is standbyOn.
+// would hide a broken relay path, so it is off unless an override turns it on.
 func newLabCommand(t *testing.T, verb, scenarioName, stateDirectory string, assignments ...string) *exec.Cmd {
 	arguments := []string{verb, filepath.Join(repositoryRoot, "lab/scenarios", scenarioName+".yaml"), "--state-dir", stateDirectory, "--set", "deployment.standby=false"}
 	for _, assignment := range assignments {

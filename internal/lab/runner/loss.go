@@ -64,6 +64,9 @@ func (l *lab) loseNode(n *node, f fault) {
 			endFault()
 		}
 	}
+	if n.role == scenario.Bridge && f.duration == 0 && (f.action == scenario.Blackhole || f.action == scenario.Freeze) {
+		l.declareFault(f, history.SilentBridge, n)()
+	}
 	undo := n.applyLoss(f)
 	switch {
 	case f.duration > 0 && endsProcess(f.action):
