@@ -79,7 +79,26 @@ type Config struct {
 type Network = stunsocket.Network
 
 // Transport carries one sealed request to a broker.
-type Transport = signaling.Transport
+type Transport interface {
+	// Post sends body once to path at a front, and passes the reply to validate. It returns the
+	// error of validate, and does not modify body.
+	Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error
+}
+
+// applicationTransport implements signaling.Transport.
+type applicationTransport struct{ transport Transport }
+
+func (t applicationTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	return signaling.PostResult{CopyCount: 1}, t.transport.Post(ctx, request.Path, request.Body, request.Validate)
+}
+
+// adaptTransport returns nil if transport is nil.
+func adaptTransport(transport Transport) signaling.Transport {
+	if transport == nil {
+		return nil
+	}
+	return applicationTransport{transport}
+}
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -116,7 +135,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{state: stored, logQueue: logQueue, dialerDone: make(chan struct{}), dials: bindDialers(&config)}
 	c.dialer = rendezvous.NewDialer(rendezvous.Config{
 		Store: stored.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
-		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: config.Transport,
+		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: adaptTransport(config.Transport),
 		Resolver: config.Resolver, GuardSave: stored.GuardHintSave,
 	})
 	c.manager = tunnel.Start(tunnel.Config{

@@ -38,22 +38,22 @@ func (c *testCluster) injectRandomFault(random *rand.Rand) {
 // duplicatingTransport posts each request twice at once, as a client's transport may, and returns the first valid reply.
 type duplicatingTransport struct{ *testTransport }
 
-func (t duplicatingTransport) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
+func (t duplicatingTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
 	replies := make(chan []byte, 2)
-	signaling.ReportCopyCount(ctx, cap(replies))
+	result := signaling.PostResult{CopyCount: cap(replies)}
 	for range cap(replies) {
 		t.cluster.workers.Go(func() {
 			var reply []byte
-			_ = t.testTransport.Post(ctx, path, body, func(received []byte) error { reply = received; return nil })
+			_ = t.sendBody(ctx, request.Body, func(received []byte) error { reply = received; return nil })
 			replies <- reply
 		})
 	}
 	for range cap(replies) {
 		if reply := <-replies; reply != nil {
-			return validate(reply)
+			return result, request.Validate(reply)
 		}
 	}
-	return errNodeDown
+	return result, errNodeDown
 }
 
 // checkOneClient follows the hints of refusals, as a client must to use the slot that is kept for it.

@@ -16,12 +16,12 @@ type moveCounter struct {
 	moveCount int
 }
 
-func (m *moveCounter) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
-	err := m.testTransport.Post(ctx, path, body, validate)
+func (m *moveCounter) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	result, err := m.testTransport.Post(ctx, request)
 	if errors.Is(err, signaling.ErrRefusingBrokers) {
 		m.moveCount++
 	}
-	return err
+	return result, err
 }
 
 func TestOnlyRefusalsOfAPartitionedNodeMoveAClient(t *testing.T) {

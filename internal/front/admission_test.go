@@ -43,10 +43,11 @@ func postEnvelope(t *testing.T, sender *transport.Transport, path string, reques
 	body, _, err := signaling.SealToBroker(signaling.TypeOffer, [32]byte{9}, nil, nil)
 	require.NoError(t, err)
 	body[1] = byte(requestType)
-	require.NoError(t, sender.Post(t.Context(), path, body, func(reply []byte) error {
+	_, err = sender.Post(t.Context(), signaling.Request{Path: path, Body: body, Validate: func(reply []byte) error {
 		isForwarded = strings.HasPrefix(string(reply), "broker ")
 		return nil
-	}))
+	}})
+	require.NoError(t, err)
 	return isForwarded
 }
 
@@ -111,7 +112,9 @@ func TestClientsCannotTakeRelaysRequestSlots(t *testing.T) {
 	defer site.startFront(t, func(listening *Front) { front = listening })()
 	sender := transport.NewClient(directory.NewStore(site.GetLink(), nil, nil), transport.Options{})
 	defer sender.Close()
-	go func() { _ = sender.Post(context.Background(), signaling.ClientPath, []byte("hold"), nil) }()
+	go func() {
+		_, _ = sender.Post(context.Background(), signaling.Request{Path: signaling.ClientPath, Body: []byte("hold")})
+	}()
 	for front.handler.clientRequests.count.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}

@@ -147,12 +147,13 @@ func (s *testSite) checkFrontBehaviour(t *testing.T) {
 	store, options := directory.NewStore(s.GetLink(), nil, nil), transport.Options{DialContext: dialAsVisitor}
 	for path, sender := range map[string]*transport.Transport{signaling.ClientPath: transport.NewClient(store, options), signaling.RelayPath: transport.NewRelay(store, options)} {
 		for range 10 {
-			require.NoError(t, sender.Post(t.Context(), path, []byte("sealed"), func(reply []byte) error {
+			_, err := sender.Post(t.Context(), signaling.Request{Path: path, Body: []byte("sealed"), Validate: func(reply []byte) error {
 				if !bytes.HasPrefix(reply, []byte("broker "+path)) {
 					return fmt.Errorf("unexpected reply %q", reply)
 				}
 				return nil
-			}))
+			}})
+			require.NoError(t, err)
 		}
 		require.NoError(t, sender.Close())
 	}

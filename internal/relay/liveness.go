@@ -18,14 +18,14 @@ type watchedTransport struct {
 }
 
 // Post implements signaling.Transport.
-func (t watchedTransport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
+func (t watchedTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
 	start := time.Now()
 	defer time.AfterFunc(overdueRequestTimeout, t.reportOutage).Stop()
-	err := t.Transport.Post(ctx, path, body, validate)
+	result, err := t.Transport.Post(ctx, request)
 	if err != nil && ctx.Err() == nil && time.Since(start) > signaling.MaxPollHold {
 		t.reportOutage() // The only front has timed out.
 	}
-	return err
+	return result, err
 }
 
 func (t watchedTransport) reportOutage() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
@@ -46,9 +47,9 @@ func TestIdleMatchShowsBridgeOutageWithin20Seconds(t *testing.T) {
 
 type hangingTransport struct{}
 
-func (hangingTransport) Post(ctx context.Context, _ string, _ []byte, _ func([]byte) error) error {
+func (hangingTransport) Post(ctx context.Context, _ signaling.Request) (signaling.PostResult, error) {
 	<-ctx.Done()
-	return ctx.Err()
+	return signaling.PostResult{}, ctx.Err()
 }
 
 func TestHangingRequestIsReportedWithin30Seconds(t *testing.T) {

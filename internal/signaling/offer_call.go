@@ -54,9 +54,6 @@ func (o *OfferCall) Send(ctx context.Context) (Answer, error) {
 	}
 	ticket, hasTicket := c.takeTicket(offer.Kind)
 	o.request, o.claim, o.exchange = c.makeRequest(offer), makeClaim(offer, ticket.claim), StartOfferExchange(time.Now())
-	if offer.Kind == KindResume && o.request.WaitTicket == nil {
-		ctx = MarkUrgent(ctx)
-	}
 	reply, err := o.runSteps(ctx, TypeOffer)
 	if reply == nil {
 		c.restoreReports(o.request) // No broker is known to have seen them.
@@ -165,7 +162,9 @@ func (c *Client) postOfferRequest(ctx context.Context, requestType RequestType, 
 	if err != nil {
 		return nil, ExchangeReply{IsUnassigned: true}, err
 	}
-	plaintext, copies, err := c.exchange(ctx, ClientPath, sealed, replyKey, maxUnsealedHint, func(plaintext []byte) error {
+	post := Request{Path: ClientPath, Body: sealed, ResumeDeadline: GetResumeDeadline(ctx)}
+	post.IsUrgent = requestType == TypeOffer && request.Kind == KindResume && request.WaitTicket == nil
+	plaintext, copies, err := c.exchange(ctx, post, replyKey, maxUnsealedHint, func(plaintext []byte) error {
 		if reply, err := ParseOfferReply(plaintext); err == nil && requestType == TypeOffer {
 			return c.refusals.recordReply(request.Kind, reply, len(current.Fronts))
 		}

@@ -29,7 +29,7 @@ func IsRefusalReply(reply []byte) bool {
 // IsDirectoryRequest reports whether the envelope came from NewDirectoryRequest.
 func (e *Envelope) IsDirectoryRequest() bool { return e.KeyID == KeyID{} }
 
-// NewDirectoryRequest returns the arguments of a Transport.Post to ClientPath that
+// NewDirectoryRequest returns the Body and Validate of a Request to ClientPath that
 // updates store. The request is random bytes with an offer's size under key ID zero,
 // which a broker answers with its signed directory, at no cost in relays or cryptography.
 func NewDirectoryRequest(store *directory.Store) (body []byte, validate func(reply []byte) error) {
@@ -94,5 +94,6 @@ func (c *Client) FetchScarcity(ctx context.Context) (Scarcity, error) {
 func (c *Client) postDirectoryRequest(ctx context.Context, body []byte, validate func(reply []byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	return c.transport.Post(ctx, ClientPath, body, validate)
+	_, err := c.transport.Post(ctx, Request{Path: ClientPath, Body: body, Validate: validate})
+	return err
 }

@@ -217,7 +217,7 @@ func (r *Relay) getState(ctx context.Context) (*relayState, error) {
 }
 
 func (r *Relay) exchangeReply(ctx context.Context, request []byte, replyKey ReplyKey) (*RelayReply, error) {
-	plaintext, _, err := r.exchange(ctx, RelayPath, request, replyKey, unsealedRetryAfterStep, nil)
+	plaintext, _, err := r.exchange(ctx, Request{Path: RelayPath, Body: request}, replyKey, unsealedRetryAfterStep, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ const (
 	unsealedRefusalsPerFront = 3
 )
 
-// ErrSuspectFront is what a Transport's validate returns for a valid reply that the front may have
+// ErrSuspectFront is what Request.Validate returns for a valid reply that the front may have
 // forged, or that other brokers may not give. The Transport returns it at once, and tries another
 // front first for the next request.
 var ErrSuspectFront = errors.New("front returned several refusals in a row")
@@ -54,21 +54,20 @@ type requester struct {
 // its keys. Call it before the first request.
 func (r *requester) SetEncapsulator(encapsulate Encapsulator) { r.encapsulate = encapsulate }
 
-// exchange posts request and returns the plaintext of the sealed reply. It clamps
+// exchange posts request, whose Validate it sets, and returns the plaintext of the sealed reply. It clamps
 // the hint of an unsealed refusal to maxUnsealedHint. The counts are valid with an error too.
 // checkFront, unless nil, gets the plaintext and may return ErrSuspectFront.
-func (r *requester) exchange(ctx context.Context, path string, request []byte, replyKey ReplyKey, maxUnsealedHint time.Duration, checkFront func([]byte) error) ([]byte, copyCounts, error) {
+func (r *requester) exchange(ctx context.Context, request Request, replyKey ReplyKey, maxUnsealedHint time.Duration, checkFront func([]byte) error) ([]byte, copyCounts, error) {
 	var (
 		mutex         sync.Mutex // guards the variables below
 		plaintext     []byte
 		unsealedErr   error
 		unsealedCount int
 	)
-	copyCount := 1
-	err := r.transport.Post(context.WithValue(ctx, copyCountKey{}, &copyCount), path, request, func(reply []byte) error {
+	request.Validate = func(reply []byte) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if err := checkVersion(request, reply); err != nil {
+		if err := checkVersion(request.Body, reply); err != nil {
 			unsealedErr = cmp.Or(unsealedErr, err)
 			unsealedCount++
 			return err
@@ -84,20 +83,21 @@ func (r *requester) exchange(ctx context.Context, path string, request []byte, r
 			}
 			return nil
 		}
-		resultErr, frontErr := r.parseUnsealedReply(request, replyType, payload, maxUnsealedHint)
+		resultErr, frontErr := r.parseUnsealedReply(request.Body, replyType, payload, maxUnsealedHint)
 		if resultErr != nil {
 			unsealedErr = resultErr
 			unsealedCount++
 		}
 		return frontErr
-	})
+	}
+	result, err := r.transport.Post(ctx, request)
 	mutex.Lock()
 	defer mutex.Unlock()
 	if plaintext == nil {
-		return nil, copyCounts{copyCount, unsealedCount}, cmp.Or(unsealedErr, err, errors.New("broker's reply is empty"))
+		return nil, copyCounts{result.CopyCount, unsealedCount}, cmp.Or(unsealedErr, err, errors.New("broker's reply is empty"))
 	}
 	r.unsealedRefusalCount.Store(0)
-	return plaintext, copyCounts{copyCount, unsealedCount}, nil
+	return plaintext, copyCounts{result.CopyCount, unsealedCount}, nil
 }
 
 // parseUnsealedReply returns the request's result as resultErr if the reply is valid, and a

@@ -42,8 +42,8 @@ func (o *testOperator) newStore() *directory.Store {
 // transportFunc is a front that maps a request to a reply, or to nil for a failure.
 type transportFunc func(request []byte) []byte
 
-func (f transportFunc) Post(_ context.Context, _ string, body []byte, validate func([]byte) error) error {
-	return validate(f(body))
+func (f transportFunc) Post(_ context.Context, request Request) (PostResult, error) {
+	return PostResult{CopyCount: 1}, request.Validate(f(request.Body))
 }
 
 // openRequest does the broker's part for an offer or a registration.
@@ -152,12 +152,12 @@ type validatingTransport struct {
 	front         transportFunc
 }
 
-func (v validatingTransport) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
-	err := v.front.Post(ctx, path, body, validate)
+func (v validatingTransport) Post(ctx context.Context, request Request) (PostResult, error) {
+	result, err := v.front.Post(ctx, request)
 	if err != nil {
 		*v.rejectedCount++
 	}
-	return err
+	return result, err
 }
 
 func TestWrongKeyReplyNeedsNewerSignedDirectory(t *testing.T) {

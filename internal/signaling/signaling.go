@@ -50,36 +50,32 @@ const (
 	MaxNameLength = 255
 )
 
-// Transport carries one request to a broker through a front.
+// Transport carries one request to a broker.
 type Transport interface {
-	// Post sends body to path and passes the reply to validate. A reply that
-	// validate rejects is a failed front, except with ErrSuspectFront. Post returns nil once validate has.
-	// It may call validate concurrently, and does not modify body. Unless it sends
-	// body exactly once, it calls ReportCopyCount before it returns.
-	Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error
+	// Post returns a nil error once request.Validate has. The PostResult is valid with an error too.
+	Post(ctx context.Context, request Request) (PostResult, error)
 }
 
-// copyCountKey is the context key of the *int that ReportCopyCount sets.
-type copyCountKey struct{}
-
-// ReportCopyCount tells the caller of the Transport.Post that got ctx how many copies of
-// the request may have reached a broker. The refusal of one copy says nothing of the others.
-func ReportCopyCount(ctx context.Context, copyCount int) {
-	if target, isRequested := ctx.Value(copyCountKey{}).(*int); isRequested {
-		*target = copyCount
-	}
+// Request is one message for a broker.
+type Request struct {
+	// Path is ClientPath or RelayPath.
+	Path string
+	// Body is not modified.
+	Body []byte
+	// Validate gets each reply, possibly concurrently. A reply that it rejects is a failure of
+	// the front or bridge that passed it on, except with ErrSuspectFront.
+	Validate func(reply []byte) error
+	// IsUrgent means that the user is stalled until the reply.
+	IsUrgent bool
+	// ResumeDeadline is when the requester's session breaks, or zero.
+	ResumeDeadline time.Time
 }
 
-// urgencyKey is the context key of the value that IsUrgent returns.
-type urgencyKey struct{}
-
-// MarkUrgent returns the context for a Transport.Post whose user is stalled until the reply.
-func MarkUrgent(ctx context.Context) context.Context {
-	return context.WithValue(ctx, urgencyKey{}, true)
+// PostResult describes what a Transport did with a Request.
+type PostResult struct {
+	// CopyCount is how many copies may have reached a broker. The refusal of one says nothing of the others.
+	CopyCount int
 }
-
-// IsUrgent reports whether ctx comes from MarkUrgent.
-func IsUrgent(ctx context.Context) bool { return ctx.Value(urgencyKey{}) != nil }
 
 // resumeDeadlineKey is the context key of the value that GetResumeDeadline returns.
 type resumeDeadlineKey struct{}

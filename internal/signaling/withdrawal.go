@@ -48,7 +48,7 @@ func (c *Client) EndResumeWait(ctx context.Context) error {
 
 func (c *Client) postWithdrawal(ctx context.Context, id OfferID) error {
 	body, replyKey := makeWithdrawal(GetKeyID(c.store.Current().BrokerKey), c.deriveWithdrawalSecret(id))
-	if _, _, err := c.exchange(ctx, ClientPath, body, replyKey, unsealedRetryAfterStep, nil); !errors.Is(err, errUnanswered) {
+	if _, _, err := c.exchange(ctx, Request{Path: ClientPath, Body: body}, replyKey, unsealedRetryAfterStep, nil); !errors.Is(err, errUnanswered) {
 		return err
 	}
 	return nil

@@ -38,7 +38,11 @@ type fakeBroker struct {
 	lastOffer atomic.Pointer[[]byte]
 }
 
-func (b *fakeBroker) Post(_ context.Context, _ string, body []byte, validate func([]byte) error) error {
+func (b *fakeBroker) Post(_ context.Context, request signaling.Request) (signaling.PostResult, error) {
+	return signaling.PostResult{CopyCount: 1}, b.serveRequest(request.Body, request.Validate)
+}
+
+func (b *fakeBroker) serveRequest(body []byte, validate func([]byte) error) error {
 	envelope, err := signaling.ParseEnvelope(body)
 	if err != nil {
 		return err

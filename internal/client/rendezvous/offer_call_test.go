@@ -20,12 +20,12 @@ type withdrawalRecorder struct {
 	lastTag atomic.Value
 }
 
-func (r *withdrawalRecorder) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
-	err := r.Transport.Post(ctx, path, body, validate)
-	if envelope, _ := signaling.ParseEnvelope(body); err == nil && envelope.Type == signaling.TypeWithdrawal {
+func (r *withdrawalRecorder) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	result, err := r.Transport.Post(ctx, request)
+	if envelope, _ := signaling.ParseEnvelope(request.Body); err == nil && envelope.Type == signaling.TypeWithdrawal {
 		r.lastTag.Store(envelope.GetWithdrawnTag())
 	}
-	return err
+	return result, err
 }
 
 func TestMatchReleasedBeforeItsConfirmationWithdrawsItsOffer(t *testing.T) {

@@ -57,10 +57,12 @@ type meteredTransport struct {
 	usage *Usage
 }
 
-func (t meteredTransport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
-	return t.Transport.Post(ctx, path, body, func(reply []byte) error {
-		t.usage.BytesSent.Add(int64(len(body)))
+func (t meteredTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	metered := request
+	metered.Validate = func(reply []byte) error {
+		t.usage.BytesSent.Add(int64(len(request.Body)))
 		t.usage.BytesReceived.Add(int64(len(reply)))
-		return validate(reply)
-	})
+		return request.Validate(reply)
+	}
+	return t.Transport.Post(ctx, metered)
 }

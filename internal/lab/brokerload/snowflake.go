@@ -58,7 +58,7 @@ func postJSON(ctx context.Context, transport *simulatedTransport, path, prefix s
 	if err != nil {
 		return err
 	}
-	return transport.Post(ctx, path, append([]byte(prefix), body...), func(body []byte) error { return json.Unmarshal(body, reply) })
+	return transport.sendBody(ctx, path, append([]byte(prefix), body...), func(body []byte) error { return json.Unmarshal(body, reply) })
 }
 
 type snowflakeClient struct{ transport *simulatedTransport }

@@ -11,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
@@ -41,7 +42,11 @@ type simulatedTransport struct {
 	lostReplyShare float64
 }
 
-func (t *simulatedTransport) Post(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
+func (t *simulatedTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	return signaling.PostResult{CopyCount: 1}, t.sendBody(ctx, request.Path, request.Body, request.Validate)
+}
+
+func (t *simulatedTransport) sendBody(ctx context.Context, path string, body []byte, validate func([]byte) error) error {
 	if delay, isDelayed := ctx.Value(deliveryDelayKey{}).(time.Duration); isDelayed && backoff.Sleep(ctx, delay) != nil {
 		return ctx.Err()
 	}

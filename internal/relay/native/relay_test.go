@@ -90,7 +90,11 @@ func newTestbed(t *testing.T) *testbed {
 }
 
 // Post implements signaling.Transport. The credential is the relay's key itself.
-func (b *testbed) Post(ctx context.Context, _ string, body []byte, validate func([]byte) error) error {
+func (b *testbed) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	return signaling.PostResult{CopyCount: 1}, b.serveRequest(ctx, request.Body, request.Validate)
+}
+
+func (b *testbed) serveRequest(ctx context.Context, body []byte, validate func([]byte) error) error {
 	envelope, err := signaling.ParseEnvelope(body)
 	if err != nil {
 		return err

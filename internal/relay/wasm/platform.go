@@ -56,12 +56,12 @@ func (*platform) PostToProbe(ctx context.Context, probe directory.Endpoint, path
 	return postRequest(ctx, cmp.Or(probe.BrowserURL, probe.URL)+path, body, nat.MaxBodySize)
 }
 
-func (p *platform) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
-	err := p.postToFronts(ctx, path, body, validate)
+func (p *platform) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	err := p.postToFronts(ctx, request.Path, request.Body, request.Validate)
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		p.fallback.HandleResult(context.Background(), err)
 	}
-	return err
+	return signaling.PostResult{CopyCount: 1}, err
 }
 
 // postToFronts tries each front once, starting with the last one that worked.

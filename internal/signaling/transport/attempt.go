@@ -26,13 +26,12 @@ const (
 	minLossProbeInterval = 100 * time.Millisecond
 )
 
-// message is the request of one Post.
+// message is the request of one Post or Preconnect.
 type message struct {
-	path     string
-	body     []byte
-	validate func(reply []byte) error
-	isUrgent bool
-	// copyCount counts the attempts that may have passed body to a broker.
+	signaling.Request
+	// isPreconnect means that only a connection is made.
+	isPreconnect bool
+	// copyCount counts the attempts that may have passed Body to a broker.
 	copyCount atomic.Int32
 }
 
@@ -70,22 +69,22 @@ type attempt struct {
 	isConfirmed      bool
 }
 
-// runAttempt sends request to the front of current, or only connects if request is nil. It returns
+// runAttempt sends request to the front of current, or only connects for a Preconnect. It returns
 // an eventFinished.
 func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *message, report func(event)) event {
 	target := current.front
-	if request == nil {
-		_, _, err := target.getConnection(ctx, (*connection).isAvailable)
+	if request.isPreconnect {
+		_, _, err := target.getConnection(ctx, request.ResumeDeadline, (*connection).isAvailable)
 		return event{kind: eventFinished, err: err}
 	}
-	httpRequest, err := http.NewRequest(http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.path, bytes.NewReader(request.body))
+	httpRequest, err := http.NewRequest(http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.Path, bytes.NewReader(request.Body))
 	if err != nil {
 		return event{kind: eventFinished, err: newFrontError(StageRequest, err)}
 	}
 	httpRequest.Host = cmp.Or(target.route.host, httpRequest.Host)
 	httpRequest.Header = newBrowserHeader(httpRequest.URL.Scheme + "://" + httpRequest.Host)
 
-	conn, isFresh, frontError := target.getConnection(ctx, (*connection).reserveRequest)
+	conn, isFresh, frontError := target.getConnection(ctx, request.ResumeDeadline, (*connection).reserveRequest)
 	if frontError != nil && !current.isRedial {
 		conn = target.reserveLateConnection()
 	}
@@ -104,7 +103,7 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 	}
 	if conn.http2 != nil {
 		go t.watchConnection(ctx, conn, isFresh, report)
-		if request.isUrgent {
+		if request.IsUrgent {
 			go t.sendLossProbes(ctx, conn)
 		}
 	}

@@ -136,7 +136,8 @@ func TestAddressIsSavedOnlyAfterASealedReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, stateDirectory := newTestNetwork(t, time.Now()), t.TempDir()
 		network.addFront(frontName, "h2")
-		require.NoError(t, network.newTransport(NewClient, stateDirectory).Post(t.Context(), "/", []byte("\x01\x02unsealed"), func([]byte) error { return nil }))
+		_, err := network.newTransport(NewClient, stateDirectory).Post(t.Context(), signaling.Request{Path: "/", Body: []byte("\x01\x02unsealed"), Validate: func([]byte) error { return nil }})
+		require.NoError(t, err)
 		if _, err := os.Stat(stateDirectory + "/addresses.txt"); err == nil {
 			t.Error("an unsealed reply saved the address")
 		}

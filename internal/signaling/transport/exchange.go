@@ -60,7 +60,7 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 	if len(fronts) > 1 && t.isRefusingFront(fronts[1]) {
 		e.queue[0].isProbe = true
 	}
-	attemptContext, cancelAttempts := context.WithCancel(signaling.WithResumeDeadline(t.lifetime, signaling.GetResumeDeadline(ctx)))
+	attemptContext, cancelAttempts := context.WithCancel(t.lifetime)
 	defer func() {
 		if e.overtakenProbe == nil {
 			cancelAttempts()
@@ -196,8 +196,8 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		current.cancel()
 		e.running = slices.Delete(e.running, index, index+1)
 		err := received.err
-		if err == nil && e.request != nil {
-			if validationError := e.request.validate(received.reply); errors.Is(validationError, signaling.ErrSuspectFront) {
+		if err == nil && !e.request.isPreconnect {
+			if validationError := e.request.Validate(received.reply); errors.Is(validationError, signaling.ErrSuspectFront) {
 				e.result = validationError
 			} else if validationError != nil {
 				err = &FrontError{Stage: StageReply, Err: validationError}
@@ -208,7 +208,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		}
 		if err == nil {
 			if e.moveCount == e.transport.moveCount.Load() {
-				e.transport.promoteFront(current.front, e.request != nil)
+				e.transport.promoteFront(current.front, !e.request.isPreconnect)
 			}
 			e.reportOvertakenFronts(current.front)
 			if e.result != nil {
@@ -217,7 +217,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			if errors.Is(e.result, signaling.ErrRefusingBrokers) {
 				e.transport.startMove(current.front)
 			}
-			if e.request != nil {
+			if !e.request.isPreconnect {
 				e.transport.options.OnResult(current.front.route.baseURL, true)
 				if len(e.running) > 0 && e.running[0].isProbe && e.running[0].isConfirmed {
 					e.overtakenProbe = e.running[0]

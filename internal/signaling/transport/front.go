@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // A dial that began on a throttled link stays in TCP's backoff for seconds after the link has recovered. A
@@ -52,8 +51,8 @@ type pendingDial struct {
 }
 
 // getConnection returns a connection that claim accepted, dialing if there is
-// none. isFresh reports that its handshake ended during the call.
-func (f *front) getConnection(ctx context.Context, claim func(*connection) bool) (_ *connection, isFresh bool, _ *FrontError) {
+// none. isFresh reports that its handshake ended during the call. resumeDeadline may be zero.
+func (f *front) getConnection(ctx context.Context, resumeDeadline time.Time, claim func(*connection) bool) (_ *connection, isFresh bool, _ *FrontError) {
 	for {
 		f.mutex.Lock()
 		f.connections = slices.DeleteFunc(f.connections, (*connection).isClosed)
@@ -69,7 +68,7 @@ func (f *front) getConnection(ctx context.Context, claim func(*connection) bool)
 		dial := f.pendingDial
 		f.mutex.Unlock()
 
-		if err := f.awaitDial(ctx, dial); err != nil {
+		if err := f.awaitDial(ctx, resumeDeadline, dial); err != nil {
 			return nil, false, newFrontError(StageConnect, err)
 		}
 		switch {
@@ -98,9 +97,9 @@ func (f *front) reserveLateConnection() *connection {
 }
 
 // awaitDial returns nil once dial has its results, or the error of ctx.
-func (f *front) awaitDial(ctx context.Context, dial *pendingDial) error {
+func (f *front) awaitDial(ctx context.Context, resumeDeadline time.Time, dial *pendingDial) error {
 	for _, leadTime := range []time.Duration{firstParallelDialLeadTime, lastParallelDialLeadTime} {
-		if timeLeft := time.Until(signaling.GetResumeDeadline(ctx)); timeLeft > leadTime {
+		if timeLeft := time.Until(resumeDeadline); timeLeft > leadTime {
 			defer time.AfterFunc(timeLeft-leadTime, func() { f.startParallelDial(dial) }).Stop()
 		}
 	}

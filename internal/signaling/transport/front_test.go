@@ -31,11 +31,11 @@ func TestStalledDialIsRepeatedBeforeTheResumeDeadline(t *testing.T) {
 				front.dialDelay.Store(int64(stallDuration))
 				time.AfterFunc(test.recoveryDelay, func() { front.dialDelay.Store(0) })
 				startTime := time.Now()
-				ctx := signaling.WithResumeDeadline(t.Context(), startTime.Add(test.timeLeft))
+				request := signaling.Request{ResumeDeadline: startTime.Add(test.timeLeft)}
 				var requests sync.WaitGroup
 				for range 2 {
 					requests.Go(func() {
-						if err := postNonce(ctx, transport); err != nil || time.Since(startTime) != test.expectedDuration {
+						if err := postNonceWith(t.Context(), transport, request); err != nil || time.Since(startTime) != test.expectedDuration {
 							t.Errorf("Post returned %v after %v, expected nil after %v", err, time.Since(startTime), test.expectedDuration)
 						}
 					})
@@ -60,7 +60,7 @@ func TestRefusedParallelDialDoesNotEndTheFirstDial(t *testing.T) {
 		front.isRefusing.Store(true)
 		time.AfterFunc(time.Second, func() { front.dialDelay.Store(0) })
 		time.AfterFunc(7*time.Second, func() { front.isRefusing.Store(false) })
-		if err := postNonce(signaling.WithResumeDeadline(t.Context(), time.Now().Add(9*time.Second)), network.newTransport(NewClient, "")); err != nil {
+		if err := postNonceWith(t.Context(), network.newTransport(NewClient, ""), signaling.Request{ResumeDeadline: time.Now().Add(9 * time.Second)}); err != nil {
 			t.Fatal(err)
 		}
 		expectCount(t, "dials", &front.dialCount, 3)

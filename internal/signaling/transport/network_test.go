@@ -24,6 +24,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 const (
@@ -233,13 +234,21 @@ func (n *testNetwork) newTransport(constructor func(*directory.Store, Options) *
 
 // postNonce accepts only an echo of a new random body.
 func postNonce(ctx context.Context, transport *Transport) error {
+	return postNonceWith(ctx, transport, signaling.Request{})
+}
+
+// postNonceWith is postNonce with the options of request.
+func postNonceWith(ctx context.Context, transport *Transport, request signaling.Request) error {
 	nonce := sealedReplyPrefix + rand.Text()
-	return transport.Post(ctx, "/v1/client", []byte(nonce), func(reply []byte) error {
+	request.Path, request.Body = signaling.ClientPath, []byte(nonce)
+	request.Validate = func(reply []byte) error {
 		if string(reply) != nonce {
 			return errors.New("not the reply to this request")
 		}
 		return nil
-	})
+	}
+	_, err := transport.Post(ctx, request)
+	return err
 }
 
 func expectSuccessAfter(t *testing.T, transport *Transport, expected time.Duration) {

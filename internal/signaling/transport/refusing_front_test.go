@@ -18,7 +18,7 @@ func TestSealedRefusalsCostOneBlockedFrontPerMove(t *testing.T) {
 		last := network.addFront("d.front.example", "h2")
 		transport := network.newTransport(NewClient, "")
 		for _, expectedDelay := range []time.Duration{connectStagger, connectStagger, 0} {
-			_ = transport.Post(t.Context(), signaling.ClientPath, []byte("offer"), func([]byte) error { return signaling.ErrRefusingBrokers })
+			postRefusedOffer(t, transport)
 			expectSuccessAfter(t, transport, expectedDelay)
 		}
 		expectCount(t, "requests to the last front", &last.requestCount, 1)
@@ -29,7 +29,7 @@ func TestSilentFrontDelaysAMoveByOneStagger(t *testing.T) {
 	runWithTwoFronts(t, func(t *testing.T, network *testNetwork, _, second *testFront, _ bool) {
 		second.setHandler(delayEcho(time.Hour))
 		transport := network.newTransport(NewClient, "")
-		_ = transport.Post(t.Context(), signaling.ClientPath, []byte("offer"), func([]byte) error { return signaling.ErrRefusingBrokers })
+		postRefusedOffer(t, transport)
 		expectSuccessAfter(t, transport, connectStagger)
 	})
 }
@@ -39,7 +39,7 @@ func TestMoveSucceedsAlthoughARefusalOvertakesTheReply(t *testing.T) {
 	runWithTwoFronts(t, func(t *testing.T, network *testNetwork, first, second *testFront, _ bool) {
 		second.setHandler(delayEcho(answerDelay))
 		transport := network.newTransport(NewClient, "")
-		_ = transport.Post(t.Context(), signaling.ClientPath, []byte("offer"), func([]byte) error { return signaling.ErrRefusingBrokers })
+		postRefusedOffer(t, transport)
 		expectSuccessAfter(t, transport, connectStagger)
 		time.Sleep(answerDelay)
 		expectSuccessAfter(t, transport, answerDelay)
@@ -56,7 +56,7 @@ func TestMoveAfterALateReplyGoesToAnUntriedFront(t *testing.T) {
 		last := network.addFront("c.front.example", "h2")
 		transport := network.newTransport(NewClient, "")
 		for _, expectedDelay := range []time.Duration{connectStagger, 0} {
-			_ = transport.Post(t.Context(), signaling.ClientPath, []byte("offer"), func([]byte) error { return signaling.ErrRefusingBrokers })
+			postRefusedOffer(t, transport)
 			expectSuccessAfter(t, transport, expectedDelay)
 			time.Sleep(2 * connectStagger)
 			expectSuccessAfter(t, transport, 2*expectedDelay)
@@ -70,11 +70,15 @@ func TestReplyToAnEarlierRequestDoesNotUndoAMove(t *testing.T) {
 		first.setHandler(delayEcho(200 * time.Millisecond))
 		transport := network.newTransport(NewClient, "")
 		go func() {
-			_ = transport.Post(t.Context(), signaling.ClientPath, []byte("offer"), func([]byte) error { return signaling.ErrRefusingBrokers })
+			postRefusedOffer(t, transport)
 		}()
 		time.Sleep(100 * time.Millisecond)
 		expectSuccessAfter(t, transport, 200*time.Millisecond)
 		expectSuccessAfter(t, transport, 0)
 		expectCount(t, "requests to the second front", &second.requestCount, 1)
 	})
+}
+
+func postRefusedOffer(t *testing.T, transport *Transport) {
+	_, _ = transport.Post(t.Context(), signaling.Request{Path: signaling.ClientPath, Body: []byte("offer"), Validate: func([]byte) error { return signaling.ErrRefusingBrokers }})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -31,12 +32,12 @@ func (t *Transport) CheckFronts(ctx context.Context) []FrontReport {
 
 func (t *Transport) checkFront(ctx context.Context, target *front) FrontReport {
 	defer target.closeConnections()
-	conn, _, failure := target.getConnection(ctx, (*connection).isAvailable)
+	conn, _, failure := target.getConnection(ctx, time.Time{}, (*connection).isAvailable)
 	if failure != nil {
 		return FrontReport{Detail: failure.describe()}
 	}
 	body, validate := signaling.NewDirectoryRequest(t.store)
-	result := t.runAttempt(ctx, &attempt{front: target}, &message{path: signaling.ClientPath, body: body}, func(event) {})
+	result := t.runAttempt(ctx, &attempt{front: target}, &message{Request: signaling.Request{Path: signaling.ClientPath, Body: body}}, func(event) {})
 	if result.err == nil {
 		if err := validate(result.reply); err != nil {
 			result.err = &FrontError{Stage: StageReply, Err: err}

@@ -98,10 +98,10 @@ func TestOnlyAnUrgentRequestSendsLossProbes(t *testing.T) {
 			conn, err := network.dial(ctx, protocol, address)
 			return writeCounter{conn, &writeCount}, err
 		}
-		for ctx, expectedCount := range map[context.Context]int64{t.Context(): 0, signaling.MarkUrgent(t.Context()): lossProbeCount} {
+		for isUrgent, expectedCount := range map[bool]int64{false: 0, true: lossProbeCount} {
 			time.AfterFunc(time.Millisecond, func() { writeCount.Store(0) })
 			time.AfterFunc(signaling.SearchTimeout-time.Millisecond, func() { expectCount(t, "writes while the request waits", &writeCount, expectedCount) })
-			if err := postNonce(ctx, transport); err != nil {
+			if err := postNonceWith(t.Context(), transport, signaling.Request{IsUrgent: isUrgent}); err != nil {
 				t.Fatal(err)
 			}
 		}

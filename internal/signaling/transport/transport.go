@@ -188,34 +188,32 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	return t
 }
 
-// Post sends body to path and returns nil once validate accepts a reply. A front
-// whose reply has another status than 200, or is rejected by validate, has
-// failed, and the next is tried. The brokers may get the same body more than
-// once. validate runs on the calling goroutine and may keep the reply.
+// Post implements signaling.Transport. A front whose reply has another status than 200, or is
+// rejected by request.Validate, has failed, and the next is tried. The brokers may get the same
+// body more than once. Validate runs on the calling goroutine and may keep the reply.
 //
-// The error is signaling.ErrSuspectFront if validate returned that. Any other is an *Error,
+// The error is signaling.ErrSuspectFront if Validate returned that. Any other is an *Error,
 // which wraps the context's error if that ended first.
-func (t *Transport) Post(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
-	request := &message{path: path, body: body, validate: validate, isUrgent: signaling.IsUrgent(ctx)}
-	err := t.runExchange(ctx, t.getFronts(), request)
-	signaling.ReportCopyCount(ctx, int(request.copyCount.Load()))
+func (t *Transport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	sent := &message{Request: request}
+	err := t.runExchange(ctx, t.getFronts(), sent)
 	if t.fallback != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		t.fallback.HandleResult(t.lifetime, err)
 	}
-	return err
+	return signaling.PostResult{CopyCount: int(sent.copyCount.Load())}, err
 }
 
 // postToClientRoute sends one request to entry as a client would, on a connection of its own.
 func (t *Transport) postToClientRoute(ctx context.Context, entry directory.Front, body []byte, validate func(reply []byte) error) error {
 	target := &front{route: route{entry.URL, entry.Host}, transport: t}
 	defer target.closeConnections()
-	return t.runExchange(ctx, []*front{target}, &message{path: signaling.ClientPath, body: body, validate: validate})
+	return t.runExchange(ctx, []*front{target}, &message{Request: signaling.Request{Path: signaling.ClientPath, Body: body, Validate: validate}})
 }
 
 // Preconnect returns once some front has a connection, so that the next Post
 // takes one round trip. It sends no request.
 func (t *Transport) Preconnect(ctx context.Context) error {
-	return t.runExchange(ctx, t.getFronts(), nil)
+	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: signaling.GetResumeDeadline(ctx)}, isPreconnect: true})
 }
 
 // ResetConnections closes every connection; requests in progress are sent again

@@ -28,6 +28,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/fingerprint"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 )
 
@@ -250,9 +251,9 @@ func TestCensorBlocksStockTLSOnly(t *testing.T) {
 	}
 
 	bootstrap := &directory.Directory{Fronts: []directory.Front{{URL: "https://example.com", Host: "broker.invalid"}}, WebRoot: front.Certificate().Raw}
-	signaling := transport.NewClient(directory.NewStore(&directory.Link{Bootstrap: bootstrap}, nil, nil), transport.Options{DialContext: dialFront})
-	defer signaling.Close()
-	if err := signaling.Post(t.Context(), "/v1/client", []byte("request"), func([]byte) error { return nil }); err != nil {
+	fronts := transport.NewClient(directory.NewStore(&directory.Link{Bootstrap: bootstrap}, nil, nil), transport.Options{DialContext: dialFront})
+	defer fronts.Close()
+	if _, err := fronts.Post(t.Context(), signaling.Request{Path: signaling.ClientPath, Body: []byte("request"), Validate: func([]byte) error { return nil }}); err != nil {
 		t.Errorf("signaling behind the censor: %v", err)
 	}
 	message, _ := clientTraffic.findMessage(t, fingerprint.ClientHello)
