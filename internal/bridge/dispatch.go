@@ -7,10 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/bridge/channelheader"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/protocol"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/forward"
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
@@ -26,7 +27,7 @@ const (
 // forward.Receiver.
 type channelRoute struct {
 	node   *node
-	header forward.Header
+	header channelheader.Header
 	output channelOutput
 	// isForwarded is true if another node sent the channel. It then stays on this node, so
 	// routing cannot loop.
@@ -163,7 +164,7 @@ func (r *channelRoute) passToNewestGeneration() bool {
 }
 
 func (r *channelRoute) openLinkChannel(links *forward.Forwarder, target string, isNewSession bool, counted routeKind) bool {
-	channel, err := links.Open(target, r.header, isNewSession, linkReceiver{r})
+	channel, err := links.Open(target, r.header.Marshal(), isNewSession, linkReceiver{r})
 	if err != nil {
 		return false
 	}

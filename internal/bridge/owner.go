@@ -5,9 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/bridge/channelheader"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/signaling/token"
+	"pathfrost.org/pathfrost/internal/transport/forward"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -33,7 +34,7 @@ type ownedChannel struct {
 	isCandidate bool
 }
 
-func (n *node) newOwnedChannel(header forward.Header, output channelOutput, isCandidate bool) *ownedChannel {
+func (n *node) newOwnedChannel(header channelheader.Header, output channelOutput, isCandidate bool) *ownedChannel {
 	channel := &ownedChannel{channelOutput: output, node: n, match: header.Match, isCandidate: isCandidate}
 	channel.ServerChannel = n.pathServer.NewChannel(header.Channel, channel)
 	return channel
@@ -78,16 +79,27 @@ func (n *node) serveForwardLink(_ context.Context, conn *cluster.Conn) {
 	}
 }
 
+// withParsedHeader returns a forward.Options.AcceptChannel that refuses a channel whose header is malformed.
+func withParsedHeader(accept func(*forward.Channel, channelheader.Header) forward.Receiver) func(*forward.Channel, []byte) forward.Receiver {
+	return func(channel *forward.Channel, encoded []byte) forward.Receiver {
+		header, err := channelheader.Parse(encoded)
+		if err != nil {
+			return nil
+		}
+		return accept(channel, header)
+	}
+}
+
 // acceptForwardedChannel admits the channel at any load, since it takes no descriptor and may
 // resume a session. Schedule refuses a new session.
-func (n *node) acceptForwardedChannel(channel *forward.Channel, header forward.Header) forward.Receiver {
+func (n *node) acceptForwardedChannel(channel *forward.Channel, header channelheader.Header) forward.Receiver {
 	n.metrics.countRoute(routeReceived)
 	return &receivedChannel{channelRoute: channelRoute{node: n, header: header, output: channel, isForwarded: true}}
 }
 
 // acceptGenerationChannel never passes the channel on. A process that was replaced in the
 // meantime creates its session, and tells it to move.
-func (n *node) acceptGenerationChannel(channel *forward.Channel, header forward.Header) forward.Receiver {
+func (n *node) acceptGenerationChannel(channel *forward.Channel, header channelheader.Header) forward.Receiver {
 	return n.newOwnedChannel(header, channel, true)
 }
 

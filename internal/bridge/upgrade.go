@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/bridge/forward"
 	"pathfrost.org/pathfrost/internal/bridge/generation"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
 // readyTimeout bounds the start of a new process, which takes about a second, or four

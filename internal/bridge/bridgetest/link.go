@@ -3,9 +3,10 @@ package bridgetest
 import (
 	"io"
 
-	"pathfrost.org/pathfrost/internal/bridge/forward"
+	"pathfrost.org/pathfrost/internal/bridge/channelheader"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
 // linkCarrier is a carrier whose channel 0 runs over a forwarding link.
@@ -18,7 +19,7 @@ type linkCarrier struct {
 // ingress node had forwarded it. It takes no descriptor at owner.
 func OpenLinkCarrier(links *forward.Forwarder, owner string, match token.Match) (_ carrier.Conn, err error) {
 	conn := &linkCarrier{ReceiveQueue: carrier.NewReceiveQueue()}
-	if conn.Channel, err = links.Open(owner, forward.Header{Match: match}, true, conn); err != nil {
+	if conn.Channel, err = links.Open(owner, channelheader.Header{Match: match}.Marshal(), true, conn); err != nil {
 		return nil, err
 	}
 	return conn, nil

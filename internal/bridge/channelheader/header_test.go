@@ -1,4 +1,4 @@
-package forward
+package channelheader
 
 import (
 	"testing"
@@ -10,17 +10,17 @@ import (
 func TestHeaderExtendsThatOfTheFirstRelease(t *testing.T) {
 	const firstEncoding = "0123456789abcdef\x02\x01\x03\x00\x07"
 	header := Header{Match: token.Match{ID: signaling.MatchID([]byte(firstEncoding[:16])), RelayClass: 2, IsSpare: true, RelayFamilies: 3}, Channel: 7}
-	if parsed, err := parseHeader([]byte(firstEncoding)); err != nil || parsed != header {
+	if parsed, err := Parse([]byte(firstEncoding)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, header)
 	}
 	header.Match.IsPaced = true
-	if encoded := string(header.marshal()); encoded != firstEncoding+"\x01" {
+	if encoded := string(header.Marshal()); encoded != firstEncoding+"\x01" {
 		t.Errorf("the encoding is %q, expected %q and one more byte", encoded, firstEncoding)
 	}
-	if parsed, err := parseHeader(append(header.marshal(), 9)); err != nil || parsed != header {
+	if parsed, err := Parse(append(header.Marshal(), 9)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v from a later release, expected %+v", parsed, err, header)
 	}
-	if _, err := parseHeader([]byte(firstEncoding[1:])); err == nil {
+	if _, err := Parse([]byte(firstEncoding[1:])); err == nil {
 		t.Error("a short header was accepted")
 	}
 }

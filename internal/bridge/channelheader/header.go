@@ -1,10 +1,9 @@
-package forward
+// Package channelheader encodes what a bridge process says of a channel that it forwards to another.
+package channelheader
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -34,16 +33,18 @@ type encodedHeader struct {
 // minHeaderSize is the size of an encodedHeader up to its Channel.
 const minHeaderSize = 21
 
-func (h Header) marshal() []byte {
+// Marshal returns the payload of the frame that opens the channel.
+func (h Header) Marshal() []byte {
 	match := h.Match
 	// Append fails only for a type without a fixed size.
 	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced})
 	return encoded
 }
 
-func parseHeader(payload []byte) (Header, error) {
+// Parse decodes the result of Marshal.
+func Parse(payload []byte) (Header, error) {
 	if len(payload) < minHeaderSize {
-		return Header{}, fmt.Errorf("%w: header of %d bytes, expected at least %d", errMalformedFrame, len(payload), minHeaderSize)
+		return Header{}, fmt.Errorf("channel header of %d bytes, expected at least %d", len(payload), minHeaderSize)
 	}
 	var fields encodedHeader
 	padded := make([]byte, binary.Size(fields))
@@ -52,43 +53,4 @@ func parseHeader(payload []byte) (Header, error) {
 	return Header{Channel: fields.Channel, Match: token.Match{
 		ID: fields.MatchID, RelayClass: fields.RelayClass, IsSpare: fields.IsSpare, RelayFamilies: fields.RelayFamilies, IsMovable: fields.IsMovable, IsPaced: fields.IsPaced,
 	}}, err
-}
-
-// Receiver is the local user of a Channel. Its methods run one at a time,
-// and must neither block nor retain their arguments.
-type Receiver interface {
-	// ReceiveDatagrams may modify datagrams.
-	ReceiveDatagrams(datagrams [][]byte)
-	// HandleClose is called at most once, with the argument of the peer's Close. reason
-	// is empty if the link failed.
-	HandleClose(reason []byte)
-}
-
-// Channel is one forwarded path. It has no goroutine, and no buffer while it is idle.
-// Its methods are safe for concurrent use and never block.
-type Channel struct {
-	link *link
-	id   uint64
-	// The link's receiveMutex guards receiver and hasInput.
-	receiver Receiver
-	hasInput bool
-
-	// The link's frameWriter guards the fields below.
-	queue *bytes.Buffer
-	// markOffset is the end in queue of a datagram that was added at markTime.
-	markOffset  int
-	markTime    time.Time
-	isClosed    bool
-	closeReason []byte
-}
-
-// WriteDatagrams drops what exceeds the channel's share of a congested link.
-func (c *Channel) WriteDatagrams(datagrams [][]byte) error {
-	return c.link.writer.enqueueDatagrams(c, datagrams)
-}
-
-// Close passes reason to the peer's Receiver, after the datagrams already queued.
-func (c *Channel) Close(reason []byte) {
-	c.link.removeChannel(c.id)
-	c.link.writer.enqueueClose(c, reason)
 }

@@ -1,4 +1,4 @@
-// Package forward multiplexes clients' paths between bridge nodes over a few shared
+// Package forward multiplexes clients' paths, between bridges and from fronts to bridges, over a few shared
 // links, so that a forwarded path costs no handshake, descriptor or goroutine.
 //
 // A channel transports datagrams unchanged. A link has no flow control and is always
@@ -8,6 +8,7 @@ package forward
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -149,7 +150,7 @@ func (l *link) hasEnded() bool {
 
 // superviseReader sends this node's status and checks the peer's silence, until the reader has ended.
 func (l *link) superviseReader(ended <-chan error) error {
-	statusTicks, silenceTicks := time.Tick(statusInterval), time.Tick(silenceCheckInterval)
+	statusTicks, silenceTicks := time.Tick(cmp.Or(l.options.StatusInterval, statusInterval)), time.Tick(silenceCheckInterval)
 	l.sendStatus()
 	for replaced := l.options.Replaced; ; {
 		select {
@@ -226,7 +227,7 @@ func (l *link) handleFrame(kind byte, id uint64, payload []byte) (err error) {
 		l.isPeerExitDown.Store(len(payload) > 2 && payload[2] == 1)
 		l.markReady()
 	case kind == frameOpen && l.isAccepted && l.findChannel(id) == nil:
-		return l.acceptChannel(id, payload)
+		l.acceptChannel(id, payload)
 	case kind > frameStatus:
 	default:
 		return fmt.Errorf("%w: unexpected kind %d", errMalformedFrame, kind)
@@ -234,11 +235,7 @@ func (l *link) handleFrame(kind byte, id uint64, payload []byte) (err error) {
 	return nil
 }
 
-func (l *link) acceptChannel(id uint64, payload []byte) error {
-	header, err := parseHeader(payload)
-	if err != nil {
-		return err
-	}
+func (l *link) acceptChannel(id uint64, header []byte) {
 	channel := &Channel{link: l, id: id}
 	l.mutex.Lock()
 	l.channels[id] = channel
@@ -247,10 +244,9 @@ func (l *link) acceptChannel(id uint64, payload []byte) error {
 	if channel.receiver == nil {
 		channel.Close(nil)
 	}
-	return nil
 }
 
-func (l *link) openChannel(header Header, receiver Receiver) (*Channel, error) {
+func (l *link) openChannel(header []byte, receiver Receiver) (*Channel, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.channels == nil || l.isStalled.Load() {
@@ -259,7 +255,7 @@ func (l *link) openChannel(header Header, receiver Receiver) (*Channel, error) {
 	l.lastID++
 	channel := &Channel{link: l, id: l.lastID, receiver: receiver}
 	l.channels[channel.id] = channel
-	l.writer.enqueueFrame(frameOpen, channel.id, header.marshal())
+	l.writer.enqueueFrame(frameOpen, channel.id, header)
 	return channel, nil
 }
 

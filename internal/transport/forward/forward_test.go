@@ -3,7 +3,6 @@ package forward
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -62,7 +61,7 @@ func (c ownerConn) Write(data []byte) (int, error) {
 func newPair(t *testing.T) *testPair {
 	pair := &testPair{accepted: make(chan *testEnd, 1000)}
 	options := Options{
-		AcceptChannel: func(channel *Channel, _ Header) Receiver {
+		AcceptChannel: func(channel *Channel, _ []byte) Receiver {
 			end := newTestEnd(channel)
 			pair.accepted <- end
 			return end
@@ -87,7 +86,7 @@ func newPair(t *testing.T) *testPair {
 
 func (p *testPair) tryOpen(isNewSession bool) (_ *testEnd, err error) {
 	end := newTestEnd(nil)
-	end.Channel, err = p.ingress.Open("owner", Header{}, isNewSession, end)
+	end.Channel, err = p.ingress.Open("owner", nil, isNewSession, end)
 	return end, err
 }
 
@@ -236,12 +235,12 @@ func TestSlowDialServesLaterChannels(t *testing.T) {
 
 // FuzzServeLink checks that every accepted channel is closed once, whatever the peer sends.
 func FuzzServeLink(f *testing.F) {
-	seed := appendFrame(nil, frameOpen, 1, make([]byte, binary.Size(Header{})))
+	seed := appendFrame(nil, frameOpen, 1, []byte("header"))
 	seed = appendFrame(seed, frameDatagrams, 1, carrier.AppendToBatch(nil, []byte("datagram")))
 	f.Add(appendFrame(appendFrame(seed, frameStatus, 0, []byte{1}), frameClose, 1, nil))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		var ends []*testEnd
-		owner := New(Options{TakesSessions: func() bool { return true }, AcceptChannel: func(channel *Channel, _ Header) Receiver {
+		owner := New(Options{TakesSessions: func() bool { return true }, AcceptChannel: func(channel *Channel, _ []byte) Receiver {
 			ends = append(ends, &testEnd{channel, make(chan []byte, len(frames)), make(chan []byte, 2)})
 			return ends[len(ends)-1]
 		}})

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -32,7 +33,7 @@ var (
 	ErrNoSessions  = errors.New("the bridge node takes no new sessions")
 )
 
-// Options configures a Forwarder. All fields but Loop and Replaced are required.
+// Options configures a Forwarder. Dial, AcceptChannel, TakesSessions and CountDrop are required.
 type Options struct {
 	// Loop reads and writes the links, which must then be a batch.Conn over an eventloop.Conn,
 	// or TLS over that. Without it they are served by goroutines.
@@ -40,8 +41,8 @@ type Options struct {
 	// Dial opens an authenticated connection to the named node.
 	Dial func(ctx context.Context, nodeName string) (net.Conn, error)
 	// AcceptChannel returns the Receiver of a channel that a peer opened, or nil to
-	// close it. It must not block.
-	AcceptChannel func(channel *Channel, header Header) Receiver
+	// close it. header is the argument of the peer's Open. It must neither block nor retain header.
+	AcceptChannel func(channel *Channel, header []byte) Receiver
 	// TakesSessions reports whether this node takes new sessions.
 	TakesSessions func() bool
 	// IsExitDown reports whether this node reaches no canary. It may be nil.
@@ -51,6 +52,10 @@ type Options struct {
 	// Replaced is closed once another process has this one's listener. Peers then keep their
 	// channels here, and dial again for new ones.
 	Replaced <-chan struct{}
+	// LinkCount is the number of links to each peer. 0 means LinksPerPeer.
+	LinkCount int
+	// StatusInterval is how often this end proves that it is alive. 0 means every second.
+	StatusInterval time.Duration
 }
 
 // Forwarder holds one node's links. It is safe for concurrent use.
@@ -99,7 +104,7 @@ func (f *Forwarder) Close() {
 
 // Open starts a channel to the named node, which the caller has checked to be a
 // member. Once a link exists it costs no round trip; until then it blocks.
-func (f *Forwarder) Open(nodeName string, header Header, isNewSession bool, receiver Receiver) (*Channel, error) {
+func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, receiver Receiver) (*Channel, error) {
 	chosen, dialed := f.chooseLink(nodeName)
 	// A dial that reaches a process just as it is replaced gives no link, and is repeated.
 	for isConnected, dialCount := true, 0; chosen == nil && dialed != nil && isConnected && dialCount < 2; dialCount++ {
@@ -144,7 +149,7 @@ func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed *dial) {
 			break
 		}
 	}
-	needsLink := chosen == nil || len(target.links) < LinksPerPeer
+	needsLink := chosen == nil || len(target.links) < cmp.Or(f.options.LinkCount, LinksPerPeer)
 	if needsLink && target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
 		started := &dial{done: make(chan struct{})}
 		target.dialed = started

@@ -27,7 +27,7 @@ func TestLinkOnAnEventLoopDeliversABurstOfControlFrames(t *testing.T) {
 			conn, err := net.Dial("tcp", listener.Addr().String())
 			return &batch.Conn{Conn: eventloop.NewConn(conn)}, err
 		},
-		AcceptChannel: func(channel *Channel, _ Header) Receiver {
+		AcceptChannel: func(channel *Channel, _ []byte) Receiver {
 			accepted <- channel
 			return &testEnd{closeReason: make(chan []byte, 1)}
 		},
@@ -41,7 +41,7 @@ func TestLinkOnAnEventLoopDeliversABurstOfControlFrames(t *testing.T) {
 	ingressEnds := map[*Channel]*testEnd{}
 	for range channelCount {
 		end := &testEnd{closeReason: make(chan []byte, 1)}
-		_, err := forwarder.Open("owner", Header{}, false, end)
+		_, err := forwarder.Open("owner", nil, false, end)
 		require.NoError(t, err)
 		ingressEnds[<-accepted] = end
 	}
