@@ -22,6 +22,8 @@ type testOwner struct {
 	key       ed25519.PrivateKey
 	directory *directory.Directory
 	server    *Server[*session.Session]
+	// traits are those of the channels on carriers that are created from now on.
+	traits session.PathTraits
 
 	// mutex guards the fields below.
 	mutex                  sync.Mutex
@@ -116,13 +118,14 @@ func (e delayedEnd) WriteDatagrams(datagrams [][]byte) error {
 
 func (o *testOwner) newCarrier(roundTrip time.Duration) testCarrier {
 	up, down := carriertest.NewPipe()
-	server := o.server
+	server, traits := o.server, o.traits
 	go func() {
 		channels := map[uint8]*ServerChannel[*session.Session]{}
 		for datagrams, err := down.ReadDatagrams(); err == nil; datagrams, err = down.ReadDatagrams() {
 			for number, run := range GroupByChannel(datagrams) {
 				if channels[number] == nil {
 					channels[number] = server.NewChannel(number, testHost{o, delayedEnd{down, roundTrip}})
+					channels[number].SetPathTraits(traits)
 				}
 				channels[number].ReceiveDatagrams(run)
 			}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // Mux is the client's end of one carrier. It has one goroutine, and its methods
@@ -16,8 +17,9 @@ import (
 type Mux struct {
 	conn carrier.Conn
 	done chan struct{}
-	// deliveryMutex is held while datagrams are passed to channels.
+	// deliveryMutex is held while datagrams are passed to channels, and guards traits.
 	deliveryMutex sync.Mutex
+	traits        session.PathTraits
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -31,6 +33,13 @@ func NewMux(conn carrier.Conn) *Mux {
 	mux := &Mux{conn: conn, done: make(chan struct{}), channels: map[uint8]*Channel{}}
 	go mux.readDatagrams()
 	return mux
+}
+
+// SetPathTraits describes the carrier to the sessions that its channels join from now on.
+func (m *Mux) SetPathTraits(traits session.PathTraits) {
+	m.deliveryMutex.Lock()
+	defer m.deliveryMutex.Unlock()
+	m.traits = traits
 }
 
 // Done is closed when the carrier and all of its channels have ended.

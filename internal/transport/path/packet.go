@@ -175,8 +175,8 @@ func newProtection(channel uint8, id pathID, sendSecret, receiveSecret secret) *
 	}
 }
 
-func (p *protection) addPath(target *session.Session, writer session.PacketWriter) (*session.Path, error) {
+func (p *protection) addPath(target *session.Session, writer session.PacketWriter, traits session.PathTraits) (*session.Path, error) {
 	return target.AddPath(writer, session.PathOptions{
-		ID: uint64(p.id), MinPacketSize: carrier.MinDatagramSize - Overhead, MaxPacketSize: carrier.MaxDatagramSize - Overhead,
+		ID: uint64(p.id), MinPacketSize: carrier.MinDatagramSize - Overhead, MaxPacketSize: carrier.MaxDatagramSize - Overhead, PathTraits: traits,
 	})
 }

@@ -27,6 +27,14 @@ type sizeProbe struct {
 	sizeProbeInterval            time.Duration
 }
 
+func newSizeProbe(options PathOptions) sizeProbe {
+	probe := sizeProbe{packetSize: options.MinPacketSize, minSize: options.MinPacketSize, maxSize: options.MaxPacketSize}
+	if options.IsReliable {
+		probe.packetSize = probe.maxSize
+	}
+	return probe
+}
+
 func (s *sizeProbe) recordDeliveredSize(size int) {
 	if size > s.minSize {
 		s.largeLosses = 0

@@ -105,7 +105,7 @@ func (e *engine) isOvertaken(path *pathState) bool {
 	}
 	excess := e.getOldestAge(path) - path.rtt.Min
 	return slices.ContainsFunc(e.paths, func(other *pathState) bool {
-		return other.health == healthResponsive && e.getOldestAge(other)-other.rtt.Min < excess*3/4
+		return other.isAvailable() && e.getOldestAge(other)-other.rtt.Min < excess*3/4
 	})
 }
 
@@ -182,7 +182,7 @@ func (e *engine) admitCopy(path, target *pathState, packet *sentPacket) bool {
 func (e *engine) findFastestPath(excluded *pathState) (fastest *pathState, leastRTT time.Duration) {
 	for _, path := range e.paths {
 		rtt := max(path.rtt.Smoothed, path.rtt.Latest, e.getOldestAge(path), path.limit.GetDrainTime(path.history.GetBytesInFlight())) + path.rtt.GetMargin(0)
-		if path != excluded && path.getRank() == 0 && (fastest == nil || rtt < leastRTT) {
+		if path != excluded && path.getRank() == rankReady && (fastest == nil || rtt < leastRTT) {
 			fastest, leastRTT = path, rtt
 		}
 	}
@@ -198,6 +198,9 @@ func (e *engine) findCopyTarget(path, other *pathState, packet *sentPacket, byte
 	if risk >= riskResent {
 		if other == nil || other.rtt.Smoothed > path.rtt.Smoothed*3/2 {
 			other = path
+		}
+		if other == path && (path.IsReliable || path.IsFallback) {
+			return nil, monotime.Never
 		}
 		return other, packet.SentAt.Add(path.rtt.Smoothed / copyDelayDivisor)
 	}

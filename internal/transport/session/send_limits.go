@@ -33,7 +33,9 @@ func (e *engine) getBytesInFlight() (totalBytes int) {
 // getSendRate returns the most bytes per second that the session may send.
 func (e *engine) getSendRate() (rate float64) {
 	for _, path := range e.paths {
-		rate += path.limit.GetRate()
+		if !path.isUnused {
+			rate += path.limit.GetRate()
+		}
 	}
 	return min(rate, e.getSharedRate())
 }

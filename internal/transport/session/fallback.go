@@ -1,0 +1,71 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
+
+// journal/fallback-paths.md has the measurements.
+const (
+	// fallbackHoldoff is how long every ordinary path must be late before data moves to a
+	// fallback path. It outlasts nearly all bursts of loss on a mobile link.
+	fallbackHoldoff = 200 * time.Millisecond
+	// An unused fallback path is probed by the client after fallbackProbeInterval, and by the
+	// server only if that probe has not arrived within serverFallbackProbeInterval.
+	fallbackProbeInterval       = 30 * time.Second
+	serverFallbackProbeInterval = fallbackProbeInterval * 3 / 2
+)
+
+// getFallbackTime returns from when p no longer keeps data off the fallback paths, or Never.
+// A path that awaits its confirmation does so only if no fallback path has one.
+func (p *pathState) getFallbackTime(hasConfirmedFallback bool) monotime.Time {
+	switch {
+	case p.IsFallback, p.health == healthSuspect, hasConfirmedFallback && !p.isConfirmed:
+		return monotime.LongAgo
+	case p.health == healthLate:
+		return p.lateAt.Add(fallbackHoldoff)
+	}
+	return monotime.Never
+}
+
+// updateFallback decides whether the fallback paths are in use, and returns when that changes
+// unless a packet arrives.
+func (e *engine) updateFallback() monotime.Time {
+	hasConfirmedFallback := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.IsFallback && path.isConfirmed })
+	useAt := monotime.LongAgo
+	for _, path := range e.paths {
+		useAt = max(useAt, path.getFallbackTime(hasConfirmedFallback))
+	}
+	deadline := monotime.Never
+	for _, path := range e.paths {
+		if !path.IsFallback {
+			continue
+		}
+		if isUnused := e.now < useAt; isUnused != path.isUnused {
+			path.isUnused = isUnused
+			e.events.hasStateChange = e.events.hasStateChange || e.isClient
+		}
+		if path.isUnused {
+			deadline = useAt
+		}
+	}
+	return deadline
+}
+
+// canReplace reports whether p makes other dispensable, provided that p works.
+func (p *pathState) canReplace(other *pathState) bool { return !p.IsFallback || other.IsFallback }
+
+// hasReplacement reports whether a path that can replace path satisfies isSuitable.
+func (e *engine) hasReplacement(path *pathState, isSuitable func(*pathState) bool) bool {
+	return slices.ContainsFunc(e.paths, func(other *pathState) bool { return other.canReplace(path) && isSuitable(other) })
+}
+
+// getUnusedProbeTime returns when an unused fallback path needs a probe.
+func (e *engine) getUnusedProbeTime(path *pathState) monotime.Time {
+	if e.isClient {
+		return path.progressAt.Add(fallbackProbeInterval)
+	}
+	return path.lastPacketAt.Add(serverFallbackProbeInterval)
+}
