@@ -139,7 +139,7 @@ func New(config Config) (*Client, error) {
 		Resolver: config.Resolver, GuardSave: stored.GuardHintSave,
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Dialer: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
+		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
 		Pool:       session.NewBufferPool(cmp.Or(config.BufferBytes, defaultBufferBytes)),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})

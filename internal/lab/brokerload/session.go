@@ -357,7 +357,7 @@ func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult
 		g.counts.deadAnswers++
 	}
 	allowance := getConnection(m.answer.Method).allowance
-	g.handleEvent(s, policy.MatchGranted{Match: m.id, Domain: m.answer.Domain, HasMapping: true, RelayClass: m.answer.RelayClass, ExtraSetupTime: allowance})
+	g.handleEvent(s, policy.MatchGranted{Match: m.id, Grant: rendezvous.Grant{Domain: m.answer.Domain, HasMapping: true, RelayClass: m.answer.RelayClass, ExtraSetupTime: allowance}})
 	fail := func() {
 		if !m.isEnded {
 			s.protocol.ReportOutcome(m.answer, signaling.ResultNoConnection)

@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"time"
-
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -30,8 +28,6 @@ type MoveOpens struct{ Session SessionID }
 type RequestMatch struct {
 	Match MatchID
 	rendezvous.Request
-	// ResumeDeadline is when streams break unless a path is found, or zero.
-	ResumeDeadline time.Time
 }
 
 // RequestRedial asks a relay to replace its WebSocket. RelayObserved shows IsRedialing until it is done.
@@ -41,7 +37,7 @@ type RequestRedial struct {
 }
 
 // PrepareOffer gathers the next offer in advance.
-type PrepareOffer struct{}
+type PrepareOffer struct{ CarrierKind rendezvous.CarrierKind }
 
 // AwaitBrokers has the driver report BrokersAnswered as soon as one does.
 type AwaitBrokers struct{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
@@ -95,7 +96,7 @@ func TestScarceRelayIsTheOneReleasedWithoutABrokerLink(t *testing.T) {
 
 func TestSlotOfUnknownClassIsScarceWithAnyClass(t *testing.T) {
 	newMatch := func(class nat.Class) *match {
-		return &match{answerTime: time.Unix(1, 0), grant: MatchGranted{RelayClass: class}}
+		return &match{answerTime: time.Unix(1, 0), grant: rendezvous.Grant{RelayClass: class}}
 	}
 	for class := range nat.Class(nat.ClassCount) {
 		p := &Policy{partition: new(ownerPartition)}

@@ -36,7 +36,7 @@ type match struct {
 	id      MatchID
 	state   matchState
 	request rendezvous.Request
-	grant   MatchGranted
+	grant   rendezvous.Grant
 	paths   pathList
 
 	requestTime, answerTime, openTime, lastReceiveTime time.Time
@@ -102,7 +102,7 @@ func (p *Policy) isUseless(m *match) bool {
 // needsSlotForReplacement reports whether the live relay of m cannot leave its silent bridge, because
 // its token is void, while the pool is full. It waits for the next request, which can then take the slot.
 func (p *Policy) needsSlotForReplacement(m *match) bool {
-	urgent := &p.retries.urgent
+	urgent := p.getUrgentRetry()
 	if !m.hop.IsTokenRefused || p.isWorking || urgent.lastFailure == nil {
 		return false
 	}

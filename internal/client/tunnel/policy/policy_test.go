@@ -248,7 +248,7 @@ func TestLongHolePunchingIsNotOverlapped(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	s.decide()
 	s.matches[s.requests[0].Match].requestTime = s.now.Add(time.Hour)
-	s.handle(MatchGranted{Match: s.requests[0].Match, HasMapping: true, ExtraSetupTime: 10 * time.Second})
+	s.handle(MatchGranted{Match: s.requests[0].Match, Grant: rendezvous.Grant{HasMapping: true, ExtraSetupTime: 10 * time.Second}})
 	s.runFor(11 * time.Second)
 	s.expectCount("requests", len(s.requests), 1, 1)
 	s.runUntil("it is overdue", 2*time.Second, func() bool { return len(s.requests) == 2 })

@@ -10,7 +10,7 @@ import "pathfrost.org/pathfrost/internal/signaling"
 func (p *Policy) requestResumeMatches() {
 	overdue := filterItems(p.sessions, p.isResumeOverdue)
 	if len(overdue) == 0 {
-		p.retries.urgent = retry{}
+		*p.getUrgentRetry() = retry{}
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.

@@ -37,31 +37,37 @@ type retry struct {
 	signalingFailureCount, matchFailureCount int
 }
 
-// retries keeps the refusals of one kind of request from delaying another. urgent is for a
+// retries is the state of one kind of carrier. It keeps the refusals of one kind of request from delaying another. urgent is for a
 // client without a working match, and the others are for spares.
 type retries struct{ urgent, first, further, pacedFirst retry }
 
-func (p *Policy) getRetry(request rendezvous.Request) *retry {
+func (r *retries) selectRetry(request rendezvous.Request) *retry {
 	switch {
 	case request.Kind != signaling.KindSpare:
-		return &p.retries.urgent
+		return &r.urgent
 	case request.IsFurther:
-		return &p.retries.further
+		return &r.further
 	case request.IsPaced:
-		return &p.retries.pacedFirst
+		return &r.pacedFirst
 	}
-	return &p.retries.first
+	return &r.first
 }
 
+func (p *Policy) getRetry(request rendezvous.Request) *retry {
+	return p.retries[request.CarrierKind].selectRetry(request)
+}
+
+func (p *Policy) getUrgentRetry() *retry { return &p.retries[p.carrierKind].urgent }
+
 func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
-	r := p.getRetry(m.request)
+	r, isUrgent := p.getRetry(m.request), m.request.Kind != signaling.KindSpare
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
 	switch {
-	case r == &p.retries.urgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0:
+	case isUrgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0:
 		// hasRelayFailed paces these. If they counted, the backoff after the resume window would start at its limit.
 	case m.isGranted():
 		r.signalingFailureCount, r.matchFailureCount = 0, r.matchFailureCount+1
-		if r != &p.retries.urgent {
+		if !isUrgent {
 			r.delay = getBackoffDelay(minRetryDelay, maxMatchDelay, r.matchFailureCount-1, p.drawJitter())
 		} else if r.matchFailureCount > immediateRetryCount {
 			r.delay = getBackoffDelay(time.Second, maxMatchDelay, r.matchFailureCount-immediateRetryCount, p.drawJitter())
@@ -121,5 +127,5 @@ func (b *udpBlock) recordFailure(now time.Time, failure *rendezvous.Failure, jit
 // allowsHedging reports whether a slow attempt may be overlapped by another.
 func (p *Policy) allowsHedging(m *match) bool {
 	return (m.grant.HasMapping || p.udpBlock.worksWithoutSTUN && p.udpBlock.matchCount < blockedUDPThresholdWithoutSTUN) &&
-		(p.retries.urgent.matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
+		(p.getUrgentRetry().matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
 }

@@ -300,8 +300,8 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	*s.getPool(m)--
 	s.grantCount++
 	s.expectCount("paced attempts", s.countPacedAttempts(), 0, 1)
-	grant := MatchGranted{
-		Match: m.Match, Domain: signaling.Domain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
+	grant := rendezvous.Grant{
+		Domain: signaling.Domain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
 		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing,
 	}
 	if m.isOpenRelay {
@@ -310,7 +310,7 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	if isPaced {
 		grant.ExtraSetupTime = pacedTimeout
 	}
-	s.handle(grant)
+	s.handle(MatchGranted{m.Match, grant})
 }
 
 func (s *simulation) drawBridge() string {

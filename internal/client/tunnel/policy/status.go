@@ -62,7 +62,7 @@ func (p *Policy) GetStatus() Status {
 	if p.current.isWorking || p.findFallback() != nil {
 		return status
 	}
-	status.State, status.Failure = StateReconnecting, p.retries.urgent.lastFailure
+	status.State, status.Failure = StateReconnecting, p.getUrgentRetry().lastFailure
 	if !p.current.hasWorked {
 		status.State = StateConnecting
 	}

@@ -1,0 +1,56 @@
+package rendezvous
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// CarrierKind is the protocol of the hop to a relay. A network that blocks one kind may pass another.
+type CarrierKind int
+
+const (
+	// CarrierWebRTC is a data channel over UDP.
+	CarrierWebRTC CarrierKind = iota
+	// CarrierKindCount is the number of kinds.
+	CarrierKindCount
+)
+
+// Request describes the relay that a session needs.
+type Request struct {
+	CarrierKind  CarrierKind
+	Kind         signaling.Kind
+	OwnerHint    string
+	AvoidDomains []signaling.Domain
+	// IsFurther and AvoidsOpenRelay are those of signaling.Offer.
+	IsFurther, AvoidsOpenRelay bool
+	// IsPaced, for a spare after Match.NeedsPacing, asks for a relay that is not open, once
+	// the paced attempt in progress has ended. Without it such a spare gets only an open relay.
+	IsPaced bool
+	// RequiresMapping fails the request before it reaches a broker, unless a STUN
+	// server answers.
+	RequiresMapping bool
+	// ResumeDeadline is when streams break unless a path is found, or zero.
+	ResumeDeadline time.Time
+}
+
+// Grant is what is known of a match once its relay has answered.
+type Grant struct {
+	ID     signaling.MatchID
+	Domain signaling.Domain
+	// HasMapping is true if a STUN server answered for this match.
+	HasMapping bool
+	// RelayClass is the class that the broker believes the relay to have.
+	RelayClass nat.Class
+	// ExtraSetupTime is how much longer than usual Connect may take, because the relay has
+	// to guess the client's port. It is 0 for other matches.
+	ExtraSetupTime time.Duration
+	// IsPaced means that Connect may succeed at any time within ExtraSetupTime, or fail by chance.
+	IsPaced bool
+	// NeedsPacing means that the client reaches relays that are not open only by paced punching.
+	NeedsPacing bool
+}
+
+// GetGrant returns g, for the types that embed it.
+func (g Grant) GetGrant() Grant { return g }
