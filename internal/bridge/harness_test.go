@@ -23,6 +23,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -228,7 +229,7 @@ func (c *testClient) openChannel(mux *path.Mux, avoid ...string) (channel *path.
 	}
 	ctx, cancel := context.WithTimeout(c.cluster.t.Context(), waitTimeout)
 	defer cancel()
-	c.identity, channel, err = mux.Create(ctx, c.cluster.Manifest.Directory, avoid)
+	c.identity, channel, err = mux.Create(ctx, func() *directory.Directory { return c.cluster.Manifest.Directory }, avoid)
 	return channel, err
 }
 

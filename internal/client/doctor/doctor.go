@@ -152,7 +152,7 @@ func (d *doctor) checkMatch(ctx context.Context, match *rendezvous.Match) *rende
 
 	ctx, cancel := context.WithTimeout(ctx, carrier.GetSetupTimeout(conn.GetRoundTrip()))
 	defer cancel()
-	_, channel, err := mux.Create(ctx, d.store.Current(), nil)
+	_, channel, err := mux.Create(ctx, d.store.Current, nil)
 	if err == nil {
 		err = waitUntilVerified(ctx, channel)
 	}

@@ -42,6 +42,8 @@ func runWithOwner(t *testing.T, test func(t *testing.T, owner *testOwner)) {
 	})
 }
 
+func (o *testOwner) getDirectory() *directory.Directory { return o.directory }
+
 func (o *testOwner) restart() { o.server = mustSucceed(NewServer[*session.Session]("bridge-1", o.key)) }
 
 func (o *testOwner) getCounts() (sessionCount, pathCount, searchCount int) {
@@ -149,7 +151,7 @@ type testClient struct {
 func (o *testOwner) createSession(carrier testCarrier) (*testClient, *Channel) {
 	ctx, cancel := context.WithTimeout(o.t.Context(), time.Minute)
 	defer cancel()
-	identity, channel, err := carrier.Create(ctx, o.directory, nil)
+	identity, channel, err := carrier.Create(ctx, o.getDirectory, nil)
 	require.NoError(o.t, err)
 	return &testClient{session.New(session.Config{IsClient: true}), o.t, identity}, channel
 }

@@ -84,7 +84,7 @@ func TestLostDatagramCostsNoTimeoutWhileAnOwnerIsAvoided(t *testing.T) {
 			lossy, start := owner.newCarrier(roundTrip), time.Now()
 			var hasDropped atomic.Bool
 			map[bool]*carriertest.PipeEnd{true: lossy.up, false: lossy.down}[isUpstream].SetFilter(func([]byte) bool { return hasDropped.Swap(true) })
-			_, _, err := lossy.Create(t.Context(), owner.directory, []string{"bridge-1"})
+			_, _, err := lossy.Create(t.Context(), owner.getDirectory, []string{"bridge-1"})
 			if expected := roundTrip + earlyRepeatDelay; err != nil || time.Since(start) != expected {
 				t.Errorf("isUpstream %t: Create returned %v after %v, expected nil after %v", isUpstream, err, time.Since(start), expected)
 			}
@@ -235,7 +235,7 @@ func TestEndedOrForgottenSessionIsReported(t *testing.T) {
 func TestCreateRejectsAnUnlistedKey(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, owner *testOwner) {
 		owner.directory.Bridges[0].PublicKey, _, _ = ed25519.GenerateKey(nil)
-		if _, _, err := owner.newCarrier(roundTrip).Create(t.Context(), owner.directory, nil); err == nil {
+		if _, _, err := owner.newCarrier(roundTrip).Create(t.Context(), owner.getDirectory, nil); err == nil {
 			t.Fatal("a node outside the directory became an owner")
 		}
 	})
@@ -257,7 +257,7 @@ func TestAlteredFlightsGiveNoSession(t *testing.T) {
 				return true
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			if _, _, err := relay.Create(ctx, owner.directory, nil); err == nil {
+			if _, _, err := relay.Create(ctx, owner.getDirectory, nil); err == nil {
 				t.Errorf("a change at offset %d was accepted", offset)
 			}
 			cancel()
@@ -310,7 +310,7 @@ func FuzzMux(f *testing.F) {
 			time.AfterFunc(time.Millisecond, func() { _ = relay.down.WriteDatagrams(datagrams) })
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			if _, _, err := relay.Create(ctx, owner.directory, nil); err == nil {
+			if _, _, err := relay.Create(ctx, owner.getDirectory, nil); err == nil {
 				t.Fatal("the input completed a handshake")
 			}
 		})
