@@ -199,7 +199,7 @@ func (l *lab) start() (err error) {
 	if err := os.MkdirAll(l.getPath(logDirectoryName), 0o755); err != nil {
 		return err
 	}
-	if l.originHost, err = l.network.AddHost(network.HostConfig{Name: "origin"}); err != nil {
+	if l.originHost, err = l.network.AddHost(network.HostConfig{Name: "origin", Link: l.scenario.Origin.Link.Draw(l.newRandom("link", "origin"), network.Link{})}); err != nil {
 		return err
 	}
 	if err := l.startResolver(); err != nil {

@@ -52,7 +52,7 @@ func (l Link) Draw(random *rand.Rand, base network.Link) network.Link {
 // ReadTraces reads the recordings of all links, and starts them together. It expands
 // environment variables in their paths.
 func (s *Scenario) ReadTraces() (err error) {
-	links := []*Link{&s.Servers.Link}
+	links := []*Link{&s.Servers.Link, &s.Origin.Link}
 	for index := range s.Relays {
 		links = append(links, &s.Relays[index].Link)
 	}
