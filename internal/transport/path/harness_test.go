@@ -22,6 +22,8 @@ type testOwner struct {
 	key       ed25519.PrivateKey
 	directory *directory.Directory
 	server    *Server[*session.Session]
+	// traits are those of the channels on carriers that are created from now on.
+	traits session.PathTraits
 
 	// mutex guards the fields below.
 	mutex                  sync.Mutex
@@ -39,6 +41,8 @@ func runWithOwner(t *testing.T, test func(t *testing.T, owner *testOwner)) {
 		test(t, owner)
 	})
 }
+
+func (o *testOwner) getDirectory() *directory.Directory { return o.directory }
 
 func (o *testOwner) restart() { o.server = mustSucceed(NewServer[*session.Session]("bridge-1", o.key)) }
 
@@ -116,13 +120,14 @@ func (e delayedEnd) WriteDatagrams(datagrams [][]byte) error {
 
 func (o *testOwner) newCarrier(roundTrip time.Duration) testCarrier {
 	up, down := carriertest.NewPipe()
-	server := o.server
+	server, traits := o.server, o.traits
 	go func() {
 		channels := map[uint8]*ServerChannel[*session.Session]{}
 		for datagrams, err := down.ReadDatagrams(); err == nil; datagrams, err = down.ReadDatagrams() {
 			for number, run := range GroupByChannel(datagrams) {
 				if channels[number] == nil {
 					channels[number] = server.NewChannel(number, testHost{o, delayedEnd{down, roundTrip}})
+					channels[number].SetPathTraits(traits)
 				}
 				channels[number].ReceiveDatagrams(run)
 			}
@@ -146,7 +151,7 @@ type testClient struct {
 func (o *testOwner) createSession(carrier testCarrier) (*testClient, *Channel) {
 	ctx, cancel := context.WithTimeout(o.t.Context(), time.Minute)
 	defer cancel()
-	identity, channel, err := carrier.Create(ctx, o.directory, nil)
+	identity, channel, err := carrier.Create(ctx, o.getDirectory, nil)
 	require.NoError(o.t, err)
 	return &testClient{session.New(session.Config{IsClient: true}), o.t, identity}, channel
 }
