@@ -42,6 +42,8 @@ type Conn struct {
 	*tls.Conn
 	Peer   Node
 	member *Member
+	// credential is set only for FrontProtocol, whose Peer has only a key.
+	credential FrontCredential
 }
 
 // Close closes the link.
@@ -201,6 +203,8 @@ func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
 	case fetchProtocol:
 		m.serveFetch(conn)
 		return nil
+	case FrontProtocol:
+		return m.authenticateFront(conn)
 	case StatusProtocol, linkReportProtocol:
 		if _, isMember := m.View().findPeer(getPeerKey(conn.ConnectionState())); !isMember {
 			// A Close before the empty request's half-close resets the link, which hides the refusal.

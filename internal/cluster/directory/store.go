@@ -46,6 +46,9 @@ func (s *Store) Current() *Directory {
 	return s.current
 }
 
+// GetRootKey returns the key of the link, which never changes.
+func (s *Store) GetRootKey() ed25519.PublicKey { return s.rootKey }
+
 // Changed returns a channel that is closed at the next change. Call it before
 // Current to miss no change.
 func (s *Store) Changed() <-chan struct{} {

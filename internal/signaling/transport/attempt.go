@@ -77,13 +77,10 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 		_, _, err := target.getConnection(ctx, request.ResumeDeadline, (*connection).isAvailable)
 		return event{kind: eventFinished, err: err}
 	}
-	httpRequest, err := http.NewRequest(http.MethodPost, strings.TrimSuffix(target.route.baseURL, "/")+request.Path, bytes.NewReader(request.Body))
+	httpRequest, err := target.newRequest(request.Path, request.Body)
 	if err != nil {
 		return event{kind: eventFinished, err: newFrontError(StageRequest, err)}
 	}
-	httpRequest.Host = cmp.Or(target.route.host, httpRequest.Host)
-	httpRequest.Header = newBrowserHeader(httpRequest.URL.Scheme + "://" + httpRequest.Host)
-
 	conn, isFresh, frontError := target.getConnection(ctx, request.ResumeDeadline, (*connection).reserveRequest)
 	if frontError != nil && !current.isRedial {
 		conn = target.reserveLateConnection()
@@ -131,6 +128,16 @@ func (t *Transport) sendLossProbes(ctx context.Context, conn *connection) {
 		}
 		go func() { _ = conn.http2.Ping(ctx) }() // watchConnection detects a dead connection.
 	}
+}
+
+func (f *front) newRequest(path string, body []byte) (*http.Request, error) {
+	request, err := http.NewRequest(http.MethodPost, strings.TrimSuffix(f.route.baseURL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Host = cmp.Or(f.route.host, request.Host)
+	request.Header = newBrowserHeader(request.URL.Scheme + "://" + request.Host)
+	return request, nil
 }
 
 func fetchReply(conn *connection, request *http.Request, maxSize int) ([]byte, *FrontError) {

@@ -27,6 +27,7 @@ type front struct {
 	handshakeTimeout backoff.RetryTimeout
 	// lastMoveNumber is that of the last move from or to the front. transport.mutex guards it.
 	lastMoveNumber uint64
+	standby        standbyHistory
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
@@ -260,7 +259,7 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 	}
 	// The right server sends a refusal, 429 or a 5xx status when it, or a broker, is overloaded.
 	status, _ := errors.AsType[StatusError](err)
-	isOverloaded := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError || signaling.IsRefusalReply(reply)
+	isOverloaded := status.isTemporary() || signaling.IsRefusalReply(reply)
 	if !conn.hasReplied.Load() && !isOverloaded && conn.address.IsValid() && conn.source != resolver.SourceLiteral {
 		t.resolver.Demote(conn.host, conn.address)
 		conn.retire()

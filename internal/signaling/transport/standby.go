@@ -1,0 +1,195 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+)
+
+// standbyPenaltyDuration is how long a front without a standby is not asked again, and how long one
+// whose standby has failed comes after the others.
+const standbyPenaltyDuration = time.Minute
+
+// standbyHistory is what a client remembers of one front's standby. It is apart from the order of the
+// fronts, since a front whose budget is spent still serves signaling.
+type standbyHistory struct {
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// A front that refuses new sessions may take others.
+	newSessionRefusal, attachRefusal standbyRefusal
+	failureTime                      time.Time
+	// failedOwner is set if the failure concerned only that bridge.
+	failedOwner string
+}
+
+type standbyRefusal struct {
+	endTime       time.Time
+	isUnavailable bool
+}
+
+func (h *standbyHistory) getRefusal(owner string) *standbyRefusal {
+	if owner == "" {
+		return &h.newSessionRefusal
+	}
+	return &h.attachRefusal
+}
+
+// getPenalties returns the zero value for a refusal that has ended, and for a failure that no longer counts.
+func (h *standbyHistory) getPenalties(owner string) (refusal standbyRefusal, failureTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if last := *h.getRefusal(owner); time.Now().Before(last.endTime) {
+		refusal = last
+	}
+	if time.Since(h.failureTime) < standbyPenaltyDuration && slices.Contains([]string{"", owner}, h.failedOwner) {
+		failureTime = h.failureTime
+	}
+	return refusal, failureTime
+}
+
+func (h *standbyHistory) recordError(owner string, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch refused, isRefused := errors.AsType[*standby.RefusedError](err); {
+	case isRefused:
+		*h.getRefusal(owner) = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
+	case errors.Is(err, standby.ErrUnavailable):
+		*h.getRefusal(owner) = standbyRefusal{time.Now().Add(standbyPenaltyDuration), true}
+	case errors.Is(err, standby.ErrBridgeUnreachable) && owner != "":
+		h.failureTime, h.failedOwner = time.Now(), owner
+	case errors.Is(err, standby.ErrFrontFailed):
+		h.failureTime, h.failedOwner = time.Now(), ""
+	}
+}
+
+// OpenStandby returns a carrier through a front, on the connections that signaling uses. It does
+// not block. A newer directory is in the store before the datagrams that follow it are read.
+func (t *Transport) OpenStandby(ctx context.Context, request standby.Request) *standby.Conn {
+	keys, selector := frontgrant.DeriveLinkKeys(t.store.GetRootKey()), &standbySelector{transport: t, owner: request.Owner}
+	return standby.Open(ctx, request, standby.Config{
+		AccessKey: keys.Access, SelectFront: selector.selectFront,
+		GetDirectoryVersion: func() uint64 { return t.store.Current().Version },
+		AdoptDirectory: func(sealed []byte) {
+			signed, err := keys.Directory.Open(nil, sealed, nil)
+			if err == nil {
+				_, err = t.store.Update(signed)
+			}
+			if err != nil {
+				t.options.Logger.Debug("standby_directory_failed", "error", err)
+			}
+		},
+	})
+}
+
+// standbySelector gives one standby.Conn each front at most once.
+type standbySelector struct {
+	transport *Transport
+	owner     string
+	tried     []*front
+}
+
+func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error) {
+	candidates, err := s.listCandidates()
+	if len(candidates) == 0 {
+		return nil, err
+	}
+	if !candidates[0].hasConnection() {
+		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
+		if err := s.transport.runExchange(ctx, candidates, &message{isPreconnect: true}); err != nil {
+			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
+		}
+	}
+	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
+	s.tried = append(s.tried, selected)
+	return &standbyFront{front: selected, owner: s.owner}, nil
+}
+
+// listCandidates returns the untried fronts that have not refused, and the error that applies without one.
+func (s *standbySelector) listCandidates() (candidates []*front, err error) {
+	var retryTimes []time.Time
+	failureTimes, hasFailure := map[*front]time.Time{}, false
+	for _, target := range s.transport.getFronts() {
+		switch refusal, failureTime := target.standby.getPenalties(s.owner); {
+		case refusal.isUnavailable:
+		case !refusal.endTime.IsZero():
+			retryTimes = append(retryTimes, refusal.endTime)
+		case slices.Contains(s.tried, target):
+			hasFailure = true
+		default:
+			candidates, failureTimes[target] = append(candidates, target), failureTime
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *front) int { return failureTimes[a].Compare(failureTimes[b]) })
+	switch {
+	case hasFailure:
+		return candidates, standby.ErrFrontFailed
+	case len(retryTimes) > 0:
+		return candidates, &standby.RefusedError{RetryAfter: time.Until(slices.MinFunc(retryTimes, time.Time.Compare))}
+	}
+	return candidates, standby.ErrUnavailable
+}
+
+func (f *front) hasConnection() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(f.connections, (*connection).isAvailable)
+}
+
+// standbyFront implements standby.Front.
+type standbyFront struct {
+	front          *front
+	owner          string
+	lastConnection atomic.Pointer[connection]
+}
+
+func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
+	request, err := s.front.newRequest(standby.Path, body)
+	if err != nil {
+		return nil, newFrontError(StageRequest, err)
+	}
+	conn, _, frontError := s.front.getConnection(ctx, time.Time{}, (*connection).reserveRequest)
+	if frontError != nil {
+		return nil, frontError
+	}
+	// Each request in flight would need its own handshake, and a censor can recognize a burst of those.
+	if conn.http2 == nil && request.URL.Scheme == "https" {
+		conn.http1.Release()
+		return nil, standby.ErrUnavailable
+	}
+	s.lastConnection.Store(conn)
+	reply, frontError := fetchReply(conn, request.WithContext(ctx), signaling.MaxReplySize)
+	if frontError == nil {
+		return reply, nil
+	}
+	if status, hasStatus := errors.AsType[StatusError](frontError); hasStatus && !status.isTemporary() {
+		return nil, standby.ErrUnavailable
+	}
+	return nil, frontError
+}
+
+func (s *standbyFront) GetRoundTrip() time.Duration { return s.front.transport.GetRoundTrip() }
+
+// ReportError also keeps later requests off a silent connection, until that answers a PING.
+func (s *standbyFront) ReportError(err error) {
+	s.front.standby.recordError(s.owner, err)
+	conn, t := s.lastConnection.Load(), s.front.transport
+	isSilent := errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost)
+	if isSilent && conn != nil && conn.http2 != nil {
+		conn.isPingLate.Store(true)
+		go conn.checkLiveness(t.lifetime, &t.roundTrip)
+	}
+}
+
+// isTemporary reports whether the right server sends the status when it, or the one behind it, is overloaded or down.
+func (e StatusError) isTemporary() bool {
+	return e == http.StatusTooManyRequests || e >= http.StatusInternalServerError
+}

@@ -1,0 +1,152 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// Request says where a Conn leads.
+type Request struct {
+	// Owner names the bridge of the session to attach to. It is empty for a new session.
+	Owner string
+	// AvoidedBridges should not own a new session. The last MaxAvoidedBridges count.
+	AvoidedBridges []string
+	// OnChange, if set, is called without locks whenever Conn.IsBridgeSilent changes.
+	OnChange func()
+}
+
+// Front is the route to one front.
+type Front interface {
+	// Post returns the body of the response. It is called concurrently. Its error is
+	// ErrUnavailable if the response shows that the front has no standby.
+	Post(ctx context.Context, body []byte) ([]byte, error)
+	// GetRoundTrip returns an estimate, or 0.
+	GetRoundTrip() time.Duration
+	// ReportError takes the reason for which the Conn has left the front.
+	ReportError(err error)
+}
+
+// Config connects a Conn to the client's fronts and directory.
+type Config struct {
+	AccessKey AccessKey
+	// SelectFront returns the next front to try, or the error with which the Conn ends.
+	SelectFront         func(ctx context.Context) (Front, error)
+	GetDirectoryVersion func() uint64
+	// AdoptDirectory takes a ResponseMessage.SealedDirectory before the datagrams that follow it.
+	AdoptDirectory func(sealed []byte)
+}
+
+// Conn is a carrier.Conn for one path. It is safe for concurrent use.
+type Conn struct {
+	request  Request
+	config   Config
+	received *carrier.ReceiveQueue
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// hasOutput has a value after a write.
+	hasOutput      chan struct{}
+	isBridgeSilent atomic.Bool
+	roundTrip      atomic.Int64
+
+	// mutex guards output.
+	mutex  sync.Mutex
+	output Queue
+}
+
+// Open returns at once. The first datagrams travel with the first request, and the Conn tries one
+// front after another until one accepts it. It ends with ctx.
+func Open(ctx context.Context, request Request, config Config) *Conn {
+	request.AvoidedBridges = request.AvoidedBridges[max(0, len(request.AvoidedBridges)-MaxAvoidedBridges):]
+	c := &Conn{request: request, config: config, received: carrier.NewReceiveQueue(), hasOutput: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	context.AfterFunc(c.ctx, func() { c.received.End(net.ErrClosed) })
+	go func() {
+		defer c.cancel()
+		c.received.End(c.tryFronts())
+	}()
+	return c
+}
+
+func (c *Conn) tryFronts() error {
+	var firstDatagrams [][]byte
+	for c.ctx.Err() == nil {
+		front, err := c.config.SelectFront(c.ctx)
+		if c.ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return err
+		}
+		current := newExchange(c, front, firstDatagrams)
+		err = current.run()
+		front.ReportError(err)
+		if current.isAccepted || errors.Is(err, ErrBridgeUnreachable) {
+			return err
+		}
+		firstDatagrams = current.firstDatagrams
+	}
+	return net.ErrClosed
+}
+
+// ReadDatagrams implements carrier.Conn.
+func (c *Conn) ReadDatagrams() ([][]byte, error) { return c.received.ReadDatagrams() }
+
+// WriteDatagrams implements carrier.Conn.
+func (c *Conn) WriteDatagrams(datagrams [][]byte) error {
+	if err := c.Err(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for _, datagram := range datagrams {
+		c.output.Push(datagram, MaxQueueSize, now)
+	}
+	select {
+	case c.hasOutput <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (c *Conn) getOutputSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.output.GetSize()
+}
+
+func (c *Conn) takeOutput() [][]byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	datagrams, _ := c.output.Pop(MaxRequestBatchSize)
+	return datagrams
+}
+
+// Close implements carrier.Conn. One last request takes the queued datagrams to the front.
+func (c *Conn) Close() error {
+	c.received.End(net.ErrClosed)
+	c.cancel()
+	return nil
+}
+
+// Err returns why the Conn has ended, or nil.
+func (c *Conn) Err() error { return c.received.Err() }
+
+// IsBridgeSilent reports whether the front says that the bridge has stopped responding. The Conn
+// stays open, and works again if the bridge does.
+func (c *Conn) IsBridgeSilent() bool { return c.isBridgeSilent.Load() }
+
+// GetRoundTrip returns the round trip to the front, or 0 before one is selected.
+func (c *Conn) GetRoundTrip() time.Duration { return time.Duration(c.roundTrip.Load()) }
+
+func (c *Conn) setBridgeSilent(isSilent bool) {
+	if c.isBridgeSilent.Swap(isSilent) != isSilent && c.request.OnChange != nil {
+		go c.request.OnChange()
+	}
+}

@@ -1,0 +1,49 @@
+package standby
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// A Conn ends with one of these errors, a *RefusedError, io.EOF after its path's last datagram, or
+// net.ErrClosed. Each is the word of a front, which is not trusted.
+var (
+	// ErrBridgeUnreachable means that the front has lost the bridge, or does not list it.
+	ErrBridgeUnreachable = errors.New("the front cannot reach the bridge")
+	// ErrUnavailable means that the standby is off, or that no front provides it.
+	ErrUnavailable = errors.New("the standby is not available")
+	// ErrFrontFailed means that the front, or the client's own link, has stopped passing requests.
+	ErrFrontFailed = errors.New("the standby's front does not respond")
+	// ErrCarrierLost is an ErrFrontFailed from a front that responds, as after its restart.
+	ErrCarrierLost = fmt.Errorf("%w for this carrier", ErrFrontFailed)
+)
+
+// minRetryAfter keeps a front from making its clients reopen in a loop.
+const minRetryAfter = time.Second
+
+// RefusedError means that the front's budget has no room.
+type RefusedError struct{ RetryAfter time.Duration }
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("the front refuses the standby for %v", e.RetryAfter.Round(time.Second))
+}
+
+// getError returns nil for StatusOpen.
+func (m ResponseMessage) getError() error {
+	switch m.Status {
+	case StatusOpen:
+		return nil
+	case StatusClosed:
+		return io.EOF
+	case StatusRefused:
+		return &RefusedError{max(m.RetryAfter, minRetryAfter)}
+	case StatusUnavailable:
+		return ErrUnavailable
+	case StatusBridgeUnreachable:
+		return ErrBridgeUnreachable
+	default:
+		return ErrCarrierLost
+	}
+}

@@ -1,0 +1,237 @@
+// Package standby is the carrier that needs no relay: a client exchanges one path's datagrams
+// with a front in complete POST requests, and the front passes them to a bridge. It has the
+// messages, and the client's end. docs/protocol/standby.md specifies both.
+package standby
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+const (
+	// Path is where a front takes the requests.
+	Path = "/v1/standby"
+	// MaxRequestSize is that of a signaling request, which every front and CDN passes.
+	MaxRequestSize = 8 << 10
+	// MaxRequestBatchSize leaves room for an Opening with names of 63 bytes.
+	MaxRequestBatchSize = 7800
+	// MaxResponseBatchSize keeps a response within one TLS record, so that a signaling reply on
+	// the same connection waits for little.
+	MaxResponseBatchSize = 15 << 10
+	// MaxAvoidedBridges bounds Opening.AvoidedBridges.
+	MaxAvoidedBridges = 4
+	// MaxHoldDuration is below the 15 s for which the least tolerant CDN waits for a response.
+	MaxHoldDuration = 12 * time.Second
+	// MaxResponseDelay is how long a front may leave all requests held after one that NeedsResponse.
+	MaxResponseDelay = 200 * time.Millisecond
+	// MaxHeldRequests is how many requests of one carrier a front holds.
+	MaxHeldRequests = 6
+
+	version = 1
+
+	flagOpening       = 1
+	flagClosing       = 2
+	flagNeedsResponse = 4
+)
+
+// CarrierID is random, and is a secret of the client and the front.
+type CarrierID [16]byte
+
+// AccessKey is derived from the link. It keeps a scanner from recognizing or using the standby.
+type AccessKey [32]byte
+
+// GetProof returns the RequestMessage.Proof for id.
+func (k AccessKey) GetProof(id CarrierID) [16]byte {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(id[:])
+	return [16]byte(mac.Sum(nil))
+}
+
+// Opening is repeated in each request until a response arrives, since requests may be reordered.
+type Opening struct {
+	DirectoryVersion uint64
+	// Owner names the session's bridge, and is empty for a new session.
+	Owner          string
+	AvoidedBridges []string
+}
+
+// RequestMessage is the body of a request.
+type RequestMessage struct {
+	CarrierID CarrierID
+	Proof     [16]byte
+	// Opening may be nil.
+	Opening                  *Opening
+	IsClosing, NeedsResponse bool
+	// RoundTrip is the client's estimate, by which the front spaces its responses.
+	RoundTrip time.Duration
+	Datagrams [][]byte
+}
+
+// Status is a front's result for a carrier. All but StatusOpen end it.
+type Status uint8
+
+const (
+	// StatusOpen means that the front has the carrier.
+	StatusOpen Status = iota
+	// StatusClosed follows the last datagram of the path.
+	StatusClosed
+	// StatusUnknownCarrier is also the status of any later value.
+	StatusUnknownCarrier
+	// StatusRefused comes with ResponseMessage.RetryAfter.
+	StatusRefused
+	// StatusUnavailable means that the standby is off, or that the front has no route to the bridge.
+	StatusUnavailable
+	// StatusBridgeUnreachable means that the front has lost the bridge, or does not list it.
+	StatusBridgeUnreachable
+)
+
+// ResponseMessage is the body of a response.
+type ResponseMessage struct {
+	// CarrierTag is the start of the CarrierID, which a block page or a cached response lacks.
+	CarrierTag [4]byte
+	Status     Status
+	// SilenceChangeCount is odd while the bridge is silent. The highest value counts.
+	SilenceChangeCount uint32
+	// HoldDuration is how long the front held the request.
+	HoldDuration, RetryAfter time.Duration
+	// SealedDirectory is in the first response to a new session whose directory is outdated.
+	SealedDirectory []byte
+	Datagrams       [][]byte
+}
+
+// Marshal needs at most MaxAvoidedBridges names, of up to 255 bytes each.
+func (m RequestMessage) Marshal() []byte {
+	var builder cryptobyte.Builder
+	builder.AddUint8(version)
+	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse))
+	builder.AddBytes(m.CarrierID[:])
+	builder.AddBytes(m.Proof[:])
+	addDuration(&builder, m.RoundTrip)
+	if m.Opening != nil {
+		builder.AddUint64(m.Opening.DirectoryVersion)
+		addName(&builder, m.Opening.Owner)
+		builder.AddUint8(uint8(len(m.Opening.AvoidedBridges)))
+		for _, name := range m.Opening.AvoidedBridges {
+			addName(&builder, name)
+		}
+	}
+	return appendDatagrams(builder.BytesOrPanic(), m.Datagrams)
+}
+
+// ParseRequest returns a message whose datagrams alias body. Its error wraps carrier.ErrProtocol.
+func ParseRequest(body []byte) (m RequestMessage, err error) {
+	var flags uint8
+	input := cryptobyte.String(body)
+	hasFlags := readVersion(&input) && input.ReadUint8(&flags)
+	isValid := hasFlags && input.CopyBytes(m.CarrierID[:]) && input.CopyBytes(m.Proof[:]) && readDuration(&input, &m.RoundTrip)
+	if isValid && flags&flagOpening != 0 {
+		m.Opening = &Opening{}
+		isValid = m.Opening.readFields(&input)
+	}
+	if !isValid {
+		return RequestMessage{}, fmt.Errorf("%w: expected a standby request of version %d", carrier.ErrProtocol, version)
+	}
+	m.IsClosing, m.NeedsResponse = flags&flagClosing != 0, flags&flagNeedsResponse != 0
+	m.Datagrams, err = parseDatagrams(input)
+	return m, err
+}
+
+func (o *Opening) readFields(input *cryptobyte.String) bool {
+	var avoidedCount uint8
+	isValid := input.ReadUint64(&o.DirectoryVersion) && readName(input, &o.Owner) && input.ReadUint8(&avoidedCount)
+	if !isValid || avoidedCount > MaxAvoidedBridges {
+		return false
+	}
+	for range avoidedCount {
+		var name string
+		if !readName(input, &name) {
+			return false
+		}
+		o.AvoidedBridges = append(o.AvoidedBridges, name)
+	}
+	return true
+}
+
+// Marshal needs a SealedDirectory of at most 65,535 bytes.
+func (m ResponseMessage) Marshal() []byte {
+	var builder cryptobyte.Builder
+	builder.AddUint8(version)
+	builder.AddBytes(m.CarrierTag[:])
+	builder.AddUint8(uint8(m.Status))
+	builder.AddUint32(m.SilenceChangeCount)
+	addDuration(&builder, m.HoldDuration)
+	addDuration(&builder, m.RetryAfter)
+	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.SealedDirectory) })
+	return appendDatagrams(builder.BytesOrPanic(), m.Datagrams)
+}
+
+// ParseResponse returns a message whose slices alias body. Its error wraps carrier.ErrProtocol.
+func ParseResponse(body []byte) (m ResponseMessage, err error) {
+	input := cryptobyte.String(body)
+	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint32(&m.SilenceChangeCount)
+	hasDurations := hasState && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter)
+	if !hasDurations || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
+		return ResponseMessage{}, fmt.Errorf("%w: expected a standby response of version %d", carrier.ErrProtocol, version)
+	}
+	m.Datagrams, err = parseDatagrams(input)
+	return m, err
+}
+
+// GetTag returns the ResponseMessage.CarrierTag for id.
+func (id CarrierID) GetTag() [4]byte { return [4]byte(id[:]) }
+
+func encodeFlag(isSet bool, flag uint8) uint8 {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func readVersion(input *cryptobyte.String) bool {
+	var received uint8
+	return input.ReadUint8(&received) && received == version
+}
+
+// addDuration writes milliseconds, up to 65,535.
+func addDuration(builder *cryptobyte.Builder, duration time.Duration) {
+	builder.AddUint16(uint16(min(max(duration.Milliseconds(), 0), math.MaxUint16)))
+}
+
+func readDuration(input *cryptobyte.String, duration *time.Duration) bool {
+	var milliseconds uint16
+	isValid := input.ReadUint16(&milliseconds)
+	*duration = time.Duration(milliseconds) * time.Millisecond
+	return isValid
+}
+
+func addName(builder *cryptobyte.Builder, name string) {
+	builder.AddUint8LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes([]byte(name)) })
+}
+
+func readName(input *cryptobyte.String, name *string) bool {
+	var field cryptobyte.String
+	isValid := input.ReadUint8LengthPrefixed(&field)
+	*name = string(field)
+	return isValid
+}
+
+func appendDatagrams(output []byte, datagrams [][]byte) []byte {
+	for _, datagram := range datagrams {
+		output = carrier.AppendToBatch(output, datagram)
+	}
+	return output
+}
+
+func parseDatagrams(batch []byte) ([][]byte, error) {
+	if len(batch) == 0 {
+		return nil, nil
+	}
+	return carrier.ParseBatch(nil, batch)
+}
