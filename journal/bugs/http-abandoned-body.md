@@ -14,3 +14,5 @@
 
 **Open.** Such a capture has the same bytes as an abandoned body and its next request. Deciding by what follows the head was rejected: early data follows a `CONNECT`, and some libraries send a body without a length. A complete body that ends like the start of a head also has the same bytes as an abandoned one whose next request pauses there. After 1 s the proxy takes it for complete, so the first host gets that start. It also gets a request with over 64 KiB before `Host`, the most that is held back. `TestAnsweredBodyIsToldFromARequestInEveryCase` is expected to fail.
 If an abandoned body lacks only one or two bytes, they are taken from the next request, whose host gets a method such as `ET`. Those bytes equal a complete body and an unknown method.
+
+**Replaced.** [The proxy no longer searches a body](../http-early-responses.md), and the tests named here went with that search.

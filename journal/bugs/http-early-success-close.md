@@ -11,3 +11,5 @@
 **Cost.** The rest of these uploads is now [searched for a next request](http-abandoned-body.md) too.
 
 **Test.** `TestProxyAddsNoCloseToAnEarlySuccess`.
+
+**Replaced.** [The proxy no longer searches a body](../http-early-responses.md), and the tests named here went with that search.

@@ -9,3 +9,5 @@
 **Fix.** A 2xx keeps the connection if the body has begun or a 100 has asked for it. An application then finishes the body, as it must on a direct connection.
 
 **Test.** `TestEarlySuccessKeepsTheConnectionOfAnUpload`.
+
+**Replaced.** [The proxy no longer searches a body](../http-early-responses.md), and the tests named here went with that search.

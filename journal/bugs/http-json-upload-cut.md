@@ -15,3 +15,5 @@ Ending a URL at `"`, `<` or `>` was rejected: it leaves CSV and plain text cut, 
 **Cost.** After an early 2xx, last bytes that may begin a head arrive up to 1 s late. A request with neither `Host` nor CRLF, or with a malformed line before `Host` or a line without a colon, is taken for body text.
 
 **Test.** `TestCompleteAnsweredBodyArrivesWhole`, `TestRequestIsWithheldWhereverTheAbandonedBodyEnds`, `TestTextBeyondMaxHeadSizeIsForwardedUnlessItHasAHostField`, `TestPossibleHeadAtTheEndOfABodyIsDelayedUntilTheTimeout`.
+
+**Replaced.** [The proxy no longer searches a body](../http-early-responses.md), and the tests named here went with that search.

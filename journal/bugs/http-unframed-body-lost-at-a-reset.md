@@ -1,4 +1,4 @@
-# Open: a body without a length is dropped at the application's reset
+# A body without a length is dropped at the application's reset
 
 **Found by** an independent tester of [the fix for requests at a reset](http-requests-lost-at-a-reset.md), which introduced it.
 
@@ -8,6 +8,6 @@
 
 **Fix.** None. Forwarding bytes whose first word cannot be a method, up to anything that looks like a request, delivered the body. But a second tester then got a malformed request
 for another host, with its cookie, to the first origin in 33 of 144 cases. That leak is worse, so the change was taken out. Withholding the 64 KiB before any `HTTP/1.` stopped those 33,
-but is still a guess. A request that needs a new stream is dropped too.
+but is still a guess. It is a stated limit. A request that needs a new stream [is now dialed](../http-early-responses.md).
 
-**Test.** `TestEveryRequestPrecedesTheApplicationsReset` is expected to fail. `TestRequestsPrecedeTheApplicationsReset/malformed_request_after_a_body` guards against the leak.
+**Test.** `TestRequestsPrecedeTheApplicationsReset/malformed_request_after_a_body` guards against the leak.

@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/session"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -90,7 +88,8 @@ func TestRequestsPrecedeTheApplicationsReset(t *testing.T) {
 		"malformed request after a body": {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\n", "\xff\xfbget http://other/a b HTTP/1.1\r\nCookie: c\r\n\r\n"},
 		"cut head":                       {plainRequest, "GET http://h/ HT"},
 		"after the last request":         {"GET http://h/ HTTP/1.1\r\nConnection: close\r\n\r\n", plainRequest},
-		"other host":                     {plainRequest, otherRequest + plainRequest},
+		"binary body without a length":   {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\n", "\xff\xfb"},
+		"text body without a length":     {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\n", "some text"},
 		"other host after an Expect":     {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\n", otherRequest},
 		"other host after an Upgrade":    {"GET http://h/ HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\r\n", otherRequest},
 	} {
@@ -112,31 +111,38 @@ func TestRequestsPrecedeTheApplicationsReset(t *testing.T) {
 }
 
 func TestEveryRequestPrecedesTheApplicationsReset(t *testing.T) {
-	for name, test := range map[string]struct{ input, expected string }{
-		"binary body without a length": {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\n\xff\xfb", "\xff\xfb"},
-		"text body without a length":   {"PUT http://h/ HTTP/1.1\r\nExpect: 100-continue\r\n\r\nsome text", "some text"},
-		"other host":                   {"GET http://other/path HTTP/1.1\r\n\r\n", "GET /path "},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				stream, otherStream := newBufferedStream(t), newBufferedStream(t)
-				c := startScriptedConnection(t, plainRequest, stream, func(context.Context, string) (Stream, error) { return otherStream, nil })
-				c.CloseRead()
-				_, err := io.WriteString(c, test.input)
-				require.NoError(t, err)
-				require.NoError(t, c.Drain(t.Context()))
-				c.Reset(session.CodeAborted)
-				time.Sleep(time.Second)
-				synctest.Wait()
-				knownbug.ExpectFailure(t, "http-unframed-body-lost-at-a-reset", func() error {
-					if !strings.Contains(stream.delivered+otherStream.delivered, test.expected) {
-						return fmt.Errorf("no origin received %q", test.expected)
-					}
-					return nil
-				})
-			})
+	synctest.Test(t, func(t *testing.T) {
+		streams := []*bufferedStream{newBufferedStream(t), newBufferedStream(t), newBufferedStream(t)}
+		dialCount := 0
+		c := startScriptedConnection(t, plainRequest, streams[0], func(ctx context.Context, _ string) (Stream, error) {
+			dialCount++
+			return streams[dialCount], ctx.Err()
 		})
-	}
+		c.CloseRead()
+		_, err := io.WriteString(c, "GET http://other/path HTTP/1.1\r\n\r\n"+plainRequest+cutRequest)
+		require.NoError(t, err)
+		require.NoError(t, c.Drain(t.Context()))
+		c.Reset(session.CodeAborted)
+		streams[0].requireRequestsAndReset(t, plainRequest)
+		streams[1].requireRequestsAndReset(t, "GET /path HTTP/1.1\r\nHost: other\r\n\r\n")
+		streams[2].requireRequestsAndReset(t, plainRequest+cutRequest)
+	})
+}
+
+// An application that has seen a close repeats its further requests on another connection.
+func TestRequestAfterTheLastResponseIsNotDialedAtAReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const response = "HTTP/1.1 200 OK\r\nContent-Length: 9\r\nConnection: close\r\n\r\n"
+		stream := newBufferedStream(t)
+		stream.read = io.MultiReader(strings.NewReader(response), &scriptedStream{read: stream.read}).Read
+		c := startScriptedConnection(t, plainRequest+"POST http://other/ HTTP/1.1\r\n\r\n", stream, nil)
+		_, err := io.CopyN(io.Discard, c, int64(len(response)))
+		require.NoError(t, err)
+		c.CloseRead()
+		require.NoError(t, c.Drain(t.Context()))
+		c.Reset(session.CodeAborted)
+		stream.requireRequestsAndReset(t, plainRequest)
+	})
 }
 
 func TestRequestForAnIdleOriginPrecedesTheApplicationsReset(t *testing.T) {

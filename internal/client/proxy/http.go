@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -25,8 +24,7 @@ var errWebPageRequest = errors.New("a web page requested the proxy's port")
 // isFromWebPage is false for an address that the user typed. A browser omits
 // Sec-Fetch-Site if a page reaches the port through a DNS name.
 func isFromWebPage(head *requestHead) bool {
-	agents := head.fields.listValues("User-Agent")
-	return len(agents) > 0 && strings.HasPrefix(agents[0], "mozilla/") && !head.fields.hasValue("Sec-Fetch-Site", "none")
+	return head.hasUserAgent("mozilla/") && !head.fields.hasValue("Sec-Fetch-Site", "none")
 }
 
 func formatHTTPError(status int, reason string) []byte {

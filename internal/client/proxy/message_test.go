@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -236,24 +235,6 @@ func FuzzWriteRequest(f *testing.F) {
 	})
 }
 
-// curl stops an upload, and reports success, when a response says that the connection closes.
-func TestEarlySuccessKeepsTheConnectionOfAnUpload(t *testing.T) {
-	const accepted, request = "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n", "PUT http://h/ HTTP/1.1\r\nContent-Length: 4\r\n"
-	for requestEnd, response := range map[string]string{"\r\n": accepted, "Expect: 100-continue\r\n\r\n": "HTTP/1.1 100 Continue\r\n\r\n" + accepted} {
-		origin, inputs := startRecordingOrigin(t, response)
-		address, _ := startProxyToOrigin(t, origin)
-		socket := sendRequest(t, address, request+requestEnd, 0)
-		if received, err := readBytes(socket, len(response)); err != nil || string(received) != response {
-			t.Fatalf("received %q, error %v, expected %q", received, err, response)
-		}
-		_, err := io.WriteString(socket, "body")
-		require.NoError(t, errors.Join(err, socket.CloseWrite()))
-		if input := <-inputs; !strings.HasSuffix(input, "\r\n\r\nbody") {
-			t.Errorf("the origin received %q, expected the body", input)
-		}
-	}
-}
-
 func TestLastResponseIsNotCutByFaultyFraming(t *testing.T) {
 	for _, head := range []string{"HTTP/1.0 200 OK\r\nTransfer-Encoding: chunked\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n"} {
 		if received, err := exchangeBytes(t, startProxyToResponse(t, head+"\r\nwhole body"), plainRequest); err != nil || !strings.HasSuffix(received, "\r\n\r\nwhole body") {
@@ -280,23 +261,5 @@ func TestWebPageGetsNoResponseToAnOversizedHead(t *testing.T) {
 	address, _ := startProxyToOrigin(t, startOrigin(t, echoBytes))
 	if received, _ := exchangeBytes(t, address, "GET /"+strings.Repeat("a", maxHeadSize)+" HTTP/1.1\r\n\r\n"); received != "" {
 		t.Errorf("received %q, expected no response", received)
-	}
-}
-
-func TestRequestAfterAnAbandonedBodyDoesNotReachTheFirstHost(t *testing.T) {
-	for _, next := range []string{"GET http://secret/ HTTP/1.1\r\n\r\n", "CONNECT secret:443 HTTP/1.1\r\n\r\n", "MKCOL http://secret/ HTTP/1.1\r\n\r\n"} {
-		for _, length := range []string{"20", "1000"} {
-			origin, inputs := startRecordingOrigin(t, emptyResponse)
-			address, _ := startProxyToOrigin(t, origin)
-			socket := sendRequest(t, address, "PUT http://h/ HTTP/1.1\r\nContent-Length: "+length+"\r\n\r\nx", len(emptyResponse))
-			for _, part := range []string{next[:5], next[5:]} {
-				_, _ = io.WriteString(socket, part)
-				time.Sleep(10 * time.Millisecond)
-			}
-			_ = socket.CloseWrite()
-			if input := <-inputs; strings.Contains(input, "secret") {
-				t.Errorf("the first origin received %q", input)
-			}
-		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 // idleCloseDelay is how long the application's connection outlives an origin that closed or reset
@@ -29,8 +31,6 @@ type originConnection struct {
 	last    *exchange
 	// pendingCount counts the requests that reserveRequest accepted and that have no whole response.
 	pendingCount atomic.Int64
-	// wasResponseEarly is isReusedEarly of the last answered exchange. Only run uses it.
-	wasResponseEarly bool
 	// requestsDone and isReadClosed are those of the httpConnection.
 	requestsDone <-chan struct{}
 	isReadClosed *atomic.Bool
@@ -82,6 +82,7 @@ func (o *originConnection) enqueue(next *exchange) bool {
 	if o.isEnded.Load() {
 		return false
 	}
+	next.streamDone = o.stream.Context().Done()
 	select {
 	case o.pending <- next:
 	case <-o.done:
@@ -103,22 +104,30 @@ func (o *originConnection) waitForResponse(awaited *exchange) {
 	}
 }
 
-// release waits for every response and closes the stream. It reports false, and
-// leaves the stream open, if the origin has ended the application's connection.
-func (o *originConnection) release() bool {
+// release waits for every response and closes the stream, or passes on the application's reset.
+// It reports false, and leaves the stream open, if the origin has ended the application's connection.
+func (o *originConnection) release(ctx context.Context) bool {
 	o.waitForResponse(o.last)
 	if o.isEnded.Swap(true) {
 		return false
 	}
-	_ = o.stream.Close()
+	if o.isReadClosed.Load() {
+		_ = o.stream.Drain(ctx)
+		o.stream.Reset(session.CodeAborted)
+	} else {
+		_ = o.stream.Close()
+	}
 	return true
 }
 
 func (o *originConnection) run() {
 	defer close(o.done)
 	current, err := o.forwardResponses(newInput(o.stream))
-	// A reset after an early response may have cut the upload, so a new stream must not hide it.
-	if current == nil && !o.isReadClosed.Load() && (err == nil || !o.wasResponseEarly) && o.pendingCount.CompareAndSwap(0, closedWhileIdle) {
+	// The application has seen no close, so it does not repeat its further requests, and they may get a new stream.
+	if err != nil && o.isReadClosed.Load() {
+		return
+	}
+	if current == nil && !o.isReadClosed.Load() && o.pendingCount.CompareAndSwap(0, closedWhileIdle) {
 		o.waitForNextRequest()
 	}
 	if o.isEnded.Swap(true) {
@@ -149,7 +158,6 @@ func (o *originConnection) forwardResponses(responses *input) (*exchange, error)
 			if isReusable, err := forwardResponse(o.output, responses, current); err != nil || !isReusable {
 				return current, err
 			}
-			o.wasResponseEarly = current.isReusedEarly.Load()
 			o.pendingCount.Add(-1)
 			close(current.done)
 		default:

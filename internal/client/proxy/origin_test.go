@@ -21,7 +21,7 @@ func startAfterIdleReset(t *testing.T, request string) *httpConnection {
 	c := startScriptedConnection(t, request, first, func(context.Context, string) (Stream, error) {
 		return &scriptedStream{ctx: t.Context(), Writer: io.Discard, read: strings.NewReader(emptyResponse).Read}, nil
 	})
-	_, err := io.CopyN(io.Discard, c, int64(len(emptyResponse)))
+	_, err := c.Read(make([]byte, maxHeadSize))
 	require.NoError(t, err)
 	synctest.Wait()
 	return c
@@ -56,43 +56,6 @@ func TestResetAfterAnEarlyResponseIsForwardedAtOnce(t *testing.T) {
 		c := startAfterIdleReset(t, "PUT http://h/ HTTP/1.1\r\nContent-Length: 4\r\n\r\n")
 		if cause := context.Cause(c.Context()); !errors.Is(cause, syscall.ECONNRESET) {
 			t.Fatalf("Context reported %v, expected ECONNRESET", cause)
-		}
-	})
-}
-
-func TestProxyAddsNoCloseToAnEarlySuccess(t *testing.T) {
-	const accepted = " 202 Accepted\r\nContent-Length: 0\r\n"
-	for requestField, response := range map[string]string{
-		"Connection: keep-alive": "HTTP/1.0" + accepted + "Connection: keep-alive\r\n\r\n",
-		"Connection: close":      "HTTP/1.1" + accepted + "\r\n",
-	} {
-		origin, inputs := startRecordingOrigin(t, response)
-		address, _ := startProxyToOrigin(t, origin)
-		socket := sendRequest(t, address, "PUT http://h/ HTTP/1.1\r\nContent-Length: 4\r\n"+requestField+"\r\n\r\n", 0)
-		if received, err := readBytes(socket, len(response)); err != nil || string(received) != response {
-			t.Errorf("received %q, error %v, expected %q", received, err, response)
-		}
-		_, err := io.WriteString(socket, "body")
-		require.NoError(t, errors.Join(err, socket.CloseWrite()))
-		if input := <-inputs; !strings.HasSuffix(input, "\r\n\r\nbody") {
-			t.Errorf("the origin received %q, expected the body", input)
-		}
-	}
-}
-
-func TestRequestAfterAnEarlySuccessWithoutCloseIsForwarded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		newStream := func() *scriptedStream {
-			return &scriptedStream{ctx: t.Context(), Writer: io.Discard, read: strings.NewReader(emptyResponse).Read}
-		}
-		c := startScriptedConnection(t, "PUT http://h/ HTTP/1.1\r\nContent-Length: 4\r\nConnection: close\r\n\r\n", newStream(),
-			func(context.Context, string) (Stream, error) { return newStream(), nil })
-		_, err := io.CopyN(io.Discard, c, int64(len(emptyResponse)))
-		require.NoError(t, err)
-		_, err = io.WriteString(c, "bodyPOST http://second/ HTTP/1.1\r\n\r\n")
-		require.NoError(t, errors.Join(err, c.CloseWrite()))
-		if received, err := io.ReadAll(c); err != nil || string(received) != emptyResponse {
-			t.Fatalf("received %q, error %v, expected a second response", received, err)
 		}
 	})
 }
