@@ -144,7 +144,7 @@ type source struct {
 	isPublic    bool
 }
 
-// getPrefixKey returns the value of admission.Job.PrefixKey.
+// getPrefixKey returns the value of admission.Requester.PrefixKey.
 func (s source) getPrefixKey() uint64 {
 	if !s.isPublic {
 		return 0

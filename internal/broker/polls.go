@@ -2,7 +2,6 @@ package broker
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
@@ -96,7 +95,7 @@ func verifyProof(keys *keyring, encoded []byte) *nat.Proof {
 }
 
 // handlePoll needs only symmetric cryptography, so it never waits in a queue.
-func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address netip.Addr, responder longpoll.Responder) (*poll, error) {
+func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, from requester, responder longpoll.Responder) (*poll, error) {
 	p := &poll{broker: b, responder: responder}
 	if !keys.openCredential(envelope.Claim, &p.credential) {
 		return nil, signaling.ErrAuthentication
@@ -109,13 +108,13 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 	if err != nil {
 		return nil, err
 	}
-	from, now := keys.hashAddress(address), time.Now()
+	now := time.Now()
 	p.Context, p.replyKey, p.DirectoryVersion, p.FreeSlots, p.Capacity = p, replyKey, request.DirectoryVersion, request.FreeSlots, request.Capacity
 	p.Relay, p.Measured = p.credential.relay, nat.Profile{Class: p.credential.getClass(now), Families: request.Families}
-	p.Domain, p.IsPublic = p.credential.getDomain(from)
+	p.Domain, p.IsPublic = p.credential.getDomain(from.source)
 	p.AcceptsPaced, p.NeedsEviction = request.AcceptsPaced, request.NeedsEviction
 	p.IsLongLived = now.Sub(time.Unix(int64(p.credential.registeredAt), 0)) > longLivedAge
-	p.Refusal = max(b.geography.checkRelayAddress(address), b.geography.findExclusion(p.credential.provenAddress), b.geography.findExclusion(request.Addresses...))
+	p.Refusal = max(b.geography.checkRelayAddress(from.address), b.geography.findExclusion(p.credential.provenAddress), b.geography.findExclusion(request.Addresses...))
 	for _, answer := range request.Answers {
 		p.Refusal = max(p.Refusal, b.geography.findExclusion(signaling.ListPublicAddresses(answer.Descriptor)...))
 	}
@@ -130,7 +129,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, address
 	}
 	submitted := matching.PollRequest{Sequence: request.Sequence, Timestamps: p.credential.timestamps[:], Outcomes: request.Outcomes}
 	submitted.Answers = b.checkAnswers(keys, p, request.Answers)
-	if !b.admission.AllowPoll(from.getPrefixKey(), b.readClock()) {
+	if !b.admission.AllowPoll(from.source.getPrefixKey(), b.readClock()) {
 		p.Refusal, p.Capacity, submitted = signaling.ReasonRateLimited, 0, matching.PollRequest{}
 	}
 	b.lock()

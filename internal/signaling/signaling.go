@@ -48,6 +48,10 @@ const (
 	MaxStageCounts = 12
 	// MaxNameLength bounds a bridge name or a site, as DNS bounds a host name.
 	MaxNameLength = 255
+	// A session may carry one request each SessionRequestInterval, after SessionRequestBurst. That
+	// covers its offers and the queries for those that stay open.
+	SessionRequestInterval = 200 * time.Millisecond
+	SessionRequestBurst    = 40
 )
 
 // Transport carries one request to a broker.

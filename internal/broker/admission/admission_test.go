@@ -147,3 +147,32 @@ func TestSustainedOverloadKeepsTheQueuesShortAndTheWorkersBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionIsChargedTogetherWithItsPrefix(t *testing.T) {
+	const prefixBurst = 100 * PrefixBurstSeconds
+	for _, prefixKey := range []uint64{1, UnknownPrefixKey} {
+		c := newTestController()
+		countAdmitted := func(requester Requester) (count int) {
+			for range 2 * prefixBurst {
+				job := newJob(PriorityNew, 0)
+				if job.Requester = requester; c.Enqueue(job, false).Reason == signaling.ReasonNone {
+					count++
+				}
+			}
+			return count
+		}
+		if count := countAdmitted(Requester{prefixKey, 1}); count != signaling.SessionRequestBurst {
+			t.Fatalf("one session had %d requests admitted, expected %d", count, signaling.SessionRequestBurst)
+		}
+		// The session's refused requests have cost its prefix nothing.
+		if count, expected := countAdmitted(Requester{PrefixKey: prefixKey}), prefixBurst-signaling.SessionRequestBurst; count != expected {
+			t.Fatalf("the prefix had %d requests admitted, expected %d", count, expected)
+		}
+		if count := countAdmitted(Requester{prefixKey, 2}); count != 0 {
+			t.Fatalf("a further session of the prefix had %d requests admitted, expected 0", count)
+		}
+		if count := countAdmitted(Requester{PrefixKey: 3}); count != prefixBurst {
+			t.Fatalf("another prefix had %d requests admitted, expected %d", count, prefixBurst)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/timing"
@@ -36,6 +37,8 @@ type Grant struct {
 	Ticket    token.Ticket
 	// IsDisclosureLimited means that a disclosure budget is spent.
 	IsDisclosureLimited bool
+	// SessionKey is that of the session which carried the offer, else that of Ticket, else 0.
+	SessionKey uint64
 
 	// chargedPrefix is not 0 if one relay has been charged in advance.
 	chargedPrefix uint64
@@ -46,7 +49,7 @@ type Grant struct {
 // GrantOffer spends the job's ticket and charges the disclosure budgets. A ticket
 // is good for one offer; without one, a resume counts as a new session.
 func (c *Controller) GrantOffer(j *Job, kind signaling.Kind, nodeCount int, now timing.Instant) Grant {
-	g := Grant{Kind: kind, Ticket: j.ticket, nodeCount: nodeCount}
+	g := Grant{Kind: kind, Ticket: j.ticket, SessionKey: j.SessionKey, nodeCount: nodeCount}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if j.ticketKey != 0 {
@@ -60,13 +63,16 @@ func (c *Controller) GrantOffer(j *Job, kind signaling.Kind, nodeCount int, now 
 		}
 		c.spentTickets.Put(j.ticketKey, spent, now)
 	}
+	if g.HasTicket {
+		g.SessionKey = cmp.Or(g.SessionKey, g.Ticket.Session)
+	}
 	if g.Kind == signaling.KindResume && (!g.HasTicket || j.Priority != PriorityResume) {
 		g.Kind = signaling.KindNew
 	}
 	if j.PrefixKey == 0 {
 		return g
 	}
-	g.IsDisclosureLimited = !c.prefixDisclosures.HasToken(j.PrefixKey, now) || (g.HasTicket && !c.sessionDisclosures.HasToken(g.Ticket.Session, now))
+	g.IsDisclosureLimited = !c.prefixDisclosures.HasToken(j.PrefixKey, now) || (g.SessionKey != 0 && !c.sessionDisclosures.HasToken(g.SessionKey, now))
 	if !g.IsDisclosureLimited {
 		g.chargedPrefix = j.PrefixKey
 		c.chargeDisclosure(g, 1, now)
@@ -85,7 +91,7 @@ func (c *Controller) SettleDisclosure(g Grant, disclosedCount int, now timing.In
 
 func (c *Controller) chargeDisclosure(g Grant, relayCount int, now timing.Instant) {
 	c.prefixDisclosures.ChargeTokens(g.chargedPrefix, relayCount*g.nodeCount, now)
-	if g.HasTicket {
-		c.sessionDisclosures.ChargeTokens(g.Ticket.Session, relayCount*g.nodeCount, now)
+	if g.SessionKey != 0 {
+		c.sessionDisclosures.ChargeTokens(g.SessionKey, relayCount*g.nodeCount, now)
 	}
 }

@@ -1,0 +1,25 @@
+package broker
+
+import (
+	"net/netip"
+
+	"pathfrost.org/pathfrost/internal/broker/admission"
+)
+
+// requester is the origin of one request.
+type requester struct {
+	source source
+	// address is valid only if a front forwarded the request.
+	address netip.Addr
+	// sessionKey is 0 unless a session carried the request.
+	sessionKey uint64
+}
+
+func (k *keyring) identifyAddress(address netip.Addr) requester {
+	return requester{source: k.hashAddress(address), address: address}
+}
+
+// getAccount returns whom admission charges.
+func (r requester) getAccount() admission.Requester {
+	return admission.Requester{PrefixKey: r.source.getPrefixKey(), SessionKey: r.sessionKey}
+}
