@@ -86,7 +86,7 @@ func TestOverloadRefusesHandshakesAndGivesConnectedClientAHint(t *testing.T) {
 	store := directory.NewStore(site.GetLink(), nil, nil)
 	sender := transport.NewClient(store, transport.Options{})
 	defer sender.Close()
-	require.NoError(t, sender.Preconnect(t.Context()))
+	require.NoError(t, sender.Preconnect(t.Context(), time.Time{}))
 	delay.Store(int64(100 * time.Millisecond))
 
 	descriptor := nat.Descriptor{Ufrag: "abcdefgh", Password: strings.Repeat("p", 22), Fingerprint: [32]byte{1}}

@@ -110,7 +110,7 @@ func TestSessionsReachBrokerThroughSurge(t *testing.T) {
 	}
 	for range clientCount {
 		client, sender := site.newClient(t, 0, 0)
-		require.NoError(t, sender.Preconnect(t.Context()))
+		require.NoError(t, sender.Preconnect(t.Context(), time.Time{}))
 		connected = append(connected, client)
 	}
 	site.delay.Store(sheddingDelay)
@@ -147,9 +147,9 @@ func TestKnownRelayReconnectsInOverload(t *testing.T) {
 		require.NoError(t, err)
 	}
 	sender.ResetConnections()
-	require.NoError(t, sender.Preconnect(t.Context()))
+	require.NoError(t, sender.Preconnect(t.Context(), time.Time{}))
 	sender.ResetConnections()
-	if err := sender.Preconnect(t.Context()); !errors.Is(err, transport.ErrHandshakeRefused) {
+	if err := sender.Preconnect(t.Context(), time.Time{}); !errors.Is(err, transport.ErrHandshakeRefused) {
 		t.Errorf("a second handshake without a poll in between gave %v, expected a refusal", err)
 	}
 }

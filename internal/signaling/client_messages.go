@@ -41,6 +41,8 @@ type Offer struct {
 	// IsReachable, if set, reports whether hole punching for this offer has succeeded.
 	// A match that is then overdue says nothing of NAT classes. It is not sent.
 	IsReachable func() bool
+	// ResumeDeadline is that of the offer's Requests. It is not sent.
+	ResumeDeadline time.Time
 }
 
 // Answer is a live relay's reply to an Offer.

@@ -162,7 +162,7 @@ func (c *Client) postOfferRequest(ctx context.Context, requestType RequestType, 
 	if err != nil {
 		return nil, ExchangeReply{IsUnassigned: true}, err
 	}
-	post := Request{Path: ClientPath, Body: sealed, ResumeDeadline: GetResumeDeadline(ctx)}
+	post := Request{Path: ClientPath, Body: sealed, ResumeDeadline: request.ResumeDeadline}
 	post.IsUrgent = requestType == TypeOffer && request.Kind == KindResume && request.WaitTicket == nil
 	plaintext, copies, err := c.exchange(ctx, post, replyKey, maxUnsealedHint, func(plaintext []byte) error {
 		if reply, err := ParseOfferReply(plaintext); err == nil && requestType == TypeOffer {

@@ -79,21 +79,22 @@ func (c *Client) RunDirectoryRefresh(ctx context.Context) {
 // RefreshDirectory asks the brokers for a newer directory once.
 func (c *Client) RefreshDirectory(ctx context.Context) error {
 	body, validate := NewDirectoryRequest(c.store)
-	return c.postDirectoryRequest(ctx, body, validate)
+	return c.postDirectoryRequest(ctx, Request{Path: ClientPath, Body: body, Validate: validate})
 }
 
-// FetchScarcity is RefreshDirectory that also asks whether sessions wait for slots.
+// FetchScarcity is RefreshDirectory that also asks whether sessions wait for slots. It uses no session,
+// so its success shows that a client could get a relay after releasing all of its own.
 func (c *Client) FetchScarcity(ctx context.Context) (Scarcity, error) {
 	var result atomic.Pointer[Scarcity] // Several fronts may reply.
 	result.Store(&Scarcity{})
 	body, validate := newDirectoryRequest(c.store, [TicketSize]byte{scarcityMarker}, func(scarcity Scarcity) { result.Store(&scarcity) })
-	err := c.postDirectoryRequest(ctx, body, validate)
+	err := c.postDirectoryRequest(ctx, Request{Path: ClientPath, Body: body, Validate: validate, ExcludesSession: true})
 	return *result.Load(), err
 }
 
-func (c *Client) postDirectoryRequest(ctx context.Context, body []byte, validate func(reply []byte) error) error {
+func (c *Client) postDirectoryRequest(ctx context.Context, request Request) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	_, err := c.transport.Post(ctx, Request{Path: ClientPath, Body: body, Validate: validate})
+	_, err := c.transport.Post(ctx, request)
 	return err
 }

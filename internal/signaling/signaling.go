@@ -73,26 +73,24 @@ type Request struct {
 	IsUrgent bool
 	// ResumeDeadline is when the requester's session breaks, or zero.
 	ResumeDeadline time.Time
+	// ExcludesSession is for a request that tests whether the brokers can be reached without a session.
+	ExcludesSession bool
+	// OnReached, if set, is called by ReportReached.
+	OnReached func()
+}
+
+// ReportReached tells the requester that the Transport has evidence of reaching its front or bridge.
+// It may be called more than once, and only during Post.
+func (r *Request) ReportReached() {
+	if r.OnReached != nil {
+		r.OnReached()
+	}
 }
 
 // PostResult describes what a Transport did with a Request.
 type PostResult struct {
 	// CopyCount is how many copies may have reached a broker. The refusal of one says nothing of the others.
 	CopyCount int
-}
-
-// resumeDeadlineKey is the context key of the value that GetResumeDeadline returns.
-type resumeDeadlineKey struct{}
-
-// WithResumeDeadline returns the context for the requests of a session that breaks at deadline. The zero time means none.
-func WithResumeDeadline(ctx context.Context, deadline time.Time) context.Context {
-	return context.WithValue(ctx, resumeDeadlineKey{}, deadline)
-}
-
-// GetResumeDeadline returns the deadline of WithResumeDeadline, or the zero time.
-func GetResumeDeadline(ctx context.Context) time.Time {
-	deadline, _ := ctx.Value(resumeDeadlineKey{}).(time.Time)
-	return deadline
 }
 
 // OfferID identifies one offer, across retries. It is random.

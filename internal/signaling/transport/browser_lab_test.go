@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/browser"
@@ -92,7 +93,7 @@ func TestHelloEqualsThatOfTheInstalledChromium(t *testing.T) {
 		},
 	})
 	defer fronts.Close()
-	go func() { _ = fronts.Preconnect(t.Context()) }()
+	go func() { _ = fronts.Preconnect(t.Context(), time.Time{}) }()
 	if actual := describeHello(t, serverEnd); actual != expected {
 		t.Errorf("update newHelloSpec: the hello is\n%s\nand Chromium's is\n%s", actual, expected)
 	}

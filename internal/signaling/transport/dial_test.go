@@ -271,7 +271,7 @@ func TestEverySocketGoesThroughTheApplicationsDialer(t *testing.T) {
 		},
 	})
 	defer transport.Close()
-	_ = transport.Preconnect(t.Context())
+	_ = transport.Preconnect(t.Context(), time.Time{})
 	mutex.Lock()
 	defer mutex.Unlock()
 	if len(dials) < 2 || !strings.HasSuffix(dials[0], " 53") || !slices.Contains(dials, "tcp 443") {

@@ -187,11 +187,12 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		}
 	case eventConfirmed:
 		current.isConfirmed = true
+		e.request.ReportReached()
 		if current.isProbe {
 			break
 		}
 		e.withdrawUnconfirmedAttempts(current.front)
-		e.nextStart.Reset(e.transport.hedgeDelay + hedgeRoundTripCount*e.transport.GetRoundTrip())
+		e.nextStart.Reset(e.transport.hedgeDelay + signaling.HedgeRoundTripCount*e.transport.GetRoundTrip())
 	case eventFinished:
 		current.cancel()
 		e.running = slices.Delete(e.running, index, index+1)

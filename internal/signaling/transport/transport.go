@@ -34,11 +34,6 @@ import (
 )
 
 const (
-	// clientHedgeDelay is how long a reachable front may be silent before the next one
-	// gets the same request. Every running broker has replied by then.
-	clientHedgeDelay = signaling.SearchTimeout + 250*time.Millisecond
-	// hedgeRoundTripCount round trips are added to that delay.
-	hedgeRoundTripCount = 2
 	// clientReplyTimeout ends a client's request to one front.
 	clientReplyTimeout = 12 * time.Second
 	// relayReplyTimeout is the 20 s of a long poll plus slack. A relay's request
@@ -118,7 +113,8 @@ type Transport struct {
 	failureLogs  rate.Sometimes
 	roundTrip    roundTripEstimate
 	// moveCount counts the calls of startMove.
-	moveCount atomic.Uint64
+	moveCount      atomic.Uint64
+	isFindingFront atomic.Bool
 	// fallback is nil for a client.
 	fallback *signaling.DirectoryFallback
 
@@ -138,7 +134,7 @@ type Transport struct {
 // Front.Host as the Host header.
 func NewClient(store *directory.Store, options Options) *Transport {
 	t := newTransport(store, options, func(f directory.Front) route { return route{f.URL, f.Host} })
-	t.hedgeDelay, t.replyTimeout = clientHedgeDelay, clientReplyTimeout
+	t.hedgeDelay, t.replyTimeout = signaling.ClientHedgeDelay, clientReplyTimeout
 	return t
 }
 
@@ -197,10 +193,22 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 func (t *Transport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
 	sent := &message{Request: request}
 	err := t.runExchange(ctx, t.getFronts(), sent)
+	if errors.Is(context.Cause(ctx), signaling.ErrOvertaken) {
+		go t.findWorkingFront()
+	}
 	if t.fallback != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		t.fallback.HandleResult(t.lifetime, err)
 	}
 	return signaling.PostResult{CopyCount: int(sent.copyCount.Load())}, err
+}
+
+// findWorkingFront completes the failover that another transport's reply has ended. A session that
+// loses its relays then starts with a front that works, and the brokers learn which are blocked.
+func (t *Transport) findWorkingFront() {
+	if t.isFindingFront.CompareAndSwap(false, true) {
+		defer t.isFindingFront.Store(false)
+		_ = t.Preconnect(t.lifetime, time.Time{}) // It logs and counts each failure.
+	}
 }
 
 // postToClientRoute sends one request to entry as a client would, on a connection of its own.
@@ -211,9 +219,9 @@ func (t *Transport) postToClientRoute(ctx context.Context, entry directory.Front
 }
 
 // Preconnect returns once some front has a connection, so that the next Post
-// takes one round trip. It sends no request.
-func (t *Transport) Preconnect(ctx context.Context) error {
-	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: signaling.GetResumeDeadline(ctx)}, isPreconnect: true})
+// takes one round trip. It sends no request. resumeDeadline is that of signaling.Request.
+func (t *Transport) Preconnect(ctx context.Context, resumeDeadline time.Time) error {
+	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: resumeDeadline}, isPreconnect: true})
 }
 
 // ResetConnections closes every connection; requests in progress are sent again
@@ -268,7 +276,7 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 }
 
 func (t *Transport) logFailure(failure *Error) {
-	t.failureLogs.Do(func() { t.options.Logger.Warn("cannot reach a broker", "tried", failure.Error()) })
+	t.failureLogs.Do(func() { t.options.Logger.Warn("cannot reach a broker through any front", "tried", failure.Error()) })
 }
 
 // getFronts returns the current directory's fronts in order of preference.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // runWithTwoFronts runs test on a simulated clock, once for each HTTP version.
@@ -40,7 +41,7 @@ func TestClientLooksLikeBrowserAndReusesOneConnection(t *testing.T) {
 			echoBody(writer, request)
 		})
 		transport := network.newTransport(NewClient, "")
-		if err := transport.Preconnect(t.Context()); err != nil {
+		if err := transport.Preconnect(t.Context(), time.Time{}); err != nil {
 			t.Fatal(err)
 		}
 		expectCount(t, "requests after Preconnect", &first.requestCount, 0)
@@ -74,7 +75,7 @@ func TestFailedFrontIsPassedOverAndLastSuccessRemembered(t *testing.T) {
 		"empty body": {handler: func(http.ResponseWriter, *http.Request) {}, stage: StageReply},
 		"huge body":  {handler: func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 1<<20)) }, stage: StageReply},
 		"reset":      {handler: func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, stage: StageRequest},
-		"no reply":   {handler: delayEcho(time.Hour), stage: StageRequest, failoverDelay: clientHedgeDelay},
+		"no reply":   {handler: delayEcho(time.Hour), stage: StageRequest, failoverDelay: signaling.ClientHedgeDelay},
 		"blackhole":  {handler: echoBody, dialDelay: time.Hour, stage: StageConnect, failoverDelay: connectStagger},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -159,7 +160,7 @@ func TestDeadConnectionIsReplacedOnTheSameFront(t *testing.T) {
 		transport := network.newTransport(NewClient, "")
 		expectSuccessAfter(t, transport, 0)
 		first.epoch.Add(1)
-		expectSuccessAfter(t, transport, map[bool]time.Duration{true: minPingDelay, false: clientHedgeDelay}[isHTTP2])
+		expectSuccessAfter(t, transport, map[bool]time.Duration{true: minPingDelay, false: signaling.ClientHedgeDelay}[isHTTP2])
 		expectSuccessAfter(t, transport, 0)
 		expectCount(t, "connections to the first front", &first.dialCount, 2)
 		expectCount(t, "connections to the second front", &second.dialCount, 0)
