@@ -32,9 +32,12 @@ test-race: generate
 	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
 	$(GO) test -race -cpu 1 $(TEST_FLAGS) $(call list_packages)
 
-# Runs the packages that have tests under the build tag "lab".
+# Runs only the tests under the build tag "lab". The packages that take longest start first.
+lab_test_files = $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' .)
+
 test-lab: build
-	$(GO) test -tags lab -p 3 $(TEST_FLAGS) $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' . | xargs -n1 dirname | sort -u)
+	$(GO) test -tags lab -p 3 $(TEST_FLAGS) -run "^($$(grep -hoP '^func \K(Test|Fuzz)\w+' $(lab_test_files) | paste -sd'|'))\$$" \
+		./internal/lab/command $$(dirname $(lab_test_files) | sort -ru)
 
 # Runs every part, also after one has missed a target. That takes most of a day.
 # ARGS go to `pathfrost-lab bench`, for example --repeats 1, --parallel 4 or --baseline BINARY.
@@ -66,12 +69,15 @@ bench-bridge: build
 	bin/pathfrost-lab bridge-load --duration 5s
 	bin/pathfrost-lab bridge-load lab/scale/operator-load.yaml --cores 2
 
-lint:
+web/node_modules: web/package-lock.json
+	cd web && npm ci
+
+lint: web/node_modules
 	$(GO) vet -tags lab ./...
 	GOOS=js GOARCH=wasm $(GO) vet ./cmd/pathfrost-web/... ./internal/relay/wasm/...
 	golangci-lint run
 	GOOS=js GOARCH=wasm golangci-lint run ./cmd/pathfrost-web/... ./internal/relay/wasm/...
-	cd web && npm ci && npx tsc -p .
+	cd web && npx tsc -p .
 
 cross-compile:
 	GOOS=darwin GOARCH=arm64 $(GO) build -trimpath -o /dev/null ./cmd/pathfrost

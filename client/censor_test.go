@@ -10,6 +10,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func isSTUNServer(cluster *clienttest.Cluster, peer net.Addr) bool {
@@ -17,6 +18,7 @@ func isSTUNServer(cluster *clienttest.Cluster, peer net.Addr) bool {
 }
 
 func TestConnectsWithoutSTUN(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(1)
@@ -30,6 +32,7 @@ func TestConnectsWithoutSTUN(t *testing.T) {
 }
 
 func TestBlockedUDPIsReportedAndStopsTakingSlots(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(3)
@@ -45,6 +48,7 @@ func TestBlockedUDPIsReportedAndStopsTakingSlots(t *testing.T) {
 }
 
 func TestRelaysThatDropLargePacketsAreReplaced(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(5)
@@ -68,6 +72,7 @@ func TestRelaysThatDropLargePacketsAreReplaced(t *testing.T) {
 }
 
 func TestConnectionSurvivesSilentLossOfAllRelays(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 2)
 	cluster.StartRelays(4)
@@ -108,6 +113,7 @@ func publishNewFront(t *testing.T, cluster *clienttest.Cluster) string {
 }
 
 func TestDirectoryArrivesOverSessionAndIsSaved(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(1)

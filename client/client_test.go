@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestInvalidConfigNamesTheCause(t *testing.T) {
@@ -32,6 +33,7 @@ func TestInvalidConfigNamesTheCause(t *testing.T) {
 }
 
 func TestConnectionsShareOneSessionAndReportExitErrors(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 2)
 	cluster.StartRelays(2)
@@ -62,6 +64,7 @@ func TestConnectionsShareOneSessionAndReportExitErrors(t *testing.T) {
 }
 
 func TestConnectionSurvivesEveryRelayLeaving(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 2)
 	relays := cluster.StartRelays(2)
@@ -82,6 +85,7 @@ func TestConnectionSurvivesEveryRelayLeaving(t *testing.T) {
 }
 
 func TestMeteredClientTakesNoSpareAndIdleClientReleasesItsRelay(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(4)
@@ -181,6 +185,7 @@ func TestStatusNamesEmptyPoolAndDialReportsIt(t *testing.T) {
 }
 
 func TestManyClientsShareOneProcess(t *testing.T) {
+	fulltier.Require(t)
 	cluster := clienttest.Start(t, 2)
 	cluster.StartRelays(10)
 	var clients []*testClient

@@ -11,10 +11,12 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestUDPSocketKeepsItsAddressAcrossRelays(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	firstRelay := cluster.StartRelays(1)[0]

@@ -10,10 +10,12 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestDialsSucceedWithATinyIdleTimeout(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.Start(t, 1)
 	cluster.StartRelays(2)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/test/testutil/faketime"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -84,6 +85,7 @@ func TestOneByteWakesTheReaderAfterACoalescingWait(t *testing.T) {
 
 // A low-water mark left on the socket would hold back the last bytes for ever.
 func TestCoalescedFlowDeliversItsTail(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 1, nil)
 	client := c.newClient()
 	client.addPath("bridge-1")

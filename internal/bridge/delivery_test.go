@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -43,6 +44,7 @@ func TestSlowDestinationGetsEveryAcknowledgedByte(t *testing.T) {
 }
 
 func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
+	fulltier.Require(t)
 	c := newCluster(t, 1)
 	c.bufferLimit = 4 << 20
 	node, listener, unrelatedPeer := c.startNode("bridge-1"), c.listenAsOrigin(), c.newClient()

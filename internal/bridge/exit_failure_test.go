@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -24,6 +25,7 @@ func TestSessionCreatedOnAFailedExitIsToldToMoveAndLaterToStay(t *testing.T) {
 }
 
 func TestSessionIsToldToMoveOnlyWhileAnotherExitMayWork(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 2, nil)
 	client, node, peer := c.newClient(), c.nodes["bridge-1"], c.nodes["bridge-2"]
 	client.addPath("bridge-1")

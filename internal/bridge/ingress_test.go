@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/telemetry"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -102,6 +103,7 @@ func TestSessionResumesOnNodeAtItsMemoryLimit(t *testing.T) {
 }
 
 func TestHTTPRequestDoesNotExtendTokenTimeout(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 1, nil)
 	conn, err := net.Dial("tcp", strings.TrimPrefix(c.nodes["bridge-1"].url, "ws://"))
 	require.NoError(t, err)

@@ -18,10 +18,12 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestDrainFinishesStreamsAndMovesNewSessions(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 2, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
 	client, draining := c.newClient(), c.nodes["bridge-1"]
 	held := c.dialCarrier("bridge-1")
@@ -143,6 +145,7 @@ func TestDrainWaitsForHandshakeInProgress(t *testing.T) {
 }
 
 func TestOnlyNodeServesIdleSessionsUntilItsDrainEnds(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
 	busy, idle := c.newClient(), c.newClient()
 	busy.addPath("bridge-1")
@@ -161,6 +164,7 @@ func TestMemoryUseStopsNewSessions(t *testing.T) {
 }
 
 func TestDialRateLimit(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 1, func(settings *Config) { settings.SessionDialRate = 1 })
 	client, other := c.newClient(), c.newClient()
 	client.addPath("bridge-1")
@@ -235,6 +239,7 @@ func TestPublishedSettingsApplyWithoutARestart(t *testing.T) {
 }
 
 func TestSessionRateLimitHoldsInEachDirection(t *testing.T) {
+	fulltier.Require(t)
 	const streamCount, byteCount, bytesPerSecond = 4, 125_000, 250_000
 	c := startCluster(t, 1, func(settings *Config) { settings.SessionMaxMbit = bytesPerSecond * 8 / 1e6 })
 	for direction, copyBytes := range map[string]func(origin, stream net.Conn) (net.Conn, net.Conn){
@@ -262,6 +267,7 @@ func TestSessionRateLimitHoldsInEachDirection(t *testing.T) {
 }
 
 func TestOverloadIsToldToClientsAndBrokers(t *testing.T) {
+	fulltier.Require(t)
 	c := newCluster(t, 1)
 	c.isStarved.Store(true)
 	node, client := c.startNode("bridge-1"), c.newClient()
@@ -277,6 +283,7 @@ func TestOverloadIsToldToClientsAndBrokers(t *testing.T) {
 }
 
 func TestFailedExitMovesOlderSessionsOnly(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 2, nil)
 	older, newer := c.newClient(), c.newClient()
 	older.addPath("bridge-1")

@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -65,6 +66,7 @@ func TestOwnPortsStayDeniedWhenInterfacesCannotBeListed(t *testing.T) {
 }
 
 func TestNodeAddressesAreDeniedAfterSlowOrFailedLookups(t *testing.T) {
+	fulltier.Require(t)
 	c := newCluster(t, 1)
 	n := c.newIdleNode(DefaultConfig())
 	var lookupCount atomic.Int32

@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/bridge/generation"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -46,6 +47,7 @@ func (c *testClient) waitForNoPath() {
 }
 
 func TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, nil)
 	oldClient, oldStream := c.startChat("bridge-1")
 	old := c.upgradeNode("bridge-1")

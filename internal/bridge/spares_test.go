@@ -13,10 +13,12 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestOwnerReportsAndReclaimsSlots(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t, 1, nil)
 	var lastReport atomic.Pointer[feedback.Report]
 	var confirmedCount, scarceGroups atomic.Int32
@@ -78,6 +80,7 @@ func (n *testNode) expireBrokerLink() {
 }
 
 func TestEveryGenerationAnnouncesAMissingBrokerLink(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, nil)
 	oldClient, _ := c.startChat("bridge-1")
 	old := c.upgradeNode("bridge-1")

@@ -22,6 +22,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -146,6 +147,7 @@ func (c *testCluster) dialIdleCarrier(ingress string) *path.Mux {
 }
 
 func TestEveryGenerationReachesEverySession(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 2, nil)
 	first, firstOfPeer := c.dialIdleCarrier("bridge-1"), c.dialIdleCarrier("bridge-2")
 	var clients [3]*testClient
@@ -195,6 +197,7 @@ func TestEveryGenerationReachesEverySession(t *testing.T) {
 }
 
 func TestUnknownSessionNeedsDenialOfEveryGeneration(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, nil)
 	c.startChat("bridge-1")
 	ended := c.newClient()
@@ -244,6 +247,7 @@ func TestAttachAfterAHelloGetsNoDenialFromOneGeneration(t *testing.T) {
 }
 
 func TestOldSessionsSurviveRestartOfNewestGeneration(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, nil)
 	client, stream := c.startChat("bridge-1")
 	first := client.Stats().Paths[0].Path
@@ -257,6 +261,7 @@ func TestOldSessionsSurviveRestartOfNewestGeneration(t *testing.T) {
 }
 
 func TestOldGenerationExitsAfterItsStreamsAndCountersContinue(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, func(settings *Config) { settings.MaxOldProcesses = 1 })
 	client, stream := c.startChat("bridge-1")
 	old := c.upgradeNode("bridge-1")
@@ -296,6 +301,7 @@ func TestDrainCoversOldGenerations(t *testing.T) {
 }
 
 func TestDrainOfAnEmptyNodeStopsAnOldGeneration(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 2, nil)
 	client, _ := c.startChat("bridge-2")
 	client.addPath("bridge-1")
@@ -379,6 +385,7 @@ func TestBrokerTakesSpareBackFromOldGeneration(t *testing.T) {
 }
 
 func TestOldProcessKeepsCarrierThatCannotRedial(t *testing.T) {
+	fulltier.Require(t)
 	c := startUpgradableCluster(t, 1, nil)
 	previous, stream := c.startChat("bridge-1")
 	held := c.dialCarrier("bridge-1")

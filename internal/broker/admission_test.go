@@ -11,6 +11,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestPrefixRateLimitLeavesResumesAndOtherPrefixes(t *testing.T) {
@@ -49,6 +50,7 @@ func (c *testCluster) enumerate(relays map[netip.Addr]*testRelay, address netip.
 }
 
 func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	const relayCount, offerCount = pool.MaxSubsetInverse*256 + 200, 1500
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {

@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // injectRandomFault kills a node, or cuts some links, and repairs that.
@@ -99,6 +100,7 @@ func (c *testCluster) checkOneOffer(client *testClient, relays []*testRelay) err
 }
 
 func TestNoAnswerIsLostOrCancelledUnderRandomFaults(t *testing.T) {
+	fulltier.Require(t)
 	t.Run("returning clients", func(t *testing.T) { checkRandomFaults(t, true) })
 	t.Run("refused clients never return", func(t *testing.T) { checkRandomFaults(t, false) })
 }

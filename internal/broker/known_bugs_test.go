@@ -6,10 +6,12 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestNewSessionsOfOnePrefixCanUseEverySlot(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
 		const relayCount = 600

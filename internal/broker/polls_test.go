@@ -13,6 +13,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // readMetric sums the series of one node's metric that have all of labelValues.
@@ -178,6 +179,7 @@ func TestExcludedRelayIsToldWhy(t *testing.T) {
 }
 
 func TestOnePrefixGetsOnlyItsShare(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	const honestCount, floodRelayCount, matchCount = 49, 1000, 1000
 	// Symmetric relays come first for open clients, so that class alone would get every match.

@@ -6,9 +6,11 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestResumeIsServedWhenItsPrefixHasFilledItsSubset(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	runCluster(t, clusterOptions{nodeCount: 3, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
 		const relayCount = 600

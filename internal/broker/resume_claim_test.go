@@ -6,6 +6,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -22,6 +23,7 @@ func TestResumeKeepsItsClaimAfterARelayDidNotAnswer(t *testing.T) {
 }
 
 func TestResumeKeepsItsClaimWhileARelayDoesNotAnswer(t *testing.T) {
+	fulltier.Require(t)
 	for delay := time.Second; delay < 1250*time.Millisecond; delay += 50 * time.Millisecond {
 		forEachPlacement(t, func(c *testCluster, ingress, holder int) {
 			c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: holder, isSilent: true})

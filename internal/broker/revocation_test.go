@@ -14,11 +14,13 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 // The nodes' links are real sockets, so this test runs on the real clock.
 func TestRevokedNodeReleasesItsPolls(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	var workers sync.WaitGroup
 	defer workers.Wait()

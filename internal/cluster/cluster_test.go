@@ -15,6 +15,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -81,6 +82,7 @@ func TestRevocationClosesLinksAndRefusesNewOnes(t *testing.T) {
 }
 
 func TestPublicationToOneNodeReachesAllAndCannotBeRolledBack(t *testing.T) {
+	fulltier.Require(t)
 	c := startCluster(t)
 	certificate, err := cluster.NewCertificate(c.Signer.PrivateKey)
 	if err != nil {

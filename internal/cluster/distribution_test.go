@@ -13,6 +13,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -48,6 +49,7 @@ func TestHigherVersionDoesNotUndoARevocation(t *testing.T) {
 }
 
 func TestTwoManifestsOfOneVersionConverge(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	c := clustertest.New(t, clustertest.Options{Brokers: 2})
 	first, second := signFork(t, c, 2, c.Manifest.Nodes), signFork(t, c, 2, c.Manifest.Nodes)
@@ -65,6 +67,7 @@ func TestTwoManifestsOfOneVersionConverge(t *testing.T) {
 }
 
 func TestManifestSpreadsFromANodeThatNoPeerKnows(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	c := clustertest.New(t, clustertest.Options{Brokers: 2})
 	require.NoError(t, c.Nodes["broker-1"].Member.Update(signFork(t, c, 2, c.Manifest.Nodes[:1]).Signed))

@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestClientRouteChecksTolerateABriefStallOfABroker(t *testing.T) {
@@ -50,6 +51,7 @@ func TestClientRouteChecksTolerateABriefStallOfABroker(t *testing.T) {
 }
 
 func TestInvalidFileOfAFrontFailsItsRouteAndNotItsLongPoll(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	c := &checker{deployment: generateDeployment(t, func(*deployment.Spec) {}), transport: &http.Transport{DisableKeepAlives: true}}
 	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

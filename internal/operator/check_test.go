@@ -21,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -64,6 +65,7 @@ func TestCheckFailsOnAnotherManifestOfTheSameVersion(t *testing.T) {
 }
 
 func TestCheckFailsOnEachDeadBrowserURLAndSignedAddress(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	d := generateDeployment(t, func(spec *deployment.Spec) {
 		_, frontPort, _ := deployment.SplitURL(spec.Fronts[0].URL)
@@ -115,6 +117,7 @@ func TestCheckWaitsForTheFirstTestOfTheCanaries(t *testing.T) {
 }
 
 func TestCheckReportsCanariesThatFailInTheirFirstTest(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	// A bridge starts a test within 5 s, and one that gets no answer takes 8 s.
 	d, failureTime := generateDeployment(t, func(*deployment.Spec) {}), time.Now().Add(13*time.Second)

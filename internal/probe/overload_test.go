@@ -20,11 +20,13 @@ import (
 	"pathfrost.org/pathfrost/internal/probe/nattest"
 	"pathfrost.org/pathfrost/internal/probe/probetest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // Every relay starts at once, in virtual time, before probes that drop all
 // packets beyond a fixed rate.
 func TestOverloadedProbesRecover(t *testing.T) {
+	fulltier.Require(t)
 	const (
 		relayCount, probeCount  = 400, 8
 		packetsPerSecond, burst = 8, 8

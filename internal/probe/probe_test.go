@@ -25,6 +25,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -72,6 +73,7 @@ func TestRelayGetsSignedClass(t *testing.T) {
 
 // A source that sends checks and never answers stands for a forged one.
 func TestProberIsNoReflector(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	server, listedSocket, silentSocket := probetest.StartOnLoopback(t), openSocket(t), openSocket(t)
 	var listedBytes, reflectedBytes, reflectedCount, sentBytes atomic.Int64
@@ -102,6 +104,7 @@ func TestProberIsNoReflector(t *testing.T) {
 }
 
 func TestProberIgnoresPrivateSourcesByDefault(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	server := probetest.Start(t, probe.Config{STUNListen: []string{"127.0.0.1:0"}}, stunsocket.HostNetwork{})
 	if proof, err := newRequester(server, func(*nat.Descriptor) {}).RequestProof(t.Context()); err == nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/udp"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -110,6 +111,7 @@ func TestSlowNameDelaysOnlyItsOwnDatagrams(t *testing.T) {
 }
 
 func TestNameOfSilentPeerIsResolvedAgain(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	var hasMoved atomic.Bool
 	exit := New(Config{AllowedPrefixes: loopbackPrefixes, Resolve: func(context.Context, string) ([]netip.Addr, error) {

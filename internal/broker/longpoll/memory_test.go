@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 	"pathfrost.org/pathfrost/test/testutil/stalledpeer"
 )
 
 func TestMemoryStaysWithinBudget(t *testing.T) {
+	fulltier.Require(t)
 	for _, workload := range stalledpeer.ListWorkloads(testPath) {
 		t.Run(workload.Name, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")

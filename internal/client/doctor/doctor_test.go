@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func TestReportNamesFailedStageAndNoAddress(t *testing.T) {
+	fulltier.Require(t)
 	cluster := clienttest.Start(t, 1)
 	checkReport := func(expectedError string, expectedLines ...string) {
 		t.Helper()

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -59,6 +60,7 @@ func TestOtherOperatorsLinkBecomesTheDefaultOnlyOnceItWorks(t *testing.T) {
 
 // A link is not signed, so anyone can make one with an operator's key and any version.
 func TestNoSequenceOfLinksLosesOneThatWorked(t *testing.T) {
+	fulltier.Require(t)
 	operators := []*clustertest.Cluster{clustertest.New(t, clustertest.Options{}), clustertest.New(t, clustertest.Options{})}
 	rapid.Check(t, func(property *rapid.T) {
 		stateDirectory, err := os.MkdirTemp(t.TempDir(), "")

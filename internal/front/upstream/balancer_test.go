@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -227,6 +228,7 @@ func TestOutageIsRefusedAndRestartNoticed(t *testing.T) {
 }
 
 func TestRequestsOutlastAStallOfEveryNode(t *testing.T) {
+	fulltier.Require(t)
 	balancer, nodes := startCluster(t, 2)
 	for _, node := range nodes {
 		node.isPaused.Store(true)

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestClientGetsATimelyResultWhileNoBrokerIsScheduled(t *testing.T) {
+	fulltier.Require(t)
 	const refusalTimeout = 3500 * time.Millisecond // P6.
 	balancer, nodes := startCluster(t, 1)
 	expectEcho(t, balancer, signaling.ClientPath)

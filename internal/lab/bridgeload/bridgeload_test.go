@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -46,6 +47,7 @@ func TestUsersHaveTheScenariosExactShares(t *testing.T) {
 }
 
 func TestRunMeasuresRealProcesses(t *testing.T) {
+	fulltier.Require(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the host's load is read from /proc")
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 	"pathfrost.org/pathfrost/test/testutil/stalledpeer"
 )
@@ -31,6 +32,7 @@ func startBudgetServer(t *testing.T, isHTTP1Only bool, handler http.HandlerFunc)
 }
 
 func TestMemoryStaysWithinBudget(t *testing.T) {
+	fulltier.Require(t)
 	page := strings.Repeat("x", 100_000)
 	for _, workload := range stalledpeer.ListWorkloads("/") {
 		t.Run(workload.Name, func(t *testing.T) {

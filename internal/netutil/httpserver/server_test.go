@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -203,6 +204,7 @@ func TestServerOrdersCertificatesBeforeAnyVisitor(t *testing.T) {
 }
 
 func TestIdleConnectionGivesWayButOneWithARequestDoesNot(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	isHeld, release := make(chan struct{}), make(chan struct{})
 	server := startServer(t, Options{PlainListen: "127.0.0.1:0", MaxConnections: 2}, func(_ http.ResponseWriter, request *http.Request) {

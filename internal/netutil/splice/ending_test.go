@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -71,6 +72,7 @@ func TestAbortIsNoticedWhileTheSocketIsNotRead(t *testing.T) {
 }
 
 func TestShutdownLeavesOnlyACompleteDirectionToTheKernel(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	for _, expectedErr := range []error{nil, syscall.ECONNRESET} {
 		application, socket := connectSockets(t)

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/sockopt"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -53,6 +54,7 @@ func connectOrigin(t *testing.T) (origin, socket *net.TCPConn) {
 }
 
 func TestUnreadSocketAcceptsItsAdvertisedWindow(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	origin, socket := connectOrigin(t)
 	newReceiveBufferLimiter(socket)
@@ -141,11 +143,13 @@ func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
 }
 
 func TestSmallSegmentsCloseTheWindowOfAnUnreadSocket(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	require.NoError(t, fillUnreadSocket(t, 800))
 }
 
 func TestSegmentsBelowTheWindowScaleCloseTheWindow(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	err := fillUnreadSocket(t, 120)
 	knownbug.AllowFailure(t, "small-segments-keep-window-open", func() error { return err })

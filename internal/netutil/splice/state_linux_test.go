@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -60,6 +61,7 @@ func TestLateAbortAfterAHalfCloseIsForwarded(t *testing.T) {
 }
 
 func TestResetThatAnswersAKeepaliveIsForwardedAsAClose(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	if runLateReset(t, true, 100, expirePeer) {
 		t.Error("the expiry of a closed socket reset the stream, expected a close")
