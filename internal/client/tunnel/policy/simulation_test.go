@@ -24,6 +24,8 @@ const (
 	// A relay reports a bridge as silent after pongTimeout. A redial takes redialDelay, or fails
 	// after redialTimeout.
 	pongTimeout, redialDelay, redialTimeout = time.Second, 300 * time.Millisecond, 10 * time.Second
+	// A carrier ends after carrierSilenceTimeout without a packet.
+	carrierSilenceTimeout = 65 * time.Second
 	// A paced attempt connects after pacedDelay, or fails after pacedTimeout.
 	pacedDelay, pacedTimeout = 25 * time.Second, 50 * time.Second
 )
@@ -51,6 +53,8 @@ type matchModel struct {
 	lacksBridgeRoute bool
 	// Bridges refuse every redial of a match with a void token.
 	hasVoidToken bool
+	// lossEndTime is when a lost packet of this relay has been repeated.
+	lossEndTime time.Time
 	// rate is in bytes per second. byteCount is what the relay has carried.
 	rate, byteCount float64
 }
@@ -87,6 +91,7 @@ type simulation struct {
 	paths    map[PathID]*pathModel
 
 	roundTrip, idleDuration time.Duration
+	link                    linkModel
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
@@ -174,6 +179,7 @@ func (s *simulation) runUntil(description string, timeout time.Duration, conditi
 
 func (s *simulation) advance() {
 	s.now = s.now.Add(tickDuration)
+	s.advanceLink()
 	for _, id := range s.listMatchIDs() {
 		s.advanceMatch(s.matches[id])
 	}
@@ -240,6 +246,12 @@ func (s *simulation) advanceMatch(m *matchModel) {
 	case m.isClosed:
 		endMatch(nil)
 	case age < 0:
+	case m.isOpen && s.now.Sub(m.lastReceiveTime) > carrierSilenceTimeout:
+		endMatch(nil)
+	case s.isLosingPackets(m):
+		if !m.isOpen {
+			m.requestTime = m.requestTime.Add(tickDuration) // The setup resumes with the repeated packet.
+		}
 	case !m.isGranted && s.isFrontBlocked:
 		endMatch(&rendezvous.Failure{Stage: rendezvous.StageBroker})
 	case !m.isGranted && s.isUDPBlocked && m.RequiresMapping:
@@ -262,7 +274,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 		m.lastReceiveTime = s.now
 		s.advanceHop(m)
 	case age >= setupDelay:
-		m.isOpen, m.pongTime = true, s.now
+		m.isOpen, m.pongTime, m.lastReceiveTime = true, s.now, s.now
 		s.handle(CarrierOpened{m.Match, s.roundTrip * 3 / 4})
 	case !isPaced:
 		m.lastReceiveTime = s.now
@@ -375,7 +387,7 @@ func (s *simulation) advancePath(a *pathModel) {
 		return
 	}
 	ingress, owner := s.bridges[m.ingress], s.bridges[model.owner]
-	reachesIngress := !m.isSilent && !m.isOneWay && s.canReach(m, m.ingress) && !ingress.isDroppingPackets && a.generation == m.hop.Generation
+	reachesIngress := !m.isSilent && !s.isLosingPackets(m) && !m.isOneWay && s.canReach(m, m.ingress) && !ingress.isDroppingPackets && a.generation == m.hop.Generation
 	isWorking := reachesIngress && (owner == nil || owner == ingress || (!owner.isSilent && !owner.isIsolated && !ingress.isIsolated))
 	if isWorking != a.isWorking {
 		a.isWorking, a.changeTime = isWorking, s.now
