@@ -23,4 +23,6 @@ But a client whose flow dies during the pause needs that slot for its own resume
 With the second, a resume after a dead flow still came up to 1.5 s before the reset, against at least 17 s in 0.3.1. Both were taken out: an ingress cannot tell
 an outage from a dead flow, so a longer timeout moves the failure from one to the other. A fix must reserve the slot for the session that held it.
 
-**Test.** `TestOutageDuringOwnerPauseKeepsLastSlot` is expected to fail. It shows the client's part.
+**Fix.** A match that has worked stays while no other does, and the relay and the ingress keep a silent carrier for 65 s ([fault-location.md](../fault-location.md)).
+
+**Test.** `TestOutageDuringOwnerPauseKeepsLastSlot` shows the client's part.

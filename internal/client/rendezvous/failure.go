@@ -69,6 +69,18 @@ func (f *Failure) IndicatesBlockedUDP() bool {
 	return f.LacksMapping && (f.Stage == StageSTUN || f.Stage == StageHolePunching || f.GetRetryAfter() > 0)
 }
 
+// IndicatesFullPool reports whether the brokers had no slot for the client.
+func (f *Failure) IndicatesFullPool() bool {
+	problem := f.GetProblem()
+	return problem == ProblemNoRelay || problem == ProblemQueued
+}
+
+// IndicatesNoBroker reports whether the request got no reply from any broker.
+func (f *Failure) IndicatesNoBroker() bool {
+	_, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
+	return f.Stage == StageFront || (f.Stage == StageBroker && !isRefused)
+}
+
 // IsBridgeRefusal reports whether a bridge node, or a relay that imitates one, said
 // that the session's owner is unreachable or takes no path.
 func (f *Failure) IsBridgeRefusal() bool {

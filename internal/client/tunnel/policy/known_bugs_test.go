@@ -102,23 +102,3 @@ func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
 		return nil
 	})
 }
-
-// The client's link fails after its only relay has left the paused owner, and the new ingress has refused the path.
-func TestOutageDuringOwnerPauseKeepsLastSlot(t *testing.T) {
-	s := startConnected(t, 1)
-	relay := s.getFirstMatch()
-	s.slotCount = -1 // A waiting user would take a released slot.
-	s.getOwner().isSilent = true
-	s.runUntil("the path is refused", 10*time.Second, func() bool { return s.policy.primary.refusal != nil })
-	relay.isSilent, s.isFrontBlocked = true, true
-	s.runFor(15 * time.Second)
-	s.setBridges(bridgeModel{})
-	relay.isSilent, s.isFrontBlocked = false, false
-	s.runFor(resumeWindow)
-	knownbug.ExpectFailure(t, "outage-during-owner-pause-loses-slot", func() error {
-		if s.brokenCount > 0 {
-			return fmt.Errorf("%d streams broke, expected none", s.brokenCount)
-		}
-		return nil
-	})
-}

@@ -42,6 +42,8 @@ type match struct {
 	requestTime, answerTime, openTime, lastReceiveTime time.Time
 	// silentTime is when the match counts as silent. It is zero while the match works.
 	silentTime time.Time
+	// fault is as of the last Decide.
+	fault faultLocation
 	// flowStartTime is since when the match alone has carried a real-time flow.
 	flowStartTime time.Time
 	// refusal is the last refused path, and previousBridge the node that the relay has left,
@@ -61,7 +63,7 @@ type match struct {
 func (m *match) isPending() bool    { return m.state >= matchRequested && m.state < matchVerified }
 func (m *match) isGranted() bool    { return !m.answerTime.IsZero() }
 func (m *match) takesPaths() bool   { return m.state == matchOpen || m.state == matchVerified }
-func (m *match) isWorking() bool    { return m.state == matchVerified && m.silentTime.IsZero() }
+func (m *match) isHealthy() bool    { return m.state == matchVerified && m.silentTime.IsZero() }
 func (m *match) isResponsive() bool { return m.paths.hasState(PathResponsive) }
 
 func (m *match) isBottleneck() bool {
@@ -76,55 +78,61 @@ func (p *Policy) findMatch(id MatchID) *match {
 	return findItem(p.matches, func(m *match) bool { return m.id == id })
 }
 
-// isUseless reports whether to release the slot of m before a replacement works. The last live relay stays if it can redial.
-func (p *Policy) isUseless(m *match) bool {
-	timeout := p.scaleTimeout(deadRelayTimeout, 6)
-	if !p.isBridgeUnresponsive(m) {
-		if p.isAwaitingRecovery(m, timeout) {
-			return false
-		}
-		if p.isWorking && len(m.paths) > 0 && !slices.ContainsFunc(m.paths, func(a *path) bool { return a.state != pathWaiting && a.failureCount == 0 }) {
-			timeout = p.getReplyTimeout() // The owner has lost the relay too, and no later path has been verified.
-		}
-		// While no match works, the client's link may be the cause, so m stays until its paths end.
-		return p.isSilent(m) && p.hasElapsed(m.silentTime, timeout) && (!m.paths.hasState(PathSuspect) || (p.isWorking && p.hasRelayFailed(m)))
-	}
-	if p.needsSlotForReplacement(m) {
+// shouldReleaseMatch reports whether to release the slot of m before a replacement works.
+func (p *Policy) shouldReleaseMatch(m *match) bool {
+	liveCount := len(filterItems(p.matches, (*match).isRelayLive))
+	switch {
+	case m.fault == faultNone:
+		return false
+	case m.fault == faultToken && p.needsSlotForReplacement():
 		return true
+	case !m.isRelayLive():
+		return p.isDispensable(m) && p.hasPassed(p.getReleaseTime(m))
+	case m.state == matchVerified:
+		return p.hasHealthyMatch && liveCount > maxPendingMatches
+	case !p.hasHealthyMatch && liveCount == 1:
+		return false // The last live relay stays.
 	}
-	liveCount := len(filterItems(p.matches, p.isBridgeUnresponsive))
-	if m.state == matchVerified {
-		return p.isWorking && liveCount > maxPendingMatches
-	}
-	return (p.isWorking || liveCount > 1) && p.hasRelayFailed(m) && (p.hasElapsed(m.silentTime, timeout) || len(p.listPending()) >= maxPendingMatches)
+	return p.needsReplacement(m) && (p.hasElapsed(m.silentTime, p.scaleTimeout(deadRelayTimeout, 6)) || len(p.listPending()) >= maxPendingMatches)
 }
 
-// needsSlotForReplacement reports whether the live relay of m cannot leave its silent bridge, because
-// its token is void, while the pool is full. It waits for the next request, which can then take the slot.
-func (p *Policy) needsSlotForReplacement(m *match) bool {
-	urgent := p.getUrgentRetry()
-	if !m.hop.IsTokenRefused || p.isWorking || urgent.lastFailure == nil {
+// isDispensable is false for a match that has worked, unless another works and the brokers could
+// replace it. Its release would free no slot, since the relay does not hear of it.
+func (p *Policy) isDispensable(m *match) bool {
+	isAwaitingReply := slices.ContainsFunc(p.matches, func(other *match) bool { return other.state == matchRequested })
+	return m.state == matchOpen || (p.hasHealthyMatch && !p.lacksBrokers && !isAwaitingReply)
+}
+
+// getReleaseTime applies to a relay that acknowledges nothing. After an outage of all matches, each
+// recovers with its own next probe.
+func (p *Policy) getReleaseTime(m *match) time.Time {
+	timeout, outageEndTime := p.scaleTimeout(deadRelayTimeout, 6), p.silences.fadeEndTime
+	if m.grant.IsPaced {
+		outageEndTime = p.healthChangeTime // Even if a new match has ended the outage: a replacement takes half a minute.
+	} else if p.hasHealthyMatch && m.paths.hasOnlyFailures() {
+		timeout = p.getReplyTimeout() // The owner has lost the relay too.
+	}
+	return getLaterTime(m.silentTime, outageEndTime).Add(timeout)
+}
+
+// needsSlotForReplacement reports whether the pool is full, and the next request is due. It can then take
+// the slot of a match whose token is void.
+func (p *Policy) needsSlotForReplacement() bool {
+	urgent, timeLeft := p.getUrgentRetry(), p.getResumeTimeLeft()
+	if p.hasHealthyMatch || urgent.lastFailure == nil {
 		return false
 	}
-	if urgent.lastFailure.LacksPriority && p.getResumeTimeLeft() > lastReleaseTimeLeft {
+	if urgent.lastFailure.LacksPriority && timeLeft > lastReleaseTimeLeft {
 		return false // A waiting user would get the slot, and the bridge may only be paused.
 	}
-	problem := urgent.lastFailure.GetProblem()
-	return (problem == rendezvous.ProblemNoRelay || problem == rendezvous.ProblemQueued) && p.hasPassed(urgent.getTime(p.getResumeTimeLeft()))
-}
-
-// isAwaitingRecovery reports whether m is a paced match that fell silent in an outage of all matches,
-// which lasts or ended less than timeout ago. A replacement may take longer than the resume window leaves.
-func (p *Policy) isAwaitingRecovery(m *match, timeout time.Duration) bool {
-	return m.grant.IsPaced && m.state == matchVerified && p.isSilent(m) &&
-		(!p.isWorking || (m.silentTime.Before(p.workingChangeTime) && !p.hasElapsed(p.workingChangeTime, timeout)))
+	return urgent.lastFailure.IndicatesFullPool() && p.hasPassed(urgent.getTime(timeLeft))
 }
 
 // abandonMatch closes m, which counts as a failure if it has connected and never worked, or was cut.
 func (p *Policy) abandonMatch(m *match) {
 	if m.state == matchOpen {
 		p.failMatch(m, nil)
-	} else if p.isWorking && p.isSilent(m) && !p.isBridgeUnresponsive(m) && m.silentTime.Sub(m.openTime) < cutMatchAge && m.byteCount < cutMatchBytes {
+	} else if m.fault == faultRelay && m.silentTime.Sub(m.openTime) < cutMatchAge && m.byteCount < cutMatchBytes {
 		// The brokers would otherwise prefer the relay, which a bridge has seen working.
 		p.addAction(ReportMatch{m.id, &rendezvous.Failure{Stage: rendezvous.StageBridge}})
 	}
@@ -132,7 +140,7 @@ func (p *Policy) abandonMatch(m *match) {
 }
 
 func (p *Policy) recordSuccess(m *match) {
-	m.state, m.silentTime, m.flowStartTime = matchVerified, time.Time{}, p.now
+	m.state, m.silentTime, m.fault, m.flowStartTime = matchVerified, time.Time{}, faultNone, p.now
 	p.addAction(ReportMatch{Match: m.id})
 	r := p.getRetry(m.request)
 	r.signalingFailureCount, r.matchFailureCount, p.udpBlock = 0, 0, udpBlock{worksWithoutSTUN: !m.grant.HasMapping}
@@ -142,21 +150,21 @@ func (p *Policy) recordSuccess(m *match) {
 func (p *Policy) failMatch(m *match, failure *rendezvous.Failure) {
 	failure = cmp.Or(failure, m.refusal, &rendezvous.Failure{Stage: rendezvous.StageBridge})
 	// A bridge's crash must not demote every relay that its clients try.
-	if m.isGranted() && (failure.Stage != rendezvous.StageBridge || (!p.isBridgeImplicated(m) && len(p.lostOwners) == 0)) {
+	if m.isGranted() && (failure.Stage != rendezvous.StageBridge || (p.locateFarFault(m) == faultForwarding && len(p.lostOwners) == 0)) {
 		p.addAction(ReportMatch{m.id, failure})
 	}
 	if m.grant.IsPaced && failure.Stage == rendezvous.StageHolePunching {
 		return // It has taken long enough, and shows no block.
 	}
 	p.delayRetry(m, failure)
-	if !p.isWorking {
+	if !p.hasHealthyMatch {
 		p.udpBlock.recordFailure(p.now, failure, p.drawJitter())
 	}
 }
 
 // retireMatch gives up a match without interrupting the traffic on it.
 func (p *Policy) retireMatch(m *match) {
-	m.state = matchRetiring
+	m.state, m.fault = matchRetiring, faultNone
 	for _, retired := range slices.Clone(m.paths) {
 		if retired.state <= PathOpening {
 			p.closePath(retired)

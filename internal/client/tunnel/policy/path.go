@@ -57,6 +57,11 @@ func (l pathList) hasState(state PathState) bool {
 	return slices.ContainsFunc(l, func(a *path) bool { return a.state == state })
 }
 
+// hasOnlyFailures reports whether every path has ended, and no later one has been verified.
+func (l pathList) hasOnlyFailures() bool {
+	return len(l) > 0 && !slices.ContainsFunc(l, func(a *path) bool { return a.failureCount == 0 })
+}
+
 func (l pathList) sumRates() (rate float64) {
 	for _, a := range filterItems(l, (*path).isHealthy) {
 		rate += a.observed.BacklogRate
@@ -109,12 +114,20 @@ func (p *Policy) getReplyTimeout() time.Duration {
 	return p.scaleTimeout(minReplyTimeout, 2)
 }
 
-// isCreating reports whether a handshake of s is in progress that should succeed soon.
+// isCreating reports whether a handshake of s, which has no owner, is in progress that should succeed soon.
 // After the loss of an owner, streams have waited too long to risk a lost packet.
 func (p *Policy) isCreating(s *session) bool {
-	return s.owner == "" && (p.isWorking || len(p.lostOwners) == 0) && slices.ContainsFunc(s.paths, func(other *path) bool {
+	return (p.hasHealthyMatch || len(p.lostOwners) == 0) && slices.ContainsFunc(s.paths, func(other *path) bool {
 		return other.state == PathOpening && !p.hasElapsed(other.openTime, p.getReplyTimeout())
 	})
+}
+
+// isPathDue is false for a failed path over a lost relay, unless that relay could not be replaced.
+func (p *Policy) isPathDue(a *path) bool {
+	if a.state != pathWaiting || (a.failureCount > 0 && a.match.fault == faultRelay && !p.lacksBrokers) {
+		return false
+	}
+	return p.hasPassed(a.retryTime) && (a.session.owner != "" || (a.session == p.primary && !p.isCreating(a.session)))
 }
 
 // openPaths gives every session a path over every open match. Handshakes take turns,
@@ -127,8 +140,7 @@ func (p *Policy) openPaths() {
 				next = &path{session: s, match: m}
 				s.paths, m.paths = append(s.paths, next), append(m.paths, next)
 			}
-			isRelayLost := p.isWorking && p.isSilent(m) && !p.isBridgeUnresponsive(m)
-			if next.state == pathWaiting && p.hasPassed(next.retryTime) && (next.failureCount == 0 || !isRelayLost) && !p.isCreating(s) && (s.owner != "" || s == p.primary) {
+			if p.isPathDue(next) {
 				next.state, next.openTime = PathOpening, p.now
 				p.addAction(OpenPath{next.getID(), slices.Clone(p.lostOwners)})
 			}
@@ -156,7 +168,7 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 		return
 	}
 	maxDelay := max(clampToResumeWindow(maxPathRetryDelay, s.getResumeTimeLeft()), time.Second)
-	if s.owner == "" && m.isWorking() {
+	if s.owner == "" && m.isHealthy() {
 		maxDelay = maxSuccessorRetryDelay
 	}
 	ended.retryTime = p.now.Add(getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter()))
@@ -166,7 +178,7 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 		p.returnSlot(m)
 	case event.Refusal != nil:
 		s.refusal, m.refusal = event.Refusal, event.Refusal
-	case m.isWorking() && !slices.ContainsFunc(m.paths, (*path).isHealthy):
+	case m.isHealthy() && !slices.ContainsFunc(m.paths, (*path).isHealthy):
 		// The owner has lost the WebSocket. If the relay is live, its report is on its way.
 		m.silentTime = ended.retryTime
 	}

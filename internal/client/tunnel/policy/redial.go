@@ -20,7 +20,7 @@ const minResumeTimeLeft = 30 * time.Second
 
 // isForwardedTo reports whether the relay of m is connected to another node than the owner of s.
 func (m *match) isForwardedTo(s *session) bool {
-	return m.hop.Status == carrier.HopConnected && m.hop.Bridge != "" && s.owner != "" && m.hop.Bridge != s.owner
+	return m.hop.Status == carrier.HopConnected && m.hasReachedBridge() && s.owner != "" && m.hop.Bridge != s.owner
 }
 
 // changeHop attaches the sessions again if the relay has replaced its WebSocket.
@@ -37,7 +37,7 @@ func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 // hasRouteFailed reports whether the path of s over the live relay of m has ended, or has had time to be answered.
 func (p *Policy) hasRouteFailed(s *session, m *match) bool {
 	a := p.findPath(PathID{s.id, m.id})
-	return a != nil && p.isBridgeUnresponsive(m) && (a.failureCount > 0 || p.hasElapsed(getLaterTime(m.silentTime, a.openTime), p.getReplyTimeout()))
+	return a != nil && m.isRelayLive() && (a.failureCount > 0 || p.hasElapsed(getLaterTime(m.silentTime, a.openTime), p.getReplyTimeout()))
 }
 
 func (p *Policy) requestRedials() {
@@ -48,17 +48,15 @@ func (p *Policy) requestRedials() {
 	for _, m := range filterItems(p.matches, func(m *match) bool {
 		return m.takesPaths() && m.hop.Status == carrier.HopConnected && !m.hop.IsRedialing
 	}) {
-		request := carrier.RedialRequest{Bridge: m.hop.Bridge, AvoidsBridge: true, RequiresSilence: true}
+		var request carrier.RedialRequest
 		target := p.chooseRedialTarget(m)
 		if target != nil && m.isForwardedTo(target) {
-			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isWorking() && cmp.Or(m.refusal, target.refusal) == nil}
-		} else if p.isOpenStalled(m) {
-			request.RequiresSilence = false
-		} else if !p.isOpenOverdue(m) {
+			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
+		} else if request = p.getLeaveRequest(m); !request.AvoidsBridge {
 			continue
 		}
 		if p.hasElapsed(m.redialTime, interval) {
-			m.hop.IsRedialing, m.redialTime = true, p.now
+			m.hop.IsRedialing, m.redialTime, p.redialTime = true, p.now, p.now
 			if !request.AvoidsBridge {
 				target.redialTime = p.now
 			}
@@ -67,26 +65,21 @@ func (p *Policy) requestRedials() {
 	}
 }
 
-// isOpenOverdue reports whether a new stream waits for the node that the relay of m is connected to.
-// That is a second before the relay would notice a loss. If the node is live, its reply to the
-// session's probe cancels the redial, usually before the dial. Only one relay is asked, since a busy
-// node is late for all of its clients.
-func (p *Policy) isOpenOverdue(m *match) bool {
+// getLeaveRequest returns the request with which the relay of m leaves the owner for which a new stream
+// waits, or the zero value. Only one relay is asked, since a busy node is late for all of its clients.
+func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	s := p.primary
-	return s.observed.PendingOpenCount > 0 && m.hop.Bridge == s.owner && p.findPath(PathID{s.id, m.id}).state == PathLate && !p.isBridgeSlow() &&
-		!slices.ContainsFunc(p.matches, func(other *match) bool { return p.now.Sub(other.redialTime) < redialInterval })
-}
-
-// isOpenStalled reports whether a new stream still waits for the node that the relay of m is connected to,
-// after the longest time in which the relay would report it silent. A node that sends but does not
-// receive looks live to the relay. No relay is asked once one has left that node.
-func (p *Policy) isOpenStalled(m *match) bool {
-	s := p.primary
-	return s.isAwaitingResume() && s.observed.PendingOpenCount > 0 && m.state == matchVerified && m.hop.Bridge == s.owner &&
-		p.isBridgeUnresponsive(m) && !p.isBridgeSlow() && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)) &&
-		!slices.ContainsFunc(p.matches, func(other *match) bool {
-			return (other.isForwardedTo(s) && p.isBridgeUnresponsive(other)) || p.now.Sub(other.redialTime) < redialInterval
-		})
+	hasOtherLeft := slices.ContainsFunc(filterItems(p.matches, (*match).isRelayLive), func(other *match) bool { return other.isForwardedTo(s) })
+	switch {
+	case s.observed.PendingOpenCount == 0 || m.hop.Bridge != s.owner || p.isBridgeSlow() || !p.hasElapsed(p.redialTime, redialInterval):
+	case m.isVerifiedAndLive() && !hasOtherLeft && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)):
+		// The relay would have reported a silent node by now. One that sends but does not receive looks live to it.
+		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true}
+	case p.findPath(PathID{s.id, m.id}).state == PathLate:
+		// This is a second before the relay would notice a loss. The reply of a live node cancels the redial.
+		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true, RequiresSilence: true}
+	}
+	return carrier.RedialRequest{}
 }
 
 // chooseRedialTarget returns the session whose owner m should reach directly, or nil. Working
@@ -94,19 +87,19 @@ func (p *Policy) isOpenStalled(m *match) bool {
 func (p *Policy) chooseRedialTarget(m *match) *session {
 	waiting, resuming := p.getWaitingSession(), p.chooseResumingSession(m)
 	isOtherMoving := slices.ContainsFunc(p.matches, func(other *match) bool {
-		return other.takesPaths() && (other.hop.IsRedialing || (other.previousBridge != "" && !p.isSilent(other)))
+		return other.takesPaths() && (other.hop.IsRedialing || (other.previousBridge != "" && other.fault == faultNone))
 	})
 	switch target := p.findResumeTarget(m); {
 	case m.previousBridge == waiting.owner && !p.hasElapsed(m.hopTime, longResumeDelay): // The relay has just found it silent.
 	case p.hasRouteFailed(waiting, m):
 		return waiting
-	case !m.isWorking():
+	case !m.isHealthy():
 	case target != nil && m.canMoveFor(target):
 		return target // The redial of another relay may take as long as this attempt has.
 	case isOtherMoving:
 	case resuming != nil && p.isNextToRedial(m, resuming):
 		return resuming
-	case m.isIngressDraining && p.primary.isWorking:
+	case m.isIngressDraining && p.primary.hasHealthyPath:
 		return p.primary
 	}
 	return nil
@@ -132,6 +125,6 @@ func (m *match) canMoveFor(s *session) bool {
 // isNextToRedial reports whether no relay that could dial the owner of s was asked less recently than that of m.
 func (p *Policy) isNextToRedial(m *match, s *session) bool {
 	return !slices.ContainsFunc(p.matches, func(other *match) bool {
-		return other.isWorking() && other.isForwardedTo(s) && other.canMoveFor(s) && other.redialTime.Before(m.redialTime)
+		return other.isHealthy() && other.isForwardedTo(s) && other.canMoveFor(s) && other.redialTime.Before(m.redialTime)
 	})
 }

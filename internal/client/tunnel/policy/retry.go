@@ -61,10 +61,11 @@ func (p *Policy) getUrgentRetry() *retry { return &p.retries[p.carrierKind].urge
 
 func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r, isUrgent := p.getRetry(m.request), m.request.Kind != signaling.KindSpare
+	p.lacksBrokers = failure.IndicatesNoBroker()
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
 	switch {
 	case isUrgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0:
-		// hasRelayFailed paces these. If they counted, the backoff after the resume window would start at its limit.
+		// needsReplacement paces these. If they counted, the backoff after the resume window would start at its limit.
 	case m.isGranted():
 		r.signalingFailureCount, r.matchFailureCount = 0, r.matchFailureCount+1
 		if !isUrgent {
@@ -84,7 +85,7 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 // if streams break unless a session reconnects within it.
 func (r *retry) getTime(resumeTimeLeft time.Duration) time.Time {
 	if resumeTimeLeft > 0 && r.lastFailure != nil && r.lastFailure.Stage == rendezvous.StageBridge {
-		return r.failureTime // hasRelayFailed paces these.
+		return r.failureTime // needsReplacement paces these.
 	}
 	return r.failureTime.Add(clampToResumeWindow(r.delay, resumeTimeLeft))
 }

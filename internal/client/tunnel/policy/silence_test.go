@@ -303,3 +303,40 @@ func TestPathOpenedInAShortOutageDoesNotKeepALostRelay(t *testing.T) {
 	other.isSilent = false
 	s.runUntil("the lost relay is closed", time.Second, func() bool { return lost.isClosed })
 }
+
+// The client's link fails after its only relay has left the paused owner, and the new ingress has refused the path.
+func TestOutageDuringOwnerPauseKeepsLastSlot(t *testing.T) {
+	s := startConnected(t, 1)
+	relay := s.getFirstMatch()
+	s.slotCount = -1 // A waiting user would take a released slot.
+	s.getOwner().isSilent = true
+	s.runUntil("the path is refused", 10*time.Second, func() bool { return s.policy.primary.refusal != nil })
+	relay.isSilent, s.isFrontBlocked = true, true
+	s.runFor(15 * time.Second)
+	s.setBridges(bridgeModel{})
+	relay.isSilent, s.isFrontBlocked = false, false
+	s.runFor(resumeWindow)
+	s.expectCount("broken streams", s.brokenCount, 0, 0)
+}
+
+func TestSilentSpareIsKeptWhileNoBrokerAnswers(t *testing.T) {
+	s := startConnected(t, 4)
+	flaky, leaving := s.getFirstMatch(), s.matches[s.listMatchIDs()[1]]
+	s.isFrontBlocked, flaky.isSilent = true, true
+	s.runFor(40 * time.Second)
+	flaky.isSilent = false
+	s.runFor(5 * time.Second)
+	leaving.isClosed = true
+	s.runFor(2 * resumeWindow)
+	s.expectCount("broken streams", s.brokenCount, 0, 0)
+}
+
+func TestMatchesOutlastAnOutageWhileTheFrontsAreBlocked(t *testing.T) {
+	for _, duration := range []time.Duration{35 * time.Second, 58 * time.Second} {
+		s := startConnected(t, 4)
+		s.isFrontBlocked, s.link.fadeEndTime = true, s.now.Add(duration)
+		s.runFor(2 * resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+		s.waitForMatches(2, 0)
+	}
+}

@@ -45,7 +45,7 @@ type Status struct {
 
 // GetStatus returns the status as of the last Decide.
 func (p *Policy) GetStatus() Status {
-	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(filterItems(p.matches, (*match).isWorking))}
+	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(filterItems(p.matches, (*match).isHealthy))}
 	for _, s := range p.sessions {
 		status.StreamCount += s.observed.StreamCount
 	}
@@ -59,7 +59,7 @@ func (p *Policy) GetStatus() Status {
 	if p.current.notice.IsOverloaded {
 		status.Bridge = BridgeOverloaded
 	}
-	if p.current.isWorking || p.findFallback() != nil {
+	if p.current.hasHealthyPath || p.findFallback() != nil {
 		return status
 	}
 	status.State, status.Failure = StateReconnecting, p.getUrgentRetry().lastFailure
@@ -67,7 +67,7 @@ func (p *Policy) GetStatus() Status {
 		status.State = StateConnecting
 	}
 	if findItem(p.matches, func(m *match) bool {
-		return p.isBridgeUnresponsive(m) && p.hasElapsed(m.silentTime, minSlowSilence)
+		return m.isRelayLive() && p.hasElapsed(m.silentTime, minSlowSilence)
 	}) != nil {
 		// A shortage of other relays is then not what keeps the user waiting.
 		status.Bridge, status.Failure = BridgeSilent, p.current.refusal

@@ -77,7 +77,7 @@ func (p *Policy) updateTransfer(minCount int) int {
 		t.changeTime = p.now
 	}
 	t.targetCount, p.bestRate = max(t.targetCount, minCount), max(p.bestRate, observed.Rate)
-	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.workingChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
+	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.healthChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
 	// Two fresh relays that both wait for the bridge share a limit, which further ones cannot lift.
 	if t.cause != nil && len(filterItems(p.matches, p.isAttachingLate)) >= 2 {
 		p.lateTrialTime = p.now
@@ -121,7 +121,7 @@ func (p *Policy) isAttachingLate(m *match) bool {
 // listByRate returns the working matches, the fastest first. Without a transfer that is the oldest,
 // whose relay tends to stay longest.
 func (p *Policy) listByRate() []*match {
-	working := filterItems(p.matches, (*match).isWorking)
+	working := filterItems(p.matches, (*match).isHealthy)
 	slices.SortStableFunc(working, func(a, b *match) int { return cmp.Compare(b.paths.sumRates(), a.paths.sumRates()) })
 	return working
 }
