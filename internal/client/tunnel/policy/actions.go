@@ -72,6 +72,18 @@ type RetirePath struct{ PathID }
 // ClosePath ends a path, or its handshake, at once.
 type ClosePath struct{ PathID }
 
+// OpenStandby adds a path through a front. If the session has no owner yet, it first creates the
+// session as OpenPath does. The driver reports StandbyEnded, except after CloseStandby and CloseSession.
+type OpenStandby struct {
+	Session       SessionID
+	AvoidedOwners []string
+}
+
+// CloseStandby ends a session's standby, or its handshake, at once.
+type CloseStandby struct{ Session SessionID }
+
+func (OpenStandby) isAction()   {}
+func (CloseStandby) isAction()  {}
 func (StartSession) isAction()  {}
 func (CloseSession) isAction()  {}
 func (MoveOpens) isAction()     {}

@@ -90,7 +90,7 @@ func (p *Policy) locateNearFault(m *match) faultLocation {
 		return faultNone
 	case p.hasRelayAnswered(m):
 		return faultForwarding
-	case p.hasHealthyMatch:
+	case p.hasHealthyMatch || p.standbyReceiveTime.After(m.silentTime):
 		return faultRelay
 	}
 	return faultAccessLink
@@ -116,7 +116,11 @@ func (p *Policy) locateFarFault(m *match) faultLocation {
 		return faultOwner
 	case p.hasHealthyMatch:
 		return faultForwarding
-	case slices.ContainsFunc(removeItem(slices.Clone(p.matches), m), (*match).isVerifiedAndLive) || slices.ContainsFunc(p.sessions, m.isForwardedTo):
+	case slices.ContainsFunc(p.sessions, m.isForwardedTo):
+		return faultOwner
+	case p.standbyReceiveTime.After(m.silentTime):
+		return faultForwarding
+	case slices.ContainsFunc(removeItem(slices.Clone(p.matches), m), (*match).isVerifiedAndLive):
 		return faultOwner
 	}
 	return faultForwarding

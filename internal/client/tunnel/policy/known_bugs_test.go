@@ -27,55 +27,6 @@ func TestOpenThatAnOwnerMayHaveDialedIsNotRepeated(t *testing.T) {
 	})
 }
 
-func TestPacedClientResumesAfterALongOutageWithoutAnOpenRelay(t *testing.T) {
-	s := newSimulation(t, 4, 1)
-	s.needsPacing = true
-	s.openStream()
-	s.runUntil("the stream opens", pacedDelay+5*time.Second, s.hasOpenedStreams)
-	freeSlotCount := s.slotCount
-	s.slotCount = -len(s.matches) // No request succeeds during the outage, which ends every carrier.
-	for _, m := range s.matches {
-		m.isClosed = true
-	}
-	s.runFor(45 * time.Second)
-	s.slotCount = freeSlotCount
-	s.runUntil("it connects", pacedTimeout, s.isConnected)
-	knownbug.ExpectFailure(t, "paced-resume-too-slow", func() error {
-		if s.brokenCount > 0 {
-			return fmt.Errorf("%d streams broke beside %d free slots", s.brokenCount, s.slotCount)
-		}
-		return nil
-	})
-}
-
-func TestSessionsThatShareOneSlotDoNotStall(t *testing.T) {
-	s := startWithIsolatedOwners(t, 2)
-	s.runFor(25 * time.Second)
-	knownbug.ExpectFailure(t, "third-owner-starves", func() error {
-		for _, model := range s.sessions {
-			if stall := s.now.Sub(model.healthyTime); stall > 20*time.Second {
-				return fmt.Errorf("a session has had no path for %v", stall)
-			}
-		}
-		return nil
-	})
-}
-
-func TestMatchThatCannotRedialOutlastsAPauseInAFullPool(t *testing.T) {
-	s, ingress := startConnected(t, 1), &bridgeModel{isSilent: true}
-	m, grantCount := s.getFirstMatch(), s.grantCount
-	s.slotCount, s.bridges["ingress"], m.ingress, m.hasVoidToken = 0, ingress, "ingress", true
-	s.runFor(8 * time.Second)
-	ingress.isSilent = false
-	s.runUntil("it reconnects", 2*time.Second, s.isConnected)
-	knownbug.ExpectFailure(t, "pause-loses-irreplaceable-match", func() error {
-		if s.grantCount != grantCount {
-			return errors.New("the client released its slot, which another resume could have taken")
-		}
-		return nil
-	})
-}
-
 func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
 	s := startConnected(t, 4)
 	s.notice.IsScarce = true

@@ -54,7 +54,8 @@ type match struct {
 	// hop is the relay's last report, from hopTime. redialTime is that of the last request.
 	hop                 carrier.HopState
 	hopTime, redialTime time.Time
-	isIngressDraining   bool
+	// needsDirectRoute asks the relay once to dial the owner of the primary session.
+	needsDirectRoute bool
 
 	// byteCount is the most that one path has carried.
 	byteCount uint64
@@ -100,8 +101,10 @@ func (p *Policy) shouldReleaseMatch(m *match) bool {
 // replace it. Its release would free no slot, since the relay does not hear of it.
 func (p *Policy) isDispensable(m *match) bool {
 	isAwaitingReply := slices.ContainsFunc(p.matches, func(other *match) bool { return other.state == matchRequested })
-	return m.state == matchOpen || (p.hasHealthyMatch && !p.lacksBrokers && !isAwaitingReply)
+	return m.state == matchOpen || (p.canReplaceMatch() && !isAwaitingReply)
 }
+
+func (p *Policy) canReplaceMatch() bool { return p.hasHealthyMatch && !p.lacksBrokers }
 
 // getReleaseTime applies to a relay that acknowledges nothing. After an outage of all matches, each
 // recovers with its own next probe.
@@ -119,7 +122,7 @@ func (p *Policy) getReleaseTime(m *match) time.Time {
 // the slot of a match whose token is void.
 func (p *Policy) needsSlotForReplacement() bool {
 	urgent, timeLeft := p.getUrgentRetry(), p.getResumeTimeLeft()
-	if p.hasHealthyMatch || urgent.lastFailure == nil {
+	if p.isConnected() || urgent.lastFailure == nil {
 		return false
 	}
 	if urgent.lastFailure.LacksPriority && timeLeft > lastReleaseTimeLeft {

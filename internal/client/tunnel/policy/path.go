@@ -33,6 +33,8 @@ const (
 	PathRetiring
 )
 
+func (s PathState) isHealthy() bool { return s == PathResponsive || s == PathLate }
+
 type path struct {
 	session             *session
 	match               *match
@@ -43,7 +45,7 @@ type path struct {
 }
 
 func (a *path) getID() PathID   { return PathID{a.session.id, a.match.id} }
-func (a *path) isHealthy() bool { return a.state == PathResponsive || a.state == PathLate }
+func (a *path) isHealthy() bool { return a.state.isHealthy() }
 
 // isOnlyHealthyPath reports whether a is the only healthy path of its session.
 func (a *path) isOnlyHealthyPath() bool {
@@ -108,7 +110,7 @@ func (p *Policy) retireUnusedMatch(m *match) {
 
 // getReplyTimeout returns how long a handshake or a first probe may take, which need one round trip.
 func (p *Policy) getReplyTimeout() time.Duration {
-	if p.connectTime.IsZero() {
+	if !p.hasUsedRelay {
 		return max(minReplyTimeout, 2*p.setupDuration) // roundTrip does not include the relay's hop yet.
 	}
 	return p.scaleTimeout(minReplyTimeout, 2)
@@ -124,7 +126,7 @@ func (p *Policy) isCreating(s *session) bool {
 
 // isPathDue is false for a failed path over a lost relay, unless that relay could not be replaced.
 func (p *Policy) isPathDue(a *path) bool {
-	if a.state != pathWaiting || (a.failureCount > 0 && a.match.fault == faultRelay && !p.lacksBrokers) {
+	if a.state != pathWaiting || (a.failureCount > 0 && a.match.fault == faultRelay && p.canReplaceMatch()) {
 		return false
 	}
 	return p.hasPassed(a.retryTime) && (a.session.owner != "" || (a.session == p.primary && !p.isCreating(a.session)))

@@ -316,13 +316,22 @@ func (s *simulation) injectFault() {
 	s.decide()
 }
 
-// The simulation checks every action. After the faults the client must settle at two
+// The simulation checks every action. After the faults the client must settle at its target of
 // matches, and closing it must release everything.
 func TestRandomFaultsKeepTheInvariants(t *testing.T) {
+	runRandomFaults(t, 2, func(*simulation) {})
+}
+
+func TestRandomFaultsKeepTheInvariantsWithAStandby(t *testing.T) {
+	runRandomFaults(t, 1, func(s *simulation) { s.front.hasStandby, s.link = true, newMobileLink() })
+}
+
+func runRandomFaults(t *testing.T, finalMatchCount int, prepare func(*simulation)) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, 4, seed)
+			prepare(s)
 			s.prepareRelay = func(m *matchModel) {
 				m.isSilent, m.isOpenRelay = s.random.IntN(4) == 0, !m.AvoidsOpenRelay && s.random.IntN(4) == 0
 			}
@@ -333,14 +342,14 @@ func TestRandomFaultsKeepTheInvariants(t *testing.T) {
 				s.expectCount("pending matches", len(filterItems(s.policy.matches, (*match).isPending)), 0, maxPendingMatches)
 				s.expectCount("matches", len(s.matches), 0, 10)
 			}
-			s.slotCount, s.notice, s.prepareRelay = 100, OwnerNotified{}, func(*matchModel) {}
+			s.slotCount, s.notice, s.link, s.prepareRelay = 100, OwnerNotified{}, linkModel{}, func(*matchModel) {}
 			for _, node := range s.bridges {
 				*node = bridgeModel{}
 			}
 			s.openStream()
 			s.runUntil("the stream opens", 30*time.Second, s.hasOpenedStreams)
 			s.runFor(90 * time.Second)
-			s.waitForMatches(2, 0)
+			s.waitForMatches(finalMatchCount, 0)
 			requestCount := len(s.requests)
 			s.runFor(30 * time.Second)
 			s.expectCount("requests", len(s.requests), requestCount, requestCount)

@@ -26,7 +26,7 @@ func (m *match) isForwardedTo(s *session) bool {
 // changeHop attaches the sessions again if the relay has replaced its WebSocket.
 func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 	if hop.Generation != m.hop.Generation {
-		m.previousBridge, m.isIngressDraining = m.hop.Bridge, false
+		m.previousBridge = m.hop.Bridge
 		for _, ended := range slices.Clone(m.paths) {
 			p.closePath(ended)
 		}
@@ -58,7 +58,7 @@ func (p *Policy) requestRedials() {
 		if p.hasElapsed(m.redialTime, interval) {
 			m.hop.IsRedialing, m.redialTime, p.redialTime = true, p.now, p.now
 			if !request.AvoidsBridge {
-				target.redialTime = p.now
+				target.redialTime, m.needsDirectRoute = p.now, false
 			}
 			p.addAction(RequestRedial{m.id, request})
 		}
@@ -99,7 +99,7 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 	case isOtherMoving:
 	case resuming != nil && p.isNextToRedial(m, resuming):
 		return resuming
-	case m.isIngressDraining && p.primary.hasHealthyPath:
+	case m.needsDirectRoute && p.primary.hasHealthyPath:
 		return p.primary
 	}
 	return nil
@@ -109,7 +109,7 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 // whose owner was dialed least recently, so that neither an older session nor a lost owner starves another.
 func (p *Policy) chooseResumingSession(m *match) *session {
 	candidates := filterItems(p.sessions, func(s *session) bool {
-		return s.isAwaitingResume() && m.isForwardedTo(s) && (s.refusal != nil || p.hasElapsed(s.workingTime, longResumeDelay)) && m.canMoveFor(s)
+		return s.isAwaitingRelay() && m.isForwardedTo(s) && (s.refusal != nil || p.hasElapsed(s.relayTime, longResumeDelay)) && m.canMoveFor(s)
 	})
 	if len(candidates) == 0 {
 		return nil

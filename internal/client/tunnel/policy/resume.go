@@ -25,12 +25,13 @@ func (p *Policy) isResumeOverdue(s *session) bool {
 	if s.notice.IsOverloaded {
 		timeout = overloadedSilence
 	}
-	return s.isAwaitingResume() && p.hasElapsed(s.workingTime, timeout)
+	// The standby can keep a session waiting without end, and each attempt discloses a relay.
+	return s.isAwaitingRelay() && p.hasElapsed(s.relayTime, timeout) && !p.hasElapsed(s.relayTime, maxBridgeSilence)
 }
 
 // isResumeAttemptFor reports whether m was requested for the overdue resume of s, and may still reach its owner.
 func (p *Policy) isResumeAttemptFor(m *match, s *session) bool {
-	return m.request.Kind == signaling.KindResume && m.request.OwnerHint == s.owner && m.requestTime.After(s.workingTime) && p.isResumeOverdue(s) &&
+	return m.request.Kind == signaling.KindResume && m.request.OwnerHint == s.owner && m.requestTime.After(s.relayTime) && p.isResumeOverdue(s) &&
 		(m.state < matchOpen || !p.hasElapsed(m.openTime, p.scaleTimeout(minBridgeSilence, 8)))
 }
 

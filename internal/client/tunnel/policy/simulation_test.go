@@ -74,6 +74,8 @@ type sessionModel struct {
 	healthyTime                                 time.Time
 	streamCount, pendingOpenCount, upgradeCount int
 	rate                                        float64
+	standby                                     *standbyModel
+	relayByteCount, standbyByteCount            uint64
 }
 
 // simulation is a driver with models of relays, bridges and sessions on a virtual clock.
@@ -92,6 +94,7 @@ type simulation struct {
 
 	roundTrip, idleDuration time.Duration
 	link                    linkModel
+	front                   frontModel
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
@@ -194,7 +197,8 @@ func (s *simulation) advance() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
 		model := s.sessions[id]
-		if s.countHealthyPaths(id) > 0 {
+		s.advanceStandby(id, model)
+		if s.countHealthyPaths(id) > 0 || model.isOnHealthyStandby() {
 			s.hasChanged = s.hasChanged || model.pendingOpenCount > 0
 			model.healthyTime, model.pendingOpenCount = s.now, 0
 		} else if s.now.Sub(model.healthyTime) > resumeWindow {
@@ -411,6 +415,7 @@ func (s *simulation) advancePath(a *pathModel) {
 		endPath(PathEnded{}) // Another handshake was answered first.
 	case model.owner != "":
 		a.isVerified, a.state = true, PathResponsive
+		model.relayByteCount++
 	default:
 		model.owner, a.changeTime = s.chooseOwner(m.ingress, a.AvoidedOwners), s.now
 		if model.owner == "" {
@@ -474,6 +479,10 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	observed := SessionObserved{
 		Session: id, StreamCount: model.streamCount, PendingOpenCount: model.pendingOpenCount,
 		ResumeTimeLeft: resumeWindow - s.now.Sub(model.healthyTime), IdleDuration: s.idleDuration, Rate: model.rate,
+		RelayByteCount: model.relayByteCount, StandbyByteCount: model.standbyByteCount,
+	}
+	if model.standby != nil {
+		observed.Standby = model.standby.StandbyObservation
 	}
 	if !s.backlogTime.IsZero() {
 		// A censor's policer looks like the client's own link.
@@ -553,6 +562,10 @@ func (s *simulation) execute(action Action) {
 		if a := s.paths[action.PathID]; a != nil {
 			a.isRetiring = true
 		}
+	case OpenStandby:
+		s.openStandby(action)
+	case CloseStandby:
+		s.sessions[action.Session].standby = nil
 	case ClosePath:
 		delete(s.paths, action.PathID)
 	}

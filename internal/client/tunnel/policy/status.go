@@ -1,6 +1,10 @@
 package policy
 
-import "pathfrost.org/pathfrost/internal/client/rendezvous"
+import (
+	"cmp"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+)
 
 // State is what a client is doing.
 type State string
@@ -9,7 +13,7 @@ type State string
 const (
 	// StateConnecting means that the session for new streams has not worked yet.
 	StateConnecting State = "connecting"
-	// StateConnected means that it has a healthy path.
+	// StateConnected means that it has a healthy path, over a relay or the standby.
 	StateConnected State = "connected"
 	// StateReconnecting means that it has lost its paths, and streams are waiting.
 	StateReconnecting State = "reconnecting"
@@ -35,6 +39,8 @@ const (
 type Status struct {
 	State  State
 	Bridge BridgeState
+	// IsOnStandby means that the client is connected, but through a front and no relay.
+	IsOnStandby bool
 	// Current takes new streams. It is 0 while the client is idle or closed.
 	Current SessionID
 	// Failure is the last failed attempt while connecting or reconnecting, or nil.
@@ -59,7 +65,8 @@ func (p *Policy) GetStatus() Status {
 	if p.current.notice.IsOverloaded {
 		status.Bridge = BridgeOverloaded
 	}
-	if p.current.hasHealthyPath || p.findFallback() != nil {
+	if connected := cmp.Or(p.findFallback(), p.current); connected.isConnected {
+		status.IsOnStandby = !connected.hasHealthyPath
 		return status
 	}
 	status.State, status.Failure = StateReconnecting, p.getUrgentRetry().lastFailure

@@ -1,0 +1,146 @@
+package policy
+
+import (
+	"slices"
+	"time"
+)
+
+// Each session may have one standby: a path through a front to its owner, which takes no slot. The session
+// sends data on it only while no relay delivers. It keeps the session connected, but is no match: the
+// client looks for a relay as it would without it. journal/standby-policy.md has the measurements.
+
+const (
+	// standbyIdleTimeout spans the pauses of a conversation. A held standby costs the front two requests.
+	standbyIdleTimeout = 2 * time.Minute
+	// standbyLinger keeps a standby that was opened for a fault until the new relay has carried data for a while.
+	standbyLinger = 5 * time.Second
+	// standbyOpenTimeout is how long a spare's request waits for a standby that has not failed before.
+	standbyOpenTimeout = 2 * time.Second
+	// A standby that lasts for stableStandbyAge clears the count of failures.
+	stableStandbyAge = 30 * time.Second
+	// A transfer is too heavy for the standby once it has had a backlog for bulkBacklog, or has
+	// kept bulkRate, half of what a front gives one session, for bulkDuration.
+	bulkRate                  = 62_500
+	bulkBacklog, bulkDuration = time.Second, 3 * time.Second
+	// catchUpDuration is how long a light flow may have a backlog after the loss of its relay.
+	catchUpDuration = time.Second
+)
+
+type standby struct {
+	// state is pathWaiting while the driver has no standby.
+	state    PathState
+	openTime time.Time
+	// The next one may be opened retryDelay after failureTime.
+	failureTime  time.Time
+	retryDelay   time.Duration
+	failureCount int
+	// isOwnerSilent is the front's report. reportByteCount is SessionObserved.RelayByteCount at its start.
+	isOwnerSilent   bool
+	reportByteCount uint64
+}
+
+func (s *session) setSilenceReport(isSilent bool) {
+	if !s.standby.isOwnerSilent {
+		s.standby.reportByteCount = s.observed.RelayByteCount
+	}
+	s.standby.isOwnerSilent = isSilent
+}
+
+// isReportedSilent reports whether a front finds the owner silent, and no relay has delivered since.
+func (s *session) isReportedSilent() bool {
+	return s.standby.isOwnerSilent && s.standby.reportByteCount == s.observed.RelayByteCount
+}
+
+// observeStandby keeps the report of an earlier standby until the owner has answered this one.
+func (s *session) observeStandby(observed StandbyObservation) {
+	if s.standby.state == pathWaiting {
+		return
+	}
+	s.standby.state = max(observed.State, PathOpening)
+	if observed.IsBridgeSilent || observed.State > PathOpening {
+		s.setSilenceReport(observed.IsBridgeSilent)
+	}
+}
+
+func (p *Policy) endStandby(s *session, event StandbyEnded) {
+	ended := &s.standby
+	if ended.state > PathOpening && p.now.Sub(ended.openTime) >= stableStandbyAge {
+		ended.failureCount = 0
+	}
+	maxDelay := maxPathRetryDelay
+	if s.hasHealthyPath {
+		maxDelay = maxMatchDelay
+	}
+	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter()))
+	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
+	s.setSilenceReport(event.IsBridgeUnreachable)
+}
+
+func (p *Policy) closeStandby(s *session) {
+	if s.standby.state != pathWaiting {
+		s.standby = standby{}
+		p.addAction(CloseStandby{s.id})
+	}
+}
+
+// needsStandby reports whether s has no relay, or has traffic that would notice the loss of one.
+func (p *Policy) needsStandby(s *session) bool {
+	if s.owner == "" {
+		return s == p.primary && p.hasPassed(s.standbyCreateTime)
+	}
+	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (!p.config.IsMetered && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
+}
+
+// getStandbyRetryTime ignores a failure from before the loss of the relays, since a front
+// keeps a reserve for sessions that have lost theirs.
+func (s *session) getStandbyRetryTime() time.Time {
+	if !s.hasHealthyPath && s.standby.failureTime.Before(s.relayTime) {
+		return s.relayTime
+	}
+	return s.standby.failureTime.Add(clampToResumeWindow(s.standby.retryDelay, s.getResumeTimeLeft()))
+}
+
+func (p *Policy) updateStandbys() {
+	for _, s := range p.sessions {
+		if !p.needsStandby(s) {
+			p.closeStandby(s)
+		} else if s.standby.state == pathWaiting && p.hasPassed(s.getStandbyRetryTime()) {
+			s.standby.state, s.standby.openTime = PathOpening, p.now
+			p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners)})
+		}
+	}
+}
+
+// lacksStandby reports whether the loss of its relays would leave s without a path. It gives a first standby time to open.
+func (p *Policy) lacksStandby(s *session) bool {
+	if s.owner == "" {
+		return false // It has no streams to lose.
+	}
+	if s.standby.state == PathOpening {
+		return s.standby.failureCount > 0 || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
+	}
+	return !s.standby.state.isHealthy() || s.standby.isOwnerSilent
+}
+
+// updateBulkTime ignores the backlog that the loss of a relay leaves behind.
+func (p *Policy) updateBulkTime() {
+	for _, s := range p.sessions {
+		if s.observed.Rate < bulkRate {
+			s.lightTime = p.now
+		}
+		if p.now.Sub(s.lightTime) >= bulkDuration || min(s.observed.BacklogDuration, p.now.Sub(s.relayLossTime)-catchUpDuration) >= bulkBacklog {
+			p.bulkTime = p.now
+		}
+	}
+}
+
+// canStandbyReplaceSpare reports whether the client's traffic would pass the loss of a relay on its standbys.
+func (p *Policy) canStandbyReplaceSpare() bool {
+	return !slices.ContainsFunc(p.sessions, p.lacksStandby) && p.hasElapsed(p.bulkTime, spareIdleTimeout)
+}
+
+// isConfinedToStandby reports whether live relays have long failed to reach the owner of s, through other nodes.
+func (p *Policy) isConfinedToStandby(s *session) bool {
+	return s.isConnected && p.hasElapsed(s.relayTime, minBridgeSilence) &&
+		slices.ContainsFunc(p.matches, func(m *match) bool { return m.isForwardedTo(s) && p.hasRouteFailed(s, m) })
+}

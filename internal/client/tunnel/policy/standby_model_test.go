@@ -1,0 +1,113 @@
+package policy
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	// A front reports a silent bridge after silenceReportDelay. A standby fails after frontTimeout without a front.
+	silenceReportDelay, frontTimeout = 400 * time.Millisecond, 5 * time.Second
+)
+
+// frontModel is the fronts' side of the standby. The zero value offers none.
+type frontModel struct {
+	hasStandby bool
+	// refusalHint is positive while the budget refuses new standbys.
+	refusalHint time.Duration
+	// unreachableBridge is a node to which the fronts have no route.
+	unreachableBridge string
+	openCount         int
+	// useDuration is how long sessions with streams have had only the standby.
+	useDuration time.Duration
+}
+
+type standbyModel struct {
+	OpenStandby
+	StandbyObservation
+	// changeTime is when isWorking last changed, and frontTime when the client last reached a front.
+	changeTime, frontTime time.Time
+	isCreating, isWorking bool
+}
+
+func (m *sessionModel) isOnHealthyStandby() bool {
+	return m.standby != nil && m.standby.State == PathResponsive
+}
+
+// startWithStandby returns a client with one stream, one relay and a standby.
+func startWithStandby(t *testing.T, maxMatches int) *simulation {
+	s := newSimulation(t, maxMatches, 1)
+	s.front.hasStandby = true
+	s.openStream()
+	s.waitForMatches(1, 5*time.Second)
+	s.runFor(2 * time.Second)
+	return s
+}
+
+func (s *simulation) openStandby(action OpenStandby) {
+	model := s.sessions[action.Session]
+	if model.standby != nil {
+		s.t.Fatalf("session %d has a standby already", action.Session)
+	}
+	if !s.front.hasStandby {
+		s.handle(StandbyEnded{Session: action.Session, RetryAfter: time.Minute})
+		return
+	}
+	s.front.openCount++
+	model.standby = &standbyModel{OpenStandby: action, changeTime: s.now, frontTime: s.now, isCreating: model.owner == ""}
+	model.standby.State = PathOpening
+}
+
+func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
+	standby := model.standby
+	if standby == nil {
+		return
+	}
+	previous, isUsed := standby.StandbyObservation, s.countHealthyPaths(id) == 0
+	reachesFront, owner := !s.isFrontBlocked && !s.isLinkDown(), s.bridges[model.owner]
+	isOwnerSilent := owner != nil && (owner.isSilent || model.owner == s.front.unreachableBridge)
+	if isWorking := reachesFront && !isOwnerSilent && (owner == nil || !owner.isDroppingPackets); isWorking != standby.isWorking {
+		standby.isWorking, standby.changeTime = isWorking, s.now
+	}
+	duration := s.now.Sub(standby.changeTime)
+	if reachesFront {
+		standby.frontTime, standby.IsBridgeSilent = s.now, isOwnerSilent && duration >= silenceReportDelay
+	}
+	switch isAnswered := standby.isWorking && duration >= s.roundTrip; {
+	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > 25*time.Second):
+		s.endStandby(model, StandbyEnded{Session: id})
+	case isAnswered && standby.State == PathOpening && s.front.refusalHint > 0:
+		s.endStandby(model, StandbyEnded{Session: id, RetryAfter: s.front.refusalHint})
+	case isAnswered && standby.isCreating:
+		s.createOverStandby(id, model)
+	case isAnswered:
+		standby.State = PathResponsive
+		if isUsed {
+			model.standbyByteCount++
+			s.front.useDuration += tickDuration * time.Duration(min(model.streamCount, 1))
+		}
+	case standby.isWorking || !isUsed || standby.State == PathOpening: // An unused standby is hardly probed.
+	case duration >= 3*s.roundTrip:
+		standby.State = PathSuspect
+	case duration >= s.roundTrip:
+		standby.State = PathLate
+	}
+	s.hasChanged = s.hasChanged || standby.StandbyObservation != previous
+}
+
+func (s *simulation) endStandby(model *sessionModel, event StandbyEnded) {
+	model.standby = nil
+	s.handle(event)
+}
+
+func (s *simulation) createOverStandby(id SessionID, model *sessionModel) {
+	owner := s.chooseOwner(s.drawBridge(), model.standby.AvoidedOwners)
+	if owner == "" || model.owner != "" {
+		s.endStandby(model, StandbyEnded{Session: id})
+		return
+	}
+	model.owner, model.upgradeCount = owner, s.bridges[owner].upgradeCount
+	model.standby.isCreating, model.standby.changeTime = false, s.now
+	s.createdCount++
+	s.handle(SessionCreated{PathID{Session: id}, owner})
+}
