@@ -1,7 +1,7 @@
 // Package client opens TCP connections and UDP sockets through Pathfrost.
 //
 // A connection delivers every byte in order across any number of relay changes. If
-// no relay can be reached for 60 s it fails with ErrBroken; a truncated connection
+// neither a relay nor the standby works for 60 s it fails with ErrBroken; a truncated connection
 // never ends in io.EOF. A process may run any number of Clients.
 package client
 
@@ -43,8 +43,8 @@ type Config struct {
 	// StateDirectory keeps the link, the operator's newest directory, and the front
 	// and STUN servers that last worked. Empty keeps them in memory only.
 	StateDirectory string
-	// Metered saves data: one relay, and no frame sent twice. A lost relay then
-	// pauses traffic for a few seconds.
+	// Metered saves data: one relay, no frame sent twice, and a standby only after a fault.
+	// A lost relay then pauses traffic for longer.
 	Metered bool
 	// MaxMatches limits the relays of a session, from 1 to the default, MaxMatches.
 	MaxMatches int
@@ -71,7 +71,7 @@ type Config struct {
 	// Resolver looks up the names of fronts and STUN servers. Nil means the system's
 	// name servers, reached through DialFront.
 	Resolver *net.Resolver
-	// Transport, if set, carries signaling messages instead of the fronts.
+	// Transport, if set, carries signaling messages instead of the fronts. There is then no standby.
 	Transport Transport
 }
 
@@ -139,7 +139,7 @@ func New(config Config) (*Client, error) {
 		Resolver: config.Resolver, GuardSave: stored.GuardHintSave,
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
+		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Standby: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
 		Pool:       session.NewBufferPool(cmp.Or(config.BufferBytes, defaultBufferBytes)),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})

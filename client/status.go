@@ -12,11 +12,11 @@ type State = policy.State
 
 // The values of State.
 const (
-	// StateConnecting means that new connections wait for a first relay.
+	// StateConnecting means that new connections wait for a first path.
 	StateConnecting = policy.StateConnecting
 	// StateConnected means that traffic can flow.
 	StateConnected = policy.StateConnected
-	// StateReconnecting means that every relay was lost and connections are paused.
+	// StateReconnecting means that every path was lost and connections are paused.
 	StateReconnecting = policy.StateReconnecting
 	// StateIdle means that the relays were released; the next dial reconnects.
 	StateIdle = policy.StateIdle
@@ -43,6 +43,9 @@ type Problem = rendezvous.Problem
 // Status is a snapshot of a Client. It holds no address and no destination.
 type Status struct {
 	State State
+	// IsOnStandby is true in StateConnected while no relay works, and traffic passes through one of the
+	// operator's fronts at a limited rate. The Client keeps looking for a relay.
+	IsOnStandby bool
 	// Message says in English what the Client is doing, what failed and what to try.
 	Message string
 	// FailedStage is where the last attempt to connect or reconnect failed, if any did.
@@ -77,7 +80,7 @@ func (c *Client) Status() Status {
 	current, changed := c.manager.GetStatus()
 	usage := c.dialer.GetUsage()
 	status := Status{
-		State: current.State, NATClass: c.dialer.GetClass().String(),
+		State: current.State, IsOnStandby: current.IsOnStandby, NATClass: c.dialer.GetClass().String(),
 		RelayCount: current.MatchCount, PathCount: current.MatchCount,
 		SessionCount: current.SessionCount, ConnectionCount: current.StreamCount,
 		BytesSent: usage.BytesSent.Load(), BytesReceived: usage.BytesReceived.Load(),
@@ -99,6 +102,8 @@ func describeStatus(status policy.Status) (Problem, string) {
 		return status.Failure.GetProblem(), "Not connected: " + status.Failure.Error() + ". " + status.Failure.GetAdvice()
 	case status.Bridge == policy.BridgeOverloaded && status.State == StateConnected:
 		return rendezvous.ProblemOverloaded, "Connected, but the bridge is overloaded: traffic is slow, and other relays would not help."
+	case status.IsOnStandby:
+		return "", "Connected through the operator's standby, which is slower. Looking for a volunteer relay."
 	case status.Bridge == policy.BridgeOverloaded:
 		return rendezvous.ProblemOverloaded, "Not connected: the bridge is overloaded and answers late. Leave the client running: it keeps its relays."
 	case status.Bridge == policy.BridgeSilent:

@@ -12,8 +12,8 @@ import (
 // udpHeaderSize is the IPv4 and UDP headers, which a mobile operator bills too.
 const udpHeaderSize = 28
 
-// Usage counts every UDP packet with its headers, and signaling messages without
-// their TLS and HTTP framing.
+// Usage counts every UDP packet with its headers, and signaling messages and the standby's datagrams
+// without their TLS and HTTP framing.
 type Usage struct {
 	BytesSent, BytesReceived atomic.Int64
 }

@@ -49,6 +49,9 @@ type Status struct {
 	MatchCount, SessionCount, StreamCount int
 }
 
+// IsOnRelay reports whether the client is connected through a relay.
+func (s Status) IsOnRelay() bool { return s.State == StateConnected && !s.IsOnStandby }
+
 // GetStatus returns the status as of the last Decide.
 func (p *Policy) GetStatus() Status {
 	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(filterItems(p.matches, (*match).isHealthy))}
