@@ -28,6 +28,7 @@ func newScalePrepareCommand() *cobra.Command {
 		command.Flags().StringSliceVar(addresses, role, []string{"127.0.0.1"}, "IP addresses of the hosts that run "+role)
 	}
 	command.Flags().IntVar(&hosts.BasePort, "base-port", 9000, "first of the consecutive ports to use, about three per server")
+	command.Flags().BoolVar(&hosts.HasStandby, "standby", true, "let fronts carry sessions that have no working relay")
 	settingsPath := command.Flags().String("settings", "", "TOML `file` with a table of configuration keys for each server role")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var settings map[string]deployment.Settings

@@ -20,15 +20,24 @@ func ReadProcess(pid int) (Process, error) {
 }
 
 // HostCPU is the time of all cores together since boot.
-type HostCPU struct{ IdleSeconds, TotalSeconds float64 }
+type HostCPU struct {
+	// SecondsByState has the keys user, kernel, disk_wait, stolen and idle.
+	SecondsByState            map[string]float64
+	IdleSeconds, TotalSeconds float64
+}
 
 // ReadHostCPU returns zeros if /proc/stat is unreadable.
 func ReadHostCPU() HostCPU {
 	filesystem, _ := procfs.NewDefaultFS()
 	statistics, _ := filesystem.Stat()
 	cpu := statistics.CPUTotal
-	idle := cpu.Idle + cpu.Iowait
-	return HostCPU{idle, idle + cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal}
+	times := HostCPU{IdleSeconds: cpu.Idle + cpu.Iowait, SecondsByState: map[string]float64{
+		"user": cpu.User + cpu.Nice, "kernel": cpu.System + cpu.IRQ + cpu.SoftIRQ, "disk_wait": cpu.Iowait, "stolen": cpu.Steal, "idle": cpu.Idle,
+	}}
+	for _, seconds := range times.SecondsByState {
+		times.TotalSeconds += seconds
+	}
+	return times
 }
 
 // GetPercentSince returns the mean load since previous, and false if no time was accounted.

@@ -88,11 +88,18 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 				continue
 			}
 			prefixes := []string{h.findPhaseAt(stall.Time) + "." + group}
-			if group == "stall" || group == "stall.spare_held" || group == "stall.control" {
+			if group == "stall" || group == "stall.spare_held" || group == "stall.no_spare" || group == "stall.control" {
 				prefixes = userByName[stall.Client].listPrefixes(prefixes[0])
 			}
 			if group == "stall" {
 				incidents[prefixes[0]] = append(incidents[prefixes[0]], incident{userByName[stall.Client], stall.Time, stall.Seconds})
+			}
+			if group == "stall.no_spare.silent" {
+				for step, duration := range measureReplacement(userByName[stall.Client].log.listEvents(), stall.Time) {
+					for _, prefix := range userByName[stall.Client].listPrefixes(h.findPhaseAt(stall.Time) + ".replacement." + step) {
+						h.addSample(prefix, "s", duration.Seconds())
+					}
+				}
 			}
 			for _, prefix := range prefixes {
 				h.addSample(prefix, "s", stall.Seconds)
@@ -107,6 +114,7 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 	for _, u := range users {
 		h.countClass("clients", u.network.nat.GetClass(), &u.log)
 		h.addEventFigures(u)
+		h.addStandbyShares(u)
 		h.addStreamFigures(u, streamsByUser[u.name], incidents)
 	}
 	h.logWorstIncidents(incidents)
@@ -256,7 +264,7 @@ func (h *host) addEventFigures(u *user) {
 		end := h.Start.Add(h.plan.getPhaseEnd(index) - time.Second)
 		attached := map[string]bool{}
 		for _, event := range events {
-			if event.Message == "path_attached" && event.Time.Before(end) {
+			if event.Message == "path_attached" && event.Match != "" && event.Time.Before(end) {
 				attached[event.Match] = true
 			} else if event.Message == "match_ended" && event.Time.Before(end) {
 				delete(attached, event.Match)

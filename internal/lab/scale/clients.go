@@ -123,7 +123,7 @@ func (h *host) startClient(ctx context.Context, u *user, random *rand.Rand) (pro
 	settings, _ := h.plan.getClientSettings(u.cohort) // ReadScenario has checked them.
 	running, err := client.New(client.Config{
 		Link: h.drawLink(random), Metered: settings.Metered, MaxMatches: settings.MaxMatches, IdleTimeout: time.Duration(settings.IdleTimeout),
-		AllowPrivateCandidates: true, Logger: logger, Network: u.network,
+		AllowPrivateCandidates: true, Logger: logger, Network: u.network, DialFront: u.network.dialOverLink,
 	})
 	if err != nil {
 		return "", nil, errors.Join(err, listener.Close())

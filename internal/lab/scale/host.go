@@ -117,7 +117,7 @@ func (l *eventLog) newLogger() *slog.Logger {
 // Write receives one JSON record.
 func (l *eventLog) Write(line []byte) (int, error) {
 	var event analysis.Event
-	if json.Unmarshal(line, &event) == nil && (event.Match != "" || event.Offer != "" || event.Owner != "" || event.Class != "") {
+	if json.Unmarshal(line, &event) == nil && (event.Match+event.Offer+event.Owner+event.Class != "" || event.TotalBytes > 0) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.events = append(l.events, event)

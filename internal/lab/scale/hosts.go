@@ -24,6 +24,8 @@ type Hosts struct {
 	// BasePort is the first of the consecutive ports that the run uses. Relay
 	// hosts serve their records on it, and every host answers echoes.
 	BasePort int
+	// HasStandby sets the deployment's key standby.
+	HasStandby bool
 }
 
 func (h Hosts) listAddresses(role scenario.Role) []string {
@@ -58,7 +60,7 @@ func Prepare(hosts Hosts, settings map[string]deployment.Settings, outputDirecto
 		return nodes
 	}
 	spec := deployment.Spec{
-		PrivateCA: true, TestNetwork: true, TrustedFronts: prefixes[:len(hosts.Fronts)],
+		PrivateCA: true, TestNetwork: true, Standby: &hosts.HasStandby, TrustedFronts: prefixes[:len(hosts.Fronts)],
 		Brokers: listNodes("broker", "http", hosts.Brokers), Bridges: listNodes("bridge", "wss", hosts.Bridges),
 		Settings: map[string]deployment.Settings{
 			"broker": {"allow_private_candidates": true, "random_bridges": true},

@@ -37,20 +37,22 @@ func newLinkDirection(link network.Link, direction network.Direction, random *ra
 	return l
 }
 
-// send calls deliver when a datagram of size bytes has crossed the link, unless it is lost.
-func (l *linkDirection) send(size int, deliver func()) {
+// send calls deliver when a datagram of size bytes has crossed the link, or returns false if it is lost.
+func (l *linkDirection) send(size int, deliver func()) bool {
 	if l == nil {
 		deliver()
-		return
+		return true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if due, ok := l.shaper.Schedule(time.Now(), headerSize+size); ok {
+	due, ok := l.shaper.Schedule(time.Now(), headerSize+size)
+	if ok {
 		l.queue = append(l.queue, delivery{due, deliver})
 		if len(l.queue) == 1 {
 			l.timer.Reset(time.Until(due))
 		}
 	}
+	return ok
 }
 
 func (l *linkDirection) deliverDuePackets() {

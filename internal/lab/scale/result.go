@@ -54,13 +54,17 @@ func (r *recorder) addTotal(name string, value float64) {
 }
 
 func (r *recorder) addShare(name string, isCounted bool) {
+	part := 0.0
+	if isCounted {
+		part = 1
+	}
+	r.addFraction(name, part, 1)
+}
+
+func (r *recorder) addFraction(name string, part, total float64) {
 	r.update(func(result *Result) {
 		share := result.Shares[name]
-		share[1]++
-		if isCounted {
-			share[0]++
-		}
-		result.Shares[name] = share
+		result.Shares[name] = [2]float64{share[0] + part, share[1] + total}
 	})
 }
 

@@ -38,12 +38,14 @@ const (
 var errMappingLimit = errors.New("the router's mapping limit is reached")
 
 // peerNetwork is one client's or relay's router and link, on the host's real sockets.
-// They apply to UDP; TCP connections use the host's network.
+// They apply to UDP, and the link also to dialOverLink's connections.
 type peerNetwork struct {
 	stunsocket.HostNetwork
 	nat      scenario.NAT
 	options  network.RouterOptions
 	up, down *linkDirection
+	// roundTrip is that of the link alone.
+	roundTrip time.Duration
 	// drawPort returns the next public port that a symmetric router tries.
 	drawPort func() int
 	// isBlackholed drops all UDP and signaling traffic from then on.
@@ -60,7 +62,7 @@ type peerNetwork struct {
 func (h *host) newPeerNetwork(cohort scenario.Cohort, router scenario.NAT, random *rand.Rand) *peerNetwork {
 	link := cohort.Link.Draw(random, network.Link{})
 	n := &peerNetwork{
-		nat: router, options: cohort.Router, openPorts: map[uint16]bool{},
+		nat: router, options: cohort.Router, openPorts: map[uint16]bool{}, roundTrip: 2 * link.Delay,
 		drawPort: func() int { return firstRandomPort + rand.IntN(randomPortCount) },
 		up:       newLinkDirection(link, network.Upstream, random), down: newLinkDirection(link, network.Downstream, random),
 	}

@@ -20,7 +20,7 @@ func TestSmallRunOnOneHostKeepsThePromises(t *testing.T) {
 	outputDirectory, pair := t.TempDir(), "127.0.0.1,127.0.0.1"
 	deploymentDirectory := filepath.Join(outputDirectory, "deployment")
 	for _, arguments := range [][]string{
-		{"scale", "prepare", deploymentDirectory, "--brokers", pair, "--bridges", pair},
+		{"scale", "prepare", deploymentDirectory, "--brokers", pair, "--bridges", pair, "--standby=false"},
 		{"scale", "host", scenarioPath, deploymentDirectory, "--output-dir", outputDirectory},
 		{"scale", "merge", scenarioPath, filepath.Join(outputDirectory, ResultFileName)},
 	} {

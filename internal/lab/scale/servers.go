@@ -176,6 +176,9 @@ func (h *host) measureHost(ctx context.Context, role string) error {
 			if percent, isValid := cpu.GetPercentSince(previousCPU); isValid {
 				h.addSample(phase+".host."+role+".cpu", "percent", percent)
 			}
+			for state, stateSeconds := range cpu.SecondsByState {
+				h.addFraction(phase+".host."+role+"."+state+"_share", stateSeconds-previousCPU.SecondsByState[state], cpu.TotalSeconds-previousCPU.TotalSeconds)
+			}
 			var sentBytes uint64
 			for name, device := range devices {
 				sentBytes = max(sentBytes, device.TxBytes-previousDevices[name].TxBytes)
