@@ -56,6 +56,7 @@ const (
 	routeDirect     routeKind = "direct"
 	routeForwarded  routeKind = "forwarded"
 	routeReceived   routeKind = "received"
+	routeStandby    routeKind = "standby"
 	routeGeneration routeKind = "other_process"
 )
 

@@ -32,11 +32,13 @@ type ownedChannel struct {
 	isCounted atomic.Bool
 	// isCandidate is true if another generation may own the channel, and counts its result.
 	isCandidate bool
+	isStandby   bool
 }
 
 func (n *node) newOwnedChannel(header channelheader.Header, output channelOutput, isCandidate bool) *ownedChannel {
-	channel := &ownedChannel{channelOutput: output, node: n, match: header.Match, isCandidate: isCandidate}
+	channel := &ownedChannel{channelOutput: output, node: n, match: header.Match, isCandidate: isCandidate, isStandby: header.IsStandby}
 	channel.ServerChannel = n.pathServer.NewChannel(header.Channel, channel)
+	channel.SetPathTraits(getPathTraits(header))
 	return channel
 }
 
@@ -58,6 +60,8 @@ func (c *ownedChannel) AddPath(target *ownedSession, join func(*session.Session)
 	err := target.addPath(c.match, join)
 	if errors.Is(err, session.ErrTooManyPaths) {
 		c.node.metrics.countRefusal(refusalPathLimit)
+	} else if err == nil {
+		target.standby.recordPath(c)
 	}
 	return err
 }

@@ -14,8 +14,8 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
-	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
@@ -69,7 +69,7 @@ func (f *frontFilter) ResolveClientAddress(peer netip.Addr, forwardedFor []strin
 // Handle implements longpoll.Handler.
 func (f *frontFilter) Handle(request longpoll.Request, responder longpoll.Responder) longpoll.Canceler {
 	request.IsPeerTrusted = f.trustedFronts.Load().Contains(request.Peer)
-	isPassKeyRequest := string(request.Body) == signaling.PassKeyRequest
+	isFrontsOwn := frontgrant.IsReservedRequest(request.Body)
 	switch err := f.broker.member.CheckMembership(); {
 	case frontcheck.IsRequest(request.Body):
 		// It is authenticated, and its reply tells the operator what is wrong.
@@ -78,7 +78,7 @@ func (f *frontFilter) Handle(request longpoll.Request, responder longpoll.Respon
 		responder.Respond(http.StatusServiceUnavailable, []byte("this broker node is revoked, or its peers have not accepted its manifest\n"))
 	case !request.IsPeerTrusted:
 		f.refuseRequest(responder, "the front's address is not in trusted_fronts")
-	case !isPassKeyRequest && !request.IsForwarded && !request.Peer.IsLoopback():
+	case !isFrontsOwn && !request.IsForwarded && !request.Peer.IsLoopback():
 		f.refuseRequest(responder, "the front sets no X-Forwarded-For header")
 	default:
 		return f.broker.Handle(request, responder)

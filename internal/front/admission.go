@@ -48,11 +48,14 @@ const (
 	// classKnownHandshake has a valid pass, or comes from a known relay or a trusted proxy.
 	classKnownHandshake
 	classPoll
+	// classStandbySession opens a standby carrier for a new session, and classStandbyAttach for an existing one.
+	classStandbySession
+	classStandbyAttach
 	workClassCount
 )
 
 func (c workClass) String() string {
-	return [workClassCount]string{"offer", "handshake", "site", "registration", "resume", "known_handshake", "poll"}[c]
+	return [workClassCount]string{"offer", "handshake", "site", "registration", "resume", "known_handshake", "poll", "standby_session", "standby_attach"}[c]
 }
 
 // getMaxDelay returns the scheduling delay beyond which the class is refused.
@@ -65,6 +68,10 @@ func (c workClass) getMaxDelay() time.Duration {
 		return time.Second
 	case classRegistration:
 		return 200 * time.Millisecond
+	case classStandbyAttach:
+		return 100 * time.Millisecond
+	case classStandbySession:
+		return 20 * time.Millisecond
 	default:
 		return 30 * time.Millisecond
 	}

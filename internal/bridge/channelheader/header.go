@@ -16,6 +16,8 @@ type Header struct {
 	Match token.Match
 	// Channel is the channel's number on the client's carrier.
 	Channel uint8
+	// IsStandby means that the channel comes from a front. Match then has only a random ID.
+	IsStandby bool
 }
 
 // encodedHeader is a Header in wire order. A new field goes at its end, where earlier
@@ -28,6 +30,7 @@ type encodedHeader struct {
 	IsMovable     bool
 	Channel       uint8
 	IsPaced       bool
+	IsStandby     bool
 }
 
 // minHeaderSize is the size of an encodedHeader up to its Channel.
@@ -37,7 +40,7 @@ const minHeaderSize = 21
 func (h Header) Marshal() []byte {
 	match := h.Match
 	// Append fails only for a type without a fixed size.
-	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced})
+	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, h.IsStandby})
 	return encoded
 }
 
@@ -50,7 +53,7 @@ func Parse(payload []byte) (Header, error) {
 	padded := make([]byte, binary.Size(fields))
 	copy(padded, payload)
 	_, err := binary.Decode(padded, binary.BigEndian, &fields)
-	return Header{Channel: fields.Channel, Match: token.Match{
+	return Header{Channel: fields.Channel, IsStandby: fields.IsStandby, Match: token.Match{
 		ID: fields.MatchID, RelayClass: fields.RelayClass, IsSpare: fields.IsSpare, RelayFamilies: fields.RelayFamilies, IsMovable: fields.IsMovable, IsPaced: fields.IsPaced,
 	}}, err
 }

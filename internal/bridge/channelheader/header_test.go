@@ -13,9 +13,9 @@ func TestHeaderExtendsThatOfTheFirstRelease(t *testing.T) {
 	if parsed, err := Parse([]byte(firstEncoding)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, header)
 	}
-	header.Match.IsPaced = true
-	if encoded := string(header.Marshal()); encoded != firstEncoding+"\x01" {
-		t.Errorf("the encoding is %q, expected %q and one more byte", encoded, firstEncoding)
+	header.Match.IsPaced, header.IsStandby = true, true
+	if encoded := string(header.Marshal()); encoded != firstEncoding+"\x01\x01" {
+		t.Errorf("the encoding is %q, expected %q and two more bytes", encoded, firstEncoding)
 	}
 	if parsed, err := Parse(append(header.Marshal(), 9)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v from a later release, expected %+v", parsed, err, header)

@@ -44,6 +44,11 @@ func ParseRequest(body []byte) ed25519.PublicKey {
 	return nil
 }
 
+// IsReservedRequest reports whether only a front may send body, for itself.
+func IsReservedRequest(body []byte) bool {
+	return string(body) == signaling.PassKeyRequest || ParseRequest(body) != nil
+}
+
 // Issue returns the Grant for frontKey.
 func Issue(view *cluster.View, rootKey, frontKey ed25519.PublicKey, now time.Time) Grant {
 	keys := DeriveLinkKeys(rootKey)

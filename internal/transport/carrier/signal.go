@@ -16,12 +16,14 @@ const (
 	SignalEnd
 	// SignalRedial asks the relay to dial the same node again, because this process will exit.
 	SignalRedial
+	// SignalEstablished tells a front that the session on a standby carrier has had a relay.
+	SignalEstablished
 
 	hopSignalPrefix = 0x7f
 )
 
 // WriteHopSignal sends signal. The reader of conn reports a failure.
-func WriteHopSignal(conn Conn, signal HopSignal) {
+func WriteHopSignal(conn interface{ WriteDatagrams([][]byte) error }, signal HopSignal) {
 	_ = conn.WriteDatagrams([][]byte{{hopSignalPrefix, byte(signal)}})
 }
 

@@ -105,13 +105,7 @@ func (f *Forwarder) Close() {
 // Open starts a channel to the named node, which the caller has checked to be a
 // member. Once a link exists it costs no round trip; until then it blocks.
 func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, receiver Receiver) (*Channel, error) {
-	chosen, dialed := f.chooseLink(nodeName)
-	// A dial that reaches a process just as it is replaced gives no link, and is repeated.
-	for isConnected, dialCount := true, 0; chosen == nil && dialed != nil && isConnected && dialCount < 2; dialCount++ {
-		<-dialed.done
-		isConnected = dialed.isConnected.Load()
-		chosen, dialed = f.chooseLink(nodeName)
-	}
+	chosen := f.waitForLink(nodeName)
 	if chosen == nil {
 		return nil, ErrUnreachable
 	}
@@ -123,6 +117,20 @@ func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, rece
 		return nil, ErrUnreachable
 	}
 	return channel, nil
+}
+
+// Connect reports whether there is a link to the named node. Without one it dials, and blocks.
+func (f *Forwarder) Connect(nodeName string) bool { return f.waitForLink(nodeName) != nil }
+
+func (f *Forwarder) waitForLink(nodeName string) *link {
+	chosen, dialed := f.chooseLink(nodeName)
+	// A dial that reaches a process just as it is replaced gives no link, and is repeated.
+	for isConnected, dialCount := true, 0; chosen == nil && dialed != nil && isConnected && dialCount < 2; dialCount++ {
+		<-dialed.done
+		isConnected = dialed.isConnected.Load()
+		chosen, dialed = f.chooseLink(nodeName)
+	}
+	return chosen
 }
 
 // IsPeerExitDown reports whether the named node says that it reaches no canary. It does not

@@ -1,0 +1,176 @@
+// Package budget decides which standby carriers a front admits, and how fast each may go. It has
+// no clock, lock or socket.
+//
+// A carrier is a Flow. It transfers on credit, up to a small quantum, and Advance repays the debts
+// from the front's rate, smallest first. A sparse flow therefore never waits, and the busy ones get
+// equal shares, first by prefix and then within it.
+package budget
+
+import (
+	"time"
+)
+
+const (
+	// TickInterval is how often Advance must be called.
+	TickInterval = 20 * time.Millisecond
+	// ReservePercent of the monthly volume keeps existing sessions alive, each at up to reserveFlowRate bytes a second.
+	ReservePercent  = 20
+	reserveFlowRate = 16_000
+	// A flow's quantum is its part of burstDuration at the front's rate, within these bounds. The least holds two datagrams.
+	minQuantum, maxQuantum = 2400, 32 << 10
+	burstDuration          = 250 * time.Millisecond
+	// While established flows could use the whole rate, newcomers get 1/newcomerRateDivisor of it.
+	newcomerRateDivisor = 8
+	// In a month, newcomers together may use 1/newcomerVolumeDivisor of the volume, and one prefix
+	// 1/prefixVolumeDivisor. Each may be a day's part ahead, and at least minVolumeBurst.
+	newcomerVolumeDivisor, prefixVolumeDivisor = 4, 10
+	minVolumeBurst                             = 64 << 20
+	daysPerMonth                               = 30
+)
+
+// Limits are the operator's settings. All must be positive.
+type Limits struct {
+	// Rate and FlowRate are in bytes per second, and count both directions.
+	Rate, FlowRate float64
+	MonthlyBytes   int64
+	MaxFlows       int
+}
+
+// Usage is the state that outlives a restart.
+type Usage struct {
+	// Month counts calendar months in UTC from year 0.
+	Month     int
+	ByteCount int64
+}
+
+// GetMonth returns the Usage.Month of now.
+func GetMonth(now time.Time) int { return 12*now.UTC().Year() + int(now.UTC().Month()) - 1 }
+
+// Stage is how much of the monthly volume is left.
+type Stage int
+
+const (
+	// StageOpen admits new sessions.
+	StageOpen Stage = iota
+	// StageReserve admits only existing sessions, at a rate for chat.
+	StageReserve
+	// StageSpent admits and carries nothing.
+	StageSpent
+)
+
+// Budget is one front's state. It is not safe for concurrent use.
+type Budget struct {
+	limits Limits
+	usage  Usage
+	// front has the rate. newcomers has the volume of the flows that are not established.
+	front, newcomers bucket
+	newSessions      bucket
+	prefixes         map[PrefixKey]*prefix
+	sweepTime        time.Time
+	// debtors are the flows with a debt, closed ones included.
+	debtors                  []*Flow
+	flowCount, unprovenCount int
+	// contentionTime is when the debts last exceeded the rate.
+	contentionTime time.Time
+}
+
+// New continues from usage, which may be of an earlier month.
+func New(limits Limits, usage Usage, now time.Time) *Budget {
+	b := &Budget{
+		limits: limits, usage: usage, prefixes: map[PrefixKey]*prefix{},
+		front: newBucket(limits.Rate, limits.Rate*burstDuration.Seconds(), now), newSessions: newBucket(newSessionRate, newSessionBurst, now),
+	}
+	b.newcomers = b.newVolumeBucket(newcomerVolumeDivisor, now)
+	b.updateMonth(now)
+	return b
+}
+
+func (b *Budget) newVolumeBucket(divisor float64, now time.Time) bucket {
+	dailyBytes := float64(b.limits.MonthlyBytes) / divisor / daysPerMonth
+	return newBucket(dailyBytes/(24*time.Hour).Seconds(), max(dailyBytes, minVolumeBurst), now)
+}
+
+// updateMonth keeps the count if the clock has only stepped back over the month's start.
+func (b *Budget) updateMonth(now time.Time) {
+	if month := GetMonth(now); month != b.usage.Month && month != b.usage.Month-1 {
+		b.usage = Usage{Month: month}
+	}
+}
+
+// GetUsage returns what New needs after a restart.
+func (b *Budget) GetUsage() Usage { return b.usage }
+
+// GetStage returns the stage that the month's usage has reached.
+func (b *Budget) GetStage() Stage {
+	switch remainder := b.limits.MonthlyBytes - b.usage.ByteCount; {
+	case remainder <= 0:
+		return StageSpent
+	case remainder <= b.limits.MonthlyBytes/100*ReservePercent:
+		return StageReserve
+	}
+	return StageOpen
+}
+
+func (b *Budget) getFlowRate() float64 {
+	if b.GetStage() == StageOpen {
+		return b.limits.FlowRate
+	}
+	return min(b.limits.FlowRate, reserveFlowRate)
+}
+
+// getQuantum shrinks as more flows are in debt, so that a mass loss does not become one burst.
+func (b *Budget) getQuantum() float64 {
+	rate := min(b.limits.Rate/float64(len(b.debtors)+1), b.getFlowRate())
+	return min(max(rate*burstDuration.Seconds(), minQuantum), maxQuantum)
+}
+
+// Advance repays the flows' debts with what has accrued until now.
+func (b *Budget) Advance(now time.Time) {
+	b.updateMonth(now)
+	b.sweepPrefixes(now)
+	tokens := b.front.refill(now)
+	b.newcomers.refill(now)
+	b.repayClass(false, tokens/newcomerRateDivisor, now)
+	b.repayClass(true, b.front.tokens, now)
+	b.repayClass(false, b.front.tokens, now)
+	remaining := b.debtors[:0]
+	for _, flow := range b.debtors {
+		if flow.isDebtor = flow.debt >= 1; flow.isDebtor {
+			remaining = append(remaining, flow)
+		} else if flow.isClosed {
+			flow.releaseSlot()
+		}
+	}
+	clear(b.debtors[len(remaining):])
+	b.debtors = remaining
+	if b.front.tokens < 1 {
+		b.contentionTime = now
+	}
+}
+
+// repayClass divides tokens among the prefixes of the class's debtors, and then within each.
+func (b *Budget) repayClass(isEstablished bool, tokens float64, now time.Time) {
+	var claims []claim[*prefix]
+	flowRate := b.getFlowRate()
+	for _, flow := range b.debtors {
+		if flow.isEstablished != isEstablished {
+			continue
+		}
+		if len(flow.prefix.claims) == 0 {
+			claims = append(claims, claim[*prefix]{claimant: flow.prefix})
+		}
+		flow.bucket.rate, flow.bucket.capacity = flowRate, flowRate*burstDuration.Seconds()
+		flow.prefix.claims = append(flow.prefix.claims, claim[*Flow]{flow, min(flow.debt, flow.bucket.refill(now))})
+	}
+	for index := range claims {
+		claims[index].demand = claims[index].claimant.getDemand(now)
+	}
+	if !isEstablished {
+		tokens = min(tokens, b.newcomers.tokens)
+	}
+	total := divideFairly(tokens, claims, (*prefix).repayFlows)
+	b.front.tokens -= total
+	if !isEstablished {
+		b.newcomers.tokens -= total
+	}
+}

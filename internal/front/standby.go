@@ -1,0 +1,70 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/front/standbyserver"
+	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/telemetry"
+)
+
+// Standby carriers are admitted while their held requests take less than 1/standbyShareDivisor of
+// the connections and of the memory. If all of them become busy at once, they take three times that.
+const standbyShareDivisor = 6
+
+func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
+	_, maxConnections := server.CountConnections()
+	return standbyserver.New(standbyserver.Options{
+		Config: settings.Standby, StateDirectory: settings.StateDirectory, MaxHeldRequests: maxConnections / standbyShareDivisor,
+		FetchGrant: h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
+		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
+			return cluster.DialNode(ctx, certificate, node, protocol)
+		},
+		HasCapacity: func(isNewSession bool) bool {
+			if isNewSession {
+				return !h.isShortOfConnections() && h.admission.hasCPUTime(classStandbySession)
+			}
+			return h.admission.hasCPUTime(classStandbyAttach)
+		},
+	})
+}
+
+func (h *handler) fetchGrant(ctx context.Context, body []byte) ([]byte, error) {
+	response, err := h.balancer.Send(ctx, upstream.Request{Path: signaling.ClientPath, Body: body})
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode >= http.StatusInternalServerError:
+		return nil, fmt.Errorf("the broker has answered with status %d", response.StatusCode)
+	case response.StatusCode != http.StatusOK:
+		return nil, standbyserver.ErrGrantRefused
+	}
+	return response.Body, nil
+}
+
+// serveStandby answers whoever lacks the link as the site does.
+func (h *handler) serveStandby(writer http.ResponseWriter, request *http.Request) {
+	body, failure := readBody(writer, request)
+	source := h.findSource(request)
+	if failure != nil || !source.IsValid() {
+		h.serveSite(writer, request)
+		return
+	}
+	reply, err := h.standby.HandleRequest(request.Context(), body, source)
+	switch {
+	case errors.Is(err, standbyserver.ErrNotStandby):
+		h.serveSite(writer, request)
+	case err != nil:
+		h.writeResponse(writer, request, routeStandby, newRefusal(http.StatusServiceUnavailable))
+	default:
+		h.writeResponse(writer, request, routeStandby, &upstream.Response{StatusCode: http.StatusOK, Body: reply})
+	}
+}

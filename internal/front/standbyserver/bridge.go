@@ -1,0 +1,98 @@
+package standbyserver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/protocol"
+	"pathfrost.org/pathfrost/internal/transport/forward"
+)
+
+const (
+	// reconnectInterval is how often a bridge without a link is dialed.
+	reconnectInterval = 500 * time.Millisecond
+	// maxRoundTrip keeps one slow handshake from hiding a bridge's silence.
+	maxRoundTrip = 500 * time.Millisecond
+)
+
+// bridgeLink is the front's link to one bridge, which it keeps open.
+type bridgeLink struct {
+	server    *Server
+	node      cluster.Node
+	forwarder *forward.Forwarder
+	stop      context.CancelFunc
+	// hasInput is set by each read, and cleared by each tick.
+	hasInput atomic.Bool
+	// isDown is set if nothing answered the last dial. A bridge that refuses the front is not down.
+	isDown    atomic.Bool
+	roundTrip atomic.Int64
+
+	// Server.mutex guards the fields below. isSilent is what clients are told.
+	detector           silenceDetector
+	wasHeard, isSilent bool
+	carriers           map[*clientCarrier]struct{}
+}
+
+func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridgeLink {
+	link := &bridgeLink{server: s, node: node, carriers: map[*clientCarrier]struct{}{}}
+	link.forwarder = forward.New(forward.Options{Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc})
+	ctx, link.stop = context.WithCancel(ctx)
+	s.workers.Go(func() {
+		defer link.forwarder.Close()
+		context.AfterFunc(ctx, link.forwarder.Close) // This ends a dial in progress.
+		for ctx.Err() == nil {
+			link.forwarder.Connect(node.Name)
+			_ = backoff.Sleep(ctx, reconnectInterval) // The loop's condition sees the error.
+		}
+	})
+	return link
+}
+
+func (l *bridgeLink) dialBridge(ctx context.Context, _ string) (net.Conn, error) {
+	startTime := time.Now()
+	conn, err := l.server.options.DialBridge(ctx, l.server.certificate, l.node, cluster.FrontProtocol)
+	_, isOtherRelease := errors.AsType[*protocol.MismatchError](err)
+	if l.isDown.Store(err != nil && !isOtherRelease); err != nil {
+		return nil, err
+	}
+	l.roundTrip.Store(int64(min(time.Since(startTime)/2, maxRoundTrip))) // TCP and TLS take one each.
+	if _, err := conn.Write(l.server.grant.Load().Credential[:]); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return &observedConn{Conn: conn, link: l}, nil
+}
+
+// observedConn reports its input to its bridgeLink.
+type observedConn struct {
+	net.Conn
+	link *bridgeLink
+}
+
+func (c *observedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if size > 0 {
+		c.link.hasInput.Store(true)
+	} else {
+		c.link.server.requestGrant() // A revocation replaces the credential, and ends the link.
+	}
+	return size, err
+}
+
+// NetConn returns the socket under TLS, which can be closed without waiting for the peer.
+func (c *observedConn) NetConn() net.Conn {
+	if layer, hasLayer := c.Conn.(interface{ NetConn() net.Conn }); hasLayer {
+		return layer.NetConn()
+	}
+	return c.Conn
+}
+
+// isResponsive needs Server.mutex.
+func (l *bridgeLink) isResponsive() bool {
+	return l.wasHeard && !l.detector.isSilent(time.Duration(l.roundTrip.Load()))
+}

@@ -1,0 +1,121 @@
+package standbyserver
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/front/budget"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+	"pathfrost.org/pathfrost/internal/transport/forward"
+)
+
+const (
+	// A front that has heard none of several bridges for isolationTimeout sends its clients to other fronts.
+	isolationTimeout = 2 * time.Second
+	// A client that cannot be served for a passing reason returns after minRetryDelay. The delay grows
+	// with the front's isolation, up to maxRetryDelay.
+	minRetryDelay, maxRetryDelay = time.Second, 40 * time.Second
+)
+
+// updateBridges needs s.mutex. It ends the carriers to each bridge that nodes no longer lists.
+func (s *Server) updateBridges(ctx context.Context, nodes []cluster.Node) {
+	previous := s.bridges
+	s.bridges = map[string]*bridgeLink{}
+	for _, node := range nodes {
+		if link := previous[node.Name]; link != nil && link.node.PublicKey.Equal(node.PublicKey) && link.node.LinkAddress == node.LinkAddress {
+			s.bridges[node.Name] = link
+			delete(previous, node.Name)
+		} else if s.bridges[node.Name] == nil {
+			s.bridges[node.Name] = s.startBridgeLink(ctx, node)
+		}
+	}
+	for _, removed := range previous {
+		removed.stop()
+		for open := range removed.carriers {
+			open.end(ending{status: standby.StatusBridgeUnreachable})
+		}
+	}
+}
+
+// observeBridges needs s.mutex. A bridge counts as silent only while another is heard, or if it is the
+// only one. Otherwise the fault is probably the front's.
+func (s *Server) observeBridges() {
+	hasFreshBridge := false
+	for _, link := range s.bridges {
+		hasInput := link.hasInput.Swap(false)
+		link.detector.observeTick(hasInput)
+		link.wasHeard = link.wasHeard || hasInput
+		hasFreshBridge = hasFreshBridge || link.wasHeard && link.detector.isFresh()
+	}
+	if s.isolationDuration += budget.TickInterval; hasFreshBridge {
+		s.isolationDuration = 0
+	}
+	for _, link := range s.bridges {
+		isSilent := !link.isResponsive() && (link.isSilent || s.canBlameBridge(link))
+		if isSilent != link.isSilent {
+			link.isSilent = isSilent
+			for open := range link.carriers {
+				open.updateSilence()
+			}
+		}
+	}
+	if s.isolationDuration == isolationTimeout && len(s.bridges) > 1 {
+		s.endCarriers(s.getIsolationEnding())
+	}
+}
+
+func (s *Server) canBlameBridge(link *bridgeLink) bool {
+	return s.isolationDuration == 0 || len(s.bridges) == 1 && link.wasHeard
+}
+
+func (s *Server) getIsolationEnding() ending {
+	return newRefusal(min(max(s.isolationDuration/2, minRetryDelay), maxRetryDelay))
+}
+
+// listCandidates needs s.mutex. It returns the owner, or the bridges for a new session with the avoided ones last.
+func (s *Server) listCandidates(opening *standby.Opening) []*bridgeLink {
+	if opening.Owner != "" {
+		if link := s.bridges[opening.Owner]; link != nil {
+			return []*bridgeLink{link}
+		}
+		s.requestGrant()
+		return nil
+	}
+	var preferred, avoided []*bridgeLink
+	for name, link := range s.bridges {
+		switch {
+		case !link.isResponsive(), link.isDown.Load():
+		case slices.Contains(opening.AvoidedBridges, name):
+			avoided = append(avoided, link)
+		default:
+			preferred = append(preferred, link)
+		}
+	}
+	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	return append(preferred, avoided...)
+}
+
+// openChannel blocks while a candidate without a link is dialed. It returns nil if none takes the channel.
+func openChannel(candidates []*bridgeLink, opened *clientCarrier) (*bridgeLink, *forward.Channel) {
+	for _, link := range candidates {
+		if channel, err := link.forwarder.Open(link.node.Name, standby.MarshalChannelHeader(opened.isNewSession), opened.isNewSession, opened); err == nil {
+			return link, channel
+		}
+	}
+	return nil, nil
+}
+
+// getOwnerEnding needs s.mutex. It explains why there is no channel to owner, whose link may be nil.
+func (s *Server) getOwnerEnding(owner *bridgeLink) ending {
+	switch {
+	case owner == nil:
+	case !s.canBlameBridge(owner):
+		return s.getIsolationEnding()
+	case !owner.isDown.Load() && !(owner.isSilent && owner.wasHeard):
+		return newRefusal(minRetryDelay)
+	}
+	return ending{status: standby.StatusBridgeUnreachable}
+}

@@ -1,0 +1,252 @@
+// Package standbyserver is a front's end of the standby carrier. It holds clients' requests
+// (carrier.go), passes their datagrams over one link to each bridge (bridges.go) with a broker's
+// grant (grant.go), and keeps them within the operator's budget. A bridge never gets a client's address.
+package standbyserver
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/front/budget"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+)
+
+const (
+	// maxQueuedSize bounds the datagrams that wait for responses, beyond standby.MinQueueSize for each carrier.
+	maxQueuedSize = 32 << 20
+	// While the front is short of CPU time, responses are further apart by overloadGapFactor times the
+	// scheduling delay, up to maxOverloadGap. Clients then send fewer requests, and none is refused.
+	minSchedulingDelay = 10 * time.Millisecond
+	overloadGapFactor  = 4
+	maxOverloadGap     = time.Second
+)
+
+// The errors of Server.HandleRequest, beside that of its context.
+var (
+	// ErrNotStandby means that the request must be answered like any other for an unknown page.
+	ErrNotStandby = errors.New("the request does not prove that its sender has the link")
+	// ErrStarting means that no broker has answered yet.
+	ErrStarting = errors.New("the front has no grant yet")
+)
+
+// Options configures a Server. All but StateDirectory are required.
+type Options struct {
+	Config
+	// StateDirectory keeps the month's usage.
+	StateDirectory string
+	// MaxHeldRequests stops the admission of carriers, and half of it that of new sessions.
+	MaxHeldRequests int
+	// FetchGrant returns a broker's reply to body.
+	FetchGrant func(ctx context.Context, body []byte) ([]byte, error)
+	// DialBridge is cluster.DialNode.
+	DialBridge func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error)
+	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
+	HasCapacity        func(isNewSession bool) bool
+	GetSchedulingDelay func() time.Duration
+	Registry           prometheus.Registerer
+	Logger             *slog.Logger
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	options Options
+	metrics serverMetrics
+	// The key exists only in this process.
+	publicKey      ed25519.PublicKey
+	certificate    tls.Certificate
+	seed           maphash.Seed
+	grant          atomic.Pointer[frontgrant.Grant]
+	isGrantRefused atomic.Bool
+	needsGrant     chan struct{}
+	workers        sync.WaitGroup
+
+	// mutex guards the fields below, and those of each clientCarrier.
+	mutex   sync.Mutex
+	budget  *budget.Budget
+	bridges map[string]*bridgeLink
+	// carriers includes those that have just ended.
+	carriers map[standby.CarrierID]*clientCarrier
+	// blocked holds the carriers whose datagrams wait for the budget.
+	blocked                          map[*clientCarrier]struct{}
+	openCount, heldCount, queuedSize int
+	isolationDuration, overloadGap   time.Duration
+	isStopped                        bool
+}
+
+// New needs a valid Config. The caller must call Run.
+func New(options Options) (*Server, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), needsGrant: make(chan struct{}, 1),
+		carriers: map[standby.CarrierID]*clientCarrier{}, blocked: map[*clientCarrier]struct{}{},
+	}
+	if s.certificate, err = cluster.NewCertificate(privateKey); err != nil {
+		return nil, err
+	}
+	s.budget = budget.New(options.getLimits(), s.loadUsage(), time.Now())
+	s.registerMetrics()
+	return s, nil
+}
+
+// Run serves until ctx ends. It then answers the held requests, so that clients move to another front at once.
+func (s *Server) Run(ctx context.Context) {
+	defer s.workers.Wait()
+	saveContext, stopSaving := context.WithCancel(context.Background())
+	defer stopSaving()
+	usage := s.getUsage()
+	s.workers.Go(func() { s.saveUsage(saveContext, usage) })
+	s.workers.Go(func() { s.refreshGrant(ctx) })
+	for ticks := time.Tick(budget.TickInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+			s.handleTick()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+	s.endCarriers(ending{status: standby.StatusUnknownCarrier})
+}
+
+func (s *Server) handleTick() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.overloadGap = min(overloadGapFactor*max(s.options.GetSchedulingDelay()-minSchedulingDelay, 0), maxOverloadGap)
+	s.observeBridges()
+	s.budget.Advance(time.Now())
+	if s.budget.GetStage() == budget.StageSpent && s.openCount > 0 {
+		s.endCarriers(newRefusal(budget.RefusalVolume.GetRetryDelay(false)))
+	}
+	for waiting := range s.blocked {
+		if waiting.flow.GetAllowance() > 0 {
+			delete(s.blocked, waiting)
+			waiting.sendResponses()
+		}
+	}
+}
+
+func (s *Server) endCarriers(cause ending) {
+	for _, open := range s.carriers {
+		open.end(cause)
+	}
+}
+
+// HandleRequest returns the response to body, after up to standby.MaxHoldDuration. source is the client's address.
+func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Addr) ([]byte, error) {
+	request, err := standby.ParseRequest(body)
+	grant := s.grant.Load()
+	switch {
+	case err != nil, grant == nil && s.isGrantRefused.Load():
+		return nil, ErrNotStandby
+	case grant == nil:
+		return nil, ErrStarting
+	}
+	if proof := grant.AccessKey.GetProof(request.CarrierID); !hmac.Equal(proof[:], request.Proof[:]) {
+		return nil, ErrNotStandby
+	}
+	s.mutex.Lock()
+	target, refusal := s.findOrOpenCarrier(request, source)
+	if target == nil {
+		s.mutex.Unlock()
+		return refusal.getResponse(request.CarrierID).Marshal(), nil
+	}
+	held := target.addRequest(request, len(body))
+	s.mutex.Unlock()
+	select {
+	case response := <-held.response:
+		return response.Marshal(), nil
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		target.removeRequest(held)
+		return nil, ctx.Err()
+	}
+}
+
+// findOrOpenCarrier needs s.mutex. It returns nil and the reason if there is no carrier for request.
+func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.Addr) (*clientCarrier, ending) {
+	grant, opening := s.grant.Load(), request.Opening
+	switch existing := s.carriers[request.CarrierID]; {
+	case existing != nil:
+		return existing, ending{}
+	case !grant.IsEnabled:
+		return nil, ending{status: standby.StatusUnavailable}
+	case opening == nil, s.isStopped:
+		return nil, ending{status: standby.StatusUnknownCarrier}
+	}
+	flow, refusal := s.admitFlow(opening.Owner == "", source)
+	if flow == nil {
+		return nil, refusal
+	}
+	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}
+	opened.timer = time.AfterFunc(proofTimeout, opened.handleTimer)
+	if opened.isNewSession && opening.DirectoryVersion < grant.DirectoryVersion {
+		opened.sealedDirectory = grant.SealedDirectory
+	}
+	s.carriers[opened.id] = opened
+	s.openCount++
+	go s.connectCarrier(opened, s.listCandidates(opening))
+	return opened, ending{}
+}
+
+// admitFlow needs s.mutex.
+func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, ending) {
+	maxHeldCount := s.options.MaxHeldRequests
+	if isNewSession {
+		maxHeldCount /= 2
+	}
+	if s.heldCount > maxHeldCount || !s.options.HasCapacity(isNewSession) {
+		s.metrics.refusals.WithLabelValues(refusalOverload).Inc()
+		return nil, newRefusal(budget.RefusalRate.GetRetryDelay(isNewSession))
+	}
+	key := budget.SharedPrefix
+	if netpolicy.IsPublic(source) {
+		key = budget.PrefixKey(maphash.Comparable(s.seed, netpolicy.GetPrefix(netpolicy.Normalize(source))) | 1)
+	}
+	flow, refusal := s.budget.Admit(key, isNewSession, time.Now())
+	if flow == nil {
+		s.metrics.refusals.WithLabelValues(refusal.String()).Inc()
+		return nil, newRefusal(refusal.GetRetryDelay(isNewSession))
+	}
+	return flow, ending{}
+}
+
+func (s *Server) connectCarrier(opened *clientCarrier, candidates []*bridgeLink) {
+	link, channel := openChannel(candidates, opened)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if channel != nil {
+		opened.setChannel(link, channel)
+		return
+	}
+	s.metrics.refusals.WithLabelValues(refusalNoBridge).Inc()
+	switch {
+	case !opened.isNewSession && len(candidates) == 0:
+		opened.end(ending{status: standby.StatusBridgeUnreachable})
+	case !opened.isNewSession:
+		opened.end(s.getOwnerEnding(candidates[0]))
+	case len(candidates) == 0:
+		opened.end(s.getIsolationEnding())
+	default:
+		opened.end(newRefusal(budget.RefusalRate.GetRetryDelay(true)))
+	}
+}
