@@ -59,6 +59,8 @@ type Application interface {
 type Status struct {
 	// State is "connecting", "connected", "reconnecting", "idle" or "closed".
 	State string
+	// IsOnStandby means that the client is connected through a front, at a limited rate, until a relay works.
+	IsOnStandby bool
 	// Message says in English what the client is doing, what failed and what to try.
 	Message string
 	// FailedStage is where the last attempt to connect failed, or empty.
@@ -72,7 +74,7 @@ type Status struct {
 
 func convertStatus(status client.Status) *Status {
 	return &Status{
-		State: string(status.State), Message: status.Message, FailedStage: string(status.FailedStage), IsUDPBlocked: status.IsUDPBlocked,
+		State: string(status.State), IsOnStandby: status.IsOnStandby, Message: status.Message, FailedStage: string(status.FailedStage), IsUDPBlocked: status.IsUDPBlocked,
 		RelayCount: status.RelayCount, BytesSent: status.BytesSent, BytesReceived: status.BytesReceived,
 	}
 }

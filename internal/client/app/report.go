@@ -36,7 +36,7 @@ func reportStatus(ctx context.Context, running *client.Client, roleTelemetry *te
 	defer logUsage(0)
 	for ctx.Err() == nil {
 		status := running.Status()
-		if status.State == client.StateReconnecting && logged.State == client.StateConnected {
+		if logged.State == client.StateConnected && (status.State == client.StateReconnecting || status.IsOnStandby) && status.Message != logged.Message {
 			_ = backoff.Sleep(ctx, reconnectNoticeDelay)
 			status = running.Status()
 		}

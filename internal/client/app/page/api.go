@@ -60,6 +60,7 @@ type statusResponse struct {
 	InstanceID string `json:"instanceID"`
 	// State is a client.State, or "noLink".
 	State               string         `json:"state"`
+	IsOnStandby         bool           `json:"isOnStandby"`
 	Problem             client.Problem `json:"problem"`
 	ExpectedWaitSeconds float64        `json:"expectedWaitSeconds"`
 	// LinkName is empty until there is a link.
@@ -101,6 +102,7 @@ func (s *Server) getStatus(*http.Request) any {
 		status := running.Status()
 		response.State, response.Problem, response.ExpectedWaitSeconds = string(status.State), status.Problem, status.ExpectedWait.Seconds()
 		response.LinkName, response.RelayCount = formatLinkName(getLink(running)), status.RelayCount
+		response.IsOnStandby = status.IsOnStandby
 		response.BytesSent, response.BytesReceived = status.BytesSent, status.BytesReceived
 	}
 	return response

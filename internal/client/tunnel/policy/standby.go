@@ -19,7 +19,7 @@ const (
 	// A standby that lasts for stableStandbyAge clears the count of failures.
 	stableStandbyAge = 30 * time.Second
 	// A transfer is too heavy for the standby once it has had a backlog for bulkBacklog, or has
-	// kept bulkRate, half of what a front gives one session, for bulkDuration.
+	// kept bulkRate, a quarter of what a front gives one session by default, for bulkDuration.
 	bulkRate                  = 62_500
 	bulkBacklog, bulkDuration = time.Second, 3 * time.Second
 	// catchUpDuration is how long a light flow may have a backlog after the loss of its relay.

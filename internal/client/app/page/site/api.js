@@ -19,6 +19,7 @@
  * @property {Problem | ""} [problem]
  * @property {number} [expectedWaitSeconds]
  * @property {string} [linkName]
+ * @property {boolean} [isOnStandby]
  * @property {number} [relayCount]
  * @property {number} [bytesSent]
  * @property {number} [bytesReceived]

@@ -117,7 +117,7 @@ export function drawPage({ status, language, samples, diagnosis, results }) {
   document.body.dataset.state = state;
   document.title = `Pathfrost: ${title}`;
   setText("state", title);
-  setText("explanation", problem || detail);
+  setText("explanation", problem || (status.isOnStandby && state === "connected" ? strings.onStandby : detail));
   setText("link-label", state === "noLink" ? strings.firstLink : strings.newLink);
   setText("link-name", status.linkName ?? "");
   setText("received", formatBytes(status.bytesReceived));

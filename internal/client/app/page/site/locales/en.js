@@ -37,6 +37,7 @@ export default {
   },
   failedStage: "Failed step: {}.",
   expectedWait: "The wait is about {} min.",
+  onStandby: "No volunteer is passing your traffic on right now, so it takes the service's standby route, which is slower. Pathfrost keeps looking for a volunteer.",
   slow: "The service is overloaded, so sites load slowly.",
   openBrowser: "Open the protected browser",
   browserNote: "Only the window that this button opens uses Pathfrost. Your other windows, including this one, and your other programs do not.",
