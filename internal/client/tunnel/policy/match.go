@@ -109,11 +109,12 @@ func (p *Policy) canReplaceMatch() bool { return p.hasHealthyMatch && !p.lacksBr
 // getReleaseTime applies to a relay that acknowledges nothing. After an outage of all matches, each
 // recovers with its own next probe.
 func (p *Policy) getReleaseTime(m *match) time.Time {
-	timeout, outageEndTime := p.scaleTimeout(deadRelayTimeout, 6), p.silences.fadeEndTime
+	timeout, outageEndTime := p.scaleTimeout(deadRelayTimeout, 6), p.silences.outageEndTime
 	if m.grant.IsPaced {
 		outageEndTime = p.healthChangeTime // Even if a new match has ended the outage: a replacement takes half a minute.
 	} else if p.hasHealthyMatch && m.paths.hasOnlyFailures() {
-		timeout = p.getReplyTimeout() // The owner has lost the relay too.
+		// The owner has lost the relay too, unless the outage has ended the paths.
+		timeout = max(p.getReplyTimeout(), min(outageEndTime.Sub(m.silentTime), timeout))
 	}
 	return getLaterTime(m.silentTime, outageEndTime).Add(timeout)
 }

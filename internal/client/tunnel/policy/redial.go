@@ -70,7 +70,11 @@ func (p *Policy) requestRedials() {
 func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	s := p.primary
 	hasOtherLeft := slices.ContainsFunc(filterItems(p.matches, (*match).isRelayLive), func(other *match) bool { return other.isForwardedTo(s) })
+	isOnLostOwner := slices.ContainsFunc(p.sessions, func(lost *session) bool { return lost.isOwnerUnreachable && lost.owner == m.hop.Bridge })
 	switch {
+	case isOnLostOwner && !s.hasHealthyPath && !s.isOwnerUnreachable:
+		// The successor would otherwise have only its standby, where a lost packet costs more.
+		return carrier.RedialRequest{Bridge: m.hop.Bridge, AvoidsBridge: true, RequiresSilence: true}
 	case s.observed.PendingOpenCount == 0 || m.hop.Bridge != s.owner || p.isBridgeSlow() || !p.hasElapsed(p.redialTime, redialInterval):
 	case m.isVerifiedAndLive() && !hasOtherLeft && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)):
 		// The relay would have reported a silent node by now. One that sends but does not receive looks live to it.

@@ -24,9 +24,11 @@ const (
 
 // silenceHistory is what the client has learned from silences of all its matches.
 type silenceHistory struct {
-	// bridgeTime is when a live relay last led to a silent bridge, and bridgeRecoveryTime when
-	// such a bridge last answered after all.
-	bridgeTime, bridgeRecoveryTime time.Time
+	// bridgeSilenceTime is since when live relays have led to a silent bridge, or zero. bridgeRecoveryTime
+	// is when such a bridge last answered after all.
+	bridgeSilenceTime, bridgeRecoveryTime time.Time
+	// outageEndTime is when a silent match last recovered while no other worked.
+	outageEndTime time.Time
 	// fadeDuration is the longest recent silence of the relays themselves, and fadeEndTime the
 	// end of the last one.
 	fadeDuration time.Duration
@@ -75,8 +77,10 @@ func (p *Policy) updateSilences() {
 	}
 	p.roundTrip = cmp.Or(roundTrip, p.roundTrip)
 	p.locateFaults()
-	if !p.hasHealthyMatch && slices.ContainsFunc(p.matches, (*match).isRelayLive) {
-		p.silences.bridgeTime = p.now
+	if p.hasHealthyMatch || !slices.ContainsFunc(p.matches, (*match).isRelayLive) {
+		p.silences.bridgeSilenceTime = time.Time{}
+	} else if p.silences.bridgeSilenceTime.IsZero() {
+		p.silences.bridgeSilenceTime = p.now
 	}
 }
 
@@ -98,18 +102,26 @@ func (p *Policy) isFlowInterrupted(m *match) bool {
 
 // recordRecovery ends the silence of m, if it has one.
 func (p *Policy) recordRecovery(m *match) {
+	if !p.hasHealthyMatch && m.fault != faultNone {
+		p.recordOutageEnd(m)
+	}
+	m.silentTime, m.refusal, m.previousBridge = time.Time{}, nil, ""
+}
+
+// recordOutageEnd attributes the silence of all matches, which the recovery of m ends, to a slow bridge or to a fade.
+func (p *Policy) recordOutageEnd(m *match) {
 	history := &p.silences
+	history.outageEndTime = p.now
 	switch {
-	case p.hasHealthyMatch || m.fault == faultNone || m.refusal != nil || len(p.lostOwners) > 0:
+	case m.refusal != nil || len(p.lostOwners) > 0:
 	case m.previousBridge != "" && !slices.ContainsFunc(p.sessions, func(s *session) bool { return s.owner == m.previousBridge }):
 		// The relay has left a lost ingress, which says nothing of the owner.
-	case history.bridgeTime.Sub(m.silentTime) >= minSlowSilence:
+	case p.now.Sub(cmp.Or(history.bridgeSilenceTime, p.now)) >= minSlowSilence:
 		history.bridgeRecoveryTime = p.now
 	case m.previousBridge == "":
 		history.fadeDuration = min(max(p.getFadeDuration(), p.now.Sub(m.silentTime)*3/2), maxFadeDuration)
 		history.fadeEndTime, m.flowStartTime = p.now, p.now
 	}
-	m.silentTime, m.refusal, m.previousBridge = time.Time{}, nil, ""
 }
 
 func (p *Policy) getFadeDuration() time.Duration {

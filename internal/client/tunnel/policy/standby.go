@@ -113,8 +113,8 @@ func (p *Policy) updateStandbys() {
 
 // lacksStandby reports whether the loss of its relays would leave s without a path. It gives a first standby time to open.
 func (p *Policy) lacksStandby(s *session) bool {
-	if s.owner == "" {
-		return false // It has no streams to lose.
+	if s.owner == "" || s.isReportedSilent() {
+		return false // A spare would not help.
 	}
 	if s.standby.state == PathOpening {
 		return s.standby.failureCount > 0 || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
@@ -136,7 +136,11 @@ func (p *Policy) updateBulkTime() {
 
 // canStandbyReplaceSpare reports whether the client's traffic would pass the loss of a relay on its standbys.
 func (p *Policy) canStandbyReplaceSpare() bool {
-	return !slices.ContainsFunc(p.sessions, p.lacksStandby) && p.hasElapsed(p.bulkTime, spareIdleTimeout)
+	used := filterItems(p.sessions, (*session).hasStreams)
+	if len(used) == 0 {
+		used = p.sessions
+	}
+	return !slices.ContainsFunc(used, p.lacksStandby) && p.hasElapsed(p.bulkTime, spareIdleTimeout)
 }
 
 // isConfinedToStandby reports whether live relays have long failed to reach the owner of s, through other nodes.
