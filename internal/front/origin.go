@@ -74,7 +74,7 @@ func (s originSecrets) authenticateRequest(request *http.Request) bool {
 // serveHealth tells the CDN whether to use this origin.
 func (h *handler) serveHealth(writer http.ResponseWriter) {
 	writer.Header().Set("Cache-Control", "no-store")
-	if h.balancer.CountResponsiveNodes() == 0 {
+	if h.balancer.CountServingNodes() == 0 {
 		http.Error(writer, "no broker is reachable", http.StatusServiceUnavailable)
 	}
 }

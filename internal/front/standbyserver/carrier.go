@@ -14,18 +14,10 @@ import (
 )
 
 const (
-	// requestOverhead is charged for the HTTP, TLS, TCP and IP headers of a request and its response.
-	requestOverhead = 500
 	// A carrier ends after idleTimeout without a request, or if it is unproven after proofTimeout.
 	idleTimeout, proofTimeout = standby.MaxHoldDuration + 10*time.Second, 20 * time.Second
 	// For endedLifetime, up to maxEndedCount carriers that have ended tell late requests why.
 	endedLifetime, maxEndedCount = 5 * time.Second, 4096
-	// coalescingDelay lets a burst of datagrams share a response.
-	coalescingDelay = 2 * time.Millisecond
-	// maxPacingRoundTrip bounds the client's estimate, by which responses are spaced.
-	maxPacingRoundTrip = time.Second
-	// A request is held for standby.MaxHoldDuration less up to holdJitter, so that polls have no fixed period.
-	holdJitter = 3 * time.Second
 )
 
 // ending is why a carrier was refused or has ended.
@@ -45,12 +37,6 @@ func (e ending) getResponse(id standby.CarrierID) standby.ResponseMessage {
 	return standby.ResponseMessage{CarrierTag: id.GetTag(), Status: e.status, RetryAfter: e.retryAfter, Datagrams: e.datagrams}
 }
 
-// heldRequest gets one response.
-type heldRequest struct {
-	arrivalTime, expiryTime time.Time
-	response                chan standby.ResponseMessage
-}
-
 // clientCarrier joins a client's requests to one channel of a bridge link. It implements
 // forward.Receiver, whose methods take Server.mutex. All others need it.
 type clientCarrier struct {
@@ -63,8 +49,8 @@ type clientCarrier struct {
 	link          *bridgeLink
 	channel       *forward.Channel
 	input, output standby.Queue
-	// held is in order of arrival.
-	held               []*heldRequest
+	// held is in order of arrival. answered has the recent requests whose responses had datagrams.
+	held, answered     []*heldRequest
 	roundTrip          time.Duration
 	sealedDirectory    []byte
 	silenceChangeCount uint32
@@ -76,33 +62,6 @@ type clientCarrier struct {
 	outputTime, dueTime time.Time
 }
 
-// addRequest passes the request's datagrams on, and holds it.
-func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int) *heldRequest {
-	s, now := c.server, time.Now()
-	added := &heldRequest{now, now.Add(standby.MaxHoldDuration - rand.N(holdJitter)), make(chan standby.ResponseMessage, 1)}
-	c.held, c.lastRequestTime, c.roundTrip = append(c.held, added), now, min(request.RoundTrip, maxPacingRoundTrip)
-	s.heldCount++
-	if c.ending != nil {
-		c.end(*c.ending)
-		return added
-	}
-	if c.flow.TryCharge(requestOverhead + bodySize) {
-		s.metrics.receivedBytes.Add(float64(requestOverhead + bodySize))
-		c.passToBridge(request.Datagrams, now)
-	} else {
-		s.metrics.drops.Add(float64(len(request.Datagrams)))
-	}
-	if request.IsClosing {
-		c.end(ending{status: standby.StatusClosed})
-		return added
-	}
-	if request.NeedsResponse && c.dueTime.IsZero() {
-		c.dueTime = now.Add(standby.MaxResponseDelay)
-	}
-	c.sendResponses()
-	return added
-}
-
 func (c *clientCarrier) passToBridge(datagrams [][]byte, now time.Time) {
 	if c.channel == nil {
 		for _, datagram := range datagrams {
@@ -110,14 +69,6 @@ func (c *clientCarrier) passToBridge(datagrams [][]byte, now time.Time) {
 		}
 	} else if len(datagrams) > 0 {
 		_ = c.channel.WriteDatagrams(datagrams) // HandleClose reports the end of the link.
-	}
-}
-
-// removeRequest forgets a request whose sender has gone, so that no datagram is lost with it.
-func (c *clientCarrier) removeRequest(removed *heldRequest) {
-	if index := slices.Index(c.held, removed); index >= 0 {
-		c.held = slices.Delete(c.held, index, index+1)
-		c.server.heldCount--
 	}
 }
 
@@ -210,88 +161,6 @@ func (c *clientCarrier) popOutput(maxSize int) [][]byte {
 	return datagrams
 }
 
-// sendResponses answers the requests whose time has come, oldest first, and sets the timer.
-func (c *clientCarrier) sendResponses() {
-	now := time.Now()
-	wakeTime := c.lastRequestTime.Add(idleTimeout)
-	if !c.flow.IsProven() {
-		wakeTime = getEarlierTime(wakeTime, c.openTime.Add(proofTimeout))
-	}
-	if !wakeTime.After(now) {
-		c.end(ending{status: standby.StatusUnknownCarrier})
-		return
-	}
-	for len(c.held) > 0 {
-		allowance := min(c.flow.GetAllowance(), standby.MaxResponseBatchSize)
-		if responseTime := c.getResponseTime(allowance); responseTime.After(now) {
-			wakeTime = getEarlierTime(wakeTime, responseTime)
-			break
-		}
-		c.respondToOldest(c.buildResponse(allowance, now), now)
-	}
-	c.timer.Reset(wakeTime.Sub(now))
-}
-
-// getResponseTime spaces small responses by more as fewer requests are held, so that one is left
-// until the client's next arrives.
-func (c *clientCarrier) getResponseTime(allowance int) time.Time {
-	responseTime, heldCount := c.held[0].expiryTime, len(c.held)
-	for _, request := range c.held {
-		responseTime = getEarlierTime(responseTime, request.expiryTime)
-	}
-	if !c.dueTime.IsZero() {
-		responseTime = getEarlierTime(responseTime, c.dueTime)
-	}
-	switch outputSize := c.output.GetSize(); {
-	case heldCount > standby.MaxHeldRequests:
-		return time.Time{}
-	case outputSize == 0:
-		return responseTime
-	case allowance == 0:
-		c.server.blocked[c] = struct{}{}
-		return responseTime
-	case outputSize >= standby.MaxResponseBatchSize:
-		return time.Time{}
-	}
-	gap := c.roundTrip/time.Duration(heldCount*heldCount+1) + c.server.overloadGap
-	dataTime := c.outputTime.Add(coalescingDelay)
-	if pacedTime := c.lastDataTime.Add(gap); pacedTime.After(dataTime) {
-		dataTime = pacedTime
-	}
-	return getEarlierTime(responseTime, dataTime)
-}
-
-func getEarlierTime(first, second time.Time) time.Time {
-	if first.Before(second) {
-		return first
-	}
-	return second
-}
-
-func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
-	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount}
-	if allowance == 0 {
-		return response
-	}
-	size := c.output.GetSize()
-	response.SealedDirectory, c.sealedDirectory = c.sealedDirectory, nil
-	if response.Datagrams = c.popOutput(allowance); response.Datagrams != nil {
-		c.lastDataTime = now
-	}
-	if size += len(response.SealedDirectory) - c.output.GetSize(); size > 0 {
-		c.flow.TryCharge(size)
-		c.server.metrics.sentBytes.Add(float64(size))
-	}
-	return response
-}
-
-func (c *clientCarrier) respondToOldest(response standby.ResponseMessage, now time.Time) {
-	oldest := c.held[0]
-	c.removeRequest(oldest)
-	c.dueTime, response.HoldDuration = time.Time{}, now.Sub(oldest.arrivalTime)
-	oldest.response <- response
-}
-
 func (c *clientCarrier) handleTimer() {
 	s := c.server
 	s.mutex.Lock()
@@ -306,7 +175,7 @@ func (c *clientCarrier) handleTimer() {
 // end answers every held request. Only the first cause counts.
 func (c *clientCarrier) end(cause ending) {
 	if s := c.server; c.ending == nil {
-		c.ending = &cause
+		c.ending, c.answered = &cause, nil
 		c.flow.Close()
 		c.popOutput(2 * standby.MaxQueueSize)
 		c.timer.Reset(endedLifetime)
@@ -319,7 +188,7 @@ func (c *clientCarrier) end(cause ending) {
 			delete(c.link.carriers, c)
 		}
 	}
-	for now := time.Now(); len(c.held) > 0; {
-		c.respondToOldest(c.ending.getResponse(c.id), now)
+	for len(c.held) > 0 {
+		c.respondToOldest(c.ending.getResponse(c.id))
 	}
 }

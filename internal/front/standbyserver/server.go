@@ -1,5 +1,5 @@
 // Package standbyserver is a front's end of the standby carrier. It holds clients' requests
-// (carrier.go), passes their datagrams over one link to each bridge (bridges.go) with a broker's
+// (requests.go), passes their datagrams (carrier.go) over one link to each bridge (bridges.go) with a broker's
 // grant (grant.go), and keeps them within the operator's budget. A bridge never gets a client's address.
 package standbyserver
 
@@ -163,6 +163,7 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	if proof := grant.AccessKey.GetProof(request.CarrierID); !hmac.Equal(proof[:], request.Proof[:]) {
 		return nil, ErrNotStandby
 	}
+	arrivalTime := time.Now()
 	s.mutex.Lock()
 	target, refusal := s.findOrOpenCarrier(request, source)
 	if target == nil {
@@ -171,13 +172,17 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	}
 	held := target.addRequest(request, len(body))
 	s.mutex.Unlock()
-	select {
-	case response := <-held.response:
-		return response.Marshal(), nil
-	case <-ctx.Done():
+	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		target.removeRequest(held)
+		target.releaseRequest(held)
+	}()
+	select {
+	case <-held.done:
+		response := held.response
+		response.HoldDuration = time.Since(arrivalTime)
+		return response.Marshal(), nil
+	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }

@@ -55,6 +55,8 @@ type node struct {
 	// hasPassedCheck is false from the start or a downtime until the first health check is answered.
 	// The node is then neither responsive nor stalled.
 	hasPassedCheck atomic.Bool
+	// isRefusing is set while the node's last response had status 503, as after its revocation. It still answers PINGs.
+	isRefusing atomic.Bool
 	// hasResponsivePeer is called only while this node is stalled.
 	hasResponsivePeer func() bool
 

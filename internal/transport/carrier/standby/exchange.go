@@ -41,12 +41,14 @@ type exchange struct {
 	proof   [16]byte
 	results chan result
 	// isAccepted is set by the first response that is not a refusal. Until then firstDatagrams
-	// holds those of the first request that had any, for another attempt.
+	// holds those of the first request that had any, for the next front.
 	isAccepted         bool
 	firstDatagrams     [][]byte
-	needsRepeat        bool
 	silenceChangeCount uint32
 
+	// repeats holds the requests that have failed and are to be sent again. requestCount excludes them.
+	repeats                 []RequestMessage
+	lastNumber              uint32
 	requestCount, pollCount int
 	roundTrip               time.Duration
 	failureCount            int
@@ -59,6 +61,7 @@ type exchange struct {
 
 // result is the end of one request.
 type result struct {
+	request  RequestMessage
 	sendTime time.Time
 	// failureCount is that of the exchange at sendTime.
 	failureCount int
@@ -68,7 +71,7 @@ type result struct {
 
 func newExchange(conn *Conn, front Front, firstDatagrams [][]byte) *exchange {
 	e := &exchange{
-		conn: conn, front: front, results: make(chan result, maxRequestCount+1), firstDatagrams: firstDatagrams, needsRepeat: firstDatagrams != nil,
+		conn: conn, front: front, results: make(chan result, maxRequestCount+1), firstDatagrams: firstDatagrams,
 		// A handshake and the first stream take several responses within a round trip.
 		pollCount: MaxHeldRequests - 2, lastDataTime: time.Now(),
 	}
@@ -140,7 +143,7 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 		e.pollCount = idlePollCount
 	}
 	outputSize := e.conn.getOutputSize()
-	needsRequest := e.requestCount < e.pollCount || e.needsRepeat
+	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0
 	if e.requestCount >= maxRequestCount || !needsRequest && outputSize == 0 {
 		return sendTime, false
 	}
@@ -163,8 +166,14 @@ func getLaterTime(first, second time.Time) time.Time {
 }
 
 func (e *exchange) buildRequest(now time.Time) RequestMessage {
-	request := RequestMessage{Datagrams: e.firstDatagrams}
-	if !e.needsRepeat || e.isAccepted || e.firstDatagrams == nil {
+	if len(e.repeats) > 0 {
+		request := e.repeats[0]
+		e.repeats, request.NeedsResponse = e.repeats[1:], true
+		return request
+	}
+	e.lastNumber++
+	request := RequestMessage{Number: e.lastNumber, Datagrams: e.firstDatagrams}
+	if e.lastNumber > 1 || e.firstDatagrams == nil {
 		request.Datagrams = e.conn.takeOutput()
 	}
 	if !e.isAccepted {
@@ -176,8 +185,7 @@ func (e *exchange) buildRequest(now time.Time) RequestMessage {
 	if request.Datagrams != nil {
 		e.recordData(now)
 	}
-	request.NeedsResponse = request.Datagrams != nil || e.needsRepeat || e.lastSendTime.IsZero()
-	e.needsRepeat = false
+	request.NeedsResponse = request.Datagrams != nil || e.lastNumber == 1
 	return request
 }
 
@@ -194,7 +202,7 @@ func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now 
 		e.dueTime = now
 	}
 	ctx, cancel := context.WithTimeout(ctx, MaxHoldDuration+e.getResponseTimeout())
-	ended := result{sendTime: now, failureCount: e.failureCount}
+	ended := result{request: request, sendTime: now, failureCount: e.failureCount}
 	go func() {
 		defer cancel()
 		ended.response, ended.err = e.postRequest(ctx, request)
@@ -239,19 +247,19 @@ func (e *exchange) handleResult(ended result) error {
 	return response.getError()
 }
 
-// handleFailure counts the requests that one event has cut as one failure. The next request needs a
-// response, which tells a cut request from a dead front.
+// handleFailure counts the requests that one event has cut as one failure. A repetition recovers
+// the datagrams of both directions. It needs a response, which tells a cut request from a dead front.
 func (e *exchange) handleFailure(ended result) error {
 	if errors.Is(ended.err, ErrUnavailable) && !e.isAccepted {
 		return ErrUnavailable
 	}
+	e.repeats = append(e.repeats, ended.request)
 	if ended.failureCount != e.failureCount {
 		return nil
 	}
 	if e.failureCount++; e.failureCount == maxFailureCount {
 		return fmt.Errorf("%w: %v", ErrFrontFailed, ended.err) //nolint:errorlint // The cause must not match another of the package's errors.
 	}
-	e.needsRepeat = true
 	e.earliestSendTime = getLaterTime(e.earliestSendTime, time.Now().Add(minRetryDelay<<(e.failureCount-1)))
 	return nil
 }
@@ -259,10 +267,10 @@ func (e *exchange) handleFailure(ended result) error {
 // closeCarrier sends the last datagrams, and lets the front end the held requests. Cancelling
 // them would cost a proxy its connections to the front.
 func (e *exchange) closeCarrier(ctx context.Context) {
-	if e.lastSendTime.IsZero() {
+	if e.lastNumber == 0 {
 		return
 	}
-	e.sendRequest(ctx, RequestMessage{IsClosing: true, Datagrams: e.conn.takeOutput()}, time.Now())
+	e.sendRequest(ctx, RequestMessage{Number: e.lastNumber + 1, IsClosing: true, Datagrams: e.conn.takeOutput()}, time.Now())
 	for timeout := time.After(e.getResponseTimeout()); e.requestCount > 0; e.requestCount-- {
 		select {
 		case <-e.results:

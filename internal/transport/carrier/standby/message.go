@@ -66,6 +66,8 @@ type Opening struct {
 type RequestMessage struct {
 	CarrierID CarrierID
 	Proof     [16]byte
+	// Number is the same only in the repetitions of a request, which all get the same response.
+	Number uint32
 	// Opening may be nil.
 	Opening                  *Opening
 	IsClosing, NeedsResponse bool
@@ -113,6 +115,7 @@ func (m RequestMessage) Marshal() []byte {
 	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse))
 	builder.AddBytes(m.CarrierID[:])
 	builder.AddBytes(m.Proof[:])
+	builder.AddUint32(m.Number)
 	addDuration(&builder, m.RoundTrip)
 	if m.Opening != nil {
 		builder.AddUint64(m.Opening.DirectoryVersion)
@@ -129,8 +132,8 @@ func (m RequestMessage) Marshal() []byte {
 func ParseRequest(body []byte) (m RequestMessage, err error) {
 	var flags uint8
 	input := cryptobyte.String(body)
-	hasFlags := readVersion(&input) && input.ReadUint8(&flags)
-	isValid := hasFlags && input.CopyBytes(m.CarrierID[:]) && input.CopyBytes(m.Proof[:]) && readDuration(&input, &m.RoundTrip)
+	hasCarrier := readVersion(&input) && input.ReadUint8(&flags) && input.CopyBytes(m.CarrierID[:]) && input.CopyBytes(m.Proof[:])
+	isValid := hasCarrier && input.ReadUint32(&m.Number) && readDuration(&input, &m.RoundTrip)
 	if isValid && flags&flagOpening != 0 {
 		m.Opening = &Opening{}
 		isValid = m.Opening.readFields(&input)

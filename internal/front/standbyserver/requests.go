@@ -1,0 +1,192 @@
+package standbyserver
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+)
+
+const (
+	// requestOverhead is charged for the HTTP, TLS, TCP and IP headers of a request and its response.
+	requestOverhead = 500
+	// coalescingDelay lets a burst of datagrams share a response.
+	coalescingDelay = 2 * time.Millisecond
+	// maxPacingRoundTrip bounds the client's estimate, by which responses are spaced.
+	maxPacingRoundTrip = time.Second
+	// A request is held for standby.MaxHoldDuration less up to holdJitter, so that polls have no fixed period.
+	holdJitter = 3 * time.Second
+	// A response is kept for repeatTimeout, in case a proxy has lost it and the client repeats the request.
+	// That takes as much memory as the budget's rate passes in this time.
+	repeatTimeout    = 2 * time.Second
+	maxAnsweredCount = 32
+	// maxCopyCount bounds the copies of one request that wait. A further one counts as a new request.
+	maxCopyCount = 3
+)
+
+// heldRequest is a request with its copies, which a proxy or the client has sent. A proxy may pass on
+// the response to any one of them, so all get the same.
+type heldRequest struct {
+	number     uint32
+	copyCount  int
+	expiryTime time.Time
+	// response is set before done is closed.
+	response standby.ResponseMessage
+	done     chan struct{}
+}
+
+// addRequest passes the datagrams of a new request on, and holds it. The caller must call releaseRequest.
+func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int) *heldRequest {
+	now, metrics := time.Now(), c.server.metrics
+	c.lastRequestTime, c.roundTrip = now, min(request.RoundTrip, maxPacingRoundTrip)
+	isCharged := c.ending == nil && c.tryCharge(requestOverhead+bodySize, metrics.receivedBytes)
+	held := c.findOriginal(request.Number)
+	if held == nil {
+		held = &heldRequest{number: request.Number, expiryTime: now.Add(standby.MaxHoldDuration - rand.N(holdJitter)), done: make(chan struct{})}
+		if c.held = append(c.held, held); isCharged {
+			c.passToBridge(request.Datagrams, now)
+		} else {
+			metrics.drops.Add(float64(len(request.Datagrams)))
+		}
+	}
+	held.copyCount++
+	c.server.heldCount++
+	if request.NeedsResponse && c.dueTime.IsZero() {
+		c.dueTime = now.Add(standby.MaxResponseDelay)
+	}
+	if request.IsClosing || c.ending != nil {
+		c.end(ending{status: standby.StatusClosed})
+	} else {
+		c.sendResponses()
+	}
+	return held
+}
+
+// findOriginal returns the held or recently answered request with number, or nil.
+func (c *clientCarrier) findOriginal(number uint32) *heldRequest {
+	isOriginal := func(other *heldRequest) bool { return other.number == number && other.copyCount < maxCopyCount }
+	if index := slices.IndexFunc(c.held, isOriginal); index >= 0 {
+		return c.held[index]
+	}
+	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(getPayloadSize(c.answered[index].response), c.server.metrics.sentBytes) {
+		return c.answered[index]
+	}
+	return nil
+}
+
+// releaseRequest follows the response, or the loss of the sender. A request without senders gets no datagrams.
+func (c *clientCarrier) releaseRequest(released *heldRequest) {
+	c.server.heldCount--
+	if released.copyCount--; released.copyCount == 0 {
+		c.held = slices.DeleteFunc(c.held, func(other *heldRequest) bool { return other == released })
+	}
+}
+
+func (c *clientCarrier) tryCharge(byteCount int, counter prometheus.Counter) bool {
+	isCharged := c.flow.TryCharge(byteCount)
+	if isCharged {
+		counter.Add(float64(byteCount))
+	}
+	return isCharged
+}
+
+func getPayloadSize(response standby.ResponseMessage) int {
+	size := len(response.SealedDirectory)
+	for _, datagram := range response.Datagrams {
+		size += carrier.BatchOverhead + len(datagram)
+	}
+	return size
+}
+
+// sendResponses answers the requests whose time has come, oldest first, and sets the timer.
+func (c *clientCarrier) sendResponses() {
+	now := time.Now()
+	wakeTime := c.lastRequestTime.Add(idleTimeout)
+	if !c.flow.IsProven() {
+		wakeTime = getEarlierTime(wakeTime, c.openTime.Add(proofTimeout))
+	}
+	if !wakeTime.After(now) {
+		c.end(ending{status: standby.StatusUnknownCarrier})
+		return
+	}
+	for len(c.held) > 0 {
+		allowance := min(c.flow.GetAllowance(), standby.MaxResponseBatchSize)
+		if responseTime := c.getResponseTime(allowance); responseTime.After(now) {
+			wakeTime = getEarlierTime(wakeTime, responseTime)
+			break
+		}
+		oldest := c.respondToOldest(c.buildResponse(allowance, now))
+		if getPayloadSize(oldest.response) > 0 {
+			oldest.expiryTime, c.answered = now.Add(repeatTimeout), append(c.answered, oldest)
+		}
+	}
+	for len(c.answered) > maxAnsweredCount || len(c.answered) > 0 && !c.answered[0].expiryTime.After(now) {
+		c.answered = slices.Delete(c.answered, 0, 1)
+	}
+	if len(c.answered) > 0 {
+		wakeTime = getEarlierTime(wakeTime, c.answered[len(c.answered)-1].expiryTime)
+	}
+	c.timer.Reset(wakeTime.Sub(now))
+}
+
+// getResponseTime spaces small responses by more as fewer requests are held, so that one is left
+// until the client's next arrives.
+func (c *clientCarrier) getResponseTime(allowance int) time.Time {
+	responseTime, heldCount := c.held[0].expiryTime, len(c.held)
+	for _, request := range c.held {
+		responseTime = getEarlierTime(responseTime, request.expiryTime)
+	}
+	if !c.dueTime.IsZero() {
+		responseTime = getEarlierTime(responseTime, c.dueTime)
+	}
+	switch outputSize := c.output.GetSize(); {
+	case heldCount > standby.MaxHeldRequests:
+		return time.Time{}
+	case outputSize == 0:
+		return responseTime
+	case allowance == 0:
+		c.server.blocked[c] = struct{}{}
+		return responseTime
+	case outputSize >= standby.MaxResponseBatchSize:
+		return time.Time{}
+	}
+	gap := c.roundTrip/time.Duration(heldCount*heldCount+1) + c.server.overloadGap
+	dataTime := c.outputTime.Add(coalescingDelay)
+	if pacedTime := c.lastDataTime.Add(gap); pacedTime.After(dataTime) {
+		dataTime = pacedTime
+	}
+	return getEarlierTime(responseTime, dataTime)
+}
+
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.Before(second) {
+		return first
+	}
+	return second
+}
+
+func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
+	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount}
+	if allowance == 0 {
+		return response
+	}
+	response.SealedDirectory, c.sealedDirectory = c.sealedDirectory, nil
+	if response.Datagrams = c.popOutput(allowance); response.Datagrams != nil {
+		c.lastDataTime = now
+	}
+	if size := getPayloadSize(response); size > 0 {
+		c.tryCharge(size, c.server.metrics.sentBytes)
+	}
+	return response
+}
+
+func (c *clientCarrier) respondToOldest(response standby.ResponseMessage) *heldRequest {
+	oldest := c.held[0]
+	c.held, c.dueTime, oldest.response = slices.Delete(c.held, 0, 1), time.Time{}, response
+	close(oldest.done)
+	return oldest
+}
