@@ -38,9 +38,13 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cost, err := describeStandbyCost(created)
+		if err != nil {
+			return err
+		}
 		command.Printf(`Created %[1]s.
 
-  1. Move %[2]s to offline storage.
+%[6]s  1. Move %[2]s to offline storage.
   2. Keep %[3]s private: it can publish changes.
   3. Move each node's directory to its host, and start it there:
        pathfrost ROLE --config NODE/config.toml
@@ -48,7 +52,7 @@ func newInitCommand() *cobra.Command {
 
 %[5]s
 `, created.Path, filepath.Join(created.Path, deployment.RootKeyFileName), created.GetOperatorDirectory(),
-			filepath.Join(created.Path, deployment.LinkFileName), created.GetLink())
+			filepath.Join(created.Path, deployment.LinkFileName), created.GetLink(), cost)
 		return nil
 	}
 	return command

@@ -17,8 +17,11 @@ const defaultStatusWindow = 3 * time.Second
 func newStatusCommand() *cobra.Command {
 	var isJSON bool
 	var window time.Duration
-	command := newOperatorCommand("status", "Show the nodes, the relay pool, users, match success and refusals", func(command *cobra.Command, opened *deployment.Deployment) error {
+	command := newOperatorCommand("status", "Show the nodes, the standby, the relay pool, users, match success and refusals", func(command *cobra.Command, opened *deployment.Deployment) error {
 		status, err := operator.FetchStatus(command.Context(), opened, window)
+		if err == nil {
+			err = status.AddStandby(command.Context(), opened)
+		}
 		if err != nil {
 			return err
 		}

@@ -70,6 +70,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} refuses requests or handshakes"
+      # At 80% the front refuses new sessions, and slows the others.
+      - alert: StandbyBudgetLow
+        expr: pathfrost_front_standby_used_bytes / (pathfrost_front_standby_monthly_bytes > 0) > 0.7
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 70% of its standby's monthly volume"
   - name: pathfrost-health
     rules:
       - alert: NodeDown
@@ -127,6 +134,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} reaches no broker"
+      - alert: StandbyWithoutBridges
+        expr: pathfrost_front_standby_responsive_bridges < pathfrost_front_standby_bridges / 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby of {{ $labels.instance }} reaches fewer than half of the bridges"
       - alert: CertificateExpiring
         expr: pathfrost_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 10m

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
@@ -23,7 +25,7 @@ const standbyShareDivisor = 6
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	_, maxConnections := server.CountConnections()
 	return standbyserver.New(standbyserver.Options{
-		Config: settings.Standby, StateDirectory: settings.StateDirectory, MaxHeldRequests: maxConnections / standbyShareDivisor,
+		Config: settings.GetStandbyBudget(), StateDirectory: settings.StateDirectory, MaxHeldRequests: maxConnections / standbyShareDivisor,
 		FetchGrant: h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNode(ctx, certificate, node, protocol)
@@ -58,6 +60,10 @@ func (h *handler) serveStandby(writer http.ResponseWriter, request *http.Request
 		h.serveSite(writer, request)
 		return
 	}
+	if frontcheck.IsRequest(body) {
+		h.serveStandbyStatus(writer, request, upstream.Request{Path: signaling.ClientPath, ClientAddress: source, Body: body})
+		return
+	}
 	reply, err := h.standby.HandleRequest(request.Context(), body, source)
 	switch {
 	case errors.Is(err, standbyserver.ErrNotStandby):
@@ -67,4 +73,19 @@ func (h *handler) serveStandby(writer http.ResponseWriter, request *http.Request
 	default:
 		h.writeResponse(writer, request, routeStandby, &upstream.Response{StatusCode: http.StatusOK, Body: reply})
 	}
+}
+
+// serveStandbyStatus lets a broker authenticate the operator's request: only that gets status 200.
+func (h *handler) serveStandbyStatus(writer http.ResponseWriter, request *http.Request, check upstream.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), brokerTimeout)
+	defer cancel()
+	defer h.siteRequests.releaseSlot()
+	if h.siteRequests.acquireSlot() && h.admission.hasCPUTime(classSite) {
+		if response, err := h.balancer.Send(ctx, check); err == nil && response.StatusCode == http.StatusOK {
+			body, _ := json.Marshal(h.standby.GetStatus()) // It has only numbers and a string.
+			h.writeResponse(writer, request, routeStandby, &upstream.Response{StatusCode: http.StatusOK, Body: body})
+			return
+		}
+	}
+	h.serveSite(writer, request)
 }

@@ -77,14 +77,12 @@ type checker struct {
 // Check tests every node, front and STUN server of d from this machine, writes one
 // line per test, and returns an error if any failed.
 func Check(ctx context.Context, d *deployment.Deployment, defaultsByRole map[string]any, output io.Writer) error {
-	secrets, secretsError := d.ReadSecrets()
-	roots, rootsError := directory.NewRootPool(d.Manifest.Directory.WebRoot)
-	if err := errors.Join(secretsError, rootsError); err != nil {
+	shared, err := newChecker(d)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	shared := &checker{deployment: d, secrets: secrets, roots: roots, transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
 	shared.defaultsByRole, shared.exitCheckTime = defaultsByRole, time.Now().Add(canaryDelay)
 	defer shared.transport.CloseIdleConnections()
 	shared.getPublicAddresses = sync.OnceValue(func() []netip.Addr { return findPublicAddresses(ctx, d.Manifest.Directory.STUNServers) })

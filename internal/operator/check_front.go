@@ -69,6 +69,7 @@ func (c *checker) listFrontChecks(front directory.Front) []check {
 		check{subject, "site", func(ctx context.Context) (string, error) { return c.checkSite(ctx, front.URL) }},
 		check{subject, "client route", func(ctx context.Context) (string, error) { return c.checkRoute(ctx, clients) }},
 		check{subject, "repeated offers", func(ctx context.Context) (string, error) { return c.checkRepeatedOffers(ctx, clients) }},
+		check{subject, "standby", func(ctx context.Context) (string, error) { return c.checkStandby(ctx, front) }},
 		check{subject, "relay route", func(ctx context.Context) (string, error) { return c.checkRoute(ctx, relays) }},
 		check{subject, "long poll", func(ctx context.Context) (string, error) { return c.checkLongPoll(ctx, relays) }},
 	)

@@ -38,6 +38,8 @@ type Status struct {
 	Matches       []MatchStatus `json:"matches"`
 	Requests      []RequestRow  `json:"requests"`
 	Stages        []StageRow    `json:"stages"`
+	// Standby is set by AddStandby.
+	Standby []FrontStatus `json:"standby"`
 	// DailyUsers estimates the users of the last 24 hours, by country.
 	DailyUsers map[string]float64 `json:"daily_users"`
 	// RequiredUpdates says which side of each version mismatch must be updated.

@@ -53,6 +53,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	if len(s.RequiredUpdates) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(s.RequiredUpdates, "\n"))
 	}
+	s.writeStandby(table)
 	fmt.Fprintln(table, "\nRELAY CLASS\tRELAYS\tSLOTS\tFREE")
 	for _, pool := range s.Pool {
 		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\n", pool.Class, pool.Relays, pool.Slots, pool.FreeSlots)

@@ -29,7 +29,7 @@ import (
 const monitoringDirectory = "../../deploy/monitoring/"
 
 func TestPromtoolAcceptsTheRulesAndEachOneFires(t *testing.T) {
-	for _, arguments := range [][]string{{"check", "config", monitoringDirectory + "prometheus.yml"}, {"test", "rules", "alerts_test.yml"}} {
+	for _, arguments := range [][]string{{"check", "config", monitoringDirectory + "prometheus.yml"}, {"test", "rules", "alerts_test.yml", "standby_test.yml"}} {
 		if output, err := exec.Command("promtool", arguments...).CombinedOutput(); err != nil {
 			t.Errorf("promtool %v: %v\n%s", arguments, err, output)
 		}

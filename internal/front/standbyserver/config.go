@@ -10,23 +10,35 @@ const (
 	bytesPerMegabit, bytesPerGigabyte = 1e6 / 8, 1e9
 	// minMbit passes a few datagrams a second. maxSetting keeps byte counts far from overflow.
 	minMbit, maxSetting = 0.1, 1e9
+	// automaticVolume selects directVolume, which most servers' prices include, or originVolume. That is
+	// less because a CDN charges for requests too. Both are in gigabytes.
+	automaticVolume, directVolume, originVolume = -1, 1000, 100
 )
 
 // Config is the operator's budget for one front.
 type Config struct {
 	MaxMbit     float64 `toml:"max_mbit" help:"rate of all standby carriers together, in Mbit/s"`
 	SessionMbit float64 `toml:"session_mbit" help:"rate of one standby carrier, in Mbit/s"`
-	MonthlyGB   float64 `toml:"monthly_gb" help:"volume of the standby in a calendar month, in gigabytes; 0 turns it off at this front"`
+	MonthlyGB   float64 `toml:"monthly_gb" help:"volume of the standby in a calendar month, in gigabytes; 0 turns it off at this front, and -1 means 1000, or 100 for a CDN's origin"`
 	MaxCarriers int     `toml:"max_carriers" help:"open standby carriers; lowered to fit memory and max_connections"`
 }
 
-// DefaultConfig returns a volume that most servers' prices include, and a rate that leaves most of a
-// 1 Gbit/s link to signaling.
+// DefaultConfig returns a rate that leaves most of a 1 Gbit/s link to signaling.
 func DefaultConfig() Config {
-	return Config{MaxMbit: 100, SessionMbit: 2, MonthlyGB: 1000, MaxCarriers: 20_000}
+	return Config{MaxMbit: 100, SessionMbit: 2, MonthlyGB: automaticVolume, MaxCarriers: 20_000}
 }
 
-// Validate returns an error that names the invalid key.
+// ResolveVolume returns c with a MonthlyGB that is not automatic.
+func (c Config) ResolveVolume(isOrigin bool) Config {
+	if c.MonthlyGB == automaticVolume {
+		if c.MonthlyGB = directVolume; isOrigin {
+			c.MonthlyGB = originVolume
+		}
+	}
+	return c
+}
+
+// Validate takes the result of ResolveVolume, and returns an error that names the invalid key.
 func (c Config) Validate() error {
 	for _, setting := range []struct {
 		key             string
@@ -38,6 +50,9 @@ func (c Config) Validate() error {
 	}
 	return nil
 }
+
+// GetMaxRequestCount returns how many requests the monthly volume allows, if none has data.
+func (c Config) GetMaxRequestCount() float64 { return c.MonthlyGB * bytesPerGigabyte / requestOverhead }
 
 func (c Config) getLimits() budget.Limits {
 	return budget.Limits{

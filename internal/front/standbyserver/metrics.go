@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pathfrost.org/pathfrost/internal/front/budget"
+	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 )
 
 // These refusals are the server's own, beside those of budget.Refusal.
@@ -16,41 +17,43 @@ type serverMetrics struct {
 	refusals                        *prometheus.CounterVec
 }
 
-// Summary is what `pathfrost status` shows of a front's standby.
-type Summary struct {
-	IsEnabled                                        bool
-	CarrierCount, ResponsiveBridgeCount, BridgeCount int
-	UsedBytes, MonthlyBytes                          int64
-	Stage                                            budget.Stage
-}
-
-// GetSummary returns the current figures.
-func (s *Server) GetSummary() Summary {
+// GetStatus returns the current figures.
+func (s *Server) GetStatus() frontcheck.StandbyStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	grant := s.grant.Load()
-	summary := Summary{
-		IsEnabled: grant != nil && grant.IsEnabled, CarrierCount: s.openCount, BridgeCount: len(s.bridges),
-		UsedBytes: s.budget.GetUsage().ByteCount, MonthlyBytes: s.options.getLimits().MonthlyBytes, Stage: s.budget.GetStage(),
+	status := frontcheck.StandbyStatus{
+		State: s.getState(), CarrierCount: s.openCount, BridgeCount: len(s.bridges),
+		UsedBytes: s.budget.GetUsage().ByteCount, MonthlyBytes: s.options.getLimits().MonthlyBytes,
 	}
 	for _, link := range s.bridges {
 		if link.isResponsive() {
-			summary.ResponsiveBridgeCount++
+			status.ResponsiveBridgeCount++
 		}
 	}
-	return summary
+	return status
+}
+
+// getState needs s.mutex.
+func (s *Server) getState() string {
+	switch grant := s.grant.Load(); {
+	case grant == nil:
+		return frontcheck.StandbyNoGrant
+	case !grant.IsEnabled:
+		return frontcheck.StandbyOff
+	}
+	return [...]string{budget.StageOpen: frontcheck.StandbyOpen, budget.StageReserve: frontcheck.StandbyReserve, budget.StageSpent: frontcheck.StandbySpent}[s.budget.GetStage()]
 }
 
 func (s *Server) registerMetrics() {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("pathfrost_front_standby_", s.options.Registry))
-	addGauge := func(name, help string, getValue func(Summary) int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(s.GetSummary())) })
+	addGauge := func(name, help string, getValue func(frontcheck.StandbyStatus) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
 	}
-	addGauge("carriers", "Open standby carriers.", func(summary Summary) int64 { return int64(summary.CarrierCount) })
-	addGauge("bridges", "Bridges that the standby should reach; 0 while it is off.", func(summary Summary) int64 { return int64(summary.BridgeCount) })
-	addGauge("responsive_bridges", "Bridges whose heartbeats arrive.", func(summary Summary) int64 { return int64(summary.ResponsiveBridgeCount) })
-	addGauge("used_bytes", "The standby's volume in this calendar month.", func(summary Summary) int64 { return summary.UsedBytes })
-	addGauge("monthly_bytes", "The setting standby.monthly_gb.", func(summary Summary) int64 { return summary.MonthlyBytes })
+	addGauge("carriers", "Open standby carriers.", func(status frontcheck.StandbyStatus) int64 { return int64(status.CarrierCount) })
+	addGauge("bridges", "Bridges that the standby should reach; 0 while it is off.", func(status frontcheck.StandbyStatus) int64 { return int64(status.BridgeCount) })
+	addGauge("responsive_bridges", "Bridges whose heartbeats arrive.", func(status frontcheck.StandbyStatus) int64 { return int64(status.ResponsiveBridgeCount) })
+	addGauge("used_bytes", "The standby's volume in this calendar month.", func(status frontcheck.StandbyStatus) int64 { return status.UsedBytes })
+	addGauge("monthly_bytes", "The setting standby.monthly_gb.", func(status frontcheck.StandbyStatus) int64 { return status.MonthlyBytes })
 	byteCounts := factory.NewCounterVec(prometheus.CounterOpts{Name: "bytes_total", Help: "Standby bytes with their headers, by direction."}, []string{"direction"})
 	s.metrics = serverMetrics{
 		sentBytes: byteCounts.WithLabelValues("sent"), receivedBytes: byteCounts.WithLabelValues("received"),
