@@ -24,6 +24,8 @@ const (
 	// A relay reports a bridge as silent after pongTimeout. A redial takes redialDelay, or fails
 	// after redialTimeout.
 	pongTimeout, redialDelay, redialTimeout = time.Second, 300 * time.Millisecond, 10 * time.Second
+	// A carrier ends after carrierSilenceTimeout without a packet.
+	carrierSilenceTimeout = 65 * time.Second
 	// A paced attempt connects after pacedDelay, or fails after pacedTimeout.
 	pacedDelay, pacedTimeout = 25 * time.Second, 50 * time.Second
 )
@@ -51,6 +53,8 @@ type matchModel struct {
 	lacksBridgeRoute bool
 	// Bridges refuse every redial of a match with a void token.
 	hasVoidToken bool
+	// lossEndTime is when a lost packet of this relay has been repeated.
+	lossEndTime time.Time
 	// rate is in bytes per second. byteCount is what the relay has carried.
 	rate, byteCount float64
 }
@@ -70,6 +74,8 @@ type sessionModel struct {
 	healthyTime                                 time.Time
 	streamCount, pendingOpenCount, upgradeCount int
 	rate                                        float64
+	standby                                     *standbyModel
+	relayByteCount, standbyByteCount            uint64
 }
 
 // simulation is a driver with models of relays, bridges and sessions on a virtual clock.
@@ -87,6 +93,8 @@ type simulation struct {
 	paths    map[PathID]*pathModel
 
 	roundTrip, idleDuration time.Duration
+	link                    linkModel
+	front                   frontModel
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
@@ -174,6 +182,7 @@ func (s *simulation) runUntil(description string, timeout time.Duration, conditi
 
 func (s *simulation) advance() {
 	s.now = s.now.Add(tickDuration)
+	s.advanceLink()
 	for _, id := range s.listMatchIDs() {
 		s.advanceMatch(s.matches[id])
 	}
@@ -188,7 +197,8 @@ func (s *simulation) advance() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.sessions)) {
 		model := s.sessions[id]
-		if s.countHealthyPaths(id) > 0 {
+		s.advanceStandby(id, model)
+		if s.countHealthyPaths(id) > 0 || model.isOnHealthyStandby() {
 			s.hasChanged = s.hasChanged || model.pendingOpenCount > 0
 			model.healthyTime, model.pendingOpenCount = s.now, 0
 		} else if s.now.Sub(model.healthyTime) > resumeWindow {
@@ -240,6 +250,12 @@ func (s *simulation) advanceMatch(m *matchModel) {
 	case m.isClosed:
 		endMatch(nil)
 	case age < 0:
+	case m.isOpen && s.now.Sub(m.lastReceiveTime) > carrierSilenceTimeout:
+		endMatch(nil)
+	case s.isLosingPackets(m):
+		if !m.isOpen {
+			m.requestTime = m.requestTime.Add(tickDuration) // The setup resumes with the repeated packet.
+		}
 	case !m.isGranted && s.isFrontBlocked:
 		endMatch(&rendezvous.Failure{Stage: rendezvous.StageBroker})
 	case !m.isGranted && s.isUDPBlocked && m.RequiresMapping:
@@ -262,7 +278,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 		m.lastReceiveTime = s.now
 		s.advanceHop(m)
 	case age >= setupDelay:
-		m.isOpen, m.pongTime = true, s.now
+		m.isOpen, m.pongTime, m.lastReceiveTime = true, s.now, s.now
 		s.handle(CarrierOpened{m.Match, s.roundTrip * 3 / 4})
 	case !isPaced:
 		m.lastReceiveTime = s.now
@@ -375,7 +391,7 @@ func (s *simulation) advancePath(a *pathModel) {
 		return
 	}
 	ingress, owner := s.bridges[m.ingress], s.bridges[model.owner]
-	reachesIngress := !m.isSilent && !m.isOneWay && s.canReach(m, m.ingress) && !ingress.isDroppingPackets && a.generation == m.hop.Generation
+	reachesIngress := !m.isSilent && !s.isLosingPackets(m) && !m.isOneWay && s.canReach(m, m.ingress) && !ingress.isDroppingPackets && a.generation == m.hop.Generation
 	isWorking := reachesIngress && (owner == nil || owner == ingress || (!owner.isSilent && !owner.isIsolated && !ingress.isIsolated))
 	if isWorking != a.isWorking {
 		a.isWorking, a.changeTime = isWorking, s.now
@@ -399,6 +415,7 @@ func (s *simulation) advancePath(a *pathModel) {
 		endPath(PathEnded{}) // Another handshake was answered first.
 	case model.owner != "":
 		a.isVerified, a.state = true, PathResponsive
+		model.relayByteCount++
 	default:
 		model.owner, a.changeTime = s.chooseOwner(m.ingress, a.AvoidedOwners), s.now
 		if model.owner == "" {
@@ -462,6 +479,10 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	observed := SessionObserved{
 		Session: id, StreamCount: model.streamCount, PendingOpenCount: model.pendingOpenCount,
 		ResumeTimeLeft: resumeWindow - s.now.Sub(model.healthyTime), IdleDuration: s.idleDuration, Rate: model.rate,
+		RelayByteCount: model.relayByteCount, StandbyByteCount: model.standbyByteCount,
+	}
+	if model.standby != nil {
+		observed.Standby = model.standby.StandbyObservation
 	}
 	if !s.backlogTime.IsZero() {
 		// A censor's policer looks like the client's own link.
@@ -541,6 +562,10 @@ func (s *simulation) execute(action Action) {
 		if a := s.paths[action.PathID]; a != nil {
 			a.isRetiring = true
 		}
+	case OpenStandby:
+		s.openStandby(action)
+	case CloseStandby:
+		s.sessions[action.Session].standby = nil
 	case ClosePath:
 		delete(s.paths, action.PathID)
 	}

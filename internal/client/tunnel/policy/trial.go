@@ -77,12 +77,13 @@ func (p *Policy) updateTransfer(minCount int) int {
 		t.changeTime = p.now
 	}
 	t.targetCount, p.bestRate = max(t.targetCount, minCount), max(p.bestRate, observed.Rate)
-	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.workingChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
+	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.healthChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
 	// Two fresh relays that both wait for the bridge share a limit, which further ones cannot lift.
 	if t.cause != nil && len(filterItems(p.matches, p.isAttachingLate)) >= 2 {
 		p.lateTrialTime = p.now
 	}
-	mayAdd := !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp()
+	// A transfer gets its spare before any trial.
+	mayAdd := !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp() && !p.canStandbyReplaceSpare()
 	// A path without its spare cannot tell its relay from the client's link.
 	areRelaysLimit := p.relayLimit.observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
 	slow := filterItems(working, func(m *match) bool { return p.isSlow(m, observed.Rate) })
@@ -121,7 +122,7 @@ func (p *Policy) isAttachingLate(m *match) bool {
 // listByRate returns the working matches, the fastest first. Without a transfer that is the oldest,
 // whose relay tends to stay longest.
 func (p *Policy) listByRate() []*match {
-	working := filterItems(p.matches, (*match).isWorking)
+	working := filterItems(p.matches, (*match).isHealthy)
 	slices.SortStableFunc(working, func(a, b *match) int { return cmp.Compare(b.paths.sumRates(), a.paths.sumRates()) })
 	return working
 }
