@@ -71,6 +71,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Failover between fronts](fronted-transport.md) | Current |
 | [Reaching fronts when DNS is poisoned](name-resolution.md) | Current |
 | [The system's proxy settings](system-proxy.md) | Current |
+| [Telling a bridge that two matches have one source](source-tags.md) | Current |
+| [Offers inside a session](offers-in-session.md) | Current |
 
 ## `front`
 

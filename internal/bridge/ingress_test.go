@@ -19,7 +19,6 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -135,16 +134,32 @@ func TestCollectedTokensCannotFillANode(t *testing.T) {
 	const maxSessions = 4
 	c := startCluster(t, 1, func(settings *Config) { settings.MaxSessions = maxSessions })
 	keys := token.NewKeys(c.Secrets.BridgeSecret)
-	for range maxSessions {
+	createSession := func(source token.SourceTag, tokenAge time.Duration) (*testClient, error) {
 		match, _ := bridgetest.IssueToken(keys)
-		// A refusal of the old token would be a fix.
-		_, _ = c.newClient().connect(path.NewMux(c.dialHop("bridge-1", keys.IssueMatchToken(token.SignedMatch{Match: match}, time.Now().Add(-23*time.Hour)))))
+		match.Source = source
+		client := c.newClient()
+		_, err := client.connect(path.NewMux(c.dialHop("bridge-1", keys.IssueMatchToken(token.SignedMatch{Match: match}, time.Now().Add(-tokenAge)))))
+		return client, err
 	}
-	knownbug.ExpectFailure(t, "bridge-collected-tokens", func() error {
-		_, err := c.newClient().connect(c.dialCarrier("bridge-1"))
-		if !errors.Is(err, path.ErrOverloaded) {
-			require.NoError(t, err)
+	var admitted []*testClient
+	for range maxSessions {
+		if client, err := createSession(token.SourceTag{1}, 23*time.Hour); err == nil {
+			admitted = append(admitted, client)
+		} else if !errors.Is(err, path.ErrOverloaded) {
+			t.Fatal(err)
 		}
-		return err
-	})
+	}
+	if len(admitted) != maxSessions/2 {
+		t.Fatalf("one source has %d sessions, expected %d", len(admitted), maxSessions/2)
+	}
+	for _, source := range []token.SourceTag{{2}, {3}} {
+		_, err := createSession(source, 0)
+		require.NoError(t, err)
+	}
+	for _, client := range admitted {
+		require.NoError(t, client.Close())
+	}
+	require.WaitUntil(t, waitTimeout, "the first source has no session", func() bool { return c.nodes["bridge-1"].sessions.countSessions() == 2 })
+	_, err := createSession(token.SourceTag{1}, 0)
+	require.NoError(t, err)
 }

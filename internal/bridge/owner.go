@@ -50,7 +50,7 @@ func (c *ownedChannel) Schedule(task path.Task, run func()) path.Status {
 
 func (c *ownedChannel) CreateSession(removeKeys func()) (*ownedSession, path.Status) {
 	n := c.node
-	return n.sessions.addSession(c.match.ID, n.config.MaxSessions, func() *ownedSession { return n.newSession(c.match.ID, removeKeys) })
+	return n.sessions.addSession(c.match, n.config.MaxSessions, func() *ownedSession { return n.newSession(c.match, removeKeys) })
 }
 
 func (c *ownedChannel) AddPath(target *ownedSession, join func(*session.Session) (*session.Path, error)) error {

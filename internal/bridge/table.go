@@ -6,12 +6,17 @@ import (
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
 // maxSessionsPerMatch bounds the open sessions that one match token has created, since
 // it stays valid for a day. A client needs one, and may have abandoned another.
 const maxSessionsPerMatch = 2
+
+// sourceShareDivisor limits one source of a node that is half full to this fraction of the free
+// sessions. journal/source-tags.md compares other values.
+const sourceShareDivisor = 8
 
 // sessionTable holds the sessions that this node owns.
 type sessionTable struct {
@@ -22,27 +27,36 @@ type sessionTable struct {
 	ended []*ownedSession
 	// sessionCounts is keyed by the match that created each of sessions and ended.
 	sessionCounts map[signaling.MatchID]int
-	isClosed      bool
+	// sourceCounts is keyed by the source of the match that created each of sessions.
+	sourceCounts map[token.SourceTag]int
+	isClosed     bool
 }
 
 func newSessionTable() *sessionTable {
-	return &sessionTable{sessions: map[*ownedSession]struct{}{}, sessionCounts: map[signaling.MatchID]int{}}
+	return &sessionTable{sessions: map[*ownedSession]struct{}{}, sessionCounts: map[signaling.MatchID]int{}, sourceCounts: map[token.SourceTag]int{}}
 }
 
-// addSession calls newSession unless the table or match is at its limit.
-func (t *sessionTable) addSession(match signaling.MatchID, maxSessions int, newSession func() *ownedSession) (*ownedSession, path.Status) {
+// addSession calls newSession unless the table, match or its source is at its limit.
+func (t *sessionTable) addSession(match token.Match, maxSessions int, newSession func() *ownedSession) (*ownedSession, path.Status) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
 		return nil, path.StatusDraining
 	}
-	if len(t.sessions) >= maxSessions || t.sessionCounts[match] >= maxSessionsPerMatch {
+	if len(t.sessions) >= maxSessions || t.sessionCounts[match.ID] >= maxSessionsPerMatch || t.exceedsShare(match.Source, maxSessions) {
 		return nil, path.StatusOverloaded
 	}
 	owned := newSession()
 	t.sessions[owned] = struct{}{}
-	t.sessionCounts[match]++
+	t.sessionCounts[match.ID]++
+	t.sourceCounts[match.Source]++
 	return owned, path.StatusAccepted
+}
+
+// exceedsShare needs mutex.
+func (t *sessionTable) exceedsShare(source token.SourceTag, maxSessions int) bool {
+	freeCount := maxSessions - len(t.sessions)
+	return source != token.SourceTag{} && 2*freeCount <= maxSessions && t.sourceCounts[source] > freeCount/sourceShareDivisor
 }
 
 // removeSession reports whether owned was in the table.
@@ -53,6 +67,7 @@ func (t *sessionTable) removeSession(owned *ownedSession) bool {
 		return false
 	}
 	delete(t.sessions, owned)
+	decrementCount(t.sourceCounts, owned.firstMatch.Source)
 	if !t.releaseIfFinished(owned) {
 		t.ended = append(t.ended, owned)
 	}
@@ -70,11 +85,14 @@ func (t *sessionTable) releaseIfFinished(owned *ownedSession) bool {
 	if owned.streamCount.Load() > 0 {
 		return false
 	}
-	t.sessionCounts[owned.firstMatch]--
-	if t.sessionCounts[owned.firstMatch] == 0 {
-		delete(t.sessionCounts, owned.firstMatch)
-	}
+	decrementCount(t.sessionCounts, owned.firstMatch.ID)
 	return true
+}
+
+func decrementCount[K comparable](counts map[K]int, key K) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 func (t *sessionTable) countSessions() int {

@@ -50,6 +50,8 @@ type keyring struct {
 	credentials, waitTickets signaling.Cipher
 	tokens                   *token.Keys
 	retiredKeys              []retiredTicketKeys
+	// sourceSecrets are the broker secret and the one that it replaced, if this process has held that.
+	sourceSecrets [][32]byte
 	// prefixes is AES as a pseudorandom permutation of one block.
 	prefixes cipher.Block
 	siteKey  signaling.Key
@@ -61,16 +63,8 @@ func newKeyring(view *cluster.View) *keyring {
 	if err != nil {
 		panic(err) // Only an unsupported curve fails.
 	}
-	newBlock := func(purpose string) cipher.Block {
-		key := cluster.DeriveKey(view.BrokerSecret, purpose)
-		block, err := aes.NewCipher(key[:])
-		if err != nil {
-			panic(err) // Only a wrong key size fails.
-		}
-		return block
-	}
 	nodes := matching.Cluster{
-		GuessPolicy: nat.GetGuessPolicy(view.Directory), Matches: matching.MatchCodec{Block: newBlock("match ID")}, DirectoryVersion: view.Directory.Version,
+		GuessPolicy: nat.GetGuessPolicy(view.Directory), Matches: matching.MatchCodec{Block: deriveBlock(view.BrokerSecret, "match ID")}, DirectoryVersion: view.Directory.Version,
 	}
 	for _, node := range view.ListNodes(cluster.RoleBroker) {
 		nodes.Brokers = append(nodes.Brokers, node.Name)
@@ -79,21 +73,33 @@ func newKeyring(view *cluster.View) *keyring {
 		nodes.Bridges = append(nodes.Bridges, bridge.Name)
 	}
 	return &keyring{
-		view: view, cluster: nodes,
+		view: view, cluster: nodes, sourceSecrets: [][32]byte{view.BrokerSecret},
 		waitTickets: signaling.NewCipher(cluster.DeriveKey(view.BrokerSecret, "wait ticket")),
 		keyID:       signaling.GetKeyID(view.Directory.BrokerKey), privateKey: privateKey,
 		credentials: signaling.NewCipher(cluster.DeriveKey(view.BrokerSecret, "relay credential")),
 		tokens:      token.NewKeys(view.BridgeSecret),
-		prefixes:    newBlock("address prefix"),
+		prefixes:    deriveBlock(view.BrokerSecret, "address prefix"),
 		siteKey:     cluster.DeriveKey(view.BrokerSecret, "site"),
 	}
 }
 
-// inheritTicketKeys sets retiredKeys from the keyring that k replaces, before k is shared.
-func (k *keyring) inheritTicketKeys(previous *keyring, now timing.Instant) {
+func deriveBlock(secret [32]byte, purpose string) cipher.Block {
+	key := cluster.DeriveKey(secret, purpose)
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // Only a wrong key size fails.
+	}
+	return block
+}
+
+// inheritKeys sets retiredKeys and sourceSecrets from the keyring that k replaces, before k is shared.
+func (k *keyring) inheritKeys(previous *keyring, now timing.Instant) {
 	k.retiredKeys = slices.DeleteFunc(slices.Clone(previous.retiredKeys), func(r retiredTicketKeys) bool { return r.isExpired(now) })
 	if k.view.BridgeSecret != previous.view.BridgeSecret {
 		k.retiredKeys = append(k.retiredKeys, retiredTicketKeys{previous.tokens, now})
+	}
+	if index := slices.IndexFunc(previous.sourceSecrets, func(secret [32]byte) bool { return secret != k.view.BrokerSecret }); index >= 0 {
+		k.sourceSecrets = append(k.sourceSecrets, previous.sourceSecrets[index])
 	}
 }
 
@@ -138,7 +144,7 @@ func (k *keyring) getNewerDirectory(knownVersion uint64) []byte {
 // source is a requester's address reduced to keyed hashes of its prefix. A
 // non-public address is hashed whole.
 type source struct {
-	// clientKey never leaves the brokers; relayPrefix is disclosed in a Domain.
+	// clientKey never leaves the brokers in the clear; relayPrefix is disclosed in a Domain.
 	clientKey   uint64
 	relayPrefix uint32
 	isPublic    bool
@@ -149,7 +155,7 @@ func (s source) getPrefixKey() uint64 {
 	if !s.isPublic {
 		return 0
 	}
-	return s.clientKey | 1
+	return s.clientKey
 }
 
 func (k *keyring) hashAddress(address netip.Addr) source {
@@ -159,7 +165,7 @@ func (k *keyring) hashAddress(address netip.Addr) source {
 	}
 	block := address.As16()
 	k.prefixes.Encrypt(block[:], block[:])
-	return source{binary.BigEndian.Uint64(block[:]), binary.BigEndian.Uint32(block[8:]), isPublic}
+	return source{binary.BigEndian.Uint64(block[:]) | 1, binary.BigEndian.Uint32(block[8:]), isPublic}
 }
 
 // hashSite returns 0 only for the empty site.

@@ -13,10 +13,19 @@ type requester struct {
 	address netip.Addr
 	// sessionKey is 0 unless a session carried the request.
 	sessionKey uint64
+	// country is set if address is not.
+	country string
 }
 
 func (k *keyring) identifyAddress(address netip.Addr) requester {
 	return requester{source: k.hashAddress(address), address: address}
+}
+
+func (b *Broker) findCountry(from requester) string {
+	if from.address.IsValid() {
+		return b.geography.findCountry(from.address)
+	}
+	return from.country
 }
 
 // getAccount returns whom admission charges.

@@ -129,6 +129,9 @@ func (d *Decoder) ReadID() (id [16]byte) {
 	return id
 }
 
+// ReadInto fills field.
+func (d *Decoder) ReadInto(field []byte) { copy(field, d.readBytes(len(field))) }
+
 // ReadShortBytes is the inverse of lengthprefix.AppendShort. An empty field is nil.
 func (d *Decoder) ReadShortBytes() []byte { return d.readBytes(int(d.ReadUint8())) }
 

@@ -1,4 +1,4 @@
-# Collected match tokens can fill a bridge (open)
+# Collected match tokens can fill a bridge
 
 **Found by** a code review.
 
@@ -9,9 +9,7 @@ queue of key searches, and reset streams and records of packets in flight are bo
 **Cause.** A token is valid for 24 h at every bridge, because a relay dials again with it during a long match. The bridge never sees a
 client's address, so it cannot tell that many tokens have one holder.
 
-**Fix.** None. Reserving half of `max_sessions` for tokens under 10 minutes old was built and taken out. It admitted the new client of the test
-below. But sessions that were created with fresh tokens and kept open still filled the node, and a half-full node refused an honest client
-with an hour-old match, which is what a client has when its owner drains. Evicting sessions would break honest ones. Existing sessions go on and
-resume, since indexed attaches and carriers have their own limits. A fix needs the brokers to limit the tokens that one source holds.
+**Fix.** The broker signs a daily keyed hash of the client's prefix into the token, and a half-full node limits the sessions of each hash:
+[source tags](../source-tags.md). Buffers and the queue of key searches are limited for each session and each token, as before.
 
-**Test.** `TestCollectedTokensCannotFillANode` is expected to fail.
+**Test.** `TestCollectedTokensCannotFillANode`.

@@ -28,6 +28,7 @@ type encodedHeader struct {
 	IsMovable     bool
 	Channel       uint8
 	IsPaced       bool
+	Source        token.SourceTag
 }
 
 // minHeaderSize is the size of an encodedHeader up to its Channel.
@@ -37,7 +38,7 @@ const minHeaderSize = 21
 func (h Header) Marshal() []byte {
 	match := h.Match
 	// Append fails only for a type without a fixed size.
-	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced})
+	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, match.Source})
 	return encoded
 }
 
@@ -52,5 +53,6 @@ func Parse(payload []byte) (Header, error) {
 	_, err := binary.Decode(padded, binary.BigEndian, &fields)
 	return Header{Channel: fields.Channel, Match: token.Match{
 		ID: fields.MatchID, RelayClass: fields.RelayClass, IsSpare: fields.IsSpare, RelayFamilies: fields.RelayFamilies, IsMovable: fields.IsMovable, IsPaced: fields.IsPaced,
+		Source: fields.Source,
 	}}, err
 }

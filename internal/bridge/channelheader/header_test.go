@@ -13,9 +13,10 @@ func TestHeaderExtendsThatOfTheFirstRelease(t *testing.T) {
 	if parsed, err := Parse([]byte(firstEncoding)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, header)
 	}
-	header.Match.IsPaced = true
-	if encoded := string(header.Marshal()); encoded != firstEncoding+"\x01" {
-		t.Errorf("the encoding is %q, expected %q and one more byte", encoded, firstEncoding)
+	const source = "the source's tag.."
+	header.Match.IsPaced, header.Match.Source = true, token.SourceTag([]byte(source))
+	if encoded, expected := string(header.Marshal()), firstEncoding+"\x01"+source; encoded != expected {
+		t.Errorf("the encoding is %q, expected %q", encoded, expected)
 	}
 	if parsed, err := Parse(append(header.Marshal(), 9)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v from a later release, expected %+v", parsed, err, header)

@@ -10,6 +10,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 )
 
@@ -24,7 +25,7 @@ func listSampleMessages() []Message {
 		&claimMessage{1, stamp, claim{signaling.RelayOffer{Offer: offer, Descriptor: descriptor, Bridge: "bridge-1"}, 2, nat.Open, nat.MethodDirect, true, true, true, pool.Query{
 			Tier: pool.Tier{Group: 11, Grade: pool.GradeLastResort}, ClientClass: nat.Symmetric, PrefersNewPoll: true, Strictness: pool.AvoidPrefix,
 			AvoidDomains: []signaling.Domain{domain}, ExcludedRelays: []pool.RelayID{5}, SubsetKey: 6, SubsetInverse: 4,
-		}}},
+		}, token.SourceTag{17: 7}}},
 		claimResultMessage{1, true, assignment{match: match, relay: 2, domain: domain}},
 		answerMessage{Answer{offer, match, []byte{1}}},
 		answerMessage{Answer{offer, match, nil}},
@@ -40,6 +41,12 @@ func TestMessagesRoundTrip(t *testing.T) {
 		encoded := expected.AppendTo(nil)
 		if actual, err := ParseMessage(append(encoded, 0xff)); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%+v became %+v with error %v", expected, actual, err)
+		}
+		if sent, isClaim := expected.(*claimMessage); isClaim {
+			encoded, sent.claim.source = encoded[:len(encoded)-len(sent.claim.source)], token.SourceTag{}
+			if actual, err := ParseMessage(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+				t.Errorf("a claim without its optional source became %+v with error %v", actual, err)
+			}
 		}
 		if _, err := ParseMessage(encoded[:len(encoded)-1]); err == nil {
 			t.Errorf("truncated %T was accepted", expected)
