@@ -23,6 +23,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/netutil/logqueue"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/insession"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
@@ -133,13 +134,14 @@ func New(config Config) (*Client, error) {
 	}
 	logQueue, logger := logqueue.New(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler())
 	c := &Client{state: stored, logQueue: logQueue, dialerDone: make(chan struct{}), dials: bindDialers(&config)}
+	inSession := &insession.Transport{}
 	c.dialer = rendezvous.NewDialer(rendezvous.Config{
 		Store: stored.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
 		AllowPrivate: config.AllowPrivateCandidates, Network: config.Network, DialContext: config.DialFront, Transport: adaptTransport(config.Transport),
-		Resolver: config.Resolver, GuardSave: stored.GuardHintSave,
+		Resolver: config.Resolver, GuardSave: stored.GuardHintSave, Alternatives: []signaling.Alternative{inSession},
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered,
+		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
 		Pool:       session.NewBufferPool(cmp.Or(config.BufferBytes, defaultBufferBytes)),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})

@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/brokerlink"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
@@ -103,6 +104,11 @@ func (b *Broker) getLinkHandlers(roleTelemetry *telemetry.Telemetry) map[string]
 		peerProtocol: func(_ context.Context, conn *cluster.Conn) {
 			if conn.Peer.Role == cluster.RoleBroker && conn.Peer.Name != b.member.Name() {
 				b.readFromPeer(conn.Peer.Name, conn)
+			}
+		},
+		brokerlink.Protocol: func(ctx context.Context, conn *cluster.Conn) {
+			if conn.Peer.Role == cluster.RoleBridge {
+				brokerlink.Serve(ctx, peerConn{conn}, b.handleSessionRequest)
 			}
 		},
 		feedback.Protocol: func(_ context.Context, conn *cluster.Conn) {

@@ -55,6 +55,9 @@ const (
 	TypeWithdrawal
 )
 
+// IsFromRelay reports whether relays send requests of type t.
+func (t RequestType) IsFromRelay() bool { return t == TypeRegistration || t == TypePoll }
+
 // The reply types. Only replySealed is authenticated; a broker sends the others
 // when it cannot or will not open the request.
 const (

@@ -25,9 +25,13 @@ const (
 	typeOverload
 	typeServing
 	typeTicketRequest
+	typeBrokerAccess
+	typeBrokerRequest
+	typeBrokerCancel
+	typeBrokerReply
 )
 
-// Message is one of Hello, TicketRequest, Tickets, Directory, Draining, Serving, Scarcity and Overload.
+// Message is one of the message types of this package.
 type Message interface {
 	addTo(builder *cryptobyte.Builder)
 }
@@ -125,7 +129,7 @@ func packFlags(flags ...bool) (bits uint8) {
 	return bits
 }
 
-// Marshal encodes message. It panics if a ticket exceeds 255 bytes or a directory
+// Marshal encodes message. It panics if a ticket exceeds 255 bytes or a directory or a body
 // 65,535, which their own packages rule out.
 func Marshal(message Message) []byte {
 	var builder cryptobyte.Builder
@@ -174,6 +178,14 @@ func Parse(encoded []byte) (Message, error) {
 		var flag uint8
 		isComplete = input.ReadUint8(&flag)
 		message = Overload{flag&1 != 0}
+	case typeBrokerAccess:
+		message, isComplete = BrokerAccess{}, true
+	case typeBrokerRequest:
+		message, isComplete = readBrokerRequest(&input)
+	case typeBrokerCancel:
+		message, isComplete = readBrokerCancel(&input)
+	case typeBrokerReply:
+		message, isComplete = readBrokerReply(&input)
 	default:
 		return nil, fmt.Errorf("%w %d", ErrUnknownType, encoded[0])
 	}

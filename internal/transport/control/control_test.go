@@ -20,6 +20,10 @@ var sampleMessages = []Message{
 	Scarcity{LeavesOpenRelays: true},
 	Scarcity{LacksBrokerLink: true},
 	Overload{true},
+	BrokerAccess{},
+	BrokerRequest{ID: 1 << 31, Body: []byte("sealed")},
+	BrokerCancel{ID: 2},
+	BrokerReply{ID: 3, Status: BrokerFailed, Body: []byte("sealed")},
 }
 
 func TestMessagesRoundTripAndIgnoreTrailingBytes(t *testing.T) {
