@@ -106,6 +106,27 @@ func TestWidgetWarnsAndFitsAPhone(t *testing.T) {
 	}
 }
 
+func TestWidgetWithoutStorageFitsItsFrame(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	_, siteURL := b.startSite()
+	profile := fstest.MapFS{"Default/Preferences": {Data: []byte(`{"profile": {"default_content_setting_values": {"cookies": 2}}}`)}}
+	v := b.startBrowserWithProfile(browser.Chromium, b.addHomeHost(network.PortRestricted), profile)
+	for language := range countryWarnings {
+		tab := v.openPage(siteURL + "?lang=" + language)
+		tab.callDevTools("Emulation.setDeviceMetricsOverride", browser.Parameters{"width": 306, "height": 568, "deviceScaleFactor": 1, "mobile": false}, nil)
+		frame := tab.getFrame()
+		frame.waitUntil("innerWidth === 290")
+		frame.waitUntil(`document.body.classList.contains("forgetful")`)
+		for _, isOpen := range []bool{false, true} {
+			evaluate[any](frame, fmt.Sprintf(setLimitsOpen, isOpen))
+			if states := evaluate[[]string](frame, drawEveryState); len(states) > 0 {
+				t.Errorf("in %s with open limits %t, these states overflow the frame: %v", language, isOpen, states)
+			}
+		}
+	}
+}
+
 // The browser partitions the widget's storage, so the page cannot know the widget's state.
 func TestPageBehindTheWidgetsLinkSpeaksOnlyOfItselfAndWarnsBesideTheSwitch(t *testing.T) {
 	t.Parallel()

@@ -3,7 +3,9 @@
 package browser
 
 import (
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/web"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -136,6 +139,18 @@ func TestSecondTabTakesOverFromAFrozenOne(t *testing.T) {
 func TestOtherTabsShowOnlyWhatTheRunningCoreDoes(t *testing.T) {
 	t.Parallel()
 	b := startTestbed(t, network.Link{}, nil)
+	var coreRequestCount atomic.Int32
+	released := make(chan struct{})
+	b.pageURL = b.servePage(func(_ http.ResponseWriter, request *http.Request) bool {
+		// Only the first tab can load the core.
+		if request.URL.Path == "/"+web.CorePath && coreRequestCount.Add(1) > 1 {
+			select {
+			case <-released:
+			case <-request.Context().Done():
+			}
+		}
+		return false
+	})
 	v, first := b.startVolunteer(browser.Chromium, b.addHomeHost(network.PortRestricted), noLimits)
 	download(t, b.startApplication(b.addHomeHost(network.PortRestricted)), 2e6)
 	first.waitUntil(`parseFloat(document.getElementById("bytes-today").textContent) >= 2 && document.getElementById("rate").textContent === "0 Mb/s"`)
@@ -150,7 +165,6 @@ func TestOtherTabsShowOnlyWhatTheRunningCoreDoes(t *testing.T) {
 		others = append(others, other)
 	}
 	evaluate[any](others[0], recordStates)
-	b.signalRoles(syscall.SIGSTOP, "web") // No other tab can load the core.
 	require.NoError(t, first.Close(newWaitContext(t)))
 	for _, other := range others {
 		other.waitForState(relay.StateStarting)
@@ -158,7 +172,7 @@ func TestOtherTabsShowOnlyWhatTheRunningCoreDoes(t *testing.T) {
 	if evaluate[bool](others[0], `states.has("broker_unreachable")`) {
 		t.Error("the closed tab's status stayed until the download of the core timed out")
 	}
-	b.signalRoles(syscall.SIGCONT, "web")
+	close(released)
 	for _, other := range others {
 		other.waitForState(relay.StateRelaying)
 	}

@@ -15,7 +15,6 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
-	"pathfrost.org/pathfrost/internal/web"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -81,17 +80,14 @@ func TestTerminatedCoreIsReplacedWithoutAReload(t *testing.T) {
 func TestFailedImportsAreRepeated(t *testing.T) {
 	runInBothBrowsers(t, func(t *testing.T, browserName string) {
 		b := startTestbed(t, network.Link{}, nil)
-		site, err := web.NewSite(b.deployment.GetLink().String(), false)
-		require.NoError(t, err)
-		handler := site.NewHandler()
 		var requestedPaths sync.Map
-		url := b.serveHandler(func(writer http.ResponseWriter, request *http.Request) {
+		url := b.servePage(func(writer http.ResponseWriter, request *http.Request) bool {
 			path := request.URL.Path
 			if _, isRetry := requestedPaths.LoadOrStore(path, true); !isRetry && (strings.HasSuffix(path, "wasm_exec.js") || strings.HasSuffix(path, "fa.js")) {
 				writer.WriteHeader(http.StatusServiceUnavailable)
-				return
+				return true
 			}
-			handler.ServeHTTP(writer, request)
+			return false
 		})
 		p := b.startBrowser(browserName, b.addHomeHost(network.PortRestricted)).openPage(url + "/?lang=fa")
 		p.optIn(noLimits)

@@ -2,7 +2,7 @@
 
 import { importModule } from "./modules.js";
 // wasm_exec.js imports this too, under a URL that a retry could not change.
-import "./timers.js";
+import { getWorker } from "./timers.js";
 
 /** @typedef {{link: string, allowPrivateCandidates: boolean}} Deployment */
 
@@ -49,5 +49,6 @@ export async function downloadCore() {
     fetchModule(),
   ]);
   await importModule("./core/wasm_exec.js");
+  getWorker(); // Its script is the last file that the core needs.
   return { deployment, moduleBytes };
 }

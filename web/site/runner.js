@@ -57,6 +57,8 @@ export class Runner {
   #isLeader = false;
   /** The saved servedCount when the core started. */
   #earlierServedCount = 0;
+  /** @type {PageState} what shows until the core runs: after a failure, that failure */
+  #pendingState = "starting";
   #timer = 0;
   #restartDelayMs = MIN_RESTART_DELAY_MS;
   #onStatus;
@@ -83,8 +85,10 @@ export class Runner {
     this.#relay?.setLimits(readSettings());
     if (this.#cancellation) return;
     const { signal } = (this.#cancellation = new AbortController());
-    this.#onStatus(createIdleStatus("starting"), false);
+    this.#onStatus(createIdleStatus(this.#pendingState), false);
     this.#channel?.postMessage(null);
+    // A tab that waits for the lock must be able to take over while the page's host is down.
+    this.#getDownload().catch(() => {});
     const runCore = () => this.#runCore(signal);
     // Another tab's relay would not obey settings that only this tab has.
     (this.#isShared ? navigator.locks.request(`pathfrost ${scope}`, { signal }, runCore) : runCore())
@@ -97,6 +101,7 @@ export class Runner {
   /** Closes every connection before it returns. */
   stop() {
     clearTimeout(this.#timer);
+    this.#pendingState = "starting";
     const relay = this.#relay;
     this.#relay = undefined;
     this.#isLeader = false;
@@ -110,16 +115,20 @@ export class Runner {
     this.#relay?.handleNetworkChange();
   }
 
+  #getDownload() {
+    return (this.#download ??= downloadCore().catch((error) => {
+      this.#download = undefined;
+      throw error;
+    }));
+  }
+
   /** @param {AbortSignal} signal */
   async #runCore(signal) {
     const stopped = new Promise((resolve) => signal.addEventListener("abort", resolve));
     // The previous leader's last status is no longer true, and the core may take long to load.
     this.#isLeader = true;
-    this.#broadcastStatus(createIdleStatus("starting"));
-    const { deployment, moduleBytes } = await (this.#download ??= downloadCore().catch((error) => {
-      this.#download = undefined;
-      throw error;
-    }));
+    this.#broadcastStatus(createIdleStatus(this.#pendingState));
+    const { deployment, moduleBytes } = await this.#getDownload();
     const core = await (this.#core ??= this.#startCore(moduleBytes));
     if (signal.aborted) return;
     if (!deployment.link) return this.#onStatus(createIdleStatus("unconfigured"), false);
@@ -187,7 +196,8 @@ export class Runner {
     console.error(error);
     if (this.#relay && performance.now() - this.#startTime >= STABLE_RUN_DURATION_MS) this.#restartDelayMs = MIN_RESTART_DELAY_MS;
     this.stop();
-    this.#onStatus(createIdleStatus(error instanceof DownloadError ? "broker_unreachable" : "failed"), false);
+    this.#pendingState = error instanceof DownloadError ? "broker_unreachable" : "failed";
+    this.#onStatus(createIdleStatus(this.#pendingState), false);
     this.#timer = setTimeout(() => this.start(), this.#restartDelayMs);
     this.#restartDelayMs = Math.min(2 * this.#restartDelayMs, MAX_RESTART_DELAY_MS);
   }

@@ -30,6 +30,8 @@ function startWorker() {
   return started;
 }
 
+export const getWorker = () => (worker ??= startWorker());
+
 /**
  * @param {() => void} callback
  * @param {number} delayMs
@@ -37,7 +39,7 @@ function startWorker() {
 export function setTimeout(callback, delayMs) {
   callbacks.set(nextId, callback);
   if (hasWorkerFailed) window.setTimeout(fireTimer, delayMs, nextId);
-  else (worker ??= startWorker()).postMessage({ id: nextId, delayMs });
+  else getWorker().postMessage({ id: nextId, delayMs });
   return nextId++;
 }
 

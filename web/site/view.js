@@ -56,6 +56,18 @@ function setText(id, text) {
  */
 const setVisible = (id, isVisible) => findElement(id)?.toggleAttribute("hidden", !isVisible);
 
+/**
+ * A sandbox without allow-popups denies a new tab. The full page then replaces the widget, and continues its relay.
+ * @param {MouseEvent} event
+ */
+function openExplanation(event) {
+  event.preventDefault();
+  const { href } = /** @type {HTMLAnchorElement} */ (event.currentTarget);
+  const tab = open(href);
+  if (tab) tab.opener = null;
+  else location.assign(href);
+}
+
 export class View {
   #switch = /** @type {HTMLButtonElement} */ (findElement("switch"));
   #meteredCheckbox = /** @type {HTMLInputElement} */ (findElement("pause-on-metered"));
@@ -80,6 +92,7 @@ export class View {
     const languageSelect = findSelect("language");
     languageSelect?.append(...Object.entries(LANGUAGES).map(([code, { name }]) => new Option(name, code)));
     languageSelect?.addEventListener("change", () => onInput({ language: languageSelect.value }));
+    findElement("learn-more")?.addEventListener("click", openExplanation);
     findElement("copy")?.addEventListener("click", () => this.#copyEmbedCode());
     addEventListener("online", () => this.#redrawStatus());
     addEventListener("offline", () => this.#redrawStatus());
