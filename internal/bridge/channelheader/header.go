@@ -30,6 +30,7 @@ type encodedHeader struct {
 	IsMovable     bool
 	Channel       uint8
 	IsPaced       bool
+	Source        token.SourceTag
 	IsStandby     bool
 }
 
@@ -40,7 +41,7 @@ const minHeaderSize = 21
 func (h Header) Marshal() []byte {
 	match := h.Match
 	// Append fails only for a type without a fixed size.
-	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, h.IsStandby})
+	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, match.Source, h.IsStandby})
 	return encoded
 }
 
@@ -55,5 +56,6 @@ func Parse(payload []byte) (Header, error) {
 	_, err := binary.Decode(padded, binary.BigEndian, &fields)
 	return Header{Channel: fields.Channel, IsStandby: fields.IsStandby, Match: token.Match{
 		ID: fields.MatchID, RelayClass: fields.RelayClass, IsSpare: fields.IsSpare, RelayFamilies: fields.RelayFamilies, IsMovable: fields.IsMovable, IsPaced: fields.IsPaced,
+		Source: fields.Source,
 	}}, err
 }

@@ -13,9 +13,10 @@ func TestHeaderExtendsThatOfTheFirstRelease(t *testing.T) {
 	if parsed, err := Parse([]byte(firstEncoding)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v, expected %+v", parsed, err, header)
 	}
-	header.Match.IsPaced, header.IsStandby = true, true
-	if encoded := string(header.Marshal()); encoded != firstEncoding+"\x01\x01" {
-		t.Errorf("the encoding is %q, expected %q and two more bytes", encoded, firstEncoding)
+	const source = "the source's tag.."
+	header.IsStandby, header.Match.IsPaced, header.Match.Source = true, true, token.SourceTag([]byte(source))
+	if encoded, expected := string(header.Marshal()), firstEncoding+"\x01"+source+"\x01"; encoded != expected {
+		t.Errorf("the encoding is %q, expected %q", encoded, expected)
 	}
 	if parsed, err := Parse(append(header.Marshal(), 9)); err != nil || parsed != header {
 		t.Errorf("parsed %+v with error %v from a later release, expected %+v", parsed, err, header)

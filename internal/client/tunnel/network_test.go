@@ -19,6 +19,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/insession"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -76,7 +77,7 @@ func runWithNetwork(t *testing.T, hasStandby bool, test func(n *testNetwork)) {
 		n.hasStandby.Store(hasStandby)
 		n.manager = Start(Config{
 			Sources: MatchSources{rendezvous.CarrierWebRTC: n}, Brokers: n, Standby: n, Store: store, Logger: slog.New(slog.DiscardHandler),
-			Pool: session.NewBufferPool(1 << 20), MaxMatches: 4, IdleTimeout: DefaultIdleTimeout,
+			InSession: &insession.Transport{}, Pool: session.NewBufferPool(1 << 20), MaxMatches: 4, IdleTimeout: DefaultIdleTimeout,
 		})
 		defer time.Sleep(5 * time.Minute) // The bridges' sessions time out.
 		defer n.manager.Close()
