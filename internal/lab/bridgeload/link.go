@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,21 +21,21 @@ type messageCounts struct{ toBridge, fromBridge atomic.Int64 }
 type emulatedCarrier struct {
 	*carrier.ReceiveQueue
 	io.Closer
-	uplink *delayLine
+	uplink *network.DelayQueue[[]byte]
 }
 
 func (g *generator) emulateCarrier(conn carrier.Conn, link network.Link, random *rand.Rand) *emulatedCarrier {
 	emulated := &emulatedCarrier{ReceiveQueue: carrier.NewReceiveQueue(), Closer: conn}
-	emulated.uplink = newDelayLine(link, network.Upstream, random.Uint64(), func(datagrams [][]byte) {
+	emulated.uplink = network.NewDelayQueue(link, network.Upstream, random.Uint64(), func(datagrams [][]byte) {
 		g.messages.toBridge.Add(1)
 		_ = conn.WriteDatagrams(datagrams) // The reader reports the end of the carrier.
 	})
-	downlink := newDelayLine(link, network.Downstream, random.Uint64(), func(datagrams [][]byte) { emulated.Push(datagrams...) })
+	downlink := network.NewDelayQueue(link, network.Downstream, random.Uint64(), func(datagrams [][]byte) { emulated.Push(datagrams...) })
 	g.workers.Go(func() {
 		datagrams, err := conn.ReadDatagrams()
 		for ; err == nil; datagrams, err = conn.ReadDatagrams() {
 			g.messages.fromBridge.Add(1)
-			downlink.sendDatagrams(datagrams)
+			sendDatagrams(downlink, datagrams)
 		}
 		emulated.End(err)
 	})
@@ -45,55 +43,14 @@ func (g *generator) emulateCarrier(conn carrier.Conn, link network.Link, random 
 }
 
 func (c *emulatedCarrier) WriteDatagrams(datagrams [][]byte) error {
-	c.uplink.sendDatagrams(datagrams)
+	sendDatagrams(c.uplink, datagrams)
 	return nil
 }
 
-// delayLine is one direction of a link. Like a relay, it passes on the datagrams that are due as one batch.
-type delayLine struct {
-	deliverBatch func(datagrams [][]byte)
-
-	// mutex guards the fields below.
-	mutex     sync.Mutex
-	shaper    *network.Shaper
-	datagrams [][]byte
-	dueTimes  []time.Time
-	timer     *time.Timer
-}
-
-func newDelayLine(link network.Link, direction network.Direction, seed uint64, deliverBatch func([][]byte)) *delayLine {
-	l := &delayLine{deliverBatch: deliverBatch, shaper: network.NewShaper(link, direction, rand.New(rand.NewPCG(seed, 0)))}
-	l.timer = time.AfterFunc(time.Hour, l.deliverDueDatagrams)
-	l.timer.Stop()
-	return l
-}
-
-func (l *delayLine) sendDatagrams(datagrams [][]byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+// sendDatagrams gives them one time, so that like a relay the link passes them on as one batch.
+func sendDatagrams(link *network.DelayQueue[[]byte], datagrams [][]byte) {
 	now := time.Now()
 	for _, datagram := range datagrams {
-		if dueTime, isDelivered := l.shaper.Schedule(now, len(datagram)+datagramOverhead); isDelivered {
-			l.datagrams, l.dueTimes = append(l.datagrams, bytes.Clone(datagram)), append(l.dueTimes, dueTime)
-			if len(l.dueTimes) == 1 {
-				l.timer.Reset(dueTime.Sub(now))
-			}
-		}
-	}
-}
-
-func (l *delayLine) deliverDueDatagrams() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	dueCount, now := 0, time.Now()
-	for dueCount < len(l.dueTimes) && !l.dueTimes[dueCount].After(now) {
-		dueCount++
-	}
-	if dueCount > 0 {
-		l.deliverBatch(l.datagrams[:dueCount])
-	}
-	l.datagrams, l.dueTimes = slices.Delete(l.datagrams, 0, dueCount), slices.Delete(l.dueTimes, 0, dueCount)
-	if len(l.dueTimes) > 0 {
-		l.timer.Reset(l.dueTimes[0].Sub(now))
+		link.Send(now, len(datagram)+datagramOverhead, bytes.Clone(datagram))
 	}
 }
