@@ -48,7 +48,7 @@ type Status struct {
 	IsOnStandby bool
 	// Message says in English what the Client is doing, what failed and what to try.
 	Message string
-	// FailedStage is where the last attempt to connect or reconnect failed, if any did.
+	// FailedStage is where the last attempt to get a relay failed, while none works.
 	FailedStage Stage
 	// Problem is a code for the failure that Message describes, for a translated text. It is
 	// "outdated", "service_outdated", "front_unreachable", "broker_unreachable", "overloaded",
@@ -98,6 +98,8 @@ func (c *Client) Status() Status {
 
 func describeStatus(status policy.Status) (Problem, string) {
 	switch {
+	case status.IsOnStandby && status.Failure != nil:
+		return "", "Connected through the operator's standby, which is slower, because " + status.Failure.Error() + ". " + status.Failure.GetAdvice()
 	case status.Failure != nil:
 		return status.Failure.GetProblem(), "Not connected: " + status.Failure.Error() + ". " + status.Failure.GetAdvice()
 	case status.Bridge == policy.BridgeOverloaded && status.State == StateConnected:

@@ -240,6 +240,9 @@ func TestBlockedUDPOnTheStandbyTakesFewSlotsAndRecovers(t *testing.T) {
 	s.runFor(time.Hour)
 	s.expectOnStandby(true)
 	s.expectCount("granted matches", s.grantCount, 3, 12)
+	if failure := s.getStatus().Failure; failure == nil || !failure.IndicatesBlockedUDP() {
+		t.Fatalf("the failure is %+v, expected blocked UDP", failure)
+	}
 	s.isUDPBlocked = false
 	s.waitForMatches(1, stunRetryDelay+2*time.Second)
 }

@@ -43,7 +43,7 @@ type Status struct {
 	IsOnStandby bool
 	// Current takes new streams. It is 0 while the client is idle or closed.
 	Current SessionID
-	// Failure is the last failed attempt while connecting or reconnecting, or nil.
+	// Failure is the last failed attempt while the client is not on a relay, or nil.
 	Failure *rendezvous.Failure
 	// MatchCount counts the matches that carry sessions.
 	MatchCount, SessionCount, StreamCount int
@@ -69,7 +69,9 @@ func (p *Policy) GetStatus() Status {
 		status.Bridge = BridgeOverloaded
 	}
 	if connected := cmp.Or(p.findFallback(), p.current); connected.isConnected {
-		status.IsOnStandby = !connected.hasHealthyPath
+		if !connected.hasHealthyPath {
+			status.IsOnStandby, status.Failure = true, p.getUrgentRetry().lastFailure
+		}
 		return status
 	}
 	status.State, status.Failure = StateReconnecting, p.getUrgentRetry().lastFailure
