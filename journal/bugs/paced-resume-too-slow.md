@@ -64,4 +64,4 @@ Eviction now needs [a second offer](needless-eviction.md).
 
 **Tests.** `TestPacedMatchesOutlastAnOutage`, `TestPacedCarrierOutlastsAnOutageOfAMinute`, `TestStalledCarrierStaysUntilAnOfferNeedsItsSlot`,
 `TestCarrierThatRecoversWithinTheGraceIsNotEvicted`, `TestOnlyThreeDeclinesInARowDemoteAProvenRelay`, and the scenarios `nat-paced-outage` and `nat-paced-address-change`.
-`TestPacedClientResumesAfterALongOutageWithoutAnOpenRelay` ends every carrier, and is expected to fail.
+The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestPacedClientResumesAfterALongOutageWithoutAnOpenRelay` passes with it. Without the standby the case remains.

@@ -20,4 +20,4 @@ The client also acts on a refusal that is up to 5 s old, so a front that is bloc
 made a lost ingress stall chats with void tickets for 53-58 s, and was not taken.
 
 **Test.** `TestMatchWithAVoidTokenIsReleasedOnlyAfterABrokerRefusal`, `TestClientWithVoidTicketsKeepsItsSlotUntilLateInTheResumeWindow`.
-Expected to fail: `TestMatchThatCannotRedialOutlastsAPauseInAFullPool`.
+The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestMatchThatCannotRedialOutlastsAPauseInAFullPool` passes with it. Without the standby the case remains.

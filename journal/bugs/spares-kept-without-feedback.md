@@ -23,4 +23,4 @@ and a front can tell that its bridge is cut off. A resume can wait 15 s for a sp
 If the broker is of 0.2.0 or misses a peer, the client acts as in the first attempt. Clients of 0.2.0 keep all spares.
 
 **Test.** `TestSpareFollowsScarcityWithoutABrokerLink`, `TestPacedSpareIsTakenBackWithoutABrokerLink`, `TestSpareStaysWithoutABrokerLinkWhileSlotsAreFree`,
-`TestClientLearnsForWhichRelaysSessionsWait` and `TestEveryGenerationAnnouncesAMissingBrokerLink`. `TestSpareStaysWhileTheBrokersAreAlsoPartitioned` is expected to fail.
+`TestClientLearnsForWhichRelaysSessionsWait` and `TestEveryGenerationAnnouncesAMissingBrokerLink`. While the brokers are partitioned too, the standby replaces the spare: `TestStandbyReplacesTheSpareWhileTheBrokersAreAlsoPartitioned`.

@@ -12,4 +12,4 @@
 
 **Open.** A match has one WebSocket, so each of two or more sessions still stalls for 29 to 39 s between its turns. One WebSocket per owner would need a new protocol, and was not tried.
 
-**Test.** `TestPartitionedOwnersShareOneSlot`. `TestSessionsThatShareOneSlotDoNotStall` is expected to fail.
+**Test.** `TestPartitionedOwnersShareOneSlot`. The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestSessionsThatShareOneSlotDoNotStall` passes with it. Without the standby the case remains.

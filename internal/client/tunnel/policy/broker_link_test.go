@@ -1,13 +1,11 @@
 package policy
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestSparesAreReleasedWhileOnlyTheOwnerLacksTheBrokers(t *testing.T) {
@@ -55,17 +53,13 @@ func TestSpareStaysWithoutABrokerLinkWhileSlotsAreFree(t *testing.T) {
 	s.expectCount("granted matches", s.grantCount, 2, 2)
 }
 
-func TestSpareStaysWhileTheBrokersAreAlsoPartitioned(t *testing.T) {
-	s := startConnected(t, 4)
-	s.waitForMatches(2, 10*time.Second)
+func TestStandbyReplacesTheSpareWhileTheBrokersAreAlsoPartitioned(t *testing.T) {
+	s := startWithStandby(t, 4)
 	s.notice.LacksBrokerLink, s.isScarcityIncomplete = true, true
 	s.runFor(time.Minute)
-	knownbug.ExpectFailure(t, "spares-kept-without-feedback", func() error {
-		if len(s.matches) < 2 {
-			return errors.New("the spare was released although no session waits")
-		}
-		return nil
-	})
+	s.loseRelays()
+	s.runFor(2 * resumeWindow)
+	s.expectCount("broken streams", s.brokenCount, 0, 0)
 }
 
 func TestSpareFollowsScarcityWithoutABrokerLink(t *testing.T) {
