@@ -123,6 +123,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | Decision | State |
 |---|---|
 | [Trust, revocation and how secrets reach nodes](trust-and-revocation.md) | Current |
+| [One history for the manifest](manifest-majority.md) | Current |
 | [Settings in the manifest, and what `publish` may claim](published-settings.md) | Current |
 | [What `check` and `publish` must catch](operator-checks.md) | Current |
 

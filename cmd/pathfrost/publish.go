@@ -35,7 +35,7 @@ func newPublishCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.isConfirmed, "yes", false, "do not ask on a terminal before revoking a node or reverting another copy's changes")
 	command.Flags().BoolVar(&options.isEditedOnHosts, "edited-on-hosts", false, "the edits that publishing cannot apply are made in the nodes' config.toml files")
 	command.Flags().StringSliceVar(&options.readmittedNames, "readmit", nil, "with a new signing key, keep these `nodes` or fronts although another copy of operator/ removed them")
-	command.Flags().StringSliceVar(&options.skippedNames, "skip-unreachable", nil, "with a new signing key, proceed without an answer from these `nodes`, which undoes any revocation that only they have")
+	command.Flags().StringSliceVar(&options.skippedNames, "skip-unreachable", nil, "publish without the votes of these lost `nodes`, which discards any change that only they have")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !options.isDryRun {
 			unlock, err := deployment.Lock(arguments[0])
@@ -52,13 +52,8 @@ func newPublishCommand() *cobra.Command {
 		if err != nil || options.isDryRun {
 			return err
 		}
-		if err := opened.StagePlan(plan); err != nil {
-			return fmt.Errorf("nothing was sent; publish again once this is corrected: %w", err)
-		}
-		for _, name := range plan.Added {
-			command.Printf("added %s: move %s to its host and start it\n", name, filepath.Join(opened.Path, name))
-		}
-		return sendManifest(command, opened, plan)
+		outcome, err := opened.PublishPlan(command.Context(), plan)
+		return errors.Join(append(printOutcome(command, opened, outcome), err)...)
 	}
 	return command
 }
@@ -81,23 +76,27 @@ func preparePlan(command *cobra.Command, opened *deployment.Deployment, options 
 	} else if err := plan.CheckIsApplicable(); err != nil {
 		return nil, err
 	}
+	plan.SkippedNames = options.skippedNames
 	needsConfirmation := !options.isDryRun && !options.isConfirmed && term.IsTerminal(int(os.Stdin.Fd()))
 	// The nodes are asked again after a confirmation, because someone else may have published during it.
 	for confirmedCount := 0; ; confirmedCount = len(plan.Revoked) {
 		shownCount, shownStepCount := len(plan.Differences), len(plan.ManualSteps)
 		switch err := opened.CheckNodes(command.Context(), plan, options.readmittedNames); {
-		case errors.Is(err, deployment.ErrNoAnswer) && (options.isDryRun || len(plan.Added) > 0):
-			// New nodes need their directories, also when they replace every running one.
-			command.Println("No node answered, so this copy of the operator directory may be out of date. If it is, the nodes refuse this change.")
+		case errors.Is(err, deployment.ErrNoAnswer) && (options.isDryRun || opened.CheckQuorum(plan) == nil):
+			command.Println("No node answered, so this copy of the operator directory may be out of date.")
+		case errors.Is(err, deployment.ErrNoAnswer):
+			return nil, fmt.Errorf("nothing was published: %w\n%w", err, opened.CheckQuorum(plan))
 		case err != nil:
 			return nil, fmt.Errorf("nothing was published: %w", err)
+		case options.isDryRun && opened.CheckQuorum(plan) != nil:
+			command.Printf("Only revocations can be published now, because %v.\n", opened.CheckQuorum(plan))
 		}
 		if len(plan.Differences) == 0 {
 			command.Println("The manifest's content is unchanged.")
 		}
 		printLines(command, "This reverts what another copy of the operator directory published. It will also:", plan.Differences[shownCount:])
 		printLines(command, "Also left to do on the hosts:", plan.ManualSteps[shownStepCount:])
-		if err := opened.CheckKeyReplacement(plan, options.skippedNames); err != nil {
+		if err := opened.CheckKeyReplacement(plan); err != nil {
 			return nil, fmt.Errorf("nothing was published: %w", err)
 		}
 		hasRevertedChanges := len(plan.Differences) > shownCount
@@ -137,35 +136,34 @@ func confirmPlan(command *cobra.Command, revokedNames []string) error {
 	return errors.New("nothing was published")
 }
 
-// sendManifest commits the pending manifest once a member has saved it.
-func sendManifest(command *cobra.Command, opened *deployment.Deployment, plan *deployment.Plan) error {
-	manifest, results := opened.GetNewestManifest(), opened.Publish(command.Context())
+// printOutcome returns the errors of the nodes that refused the manifest or its settings.
+func printOutcome(command *cobra.Command, opened *deployment.Deployment, outcome deployment.Outcome) (refusals []error) {
+	for _, name := range outcome.Added {
+		command.Printf("added %s: move %s to its host and start it\n", name, filepath.Join(opened.Path, name))
+	}
 	savedCount := 0
-	var refusals []error
-	for index, err := range results {
+	for index, err := range outcome.Results {
 		if deployment.IsSaved(err) {
 			savedCount++
 		}
-		if name := manifest.Nodes[index].Name; errors.Is(err, cluster.ErrNotApplied) || errors.Is(err, cluster.ErrOutdated) {
+		if name := outcome.Manifest.Nodes[index].Name; errors.Is(err, cluster.ErrNotApplied) || errors.Is(err, cluster.ErrOutdated) {
 			refusals = append(refusals, fmt.Errorf("%s: %w", name, err))
 		} else if err != nil {
 			command.Printf("%s was not updated: %v\n", name, err)
 		}
 	}
-	version := manifest.Directory.Version
-	if !opened.IsConfirmed(command.Context(), results) {
-		return errors.Join(append(refusals, fmt.Errorf("no current member confirmed that it saved version %d, and %s is unchanged. The change may still spread, "+
-			"so it cannot be withdrawn: check that this machine reaches a link_address, then publish again", version, deployment.LinkFileName))...)
-	}
-	for _, name := range plan.Revoked {
+	for _, name := range outcome.Revoked {
 		command.Printf("revoked %s\n", name)
 	}
-	command.Printf("Version %d is saved on %d of %d nodes. Any others fetch it from their peers.\n", version, savedCount, len(manifest.Nodes))
-	if err := opened.CommitPending(); err != nil {
-		return fmt.Errorf("the change is published, but the files in %s are not updated; publish again once this is corrected: %w", opened.Path, err)
+	if outcome.IsConfirmed || outcome.QuorumError != nil {
+		command.Printf("Version %d is saved on %d of %d nodes. Any others fetch it from their peers.\n", outcome.Manifest.Directory.Version, savedCount, len(outcome.Results))
 	}
-	command.Printf("The new link is in %s.\n", filepath.Join(opened.Path, deployment.LinkFileName))
-	return errors.Join(refusals...)
+	if outcome.QuorumError != nil {
+		command.Printf("The revocation is permanent, but the publish is unfinished and %s is unchanged, because %v.\n", deployment.LinkFileName, outcome.QuorumError)
+	} else if outcome.IsConfirmed && !opened.HasPendingPublish() {
+		command.Printf("The new link is in %s.\n", filepath.Join(opened.Path, deployment.LinkFileName))
+	}
+	return refusals
 }
 
 func newDelegateCommand() *cobra.Command {

@@ -40,7 +40,7 @@ func TestBridgeReportsAPublishedSettingThatItRefuses(t *testing.T) {
 	c.SetSettings(cluster.RoleBridge, "session_max_mbit = -1")
 	c.Sign(t)
 	node := c.Nodes["bridge-1"]
-	if err := cluster.Publish(t.Context(), node.Member.Certificate(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) {
+	if err := cluster.NewCaller(node.Member.Certificate()).Publish(t.Context(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) {
 		t.Errorf("error is %v, expected ErrNotApplied", err)
 	}
 }

@@ -120,7 +120,7 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 		if view := n.member.View(); view.Directory.Version > report.ManifestVersion {
 			directive.Manifest = view.Signed
 		}
-		directive.RevocationProof = n.member.GetRevocationProof()
+		directive.RevocationProof, directive.Revocations = n.member.GetRevocationProof(), n.member.GetRevocations()
 		mustStop := directive.RevocationProof != nil && !report.AcceptsRevocationProof
 		if mustStop {
 			directive.DrainDeadline = new(time.Now())
@@ -192,6 +192,7 @@ func (n *node) applyDirective(ctx context.Context, directive generation.Directiv
 			n.logger.Warn("manifest from the newest process was not stored", "error", err)
 		}
 	}
+	n.member.AddRevocations(directive.Revocations)
 	if directive.RevocationProof != nil {
 		n.member.AddRevocationProof(directive.RevocationProof)
 	}

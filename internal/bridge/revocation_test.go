@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,8 +34,8 @@ func (c *testCluster) revokeBridge(name string) {
 }
 
 // signManifest returns a manifest with every node that is newer than the revocation.
-func (c *testCluster) signManifest(history cluster.History) []byte {
-	signed, err := cluster.SignManifest(c.Signer, revokedSequence+1, *c.Manifest.Directory, c.Manifest.Nodes, c.Secrets, history)
+func (c *testCluster) signManifest() []byte {
+	signed, err := cluster.SignManifest(c.Signer, revokedSequence+1, *c.Manifest.Directory, c.Manifest.Nodes, c.Secrets, cluster.History{})
 	require.NoError(c.t, err)
 	return signed
 }
@@ -62,12 +61,22 @@ func TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted(t *testing.T) {
 		t.Fatal("the revoked bridge accepted a WebSocket")
 	}
 
-	require.NoError(t, newest.member.Update(c.signManifest(cluster.History{})))
+	require.NoError(t, newest.member.Update(c.signManifest()))
 	require.WaitUntil(t, waitTimeout, "the old generation is readmitted", func() bool { return !old.member.IsRevoked() })
 	oldClient.addPath("bridge-1")
 	newClient.addPath("bridge-1")
 	startEcho(t, oldStream, 1000)()
 	startEcho(t, newStream, 1000)()
+}
+
+func TestRevocationRecordStopsEveryGeneration(t *testing.T) {
+	c := startUpgradableCluster(t, 1, nil)
+	oldClient, _ := c.startChat("bridge-1")
+	c.upgradeNode("bridge-1")
+	newClient, _ := c.startChat("bridge-1")
+	c.nodes["bridge-1"].member.AddRevocations(cluster.SignRevocations(c.Signer, []cluster.Key{cluster.HashKey(c.Nodes["bridge-1"].PublicKey)}))
+	oldClient.waitForNoPath()
+	newClient.waitForNoPath()
 }
 
 func TestRevokedBridgeClosesCarriersWithoutTheEndSignal(t *testing.T) {
@@ -100,23 +109,6 @@ func TestLaggingBridgeServesButReachesNoRevokedOwner(t *testing.T) {
 	startEcho(t, localStream, 1000)()
 }
 
-func TestBridgeThatNoMemberHasAdmittedServes(t *testing.T) {
-	c := newCluster(t, 1)
-	added := c.Nodes["bridge-1"]
-	signed := c.signManifest(cluster.History{Precondition: &cluster.Precondition{MemberKeys: []cluster.Key{cluster.HashKey(c.Nodes["broker-1"].PublicKey)}}})
-	require.NoError(t, os.WriteFile(filepath.Join(added.StateDirectory, cluster.ManifestFileName), signed, 0o600))
-	var err error
-	added.Member, err = cluster.OpenOffline(added.StateDirectory, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
-	started := c.startNode("bridge-1")
-	_, stream := c.startChat("bridge-1")
-	started.enforceRevocation()
-	startEcho(t, stream, 1000)()
-	if added.Member.CheckMembership() == nil {
-		t.Error("CheckMembership is nil, expected a node that waits for its admission")
-	}
-}
-
 func TestRevokedBridgeStaysRevokedAfterARestartWithoutPeers(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	reopenMember := func() *cluster.Member {
@@ -129,7 +121,7 @@ func TestRevokedBridgeStaysRevokedAfterARestartWithoutPeers(t *testing.T) {
 	if !restarted.IsRevoked() {
 		t.Fatal("IsRevoked is false after a restart, expected the stored proof to apply")
 	}
-	require.NoError(t, restarted.Update(c.signManifest(cluster.History{})))
+	require.NoError(t, restarted.Update(c.signManifest()))
 	if reopenMember().IsRevoked() {
 		t.Error("IsRevoked is true after a readmission and a restart")
 	}

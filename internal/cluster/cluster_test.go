@@ -90,10 +90,10 @@ func TestPublicationToOneNodeReachesAllAndCannotBeRolledBack(t *testing.T) {
 	}
 	previous := c.Manifest
 	c.Sign(t)
-	if err := cluster.Publish(t.Context(), certificate, c.Nodes["probe-1"].Node, c.Manifest); err != nil {
+	if err := cluster.NewCaller(certificate).Publish(t.Context(), c.Nodes["probe-1"].Node, c.Manifest); err != nil {
 		t.Fatal(err)
 	}
-	if cluster.Publish(t.Context(), certificate, c.Nodes["probe-1"].Node, previous) == nil {
+	if cluster.NewCaller(certificate).Publish(t.Context(), c.Nodes["probe-1"].Node, previous) == nil {
 		t.Error("an older manifest was reported as saved")
 	}
 	restarted, err := cluster.Open(c.Nodes["broker-2"].StateDirectory, slog.New(slog.DiscardHandler))
@@ -115,7 +115,7 @@ func TestForeignOperatorIsRefused(t *testing.T) {
 	c, foreign := startCluster(t), clustertest.New(t, clustertest.Options{Brokers: 1})
 	foreign.Sign(t)
 	broker := c.Nodes["broker-1"]
-	if cluster.Publish(t.Context(), foreign.Nodes["broker-1"].Member.Certificate(), broker.Node, foreign.Manifest) == nil {
+	if cluster.NewCaller(foreign.Nodes["broker-1"].Member.Certificate()).Publish(t.Context(), broker.Node, foreign.Manifest) == nil {
 		t.Error("a manifest under another root was accepted")
 	}
 	impostor := broker.Node
@@ -166,7 +166,7 @@ func TestSilentConnectionsDoNotBlockPublication(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Sign(t, "bridge-1")
-	if err := cluster.Publish(t.Context(), certificate, node, c.Manifest); err != nil {
+	if err := cluster.NewCaller(certificate).Publish(t.Context(), node, c.Manifest); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -213,7 +213,7 @@ func TestPublishReportsSettingsThatANodeCannotApply(t *testing.T) {
 	}))
 	c.SetSettings(cluster.RoleBroker, "later_key = 1")
 	c.Sign(t)
-	if err := cluster.Publish(t.Context(), node.Member.Certificate(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) || !strings.Contains(err.Error(), "later_key") {
+	if err := cluster.NewCaller(node.Member.Certificate()).Publish(t.Context(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) || !strings.Contains(err.Error(), "later_key") {
 		t.Errorf("error is %v, expected ErrNotApplied with the key", err)
 	}
 }

@@ -2,11 +2,10 @@ package cluster
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -19,26 +18,16 @@ const (
 	fetchProtocol   = "pathfrost-fetch/1"
 	versionSize     = 8
 	fetchHeaderSize = versionSize + len(Key{})
-	// maxFetchRequestSize covers the header and a key proof.
-	maxFetchRequestSize = 1024
 	// fetchInterval is how often a node asks one random peer. A publication that
 	// reached one of 25 nodes reaches all in about six intervals.
 	fetchInterval = 2 * time.Second
-	// catchUpTimeout bounds the delay that unreachable peers add to a node's start.
-	catchUpTimeout = time.Second
 )
 
-func (m *Member) catchUp(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	var fetches sync.WaitGroup
-	for _, node := range m.View().Nodes {
-		fetches.Go(func() { _ = m.syncManifest(ctx, node.Name) })
-	}
-	fetches.Wait()
-}
-
+// pollPeers keeps the manifest and the revocations current, and the node able to vote, until ctx ends.
 func (m *Member) pollPeers(ctx context.Context) {
+	var catchUp sync.WaitGroup
+	defer catchUp.Wait()
+	catchUp.Go(func() { m.repeatCatchUp(ctx) })
 	ticker := time.NewTicker(fetchInterval)
 	defer ticker.Stop()
 	for {
@@ -51,41 +40,41 @@ func (m *Member) pollPeers(ctx context.Context) {
 		nodes := m.View().Nodes
 		fetchContext, cancel := context.WithTimeout(ctx, fetchInterval)
 		// An unreachable peer is no error: the next interval asks another.
-		_ = m.syncManifest(fetchContext, nodes[rand.IntN(len(nodes))].Name)
+		m.syncAllPeers(fetchContext, m.callPeer, []Node{nodes[rand.IntN(len(nodes))]}, func(Node, *Vote, error) {})
 		cancel()
 	}
 }
 
-// syncManifest gives the newer of the two manifests to the node that has the older. A peer that does
-// not know this node or its address could never fetch it. The result is nil if both then have the same.
-func (m *Member) syncManifest(ctx context.Context, nodeName string) (err error) {
+// SyncPeer merges the revocations of this node and node, and gives the newer manifest to the one that has the
+// older. The error is nil if both then have the same manifest. The vote is nil unless node gave one.
+func (m *Member) SyncPeer(ctx context.Context, caller Caller, node Node) (*Vote, error) {
+	vote, err := caller.exchangeVote(ctx, node, voteRequest{Revocations: m.GetRevocations(), IsCaughtUp: m.IsCaughtUp()})
+	m.AddRevocations(vote.Revocations)
+	if err != nil {
+		return nil, m.syncManifest(ctx, caller, node)
+	}
+	if vote.Digest != m.View().GetDigest() {
+		err = m.syncManifest(ctx, caller, node)
+		m.AddRevocations(vote.Revocations) // The manifest may have brought their signing key.
+	}
+	if err == nil && m.View().Directory.Version < vote.Version {
+		err = fmt.Errorf("it did not send version %d", vote.Version)
+	}
+	return vote, err
+}
+
+// syncManifest also sends, since a peer that does not know this node or its address could never fetch.
+func (m *Member) syncManifest(ctx context.Context, caller Caller, node Node) error {
 	view := m.View()
-	node, isFound := view.FindNode(nodeName)
-	if !isFound || nodeName == m.Name() {
-		return nil
-	}
-	conn, err := m.dialMember(ctx, node, fetchProtocol)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	digest := view.GetDigest()
-	reply, err := exchange(ctx, conn.Conn, append(binary.BigEndian.AppendUint64(nil, view.Directory.Version), digest[:]...), maxManifestSize)
+	reply, err := caller(ctx, node, fetchProtocol, append(binary.BigEndian.AppendUint64(nil, view.Directory.Version), digest[:]...))
 	if err != nil {
 		return err
 	}
-	list := parseMemberList(m.identity.RootKey[:], reply)
-	defer func() {
-		m.updateRefusal(nodeName, list, err)
-		if err == nil {
-			m.recordJoin(view, node)
-		}
-	}()
-	switch {
-	// An empty reply is also what a peer's timeout looks like, so a join needs the reply to a publication.
-	case len(reply) == 0 && m.checkJoin() == nil:
-	case len(reply) == 0 || len(reply) == versionSize || list != nil && list.Version < view.Directory.Version:
-		if err = Publish(ctx, m.certificate, node, view.Manifest); errors.Is(err, ErrNotApplied) {
+	switch list := parseMemberList(m.identity.RootKey[:], reply); {
+	case len(reply) == 0:
+	case len(reply) == versionSize, list != nil && list.Version < view.Directory.Version:
+		if err = caller.Publish(ctx, node, view.Manifest); errors.Is(err, ErrNotApplied) {
 			return nil
 		}
 	case list != nil:
@@ -99,43 +88,26 @@ func (m *Member) syncManifest(ctx context.Context, nodeName string) (err error) 
 		}
 	}
 	if err != nil {
-		m.logger.Warn("a peer keeps another manifest", "peer", nodeName, "error", err)
+		m.logger.Warn("a peer keeps another manifest", "peer", node.Name, "error", err)
 	}
 	return err
 }
 
-// serveFetch answers members and others. The caller has set a deadline.
-func (m *Member) serveFetch(conn *tls.Conn) {
-	defer conn.Close()
-	// Reading to the half-close keeps the later Close from resetting the link.
-	request, err := io.ReadAll(io.LimitReader(conn, maxFetchRequestSize))
-	if err != nil || len(request) < versionSize {
-		return
+func (m *Member) handleFetch(peerKey ed25519.PublicKey, request []byte) []byte {
+	if len(request) < fetchHeaderSize {
+		return nil
 	}
-	view, peerKey, peerVersion := m.View(), getPeerKey(conn.ConnectionState()), binary.BigEndian.Uint64(request)
+	view, peerVersion := m.View(), binary.BigEndian.Uint64(request)
 	_, isMember := view.findPeer(peerKey)
-	// A release that sends no digest expects only a newer manifest.
-	hasDigest := len(request) >= fetchHeaderSize
 	switch revocation := m.getRevocation(); {
 	case revocation != nil:
-		_, _ = conn.Write(revocation.signed)
-	case !isMember && (!hasDigest || !m.isNewerSigningKey(peerKey, request[fetchHeaderSize:])):
-		_, _ = conn.Write(view.signedMemberList)
-	case view.Directory.Version > peerVersion, view.Directory.Version == peerVersion && hasDigest && view.GetDigest() != Key(request[versionSize:]):
-		_, _ = conn.Write(view.Signed)
-	case view.Directory.Version < peerVersion && hasDigest:
-		_, _ = conn.Write(binary.BigEndian.AppendUint64(nil, view.Directory.Version))
+		return revocation.signed
+	case !isMember && !m.isNewerSigningKey(peerKey, request[fetchHeaderSize:]):
+		return view.signedMemberList
+	case view.Directory.Version < peerVersion:
+		return binary.BigEndian.AppendUint64(nil, view.Directory.Version)
+	case view.GetDigest() != Key(request[versionSize:]):
+		return view.Signed
 	}
-}
-
-// exchange writes request, half-closes, and reads the reply until ctx ends.
-func exchange(ctx context.Context, conn *tls.Conn, request []byte, maxReplySize int64) ([]byte, error) {
-	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	if _, err := conn.Write(request); err != nil {
-		return nil, err
-	}
-	if err := conn.CloseWrite(); err != nil {
-		return nil, err
-	}
-	return io.ReadAll(io.LimitReader(conn, maxReplySize))
+	return nil
 }

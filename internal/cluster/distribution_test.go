@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
@@ -27,7 +28,7 @@ func signFork(t *testing.T, c *clustertest.Cluster, sequence uint32, nodes []clu
 }
 
 func publishTo(t *testing.T, node *clustertest.Node, manifest *cluster.Manifest) error {
-	return cluster.Publish(t.Context(), node.Member.Certificate(), node.Node, manifest)
+	return cluster.NewCaller(node.Member.Certificate()).Publish(t.Context(), node.Node, manifest)
 }
 
 func waitForSavedManifest(t *testing.T, node *clustertest.Node, expected *cluster.Manifest) {
@@ -43,8 +44,13 @@ func TestHigherVersionDoesNotUndoARevocation(t *testing.T) {
 	fork := signFork(t, c, 9, c.Manifest.Nodes)
 	c.Publish(t, "bridge-1")
 	broker := c.Nodes["broker-1"]
-	if err := publishTo(t, broker, fork); !errors.Is(err, cluster.ErrOutdated) || broker.Member.View().GetDigest() != c.Manifest.GetDigest() {
-		t.Errorf("error is %v and the version %#x, expected ErrOutdated and no change", err, broker.Member.View().Directory.Version)
+	require.NoError(t, publishTo(t, broker, fork))
+	restarted, err := cluster.OpenOffline(broker.StateDirectory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	for _, member := range []*cluster.Member{broker.Member, restarted} {
+		if _, isListed := member.View().FindNode("bridge-1"); isListed {
+			t.Errorf("version %#x has readmitted bridge-1", member.View().Directory.Version)
+		}
 	}
 }
 
@@ -64,6 +70,65 @@ func TestTwoManifestsOfOneVersionConverge(t *testing.T) {
 	if err := publishTo(t, c.Nodes["broker-1"], first); !errors.Is(err, cluster.ErrOutdated) {
 		t.Errorf("publishing the other manifest gives %v, expected ErrOutdated", err)
 	}
+}
+
+func TestRevocationRecordSpreadsFromOneNodeAndClosesLinks(t *testing.T) {
+	t.Parallel()
+	c, foreign := startCluster(t), clustertest.New(t, clustertest.Options{Brokers: 1})
+	revoked, probe := c.Nodes["bridge-1"], c.Nodes["probe-1"].Member
+	link, err := revoked.Member.Dial(t.Context(), "broker-1", "echo")
+	require.NoError(t, err)
+	defer link.Close()
+	keys := []cluster.Key{cluster.HashKey(revoked.PublicKey)}
+	if probe.AddRevocations(cluster.SignRevocations(foreign.Signer, keys)); len(probe.View().Nodes) != len(c.Nodes) || exchangeEcho(link) != nil {
+		t.Fatal("a record under another root key was accepted, or the link does not work")
+	}
+	probe.AddRevocations(cluster.SignRevocations(c.Signer, keys))
+	require.WaitUntil(t, 3*time.Minute, "the link is closed and the node knows that it is revoked", func() bool {
+		return exchangeEcho(link) != nil && revoked.Member.IsRevoked()
+	})
+	certificate, err := cluster.NewCertificate(c.Signer.PrivateKey)
+	require.NoError(t, err)
+	if report, err := cluster.FetchLinkReport(t.Context(), certificate, probe.View().Self); err != nil || strings.Join(report.RevokedNames, ",") != revoked.Name {
+		t.Errorf("report is %+v with error %v, expected %s in RevokedNames", report, err, revoked.Name)
+	}
+}
+
+func TestServingNodesCatchUp(t *testing.T) {
+	t.Parallel()
+	for name, node := range startCluster(t).Nodes {
+		require.WaitUntil(t, 3*time.Minute, name+" has caught up", node.Member.IsCaughtUp)
+	}
+}
+
+func TestQuorumOverlapsEveryMajorityAfterAMinorityLosesItsDisks(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, answerCount, unverifiedCount int
+		expected                                 bool
+	}{
+		{1, 1, 1, true}, {2, 1, 0, false}, {3, 2, 0, true}, {3, 2, 1, false}, {3, 3, 3, true}, {4, 2, 0, false},
+		{4, 3, 3, true}, {5, 3, 0, true}, {5, 3, 1, false}, {5, 4, 1, true}, {5, 4, 2, false}, {5, 5, 5, true},
+	} {
+		if cluster.HasQuorum(test.voterCount, test.answerCount, test.unverifiedCount) != test.expected {
+			t.Errorf("HasQuorum is wrong for %+v", test)
+		}
+	}
+}
+
+func FuzzVoteRequest(f *testing.F) {
+	c := clustertest.New(f, clustertest.Options{Brokers: 2})
+	member, peerKey := c.Nodes["broker-1"].Member, c.Nodes["broker-2"].PublicKey
+	f.Add(cluster.SignRevocations(c.Signer, []cluster.Key{{}}), cluster.SignReservation(c.Signer, 2))
+	f.Fuzz(func(t *testing.T, revocations, reservation []byte) {
+		request, err := json.Marshal(map[string][]byte{"Revocations": revocations, "Reservation": reservation})
+		require.NoError(t, err)
+		member.HandleRequest(peerKey, "pathfrost-vote/1", revocations)
+		var vote cluster.Vote
+		require.NoError(t, json.Unmarshal(member.HandleRequest(peerKey, "pathfrost-vote/1", request), &vote))
+		if vote.IsGranted || vote.Reservation != nil || len(member.View().Nodes) != 2 {
+			t.Fatalf("a peer has reserved a version or revoked a node: %+v", vote)
+		}
+	})
 }
 
 func TestManifestSpreadsFromANodeThatNoPeerKnows(t *testing.T) {
@@ -118,7 +183,7 @@ func TestRefusedSettingsDoNotStopARestart(t *testing.T) {
 	previous := c.Manifest
 	c.SetSettings(cluster.RoleBroker, "country = 'UK'")
 	c.Publish(t)
-	conn, err := cluster.DialNode(t.Context(), node.Member.Certificate(), node.Node, "pathfrost-publish/1")
+	conn, err := cluster.DialNode(t.Context(), node.Member.Certificate(), node.Node, "pathfrost-publish/2")
 	require.NoError(t, err)
 	defer conn.Close()
 	_, err = conn.Write(previous.Signed)

@@ -24,19 +24,6 @@ type History struct {
 	Epochs Epochs
 	// RevokedKeys has the HashKey of every node that was revoked under this signing key.
 	RevokedKeys []Key
-	// Precondition is nil unless the manifest was signed while no member answered. It is not inherited.
-	Precondition *Precondition
-}
-
-// Precondition limits the manifests that a new one replaces, because its signer could not
-// test whether another copy of the operator directory had published since.
-type Precondition struct {
-	// BaseVersion is that of the signer's last confirmed manifest. Any lower version is replaced.
-	BaseVersion uint64
-	// Digests are those of that manifest and of the ones that the signer has made since.
-	Digests []Key
-	// MemberKeys has the HashKey of each node that the new manifest keeps from that of BaseVersion.
-	MemberKeys []Key
 }
 
 // HashKey identifies a node in a member list and in History.RevokedKeys.
@@ -56,54 +43,37 @@ func (m *Manifest) ListRevokedKeys() []Key {
 	return m.History.RevokedKeys
 }
 
-// CheckKeepsRevocations returns an ErrOutdated if replacing previous with m would undo a
-// revocation or change the signing key. Only a higher serial may do either.
-func (m *Manifest) CheckKeepsRevocations(previous *Manifest) error {
+// CheckKeepsRevocations returns an ErrOutdated if replacing previous with m would change the signing key, or undo
+// a revocation that is not in recordedKeys. Only a higher serial may do either.
+func (m *Manifest) CheckKeepsRevocations(previous *Manifest, recordedKeys ...Key) error {
 	serial := GetSerial(previous.Directory.Version)
 	switch {
 	case GetSerial(m.Directory.Version) > serial:
 		return nil
 	case !m.SigningKey.Equal(previous.SigningKey):
 		return fmt.Errorf("%w: another signing key has serial %d", ErrOutdated, serial)
-	case slices.ContainsFunc(previous.ListRevokedKeys(), func(key Key) bool { return !slices.Contains(m.ListRevokedKeys(), key) }):
+	case len(SubtractKeys(previous.ListRevokedKeys(), slices.Concat(m.ListRevokedKeys(), recordedKeys))) > 0:
 		return fmt.Errorf("%w: version %d lacks a revocation of version %d", ErrOutdated, m.Directory.Version, previous.Directory.Version)
 	}
 	return nil
 }
 
-func (m *Manifest) getPrecondition() *Precondition {
-	if m.History == nil {
-		return nil
-	}
-	return m.History.Precondition
-}
+// unusedCondition stands between the history and its revocation record. Stored manifests may have a
+// condition there: a version and up to two lists. These values make one that always holds.
+const unusedCondition = "\xff\xff\xff\xff\xff\xff\xff\xff" + "\x00\x00" + "\x00\x00"
 
-// checkPrecondition returns an ErrOutdated if m must not replace previous. revocation is
-// nil, or the newer member list that revokes the node.
-func (m *Manifest) checkPrecondition(previous *Manifest, revocation *MemberList) error {
-	precondition, knownVersion := m.getPrecondition(), previous.Directory.Version
-	if revocation != nil {
-		knownVersion = revocation.Version
-	}
-	if precondition == nil || knownVersion < precondition.BaseVersion || revocation == nil && slices.Contains(precondition.Digests, previous.GetDigest()) {
-		return nil
-	}
-	return fmt.Errorf("%w: version %d was signed while no member answered, by a copy that lacks version %d", ErrOutdated, m.Directory.Version, knownVersion)
-}
-
-func addHistory(builder *cryptobyte.Builder, history History) {
+// addHistory repeats the revoked keys in a record, so that no node has the manifest without it.
+func addHistory(builder *cryptobyte.Builder, signer directory.Signer, history History) {
 	builder.AddUint32(history.Epochs.Broker)
 	builder.AddUint32(history.Epochs.Bridge)
-	addKey := func(builder *cryptobyte.Builder, key Key) { builder.AddBytes(key[:]) }
-	directory.AddList(builder, history.RevokedKeys, addKey)
-	if history.Precondition != nil {
-		builder.AddUint64(history.Precondition.BaseVersion)
-		directory.AddList(builder, history.Precondition.Digests, addKey)
-		directory.AddList(builder, history.Precondition.MemberKeys, addKey)
+	directory.AddList(builder, history.RevokedKeys, func(builder *cryptobyte.Builder, key Key) { builder.AddBytes(key[:]) })
+	if len(history.RevokedKeys) > 0 {
+		builder.AddBytes([]byte(unusedCondition))
+		builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(SignRevocations(signer, history.RevokedKeys)) })
 	}
 }
 
-// readHistory accepts a manifest that ends before the history, its precondition or MemberKeys.
+// readHistory accepts a manifest that ends before the history or its record.
 func readHistory(input *cryptobyte.String, manifest *Manifest) bool {
 	if input.Empty() {
 		return true
@@ -114,10 +84,9 @@ func readHistory(input *cryptobyte.String, manifest *Manifest) bool {
 	if !input.ReadUint32(&history.Epochs.Broker) || !input.ReadUint32(&history.Epochs.Bridge) || !directory.ReadList(input, &history.RevokedKeys, readKey) {
 		return false
 	}
-	if input.Empty() {
-		return true
+	var ignored cryptobyte.String
+	if input.Skip(versionSize) && input.ReadUint16LengthPrefixed(&ignored) && input.ReadUint16LengthPrefixed(&ignored) && !input.Empty() {
+		return input.ReadUint24LengthPrefixed((*cryptobyte.String)(&manifest.signedRevocations))
 	}
-	history.Precondition = &Precondition{}
-	return input.ReadUint64(&history.Precondition.BaseVersion) && directory.ReadList(input, &history.Precondition.Digests, readKey) &&
-		(input.Empty() || directory.ReadList(input, &history.Precondition.MemberKeys, readKey))
+	return true
 }

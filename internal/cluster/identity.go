@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -9,9 +10,11 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/crypto/cryptobyte"
 
 	"pathfrost.org/pathfrost/internal/config"
 )
@@ -45,6 +48,29 @@ func (k *Key) UnmarshalText(text []byte) error {
 	}
 	*k = Key(decoded)
 	return nil
+}
+
+// CompareKeys orders keys by their bytes.
+func CompareKeys(left, right Key) int { return bytes.Compare(left[:], right[:]) }
+
+// SubtractKeys returns those of keys that removed lacks.
+func SubtractKeys(keys, removed []Key) []Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return slices.Contains(removed, key) })
+}
+
+func joinKeys(keys []Key) (joined []byte) {
+	for _, key := range keys {
+		joined = append(joined, key[:]...)
+	}
+	return joined
+}
+
+// splitKeys is the inverse of joinKeys, and ignores an incomplete key at the end.
+func splitKeys(joined cryptobyte.String) (keys []Key) {
+	for key := (Key{}); joined.CopyBytes(key[:]); {
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // DeriveBrokerKey returns the private half of Directory.BrokerKey.

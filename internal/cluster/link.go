@@ -148,7 +148,7 @@ func (m *Member) ServeLinks(ctx context.Context, listener net.Listener, handlers
 	allHandlers := map[string]Handler{linkReportProtocol: m.serveLinkReport}
 	maps.Copy(allHandlers, handlers)
 	// TLS selects the first of protocols that the dialer offers.
-	protocols := append(slices.Sorted(maps.Keys(allHandlers)), fetchProtocol, publishProtocol, conditionalPublishProtocol, versionsProtocol)
+	protocols := slices.Concat(slices.Sorted(maps.Keys(allHandlers)), listRequestProtocols(), []string{versionsProtocol})
 	allHandlers[versionsProtocol] = newVersionsHandler(protocols)
 	tlsConfig := &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -187,19 +187,14 @@ func (m *Member) ServeLinks(ctx context.Context, listener net.Listener, handlers
 	}
 }
 
-// authenticateLink returns nil unless the peer is a member. It serves a publication
-// and a fetch from anyone, because the manifest is signed and a replaced signing
-// key is not yet a member.
+// authenticateLink returns nil unless the peer is a member. It serves listRequestProtocols to anyone.
 func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
 	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.Handshake() != nil {
 		return nil
 	}
 	switch conn.ConnectionState().NegotiatedProtocol {
-	case publishProtocol, conditionalPublishProtocol:
-		m.servePublication(conn)
-		return nil
-	case fetchProtocol:
-		m.serveFetch(conn)
+	case fetchProtocol, publishProtocol, voteProtocol:
+		m.serveRequest(conn)
 		return nil
 	case StatusProtocol, linkReportProtocol:
 		if _, isMember := m.View().findPeer(getPeerKey(conn.ConnectionState())); !isMember {

@@ -71,6 +71,8 @@ type Manifest struct {
 
 	// signedMemberList is empty in a manifest of the first release.
 	signedMemberList []byte
+	// signedRevocations is the record of History.RevokedKeys. A stored manifest may lack it.
+	signedRevocations []byte
 }
 
 // FindNode returns the node with the given name.
@@ -121,7 +123,7 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 	})
 	addSettings(&builder, nodes)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signMemberList(signer, sequence, nodes)) })
-	addHistory(&builder, history)
+	addHistory(&builder, signer, history)
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)

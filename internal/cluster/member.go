@@ -1,14 +1,13 @@
 // Package cluster gives brokers, bridges and probes their identity, the signed
 // membership list, shared secrets and authenticated node-to-node links.
 //
-// The operator publishes a manifest to any node, and nodes copy it from each
-// other. A node that is absent from the newest manifest is revoked: its links are
-// closed, and the secrets that it held are replaced.
+// Nodes copy the manifest with the highest version from each other. The operator reserves a version
+// at a majority before it signs one, so no manifest replaces a confirmed one that its signer has not seen.
+// A node that the newest manifest lacks, or that a signed record names, is revoked: its links are
+// closed, and the next manifest replaces the secrets that it held.
 package cluster
 
 import (
-	"bytes"
-	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -19,14 +18,19 @@ import (
 	"sync/atomic"
 )
 
-// View is a manifest with this node's secrets opened. It is immutable.
+// View is a manifest with this node's secrets opened. Nodes omits the other nodes that a
+// revocation record names. It is immutable.
 type View struct {
 	*Manifest
 	Secrets
 	// Self is this node's entry in Nodes.
 	Self Node
 
-	changed chan struct{}
+	// complete is the manifest with all of its nodes.
+	complete      *Manifest
+	revocations   revocationSet
+	isSelfRevoked bool
+	changed       chan struct{}
 }
 
 // Member is this process's membership in the cluster. It is safe for concurrent use.
@@ -39,10 +43,11 @@ type Member struct {
 	view        atomic.Pointer[View]
 	// revocation is the newest member list that is known not to list this node.
 	revocation atomic.Pointer[MemberList]
-	// refusal is the last failure to give a manifest with a Precondition to a peer.
-	refusal atomic.Pointer[refusal]
-	// hasJoined ends the wait that View.needsJoin demands.
-	hasJoined atomic.Bool
+	// reservation is the highest that this node has granted or copied. It is stored under mutex.
+	reservation atomic.Pointer[reservation]
+	// incarnation is Vote.Incarnation.
+	incarnation     Key
+	catchUpRequests chan struct{}
 	// appliedSettings is the last Node.Settings that applySettings accepted.
 	appliedSettings atomic.Pointer[string]
 
@@ -52,6 +57,7 @@ type Member struct {
 	mismatches    map[linkTarget]mismatchRecord
 	applySettings func(*View) error
 	settingsError error
+	caughtUpSets  []Key
 }
 
 // Open reads node.key and manifest.bin from stateDirectory, and then asks the
@@ -62,10 +68,7 @@ func Open(stateDirectory string, logger *slog.Logger) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	member.catchUp(context.Background())
-	if err := member.checkJoin(); err != nil {
-		logger.Warn("this node is not ready yet", "error", err)
-	}
+	member.syncBeforeStart()
 	return member, nil
 }
 
@@ -77,6 +80,7 @@ func OpenOffline(stateDirectory string, logger *slog.Logger) (*Member, error) {
 	}
 	member := &Member{
 		identity: identity, privateKey: identity.getPrivateKey(), logger: logger,
+		incarnation: NewKey(), catchUpRequests: make(chan struct{}, 1),
 		storage: storage{stateDirectory: stateDirectory, contentByName: map[string]string{}},
 		links:   map[*Conn]struct{}{}, mismatches: map[linkTarget]mismatchRecord{},
 	}
@@ -92,9 +96,7 @@ func OpenOffline(stateDirectory string, logger *slog.Logger) (*Member, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(stateDirectory, ManifestFileName), err)
 	}
 	member.view.Store(view)
-	_, err = member.storage.readFile(joinedFileName)
-	member.hasJoined.Store(err == nil)
-	if err := member.loadRevocation(); err != nil {
+	if err := member.loadState(); err != nil {
 		return nil, err
 	}
 	return member, nil
@@ -130,40 +132,43 @@ func (m *Member) Update(signed []byte) error {
 	return m.saveState()
 }
 
-// adoptView ignores an older view. Of two with one version, the greater digest wins if
+// adoptView takes only the revocations of an older view. Of two with one version, the greater digest wins if
 // breaksTie is set, so that all nodes choose the same. The operator's publication breaks
 // no tie, because another operator may have been told that the current one is saved.
 func (m *Member) adoptView(view *View, breaksTie bool) error {
+	m.adoptRevocations(view.signedRevocations)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.View()
 	if view.Directory.Version < previous.Directory.Version {
 		return nil
 	}
-	if err := view.CheckKeepsRevocations(previous.Manifest); err != nil {
+	if err := view.CheckKeepsRevocations(previous.Manifest, previous.revocations.listKeys()...); err != nil {
 		return err
 	}
-	digest, previousDigest := view.GetDigest(), previous.GetDigest()
-	if view.Directory.Version == previous.Directory.Version && (!breaksTie || bytes.Compare(digest[:], previousDigest[:]) <= 0) {
+	if view.Directory.Version == previous.Directory.Version && (!breaksTie || CompareKeys(view.GetDigest(), previous.GetDigest()) <= 0) {
 		return nil
 	}
-	if err := view.checkPrecondition(previous.Manifest, m.getRevocation()); err != nil {
-		return err
-	}
-	// A node that already serves keeps doing so if its unfinished publish is repeated while no member answers.
-	if view.needsJoin() && !previous.needsJoin() {
-		m.hasJoined.Store(true)
-	}
-	m.view.Store(view)
+	m.logger.Info("adopted a new manifest", "version", view.Directory.Version, "node_count", len(view.Nodes))
+	// Under a new signing key, the view's own record is the only one.
+	revocations, _ := previous.revocations.selectSigningKey(view.SigningKey).merge(parseRevocations(m.identity.RootKey[:], view.signedRevocations))
+	m.replaceView(view.applyRevocations(revocations))
+	return nil
+}
+
+// replaceView closes the links of the nodes that view lacks, and applies its settings. It needs the mutex.
+func (m *Member) replaceView(view *View) {
+	previous := m.view.Swap(view)
 	defer close(previous.changed) // Its readers expect the settings to be applied.
 	for link := range m.links {
 		if _, isMember := view.findPeer(link.Peer.PublicKey); !isMember {
 			_ = link.NetConn().Close()
 		}
 	}
-	m.logger.Info("adopted a new manifest", "version", view.Directory.Version, "node_count", len(view.Nodes))
+	if view.isSelfRevoked {
+		m.logger.Error("this node must be stopped", "error", m.CheckMembership())
+	}
 	m.runApplySettings()
-	return nil
 }
 
 func (m *Member) openView(signed []byte) (*View, error) {
@@ -179,5 +184,5 @@ func (m *Member) openView(signed []byte) (*View, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the secrets of node %s: %w", m.Name(), err)
 	}
-	return &View{Manifest: manifest, Secrets: secrets, Self: self, changed: make(chan struct{})}, nil
+	return &View{Manifest: manifest, Secrets: secrets, Self: self, complete: manifest, changed: make(chan struct{})}, nil
 }

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -17,28 +15,20 @@ import (
 const (
 	// publishProtocol: the dialer sends a manifest and half-closes. The peer sends
 	// the version that it then has (8 bytes) and the text of any error, then closes.
-	publishProtocol = "pathfrost-publish/1"
-	// conditionalPublishProtocol is publishProtocol for a manifest with a Precondition. A release
-	// that would ignore the precondition does not offer it.
-	conditionalPublishProtocol = "pathfrost-publish/2"
+	publishProtocol = "pathfrost-publish/2"
 	// maxPublishReplySize covers the version and one error text.
 	maxPublishReplySize = 1024
 	// keyProofContext is that of an empty signed document, by which a new signing key shows its serial.
 	keyProofContext = "pathfrost key proof v1\x00"
 )
 
-func (m *Member) servePublication(conn *tls.Conn) {
-	defer conn.Close()
-	signed, err := io.ReadAll(io.LimitReader(conn, maxManifestSize))
-	if err != nil {
-		return
-	}
-	err = m.acceptPublication(signed)
+func (m *Member) handlePublication(signed []byte) []byte {
+	err := m.acceptPublication(signed)
 	reply := binary.BigEndian.AppendUint64(nil, m.View().Directory.Version)
 	if err != nil {
 		reply = append(reply, err.Error()...)
 	}
-	_, _ = conn.Write(reply)
+	return reply
 }
 
 // acceptPublication returns nil only if signed is in use and on disk. Anyone may call it,
@@ -51,7 +41,7 @@ func (m *Member) acceptPublication(signed []byte) error {
 	if err := m.adoptView(view, false); err != nil {
 		return err
 	}
-	if err := m.checkRejection(); err != nil {
+	if err := m.CheckMembership(); err != nil {
 		return fmt.Errorf("%w: %w", ErrOutdated, err)
 	}
 	if current := m.View(); !bytes.Equal(current.Signed, signed) {
@@ -65,23 +55,14 @@ func (m *Member) acceptPublication(signed []byte) error {
 
 // Publish sends manifest to node and returns nil once the node has saved and applied it.
 // After ErrNotApplied it is saved; after ErrOutdated the node keeps another.
-func Publish(ctx context.Context, certificate tls.Certificate, node Node, manifest *Manifest) error {
-	protocol := publishProtocol
-	if manifest.getPrecondition() != nil {
-		protocol = conditionalPublishProtocol
-	}
-	conn, err := DialNode(ctx, certificate, node, protocol)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	reply, err := exchange(ctx, conn, manifest.Signed, maxPublishReplySize)
+func (c Caller) Publish(ctx context.Context, node Node, manifest *Manifest) error {
+	reply, err := c(ctx, node, publishProtocol, manifest.Signed)
 	if err != nil {
 		return err
 	} else if len(reply) < versionSize {
 		return errors.New("node closed the link without a reply")
 	}
-	version, text := binary.BigEndian.Uint64(reply), string(reply[versionSize:])
+	version, text := binary.BigEndian.Uint64(reply), string(reply[versionSize:min(len(reply), maxPublishReplySize)])
 	if version > manifest.Directory.Version {
 		return fmt.Errorf("%w: the node has version %d, which is newer than %d", ErrOutdated, version, manifest.Directory.Version)
 	}
@@ -103,14 +84,9 @@ type NodeState struct {
 	Manifest *Manifest
 }
 
-// FetchNodeState asks node as the holder of signer, whose key is also that of certificate.
-func FetchNodeState(ctx context.Context, rootKey ed25519.PublicKey, signer directory.Signer, certificate tls.Certificate, node Node) (NodeState, error) {
-	conn, err := DialNode(ctx, certificate, node, fetchProtocol)
-	if err != nil {
-		return NodeState{}, err
-	}
-	defer conn.Close()
-	reply, err := exchange(ctx, conn, append(make([]byte, fetchHeaderSize), signer.Sign(keyProofContext, 0, nil)...), maxManifestSize)
+// FetchNodeState asks node as the holder of signer, whose key is also that of c.
+func (c Caller) FetchNodeState(ctx context.Context, rootKey ed25519.PublicKey, signer directory.Signer, node Node) (NodeState, error) {
+	reply, err := c(ctx, node, fetchProtocol, append(make([]byte, fetchHeaderSize), signKeyProof(signer)...))
 	if err != nil {
 		return NodeState{}, err
 	}
@@ -123,6 +99,8 @@ func FetchNodeState(ctx context.Context, rootKey ed25519.PublicKey, signer direc
 	}
 	return NodeState{MemberList: manifest.GetMemberList(), Manifest: manifest}, nil
 }
+
+func signKeyProof(signer directory.Signer) []byte { return signer.Sign(keyProofContext, 0, nil) }
 
 // isNewerSigningKey reports whether proof shows that peerKey has a serial above that of the manifest.
 func (m *Member) isNewerSigningKey(peerKey ed25519.PublicKey, proof []byte) bool {

@@ -1,11 +1,9 @@
 package cluster
 
 import (
-	"cmp"
 	"crypto/ed25519"
-	"errors"
+	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -19,6 +17,8 @@ const memberListContext = "pathfrost member list v1\x00"
 type MemberList struct {
 	Version    uint64
 	SigningKey ed25519.PublicKey
+	// Digest is the SHA-256 of the signed list, or of the manifest that it was taken from.
+	Digest Key
 
 	keyHashes []Key
 	signed    []byte
@@ -31,20 +31,19 @@ func (l *MemberList) Contains(key ed25519.PublicKey) bool {
 
 // GetMemberList returns the members of m, without a signature.
 func (m *Manifest) GetMemberList() *MemberList {
-	list := &MemberList{Version: m.Directory.Version, SigningKey: m.SigningKey}
-	for _, node := range m.Nodes {
-		list.keyHashes = append(list.keyHashes, HashKey(node.PublicKey))
+	return &MemberList{Version: m.Directory.Version, SigningKey: m.SigningKey, Digest: m.GetDigest(), keyHashes: HashNodeKeys(m.Nodes)}
+}
+
+// HashNodeKeys returns the HashKey of each of nodes.
+func HashNodeKeys(nodes []Node) (keyHashes []Key) {
+	for _, node := range nodes {
+		keyHashes = append(keyHashes, HashKey(node.PublicKey))
 	}
-	return list
+	return keyHashes
 }
 
 func signMemberList(signer directory.Signer, sequence uint32, nodes []Node) []byte {
-	var hashes []byte
-	for _, node := range nodes {
-		hash := HashKey(node.PublicKey)
-		hashes = append(hashes, hash[:]...)
-	}
-	return signer.Sign(memberListContext, sequence, hashes)
+	return signer.Sign(memberListContext, sequence, joinKeys(HashNodeKeys(nodes)))
 }
 
 // parseMemberList returns nil unless signed is a member list under rootKey.
@@ -53,11 +52,7 @@ func parseMemberList(rootKey ed25519.PublicKey, signed []byte) *MemberList {
 	if err != nil {
 		return nil
 	}
-	list := &MemberList{Version: document.Version, SigningKey: document.SigningKey, signed: signed}
-	for hash := (Key{}); document.Payload.CopyBytes(hash[:]); {
-		list.keyHashes = append(list.keyHashes, hash)
-	}
-	return list
+	return &MemberList{Version: document.Version, SigningKey: document.SigningKey, Digest: sha256.Sum256(signed), keyHashes: splitKeys(document.Payload), signed: signed}
 }
 
 // recordRevocation keeps and saves list if it is the newest proof that this node is revoked.
@@ -65,19 +60,6 @@ func (m *Member) recordRevocation(list *MemberList) {
 	if m.adoptRevocation(list) {
 		_ = m.saveState() // It logs a failure, and pollPeers retries it.
 	}
-}
-
-// loadRevocation restores the saved proof, since a restarted node may reach no peer. It writes no file.
-func (m *Member) loadRevocation() error {
-	signed, err := m.storage.readFile(revocationFileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	// The list is nil if the directory was used under another root key.
-	if list := parseMemberList(m.identity.RootKey[:], []byte(signed)); list != nil {
-		m.adoptRevocation(list)
-	}
-	return err
 }
 
 func (m *Member) adoptRevocation(list *MemberList) (isAdopted bool) {
@@ -100,8 +82,9 @@ func (m *Member) getRevocation() *MemberList {
 	return nil
 }
 
-// IsRevoked reports whether this node has a proof of its revocation. A newer manifest that lists it undoes that.
-func (m *Member) IsRevoked() bool { return m.getRevocation() != nil }
+// IsRevoked reports whether this node has a proof of its revocation. A newer manifest that lists it
+// undoes a member list, and only a new signing key undoes a revocation record.
+func (m *Member) IsRevoked() bool { return m.View().isSelfRevoked || m.getRevocation() != nil }
 
 // GetRevocationProof returns the signed member list that revokes this node, or nil.
 func (m *Member) GetRevocationProof() []byte {
@@ -118,15 +101,13 @@ func (m *Member) AddRevocationProof(signed []byte) {
 	}
 }
 
-// CheckMembership returns an error while this node must serve no client: it is revoked, or an
-// outdated copy of the operator directory may have added it. It takes no lock.
-func (m *Member) CheckMembership() error { return cmp.Or(m.checkRejection(), m.checkJoin()) }
-
-// checkRejection returns an error once a peer has proved that this node is revoked, or
-// that an outdated copy of the operator directory signed its manifest.
-func (m *Member) checkRejection() error {
+// CheckMembership returns an error if IsRevoked, in which case this node must serve no client. It takes no lock.
+func (m *Member) CheckMembership() error {
 	if list := m.getRevocation(); list != nil {
 		return fmt.Errorf("node %s is revoked: version %d of the operator's manifest does not list it", m.Name(), list.Version)
 	}
-	return m.checkRefusal(m.refusal.Load())
+	if m.View().isSelfRevoked {
+		return fmt.Errorf("node %s is revoked: the operator has signed a record of that", m.Name())
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"sync"
 	"time"
 )
 
@@ -55,14 +54,14 @@ type LinkReport struct {
 	Time time.Time
 	// Version is the version of the node's manifest.
 	Version uint64
-	// Digest is that of the node's manifest. It is zero for a release before 0.3.0.
+	// Digest is that of the node's manifest.
 	Digest Key
 	// SaveError is the reason why the manifest is not on disk, or empty.
 	SaveError string
 	// Failures holds an error text for each node that could not be reached or keeps another manifest.
 	Failures map[string]string
-	// ReadsSettings is false for the first release, which ignores a manifest's settings.
-	ReadsSettings bool
+	// RevokedNames has the nodes that the manifest lists although a revocation record names them.
+	RevokedNames []string
 	// SettingsError is the text of an ErrNotApplied, or empty.
 	SettingsError string
 }
@@ -71,23 +70,16 @@ func (m *Member) serveLinkReport(ctx context.Context, conn *Conn) {
 	if !acceptOperatorRequest(conn) {
 		return
 	}
-	report := LinkReport{Time: time.Now(), Failures: map[string]string{}, ReadsSettings: true}
+	report := LinkReport{Time: time.Now(), Failures: map[string]string{}}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var dials sync.WaitGroup
-	for _, node := range m.View().Nodes {
-		dials.Go(func() {
-			if err := m.syncManifest(ctx, node.Name); err != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				report.Failures[node.Name] = err.Error()
-			}
-		})
-	}
-	dials.Wait()
+	m.syncAllPeers(ctx, m.callPeer, m.View().Nodes, func(node Node, _ *Vote, err error) {
+		if err != nil {
+			report.Failures[node.Name] = err.Error()
+		}
+	})
 	view := m.View()
-	report.Version, report.Digest = view.Directory.Version, view.GetDigest()
+	report.Version, report.Digest, report.RevokedNames = view.Directory.Version, view.GetDigest(), view.listOverriddenNames()
 	if err := m.saveState(); err != nil {
 		report.SaveError = err.Error()
 	}

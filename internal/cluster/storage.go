@@ -14,8 +14,9 @@ import (
 const (
 	// appliedSettingsFileName holds the last Node.Settings that the role accepted.
 	appliedSettingsFileName = "applied-settings.toml"
-	// joinedFileName is empty, and exists if Member.hasJoined is set.
-	joinedFileName = "joined"
+	// reservationFileName holds Member.reservation, and revocationRecordsFileName holds Member.GetRevocations.
+	reservationFileName       = "reservation.bin"
+	revocationRecordsFileName = "revocation-records.bin"
 	// revocationFileName holds the signed member list of Member.revocation.
 	revocationFileName = "revocation.bin"
 )
@@ -54,7 +55,27 @@ func (s *storage) writeFileLocked(name, content string) error {
 	return nil
 }
 
-// saveState returns nil once the current manifest, the applied settings and any proof of revocation are on disk.
+// loadState restores what saveState wrote beside the manifest, since a restarted node may reach no peer. It writes
+// no file. A file that is missing, damaged or signed under another root key counts as empty.
+func (m *Member) loadState() error {
+	contentByName := map[string][]byte{}
+	for _, name := range []string{reservationFileName, revocationRecordsFileName, revocationFileName} {
+		content, err := m.storage.readFile(name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		contentByName[name] = []byte(content)
+	}
+	m.reservation.Store(new(parseReservation(m.identity.RootKey[:], contentByName[reservationFileName])))
+	m.adoptRevocations(contentByName[revocationRecordsFileName])
+	m.adoptRevocations(m.View().signedRevocations)
+	if list := parseMemberList(m.identity.RootKey[:], contentByName[revocationFileName]); list != nil {
+		m.adoptRevocation(list)
+	}
+	return nil
+}
+
+// saveState returns nil once the manifest, the applied settings, the reservation and the revocations are on disk.
 // Each call repeats a write that failed.
 func (m *Member) saveState() (err error) {
 	m.storage.mutex.Lock()
@@ -62,13 +83,15 @@ func (m *Member) saveState() (err error) {
 	if applied := m.appliedSettings.Load(); applied != nil {
 		err = m.storage.writeFileLocked(appliedSettingsFileName, *applied)
 	}
-	if m.hasJoined.Load() {
-		err = errors.Join(m.storage.writeFileLocked(joinedFileName, ""), err)
+	view := m.View()
+	for name, content := range map[string][]byte{
+		reservationFileName: m.reservation.Load().signed, revocationRecordsFileName: view.revocations.encode(), revocationFileName: m.GetRevocationProof(),
+	} {
+		if len(content) > 0 {
+			err = errors.Join(m.storage.writeFileLocked(name, string(content)), err)
+		}
 	}
-	if proof := m.GetRevocationProof(); proof != nil {
-		err = errors.Join(m.storage.writeFileLocked(revocationFileName, string(proof)), err)
-	}
-	err = errors.Join(m.storage.writeFileLocked(ManifestFileName, string(m.View().Signed)), err)
+	err = errors.Join(m.storage.writeFileLocked(ManifestFileName, string(view.Signed)), err)
 	if err != nil && !m.storage.isFailing {
 		m.logger.Error("a save failed, and is retried", "error", err)
 	} else if err == nil && m.storage.isFailing {

@@ -219,8 +219,8 @@ func (c *checker) checkNode(ctx context.Context, node cluster.Node) (string, err
 	if report.SettingsError != "" {
 		problems = append(problems, errors.New(report.SettingsError))
 	}
-	if node.Settings != "" && !report.ReadsSettings {
-		problems = append(problems, errors.New("its release ignores published settings: upgrade it"))
+	for _, name := range report.RevokedNames {
+		problems = append(problems, fmt.Errorf("its manifest gives the shared secrets to the revoked %s: remove that from %s and publish", name, deployment.SpecFileName))
 	}
 	if skew := max(startTime.Sub(report.Time), time.Until(report.Time)); skew > maxClockSkew {
 		problems = append(problems, fmt.Errorf("its clock differs from this machine's by %s: run NTP on both", skew.Round(time.Second)))

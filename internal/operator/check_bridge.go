@@ -44,7 +44,7 @@ func (c *checker) checkBridge(ctx context.Context, bridge directory.Endpoint) (s
 		}
 	}
 	if ctx.Err() != nil {
-		return "", warning(fmt.Sprintf("does not confirm a match token within %s, which is expected only of release 0.2.0", pongTimeout))
+		return "", fmt.Errorf("does not confirm a match token within %s", pongTimeout)
 	}
 	return "", fmt.Errorf("closes a carrier with a valid match token, as a revoked bridge does: %w", err)
 }

@@ -170,8 +170,7 @@ func summarizeReadings(nodes []cluster.Node, readings []reading, failures []erro
 }
 
 func summarizeNode(node cluster.Node, own reading) NodeStatus {
-	// The first release exports no version.
-	status := NodeStatus{Name: node.Name, Role: node.Role, State: stateReady, Version: "unknown", Load: map[string]float64{}}
+	status := NodeStatus{Name: node.Name, Role: node.Role, State: stateReady, Load: map[string]float64{}}
 	for version := range own.totals.selectMetric("build_info").sumBy("version") {
 		status.Version = version
 	}

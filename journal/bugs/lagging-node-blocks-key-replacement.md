@@ -7,6 +7,6 @@
 **Cause.** A lower version counts as another copy's if it lists an unknown node. A node that only a pending publish revokes counted as unknown, and so did one that 0.2.0 had revoked.
 
 **Fix.** The first no longer counts. If either manifest is of 0.2.0, no node counts as unknown while a member has this copy's manifest, which replaces the lower version anyway.
-If no member that answers has it, nothing tells the lower version from another copy's, and `--readmit` proceeds. Exempting every manifest of 0.2.0 let an old copy revert changes without listing them (`TestRecoveryWithoutAHistoryComparesALowerVersion`).
+A lower version also never counts as the removal of a front; its differences are only listed. Exempting every manifest of 0.2.0 let an old copy revert changes without listing them (`TestRecoveryWithoutAHistoryComparesALowerVersion`).
 
-**Test.** `TestPendingRevocationLeavesALaggingNodeAnAncestor`, `TestRevocationWithoutAHistoryLeavesALaggingNodeAnAncestor`. `TestLaggingNodeIsAnAncestorWithoutACurrentMember` is expected to fail.
+**Test.** `TestPendingRevocationLeavesALaggingNodeAnAncestor`, `TestRevocationWithoutAHistoryLeavesALaggingNodeAnAncestor`. `TestLaggingNodeIsAnAncestorWithoutACurrentMember`.

@@ -17,5 +17,4 @@ A member that has itself missed the newer copy's change does accept the manifest
 
 **Cost.** An optional field in the manifest. A node that was added while no member answered is not ready while every kept member is down.
 
-**Test.** `TestNewNodeDoesNotServeAManifestThatAMemberRefuses`, `TestNewNodeServesAManifestThatAMemberAccepts`, `TestNewNodeDoesNotServeAnOutdatedManifestDuringAPartition`,
-`TestNewNodeServesOnceAnEarlierMemberHasItsManifest`, `TestNewNodeServesOnceEveryEarlierMemberIsRemoved`.
+**Replaced** by [the majority](../manifest-majority.md): nothing is signed while no member answers, unless the operator names the lost nodes.

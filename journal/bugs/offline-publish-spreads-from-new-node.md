@@ -17,5 +17,4 @@ revoked bridge of 0.2.0, which shows its old member list and then reported itsel
 **Cost.** An optional field in the manifest, and a second protocol name. A new node cannot pass such a manifest to a node of 0.2.0: the
 operator must reach a member, or upgrade one.
 
-**Test.** `TestManifestThatNoMemberCheckedReplacesOnlyItsAncestors`, `TestUncheckedManifestDoesNotReadmitANodeThatKnowsOfItsRevocation`,
-`TestUncheckedManifestIsNotSentToAnEarlierRelease`.
+**Replaced** by [the majority](../manifest-majority.md): nothing is signed while no member answers, unless the operator names the lost nodes.

@@ -17,4 +17,4 @@ partition. A quorum was rejected: one reachable node must be enough.
 `publish` signs. Two copies that revoke different nodes during a partition need a new signing key.
 
 **Test.** `TestOldCopyIsRefusedAfterAnyNumberOfAttempts`, `TestInterruptedOrUnansweredCheckFails`,
-`TestHigherVersionDoesNotUndoARevocation`, `TestRevocationOutranksWhatAnOldCopyPublishes`, `TestPublishIsATransactionUnderRandomFaults`.
+`TestHigherVersionDoesNotUndoARevocation`, `TestOldCopyKeepsAChangeThatItMissesDuringAPartition`, `TestPublishIsATransactionUnderRandomFaults`.

@@ -22,20 +22,20 @@ import (
 )
 
 // runCommand runs an operator's command on the cluster's deployment directory.
-func (c *testCluster) runCommand(name string) (string, error) {
-	output, err := exec.CommandContext(c.t.Context(), executable, name, c.Deployment.Path).CombinedOutput()
+func (c *testCluster) runCommand(name string, flags ...string) (string, error) {
+	output, err := exec.CommandContext(c.t.Context(), executable, append([]string{name, c.Deployment.Path}, flags...)...).CombinedOutput()
 	return string(output), err
 }
 
 // publish edits deployment.toml and runs `pathfrost publish`.
-func (c *testCluster) publish(edit func(spec *deployment.Spec, unused deployment.Spec)) {
+func (c *testCluster) publish(edit func(spec *deployment.Spec, unused deployment.Spec), flags ...string) {
 	var ports deployment.PortAllocator
 	edit(&c.Deployment.Spec, deployment.NewLoopbackSpec(1, 1, &ports))
 	releasePorts(c.t, &ports)
 	text, err := toml.Marshal(c.Deployment.Spec)
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.Deployment.GetOperatorDirectory(), deployment.SpecFileName), text, 0o600))
-	if output, err := c.runCommand("publish"); err != nil {
+	if output, err := c.runCommand("publish", flags...); err != nil {
 		c.t.Fatalf("publish: %v\n%s", err, output)
 	}
 	published, err := deployment.Open(c.Deployment.Path)
@@ -101,7 +101,7 @@ func TestRevokedNodesAreRefusedAndANewBridgeTakesOver(t *testing.T) {
 	c.publish(func(spec *deployment.Spec, unused deployment.Spec) {
 		spec.Brokers, spec.Bridges = spec.Brokers[:1], unused.Bridges
 		spec.Bridges[0].Name = "bridge-2"
-	})
+	}, "--skip-unreachable", "bridge-1,broker-2") // They are half of the nodes.
 	c.startServer("bridge", "bridge-2")
 	// The operator takes the seized broker out of the front, as the runbook says.
 	c.findProcess("broker-2").Stop(0)

@@ -136,9 +136,9 @@ func (h *publishHistory) editRandomly(spec *deployment.Spec) {
 }
 
 // startPublish limits the size of the command's files to blockCount, as `ulimit -f` counts them.
-func (h *publishHistory) startPublish(blockCount string) (process *os.Process, wait func() (output string, isSuccess bool)) {
+func (h *publishHistory) startPublish(blockCount string, flags ...string) (process *os.Process, wait func() (output string, isSuccess bool)) {
 	var output bytes.Buffer
-	command := exec.Command("sh", "-c", `ulimit -f "$0" && exec "$@"`, blockCount, executable, "publish", h.initial.Path)
+	command := exec.Command("sh", append([]string{"-c", `ulimit -f "$0" && exec "$@"`, blockCount, executable, "publish", h.initial.Path}, flags...)...)
 	command.Stdout, command.Stderr = &output, &output
 	require.NoError(h.t, command.Start())
 	return command.Process, func() (string, bool) {
@@ -149,12 +149,18 @@ func (h *publishHistory) startPublish(blockCount string) (process *os.Process, w
 }
 
 // runPublish applies interfere to the running command, and checks what its result claims.
-func (h *publishHistory) runPublish(blockCount string, interfere func(*os.Process)) (output string, isSuccess bool) {
+func (h *publishHistory) runPublish(blockCount string, interfere func(*os.Process), flags ...string) (output string, isSuccess bool) {
 	previous := h.readManifest(deployment.OperatorDirectoryName)
-	process, wait := h.startPublish(blockCount)
+	process, wait := h.startPublish(blockCount, flags...)
 	interfere(process)
 	output, isSuccess = wait()
 	current := h.readManifest(deployment.OperatorDirectoryName)
+	if isSuccess && strings.Contains(output, "The revocation is permanent") {
+		// Without a majority, the manifest stays pending.
+		opened, err := deployment.Open(h.initial.Path)
+		require.NoError(h.t, err)
+		current = opened.GetNewestManifest()
+	}
 	holders := slices.DeleteFunc(h.listNodeNames(), func(name string) bool { return !bytes.Equal(h.readManifest(name).Signed, current.Signed) })
 	// A node that only another copy lists may have passed on a newer manifest since the confirmation.
 	isSuperseded := slices.ContainsFunc(h.listNodeNames(), func(name string) bool {
@@ -176,8 +182,8 @@ func (h *publishHistory) runPublish(blockCount string, interfere func(*os.Proces
 	return output, isSuccess
 }
 
-func (h *publishHistory) runPlainPublish() (output string, isSuccess bool) {
-	return h.runPublish("unlimited", func(*os.Process) {})
+func (h *publishHistory) runPlainPublish(flags ...string) (output string, isSuccess bool) {
+	return h.runPublish("unlimited", func(*os.Process) {}, flags...)
 }
 
 // replaceSigningKey is the documented recovery. It removes each node that the command names as revoked.
@@ -186,7 +192,16 @@ func (h *publishHistory) replaceSigningKey() {
 	h.counter++
 	path := h.getPath(deployment.OperatorDirectoryName, deployment.SigningKeyFileName)
 	require.NoError(h.t, errors.Join(os.Remove(path), deployment.Delegate(h.getPath(deployment.RootKeyFileName), uint32(1+h.counter), path)))
-	for output, isSuccess := h.runPlainPublish(); !isSuccess; output, isSuccess = h.runPlainPublish() {
+	publish := func() (string, bool) {
+		// The nodes that the publish removes do not vote, and they may be a majority.
+		spec, err := deployment.ReadSpec(h.getPath(deployment.OperatorDirectoryName, deployment.SpecFileName))
+		require.NoError(h.t, err)
+		removedNames := slices.DeleteFunc(h.listNodeNames(), func(name string) bool {
+			return slices.Contains(h.permanentNames, name) || slices.ContainsFunc(spec.Bridges, func(node deployment.Node) bool { return node.Name == name })
+		})
+		return h.runPlainPublish("--skip-unreachable", strings.Join(removedNames, ","))
+	}
+	for output, isSuccess := publish(); !isSuccess; output, isSuccess = publish() {
 		match := regexp.MustCompile(`(?:--readmit |new node ")([a-z0-9-]+)`).FindStringSubmatch(output)
 		if match == nil {
 			h.t.Fatal("a new signing key did not recover the deployment")
@@ -290,7 +305,7 @@ func TestPublishIsATransactionUnderRandomFaults(t *testing.T) {
 			}
 
 			h.removeFaults()
-			if _, isSuccess := h.runPlainPublish(); !isSuccess {
+			if output, _ := h.runPlainPublish(); !strings.Contains(output, "The new link is in") {
 				h.replaceSigningKey()
 			}
 			h.removeFaults()

@@ -60,6 +60,8 @@ type Directive struct {
 	Manifest []byte `json:",omitempty"`
 	// RevocationProof is set while the node is revoked.
 	RevocationProof []byte `json:",omitempty"`
+	// Revocations has the signed revocation records, which may name this node or others.
+	Revocations []byte `json:",omitempty"`
 	// Settings, in the first Directive of a link, holds the sender's bridge.SharedSettings.
 	Settings json.RawMessage `json:",omitempty"`
 	// DrainDeadline is set once the whole node stops, or is revoked while the Report lacks AcceptsRevocationProof.

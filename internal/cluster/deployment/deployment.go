@@ -31,12 +31,13 @@ type Deployment struct {
 	Path    string
 	Spec    Spec
 	RootKey ed25519.PublicKey
-	// Manifest is the newest manifest that a node has confirmed, or the first.
+	// Manifest is the newest manifest that a majority has confirmed, or the first.
 	Manifest *cluster.Manifest
 	// Certificate authenticates the operator on node links.
 	Certificate tls.Certificate
 
 	signer  directory.Signer
+	caller  cluster.Caller
 	pending pendingPublish
 }
 
@@ -114,6 +115,7 @@ func openKeys(path string) (*Deployment, error) {
 		return nil, err
 	}
 	d.Certificate, err = cluster.NewCertificate(d.signer.PrivateKey)
+	d.caller = cluster.NewCaller(d.Certificate)
 	return d, err
 }
 

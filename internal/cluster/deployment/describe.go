@@ -49,6 +49,10 @@ func subtractItems(items, removed []string) []string {
 	return slices.DeleteFunc(slices.Clone(items), func(item string) bool { return slices.Contains(removed, item) })
 }
 
+func describeRevocation(name string) string {
+	return "revoke " + name + " at once, without a drain; it can never rejoin with its keys"
+}
+
 // describeChanges fills Differences and UnappliedEdits.
 func (p *Plan) describeChanges(hasNewSigningKey bool) {
 	addLine := func(format string, arguments ...any) {
@@ -58,7 +62,7 @@ func (p *Plan) describeChanges(hasNewSigningKey bool) {
 		addLine("revoke the previous signing key, and replace the shared secrets")
 	}
 	for _, node := range p.revoked {
-		addLine("revoke %s at once, without a drain; it can never rejoin with its keys", node.Name)
+		addLine("%s", describeRevocation(node.Name))
 	}
 	for _, node := range p.added {
 		addLine("add %s", node.Name)

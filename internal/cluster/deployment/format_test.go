@@ -68,6 +68,30 @@ func TestReleasedKeysSignAndOpenTheNextManifest(t *testing.T) {
 	}
 }
 
+func TestReleasedUnfinishedPublishIsFinished(t *testing.T) {
+	d, err := Open(copyDirectory(t, "testdata/unfinished-publish"))
+	require.NoError(t, err)
+	n := &testNetwork{t: t, nodes: map[string]*testNode{}}
+	names := []string{"bridge-1", "bridge-3", "broker-1", "probe-1"}
+	for _, name := range names {
+		n.startNode(filepath.Join(d.Path, name))
+	}
+	denyName(d, "denied.example")
+	if outcome := expectPublished(t, n.connectCopy("first", d)); !outcome.IsConfirmed || len(outcome.Manifest.ListRevokedKeys()) != 1 {
+		t.Errorf("outcome is %+v, expected a confirmed manifest that keeps the revocation of bridge-2", outcome)
+	}
+	n.expectConvergence("denied.example", names...)
+}
+
+func TestReleasedRevocationIsNotUndoneByAHigherVersion(t *testing.T) {
+	d, err := Open(copyDirectory(t, "testdata/unfinished-publish"))
+	require.NoError(t, err)
+	stale := openMember(t, d, "probe-1").View()
+	signed, err := cluster.SignManifest(d.signer, 1<<20, *stale.Directory, stale.Nodes, cluster.Secrets{}, *stale.History)
+	require.NoError(t, err)
+	expectError(t, openMember(t, d, "broker-1").Update(signed), "lacks a revocation")
+}
+
 func TestReleasedClientStateOpensWhole(t *testing.T) {
 	d := openReleasedDeployment(t)
 	stateDirectory := filepath.Join(d.Path, "client")

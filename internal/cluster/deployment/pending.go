@@ -20,14 +20,14 @@ import (
 
 const (
 	// pendingFileName is the write-ahead record of a publish. It is written before the manifest
-	// is sent, and removed after a member has saved it and the other files are updated.
+	// is sent, and removed after a majority has saved it and the other files are updated.
 	pendingFileName = "pending.toml"
 	lockFileName    = "publish.lock"
 	// stagingPrefix marks a node's directory until pendingFileName lists the node.
 	stagingPrefix = ".staging-"
 )
 
-// pendingPublish is a signed manifest that any node may have, although none has confirmed it.
+// pendingPublish is a signed manifest that any node may have, although no majority has confirmed it.
 // It cannot be withdrawn, so the next plan starts from it.
 type pendingPublish struct {
 	Signed string `toml:"manifest"`
@@ -35,6 +35,10 @@ type pendingPublish struct {
 	BaseDigest cluster.Key `toml:"base_digest"`
 	// Digests are those of every manifest that was signed since the last confirmed one.
 	Digests []cluster.Key `toml:"digests"`
+	// IsReserved is set if a quorum has granted the version of one of Digests.
+	IsReserved bool `toml:"is_reserved,omitempty"`
+	// VoterSets are those of the manifests in Digests that had a reserved version, without repetitions.
+	VoterSets []voterSet `toml:"voter_sets,omitempty"`
 	// Added, Revoked and Differences also count from the last confirmed manifest.
 	Added       []string                `toml:"added"`
 	Revoked     []string                `toml:"revoked"`
@@ -67,6 +71,16 @@ func (d *Deployment) GetNewestManifest() *cluster.Manifest {
 		return d.pending.manifest
 	}
 	return d.Manifest
+}
+
+// getVerifiedVersion returns a version below which d lacks no confirmed change. A quorum
+// has shown that when it granted the version, and has confirmed no lower one since.
+func (d *Deployment) getVerifiedVersion() uint64 {
+	if !d.pending.IsReserved {
+		return d.Manifest.Directory.Version
+	}
+	version := d.pending.manifest.Directory.Version
+	return version - version%sequenceStep
 }
 
 // readPending ignores a record that belongs to another manifest than Manifest, as after a restore over the directory.
@@ -119,7 +133,12 @@ func (d *Deployment) StagePlan(plan *Plan) error {
 		Added: plan.Added, Revoked: plan.Revoked, Differences: plan.Differences, Installed: plan.installed, manifest: manifest,
 	}
 	if d.Manifest != nil {
-		pending.BaseDigest = d.Manifest.GetDigest()
+		pending.BaseDigest, pending.VoterSets = d.Manifest.GetDigest(), slices.Clone(d.pending.VoterSets)
+		pending.IsReserved = d.pending.IsReserved || plan.grants != nil
+		added := newVoterSet(manifest)
+		if !plan.isInterim && !slices.ContainsFunc(d.listVoterSets(), func(set voterSet) bool { return set.ID == added.ID }) {
+			pending.VoterSets = append(pending.VoterSets, added)
+		}
 	}
 	if err := writeTOML(d.GetOperatorDirectory(), pendingFileName, pending); err != nil {
 		return err

@@ -30,6 +30,8 @@ type Plan struct {
 	UnappliedEdits []string
 	// ManualSteps are steps on hosts that complete a change which is applied.
 	ManualSteps []string
+	// SkippedNames are the nodes without whose answers the operator has chosen to publish. The caller sets it.
+	SkippedNames []string
 
 	previous  *cluster.Manifest
 	history   cluster.History
@@ -38,10 +40,17 @@ type Plan struct {
 	nodes     []cluster.Node
 	added     []newNode
 	revoked   []cluster.Node
-	// needsPrecondition is set if CheckNodes had no answer from a member of the confirmed manifest.
-	needsPrecondition bool
-	// states has the answers that CheckNodes last got, by index in nodes. An unreachable node's is zero.
-	states []cluster.NodeState
+	// foreignRevokedKeys are those that another copy has revoked, and that previous neither lists nor revokes.
+	foreignRevokedKeys []cluster.Key
+	// states and allVotes have the answers that CheckNodes last got, by index in nodes. An unreachable node's are zero.
+	states   []cluster.NodeState
+	allVotes []*cluster.Vote
+	// votes are those of allVotes that are on disk, and grants those that have reserved sequence.
+	votes, grants votesByKey
+	// sequence is 0 until PublishPlan has chosen it.
+	sequence uint32
+	// isInterim is set by makeInterimPlan.
+	isInterim bool
 	// recertified are the known servers that need a new certificate from authority.
 	recertified []server
 	// installed is the content of installedFileName once the edits are made on the hosts.

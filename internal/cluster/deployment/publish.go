@@ -1,108 +1,84 @@
 package deployment
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 )
 
-// nodeTimeout covers a node's link report, which waits for its unreachable peers.
+// nodeTimeout bounds one round of requests to the nodes.
 const nodeTimeout = 10 * time.Second
 
-// ErrNoAnswer reports that no node could tell whether the operator directory is current.
-var ErrNoAnswer = errors.New("no node answered: check that this machine reaches a link_address")
+// Outcome is what PublishPlan did, also if it failed.
+type Outcome struct {
+	// Manifest is the one that was sent, or nil. Results has each node's result of Publish, by index in its Nodes.
+	Manifest *cluster.Manifest
+	Results  []error
+	// Changes has the nodes that got a directory, and those whose revocation is confirmed.
+	Changes
+	// IsConfirmed is set once a quorum has saved Manifest.
+	IsConfirmed bool
+	// QuorumError is the reason why only the revocations are confirmed, or nil.
+	QuorumError error
+}
 
-// CheckNodes returns an error if a node has a manifest that d does not descend from, or would
-// ignore its settings in plan. Call it before StagePlan: an old backup would readmit revoked nodes.
-// It asks the nodes that plan keeps, and returns ErrNoAnswer if none is reachable. Unless a member
-// of Manifest answers, StagePlan signs a cluster.Precondition, by which each node makes the check itself.
-//
-// A new signing key supersedes every manifest. Nodes that a newer copy has added then join
-// plan.Revoked, and its other changes that plan reverts join plan.Differences. A node that it has
-// revoked, or a front that it has removed, is an error unless it is in readmittedNames.
-func (d *Deployment) CheckNodes(ctx context.Context, plan *Plan, readmittedNames []string) error {
-	nodeContext, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	states := make([]cluster.NodeState, len(plan.nodes))
-	problems := callNodes(plan.nodes, func(index int, node cluster.Node) (err error) {
-		previous, isKnown := plan.previous.FindNode(node.Name)
-		if !isKnown {
-			return nil
+// PublishPlan signs plan, on which CheckNodes has run, and sends it. The error is nil only if no other copy of the operator
+// directory can undo the change: a quorum has saved it, or it only revokes and a member has saved that.
+func (d *Deployment) PublishPlan(ctx context.Context, plan *Plan) (Outcome, error) {
+	sets := d.listVoterSets()
+	switch err := d.reserveSequence(ctx, plan); {
+	case ctx.Err() != nil:
+		return Outcome{}, fmt.Errorf("nothing was published: %w", context.Cause(ctx))
+	case errors.Is(err, ErrNoQuorum) && d.canRevokeWithoutQuorum(plan):
+		return d.publishRevocations(ctx, plan, err)
+	case err != nil:
+		return Outcome{}, fmt.Errorf("nothing was published: %w", err)
+	}
+	if err := d.StagePlan(plan); err != nil {
+		return Outcome{}, fmt.Errorf("nothing was sent; publish again once this is corrected: %w", err)
+	}
+	outcome, votes := d.sendPending(ctx, plan)
+	if err := d.checkConfirmation(sets, plan, outcome, votes); err != nil {
+		return outcome, fmt.Errorf("no majority confirmed that it saved version %d, and %s is unchanged. The change may still spread, "+
+			"so it cannot be withdrawn: %w", outcome.Manifest.Directory.Version, LinkFileName, err)
+	}
+	outcome.Revoked, outcome.IsConfirmed = plan.Revoked, true
+	if err := d.CommitPending(); err != nil {
+		return outcome, fmt.Errorf("the change is published, but the files in %s are not updated; publish again once this is corrected: %w", d.Path, err)
+	}
+	return outcome, nil
+}
+
+// sendPending sends the newest manifest, and returns the votes after that.
+func (d *Deployment) sendPending(ctx context.Context, plan *Plan) (Outcome, votesByKey) {
+	manifest := d.GetNewestManifest()
+	outcome := Outcome{Manifest: manifest, Results: d.Publish(ctx), Changes: Changes{Added: d.pending.Added}}
+	return outcome, d.requestVotes(ctx, manifest.Nodes, plan.votes, func(key cluster.Key) (request cluster.VoteRequest) {
+		if grant := plan.grants[key]; grant != nil {
+			request.Witness.Incarnation, request.Witness.Digest = grant.Incarnation, manifest.GetDigest()
 		}
-		if states[index], err = cluster.FetchNodeState(nodeContext, d.RootKey, d.signer, d.Certificate, node); err != nil || node.Settings == previous.Settings {
-			return nil //nolint:nilerr // An unreachable node has no state, which is counted below.
-		}
-		if report, err := cluster.FetchLinkReport(nodeContext, d.Certificate, node); err == nil && !report.ReadsSettings {
-			return fmt.Errorf("%s runs a release that ignores published settings: upgrade it first", node.Name)
-		}
-		return nil
+		return request
 	})
-	if err := context.Cause(ctx); err != nil {
+}
+
+// checkConfirmation is the second half of the compare-and-swap. It counts the nodes that saved the manifest before
+// they granted a higher version, since whoever reserves one afterwards finds the manifest on one of them.
+func (d *Deployment) checkConfirmation(sets []voterSet, plan *Plan, outcome Outcome, votes votesByKey) error {
+	manifest, isSavedByKey := outcome.Manifest, map[cluster.Key]bool{}
+	for index, key := range cluster.HashNodeKeys(manifest.Nodes) {
+		isSavedByKey[key] = IsSaved(outcome.Results[index])
+	}
+	holders := votes.selectSameProcesses(plan.grants).selectVotes(func(key cluster.Key, vote *cluster.Vote) bool {
+		return isSavedByKey[key] && vote.Digest == manifest.GetDigest() && vote.GetReservedVersion(d.RootKey) == manifest.Directory.Version
+	})
+	if err := checkQuorum(sets, holders, plan.SkippedNames); err != nil || len(holders) > 0 {
 		return err
 	}
-	result, members := ErrNoAnswer, d.Manifest.GetMemberList()
-	plan.states, plan.needsPrecondition = states, true
-	for index, state := range states {
-		if state.MemberList == nil {
-			continue
-		}
-		result = nil
-		if members.Contains(plan.nodes[index].PublicKey) {
-			plan.needsPrecondition = false
-		}
-		if err := d.checkNodeState(plan, state, readmittedNames); err != nil {
-			return fmt.Errorf("%s %w", plan.nodes[index].Name, err)
-		}
-	}
-	return cmp.Or(cmp.Or(problems...), result)
-}
-
-// isCurrentState reports whether state has Manifest, or one that d has signed since.
-func (d *Deployment) isCurrentState(state cluster.NodeState) bool {
-	if state.Manifest == nil {
-		return false
-	}
-	digest := state.Manifest.GetDigest()
-	return digest == d.Manifest.GetDigest() || slices.Contains(d.pending.Digests, digest)
-}
-
-// checkNodeState returns an error whose text follows the node's name.
-func (d *Deployment) checkNodeState(plan *Plan, state cluster.NodeState, readmittedNames []string) error {
-	serial, nodeSerial := d.signer.Delegation.Serial(), cluster.GetSerial(state.Version)
-	var problem string
-	switch {
-	case d.isCurrentState(state) || nodeSerial < cluster.GetSerial(d.Manifest.Directory.Version):
-		return nil
-	case nodeSerial < serial:
-		return d.planRecovery(plan, state, readmittedNames)
-	case !state.SigningKey.Equal(d.signer.PrivateKey.Public()):
-		problem = fmt.Sprintf("has another signing key with serial %d, and %s has serial %d", nodeSerial, SigningKeyFileName, serial)
-	case state.Version >= d.Manifest.Directory.Version:
-		problem = fmt.Sprintf("knows of version %d, which this copy did not sign", state.Version)
-	case state.Manifest != nil && plan.previous.CheckKeepsRevocations(state.Manifest) != nil:
-		problem = fmt.Sprintf("has version %d, with a revocation that this copy lacks", state.Version)
-	default:
-		return nil
-	}
-	return fmt.Errorf("%s: use the newest copy of %s; if there is none, or someone else has published, correct %s and "+
-		"replace the signing key with `pathfrost delegate` and a serial above %d", problem, d.GetOperatorDirectory(), SpecFileName, nodeSerial)
-}
-
-// FetchDigest returns the digest of the manifest that node runs from.
-func (d *Deployment) FetchDigest(ctx context.Context, node cluster.Node) (cluster.Key, error) {
-	state, err := cluster.FetchNodeState(ctx, d.RootKey, d.signer, d.Certificate, node)
-	if err != nil {
-		return cluster.Key{}, err
-	} else if state.Manifest == nil {
-		return cluster.Key{}, fmt.Errorf("version %d, which this copy of the operator directory lacks, revokes the node or the signing key", state.Version)
-	}
-	return state.Manifest.GetDigest(), nil
+	return errors.New("no node has it: start a node that it adds, then publish again")
 }
 
 // Publish sends the newest manifest to every node at once. It returns each node's
@@ -111,38 +87,11 @@ func (d *Deployment) Publish(ctx context.Context) []error {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	manifest := d.GetNewestManifest()
-	return callNodes(manifest.Nodes, func(_ int, node cluster.Node) error { return cluster.Publish(ctx, d.Certificate, node, manifest) })
+	return callNodes(manifest.Nodes, func(_ int, node cluster.Node) error { return d.caller.Publish(ctx, node, manifest) })
 }
 
 // IsSaved reports whether a result of Publish means that the node has the manifest on disk.
 func IsSaved(result error) bool { return result == nil || errors.Is(result, cluster.ErrNotApplied) }
-
-// IsConfirmed reports whether results, from Publish, show that a member of Manifest has the
-// pending one. A new node accepts whatever its directory came from, so it counts only if it
-// has passed the manifest to such a member, or if none remains.
-func (d *Deployment) IsConfirmed(ctx context.Context, results []error) bool {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	next, members := d.GetNewestManifest(), d.Manifest.GetMemberList()
-	kept := d.selectMembers(next.Nodes)
-	var savedNodes []cluster.Node
-	for index, node := range next.Nodes {
-		if IsSaved(results[index]) {
-			savedNodes = append(savedNodes, node)
-		}
-	}
-	return slices.ContainsFunc(savedNodes, func(node cluster.Node) bool { return len(kept) == 0 || members.Contains(node.PublicKey) }) ||
-		slices.ContainsFunc(savedNodes, func(node cluster.Node) bool {
-			report, err := cluster.FetchLinkReport(ctx, d.Certificate, node)
-			return err == nil && report.Digest == next.GetDigest() && slices.ContainsFunc(kept, func(peer cluster.Node) bool { return report.Failures[peer.Name] == "" })
-		})
-}
-
-// selectMembers returns those of nodes that Manifest lists.
-func (d *Deployment) selectMembers(nodes []cluster.Node) []cluster.Node {
-	members := d.Manifest.GetMemberList()
-	return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return !members.Contains(node.PublicKey) })
-}
 
 // callNodes calls function for every node at once, and returns the errors by index.
 func callNodes(nodes []cluster.Node, function func(index int, node cluster.Node) error) []error {

@@ -2,19 +2,15 @@ package deployment
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster"
-	"pathfrost.org/pathfrost/internal/netutil/protocol"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -96,25 +92,14 @@ func TestCopiesThatRevokeDifferentNodesAreRefused(t *testing.T) {
 	other := copyOperatorDirectory(t, d)
 	d.Spec.Bridges, other.Spec.Bridges = d.Spec.Bridges[1:], other.Spec.Bridges[:1]
 	publishTo(t, d, member)
-	_, err := other.Sign()
-	require.NoError(t, err)
-	_, err = checkNodes(t.Context(), other)
+	for range 2 {
+		_, err := other.Sign()
+		require.NoError(t, err)
+	}
+	_, err := checkNodes(t.Context(), other)
 	expectError(t, err, "a revocation that this copy lacks")
 	if d.Manifest.History.Epochs == other.Manifest.History.Epochs {
 		t.Error("both copies chose the same new secret")
-	}
-}
-
-func TestRevocationOutranksWhatAnOldCopyPublishes(t *testing.T) {
-	d := generateDeployment(t)
-	old := copyOperatorDirectory(t, d)
-	d.Spec.Bridges = d.Spec.Bridges[:1]
-	for _, signer := range []*Deployment{d, old, old, old} {
-		_, err := signer.Sign()
-		require.NoError(t, err)
-	}
-	if old.Manifest.Directory.Version >= d.Manifest.Directory.Version {
-		t.Errorf("the old copy has version %#x, and the revocation %#x", old.Manifest.Directory.Version, d.Manifest.Directory.Version)
 	}
 }
 
@@ -173,102 +158,34 @@ func TestRecoveryNamesWhatANewerCopyRevokedAndAdded(t *testing.T) {
 }
 
 func TestUnconfirmedPublishKeepsTheLinkAndIsShownAgain(t *testing.T) {
-	d, member := generateServedDeployment(t)
+	n, d := newTestNetwork(t, 2, 3)
 	linkBefore := readTree(t, filepath.Join(d.Path, LinkFileName))
 	d.Spec.Bridges[2].Name = "bridge-9"
-	plan, err := makePlan(d)
-	require.NoError(t, errors.Join(err, d.StagePlan(plan)))
-	savedOnlyOnNewNode := slices.Repeat([]error{net.ErrClosed}, len(plan.nodes))
-	savedOnlyOnNewNode[slices.IndexFunc(plan.nodes, func(node cluster.Node) bool { return node.Name == "bridge-9" })] = nil
-	if d.IsConfirmed(t.Context(), savedOnlyOnNewNode) || readTree(t, filepath.Join(d.Path, LinkFileName)) != linkBefore {
-		t.Error("the publish counts as confirmed, or has changed the link")
+	plan, err := checkNodes(t.Context(), d)
+	require.NoError(t, errors.Join(err, d.reserveSequence(t.Context(), plan), d.StagePlan(plan)))
+	n.startNode(filepath.Join(d.Path, "bridge-9"))
+	n.setPartition([]string{"first", "bridge-9"})
+	if _, err := publishSpec(t.Context(), d); !errors.Is(err, ErrNoQuorum) || readTree(t, filepath.Join(d.Path, LinkFileName)) != linkBefore {
+		t.Errorf("error is %v, expected ErrNoQuorum and an unchanged link", err)
 	}
-	serveNode(t, d, "bridge-9")
-	if !d.IsConfirmed(t.Context(), savedOnlyOnNewNode) || member.View().GetDigest() != d.GetNewestManifest().GetDigest() {
+	n.setPartition()
+	if n.syncAllNodes(); n.getNode("broker-1").View().GetDigest() != d.GetNewestManifest().GetDigest() {
 		t.Error("the new node did not pass the manifest to a member")
 	}
 
 	// The file on disk still lists bridge-3, as after an undo of the edit.
 	reopened, err := Open(d.Path)
 	require.NoError(t, errors.Join(err, os.RemoveAll(filepath.Join(d.Path, "bridge-3"))))
-	plan, err = checkNodes(t.Context(), reopened)
+	plan, err = checkNodes(t.Context(), n.connectCopy("first", reopened))
 	require.NoError(t, err)
 	expectLines(t, "revoked nodes", plan.Revoked, "bridge-3", "bridge-9")
 	expectLines(t, "added nodes", plan.Added, "bridge-3")
-}
-
-// stageWithoutMembers stages the spec of d as `publish` does while no member answers.
-func stageWithoutMembers(t *testing.T, d *Deployment) {
-	plan, err := checkNodes(t.Context(), d)
-	if !errors.Is(err, ErrNoAnswer) {
-		require.NoError(t, err)
-	}
-	require.NoError(t, d.StagePlan(plan))
 }
 
 func openMember(t *testing.T, d *Deployment, name string) *cluster.Member {
 	member, err := cluster.OpenOffline(filepath.Join(d.Path, name), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return member
-}
-
-func TestManifestThatNoMemberCheckedReplacesOnlyItsAncestors(t *testing.T) {
-	for _, hasNewKey := range []bool{false, true} {
-		d := generateStoppedDeployment(t)
-		old, updated, unchanged := copyOperatorDirectory(t, d), openMember(t, d, "broker-1"), openMember(t, d, "broker-2")
-		publishTo(t, d, updated)
-		if hasNewKey {
-			old = replaceSigningKey(t, old, d.Path, 2)
-		}
-		old.Spec.Bridges[0].Name = "bridge-9"
-		// The second attempt has an answer, but only from the node that the first has added.
-		for attempt := range 2 {
-			if attempt == 1 {
-				serveNode(t, old, "bridge-9")
-			}
-			stageWithoutMembers(t, old)
-			if err := updated.Update(old.GetNewestManifest().Signed); !errors.Is(err, cluster.ErrOutdated) {
-				t.Errorf("attempt %d with a new key %t: error is %v, expected ErrOutdated", attempt, hasNewKey, err)
-			}
-			require.NoError(t, unchanged.Update(old.GetNewestManifest().Signed))
-		}
-	}
-}
-
-func TestUncheckedManifestDoesNotReadmitANodeThatKnowsOfItsRevocation(t *testing.T) {
-	d := generateStoppedDeployment(t)
-	old := copyOperatorDirectory(t, d)
-	old.Spec.Bridges[0].Name, old.Spec.Bridges[1].Name = "bridge-8", "bridge-9"
-	stageWithoutMembers(t, old)
-	// The link report makes bridge-3 fetch the member list from broker-1.
-	d.Spec.Bridges = d.Spec.Bridges[:2]
-	publishTo(t, d, serveNode(t, d, "broker-1"))
-	revoked := serveNode(t, d, "bridge-3")
-	_, err := cluster.FetchLinkReport(t.Context(), d.Certificate, revoked.View().Self)
-	require.NoError(t, err)
-	err = cluster.Publish(t.Context(), old.Certificate, revoked.View().Self, old.GetNewestManifest())
-	if !errors.Is(err, cluster.ErrOutdated) || revoked.CheckMembership() == nil {
-		t.Errorf("error is %v and the membership's %v, expected ErrOutdated and a revocation", err, revoked.CheckMembership())
-	}
-}
-
-func TestUncheckedManifestIsNotSentToAnEarlierRelease(t *testing.T) {
-	d := generateStoppedDeployment(t)
-	stageWithoutMembers(t, d)
-	member := openMember(t, d, "broker-1")
-	listener, err := tls.Listen("tcp", member.View().Self.LinkAddress, &tls.Config{Certificates: []tls.Certificate{member.Certificate()}, NextProtos: []string{"pathfrost-publish/1"}})
-	require.NoError(t, err)
-	defer listener.Close()
-	go func() {
-		if conn, err := listener.Accept(); err == nil {
-			_, _ = io.Copy(io.Discard, conn)
-			_ = conn.Close()
-		}
-	}()
-	err = cluster.Publish(t.Context(), d.Certificate, member.View().Self, d.GetNewestManifest())
-	if _, isMismatch := errors.AsType[*protocol.MismatchError](err); !isMismatch {
-		t.Errorf("error is %v, expected a protocol mismatch", err)
-	}
 }
 
 func TestPendingPublishOfAnotherCopyIsIgnoredAfterARestore(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 )
 
 // CheckKeyReplacement returns an error if plan replaces the signing key and keeps a member that did not
-// answer CheckNodes, unless it is in skippedNames. One node confirms a revocation, so any member may
+// answer CheckNodes, unless it is in plan.SkippedNames. One node confirms a revocation, so any member may
 // be the only one that knows of it, and the new key would seal its secrets to the revoked node.
-func (d *Deployment) CheckKeyReplacement(plan *Plan, skippedNames []string) error {
+func (d *Deployment) CheckKeyReplacement(plan *Plan) error {
 	signingKey := d.signer.PrivateKey.Public()
 	if d.Manifest.SigningKey.Equal(signingKey) {
 		return nil
@@ -24,7 +24,7 @@ func (d *Deployment) CheckKeyReplacement(plan *Plan, skippedNames []string) erro
 		isMember := d.Manifest.GetMemberList().Contains(node.PublicKey) || slices.ContainsFunc(plan.states, func(state cluster.NodeState) bool {
 			return state.MemberList != nil && !state.SigningKey.Equal(signingKey) && state.Contains(node.PublicKey)
 		})
-		if isMember && plan.states[index].MemberList == nil && !slices.Contains(skippedNames, node.Name) {
+		if isMember && plan.allVotes[index] == nil && !slices.Contains(plan.SkippedNames, node.Name) {
 			names = append(names, node.Name)
 		}
 	}
@@ -32,7 +32,7 @@ func (d *Deployment) CheckKeyReplacement(plan *Plan, skippedNames []string) erro
 		return nil
 	}
 	return fmt.Errorf("no answer from %s, and the new signing key would undo a revocation that is saved only there: publish when every node answers, "+
-		"or with --skip-unreachable %s if %s lists no node that was revoked or seized", strings.Join(names, ", "), strings.Join(names, ","), SpecFileName)
+		"or with --skip-unreachable %s if %s lists no node that was revoked or seized", strings.Join(names, ", "), strings.Join(sortUniqueNames(names, plan.SkippedNames), ","), SpecFileName)
 }
 
 // planRecovery compares plan, which replaces the signing key, with what another copy has published.
@@ -42,11 +42,8 @@ func (d *Deployment) planRecovery(plan *Plan, state cluster.NodeState, readmitte
 		isRemovedSince := func(own *cluster.Manifest) bool {
 			return state.Version > own.Directory.Version && own.GetMemberList().Contains(node.PublicKey) && !state.Contains(node.PublicKey)
 		}
-		isRevoked := isRemovedSince(d.Manifest) || isRemovedSince(plan.previous) ||
-			state.Manifest != nil && slices.Contains(state.Manifest.ListRevokedKeys(), cluster.HashKey(node.PublicKey))
-		if isRevoked && !slices.Contains(readmittedNames, node.Name) {
-			return fmt.Errorf("knows of version %d, which revokes %[2]s: remove %[2]s from %[3]s, or publish with --readmit %[2]s if its keys are safe",
-				state.Version, node.Name, SpecFileName)
+		if (isRemovedSince(d.Manifest) || isRemovedSince(plan.previous)) && !slices.Contains(readmittedNames, node.Name) {
+			return newReadmissionError(fmt.Sprintf("knows of version %d, which revokes", state.Version), node.Name)
 		}
 	}
 	if state.Manifest == nil {
@@ -74,8 +71,16 @@ func (d *Deployment) planRecovery(plan *Plan, state cluster.NodeState, readmitte
 	return nil
 }
 
-// checkRemovedFronts returns an error if plan lists a front URL again that published has removed.
+func newReadmissionError(evidence, name string) error {
+	return fmt.Errorf("%s %[2]s: remove %[2]s from %[3]s, or publish with --readmit %[2]s if its keys are safe", evidence, name, SpecFileName)
+}
+
+// checkRemovedFronts returns an error if plan lists a front URL again that published has removed. A version
+// below that of Manifest removes nothing, because Manifest replaces it on every node.
 func (d *Deployment) checkRemovedFronts(plan *Plan, published *cluster.Manifest, readmittedNames []string) error {
+	if published.Directory.Version < d.Manifest.Directory.Version {
+		return nil
+	}
 	knownURLs := listFrontURLs(d.Manifest.Directory.Fronts...)
 	if published.Directory.Version > plan.previous.Directory.Version {
 		knownURLs = append(knownURLs, listFrontURLs(plan.previous.Directory.Fronts...)...)

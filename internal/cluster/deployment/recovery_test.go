@@ -73,6 +73,8 @@ func TestRecoveryComparesALowerVersionOfAnotherCopy(t *testing.T) {
 	other.Spec.Bridges = other.Spec.Bridges[:1]
 	_, err := other.Sign()
 	require.NoError(t, err)
+	_, err = other.Sign()
+	require.NoError(t, err)
 	other = replaceSigningKey(t, other, d.Path, 2)
 	other.Spec.Bridges = other.Spec.Bridges[:1]
 	plan, err := checkNodes(t.Context(), other)
@@ -89,6 +91,8 @@ func TestRecoveryWithoutAHistoryComparesALowerVersion(t *testing.T) {
 	publishTo(t, d, member)
 	other.Spec.Bridges = other.Spec.Bridges[:1]
 	_, err := other.Sign()
+	require.NoError(t, err)
+	_, err = other.Sign()
 	require.NoError(t, err)
 	other = replaceSigningKey(t, other, d.Path, 2)
 	other.Spec.Bridges = other.Spec.Bridges[:1]
@@ -142,14 +146,16 @@ func TestNewSigningKeyKeepsARevocationThatItMissesDuringAPartition(t *testing.T)
 	old := replaceSigningKey(t, copyOperatorDirectory(t, d), d.Path, 2)
 	d.Spec.Bridges = d.Spec.Bridges[:2]
 	plan, err := checkNodes(t.Context(), d)
-	require.NoError(t, errors.Join(err, d.CheckKeyReplacement(plan, nil)))
+	require.NoError(t, errors.Join(err, d.CheckKeyReplacement(plan)))
 	publishTo(t, d, openMember(t, d, "broker-2"))
 
 	plan, err = checkNodes(t.Context(), old)
 	require.NoError(t, err)
-	expectError(t, old.CheckKeyReplacement(plan, nil), "--skip-unreachable broker-2 if")
-	expectError(t, old.CheckKeyReplacement(plan, []string{"bridge-1"}), "--skip-unreachable broker-2 if")
-	require.NoError(t, old.CheckKeyReplacement(plan, []string{"broker-2"}))
+	expectError(t, old.CheckKeyReplacement(plan), "--skip-unreachable broker-2 if")
+	plan.SkippedNames = []string{"bridge-1"}
+	expectError(t, old.CheckKeyReplacement(plan), "no answer from broker-2, and")
+	plan.SkippedNames = []string{"broker-2"}
+	require.NoError(t, old.CheckKeyReplacement(plan))
 
 	serveNode(t, d, "broker-2")
 	_, err = checkNodes(t.Context(), old)
@@ -159,17 +165,20 @@ func TestNewSigningKeyKeepsARevocationThatItMissesDuringAPartition(t *testing.T)
 func TestNewSigningKeyNeedsAnAnswerFromAPendingNodeThatAMemberLists(t *testing.T) {
 	t.Parallel()
 	d, member := generateServedDeployment(t)
-	stageNewBroker(t, d)
+	d.Spec.Brokers[1].Name = "broker-9"
+	staged, err := makePlan(d)
+	require.NoError(t, errors.Join(err, d.StagePlan(staged)))
 	replaced := replaceSigningKey(t, d, d.Path, 2)
 	replaced.Spec = d.Spec
 	checkReplacement := func() error {
 		plan, err := checkNodes(t.Context(), replaced)
 		require.NoError(t, err)
-		return replaced.CheckKeyReplacement(plan, []string{"bridge-1", "bridge-2", "bridge-3", "probe-1"})
+		plan.SkippedNames = []string{"bridge-1", "bridge-2", "bridge-3", "probe-1"}
+		return replaced.CheckKeyReplacement(plan)
 	}
 	require.NoError(t, checkReplacement())
 	require.NoError(t, member.Update(d.GetNewestManifest().Signed))
-	expectError(t, checkReplacement(), "--skip-unreachable broker-9 if")
+	expectError(t, checkReplacement(), "no answer from broker-9, and")
 }
 
 func TestRecoveryEscapesTheTextOfAnotherSigner(t *testing.T) {

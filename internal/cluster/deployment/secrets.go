@@ -61,20 +61,30 @@ func (d *Deployment) deriveSecrets(epochs cluster.Epochs) cluster.Secrets {
 	}
 }
 
-// addRevocations returns history with the keys of revoked, and new epochs for the secrets that they held.
-// An epoch is a hash of the revoked keys, so two copies that revoke different nodes share no new secret.
-func addRevocations(history cluster.History, revoked []cluster.Node) cluster.History {
-	history.RevokedKeys = slices.Clone(history.RevokedKeys)
-	for _, node := range revoked {
-		history.RevokedKeys = append(history.RevokedKeys, cluster.HashKey(node.PublicKey))
+// addForeignRevocations takes the keys that a node knows as revoked under the current signing key.
+func (p *Plan) addForeignRevocations(revokedKeys []cluster.Key) {
+	for _, key := range cluster.SubtractKeys(revokedKeys, slices.Concat(p.history.RevokedKeys, cluster.HashNodeKeys(p.revoked))) {
+		if !slices.Contains(p.foreignRevokedKeys, key) {
+			p.foreignRevokedKeys = append(p.foreignRevokedKeys, key)
+		}
 	}
-	slices.SortFunc(history.RevokedKeys, func(left, right cluster.Key) int { return bytes.Compare(left[:], right[:]) })
+}
+
+// getNextHistory returns history with the keys that p revokes, and new epochs for the secrets that they held.
+// An epoch is a hash of the revoked keys, so two copies that revoke different nodes share no new secret.
+func (p *Plan) getNextHistory() cluster.History {
+	history := p.history
+	history.RevokedKeys = slices.Concat(history.RevokedKeys, cluster.HashNodeKeys(p.revoked), p.foreignRevokedKeys)
+	slices.SortFunc(history.RevokedKeys, cluster.CompareKeys)
 	hash := sha256.New()
 	for _, key := range history.RevokedKeys {
 		hash.Write(key[:])
 	}
 	epoch := binary.BigEndian.Uint32(hash.Sum(nil))
-	for _, node := range revoked {
+	if len(p.foreignRevokedKeys) > 0 { // Their roles are unknown.
+		history.Epochs = cluster.Epochs{Broker: epoch, Bridge: epoch}
+	}
+	for _, node := range p.revoked {
 		switch node.Role {
 		case cluster.RoleBroker:
 			history.Epochs = cluster.Epochs{Broker: epoch, Bridge: epoch}

@@ -9,22 +9,16 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
-	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 )
 
-const (
-	// linkKey is the link's key in the config.toml of a user role.
-	linkKey = "link"
-	// revocationSequenceStep is added to the sequence for each revoked node. What an old copy
-	// publishes during a partition then has the lower version, for nodes and clients alike.
-	revocationSequenceStep = 1 << 16
-)
+// linkKey is the link's key in the config.toml of a user role.
+const linkKey = "link"
 
-// Sign is MakePlan and ApplyPlan, for a caller that manages the hosts' files itself.
+// Sign is MakePlan and ApplyPlan, for the only copy of a deployment whose caller manages the hosts' files itself.
 func (d *Deployment) Sign() (Changes, error) {
 	plan, err := d.MakePlan(nil)
 	if err != nil {
@@ -34,7 +28,7 @@ func (d *Deployment) Sign() (Changes, error) {
 	return plan.Changes, d.ApplyPlan(plan)
 }
 
-// ApplyPlan is StagePlan and CommitPending, without a node's confirmation between them.
+// ApplyPlan is StagePlan and CommitPending, without a reservation or a confirmation by the nodes.
 func (d *Deployment) ApplyPlan(plan *Plan) error {
 	if err := d.StagePlan(plan); err != nil {
 		return err
@@ -43,18 +37,11 @@ func (d *Deployment) ApplyPlan(plan *Plan) error {
 }
 
 func (d *Deployment) signManifest(plan *Plan) (*cluster.Manifest, error) {
-	sequence := uint64(1 + len(plan.revoked)*revocationSequenceStep)
-	if sequence += plan.previous.Directory.Version & math.MaxUint32; sequence > math.MaxUint32 {
+	sequence := cmp.Or(uint64(plan.sequence), plan.previous.Directory.Version&math.MaxUint32+1)
+	if sequence > math.MaxUint32 {
 		return nil, fmt.Errorf("the sequence number %d exceeds 32 bits", sequence)
 	}
-	history := addRevocations(plan.history, plan.revoked)
-	history.Precondition = nil
-	if plan.needsPrecondition {
-		history.Precondition = &cluster.Precondition{BaseVersion: d.Manifest.Directory.Version, Digests: append(slices.Clone(d.pending.Digests), d.Manifest.GetDigest())}
-		for _, node := range d.selectMembers(plan.nodes) {
-			history.Precondition.MemberKeys = append(history.Precondition.MemberKeys, cluster.HashKey(node.PublicKey))
-		}
-	}
+	history := plan.getNextHistory()
 	signed, err := cluster.SignManifest(d.signer, uint32(sequence), plan.public, plan.nodes, d.deriveSecrets(history.Epochs), history)
 	if err != nil {
 		return nil, err
