@@ -34,13 +34,12 @@ type queueEntry struct {
 
 // Push copies datagram and returns true, unless the queue is stale or would exceed maxSize bytes.
 func (q *Queue) Push(datagram []byte, maxSize int, now time.Time) bool {
-	if q.size > 0 && now.Sub(q.entries[0].pushTime) > maxQueueDelay {
+	if len(datagram) <= maxSmallSize {
+		maxSize += smallAllowance
+	} else if q.size > 0 && now.Sub(q.entries[0].pushTime) > maxQueueDelay {
 		maxSize = MinQueueSize
 	}
 	size := q.size + carrier.BatchOverhead + len(datagram)
-	if len(datagram) <= maxSmallSize {
-		maxSize += smallAllowance
-	}
 	if size > maxSize {
 		return false
 	}

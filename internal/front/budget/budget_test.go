@@ -1,0 +1,278 @@
+package budget
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const datagramSize = 1138
+
+func newLimits() Limits {
+	return Limits{Rate: 1e6, FlowRate: 250e3, MonthlyBytes: 1e12, MaxFlows: 4000}
+}
+
+// sender offers rate bytes a second, and sends what its flow allows.
+type sender struct {
+	*Flow
+	rate, backlog, sentBytes float64
+	blockedTickCount         int
+}
+
+type simulation struct {
+	*Budget
+	t       *testing.T
+	now     time.Time
+	senders []*sender
+}
+
+func newSimulation(t *testing.T, limits Limits, usedBytes int64) *simulation {
+	now := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	return &simulation{Budget: New(limits, Usage{GetMonth(now), usedBytes}, now), t: t, now: now}
+}
+
+func (s *simulation) addSenders(count int, key PrefixKey, rate float64, isEstablished bool) (added []*sender) {
+	s.t.Helper()
+	for range count {
+		flow, refusal := s.Admit(key, false, s.now)
+		if flow == nil {
+			s.t.Fatalf("a flow was refused for %v", refusal)
+		}
+		if flow.MarkProven(); isEstablished {
+			flow.MarkEstablished()
+		}
+		added = append(added, &sender{Flow: flow, rate: rate})
+	}
+	s.senders = append(s.senders, added...)
+	return added
+}
+
+func (s *simulation) run(duration time.Duration) {
+	for range duration / TickInterval {
+		for _, current := range s.senders {
+			current.backlog += current.rate * TickInterval.Seconds()
+			size := min(int(current.backlog), current.GetAllowance()) / datagramSize * datagramSize
+			if size > 0 && !current.TryCharge(size) {
+				s.t.Fatalf("%d bytes within the allowance were not charged", size)
+			} else if size == 0 && current.backlog >= datagramSize {
+				current.blockedTickCount++
+			}
+			current.backlog, current.sentBytes = current.backlog-float64(size), current.sentBytes+float64(size)
+		}
+		s.now = s.now.Add(TickInterval)
+		s.Advance(s.now)
+	}
+}
+
+// requireRate checks the sum of the senders' rates over duration, to 10%.
+func (s *simulation) requireRate(name string, senders []*sender, duration time.Duration, expected float64) {
+	s.t.Helper()
+	total := 0.0
+	for _, current := range senders {
+		total += current.sentBytes
+	}
+	if actual := total / duration.Seconds(); math.Abs(actual-expected) > expected/10 {
+		s.t.Errorf("%s: rate is %.0f B/s, expected %.0f", name, actual, expected)
+	}
+}
+
+func (s *simulation) requireRefusal(key PrefixKey, isNewSession bool, expected Refusal) {
+	s.t.Helper()
+	if _, actual := s.Admit(key, isNewSession, s.now); actual != expected {
+		s.t.Fatalf("refusal with isNewSession %v is %v, expected %v", isNewSession, actual, expected)
+	}
+}
+
+func TestPrefixesGetEqualSharesAndSparseFlowsNeverWait(t *testing.T) {
+	const duration = 5 * time.Minute
+	limits := newLimits()
+	limits.Rate = 100e3
+	s := newSimulation(t, limits, 0)
+	crowd, single, sparse := s.addSenders(100, 1, 1e6, true), s.addSenders(1, 2, 1e6, true), s.addSenders(5, 1, 100, true)
+	s.run(duration)
+	s.requireRate("the crowded prefix", slices.Concat(crowd, sparse), duration, 50e3)
+	s.requireRate("the other prefix", single, duration, 50e3)
+	for _, current := range crowd {
+		s.requireRate("a flow of the crowded prefix", []*sender{current}, duration, 495)
+	}
+	for _, current := range sparse {
+		if current.blockedTickCount > 0 {
+			t.Errorf("a sparse flow has waited for %d ticks", current.blockedTickCount)
+		}
+	}
+}
+
+func TestEstablishedFlowsGoBeforeNewcomers(t *testing.T) {
+	const duration = time.Minute
+	s := newSimulation(t, newLimits(), 0)
+	established, newcomers := s.addSenders(10, 1, 1e6, true), s.addSenders(10, 2, 1e6, false)
+	s.run(duration)
+	s.requireRate("established", established, duration, 1e6*7/8)
+	s.requireRate("newcomers", newcomers, duration, 1e6/8)
+	s.requireRefusal(3, true, RefusalRate)
+	s.requireRefusal(3, false, RefusalNone)
+	s.senders = nil
+	s.run(5 * time.Second)
+	s.requireRefusal(3, true, RefusalNone)
+}
+
+func TestReserveSlowsSessionsAndRefusesNewOnesUntilItIsSpent(t *testing.T) {
+	limits := newLimits()
+	limits.MonthlyBytes = 10e6
+	s := newSimulation(t, limits, 0)
+	bulk := s.addSenders(1, 1, 1e6, true)
+	s.run(20 * time.Second)
+	s.requireRate("one flow", bulk, 20*time.Second, limits.FlowRate)
+	s.requireRefusal(2, true, RefusalNone)
+	s.run(20 * time.Second)
+	s.requireRefusal(2, true, RefusalVolume)
+	s.requireRefusal(2, false, RefusalNone)
+
+	bulk[0].sentBytes = 0
+	s.run(time.Minute)
+	s.requireRate("a flow in the reserve", bulk, time.Minute, reserveFlowRate)
+	s.run(2 * time.Minute)
+	if used := s.GetUsage().ByteCount; s.GetStage() != StageSpent || used > limits.MonthlyBytes+maxQuantum {
+		t.Fatalf("stage is %d after %d bytes", s.GetStage(), used)
+	}
+	s.requireRefusal(2, false, RefusalVolume)
+
+	s.Advance(s.now.AddDate(0, 1, 0))
+	s.now = s.now.AddDate(0, 1, 0)
+	s.requireRefusal(2, true, RefusalNone)
+}
+
+func TestUsageIsKeptOnlyForItsMonthOrAfterAClockStep(t *testing.T) {
+	now := time.Date(2027, 1, 31, 23, 59, 0, 0, time.UTC)
+	for monthOffset, expected := range map[int]int64{-1: 0, 0: 77, 1: 77, 120: 0} {
+		if actual := New(newLimits(), Usage{GetMonth(now) + monthOffset, 77}, now).GetUsage().ByteCount; actual != expected {
+			t.Errorf("usage of %d months later counts %d bytes, expected %d", monthOffset, actual, expected)
+		}
+	}
+}
+
+func TestNeitherOnePrefixNorNewcomersCanSpendTheMonth(t *testing.T) {
+	const duration = 15 * time.Minute
+	for name, isEstablished := range map[string]bool{"one prefix": true, "newcomers": false} {
+		limits := newLimits()
+		limits.MonthlyBytes = 30e9
+		s, divisor := newSimulation(t, limits, 0), float64(newcomerVolumeDivisor)
+		for index := range 8 {
+			if isEstablished {
+				index, divisor = 0, prefixVolumeDivisor
+			}
+			s.addSenders(1, PrefixKey(1+index), 1e6, isEstablished)
+		}
+		s.run(duration)
+		dailyBytes := 1e9 / divisor
+		s.requireRate(name, s.senders, duration, dailyBytes/duration.Seconds())
+		if _, refusal := s.Admit(1, true, s.now); refusal == RefusalNone {
+			t.Errorf("%s: a new session was admitted without volume", name)
+		}
+		other := s.addSenders(1, 100, 1e6, true)
+		s.run(10 * time.Second)
+		s.requireRate(name+": another prefix", other, 10*time.Second, limits.FlowRate)
+	}
+}
+
+func TestUnprovenFlowsSpendNothingAndLockNoOtherPrefixOut(t *testing.T) {
+	s := newSimulation(t, newLimits(), 0)
+	for key := range PrefixKey(100) {
+		for flow, _ := s.Admit(1+key, false, s.now); flow != nil; flow, _ = s.Admit(1+key, false, s.now) {
+			byteCount := 0
+			for ; flow.TryCharge(datagramSize); byteCount += datagramSize {
+			}
+			if byteCount > MaxUnprovenBytes+datagramSize {
+				t.Fatalf("an unproven flow has passed %d bytes", byteCount)
+			}
+		}
+	}
+	if used := s.GetUsage().ByteCount; used != 0 {
+		t.Errorf("unproven flows have spent %d bytes", used)
+	}
+	s.requireRefusal(1000, false, RefusalNone)
+}
+
+// Random operations, with reopening and uploads that ignore the allowance, must keep every bound.
+func TestRandomOperationsStayWithinTheLimits(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		limits := Limits{Rate: 1e4 + 1e6*random.Float64(), FlowRate: 2e4 + 3e5*random.Float64(), MonthlyBytes: 1e5 + random.Int64N(3e7), MaxFlows: 1 + random.IntN(200)}
+		s := newSimulation(t, limits, 0)
+		startTime := s.now
+		var flows []*Flow
+		for range 30_000 {
+			switch operation, index := random.IntN(20), random.IntN(max(len(flows), 1)); {
+			case operation == 0:
+				s.now = s.now.Add(time.Duration(random.Int64N(int64(2 * TickInterval))))
+				s.Advance(s.now)
+			case operation < 3, len(flows) == 0:
+				if flow, _ := s.Admit(PrefixKey(random.ExpFloat64()*3), random.IntN(2) == 0, s.now); flow != nil {
+					flows = append(flows, flow)
+				}
+			case operation == 3:
+				flows[index].Close()
+				flows = slices.Delete(flows, index, index+1)
+			case operation == 4:
+				flows[index].MarkProven()
+			case operation == 5:
+				flows[index].MarkEstablished()
+			case operation < 12:
+				flows[index].TryCharge(random.IntN(8 << 10))
+			default:
+				flows[index].TryCharge(flows[index].GetAllowance())
+			}
+			s.requireInvariants(seed, len(flows), s.now.Sub(startTime))
+		}
+		for _, flow := range flows {
+			flow.Close()
+		}
+		for range 10_000 {
+			s.now = s.now.Add(time.Hour)
+			s.Advance(s.now)
+		}
+		s.Advance(s.now.AddDate(50, 0, 0))
+		if s.flowCount != 0 || s.unprovenCount != 0 || len(s.prefixes) != 0 {
+			t.Fatalf("seed %d: %d flows, %d unproven ones and %d prefixes are left", seed, s.flowCount, s.unprovenCount, len(s.prefixes))
+		}
+	}
+}
+
+func (s *simulation) requireInvariants(seed uint64, openCount int, elapsed time.Duration) {
+	used, debt := float64(s.usage.ByteCount), 0.0
+	for _, flow := range s.debtors {
+		if debt += flow.debt; flow.debt > 3*maxQuantum {
+			s.t.Fatalf("seed %d: a flow owes %.0f bytes", seed, flow.debt)
+		}
+	}
+	// Each flow that has ever been open may have been forgiven less than a byte.
+	if maxBytes := s.limits.Rate*(elapsed+burstDuration).Seconds() + debt + 30_000; used > maxBytes {
+		s.t.Fatalf("seed %d: %.0f bytes have passed, expected at most %.0f", seed, used, maxBytes)
+	}
+	if used > float64(s.limits.MonthlyBytes+maxQuantum) || s.flowCount > s.limits.MaxFlows || s.flowCount < openCount {
+		s.t.Fatalf("seed %d: %.0f bytes and %d flows, of which %d are open, exceed %+v", seed, used, s.flowCount, openCount, s.limits)
+	}
+}
+
+func TestDivisionIsMaxMinFair(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 1000 {
+		claims, demand := make([]claim[int], random.IntN(20)), 0.0
+		for index := range claims {
+			claims[index] = claim[int]{index, 100 * random.ExpFloat64()}
+			demand += claims[index].demand
+		}
+		tokens, shares := 2000*random.Float64(), make([]float64, len(claims))
+		total := divideFairly(tokens, claims, func(index int, share float64) { shares[index] = share })
+		if math.Abs(total-min(tokens, demand)) > 1e-6 {
+			t.Fatalf("%g of %g tokens were given for a demand of %g", total, tokens, demand)
+		}
+		for _, current := range claims {
+			if share := shares[current.claimant]; share > current.demand || share < current.demand && share < slices.Max(shares)-1e-6 {
+				t.Fatalf("a demand of %g got %g, and another got %g", current.demand, share, slices.Max(shares))
+			}
+		}
+	}
+}

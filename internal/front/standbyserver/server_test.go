@@ -1,0 +1,348 @@
+package standbyserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+	"pathfrost.org/pathfrost/internal/transport/forward"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+func requireDelays(t *testing.T, delays []time.Duration, count int, maxDelay time.Duration) {
+	t.Helper()
+	if len(delays) != count || slices.Max(delays) > maxDelay {
+		t.Fatalf("%d packets have arrived within %v, expected %d within %v", len(delays), slices.Max(append(delays, 0)), count, maxDelay)
+	}
+}
+
+func TestFirstDatagramsAndTheDirectoryTakeOneRoundTrip(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client := f.openClient(standby.Request{AvoidedBridges: []string{"a"}})
+		sendPackets(client, 2, 1100, 0)
+		time.Sleep(time.Second)
+		requireDelays(t, client.getDelays(), 2, clientRoundTrip+10*time.Millisecond)
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		if client.directory != "directory" || len(f.bridgeB.channels) != 1 {
+			t.Errorf("the client has the directory %q and bridge b has %d channels, expected one of each", client.directory, len(f.bridgeB.channels))
+		}
+	})
+}
+
+func TestIdleCarrierIsCheapAndNoDatagramWaitsARoundTrip(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, owner := f.openEstablished()
+		client.requireError(5*time.Minute, nil)
+		if count := client.requestCount.Load(); count > 70 {
+			t.Errorf("an idle carrier has sent %d requests in 5 minutes", count)
+		}
+		client.requestCount.Store(0)
+		sendPackets(owner, 500, 200, 20*time.Millisecond)
+		time.Sleep(time.Second)
+		delays := client.getDelays()
+		requireDelays(t, delays, 500, clientRoundTrip+10*time.Millisecond)
+		requireDelays(t, delays[100:], 400, clientRoundTrip*3/4)
+		if count := client.requestCount.Load(); count > 200 {
+			t.Errorf("10 s of audio have taken %d requests", count)
+		}
+	})
+}
+
+func TestProxyThatCutsRepeatsAndReordersLosesNoDatagram(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var mutex sync.Mutex
+		random, errCut := rand.New(rand.NewPCG(1, 0)), errors.New("status 502")
+		client, _ := f.openEstablished(func(c *testClient) {
+			c.proxy = func(ctx context.Context, body []byte, pass postFunc) ([]byte, error) {
+				mutex.Lock()
+				fault, delay := random.IntN(30), time.Duration(random.IntN(50))*time.Millisecond
+				mutex.Unlock()
+				time.Sleep(delay)
+				switch fault {
+				case 0:
+					return nil, errCut
+				case 1:
+					go func() { _, _ = pass(f.ctx, body) }()
+					return nil, errCut
+				case 2:
+					_, _ = pass(ctx, body)
+					return nil, errCut
+				case 3:
+					go func() { _, _ = pass(f.ctx, body) }()
+				}
+				return pass(ctx, body)
+			}
+		})
+		sendPackets(client, 2000, 200, 20*time.Millisecond)
+		client.requireError(time.Minute, nil)
+		// A request whose response was empty passes its datagrams again.
+		if count := len(client.getDelays()); count < 2000 || count > 2200 {
+			t.Errorf("%d of 2000 packets have returned", count)
+		}
+	})
+}
+
+func TestFrontThatStopsRespondingIsLeft(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var isPaused, isKilled atomic.Bool
+		addFaults := func(c *testClient) {
+			c.proxy = func(ctx context.Context, body []byte, pass postFunc) ([]byte, error) {
+				reply, err := pass(ctx, body)
+				if isKilled.Load() {
+					return nil, io.EOF
+				} else if isPaused.Load() {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return reply, err
+			}
+		}
+		busy, _ := f.openEstablished(addFaults)
+		idle, _ := f.openEstablished(addFaults)
+		time.Sleep(time.Second)
+		isPaused.Store(true)
+		sendPackets(busy, 1, 200, 0)
+		busy.requireError(2*time.Second, nil)
+		busy.requireError(time.Second, standby.ErrFrontFailed)
+		idle.requireError(16*time.Second, standby.ErrFrontFailed)
+		isKilled.Store(true)
+		f.openClient(standby.Request{}, addFaults).requireError(3*time.Second, standby.ErrFrontFailed)
+	})
+}
+
+func TestSilentBridgeIsReportedUntilItResumes(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		changes := make(chan struct{}, 10)
+		client := f.openClient(standby.Request{Owner: "a", OnChange: func() { changes <- struct{}{} }})
+		sendPackets(client, 1, 200, time.Second)
+		for _, isFrozen := range []bool{true, false} {
+			f.bridgeA.isFrozen.Store(isFrozen)
+			startTime := time.Now()
+			<-changes
+			if delay := time.Since(startTime); client.IsBridgeSilent() != isFrozen || delay > minSilence+clientRoundTrip/2+50*time.Millisecond {
+				t.Fatalf("IsBridgeSilent is %v after %v, expected %v", client.IsBridgeSilent(), delay, isFrozen)
+			}
+			for range 10 {
+				f.openClient(standby.Request{AvoidedBridges: []string{"b"}})
+			}
+			client.requireError(10*time.Second, nil)
+		}
+		if count := len(f.bridgeB.channels); count != 10 {
+			t.Errorf("bridge b has %d new sessions, expected the 10 that were opened while bridge a was silent", count)
+		}
+	})
+}
+
+func TestDistantOrSlowBridgeIsNotSilent(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var changeCount atomic.Int64
+		client := f.openClient(standby.Request{Owner: "a", OnChange: func() { changeCount.Add(1) }})
+		sendPackets(client, 1, 200, time.Second)
+		// The first gap is TCP's repair of a loss, at a round trip of 250 ms.
+		for _, gap := range []time.Duration{500, 700, 0, 1000, 1500} {
+			f.bridgeA.writeDelay.Store(int64(gap * time.Millisecond))
+			time.Sleep(5 * time.Second)
+		}
+		if count := changeCount.Load(); count != 0 {
+			t.Errorf("the bridge's silence has changed %d times", count)
+		}
+	}, func(_ *Options, f *testFront) { f.bridgeA.handshakeDuration.Store(int64(500 * time.Millisecond)) })
+}
+
+func TestOnlyABridgeThatTakesNoNewLinkIsUnreachable(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, _ := f.openEstablished()
+		time.Sleep(time.Second)
+		f.bridgeA.closeLinks()
+		client.requireError(time.Second, standby.ErrCarrierLost)
+
+		client, _ = f.openEstablished()
+		time.Sleep(time.Second)
+		f.bridgeA.isKilled.Store(true)
+		f.bridgeA.closeLinks()
+		client.requireError(clientRoundTrip/2+50*time.Millisecond, standby.ErrBridgeUnreachable)
+		f.openClient(standby.Request{Owner: "a"}).requireError(time.Second, standby.ErrBridgeUnreachable)
+		f.openClient(standby.Request{Owner: "unlisted"}).requireError(time.Second, standby.ErrBridgeUnreachable)
+	})
+}
+
+func TestFrontThatHearsNoBridgeBlamesNone(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, _ := f.openEstablished()
+		time.Sleep(time.Second)
+		f.bridgeA.isFrozen.Store(true)
+		time.Sleep(90 * time.Millisecond)
+		f.bridgeB.isFrozen.Store(true)
+		client.requireRefusal(isolationTimeout + time.Second)
+		if client.IsBridgeSilent() {
+			t.Error("the bridge was reported as silent")
+		}
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+	})
+}
+
+func TestCarrierWithoutProofOrRequestsEnds(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var isGone atomic.Bool
+		f.openEstablished(func(c *testClient) {
+			c.proxy = func(ctx context.Context, body []byte, pass postFunc) ([]byte, error) {
+				if isGone.Swap(true) {
+					return nil, io.EOF
+				}
+				return pass(ctx, body)
+			}
+		})
+		f.openClient(standby.Request{Owner: "a"}).requireError(proofTimeout+time.Second, standby.ErrCarrierLost)
+		time.Sleep(idleTimeout)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if len(f.carriers) != 0 || f.openCount != 0 || f.heldCount != 0 || f.queuedSize != 0 {
+			t.Errorf("%d carriers, %d open ones, %d requests and %d bytes are left", len(f.carriers), f.openCount, f.heldCount, f.queuedSize)
+		}
+	})
+}
+
+func TestLastDatagramsOfEachEndArrive(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, owner := f.openEstablished()
+		sendPackets(client, 1, 200, time.Second)
+		owner.Close(newPacket(50)[0])
+		client.requireError(time.Second, io.EOF)
+		if size := client.getReceivedBytes(); size != 250 {
+			t.Errorf("the client has received %d bytes, expected a packet and the close signal", size)
+		}
+
+		client, _ = f.openEstablished()
+		time.Sleep(time.Second)
+		usedBytes := f.GetStatus().UsedBytes
+		sendPackets(client, 3, 1000, 0)
+		require.NoError(t, client.Close())
+		time.Sleep(time.Second)
+		if status := f.GetStatus(); status.CarrierCount != 0 || status.UsedBytes < usedBytes+3000 {
+			t.Errorf("after Close the front has %+v, expected no carrier and 3,000 more bytes than %d", status, usedBytes)
+		}
+	})
+}
+
+func TestRequestWithoutTheLinkIsNotRecognized(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		for _, body := range [][]byte{nil, []byte("name=value"), standby.RequestMessage{Opening: &standby.Opening{}}.Marshal(), standby.RequestMessage{}.Marshal()} {
+			if _, err := f.HandleRequest(t.Context(), body, netip.IPv6Loopback()); !errors.Is(err, ErrNotStandby) {
+				t.Errorf("body %q has error %v, expected %v", body, err, ErrNotStandby)
+			}
+		}
+	})
+}
+
+func TestMassLossBeyondTheRateKeepsChatsFast(t *testing.T) {
+	const maxMbit, duration = 8, 10 * time.Second
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		chat, chatOwner := f.openEstablished()
+		var downloads []*testClient
+		var owners []*forward.Channel
+		for range 40 {
+			client, owner := f.openEstablished()
+			downloads, owners = append(downloads, client), append(owners, owner)
+		}
+		for _, owner := range owners {
+			go sendPackets(owner, 1000, 1100, duration/1000)
+		}
+		time.Sleep(duration / 2)
+		newcomer := f.openClient(standby.Request{})
+		sendPackets(chatOwner, 10, 300, duration/20)
+		newcomer.requireRefusal(0)
+		requireDelays(t, chat.getDelays(), 10, clientRoundTrip/2+10*time.Millisecond)
+		budgetBytes := maxMbit * bytesPerMegabit * duration.Seconds()
+		if used := float64(f.GetStatus().UsedBytes); used > 1.2*budgetBytes {
+			t.Errorf("%.0f bytes have passed, expected about %.0f", used, budgetBytes)
+		}
+		for _, client := range downloads {
+			if share := float64(client.getReceivedBytes()) / (budgetBytes / 40); share < 0.6 || client.Err() != nil {
+				t.Errorf("a download has %.2f of its share, and error %v", share, client.Err())
+			}
+		}
+	}, func(options *Options, _ *testFront) { options.MaxMbit = maxMbit })
+}
+
+func TestSpentVolumeClosesTheStandbyAcrossARestart(t *testing.T) {
+	stateDirectory := t.TempDir()
+	setVolume := func(options *Options, _ *testFront) {
+		options.MonthlyGB, options.StateDirectory = 0.001, stateDirectory
+	}
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, owner := f.openEstablished()
+		sendPackets(owner, 800, 1100, 10*time.Millisecond)
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+		client.requireError(0, nil)
+		sendPackets(owner, 2000, 1100, 10*time.Millisecond)
+		client.requireRefusal(0)
+		f.stop()
+
+		restarted := newTestFront(t, setVolume)
+		restarted.openClient(standby.Request{Owner: "a"}).requireRefusal(time.Second)
+		restarted.stop()
+		require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, usageFileName), []byte("2000-01 12"), 0o600))
+		if state := newTestFront(t, setVolume).GetStatus().State; state != frontcheck.StandbyReserve {
+			t.Errorf("with a truncated file the state is %q, expected %q", state, frontcheck.StandbyReserve)
+		}
+	}, setVolume)
+}
+
+func TestOverloadedFrontRefusesNewSessionsAndSpacesItsResponses(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+		client, owner := f.openEstablished()
+		sendPackets(owner, 500, 200, 20*time.Millisecond)
+		time.Sleep(time.Second)
+		requireDelays(t, client.getDelays(), 500, time.Second)
+		if count := client.requestCount.Load(); count > 40 {
+			t.Errorf("10 s of audio have taken %d requests", count)
+		}
+	}, func(options *Options, _ *testFront) {
+		options.HasCapacity = func(isNewSession bool) bool { return !isNewSession }
+		options.GetSchedulingDelay = func() time.Duration { return 100 * time.Millisecond }
+	})
+}
+
+func TestStandbyOutlastsItsBrokers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var isDown atomic.Bool
+		f := newTestFront(t, func(options *Options, _ *testFront) {
+			fetchGrant := options.FetchGrant
+			options.FetchGrant = func(ctx context.Context, body []byte) ([]byte, error) {
+				if isDown.Load() {
+					return nil, io.EOF
+				}
+				return fetchGrant(ctx, body)
+			}
+		})
+		isDown.Store(true)
+		time.Sleep(2 * versionTimeout)
+		client := f.openClient(standby.Request{})
+		sendPackets(client, 1, 200, time.Second)
+		requireDelays(t, client.getDelays(), 1, time.Second)
+	})
+}
+
+func FuzzParseUsage(f *testing.F) {
+	f.Add([]byte("2027-01 5000\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if usage, err := parseUsage(content); err == nil && (usage.ByteCount < 0 || string(formatUsage(usage)) != string(content)) {
+			t.Fatalf("%q was parsed as %+v", content, usage)
+		}
+	})
+}
