@@ -8,6 +8,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 	"pathfrost.org/pathfrost/internal/telemetry"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -42,6 +43,10 @@ func TestOnlyPublishedFrontsAreServedAndExclusionsFollowTheManifest(t *testing.T
 	expectStatus("10.0.0.1", nil, signaling.PassKeyRequest, 200)
 	expectStatus("10.0.0.2", nil, signaling.PassKeyRequest, 403)
 	expectStatus("10.0.0.1", []string{"10.0.0.1"}, signaling.PassKeyRequest, 400)
+	grantRequest := string(frontgrant.MarshalRequest(make([]byte, 32)))
+	expectStatus("10.0.0.1", nil, grantRequest, 200)
+	expectStatus("10.0.0.2", nil, grantRequest, 403)
+	expectStatus("10.0.0.1", user, grantRequest, 400)
 
 	relay := netip.MustParseAddr(user[0])
 	before := b.geography.checkRelayAddress(relay)

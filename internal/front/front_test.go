@@ -39,6 +39,8 @@ type testSite struct {
 	brokers     []*http.Server
 	client      *http.Client
 	isHTTP1Only bool
+	// standbyAddress, if set, is that of the front behind nginx.
+	standbyAddress string
 }
 
 func newTestSite(t *testing.T) *testSite { return newSiteWithBrokers(t, 2) }

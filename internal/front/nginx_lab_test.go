@@ -3,6 +3,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (s *testSite) startNginx(t *testing.T, hasHTTP2 bool) {
 		"/etc/ssl/bridge.crt", s.settings.TLS.CertificateFile, "/etc/ssl/bridge.key", s.settings.TLS.KeyFile,
 		"listen 443 ssl;", "listen "+s.settings.PlainListen+" ssl;", "broker.example.net", s.settings.BrokerHost,
 		"10.0.0.1:8080", strings.TrimPrefix(s.settings.Brokers[0], "http://"), "10.0.0.2:8080", strings.TrimPrefix(s.settings.Brokers[1], "http://"),
-		"server 10.0.0.3:8080", "#",
+		"server 10.0.0.3:8080", "#", "127.0.0.1:8081", cmp.Or(s.standbyAddress, "127.0.0.1:9"),
 	)
 	for source, destination := range map[string]string{"nginx.conf": "", "front.conf": "conf.d", "bridge.conf": "conf.d"} {
 		content, err := os.ReadFile(filepath.Join("../../deploy/nginx", source))

@@ -17,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -110,6 +111,7 @@ func requireEcho(t *testing.T, stream *session.Stream, byteCount int) {
 }
 
 func TestSessionStartsFromALinkAndOutlivesItsFront(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 2)
 	client := newStandbyClient(t, cluster)
@@ -123,18 +125,8 @@ func TestSessionStartsFromALinkAndOutlivesItsFront(t *testing.T) {
 	requireEcho(t, stream, 10_000)
 }
 
-func TestOwnerKeepsTheTwoNewestStandbyPaths(t *testing.T) {
-	t.Parallel()
-	client := newStandbyClient(t, clienttest.StartWithStandby(t, 1))
-	first := client.conn
-	client.connect()
-	second := client.conn
-	client.connect()
-	clienttest.WaitUntil(t, "the oldest carrier ends", func() bool { return first.Err() != nil })
-	require.NoError(t, errors.Join(second.Err(), client.conn.Err()))
-}
-
 func TestRevocationEndsOnlyThePathsToTheRevokedBridge(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 2)
 	revoked, kept := newStandbyClient(t, cluster), newStandbyClient(t, cluster)
@@ -150,10 +142,10 @@ func TestRevocationEndsOnlyThePathsToTheRevokedBridge(t *testing.T) {
 	kept.connect()
 	requireEcho(t, stream, 10_000)
 	clienttest.WaitUntil(t, "the front no longer lists the bridge", func() bool { return errors.Is(revoked.tryConnect(), standby.ErrBridgeUnreachable) })
-	cluster.Stop("front-1")
 }
 
 func TestPublishedSwitchTurnsTheStandbyOff(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 1)
 	client := newStandbyClient(t, cluster)

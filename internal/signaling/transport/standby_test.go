@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+)
+
+// serveStandby echoes datagrams with status, and holds the other requests of an open carrier.
+func serveStandby(status standby.Status) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		message, _ := standby.ParseRequest(body)
+		response := standby.ResponseMessage{CarrierTag: message.CarrierID.GetTag(), Status: status, RetryAfter: 10 * time.Second}
+		if status == standby.StatusOpen {
+			if response.Datagrams = message.Datagrams; !message.NeedsResponse {
+				time.Sleep(time.Second)
+			}
+		}
+		_, _ = writer.Write(response.Marshal())
+	}
+}
+
+func runWithStandbyFronts(t *testing.T, firstProtocol string, test func(t *testing.T, transport *Transport, first, second *testFront)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, time.Now())
+		first, second := network.addFront("a.front.example", firstProtocol), network.addFront("b.front.example", "h2")
+		first.setHandler(serveStandby(standby.StatusOpen))
+		second.setHandler(serveStandby(standby.StatusOpen))
+		link := &directory.Link{RootKey: make([]byte, ed25519.PublicKeySize), Bootstrap: &network.directory}
+		transport := NewClient(directory.NewStore(link, nil, nil), network.getOptions(""))
+		defer transport.Close()
+		test(t, transport, first, second)
+	})
+}
+
+func echoDatagram(conn *standby.Conn) error {
+	_ = conn.WriteDatagrams([][]byte{{1}}) // The read reports a failure.
+	_, err := conn.ReadDatagrams()
+	return err
+}
+
+// requireStandbyResult opens a carrier to owner, and checks the result of an echo.
+func requireStandbyResult(t *testing.T, transport *Transport, owner string, maxDelay time.Duration, expected error) *standby.Conn {
+	t.Helper()
+	startTime, conn := time.Now(), transport.OpenStandby(t.Context(), standby.Request{Owner: owner})
+	if err := echoDatagram(conn); !errors.Is(err, expected) || time.Since(startTime) > maxDelay {
+		t.Fatalf("an echo has error %v after %v, expected %v within %v", err, time.Since(startTime), expected, maxDelay)
+	}
+	return conn
+}
+
+func TestStandbyLeavesAFrontThatFallsSilent(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		conn := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		expectCount(t, "connections to the first front", &first.dialCount, 1)
+		expectCount(t, "connections to the second front", &second.dialCount, 0)
+		first.epoch.Add(1)
+		if err := echoDatagram(conn); !errors.Is(err, standby.ErrFrontFailed) {
+			t.Fatalf("the error is %v, expected %v", err, standby.ErrFrontFailed)
+		}
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		expectCount(t, "connections to the first front", &first.dialCount, 1)
+	})
+}
+
+func TestStandbySkipsABlockedFrontAndOneWithoutHTTP2(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, _ *testFront) {
+		first.dialDelay.Store(int64(time.Minute))
+		requireStandbyResult(t, transport, "", connectStagger+10*time.Millisecond, nil)
+	})
+	runWithStandbyFronts(t, "http/1.1", func(t *testing.T, transport *Transport, first, _ *testFront) {
+		requireStandbyResult(t, transport, "", 10*time.Millisecond, nil)
+		expectCount(t, "connections to the front without HTTP/2", &first.dialCount, 1)
+	})
+}
+
+func TestStandbyRemembersRefusalsAndFrontsWithoutOne(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		first.setHandler(http.NotFound)
+		second.setHandler(serveStandby(standby.StatusRefused))
+		for _, expectedDelay := range []time.Duration{10 * time.Second, 6 * time.Second} {
+			err := echoDatagram(transport.OpenStandby(t.Context(), standby.Request{}))
+			if refused, isRefused := errors.AsType[*standby.RefusedError](err); !isRefused || refused.RetryAfter.Round(time.Second) != expectedDelay {
+				t.Fatalf("the error is %v, expected a refusal for %v", err, expectedDelay)
+			}
+			second.setHandler(serveStandby(standby.StatusOpen))
+			time.Sleep(4 * time.Second)
+		}
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		second.setHandler(serveStandby(standby.StatusUnavailable))
+		time.Sleep(4 * time.Second)
+		requireStandbyResult(t, transport, "", 10*time.Millisecond, standby.ErrUnavailable)
+		requireStandbyResult(t, transport, "", 0, standby.ErrUnavailable)
+	})
+}
+
+func TestStandbyAsksAnotherFrontForAnUnreachableBridge(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, _ *testFront) {
+		first.setHandler(serveStandby(standby.StatusBridgeUnreachable))
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, standby.ErrBridgeUnreachable)
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+	})
+}
