@@ -114,7 +114,8 @@ func (s *Server) getOwnerEnding(owner *bridgeLink) ending {
 	case owner == nil:
 	case !s.canBlameBridge(owner):
 		return s.getIsolationEnding()
-	case !owner.isDown.Load() && !(owner.isSilent && owner.wasHeard):
+	case owner.isDown.Load(), owner.isSilent && owner.wasHeard:
+	default:
 		return newRefusal(minRetryDelay)
 	}
 	return ending{status: standby.StatusBridgeUnreachable}

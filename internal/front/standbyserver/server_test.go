@@ -152,8 +152,8 @@ func TestDistantOrSlowBridgeIsNotSilent(t *testing.T) {
 		client := f.openClient(standby.Request{Owner: "a", OnChange: func() { changeCount.Add(1) }})
 		sendPackets(client, 1, 200, time.Second)
 		// The first gap is TCP's repair of a loss, at a round trip of 250 ms.
-		for _, gap := range []time.Duration{500, 700, 0, 1000, 1500} {
-			f.bridgeA.writeDelay.Store(int64(gap * time.Millisecond))
+		for _, gap := range []int64{500, 700, 0, 1000, 1500} {
+			f.bridgeA.writeDelay.Store(gap * int64(time.Millisecond))
 			time.Sleep(5 * time.Second)
 		}
 		if count := changeCount.Load(); count != 0 {
