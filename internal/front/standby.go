@@ -18,14 +18,18 @@ import (
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
-// Standby carriers are admitted while their held requests take less than 1/standbyShareDivisor of
-// the connections and of the memory. If all of them become busy at once, they take three times that.
-const standbyShareDivisor = 6
+// standbyRequestShare is the part of a front's requests that standby carriers hold at worst. Idle ones hold a quarter of that.
+const standbyRequestShare = 2.0 / 3
 
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
-	_, maxConnections := server.CountConnections()
+	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()
+	if settings.OriginSecretFile != "" || len(settings.TrustedProxies) > 0 {
+		// A proxy may need a connection for each request.
+		_, maxRequests = server.CountConnections()
+	}
+	budget.MaxCarriers = max(min(budget.MaxCarriers, int(float64(maxRequests)*standbyRequestShare)/standbyserver.MaxWaitingRequests), 1)
 	return standbyserver.New(standbyserver.Options{
-		Config: settings.GetStandbyBudget(), StateDirectory: settings.StateDirectory, MaxHeldRequests: maxConnections / standbyShareDivisor,
+		Config: budget, StateDirectory: settings.StateDirectory,
 		FetchGrant: h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNode(ctx, certificate, node, protocol)

@@ -32,10 +32,11 @@ func TestEveryScenarioIsRun(t *testing.T) {
 			return err
 		}
 		isRegression, _ := path.Match("lab/scenarios/regression/*.yaml", name)
+		isStandbyRegression, _ := path.Match("lab/scenarios/regression/standby/*.yaml", name)
 		isKnownBug, _ := path.Match("lab/scenarios/known-bugs/*.yaml", name)
 		isNamed := strings.Contains(pages, name) || strings.Contains(pages, "`"+strings.TrimSuffix(entry.Name(), ".yaml")+"`")
 		switch {
-		case isRegression || isKnownBug || strings.Contains(string(commands), name):
+		case isRegression || isStandbyRegression || isKnownBug || strings.Contains(string(commands), name):
 		case !strings.HasPrefix(name, "lab/scale/"):
 			t.Errorf("%s is run by neither make test-lab nor make bench", name)
 		case !isNamed:

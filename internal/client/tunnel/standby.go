@@ -3,6 +3,7 @@ package tunnel
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
@@ -32,9 +33,10 @@ type clientStandby struct {
 
 func (m *Manager) startStandby(action policy.OpenStandby) {
 	s, request := m.sessions[action.Session], standby.Request{AvoidedBridges: action.AvoidedOwners, OnChange: m.wake}
+	request.HasRelay = s.hasPromptRelay
 	identity := s.identity
 	if identity != nil {
-		request = standby.Request{Owner: identity.Owner, OnChange: m.wake}
+		request.Owner, request.AvoidedBridges = identity.Owner, nil
 	}
 	// The carrier outlasts the path, so that it delivers the path's last datagram.
 	conn, err := m.config.Standby.OpenStandby(context.Background(), request)
@@ -60,6 +62,11 @@ func (m *Manager) startStandby(action policy.OpenStandby) {
 			}
 		})
 	})
+}
+
+// hasPromptRelay takes no lock of the Manager.
+func (s *clientSession) hasPromptRelay() bool {
+	return slices.ContainsFunc(s.Stats().Paths, func(stats session.PathStats) bool { return !stats.IsFallback && stats.IsHealthy() && !stats.Late })
 }
 
 func (s *clientSession) closeStandby() {

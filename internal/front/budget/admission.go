@@ -7,8 +7,8 @@ const (
 	newSessionRate, newSessionBurst             = 100, 500
 	prefixNewSessionRate, prefixNewSessionBurst = 5, 128
 	prefixAttachRate, prefixAttachBurst         = 50, 500
-	// New sessions leave half of Limits.MaxFlows. One prefix may have an eighth, and unproven flows a quarter.
-	newSessionFlowDivisor, prefixFlowDivisor, unprovenFlowDivisor = 2, 8, 4
+	// New sessions leave a quarter of Limits.MaxFlows. One prefix may have an eighth, and unproven flows a quarter.
+	reservedFlowDivisor, prefixFlowDivisor, unprovenFlowDivisor = 4, 8, 4
 	// A prefix may have maxPrefixUnproven unproven flows, and minPrefixUnproven however many the others have.
 	minPrefixUnproven, maxPrefixUnproven = 2, 128
 	// contentionMemory is how long new sessions are refused after the rate was short.
@@ -80,12 +80,16 @@ func (b *Budget) checkNewSession(source *prefix, now time.Time) Refusal {
 		return RefusalVolume
 	case now.Sub(b.contentionTime) < contentionMemory, b.newSessions.refill(now) < 1:
 		return RefusalRate
-	case b.flowCount > b.limits.MaxFlows/newSessionFlowDivisor:
+	case b.isShortOfFlows():
 		return RefusalFlowCount
 	case source.volume.refill(now) < MaxUnprovenBytes:
 		return RefusalPrefix
 	}
 	return RefusalNone
+}
+
+func (b *Budget) isShortOfFlows() bool {
+	return b.flowCount > b.limits.MaxFlows-b.limits.MaxFlows/reservedFlowDivisor
 }
 
 func (p *prefix) isFull(maxFlows int) bool {

@@ -65,8 +65,10 @@ type Budget struct {
 	// front has the rate. newcomers has the volume of the flows that are not established.
 	front, newcomers bucket
 	newSessions      bucket
-	prefixes         map[PrefixKey]*prefix
-	sweepTime        time.Time
+	// precautions has the volume for flows that wait while a relay works.
+	precautions bucket
+	prefixes    map[PrefixKey]*prefix
+	sweepTime   time.Time
 	// debtors are the flows with a debt, closed ones included.
 	debtors                  []*Flow
 	flowCount, unprovenCount int
@@ -81,6 +83,7 @@ func New(limits Limits, usage Usage, now time.Time) *Budget {
 		front: newBucket(limits.Rate, limits.Rate*burstDuration.Seconds(), now), newSessions: newBucket(newSessionRate, newSessionBurst, now),
 	}
 	b.newcomers = b.newVolumeBucket(newcomerVolumeDivisor, now)
+	b.precautions = b.newVolumeBucket(precautionVolumeDivisor, now)
 	b.updateMonth(now)
 	return b
 }

@@ -276,3 +276,36 @@ func TestDivisionIsMaxMinFair(t *testing.T) {
 		}
 	}
 }
+
+func TestPrecautionsLeaveVolumeAndFlowsToOtherSessions(t *testing.T) {
+	const pollSize, pollInterval, dayCount = 1000, 10 * time.Second, 10
+	limits := newLimits()
+	limits.MonthlyBytes = 30e9
+	s := newSimulation(t, limits, 0)
+	flowCount, byteCount := 0, 0.0
+	for range dayCount * 24 * time.Hour / pollInterval {
+		if s.now = s.now.Add(pollInterval); s.HasRoomForPrecaution(s.now) {
+			flowCount++
+		}
+		for range flowCount {
+			if s.KeepPrecaution(pollSize, s.now) {
+				byteCount += pollSize
+			} else {
+				flowCount--
+			}
+		}
+	}
+	if dailyBytes := 1e9 / precautionVolumeDivisor; byteCount > (dayCount+1)*dailyBytes || byteCount < (dayCount-1)*dailyBytes {
+		t.Errorf("precautions have used %.0f bytes in %d days, expected %.0f a day", byteCount, dayCount, dailyBytes)
+	}
+
+	s = newSimulation(t, limits, 0)
+	s.addSenders(limits.MaxFlows*2/3, SharedPrefix, 0, true)
+	if s.HasRoomForPrecaution(s.now) || !s.KeepPrecaution(pollSize, s.now) {
+		t.Error("with two thirds of the flows a precaution is admitted, or one is ended")
+	}
+	s.addSenders(limits.MaxFlows/6, SharedPrefix, 0, true)
+	if s.KeepPrecaution(pollSize, s.now) {
+		t.Error("a precaution is kept while flows are short")
+	}
+}

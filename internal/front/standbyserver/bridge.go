@@ -28,7 +28,7 @@ type bridgeLink struct {
 	stop      context.CancelFunc
 	// hasInput is set by each read, and cleared by each tick.
 	hasInput atomic.Bool
-	// isDown is set if nothing answered the last dial. A bridge that refuses the front is not down.
+	// isDown is set from a dial that nothing answered until the next input. A bridge that refuses the front is not down.
 	isDown    atomic.Bool
 	roundTrip atomic.Int64
 
@@ -78,6 +78,7 @@ func (c *observedConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
 		c.link.hasInput.Store(true)
+		c.link.isDown.Store(false)
 	} else {
 		c.link.server.requestGrant() // A revocation replaces the credential, and ends the link.
 	}

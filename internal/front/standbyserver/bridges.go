@@ -54,7 +54,7 @@ func (s *Server) observeBridges() {
 		s.isolationDuration = 0
 	}
 	for _, link := range s.bridges {
-		isSilent := !link.isResponsive() && (link.isSilent || s.canBlameBridge(link))
+		isSilent := link.wasHeard && !link.isResponsive() && (link.isSilent || s.canBlameBridge(link))
 		if isSilent != link.isSilent {
 			link.isSilent = isSilent
 			for open := range link.carriers {
@@ -114,7 +114,7 @@ func (s *Server) getOwnerEnding(owner *bridgeLink) ending {
 	case owner == nil:
 	case !s.canBlameBridge(owner):
 		return s.getIsolationEnding()
-	case owner.isDown.Load(), owner.isSilent && owner.wasHeard:
+	case owner.isDown.Load(), owner.isSilent:
 	default:
 		return newRefusal(minRetryDelay)
 	}

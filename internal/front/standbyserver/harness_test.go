@@ -60,7 +60,7 @@ func (r echoReceiver) ReceiveDatagrams(datagrams [][]byte) { _ = r.WriteDatagram
 func (echoReceiver) HandleClose([]byte) {}
 
 func (b *testBridge) acceptLink(ctx context.Context) (net.Conn, error) {
-	if backoff.Sleep(ctx, time.Duration(b.handshakeDuration.Load())) != nil || b.isKilled.Load() {
+	if backoff.Sleep(ctx, time.Duration(b.handshakeDuration.Load())) != nil || b.isKilled.Load() || b.isFrozen.Load() {
 		return nil, errors.New("connection refused")
 	}
 	frontEnd, bridgeEnd := net.Pipe()
@@ -105,7 +105,7 @@ func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *test
 	grant := frontgrant.Grant{DirectoryVersion: 2, IsEnabled: true, SealedDirectory: []byte("directory"), Bridges: []cluster.Node{{Name: "a", PublicKey: key}, {Name: "b", PublicKey: key}}}
 	ctx, cancel := context.WithCancel(t.Context())
 	options := Options{
-		Config: DefaultConfig().ResolveVolume(false), MaxHeldRequests: 10_000, Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
+		Config: DefaultConfig().ResolveVolume(false), Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 		FetchGrant: func(context.Context, []byte) ([]byte, error) { return grant.Marshal(), nil },
 		DialBridge: func(_ context.Context, _ tls.Certificate, node cluster.Node, _ string) (net.Conn, error) {
 			return map[string]*testBridge{"a": f.bridgeA, "b": f.bridgeB}[node.Name].acceptLink(ctx)

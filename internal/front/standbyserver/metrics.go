@@ -9,7 +9,7 @@ import (
 )
 
 // These refusals are the server's own, beside those of budget.Refusal.
-const refusalOverload, refusalNoBridge = "overload", "no_bridge"
+const refusalOverload, refusalNoBridge, refusalPrecaution = "overload", "no_bridge", "has_relay"
 
 // serverMetrics has only fixed label values.
 type serverMetrics struct {
@@ -60,7 +60,7 @@ func (s *Server) registerMetrics() {
 		drops:    factory.NewCounter(prometheus.CounterOpts{Name: "drops_total", Help: "Datagrams dropped beyond a carrier's share or queue."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused standby carriers, by limit."}, []string{"reason"}),
 	}
-	for _, reason := range []string{refusalOverload, refusalNoBridge} {
+	for _, reason := range []string{refusalOverload, refusalNoBridge, refusalPrecaution} {
 		s.metrics.refusals.WithLabelValues(reason)
 	}
 	for refusal := budget.RefusalVolume; refusal <= budget.RefusalPrefix; refusal++ {

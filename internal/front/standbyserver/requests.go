@@ -26,6 +26,8 @@ const (
 	maxAnsweredCount = 32
 	// maxCopyCount bounds the copies of one request that wait. A further one counts as a new request.
 	maxCopyCount = 3
+	// MaxWaitingRequests bounds the requests of one carrier that wait, with their copies.
+	MaxWaitingRequests = standby.MaxHeldRequests + 2
 )
 
 // heldRequest is a request with its copies, which a proxy or the client has sent. A proxy may pass on
@@ -54,13 +56,15 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int)
 		}
 	}
 	held.copyCount++
-	c.server.heldCount++
 	if request.NeedsResponse && c.dueTime.IsZero() {
 		c.dueTime = now.Add(standby.MaxResponseDelay)
 	}
-	if request.IsClosing || c.ending != nil {
+	switch {
+	case request.IsClosing, c.ending != nil:
 		c.end(ending{status: standby.StatusClosed})
-	} else {
+	case request.HasRelay && !c.server.budget.KeepPrecaution(requestOverhead+bodySize, now):
+		c.end(c.server.refusePrecaution())
+	default:
 		c.sendResponses()
 	}
 	return held
@@ -80,7 +84,6 @@ func (c *clientCarrier) findOriginal(number uint32) *heldRequest {
 
 // releaseRequest follows the response, or the loss of the sender. A request without senders gets no datagrams.
 func (c *clientCarrier) releaseRequest(released *heldRequest) {
-	c.server.heldCount--
 	if released.copyCount--; released.copyCount == 0 {
 		c.held = slices.DeleteFunc(c.held, func(other *heldRequest) bool { return other == released })
 	}
@@ -136,15 +139,16 @@ func (c *clientCarrier) sendResponses() {
 // getResponseTime spaces small responses by more as fewer requests are held, so that one is left
 // until the client's next arrives.
 func (c *clientCarrier) getResponseTime(allowance int) time.Time {
-	responseTime, heldCount := c.held[0].expiryTime, len(c.held)
+	responseTime, heldCount, copyCount := c.held[0].expiryTime, len(c.held), 0
 	for _, request := range c.held {
+		copyCount += request.copyCount
 		responseTime = getEarlierTime(responseTime, request.expiryTime)
 	}
 	if !c.dueTime.IsZero() {
 		responseTime = getEarlierTime(responseTime, c.dueTime)
 	}
 	switch outputSize := c.output.GetSize(); {
-	case heldCount > standby.MaxHeldRequests:
+	case heldCount > standby.MaxHeldRequests, copyCount > MaxWaitingRequests:
 		return time.Time{}
 	case outputSize == 0:
 		return responseTime

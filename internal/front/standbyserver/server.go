@@ -34,6 +34,8 @@ const (
 	minSchedulingDelay = 10 * time.Millisecond
 	overloadGapFactor  = 4
 	maxOverloadGap     = time.Second
+	// precautionRetryDelay is long, because asking again costs as much as a minute of holding.
+	precautionRetryDelay = 8 * time.Minute
 )
 
 // The errors of Server.HandleRequest, beside that of its context.
@@ -49,8 +51,6 @@ type Options struct {
 	Config
 	// StateDirectory keeps the month's usage.
 	StateDirectory string
-	// MaxHeldRequests stops the admission of carriers, and half of it that of new sessions.
-	MaxHeldRequests int
 	// FetchGrant returns a broker's reply to body.
 	FetchGrant func(ctx context.Context, body []byte) ([]byte, error)
 	// DialBridge is cluster.DialNode.
@@ -82,10 +82,10 @@ type Server struct {
 	// carriers includes those that have just ended.
 	carriers map[standby.CarrierID]*clientCarrier
 	// blocked holds the carriers whose datagrams wait for the budget.
-	blocked                          map[*clientCarrier]struct{}
-	openCount, heldCount, queuedSize int
-	isolationDuration, overloadGap   time.Duration
-	isStopped                        bool
+	blocked                        map[*clientCarrier]struct{}
+	openCount, queuedSize          int
+	isolationDuration, overloadGap time.Duration
+	isStopped                      bool
 }
 
 // New needs a valid Config. The caller must call Run.
@@ -197,6 +197,8 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 		return nil, ending{status: standby.StatusUnavailable}
 	case opening == nil, s.isStopped:
 		return nil, ending{status: standby.StatusUnknownCarrier}
+	case request.HasRelay && !s.budget.HasRoomForPrecaution(time.Now()):
+		return nil, s.refusePrecaution()
 	}
 	flow, refusal := s.admitFlow(opening.Owner == "", source)
 	if flow == nil {
@@ -213,13 +215,16 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	return opened, ending{}
 }
 
+func (s *Server) refusePrecaution() ending {
+	s.metrics.refusals.WithLabelValues(refusalPrecaution).Inc()
+	refusal := newRefusal(precautionRetryDelay)
+	refusal.status = standby.StatusNotNeeded
+	return refusal
+}
+
 // admitFlow needs s.mutex.
 func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, ending) {
-	maxHeldCount := s.options.MaxHeldRequests
-	if isNewSession {
-		maxHeldCount /= 2
-	}
-	if s.heldCount > maxHeldCount || !s.options.HasCapacity(isNewSession) {
+	if !s.options.HasCapacity(isNewSession) {
 		s.metrics.refusals.WithLabelValues(refusalOverload).Inc()
 		return nil, newRefusal(budget.RefusalRate.GetRetryDelay(isNewSession))
 	}

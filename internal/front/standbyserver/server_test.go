@@ -135,11 +135,13 @@ func TestSilentBridgeIsReportedUntilItResumes(t *testing.T) {
 			if delay := time.Since(startTime); client.IsBridgeSilent() != isFrozen || delay > minSilence+clientRoundTrip/2+50*time.Millisecond {
 				t.Fatalf("IsBridgeSilent is %v after %v, expected %v", client.IsBridgeSilent(), delay, isFrozen)
 			}
+			time.Sleep(reconnectInterval)
 			for range 10 {
 				f.openClient(standby.Request{AvoidedBridges: []string{"b"}})
 			}
 			client.requireError(10*time.Second, nil)
 		}
+		f.openClient(standby.Request{AvoidedBridges: []string{"b"}}).requireError(time.Second, nil)
 		if count := len(f.bridgeB.channels); count != 10 {
 			t.Errorf("bridge b has %d new sessions, expected the 10 that were opened while bridge a was silent", count)
 		}
@@ -209,8 +211,8 @@ func TestCarrierWithoutProofOrRequestsEnds(t *testing.T) {
 		time.Sleep(idleTimeout)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		if len(f.carriers) != 0 || f.openCount != 0 || f.heldCount != 0 || f.queuedSize != 0 {
-			t.Errorf("%d carriers, %d open ones, %d requests and %d bytes are left", len(f.carriers), f.openCount, f.heldCount, f.queuedSize)
+		if len(f.carriers) != 0 || f.openCount != 0 || f.queuedSize != 0 {
+			t.Errorf("%d carriers, %d open ones and %d bytes are left", len(f.carriers), f.openCount, f.queuedSize)
 		}
 	})
 }
@@ -299,6 +301,25 @@ func TestSpentVolumeClosesTheStandbyAcrossARestart(t *testing.T) {
 			t.Errorf("with a truncated file the state is %q, expected %q", state, frontcheck.StandbyReserve)
 		}
 	}, setVolume)
+}
+
+func TestShortBudgetEndsOnlyTheCarriersOfSessionsWithARelay(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		withRelay := standby.Request{Owner: "b", HasRelay: func() bool { return true }}
+		precaution := f.openClient(withRelay)
+		sendPackets(precaution, 1, 200, 0)
+		precaution.requireError(time.Minute, nil)
+		needed, owner := f.openEstablished()
+		sendPackets(owner, 700, 1100, 10*time.Millisecond)
+		needed.requireError(standby.MaxHoldDuration, nil)
+		for _, client := range []*testClient{precaution, f.openClient(withRelay)} {
+			client.requireRefusal(time.Second)
+			if refused, _ := errors.AsType[*standby.RefusedError](client.Err()); !refused.IsOnlyWithRelay {
+				t.Errorf("%v applies without a relay too", refused)
+			}
+		}
+		f.openClient(standby.Request{Owner: "b", HasRelay: func() bool { return false }}).requireError(time.Second, nil)
+	}, func(options *Options, _ *testFront) { options.MonthlyGB = 0.001 })
 }
 
 func TestOverloadedFrontRefusesNewSessionsAndSpacesItsResponses(t *testing.T) {

@@ -192,6 +192,9 @@ func (s *Server) CountConnections() (openCount, maxCount int) {
 	return s.limiter.openCount, s.limiter.maxCount
 }
 
+// GetMaxStreams returns how many held HTTP/2 requests would fill the memory budget.
+func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / streamCost) }
+
 // addProtocolLayers adds TLS, unless tlsConfig is nil, and the accounting of HTTP/2 streams.
 func (s *Server) addProtocolLayers(listener net.Listener, tlsConfig *tls.Config) net.Listener {
 	switch {

@@ -24,9 +24,9 @@ const standbyPenaltyDuration = time.Minute
 type standbyHistory struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// A front that refuses new sessions may take others.
-	newSessionRefusal, attachRefusal standbyRefusal
-	failureTime                      time.Time
+	// A front that refuses new sessions, or those with a relay, may take others.
+	newSessionRefusal, precautionRefusal, attachRefusal standbyRefusal
+	failureTime                                         time.Time
 	// failedOwner is set if the failure concerned only that bridge.
 	failedOwner string
 }
@@ -44,11 +44,13 @@ func (h *standbyHistory) getRefusal(owner string) *standbyRefusal {
 }
 
 // getPenalties returns the zero value for a refusal that has ended, and for a failure that no longer counts.
-func (h *standbyHistory) getPenalties(owner string) (refusal standbyRefusal, failureTime time.Time) {
+func (h *standbyHistory) getPenalties(owner string, isPrecaution bool) (refusal standbyRefusal, failureTime time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if last := *h.getRefusal(owner); time.Now().Before(last.endTime) {
 		refusal = last
+	} else if isPrecaution && time.Now().Before(h.precautionRefusal.endTime) {
+		refusal = h.precautionRefusal
 	}
 	if time.Since(h.failureTime) < standbyPenaltyDuration && slices.Contains([]string{"", owner}, h.failedOwner) {
 		failureTime = h.failureTime
@@ -60,6 +62,8 @@ func (h *standbyHistory) recordError(owner string, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	switch refused, isRefused := errors.AsType[*standby.RefusedError](err); {
+	case isRefused && refused.IsOnlyWithRelay:
+		h.precautionRefusal = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
 	case isRefused:
 		*h.getRefusal(owner) = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
 	case errors.Is(err, standby.ErrUnavailable):
@@ -74,7 +78,7 @@ func (h *standbyHistory) recordError(owner string, err error) {
 // OpenStandby returns a carrier through a front, on the connections that signaling uses. It does
 // not block. A newer directory is in the store before the datagrams that follow it are read.
 func (t *Transport) OpenStandby(ctx context.Context, request standby.Request) *standby.Conn {
-	keys, selector := frontgrant.DeriveLinkKeys(t.store.GetRootKey()), &standbySelector{transport: t, owner: request.Owner}
+	keys, selector := frontgrant.DeriveLinkKeys(t.store.GetRootKey()), &standbySelector{transport: t, request: request}
 	return standby.Open(ctx, request, standby.Config{
 		AccessKey: keys.Access, SelectFront: selector.selectFront,
 		GetDirectoryVersion: func() uint64 { return t.store.Current().Version },
@@ -93,7 +97,7 @@ func (t *Transport) OpenStandby(ctx context.Context, request standby.Request) *s
 // standbySelector gives one standby.Conn each front at most once.
 type standbySelector struct {
 	transport *Transport
-	owner     string
+	request   standby.Request
 	tried     []*front
 }
 
@@ -110,15 +114,15 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	}
 	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
 	s.tried = append(s.tried, selected)
-	return &standbyFront{front: selected, owner: s.owner}, nil
+	return &standbyFront{front: selected, owner: s.request.Owner}, nil
 }
 
 // listCandidates returns the untried fronts that have not refused, and the error that applies without one.
 func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 	var retryTimes []time.Time
-	failureTimes, hasFailure := map[*front]time.Time{}, false
+	failureTimes, hasFailure, isPrecaution := map[*front]time.Time{}, false, s.request.IsPrecaution()
 	for _, target := range s.transport.getFronts() {
-		switch refusal, failureTime := target.standby.getPenalties(s.owner); {
+		switch refusal, failureTime := target.standby.getPenalties(s.request.Owner, isPrecaution); {
 		case refusal.isUnavailable:
 		case !refusal.endTime.IsZero():
 			retryTimes = append(retryTimes, refusal.endTime)
@@ -133,7 +137,7 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 	case hasFailure:
 		return candidates, standby.ErrFrontFailed
 	case len(retryTimes) > 0:
-		return candidates, &standby.RefusedError{RetryAfter: time.Until(slices.MinFunc(retryTimes, time.Time.Compare))}
+		return candidates, &standby.RefusedError{RetryAfter: time.Until(slices.MinFunc(retryTimes, time.Time.Compare)), IsOnlyWithRelay: isPrecaution}
 	}
 	return candidates, standby.ErrUnavailable
 }

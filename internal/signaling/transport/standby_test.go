@@ -102,6 +102,20 @@ func TestStandbyRemembersRefusalsAndFrontsWithoutOne(t *testing.T) {
 	})
 }
 
+func TestRefusalOfASessionWithARelayEndsWithThatRelay(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		for _, status := range []standby.Status{standby.StatusNotNeeded, standby.StatusOpen} {
+			first.setHandler(serveStandby(status))
+			second.setHandler(serveStandby(status))
+			err := echoDatagram(transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", HasRelay: func() bool { return true }}))
+			if _, isRefused := errors.AsType[*standby.RefusedError](err); !isRefused {
+				t.Fatalf("the error is %v, expected a refusal", err)
+			}
+		}
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+	})
+}
+
 func TestStandbyAsksAnotherFrontForAnUnreachableBridge(t *testing.T) {
 	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, _ *testFront) {
 		first.setHandler(serveStandby(standby.StatusBridgeUnreachable))

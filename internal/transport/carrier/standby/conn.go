@@ -17,9 +17,15 @@ type Request struct {
 	Owner string
 	// AvoidedBridges should not own a new session. The last MaxAvoidedBridges count.
 	AvoidedBridges []string
+	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget
+	// refuses or ends such a carrier first. It is called without locks, for each request.
+	HasRelay func() bool
 	// OnChange, if set, is called without locks whenever Conn.IsBridgeSilent changes.
 	OnChange func()
 }
+
+// IsPrecaution returns the result of HasRelay, or false without one.
+func (r Request) IsPrecaution() bool { return r.HasRelay != nil && r.HasRelay() }
 
 // Front is the route to one front.
 type Front interface {
@@ -86,6 +92,9 @@ func (c *Conn) tryFronts() error {
 		current := newExchange(c, front, firstDatagrams)
 		err = current.run()
 		front.ReportError(err)
+		if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && refused.IsOnlyWithRelay && !c.request.IsPrecaution() {
+			err = ErrCarrierLost // The relay was lost meanwhile, so the hint does not apply.
+		}
 		if current.isAccepted || errors.Is(err, ErrBridgeUnreachable) {
 			return err
 		}

@@ -20,11 +20,15 @@ var (
 	ErrCarrierLost = fmt.Errorf("%w for this carrier", ErrFrontFailed)
 )
 
-// minRetryAfter keeps a front from making its clients reopen in a loop.
-const minRetryAfter = time.Second
+// These keep a front from making its clients reopen in a loop, or stay away for long.
+const minRetryAfter, maxRetryAfter, maxRetryAfterWithRelay = time.Second, time.Minute, 15 * time.Minute
 
 // RefusedError means that the front's budget has no room.
-type RefusedError struct{ RetryAfter time.Duration }
+type RefusedError struct {
+	RetryAfter time.Duration
+	// IsOnlyWithRelay means that the front may take the session as soon as it has lost its relays.
+	IsOnlyWithRelay bool
+}
 
 func (e *RefusedError) Error() string {
 	return fmt.Sprintf("the front refuses the standby for %v", e.RetryAfter.Round(time.Second))
@@ -38,7 +42,9 @@ func (m ResponseMessage) getError() error {
 	case StatusClosed:
 		return io.EOF
 	case StatusRefused:
-		return &RefusedError{max(m.RetryAfter, minRetryAfter)}
+		return &RefusedError{RetryAfter: min(max(m.RetryAfter, minRetryAfter), maxRetryAfter)}
+	case StatusNotNeeded:
+		return &RefusedError{min(max(m.RetryAfter, minRetryAfter), maxRetryAfterWithRelay), true}
 	case StatusUnavailable:
 		return ErrUnavailable
 	case StatusBridgeUnreachable:

@@ -201,6 +201,7 @@ func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now 
 	if request.NeedsResponse && e.dueTime.IsZero() {
 		e.dueTime = now
 	}
+	request.HasRelay = !request.IsClosing && e.conn.request.IsPrecaution()
 	ctx, cancel := context.WithTimeout(ctx, MaxHoldDuration+e.getResponseTimeout())
 	ended := result{request: request, sendTime: now, failureCount: e.failureCount}
 	go func() {

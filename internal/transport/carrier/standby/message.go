@@ -39,6 +39,7 @@ const (
 	flagOpening       = 1
 	flagClosing       = 2
 	flagNeedsResponse = 4
+	flagHasRelay      = 8
 )
 
 // CarrierID is random, and is a secret of the client and the front.
@@ -71,6 +72,8 @@ type RequestMessage struct {
 	// Opening may be nil.
 	Opening                  *Opening
 	IsClosing, NeedsResponse bool
+	// HasRelay means that the carrier is only a precaution at present.
+	HasRelay bool
 	// RoundTrip is the client's estimate, by which the front spaces its responses.
 	RoundTrip time.Duration
 	Datagrams [][]byte
@@ -92,6 +95,8 @@ const (
 	StatusUnavailable
 	// StatusBridgeUnreachable means that the front has lost the bridge, or does not list it.
 	StatusBridgeUnreachable
+	// StatusNotNeeded is a StatusRefused that applies only while the session has a relay.
+	StatusNotNeeded
 )
 
 // ResponseMessage is the body of a response.
@@ -112,7 +117,7 @@ type ResponseMessage struct {
 func (m RequestMessage) Marshal() []byte {
 	var builder cryptobyte.Builder
 	builder.AddUint8(version)
-	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse))
+	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse) | encodeFlag(m.HasRelay, flagHasRelay))
 	builder.AddBytes(m.CarrierID[:])
 	builder.AddBytes(m.Proof[:])
 	builder.AddUint32(m.Number)
@@ -141,7 +146,7 @@ func ParseRequest(body []byte) (m RequestMessage, err error) {
 	if !isValid {
 		return RequestMessage{}, fmt.Errorf("%w: expected a standby request of version %d", carrier.ErrProtocol, version)
 	}
-	m.IsClosing, m.NeedsResponse = flags&flagClosing != 0, flags&flagNeedsResponse != 0
+	m.IsClosing, m.NeedsResponse, m.HasRelay = flags&flagClosing != 0, flags&flagNeedsResponse != 0, flags&flagHasRelay != 0
 	m.Datagrams, err = parseDatagrams(input)
 	return m, err
 }
@@ -202,14 +207,14 @@ func readVersion(input *cryptobyte.String) bool {
 	return input.ReadUint8(&received) && received == version
 }
 
-// addDuration writes milliseconds, up to 65,535.
+// addDuration writes milliseconds.
 func addDuration(builder *cryptobyte.Builder, duration time.Duration) {
-	builder.AddUint16(uint16(min(max(duration.Milliseconds(), 0), math.MaxUint16)))
+	builder.AddUint32(uint32(min(max(duration.Milliseconds(), 0), math.MaxUint32)))
 }
 
 func readDuration(input *cryptobyte.String, duration *time.Duration) bool {
-	var milliseconds uint16
-	isValid := input.ReadUint16(&milliseconds)
+	var milliseconds uint32
+	isValid := input.ReadUint32(&milliseconds)
 	*duration = time.Duration(milliseconds) * time.Millisecond
 	return isValid
 }
