@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/linkkeys"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
@@ -25,7 +26,7 @@ type Grant struct {
 	IsEnabled  bool
 	AccessKey  standby.AccessKey
 	Credential cluster.FrontCredential
-	// SealedDirectory is the signed directory under LinkKeys.Directory.
+	// SealedDirectory is the signed directory under linkkeys.Keys.Directory.
 	SealedDirectory []byte
 	// Bridges have a name, a key and a link address.
 	Bridges []cluster.Node
@@ -51,7 +52,7 @@ func IsReservedRequest(body []byte) bool {
 
 // Issue returns the Grant for frontKey.
 func Issue(view *cluster.View, rootKey, frontKey ed25519.PublicKey, now time.Time) Grant {
-	keys := DeriveLinkKeys(rootKey)
+	keys := linkkeys.DeriveKeys(rootKey)
 	grant := Grant{DirectoryVersion: view.Directory.Version, IsEnabled: !view.Directory.Switches.DisableStandby, AccessKey: keys.Access}
 	if grant.IsEnabled {
 		grant.Credential = cluster.IssueFrontCredential(view.BridgeSecret, frontKey, now)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
+	"pathfrost.org/pathfrost/internal/signaling/linkkeys"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
@@ -78,7 +78,7 @@ func (h *standbyHistory) recordError(owner string, err error) {
 // OpenStandby returns a carrier through a front, on the connections that signaling uses. It does
 // not block. A newer directory is in the store before the datagrams that follow it are read.
 func (t *Transport) OpenStandby(ctx context.Context, request standby.Request) *standby.Conn {
-	keys, selector := frontgrant.DeriveLinkKeys(t.store.GetRootKey()), &standbySelector{transport: t, request: request}
+	keys, selector := linkkeys.DeriveKeys(t.store.GetRootKey()), &standbySelector{transport: t, request: request}
 	return standby.Open(ctx, request, standby.Config{
 		AccessKey: keys.Access, SelectFront: selector.selectFront,
 		GetDirectoryVersion: func() uint64 { return t.store.Current().Version },
