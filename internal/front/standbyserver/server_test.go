@@ -31,7 +31,8 @@ func requireDelays(t *testing.T, delays []time.Duration, count int, maxDelay tim
 func TestFirstDatagramsAndTheDirectoryTakeOneRoundTrip(t *testing.T) {
 	runWithFront(t, func(t *testing.T, f *testFront) {
 		client := f.openClient(standby.Request{AvoidedBridges: []string{"a"}})
-		sendPackets(client, 2, 1100, 0)
+		sendPackets(client, 1, 1100, 0)
+		sendPackets(client, 1, 400, 0)
 		time.Sleep(time.Second)
 		requireDelays(t, client.getDelays(), 2, clientRoundTrip+10*time.Millisecond)
 		client.mutex.Lock()

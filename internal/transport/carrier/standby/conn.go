@@ -11,6 +11,9 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
+// maxOpeningDatagrams is the most fragments that a hello has.
+const maxOpeningDatagrams = 4
+
 // Request says where a Conn leads.
 type Request struct {
 	// Owner names the bridge of the session to attach to. It is empty for a new session.
@@ -61,16 +64,18 @@ type Conn struct {
 	isBridgeSilent atomic.Bool
 	roundTrip      atomic.Int64
 
-	// mutex guards output.
+	// mutex guards the fields below.
 	mutex  sync.Mutex
 	output Queue
+	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
+	openingDatagrams map[string]bool
 }
 
 // Open returns at once. The first datagrams travel with the first request, and the Conn tries one
 // front after another until one accepts it. It ends with ctx.
 func Open(ctx context.Context, request Request, config Config) *Conn {
 	request.AvoidedBridges = request.AvoidedBridges[max(0, len(request.AvoidedBridges)-MaxAvoidedBridges):]
-	c := &Conn{request: request, config: config, received: carrier.NewReceiveQueue(), hasOutput: make(chan struct{}, 1)}
+	c := &Conn{request: request, config: config, received: carrier.NewReceiveQueue(), hasOutput: make(chan struct{}, 1), openingDatagrams: map[string]bool{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	context.AfterFunc(c.ctx, func() { c.received.End(net.ErrClosed) })
 	go func() {
@@ -106,7 +111,8 @@ func (c *Conn) tryFronts() error {
 // ReadDatagrams implements carrier.Conn.
 func (c *Conn) ReadDatagrams() ([][]byte, error) { return c.received.ReadDatagrams() }
 
-// WriteDatagrams implements carrier.Conn.
+// WriteDatagrams implements carrier.Conn. Until a front has accepted the carrier it drops repeated
+// datagrams: the first request is sent until it succeeds, and copies of a hello would only delay it.
 func (c *Conn) WriteDatagrams(datagrams [][]byte) error {
 	if err := c.Err(); err != nil {
 		return err
@@ -115,6 +121,12 @@ func (c *Conn) WriteDatagrams(datagrams [][]byte) error {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	for _, datagram := range datagrams {
+		if c.openingDatagrams[string(datagram)] {
+			continue
+		}
+		if c.openingDatagrams != nil && len(c.openingDatagrams) < maxOpeningDatagrams {
+			c.openingDatagrams[string(datagram)] = true
+		}
 		c.output.Push(datagram, MaxQueueSize, now)
 	}
 	select {
@@ -122,6 +134,12 @@ func (c *Conn) WriteDatagrams(datagrams [][]byte) error {
 	default:
 	}
 	return nil
+}
+
+func (c *Conn) endOpening() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.openingDatagrams = nil
 }
 
 func (c *Conn) getOutputSize() int {

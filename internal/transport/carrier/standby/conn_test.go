@@ -53,9 +53,12 @@ func TestFirstDatagramsGoToTheFirstFrontThatAccepts(t *testing.T) {
 			return ResponseMessage{CarrierTag: request.CarrierID.GetTag(), Status: StatusRefused}.Marshal()
 		})
 		conn := openWithFronts(t, blockPage, cache, refusing, newScriptedFront(echoRequest))
-		require.NoError(t, conn.WriteDatagrams([][]byte{[]byte("hello")}))
-		if datagrams, err := conn.ReadDatagrams(); err != nil || string(datagrams[0]) != "hello" {
-			t.Fatalf("received %q with error %v", datagrams, err)
+		// Only after the acceptance is a repeated datagram sent.
+		for _, expectedCount := range []int{1, 2} {
+			require.NoError(t, conn.WriteDatagrams([][]byte{[]byte("hello"), []byte("hello")}))
+			if datagrams, err := conn.ReadDatagrams(); err != nil || len(datagrams) != expectedCount || string(datagrams[0]) != "hello" {
+				t.Fatalf("received %q with error %v, expected %d hellos", datagrams, err, expectedCount)
+			}
 		}
 		if err := <-blockPage.reported; !errors.Is(err, ErrUnavailable) || !errors.Is(<-cache.reported, ErrUnavailable) {
 			t.Errorf("a block page or a cached response was not reported as %v", ErrUnavailable)

@@ -233,6 +233,7 @@ func (e *exchange) handleResult(ended result) error {
 	e.setRoundTrip(e.roundTrip + (now.Sub(ended.sendTime)-response.HoldDuration-e.roundTrip)/4)
 	if response.Status == StatusOpen || response.Status == StatusClosed {
 		e.isAccepted, e.firstDatagrams = true, nil
+		e.conn.endOpening()
 	}
 	if len(response.SealedDirectory) > 0 {
 		e.conn.config.AdoptDirectory(response.SealedDirectory)
