@@ -1,17 +1,22 @@
 package bridge
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/internal/transport/control"
@@ -140,6 +145,72 @@ func TestCarrierForAnExistingSessionCreatesNone(t *testing.T) {
 	if _, _, err := mux.Create(ctx, func() *directory.Directory { return c.Manifest.Directory }, nil); err == nil {
 		t.Error("the bridge has answered a hello")
 	}
+}
+
+// tamperingCarrier reverses each batch, and replays a random earlier datagram with it, in both directions.
+type tamperingCarrier struct {
+	carrier.Conn
+	mutex          sync.Mutex
+	sent, received [][]byte
+}
+
+func (c *tamperingCarrier) tamper(history *[][]byte, datagrams [][]byte) (result [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, datagram := range slices.Backward(datagrams) {
+		*history, result = append(*history, bytes.Clone(datagram)), append(result, bytes.Clone(datagram))
+	}
+	return append(result, bytes.Clone((*history)[rand.N(len(*history))]))
+}
+
+func (c *tamperingCarrier) WriteDatagrams(datagrams [][]byte) error {
+	return c.Conn.WriteDatagrams(c.tamper(&c.sent, datagrams))
+}
+
+func (c *tamperingCarrier) ReadDatagrams() ([][]byte, error) {
+	datagrams, err := c.Conn.ReadDatagrams()
+	if err != nil {
+		return nil, err
+	}
+	return c.tamper(&c.received, datagrams), nil
+}
+
+func TestFrontThatReordersAndReplaysChangesNoByte(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	links, client := c.newFrontLinks(c.issueCredential), c.newClient()
+	tampering := &tamperingCarrier{Conn: c.openFrontCarrier(links, true)}
+	_, err := client.connect(path.NewMux(tampering))
+	require.NoError(t, err)
+	stream := client.openStream()
+	startEcho(t, stream, 100_000)()
+
+	// The whole recording on a new carrier proves no session, and dials nothing.
+	replay := c.openFrontCarrier(links, false)
+	tampering.mutex.Lock()
+	require.NoError(t, replay.WriteDatagrams(tampering.sent))
+	tampering.mutex.Unlock()
+	if datagrams, err := replay.ReadDatagrams(); !errors.Is(err, io.EOF) {
+		t.Errorf("a replay got %d datagrams and error %v, expected only the end of its carrier", len(datagrams), err)
+	}
+	c.requireCleanEnd(stream)
+	if count := c.dialCount.Load(); count != 1 {
+		t.Errorf("the origin was dialed %d times", count)
+	}
+}
+
+func TestDrainServesASessionOnTheStandbyAndEndsOnceItIsIdle(t *testing.T) {
+	fulltier.Require(t)
+	c := startCluster(t, 1, func(settings *Config) { settings.DrainTimeout = config.Duration(time.Hour) })
+	links, client := c.newFrontLinks(c.issueCredential), c.newClient()
+	first := client.addStandbyPath(links)
+	stream := client.openStream()
+	c.nodes["bridge-1"].drain()
+	awaitMessage[control.Draining](client)
+	require.NoError(t, first.Close())
+	client.addStandbyPath(links)
+	startEcho(t, stream, 10_000)()
+	c.requireCleanEnd(stream)
+	c.waitForExit(c.nodes["bridge-1"])
 }
 
 func TestStandbyPathsSurviveAnUpgrade(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/netutil/protocol"
 	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
@@ -56,8 +55,7 @@ func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridge
 func (l *bridgeLink) dialBridge(ctx context.Context, _ string) (net.Conn, error) {
 	startTime := time.Now()
 	conn, err := l.server.options.DialBridge(ctx, l.server.certificate, l.node, cluster.FrontProtocol)
-	_, isOtherRelease := errors.AsType[*protocol.MismatchError](err)
-	if l.isDown.Store(err != nil && !isOtherRelease); err != nil {
+	if l.isDown.Store(isUnanswered(err)); err != nil {
 		return nil, err
 	}
 	l.roundTrip.Store(int64(min(time.Since(startTime)/2, maxRoundTrip))) // TCP and TLS take one each.
@@ -66,6 +64,12 @@ func (l *bridgeLink) dialBridge(ctx context.Context, _ string) (net.Conn, error)
 		return nil, err
 	}
 	return &observedConn{Conn: conn, link: l}, nil
+}
+
+// isUnanswered is false for a bridge that answers and then refuses, as one does whose release has no standby.
+func isUnanswered(err error) bool {
+	cause, isSocketError := errors.AsType[*net.OpError](err)
+	return isSocketError && cause.Op == "dial" || errors.Is(err, context.DeadlineExceeded)
 }
 
 // observedConn reports its input to its bridgeLink.

@@ -33,8 +33,8 @@ const clientRoundTrip = 300 * time.Millisecond
 type testBridge struct {
 	channels chan *forward.Channel
 	// writeDelay precedes each write, and handshakeDuration each link.
-	writeDelay, handshakeDuration atomic.Int64
-	isFrozen, isKilled            atomic.Bool
+	writeDelay, handshakeDuration    atomic.Int64
+	isFrozen, isKilled, lacksStandby atomic.Bool
 
 	mutex sync.Mutex
 	conns []net.Conn
@@ -61,7 +61,9 @@ func (echoReceiver) HandleClose([]byte) {}
 
 func (b *testBridge) acceptLink(ctx context.Context) (net.Conn, error) {
 	if backoff.Sleep(ctx, time.Duration(b.handshakeDuration.Load())) != nil || b.isKilled.Load() || b.isFrozen.Load() {
-		return nil, errors.New("connection refused")
+		return nil, &net.OpError{Op: "dial", Err: errors.New("connection refused")}
+	} else if b.lacksStandby.Load() {
+		return nil, errors.New("the node does not serve the protocol to this key")
 	}
 	frontEnd, bridgeEnd := net.Pipe()
 	b.mutex.Lock()

@@ -182,6 +182,13 @@ func TestOnlyABridgeThatTakesNoNewLinkIsUnreachable(t *testing.T) {
 	})
 }
 
+func TestBridgeWithoutAStandbyIsNotReportedAsUnreachable(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		f.openClient(standby.Request{Owner: "a"}).requireRefusal(time.Second)
+		f.openClient(standby.Request{AvoidedBridges: []string{"b"}}).requireError(time.Second, nil)
+	}, func(_ *Options, f *testFront) { f.bridgeA.lacksStandby.Store(true) })
+}
+
 func TestFrontThatHearsNoBridgeBlamesNone(t *testing.T) {
 	runWithFront(t, func(t *testing.T, f *testFront) {
 		client, _ := f.openEstablished()

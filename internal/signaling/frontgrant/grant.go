@@ -59,6 +59,10 @@ func Issue(view *cluster.View, rootKey, frontKey ed25519.PublicKey, now time.Tim
 		grant.SealedDirectory = keys.Directory.Seal(nil, view.Directory.Signed, nil)
 		grant.Bridges = view.ListNodes(cluster.RoleBridge)
 	}
+	// With close to 300 bridges the directory does not fit. A new client then gets it with the reply to its offer.
+	if len(grant.Marshal()) > signaling.MaxReplySize {
+		grant.SealedDirectory = nil
+	}
 	return grant
 }
 
