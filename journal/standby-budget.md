@@ -1,0 +1,54 @@
+# The standby's admission and budget
+
+## Problem
+The standby costs the operator money, and shares a front with signaling. Without limits the front is a free proxy. The estimate for 80,000 users
+was 30 to 50 Mbit/s in steady churn, and 2.7 Gbit/s for 3 s if 30,000 of them lose their relays at once.
+
+## Proving a session
+| Option | Verdict |
+|---|---|
+| A resume ticket or a front pass | A session has eight, and signaling needs them in the same moment. A session that starts on the standby has none |
+| The owner sends the front a tag for the session | Fair shares would follow the session, but a front could link a user's addresses |
+| **The owner's first packet** | The owner sends packets only after an authentic attach signal. It keeps two standby paths for each session, so a carrier stands for its session |
+
+The cost is that a false claim reaches the bridge before it is refused. So an unproven carrier gets 96 KiB, spends no volume, and each prefix can always have two.
+
+## Sharing the rate
+| Option | Verdict |
+|---|---|
+| A token bucket for each carrier | Not built. 20,000 full buckets of 32 KiB are a burst of 640 MB, or 50 s at the default rate |
+| A queue with deficit round robin | Not built. Uploads have already arrived and cannot be queued, and a response can leave only when a request is held |
+| **Credit, repaid max-min fairly every 20 ms** | One rule for both directions. A carrier may owe one quantum, which shrinks from 32 KiB to 2.4 kB as more are in debt |
+
+A closed carrier keeps its slot until its debt is repaid, so reopening gains nothing. Dropped bytes are not charged, or junk could spend the month.
+
+The quantum has a cost. Among over 100 busy carriers at a small rate, one carrier gets at most about 115 kB/s, even if its prefix's share is more:
+a test expected 200 kB/s and got 114.
+
+| Test | Result |
+|---|---|
+| 40 downloads ask for 35 Mbit/s of 8, on a virtual clock | A chat's packets wait under 10 ms. Each download gets over 0.6 of an equal share. A newcomer is refused |
+| `regression/standby/beyond-budget`: every relay vanishes for 73 s, and 8 downloads and 6 chats share 1.5 Mbit/s | No stream breaks. Chat round trips are 0.20 s (p50) and 1.36 s (p99). None of 6 newcomers is served. One run at 64% CPU |
+
+## The month
+The last fifth of the volume is the reserve. A limit that follows the calendar was rejected, since a block on the first of a month needs the standby as much as one on the last.
+Instead one prefix, all sessions that never had a relay, and all precautions each have a bucket that refills at a part of the monthly volume.
+
+**Wrong guess: an idle carrier is free.** Its two polls cost about 110 bytes a second, so 10,000 of them spend 2.8 TB a month, and the default is 1 TB.
+The first version also let idle carriers keep their slots: with 4,000 real clients on one front, 27% had a standby, and the others were refused when their relays vanished.
+That limit had come from the open-file limit, although a held HTTP/2 request takes no descriptor.
+Requests now say whether a relay works. Such carriers get half of the slots and a quarter of the volume, and the slots follow the front's memory.
+A client that lies gains only what any session without a relay gets.
+
+The front cannot tell this from the traffic: a quiet chat that lives on the standby looks like a precaution.
+
+**Wrong guess: one default volume suits every front.** At 500 bytes a request, 1 TB allows 2 billion requests, which a metered CDN bills at $2,400, against $85 for the bytes.
+A CDN's origin therefore has 100 GB by default. Charging each request as 14 kB, its price in bytes, would have made a busy carrier use its whole rate for headers.
+
+## Signaling first
+Standby carriers are refused at a shorter scheduling delay than the signaling of the same class, and hold at most two thirds of the front's memory.
+Refusing the requests of an open carrier would save little, since they are already parsed. The front spaces its responses instead:
+at a delay of 100 ms, 10 s of audio take under 40 requests in place of 166.
+
+An offer shares its TCP connection with the client's own standby. In `bench/standby/bulk`, where downloads fill mobile links, 86 offers after a relay's loss
+were answered in 0.59 s (p50) and 0.99 s (p90). The study of the prototype had 0.51 and 0.80 s for audio without a standby.
