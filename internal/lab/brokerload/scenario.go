@@ -155,10 +155,6 @@ func ReadScenario(path string) (*Scenario, error) {
 
 // ParseScenario applies the defaults and validates the result.
 func ParseScenario(text []byte) (*Scenario, error) {
-	text, err := scenario.UpgradeBrokerFormat(text)
-	if err != nil {
-		return nil, fmt.Errorf("scenario: %w", err)
-	}
 	file := struct {
 		Scenario      `yaml:",inline"`
 		RelayCohorts  []Relays  `yaml:"relays"`

@@ -1,13 +1,10 @@
 package brokerload
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -52,7 +49,6 @@ func TestInvalidScenarioNamesTheKey(t *testing.T) {
 		"timeline.0.target":     "timeline=[{action: kill, target: broker-2}]",
 		"timeline.0.action":     "timeline=[{action: explode}]",
 		"timeline.0: at":        "timeline=[{action: arrive, target: client, count: 1, at: 11s}]",
-		"silent_share: 2":       "relays={count: 1, silent_share: 2}",
 	} {
 		text, err := scenario.Override([]byte(minimalScenario), []string{assignment})
 		require.NoError(t, err)
@@ -62,48 +58,19 @@ func TestInvalidScenarioNamesTheKey(t *testing.T) {
 	}
 }
 
-const firstFormatPath = "testdata/formats/first.yaml"
-
-// takeCounts returns how many of 10,000 hosts get each value of mix, and clears it.
-func takeCounts[T any](mix *scenario.Mix[T]) map[string]int {
-	counts := map[string]int{}
-	for _, value := range mix.Assign(10_000, rand.New(rand.NewPCG(1, 1))) {
-		counts[fmt.Sprint(value)]++
-	}
-	*mix = scenario.Mix[T]{}
-	return counts
-}
-
-// describeScenario prints a file's settings, with samples in place of its mixes and distributions.
-func describeScenario(t *testing.T, path string) string {
-	s, err := ReadScenario(path)
-	require.NoError(t, err)
-	samples := []any{takeCounts(&s.Relays.Loss)}
-	for _, cohort := range []*Cohort{&s.Relays.Cohort, &s.Clients.Cohort} {
-		lifetime := scenario.DrawDuration(cohort.Lifetime, rand.New(rand.NewPCG(1, 1)), 0).Round(time.Second)
-		samples = append(samples, takeCounts(&cohort.NAT), takeCounts(&cohort.Class), lifetime)
-		cohort.Lifetime = scenario.Distribution[scenario.Time]{}
-	}
-	for index := range s.Timeline {
-		samples = append(samples, takeCounts(&s.Timeline[index].Actions))
-		s.Timeline[index].action = "" // It depends on the order of the mix.
-	}
-	return fmt.Sprintf("%+v %v", *s, samples)
-}
-
-func TestFirstFormatKeepsItsMeaning(t *testing.T) {
-	actual, expected := describeScenario(t, firstFormatPath), describeScenario(t, "testdata/formats/current.yaml")
-	if actual != expected {
-		t.Errorf("the first format gives\n%s\nexpected\n%s", actual, expected)
-	}
-}
+const examplePath = "testdata/formats/every-key.yaml"
 
 func FuzzParseScenario(f *testing.F) {
 	f.Add([]byte(minimalScenario + "timeline: [{action: freeze, target: broker-1, for: 1s}]"))
-	f.Add(readScenarioFiles(f, firstFormatPath)[firstFormatPath])
+	f.Add(readScenarioFiles(f, examplePath)[examplePath])
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if parsed, err := ParseScenario(text); err == nil && (parsed.Duration <= 0 || len(parsed.Phases) == 0) {
 			t.Errorf("accepted %+v", parsed)
 		}
 	})
+}
+
+func TestDocumentedExampleParses(t *testing.T) {
+	_, err := ReadScenario(examplePath)
+	require.NoError(t, err)
 }

@@ -39,10 +39,6 @@ func ParseHeader(content []byte) (Header, error) {
 
 // Parse reads and validates a network scenario, and fills in its defaults.
 func Parse(content []byte) (*Scenario, error) {
-	content, err := upgradeScaleFormat(content)
-	if err != nil {
-		return nil, err
-	}
 	s := &Scenario{Scale: 1, Warmup: defaultWarmup, Servers: Servers{Brokers: 1, Bridges: 1, Fronts: 1, Probes: 1}}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)

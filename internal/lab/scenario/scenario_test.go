@@ -8,12 +8,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"pathfrost.org/pathfrost/internal/nat"
-	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 const minimalScenario = `
@@ -123,25 +121,6 @@ func TestMixAssignsExactShares(t *testing.T) {
 	}
 	if expected := [nat.ClassCount]int{nat.Open: 5, nat.PortRestricted: 77, nat.Symmetric: 18}; counts != expected {
 		t.Errorf("class counts %v, expected %v", counts, expected)
-	}
-}
-
-func TestFirstScaleFormatIsUpgraded(t *testing.T) {
-	content, err := os.ReadFile("testdata/first-scale-format.yaml")
-	require.NoError(t, err)
-	content, err = Override(content, []string{"scale=0.01", "clients.0.max_matches=1"})
-	require.NoError(t, err)
-	s, err := Parse(content)
-	require.NoError(t, err)
-	random, users, vanish := rand.New(rand.NewPCG(1, 1)), s.Clients[0], s.Timeline[2]
-	if users.Count != 800 || users.Config["max_matches"] != 1 || users.Traffic[0].Kind != Chat || users.Traffic[1].Rate.Draw(random, 0) != 8000 {
-		t.Errorf("users %+v, expected 800 with one match, a chat and a download of 8000 bytes per second", users)
-	}
-	if vanish.Target != "site" || vanish.Spread != 3*time.Second || !vanish.NoReplacement || s.Timeline[1].Action.Draw(random) != Freeze {
-		t.Errorf("timeline %+v, expected a frozen bridge and a site that vanishes over 3 s", s.Timeline)
-	}
-	if losses := s.Relays[0].Loss.Assign(100, random); len(slices.DeleteFunc(losses, func(a Action) bool { return a == Close })) != 45 {
-		t.Error("the silent share of losses is not 45%")
 	}
 }
 
