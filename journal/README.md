@@ -73,6 +73,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The system's proxy settings](system-proxy.md) | Current |
 | [Telling a bridge that two matches have one source](source-tags.md) | Current |
 | [Offers inside a session](offers-in-session.md) | Current |
+| [Matching without STUN](matching-without-stun.md) | Current |
+| [Other browsers' ClientHellos](client-hellos.md) | Current |
 
 ## `front`
 

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/longpoll"
@@ -128,7 +129,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, from re
 		p.Refusal = signaling.ReasonOverloaded
 	}
 	submitted := matching.PollRequest{Sequence: request.Sequence, Timestamps: p.credential.timestamps[:], Outcomes: request.Outcomes}
-	submitted.Answers = b.checkAnswers(keys, p, request.Answers)
+	submitted.Answers = b.checkAnswers(keys, p, from.address, request.Answers)
 	if !b.admission.AllowPoll(from.source.getPrefixKey(), b.readClock()) {
 		p.Refusal, p.Capacity, submitted = signaling.ReasonRateLimited, 0, matching.PollRequest{}
 	}
@@ -139,8 +140,9 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, from re
 }
 
 // checkAnswers drops answers whose match ID was not issued to this relay for
-// this offer, and removes the candidates that clients must not contact.
-func (b *Broker) checkAnswers(keys *keyring, p *poll, posted []signaling.RelayAnswer) (checked []matching.Answer) {
+// this offer, removes the candidates that clients must not contact, and completes local ports with the
+// relay's address as the front and the prober saw it.
+func (b *Broker) checkAnswers(keys *keyring, p *poll, address netip.Addr, posted []signaling.RelayAnswer) (checked []matching.Answer) {
 	for _, answer := range posted {
 		match, isValid := keys.cluster.Matches.DecodeMatchID(answer.Match)
 		if !isValid || match.Relay != p.Relay || match.OfferBits != matching.GetOfferBits(answer.Offer) {
@@ -150,7 +152,7 @@ func (b *Broker) checkAnswers(keys *keyring, p *poll, posted []signaling.RelayAn
 		if !answer.IsDeclined {
 			encoded = (&signaling.Answer{
 				Match: answer.Match, RelayClass: match.RelayClass, Method: match.Method, Domain: p.Domain,
-				Descriptor: answer.Descriptor.FilterCandidates(b.settings.AllowPrivateCandidates),
+				Descriptor: answer.Descriptor.ResolveLocalPorts(address, p.credential.provenAddress).FilterCandidates(b.settings.AllowPrivateCandidates),
 			}).AppendTo(make([]byte, 0, answerBufferSize))
 		}
 		checked = append(checked, matching.Answer{Offer: answer.Offer, Match: answer.Match, Encoded: encoded})

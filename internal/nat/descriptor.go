@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -18,13 +19,14 @@ const (
 	// MaxCandidates bounds the addresses that one peer can make another send to.
 	MaxCandidates = 6
 	// MaxDescriptorSize bounds an encoded Descriptor.
-	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + maxGuessesSize
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + maxGuessesSize + maxLocalPortsSize
 
 	descriptorVersion  = 2
 	flagMasksHelloTime = 0x01
 	flagIPv6Only       = 0x02
 	flagHasGuesses     = 0x04
 	flagPacedGuesses   = 0x08
+	flagHasLocalPorts  = 0x40
 	// flagCanRedial is always sent and never read. Released peers exchange hop states only if it is set.
 	flagCanRedial = 0x20
 	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
@@ -77,6 +79,8 @@ type Descriptor struct {
 	IsIPv6Only bool
 	// Guesses is set only by an offerer behind a symmetric NAT.
 	Guesses Guesses
+	// LocalPorts is set by a peer without a public IPv4 candidate.
+	LocalPorts []LocalPort
 }
 
 // Validate checks every limit of the wire format. The fields of a valid
@@ -96,7 +100,7 @@ func (d Descriptor) Validate() error {
 			return fmt.Errorf("descriptor candidate %d has an invalid type, address or port", index)
 		}
 	}
-	return d.Guesses.validate()
+	return cmp.Or(validateLocalPorts(d.LocalPorts), d.Guesses.validate())
 }
 
 func validateCredential(name, value string, minLength int) error {
@@ -176,6 +180,9 @@ func (d Descriptor) Marshal() []byte {
 	if d.Guesses.IsPaced {
 		flags |= flagPacedGuesses
 	}
+	if len(d.LocalPorts) > 0 {
+		flags |= flagHasLocalPorts
+	}
 	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
 	encoded = lengthprefix.AppendShort(encoded, d.Ufrag)
 	encoded = lengthprefix.AppendShort(encoded, d.Password)
@@ -188,6 +195,9 @@ func (d Descriptor) Marshal() []byte {
 	}
 	if d.Guesses.Count > 0 {
 		encoded = d.Guesses.appendTo(encoded)
+	}
+	if len(d.LocalPorts) > 0 {
+		encoded = appendLocalPorts(encoded, d.LocalPorts)
 	}
 	return encoded
 }
@@ -217,6 +227,7 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 		descriptor.Candidates = append(descriptor.Candidates, Candidate{CandidateType(candidateType), netip.AddrPortFrom(address, port)})
 	}
 	isComplete = isComplete && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
+	isComplete = isComplete && (flags&flagHasLocalPorts == 0 || readLocalPorts(&input, &descriptor.LocalPorts))
 	if !isComplete { // Trailing bytes are fields of later versions.
 		return Descriptor{}, errors.New("descriptor is truncated")
 	}

@@ -45,6 +45,9 @@ func TestDescriptorSurvivesBinaryEncoding(t *testing.T) {
 				t.Fatalf("a guess has port %d", port)
 			}
 		}
+		for range rapid.IntRange(0, nat.MaxLocalPorts).Draw(t, "local port count") {
+			expected.LocalPorts = append(expected.LocalPorts, nat.LocalPort{Type: nat.CandidateDeferred, Port: rapid.Uint16Min(nat.MinGuessPort).Draw(t, "local port")})
+		}
 		encoded := expected.Marshal()
 		actual, err := nat.ParseDescriptor(encoded)
 		if err != nil || !reflect.DeepEqual(actual, expected) || len(encoded) > nat.MaxDescriptorSize {

@@ -42,6 +42,9 @@ type Failure struct {
 	// about signaling.QueryWindow, and may run beside the next request. Call it at most once,
 	// without delay. Cancelling ctx withdraws the offer. Its error is a *Failure.
 	AwaitLateMatch func(ctx context.Context) (*Match, error)
+
+	// isPortTrial means that the match needed a router that preserves ports, which this one may not.
+	isPortTrial bool
 }
 
 // Unwrap returns Cause.
@@ -80,6 +83,9 @@ func (f *Failure) IndicatesNoBroker() bool {
 	_, isRefused := errors.AsType[*signaling.RefusedError](f.Cause)
 	return f.Stage == StageFront || (f.Stage == StageBroker && !isRefused)
 }
+
+// IndicatesSilentRelay reports whether no packet came from a relay that should have been reachable.
+func (f *Failure) IndicatesSilentRelay() bool { return f.Stage == StageHolePunching && !f.isPortTrial }
 
 // IsBridgeRefusal reports whether a bridge node, or a relay that imitates one, said
 // that the session's owner is unreachable or takes no path.

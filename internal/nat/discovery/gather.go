@@ -26,6 +26,8 @@ type Addresses struct {
 	Mapped netip.AddrPort
 	// Forwarded is the public address of a ForwardedPort, or zero.
 	Forwarded netip.AddrPort
+	// ExpectedPort is the socket's public port if its router preserves or forwards it.
+	ExpectedPort uint16
 	// IsTranslated reports whether a NAT changed the address.
 	IsTranslated bool
 	// IsIPv6Only means that the host reaches no IPv4 address, even through NAT64.
@@ -40,6 +42,11 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 			addresses.Local = append(addresses.Local, netip.AddrPortFrom(address, socket.GetAddress().Port()))
 		}
 	}
+	forwarded := d.forwardedPort.Load()
+	isForwarded := forwarded != nil && forwarded.Socket.GetAddress() == socket.GetAddress()
+	if addresses.ExpectedPort = socket.GetAddress().Port(); isForwarded {
+		addresses.ExpectedPort = forwarded.ExternalPort
+	}
 	timeout := gatherTimeout
 	d.mutex.Lock()
 	if d.isSTUNFailing {
@@ -50,7 +57,7 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 	defer cancel()
 	if bindings := d.queryServers(queryContext, socket, 1, func([]binding) bool { return true }); len(bindings) > 0 {
 		addresses.Mapped, addresses.IsTranslated = bindings[0].mapped, d.isTranslated(socket, bindings[0])
-		if forwarded := d.forwardedPort.Load(); forwarded != nil && forwarded.Socket.GetAddress() == socket.GetAddress() {
+		if isForwarded {
 			addresses.Forwarded = netip.AddrPortFrom(addresses.Mapped.Addr(), forwarded.ExternalPort)
 		}
 		d.retestAfterOutage()

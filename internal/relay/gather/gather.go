@@ -43,6 +43,7 @@ type Gathering struct {
 	expected, offered, found nat.Families
 	timeout                  time.Duration
 	candidates               []nat.Candidate
+	localPorts               []nat.LocalPort
 	isComplete, hasResult    bool
 	pending                  context.Context
 	end                      context.CancelFunc
@@ -90,6 +91,13 @@ func (g *Gathering) AddCandidate(candidate nat.Candidate) {
 	}
 }
 
+// AddLocalPort takes the port of a host candidate, which Wait uses if STUN finds no IPv4 address.
+func (g *Gathering) AddLocalPort(port nat.LocalPort) {
+	g.history.mutex.Lock()
+	defer g.history.mutex.Unlock()
+	g.localPorts = append(g.localPorts, port)
+}
+
 // MarkComplete reports the browser's end of candidates.
 func (g *Gathering) MarkComplete() {
 	g.history.mutex.Lock()
@@ -118,6 +126,9 @@ func (g *Gathering) Wait(ctx context.Context, descriptor *nat.Descriptor) error 
 		h.ipv4MissCount++
 		h.isIPv6Only = h.isIPv6Only || g.isComplete || (!h.hasIPv4Candidates && h.ipv4MissCount >= maxIPv4MissCount)
 		descriptor.IsIPv6Only = h.isIPv6Only
+	}
+	for _, port := range g.localPorts {
+		descriptor.AddLocalPort(port)
 	}
 	return nil
 }

@@ -73,8 +73,8 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 		addListener(connection, "icecandidate", func(event js.Value) {
 			if value := event.Get("candidate"); value.IsNull() {
 				gathering.MarkComplete()
-			} else if candidate, isUsable := carrier.ParseCandidate(value.Get("candidate").String()); isUsable {
-				gathering.AddCandidate(candidate)
+			} else {
+				addLocalCandidate(gathering, value.Get("candidate").String())
 			}
 		}),
 	)
@@ -87,6 +87,15 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 		answer.addCandidate(candidate)
 	}
 	return answer, nil
+}
+
+func addLocalCandidate(gathering *gather.Gathering, text string) {
+	if port, isHost := carrier.ParseLocalPort(text); isHost {
+		gathering.AddLocalPort(port)
+	}
+	if candidate, isUsable := carrier.ParseCandidate(text); isUsable {
+		gathering.AddCandidate(candidate)
+	}
 }
 
 // collectClosedConnections makes both garbage collectors run. Chromium refuses a

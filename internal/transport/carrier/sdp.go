@@ -121,19 +121,31 @@ func ParseSDP(text string) (nat.Descriptor, error) {
 // ParseCandidate reads an SDP candidate attribute or RTCIceCandidate.candidate.
 // It returns false for TCP, TURN and mDNS candidates and for malformed text.
 func ParseCandidate(text string) (nat.Candidate, bool) {
+	candidate, isUDP := parseUDPCandidate(text)
+	if !isUDP || !candidate.Address.IsValid() {
+		return nat.Candidate{}, false
+	}
+	return candidate, candidate.IsValid()
+}
+
+// ParseLocalPort is ParseCandidate for the port of a host candidate that may be IPv4, even if mDNS hides its address.
+func ParseLocalPort(text string) (nat.LocalPort, bool) {
+	candidate, isUDP := parseUDPCandidate(text)
+	return nat.LocalPort{Type: nat.CandidateServerReflexive, Port: candidate.Address.Port()}, isUDP && candidate.Type == nat.CandidateHost && !candidate.Address.Addr().Is6()
+}
+
+// parseUDPCandidate leaves the address zero if it is a name.
+func parseUDPCandidate(text string) (nat.Candidate, bool) {
 	// foundation component transport priority address port "typ" type
 	fields := strings.Fields(text)
 	if len(fields) < 8 || fields[1] != "1" || !strings.EqualFold(fields[2], "udp") {
 		return nat.Candidate{}, false
 	}
-	address, addressErr := netip.ParseAddr(fields[4])
+	address, _ := netip.ParseAddr(fields[4])
 	port, portErr := strconv.ParseUint(fields[5], 10, 16)
-	if addressErr != nil || portErr != nil || (fields[7] != "host" && fields[7] != "srflx") {
-		return nat.Candidate{}, false
-	}
 	candidate := nat.Candidate{Type: nat.CandidateHost, Address: netip.AddrPortFrom(address.Unmap(), uint16(port))}
 	if fields[7] == "srflx" {
 		candidate.Type = nat.CandidateServerReflexive
 	}
-	return candidate, candidate.IsValid()
+	return candidate, portErr == nil && (fields[7] == "host" || fields[7] == "srflx")
 }

@@ -117,7 +117,7 @@ func (b *udpBlock) recordFailure(now time.Time, failure *rendezvous.Failure, jit
 	}
 	if !failure.LacksMapping || failure.Stage == rendezvous.StageHandshake {
 		b.matchCount, b.nextMatchTime = 0, time.Time{}
-	} else if failure.Stage == rendezvous.StageHolePunching {
+	} else if failure.IndicatesSilentRelay() {
 		b.matchCount++
 		if b.matchCount >= threshold {
 			b.nextMatchTime = now.Add(getBackoffDelay(minBlockedUDPDelay, maxBlockedUDPDelay, b.matchCount-threshold, jitter))

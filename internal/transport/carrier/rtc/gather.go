@@ -15,7 +15,7 @@ import (
 // jitter; only an offer that lost a packet waits this long.
 const deferredGatherTimeout = 200 * time.Millisecond
 
-// gatherCandidates sets p.agent, p.mapped and the candidates of p.local.
+// gatherCandidates sets p.agent, p.mapped, p.localPort and the candidates of p.local.
 func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	socket, err := config.Discovery.OpenSocket()
 	if err != nil {
@@ -36,7 +36,7 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	}
 
 	addresses := config.Discovery.Gather(ctx, socket)
-	p.mapped, p.local.IsIPv6Only = addresses.Mapped, addresses.IsIPv6Only
+	p.mapped, p.localPort, p.local.IsIPv6Only = addresses.Mapped, socket.GetAddress().Port(), addresses.IsIPv6Only
 	p.local.AddCandidate(nat.Candidate{Type: nat.CandidateServerReflexive, Address: addresses.Mapped})
 	p.local.AddCandidate(nat.Candidate{Type: nat.CandidateForwarded, Address: addresses.Forwarded})
 	if len(addresses.Local) == 0 && !p.HasMapping() {
@@ -48,6 +48,9 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 			p.local.AddCandidate(nat.Candidate{Type: nat.CandidateHost, Address: address})
 		}
 	}
+	if !config.AllowPrivate {
+		p.local.AddLocalPort(nat.LocalPort{Type: nat.CandidateServerReflexive, Port: addresses.ExpectedPort})
+	}
 
 	if hasDeferredSocket {
 		if !addresses.IsTranslated {
@@ -56,6 +59,8 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 		defer time.AfterFunc(deferredGatherTimeout, cancelDeferred).Stop()
 		if deferred := <-deferredAddresses; deferred.IsTranslated {
 			p.local.AddCandidate(nat.Candidate{Type: nat.CandidateDeferred, Address: deferred.Mapped})
+		} else if len(p.local.LocalPorts) > 0 {
+			p.local.AddLocalPort(nat.LocalPort{Type: nat.CandidateDeferred, Port: deferred.ExpectedPort})
 		} else {
 			agentConfig.DeferredSocket.Close()
 			agentConfig.DeferredSocket = nil
