@@ -6,6 +6,10 @@
 
 **Cause.** The front lowers the frame size to bound each connection's memory. A client's clock may be wrong, and a wrong clock must lock nobody out.
 
-**Fix.** None. Go's default frame size would cost up to 1 MiB for each connection, and would hide nothing: `POST /v1/relay` must answer any page, so one request identifies a front. A client has no trusted time to compare with, since the directory holds none. The holder of an expired certificate gains what any front has: sealed messages and the addresses that connect.
+**Fix.** None for the settings. Go's default frame size would cost up to 1 MiB for each connection, and would hide nothing: `POST /v1/relay` must answer any page, so one request identifies a front.
 
-**Test.** `TestHTTP2SettingsAreThoseOfADefaultServer` and `TestClientRefusesACertificateThatExpiredYearsAgo`, both expected to fail. `TestWrongClockIsToleratedButWrongCertificateIsNot` holds the opposite requirement.
+The certificate is fixed: the directory and the link now hold the day of their signature, and a client refuses a certificate that expired before it. The date applies
+only if the host's clock is outside the certificate's dates. Otherwise an operator whose clock is years ahead would lock out every client, with no way to send a correction.
+It is a day, so that it does not show at what hours the operator works.
+
+**Test.** `TestClientRefusesACertificateThatExpiredYearsAgo`. `TestWrongClockIsToleratedButWrongCertificateIsNot` holds the opposite requirement.

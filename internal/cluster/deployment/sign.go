@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -42,6 +43,7 @@ func (d *Deployment) signManifest(plan *Plan) (*cluster.Manifest, error) {
 		return nil, fmt.Errorf("the sequence number %d exceeds 32 bits", sequence)
 	}
 	history := plan.getNextHistory()
+	plan.public.IssueDate = time.Now()
 	signed, err := cluster.SignManifest(d.signer, uint32(sequence), plan.public, plan.nodes, d.deriveSecrets(history.Epochs), history)
 	if err != nil {
 		return nil, err

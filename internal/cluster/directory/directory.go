@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -57,8 +58,11 @@ type Directory struct {
 	// ProofServers are the ip:port pairs of the probes that sign proofs of a client's
 	// address. It is empty if Switches allow no technique that needs a proof.
 	ProofServers []string
-	Bridges      []Endpoint
-	Probes       []Endpoint
+	// IssueDate is the start, in UTC, of the day on which the operator signed the directory. It may be
+	// zero. It is a time that a client with a wrong clock knows to be past.
+	IssueDate time.Time
+	Bridges   []Endpoint
+	Probes    []Endpoint
 	// Signed is the document that this value was parsed from; nil in a link.
 	Signed []byte
 }
@@ -124,7 +128,7 @@ func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
 	d.addBootstrap(&builder)
 	AddList(&builder, d.Bridges, addEndpoint)
 	AddList(&builder, d.Probes, addEndpoint)
-	d.addResolution(&builder)
+	d.addOptionalFields(&builder)
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode directory: %w", err)
@@ -147,7 +151,7 @@ func Parse(rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
 	parsed := &Directory{Version: document.Version, Signed: signed}
 	input := &document.Payload
 	if !parsed.readBootstrap(input) || !ReadList(input, &parsed.Bridges, readEndpoint) || !ReadList(input, &parsed.Probes, readEndpoint) ||
-		!parsed.readResolution(input) {
+		!parsed.readOptionalFields(input) {
 		return nil, errors.New("directory: payload is malformed")
 	}
 	return parsed, nil

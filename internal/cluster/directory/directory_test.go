@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -33,6 +34,7 @@ func newSample() *Directory {
 		Hosts:        []Host{{Name: "cdn.example", Addresses: []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}}},
 		ProofServers: []string{"192.0.2.9:3478"},
 		DoHServers:   []string{"https://doh.example/dns-query"},
+		IssueDate:    time.Date(2027, time.January, 10, 0, 0, 0, 0, time.UTC),
 		Bridges:      []Endpoint{{Name: "bridge-1", URL: "wss://bridge.example", PublicKey: getPublic(newKey(9))}},
 	}
 }

@@ -68,7 +68,7 @@ func (l *Link) String() string {
 		builder.AddBytes(l.RootKey)
 		builder.AddUint64(l.MinVersion)
 		l.Bootstrap.addBootstrap(builder)
-		l.Bootstrap.addResolution(builder)
+		l.Bootstrap.addOptionalFields(builder)
 	})
 	// The fields come from a parsed directory, so they fit their length prefixes.
 	encoded := builder.BytesOrPanic()
@@ -160,7 +160,7 @@ func decodeLink(text string) (_ *Link, progress decodeProgress, _ error) {
 	}
 	link := &Link{Bootstrap: &Directory{}}
 	if !body.ReadBytes((*[]byte)(&link.RootKey), ed25519.PublicKeySize) || !body.ReadUint64(&link.MinVersion) || !link.Bootstrap.readBootstrap(&body) ||
-		!link.Bootstrap.readResolution(&body) {
+		!link.Bootstrap.readOptionalFields(&body) {
 		return nil, matchedChecksum, ErrMalformedLink
 	}
 	if len(link.Bootstrap.Fronts) == 0 {

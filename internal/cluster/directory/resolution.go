@@ -3,6 +3,7 @@ package directory
 import (
 	"net/netip"
 	"strings"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -26,10 +27,13 @@ func (d *Directory) FindAddresses(hostName string) []netip.Addr {
 	return nil
 }
 
-// addResolution encodes Hosts, DoHServers and ProofServers, which end both a directory
+// secondsPerDay is the unit of an encoded IssueDate.
+const secondsPerDay = 24 * 60 * 60
+
+// addOptionalFields encodes Hosts, DoHServers, ProofServers and IssueDate, which end both a directory
 // and a link. It omits them if all are empty.
-func (d *Directory) addResolution(builder *cryptobyte.Builder) {
-	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 {
+func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
+	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 && d.IssueDate.IsZero() {
 		return
 	}
 	AddList(builder, d.Hosts, func(builder *cryptobyte.Builder, host Host) {
@@ -38,13 +42,20 @@ func (d *Directory) addResolution(builder *cryptobyte.Builder) {
 	})
 	addStringList(builder, d.DoHServers)
 	addStringList(builder, d.ProofServers)
+	if !d.IssueDate.IsZero() {
+		builder.AddUint16(uint16(d.IssueDate.Unix() / secondsPerDay))
+	}
 }
 
-func (d *Directory) readResolution(input *cryptobyte.String) bool {
-	return input.Empty() ||
+func (d *Directory) readOptionalFields(input *cryptobyte.String) bool {
+	isComplete := input.Empty() ||
 		ReadList(input, &d.Hosts, func(input *cryptobyte.String, host *Host) bool {
 			return ReadStrings(input, &host.Name) && ReadList(input, &host.Addresses, readAddress)
 		}) && readStringList(input, &d.DoHServers) && readStringList(input, &d.ProofServers)
+	if day := uint16(0); input.ReadUint16(&day) {
+		d.IssueDate = time.Unix(int64(day)*secondsPerDay, 0).UTC()
+	}
+	return isComplete
 }
 
 func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {

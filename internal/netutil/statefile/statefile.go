@@ -10,8 +10,10 @@ import (
 // The files of a state directory that hold hints about an operator's servers.
 const (
 	// AddressesName has a host and its address on each line.
-	AddressesName   = "addresses.txt"
-	LastFrontName   = "last-front"
+	AddressesName = "addresses.txt"
+	LastFrontName = "last-front"
+	// LastHelloName names the browser whose ClientHello last worked.
+	LastHelloName   = "last-hello"
 	STUNServersName = "stun-servers.txt"
 )
 

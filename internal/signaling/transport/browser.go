@@ -3,10 +3,12 @@ package transport
 import (
 	"context"
 	"crypto/x509"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	utls "github.com/refraction-networking/utls"
@@ -14,10 +16,23 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
-// The version in these headers matches the ClientHello in handshakeAsBrowser.
+// browserKind selects a ClientHello, and the headers that go with it.
+type browserKind string
+
 const (
-	userAgent       = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
-	userAgentBrands = `"Not(A:Brand";v="99", "Google Chrome";v="156", "Chromium";v="156"`
+	chromium browserKind = "chromium"
+	// safari's hello fits one packet, and has no ML-KEM key share, ALPS or encrypted hello.
+	safari browserKind = "safari"
+	// firefox's has no ML-KEM key share, ALPS or GREASE values.
+	firefox browserKind = "firefox"
+)
+
+// The versions in these headers match the ClientHellos of newHelloSpec.
+const (
+	safariUserAgent  = "Mozilla/5.0 (Macintosh; Intel Mac OS X 10_15_7) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/16.6 Safari/605.1.15"
+	firefoxUserAgent = "Mozilla/5.0 (Windows NT 10.0; Win64; x64; rv:120.0) Gecko/20100101 Firefox/120.0"
+	userAgent        = "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
+	userAgentBrands  = `"Not(A:Brand";v="99", "Google Chrome";v="156", "Chromium";v="156"`
 )
 
 // browserKeepAliveInterval is Chrome's; Go's default of 15 s would show on an
@@ -47,6 +62,17 @@ func newBrowserHeader(origin string) http.Header {
 	}
 }
 
+// adaptRequest returns request, whose headers are Chromium's, as the browser k would send it.
+func (k browserKind) adaptRequest(request *http.Request) *http.Request {
+	agent, isOther := map[browserKind]string{safari: safariUserAgent, firefox: firefoxUserAgent}[k]
+	if isOther {
+		request = request.Clone(request.Context())
+		maps.DeleteFunc(request.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "Sec-Ch-") })
+		request.Header.Set("User-Agent", agent)
+	}
+	return request
+}
+
 // The parts of Chromium 156's hello that uTLS's newest profile lacks.
 const (
 	// trustAnchorsExtension is from draft-ietf-tls-trust-anchor-ids. Its content names
@@ -63,10 +89,10 @@ const (
 	mldsa44, mldsa65, mldsa87 utls.SignatureScheme = 0x0904, 0x0905, 0x0906
 )
 
-func newHelloSpec(listsTrustAnchors bool) (*utls.ClientHelloSpec, error) {
-	spec, err := utls.UTLSIdToSpec(utls.HelloChrome_133)
-	if err != nil {
-		return nil, err
+func newHelloSpec(kind browserKind, listsTrustAnchors bool) (*utls.ClientHelloSpec, error) {
+	spec, err := utls.UTLSIdToSpec(map[browserKind]utls.ClientHelloID{chromium: utls.HelloChrome_133, safari: utls.HelloSafari_16_0, firefox: utls.HelloFirefox_120}[kind])
+	if err != nil || kind != chromium {
+		return &spec, err
 	}
 	for _, extension := range spec.Extensions {
 		if algorithms, isAlgorithms := extension.(*utls.SignatureAlgorithmsExtension); isAlgorithms {
@@ -84,23 +110,31 @@ func newHelloSpec(listsTrustAnchors bool) (*utls.ClientHelloSpec, error) {
 
 type handshakeOptions struct {
 	serverName string
-	webRoot    []byte
+	// directory supplies the web root and the issue date.
+	directory *directory.Directory
+	browser   browserKind
 	// pass, if not empty, replaces the start of the random session ID.
 	pass              []byte
 	listsTrustAnchors bool
 }
 
-// handshakeAsBrowser runs TLS with Chromium's ClientHello, which offers HTTP/2 and HTTP/1.1.
+// handshakeAsBrowser runs TLS with a browser's ClientHello, which offers HTTP/2 and HTTP/1.1.
 func handshakeAsBrowser(ctx context.Context, conn net.Conn, options handshakeOptions) (*utls.UConn, error) {
 	tlsConn := utls.UClient(conn, &utls.Config{
 		ServerName: options.serverName,
 		// verifyChain replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state utls.ConnectionState) error {
-			return verifyChain(state.PeerCertificates, options.serverName, options.webRoot)
+			if state.Version < utls.VersionTLS12 { // Safari's hello offers older versions.
+				return safeError("the server chose a TLS version below 1.2")
+			}
+			if err := verifyChain(state.PeerCertificates, options.serverName, options.directory); err != nil {
+				return certificateError{err}
+			}
+			return nil
 		},
 	}, utls.HelloCustom)
-	spec, err := newHelloSpec(options.listsTrustAnchors)
+	spec, err := newHelloSpec(options.browser, options.listsTrustAnchors)
 	if err == nil {
 		err = tlsConn.ApplyPreset(spec)
 	}
@@ -116,18 +150,26 @@ func handshakeAsBrowser(ctx context.Context, conn net.Conn, options handshakeOpt
 	return tlsConn, tlsConn.HandshakeContext(ctx)
 }
 
+// certificateError is the error of verifyChain.
+type certificateError struct{ error }
+
+func (e certificateError) Unwrap() error { return e.error }
+
 // verifyChain checks the name and the chain of trust. If the host's clock is
 // outside the leaf's validity period, the chain is checked at the middle of that
-// period, so a wrong clock locks nobody out. An expired certificate gains its
-// holder only what any front has: sealed messages.
-func verifyChain(chain []*x509.Certificate, serverName string, webRoot []byte) error {
-	roots, err := directory.NewRootPool(webRoot)
+// period, so a wrong clock locks nobody out. Such a certificate must not have
+// expired before the directory was issued, which needs no clock.
+func verifyChain(chain []*x509.Certificate, serverName string, current *directory.Directory) error {
+	roots, err := directory.NewRootPool(current.WebRoot)
 	if err != nil {
 		return err
 	}
 	leaf := chain[0]
 	options := x509.VerifyOptions{DNSName: serverName, Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: time.Now()}
 	if options.CurrentTime.Before(leaf.NotBefore) || options.CurrentTime.After(leaf.NotAfter) {
+		if leaf.NotAfter.Before(current.IssueDate) {
+			return safeError("the certificate expired before the operator issued the directory")
+		}
 		options.CurrentTime = leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
 	}
 	for _, intermediate := range chain[1:] {

@@ -35,8 +35,9 @@ type connection struct {
 	// hasReplied is set by the first valid reply.
 	hasReplied atomic.Bool
 
-	host   string
-	source resolver.Source
+	browser browserKind
+	host    string
+	source  resolver.Source
 	// address is invalid if a proxy or the application's dialer resolved host.
 	address netip.Addr
 	// failedAttempts preceded this connection in its dial.
@@ -83,6 +84,7 @@ func (c *connection) isClosed() bool {
 }
 
 func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
+	request = c.browser.adaptRequest(request)
 	if c.http2 != nil {
 		return c.http2.RoundTrip(request)
 	}

@@ -111,6 +111,8 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 		host = t.options.MapAddress(ctx, candidate.Address).String()
 	}
 	address := net.JoinHostPort(host, getPort(request.url))
+	target := helloTarget{request.url.Hostname(), address}
+	browser := t.hellos.selectBrowser(target)
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
 		socket, err := t.dialSocket(ctx, address, proxyURL)
@@ -126,11 +128,12 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 		}
 		stream, protocol := socket, ""
 		if request.url.Scheme == "https" {
-			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{request.url.Hostname(), t.store.Current().WebRoot, request.pass, listsTrustAnchors})
+			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, t.store.Current(), browser, request.pass, listsTrustAnchors})
+			t.recordHandshake(target, browser, err)
 			if err != nil {
 				_ = socket.Close()
 				// A server may omit the certificates that the hello's trust anchors stand for.
-				if _, lacksIssuer := errors.AsType[x509.UnknownAuthorityError](err); lacksIssuer && listsTrustAnchors {
+				if _, lacksIssuer := errors.AsType[x509.UnknownAuthorityError](err); lacksIssuer && listsTrustAnchors && browser == chromium {
 					continue
 				}
 				if isRefusalAlert(err) && candidate.Source != resolver.SourceSystem {
@@ -146,7 +149,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 			_ = socket.Close()
 			return nil, &stageError{StageRequest, err}
 		}
-		conn.host, conn.source, conn.address = request.url.Hostname(), candidate.Source, candidate.Address
+		conn.browser, conn.host, conn.source, conn.address = browser, target.serverName, candidate.Source, candidate.Address
 		return conn, nil
 	}
 }

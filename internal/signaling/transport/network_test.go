@@ -61,6 +61,8 @@ type testFront struct {
 	resumeTime atomic.Int64
 	// anchoredCertificate, if set, is sent for a hello that lists trust anchors.
 	anchoredCertificate atomic.Pointer[tls.Certificate]
+	// filterHello, if set, may hold a hello back. The connection is closed if it returns true.
+	filterHello atomic.Pointer[func(*tls.ClientHelloInfo) (isDropped bool)]
 	// isRefusing fails each handshake with an alert.
 	isRefusing atomic.Bool
 	// epoch increases when the existing connections start to drop every byte.
@@ -129,6 +131,9 @@ func (n *testNetwork) addFront(name, protocol string) *testFront {
 	}), slog.New(slog.DiscardHandler))
 	tlsConfig := &tls.Config{NextProtos: []string{protocol}, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		front.lastHello.Store(hello)
+		if filter := front.filterHello.Load(); filter != nil && (*filter)(hello) {
+			return nil, errors.Join(hello.Conn.Close(), net.ErrClosed)
+		}
 		if front.isRefusing.Load() {
 			return nil, errors.New("overloaded")
 		}

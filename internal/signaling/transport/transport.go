@@ -98,15 +98,16 @@ func (r route) getName() string {
 
 // Transport implements signaling.Transport. It is safe for concurrent use.
 type Transport struct {
-	saver        statefile.Saver
-	store        *directory.Store
-	options      Options
-	getRoute     func(directory.Front) route
-	hedgeDelay   time.Duration
-	replyTimeout time.Duration
-	lifetime     context.Context
-	endLifetime  context.CancelFunc
-	resolver     *resolver.Resolver
+	saver, helloSaver statefile.Saver
+	hellos            helloSelector
+	store             *directory.Store
+	options           Options
+	getRoute          func(directory.Front) route
+	hedgeDelay        time.Duration
+	replyTimeout      time.Duration
+	lifetime          context.Context
+	endLifetime       context.CancelFunc
+	resolver          *resolver.Resolver
 	// canDialNames means that DialContext is the application's, and resolves names itself.
 	canDialNames bool
 	failureLogs  rate.Sometimes
@@ -164,7 +165,7 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	}
 	t := &Transport{
 		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
-		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave},
+		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave}, helloSaver: statefile.Saver{Guard: options.GuardSave},
 	}
 	if options.DialContext == nil {
 		t.options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive(), Resolver: options.Resolver}).DialContext
@@ -179,6 +180,7 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		// The file is a hint: without it the directory's order applies.
 		saved, _ := os.ReadFile(filepath.Join(options.StateDirectory, stateFileName))
 		t.lastSuccess = string(saved)
+		t.loadHello()
 	}
 	return t
 }
@@ -224,7 +226,7 @@ func (t *Transport) Preconnect(ctx context.Context, resumeDeadline time.Time) er
 }
 
 // ResetConnections closes every connection; requests in progress are sent again
-// on new ones. Call it when the host's network changes.
+// on new ones. Call it when they are probably dead.
 func (t *Transport) ResetConnections() {
 	t.resolver.Reset()
 	for _, front := range t.getFronts() {
@@ -232,11 +234,20 @@ func (t *Transport) ResetConnections() {
 	}
 }
 
+// HandleNetworkChange is ResetConnections that also forgets which ClientHello the last network let through.
+func (t *Transport) HandleNetworkChange() {
+	if t.hellos.reset() {
+		t.saveHint(&t.helloSaver, statefile.LastHelloName, string(chromium))
+	}
+	t.ResetConnections()
+}
+
 // Close closes every connection and fails all requests.
 func (t *Transport) Close() error {
 	t.endLifetime()
 	t.ResetConnections()
 	t.saver.Flush()
+	t.helloSaver.Flush()
 	t.resolver.FlushState()
 	return nil
 }
@@ -390,11 +401,17 @@ func (t *Transport) promoteFront(target *front, hasReplied bool) {
 		return
 	}
 	t.lastSuccess = target.route.String()
-	if t.options.StateDirectory != "" && !t.options.IsReadOnly {
-		if err := t.saver.Save(func() error {
-			return atomicfile.WriteState(filepath.Join(t.options.StateDirectory, stateFileName), []byte(target.route.String()))
-		}); err != nil {
-			t.options.Logger.Warn("cannot save the working front", "error", err)
-		}
+	t.saveHint(&t.saver, stateFileName, t.lastSuccess)
+}
+
+// saveHint writes one file of the state directory, if the Transport may.
+func (t *Transport) saveHint(saver *statefile.Saver, fileName, content string) {
+	if t.options.StateDirectory == "" || t.options.IsReadOnly {
+		return
+	}
+	if err := saver.Save(func() error {
+		return atomicfile.WriteState(filepath.Join(t.options.StateDirectory, fileName), []byte(content))
+	}); err != nil {
+		t.options.Logger.Warn("cannot save what worked on this network", "file", fileName, "error", err)
 	}
 }
