@@ -7,16 +7,15 @@
 **Cause.** The viewer proposes the download's directory, the profile's `tmp`. Its copy has the download's mode 0400, or 0600 after an edit.
 The cleanup recognizes Firefox's unsaved downloads by those modes.
 
-**Fix.** Firefox's prompt no longer offers "Open with", so the user first saves the file outside the profile, as in Chromium.
-On Linux the cleanup also keeps a file whose birth time is after its modification time, as is a copy with its source's metadata. Firefox creates no such file.
+**Fix.** The cleanup deletes only what it saw Firefox make. The client and the command that starts the browser watch `tmp`, and record a file when a `.part` file with Firefox's random
+name is renamed to it, or when it appears empty right after such a file. Firefox's prompt also no longer offers "Open with".
 
-An edited copy has mode 0600, which a download has only for an instant. So the cleanup keeps a private, writable file if Firefox wrote `sessionCheckpoints.json`
-over 2 s later, as it does at a clean exit. Debian's Firefox was quit five times while a page downloaded several images a second: each time a file saved with mode 0600 stayed, and none of the 45 or more downloads.
+A record is a hash of name, size and modification time, not an inode number. ext4 gives a deleted download's inode to the next file, and a download that the user edits in place keeps its inode.
+The mode is still needed, since a file that the user saves in `tmp` through Firefox is renamed from a `.part` file too. KDE copies through `NAME.part`, so a rename that only drops that suffix does not count.
 
-That rule was incomplete, as an independent tester of the client showed: the kept copy was deleted when the user saved it again after the exit, because it was then newer than the checkpoint.
-The cleanup now also keeps a private file that is over 2 s newer than a checkpoint whose content shows a clean exit. A crash leaves no time, so the first complete cleanup after each run
-gives the file `cleanup-marker` the checkpoint's time, and later ones keep every private file until Firefox runs again. With Debian's Firefox and GNOME's image viewer,
-a copy that was saved after a clean exit or after SIGKILL stayed.
+The rename is taken from the kernel's paired events. In a trace of Firefox 153, a `.part` file lived for 230 to 390 ms on loaded cores, which polling would miss. macOS pairs no events, so the inode is compared there; that was tested only with synthetic events.
+
+Three rules on the file alone came first, and each left a case: its birth time, its age against `sessionCheckpoints.json`, and a marker for the first cleanup after a crash. A copy can have the mode and times of a download.
 
 **Rejected or failed.**
 
@@ -29,13 +28,8 @@ a copy that was saved after a clean exit or after SIGKILL stayed.
   Setting the PDF handler to "always ask" left none, but then PDFs that Firefox had shown in the tab got a prompt too. Users would have to save them,
   and saved images would no longer be opened by Firefox itself. That risks more than this bug does.
 
-**Open.** Another program can still get a file in `tmp`: an attachment without a prompt (WebP, AVIF, some PDFs) through the downloads panel, or a type that
-Firefox's settings assign to that program. A read-only copy in `tmp` is then deleted if it has a new modification time, or without Linux's birth times.
-So is a private one that is saved within 2 s of a clean exit, or between the start of a Firefox that crashes or is killed and the next cleanup. An empty file, or one named `*.part`, is always deleted. `TestSavedCopyWithOnlyTheModeOfADownloadIsKept` is expected to fail.
-Such a copy has the mode and times of a download, so no rule on the file alone tells them apart. One partial fix is untried: on Linux, record with inotify which files were not renamed from a `.part` file.
-It would miss what is saved while no Pathfrost process runs.
+**Cost.** A file for another program must be saved first, and so stays on the disk. A download that finishes while no Pathfrost process watches stays, but a browser without a client has no network.
+A user's file whose name is that of an incomplete download, such as `abcdefgh.part`, is still deleted.
 
-**Cost.** A file for another program must be saved first, and so stays on the disk. An opened download stays if the clock is set back past its start while it arrives,
-or if Firefox runs on for 2 s, and exits cleanly, without having made it read-only.
-
-**Test.** `TestSavedCopyWithTheModeAndTimeOfADownloadIsKept`, `TestPrivateCopySavedBeforeACleanExitIsKept`, `TestPrivateCopySavedAfterFirefoxHasEndedIsKept`. `TestFirefoxProfileForbidsOpenWith` checks only the preference; the prompt was tried on Debian's Firefox.
+**Test.** `TestSavedCopyWithOnlyTheModeOfADownloadIsKept`, `TestDownloadIsDeletedUnlessItHasTheModeOfASavedFile`, `TestClientRecordsTheDownloadsOfABrowserThatOutlivesItsParent`, and
+`TestCrashedBrowserLeavesNoTraceOfAnyWindow` with Debian's Firefox.

@@ -12,7 +12,7 @@ or in `$TMPDIR` if that directory was missing.
 Pathfrost deletes them before it starts a browser and when that exits. A client also does so at its start,
 every 2 s and at its exit, because a browser can outlive its parent or be killed with it. It first lists the files and then queries the browser's own
 file locks, so it deletes nothing of a running or starting browser. Chromium's temporary files
-differ from files that the user saved in `tmp` by name, Firefox's by name, size or mode. [Firefox's settings cannot change the directory](browser-settings-move-downloads.md).
+differ from files that the user saved in `tmp` by name, Firefox's by [a record](browser-cleanup-deletes-saved-copy.md) and their mode. [Firefox's settings cannot change the directory](browser-settings-move-downloads.md).
 
 **Rejected or failed.**
 
@@ -24,13 +24,8 @@ differ from files that the user saved in `tmp` by name, Firefox's by name, size 
 
 **Cost.** A client reads a few directories every 2 s. Firefox shows a file dialog after its prompt. Windows, macOS and snaps are untested.
 
-**Open.**
-
-- With umask 077 and on Windows, a mode does not show that a file is temporary. Firefox's `.part`, empty and read-only files are still deleted, but an
-  attachment that it had renamed and not yet made read-only stays in `tmp`. `TestRenamedDownloadIsDeletedWithUmask077` is expected to fail.
-  That file has the name, mode and times of one that the user saved in `tmp`, so no rule can delete one and keep the other. A wider umask for Firefox would expose saved files.
-  A prompt for every download removes the case, [at too high a cost](browser-cleanup-deletes-saved-copy.md). No other fix is known.
-- [Some saved copies are deleted](browser-cleanup-deletes-saved-copy.md).
+**Limit.** With umask 077 and on Windows, an attachment that Firefox had renamed and not yet made read-only stays after a crash; that took 43 and 182 ms in a trace. The file has the name, mode and history
+of one that the user saved in `tmp`, so no rule can delete one and keep the other. A wider umask for Firefox would expose saved files.
 
 **Test.** `TestCrashedBrowserLeavesNoTraceOfAnyWindow` (tag `lab`) checks both browsers while they run, after a second `pathfrost browser` and after a crash.
 Also `TestStartAndWaitDeleteOnlyUnsavedDownloads`, `TestCleanupDeletesDownloadsOnlyAfterTheBrowserHasExited` and `TestBrowserThatOutlivesTheClientUsesNoOtherProgram`.

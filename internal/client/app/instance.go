@@ -54,6 +54,7 @@ func serveRecordedProxy(ctx context.Context, config Config, listener *net.TCPLis
 	var browserProxy sync.WaitGroup
 	defer browserProxy.Wait()
 	if config.StateDirectory != "" {
+		browserProxy.Go(func() { browser.WatchDownloads(ctx, config.StateDirectory, logger) })
 		browserProxy.Go(func() { browser.RunCleanup(ctx, config.StateDirectory, logger) })
 		browserProxy.Go(func() {
 			if err := serveBrowserProxy(ctx, config, listener.Addr().(*net.TCPAddr).Port, running, logger); err != nil {

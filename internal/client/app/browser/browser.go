@@ -43,12 +43,21 @@ type Options struct {
 type Process struct {
 	*exec.Cmd
 	profileDirectory string
+	// downloads is nil for Chromium, and if the directory cannot be watched.
+	downloads *downloadWatcher
 }
 
 // Wait waits for the process to exit, and then deletes the unsaved downloads unless the browser still runs.
 func (p *Process) Wait() error {
 	err := p.Cmd.Wait()
+	p.stopWatching()
 	return errors.Join(err, removeTemporaryFiles(p.profileDirectory))
+}
+
+func (p *Process) stopWatching() {
+	if p.downloads != nil {
+		p.downloads.stop()
+	}
 }
 
 // Start opens a window. The caller must wait for the returned process.
@@ -63,7 +72,12 @@ func Start(options Options) (*Process, error) {
 	if command.ExtraFiles, err = reservePort(options.Proxy.Address); err != nil {
 		return nil, fmt.Errorf("reserve the browser's proxy port: %w", err)
 	}
-	err = command.Start()
+	if isFirefoxProfile(command.profileDirectory) {
+		command.downloads, _ = watchDownloads(command.profileDirectory) // The client tries too, and logs a failure.
+	}
+	if err = command.Start(); err != nil {
+		command.stopWatching()
+	}
 	for _, file := range command.ExtraFiles {
 		_ = file.Close()
 	}
@@ -115,7 +129,7 @@ func newCommand(options Options) (*Process, error) {
 	}
 	command := exec.Command(executable, arguments...)
 	command.Env = append(os.Environ(), listEnvironmentVariables(profileDirectory, options.Proxy.Address)...)
-	return &Process{command, profileDirectory}, nil
+	return &Process{Cmd: command, profileDirectory: profileDirectory}, nil
 }
 
 // getProfileParent avoids hidden directories for a snap package, which cannot read them.

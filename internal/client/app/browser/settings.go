@@ -112,7 +112,7 @@ func appendFirefoxDownloadDirectory(preferences []byte, profileDirectory string)
 	return fmt.Appendf(preferences, `user_pref("browser.download.start_downloads_in_tmp_dir", false);
 user_pref("browser.download.folderList", 2);
 user_pref("browser.download.dir", "%s");
-// Another program would propose browser.download.dir for a saved copy, which could be deleted with the download.
+// Another program would propose browser.download.dir for a saved copy, where the user would not find it.
 user_pref("browser.download.forbid_open_with", true);
 // These keep saved files and screenshots out of browser.download.dir.
 user_pref("browser.download.useDownloadDir", false);

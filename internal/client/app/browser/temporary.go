@@ -2,7 +2,6 @@ package browser
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,13 +20,6 @@ const (
 	temporaryDirectoryName = "tmp"
 	// defaultModeFileName is an empty file in the profile with the mode that the browser's umask gives a saved file.
 	defaultModeFileName = "default-mode"
-	// firefoxCheckpointFileName is a file in the profile that Firefox writes at its start and at a clean exit.
-	firefoxCheckpointFileName = "sessionCheckpoints.json"
-	// cleanupMarkerFileName is an empty file in the profile. It has the modification time of
-	// firefoxCheckpointFileName once the downloads of that run of Firefox are deleted.
-	cleanupMarkerFileName = "cleanup-marker"
-	// maxReadOnlyDelay exceeds the time from a download's last write until Firefox makes it read-only.
-	maxReadOnlyDelay = 2 * time.Second
 
 	cleanupInterval = 2 * time.Second
 )
@@ -42,8 +34,10 @@ var (
 func prepareTemporaryDirectory(profileDirectory string) error {
 	// An undeletable file must not prevent browsing. Process.Wait retries and reports the error.
 	_ = removeTemporaryFiles(profileDirectory)
-	if err := os.MkdirAll(filepath.Join(profileDirectory, temporaryDirectoryName), 0o700); err != nil {
-		return err
+	for _, name := range []string{recordDirectoryName, temporaryDirectoryName} {
+		if err := os.MkdirAll(filepath.Join(profileDirectory, name), 0o700); err != nil {
+			return err
+		}
 	}
 	// The umask applies only to a new file.
 	defaultModePath := filepath.Join(profileDirectory, defaultModeFileName)
@@ -116,27 +110,20 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 	if err != nil {
 		return err
 	}
-	checkpoint, err := profile.Stat(firefoxCheckpointFileName)
-	needsMarker := err == nil && !hasCleanupMarker(profile, checkpoint)
-	if needsMarker {
-		// This check precedes the listing, so entries has every download of the run that wrote checkpoint.
-		if isOpen, err := isProfileOpen(profile); isOpen || err != nil {
-			return err
-		}
-	}
+	records, _ := fs.ReadDir(profile.FS(), recordDirectoryName) // A profile may lack it until the next start.
 	entries, err := fs.ReadDir(profile.FS(), temporaryDirectoryName)
 	// The user can also save files in this directory, and a program that opened a download proposes it.
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 		if !entry.Type().IsRegular() {
 			return true
 		}
-		if strings.HasPrefix(filepath.Base(profileDirectory), Chromium) {
+		if !isFirefoxProfile(profileDirectory) {
 			return !chromiumDownloadPattern.MatchString(entry.Name())
 		}
 		info, err := entry.Info()
 		return err != nil || !isFirefoxTemporaryFile(profile, info, defaultModeFile.Mode())
 	})
-	if err != nil || (len(entries) == 0 && !needsMarker) {
+	if err != nil || len(entries)+len(records) == 0 {
 		return err
 	}
 	// The listing precedes this check, so entries has no download of a browser that starts after it.
@@ -146,53 +133,15 @@ func removeTemporaryFiles(profileDirectory string) (err error) {
 	for _, entry := range entries {
 		err = errors.Join(err, profile.Remove(filepath.Join(temporaryDirectoryName, entry.Name())))
 	}
-	if err == nil && needsMarker {
-		writeCleanupMarker(profile, checkpoint)
-	}
-	return err
-}
-
-func hasCleanupMarker(profile *os.Root, checkpoint fs.FileInfo) bool {
-	marker, err := profile.Stat(cleanupMarkerFileName)
-	return err == nil && marker.ModTime().Equal(checkpoint.ModTime())
-}
-
-// writeCleanupMarker ignores errors, because the next cleanup repeats the write.
-func writeCleanupMarker(profile *os.Root, checkpoint fs.FileInfo) {
-	_ = profile.Remove(cleanupMarkerFileName) // It may belong to root.
-	_ = profile.WriteFile(cleanupMarkerFileName, nil, 0o600)
-	_ = profile.Chtimes(cleanupMarkerFileName, checkpoint.ModTime(), checkpoint.ModTime())
-}
-
-// isFirefoxTemporaryFile is false for a saved file, which has defaultMode or is a copy. A download that
-// Firefox only opens has the name that the site chose. It is first empty, then private, and finally read-only.
-func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.FileMode) bool {
-	if info.Size() == 0 || strings.HasSuffix(info.Name(), ".part") {
-		return true
-	}
-	const ownerWrite, groupAndOthers = 0o200, 0o077
-	isPrivate := info.Mode()&groupAndOthers == 0 && defaultMode&groupAndOthers != 0
-	hasDownloadMode := info.Mode()&ownerWrite == 0 || (isPrivate && canBeInterruptedDownload(profile, info.ModTime()))
-	return hasDownloadMode && !isCopiedFile(filepath.Join(profile.Name(), temporaryDirectoryName, info.Name()))
-}
-
-// canBeInterruptedDownload reports whether Firefox may have written a file at modificationTime,
-// and then ended before it made the file read-only.
-func canBeInterruptedDownload(profile *os.Root, modificationTime time.Time) bool {
-	checkpoint, err := profile.Stat(firefoxCheckpointFileName)
 	if err != nil {
-		return true
+		return err
 	}
-	delay := modificationTime.Sub(checkpoint.ModTime())
-	if delay < -maxReadOnlyDelay || hasCleanupMarker(profile, checkpoint) {
-		return false
+	for _, record := range records {
+		_ = profile.Remove(filepath.Join(recordDirectoryName, record.Name())) // The next cleanup repeats it.
 	}
-	// Only after a clean exit is the checkpoint's time that of Firefox's end.
-	return delay <= maxReadOnlyDelay || !hasFirefoxExitedCleanly(profile)
+	return nil
 }
 
-func hasFirefoxExitedCleanly(profile *os.Root) bool {
-	var isPhaseReached map[string]bool
-	content, err := profile.ReadFile(firefoxCheckpointFileName)
-	return err == nil && json.Unmarshal(content, &isPhaseReached) == nil && isPhaseReached["profile-before-change"]
+func isFirefoxProfile(profileDirectory string) bool {
+	return strings.HasPrefix(filepath.Base(profileDirectory), Firefox)
 }

@@ -4,7 +4,6 @@ package browser
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"log/slog"
 	"net/netip"
@@ -19,7 +18,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -50,9 +48,9 @@ func TestStartAndWaitDeleteOnlyUnsavedDownloads(t *testing.T) {
 		isSaved                        bool
 	}{
 		{Firefox, "uA1W-Rzu.bin.part", "a", 0o600, 0o077, false},
-		{Firefox, "reserved.webp", "", 0o600, 0o077, false},
-		{Firefox, "renamed.webp", "a", 0o600, 0o022, false},
-		{Firefox, "opened.webp", "a", 0o400, 0o077, false},
+		{Firefox, "image.uA1W-Rzu.webp.part", "a", 0o600, 0o077, false},
+		{Firefox, "notes.part", "a", 0o600, 0o022, true},
+		{Firefox, "empty.txt", "", 0o600, 0o022, true},
 		{Firefox, "extracted/image.png", "a", 0o600, 0o022, true},
 		{Firefox, "saved.webp", "a", 0o644, 0o022, true},
 		{Firefox, "saved.webp", "a", 0o600, 0o077, true},
@@ -181,121 +179,4 @@ func TestProgramThatFirefoxStartsKeepsItsTemporaryFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, process.Wait())
 	expectExistence(t, "after Wait", filepath.Join(directory, "link"), true)
-}
-
-// isKeptAfterFirefoxExits creates a file with mode in the temporary directory of a mock Firefox that runs
-// with umask. A zero modificationTime leaves the file's own.
-func isKeptAfterFirefoxExits(t *testing.T, umask int, mode fs.FileMode, modificationTime time.Time) bool {
-	t.Helper()
-	executableDirectory := t.TempDir()
-	t.Setenv("PATH", executableDirectory)
-	require.NoError(t, os.Symlink("/bin/true", filepath.Join(executableDirectory, Firefox)))
-	defer syscall.Umask(syscall.Umask(umask))
-	process, err := Start(Options{Name: Firefox, StateDirectory: t.TempDir(), Proxy: Proxy{netip.MustParseAddrPort("127.0.0.1:0"), 1080}})
-	require.NoError(t, err)
-	path := filepath.Join(process.profileDirectory, temporaryDirectoryName, "image.tiff")
-	createFile(t, path, "a", mode)
-	require.NoError(t, os.Chtimes(path, time.Time{}, modificationTime))
-	require.NoError(t, process.Wait())
-	_, err = os.Stat(path)
-	return err == nil
-}
-
-func TestSavedCopyWithTheModeAndTimeOfADownloadIsKept(t *testing.T) {
-	var status unix.Statx_t
-	hasBirthTime := unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &status) == nil && status.Mask&unix.STATX_BTIME != 0
-	if isKept := isKeptAfterFirefoxExits(t, 0o022, 0o400, time.Now().Add(-time.Second)); isKept != hasBirthTime {
-		t.Errorf("the existence of the copy is %t, expected %t: it stays if the file system stores birth times", isKept, hasBirthTime)
-	}
-}
-
-func TestPrivateCopySavedBeforeACleanExitIsKept(t *testing.T) {
-	defer syscall.Umask(syscall.Umask(0o022))
-	for _, testCase := range []struct {
-		description, fileName string
-		mode                  fs.FileMode
-		checkpointDelay       time.Duration
-		isKept                bool
-	}{
-		{"edited copy", "copy.webp", 0o600, time.Minute, true},
-		{"opened download", "image.webp", 0o400, time.Minute, false},
-		{"pending download", "image.webp.part", 0o600, time.Minute, false},
-		{"download renamed during the exit", "image.webp", 0o600, time.Second, false},
-		{"download renamed at a crash", "image.webp", 0o600, -time.Minute, false},
-	} {
-		profileDirectory := filepath.Join(t.TempDir(), "firefox-1080")
-		require.NoError(t, prepareTemporaryDirectory(profileDirectory))
-		path := filepath.Join(profileDirectory, temporaryDirectoryName, testCase.fileName)
-		createFile(t, path, "a", testCase.mode)
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		checkpointPath := filepath.Join(profileDirectory, "sessionCheckpoints.json")
-		createFile(t, checkpointPath, "{}", 0o644)
-		require.NoError(t, os.Chtimes(checkpointPath, time.Time{}, info.ModTime().Add(testCase.checkpointDelay)))
-		require.NoError(t, removeTemporaryFiles(profileDirectory))
-		expectExistence(t, testCase.description, path, testCase.isKept)
-	}
-}
-
-func TestPrivateCopySavedAfterFirefoxHasEndedIsKept(t *testing.T) {
-	defer syscall.Umask(syscall.Umask(0o022))
-	const startPhases, exitPhases = `{"profile-after-change":true}`, `{"profile-after-change":true,"profile-before-change":true}`
-	profileDirectory := filepath.Join(t.TempDir(), "firefox-1080")
-	require.NoError(t, prepareTemporaryDirectory(profileDirectory))
-	checkpointTime := time.Now()
-	writeCheckpoint := func(phases string) {
-		checkpointTime = checkpointTime.Add(time.Hour)
-		path := filepath.Join(profileDirectory, firefoxCheckpointFileName)
-		createFile(t, path, phases, 0o644)
-		require.NoError(t, os.Chtimes(path, time.Time{}, checkpointTime))
-	}
-	expectAfterCleanup := func(fileName string, checkpointAge time.Duration, isKept bool) {
-		t.Helper()
-		path := filepath.Join(profileDirectory, temporaryDirectoryName, fileName)
-		createFile(t, path, "a", 0o600)
-		require.NoError(t, os.Chtimes(path, time.Time{}, checkpointTime.Add(checkpointAge)))
-		require.NoError(t, removeTemporaryFiles(profileDirectory))
-		expectExistence(t, "after the cleanup", path, isKept)
-	}
-
-	writeCheckpoint(exitPhases)
-	expectAfterCleanup("saved-after-clean-exit", time.Minute, true)
-	writeCheckpoint(exitPhases)
-	expectAfterCleanup("renamed-during-clean-exit", time.Second, false)
-
-	writeCheckpoint(startPhases)
-	lockFile, err := os.Create(filepath.Join(profileDirectory, ".parentlock"))
-	require.NoError(t, err)
-	require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
-	require.NoError(t, removeTemporaryFiles(profileDirectory))
-	require.NoError(t, lockFile.Close())
-	expectAfterCleanup("renamed-at-first-crash", time.Minute, false)
-	expectAfterCleanup("saved-after-first-crash", 2*time.Minute, true)
-
-	writeCheckpoint(startPhases)
-	expectAfterCleanup("renamed-at-second-crash", time.Minute, false)
-	writeCheckpoint(startPhases)
-	require.NoError(t, removeTemporaryFiles(profileDirectory))
-	expectAfterCleanup("saved-after-crash-without-downloads", time.Minute, true)
-	expectExistence(t, "after later runs", filepath.Join(profileDirectory, temporaryDirectoryName, "saved-after-first-crash"), true)
-}
-
-func TestSavedCopyWithOnlyTheModeOfADownloadIsKept(t *testing.T) {
-	for _, mode := range []fs.FileMode{0o400, 0o600} {
-		knownbug.ExpectFailure(t, "browser-cleanup-deletes-saved-copy", func() error {
-			if !isKeptAfterFirefoxExits(t, 0o022, mode, time.Time{}) {
-				return errors.New("the cleanup deleted a saved copy with mode " + mode.String())
-			}
-			return nil
-		})
-	}
-}
-
-func TestRenamedDownloadIsDeletedWithUmask077(t *testing.T) {
-	knownbug.ExpectFailure(t, "browser-crash-leaves-pending-downloads", func() error {
-		if isKeptAfterFirefoxExits(t, 0o077, 0o600, time.Time{}) {
-			return errors.New("the cleanup kept a download that Firefox had renamed and not yet made read-only")
-		}
-		return nil
-	})
 }

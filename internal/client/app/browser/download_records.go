@@ -1,0 +1,33 @@
+package browser
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+)
+
+// recordDirectoryName is the profile's directory with one empty file for each download that Firefox has named in
+// temporaryDirectoryName. Another program's copy can have the mode and times of a download, but has no record.
+const recordDirectoryName = "download-records"
+
+// firefoxPartPattern matches the name of an incomplete download, which has eight random characters.
+var firefoxPartPattern = regexp.MustCompile(`(^|\.)[-\w]{8}(\.[^.]+)*\.part$`)
+
+// getRecordPath identifies a file's name and content without revealing them. A file that the user renames
+// or edits therefore loses its record. An inode number would keep it, and passes to a new file after a deletion.
+func getRecordPath(info fs.FileInfo) string {
+	return filepath.Join(recordDirectoryName, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %d", info.Name(), info.Size(), info.ModTime().UnixNano()))))
+}
+
+// isFirefoxTemporaryFile reports whether Firefox made the file for a download that the user has not saved. A
+// download that Firefox only opens is first empty, then private, and finally read-only. A saved one gets defaultMode.
+func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.FileMode) bool {
+	if firefoxPartPattern.MatchString(info.Name()) {
+		return true
+	}
+	_, err := profile.Stat(getRecordPath(info))
+	return err == nil && (info.Size() == 0 || info.Mode() != defaultMode)
+}
