@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/bridgetest"
@@ -124,6 +125,26 @@ func TestRetiredPathFreesItsCarrier(t *testing.T) {
 		case <-time.After(nextChannelTimeout - time.Second):
 			t.Fatalf("%s has kept the carrier", ingress)
 		}
+	}
+}
+
+func TestCarrierOutlastsAnOutageOnlyAfterTheOwnerClosedItsChannel(t *testing.T) {
+	for _, test := range []struct {
+		status    path.Status
+		isByOwner bool
+		expected  time.Duration
+	}{
+		{path.StatusClosed, true, carrier.SilenceTimeout}, {path.StatusClosed, false, nextChannelTimeout},
+		{path.StatusOwnerUnreachable, true, nextChannelTimeout}, {path.StatusRetired, true, retiredCloseTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ingress := &ingressCarrier{match: &matchEntry{}, openCount: 1, closeTimer: time.NewTimer(time.Hour)}
+			(&ingressChannel{carrier: ingress}).markClosed(path.MarshalClose(0, test.status), test.isByOwner)
+			startTime := time.Now()
+			if delay := (<-ingress.closeTimer.C).Sub(startTime); delay != test.expected {
+				t.Errorf("%+v: the carrier closes after %v", test, delay)
+			}
+		})
 	}
 }
 

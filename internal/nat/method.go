@@ -82,13 +82,6 @@ func GetGuessDuration(guessCount int) time.Duration {
 	return GuessDelay + time.Duration(guessCount)*GuessInterval
 }
 
-// PacedSilenceTimeout is how long client, relay and ingress keep a silent carrier that paced punching
-// opened. It covers a session's resume window, since a replacement may not connect in what remains of that.
-const PacedSilenceTimeout = 65 * time.Second
-
-// EvictionGrace is how long such a carrier has to recover once an offer needs its slot. It covers four ICE checks.
-const EvictionGrace = 4 * time.Second
-
 // GetPacedDuration returns the longest that a paced attempt takes, or 0 for other guesses.
 func GetPacedDuration(guesses Guesses) time.Duration {
 	if !guesses.IsPaced {

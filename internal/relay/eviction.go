@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // A stalled carrier keeps its slot only until an offer needs it, which may come from the same client at a
 // new address. That offer is declined, since it may also be the first request after the client's outage.
-// Only a further offer, within evictionWindow after nat.EvictionGrace, evicts.
+// Only a further offer, within evictionWindow after carrier.EvictionGrace, evicts.
 
 const (
 	stallCheckInterval = time.Second
@@ -44,11 +44,11 @@ func (r *Relay) countAdvertisedSlots() int {
 	return r.countFreeSlots()
 }
 
-// startEviction marks for eviction the matches that are stalled both now and after nat.EvictionGrace. It needs mutex.
+// startEviction marks for eviction the matches that are stalled both now and after carrier.EvictionGrace. It needs mutex.
 func (r *Relay) startEviction() {
 	r.isEvicting = true
 	stalled := slices.DeleteFunc(slices.Clone(r.matches), func(m *match) bool { return !m.isStalled() })
-	time.AfterFunc(nat.EvictionGrace, func() {
+	time.AfterFunc(carrier.EvictionGrace, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.isEvicting = false

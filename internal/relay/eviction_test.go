@@ -6,18 +6,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-// startWithStalledCarriers returns a full relay whose carriers are all paced and stalled.
+// startWithStalledCarriers returns a full relay whose carriers are all stalled.
 func startWithStalledCarriers(t *testing.T, capacity int) *fixture {
 	f := startFixture(t, Config{Limits: Limits{Capacity: capacity}})
 	for range capacity {
-		offer := newOffer()
-		offer.Descriptor = makePaced(newGuessOffer("198.18.0.9", nat.MaxGuessCount, f.cluster.Nodes["probe-1"].Member.PrivateKey(), time.Now()))
-		f.sendOffers(offer)
-		f.connectLastCarrier()
+		f.connectClient()
 	}
 	f.advanceTime(2 * stallCheckInterval)
 	f.expectAdvertisedSlots(0)
@@ -52,8 +49,8 @@ func TestStalledCarrierStaysUntilAnOfferNeedsItsSlot(t *testing.T) {
 		f.answers[0].isStalled.Store(false)
 		f.advanceTime(40 * time.Second)
 		f.sendDeclinedOffer()
-		f.answers[0].isStalled.Store(true) // It has had less than nat.EvictionGrace when the others end.
-		f.advanceTime(nat.EvictionGrace - time.Millisecond)
+		f.answers[0].isStalled.Store(true) // It has had less than carrier.EvictionGrace when the others end.
+		f.advanceTime(carrier.EvictionGrace - time.Millisecond)
 		f.expectStatus(StateRelaying, 3)
 		f.expectAdvertisedSlots(0)
 		f.advanceTime(time.Millisecond)
@@ -71,9 +68,9 @@ func TestCarrierThatRecoversWithinTheGraceIsNotEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startWithStalledCarriers(t, 1)
 		f.sendDeclinedOffer()
-		f.advanceTime(nat.EvictionGrace - time.Millisecond)
+		f.advanceTime(carrier.EvictionGrace - time.Millisecond)
 		f.answers[0].isStalled.Store(false)
-		f.advanceTime(nat.EvictionGrace)
+		f.advanceTime(carrier.EvictionGrace)
 		f.expectStatus(StateRelaying, 1)
 		f.expectAdvertisedSlots(0)
 
@@ -88,7 +85,7 @@ func TestCarrierThatRecoversBeforeTheSecondOfferIsNotEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startWithStalledCarriers(t, 2)
 		f.sendDeclinedOffer()
-		f.advanceTime(nat.EvictionGrace + evictionWindow - time.Millisecond)
+		f.advanceTime(carrier.EvictionGrace + evictionWindow - time.Millisecond)
 		f.answers[0].isStalled.Store(false)
 		f.connectClient()
 		if !slices.Equal(f.endReasons, []string{"evicted"}) || f.answers[0].ctx.Err() != nil {
@@ -103,7 +100,7 @@ func TestOfferTakesAFreeSlotBesideAStalledCarrier(t *testing.T) {
 		require.NoError(t, f.relay.SetLimits(Limits{Capacity: 2}))
 		f.expectAdvertisedSlots(1)
 		f.connectClient()
-		f.advanceTime(2 * nat.EvictionGrace)
+		f.advanceTime(2 * carrier.EvictionGrace)
 		f.expectStatus(StateRelaying, 2)
 	})
 }
@@ -116,7 +113,7 @@ func TestOfferThatIsNotRepeatedEvictsNoCarrier(t *testing.T) {
 				t.Fatal("the last poll lacks NeedsEviction")
 			}
 			f.sendDeclinedOffer()
-			f.advanceTime(nat.EvictionGrace + evictionWindow)
+			f.advanceTime(carrier.EvictionGrace + evictionWindow)
 			f.expectStatus(StateRelaying, 1)
 		}
 	})

@@ -41,7 +41,7 @@ type Answer interface {
 	SendGuess(address netip.AddrPort) bool
 	// IsReachable reports whether ICE has connected.
 	IsReachable() bool
-	// IsStalled reports whether the client is silent, and the carrier is kept only because it is paced.
+	// IsStalled reports whether the client has been silent for so long that an offer may evict its carrier.
 	IsStalled() bool
 	// Connect waits until the data channel is open.
 	Connect(ctx context.Context) (carrier.RelayConn, error)

@@ -38,9 +38,9 @@ type peer struct {
 	// deferredCandidates are the offer's candidates that Connect adds late.
 	deferredCandidates []string
 	guessCount         int
-	isPaced            bool
-	// pacedAddress is the client's, once a paced attempt has connected.
-	pacedAddress netip.AddrPort
+	hasConnected       bool
+	// clientAddress is that of the selected candidate pair, if the browser shows it.
+	clientAddress netip.AddrPort
 	// cancelRecovery is set while awaitRecovery runs.
 	cancelRecovery context.CancelFunc
 	closeOnce      sync.Once
@@ -65,7 +65,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	answer := &peer{connection: connection, hop: newDataChannel(channel), untrack: p.trackConnection(connection), isPaced: offer.Guesses.IsPaced}
+	answer := &peer{connection: connection, hop: newDataChannel(channel), untrack: p.trackConnection(connection)}
 	gathering := p.history.Start(nat.GetFamilies(offer), options.IsMeasurement)
 	answer.removeListeners = joinRemovals(
 		answer.hop.removeListeners, // An event during close would enter the core a second time.

@@ -8,7 +8,6 @@ import (
 	"syscall/js"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -20,18 +19,19 @@ const (
 	recheckDelay = 33 * time.Second
 )
 
-// handleStateChange ends the hop of a failed connection, unless paced punching opened it.
+// handleStateChange ends the hop of a closed connection, or of one that has failed to connect.
 func (p *peer) handleStateChange() {
 	switch state := p.connection.Get("connectionState").String(); {
-	case state == "connected" && p.isPaced:
+	case state == "connected":
+		p.hasConnected = true
 		if p.cancelRecovery != nil {
 			p.cancelRecovery()
 			p.cancelRecovery = nil
 		}
 		if address := p.getSelectedAddress(); address.IsValid() {
-			p.pacedAddress = address
+			p.clientAddress = address
 		}
-	case state == "closed" || (state == "failed" && !p.pacedAddress.IsValid()):
+	case state == "closed" || (state == "failed" && !p.hasConnected):
 		p.hop.setClosed(errICEFailed)
 	case state == "failed" && p.cancelRecovery == nil:
 		ctx, cancel := context.WithCancel(p.hop.closed)
@@ -43,14 +43,17 @@ func (p *peer) handleStateChange() {
 // IsStalled implements relay.Answer.
 func (p *peer) IsStalled() bool { return p.cancelRecovery != nil }
 
-// awaitRecovery ends the hop after nat.PacedSilenceTimeout of silence, unless ctx ends first. It
+// awaitRecovery ends the hop after carrier.SilenceTimeout of silence, unless ctx ends first. It
 // restarts the checks once, so that the volunteer's router keeps admitting the client's packets.
 func (p *peer) awaitRecovery(ctx context.Context) {
 	if backoff.Sleep(ctx, recheckDelay-failureDelay) != nil {
 		return
 	}
-	p.SendGuess(p.pacedAddress)
-	if backoff.Sleep(ctx, nat.PacedSilenceTimeout-recheckDelay) == nil {
+	// Without an address the client's checks arrived first, so the router admits them anyway.
+	if p.clientAddress.IsValid() {
+		p.SendGuess(p.clientAddress)
+	}
+	if backoff.Sleep(ctx, carrier.SilenceTimeout-recheckDelay) == nil {
 		p.hop.setClosed(errICEFailed)
 	}
 }

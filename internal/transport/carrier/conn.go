@@ -20,6 +20,11 @@ const (
 	MaxTokenSize = 512
 	// WebSocketPath follows a bridge's URL in the relay's WebSocket request.
 	WebSocketPath = "/v1/carrier"
+	// SilenceTimeout is how long client, relay and ingress keep a silent carrier. It covers a
+	// session's resume window, since no replacement may be available within that.
+	SilenceTimeout = 65 * time.Second
+	// EvictionGrace is how long a stalled carrier has to recover once an offer needs its slot. It covers four ICE checks.
+	EvictionGrace = 4 * time.Second
 )
 
 // ErrProtocol is wrapped by every error that a peer's invalid message causes.

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -135,7 +136,7 @@ func TestPeerChecksAreNotConsent(t *testing.T) {
 			if peer.isDataSent() {
 				t.Errorf("IsControlling %t: data was sent after %v without a response", isControlling, consentTimeout)
 			}
-			peer.sendKeepalives(consentTimeout)
+			peer.sendKeepalives(carrier.SilenceTimeout)
 			if err := peer.agent.Err(); !errors.Is(err, ErrConsentExpired) {
 				t.Errorf("IsControlling %t: error is %v, expected ErrConsentExpired", isControlling, err)
 			}
@@ -184,9 +185,9 @@ func TestPausedAnswererSoonEndsOnlyIfItsPeerHasLeft(t *testing.T) {
 			peer := connectScriptedPeer(t, false)
 			peer.sendKeepalives(time.Second)
 			peer.loseChecks(0, lossCount)
-			// The agent wakes 45 s after its last check.
+			// The agent wakes 85 s after its last check.
 			peer.agent.mutex.Lock()
-			peer.agent.selected.Load().consentTime = time.Now().Add(-45 * time.Second)
+			peer.agent.selected.Load().consentTime = time.Now().Add(-85 * time.Second)
 			peer.agent.mutex.Unlock()
 			peer.agent.nominationChanged <- struct{}{}
 			time.Sleep(5 * time.Second)

@@ -154,23 +154,20 @@ func TestIdleCarrierStaysOpenUntilPeerIsSilent(t *testing.T) {
 		internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return false })
 		start := time.Now()
 		for _, conn := range []carrier.Conn{client, relay} {
-			if _, err := conn.ReadDatagrams(); !errors.Is(err, ice.ErrConsentExpired) || time.Since(start) < 20*time.Second || time.Since(start) > 45*time.Second {
-				t.Errorf("error is %v after %v, expected ErrConsentExpired after 20 to 45 s", err, time.Since(start))
+			if _, err := conn.ReadDatagrams(); !errors.Is(err, ice.ErrConsentExpired) || time.Since(start) < 60*time.Second || time.Since(start) > 85*time.Second {
+				t.Errorf("error is %v after %v, expected ErrConsentExpired after 60 to 85 s", err, time.Since(start))
 			}
 		}
 	})
 }
 
-func TestPacedCarrierOutlastsAnOutageOfAMinute(t *testing.T) {
+func TestCarrierOutlastsAnOutageOfAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		internet, configs := startInternet(t, usualRoundTrip, nat.Open, nat.Open)
 		offer, err := rtc.NewOffer(t.Context(), configs[0])
 		require.NoError(t, err)
 		defer offer.Close()
-		offer.ScheduleBurst(ice.Burst{PacedLifetime: time.Second})
-		descriptor := offer.Descriptor()
-		descriptor.Guesses = nat.Guesses{FirstPort: 2000, Stride: 1, Count: 1, IsPaced: true, AddressProof: []byte{1}}
-		answer, err := rtc.NewAnswer(t.Context(), configs[1], descriptor)
+		answer, err := rtc.NewAnswer(t.Context(), configs[1], offer.Descriptor())
 		require.NoError(t, err)
 		defer answer.Close()
 		var (
