@@ -88,6 +88,7 @@ type Controller struct {
 	measured [2 * entrySampleCount]float64
 	// maxHopRate is the highest Hop.OfferedRate since the last AddNodeSample.
 	maxHopRate float64
+	randomLoss randomLossDetector
 }
 
 // GetLimit returns the current decision.
@@ -96,11 +97,14 @@ func (c *Controller) GetLimit() Limit { return c.limit }
 // AddLinkSample takes one Hop for each of some busy relays, several times a second. It
 // must act within a few round trips: TCP's timeouts double for as long as loss is heavy.
 func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
-	var offered, delivered float64
+	link := summarizeHops(hops)
+	if c.randomLoss.addSample(now, link) {
+		c.endOverload()
+	}
 	var queueDelay time.Duration
 	demands := make([]float64, len(hops))
 	for index, hop := range hops {
-		demands[index], offered, delivered = hop.OfferedRate, offered+hop.OfferedRate, delivered+hop.DeliveredRate
+		demands[index] = hop.OfferedRate
 		c.maxHopRate, queueDelay = max(c.maxHopRate, hop.OfferedRate), queueDelay+hop.QueueDelay/time.Duration(len(hops))
 	}
 	if c.clearAt.IsZero() {
@@ -108,14 +112,14 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 	}
 	// Deliveries pause while a queue builds, so one low measurement means little.
 	copy(c.measured[1:], c.measured[:])
-	c.measured[0] = computeShare(demands, delivered)
+	c.measured[0] = computeShare(demands, link.deliveredRate)
 	measured := slices.Max(c.measured[:entrySampleCount])
-	if !isLinkCongested(hops) {
+	if !link.isCongested(c.randomLoss.lossShare) {
 		c.clearAt, c.shortfallCount = now, 0
 		return
 	}
 	c.shortfallCount++
-	if delivered >= cutFactor*offered {
+	if link.deliveredRate >= cutFactor*link.offeredRate {
 		c.shortfallCount = 0
 	}
 	// After a pause of the host, delays look long but the link delivers all that is offered.
@@ -124,6 +128,7 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 	case isConfirmed && (!c.limit.IsLink || slices.Max(c.measured[:]) < c.limit.Share/headroomFactor && !c.isCompeting(now)):
 		c.limit, c.ceiling = Limit{entryFactor * measured, true, true}, measured
 		c.episodeAt, c.cutAt, c.isCeilingConfirmed = now, now, false
+		c.randomLoss.recordCut(now, link.deliveredRate)
 	case !c.limit.IsLink:
 		return
 	case now.Sub(c.congestedAt) >= episodeGap:
@@ -139,6 +144,11 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 		c.limit.Share, c.cutAt = max(cutFactor*c.limit.Share, min(c.limit.Share, floor)), now
 	}
 	c.limit.Share = max(c.limit.Share, MinShare)
+}
+
+// endOverload keeps only the measure of random loss.
+func (c *Controller) endOverload() {
+	*c = Controller{randomLoss: randomLossDetector{lossShare: c.randomLoss.lossShare}}
 }
 
 func (c *Controller) isCompeting(now time.Time) bool {
@@ -169,7 +179,7 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	}
 	switch {
 	case now.Sub(c.lastNeededAt) >= exitDelay:
-		*c = Controller{}
+		c.endOverload()
 		return
 	case share == 0:
 		share = headroomFactor * maxRate

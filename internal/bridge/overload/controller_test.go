@@ -21,6 +21,8 @@ type simulation struct {
 	demands               []float64
 	// isShared models other traffic that keeps the queue full and takes no capacity.
 	isShared, isStarved bool
+	// randomLossShare is lost at any rate.
+	randomLossShare float64
 }
 
 // outcome holds means over a run.
@@ -44,6 +46,7 @@ func (s *simulation) run(duration time.Duration) outcome {
 		droppedBytes := max(s.queuedBytes-s.capacity*s.bufferDuration.Seconds(), 0)
 		s.queuedBytes -= droppedBytes
 		hop := Hop{QueueDelay: time.Duration(s.queuedBytes / s.capacity * float64(time.Second)), LossShare: droppedBytes / step.Seconds() / offeredSum}
+		hop.LossShare += s.randomLossShare
 		if s.isShared {
 			hop.QueueDelay = max(hop.QueueDelay, 2*maxQueueDelay)
 		}
@@ -55,7 +58,7 @@ func (s *simulation) run(duration time.Duration) outcome {
 			result.rates[session] += hop.DeliveredRate / float64(stepCount)
 		}
 		result.use += delivered / s.capacity / float64(stepCount)
-		if isLinkCongested(hops) {
+		if summarizeHops(hops).isCongested(0) {
 			result.congestedShare += 1 / float64(stepCount)
 		}
 		s.now = s.now.Add(step)
@@ -109,6 +112,25 @@ func TestNodeDoesNotYieldToOtherTrafficOrProcesses(t *testing.T) {
 		s.isShared = !s.isStarved
 		if result := s.run(5 * time.Minute); result.use < 0.6 || (s.isStarved && result.use < 0.8) || s.controller.GetLimit().Share == 0 {
 			t.Fatalf("%.0f%% of the capacity was used, with the limit %+v", 100*result.use, s.controller.GetLimit())
+		}
+	})
+}
+
+func TestCutThatDoesNotReduceTheLossIsUndone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, totalDemand := drawSimulation(t)
+		s.capacity, s.randomLossShare = 2*totalDemand, rapid.Float64Range(0.06, 0.2).Draw(t, "randomLossShare")
+		s.run(15 * time.Second)
+		if result := s.run(2 * time.Minute); result.use < 0.499 {
+			t.Fatalf("%.0f%% of the demand was delivered, with the limit %+v", 200*result.use, s.controller.GetLimit())
+		}
+		// Congestion still counts, beside that loss and after it.
+		if rapid.Bool().Draw(t, "hasLossEnded") {
+			s.randomLossShare = 0
+		}
+		s.capacity = totalDemand / 5
+		if s.run(3 * time.Second); !s.controller.GetLimit().IsLink {
+			t.Fatalf("the limit is %+v on a congested link", s.controller.GetLimit())
 		}
 	})
 }
@@ -187,7 +209,7 @@ func TestLinkIsBlamedOnlyForWhatMostRelaysSee(t *testing.T) {
 		"a long queue":        {slices.Concat(clean, slices.Repeat(delayed, 5)), true},
 		"a short, full queue": {slices.Concat(clean, clean, slices.Repeat(lossy, 5)), true},
 	} {
-		if isLinkCongested(test.hops) != test.isCongested {
+		if summarizeHops(test.hops).isCongested(0) != test.isCongested {
 			t.Errorf("%s: expected %v", name, test.isCongested)
 		}
 	}

@@ -41,24 +41,40 @@ type Hop struct {
 	OfferedRate, DeliveredRate float64
 }
 
-// isLinkCongested reports whether most of hops, each to a different relay, are delayed
-// or lossy at once.
-func isLinkCongested(hops []Hop) bool {
-	liveCount, delayedCount, lossSum := 0, 0, 0.0
-	var offered, delivered float64
+// linkSummary is what some hops, each to a different relay, say about the link that they share.
+type linkSummary struct {
+	// liveCount counts the hops that delivered anything. Many relays vanish at once with their site.
+	liveCount                  int
+	offeredRate, deliveredRate float64
+	// lossShare is the mean over the live hops, and cappedLossShare that of at most lossShareCap each.
+	lossShare, cappedLossShare float64
+	// isDelayed means that most of the live hops are.
+	isDelayed bool
+}
+
+func summarizeHops(hops []Hop) (link linkSummary) {
+	delayedCount := 0
 	for _, hop := range hops {
-		offered, delivered = offered+hop.OfferedRate, delivered+hop.DeliveredRate
-		if hop.DeliveredRate == 0 { // Many relays vanish at once with their site.
+		link.offeredRate, link.deliveredRate = link.offeredRate+hop.OfferedRate, link.deliveredRate+hop.DeliveredRate
+		if hop.DeliveredRate == 0 {
 			continue
 		}
-		liveCount++
-		lossSum += min(hop.LossShare, lossShareCap)
+		link.liveCount++
+		link.lossShare, link.cappedLossShare = link.lossShare+hop.LossShare, link.cappedLossShare+min(hop.LossShare, lossShareCap)
 		if hop.QueueDelay > maxQueueDelay {
 			delayedCount++
 		}
 	}
-	if delivered < offered/2 {
+	if link.deliveredRate < link.offeredRate/2 {
 		delayedCount *= 2 // The hops that lost whole bursts have no measurement yet.
 	}
-	return liveCount >= MinRelayCount && (3*delayedCount >= 2*liveCount || lossSum > maxLossShare*float64(liveCount))
+	divisor := float64(max(link.liveCount, 1))
+	link.lossShare, link.cappedLossShare, link.isDelayed = link.lossShare/divisor, link.cappedLossShare/divisor, 3*delayedCount >= 2*link.liveCount
+	return link
+}
+
+// isCongested reports whether most hops are delayed at once, or lose more than randomLossShare explains.
+func (l linkSummary) isCongested(randomLossShare float64) bool {
+	isLossy := l.cappedLossShare > maxLossShare && l.lossShare > maxLossShare+randomLossFactor*randomLossShare
+	return l.liveCount >= MinRelayCount && (l.isDelayed || isLossy)
 }
