@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 const (
@@ -21,20 +22,11 @@ const (
 	pacingAllowance = 1000
 )
 
-// tcpCounters is the kernel's view of a connection.
-type tcpCounters struct {
-	queueDelay                                    time.Duration
-	segmentCount, retransmitCount, deliveredCount uint32
-	// silence is the time since the peer last sent data.
-	silence   time.Duration
-	sentBytes uint64
-}
-
 // hopSampler follows the TCP connections of a few busy carriers. The zero value has none.
 type hopSampler struct {
 	carriers []*ingressCarrier
 	// previous holds the counters of carriers at sampledAt.
-	previous  []tcpCounters
+	previous  []tcpinfo.Counters
 	sampledAt time.Time
 }
 
@@ -50,7 +42,7 @@ func (s *hopSampler) chooseHops(now time.Time, interval time.Duration, carriers 
 		source, _ := candidate.socket.RemoteAddr().(*net.TCPAddr)
 		if relay := source.AddrPort().Addr(); !relays[relay] {
 			relays[relay] = true
-			counters, _ := readTCPCounters(candidate.socket)
+			counters, _ := tcpinfo.ReadCounters(candidate.socket)
 			s.carriers, s.previous = append(s.carriers, candidate), append(s.previous, counters)
 		}
 	}
@@ -62,19 +54,19 @@ func (s *hopSampler) sampleHops(now time.Time, isFinal bool) (hops []overload.Ho
 	if len(s.carriers) < overload.MinRelayCount {
 		return nil, isFinal
 	}
-	current, totalCount := make([]tcpCounters, len(s.carriers)), uint32(0)
+	current, totalCount := make([]tcpinfo.Counters, len(s.carriers)), uint32(0)
 	for index, sampled := range s.carriers {
-		after, isKnown := readTCPCounters(sampled.socket)
+		after, isKnown := tcpinfo.ReadCounters(sampled.socket)
 		current[index] = after
 		if !isKnown {
 			continue
 		}
-		before, segmentSize := s.previous[index], float64(after.sentBytes)/float64(max(after.segmentCount, 1))
-		segmentCount, deliveredCount := after.segmentCount-before.segmentCount, after.deliveredCount-before.deliveredCount
+		before, segmentSize := s.previous[index], float64(after.SentBytes)/float64(max(after.SegmentCount, 1))
+		segmentCount, deliveredCount := after.SegmentCount-before.SegmentCount, after.DeliveredCount-before.DeliveredCount
 		totalCount += segmentCount
 		hops = append(hops, overload.Hop{
-			QueueDelay:  overload.EstimateRecentDelay(before.queueDelay, after.queueDelay, int(deliveredCount)),
-			LossShare:   float64(after.retransmitCount-before.retransmitCount) / float64(max(segmentCount, 1)),
+			QueueDelay:  overload.EstimateRecentDelay(before.QueueDelay, after.QueueDelay, int(deliveredCount)),
+			LossShare:   float64(after.RetransmitCount-before.RetransmitCount) / float64(max(segmentCount, 1)),
 			OfferedRate: sampled.offeredRate, DeliveredRate: segmentSize * float64(deliveredCount) / now.Sub(s.sampledAt).Seconds(),
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 const (
@@ -41,7 +42,7 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 
 func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
 	for l.node.isShortOfCPU() {
-		if counters, _ := readTCPCounters(conn); counters.silence >= maxGateWait {
+		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
 			return false
 		}
 		if l.gate.AdmitConnection(time.Now(), readCPUTime(), int(l.node.pathlessCount.Load())) {

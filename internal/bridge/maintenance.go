@@ -60,12 +60,22 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 		if isDue {
 			n.enforceRevocation()
+			n.keepPeerLinks()
 			m.hops.chooseHops(now, now.Sub(intervalStart), n.carriers.listCarriers())
 			m.controller.AddNodeSample(now, n.isStarved(totalDelay/time.Duration(probeCount)), n.maintainSessions(now))
 			intervalStart, probeCount, totalDelay = now, 0, 0
 		}
 		if limit := m.controller.GetLimit(); limit != m.applied || isDue {
 			m.applyLimit(now, limit)
+		}
+	}
+}
+
+// keepPeerLinks gives every owner a route through this node before its relays need one.
+func (n *node) keepPeerLinks() {
+	for _, bridge := range n.member.View().Directory.Bridges {
+		if !bridge.PublicKey.Equal(n.publicKey) {
+			n.forwarder.KeepLink(bridge.Name)
 		}
 	}
 }

@@ -32,13 +32,3 @@ func readCPUTime() time.Duration {
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // Every kernel has this clock.
 	return time.Duration(now.Nano())
 }
-
-func readTCPCounters(socket net.Conn) (counters tcpCounters, isKnown bool) {
-	batch.ControlSocket(socket, func(descriptor int) {
-		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			queueDelay := (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond
-			counters, isKnown = tcpCounters{queueDelay, info.Data_segs_out, info.Total_retrans, info.Delivered, time.Duration(info.Last_data_recv) * time.Millisecond, info.Bytes_sent}, true
-		}
-	})
-	return counters, isKnown
-}

@@ -15,5 +15,3 @@ func setPacingRate(net.Conn, int) {}
 
 // readCPUTime counts one whole core.
 func readCPUTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
-
-func readTCPCounters(net.Conn) (_ tcpCounters, isKnown bool) { return tcpCounters{}, false }

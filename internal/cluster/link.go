@@ -16,12 +16,13 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/pending"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 const (
-	// handshakeTimeout bounds a dial, and how long an unauthenticated connection
-	// holds a descriptor.
-	handshakeTimeout = 5 * time.Second
+	// handshakeTimeout bounds a dial, and how long an unauthenticated connection holds a descriptor.
+	// On a slow link the limit is handshakeRoundTrips, twice those of TCP and TLS.
+	handshakeTimeout, handshakeRoundTrips = 5 * time.Second, 4
 	// maxUnauthenticatedLinks bounds the descriptors and memory that unknown peers can
 	// hold. Each further connection replaces an older one.
 	maxUnauthenticatedLinks = 512
@@ -113,12 +114,13 @@ func DialNode(ctx context.Context, certificate tls.Certificate, node Node, proto
 
 // dialTLS adds the layers below TLS with which a bridge moves a link to its event loop.
 func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	startTime := time.Now()
+	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(getHandshakeTimeout(socket)))
+	defer cancel()
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	conn := tls.Client(&batch.Conn{Conn: eventloop.NewConn(socket)}, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -126,6 +128,10 @@ func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn
 		return nil, err
 	}
 	return conn, nil
+}
+
+func getHandshakeTimeout(conn net.Conn) time.Duration {
+	return tcpinfo.ScaleTimeout(conn, handshakeTimeout, handshakeRoundTrips)
 }
 
 // Serve is ServeLinks, and also keeps the manifest current.
@@ -191,7 +197,7 @@ func (m *Member) ServeLinks(ctx context.Context, listener net.Listener, handlers
 
 // authenticateLink returns nil unless the peer is a member. It serves listRequestProtocols to anyone.
 func (m *Member) authenticateLink(conn *tls.Conn) *Conn {
-	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.Handshake() != nil {
+	if conn.SetDeadline(time.Now().Add(getHandshakeTimeout(conn))) != nil || conn.Handshake() != nil {
 		return nil
 	}
 	switch conn.ConnectionState().NegotiatedProtocol {

@@ -14,7 +14,8 @@ import (
 const (
 	// dialTimeout covers TCP, TLS and the upgrade through a congested bridge's queues. A dial
 	// that is given up has cost the bridge its handshake, and causes another.
-	dialTimeout = 10 * time.Second
+	// A slow bridge gets twice the expected duration, up to maxDialTimeout.
+	dialTimeout, maxDialTimeout = 10 * time.Second, 30 * time.Second
 	// secondDialDelay is when another bridge is dialed beside a silent one. It covers
 	// three round trips of 500 ms.
 	secondDialDelay = 1500 * time.Millisecond
@@ -49,7 +50,7 @@ func drawBridges(listed *directory.Directory, excludedNames ...string) []directo
 // startFirstDial dials the bridge that the broker named, and failing that another, since
 // every node accepts the token and forwards to the session's owner.
 func (m *match) startFirstDial() *bridgeDial {
-	return m.startDial(m.ctx, func(string) []byte { return m.offer.MatchToken }, func(ctx context.Context) []directory.Endpoint {
+	return m.startDial(m.ctx, m.relay.getFirstDialTimeout(), func(string) []byte { return m.offer.MatchToken }, func(ctx context.Context) []directory.Endpoint {
 		if m.offer.Descriptor.Guesses.IsPaced {
 			// The bridge would close a carrier that stays unused for so long.
 			select {
@@ -64,30 +65,42 @@ func (m *match) startFirstDial() *bridgeDial {
 	}, m.relay.recordBridgeDial)
 }
 
+func scaleDialTimeout(expectedDuration time.Duration) time.Duration {
+	return min(max(2*expectedDuration, dialTimeout), maxDialTimeout)
+}
+
+// getFirstDialTimeout follows the relay's last successful dial, since a page cannot measure an unfinished one.
+func (r *Relay) getFirstDialTimeout() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return scaleDialTimeout(r.lastDialDuration)
+}
+
 // startDial dials the first bridges that waitForTargets returns. It calls onResult unless
 // the dial is cancelled.
-func (m *match) startDial(ctx context.Context, getToken func(bridgeName string) []byte, waitForTargets func(context.Context) []directory.Endpoint, onResult func(isSuccess bool)) *bridgeDial {
+func (m *match) startDial(ctx context.Context, timeout time.Duration, getToken func(bridgeName string) []byte, waitForTargets func(context.Context) []directory.Endpoint, onResult func(isSuccess bool, duration time.Duration)) *bridgeDial {
 	ctx, cancel := context.WithCancel(ctx)
 	dial := &bridgeDial{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(dial.done)
 		defer cancel()
 		bridges := waitForTargets(ctx)
-		dial.raceBridges(ctx, m.relay, bridges[:min(len(bridges), maxDialTargets)])
+		startTime := time.Now()
+		dial.raceBridges(ctx, timeout, m.relay, bridges[:min(len(bridges), maxDialTargets)])
 		if dial.conn != nil {
 			_ = dial.conn.WriteToken(getToken(dial.endpoint.Name)) // The reader reports a failure.
 		}
 		if dial.conn != nil || ctx.Err() == nil {
-			onResult(dial.conn != nil)
+			onResult(dial.conn != nil, time.Since(startTime))
 		}
 	}()
 	return dial
 }
 
-// raceBridges keeps the first connection that opens within dialTimeout. Each dial
+// raceBridges keeps the first connection that opens within timeout. Each dial
 // starts when the one before it fails, or after secondDialDelay.
-func (d *bridgeDial) raceBridges(ctx context.Context, r *Relay, bridges []directory.Endpoint) {
-	race, endRace := context.WithTimeout(ctx, dialTimeout)
+func (d *bridgeDial) raceBridges(ctx context.Context, timeout time.Duration, r *Relay, bridges []directory.Endpoint) {
+	race, endRace := context.WithTimeout(ctx, timeout)
 	defer endRace()
 	var group sync.WaitGroup
 	var mutex sync.Mutex // guards the results in d
@@ -127,13 +140,13 @@ func (r *Relay) recordDialStart() {
 
 // recordBridgeDial pauses the relay after unreachableFailureCount consecutive
 // failures, since each further match would cost a client an attempt.
-func (r *Relay) recordBridgeDial(isSuccess bool) {
+func (r *Relay) recordBridgeDial(isSuccess bool, duration time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previousReason := r.findPauseReason()
 	r.bridgeFailureCount++
 	if isSuccess {
-		r.bridgeFailureCount, r.unansweredDialTime = 0, time.Time{}
+		r.bridgeFailureCount, r.unansweredDialTime, r.lastDialDuration = 0, time.Time{}, duration
 	}
 	if r.findPauseReason() != previousReason {
 		r.interruptPoll()
@@ -141,17 +154,19 @@ func (r *Relay) recordBridgeDial(isSuccess bool) {
 	}
 }
 
-// checkBridge dials a random bridge without a token, to end that pause.
+// checkBridge dials a random bridge without a token, to end that pause. The failed dials may
+// only have been slow, and no client waits for this one, so it gets longer.
 func (r *Relay) checkBridge(ctx context.Context) {
 	bridges := r.config.Store.Current().Bridges
 	if len(bridges) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, scaleDialTimeout(dialTimeout))
 	defer cancel()
+	startTime := time.Now()
 	if conn, err := r.config.Platform.DialBridge(ctx, bridges[rand.N(len(bridges))]); err == nil {
 		_ = conn.Close()
-		r.recordBridgeDial(true)
+		r.recordBridgeDial(true, time.Since(startTime))
 	}
 }
 

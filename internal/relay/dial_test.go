@@ -56,3 +56,21 @@ func TestOutageThatADialConfirmsPausesTheRelay(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayLearnsTheDialTimeoutOfSlowBridges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.dialDelay = 12 * time.Second
+		for range unreachableFailureCount {
+			_ = f.connectClientOnly().Close()
+			f.advanceTime(dialTimeout)
+		}
+		f.advanceTime(f.dialDelay)
+		f.expectStatus(StateWaiting, 0)
+		client := f.connectClientOnly()
+		f.advanceTime(f.dialDelay)
+		bridge := f.dials[len(f.dials)-1].conn
+		carriertest.ExpectDatagrams(t, bridge, []byte("token"))
+		expectForwarding(t, client, bridge)
+	})
+}

@@ -56,7 +56,6 @@ type fixture struct {
 	dials        []fakeDial
 	deadBridge   string // a name prefix
 	silentBridge string // the name of one that ignores pings
-	ignoresPings bool   // for every bridge, as in 0.2.0
 	refusesToken bool   // for every bridge but silentBridge
 	probeError   error
 	resetCount   int
@@ -102,7 +101,7 @@ func (c fakeBridgeConn) WriteDatagrams(datagrams [][]byte) error {
 	datagrams, signals := carrier.ExtractHopSignals(datagrams)
 	c.f.runLocked(func() {
 		switch {
-		case signals != carrier.SignalPing || c.dial.name == c.f.silentBridge || c.f.ignoresPings:
+		case signals != carrier.SignalPing || c.dial.name == c.f.silentBridge:
 		case c.f.refusesToken:
 			carrier.WriteHopSignal(c.dial.conn, carrier.SignalEnd)
 		default:

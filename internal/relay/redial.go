@@ -23,6 +23,9 @@ const (
 	redialSpread = 250 * time.Millisecond
 	// maxUnusedLinks WebSockets in a row that deliver nothing end the match.
 	maxUnusedLinks = 5
+	// retentionTimeout is how long a silent WebSocket stays open after its replacement. The relay cannot
+	// see whether that one reaches every owner. A client finds out, and asks to return, well within this time.
+	retentionTimeout = 30 * time.Second
 )
 
 // bridgeHop is a match's hop to the bridges: one WebSocket at a time, which it replaces if
@@ -41,8 +44,12 @@ type bridgeHop struct {
 	// workers has the links' readers and the attempts.
 	workers sync.WaitGroup
 
-	attempt    *redialAttempt
-	generation uint32
+	// previous is the link that current has replaced, or nil.
+	previous *bridgeLink
+	// retentionTimer closes previous, if that was retained.
+	retentionTimer *time.Timer
+	attempt        *redialAttempt
+	generation     uint32
 	// failureCount counts attempts since the hop was last connected, and unusedLinkCount
 	// the replaced links since one delivered a datagram.
 	failureCount, unusedLinkCount int
@@ -165,17 +172,59 @@ func (h *bridgeHop) startAttempt(ctx context.Context, request *carrier.RedialReq
 		// The clients' round trips spread these, and a live bridge's reply cancels them before the dial.
 		delay = min(h.current.Load().getRoundTrip()*5/4, redialSpread)
 	}
-	dial := h.match.startDial(ctx, h.getToken, func(ctx context.Context) []directory.Endpoint {
+	dial := h.match.startDial(ctx, h.getDialTimeout(), h.getToken, func(ctx context.Context) []directory.Endpoint {
 		if backoff.Sleep(ctx, delay) != nil || h.match.redialLimiter.Wait(ctx) != nil {
 			return nil
 		}
 		return chooseRedialTargets(h.match.relay.config.Store.Current(), currentName, request)
-	}, func(bool) {}) // A client must not be able to pause the relay by naming a dead bridge.
+	}, func(bool, time.Duration) {}) // A client must not be able to pause the relay by naming a dead bridge.
 	h.attempt = &redialAttempt{request: request, dial: dial}
 	h.workers.Go(func() {
 		<-dial.done
 		h.signalChange()
 	})
+}
+
+// getDialTimeout allows for the slower of the last two bridges.
+func (h *bridgeHop) getDialTimeout() time.Duration {
+	roundTrip := h.current.Load().getRoundTrip()
+	if h.previous != nil {
+		roundTrip = max(roundTrip, h.previous.getRoundTrip())
+	}
+	return scaleDialTimeout(dialRoundTrips * roundTrip)
+}
+
+// canReturn reports whether request insists on the bridge of previous, which has answered after all.
+func (h *bridgeHop) canReturn(request *carrier.RedialRequest) bool {
+	if h.previous == nil || request == nil {
+		return false
+	}
+	status := h.previous.getStatus()
+	isRequested := request.Bridge == h.previous.endpoint.Name && !request.AvoidsBridge && !request.RequiresSilence
+	return isRequested && status.err == nil && !status.isSilent
+}
+
+// replaceLink makes next the current link. It retains a silent one, whose bridge may only be
+// slow, and may be the only route to its sessions.
+func (h *bridgeHop) replaceLink(next *bridgeLink) {
+	h.stopRetention(next)
+	replaced := h.current.Swap(next)
+	closeReplaced := func() { replaced.closeWithError(endBridgeClosed) }
+	if h.previous = replaced; replaced.getStatus().isSilent {
+		h.retentionTimer = time.AfterFunc(retentionTimeout, closeReplaced)
+	} else {
+		closeReplaced()
+	}
+	h.offerTokenBridges.Clear()
+	h.attempt, h.generation, h.unusedLinkCount = nil, h.generation+1, h.unusedLinkCount+1
+	h.match.relay.config.OnEvent("bridge_redialed", "match", h.match.offer.Match.String(), "bridge", next.endpoint.Name)
+}
+
+// stopRetention closes the retained link, unless that is kept.
+func (h *bridgeHop) stopRetention(kept *bridgeLink) {
+	if h.retentionTimer != nil && h.retentionTimer.Stop() && h.previous != kept {
+		h.previous.closeWithError(endBridgeClosed)
+	}
 }
 
 // chooseRedialTargets only looks names up in the signed directory, so no client can
@@ -195,7 +244,13 @@ func chooseRedialTargets(listed *directory.Directory, currentName string, reques
 // advanceAttempt drops an attempt that has failed or is no longer needed, and makes
 // its link the current one once that is ready.
 func (h *bridgeHop) advanceAttempt(status linkStatus) {
-	attempt, current := h.attempt, h.current.Load()
+	attempt := h.attempt
+	if h.canReturn(attempt.request) {
+		h.cancelAttempt()
+		h.previous.resetDelivery()
+		h.replaceLink(h.previous)
+		return
+	}
 	if attempt.isObsolete(status) || attempt.dial.hasFailed() {
 		h.cancelAttempt()
 		return
@@ -209,16 +264,10 @@ func (h *bridgeHop) advanceAttempt(status linkStatus) {
 		attempt.link.update(attempt.link.checkLiveness)
 	}
 	next := attempt.link.getStatus()
-	// A bridge of 0.2.0 sends no pong. It is tried only once, since a starved bridge looks the same.
-	isLastResort := next.isSilent && status.hasTimedOut && h.unusedLinkCount == 0 && attempt.link.endpoint.Name != current.endpoint.Name
 	switch {
-	case status.err != nil || ((next.isAccepted || isLastResort) && next.err == nil):
+	case status.err != nil || (next.isAccepted && next.err == nil):
 		// A link that replaces a closed one risks nothing, and does not wait for its pong.
-		h.current.Store(attempt.link)
-		h.offerTokenBridges.Clear()
-		h.attempt, h.generation, h.unusedLinkCount = nil, h.generation+1, h.unusedLinkCount+1
-		current.closeWithError(endBridgeClosed)
-		h.match.relay.config.OnEvent("bridge_redialed", "match", h.match.offer.Match.String(), "bridge", attempt.link.endpoint.Name)
+		h.replaceLink(attempt.link)
 	case next.err != nil || next.isSilent:
 		if errors.Is(next.err, endBridgeEnded) {
 			h.isTokenRefused = true
@@ -238,6 +287,7 @@ func (h *bridgeHop) cancelAttempt() {
 // close returns when the links' last datagrams have been forwarded.
 func (h *bridgeHop) close() {
 	h.cancelAttempt()
+	h.stopRetention(nil)
 	_ = h.current.Load().Close() // Its reader records the error.
 	h.workers.Wait()
 }

@@ -218,21 +218,51 @@ func TestRefusedTokenIsReportedUntilTheSilentBridgeAnswers(t *testing.T) {
 	}
 }
 
-func TestBridgeWithoutPongsReplacesATimedOutOneOnce(t *testing.T) {
+// leaveSilentBridge returns the bridge's end of the WebSocket that the relay has replaced.
+func (f *fixture) leaveSilentBridge() (*redialingClient, *carriertest.PipeEnd) {
+	f.silentBridge = "bridge-1"
+	client, first := f.connectRedialingClient()
+	for range 2 {
+		expectForwarding(f.t, client, first)
+		f.advanceTime(replyDelay)
+	}
+	f.advanceTime(minPongTimeout + redialSpread)
+	client.expectNewLink(1, "bridge-2")
+	return client, first
+}
+
+func TestClientReturnsToSlowBridgeWithoutADial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})
-		f.ignoresPings = true
-		client, bridge := f.connectRedialingClient()
-		for range 2 {
-			expectForwarding(t, client, bridge)
-			f.advanceTime(replyDelay)
+		client, first := f.leaveSilentBridge()
+		f.runLocked(func() { f.silentBridge, f.deadBridge = "", "bridge-1" })
+		f.advanceTime(4 * time.Second)
+		carrier.WriteHopSignal(first, carrier.SignalPong)
+		client.RequestRedial(carrier.RedialRequest{Generation: 1, Bridge: "bridge-1"})
+		client.expectState(carrier.HopState{Generation: 2, Bridge: "bridge-1"})
+		f.advanceTime(retentionTimeout)
+		expectForwarding(t, client, first)
+		expectForwarding(t, first, client)
+	})
+}
+
+func TestRetainedWebSocketClosesAndItsRoundTripExtendsTheDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 4 * time.Second
+		f := startFixture(t, Config{})
+		client, first := f.leaveSilentBridge()
+		f.runLocked(func() { f.silentBridge, f.slowBridge, f.dialDelay = "", "bridge-1", dialRoundTrips*roundTrip })
+		f.advanceTime(roundTrip - minPongTimeout - redialSpread)
+		carrier.WriteHopSignal(first, carrier.SignalPong)
+		f.runLocked(func() { f.silentBridge = "bridge-1" }) // An instant pong would replace the measurement.
+		f.advanceTime(retentionTimeout)
+		if first.WriteDatagrams(newDatagrams(1, 1)) == nil {
+			t.Fatal("the first WebSocket is open after retentionTimeout")
 		}
-		f.advanceTime(maxPongTimeout - time.Millisecond)
-		client.expectState(carrier.HopState{Bridge: "bridge-1", Status: carrier.HopSilent, IsRedialing: true})
-		for range 10 {
-			f.advanceTime(redialInterval + 2*minPongTimeout)
-			client.expectState(carrier.HopState{Generation: 1, Bridge: "bridge-2", Status: carrier.HopSilent, IsRedialing: true})
-		}
+		f.runLocked(func() { f.silentBridge = "" })
+		client.RequestRedial(carrier.RedialRequest{Generation: 1, Bridge: "bridge-1"})
+		f.advanceTime(f.dialDelay + redialSpread)
+		client.expectNewLink(2, "bridge-1")
 	})
 }
 

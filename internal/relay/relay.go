@@ -98,11 +98,13 @@ type Relay struct {
 	brokerLacksBridges bool
 	// unansweredDialTime is when the first dial since the last successful one started, or zero.
 	unansweredDialTime time.Time
-	isDraining         bool
-	isEvicting         bool
-	usage              Usage
-	relayedBytes       int64
-	servedCount        int
+	// lastDialDuration is how long the last successful first dial or check took.
+	lastDialDuration time.Duration
+	isDraining       bool
+	isEvicting       bool
+	usage            Usage
+	relayedBytes     int64
+	servedCount      int
 }
 
 // New returns a Relay that does nothing until Run.

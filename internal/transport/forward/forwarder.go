@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 const (
@@ -21,8 +22,12 @@ const (
 	maxLinksPerPeer = 2 * LinksPerPeer
 	// dialWait allows one SYN retransmission before "owner unreachable".
 	dialWait = 3 * time.Second
-	// dialTimeout lets the handshake finish through congested queues, for later channels.
-	dialTimeout = 10 * time.Second
+	// dialTimeout lets the handshake finish through congested queues, for later channels. The
+	// peer's first status then gets statusTimeout, or statusRoundTrips on a slow link.
+	dialTimeout                     = 20 * time.Second
+	statusTimeout, statusRoundTrips = 5 * time.Second, 2
+	// standingRedialDelay separates the dials of KeepLink to a node that is down.
+	standingRedialDelay = 5 * time.Second
 	// redialDelay makes the channels for a dead node fail at once, without a dial each.
 	redialDelay = 250 * time.Millisecond
 )
@@ -76,6 +81,8 @@ type peer struct {
 	// dialed is non-nil during the first dialWait of a dial.
 	dialed       *dial
 	lastFailTime time.Time
+	// standingDialTime is when KeepLink last found no link.
+	standingDialTime time.Time
 }
 
 type dial struct {
@@ -140,16 +147,42 @@ func (f *Forwarder) IsPeerExitDown(nodeName string) bool {
 	return chosen != nil && chosen.isPeerExitDown.Load()
 }
 
-// chooseLink returns the next link, if any, and starts a dial if links are missing.
-func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed *dial) {
+// KeepLink dials the named node unless a link exists, and does not block. Called regularly, it
+// gives a route to a node that has become too slow for a dial within dialWait.
+func (f *Forwarder) KeepLink(nodeName string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if target := f.getPeer(nodeName); len(target.links) == 0 && time.Since(target.standingDialTime) >= standingRedialDelay {
+		target.standingDialTime = time.Now()
+		f.startDial(nodeName, target)
+	}
+}
+
+// getPeer also forgets the peer's links that take no more channels. It needs mutex.
+func (f *Forwarder) getPeer(nodeName string) *peer {
 	target := f.peers[nodeName]
 	if target == nil {
 		target = &peer{}
 		f.peers[nodeName] = target
 	}
 	target.links = slices.DeleteFunc(target.links, func(l *link) bool { return l.hasEnded() || l.isPeerReplaced.Load() })
+	return target
+}
+
+// startDial does nothing during another dial, or just after a failed one. It needs mutex.
+func (f *Forwarder) startDial(nodeName string, target *peer) {
+	if target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
+		started := &dial{done: make(chan struct{})}
+		target.dialed = started
+		f.workers.Go(func() { f.addLink(nodeName, target, started) })
+	}
+}
+
+// chooseLink returns the next link, if any, and starts a dial if links are missing.
+func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed *dial) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	target := f.getPeer(nodeName)
 	for range target.links {
 		target.nextIndex = (target.nextIndex + 1) % len(target.links)
 		if candidate := target.links[target.nextIndex]; !candidate.isStalled.Load() {
@@ -157,11 +190,8 @@ func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed *dial) {
 			break
 		}
 	}
-	needsLink := chosen == nil || len(target.links) < cmp.Or(f.options.LinkCount, LinksPerPeer)
-	if needsLink && target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
-		started := &dial{done: make(chan struct{})}
-		target.dialed = started
-		f.workers.Go(func() { f.addLink(nodeName, target, started) })
+	if chosen == nil || len(target.links) < cmp.Or(f.options.LinkCount, LinksPerPeer) {
+		f.startDial(nodeName, target)
 	}
 	return chosen, target.dialed
 }
@@ -207,7 +237,7 @@ func (f *Forwarder) dialLink(nodeName string) *link {
 	case <-dialed.ready:
 		return dialed
 	case <-dialed.done:
-	case <-ctx.Done():
+	case <-time.After(tcpinfo.ScaleTimeout(conn, statusTimeout, statusRoundTrips)):
 		closeAbruptly(conn)
 	}
 	return nil
