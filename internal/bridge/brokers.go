@@ -26,6 +26,6 @@ func (n *node) getTokenKeys() *tokenKeys {
 func (n *node) getLoad() feedback.Load {
 	// Relays cannot connect to a node without a certificate, so the brokers must prefer the others.
 	server := n.server.Load()
-	isDraining := n.getAdmissionStatus() != path.StatusAccepted || (server != nil && server.CheckCertificates() != nil)
+	isDraining := n.getAdmissionStatus() != path.StatusAccepted || n.isImpaired() || (server != nil && server.CheckCertificates() != nil)
 	return feedback.Load{SessionCount: n.sessions.countSessions(), IsDraining: isDraining, IsOverloaded: n.isOverloaded()}
 }

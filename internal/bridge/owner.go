@@ -127,5 +127,5 @@ func (n *node) prefersSessions() bool {
 // canOwnSession reports whether this node keeps a new session that arrives on its own
 // carriers. An overloaded node does, since forwarding it would cost as much.
 func (n *node) canOwnSession() bool {
-	return n.getAdmissionStatus() == path.StatusAccepted && n.exit.IsHealthy()
+	return n.getAdmissionStatus() == path.StatusAccepted && n.exit.IsHealthy() && !n.isImpaired()
 }

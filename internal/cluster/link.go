@@ -153,7 +153,7 @@ func (m *Member) ServeLinks(ctx context.Context, listener net.Listener, handlers
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	allHandlers := map[string]Handler{linkReportProtocol: m.serveLinkReport}
+	allHandlers := map[string]Handler{linkReportProtocol: m.serveLinkReport, HealthProtocol: discardInput}
 	maps.Copy(allHandlers, handlers)
 	// TLS selects the first of protocols that the dialer offers.
 	protocols := slices.Concat(slices.Sorted(maps.Keys(allHandlers)), listRequestProtocols(), []string{versionsProtocol})

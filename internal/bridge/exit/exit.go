@@ -76,6 +76,7 @@ type Exit struct {
 	seed            maphash.Seed
 	canaries        atomic.Pointer[[]string]
 	isUnhealthy     atomic.Bool
+	hasQueried      atomic.Bool
 
 	// mutex guards connections and orders changes of policy.
 	mutex       sync.Mutex
@@ -115,8 +116,11 @@ func (c *Connection) Release() {
 // New returns an Exit with an empty deny list and no own nodes.
 func New(config Config) *Exit {
 	exit := &Exit{
-		config: config, nameServers: nameServers{dial: new(net.Dialer).DialContext},
-		sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), floodGuard: newFloodGuard(), connections: map[*Connection]struct{}{},
+		config: config, sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), floodGuard: newFloodGuard(), connections: map[*Connection]struct{}{},
+	}
+	exit.nameServers.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		exit.hasQueried.Store(true)
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	exit.ports = newPortBudget(countEphemeralPorts())
 	exit.names = newNameCache(exit.resolveType, exit.ports)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -34,6 +35,10 @@ type Poison struct {
 	Answer netip.Addr
 	// IsDropped leaves the query without a reply.
 	IsDropped bool
+	// IsFailed replies with a server failure.
+	IsFailed bool
+	// Delay, unless 0, postpones the true answer instead.
+	Delay time.Duration
 }
 
 // Resolver answers A and AAAA queries over UDP. It is safe for concurrent use.
@@ -98,16 +103,20 @@ func (r *Resolver) GetQueryCounts() map[netip.Addr]int {
 	return maps.Clone(r.queryCounts)
 }
 
-func (r *Resolver) findAddresses(source netip.Addr, name string) (addresses []netip.Addr, isDropped bool) {
+func (r *Resolver) findAddresses(source netip.Addr, name string) (addresses []netip.Addr, applied Poison) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queryCounts[source]++
 	for _, poison := range r.poisons {
-		if poison.Match(source, name) {
-			return slices.DeleteFunc([]netip.Addr{poison.Answer}, func(a netip.Addr) bool { return !a.IsValid() }), poison.IsDropped
+		switch {
+		case !poison.Match(source, name):
+		case poison.Delay > 0:
+			return r.records[name], *poison
+		default:
+			return slices.DeleteFunc([]netip.Addr{poison.Answer}, func(a netip.Addr) bool { return !a.IsValid() }), *poison
 		}
 	}
-	return r.records[name], false
+	return r.records[name], Poison{}
 }
 
 // answerQuery returns nil if there is no reply.
@@ -117,12 +126,15 @@ func (r *Resolver) answerQuery(query []byte, source netip.Addr, isDNS64 bool) []
 		return nil
 	}
 	question := message.Questions[0]
-	addresses, isDropped := r.findAddresses(source, strings.TrimSuffix(strings.ToLower(question.Name.String()), "."))
-	if isDropped {
+	addresses, poison := r.findAddresses(source, strings.TrimSuffix(strings.ToLower(question.Name.String()), "."))
+	if poison.IsDropped {
 		return nil
 	}
+	time.Sleep(poison.Delay)
 	reply := dnsmessage.Message{Header: dnsmessage.Header{ID: message.ID, Response: true, RecursionDesired: true, RecursionAvailable: true}, Questions: message.Questions}
-	if len(addresses) == 0 {
+	if poison.IsFailed {
+		reply.RCode = dnsmessage.RCodeServerFailure
+	} else if len(addresses) == 0 {
 		reply.RCode = dnsmessage.RCodeNameError
 	}
 	isSynthesized := isDNS64 && !slices.ContainsFunc(addresses, netip.Addr.Is6)

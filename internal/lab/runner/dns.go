@@ -93,6 +93,14 @@ func (l *lab) poisonDNS(f fault) (remove func()) {
 	return l.resolver.AddPoison(poison)
 }
 
+// breakDNS delays or fails every query of the target.
+func (l *lab) breakDNS(f fault) (remove func()) {
+	nodes := l.selectNodes(f, l.listNodes(f.Target))
+	return l.resolver.AddPoison(dns.Poison{Delay: f.Delay, IsFailed: f.Delay == 0, Match: func(source netip.Addr, _ string) bool {
+		return slices.Contains(nodes, l.findNode(source))
+	}})
+}
+
 func (l *lab) addDNSFigures(result *report.Report) {
 	if l.resolver == nil {
 		return

@@ -71,6 +71,8 @@ func (l *lab) applyEvent(f fault) {
 		l.addArrivals(f.Target, f.Count)
 	case scenario.Censor:
 		l.undoAfter(f, l.addCensorRule(f))
+	case scenario.BreakDNS:
+		l.undoAfter(f, l.breakDNS(f))
 	case scenario.PoisonDNS:
 		l.undoAfter(f, l.poisonDNS(f))
 	case scenario.Starve:

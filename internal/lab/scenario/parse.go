@@ -132,7 +132,7 @@ func (v *validator) checkCohort(key string, role Role, cohort Cohort) {
 func (v *validator) checkEvent(key string, event Event) {
 	actions := event.Action.ListValues()
 	v.require(len(actions) > 0, "%s.action is missing", key)
-	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, DropMappings, Partition, Censor, PoisonDNS, Starve, Upgrade, External, Arrive)...)
+	requireOneOf(v, key+".action", actions, append(ListLossActions(), ChangeLink, ChangeAddress, DropMappings, Partition, Censor, PoisonDNS, BreakDNS, Starve, Upgrade, External, Arrive)...)
 	v.require(!slices.Contains(actions, Upgrade) || strings.HasPrefix(event.Target, string(Bridge)), "%s.target: only a bridge can be upgraded", key)
 	requireOneOf(v, key+".protocol", []string{event.Protocol}, "", "tcp", "udp")
 	isLoss := func(action Action) bool { return action == External || slices.Contains(ListLossActions(), action) }
@@ -147,6 +147,10 @@ func (v *validator) checkEvent(key string, event Event) {
 		_, err := netip.ParseAddr(event.Answer)
 		v.require(err == nil || event.Answer == AnswerNXDomain || event.Answer == AnswerDrop, "%s.answer: %q is not an IP address, %s or %s", key, event.Answer, AnswerNXDomain, AnswerDrop)
 		v.require(v.hasDNS, "%s: poison-dns needs the top-level key dns: true", key)
+	}
+	if slices.Contains(actions, BreakDNS) {
+		v.require(v.hasDNS, "%s: break-dns needs the top-level key dns: true", key)
+		v.require(event.Delay >= 0, "%s.delay: %v is negative", key, event.Delay)
 	}
 	if slices.Contains(actions, Arrive) {
 		v.require(slices.Contains(v.cohorts, event.Target) && event.Count > 0, "%s: arrive needs a cohort as target and a count", key)

@@ -62,7 +62,7 @@ type Draining struct {
 	// IsUpgrade means that only the session's process is being replaced: the node keeps its
 	// carriers and takes the next session. Otherwise that session belongs on another node.
 	IsUpgrade bool
-	// IsExitDown means that the node keeps running, but reaches no canary.
+	// IsExitDown means that the node keeps running, but reaches no canary, or is much slower or lossier than another.
 	IsExitDown bool
 }
 

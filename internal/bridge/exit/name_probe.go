@@ -1,0 +1,23 @@
+package exit
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+// probeZone is signed with opt-out, so a resolver cannot deny a new name in it from its cache.
+const probeZone = ".com"
+
+// UsesNameServers reports whether any lookup has gone to the name servers.
+func (e *Exit) UsesNameServers() bool { return e.hasQueried.Load() }
+
+// ProbeNameServers reports whether the name servers can deny a random name before ctx ends.
+// No user chooses that name. Users can use up sockets, so a lack of them is no failure.
+func (e *Exit) ProbeNameServers(ctx context.Context) bool {
+	err := e.resolveType(ctx, strings.ToLower(rand.Text())+probeZone, dnsmessage.TypeA).err
+	return err == nil || isNotFound(err) || errors.Is(err, ErrResourceLimit)
+}
