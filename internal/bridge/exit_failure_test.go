@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/bridge/health"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -48,4 +49,21 @@ func TestAvoidedNodeTakesTheSessionThatTheIngressCannotOwn(t *testing.T) {
 	if client.identity.Owner != "bridge-2" {
 		t.Fatalf("the owner is %s, expected bridge-2", client.identity.Owner)
 	}
+}
+
+func TestImpairedNodeSendsNewStreamsAndSessionsToAnother(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	client, node := c.newClient(), c.nodes["bridge-1"]
+	client.addPath("bridge-1")
+	node.handleImpairment(health.FaultLoss)
+	if notice := awaitMessage[control.Draining](client); !notice.IsExitDown || !node.getLoad().IsDraining {
+		t.Fatalf("the notice is %+v and the load %+v, expected a failed exit and no new sessions", notice, node.getLoad())
+	}
+	newcomer := c.newClient()
+	newcomer.addPath("bridge-1")
+	if newcomer.identity.Owner != "bridge-2" {
+		t.Fatalf("the owner is %s, expected bridge-2", newcomer.identity.Owner)
+	}
+	node.handleImpairment(health.NoFault)
+	awaitMessage[control.Serving](client)
 }

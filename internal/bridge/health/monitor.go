@@ -70,7 +70,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for _, role := range append(slices.Repeat([]cluster.Role{cluster.RoleBridge}, maxPeerBridges), cluster.RoleBroker, cluster.RoleProbe) {
 		workers.Go(func() { m.keepReference(ctx, role) })
 	}
-	var names nameProbe
+	names := nameProbe{tickCount: nameProbeTickCount - 1} // The first query is due at once.
 	var judge judge
 	for ticks := time.Tick(tickInterval); ; {
 		select {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
@@ -43,6 +44,7 @@ type reference struct {
 	// conn is nil during the dial.
 	conn             net.Conn
 	counters         tcpinfo.Counters
+	roundTrip        time.Duration
 	lossShare        float64
 	stalledTickCount int
 	// isPeerGood is the last report. goodReportCount counts the good ones in a row while this bridge is bad.
@@ -146,7 +148,7 @@ func (m *Monitor) sampleReferences() (current measurement, peerReportCount int) 
 		}
 		if counters, isKnown := m.options.ReadCounters(r.conn); isKnown {
 			r.addSample(counters)
-			roundTrips = append(roundTrips, max(counters.RoundTrip, time.Duration(r.stalledTickCount)*tickInterval))
+			roundTrips = append(roundTrips, max(r.roundTrip, time.Duration(r.stalledTickCount)*tickInterval))
 			lossShares = append(lossShares, r.lossShare)
 		}
 		if r.stalledTickCount == maxStalledTickCount {
@@ -168,8 +170,10 @@ func (m *Monitor) sampleReferences() (current measurement, peerReportCount int) 
 
 func (r *reference) addSample(counters tcpinfo.Counters) {
 	r.stalledTickCount++
-	if counters.DeliveredCount != r.counters.DeliveredCount {
+	if deliveredCount := counters.DeliveredCount - r.counters.DeliveredCount; deliveredCount > 0 {
 		r.stalledTickCount = 0
+		// The smoothed value follows a rise slowly, and the estimate of a fall is noisy.
+		r.roundTrip = max(counters.RoundTrip, overload.EstimateRecentDelay(r.counters.RoundTrip, counters.RoundTrip, int(deliveredCount)))
 	}
 	if segmentCount := float64(counters.SegmentCount - r.counters.SegmentCount); segmentCount > 0 {
 		gain := 1 - math.Exp(-segmentCount/lossSegmentCount)

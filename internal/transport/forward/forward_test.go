@@ -34,6 +34,36 @@ func (e *testEnd) ReceiveDatagrams(datagrams [][]byte) {
 
 func (e *testEnd) HandleClose(reason []byte) { e.closeReason <- bytes.Clone(reason) }
 
+func TestStandingLinkReachesANodeThatHasBecomeSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int32
+		options := Options{TakesSessions: func() bool { return true }, CountDrop: func() {}}
+		options.AcceptChannel = func(channel *Channel, _ []byte) Receiver { return newTestEnd(channel) }
+		owner := New(options)
+		defer owner.Close()
+		options.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
+			if dialCount.Add(1) > 1 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			dialed, accepted := net.Pipe()
+			go owner.ServeLink(accepted)
+			return dialed, nil
+		}
+		ingress := New(options)
+		defer ingress.Close()
+		for range 60 {
+			ingress.KeepLink("owner")
+			time.Sleep(time.Second)
+		}
+		if count := dialCount.Load(); count != 1 {
+			t.Fatalf("KeepLink made %d dials, expected 1", count)
+		}
+		_, err := ingress.Open("owner", []byte{0}, false, newTestEnd(nil))
+		require.NoError(t, err)
+	})
+}
+
 // testPair is an ingress and an owner, joined by unbuffered pipes.
 type testPair struct {
 	ingress                   *Forwarder
