@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	minPongTimeout, maxPongTimeout = 500 * time.Millisecond, 5 * time.Second
 	// dialRoundTrips are those of TCP, TLS and the upgrade.
 	dialRoundTrips = 3
+	// minOwnerDatagramSize exceeds any refusal of an ingress, and is below the probe that verifies a path.
+	minOwnerDatagramSize = carrier.MinDatagramSize / 2
 )
 
 // bridgeLink is one WebSocket of a match. It tells a silent bridge from an idle one.
@@ -50,6 +53,8 @@ type linkStatus struct {
 	hasTimedOut bool
 	// hasDelivered means that a datagram for the client has arrived since resetDelivery.
 	hasDelivered bool
+	// hasReachedOwner means that a datagram of minOwnerDatagramSize has arrived since resetDelivery.
+	hasReachedOwner bool
 	// needsRedial means that the bridge has sent carrier.SignalRedial.
 	needsRedial bool
 	// err is why the WebSocket has ended.
@@ -87,7 +92,9 @@ func (l *bridgeLink) update(change func(now time.Time)) {
 	}
 }
 
-func (l *bridgeLink) resetDelivery() { l.update(func(time.Time) { l.status.hasDelivered = false }) }
+func (l *bridgeLink) resetDelivery() {
+	l.update(func(time.Time) { l.status.hasDelivered, l.status.hasReachedOwner = false, false })
+}
 
 // ReadDatagrams implements carrier.Conn. It returns endBridgeEnded after carrier.SignalEnd.
 func (l *bridgeLink) ReadDatagrams() (datagrams [][]byte, err error) {
@@ -104,12 +111,12 @@ func (l *bridgeLink) ReadDatagrams() (datagrams [][]byte, err error) {
 		}
 		var signals carrier.HopSignal
 		datagrams, signals = carrier.ExtractHopSignals(datagrams)
-		l.update(func(now time.Time) { l.recordReceive(now, len(datagrams) > 0, signals) })
+		l.update(func(now time.Time) { l.recordReceive(now, datagrams, signals) })
 	}
 	return datagrams, nil
 }
 
-func (l *bridgeLink) recordReceive(now time.Time, hasDatagram bool, signals carrier.HopSignal) {
+func (l *bridgeLink) recordReceive(now time.Time, datagrams [][]byte, signals carrier.HopSignal) {
 	if signals&carrier.SignalEnd != 0 {
 		l.status.err = endBridgeEnded
 	}
@@ -117,7 +124,8 @@ func (l *bridgeLink) recordReceive(now time.Time, hasDatagram bool, signals carr
 	if !l.pingTime.IsZero() {
 		l.setRoundTrip(now, now.Sub(l.pingTime))
 	}
-	l.status.isAccepted, l.status.isSilent, l.status.hasDelivered = true, false, l.status.hasDelivered || hasDatagram
+	l.status.isAccepted, l.status.isSilent, l.status.hasDelivered = true, false, l.status.hasDelivered || len(datagrams) > 0
+	l.status.hasReachedOwner = l.status.hasReachedOwner || slices.ContainsFunc(datagrams, func(datagram []byte) bool { return len(datagram) >= minOwnerDatagramSize })
 	l.status.hasTimedOut = false
 	l.receiveTime, l.requestTime, l.repeatTime, l.pingTime = now, time.Time{}, time.Time{}, time.Time{}
 }

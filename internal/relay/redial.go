@@ -23,8 +23,8 @@ const (
 	redialSpread = 250 * time.Millisecond
 	// maxUnusedLinks WebSockets in a row that deliver nothing end the match.
 	maxUnusedLinks = 5
-	// retentionTimeout is how long a silent WebSocket stays open after its replacement. The relay cannot
-	// see whether that one reaches every owner. A client finds out, and asks to return, well within this time.
+	// retentionTimeout is how long a silent WebSocket stays open beside a replacement that reaches no
+	// owner. A client asks to return well within this time.
 	retentionTimeout = 30 * time.Second
 )
 
@@ -147,6 +147,9 @@ func (h *bridgeHop) advance(ctx context.Context) error {
 	if status.hasDelivered {
 		h.unusedLinkCount = 0
 	}
+	if status.hasReachedOwner {
+		h.stopRetention(nil) // A congested bridge would go on sending what it has queued there.
+	}
 	if h.attempt != nil {
 		h.advanceAttempt(status)
 	}
@@ -204,13 +207,13 @@ func (h *bridgeHop) canReturn(request *carrier.RedialRequest) bool {
 	return isRequested && status.err == nil && !status.isSilent
 }
 
-// replaceLink makes next the current link. It retains a silent one, whose bridge may only be
+// replaceLink makes next the current link. It retains a silent one to another bridge, which may only be
 // slow, and may be the only route to its sessions.
 func (h *bridgeHop) replaceLink(next *bridgeLink) {
 	h.stopRetention(next)
 	replaced := h.current.Swap(next)
 	closeReplaced := func() { replaced.closeWithError(endBridgeClosed) }
-	if h.previous = replaced; replaced.getStatus().isSilent {
+	if h.previous = replaced; replaced.getStatus().isSilent && replaced.endpoint.Name != next.endpoint.Name {
 		h.retentionTimer = time.AfterFunc(retentionTimeout, closeReplaced)
 	} else {
 		closeReplaced()

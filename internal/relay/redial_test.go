@@ -246,6 +246,20 @@ func TestClientReturnsToSlowBridgeWithoutADial(t *testing.T) {
 	})
 }
 
+func TestRetainedWebSocketClosesOnceItsReplacementReachesAnOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		_, first := f.leaveSilentBridge()
+		for _, size := range []int{minOwnerDatagramSize - 1, carrier.MinDatagramSize} {
+			_ = f.dials[1].conn.WriteDatagrams(newDatagrams(1, size))
+			synctest.Wait()
+			if isClosed := first.WriteDatagrams(newDatagrams(1, 1)) != nil; isClosed != (size == carrier.MinDatagramSize) {
+				t.Fatalf("isClosed is %t after a datagram of %d bytes", isClosed, size)
+			}
+		}
+	})
+}
+
 func TestRetainedWebSocketClosesAndItsRoundTripExtendsTheDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 4 * time.Second
