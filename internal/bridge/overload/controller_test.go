@@ -135,6 +135,19 @@ func TestCutThatDoesNotReduceTheLossIsUndone(t *testing.T) {
 	})
 }
 
+// The percentages of the first case are from a congested link in the lab, one for each second.
+func TestRetransmissionsOfABacklogAreNoRandomLoss(t *testing.T) {
+	for _, lossPercents := range [][]float64{{88, 100, 55, 25, 15, 4, 7, 16, 4, 2, 0, 0}, {24, 24, 20, 15, 12, 9, 7, 5, 3, 2, 0, 0}} {
+		var detector randomLossDetector
+		detector.recordCut(time.Unix(0, 0), 160e3)
+		for index, percent := range lossPercents {
+			if detector.addSample(time.Unix(int64(index+1), 0), linkSummary{liveCount: 20, deliveredRate: 50e3, lossShare: percent / 100}) {
+				t.Errorf("the cut was undone after %d s of the losses %v", index+1, lossPercents)
+			}
+		}
+	}
+}
+
 func TestOneBadSampleIsNoOverload(t *testing.T) {
 	var controller Controller
 	for index := range 20 {
