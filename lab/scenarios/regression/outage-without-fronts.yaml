@@ -1,0 +1,16 @@
+# A censor blocks the fronts, and the clients then lose their link for 52 s. No relay leaves, so their carriers must last.
+seed: 8102
+duration: 80s
+servers: {link: {delay: 5ms}}
+config:
+  client: {max_matches: 1}
+relays:
+  - {count: 2, capacity: 1, nat: port, implementation: {native: 1, chromium: 1}, link: {delay: 20ms}}
+clients:
+  - {count: 2, nat: port, link: {delay: 40ms}, traffic: [{kind: chat, interval: 500ms}]}
+timeline:
+  - {at: 8s, action: censor, target: front}
+  - {at: 10s, action: blackhole, target: client, for: 52s}
+expect:
+  streams.broken: {max: 0}
+  traffic.chat.longest_wait.max_s: {max: 60}
