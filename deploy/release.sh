@@ -11,12 +11,13 @@ build_package() {
   local architecture=$1 binary=$2 root=$work_directory/$1
   install -D -m 755 "$binary" "$root/usr/bin/pathfrost"
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*
+  install -D -m 644 -t "$root/usr/lib/sysctl.d" deploy/sysctl/*
   install -D -m 644 LICENSE "$root/usr/share/doc/pathfrost/copyright"
   cp -r README.md CHANGELOG.md docs "$root/usr/share/doc/pathfrost/"
   mkdir -p "$root/usr/share/pathfrost" "$root/DEBIAN"
   cp -r deploy/deployment.toml deploy/monitoring deploy/nginx "$root/usr/share/pathfrost/"
   ln -s ../../pathfrost "$root/usr/share/doc/pathfrost/deploy" # The documents link to ../deploy.
-  install -m 755 deploy/debian/prerm "$root/DEBIAN/"
+  install -m 755 deploy/debian/* "$root/DEBIAN/"
   cat > "$root/DEBIAN/control" <<CONTROL
 Package: pathfrost
 Version: $version

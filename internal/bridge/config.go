@@ -16,6 +16,9 @@ import (
 // Below minSessionMbit a page would not load.
 const minSessionMbit, maxSessionMbit = 0.05, 100_000
 
+// defaultSessionMbit bounds a flood through one session. It exceeds the uplinks of four volunteers' homes.
+const defaultSessionMbit = 500
+
 // Config configures a bridge node.
 type Config struct {
 	config.Common
@@ -53,7 +56,7 @@ type SharedSettings struct {
 // DefaultConfig returns the settings for a host with 8 GiB of memory.
 func DefaultConfig() Config {
 	return Config{
-		SharedSettings:    SharedSettings{AcceptSessions: true, DenyPorts: []uint16{25}},
+		SharedSettings:    SharedSettings{AcceptSessions: true, DenyPorts: []uint16{25}, SessionMaxMbit: defaultSessionMbit},
 		OldProcessTimeout: config.Duration(24 * time.Hour),
 		MaxOldProcesses:   4,
 		DrainTimeout:      config.Duration(10 * time.Minute),

@@ -116,7 +116,7 @@ func (n *node) moveCarriers(ctx context.Context, mustStop func() bool) {
 		}
 		carrier.WriteHopSignal(open.conn, carrier.SignalRedial)
 	}
-	// A relay or client of an earlier release cannot redial. Closing its carrier would end the
+	// A relay whose token has become void cannot redial. Closing its carrier would end the
 	// match, and in a full pool the client might get no other.
 	redialDeadline := time.Now().Add(redialTimeout)
 	waitUntil(ctx, func() bool {

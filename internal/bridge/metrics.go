@@ -129,6 +129,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 	addGaugeFunc("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0.", n.fairShare.Load)
 	addFlagFunc("exit_healthy", "0 while no exit address reaches any of exit_canaries.", n.exit.IsHealthy)
 	addFlagFunc("impaired", "1 while this node's network or name servers are so much worse than another node's that new connections move.", n.isImpaired)
+	addFlagFunc("lacks_window_shrinking", "1 unless net.ipv4.tcp_shrink_window is 1.", lacksWindowShrinking)
 	addGaugeFunc("exit_canaries", "Entries of exit_canaries in force.", func() int64 { return int64(len(n.settings.Load().ExitCanaries)) })
 	addGaugeFunc("exit_addresses_failing", "Exit addresses that reach no canary.", func() int64 { return int64(n.exit.CountFailingAddresses()) })
 	payload := newVector("payload_bytes_total", "Stream bytes, each counted once.", "direction")

@@ -56,6 +56,25 @@ func startWriters(limiter *uploadLimiter, streamCount, size int, duration time.D
 	}
 }
 
+func TestDefaultSettingsBoundAFloodOfDatagrams(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	c.newClient().addPath("bridge-1")
+	limiter := c.nodes["bridge-1"].sessions.listSessions()[0].uploadLimiter.Load()
+	if limiter == nil {
+		t.Fatal("a session has no upload limit by default")
+	}
+	const datagramSize = 60_000
+	startTime, byteCount := time.Now(), 0
+	for range 10_000 {
+		if limiter.allowDatagram(datagramSize) {
+			byteCount += datagramSize
+		}
+	}
+	if limit := defaultSessionMbit * 1e6 / 8 * (time.Since(startTime) + uploadBurstDuration).Seconds(); float64(byteCount) > limit {
+		t.Errorf("%d bytes passed, expected at most %.0f", byteCount, limit)
+	}
+}
+
 func TestWaitingUploadsDoNotDelayMessages(t *testing.T) {
 	faketime.RunTest(t, func(t *testing.T) {
 		limiter := newUploadLimiter(125_000)

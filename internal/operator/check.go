@@ -121,6 +121,7 @@ func (c *checker) listChecks() []check {
 	}
 	for _, node := range c.deployment.Manifest.ListNodes(cluster.RoleBridge) {
 		checks = append(checks, check{node.Name, "exit", func(ctx context.Context) (string, error) { return c.checkBridgeExit(ctx, node) }})
+		checks = append(checks, check{node.Name, "kernel", func(ctx context.Context) (string, error) { return c.checkBridgeKernel(ctx, node) }})
 		checks = append(checks, c.newFileCheck(node, "deny list", "bridge_deny_list_invalid", errDenyList))
 	}
 	for _, bridge := range public.Bridges {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -67,6 +68,29 @@ func (c *checker) checkBridgeURL(ctx context.Context, bridge directory.Endpoint)
 		return "", fmt.Errorf("HEAD %s fails, so web pages reconnect late; a proxy before the bridge must pass it: %w", ws.Path, err)
 	}
 	return detail, nil
+}
+
+func (c *checker) checkBridgeKernel(ctx context.Context, node cluster.Node) (string, error) {
+	own, err := fetchSamples(ctx, c.deployment, node)
+	if err != nil {
+		return "", err
+	}
+	address, _ := netip.ParseAddrPort(node.LinkAddress)
+	return "closes full receive windows", checkWindowShrinking(own, address.Addr().IsLoopback() || c.deployment.Manifest.Directory.IsTestNetwork)
+}
+
+// checkWindowShrinking only warns about a trial deployment, whose host the operator may not control.
+func checkWindowShrinking(own samples, isTrial bool) error {
+	const problem = "destinations can take memory outside memory_limit_mib: set net.ipv4.tcp_shrink_window=1, which needs Linux 6.5"
+	switch lacks := own.selectMetric("bridge_lacks_window_shrinking"); {
+	case len(lacks) == 0:
+		return warning("does not report net.ipv4.tcp_shrink_window; upgrade it")
+	case lacks.sum() == 0:
+		return nil
+	case isTrial:
+		return warning(problem)
+	}
+	return errors.New(problem)
 }
 
 func (c *checker) checkBridgeExit(ctx context.Context, node cluster.Node) (string, error) {

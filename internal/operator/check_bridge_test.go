@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -22,10 +24,14 @@ func TestBridgeCheckPassesOnlyIfAMatchTokenIsConfirmed(t *testing.T) {
 		sendsSignals    bool
 		expectedVerdict string
 	}{
-		"current":                {currentSecret, true, "ok"},
-		"revoked":                {revokedSecret, true, verdictFailed},
-		"current without a pong": {currentSecret, false, verdictFailed},
-		"revoked without a pong": {revokedSecret, false, verdictFailed},
+		"current":                  {currentSecret, true, "ok"},
+		"revoked":                  {revokedSecret, true, verdictFailed},
+		"current without a pong":   {currentSecret, false, verdictFailed},
+		"revoked without a pong":   {revokedSecret, false, verdictFailed},
+		"current":                  {currentSecret, true, "ok"},
+		"revoked":                  {revokedSecret, true, verdictFailed},
+		"silent":                   {currentSecret, false, verdictFailed},
+		"revoked without a signal": {revokedSecret, false, verdictFailed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,5 +76,18 @@ func TestCheckFailsOnADenyFileThatCannotBeLoaded(t *testing.T) {
 	}
 	if verdicts["bridge-1"] != "ok" || verdicts["bridge-2"] != verdictFailed {
 		t.Errorf("the verdicts are %v, expected a failure of only bridge-2", verdicts)
+	}
+}
+
+func TestCheckRequiresWindowShrinkingOutsideATrial(t *testing.T) {
+	for _, test := range []struct {
+		value    model.SampleValue
+		isTrial  bool
+		expected string
+	}{{0, false, getVerdict(nil)}, {1, false, verdictFailed}, {1, true, getVerdict(warning(""))}} {
+		own := samples{{Metric: model.Metric{model.MetricNameLabel: "pathfrost_bridge_lacks_window_shrinking"}, Value: test.value}}
+		if verdict := getVerdict(checkWindowShrinking(own, test.isTrial)); verdict != test.expected {
+			t.Errorf("%+v: the verdict is %s", test, verdict)
+		}
 	}
 }

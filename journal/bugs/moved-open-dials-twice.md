@@ -1,4 +1,4 @@
-# Open: one connection can be dialed twice
+# Limit: one connection can be dialed twice
 
 **Found by** the promise check.
 
@@ -10,4 +10,4 @@ connection, and a server that accepts only one spends it.
 **Fix.** None. Keeping such an open at its owner would hold it for 60 s after a crash, against the promise that new streams move within 10 s. A
 confirmation before the dial costs every open a round trip, and its own answer can be lost in the same way.
 
-**Test.** `TestOpenThatAnOwnerMayHaveDialedIsNotRepeated` is expected to fail.
+**Test.** `TestUnansweredOpenMovesToOneOtherSession`. The promise check finds any byte that is sent twice.

@@ -1,4 +1,4 @@
-# Open: a relay can do a little more than delay or drop
+# Limit: a relay can do a little more than delay or drop
 
 **Found by** a code review.
 
@@ -11,4 +11,4 @@ close status that blames the bridge.
 whether packets answer it. Authenticating the list gains nothing, since the relay picks the ingress node. A forged status costs no more than dropping
 (`TestRelaysThatBlameTheBridgeBreakNoStream`). The fourth abuse, [drawing SACKs](sack-amplification.md), is fixed.
 
-**Test.** `TestReplayedAttachDoesNotShowWhetherItsSessionExists` is expected to fail.
+**Test.** `TestReplayedCarrierJoinsNothing` and `TestOnlyTheOwnerEndsASession` hold the bound.

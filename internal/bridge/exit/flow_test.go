@@ -3,7 +3,6 @@ package exit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pathfrost.org/pathfrost/internal/transport/udp"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -213,18 +211,4 @@ func TestSessionHasOneLimitForANetwork(t *testing.T) {
 	if allowedCount != networkUnansweredBurst {
 		t.Errorf("%d datagrams to one /24 were allowed, expected %d", allowedCount, networkUnansweredBurst)
 	}
-}
-
-func TestOneReplyDoesNotPermitAFlood(t *testing.T) {
-	const datagramCount = 2000
-	f, target := startFlow(t, newLoopbackExit(), true), listenUDP(t)
-	f.exchange(target, target.LocalAddr().String())
-	knownbug.ExpectFailure(t, "exit-udp-flood", func() error {
-		for range datagramCount {
-			if f.send(target.LocalAddr().String(), "") == OutcomeLimit {
-				return nil
-			}
-		}
-		return fmt.Errorf("all %d datagrams were sent after one reply", datagramCount)
-	})
 }

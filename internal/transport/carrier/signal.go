@@ -40,8 +40,8 @@ func ExtractHopSignals(datagrams [][]byte) (others [][]byte, signals HopSignal) 
 	return others, signals
 }
 
-// renewedTokenPrefix precedes a match token that a bridge sends to its relay. A relay of 0.2.0 passes the
-// datagram to its client, which ignores it as a signal of an unknown kind on channel 127, in path version 2.
+// renewedTokenPrefix precedes a match token that a bridge sends to its relay. No datagram of a path
+// starts with it: it would be a signal of an unknown kind on channel 127.
 const renewedTokenPrefix = "\xff\x7f\x02"
 
 // WriteRenewedToken sends the token that the relay must present from now on. The reader of conn reports a failure.

@@ -105,7 +105,7 @@ func (a *Agent) startBurst(peer nat.Descriptor) {
 		target := candidates[index].Address
 		for _, r := range a.routes {
 			if r.remote == target {
-				r.startDelay = max(r.startDelay, burst.CheckDelay)
+				r.checkDelay = max(r.checkDelay, burst.CheckDelay)
 			}
 		}
 		a.burstGroup.Go(func() { a.runBurst(burst, target) })

@@ -46,11 +46,19 @@ const allChecks = 1 << 30
 
 // connectScriptedPeer returns with the first address selected and the second one silent.
 func connectScriptedPeer(t *testing.T, isAgentControlling bool) *scriptedPeer {
+	p := startScriptedPeer(t, isAgentControlling, 0)
+	<-p.agent.Connected()
+	time.Sleep(2 * fastCheckInterval)
+	return p
+}
+
+// startScriptedPeer loses lossCount checks to the first address, and all to the second.
+func startScriptedPeer(t *testing.T, isAgentControlling bool, lossCount int) *scriptedPeer {
 	p := &scriptedPeer{
 		credentials: NewCredentials(), incoming: make(chan datagram, 64), closed: make(chan struct{}),
 		addresses: [2]netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")},
 	}
-	p.lossCounts = map[netip.AddrPort]int{p.addresses[1]: allChecks}
+	p.lossCounts = map[netip.AddrPort]int{p.addresses[0]: lossCount, p.addresses[1]: allChecks}
 	socket, err := stunsocket.Listen(p, "")
 	require.NoError(t, err)
 	p.agent = NewAgent(Config{IsControlling: isAgentControlling, AllowPrivate: true, Socket: socket})
@@ -59,8 +67,6 @@ func connectScriptedPeer(t *testing.T, isAgentControlling bool) *scriptedPeer {
 		Ufrag: p.credentials.Ufrag, Password: p.credentials.Password,
 		Candidates: []nat.Candidate{{Address: p.addresses[0]}, {Address: p.addresses[1]}},
 	})
-	<-p.agent.Connected()
-	time.Sleep(2 * fastCheckInterval)
 	return p
 }
 
@@ -142,6 +148,19 @@ func TestPeerChecksAreNotConsent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnswererSendsFewChecksToAnAddressThatSendsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expectedCount = 8
+		peer := startScriptedPeer(t, false, allChecks)
+		<-peer.agent.Closed()
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		if peer.checkCount != expectedCount*len(peer.addresses) {
+			t.Fatalf("%d addresses got %d checks, expected %d each", len(peer.addresses), peer.checkCount, expectedCount)
+		}
+	})
 }
 
 func TestIdleOffererRegainsConsentAfterLossWithFewChecks(t *testing.T) {

@@ -1,17 +1,14 @@
 package httpserver
 
 import (
-	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"testing"
 
 	"golang.org/x/net/http2"
 
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -36,13 +33,10 @@ func fetchSettings(t *testing.T, server *http.Server) map[http2.SettingID]uint32
 	return settings
 }
 
-func TestHTTP2SettingsAreThoseOfADefaultServer(t *testing.T) {
-	server := New(http.NotFoundHandler(), slog.New(slog.DiscardHandler))
-	expected, actual := fetchSettings(t, &http.Server{Protocols: server.Protocols}), fetchSettings(t, server)
-	knownbug.ExpectFailure(t, "front-recognized-and-expired-certificate", func() error {
-		if !maps.Equal(actual, expected) {
-			return fmt.Errorf("the settings are %v, expected %v", actual, expected)
-		}
-		return nil
-	})
+// Go's default frame size would let each connection hold 1 MiB.
+func TestHTTP2FrameSizeIsBounded(t *testing.T) {
+	settings := fetchSettings(t, New(http.NotFoundHandler(), slog.New(slog.DiscardHandler)))
+	if size := settings[http2.SettingMaxFrameSize]; size != maxFrameSize {
+		t.Errorf("the frame size is %d, expected %d", size, maxFrameSize)
+	}
 }
