@@ -121,7 +121,8 @@ func (l *bridgeLink) recordReceive(now time.Time, datagrams [][]byte, signals ca
 		l.status.err = endBridgeEnded
 	}
 	l.status.needsRedial = l.status.needsRedial || signals&carrier.SignalRedial != 0
-	if !l.pingTime.IsZero() {
+	// A later reply measures an outage, after which TCP may resume in only one direction.
+	if !l.pingTime.IsZero() && !l.status.hasTimedOut {
 		l.setRoundTrip(now, now.Sub(l.pingTime))
 	}
 	l.status.isAccepted, l.status.isSilent, l.status.hasDelivered = true, false, l.status.hasDelivered || len(datagrams) > 0

@@ -280,6 +280,25 @@ func TestRetainedWebSocketClosesAndItsRoundTripExtendsTheDial(t *testing.T) {
 	})
 }
 
+func TestWebSocketThatOnlyReceivesAfterAnOutageIsSoonReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.silentBridge = "bridge-1"
+		client, bridge := f.connectRedialingClient()
+		f.runLocked(func() { f.deadBridge = "bridge-" })
+		f.advanceTime(50 * time.Second)
+		expectForwarding(t, bridge, client)
+		client.expectState(carrier.HopState{Bridge: "bridge-1"})
+		f.runLocked(func() { f.deadBridge = "" })
+		for range 2 {
+			expectForwarding(t, client, bridge)
+			f.advanceTime(replyDelay)
+		}
+		f.advanceTime(minPongTimeout + redialSpread)
+		client.expectNewLink(1, "bridge-2")
+	})
+}
+
 func TestSlowDialDoesNotDelayLaterDetection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Config{})
