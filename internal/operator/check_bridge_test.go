@@ -24,14 +24,10 @@ func TestBridgeCheckPassesOnlyIfAMatchTokenIsConfirmed(t *testing.T) {
 		sendsSignals    bool
 		expectedVerdict string
 	}{
-		"current":                  {currentSecret, true, "ok"},
-		"revoked":                  {revokedSecret, true, verdictFailed},
-		"current without a pong":   {currentSecret, false, verdictFailed},
-		"revoked without a pong":   {revokedSecret, false, verdictFailed},
-		"current":                  {currentSecret, true, "ok"},
-		"revoked":                  {revokedSecret, true, verdictFailed},
-		"silent":                   {currentSecret, false, verdictFailed},
-		"revoked without a signal": {revokedSecret, false, verdictFailed},
+		"current":                {currentSecret, true, "ok"},
+		"revoked":                {revokedSecret, true, verdictFailed},
+		"current without a pong": {currentSecret, false, verdictFailed},
+		"revoked without a pong": {revokedSecret, false, verdictFailed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@
 seed: 8109
 duration: 70s
 servers: {link: {delay: 5ms}}
+deployment: {standby: false}
 relays: [{count: 8, nat: port, site_count: 3, link: {delay: 10ms..30ms, up: 10Mbit}}]
 clients:
   - count: 6

@@ -2,6 +2,7 @@
 seed: 8107
 duration: 85s
 servers: {bridges: 2, link: {delay: 5ms}}
+deployment: {standby: false}
 relays: [{count: 6, nat: port, site_count: 3, link: {delay: 20ms}}]
 clients:
   - {count: 6, nat: port, link: {delay: 40ms}, traffic: [{kind: chat, interval: 500ms}]}

@@ -2,6 +2,7 @@
 seed: 8102
 duration: 80s
 servers: {link: {delay: 5ms}}
+deployment: {standby: false}
 config:
   client: {max_matches: 1}
 relays:

@@ -3,7 +3,6 @@ package policy
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"

@@ -2,6 +2,7 @@
 seed: 1
 duration: 100s
 servers: {link: {delay: 5ms}}
+deployment: {standby: false}
 config:
   client: {max_matches: 1}
 relays: [{count: 4, capacity: 2, nat: port, link: {delay: 20ms}}]
