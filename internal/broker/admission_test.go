@@ -52,7 +52,7 @@ func (c *testCluster) enumerate(relays map[netip.Addr]*testRelay, address netip.
 func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
-	const relayCount, offerCount = pool.MaxSubsetInverse*256 + 200, 1500
+	const relayCount, offerCount = pool.MaxSubsetDivisor*256 + 200, 1500
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relays := map[netip.Addr]*testRelay{}
 		for range relayCount / 100 {
@@ -64,7 +64,7 @@ func TestOnePrefixCannotEnumerateThePool(t *testing.T) {
 		c.enumerate(relays, c.newAddress(), offerCount, seen)
 		elapsed := time.Since(startedAt)
 		// The subset's size is binomial; a quarter more is four standard deviations.
-		limit := c.settings.DisclosureBurst + int(elapsed/admission.PrefixDisclosureInterval) + len(relays)/pool.MaxSubsetInverse*5/4
+		limit := c.settings.DisclosureBurst + int(elapsed/admission.PrefixDisclosureInterval) + len(relays)/pool.MaxSubsetDivisor*5/4
 		c.t.Logf("%d offers in %s disclosed %d of %d relays", offerCount, elapsed, len(seen), len(relays))
 		if len(seen) > limit {
 			c.t.Errorf("%d relays were disclosed, expected at most %d", len(seen), limit)

@@ -33,14 +33,14 @@ type credential struct {
 }
 
 // getDomain makes a relay at a non-public address a prefix of its own.
-func (c *credential) getDomain(from source) (domain signaling.Domain, isPublic bool) {
+func (c *credential) getDomain(from source) (domain signaling.FailureDomain, isPublic bool) {
 	switch {
 	case c.provenPrefix != 0:
-		return signaling.Domain{Site: c.site, Prefix: c.provenPrefix}, true
+		return signaling.FailureDomain{Site: c.site, Prefix: c.provenPrefix}, true
 	case from.isPublic:
-		return signaling.Domain{Site: c.site, Prefix: from.relayPrefix}, true
+		return signaling.FailureDomain{Site: c.site, Prefix: from.relayPrefix}, true
 	}
-	return signaling.Domain{Site: c.site, Prefix: uint32(c.relay)}, false
+	return signaling.FailureDomain{Site: c.site, Prefix: uint32(c.relay)}, false
 }
 
 // getClass returns the measured class, until its proof expires.

@@ -103,11 +103,11 @@ func TestSpareIsInAnotherFailureDomain(t *testing.T) {
 		}
 		options.site = "second.example"
 		other := c.startRelay(options)
-		avoided := []signaling.Domain{first.Domain}
+		avoided := []signaling.FailureDomain{first.Domain}
 		for range 4 {
 			spare := client.requireMatch(signaling.KindSpare, avoided...)
 			// From now on the client also lists a lost relay of the second site.
-			avoided = append(avoided[:1], signaling.Domain{Site: spare.Domain.Site, Prefix: 1})
+			avoided = append(avoided[:1], signaling.FailureDomain{Site: spare.Domain.Site, Prefix: 1})
 			if getAnswerAddress(spare) != other.address {
 				c.t.Error("spare is on the first relay's site although another exists")
 			}
@@ -122,7 +122,7 @@ func TestLoopbackRelaysAreSeparateDomains(t *testing.T) {
 		c.startRelays(8, relayOptions{capacity: 4, node: anyNode, address: loopback})
 		client := c.newClient(nat.Unknown, anyNode)
 		client.transport.address = loopback
-		domains := []signaling.Domain{client.requireMatch(signaling.KindNew).Domain}
+		domains := []signaling.FailureDomain{client.requireMatch(signaling.KindNew).Domain}
 		for range 7 {
 			domains = append(domains, client.requireMatch(signaling.KindSpare, domains...).Domain)
 		}

@@ -132,10 +132,10 @@ func TestFirstSpareTakesBackOnlyFurtherMatches(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		relays, bridge := c.startRelays(2, relayOptions{class: nat.PortRestricted, capacity: 4, node: anyNode}), c.startBridge("bridge-1", feedback.Load{})
 		bridge.fillPool(relays, 7, signaling.KindSpare, feedback.ReclaimSpare)
-		bridge.fillPool(relays, 1, signaling.KindSpare, feedback.ReclaimFurther)
+		bridge.fillPool(relays, 1, signaling.KindSpare, feedback.ReclaimExtraSpare)
 		client := c.newClient(nat.PortRestricted, anyNode)
 		further := client.makeOffer(signaling.KindSpare)
-		further.IsFurther = true
+		further.IsExtraSpare = true
 		_, err := client.SendOffer(c.ctx, further)
 		requireRefusal(c.t, err, signaling.ReasonNoSurplus)
 		answer := client.requireMatch(signaling.KindSpare)

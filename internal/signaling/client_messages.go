@@ -28,10 +28,10 @@ type Offer struct {
 	// AvoidDomains lists the domains of the session's other relays, and of a relay
 	// that was just lost, with a healthy relay first. A spare is never granted in one of their prefixes; for
 	// other kinds they are a preference.
-	AvoidDomains []Domain
-	// IsFurther marks a KindSpare offer for a session's third or fourth match, which
+	AvoidDomains []FailureDomain
+	// IsExtraSpare marks a KindSpare offer for a session's third or fourth match, which
 	// ranks below a first spare.
-	IsFurther bool
+	IsExtraSpare bool
 	// AvoidsOpenRelay marks a KindSpare offer that replaces a match on an open relay. It
 	// ranks above a first spare, and is never given an open relay.
 	AvoidsOpenRelay bool
@@ -51,7 +51,7 @@ type Answer struct {
 	Descriptor nat.Descriptor
 	// RelayClass is the class that the broker believes the relay to have.
 	RelayClass nat.Class
-	Domain     Domain
+	Domain     FailureDomain
 	// Method is how the broker expects the pair to connect.
 	Method nat.Method
 
@@ -72,7 +72,7 @@ type OfferRequest struct {
 	DirectoryVersion uint64
 	// History is indexed by relay class.
 	History [nat.ClassCount]ClassHistory
-	// FailedPrefixes are the Domain.Prefix values of relays that recently failed this client.
+	// FailedPrefixes are the FailureDomain.Prefix values of relays that recently failed this client.
 	FailedPrefixes []uint32
 	Outcomes       []Outcome
 	StageCounts    []StageCount
@@ -125,8 +125,8 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = append(append(output, r.ID[:]...), uint8(r.Kind), uint8(r.Class))
 	output = binary.BigEndian.AppendUint64(append(output, reservedOfferByte), r.DirectoryVersion)
 	output = lengthprefix.AppendShort(lengthprefix.AppendLong(output, r.Descriptor.Marshal()), r.OwnerHint)
-	output = append(AppendBool(AppendBool(output, r.IsFurther), r.AvoidsOpenRelay), r.ProofSecret[:]...)
-	output = AppendList(output, r.AvoidDomains, Domain.AppendTo)
+	output = append(AppendBool(AppendBool(output, r.IsExtraSpare), r.AvoidsOpenRelay), r.ProofSecret[:]...)
+	output = AppendList(output, r.AvoidDomains, FailureDomain.AppendTo)
 	for _, history := range r.History {
 		output = AppendBool(append(output, history.FailureCount), history.HasConnected)
 	}
@@ -146,8 +146,8 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	r := &OfferRequest{Offer: Offer{ID: d.ReadID(), Kind: Kind(d.ReadBelow(KindCount)), Class: d.ReadClass()}}
 	_, r.DirectoryVersion = d.ReadUint8(), d.ReadUint64()
 	r.Descriptor, r.OwnerHint = d.ReadDescriptor(), string(d.ReadShortBytes())
-	r.IsFurther, r.AvoidsOpenRelay, r.ProofSecret = d.ReadBool(), d.ReadBool(), d.ReadID()
-	r.AvoidDomains = ReadList(d, MaxAvoidDomains, (*Decoder).ReadDomain)
+	r.IsExtraSpare, r.AvoidsOpenRelay, r.ProofSecret = d.ReadBool(), d.ReadBool(), d.ReadID()
+	r.AvoidDomains = ReadList(d, MaxAvoidDomains, (*Decoder).ReadFailureDomain)
 	for class := range r.History {
 		r.History[class] = ClassHistory{d.ReadUint8(), d.ReadBool()}
 	}
@@ -176,7 +176,7 @@ func (a *Answer) AppendTo(output []byte) []byte {
 
 // ReadAnswer is the inverse of Answer.AppendTo.
 func (d *Decoder) ReadAnswer() Answer {
-	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Method: d.ReadMethod(), Domain: d.ReadDomain(), Descriptor: d.ReadDescriptor()}
+	return Answer{Match: d.ReadID(), RelayClass: d.ReadClass(), Method: d.ReadMethod(), Domain: d.ReadFailureDomain(), Descriptor: d.ReadDescriptor()}
 }
 
 // AppendHeader appends every field but Answer. Unless the offer is refused, the

@@ -186,12 +186,14 @@ func (d *Decoder) ReadRefusal() Refusal {
 }
 
 // AppendTo appends the site and the prefix.
-func (d Domain) AppendTo(output []byte) []byte {
+func (d FailureDomain) AppendTo(output []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(output, d.Site), d.Prefix)
 }
 
-// ReadDomain is the inverse of Domain.AppendTo.
-func (d *Decoder) ReadDomain() Domain { return Domain{d.ReadUint32(), d.ReadUint32()} }
+// ReadFailureDomain is the inverse of FailureDomain.AppendTo.
+func (d *Decoder) ReadFailureDomain() FailureDomain {
+	return FailureDomain{d.ReadUint32(), d.ReadUint32()}
+}
 
 // AppendTo appends the match ID and the result.
 func (o Outcome) AppendTo(output []byte) []byte {

@@ -66,8 +66,8 @@ const (
 	RankMove
 	// RankSpare is a session's second match.
 	RankSpare
-	// RankFurther is any match after that.
-	RankFurther
+	// RankExtraSpare is any match after that.
+	RankExtraSpare
 	// RankCount is the number of ranks.
 	RankCount = 5
 )
@@ -75,7 +75,7 @@ const (
 // Compare is negative if r gets a slot before other. A move precedes new sessions: it gives back
 // the slot that it takes, as an open one, for which a session already waits.
 func (r Rank) Compare(other Rank) int {
-	order := [RankCount]int{RankResume: 0, RankMove: 1, RankNew: 2, RankSpare: 3, RankFurther: 4}
+	order := [RankCount]int{RankResume: 0, RankMove: 1, RankNew: 2, RankSpare: 3, RankExtraSpare: 4}
 	return order[r] - order[other]
 }
 
@@ -88,8 +88,8 @@ func (o *Offer) GetRank() Rank {
 		return RankNew
 	case o.AvoidsOpenRelay:
 		return RankMove
-	case o.IsFurther:
-		return RankFurther
+	case o.IsExtraSpare:
+		return RankExtraSpare
 	}
 	return RankSpare
 }

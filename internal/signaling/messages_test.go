@@ -49,13 +49,13 @@ func fuzzMessage[M any](f *testing.F, optionalSize int, sample *M, encode func(*
 
 func FuzzParseOfferRequest(f *testing.F) {
 	fuzzMessage(f, 21, &OfferRequest{
-		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsFurther: true, AvoidDomains: []Domain{{2, 3}}}, 4,
+		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsExtraSpare: true, AvoidDomains: []FailureDomain{{2, 3}}}, 4,
 		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}}, []byte{11}, time.Second, MatchID{12}, 13,
 	}, (*OfferRequest).AppendTo, ParseOfferRequest)
 }
 
 func FuzzParseOfferReply(f *testing.F) {
-	fuzzMessage(f, 0, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, Domain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, true, false}, encodeOfferReply, ParseOfferReply)
+	fuzzMessage(f, 0, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, FailureDomain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, true, false}, encodeOfferReply, ParseOfferReply)
 }
 
 func FuzzParseRegistration(f *testing.F) {

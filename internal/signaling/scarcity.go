@@ -4,7 +4,7 @@ import "pathfrost.org/pathfrost/internal/nat"
 
 const (
 	// scarcityMarker starts the claim of a directory request that asks for a Scarcity, and the payload
-	// of its reply. A broker of 0.2.0 sends only the directory, whose first byte is its format.
+	// of its reply. It differs from the first byte of a directory, which starts the reply to any other request.
 	scarcityMarker = 0xff
 	// completeFlag follows the flags of the relay classes.
 	completeFlag = 0x80
@@ -15,7 +15,7 @@ const (
 type Scarcity struct {
 	// IsScarce is indexed by relay class.
 	IsScarce [nat.ClassCount]bool
-	// IsComplete is false if the broker is of 0.2.0, or does not reach every other broker.
+	// IsComplete is false if the broker does not reach every other broker.
 	IsComplete bool
 }
 

@@ -139,8 +139,8 @@ const (
 // String returns the name used in logs and metrics.
 func (k Kind) String() string { return getName(k, "new", "resume", "spare") }
 
-// Domain is a relay's failure domain, as keyed hashes that reveal only equality.
-type Domain struct {
+// FailureDomain is a relay's failure domain, as keyed hashes that reveal only equality.
+type FailureDomain struct {
 	// Site is 0 for a relay that belongs to no volunteer site.
 	Site   uint32
 	Prefix uint32

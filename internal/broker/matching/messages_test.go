@@ -16,7 +16,7 @@ import (
 
 func listSampleMessages() []Message {
 	descriptor := carriertest.NewDescriptor(netip.MustParseAddrPort("192.0.2.1:4000"))
-	offer, match, domain, stamp := signaling.OfferID{1}, signaling.MatchID{2}, signaling.Domain{Site: 3, Prefix: 4}, membership.Timestamp{Boot: 1, At: 2}
+	offer, match, domain, stamp := signaling.OfferID{1}, signaling.MatchID{2}, signaling.FailureDomain{Site: 3, Prefix: 4}, membership.Timestamp{Boot: 1, At: 2}
 	return []Message{
 		&heartbeatMessage{
 			membership.Heartbeat{SentAt: stamp, Echo: membership.Timestamp{Boot: 3, At: 4}},
@@ -24,7 +24,7 @@ func listSampleMessages() []Message {
 		},
 		&claimMessage{1, stamp, claim{signaling.RelayOffer{Offer: offer, Descriptor: descriptor, Bridge: "bridge-1"}, 2, nat.Open, nat.MethodDirect, true, true, true, pool.Query{
 			Tier: pool.Tier{Group: 11, Grade: pool.GradeLastResort}, ClientClass: nat.Symmetric, PrefersNewPoll: true, Strictness: pool.AvoidPrefix,
-			AvoidDomains: []signaling.Domain{domain}, ExcludedRelays: []pool.RelayID{5}, SubsetKey: 6, SubsetInverse: 4,
+			AvoidDomains: []signaling.FailureDomain{domain}, ExcludedRelays: []pool.RelayID{5}, SubsetKey: 6, SubsetDivisor: 4,
 		}, token.SourceTag{17: 7}}},
 		claimResultMessage{1, true, assignment{match: match, relay: 2, domain: domain}},
 		answerMessage{Answer{offer, match, []byte{1}}},

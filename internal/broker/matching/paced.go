@@ -39,7 +39,7 @@ func (e *Engine) preemptPacedAttempt(o *activeOffer) {
 			return
 		}
 	}
-	for _, rank := range [...]signaling.Rank{signaling.RankFurther, signaling.RankSpare, signaling.RankNew, signaling.RankMove} {
+	for _, rank := range [...]signaling.Rank{signaling.RankExtraSpare, signaling.RankSpare, signaling.RankNew, signaling.RankMove} {
 		for group := range groups.All() {
 			answers := e.pacedAttempts[rank][group]
 			if last := len(answers) - 1; last >= 0 && o.rank.Compare(rank) < 0 && e.takeReclaimToken(o) {

@@ -29,7 +29,7 @@ func countAssignments(request signaling.OfferRequest, freeSlots countsByGroup) c
 	for randomByte := range byte(6) {
 		engine, polls := newTestEngine("broker-1", 1, "broker-1"), map[signaling.RelayGroup]*Poll{}
 		for group, slotCount := range freeSlots {
-			polls[group] = &Poll{Poll: pool.Poll{Relay: pool.RelayID(group) + 1, Domain: signaling.Domain{Prefix: uint32(group) + 1}, Measured: group.GetProfile(), FreeSlots: slotCount, Capacity: 4}}
+			polls[group] = &Poll{Poll: pool.Poll{Relay: pool.RelayID(group) + 1, Domain: signaling.FailureDomain{Prefix: uint32(group) + 1}, Measured: group.GetProfile(), FreeSlots: slotCount, Capacity: 4}}
 			engine.SubmitPoll(polls[group], &PollRequest{Sequence: 1, Timestamps: []membership.Timestamp{engine.members.GetTimestamp(0)}})
 		}
 		request.ID[len(request.ID)-2] = randomByte

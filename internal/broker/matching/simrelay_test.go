@@ -42,7 +42,7 @@ func (s *simulation) postAnswers(r *simRelay, capacity int, answers []Answer, on
 	request := &PollRequest{Sequence: r.sequence, Timestamps: r.timestamps, Answers: answers}
 	freeSlots := max(capacity-len(r.slots), 0)
 	s.postRequest(simRoute{isRepeatable: true, isDuplicated: s.random.Float64() < s.duplicateShare}, func(node *simNode, respond func(func())) func() {
-		p := &Poll{Poll: pool.Poll{Relay: r.id, Domain: signaling.Domain{Prefix: uint32(r.id)}, Measured: nat.Profile{Class: nat.Open}, FreeSlots: freeSlots, Capacity: capacity}}
+		p := &Poll{Poll: pool.Poll{Relay: r.id, Domain: signaling.FailureDomain{Prefix: uint32(r.id)}, Measured: nat.Profile{Class: nat.Open}, FreeSlots: freeSlots, Capacity: capacity}}
 		p.Context = func(stamp membership.Timestamp) {
 			respond(func() {
 				r.timestamps = append([]membership.Timestamp{stamp}, r.timestamps[:min(len(r.timestamps), 2)]...)

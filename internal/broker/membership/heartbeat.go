@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"encoding/binary"
-
 	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -38,19 +36,17 @@ func (m *Membership) ApplyHeartbeat(peer *Node, heartbeat *Heartbeat, now timing
 	peer.IsLive, peer.echoedAt = true, heartbeat.Echo.At
 }
 
-// AppendTo appends the encoding that ReadHeartbeat reads. It ends with reserved fields: 64 bits,
-// a flag and a list of 5-byte items. With the flag set, a peer of release 0.2.0 shares its pool
-// with this node during a rolling upgrade, and forwards no request to it.
+// reservedSize zeros end an encoded Heartbeat. Fields follow it, so they can go only with the link's version.
+const reservedSize = 10
+
+// AppendTo appends the encoding that ReadHeartbeat reads.
 func (h *Heartbeat) AppendTo(output []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(h.Echo.AppendTo(h.SentAt.AppendTo(output)), 0), 1, 0)
+	return append(h.Echo.AppendTo(h.SentAt.AppendTo(output)), make([]byte, reservedSize)...)
 }
 
 // ReadHeartbeat is the inverse of Heartbeat.AppendTo.
 func ReadHeartbeat(d *signaling.Decoder) Heartbeat {
 	heartbeat := Heartbeat{ReadTimestamp(d), ReadTimestamp(d)}
-	_, _ = d.ReadUint64(), d.ReadUint8()
-	for range d.ReadUint8() {
-		_, _ = d.ReadUint8(), d.ReadUint32()
-	}
+	d.ReadInto(make([]byte, reservedSize))
 	return heartbeat
 }

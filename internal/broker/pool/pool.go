@@ -62,7 +62,7 @@ type Tier struct {
 // Poll is a relay's offer of slots. Its exported fields must not change while it is held.
 type Poll struct {
 	Relay  RelayID
-	Domain signaling.Domain
+	Domain signaling.FailureDomain
 	// IsPublic is false for a relay at a non-public address, whose prefix is its own and
 	// has no limit on its share.
 	IsPublic bool

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// MaxSubsetInverse is 1 over the share of a large pool that a client prefix can reach
+	// MaxSubsetDivisor is 1 over the share of a large pool that a client prefix can reach
 	// once its disclosure budget is spent.
-	MaxSubsetInverse = 16
+	MaxSubsetDivisor = 16
 	// maxScanLength bounds the polls examined for one offer. It finds one of a
 	// client prefix's disclosure subset with a probability of 99.97%.
 	maxScanLength = 128
@@ -25,9 +25,9 @@ const (
 	// for last. A full relay is slow, loses four sessions at once, and leaves the free
 	// slots on fewer polls, each of which is consumed for a round trip.
 	spreadScore = 64
-	// explorationInverse is 1 over the share of matches that ignore a relay's
+	// explorationDivisor is 1 over the share of matches that ignore a relay's
 	// score, so that new relays get work.
-	explorationInverse = 4
+	explorationDivisor = 4
 )
 
 // Strictness says which of Query.AvoidDomains a search enforces.
@@ -56,20 +56,20 @@ type Query struct {
 	// IsPaced requires Poll.AcceptsPaced.
 	IsPaced      bool
 	Strictness   Strictness
-	AvoidDomains []signaling.Domain
+	AvoidDomains []signaling.FailureDomain
 	// ExcludedRelays have already been given the offer.
 	ExcludedRelays []RelayID
 	// SubsetKey, unless 0, confines the search to one client prefix's subset.
 	SubsetKey uint64
-	// SubsetInverse is 1 over the share of the pool in that subset, a power of two.
-	SubsetInverse uint8
+	// SubsetDivisor is 1 over the share of the pool in that subset, a power of two.
+	SubsetDivisor uint8
 }
 
 func (q *Query) acceptsPrefix(prefix uint32) bool {
-	if q.SubsetKey != 0 && splitmix.MixBits(q.SubsetKey^uint64(prefix))%MaxSubsetInverse >= MaxSubsetInverse/uint64(q.SubsetInverse) {
+	if q.SubsetKey != 0 && splitmix.MixBits(q.SubsetKey^uint64(prefix))%MaxSubsetDivisor >= MaxSubsetDivisor/uint64(q.SubsetDivisor) {
 		return false
 	}
-	return q.Strictness == AvoidNothing || !slices.ContainsFunc(q.AvoidDomains, func(d signaling.Domain) bool { return d.Prefix == prefix })
+	return q.Strictness == AvoidNothing || !slices.ContainsFunc(q.AvoidDomains, func(d signaling.FailureDomain) bool { return d.Prefix == prefix })
 }
 
 // AcceptsSite reports whether a relay on site may suit the query.
@@ -78,7 +78,7 @@ func (q *Query) AcceptsSite(site uint32) bool {
 	if q.Strictness == AvoidFirstSite {
 		domains = domains[:min(len(domains), 1)]
 	}
-	return q.Strictness >= AvoidPrefix || site == 0 || !slices.ContainsFunc(domains, func(d signaling.Domain) bool { return d.Site == site })
+	return q.Strictness >= AvoidPrefix || site == 0 || !slices.ContainsFunc(domains, func(d signaling.FailureDomain) bool { return d.Site == site })
 }
 
 // getScore prefers relays that have more of their bandwidth free, have carried
@@ -109,7 +109,7 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 	remainingCount, redrawCount, meanMatches := choiceCount, 0, pl.getMeanMatches(now)
 	// In a group that is over half full every relay is needed, so load counts before record.
 	isOverHalfFull := 2*counts.FreeSlots[q.Tier.Grade] < counts.Capacity
-	isExploring := !q.PrefersNewPoll && !isOverHalfFull && pl.random.IntN(explorationInverse) == 0
+	isExploring := !q.PrefersNewPoll && !isOverHalfFull && pl.random.IntN(explorationDivisor) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		drawn := buckets[(start+offset)%len(buckets)]
 		scanLength++

@@ -45,7 +45,7 @@ func (d *Dialer) prepareGuesses(ctx context.Context, offer *gatheredOffer, reque
 	}
 	mapped, _ := offer.GetMappings()
 	return d.guesser.Prepare(ctx, guess.Sample{Address: mapped, Time: offer.gatherTime},
-		guess.Request{Methods: methods, IsOutage: request.Kind == signaling.KindResume, IsFurther: request.IsFurther})
+		guess.Request{Methods: methods, IsOutage: request.Kind == signaling.KindResume, IsExtraSpare: request.IsExtraSpare})
 }
 
 // scheduleBurst makes Connect open the mappings of attempt, if the relay will guess them.

@@ -22,9 +22,9 @@ type Request struct {
 	CarrierKind  CarrierKind
 	Kind         signaling.Kind
 	OwnerHint    string
-	AvoidDomains []signaling.Domain
-	// IsFurther and AvoidsOpenRelay are those of signaling.Offer.
-	IsFurther, AvoidsOpenRelay bool
+	AvoidDomains []signaling.FailureDomain
+	// IsExtraSpare and AvoidsOpenRelay are those of signaling.Offer.
+	IsExtraSpare, AvoidsOpenRelay bool
 	// IsPaced, for a spare after Match.NeedsPacing, asks for a relay that is not open, once
 	// the paced attempt in progress has ended. Without it such a spare gets only an open relay.
 	IsPaced bool
@@ -38,7 +38,7 @@ type Request struct {
 // Grant is what is known of a match once its relay has answered.
 type Grant struct {
 	ID     signaling.MatchID
-	Domain signaling.Domain
+	Domain signaling.FailureDomain
 	// HasMapping is true if a STUN server answered for this match.
 	HasMapping bool
 	// RelayClass is the class that the broker believes the relay to have.

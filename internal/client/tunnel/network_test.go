@@ -107,7 +107,7 @@ func (n *testNetwork) listRequests() []rendezvous.Request {
 func (n *testNetwork) RequestMatch(ctx context.Context, request rendezvous.Request, _ func(*rendezvous.Failure)) (Match, error) {
 	n.mutex.Lock()
 	n.requests = append(n.requests, request)
-	grant := rendezvous.Grant{Domain: signaling.Domain{Prefix: uint32(len(n.requests))}, HasMapping: true, RelayClass: nat.PortRestricted}
+	grant := rendezvous.Grant{Domain: signaling.FailureDomain{Prefix: uint32(len(n.requests))}, HasMapping: true, RelayClass: nat.PortRestricted}
 	n.mutex.Unlock()
 	switch err := backoff.Sleep(ctx, 2*roundTrip); {
 	case err != nil || n.isLinkDown.Load():

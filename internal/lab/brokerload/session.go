@@ -315,7 +315,7 @@ func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
 	s.matches = append(s.matches, m)
 	offer := signaling.Offer{
 		ID: signaling.NewOfferID(), Kind: action.Kind, Class: s.statedClass, OwnerHint: action.OwnerHint,
-		AvoidDomains: action.AvoidDomains, IsFurther: action.IsFurther, AvoidsOpenRelay: action.AvoidsOpenRelay,
+		AvoidDomains: action.AvoidDomains, IsExtraSpare: action.IsExtraSpare, AvoidsOpenRelay: action.AvoidsOpenRelay,
 	}
 	g.startOffer(s, offer, func(result offerResult) {
 		m.withdraw = result.withdraw

@@ -196,7 +196,7 @@ func TestFurtherMatchesLeaveMappingsForAnOutage(t *testing.T) {
 		planner.SetSamples(r.takeSamples())
 		matchCount := 0
 		for range 20 {
-			if plan, isPossible := planner.MakePlan(r.now, guess.Request{IsFurther: true}, 0); isPossible {
+			if plan, isPossible := planner.MakePlan(r.now, guess.Request{IsExtraSpare: true}, 0); isPossible {
 				planner.AddMappings(r.now, plan.MappingCount)
 				matchCount++
 			}

@@ -41,8 +41,8 @@ type ReclaimKind uint8
 const (
 	// ReclaimNone asks for nothing.
 	ReclaimNone ReclaimKind = iota
-	// ReclaimFurther closes a match of a session that keeps at least two healthy ones.
-	ReclaimFurther
+	// ReclaimExtraSpare closes a match of a session that keeps at least two healthy ones.
+	ReclaimExtraSpare
 	// ReclaimSpare closes a match of a session that keeps one.
 	ReclaimSpare
 	// ReclaimByMove asks a session to replace its only match, on an open relay, by another.
@@ -89,7 +89,7 @@ type Directive struct {
 func (r *Report) marshal() []byte {
 	body := signaling.AppendBool(signaling.AppendBool(binary.BigEndian.AppendUint32(nil, uint32(r.SessionCount)), r.IsDraining), r.IsOverloaded)
 	for _, counts := range r.Reclaimable {
-		for _, count := range counts[ReclaimFurther:] {
+		for _, count := range counts[ReclaimExtraSpare:] {
 			body = binary.BigEndian.AppendUint32(body, uint32(count))
 		}
 	}
@@ -112,7 +112,7 @@ func readReport(input io.Reader) (Report, error) {
 	decoder := signaling.NewDecoder(body)
 	report := Report{Load: Load{int(decoder.ReadUint32()), decoder.ReadBool(), decoder.ReadBool()}}
 	for group := range report.Reclaimable {
-		for kind := ReclaimFurther; kind < ReclaimKindCount; kind++ {
+		for kind := ReclaimExtraSpare; kind < ReclaimKindCount; kind++ {
 			report.Reclaimable[group][kind] = int(decoder.ReadUint32())
 		}
 	}

@@ -61,7 +61,7 @@ func (s *SessionSlots[Handle]) getReclaim(index int, now time.Time) Reclaim {
 	reclaim := Reclaim{Group: s.matches[index].getGroup()}
 	switch {
 	case index > 1:
-		reclaim.Kind = ReclaimFurther
+		reclaim.Kind = ReclaimExtraSpare
 	case index == 1:
 		reclaim.Kind = ReclaimSpare
 	case len(s.matches) == 1 && s.matches[0].Token.IsMovable && !s.IsMoving(now):

@@ -23,7 +23,7 @@ func TestEveryCountedReclaimIsServedAndTheLastMatchStays(t *testing.T) {
 		hasOtherThanOpen := slices.ContainsFunc(matches, func(m HeldMatch[int]) bool { return m.Token.RelayClass != nat.Open })
 		slots.SetMatches(matches)
 		AddSession(&index, &slots, &slots, now)
-		for _, kind := range []ReclaimKind{ReclaimFurther, ReclaimSpare} {
+		for _, kind := range []ReclaimKind{ReclaimExtraSpare, ReclaimSpare} {
 			for group := range signaling.RelayGroup(signaling.RelayGroupCount) {
 				for index.CountCandidates()[group][kind] > 0 {
 					index.ServeReclaim(Reclaim{kind, group}, func(s *SessionSlots[int]) bool {

@@ -23,7 +23,7 @@ func (s *simulation) waitForMatches(count int, timeout time.Duration) {
 
 func TestSpareAndSessionFollowTheStreams(t *testing.T) {
 	s := startConnected(t, 4)
-	if spare := s.requests[1]; s.requests[0].Kind != signaling.KindNew || spare.Kind != signaling.KindSpare || spare.IsFurther ||
+	if spare := s.requests[1]; s.requests[0].Kind != signaling.KindNew || spare.Kind != signaling.KindSpare || spare.IsExtraSpare ||
 		spare.OwnerHint != s.getCurrent().owner || len(spare.AvoidDomains) != 1 {
 		t.Fatalf("requests are %+v", s.requests)
 	}

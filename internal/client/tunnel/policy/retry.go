@@ -45,7 +45,7 @@ func (r *retries) selectRetry(request rendezvous.Request) *retry {
 	switch {
 	case request.Kind != signaling.KindSpare:
 		return &r.urgent
-	case request.IsFurther:
+	case request.IsExtraSpare:
 		return &r.further
 	case request.IsPaced:
 		return &r.pacedFirst

@@ -317,7 +317,7 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	s.grantCount++
 	s.expectCount("paced attempts", s.countPacedAttempts(), 0, 1)
 	grant := rendezvous.Grant{
-		Domain: signaling.Domain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
+		Domain: signaling.FailureDomain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
 		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing,
 	}
 	if m.isOpenRelay {

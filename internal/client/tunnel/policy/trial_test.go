@@ -30,7 +30,7 @@ func TestFurtherMatchesStayOnlyWhileTheyRaiseTheRate(t *testing.T) {
 	s.waitForMatches(4, 3*time.Second)
 	s.runFor(5 * time.Minute)
 	s.expectCount("granted matches", s.grantCount, 4, 4)
-	if !s.requests[2].IsFurther {
+	if !s.requests[2].IsExtraSpare {
 		t.Fatalf("the third request is %+v", s.requests[2])
 	}
 	s.linkRate = 1e6
