@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling/token"
@@ -70,5 +72,18 @@ func TestCheckFailsOnADenyFileThatCannotBeLoaded(t *testing.T) {
 	}
 	if verdicts["bridge-1"] != "ok" || verdicts["bridge-2"] != verdictFailed {
 		t.Errorf("the verdicts are %v, expected a failure of only bridge-2", verdicts)
+	}
+}
+
+func TestCheckRequiresWindowShrinkingOutsideATrial(t *testing.T) {
+	for _, test := range []struct {
+		value    model.SampleValue
+		isTrial  bool
+		expected string
+	}{{0, false, getVerdict(nil)}, {1, false, verdictFailed}, {1, true, getVerdict(warning(""))}} {
+		own := samples{{Metric: model.Metric{model.MetricNameLabel: "pathfrost_bridge_lacks_window_shrinking"}, Value: test.value}}
+		if verdict := getVerdict(checkWindowShrinking(own, test.isTrial)); verdict != test.expected {
+			t.Errorf("%+v: the verdict is %s", test, verdict)
+		}
 	}
 }

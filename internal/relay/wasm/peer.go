@@ -38,9 +38,9 @@ type peer struct {
 	// deferredCandidates are the offer's candidates that Connect adds late.
 	deferredCandidates []string
 	guessCount         int
-	isPaced            bool
-	// pacedAddress is the client's, once a paced attempt has connected.
-	pacedAddress netip.AddrPort
+	hasConnected       bool
+	// clientAddress is that of the selected candidate pair, if the browser shows it.
+	clientAddress netip.AddrPort
 	// cancelRecovery is set while awaitRecovery runs.
 	cancelRecovery context.CancelFunc
 	closeOnce      sync.Once
@@ -65,7 +65,7 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	answer := &peer{connection: connection, hop: newDataChannel(channel), untrack: p.trackConnection(connection), isPaced: offer.Guesses.IsPaced}
+	answer := &peer{connection: connection, hop: newDataChannel(channel), untrack: p.trackConnection(connection)}
 	gathering := p.history.Start(nat.GetFamilies(offer), options.IsMeasurement)
 	answer.removeListeners = joinRemovals(
 		answer.hop.removeListeners, // An event during close would enter the core a second time.
@@ -73,8 +73,8 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 		addListener(connection, "icecandidate", func(event js.Value) {
 			if value := event.Get("candidate"); value.IsNull() {
 				gathering.MarkComplete()
-			} else if candidate, isUsable := carrier.ParseCandidate(value.Get("candidate").String()); isUsable {
-				gathering.AddCandidate(candidate)
+			} else {
+				addLocalCandidate(gathering, value.Get("candidate").String())
 			}
 		}),
 	)
@@ -87,6 +87,15 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 		answer.addCandidate(candidate)
 	}
 	return answer, nil
+}
+
+func addLocalCandidate(gathering *gather.Gathering, text string) {
+	if port, isHost := carrier.ParseLocalPort(text); isHost {
+		gathering.AddLocalPort(port)
+	}
+	if candidate, isUsable := carrier.ParseCandidate(text); isUsable {
+		gathering.AddCandidate(candidate)
+	}
 }
 
 // collectClosedConnections makes both garbage collectors run. Chromium refuses a

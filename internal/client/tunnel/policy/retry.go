@@ -45,7 +45,7 @@ func (r *retries) selectRetry(request rendezvous.Request) *retry {
 	switch {
 	case request.Kind != signaling.KindSpare:
 		return &r.urgent
-	case request.IsFurther:
+	case request.IsExtraSpare:
 		return &r.further
 	case request.IsPaced:
 		return &r.pacedFirst
@@ -117,7 +117,7 @@ func (b *udpBlock) recordFailure(now time.Time, failure *rendezvous.Failure, jit
 	}
 	if !failure.LacksMapping || failure.Stage == rendezvous.StageHandshake {
 		b.matchCount, b.nextMatchTime = 0, time.Time{}
-	} else if failure.Stage == rendezvous.StageHolePunching {
+	} else if failure.IndicatesSilentRelay() {
 		b.matchCount++
 		if b.matchCount >= threshold {
 			b.nextMatchTime = now.Add(getBackoffDelay(minBlockedUDPDelay, maxBlockedUDPDelay, b.matchCount-threshold, jitter))
