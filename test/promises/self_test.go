@@ -444,3 +444,11 @@ func TestPunchingChecksFail(t *testing.T) {
 		})
 	}
 }
+
+func TestDialAfterAFailedConnectIsNotTheApplications(t *testing.T) {
+	stream := &streamRecord{Application: endpointRecord{Failed: getTime(2)}}
+	stream.assignDials([]*dialRecord{{"bridge-1", endpointRecord{Connected: getTime(1)}}, {"bridge-2", endpointRecord{Connected: getTime(3)}}})
+	if stream.Owner != "bridge-1" || len(stream.OtherDials) != 1 {
+		t.Errorf("the stream has owner %s and %d other dials, expected bridge-1 and 1", stream.Owner, len(stream.OtherDials))
+	}
+}

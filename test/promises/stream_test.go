@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -81,7 +82,9 @@ func (s *streamRecord) assignDials(dials []*dialRecord) {
 	index := slices.IndexFunc(dials, (*dialRecord).hasReceivedAnything)
 	if index < 0 {
 		index = len(dials) - 1
-		for index > 0 && !s.Application.Connected.IsZero() && dials[index].Connected.After(s.Application.Connected) {
+		// Behind TUN, a destination's quick abort fails the application's connect.
+		replied := cmp.Or(s.Application.Connected, s.Application.Failed)
+		for index > 0 && !replied.IsZero() && dials[index].Connected.After(replied) {
 			index--
 		}
 	}
