@@ -36,4 +36,10 @@ My first estimate for 1/8 was 192 tags, with all of them growing at one pace. An
 what is left. A prefix also has two valid tags, since tokens last a day. So the limit raises the attack from one host to about 14 prefixes, and no further.
 An eighth costs the attacker about as much as the fixed share, and lets a carrier's NAT with 3% of all users through at 80% load.
 
+## Sessions that start on the standby
+
+The first version left those without a tag, since they have no token. Most sessions start there, and a front lets one prefix create five a second, so one host could still
+have filled a node in 83 minutes. Refusing untagged sessions on a half-full node would lock out the users who have no UDP. So the front, which sees the address anyway, sends a
+daily hash under a random key of its own. A prefix thus has one more tag for each front. Such a tag never stands for the session at the brokers.
+
 Addresses that are not public get the zero tag, which has no limit, as they have none at the brokers.

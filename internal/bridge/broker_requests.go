@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 
 	"pathfrost.org/pathfrost/internal/signaling/brokerlink"
@@ -13,7 +12,7 @@ import (
 // brokerAccess is a session's state for the signaling requests that it carries. ownedSession.mutex guards it.
 type brokerAccess struct {
 	isAnnounced bool
-	// source is that of the session's newest match that has one.
+	// source is that of the session's newest match that has a broker's tag.
 	source token.SourceTag
 	// server is nil until the first request, which most sessions never send.
 	server *insession.Server
@@ -22,7 +21,9 @@ type brokerAccess struct {
 // grantBrokerAccessLocked is called for each new path of the session.
 func (s *ownedSession) grantBrokerAccessLocked(match token.Match) {
 	access := &s.brokerAccess
-	access.source = cmp.Or(match.Source, access.source)
+	if match.Source.IsFromBroker() {
+		access.source = match.Source
+	}
 	access.isAnnounced = access.isAnnounced || s.sendMessage(control.BrokerAccess{})
 }
 

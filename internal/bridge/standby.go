@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/bridge/channelheader"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/internal/transport/forward"
@@ -43,7 +44,7 @@ func (n *node) newStandbyHandler() func(net.Conn) {
 }
 
 func (i *standbyIngress) acceptChannel(channel *forward.Channel, encodedHeader []byte) forward.Receiver {
-	isNewSession, err := standby.ParseChannelHeader(encodedHeader)
+	isNewSession, source, err := standby.ParseChannelHeader(encodedHeader)
 	if err != nil {
 		return nil
 	}
@@ -60,7 +61,7 @@ func (i *standbyIngress) acceptChannel(channel *forward.Channel, encodedHeader [
 	i.channelCount.Add(1)
 	accepted := &standbyChannel{isNewSession: isNewSession, release: sync.OnceFunc(func() { i.channelCount.Add(-1) })}
 	// The random ID counts the channel as a match of its own, which no broker hears of.
-	header := channelheader.Header{IsStandby: true}
+	header := channelheader.Header{IsStandby: true, Match: token.Match{Source: token.MakeFrontTag(source)}}
 	rand.Read(header.Match.ID[:])
 	accepted.channelRoute = channelRoute{node: i.node, header: header, output: standbyOutput{channel, accepted.release}, isForwarded: true}
 	return accepted

@@ -54,9 +54,14 @@ type frontCarrier struct {
 
 func (c *testCluster) openFrontCarrier(links *forward.Forwarder, isNewSession bool) *frontCarrier {
 	c.t.Helper()
+	return c.openFrontCarrierFrom(links, isNewSession, standby.SourceHash{})
+}
+
+func (c *testCluster) openFrontCarrierFrom(links *forward.Forwarder, isNewSession bool, source standby.SourceHash) *frontCarrier {
+	c.t.Helper()
 	opened := &frontCarrier{ReceiveQueue: carrier.NewReceiveQueue()}
 	var err error
-	opened.Channel, err = links.Open("bridge-1", standby.MarshalChannelHeader(isNewSession), false, opened)
+	opened.Channel, err = links.Open("bridge-1", standby.MarshalChannelHeader(isNewSession, source), false, opened)
 	require.NoError(c.t, err)
 	return opened
 }
@@ -164,4 +169,19 @@ func TestStandbyPathsSurviveAnUpgrade(t *testing.T) {
 	c.waitForExit(old)
 	startEcho(t, successor.openStream(), 10_000)()
 	require.NoError(t, after.Err())
+}
+
+func TestOnePrefixCannotFillANodeOverTheStandby(t *testing.T) {
+	const maxSessions = 4
+	c := startCluster(t, 1, func(settings *Config) { settings.MaxSessions = maxSessions })
+	links := c.newFrontLinks(c.issueCredential)
+	for index, source := range []standby.SourceHash{{1}, {1}, {1}, {2}} {
+		_, err := c.newClient().connect(path.NewMux(c.openFrontCarrierFrom(links, true, source)))
+		if isRefused := index == maxSessions/2; (err != nil) != isRefused {
+			t.Fatalf("session %d ended with %v, expected its refusal to be %v", index, err, isRefused)
+		}
+	}
+	if count := readCounter(c.nodes["bridge-1"].metrics.refusals.WithLabelValues(string(refusalOverloaded))); count != 1 {
+		t.Errorf("%d channels were refused as overloaded, expected 1", count)
+	}
 }

@@ -101,7 +101,7 @@ func (s *Server) listCandidates(opening *standby.Opening) []*bridgeLink {
 // openChannel blocks while a candidate without a link is dialed. It returns nil if none takes the channel.
 func openChannel(candidates []*bridgeLink, opened *clientCarrier) (*bridgeLink, *forward.Channel) {
 	for _, link := range candidates {
-		if channel, err := link.forwarder.Open(link.node.Name, standby.MarshalChannelHeader(opened.isNewSession), opened.isNewSession, opened); err == nil {
+		if channel, err := link.forwarder.Open(link.node.Name, standby.MarshalChannelHeader(opened.isNewSession, opened.source), opened.isNewSession, opened); err == nil {
 			return link, channel
 		}
 	}

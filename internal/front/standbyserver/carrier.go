@@ -43,8 +43,10 @@ type clientCarrier struct {
 	server       *Server
 	id           standby.CarrierID
 	isNewSession bool
-	flow         *budget.Flow
-	timer        *time.Timer
+	// source is zero unless isNewSession.
+	source standby.SourceHash
+	flow   *budget.Flow
+	timer  *time.Timer
 	// link and channel are nil while the bridge is dialed, and input then keeps the client's datagrams.
 	link          *bridgeLink
 	channel       *forward.Channel

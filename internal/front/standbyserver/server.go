@@ -70,6 +70,7 @@ type Server struct {
 	publicKey      ed25519.PublicKey
 	certificate    tls.Certificate
 	seed           maphash.Seed
+	sourceKey      sourceKey
 	grant          atomic.Pointer[frontgrant.Grant]
 	isGrantRefused atomic.Bool
 	needsGrant     chan struct{}
@@ -95,7 +96,7 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), needsGrant: make(chan struct{}, 1),
+		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), sourceKey: sourceKey(cluster.NewKey()), needsGrant: make(chan struct{}, 1),
 		carriers: map[standby.CarrierID]*clientCarrier{}, blocked: map[*clientCarrier]struct{}{},
 	}
 	if s.certificate, err = cluster.NewCertificate(privateKey); err != nil {
@@ -206,6 +207,9 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	}
 	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}
 	opened.timer = time.AfterFunc(proofTimeout, opened.handleTimer)
+	if opened.isNewSession {
+		opened.source = s.sourceKey.hashSource(source, opened.openTime)
+	}
 	if opened.isNewSession && opening.DirectoryVersion < grant.DirectoryVersion {
 		opened.sealedDirectory = grant.SealedDirectory
 	}
