@@ -116,3 +116,14 @@ func TestSilentPacedMatchIsReleasedWhileAnotherWorks(t *testing.T) {
 		s.runUntil("the silent match is closed", deadRelayTimeout+time.Second, func() bool { return lost.isClosed })
 	}
 }
+
+func TestClientConnectsSoonAfterAnOutageInWhichRequestsTimeOut(t *testing.T) {
+	for outage := 3 * time.Minute; outage < 4*time.Minute; outage += 5 * time.Second {
+		s := newSimulation(t, 4, 1)
+		s.isFrontBlocked, s.frontFailureDelay = true, 20*time.Second
+		s.runFor(outage)
+		s.expectCount("requests", len(s.requests), 1, int(outage/maxSignalingDelay))
+		s.isFrontBlocked = false
+		s.runUntil("it connects", 2*time.Second, s.isConnected)
+	}
+}

@@ -76,9 +76,16 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	case failure.Stage == rendezvous.StageSTUN || (failure.IndicatesBlockedUDP() && !p.udpBlock.worksWithoutSTUN):
 		r.delay = max(r.delay, stunRetryDelay) // A relay would probably be of no use.
 	case r.delay == 0:
-		r.delay = getBackoffDelay(minRetryDelay, maxSignalingDelay, r.signalingFailureCount, p.drawJitter())
+		r.delay = p.drawRemainingDelay(m.requestTime, maxSignalingDelay, r.signalingFailureCount)
 		r.signalingFailureCount++
 	}
+}
+
+// drawRemainingDelay counts the backoff from the start of the failed attempt. Only an attempt in
+// progress notices the end of an outage, and one that has timed out has waited already.
+func (p *Policy) drawRemainingDelay(startTime time.Time, limit time.Duration, failureCount int) time.Duration {
+	jitter := p.drawJitter()
+	return max(getBackoffDelay(minRetryDelay, limit, failureCount, jitter)-p.now.Sub(startTime), getBackoffDelay(minRetryDelay, limit, 0, jitter))
 }
 
 // getTime returns when the next request may start. resumeTimeLeft is positive

@@ -95,6 +95,8 @@ type simulation struct {
 	roundTrip, idleDuration time.Duration
 	link                    linkModel
 	front                   frontModel
+	// frontFailureDelay is how long a request to a blocked front takes to fail.
+	frontFailureDelay time.Duration
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
@@ -256,6 +258,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 		if !m.isOpen {
 			m.requestTime = m.requestTime.Add(tickDuration) // The setup resumes with the repeated packet.
 		}
+	case !m.isGranted && s.isFrontBlocked && age < s.frontFailureDelay:
 	case !m.isGranted && s.isFrontBlocked:
 		endMatch(&rendezvous.Failure{Stage: rendezvous.StageBroker})
 	case !m.isGranted && s.isUDPBlocked && m.RequiresMapping:

@@ -67,11 +67,13 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	if ended.state > PathOpening && p.now.Sub(ended.openTime) >= stableStandbyAge {
 		ended.failureCount = 0
 	}
-	maxDelay := maxPathRetryDelay
+	maxDelay := maxSignalingDelay
 	if s.hasHealthyPath {
 		maxDelay = maxMatchDelay
+	} else if s.isAwaitingRelay() {
+		maxDelay = maxPathRetryDelay
 	}
-	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter()))
+	ended.retryDelay = max(event.RetryAfter, p.drawRemainingDelay(ended.openTime, maxDelay, ended.failureCount))
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
 	s.setSilenceReport(event.IsBridgeUnreachable)
 }
