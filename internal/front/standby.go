@@ -23,13 +23,14 @@ const standbyRequestShare = 2.0 / 3
 
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()
-	if settings.OriginSecretFile != "" || len(settings.TrustedProxies) > 0 {
+	isBehindProxy := settings.OriginSecretFile != "" || len(settings.TrustedProxies) > 0
+	if isBehindProxy {
 		// A proxy may need a connection for each request.
 		_, maxRequests = server.CountConnections()
 	}
 	budget.MaxCarriers = max(min(budget.MaxCarriers, int(float64(maxRequests)*standbyRequestShare)/standbyserver.MaxWaitingRequests), 1)
 	return standbyserver.New(standbyserver.Options{
-		Config: budget, StateDirectory: settings.StateDirectory,
+		Config: budget, StateDirectory: settings.StateDirectory, AcceptsPings: !isBehindProxy,
 		FetchGrant: h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNode(ctx, certificate, node, protocol)

@@ -54,6 +54,9 @@ func NewSelector(primary Transport, getRoundTrip func() time.Duration, alternati
 	return s
 }
 
+// SuspectPrimary has the alternatives start without waiting for the primary transport, until that reaches its server.
+func (s *Selector) SuspectPrimary() { s.routes[0].isUnreachable.Store(true) }
+
 // routeAttempt is one request on one route. Its goroutine sets result and err before it reports the end.
 type routeAttempt struct {
 	route      *route

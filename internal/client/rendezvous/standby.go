@@ -11,6 +11,8 @@ import (
 type StandbyConn interface {
 	carrier.Conn
 	IsBridgeSilent() bool
+	CheckFront()
+	IsFrontLate() bool
 }
 
 // OpenStandby does not block. It returns standby.ErrUnavailable if the operator has turned the
@@ -19,6 +21,7 @@ func (d *Dialer) OpenStandby(ctx context.Context, request standby.Request) (Stan
 	if d.config.Transport != nil || d.config.Store.Current().Switches.DisableStandby {
 		return nil, standby.ErrUnavailable
 	}
+	request.OnFrontLate = d.selector.SuspectPrimary
 	return meteredStandby{d.fronts.OpenStandby(ctx, request), &d.usage}, nil
 }
 

@@ -160,6 +160,8 @@ type testCarrier struct {
 	isSilent, hasEnded atomic.Bool
 }
 
+func (*testCarrier) CheckFront()            {}
+func (*testCarrier) IsFrontLate() bool      { return false }
 func (c *testCarrier) IsBridgeSilent() bool { return c.bridge.isFrozen.Load() }
 
 func (n *testNetwork) connect(bridge *testBridge, list *[]*testCarrier, traits session.PathTraits) *testCarrier {

@@ -93,7 +93,7 @@ func (s *clientSession) observeStandby(stats session.Stats) (observed policy.Sta
 	if s.standby.joined != nil {
 		observed.State = s.standby.observe(0, stats).State
 	}
-	observed.IsBridgeSilent = s.standby.conn.IsBridgeSilent()
+	observed.IsBridgeSilent, observed.IsFrontLate = s.standby.conn.IsBridgeSilent(), s.standby.conn.IsFrontLate()
 	return observed
 }
 

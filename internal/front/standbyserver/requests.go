@@ -14,6 +14,8 @@ import (
 const (
 	// requestOverhead is charged for the HTTP, TLS, TCP and IP headers of a request and its response.
 	requestOverhead = 500
+	// pingOverhead is charged for a ping, its reply and the acknowledgement of that.
+	pingOverhead = 240
 	// coalescingDelay lets a burst of datagrams share a response.
 	coalescingDelay = 2 * time.Millisecond
 	// maxPacingRoundTrip bounds the client's estimate, by which responses are spaced.
@@ -45,7 +47,8 @@ type heldRequest struct {
 func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int) *heldRequest {
 	now, metrics := time.Now(), c.server.metrics
 	c.lastRequestTime, c.roundTrip = now, min(request.RoundTrip, maxPacingRoundTrip)
-	isCharged := c.ending == nil && c.tryCharge(requestOverhead+bodySize, metrics.receivedBytes)
+	size := requestOverhead + bodySize + pingOverhead*int(request.PingCount)
+	isCharged := c.ending == nil && c.tryCharge(size, metrics.receivedBytes)
 	held := c.findOriginal(request.Number)
 	if held == nil {
 		held = &heldRequest{number: request.Number, expiryTime: now.Add(standby.MaxHoldDuration - rand.N(holdJitter)), done: make(chan struct{})}
@@ -62,7 +65,7 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int)
 	switch {
 	case request.IsClosing, c.ending != nil:
 		c.end(ending{status: standby.StatusClosed})
-	case request.HasRelay && !c.server.budget.KeepPrecaution(requestOverhead+bodySize, now):
+	case request.HasRelay && !c.server.budget.KeepPrecaution(size, now):
 		c.end(c.server.refusePrecaution())
 	default:
 		c.sendResponses()

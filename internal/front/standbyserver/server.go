@@ -48,6 +48,8 @@ var (
 
 // Options configures a Server. All but StateDirectory are required.
 type Options struct {
+	// AcceptsPings is false behind a proxy or a CDN, which would receive them.
+	AcceptsPings bool
 	Config
 	// StateDirectory keeps the month's usage.
 	StateDirectory string
@@ -181,7 +183,7 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	select {
 	case <-held.done:
 		response := held.response
-		response.HoldDuration = time.Since(arrivalTime)
+		response.HoldDuration, response.AcceptsPings = time.Since(arrivalTime), s.options.AcceptsPings
 		return response.Marshal(), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

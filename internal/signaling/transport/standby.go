@@ -180,6 +180,15 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	return nil, frontError
 }
 
+// Ping implements standby.Pinger. HTTP/1.1 has none.
+func (s *standbyFront) Ping() error {
+	conn, t := s.lastConnection.Load(), s.front.transport
+	if conn.http2 != nil && !conn.checkLiveness(t.lifetime, &t.roundTrip) {
+		return standby.ErrFrontFailed
+	}
+	return nil
+}
+
 func (s *standbyFront) GetRoundTrip() time.Duration { return s.front.transport.GetRoundTrip() }
 
 // ReportError also keeps later requests off a silent connection, until that answers a PING.

@@ -79,10 +79,14 @@ type OpenStandby struct {
 	AvoidedOwners []string
 }
 
+// CheckStandby asks for a reply from the standby's front. StandbyObservation.IsFrontLate shows a failure.
+type CheckStandby struct{ Session SessionID }
+
 // CloseStandby ends a session's standby, or its handshake, at once.
 type CloseStandby struct{ Session SessionID }
 
 func (OpenStandby) isAction()   {}
+func (CheckStandby) isAction()  {}
 func (CloseStandby) isAction()  {}
 func (StartSession) isAction()  {}
 func (CloseSession) isAction()  {}

@@ -567,6 +567,8 @@ func (s *simulation) execute(action Action) {
 		}
 	case OpenStandby:
 		s.openStandby(action)
+	case CheckStandby:
+		s.checkStandby(s.sessions[action.Session].standby)
 	case CloseStandby:
 		s.sessions[action.Session].standby = nil
 	case ClosePath:

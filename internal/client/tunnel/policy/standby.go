@@ -16,6 +16,8 @@ const (
 	standbyLinger = 5 * time.Second
 	// standbyOpenTimeout is how long a spare's request waits for a standby that has not failed before.
 	standbyOpenTimeout = 2 * time.Second
+	// The checks of a front are minCheckInterval apart, and up to a quarter more.
+	minCheckInterval = time.Second
 	// A standby that lasts for stableStandbyAge clears the count of failures.
 	stableStandbyAge = 30 * time.Second
 	// A transfer is too heavy for the standby once it has had a backlog for bulkBacklog, or has
@@ -113,6 +115,17 @@ func (p *Policy) updateStandbys() {
 	}
 }
 
+// checkStandby finds a blocked front while the only relay can still carry the request for a spare.
+// It follows the session's data, for which a phone's radio is awake already.
+func (p *Policy) checkStandby() {
+	s := p.current
+	if s.standby.state == PathResponsive && len(filterItems(p.matches, (*match).isHealthy)) == 1 && p.config.MaxMatches > 1 &&
+		s.activeTime.After(p.checkTime) && p.hasPassed(p.nextCheckTime) {
+		p.checkTime, p.nextCheckTime = p.now, p.now.Add(time.Duration((1+p.drawJitter()/4)*float64(minCheckInterval)))
+		p.addAction(CheckStandby{s.id})
+	}
+}
+
 // lacksStandby reports whether the loss of its relays would leave s without a path. It gives a first standby time to open.
 func (p *Policy) lacksStandby(s *session) bool {
 	if s.owner == "" || s.isReportedSilent() {
@@ -121,7 +134,7 @@ func (p *Policy) lacksStandby(s *session) bool {
 	if s.standby.state == PathOpening {
 		return s.standby.failureCount > 0 || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
 	}
-	return !s.standby.state.isHealthy() || s.standby.isOwnerSilent
+	return !s.standby.state.isHealthy() || s.standby.isOwnerSilent || s.observed.Standby.IsFrontLate
 }
 
 // updateBulkTime ignores the backlog that the loss of a relay leaves behind.

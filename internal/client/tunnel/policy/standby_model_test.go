@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -8,6 +9,8 @@ import (
 const (
 	// A front reports a silent bridge after silenceReportDelay. A standby fails after frontTimeout without a front.
 	silenceReportDelay, frontTimeout = 400 * time.Millisecond, 5 * time.Second
+	// The reply to a check is overdue after lateCheckDelay.
+	lateCheckDelay = 4*roundTrip + 600*time.Millisecond
 )
 
 // frontModel is the fronts' side of the standby. The zero value offers none.
@@ -16,8 +19,8 @@ type frontModel struct {
 	// refusalHint is positive while the budget refuses new standbys.
 	refusalHint time.Duration
 	// unreachableBridge is a node to which the fronts have no route.
-	unreachableBridge string
-	openCount         int
+	unreachableBridge     string
+	openCount, checkCount int
 	// useDuration is how long sessions with streams have had only the standby.
 	useDuration time.Duration
 }
@@ -27,6 +30,8 @@ type standbyModel struct {
 	StandbyObservation
 	// changeTime is when isWorking last changed, and frontTime when the client last reached a front.
 	changeTime, frontTime time.Time
+	// checkTime is that of the unanswered check, or zero.
+	checkTime             time.Time
 	isCreating, isWorking bool
 }
 
@@ -58,6 +63,11 @@ func (s *simulation) openStandby(action OpenStandby) {
 	model.standby.State = PathOpening
 }
 
+func (s *simulation) checkStandby(standby *standbyModel) {
+	s.front.checkCount++
+	standby.checkTime = cmp.Or(standby.checkTime, s.now)
+}
+
 func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	standby := model.standby
 	if standby == nil {
@@ -72,7 +82,9 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	duration := s.now.Sub(standby.changeTime)
 	if reachesFront {
 		standby.frontTime, standby.IsBridgeSilent = s.now, isOwnerSilent && duration >= silenceReportDelay
+		standby.checkTime = time.Time{}
 	}
+	standby.IsFrontLate = s.now.Sub(cmp.Or(standby.checkTime, s.now)) > lateCheckDelay
 	switch isAnswered := standby.isWorking && duration >= s.roundTrip; {
 	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > 25*time.Second):
 		s.endStandby(model, StandbyEnded{Session: id})

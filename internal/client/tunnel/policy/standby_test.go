@@ -308,3 +308,26 @@ func TestSessionsThatShareOneSlotDoNotStall(t *testing.T) {
 		}
 	}
 }
+
+func TestBlockedFrontIsNoticedWhileTheRelayStillWorks(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.front.checkCount = 0
+	s.runFor(time.Minute)
+	s.expectCount("checks in a minute of traffic", s.front.checkCount, 45, 60)
+	s.isFrontBlocked = true
+	s.runUntil("it requests a spare", minCheckInterval*5/4+lateCheckDelay+3*tickDuration, func() bool { return len(s.requests) == 2 })
+}
+
+func TestFrontIsNotCheckedWithoutTrafficOrBesideASpare(t *testing.T) {
+	for name, prepare := range map[string]func(*simulation){
+		"no traffic": func(s *simulation) { s.idleDuration = time.Hour },
+		"spare":      func(s *simulation) { s.getCurrent().rate = 2 * bulkRate },
+	} {
+		s := startWithStandby(t, 4)
+		prepare(s)
+		s.runFor(10 * time.Second)
+		s.front.checkCount = 0
+		s.runFor(time.Minute)
+		s.expectCount("checks with "+name, s.front.checkCount, 0, 0)
+	}
+}

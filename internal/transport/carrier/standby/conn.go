@@ -23,8 +23,10 @@ type Request struct {
 	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget
 	// refuses or ends such a carrier first. It is called without locks, for each request.
 	HasRelay func() bool
-	// OnChange, if set, is called without locks whenever Conn.IsBridgeSilent changes.
+	// OnChange, if set, is called without locks whenever Conn.IsBridgeSilent or Conn.IsFrontLate changes.
 	OnChange func()
+	// OnFrontLate, if set, is called without locks before Conn.IsFrontLate becomes true.
+	OnFrontLate func()
 }
 
 // IsPrecaution returns the result of HasRelay, or false without one.
@@ -60,15 +62,19 @@ type Conn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// hasOutput has a value after a write.
-	hasOutput      chan struct{}
-	isBridgeSilent atomic.Bool
-	roundTrip      atomic.Int64
+	hasOutput                   chan struct{}
+	isBridgeSilent, isFrontLate atomic.Bool
+	roundTrip                   atomic.Int64
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	output Queue
 	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
 	openingDatagrams map[string]bool
+	// pinger is nil unless the front accepts pings. pingCount counts those since the last request.
+	pinger    Pinger
+	pingCount uint8
+	isPinging bool
 }
 
 // Open returns at once. The first datagrams travel with the first request, and the Conn tries one
@@ -172,8 +178,8 @@ func (c *Conn) IsBridgeSilent() bool { return c.isBridgeSilent.Load() }
 // GetRoundTrip returns the round trip to the front, or 0 before one is selected.
 func (c *Conn) GetRoundTrip() time.Duration { return time.Duration(c.roundTrip.Load()) }
 
-func (c *Conn) setBridgeSilent(isSilent bool) {
-	if c.isBridgeSilent.Swap(isSilent) != isSilent && c.request.OnChange != nil {
+func (c *Conn) setState(state *atomic.Bool, value bool) {
+	if state.Swap(value) != value && c.request.OnChange != nil {
 		go c.request.OnChange()
 	}
 }

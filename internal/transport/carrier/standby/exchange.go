@@ -172,7 +172,7 @@ func (e *exchange) buildRequest(now time.Time) RequestMessage {
 		return request
 	}
 	e.lastNumber++
-	request := RequestMessage{Number: e.lastNumber, Datagrams: e.firstDatagrams}
+	request := RequestMessage{Number: e.lastNumber, PingCount: e.conn.takePingCount(), Datagrams: e.firstDatagrams}
 	if e.lastNumber > 1 || e.firstDatagrams == nil {
 		request.Datagrams = e.conn.takeOutput()
 	}
@@ -234,6 +234,7 @@ func (e *exchange) handleResult(ended result) error {
 	if response.Status == StatusOpen || response.Status == StatusClosed {
 		e.isAccepted, e.firstDatagrams = true, nil
 		e.conn.endOpening()
+		e.conn.recordResponse(e.front, response.AcceptsPings)
 	}
 	if len(response.SealedDirectory) > 0 {
 		e.conn.config.AdoptDirectory(response.SealedDirectory)
@@ -244,7 +245,7 @@ func (e *exchange) handleResult(ended result) error {
 	}
 	if response.SilenceChangeCount > e.silenceChangeCount {
 		e.silenceChangeCount = response.SilenceChangeCount
-		e.conn.setBridgeSilent(e.silenceChangeCount%2 == 1)
+		e.conn.setState(&e.conn.isBridgeSilent, e.silenceChangeCount%2 == 1)
 	}
 	return response.getError()
 }

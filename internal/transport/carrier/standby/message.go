@@ -40,6 +40,9 @@ const (
 	flagClosing       = 2
 	flagNeedsResponse = 4
 	flagHasRelay      = 8
+
+	// flagAcceptsPings is that of a response.
+	flagAcceptsPings = 1
 )
 
 // CarrierID is random, and is a secret of the client and the front.
@@ -74,6 +77,8 @@ type RequestMessage struct {
 	IsClosing, NeedsResponse bool
 	// HasRelay means that the carrier is only a precaution at present.
 	HasRelay bool
+	// PingCount counts the pings since the last request, which the front charges to its budget.
+	PingCount uint8
 	// RoundTrip is the client's estimate, by which the front spaces its responses.
 	RoundTrip time.Duration
 	Datagrams [][]byte
@@ -104,6 +109,8 @@ type ResponseMessage struct {
 	// CarrierTag is the start of the CarrierID, which a block page or a cached response lacks.
 	CarrierTag [4]byte
 	Status     Status
+	// AcceptsPings means that the front itself ends the connection. A CDN may take pings for a flood.
+	AcceptsPings bool
 	// SilenceChangeCount is odd while the bridge is silent. The highest value counts.
 	SilenceChangeCount uint32
 	// HoldDuration is how long the front held the request.
@@ -122,6 +129,7 @@ func (m RequestMessage) Marshal() []byte {
 	builder.AddBytes(m.Proof[:])
 	builder.AddUint32(m.Number)
 	addDuration(&builder, m.RoundTrip)
+	builder.AddUint8(m.PingCount)
 	if m.Opening != nil {
 		builder.AddUint64(m.Opening.DirectoryVersion)
 		addName(&builder, m.Opening.Owner)
@@ -138,7 +146,7 @@ func ParseRequest(body []byte) (m RequestMessage, err error) {
 	var flags uint8
 	input := cryptobyte.String(body)
 	hasCarrier := readVersion(&input) && input.ReadUint8(&flags) && input.CopyBytes(m.CarrierID[:]) && input.CopyBytes(m.Proof[:])
-	isValid := hasCarrier && input.ReadUint32(&m.Number) && readDuration(&input, &m.RoundTrip)
+	isValid := hasCarrier && input.ReadUint32(&m.Number) && readDuration(&input, &m.RoundTrip) && input.ReadUint8(&m.PingCount)
 	if isValid && flags&flagOpening != 0 {
 		m.Opening = &Opening{}
 		isValid = m.Opening.readFields(&input)
@@ -173,6 +181,7 @@ func (m ResponseMessage) Marshal() []byte {
 	builder.AddUint8(version)
 	builder.AddBytes(m.CarrierTag[:])
 	builder.AddUint8(uint8(m.Status))
+	builder.AddUint8(encodeFlag(m.AcceptsPings, flagAcceptsPings))
 	builder.AddUint32(m.SilenceChangeCount)
 	addDuration(&builder, m.HoldDuration)
 	addDuration(&builder, m.RetryAfter)
@@ -182,9 +191,11 @@ func (m ResponseMessage) Marshal() []byte {
 
 // ParseResponse returns a message whose slices alias body. Its error wraps carrier.ErrProtocol.
 func ParseResponse(body []byte) (m ResponseMessage, err error) {
+	var flags uint8
 	input := cryptobyte.String(body)
-	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint32(&m.SilenceChangeCount)
-	hasDurations := hasState && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter)
+	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint8(&flags)
+	m.AcceptsPings = flags&flagAcceptsPings != 0
+	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount) && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter)
 	if !hasDurations || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
 		return ResponseMessage{}, fmt.Errorf("%w: expected a standby response of version %d", carrier.ErrProtocol, version)
 	}

@@ -1,0 +1,77 @@
+package standby
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// pingedFront answers its first request at once, and holds the others.
+type pingedFront struct {
+	*scriptedFront
+	acceptsPings             bool
+	replies                  chan error
+	pingCount, reportedCount atomic.Int64
+}
+
+func (f *pingedFront) Post(ctx context.Context, body []byte) ([]byte, error) {
+	request, err := ParseRequest(body)
+	f.reportedCount.Add(int64(request.PingCount))
+	if request.Number > 1 && !request.IsClosing {
+		select {
+		case <-time.After(MaxHoldDuration):
+		case <-ctx.Done():
+		}
+	}
+	return ResponseMessage{CarrierTag: request.CarrierID.GetTag(), AcceptsPings: f.acceptsPings, HoldDuration: MaxHoldDuration}.Marshal(), err
+}
+
+func (f *pingedFront) Ping() error {
+	f.pingCount.Add(1)
+	return <-f.replies
+}
+
+func openWithPingedFront(t *testing.T, acceptsPings bool, request Request) (*Conn, *pingedFront) {
+	front := &pingedFront{scriptedFront: newScriptedFront(nil), acceptsPings: acceptsPings, replies: make(chan error)}
+	conn := Open(t.Context(), request, Config{
+		GetDirectoryVersion: func() uint64 { return 0 }, SelectFront: func(context.Context) (Front, error) { return front, nil },
+	})
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // The held requests end.
+	time.Sleep(time.Second)
+	return conn, front
+}
+
+func TestFrontIsLateWhileAPingIsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lateCount atomic.Int64
+		conn, front := openWithPingedFront(t, true, Request{OnFrontLate: func() { lateCount.Add(1) }})
+		for delay, isExpectedLate := range map[time.Duration]bool{lateReplyMargin / 2: false, 2 * lateReplyMargin: true} {
+			conn.CheckFront()
+			conn.CheckFront()
+			time.Sleep(delay)
+			if conn.IsFrontLate() != isExpectedLate {
+				t.Errorf("IsFrontLate is %t after %v without a reply", !isExpectedLate, delay)
+			}
+			front.replies <- nil
+			if synctest.Wait(); conn.IsFrontLate() {
+				t.Errorf("the front is late although it has replied after %v", delay)
+			}
+		}
+		time.Sleep(2 * MaxHoldDuration)
+		if front.pingCount.Load() != 2 || front.reportedCount.Load() != 2 || lateCount.Load() != 1 {
+			t.Errorf("%d pings were sent, %d reported and %d late, expected 2, 2 and 1", front.pingCount.Load(), front.reportedCount.Load(), lateCount.Load())
+		}
+	})
+}
+
+func TestFrontBehindAProxyGetsNoPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, front := openWithPingedFront(t, false, Request{})
+		conn.CheckFront()
+		if synctest.Wait(); front.pingCount.Load() != 0 {
+			t.Error("a front that accepts no pings got one")
+		}
+	})
+}
