@@ -173,7 +173,7 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{stream}, nil
+	return &Conn{stream: stream}, nil
 }
 
 func (c *Client) openStream(ctx context.Context, destination string) (*session.Stream, error) {

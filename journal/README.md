@@ -15,6 +15,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Stalls in a download that fills its paths](bulk-stalls.md) | Current |
 | [The stall of a full download whose spare is narrow](narrow-spare-stall.md) | Current |
 | [Receive windows](receive-windows.md) | Current |
+| [The exit's receive window](exit-window.md) | Current |
 | [Two resume windows that must agree](resume-window.md) | Current |
 | [Bursts of cancelled opens](cancelled-opens.md) | Current |
 | [Path handshake: one round trip without replay](path-handshake.md) | Current |

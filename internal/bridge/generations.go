@@ -62,6 +62,7 @@ func (n *node) getOwnUsage() generation.Usage {
 		ProcessCount: 1, SessionCount: int64(n.sessions.countSessions()), StreamCount: n.streamCount.Load(),
 		CarrierCount: int64(n.carriers.countCarriers()), PathCount: n.pathCount.Load(),
 		MemoryBytes: n.capacity.memoryBytes.Load(), BufferBytes: n.bufferBudget.UsedBytes() - n.otherUsage.Load().BufferBytes,
+		SpoolBytes: n.spoolBudget.UsedBytes() - n.otherUsage.Load().SpoolBytes,
 	}
 	if n.isOverloaded() {
 		usage.OverloadedCount = 1
@@ -74,6 +75,7 @@ func (n *node) getOwnUsage() generation.Usage {
 func (n *node) setOtherUsage(usage generation.Usage) {
 	previous := n.otherUsage.Swap(&usage)
 	n.bufferBudget.AddExternalBytes(usage.BufferBytes - previous.BufferBytes)
+	n.spoolBudget.AddExternalBytes(usage.SpoolBytes - previous.SpoolBytes)
 	n.metrics.carriers.Add(float64(usage.CarrierCount - previous.CarrierCount))
 	n.capacity.otherMemoryBytes.Store(usage.MemoryBytes)
 }

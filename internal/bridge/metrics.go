@@ -65,6 +65,7 @@ type nodeMetrics struct {
 	counters                                                                          *counterSet
 	carriers, denyListEntries, denyListInvalid                                        prometheus.Gauge
 	sessionsCreated, sparesClosed, sentBytes, receivedBytes, reinjected, forwardDrops prometheus.Counter
+	spoolRefusals                                                                     prometheus.Counter
 	routes, refusals, dials, datagrams, sessionsEnded, versionMismatches              *prometheus.CounterVec
 }
 
@@ -115,6 +116,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 	addGaugeFunc("memory_bytes", "Memory in use by all of the node's processes, without garbage.", n.capacity.getMemoryBytes)
 	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.getLoadPercent()) })
 	addGaugeFunc("buffer_bytes", "Bytes in stream buffers.", n.bufferBudget.UsedBytes)
+	addGaugeFunc("spool_bytes", "Bytes read from destinations ahead of slow readers.", n.spoolBudget.UsedBytes)
 	addFlagFunc := func(name, help string, isSet func() bool) {
 		addGaugeFunc(name, help, func() int64 {
 			if isSet() {
@@ -140,6 +142,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 		denyListInvalid: newGauge("deny_list_invalid", "1 while deny_list_file cannot be loaded, or an entry of the deny list denies nothing."),
 		forwardDrops:    newCounter("forward_drops_total", "Datagrams dropped because a link to another bridge was congested."),
 		sessionsCreated: newCounter("sessions_created_total", "Sessions created."),
+		spoolRefusals:   newCounter("spool_refusals_total", "Periods of 5 s in which a slow reader's spool had no memory, so that its origin may time out."),
 		sparesClosed:    newCounter("spares_closed_total", "Matches closed because relays were scarce."),
 		reinjected:      newCounter("reinjected_bytes_total", "Bytes sent again because their path was late or lost."),
 		sentBytes:       payload.WithLabelValues("download"),

@@ -26,7 +26,7 @@ Longest interval between two writes of nginx, on a link of 10 Mbit/s, at load av
 CUBIC was not measured. We first lowered the limit on unsent bytes to 32 KiB instead. The tunnel then acknowledged less than 1 MB for an idle reader, so two checks of
 stream endings failed.
 
-**Still open.** With BBR the origin's own step dominates, so 8 kB/s has little margin. At 4 kB/s it waits for 71 to 98 s, against 50 s directly. The tunnel takes its first megabyte at the full window, so the origin's send buffer reaches
+**The rest** was fixed by [a spool](../exit-window.md). With BBR the origin's own step dominates, so 8 kB/s has little margin. At 4 kB/s it waits for 71 to 98 s, against 50 s directly. The tunnel takes its first megabyte at the full window, so the origin's send buffer reaches
 0.7 MB instead of 0.5. A smaller buffer at the exit would slow every download from a distant origin, and was not enough:
 
 | The exit's buffer | Longest interval of each of 16 streams |
@@ -61,4 +61,4 @@ Small packets left the proxy's send buffer smaller, so a stopping client deliver
 It now asks for a buffer of 1 MiB when it stops, and delivers 1 MB.
 
 **Test.** `TestStreamIsReadInSmallStepsBehindASlowApplication`, `TestCreditOfASlowReaderRemainsUntilALateSenderUsesIt`, `TestReceiveBufferGrowsOnlyForAFastStream`,
-`TestFlushEnlargesASmallLocalSendBuffer`. `TestWindowKeepsABBROriginWritingAt32Kilobits` is expected to fail.
+`TestFlushEnlargesASmallLocalSendBuffer`. `TestWindowKeepsABBROriginWritingAt32Kilobits`.

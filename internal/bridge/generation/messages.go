@@ -20,7 +20,7 @@ const (
 type Usage struct {
 	ProcessCount, OverloadedCount                      int64
 	SessionCount, StreamCount, CarrierCount, PathCount int64
-	MemoryBytes, BufferBytes                           int64
+	MemoryBytes, BufferBytes, SpoolBytes               int64
 }
 
 // Add returns the sum of u and other.
@@ -28,7 +28,7 @@ func (u Usage) Add(other Usage) Usage {
 	return Usage{
 		u.ProcessCount + other.ProcessCount, u.OverloadedCount + other.OverloadedCount,
 		u.SessionCount + other.SessionCount, u.StreamCount + other.StreamCount, u.CarrierCount + other.CarrierCount, u.PathCount + other.PathCount,
-		u.MemoryBytes + other.MemoryBytes, u.BufferBytes + other.BufferBytes,
+		u.MemoryBytes + other.MemoryBytes, u.BufferBytes + other.BufferBytes, u.SpoolBytes + other.SpoolBytes,
 	}
 }
 

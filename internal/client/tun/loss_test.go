@@ -29,7 +29,7 @@ func connectApplication(t *testing.T) *scriptedApplication {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	t.Cleanup(cancel)
 	var s server
-	a := &scriptedApplication{ctx: ctx, clock: faketime.NewManualClock(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), aborts: &s.aborts}}
+	a := &scriptedApplication{ctx: ctx, clock: faketime.NewManualClock(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), inspector: newSegmentInspector()}}
 	if err := s.createStack(a.link.Endpoint, a.clock); err != nil {
 		t.Fatal(err)
 	}

@@ -74,8 +74,8 @@ type server struct {
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
 	// flows is keyed by the application's socket.
-	flows  *lru.Cache[netip.AddrPort, *flow]
-	aborts abortDetector
+	flows     *lru.Cache[netip.AddrPort, *flow]
+	inspector *segmentInspector
 
 	// mutex guards isStopped, and orders additions to handlers before the wait for them.
 	mutex     sync.Mutex
@@ -94,12 +94,12 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &server{
-		tunnel: tunnel, lookups: lookups, ctx: ctx,
+		tunnel: tunnel, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
 		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
 	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)
 	s.flows, _ = lru.NewWithEvict(maxFlows, func(_ netip.AddrPort, evicted *flow) { evicted.stop() }) // Both fail only for a size below 1.
-	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, aborts: &s.aborts}
+	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, inspector: s.inspector}
 	if err := s.createStack(link, tcpip.NewStdClock()); err != nil {
 		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())
 	}
@@ -218,7 +218,7 @@ type deviceLink struct {
 	*channel.Endpoint
 	device    wireguardtun.Device
 	fragments reassembler
-	aborts    *abortDetector
+	inspector *segmentInspector
 }
 
 // WritePackets implements stack.LinkEndpoint.
@@ -263,7 +263,7 @@ func (l *deviceLink) injectPacket(data []byte) {
 	if protocol == 0 || data == nil {
 		return
 	}
-	l.aborts.inspectPacket(data)
+	l.inspector.inspectPacket(data)
 	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
 	defer packet.DecRef()
 	l.InjectInbound(protocol, packet)

@@ -17,7 +17,7 @@ import (
 
 func TestStopResetsAConnectionWhoseLastACKIsQueued(t *testing.T) {
 	var s server
-	a := &scriptedApplication{ctx: t.Context(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), aborts: &s.aborts}}
+	a := &scriptedApplication{ctx: t.Context(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), inspector: newSegmentInspector()}}
 	if err := s.createStack(a.link.Endpoint, faketime.NewManualClock()); err != nil {
 		t.Fatal(err)
 	}

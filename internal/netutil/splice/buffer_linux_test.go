@@ -5,12 +5,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -40,9 +42,8 @@ func TestFlushEnlargesASmallLocalSendBuffer(t *testing.T) {
 	t.Parallel()
 	_, socket := connectApplication(t)
 	require.NoError(t, socket.SetWriteBuffer(30_000))
-	kernel := newKernelSocket(socket)
-	kernel.isLocal = true
-	kernel.startFlush()
+	kernel := newKernelSocket(socket, tuning.SendOptions{IsLocal: true})
+	kernel.sender.StartFlush()
 	_ = kernel.SetDeadline(time.Now().Add(10 * time.Second))
 	// This fits under the default wmem_max of every kernel.
 	_, err := kernel.Write(make([]byte, 350_000))
@@ -73,10 +74,10 @@ func TestStreamIsReadInSmallStepsBehindASlowApplication(t *testing.T) {
 		_ = application.Close()
 		<-result
 	}()
-	for total, step := 0, 0; total < fastStreamBytes/2; total, step = total+readSize, step+readSize {
+	for total, step := 0, 0; total < 1<<20; total, step = total+readSize, step+readSize {
 		timeout := time.Millisecond
 		if step >= maxStep {
-			timeout = readAheadInterval * 3 / 4
+			timeout = tuning.ReadAheadInterval * 3 / 4
 		}
 		select {
 		case <-streamReads:
@@ -108,4 +109,33 @@ func TestListenerTakesLittleOfABlockedUpload(t *testing.T) {
 	if size, _ := application.Write(make([]byte, 8<<20)); size > maxSize {
 		t.Errorf("the kernel took %d bytes that the proxy has not read, expected at most %d", size, maxSize)
 	}
+}
+
+// meteredStream records its highest reader level.
+type meteredStream struct {
+	*fakeStream
+	maxLevel atomic.Int64
+}
+
+func (s *meteredStream) SetReaderLevel(level int) {
+	s.maxLevel.Store(max(s.maxLevel.Load(), int64(level)))
+}
+
+func TestReaderLevelRisesOnlyIfTheApplicationReads(t *testing.T) {
+	t.Parallel()
+	application, socket := connectApplication(t)
+	stream, result := &meteredStream{fakeStream: newFakeStream()}, make(chan error, 1)
+	stream.Reader = make(signalingReader)
+	go func() { result <- Run(t.Context(), socket, stream, stream.reset) }()
+	require.WaitUntil(t, time.Minute, "the application's window is closed", func() bool { return getTCPInfo(socket).Snd_wnd < 1400 })
+	if level := stream.maxLevel.Load(); level != 0 {
+		t.Errorf("the level is %d before the first read, expected 0", level)
+	}
+	require.WaitUntil(t, time.Minute, "the level rises", func() bool {
+		_, err := io.CopyN(io.Discard, application, 1<<20)
+		require.NoError(t, err)
+		return stream.maxLevel.Load() > 0
+	})
+	_ = application.Close()
+	<-result
 }

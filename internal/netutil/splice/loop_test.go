@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
+	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -30,16 +31,20 @@ func runWithEachDriver(t *testing.T, test func(*testing.T, driver)) {
 
 func startOnGoroutines(_ *testing.T, socket *net.TCPConn, stream *fakeStream, result chan<- error) {
 	go func() {
-		result <- runSplicer(newSplicer(newKernelSocket(socket), stream, stream.reset, testStallTimeout))
+		result <- runSplicer(newSplicer(newKernelSocket(socket, tuning.SendOptions{ReadsAhead: true}), stream, stream.reset, testStallTimeout))
 	}()
 }
 
 func startOnLoop(t *testing.T, socket *net.TCPConn, stream *fakeStream, result chan<- error) {
+	startWithSpool(t, socket, stream, result, tuning.NewSpoolBudget(1<<30, nil))
+}
+
+func startWithSpool(t *testing.T, socket *net.TCPConn, stream *fakeStream, result chan<- error, budget *tuning.SpoolBudget) *loopSplicer {
 	loop, err := eventloop.New()
 	require.NoError(t, err)
 	t.Cleanup(loop.Close)
-	startSplicer(t.Context(), LoopOptions{
-		Loop: loop, Socket: socket, Stream: &fakeLoopStream{fakeStream: stream}, Pacer: unlimitedPacer{},
+	return startSplicer(t.Context(), LoopOptions{
+		Loop: loop, Socket: socket, Stream: &fakeLoopStream{fakeStream: stream}, Pacer: unlimitedPacer{}, SpoolShare: budget.NewShare(),
 		Shutdown: context.Background(), ResetStream: stream.reset, HandleEnd: func(err error) { result <- err },
 	}, testStallTimeout)
 }
@@ -91,6 +96,8 @@ func (c *backgroundCall) tryCall(call func([]byte) (int, error), buffer []byte) 
 func (s *fakeLoopStream) SetReadyHandlers(handleReadable, handleWritable func()) {
 	s.read.handleReady, s.write.handleReady = handleReadable, handleWritable
 }
+
+func (*fakeLoopStream) GetPeerReader() (level int, capacity float64) { return 0, 0 }
 
 func (s *fakeLoopStream) TryRead(buffer []byte) (int, error) {
 	data, err := s.read.tryCall(s.Read, buffer)

@@ -5,3 +5,5 @@ package splice
 import "net"
 
 func countQueuedBytes(*net.TCPConn) int { return 0 }
+
+func getWindowEdge(*net.TCPConn) uint32 { return 0 }

@@ -21,13 +21,14 @@ type tcpInfo struct {
 	bytesInFlight uint32
 	_             uint32
 	sendWindow    uint32
-	_             [48]byte
+	_             [8]byte
+	bytesOut      uint64
+	_             [12]byte
+	resentBytes   uint32
+	_             [16]byte
 }
 
-// countQueuedBytes is a lower bound, because Windows does not report unsent bytes. There are
-// some only while others are in flight or the peer's window is zero, which counts as one byte.
-func countQueuedBytes(socket *net.TCPConn) int {
-	var info tcpInfo
+func getTCPInfo(socket *net.TCPConn) (info tcpInfo, err error) {
 	rawSocket, err := socket.SyscallConn()
 	if err == nil {
 		err = sockopt.Apply(rawSocket, func(descriptor uintptr) error {
@@ -36,6 +37,18 @@ func countQueuedBytes(socket *net.TCPConn) int {
 				(*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)), &size, nil, 0)
 		})
 	}
+	return info, err
+}
+
+func getWindowEdge(socket *net.TCPConn) uint32 {
+	info, _ := getTCPInfo(socket)
+	return uint32(info.bytesOut) - info.resentBytes - info.bytesInFlight + info.sendWindow
+}
+
+// countQueuedBytes is a lower bound, because Windows does not report unsent bytes. There are
+// some only while others are in flight or the peer's window is zero, which counts as one byte.
+func countQueuedBytes(socket *net.TCPConn) int {
+	info, err := getTCPInfo(socket)
 	switch {
 	case err != nil || info.state == stateClosed || info.state == stateFINWait2 || info.state == stateTimeWait:
 		return 0

@@ -28,8 +28,6 @@ func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 
 func isConnected(socket *net.TCPConn) bool { return TakeSocketError(socket) == nil }
 
-func setUnsentLimit(*net.TCPConn, int) {}
-
 // isResetBeforeFIN is false after every EOF here, because a reset fails all later reads.
 func isResetBeforeFIN(error) bool { return false }
 

@@ -16,13 +16,6 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 )
 
-// setUnsentLimit makes writes block at size unsent bytes. Linux wakes the writer below half of that.
-func setUnsentLimit(socket *net.TCPConn, size int) {
-	batch.ControlSocket(socket, func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
-	})
-}
-
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
 func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
 	rawSocket, err := socket.SyscallConn()

@@ -30,3 +30,11 @@ func getKeepaliveState(socket *net.TCPConn) (hasAnsweredProbes bool, receivedByt
 	}
 	return false, 0
 }
+
+// getWindowEdge omits the window before Linux 5.4.
+func getWindowEdge(socket *net.TCPConn) uint32 {
+	if info := getTCPInfo(socket); info != nil {
+		return uint32(info.Bytes_acked) + info.Snd_wnd
+	}
+	return 0
+}

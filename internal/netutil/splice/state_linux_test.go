@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -21,9 +22,9 @@ func runLateReset(t *testing.T, isLocal bool, size int, endPeer func(peer, socke
 	t.Helper()
 	peer, socket := connectSockets(t)
 	require.NoError(t, socket.SetKeepAlive(false))
-	stream, kernel, result := newFakeStream(), newKernelSocket(socket), make(chan error, 1)
+	stream, kernel, result := newFakeStream(), newKernelSocket(socket, tuning.SendOptions{IsLocal: isLocal}), make(chan error, 1)
 	s := newSplicer(kernel, stream, stream.reset, stallTimeout)
-	kernel.isLocal, s.kernel = isLocal, kernel
+	s.kernel = kernel
 	go func() { result <- runSplicer(s) }()
 	go func() {
 		_, _ = peer.Write(make([]byte, size))
@@ -53,7 +54,7 @@ func expirePeer(peer, socket *net.TCPConn) (err error) {
 
 func TestLateAbortAfterAHalfCloseIsForwarded(t *testing.T) {
 	t.Parallel()
-	for isLocal, size := range map[bool]int{true: 2 * readerWindowSize, false: 100} {
+	for isLocal, size := range map[bool]int{true: 2 * tuning.InitialReaderWindow, false: 100} {
 		if !runLateReset(t, isLocal, size, abortPeer) {
 			t.Errorf("isLocal %v: an abort after %d bytes closed the stream, expected a reset", isLocal, size)
 		}
@@ -70,7 +71,7 @@ func TestResetThatAnswersAKeepaliveIsForwardedAsAClose(t *testing.T) {
 
 func TestLateAbortAfterALargeResponseIsForwarded(t *testing.T) {
 	t.Parallel()
-	isReset := runLateReset(t, false, 2*readerWindowSize, abortPeer)
+	isReset := runLateReset(t, false, 2*tuning.InitialReaderWindow, abortPeer)
 	knownbug.ExpectFailure(t, "late-abort-passes-as-close", func() error {
 		if !isReset {
 			return errors.New("the destination's abort closed the stream, expected a reset")

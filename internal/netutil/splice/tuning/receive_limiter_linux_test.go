@@ -1,6 +1,4 @@
-//go:build !portable
-
-package splice
+package tuning
 
 import (
 	"fmt"
@@ -17,6 +15,30 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
+
+// bufferSize is that of a splice's reads and writes.
+const bufferSize = 32 << 10
+
+func newSlowReaderLimiter(socket *net.TCPConn) *ReceiveLimiter {
+	return NewReceiveLimiter(socket, func() (int, float64) { return 0, 0 }, NewSpoolBudget(1<<30, nil).NewShare())
+}
+
+func setEthernetSegmentSize(descriptor uintptr) error {
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460)
+}
+
+func getSocketOption(t *testing.T, socket net.Conn, level, option int) (value int) {
+	t.Helper()
+	var err error
+	batch.ControlSocket(socket, func(descriptor int) { value, err = unix.GetsockoptInt(descriptor, level, option) })
+	require.NoError(t, err)
+	return value
+}
+
+func countQueuedBytes(socket *net.TCPConn) (count int) {
+	batch.ControlSocket(socket, func(descriptor int) { count, _ = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ) })
+	return count
+}
 
 // waitUntilAcknowledged returns nil once origin has sent all that its peer's window allows, and that is acknowledged.
 func waitUntilAcknowledged(t *testing.T, origin *net.TCPConn) error {
@@ -38,12 +60,18 @@ func waitUntilAcknowledged(t *testing.T, origin *net.TCPConn) error {
 
 func connectOrigin(t *testing.T) (origin, socket *net.TCPConn) {
 	t.Helper()
+	return connectSockets(t, func(_, _ string, rawSocket syscall.RawConn) error {
+		return sockopt.Apply(rawSocket, setEthernetSegmentSize)
+	})
+}
+
+// connectSockets takes the Control function of the dialer, which may be nil.
+func connectSockets(t *testing.T, prepareDialer func(string, string, syscall.RawConn) error) (origin, socket *net.TCPConn) {
+	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	dialer := net.Dialer{Control: func(_, _ string, rawSocket syscall.RawConn) error {
-		return sockopt.Apply(rawSocket, func(descriptor uintptr) error { return setMaxSegmentSize(descriptor, 1460) })
-	}}
+	dialer := net.Dialer{Control: prepareDialer}
 	conn, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -57,7 +85,7 @@ func TestUnreadSocketAcceptsItsAdvertisedWindow(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
 	origin, socket := connectOrigin(t)
-	newReceiveBufferLimiter(socket)
+	newSlowReaderLimiter(socket)
 	require.NoError(t, origin.SetWriteBuffer(1<<20))
 	// The segments total more than the window, and each is too small for the kernel's estimate of its overhead.
 	for range 120 {
@@ -75,21 +103,21 @@ func isReceiveBufferLocked(t *testing.T, socket net.Conn) bool {
 func TestReceiveBufferGrowsOnlyForAFastStream(t *testing.T) {
 	t.Parallel()
 	_, socket := connectOrigin(t)
-	limiter, now := newReceiveBufferLimiter(socket), time.Now()
+	limiter, now := newSlowReaderLimiter(socket), time.Now()
 	limiter.getRoundTrip = func(*net.TCPConn) time.Duration { return 20 * time.Millisecond }
 	rawSocket, err := limiter.SyscallConn()
 	require.NoError(t, err)
 	// A buffer is at most twice its window.
 	for _, phase := range []struct{ bytesPerSecond, minSize, maxSize int }{
-		{8_000, initialBufferSize, initialBufferSize},
-		{500_000, initialBufferSize, initialBufferSize},
+		{8_000, InitialBufferSize, InitialBufferSize},
+		{500_000, InitialBufferSize, InitialBufferSize},
 		{2_000_000, 100_000, 210_000},
 		{12_500_000, 625_000, 1_300_000},
 		{16_000, 625_000, 1_300_000},
 	} {
 		for range 4 * fastStreamBytes / bufferSize {
 			now = now.Add(time.Second * bufferSize / time.Duration(phase.bytesPerSecond))
-			limiter.recordRead(now, bufferSize)
+			limiter.RecordRead(now, bufferSize)
 		}
 		var isLockedDuringRead bool
 		require.NoError(t, rawSocket.Read(func(uintptr) bool {
@@ -105,41 +133,38 @@ func TestReceiveBufferGrowsOnlyForAFastStream(t *testing.T) {
 	}
 }
 
-func TestReadRestoresTheInitialReceiveBuffer(t *testing.T) {
-	t.Parallel()
-	origin, socket := connectOrigin(t)
-	stream, result := newFakeStream(), make(chan error, 1)
-	startOnLoop(t, socket, stream, result)
-	growReceiveWindow(socket, 1<<20)
-	_, err := origin.Write([]byte{0})
-	require.NoError(t, err)
-	_, err = stream.farReader.Read(make([]byte, 1))
-	require.NoError(t, err)
-	if size := getSocketOption(t, socket, unix.SOL_SOCKET, unix.SO_RCVBUF); size != initialBufferSize {
-		t.Errorf("after a read the buffer has %d bytes, expected %d", size, initialBufferSize)
+// measureWindow returns the window after an origin at 100 ms has filled it for ten round trips, up to 1 MB.
+func measureWindow(t *testing.T, level int, capacity float64, spooledBytes int64) int {
+	const roundTrip = 100 * time.Millisecond
+	_, socket := connectOrigin(t)
+	budget, now := NewSpoolBudget(1<<30, nil), time.Now()
+	budget.AddExternalBytes(spooledBytes)
+	limiter := NewReceiveLimiter(socket, func() (int, float64) { return level, capacity }, budget.NewShare())
+	limiter.getRoundTrip = func(*net.TCPConn) time.Duration { return roundTrip - readLatency }
+	for index := 0; index < 10 && limiter.burst.byteCount < 1_000_000; index++ {
+		now = now.Add(roundTrip)
+		limiter.RecordRead(now, limiter.window)
 	}
-	stream.reset()
-	<-result
+	return limiter.window
 }
 
-// The origin is a model, because a host may lack BBR. The journal has the measurements.
-func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
-	t.Parallel()
-	const bytesPerSecond, sendBufferWindows, sendTimeout = 4000, 15, time.Minute
-	origin, socket := connectOrigin(t)
-	newReceiveBufferLimiter(socket)
-	require.NoError(t, origin.SetWriteBuffer(1<<20))
-	_, err := origin.Write(make([]byte, 200_000))
-	require.NoError(t, err)
-	require.NoError(t, waitUntilAcknowledged(t, origin))
-	window := 200_000 - countQueuedBytes(origin)
-	knownbug.ExpectFailure(t, "origin-writes-in-large-steps", func() error {
-		// Linux wakes the writer when a third of the send buffer is free.
-		if gap := time.Duration(sendBufferWindows*window/3) * time.Second / bytesPerSecond; gap >= sendTimeout {
-			return fmt.Errorf("a window of %d bytes blocks the origin for %v, expected less than %v", window, gap, sendTimeout)
+func TestWindowFollowsTheReaderLevel(t *testing.T) {
+	for name, test := range map[string]struct {
+		level        int
+		capacity     float64
+		spooledBytes int64
+		expected     int
+	}{
+		"slow reader":        {0, 0, 0, initialWindow},
+		"first level":        {1, 0, 0, 320 << 10},
+		"second level":       {2, 0, 0, 640 << 10},
+		"narrow link":        {maxReaderLevel, 1_000_000, 0, 125_000},
+		"nearly full spools": {maxReaderLevel, 0, 3 << 28, minWindow},
+	} {
+		if window := measureWindow(t, test.level, test.capacity, test.spooledBytes); window != test.expected {
+			t.Errorf("%s: the window has %d bytes, expected %d", name, window, test.expected)
 		}
-		return nil
-	})
+	}
 }
 
 func TestSmallSegmentsCloseTheWindowOfAnUnreadSocket(t *testing.T) {
@@ -157,13 +182,13 @@ func TestSegmentsBelowTheWindowScaleCloseTheWindow(t *testing.T) {
 
 // fillUnreadSocket returns an error unless segments of segmentSize, each acknowledged alone, close the window.
 func fillUnreadSocket(t *testing.T, segmentSize int) error {
-	const maxAcceptedBytes = 2 * initialBufferSize
+	const maxAcceptedBytes = 2 * InitialBufferSize
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	dialer := net.Dialer{Control: func(network, address string, rawSocket syscall.RawConn) error {
-		require.NoError(t, PrepareDialer(network, address, rawSocket))
-		return sockopt.Apply(rawSocket, func(descriptor uintptr) error { return setMaxSegmentSize(descriptor, 1460) })
+	dialer := net.Dialer{Control: func(_, _ string, rawSocket syscall.RawConn) error {
+		require.NoError(t, sockopt.Apply(rawSocket, LimitWindowScale))
+		return sockopt.Apply(rawSocket, setEthernetSegmentSize)
 	}}
 	socket, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
@@ -171,7 +196,7 @@ func fillUnreadSocket(t *testing.T, segmentSize int) error {
 	origin, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	defer origin.Close()
-	newReceiveBufferLimiter(socket.(*net.TCPConn))
+	newSlowReaderLimiter(socket.(*net.TCPConn))
 	for total := 0; countQueuedBytes(origin) == 0; total += segmentSize {
 		if total > maxAcceptedBytes {
 			return fmt.Errorf("the unread socket accepted %d bytes, expected at most %d", total, maxAcceptedBytes)

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package splice
+package tuning
 
 import (
 	"net"
@@ -9,7 +9,7 @@ import (
 
 const smallPacketUnsentLimit = maxUnsentBytes
 
-func limitReceiveBuffer(*net.TCPConn) int { return 0 }
+func limitReceiveBuffer(*net.TCPConn, int) int { return 0 }
 
 func lockReceiveBuffer(uintptr, int) {}
 
@@ -23,6 +23,8 @@ func writeSmallPackets(socket *net.TCPConn, data []byte) (int, error) { return s
 
 func growSendBuffer(*net.TCPConn, int) {}
 
-func setMaxSegmentSize(uintptr, int) error { return nil }
+// LimitSegmentSize does nothing outside Linux.
+func LimitSegmentSize(uintptr) error { return nil }
 
-func setWindowClamp(uintptr, int) error { return nil }
+// LimitWindowScale does nothing outside Linux.
+func LimitWindowScale(uintptr) error { return nil }

@@ -2,6 +2,7 @@ package tun
 
 import (
 	"context"
+	"math"
 	"sync"
 	"testing"
 
@@ -34,9 +35,9 @@ func TestOnlyAResetWithAnACKFlagIsAnAbort(t *testing.T) {
 			link, otherID := connectApplication(t).link, endpointID
 			otherID.RemotePort++
 			var previous, local, other localConn
-			stopWatchingPrevious := link.aborts.watchConnection(endpointID, &previous)
-			link.aborts.watchConnection(endpointID, &local)
-			link.aborts.watchConnection(otherID, &other)
+			stopWatchingPrevious := link.inspector.watchConnection(endpointID, &previous.peerState)
+			link.inspector.watchConnection(endpointID, &local.peerState)
+			link.inspector.watchConnection(otherID, &other.peerState)
 			stopWatchingPrevious()
 			link.injectPacket(encodeEmptySegment(endpointID, flags))
 			if local.WasAborted() != isAbortExpected || other.WasAborted() {
@@ -68,8 +69,8 @@ func (idleStream) Reset(session.Code)          {}
 
 func TestSplicedConnectionIsWatchedForAnAbort(t *testing.T) {
 	application := connectApplication(t)
-	s := &server{ctx: t.Context()}
-	application.link.aborts = &s.aborts
+	s := &server{ctx: t.Context(), inspector: newSegmentInspector()}
+	application.link.inspector = s.inspector
 	streamContext, endStream := context.WithCancel(t.Context())
 	spliceStarted := make(chan struct{})
 	var handler sync.WaitGroup
@@ -83,7 +84,7 @@ func TestSplicedConnectionIsWatchedForAnAbort(t *testing.T) {
 	}
 	endStream()
 	handler.Wait()
-	if _, isWatched := s.aborts.connections.Load(application.local.endpointID); isWatched {
+	if len(s.inspector.connections) > 0 {
 		t.Error("the connection is still watched after its splice has ended")
 	}
 }
@@ -92,11 +93,30 @@ func FuzzInspectPacket(f *testing.F) {
 	f.Add(encodeEmptySegment(endpointIDv4, header.TCPFlagRst|header.TCPFlagAck))
 	f.Add(encodeEmptySegment(endpointIDv6, header.TCPFlagRst|header.TCPFlagAck))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var detector abortDetector
+		inspector := newSegmentInspector()
 		var local localConn
-		detector.watchConnection(endpointIDv4, &local)
-		if detector.inspectPacket(data); local.WasAborted() && header.IPv4(data).SourceAddress() != applicationIP {
+		inspector.watchConnection(endpointIDv4, &local.peerState)
+		if inspector.inspectPacket(data); local.WasAborted() && header.IPv4(data).SourceAddress() != applicationIP {
 			t.Error("a packet from another address aborted the connection")
 		}
 	})
+}
+
+func TestWindowEdgeUsesTheScaleOfTheSYN(t *testing.T) {
+	const scale, firstNumber = 7, math.MaxUint32 - 10
+	inspector := newSegmentInspector()
+	inspectSegment := func(fields header.TCPFields, options ...byte) {
+		segment := header.TCP(append(make([]byte, header.TCPMinimumSize), options...))
+		fields.SrcPort, fields.DstPort, fields.DataOffset = endpointIDv4.RemotePort, endpointIDv4.LocalPort, uint8(len(segment))
+		segment.Encode(&fields)
+		inspector.inspectPacket(encodeIPv4(header.IPv4Fields{Protocol: uint8(header.TCPProtocolNumber)}, segment))
+	}
+	inspectSegment(header.TCPFields{Flags: header.TCPFlagSyn}, header.TCPOptionNOP, header.TCPOptionWS, header.TCPOptionWSLength, scale)
+	var peer peerState
+	inspector.watchConnection(endpointIDv4, &peer)
+	inspectSegment(header.TCPFields{Flags: header.TCPFlagAck, AckNum: firstNumber, WindowSize: 500})
+	inspectSegment(header.TCPFields{Flags: header.TCPFlagAck, AckNum: 989, WindowSize: 600})
+	if actual, expected := peer.GetWindowEdge(), uint32(1000+100<<scale); actual != expected {
+		t.Errorf("the window has advanced by %d bytes, expected %d", actual, expected)
+	}
 }

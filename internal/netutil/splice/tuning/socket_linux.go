@@ -1,4 +1,4 @@
-package splice
+package tuning
 
 import (
 	"cmp"
@@ -14,18 +14,21 @@ import (
 
 const (
 	// smallPacketSize is two segments of a listener, less their timestamp options.
-	smallPacketSize = 2 * (listenerSegmentSize - 12)
+	smallPacketSize = 2 * (localSegmentSize - 12)
 	// smallPacketUnsentLimit makes a socket writable below maxUnsentBytes.
 	smallPacketUnsentLimit = 2 * maxUnsentBytes
+	// maxReceiveWindow gives a window scale of 7. Linux rounds each advertised window up to the scale's unit, so a
+	// window never closes while less than a unit arrives per acknowledgement. A tcp_rmem of 32 MiB makes that 1 KiB.
+	maxReceiveWindow = 65535 << 7
 )
 
-// limitReceiveBuffer gives a new socket a small unlocked buffer and returns its size.
+// limitReceiveBuffer gives a new socket an unlocked buffer of at least minSize, and returns its size.
 // It returns 0 before Linux 5.14, which cannot unlock a buffer.
-func limitReceiveBuffer(socket *net.TCPConn) (size int) {
+func limitReceiveBuffer(socket *net.TCPConn, minSize int) (size int) {
 	batch.ControlSocket(socket, func(descriptor int) {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil && unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) == nil {
-			size = max(initialBufferSize, 2*int(info.Advmss))
+			size = max(minSize, 2*int(info.Advmss))
 			lockReceiveBuffer(uintptr(descriptor), size)
 			unlockReceiveBuffer(uintptr(descriptor))
 		}
@@ -111,10 +114,12 @@ func growSendBuffer(socket *net.TCPConn, size int) {
 	})
 }
 
-func setMaxSegmentSize(descriptor uintptr, size int) error {
-	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, size)
+// LimitSegmentSize gives the connections of a local listener the segments of a real link.
+func LimitSegmentSize(descriptor uintptr) error {
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, localSegmentSize)
 }
 
-func setWindowClamp(descriptor uintptr, size int) error {
-	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, size)
+// LimitWindowScale must precede the handshake of a socket that a ReceiveLimiter will read.
+func LimitWindowScale(descriptor uintptr) error {
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, maxReceiveWindow)
 }

@@ -1,0 +1,95 @@
+package tun
+
+import (
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+)
+
+// segmentInspector reads from applications' TCP segments what the stack does not report. It is safe for concurrent use.
+type segmentInspector struct {
+	// mutex guards the fields below.
+	mutex       sync.Mutex
+	connections map[stack.TransportEndpointID]*peerState
+	// windowScales holds the option of each SYN until its connection is watched.
+	windowScales *simplelru.LRU[stack.TransportEndpointID, int]
+}
+
+// peerState is what a segmentInspector knows of one application's socket. It is safe for concurrent use.
+type peerState struct {
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// wasAborted is set by a reset with the ACK flag. The one with which a kernel answers a keepalive for an
+	// expired socket has none (RFC 9293, section 3.10.7.1), but the stack reports both alike.
+	wasAborted  bool
+	windowScale int
+	// firstEdge and lastEdge are the sequence numbers at which the receive window ended.
+	hasEdge             bool
+	firstEdge, lastEdge uint32
+}
+
+func (p *peerState) WasAborted() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.wasAborted
+}
+
+func (p *peerState) GetWindowEdge() uint32 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastEdge - p.firstEdge
+}
+
+func (p *peerState) recordAcknowledgement(segment header.TCP) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wasAborted = p.wasAborted || segment.Flags().Contains(header.TCPFlagRst)
+	p.lastEdge = segment.AckNumber() + uint32(segment.WindowSize())<<p.windowScale
+	if !p.hasEdge {
+		p.hasEdge, p.firstEdge = true, p.lastEdge
+	}
+}
+
+func newSegmentInspector() *segmentInspector {
+	windowScales, _ := simplelru.NewLRU[stack.TransportEndpointID, int](maxPendingConnections, nil) // It fails only for a size below 1.
+	return &segmentInspector{connections: map[stack.TransportEndpointID]*peerState{}, windowScales: windowScales}
+}
+
+func (i *segmentInspector) watchConnection(endpointID stack.TransportEndpointID, peer *peerState) (stopWatching func()) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	peer.windowScale, _ = i.windowScales.Peek(endpointID)
+	i.windowScales.Remove(endpointID)
+	i.connections[endpointID] = peer
+	return func() {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		if i.connections[endpointID] == peer {
+			delete(i.connections, endpointID)
+		}
+	}
+}
+
+// inspectPacket must see an IP packet before the stack does.
+func (i *segmentInspector) inspectPacket(data []byte) {
+	var endpointID stack.TransportEndpointID
+	var segment header.TCP
+	if packet := header.IPv4(data); packet.IsValid(len(data)) && packet.TransportProtocol() == header.TCPProtocolNumber {
+		endpointID.LocalAddress, endpointID.RemoteAddress, segment = packet.DestinationAddress(), packet.SourceAddress(), packet.Payload()
+	} else if packet := header.IPv6(data); packet.IsValid(len(data)) && packet.TransportProtocol() == header.TCPProtocolNumber {
+		endpointID.LocalAddress, endpointID.RemoteAddress, segment = packet.DestinationAddress(), packet.SourceAddress(), packet.Payload()
+	}
+	if len(segment) < header.TCPMinimumSize || segment.DataOffset() < header.TCPMinimumSize || int(segment.DataOffset()) > len(segment) {
+		return
+	}
+	endpointID.LocalPort, endpointID.RemotePort = segment.DestinationPort(), segment.SourcePort()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if segment.Flags().Contains(header.TCPFlagSyn) {
+		i.windowScales.Add(endpointID, max(header.ParseSynOptions(segment.Options(), false).WS, 0))
+	} else if peer := i.connections[endpointID]; peer != nil && segment.Flags().Contains(header.TCPFlagAck) {
+		peer.recordAcknowledgement(segment)
+	}
+}

@@ -1,0 +1,180 @@
+package tuning
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
+)
+
+const (
+	testFileSize = 50_000_000
+	// nginxSendTimeout is the default.
+	nginxSendTimeout = time.Minute
+	// bbrBufferWindows is the measured size of a BBR origin's send buffer, in receive windows.
+	bbrBufferWindows = 15
+	maxSendBuffer    = 4 << 20
+)
+
+// simulatedDownload is a Spool between an origin that Linux wakes when a third of its send buffer
+// has drained, and a stream that takes stepBytes at a time. Its clock is virtual.
+type simulatedDownload struct {
+	t                      *testing.T
+	spool                  *Spool
+	source, expected       *rand.ChaCha8
+	now, wakeTime          time.Time
+	window, bufferSize     int
+	sentBytes, wokenOffset int
+	takenBytes, dueBytes   int
+	longestBlock           time.Duration
+	err                    error
+}
+
+func newSimulatedDownload(t *testing.T, share *SpoolShare, window int) *simulatedDownload {
+	d := &simulatedDownload{
+		t: t, source: rand.NewChaCha8([32]byte{}), expected: rand.NewChaCha8([32]byte{}), now: time.Now(), wakeTime: time.Now(),
+		window: window, bufferSize: min(bbrBufferWindows*window, maxSendBuffer),
+	}
+	d.spool = NewSpool(share, d.readSocket)
+	return d
+}
+
+func (d *simulatedDownload) readSocket(buffer []byte) (int, error) {
+	if d.sentBytes == testFileSize {
+		return 0, io.EOF
+	}
+	size, _ := d.source.Read(buffer[:min(len(buffer), testFileSize-d.sentBytes)])
+	if d.sentBytes += size; d.sentBytes-d.wokenOffset >= d.bufferSize/3 {
+		d.wakeTime, d.wokenOffset = d.now, d.sentBytes
+	}
+	return size, nil
+}
+
+// runFor lets the stream take bytesPerSecond for duration, or until the file ends.
+func (d *simulatedDownload) runFor(duration time.Duration, bytesPerSecond int) {
+	const stepBytes = 32 << 10
+	actual, expected := make([]byte, stepBytes), make([]byte, stepBytes)
+	for end := d.now.Add(duration); d.err == nil && d.now.Before(end); d.now = d.now.Add(time.Second) {
+		for d.dueBytes += bytesPerSecond; d.dueBytes >= stepBytes && d.err == nil; {
+			var size int
+			size, d.err = d.spool.Read(actual)
+			if _, _ = d.expected.Read(expected[:size]); !bytes.Equal(actual[:size], expected[:size]) {
+				d.t.Fatalf("the %d bytes at offset %d differ", size, d.takenBytes)
+			}
+			d.spool.RecordProgress(size)
+			d.takenBytes, d.dueBytes = d.takenBytes+size, d.dueBytes-size
+		}
+		d.spool.Fill(d.now, d.window)
+		if d.sentBytes+d.bufferSize < testFileSize {
+			d.longestBlock = max(d.longestBlock, d.now.Sub(d.wakeTime))
+		}
+	}
+}
+
+func (d *simulatedDownload) requireWholeFile() {
+	d.t.Helper()
+	if !errors.Is(d.err, io.EOF) || d.takenBytes != testFileSize {
+		d.t.Errorf("the stream took %d bytes and then %v, expected %d and EOF", d.takenBytes, d.err, testFileSize)
+	}
+}
+
+func newTestBudget(limitBytes int64) (budget *SpoolBudget, refusalCount *int) {
+	refusalCount = new(int)
+	return NewSpoolBudget(limitBytes, func() { *refusalCount++ }), refusalCount
+}
+
+func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
+	for _, window := range []int{initialWindow, 200_000, 4 << 20} {
+		budget, refusalCount := newTestBudget(256 << 20)
+		download := newSimulatedDownload(t, budget.NewShare(), window)
+		download.runFor(4*time.Hour, 4000)
+		download.requireWholeFile()
+		if download.longestBlock >= nginxSendTimeout || *refusalCount > 0 || budget.UsedBytes() != 0 {
+			t.Errorf("window %d: the origin was blocked for %v, with %d refusals, and %d bytes remain in use, expected under %v and none",
+				window, download.longestBlock, *refusalCount, budget.UsedBytes(), nginxSendTimeout)
+		}
+	}
+}
+
+func TestSpoolOfAPausedReaderStopsGrowing(t *testing.T) {
+	budget, _ := newTestBudget(256 << 20)
+	download := newSimulatedDownload(t, budget.NewShare(), 4<<20)
+	download.runFor(time.Hour, (32<<10)/int(ReadAheadInterval.Seconds()))
+	if limit := 2 << 20; download.sentBytes-download.takenBytes > limit {
+		t.Errorf("the spool holds %d bytes, expected at most %d", download.sentBytes-download.takenBytes, limit)
+	}
+}
+
+func TestFullSpoolLosesNoByte(t *testing.T) {
+	const limitBytes = 16 << 20
+	budget, refusalCount := newTestBudget(limitBytes)
+	var downloads []*simulatedDownload
+	for range 3 {
+		download := newSimulatedDownload(t, budget.NewShare(), 4<<20)
+		download.runFor(10*time.Minute, 4000)
+		downloads = append(downloads, download)
+	}
+	if usedBytes := budget.UsedBytes(); usedBytes > limitBytes || usedBytes < limitBytes/4*3 || *refusalCount == 0 {
+		t.Errorf("%d of %d bytes are in use after %d refusals, expected a full budget and refusals", usedBytes, limitBytes, *refusalCount)
+	}
+	for _, download := range downloads {
+		download.runFor(time.Minute, testFileSize)
+		download.requireWholeFile()
+	}
+	if usedBytes := budget.UsedBytes(); usedBytes != 0 {
+		t.Errorf("%d bytes are in use after the downloads, expected 0", usedBytes)
+	}
+}
+
+func TestReaderThatIsSlowFromTheStartIsServedBesideFullSpools(t *testing.T) {
+	const limitBytes = 16 << 20
+	budget, _ := newTestBudget(limitBytes)
+	for range 2 {
+		newSimulatedDownload(t, budget.NewShare(), 4<<20).runFor(10*time.Minute, 4000)
+	}
+	download := newSimulatedDownload(t, budget.NewShare(), minWindow)
+	download.runFor(4*time.Hour, 4000)
+	download.requireWholeFile()
+	if download.longestBlock >= nginxSendTimeout {
+		t.Errorf("the origin was blocked for %v, expected under %v", download.longestBlock, nginxSendTimeout)
+	}
+}
+
+func TestOneSessionTakesOnlyItsShare(t *testing.T) {
+	budget, _ := newTestBudget(3 * maxShareBytes)
+	share := budget.NewShare()
+	for _, hasWindowGrown := range []bool{true, false} {
+		previous := budget.UsedBytes()
+		for share.reserveBlock(hasWindowGrown) {
+		}
+		if usedBytes := budget.UsedBytes(); usedBytes == previous || usedBytes > maxShareBytes {
+			t.Errorf("hasWindowGrown %v: the session holds %d bytes after %d, expected more, up to %d", hasWindowGrown, usedBytes, previous, maxShareBytes)
+		}
+	}
+	if other := budget.NewShare(); share.hasHeadroom() || !other.hasHeadroom() {
+		t.Errorf("hasHeadroom is %v for the full session and %v for another, expected false and true", share.hasHeadroom(), other.hasHeadroom())
+	}
+}
+
+func TestDiscardedSpoolEndsInAnErrorAlthoughItHeldTheFIN(t *testing.T) {
+	budget, _ := newTestBudget(16 << 20)
+	results := []error{nil, eventloop.ErrWouldBlock, io.EOF}
+	spool, now := NewSpool(budget.NewShare(), func([]byte) (size int, err error) {
+		if err, results = results[0], results[1:]; err == nil {
+			size = 1
+		}
+		return size, err
+	}), time.Now()
+	for len(results) > 0 {
+		now = spool.Fill(now, maxWakeBytes)
+	}
+	spool.Discard(net.ErrClosed)
+	if size, err := spool.Read(make([]byte, 1)); size != 0 || !errors.Is(err, net.ErrClosed) || budget.UsedBytes() != 0 {
+		t.Errorf("Read returned %d and %v with %d bytes in use, expected only net.ErrClosed", size, err, budget.UsedBytes())
+	}
+}

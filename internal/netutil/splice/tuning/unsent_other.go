@@ -1,0 +1,7 @@
+//go:build !linux && !darwin
+
+package tuning
+
+import "net"
+
+func setUnsentLimit(*net.TCPConn, int) {}

@@ -1,0 +1,60 @@
+# The exit's receive window
+
+## Problem
+
+The exit kept its window at 45 KiB until a stream had moved 2 MiB, [to protect slow readers](bugs/origin-writes-in-large-steps.md). The benchmarks had their origin beside the exit, and missed the cost:
+from an origin 100 ms away a download took four times as long as through a plain proxy, and video segments got 15% of its rate. Readers of 32 kbit/s were still cut.
+
+Linux sizes an origin's send buffer by its congestion window, at 9 (CUBIC) to 15 (BBR) receive windows, and never shrinks it. It wakes the writer when a third has drained.
+nginx closes after 60 s without a write.
+
+## Options
+
+A first study ran 48 readers of stock nginx for 130 to 150 s: BBR and CUBIC, near and far origins, 10 and 50 Mbit/s, and 4 to 16 kB/s after a prefetch of up to 2 MB.
+The guard is eight readers of 8 kB/s. Figures are single runs.
+
+| Option | Time over a plain proxy's | Share of its video rate | Guard: cut of 8 | Cut of 48 |
+|---|---|---|---|---|
+| Direct TCP | | | | 13, all after a prefetch |
+| 5081176 | 4.03 | 0.15 | 0 | 2, at 4 kB/s |
+| The exit alone: grow after the session has taken 400 kB | 1.87 | 0.84 | 4 | |
+| 512 KiB after a ClientHello | 1.00 | 0.94 | 0, without TLS | 8 of 8 TLS readers |
+| Segments of 1,400 bytes | 4.15 | 0.15 | | 1 of 24 |
+| No limit; spool 1.6 MB every 45 s | 1.00 | 0.98 | 5 | |
+| No limit; spool 160 kB every 5 s | 1.00 | 0.99 | 0 | 1 |
+| Reader level | 1.10 | 1.01 | 0 | 22 |
+| Level, bounded by the link's capacity | 1.11 | 0.84 | 0 | 17 |
+| **Level, bound and spool** | 1.10 | 0.94-0.96 | 0 | 0 |
+
+No window alone meets both goals. A fast start needs a window of about twice what the application has read, and a send buffer as small as direct TCP's needs a third of it.
+A spool alone fills for every slow reader.
+
+## Who depends on the spool
+
+Memory is bounded, so we measured what happens without it. Each row has 36 readers at 50 Mbit/s for 200 to 270 s: 16 that are slow from the start, and 20 that prefetch.
+
+| Variant | Cut of 16 | Cut of 20 | Send buffer of a BBR origin, slow from the start |
+|---|---|---|---|
+| Direct TCP | 0 | 14 | 490-840 kB |
+| Buffer of 72 KiB; spool capped at 192 KiB | 3 | 13 | 660-1,200 kB |
+| Buffer of 52 KiB; the same cap | 0, but one waited 61 s | 9 | 480-910 kB |
+| Buffer of 36 KiB that ignores the level; 132 kB read in 50 s | 1 | 0 | 390-540 kB |
+| **Buffer of 72 KiB; whole spool** | 0 | 0 | 640-1,090 kB |
+| The same behind TUN | 0 | 0 | 620-690 kB |
+
+With 72 KiB some readers that direct TCP serves do need the spool: those of 4 kB/s, and those whose reads of 64 KiB raise the level once. A smaller first buffer would cost every fast download
+one or two round trips, which the target of 1.25 does not have. The choice is therefore made for each stream. It gets 72 KiB, and follows the level, only if a whole file of 50 MB would still fit in the spool.
+Otherwise it gets 36 KiB. We had scaled that case's reads down with its window, which cut one reader: a near BBR origin's buffer does not shrink in proportion. It now reads 190 kB in 50 s, still less than such a reader takes.
+
+The memory is not reserved, because nearly every download would hold 44 MB that it never uses. Streams that were admitted together can therefore still fill it.
+Spooling at the client would scale with the users, but a phone has no such memory.
+
+## Changes to the study's prototype
+
+- The level comes from the advance of the application's window edge in the last second. The prototype counted a burst without a pause, which a steady slow reader of the Go API never ends.
+  It also counted the window's size, which is large from the start on other systems' loopback. The edge is available on Linux, Windows and macOS, and in the segments behind TUN.
+- TUN took 1.19 and 1.65 times the proxy's time with the prototype, which estimated the stack's queue. It now equals the proxy.
+- A pause is recognized in 60 s instead of 2 to 4 minutes, so a paused download spools at most 1.9 MB instead of 7.
+- A new deny list discards the spool, which would otherwise be delivered for hours.
+
+The Windows and macOS code compiles, and has not run.
