@@ -34,9 +34,12 @@ or the application has sent nothing for 20 s. A write that the stream blocks is 
 
 A wrong guess was that a timeout can suit every application. Three of them send the same bytes until it expires: a paused curl, one that waits for the response
 and then continues, and one that waits and then abandons its body. The first needs no close or no response, the second a response, and the third a response with a close.
-The `User-Agent` of curl, which never waits for a response, therefore disables the timeout. That field selects only a delay, never where a byte goes.
+A request from libcurl, which does not wait for a response, therefore disables the timeout. Its fields select only a delay, never where a byte goes.
 
-Two limits remain. A libcurl program with another `User-Agent` drops an upload that pauses for 20 s after such a response. An application that ignores the close, and also abandons
+The first version recognized only curl's `User-Agent`. An independent check then set another, paused for 25 s, and lost 392 of 401 kB with exit code 0.
+libcurl is now also recognized by `Proxy-Connection: Keep-Alive`, which it adds whatever the program's name.
+
+Two limits remain. An application that uploads until it sees a response gets an empty 2xx only when it pauses. An application that ignores the close, and also abandons
 its body, sends its next request as that body, as it would through any proxy.
 
 ## Requests before the application's reset

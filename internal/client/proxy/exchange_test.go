@@ -115,10 +115,11 @@ func runWithEarlySuccesses(t *testing.T, test func(t *testing.T, response string
 // curl drops its upload, and reports success, once it has a complete response that closes the connection.
 func TestEarlySuccessEndsAfterASlowUpload(t *testing.T) {
 	for fields, pause := range map[string]time.Duration{
-		"":                           uploadIdleTimeout - 1,
-		"Connection: close\r\n":      uploadIdleTimeout - 1,
-		"Expect: 100-continue\r\n":   uploadIdleTimeout - 1,
-		"User-Agent: curl/8.5.0\r\n": time.Hour,
+		"":                                 uploadIdleTimeout - 1,
+		"Connection: close\r\n":            uploadIdleTimeout - 1,
+		"Expect: 100-continue\r\n":         uploadIdleTimeout - 1,
+		"User-Agent: curl/8.5.0\r\n":       time.Hour,
+		"Proxy-Connection: Keep-Alive\r\n": time.Hour,
 	} {
 		runWithEarlySuccesses(t, func(t *testing.T, response string) {
 			upload := startEarlyUpload(t, fields, 3*len(capturedRequest), response)
