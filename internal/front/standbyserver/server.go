@@ -48,6 +48,8 @@ var (
 
 // Options configures a Server. All but StateDirectory are required.
 type Options struct {
+	// AcceptsPings is false behind a proxy or a CDN, which would receive them.
+	AcceptsPings bool
 	Config
 	// StateDirectory keeps the month's usage.
 	StateDirectory string
@@ -70,6 +72,7 @@ type Server struct {
 	publicKey      ed25519.PublicKey
 	certificate    tls.Certificate
 	seed           maphash.Seed
+	sourceKey      sourceKey
 	grant          atomic.Pointer[frontgrant.Grant]
 	isGrantRefused atomic.Bool
 	needsGrant     chan struct{}
@@ -95,7 +98,7 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), needsGrant: make(chan struct{}, 1),
+		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), sourceKey: sourceKey(cluster.NewKey()), needsGrant: make(chan struct{}, 1),
 		carriers: map[standby.CarrierID]*clientCarrier{}, blocked: map[*clientCarrier]struct{}{},
 	}
 	if s.certificate, err = cluster.NewCertificate(privateKey); err != nil {
@@ -180,7 +183,7 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	select {
 	case <-held.done:
 		response := held.response
-		response.HoldDuration = time.Since(arrivalTime)
+		response.HoldDuration, response.AcceptsPings = time.Since(arrivalTime), s.options.AcceptsPings
 		return response.Marshal(), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -206,6 +209,9 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	}
 	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}
 	opened.timer = time.AfterFunc(proofTimeout, opened.handleTimer)
+	if opened.isNewSession {
+		opened.source = s.sourceKey.hashSource(source, opened.openTime)
+	}
 	if opened.isNewSession && opening.DirectoryVersion < grant.DirectoryVersion {
 		opened.sealedDirectory = grant.SealedDirectory
 	}
