@@ -53,6 +53,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
 | [Two layers that each block](tun-layers.md) | Current |
 | [Browsers that send nothing around the proxy](browser-leaks.md) | Current |
+| [Chromium's time zone on Windows](chromium-time-zone.md) | Current |
 | [What the two pages say when the service fails](page-states.md) | Current |
 
 ## `nat`

@@ -56,5 +56,4 @@ vouch for another program. That covers only the start: a window that outlived th
 ## The time zone
 
 Firefox has a preference for it, and Chromium takes `TZ`. On Windows, ICU's `uprv_tzname` asks the system and never reads `TZ`.
-`--time-zone-for-testing` did not change what a page sees. Blink's `TimeZoneController` has one other override, which DevTools sets for each renderer. That needs a debugger attached for
-the browser's whole life, and was not built. Firefox is the default, and the command and the status page say when they would use Chrome or Edge on Windows. Nothing was run on Windows.
+`--time-zone-for-testing` did not change what a page sees. Blink's `TimeZoneController` has one other override, which DevTools sets for each renderer. [Windows uses that](chromium-time-zone.md). Firefox is the default, and the command and the status page say when they would use Chrome or Edge on Windows. Nothing was run on Windows.

@@ -6,7 +6,7 @@
 
 **Cause.** On Windows, Chromium takes the zone from the system and ignores `TZ`.
 
-**Fix.** None. Firefox is selected whenever it is installed, and the page and `pathfrost browser` warn otherwise. Refusing Chrome and Edge was rejected:
+**Fix.** [An override over a debugging pipe](../chromium-time-zone.md), which leaves short gaps. Firefox is selected whenever it is installed, and the page and `pathfrost browser` warn otherwise. Refusing Chrome and Edge was rejected:
 a user who has only Edge would enter the proxy in the ordinary window, which reveals the real address too.
 
-**Test.** None, because CI has no Windows.
+**Test.** `TestChromiumThatIgnoresTZShowsUTCInEveryTarget`, on Linux.

@@ -23,7 +23,7 @@ func startBrowser(ctx context.Context, config Config, name, url string) (*browse
 // it exits or ctx ends. name and url may be empty.
 func RunBrowser(ctx context.Context, config Config, name, url string, console io.Writer) error {
 	if browser.RevealsTimeZone(name) {
-		fmt.Fprintln(console, "On Windows, Chrome and Edge show websites your time zone. Firefox hides it, and is the default once it is installed.")
+		fmt.Fprintln(console, "On Windows, a website that tries can learn your time zone in Chrome and Edge. Firefox always hides it, and is the default once it is installed.")
 	}
 	command, err := startBrowser(ctx, config, name, url)
 	if err != nil {

@@ -24,6 +24,9 @@ const (
 	Chromium = "chromium"
 )
 
+// chromiumIgnoresTZ selects timeZonePipe. Elsewhere TZ is better: it has no gaps, and the browser can outlive its parent.
+const chromiumIgnoresTZ = runtime.GOOS == "windows"
+
 // ErrNotInstalled reports that no supported browser was found.
 var ErrNotInstalled = errors.New("no browser found: install Firefox, Chromium, Chrome or Edge")
 
@@ -61,7 +64,9 @@ func (p *Process) stopWatching() {
 }
 
 // Start opens a window. The caller must wait for the returned process.
-func Start(options Options) (*Process, error) {
+func Start(options Options) (*Process, error) { return startProcess(options, chromiumIgnoresTZ) }
+
+func startProcess(options Options, ignoresTZ bool) (*Process, error) {
 	command, err := newCommand(options)
 	if err != nil {
 		return nil, err
@@ -69,25 +74,32 @@ func Start(options Options) (*Process, error) {
 	if err := disableCoreDumps(); err != nil {
 		return nil, fmt.Errorf("disable the browser's core dumps: %w", err)
 	}
-	if command.ExtraFiles, err = reservePort(options.Proxy.Address); err != nil {
+	reservedFiles, err := reservePort(options.Proxy.Address)
+	if err != nil {
 		return nil, fmt.Errorf("reserve the browser's proxy port: %w", err)
+	}
+	for _, file := range reservedFiles {
+		defer file.Close()
 	}
 	if isFirefoxProfile(command.profileDirectory) {
 		command.downloads, _ = watchDownloads(command.profileDirectory) // The client tries too, and logs a failure.
+	} else if ignoresTZ {
+		pipe, err := newTimeZonePipe(command.Cmd)
+		if err != nil {
+			return nil, fmt.Errorf("create the pipe that hides the time zone: %w", err)
+		}
+		defer pipe.start() // Without a browser, it ends at once.
 	}
+	command.ExtraFiles = append(command.ExtraFiles, reservedFiles...)
 	if err = command.Start(); err != nil {
 		command.stopWatching()
-	}
-	for _, file := range command.ExtraFiles {
-		_ = file.Close()
 	}
 	return command, err
 }
 
-// RevealsTimeZone reports whether sites can read the time zone in the browser that Options.Name selects.
-// Chromium on Windows takes it from the system, and has no flag, policy or variable to override it.
+// RevealsTimeZone reports whether a site that tries can read the time zone in the browser that Options.Name selects.
 func RevealsTimeZone(requestedName string) bool {
-	if runtime.GOOS != "windows" {
+	if !chromiumIgnoresTZ {
 		return false
 	}
 	name, _, _ := findExecutable(requestedName)

@@ -41,7 +41,7 @@ export default {
   slow: "The service is overloaded, so sites load slowly.",
   openBrowser: "Open the protected browser",
   browserNote: "Only the window that this button opens uses Pathfrost. Your other windows, including this one, and your other programs do not.",
-  timeZoneNote: "On Windows, Chrome and Edge show websites your time zone. Install Firefox to hide it.",
+  timeZoneNote: "On Windows, a website that tries can learn your time zone in Chrome and Edge. Install Firefox to always hide it.",
   received: "Received",
   sent: "Sent",
   relays: "Volunteers in use",
