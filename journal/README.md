@@ -14,6 +14,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [One rule for early resends](early-resend.md) | Current |
 | [Stalls in a download that fills its paths](bulk-stalls.md) | Current |
 | [The stall of a full download whose spare is narrow](narrow-spare-stall.md) | Current |
+| [Fallback paths](fallback-paths.md) | Current |
+| [Acknowledgements on a throttled uplink](acknowledgement-rate.md) | Current |
 | [Receive windows](receive-windows.md) | Current |
 | [The exit's receive window](exit-window.md) | Current |
 | [Two resume windows that must agree](resume-window.md) | Current |

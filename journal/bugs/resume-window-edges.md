@@ -1,4 +1,4 @@
-# Open: a queue of over a minute breaks a session
+# A limit: a queue of over a minute breaks a session
 
 **Found by** a lab run with a deep queue.
 
@@ -17,4 +17,4 @@ the old rate takes over a minute at the new one.
 We ran the test's case twice, once with the uplink also cut at the change. The client received the same 394 packets at the same times, and the first difference came after 100.8 s.
 No fix is left that keeps the 65 s.
 
-**Test.** `TestQueueOfOverAMinuteBreaksNoSession` is expected to fail, and so is the scenario `known-bugs/resume-window-edges`.
+**Test.** `TestQueueOfOverAMinuteLooksLikeACutUplink` runs both cases and requires equal counters and end times. The standby does not change the argument: its packets wait in the same queue.

@@ -97,6 +97,12 @@ func (c *Controller) GetRate() float64 {
 	return min(sessionPacingGain*float64(c.GetWindow())/c.emptyRTT.Seconds(), c.bound.rate)
 }
 
+// GetPeakRate returns the most bytes per second that have been delivered lately.
+func (c *Controller) GetPeakRate() float64 { return c.peakRate }
+
+// GetBDP returns the bytes in flight that GetPeakRate needs.
+func (c *Controller) GetBDP() int { return int(c.getBDP()) }
+
 // IsLossLimited reports whether heavy loss bounds the rate.
 func (c *Controller) IsLossLimited() bool { return c.bound.rate < 2*c.peakRate }
 

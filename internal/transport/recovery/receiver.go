@@ -22,6 +22,8 @@ type Receiver struct {
 	// reportedEnds holds seen.GetEnd() at each of the last acknowledgements.
 	reportedEnds [reportCount]wire.PacketNumber
 	ackCount     uint
+	// reportFloor is the oldest of them before that. Earlier gaps appear only in DescribeAll.
+	reportFloor wire.PacketNumber
 
 	// times holds the arrivals by packet number, for the newest timeCount numbers.
 	times     [wire.MaxReceiveTimes]monotime.Time
@@ -37,6 +39,9 @@ func (r *Receiver) IsDuplicate(number wire.PacketNumber) bool { return r.seen.Co
 
 // HasPackets reports whether any packet has arrived.
 func (r *Receiver) HasPackets() bool { return r.seen.GetEnd() > 0 }
+
+// GetEnd returns the number after the largest that has arrived.
+func (r *Receiver) GetEnd() wire.PacketNumber { return r.seen.GetEnd() }
 
 // Add records a packet whose content has been stored. It reports whether the packet
 // came out of order, which the sender should learn at once.
@@ -81,8 +86,16 @@ func (r *Receiver) GetAckTime() monotime.Time {
 	return r.ackAt
 }
 
-// Describe fills ack with what has arrived, and reuses its slices. HasPackets must be true.
+// Describe is DescribeAll without the ranges that reportCount acknowledgements have already had.
 func (r *Receiver) Describe(now monotime.Time, ack *wire.Ack) {
+	r.DescribeAll(now, ack)
+	if index := slices.IndexFunc(ack.Ranges, func(interval wire.PacketRange) bool { return interval.Start < r.reportFloor }); index >= 0 {
+		ack.Ranges = ack.Ranges[:index+1]
+	}
+}
+
+// DescribeAll fills ack with what has arrived, and reuses its slices. HasPackets must be true.
+func (r *Receiver) DescribeAll(now monotime.Time, ack *wire.Ack) {
 	largest := r.seen.GetEnd() - 1
 	*ack = wire.Ack{
 		Delay:  now.Sub(r.times[largest%wire.MaxReceiveTimes]),
@@ -101,9 +114,6 @@ func (r *Receiver) Describe(now monotime.Time, ack *wire.Ack) {
 func (r *Receiver) MarkReported() {
 	r.unreportedBytes, r.timeCount = 0, 0
 	oldEnd := &r.reportedEnds[r.ackCount%reportCount]
-	for len(r.seen.Ranges) > 0 && r.seen.Ranges[0].Start < *oldEnd {
-		r.forgetOldestRange()
-	}
-	*oldEnd = r.seen.GetEnd()
+	r.reportFloor, *oldEnd = *oldEnd, r.seen.GetEnd()
 	r.ackCount++
 }

@@ -110,3 +110,20 @@ func TestOrderProvesALossAgainAfterReorderingEnds(t *testing.T) {
 		t.Errorf("falseLossCount is %d after %d true losses, expected 0", history.falseLossCount, lossCount)
 	}
 }
+
+func TestOnlyDescribeAllRepeatsOldRanges(t *testing.T) {
+	var receiver Receiver
+	for _, number := range []wire.PacketNumber{0, 1, 3, 5} {
+		receiver.Add(0, number)
+	}
+	for range reportCount + 1 {
+		receiver.MarkReported()
+	}
+	var recent, all wire.Ack
+	receiver.Describe(0, &recent)
+	receiver.DescribeAll(0, &all)
+	expected := []wire.PacketRange{{Start: 5, End: 6}, {Start: 3, End: 4}, {Start: 0, End: 2}}
+	if !slices.Equal(all.Ranges, expected) || !slices.Equal(recent.Ranges, expected[:1]) {
+		t.Errorf("DescribeAll gave %v and Describe %v, expected %v and its first range", all.Ranges, recent.Ranges, expected)
+	}
+}

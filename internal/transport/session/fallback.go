@@ -10,25 +10,30 @@ import (
 // journal/fallback-paths.md has the measurements.
 const (
 	// fallbackHoldoff is how long every ordinary path must be late before data moves to a
-	// fallback path. It outlasts nearly all bursts of loss on a mobile link.
-	fallbackHoldoff = 200 * time.Millisecond
+	// fallback path. Bursts of loss on a mobile link last up to 50 ms on average, so each further
+	// 50 ms cuts the bytes that they move by two thirds, and adds as much to every stall.
+	fallbackHoldoff = 150 * time.Millisecond
 	// An unused fallback path is probed by the client after fallbackProbeInterval, and by the
 	// server only if that probe has not arrived within serverFallbackProbeInterval.
 	fallbackProbeInterval       = 30 * time.Second
 	serverFallbackProbeInterval = fallbackProbeInterval * 3 / 2
 )
 
-// getFallbackTime returns from when p no longer keeps data off the fallback paths, or Never.
+// getFallbackTime returns from when path no longer keeps data off the fallback paths, or Never.
 // A path that awaits its confirmation does so only if no fallback path has one.
-func (p *pathState) getFallbackTime(hasConfirmedFallback bool) monotime.Time {
+func (e *engine) getFallbackTime(path *pathState, hasConfirmedFallback bool) monotime.Time {
 	switch {
-	case p.IsFallback, p.health == healthSuspect, hasConfirmedFallback && !p.isConfirmed:
+	case path.IsFallback, path.health == healthSuspect, hasConfirmedFallback && !path.isConfirmed:
 		return monotime.LongAgo
-	case p.health == healthLate:
-		return p.lateAt.Add(fallbackHoldoff)
+	case path.health == healthLate:
+		// An overloaded owner or a throttled link would delay a fallback path as much.
+		return path.lateAt.Add(fallbackHoldoff + e.getCongestionMargin(path))
 	}
 	return monotime.Never
 }
+
+// isActiveFallback reports whether p is a fallback path that works and is in use.
+func (p *pathState) isActiveFallback() bool { return p.IsFallback && !p.isUnused && p.isConnected() }
 
 // updateFallback decides whether the fallback paths are in use, and returns when that changes
 // unless a packet arrives.
@@ -36,7 +41,7 @@ func (e *engine) updateFallback() monotime.Time {
 	hasConfirmedFallback := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.IsFallback && path.isConfirmed })
 	useAt := monotime.LongAgo
 	for _, path := range e.paths {
-		useAt = max(useAt, path.getFallbackTime(hasConfirmedFallback))
+		useAt = max(useAt, e.getFallbackTime(path, hasConfirmedFallback))
 	}
 	deadline := monotime.Never
 	for _, path := range e.paths {

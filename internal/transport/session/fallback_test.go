@@ -153,3 +153,31 @@ func TestSessionAdaptsToAFrontsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedOwnerMovesNoDataToTheFallback(t *testing.T) {
+	s, relay, _ := newStandbySimulator(1, frontLink)
+	s.client.isBridgeOverloaded, s.server.isBridgeOverloaded = true, true
+	s.startDownload(1<<30, audioRate)
+	s.runFor(5 * time.Second)
+	size := s.getFallbackBytes()
+	relay.down.frozenUntil = s.now.Add(2 * time.Second)
+	s.runFor(5 * time.Second)
+	if size = s.getFallbackBytes() - size; size > 0 {
+		t.Errorf("the fallback path carried %d bytes", size)
+	}
+}
+
+func TestRelayTakesATransferOverAtTheFallbacksRate(t *testing.T) {
+	s, relay, _ := newStandbySimulator(1, budgetedFront)
+	d := s.startDownload(1<<30, 0)
+	s.runFor(10 * time.Second)
+	s.losePath(relay, true)
+	s.runFor(2 * time.Second)
+	path := s.addPath(relayLink)
+	s.runUntil(s.now.Add(time.Second), func() bool { return path.down.senderPath.isConfirmed })
+	readSize := d.readSize
+	s.runFor(time.Second)
+	if rate := float64(d.readSize - readSize); rate < 1.5*budgetedFront.rate {
+		t.Errorf("the first second on the relay delivers %.0f bytes, expected 1.5 times the front's %.0f", rate, budgetedFront.rate)
+	}
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/monotime"
@@ -17,6 +18,11 @@ const (
 	// on a path that carries sizeProbeRate bytes per second, which repays them.
 	minSizeProbeInterval, maxSizeProbeInterval = 500 * time.Millisecond, 10 * time.Minute
 	sizeProbeRate                              = 8 << 10
+	// Repeated proofs of minLargeSize or more take at most paddingRate bytes per second, a third of
+	// the narrowest usable link, unless the session has delivered sizeProbeRate.
+	minLargeSize, paddingRate = 400, 400
+	// minSerializationDelay is a full packet at 20 kbit/s, and beyond the jitter of a mobile link.
+	minSerializationDelay = 500 * time.Millisecond
 )
 
 // sizeProbe selects a path's packet size: maxSize once it has passed, or else minSize.
@@ -25,6 +31,8 @@ type sizeProbe struct {
 	largeLosses                  int
 	sizeProbeAt                  monotime.Time
 	sizeProbeInterval            time.Duration
+	// largeRTT is the least round trip of a packet of minSize or more, or zero.
+	largeRTT time.Duration
 }
 
 func newSizeProbe(options PathOptions) sizeProbe {
@@ -35,7 +43,10 @@ func newSizeProbe(options PathOptions) sizeProbe {
 	return probe
 }
 
-func (s *sizeProbe) recordDeliveredSize(size int) {
+func (s *sizeProbe) recordDeliveredSize(size int, roundTrip time.Duration) {
+	if size >= s.minSize {
+		s.largeRTT = min(cmp.Or(s.largeRTT, roundTrip), roundTrip)
+	}
 	if size > s.minSize {
 		s.largeLosses = 0
 	}
@@ -51,6 +62,31 @@ func (s *sizeProbe) recordLostSize(size, deliveredSize int) {
 		if s.largeLosses >= largeLossCount {
 			s.packetSize = s.minSize
 		}
+	}
+}
+
+// getSerializationDelay returns how much longer every large packet has taken than the quickest
+// small one, if that shows a throttled link. Otherwise it is zero.
+func (p *pathState) getSerializationDelay() time.Duration {
+	if delay := p.largeRTT - p.rtt.Min; delay > minSerializationDelay {
+		return delay
+	}
+	return 0
+}
+
+// allowsPadding reports whether a packet may repeat the proof of path's unprovenSize. On a narrow link
+// the earlier proofs are still in the queue, and further ones would keep it full.
+func (e *engine) allowsPadding(path *pathState) bool {
+	if path.unprovenSize < minLargeSize || e.controller.GetPeakRate() >= sizeProbeRate {
+		return true
+	}
+	return path.history.GetBytesInFlight() < path.unprovenSize || e.paddingPacer.GetSendTime(e.now) <= e.now
+}
+
+// chargePadding records a packet on path that was padded to size.
+func (e *engine) chargePadding(path *pathState, size int) {
+	if size >= minLargeSize && size == path.unprovenSize && e.paddingPacer.GetSendTime(e.now) <= e.now {
+		e.paddingPacer.Charge(e.now, size, paddingRate, 0)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestExtensionFramesAreSkipped(t *testing.T) {
@@ -16,5 +17,20 @@ func TestExtensionFramesAreSkipped(t *testing.T) {
 	parser.Reset(extension[:3])
 	if parser.Next() || !errors.Is(parser.Err(), ErrMalformed) {
 		t.Errorf("the error for a truncated extension is %v, expected ErrMalformed", parser.Err())
+	}
+}
+
+func TestAckDelayAppliesToItsPacketOnly(t *testing.T) {
+	var parser Parser
+	for delay, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 96 * time.Millisecond, time.Hour: MaxAckDelay} {
+		parser.Reset(append(AppendAckDelay(nil, delay), byte(TypePing)))
+		if !parser.Next() || parser.Frame.Type != TypePing || parser.AckDelay != expected {
+			t.Errorf("a request for %v gave frame %+v and AckDelay %v, expected a ping and %v", delay, parser.Frame, parser.AckDelay, expected)
+		}
+	}
+	for _, packet := range [][]byte{{byte(TypePing)}, {byte(typeExtension), 1, extensionAckDelay, byte(TypePing)}} {
+		if parser.Reset(packet); !parser.Next() || parser.AckDelay != 0 {
+			t.Errorf("packet %x gave AckDelay %v and error %v, expected neither", packet, parser.AckDelay, parser.Err())
+		}
 	}
 }

@@ -482,7 +482,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	observed := SessionObserved{
 		Session: id, StreamCount: model.streamCount, PendingOpenCount: model.pendingOpenCount,
 		ResumeTimeLeft: resumeWindow - s.now.Sub(model.healthyTime), IdleDuration: s.idleDuration, Rate: model.rate,
-		RelayByteCount: model.relayByteCount, StandbyByteCount: model.standbyByteCount,
+		RelayByteCount: model.relayByteCount, StandbyByteCount: model.standbyByteCount, IsThrottled: s.front.isUplinkThrottled,
 	}
 	if model.standby != nil {
 		observed.Standby = model.standby.StandbyObservation

@@ -92,7 +92,8 @@ func (p *Policy) needsStandby(s *session) bool {
 	if s.owner == "" {
 		return s == p.primary && p.hasPassed(s.standbyCreateTime)
 	}
-	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (!p.config.IsMetered && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
+	isAffordable := !p.config.IsMetered && !s.observed.IsThrottled
+	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (isAffordable && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
 }
 
 // getStandbyRetryTime ignores a failure from before the loss of the relays, since a front

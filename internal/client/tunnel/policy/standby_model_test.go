@@ -16,6 +16,8 @@ const (
 // frontModel is the fronts' side of the standby. The zero value offers none.
 type frontModel struct {
 	hasStandby bool
+	// isUplinkThrottled is what the sessions report of the link to the fronts.
+	isUplinkThrottled bool
 	// refusalHint is positive while the budget refuses new standbys.
 	refusalHint time.Duration
 	// unreachableBridge is a node to which the fronts have no route.

@@ -148,6 +148,16 @@ func TestMeteredClientOpensTheStandbyOnlyForAFault(t *testing.T) {
 	s.expectCount("standbys", s.front.openCount, 2, 2)
 }
 
+func TestThrottledClientHoldsASpareInPlaceOfTheStandby(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.front.hasStandby, s.front.isUplinkThrottled = true, true
+	s.openStream()
+	s.runUntil("the first standby is closed", 3*time.Second+standbyLinger, func() bool { return s.getCurrent().standby == nil })
+	s.waitForMatches(2, 5*time.Second)
+	s.loseRelays()
+	s.runUntil("it has a standby", 2*roundTrip, s.hasStandby)
+}
+
 func TestRefusalBeforeALossDoesNotDelayTheStandby(t *testing.T) {
 	s := startWithStandby(t, 1)
 	s.endStandby(s.getCurrent(), StandbyEnded{Session: s.getStatus().Current, RetryAfter: time.Hour})

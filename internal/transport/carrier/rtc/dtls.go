@@ -86,7 +86,7 @@ func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor)
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	var transport net.PacketConn = p.agent
+	var transport net.PacketConn = &flightLimiter{PacketConn: p.agent, getMinInterval: p.agent.GetQueueDelay}
 	if answer.MasksHelloTime {
 		transport = newHelloMask(transport, answer.Password)
 	}

@@ -147,9 +147,11 @@ const (
 	helloRandomOffset    = 27
 )
 
-func isClientHello(packet []byte) bool {
+func isClientHello(packet []byte) bool { return isHello(packet, handshake.TypeClientHello) }
+
+func isHello(packet []byte, helloType handshake.Type) bool {
 	return len(packet) >= helloRandomOffset+4 && protocol.ContentType(packet[0]) == protocol.ContentTypeHandshake &&
-		binary.BigEndian.Uint16(packet[recordEpochOffset:]) == 0 && handshake.Type(packet[handshakeTypeOffset]) == handshake.TypeClientHello
+		binary.BigEndian.Uint16(packet[recordEpochOffset:]) == 0 && handshake.Type(packet[handshakeTypeOffset]) == helloType
 }
 
 func (m helloMask) toggleMask(clientHello []byte) {

@@ -1,0 +1,67 @@
+package session
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/congestion"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
+
+// An acknowledgement covers at most ackDuration of a flow, within these bounds.
+const (
+	ackDuration              = 30 * time.Millisecond
+	minAckBytes, maxAckBytes = 4 << 10, 64 << 10
+	// Outside a bulk transfer it then waits for the rest of the chunk, for this share of the usual delay.
+	chunkAckDivisor = 8
+)
+
+// scheduleAck decides when to acknowledge the packet of size bytes that has just arrived on path.
+func (e *engine) scheduleAck(path *pathState, size int, isProbe, isOutOfOrder bool) {
+	delay := path.rtt.GetAckDelay()
+	byteLimit := min(max(int(path.receiveMeter.GetRate(e.now)*ackDuration.Seconds()), minAckBytes), maxAckBytes)
+	switch {
+	case isProbe:
+		delay = 0
+	case e.parser.AckDelay > 0:
+		delay, byteLimit = e.parser.AckDelay, math.MaxInt
+	case isOutOfOrder:
+		delay = 0
+	case !e.bulk.isActive && path.receiver.GetUnreportedBytes()+size >= byteLimit:
+		delay, byteLimit = delay/chunkAckDivisor, max(byteLimit, congestion.MaxChunkSize)
+	}
+	if !isProbe {
+		e.requestedAckDelay = e.parser.AckDelay
+	}
+	path.receiver.RequireAck(e.now, delay, size, byteLimit)
+}
+
+// requestAckDelay asks for fewer acknowledgements while they congest the way back on path.
+func (e *engine) requestAckDelay(path *pathState) {
+	delay := e.ackPacer.GetInterval()
+	if delay == 0 {
+		return
+	}
+	pathCount := 1
+	for _, other := range e.paths {
+		if other != path && other.history.GetBytesInFlight() > minAckBytes {
+			pathCount++
+		}
+	}
+	if delay = min(delay*time.Duration(pathCount), wire.MaxAckDelay); delay > ackDuration {
+		e.output.buffer, e.output.content.ackDelay = wire.AppendAckDelay(e.output.buffer, delay), delay
+	}
+}
+
+// isThrottled is Stats.IsThrottled.
+func (e *engine) isThrottled() bool {
+	return e.requestedAckDelay >= minSerializationDelay ||
+		slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.IsReliable && path.getSerializationDelay() > 0 })
+}
+
+// getThrottleMargin returns how much later replies come, and how much rarer probes must be, while
+// acknowledgements are limited in either direction. Otherwise it is zero.
+func (e *engine) getThrottleMargin() time.Duration {
+	return 2 * (e.requestedAckDelay + e.ackPacer.GetInterval())
+}

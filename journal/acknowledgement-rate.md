@@ -1,0 +1,62 @@
+# Acknowledgements on a throttled uplink
+
+## The problem
+
+A censor can throttle the uplink to 10 or 32 kbit/s and leave the downlink alone. In `throttled-uplink`, chat beside a download then took 21 s and 14 s at p99,
+against 0.9 s and 0.5 s over direct TCP. Seven offers had no reply for 11 to 32 s, and three healthy paths closed.
+
+An acknowledgement costs about 150 bytes on the wire, so 10 kbit/s carries 8 a second. The receiver sent 33 a second on each path. TCP escapes because its
+window is clocked by acknowledgements. Ours counts their delay as part of the round trip, and keeps its rate.
+
+## Options
+
+The simulator ran a download and a message every 2 s. Cells are chat p99 and the download's rate, with two paths.
+
+| Option | 10 kbit/s, 3 s queue | 32 kbit/s, 1 s queue | 32 kbit/s policer |
+|---|---|---|---|
+| No change | 61 s; 2.8 Mbit/s | 9.8 s; 6.5 | 4.7 s; 8.2 |
+| Each path asks for a delay of half its reverse queue | 7.6 s; 4.0 | 1.7 s; 4.8 | no effect |
+| The same, with the whole queue | 5.6 s; 4.2 | 1.3 s; 5.1 | no effect |
+| Half the queue, decaying by 5% an acknowledgement | 7.3 s; 6.4 | 0.9 s; 7.9 | no effect |
+| The session measures the link and gives acknowledgements 25% | 3.3 s; 6.7 | 0.9 s; 8.2 | 1.1 s; 8.2 |
+| The same, and margins and probes follow the limit | 0.9 s; 6.4 | 0.8 s; 8.2 | 0.8 s; 7.9 |
+| **The same, with 15% and slower growth** | 0.9 s; 5.7 | 0.7 s; 8.2 | 0.7 s; 7.4 |
+
+A delay in proportion to the queue needs no state, but keeps the link full. The base delay then creeps up, and a policer shows no queue at all.
+Slowing the download instead was not built: acknowledgements are sent by time, so it would have to fall to a few packets a second.
+
+The sender decides, because every acknowledgement shows it the reverse delay, and because it must know the delay to tell when a reply is late.
+The request rides in each data packet as an extension. It therefore needs no state or retransmission, and earlier programs skip it.
+
+## False alarms
+
+The first detector also fired on ordinary mobile links, and raised the p99 stall of uploads from 1.26 to 2.27 s. Each cause needed its own answer:
+
+| Cause | Answer | That p99 |
+|---|---|---|
+| The start of an upload builds a queue | Only samples of small packets count | |
+| A burst of loss takes several packets | Gaps count, not lost packets | 1.44 s, with the first |
+| One burst leaves a gap on every path | The share of gaps spans 24 packets | 1.26 s |
+
+A volunteer's own upload behind a 500 ms queue can still set the limit for some seconds. The download beside it loses up to 6%.
+Apart from that, `BenchmarkCongestionControl` did not change beyond its noise.
+
+## What else filled the link
+
+Captures showed that acknowledgements were only the first cause.
+
+| Cause | Change | Effect |
+|---|---|---|
+| A hello takes 1 s to send, so it was late and repeated every 200 ms. Padded probes then kept the queue full | Full-size repeats share 400 bytes a second until the session has delivered 8 KiB/s | Simulated handshake: queue 3.4 s for over 8 s, now 1.4 s for 2 s |
+| The client tried further relays for the transfer, at 8 kB a try | `Stats.Bulk` is false under the limit | Lab chat p50 1.9-3.1 s to 0.7-0.9 s, with the next row |
+| DTLS repeated its flight from 50 ms on, and ICE its checks every 100 ms | Both wait for the part of the round trip above 500 ms | |
+| A rendezvous queued 3 s ahead of a probe, which started a second one | A path whose large packets all took 500 ms longer than small ones gets three times that as a margin | p99 of the worst seed 12.1 to 8.4 s |
+| The standby's TLS handshakes timed out and were repeated | Such a client holds a spare instead | |
+
+Wrong guess: clearing the missing size when a late path delivers in order did not shorten the handshake's queue, because the path was late again at once.
+A first padding budget of half the peak rate delayed the report of a break by up to 2 s on a path that drops only large packets.
+
+## Limits
+
+The limit starts about 2 s into a download. With four paths at 10 kbit/s the queue overflows before that, and one message took 6 s.
+Behind a policer of 10 kbit/s, two paths gave a chat p99 of 2.3 s, and four lost healthy paths.

@@ -1,0 +1,49 @@
+# Fallback paths
+
+## The problem
+
+The standby is a path like any other, but it costs the operator money and runs over TCP. The scheduler would have spread transfers and copies onto it, and
+probed it every few seconds, at one HTTP request a probe.
+
+A prototype ranked it below responsive relays. Without a holdoff, bursts of loss moved 5.1% of the bytes in steady churn to the front; with 200 ms, 0.5-0.8%.
+It learned the trait from the client's hello and had a fixed rate of 1 Mbit/s. Now each end takes the traits from its own carrier, and the rate is learned from the front's queue and drops.
+
+One flag, `isUnused`, keeps a fallback path out of every decision. The ranks of ordinary paths did not change, so a session without a standby behaves as before.
+
+## The minimum
+
+A silent loss shows when an acknowledgement is overdue: 85 ms of acknowledgement delay and a margin of 65-150 ms after the last one. The holdoff follows, and then the resent data
+takes as long as the lost data would have. The gap is thus 0.3-0.4 s, and the stall four thirds of it, 0.4-0.55 s. The link's own losses give 0.5 s at the median and 0.9 s at p99,
+and a loss on the standby's TCP connection adds a round trip.
+
+A transfer above four times the front's 2 Mbit/s is stalled, by the formula, until a relay has taken over: about 3 s. A new relay with under a quarter of the old rate is a stall by itself.
+
+## The holdoff
+
+`BenchmarkFallback` simulates mobile links with one relay and a standby. The share is that of the standby without any relay loss.
+
+| Holdoff | Audio stall p50; p90; p99 | Share |
+|---|---|---|
+| 0 | 0.53; 0.69; 1.31 s | 4.82% |
+| 100 ms | 0.58; 0.78; 1.19 s | 0.52% |
+| 200 ms | 0.67; 0.85; 1.42 s | 0.07% |
+| 300 ms | 0.78; 0.94; 1.47 s | 0.03% |
+
+The share falls by two thirds with each 50 ms, which is the mean length of the longest bursts. Real losses take about half of the 1% that steady churn may use, so 150 ms is the shortest holdoff that fits.
+
+An overloaded owner makes every relay late, and would delay the standby as much: 7% of the bytes moved in one run of `bridge-congested-link`. The holdoff therefore includes the margins of overload and throttling.
+
+## Transfers
+
+Each row adds to the last, at a holdoff of 200 ms, with 300 losses. New relays carry at least half of the link.
+
+| Change | Download p50; p90; p99 | Upload p99 |
+|---|---|---|
+| First version | 1.44; 4.15; 6.73 s | 2.84 s |
+| The relay after a standby starts with 32 packets, as after an outage, not 12 | 1.30; 3.17; 6.27 s | 2.84 s |
+| An acknowledgement on another path repeats all ranges, and the oldest gap is then resent first | 1.28; 3.27; 5.94 s | 2.02 s |
+| **The relay starts with half of the session's recent window, up to 100 packets** | 1.29; 2.93; 4.21 s | 1.98 s |
+| Instead, with 0.7 of the standby's window | 1.32; 3.12; 4.62 s | 2.39 s |
+
+The receiver used to forget a range after eight acknowledgements, and sent those eight into the dead path. The sender then resent up to 350 kB that had arrived.
+That change also helps with a spare: the p99 of `s/mobile-down` fell from 2.10 to 1.28 s.
