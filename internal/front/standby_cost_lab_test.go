@@ -1,0 +1,140 @@
+//go:build lab
+
+package front
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/lab/launcher"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+	"pathfrost.org/pathfrost/internal/transport/forward"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+var standbyCarrierCount = flag.Int("standby-carriers", 4000, "carriers in BenchmarkStandbyCost")
+
+const (
+	standbyBridgeCount       = 60
+	standbyMeasuringDuration = 20 * time.Second
+	// A session probes an unused standby path this often.
+	standbyProbeInterval = 30 * time.Second
+)
+
+// echoChannel answers each packet with one of the same size, as an owner acknowledges it.
+type echoChannel struct{ *forward.Channel }
+
+func (c echoChannel) ReceiveDatagrams(datagrams [][]byte) { _ = c.WriteDatagrams(datagrams) }
+
+func (echoChannel) HandleClose([]byte) {}
+
+func serveEchoBridge(ctx context.Context, b *testing.B, stateDirectory, address string, workers *sync.WaitGroup) {
+	member, err := cluster.OpenOffline(stateDirectory, slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	listener, err := net.Listen("tcp", address)
+	require.NoError(b, err)
+	links := forward.New(forward.Options{
+		TakesSessions: func() bool { return true }, CountDrop: func() {}, StatusInterval: standby.HeartbeatInterval,
+		AcceptChannel: func(channel *forward.Channel, _ []byte) forward.Receiver {
+			carrier.WriteHopSignal(channel, carrier.SignalEstablished)
+			return echoChannel{channel}
+		},
+	})
+	workers.Go(func() {
+		_ = member.ServeLinks(ctx, listener, map[string]cluster.Handler{cluster.FrontProtocol: member.NewFrontHandler(links.ServeLink)})
+	})
+}
+
+// standbyLoad is the clients of one run. Each has the product's transport and a connection of its own.
+type standbyLoad struct {
+	// messageInterval is the mean pause between a client's packets. checkInterval is that between its checks of the front, or 0.
+	messageInterval, checkInterval atomic.Int64
+	openCount, echoCount           atomic.Int64
+}
+
+func (l *standbyLoad) runClient(ctx context.Context, store *directory.Store, owner string) {
+	fronts := transport.NewClient(store, transport.Options{})
+	defer fronts.Close()
+	for ctx.Err() == nil {
+		conn := fronts.OpenStandby(ctx, standby.Request{Owner: owner, HasRelay: func() bool { return true }})
+		l.openCount.Add(1)
+		go func() {
+			for _, err := conn.ReadDatagrams(); err == nil; _, err = conn.ReadDatagrams() {
+				l.echoCount.Add(1)
+			}
+		}()
+		for _ = backoff.Sleep(ctx, rand.N(time.Second)); conn.Err() == nil; _ = backoff.Sleep(ctx, time.Second) {
+			if interval := l.checkInterval.Load(); interval > 0 && rand.N(interval) < int64(time.Second) {
+				conn.CheckFront()
+			}
+			if interval := l.messageInterval.Load(); rand.N(interval) < int64(time.Second) {
+				_ = conn.WriteDatagrams([][]byte{make([]byte, map[bool]int{true: 30, false: 300}[interval == int64(standbyProbeInterval)])})
+			}
+		}
+		l.openCount.Add(-1)
+	}
+}
+
+// BenchmarkStandbyCost measures a front's process with 60 bridges, as carriers open and become busier.
+func BenchmarkStandbyCost(b *testing.B) {
+	var ports deployment.PortAllocator
+	spec := deployment.NewLoopbackSpec(1, standbyBridgeCount, &ports)
+	generated, err := deployment.Generate(spec, b.TempDir())
+	require.NoError(b, err)
+	require.NoError(b, ports.Release())
+	ctx, cancel := context.WithCancel(b.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	for _, bridge := range spec.Bridges {
+		serveEchoBridge(ctx, b, filepath.Dir(generated.GetConfigPath(bridge.Name)), bridge.LinkAddress, &workers)
+	}
+	processes := &launcher.Cluster{Binary: *costBinary, LogDirectory: b.TempDir()}
+	startServer(b, processes, launcher.NewNode("broker", "broker-1", generated.GetConfigPath("broker-1")), strings.TrimPrefix(spec.Brokers[0].URL, "http://"))
+	child := startServer(b, processes, launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1")), strings.TrimPrefix(spec.Fronts[0].URL, "https://"))
+	front, err := procfs.NewProc(child.PID)
+	require.NoError(b, err)
+	load, store := &standbyLoad{}, directory.NewStore(generated.GetLink(), nil, nil)
+	measurePhase := func(name string) {
+		time.Sleep(5 * time.Second)
+		first, err := front.Stat()
+		require.NoError(b, err)
+		firstEchoCount := load.echoCount.Load()
+		time.Sleep(standbyMeasuringDuration)
+		last, err := front.Stat()
+		require.NoError(b, err)
+		b.ReportMetric((last.CPUTime()-first.CPUTime())/standbyMeasuringDuration.Seconds(), name+"-cores")
+		b.ReportMetric(float64(last.ResidentMemory())/(1<<20), name+"-MiB")
+		b.ReportMetric(float64(load.echoCount.Load()-firstEchoCount)/standbyMeasuringDuration.Seconds(), name+"-echoes/s")
+	}
+	b.ReportMetric(0, "ns/op")
+	measurePhase("1-empty")
+	load.messageInterval.Store(int64(standbyProbeInterval))
+	for index := range *standbyCarrierCount {
+		workers.Go(func() { load.runClient(ctx, store, spec.Bridges[index%standbyBridgeCount].Name) })
+		time.Sleep(4 * time.Millisecond)
+	}
+	measurePhase("2-idle")
+	load.checkInterval.Store(int64(2 * time.Second))
+	measurePhase("3-checked")
+	load.checkInterval.Store(0)
+	load.messageInterval.Store(int64(10 * time.Second))
+	measurePhase("4-chat")
+}
