@@ -17,6 +17,8 @@ const (
 	messageRateDivisor = 4
 	// While uploads wait, datagrams and messages together leave them 1/minUploadShareDivisor of the upload limit.
 	minUploadShareDivisor = 5
+	// Of that share, messages may take 1/minMessageShareDivisor of the upload limit while datagrams leave them nothing.
+	minMessageShareDivisor = 100
 )
 
 // sharedLimiter is one rate for streams, which wait for it, and datagrams, which cannot. Waiting
@@ -40,12 +42,15 @@ func (l *sharedLimiter) allowImmediately(count int) bool {
 // uploadLimiter adds a bucket for small writes, which would otherwise wait for a chunk of every upload.
 type uploadLimiter struct {
 	*sharedLimiter
-	messages *rate.Limiter
+	messages, guaranteedMessages *rate.Limiter
 }
 
 func newUploadLimiter(bytesPerSecond float64) *uploadLimiter {
 	limit, burst := rate.Limit(bytesPerSecond), max(uploadChunkSize, int(bytesPerSecond*uploadBurstDuration.Seconds()))
-	return &uploadLimiter{newSharedLimiter(limit, burst), rate.NewLimiter(limit/messageRateDivisor, uploadChunkSize)}
+	return &uploadLimiter{
+		newSharedLimiter(limit, burst),
+		rate.NewLimiter(limit/messageRateDivisor, uploadChunkSize), rate.NewLimiter(limit/minMessageShareDivisor, maxMessageSize),
+	}
 }
 
 // addUploadShare returns the cost in the datagrams' bucket of size bytes that pass waiting uploads.
@@ -64,10 +69,16 @@ func (l *uploadLimiter) allowDatagram(size int) bool {
 func (l *uploadLimiter) reserveWrite(size int) time.Duration {
 	now := time.Now()
 	delay := l.ReserveN(now, size).DelayFrom(now)
+	if delay == 0 || size > maxMessageSize {
+		return delay
+	}
 	// Messages can wait and datagrams cannot, so messages use only the upper half of the datagrams' bucket.
 	hasSpareTokens := l.datagrams.TokensAt(now) >= float64(l.datagrams.Burst())/2
-	if delay > 0 && size <= maxMessageSize && hasSpareTokens && l.messages.AllowN(now, size) {
+	if hasSpareTokens && l.messages.AllowN(now, size) {
 		l.datagrams.ReserveN(now, addUploadShare(size))
+		return 0
+	}
+	if l.guaranteedMessages.AllowN(now, size) {
 		return 0
 	}
 	return delay

@@ -1,14 +1,12 @@
 package bridge
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/test/testutil/faketime"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestWaitingUploadDoesNotStarveDatagrams(t *testing.T) {
@@ -147,11 +145,8 @@ func TestUploadsDoNotDelayMessagesBesideDatagramsNearTheLimit(t *testing.T) {
 				maxDelay = max(maxDelay, limiter.reserveWrite(messageSize))
 			}
 		}
-		knownbug.ExpectFailure(t, "messages-wait-beside-udp", func() error {
-			if maxDelay > time.Second {
-				return fmt.Errorf("a write of %d bytes waits %v beside datagrams at 90%% of the limit, expected at most 1s", messageSize, maxDelay)
-			}
-			return nil
-		})
+		if maxDelay > time.Second {
+			t.Errorf("a write of %d bytes waits %v beside datagrams at 90%% of the limit, expected at most 1s", messageSize, maxDelay)
+		}
 	})
 }
