@@ -35,6 +35,7 @@ type bridgeModel struct {
 	// An isolated node is reached by relays, but by no other node. A stuck one answers only pings.
 	isIsolated, isDroppingPackets bool
 	upgradeCount                  int
+	extraRoundTrip                time.Duration
 }
 
 type matchModel struct {
@@ -493,7 +494,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	}
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
-			observed.Paths = append(observed.Paths, PathObservation{a.Match, a.state, s.roundTrip, uint64(a.byteCount), a.rate, s.getPathRate(a) < s.linkRate/2})
+			observed.Paths = append(observed.Paths, PathObservation{a.Match, a.state, s.roundTrip, s.roundTrip + s.getExtraRoundTrip(model), uint64(a.byteCount), a.rate, s.getPathRate(a) < s.linkRate/2})
 		}
 	}
 	s.handle(notice)
