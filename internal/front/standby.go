@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/front/standbyserver"
@@ -21,6 +22,9 @@ import (
 // standbyRequestShare is the part of a front's requests that standby carriers hold at worst. Idle ones hold a quarter of that.
 const standbyRequestShare = 2.0 / 3
 
+// freeStandbyRequestRate, per second and core, takes about a twentieth of the core.
+const freeStandbyRequestRate = 250
+
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()
 	isBehindProxy := settings.OriginSecretFile != "" || len(settings.TrustedProxies) > 0
@@ -31,7 +35,8 @@ func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, r
 	budget.MaxCarriers = max(min(budget.MaxCarriers, int(float64(maxRequests)*standbyRequestShare)/standbyserver.MaxWaitingRequests), 1)
 	return standbyserver.New(standbyserver.Options{
 		Config: budget, StateDirectory: settings.StateDirectory, AcceptsPings: !isBehindProxy,
-		FetchGrant: h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
+		FreeRequestRate: float64(freeStandbyRequestRate * runtime.GOMAXPROCS(0)),
+		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNode(ctx, certificate, node, protocol)
 		},

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -36,6 +38,8 @@ const (
 	standbyMeasuringDuration = 20 * time.Second
 	// A session probes an unused standby path this often.
 	standbyProbeInterval = 30 * time.Second
+	// In the last phase, one in busyClientDivisor clients has lost its relays during a call.
+	busyClientDivisor = 16
 )
 
 // echoChannel answers each packet with one of the same size, as an owner acknowledges it.
@@ -66,29 +70,35 @@ func serveEchoBridge(ctx context.Context, b *testing.B, stateDirectory, address 
 type standbyLoad struct {
 	// messageInterval is the mean pause between a client's packets. checkInterval is that between its checks of the front, or 0.
 	messageInterval, checkInterval atomic.Int64
-	openCount, echoCount           atomic.Int64
+	echoCount                      atomic.Int64
+	hasLostRelays                  atomic.Bool
 }
 
-func (l *standbyLoad) runClient(ctx context.Context, store *directory.Store, owner string) {
+func (l *standbyLoad) runClient(ctx context.Context, store *directory.Store, owner string, canLoseRelays bool) {
 	fronts := transport.NewClient(store, transport.Options{})
 	defer fronts.Close()
 	for ctx.Err() == nil {
-		conn := fronts.OpenStandby(ctx, standby.Request{Owner: owner, HasRelay: func() bool { return true }})
-		l.openCount.Add(1)
+		conn := fronts.OpenStandby(ctx, standby.Request{Owner: owner, HasRelay: func() bool { return !canLoseRelays || !l.hasLostRelays.Load() }})
 		go func() {
 			for _, err := conn.ReadDatagrams(); err == nil; _, err = conn.ReadDatagrams() {
 				l.echoCount.Add(1)
 			}
 		}()
 		for _ = backoff.Sleep(ctx, rand.N(time.Second)); conn.Err() == nil; _ = backoff.Sleep(ctx, time.Second) {
+			for canLoseRelays && l.hasLostRelays.Load() && conn.WriteDatagrams([][]byte{make([]byte, 200)}) == nil {
+				time.Sleep(20 * time.Millisecond)
+			}
 			if interval := l.checkInterval.Load(); interval > 0 && rand.N(interval) < int64(time.Second) {
 				conn.CheckFront()
 			}
 			if interval := l.messageInterval.Load(); rand.N(interval) < int64(time.Second) {
-				_ = conn.WriteDatagrams([][]byte{make([]byte, map[bool]int{true: 30, false: 300}[interval == int64(standbyProbeInterval)])})
+				size := 300
+				if interval == int64(standbyProbeInterval) {
+					size = 30
+				}
+				_ = conn.WriteDatagrams([][]byte{make([]byte, size)})
 			}
 		}
-		l.openCount.Add(-1)
 	}
 }
 
@@ -112,12 +122,23 @@ func BenchmarkStandbyCost(b *testing.B) {
 	front, err := procfs.NewProc(child.PID)
 	require.NoError(b, err)
 	load, store := &standbyLoad{}, directory.NewStore(generated.GetLink(), nil, nil)
+	signalingClient := transport.NewClient(store, transport.Options{})
+	defer signalingClient.Close()
 	measurePhase := func(name string) {
 		time.Sleep(5 * time.Second)
 		first, err := front.Stat()
 		require.NoError(b, err)
 		firstEchoCount := load.echoCount.Load()
-		time.Sleep(standbyMeasuringDuration)
+		var delays []time.Duration
+		for endTime := time.Now().Add(standbyMeasuringDuration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+			body, _ := signaling.NewDirectoryRequest(store)
+			startTime := time.Now()
+			_, err := signalingClient.Post(ctx, signaling.Request{Path: signaling.ClientPath, Body: body, Validate: func([]byte) error { return nil }})
+			require.NoError(b, err)
+			delays = append(delays, time.Since(startTime))
+		}
+		slices.Sort(delays)
+		b.ReportMetric(delays[len(delays)*9/10].Seconds()*1000, name+"-signaling-p90-ms")
 		last, err := front.Stat()
 		require.NoError(b, err)
 		b.ReportMetric((last.CPUTime()-first.CPUTime())/standbyMeasuringDuration.Seconds(), name+"-cores")
@@ -128,13 +149,19 @@ func BenchmarkStandbyCost(b *testing.B) {
 	measurePhase("1-empty")
 	load.messageInterval.Store(int64(standbyProbeInterval))
 	for index := range *standbyCarrierCount {
-		workers.Go(func() { load.runClient(ctx, store, spec.Bridges[index%standbyBridgeCount].Name) })
+		workers.Go(func() {
+			load.runClient(ctx, store, spec.Bridges[index%standbyBridgeCount].Name, index%busyClientDivisor == 0)
+		})
 		time.Sleep(4 * time.Millisecond)
 	}
+	time.Sleep(standby.MaxHoldDuration) // The first requests of each carrier are held only briefly.
 	measurePhase("2-idle")
 	load.checkInterval.Store(int64(2 * time.Second))
 	measurePhase("3-checked")
 	load.checkInterval.Store(0)
 	load.messageInterval.Store(int64(10 * time.Second))
 	measurePhase("4-chat")
+	load.messageInterval.Store(int64(standbyProbeInterval))
+	load.hasLostRelays.Store(true)
+	measurePhase("5-calls")
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A carrier ends after idleTimeout without a request, or if it is unproven after proofTimeout.
-	idleTimeout, proofTimeout = standby.MaxHoldDuration + 10*time.Second, 20 * time.Second
+	// A carrier ends idleTimeout after the expiry of its last request, or if it is unproven after proofTimeout.
+	idleTimeout, proofTimeout = 10 * time.Second, 20 * time.Second
 	// For endedLifetime, up to maxEndedCount carriers that have ended tell late requests why.
 	endedLifetime, maxEndedCount = 5 * time.Second, 4096
 )
@@ -59,7 +59,7 @@ type clientCarrier struct {
 	// ending is nil while the carrier is open.
 	ending *ending
 
-	openTime, lastRequestTime, lastDataTime time.Time
+	openTime, lastExpiryTime, lastDataTime time.Time
 	// outputTime is since when output has datagrams. dueTime is zero, or when some response is owed.
 	outputTime, dueTime time.Time
 }
@@ -163,6 +163,14 @@ func (c *clientCarrier) popOutput(maxSize int) [][]byte {
 	return datagrams
 }
 
+// setTimer makes a new timer, because the runtime scans all timers when one that was reset comes due.
+func (c *clientCarrier) setTimer(delay time.Duration) {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.timer = time.AfterFunc(delay, c.handleTimer)
+}
+
 func (c *clientCarrier) handleTimer() {
 	s := c.server
 	s.mutex.Lock()
@@ -180,7 +188,7 @@ func (c *clientCarrier) end(cause ending) {
 		c.ending, c.answered = &cause, nil
 		c.flow.Close()
 		c.popOutput(2 * standby.MaxQueueSize)
-		c.timer.Reset(endedLifetime)
+		c.setTimer(endedLifetime)
 		if s.openCount--; len(s.carriers)-s.openCount > maxEndedCount {
 			delete(s.carriers, c.id)
 		}

@@ -54,6 +54,11 @@ func (s *Server) registerMetrics() {
 	addGauge("responsive_bridges", "Bridges whose heartbeats arrive.", func(status frontcheck.StandbyStatus) int64 { return int64(status.ResponsiveBridgeCount) })
 	addGauge("used_bytes", "The standby's volume in this calendar month.", func(status frontcheck.StandbyStatus) int64 { return status.UsedBytes })
 	addGauge("monthly_bytes", "The setting standby.monthly_gb.", func(status frontcheck.StandbyStatus) int64 { return status.MonthlyBytes })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "spacing_seconds", Help: "How far apart each carrier's requests are kept, for lack of CPU time."}, func() float64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.throttle.spacing.Seconds()
+	})
 	byteCounts := factory.NewCounterVec(prometheus.CounterOpts{Name: "bytes_total", Help: "Standby bytes with their headers, by direction."}, []string{"direction"})
 	s.metrics = serverMetrics{
 		sentBytes: byteCounts.WithLabelValues("sent"), receivedBytes: byteCounts.WithLabelValues("received"),

@@ -20,7 +20,7 @@ const (
 	coalescingDelay = 2 * time.Millisecond
 	// maxPacingRoundTrip bounds the client's estimate, by which responses are spaced.
 	maxPacingRoundTrip = time.Second
-	// A request is held for standby.MaxHoldDuration less up to holdJitter, so that polls have no fixed period.
+	// A request is held for its hold duration less up to holdJitter, so that polls have no fixed period.
 	holdJitter = 3 * time.Second
 	// A response is kept for repeatTimeout, in case a proxy has lost it and the client repeats the request.
 	// That takes as much memory as the budget's rate passes in this time.
@@ -46,12 +46,15 @@ type heldRequest struct {
 // addRequest passes the datagrams of a new request on, and holds it. The caller must call releaseRequest.
 func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int) *heldRequest {
 	now, metrics := time.Now(), c.server.metrics
-	c.lastRequestTime, c.roundTrip = now, min(request.RoundTrip, maxPacingRoundTrip)
+	expiryTime := now.Add(request.GetHoldDuration() - rand.N(holdJitter))
+	if c.roundTrip = min(request.RoundTrip, maxPacingRoundTrip); expiryTime.After(c.lastExpiryTime) {
+		c.lastExpiryTime = expiryTime
+	}
 	size := requestOverhead + bodySize + pingOverhead*int(request.PingCount)
 	isCharged := c.ending == nil && c.tryCharge(size, metrics.receivedBytes)
 	held := c.findOriginal(request.Number)
 	if held == nil {
-		held = &heldRequest{number: request.Number, expiryTime: now.Add(standby.MaxHoldDuration - rand.N(holdJitter)), done: make(chan struct{})}
+		held = &heldRequest{number: request.Number, expiryTime: expiryTime, done: make(chan struct{})}
 		if c.held = append(c.held, held); isCharged {
 			c.passToBridge(request.Datagrams, now)
 		} else {
@@ -111,7 +114,7 @@ func getPayloadSize(response standby.ResponseMessage) int {
 // sendResponses answers the requests whose time has come, oldest first, and sets the timer.
 func (c *clientCarrier) sendResponses() {
 	now := time.Now()
-	wakeTime := c.lastRequestTime.Add(idleTimeout)
+	wakeTime := c.lastExpiryTime.Add(idleTimeout)
 	if !c.flow.IsProven() {
 		wakeTime = getEarlierTime(wakeTime, c.openTime.Add(proofTimeout))
 	}
@@ -136,7 +139,7 @@ func (c *clientCarrier) sendResponses() {
 	if len(c.answered) > 0 {
 		wakeTime = getEarlierTime(wakeTime, c.answered[len(c.answered)-1].expiryTime)
 	}
-	c.timer.Reset(wakeTime.Sub(now))
+	c.setTimer(wakeTime.Sub(now))
 }
 
 // getResponseTime spaces small responses by more as fewer requests are held, so that one is left
@@ -150,18 +153,19 @@ func (c *clientCarrier) getResponseTime(allowance int) time.Time {
 	if !c.dueTime.IsZero() {
 		responseTime = getEarlierTime(responseTime, c.dueTime)
 	}
-	switch outputSize := c.output.GetSize(); {
+	switch {
 	case heldCount > standby.MaxHeldRequests, copyCount > MaxWaitingRequests:
 		return time.Time{}
-	case outputSize == 0:
+	case c.output.GetSize() == 0:
 		return responseTime
 	case allowance == 0:
 		c.server.blocked[c] = struct{}{}
 		return responseTime
-	case outputSize >= standby.MaxResponseBatchSize:
-		return time.Time{}
 	}
-	gap := c.roundTrip/time.Duration(heldCount*heldCount+1) + c.server.overloadGap
+	gap := c.server.throttle.spacing
+	if c.output.GetSize() < standby.MaxResponseBatchSize {
+		gap = max(gap, c.roundTrip/time.Duration(heldCount*heldCount+1))
+	}
 	dataTime := c.outputTime.Add(coalescingDelay)
 	if pacedTime := c.lastDataTime.Add(gap); pacedTime.After(dataTime) {
 		dataTime = pacedTime
@@ -177,7 +181,7 @@ func getEarlierTime(first, second time.Time) time.Time {
 }
 
 func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
-	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount}
+	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount, Spacing: c.server.throttle.spacing}
 	if allowance == 0 {
 		return response
 	}

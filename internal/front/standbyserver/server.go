@@ -29,11 +29,6 @@ import (
 const (
 	// maxQueuedSize bounds the datagrams that wait for responses, beyond standby.MinQueueSize for each carrier.
 	maxQueuedSize = 32 << 20
-	// While the front is short of CPU time, responses are further apart by overloadGapFactor times the
-	// scheduling delay, up to maxOverloadGap. Clients then send fewer requests, and none is refused.
-	minSchedulingDelay = 10 * time.Millisecond
-	overloadGapFactor  = 4
-	maxOverloadGap     = time.Second
 	// precautionRetryDelay is long, because asking again costs as much as a minute of holding.
 	precautionRetryDelay = 8 * time.Minute
 )
@@ -60,8 +55,10 @@ type Options struct {
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
 	HasCapacity        func(isNewSession bool) bool
 	GetSchedulingDelay func() time.Duration
-	Registry           prometheus.Registerer
-	Logger             *slog.Logger
+	// FreeRequestRate is how many requests a second the standby may take however long that delay is.
+	FreeRequestRate float64
+	Registry        prometheus.Registerer
+	Logger          *slog.Logger
 }
 
 // Server is safe for concurrent use.
@@ -85,10 +82,11 @@ type Server struct {
 	// carriers includes those that have just ended.
 	carriers map[standby.CarrierID]*clientCarrier
 	// blocked holds the carriers whose datagrams wait for the budget.
-	blocked                        map[*clientCarrier]struct{}
-	openCount, queuedSize          int
-	isolationDuration, overloadGap time.Duration
-	isStopped                      bool
+	blocked               map[*clientCarrier]struct{}
+	openCount, queuedSize int
+	throttle              throttle
+	isolationDuration     time.Duration
+	isStopped             bool
 }
 
 // New needs a valid Config. The caller must call Run.
@@ -133,7 +131,7 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) handleTick() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.overloadGap = min(overloadGapFactor*max(s.options.GetSchedulingDelay()-minSchedulingDelay, 0), maxOverloadGap)
+	s.throttle.observeTick(s.options.GetSchedulingDelay(), s.options.FreeRequestRate)
 	s.observeBridges()
 	s.budget.Advance(time.Now())
 	if s.budget.GetStage() == budget.StageSpent && s.openCount > 0 {
@@ -153,7 +151,7 @@ func (s *Server) endCarriers(cause ending) {
 	}
 }
 
-// HandleRequest returns the response to body, after up to standby.MaxHoldDuration. source is the client's address.
+// HandleRequest returns the response to body, after up to the request's hold duration. source is the client's address.
 func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Addr) ([]byte, error) {
 	request, err := standby.ParseRequest(body)
 	grant := s.grant.Load()
@@ -168,6 +166,7 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	}
 	arrivalTime := time.Now()
 	s.mutex.Lock()
+	s.throttle.requestCount++
 	target, refusal := s.findOrOpenCarrier(request, source)
 	if target == nil {
 		s.mutex.Unlock()
@@ -200,7 +199,7 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 		return nil, ending{status: standby.StatusUnavailable}
 	case opening == nil, s.isStopped:
 		return nil, ending{status: standby.StatusUnknownCarrier}
-	case request.HasRelay && !s.budget.HasRoomForPrecaution(time.Now()):
+	case request.HasRelay && (s.throttle.isShortOfCPU() || !s.budget.HasRoomForPrecaution(time.Now())):
 		return nil, s.refusePrecaution()
 	}
 	flow, refusal := s.admitFlow(opening.Owner == "", source)
@@ -208,7 +207,6 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 		return nil, refusal
 	}
 	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}
-	opened.timer = time.AfterFunc(proofTimeout, opened.handleTimer)
 	if opened.isNewSession {
 		opened.source = s.sourceKey.hashSource(source, opened.openTime)
 	}
@@ -230,7 +228,7 @@ func (s *Server) refusePrecaution() ending {
 
 // admitFlow needs s.mutex.
 func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, ending) {
-	if !s.options.HasCapacity(isNewSession) {
+	if isNewSession && s.throttle.isShortOfCPU() || !s.options.HasCapacity(isNewSession) {
 		s.metrics.refusals.WithLabelValues(refusalOverload).Inc()
 		return nil, newRefusal(budget.RefusalRate.GetRetryDelay(isNewSession))
 	}

@@ -216,7 +216,7 @@ func TestCarrierWithoutProofOrRequestsEnds(t *testing.T) {
 			}
 		})
 		f.openClient(standby.Request{Owner: "a"}).requireError(proofTimeout+time.Second, standby.ErrCarrierLost)
-		time.Sleep(idleTimeout)
+		time.Sleep(standby.MaxHoldDuration + idleTimeout)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if len(f.carriers) != 0 || f.openCount != 0 || f.queuedSize != 0 {
@@ -330,20 +330,66 @@ func TestShortBudgetEndsOnlyTheCarriersOfSessionsWithARelay(t *testing.T) {
 	}, func(options *Options, _ *testFront) { options.MonthlyGB = 0.001 })
 }
 
-func TestOverloadedFrontRefusesNewSessionsAndSpacesItsResponses(t *testing.T) {
+func TestFrontShortOfCPUSpacesBusyCarriersAndTakesOnlyThoseWithoutARelay(t *testing.T) {
+	// Each request takes CPU time, and the front is short of it beyond maxRequestRate.
+	const maxRequestRate, carrierCount = 100, 20
 	runWithFront(t, func(t *testing.T, f *testFront) {
-		f.openClient(standby.Request{}).requireRefusal(time.Second)
-		client, owner := f.openEstablished()
-		sendPackets(owner, 500, 200, 20*time.Millisecond)
-		time.Sleep(time.Second)
-		requireDelays(t, client.getDelays(), 500, time.Second)
-		if count := client.requestCount.Load(); count > 40 {
-			t.Errorf("10 s of audio have taken %d requests", count)
+		var busy []*testClient
+		for range carrierCount {
+			client, _ := f.openEstablished()
+			busy = append(busy, client)
+			go sendPackets(client, 1500, 100, 20*time.Millisecond)
 		}
-	}, func(options *Options, _ *testFront) {
-		options.HasCapacity = func(isNewSession bool) bool { return !isNewSession }
-		options.GetSchedulingDelay = func() time.Duration { return 100 * time.Millisecond }
+		chat, chatOwner := f.openEstablished()
+		time.Sleep(5 * time.Second)
+		for _, client := range busy {
+			client.requestCount.Store(0)
+		}
+		sendPackets(chatOwner, 5, 300, 2*time.Second)
+		requireDelays(t, chat.getDelays(), 5, clientRoundTrip/2+10*time.Millisecond)
+		requestCount := int64(0)
+		for _, client := range busy {
+			requestCount += client.requestCount.Load()
+		}
+		if rate := requestCount / 10; rate > maxRequestRate*5/4 || rate < maxRequestRate/2 {
+			t.Errorf("busy carriers send %d requests a second, expected about %d", rate, maxRequestRate)
+		}
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+		f.openClient(standby.Request{Owner: "b", HasRelay: func() bool { return true }}).requireRefusal(time.Second)
+		f.openClient(standby.Request{Owner: "b"}).requireError(time.Second, nil)
+		time.Sleep(20 * time.Second)
+		for _, client := range busy {
+			requireDelays(t, client.getDelays(), 1500, clientRoundTrip+2*standby.MaxSpacing)
+		}
+		f.openClient(standby.Request{}).requireError(time.Second, nil)
+	}, func(options *Options, f *testFront) {
+		options.GetSchedulingDelay = func() time.Duration {
+			return time.Duration(float64(maxSchedulingDelay) * f.throttle.requestRate / maxRequestRate)
+		}
 	})
+}
+
+func TestDelayFromAnotherCauseDoesNotSlowAQuietStandby(t *testing.T) {
+	var quiet throttle
+	for range 1000 {
+		quiet.requestCount = 4
+		if quiet.observeTick(time.Second, 250); quiet.spacing != 0 {
+			t.Fatalf("at 200 requests a second the spacing is %v", quiet.spacing)
+		}
+	}
+}
+
+func TestPrecautionAtADirectFrontSendsOnlyItsProbes(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client := f.openClient(standby.Request{Owner: "a", HasRelay: func() bool { return true }})
+		sendPackets(client, 2, 40, 30*time.Second)
+		client.requestCount.Store(0)
+		sendPackets(client, 20, 40, 30*time.Second)
+		if count := client.requestCount.Load(); count != 20 || client.Err() != nil {
+			t.Errorf("20 probes have taken %d requests, and the carrier has error %v", count, client.Err())
+		}
+		client.requireError(5*standby.LongHoldDuration, nil)
+	}, func(options *Options, _ *testFront) { options.AcceptsPings = true })
 }
 
 func TestStandbyOutlastsItsBrokers(t *testing.T) {

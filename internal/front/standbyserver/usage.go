@@ -77,6 +77,8 @@ func (s *Server) saveUsage(ctx context.Context, saved budget.Usage) {
 		err := saver.Save(func() error { return atomicfile.WriteState(s.getUsagePath(), formatUsage(usage)) })
 		if err == nil {
 			saved = usage
+		} else if errors.Is(err, statefile.ErrPending) {
+			continue
 		} else if !hasFailed {
 			s.options.Logger.Error("cannot save the standby's usage, so a restart would forget it", "error", err)
 		}

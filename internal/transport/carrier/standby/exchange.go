@@ -13,7 +13,7 @@ import (
 
 const (
 	// A front can send only in response to a request. An idle carrier keeps idlePollCount in
-	// flight, and one more for each message with datagrams, until idleDelay passes without one.
+	// flight, and one more for each response with more than probes or acknowledgements, until idleDelay passes without one.
 	idlePollCount = 2
 	idleDelay     = 2 * time.Second
 	// maxRequestCount in flight, less those that the front holds, carry 1.8 Mbit/s at a round trip of 0.3 s.
@@ -50,8 +50,10 @@ type exchange struct {
 	repeats                 []RequestMessage
 	lastNumber              uint32
 	requestCount, pollCount int
-	roundTrip               time.Duration
-	failureCount            int
+	roundTrip, spacing      time.Duration
+	// isDirect means that no proxy limits how long the front holds a request.
+	isDirect     bool
+	failureCount int
 	// readyTime is since when a request is needed, and dueTime since when a response is. Each may be zero.
 	readyTime, dueTime time.Time
 	// earliestSendTime delays requests after an error, and after requestBurst.
@@ -72,8 +74,11 @@ type result struct {
 func newExchange(conn *Conn, front Front, firstDatagrams [][]byte) *exchange {
 	e := &exchange{
 		conn: conn, front: front, results: make(chan result, maxRequestCount+1), firstDatagrams: firstDatagrams,
-		// A handshake and the first stream take several responses within a round trip.
-		pollCount: MaxHeldRequests - 2, lastDataTime: time.Now(),
+		pollCount: idlePollCount, lastDataTime: time.Now(),
+	}
+	if !conn.request.IsPrecaution() {
+		// A handshake or a resume takes several responses within a round trip.
+		e.pollCount = MaxHeldRequests - 1
 	}
 	rand.Read(e.id[:])
 	e.proof = conn.config.AccessKey.GetProof(e.id)
@@ -132,7 +137,7 @@ func (e *exchange) sendRequests(ctx context.Context) time.Duration {
 		if sendTime.After(now) {
 			return sendTime.Sub(now)
 		}
-		e.sendRequest(ctx, e.buildRequest(now), now)
+		e.sendRequest(ctx, e.buildRequest(), now)
 	}
 }
 
@@ -151,10 +156,13 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 		e.readyTime = now
 	}
 	sendTime = getLaterTime(e.readyTime.Add(coalescingDelay), e.earliestSendTime)
-	if needsRequest || outputSize > MaxRequestBatchSize-carrier.MaxDatagramSize {
+	if needsRequest {
 		return sendTime, true
 	}
-	gap := e.roundTrip * time.Duration(e.requestCount*e.requestCount) / (2 * maxRequestCount * maxRequestCount)
+	gap := e.spacing
+	if outputSize <= MaxRequestBatchSize-carrier.MaxDatagramSize {
+		gap = max(gap, e.roundTrip*time.Duration(e.requestCount*e.requestCount)/(2*maxRequestCount*maxRequestCount))
+	}
 	return getLaterTime(sendTime, e.lastSendTime.Add(gap)), true
 }
 
@@ -165,7 +173,7 @@ func getLaterTime(first, second time.Time) time.Time {
 	return second
 }
 
-func (e *exchange) buildRequest(now time.Time) RequestMessage {
+func (e *exchange) buildRequest() RequestMessage {
 	if len(e.repeats) > 0 {
 		request := e.repeats[0]
 		e.repeats, request.NeedsResponse = e.repeats[1:], true
@@ -182,15 +190,15 @@ func (e *exchange) buildRequest(now time.Time) RequestMessage {
 			e.firstDatagrams = request.Datagrams
 		}
 	}
-	if request.Datagrams != nil {
-		e.recordData(now)
-	}
 	request.NeedsResponse = request.Datagrams != nil || e.lastNumber == 1
 	return request
 }
 
-func (e *exchange) recordData(now time.Time) {
-	e.lastDataTime, e.pollCount = now, min(e.pollCount+1, MaxHeldRequests)
+// addPoll takes the datagrams of a response.
+func (e *exchange) addPoll(datagrams [][]byte, now time.Time) {
+	if len(datagrams) > 1 || len(datagrams[0]) > maxSmallSize {
+		e.lastDataTime, e.pollCount = now, min(e.pollCount+1, MaxHeldRequests)
+	}
 }
 
 func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now time.Time) {
@@ -202,7 +210,8 @@ func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now 
 		e.dueTime = now
 	}
 	request.HasRelay = !request.IsClosing && e.conn.request.IsPrecaution()
-	ctx, cancel := context.WithTimeout(ctx, MaxHoldDuration+e.getResponseTimeout())
+	request.AllowsLongHold = request.HasRelay && e.isDirect
+	ctx, cancel := context.WithTimeout(ctx, request.GetHoldDuration()+e.getResponseTimeout())
 	ended := result{request: request, sendTime: now, failureCount: e.failureCount}
 	go func() {
 		defer cancel()
@@ -234,6 +243,7 @@ func (e *exchange) handleResult(ended result) error {
 	if response.Status == StatusOpen || response.Status == StatusClosed {
 		e.isAccepted, e.firstDatagrams = true, nil
 		e.conn.endOpening()
+		e.isDirect, e.spacing = response.AcceptsPings, min(response.Spacing, MaxSpacing)
 		e.conn.recordResponse(e.front, response.AcceptsPings)
 	}
 	if len(response.SealedDirectory) > 0 {
@@ -241,7 +251,7 @@ func (e *exchange) handleResult(ended result) error {
 	}
 	if response.Datagrams != nil {
 		e.conn.received.Push(response.Datagrams...)
-		e.recordData(now)
+		e.addPoll(response.Datagrams, now)
 	}
 	if response.SilenceChangeCount > e.silenceChangeCount {
 		e.silenceChangeCount = response.SilenceChangeCount

@@ -29,6 +29,10 @@ const (
 	MaxAvoidedBridges = 4
 	// MaxHoldDuration is below the 15 s for which the least tolerant CDN waits for a response.
 	MaxHoldDuration = 12 * time.Second
+	// LongHoldDuration spans two of a session's probes of an unused path, so an idle carrier needs no other request.
+	LongHoldDuration = 70 * time.Second
+	// MaxSpacing bounds ResponseMessage.Spacing.
+	MaxSpacing = time.Second
 	// MaxResponseDelay is how long a front may leave all requests held after one that NeedsResponse.
 	MaxResponseDelay = 200 * time.Millisecond
 	// MaxHeldRequests is how many requests of one carrier a front holds.
@@ -36,10 +40,11 @@ const (
 
 	version = 1
 
-	flagOpening       = 1
-	flagClosing       = 2
-	flagNeedsResponse = 4
-	flagHasRelay      = 8
+	flagOpening        = 1
+	flagClosing        = 2
+	flagNeedsResponse  = 4
+	flagHasRelay       = 8
+	flagAllowsLongHold = 16
 
 	// flagAcceptsPings is that of a response.
 	flagAcceptsPings = 1
@@ -77,6 +82,8 @@ type RequestMessage struct {
 	IsClosing, NeedsResponse bool
 	// HasRelay means that the carrier is only a precaution at present.
 	HasRelay bool
+	// AllowsLongHold replaces MaxHoldDuration with LongHoldDuration.
+	AllowsLongHold bool
 	// PingCount counts the pings since the last request, which the front charges to its budget.
 	PingCount uint8
 	// RoundTrip is the client's estimate, by which the front spaces its responses.
@@ -115,16 +122,27 @@ type ResponseMessage struct {
 	SilenceChangeCount uint32
 	// HoldDuration is how long the front held the request.
 	HoldDuration, RetryAfter time.Duration
+	// Spacing is the least time between requests with datagrams, while the front is short of CPU time.
+	Spacing time.Duration
 	// SealedDirectory is in the first response to a new session whose directory is outdated.
 	SealedDirectory []byte
 	Datagrams       [][]byte
+}
+
+// GetHoldDuration returns how long a front may hold the request.
+func (m RequestMessage) GetHoldDuration() time.Duration {
+	if m.AllowsLongHold {
+		return LongHoldDuration
+	}
+	return MaxHoldDuration
 }
 
 // Marshal needs at most MaxAvoidedBridges names, of up to 255 bytes each.
 func (m RequestMessage) Marshal() []byte {
 	var builder cryptobyte.Builder
 	builder.AddUint8(version)
-	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse) | encodeFlag(m.HasRelay, flagHasRelay))
+	builder.AddUint8(encodeFlag(m.Opening != nil, flagOpening) | encodeFlag(m.IsClosing, flagClosing) | encodeFlag(m.NeedsResponse, flagNeedsResponse) |
+		encodeFlag(m.HasRelay, flagHasRelay) | encodeFlag(m.AllowsLongHold, flagAllowsLongHold))
 	builder.AddBytes(m.CarrierID[:])
 	builder.AddBytes(m.Proof[:])
 	builder.AddUint32(m.Number)
@@ -155,6 +173,7 @@ func ParseRequest(body []byte) (m RequestMessage, err error) {
 		return RequestMessage{}, fmt.Errorf("%w: expected a standby request of version %d", carrier.ErrProtocol, version)
 	}
 	m.IsClosing, m.NeedsResponse, m.HasRelay = flags&flagClosing != 0, flags&flagNeedsResponse != 0, flags&flagHasRelay != 0
+	m.AllowsLongHold = flags&flagAllowsLongHold != 0
 	m.Datagrams, err = parseDatagrams(input)
 	return m, err
 }
@@ -185,6 +204,7 @@ func (m ResponseMessage) Marshal() []byte {
 	builder.AddUint32(m.SilenceChangeCount)
 	addDuration(&builder, m.HoldDuration)
 	addDuration(&builder, m.RetryAfter)
+	addDuration(&builder, m.Spacing)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.SealedDirectory) })
 	return appendDatagrams(builder.BytesOrPanic(), m.Datagrams)
 }
@@ -195,7 +215,7 @@ func ParseResponse(body []byte) (m ResponseMessage, err error) {
 	input := cryptobyte.String(body)
 	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint8(&flags)
 	m.AcceptsPings = flags&flagAcceptsPings != 0
-	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount) && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter)
+	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount) && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter) && readDuration(&input, &m.Spacing)
 	if !hasDurations || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
 		return ResponseMessage{}, fmt.Errorf("%w: expected a standby response of version %d", carrier.ErrProtocol, version)
 	}

@@ -1,0 +1,45 @@
+package standbyserver
+
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/front/budget"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
+)
+
+const (
+	// maxSchedulingDelay is a sixth of the delay at which a front first refuses signaling.
+	maxSchedulingDelay = 5 * time.Millisecond
+	// The spacing starts at minSpacing. Each tick it grows by 1/spacingGrowthDivisor, which reaches
+	// standby.MaxSpacing in 1.6 s, or falls by 1/spacingDecayDivisor, which halves it in 0.7 s.
+	minSpacing                                = 20 * time.Millisecond
+	spacingGrowthDivisor, spacingDecayDivisor = 20, 50
+	// From shortageSpacing on, the front takes only the carriers of sessions that have lost their relays.
+	shortageSpacing = 100 * time.Millisecond
+	// The request rate is averaged over rateTickCount ticks.
+	rateTickCount = 10
+)
+
+// throttle leaves the standby only the CPU time that signaling does not need. A request costs about the
+// same whatever its size, so the throttle spaces the requests and responses of each carrier. The first
+// message after a pause is not delayed. The zero value is ready.
+type throttle struct {
+	// spacing is 0 while the front has CPU time to spare.
+	spacing time.Duration
+	// requestCount is since the last tick, and requestRate per second.
+	requestCount int
+	requestRate  float64
+}
+
+// observeTick is called every budget.TickInterval. Up to freeRate requests a second, the delay has another cause.
+func (t *throttle) observeTick(schedulingDelay time.Duration, freeRate float64) {
+	t.requestRate += (float64(t.requestCount)/budget.TickInterval.Seconds() - t.requestRate) / rateTickCount
+	t.requestCount = 0
+	if schedulingDelay > maxSchedulingDelay && t.requestRate > freeRate {
+		t.spacing = min(max(t.spacing+t.spacing/spacingGrowthDivisor, minSpacing), standby.MaxSpacing)
+	} else if t.spacing -= t.spacing / spacingDecayDivisor; t.spacing < minSpacing/2 {
+		t.spacing = 0
+	}
+}
+
+func (t *throttle) isShortOfCPU() bool { return t.spacing >= shortageSpacing }
