@@ -151,6 +151,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Measuring the stall per relay loss](stall-measurement.md) | Current |
 | [One scenario vocabulary, and a runner for every file](scenario-formats.md) | Current |
 | [Load-testing the broker](broker-load-generator.md) | Current |
+| [Where the time goes in a relay loss](where-the-time-goes.md) | Current |
 | [Running the operator's load on many machines](many-machines.md) | Current |
 | [The promise check](promise-check.md) | Current |
 | [Test reliability](test-reliability.md) | Current |

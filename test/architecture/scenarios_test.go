@@ -11,7 +11,7 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-// `make test-lab` runs lab/scenarios/regression and known-bugs, and `make bench` must run the rest of
+// `make test-lab` runs lab/scenarios/regression, and `make bench` must run the rest of
 // lab/scenarios. Those in lab/scale need several machines, so a page of figures must name them.
 func TestEveryScenarioIsRun(t *testing.T) {
 	commands, err := exec.Command("make", "--dry-run", "-C", moduleRoot, "bench", "TRACE_DIRECTORY=traces", "SNOWFLAKE_DIRECTORY=snowflake").CombinedOutput()
@@ -33,10 +33,9 @@ func TestEveryScenarioIsRun(t *testing.T) {
 		}
 		isRegression, _ := path.Match("lab/scenarios/regression/*.yaml", name)
 		isStandbyRegression, _ := path.Match("lab/scenarios/regression/standby/*.yaml", name)
-		isKnownBug, _ := path.Match("lab/scenarios/known-bugs/*.yaml", name)
 		isNamed := strings.Contains(pages, name) || strings.Contains(pages, "`"+strings.TrimSuffix(entry.Name(), ".yaml")+"`")
 		switch {
-		case isRegression || isStandbyRegression || isKnownBug || strings.Contains(string(commands), name):
+		case isRegression || isStandbyRegression || strings.Contains(string(commands), name):
 		case !strings.HasPrefix(name, "lab/scale/"):
 			t.Errorf("%s is run by neither make test-lab nor make bench", name)
 		case !isNamed:
