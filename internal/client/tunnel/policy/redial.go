@@ -113,7 +113,7 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 // whose owner was dialed least recently, so that neither an older session nor a lost owner starves another.
 func (p *Policy) chooseResumingSession(m *match) *session {
 	candidates := filterItems(p.sessions, func(s *session) bool {
-		return s.isAwaitingRelay() && m.isForwardedTo(s) && (s.refusal != nil || p.hasElapsed(s.relayTime, longResumeDelay)) && m.canMoveFor(s)
+		return s.isAwaitingRelay() && m.isForwardedTo(s) && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) && m.canMoveFor(s)
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -158,9 +158,3 @@ func (p *Policy) canStandbyReplaceSpare() bool {
 	}
 	return !slices.ContainsFunc(used, p.lacksStandby) && p.hasElapsed(p.bulkTime, spareIdleTimeout)
 }
-
-// isConfinedToStandby reports whether live relays have long failed to reach the owner of s, through other nodes.
-func (p *Policy) isConfinedToStandby(s *session) bool {
-	return s.isConnected && p.hasElapsed(s.relayTime, minBridgeSilence) &&
-		slices.ContainsFunc(p.matches, func(m *match) bool { return m.isForwardedTo(s) && p.hasRouteFailed(s, m) })
-}

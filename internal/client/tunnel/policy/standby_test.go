@@ -341,3 +341,13 @@ func TestFrontIsNotCheckedWithoutTrafficOrBesideASpare(t *testing.T) {
 		s.expectCount("checks with "+name, s.front.checkCount, 0, 0)
 	}
 }
+
+func TestNewStreamLeavesAnOwnerThatTheRelayHasLeft(t *testing.T) {
+	s := startWithStandby(t, 4)
+	older := s.getCurrent()
+	s.getOwner().isIsolated, s.getFirstMatch().unreachableBridge = true, older.owner
+	s.runFor(3 * time.Second)
+	s.openStream()
+	s.expectCount("opens in the older session", older.pendingOpenCount, 0, 0)
+	s.runUntil("the stream opens", time.Second, s.hasOpenedStreams)
+}

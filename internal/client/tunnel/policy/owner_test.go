@@ -32,3 +32,11 @@ func TestNewStreamsReturnOnlyToAnOwnerThatIsFastAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadNoticeKeepsNoStreamAtAnOwnerThatTheRelaysHaveLeft(t *testing.T) {
+	s := startConnected(t, 4)
+	*s.getOwner() = bridgeModel{isOverloaded: true, isSilent: true}
+	s.runFor(2 * time.Second)
+	s.openStream()
+	s.runUntil("the stream opens", time.Second, s.hasOpenedStreams)
+}
