@@ -92,7 +92,8 @@ func (p *Policy) needsStandby(s *session) bool {
 	if s.owner == "" {
 		return s == p.primary && p.hasPassed(s.standbyCreateTime)
 	}
-	return !p.hasElapsed(s.relayLossTime, standbyLinger) || !p.hasElapsed(s.lateTime, standbyLinger)
+	isAffordable := !p.config.IsMetered && !s.observed.IsThrottled
+	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (isAffordable && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
 }
 
 // getStandbyRetryTime ignores a failure from before the loss of the relays, since a front
@@ -106,9 +107,6 @@ func (s *session) getStandbyRetryTime() time.Time {
 
 func (p *Policy) updateStandbys() {
 	for _, s := range p.sessions {
-		if !s.paths.hasState(PathResponsive) {
-			s.lateTime = p.now
-		}
 		if !p.needsStandby(s) {
 			p.closeStandby(s)
 		} else if s.standby.state == pathWaiting && p.hasPassed(s.getStandbyRetryTime()) {
@@ -133,9 +131,6 @@ func (p *Policy) checkStandby() {
 func (p *Policy) lacksStandby(s *session) bool {
 	if s.owner == "" || s.isReportedSilent() {
 		return false // A spare would not help.
-	}
-	if s.standby.state == pathWaiting {
-		return s.standby.failureCount > 0 // The last one worked.
 	}
 	if s.standby.state == PathOpening {
 		return s.standby.failureCount > 0 || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
