@@ -82,7 +82,8 @@ func (p *Policy) updateTransfer(minCount int) int {
 	if t.cause != nil && len(filterItems(p.matches, p.isAttachingLate)) >= 2 {
 		p.lateTrialTime = p.now
 	}
-	mayAdd := !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp()
+	// A transfer gets its spare before any trial.
+	mayAdd := !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp() && !p.canStandbyReplaceSpare()
 	// A path without its spare cannot tell its relay from the client's link.
 	areRelaysLimit := p.relayLimit.observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
 	slow := filterItems(working, func(m *match) bool { return p.isSlow(m, observed.Rate) })
