@@ -143,7 +143,7 @@ func BenchmarkStandbyCost(b *testing.B) {
 		require.NoError(b, err)
 		b.ReportMetric((last.CPUTime()-first.CPUTime())/standbyMeasuringDuration.Seconds(), name+"-cores")
 		b.ReportMetric(float64(last.ResidentMemory())/(1<<20), name+"-MiB")
-		b.ReportMetric(float64(load.echoCount.Load()-firstEchoCount)/standbyMeasuringDuration.Seconds(), name+"-echoes/s")
+		b.ReportMetric(float64(load.echoCount.Load()-firstEchoCount)/standbyMeasuringDuration.Seconds(), name+"-responses/s")
 	}
 	b.ReportMetric(0, "ns/op")
 	measurePhase("1-empty")
