@@ -47,8 +47,34 @@ A CDN's origin therefore has 100 GB by default. Charging each request as 14 kB, 
 
 ## Signaling first
 Standby carriers are refused at a shorter scheduling delay than the signaling of the same class, and hold at most two thirds of the front's memory.
-Refusing the requests of an open carrier would save little, since they are already parsed. The front spaces its responses instead:
-at a delay of 100 ms, 10 s of audio take under 40 requests in place of 166.
+Refusing the requests of an open carrier would save little, since they are already parsed. The front spaces them instead.
 
 An offer shares its TCP connection with the client's own standby. In `bench/standby/bulk`, where downloads fill mobile links, 86 offers after a relay's loss
 were answered in 0.59 s (p50) and 0.99 s (p90). The study of the prototype had 0.51 and 0.80 s for audio without a standby.
+
+### What a full-size run showed
+With 80,000 clients on 20 fronts of four cores, a front took 3.5 to 4.0 cores for each 10,000 users, against 1.45 with the standby off. Signaling's median rose from 0.3 to 0.8 s.
+So signaling did wait behind the standby. The first rule had three faults: it began only at a delay of 10 ms, it did not slow requests from clients, and it exempted full responses.
+
+`BenchmarkStandbyCost` has one front, 60 bridges and 4,000 carriers. Its profile showed no hot function of ours. A third was the scheduler's wake-ups, and the rest was
+`net/http` and the collector, so the cost follows the number of requests. One part was ours: a timer that is reset makes the runtime scan all timers, which took 13% with chats.
+
+These are single runs. The load generator shares the front's three cores, and the host's load average was 70 for the first column and about 400 for the others.
+
+| Phase | Before | After, without the throttle | After |
+|---|---|---|---|
+| No carrier, 60 links | 0.16 cores | 0.15 | 0.15 |
+| Idle: a probe every 30 s | 0.74 cores, 499 MiB | 0.26, 412 | 0.27, 402 |
+| And a ping every 2 s | 0.78 cores | 0.43 | 0.42 |
+| A message every 10 s | 0.87 cores | 0.49 | 0.49 |
+| 250 calls without relays | | 1.45 cores; signaling p90 843 ms | 0.88 cores; 45 ms |
+
+The gain when idle is from two changes, which were not measured apart. A direct front holds a precaution's polls for 70 s, and a probe no longer adds polls.
+An idle carrier then sends one request in 30 s, where polls alone took six. Behind a proxy the 12 s remain.
+
+The throttle raises the spacing of every carrier while the scheduling delay exceeds 5 ms. It leaves 250 requests a second for each core, or a busy host would slow a standby that is not the cause.
+
+| Not built | Reason |
+|---|---|
+| Ending precautions while CPU time is short | An idle one now costs less than the offer for the spare that would replace it, and those offers would come at the worst moment |
+| Fewer heartbeats | The empty front's 0.15 cores include them. They cost a wake-up only while the front is otherwise idle, and halving them doubles the time to find a silent bridge |

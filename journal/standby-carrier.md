@@ -48,6 +48,9 @@ Behind the lab's CDN it was 1.88 s, which looked like a cost of buffering. It wa
 
 Behind that CDN, with 2% of requests cut and 2% repeated, `bench/standby/no-spare` had stalls of 0.62 s (p50) and 1.27 s (p99) in 136 samples, against a control of 1.02 s.
 That is one run at 56% CPU, before the last two changes. Another on three busy cores, with 18% of the packets late, had 0.77 and 2.29 s.
+A run after them had 0.61 and 1.98 s (134 samples, 60% CPU): two samples had gaps of 2 s, and the cause was not found. It did not recur in 262 samples with 3% loss
+(longest gap 1.24 s direct, 1.17 s behind the CDN), nor with a fifth of the requests cut (1.20 s) or repeated (0.71 s).
+`bench/standby/site-loss` behind the CDN had 0.84 and 1.70 s (294 samples, control 1.20 s, 44% CPU).
 
 ## How a front reaches a bridge
 | Option | Verdict |
