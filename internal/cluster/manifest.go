@@ -7,6 +7,7 @@ import (
 	"crypto/hpke"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -19,6 +20,8 @@ const (
 	// maxManifestSize covers the largest directory, the largest node list and a deny list
 	// of about 7,000 entries.
 	maxManifestSize = 256 << 10
+	// nodeEntrySize is that of a node without its name, role and link address: four lengths, the sealed secrets and two keys.
+	nodeEntrySize = 4 + 112 + 2*32
 )
 
 // Role is the job of a cluster node.
@@ -105,6 +108,9 @@ func (m *Manifest) findPeer(publicKey ed25519.PublicKey) (Node, bool) {
 // SignManifest signs public, with its BrokerKey derived from secrets, and wraps
 // it in a signed manifest that seals to each node the secrets of its role.
 func SignManifest(signer directory.Signer, sequence uint32, public directory.Directory, nodes []Node, secrets Secrets, history History) ([]byte, error) {
+	if err := checkListSizes(nodes, history); err != nil {
+		return nil, err
+	}
 	public.BrokerKey = [32]byte(DeriveBrokerKey(secrets.BrokerSecret).PublicKey().Bytes())
 	signedDirectory, err := public.Sign(signer, sequence)
 	if err != nil {
@@ -133,6 +139,20 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d: move a long deny_list to deny_list_file", len(signed), maxManifestSize)
 	}
 	return signed, nil
+}
+
+// checkListSizes names the limits that the lists' two-byte lengths set.
+func checkListSizes(nodes []Node, history History) error {
+	size := 0
+	for index, node := range nodes {
+		if size += nodeEntrySize + len(node.Name) + len(node.Role) + len(node.LinkAddress); size > math.MaxUint16 {
+			return fmt.Errorf("%d brokers, bridges and probes exceed the manifest's limit, which is %d with these names and link addresses", len(nodes), index)
+		}
+	}
+	if maxCount := math.MaxUint16 / len(Key{}); len(history.RevokedKeys) > maxCount {
+		return fmt.Errorf("one signing key can revoke at most %d nodes: replace the signing key", maxCount)
+	}
+	return nil
 }
 
 // ParseManifest verifies a signed manifest against rootKey and decodes it.

@@ -52,7 +52,7 @@ func Generate(spec Spec, outputDirectory string) (*Deployment, error) {
 
 // GenerateFromText is Generate for the text of a deployment.toml, which it keeps with
 // its comments.
-func GenerateFromText(text, outputDirectory string) (*Deployment, error) {
+func GenerateFromText(text, outputDirectory string) (_ *Deployment, err error) {
 	spec, err := ParseSpec(SpecFileName, text)
 	if err != nil {
 		return nil, err
@@ -61,6 +61,12 @@ func GenerateFromText(text, outputDirectory string) (*Deployment, error) {
 		return nil, fmt.Errorf("%s is not empty, and keys are never overwritten: choose another directory, or use `pathfrost publish` to change a deployment", outputDirectory)
 	}
 	operatorDirectory := filepath.Join(outputDirectory, OperatorDirectoryName)
+	defer func() {
+		// Keys that have signed nothing would only make the next attempt fail.
+		if _, statError := os.Stat(filepath.Join(operatorDirectory, pendingFileName)); err != nil && errors.Is(statError, fs.ErrNotExist) {
+			_, _ = os.Remove(filepath.Join(outputDirectory, RootKeyFileName)), os.RemoveAll(operatorDirectory)
+		}
+	}()
 	if err := writeTOML(outputDirectory, RootKeyFileName, rootKeyFile{FormatVersion: keyFormatVersion, Seed: cluster.NewKey()}); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -186,5 +187,28 @@ func TestProofServersArePublicAddresses(t *testing.T) {
 	}}
 	if actual, expected := fmt.Sprint(spec.listProofServers()), "[192.0.2.1:3478 192.0.2.4:443 192.0.2.5:3478]"; actual != expected {
 		t.Errorf("proof servers are %s, expected %s", actual, expected)
+	}
+}
+
+func TestInitNamesTheLimitOfNodesAndCanBeRepeated(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	d, path := generateDeployment(t), t.TempDir()
+	for number := range 1000 {
+		addBridge(d, 1000+number)
+	}
+	_, err := Generate(d.Spec, path)
+	expectError(t, err, "exceed the manifest's limit, which is ")
+	var maxCount int
+	_, limitText, _ := strings.Cut(err.Error(), "which is ")
+	_, err = fmt.Sscan(limitText, &maxCount)
+	require.NoError(t, err)
+
+	// The probes are last in the manifest, and have shorter names than the bridges.
+	d.Spec.Bridges = d.Spec.Bridges[:maxCount-len(d.Spec.Brokers)-len(d.Spec.Probes)]
+	largest, err := Generate(d.Spec, path)
+	require.NoError(t, err)
+	if len(largest.Manifest.Nodes) != maxCount || maxCount < 300 {
+		t.Errorf("the manifest has %d nodes, and the error named %d", len(largest.Manifest.Nodes), maxCount)
 	}
 }

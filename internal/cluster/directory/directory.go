@@ -131,7 +131,7 @@ func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
 	d.addOptionalFields(&builder)
 	payload, err := builder.Bytes()
 	if err != nil {
-		return nil, fmt.Errorf("encode directory: %w", err)
+		return nil, fmt.Errorf("encode directory, which holds at most %d bytes and 255 in a name or URL: %w", MaxSignedSize, err)
 	}
 	signed := signer.Sign(directoryContext, sequence, payload)
 	return signed, checkSize(signed)
@@ -159,7 +159,7 @@ func Parse(rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
 
 func checkSize(signed []byte) error {
 	if len(signed) > MaxSignedSize {
-		return fmt.Errorf("directory of %d bytes exceeds the limit of %d", len(signed), MaxSignedSize)
+		return fmt.Errorf("directory of %d bytes exceeds the limit of %d: list fewer servers, or shorten their names and URLs", len(signed), MaxSignedSize)
 	}
 	return nil
 }
