@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -138,4 +139,24 @@ func TestUnreadableDefaultLinkIsReportedAndNotReplaced(t *testing.T) {
 	}
 	_, err := os.Readlink(path)
 	require.NoError(t, err)
+}
+
+func TestFirstStartDoesNotWaitForAStalledDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stateDirectory := t.TempDir()
+		link := &directory.Link{RootKey: make([]byte, 32), MinVersion: 1, Bootstrap: &directory.Directory{Fronts: []directory.Front{{URL: "https://front.invalid"}}}}
+		// A write waits for this lock as it would for the disk.
+		lock := NewLock(filepath.Join(stateDirectory, "links.lock"))
+		require.NoError(t, lock.Lock())
+		startTime := time.Now()
+		_, err := Open(stateDirectory, link.String())
+		if delay := time.Since(startTime); err != nil || delay > time.Second {
+			t.Errorf("Open took %v and returned %v, expected at most 1 s", delay, err)
+		}
+		require.NoError(t, lock.Close())
+		time.Sleep(time.Second)
+		if links := ListLinks(stateDirectory); len(links) != 1 {
+			t.Errorf("the links are %v once the disk works, expected one", links)
+		}
+	})
 }

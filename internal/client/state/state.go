@@ -74,7 +74,7 @@ func load(stored files, linkText string) (*State, error) {
 		if !isSuperseded(given, state.link) {
 			given = stored.findNewestLink(given)
 			state.link, state.unsaved.link = given, given
-			_ = state.saveChanges() // RetrySaves reports it.
+			_ = state.saver.Save(state.saveChanges) // RetrySaves reports a failure, and waits for a stalled disk.
 		}
 	}
 	if state.link == nil {
