@@ -105,6 +105,7 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	if launchError != nil {
 		logger.Warn("The file that opens the page is not saved. The proxy runs, and Pathfrost keeps trying.", "error", launchError)
 	}
+	workers.Go(func() { retrySaves(ctx, &d.linkSaver) })
 	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, logger) })
 	return server.Serve(ctx)
 }
@@ -115,14 +116,17 @@ func saveWithRetries(ctx context.Context, workers *sync.WaitGroup, save func() e
 	var saver statefile.Saver
 	err := saver.Save(save)
 	if err != nil {
-		workers.Go(func() {
-			defer saver.Flush()
-			for backoff.Sleep(ctx, saveRetryInterval) == nil {
-				saver.RetryFailed()
-			}
-		})
+		workers.Go(func() { retrySaves(ctx, &saver) })
 	}
 	return err
+}
+
+// retrySaves repeats the last write of saver at each saveRetryInterval while that has failed, until ctx ends.
+func retrySaves(ctx context.Context, saver *statefile.Saver) {
+	defer saver.Flush()
+	for backoff.Sleep(ctx, saveRetryInterval) == nil {
+		saver.RetryFailed()
+	}
 }
 
 // lockDesktop returns the lock that makes this process the only one with launchFile,
@@ -170,6 +174,9 @@ type desktop struct {
 	browserFailure atomic.Pointer[string]
 	// linkMutex orders changes of the link.
 	linkMutex sync.Mutex
+	// unsavedLink is the link of UseLink until linkSaver has made it the default.
+	unsavedLink atomic.Pointer[directory.Link]
+	linkSaver   statefile.Saver
 }
 
 func (d *desktop) startClient(link string) error {
@@ -211,18 +218,33 @@ func (d *desktop) ListLinks() []state.SavedLink { return state.ListLinks(d.confi
 func (d *desktop) UseLink(link *directory.Link) error {
 	d.linkMutex.Lock()
 	defer d.linkMutex.Unlock()
+	if err := d.connectWithLink(link); err != nil && !errors.Is(err, state.ErrNotSaved) {
+		return err
+	}
+	// The user has confirmed the choice, and the page offers the other saved links.
+	d.unsavedLink.Store(link)
+	_ = d.linkSaver.Save(func() error { // RunDesktop repeats a failed save.
+		err := state.SelectOperator(d.config.StateDirectory, link)
+		if err == nil {
+			d.unsavedLink.CompareAndSwap(link, nil)
+		}
+		return err
+	})
+	return nil
+}
+
+// connectWithLink keeps the running client if link is of its operator.
+func (d *desktop) connectWithLink(link *directory.Link) error {
 	if running := d.GetClient(); running != nil {
 		if current, err := directory.ParseLink(running.Link()); err == nil && current.RootKey.Equal(link.RootKey) {
 			_, err := running.SetLink(link.String())
 			return err
 		}
 	}
-	if err := d.startClient(link.String()); err != nil {
-		return err
-	}
-	// The user has confirmed the choice, and the page offers the other saved links.
-	return state.SelectOperator(d.config.StateDirectory, link)
+	return d.startClient(link.String())
 }
+
+func (d *desktop) IsLinkUnsaved() bool { return d.unsavedLink.Load() != nil }
 
 func (d *desktop) Diagnose(ctx context.Context, report io.Writer) error {
 	running := d.GetClient()

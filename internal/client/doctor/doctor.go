@@ -27,8 +27,9 @@ import (
 const (
 	// maxAttempts tells a blocked stage from one bad relay, at a small cost in slots.
 	maxAttempts = 4
-	// maxRetryDelay shortens the broker's hint, because a person is waiting.
-	maxRetryDelay = 2 * time.Second
+	// retryDelay replaces the broker's hint, because a person is waiting. It puts the last attempt
+	// after the brokers have noticed bridges that had just stopped, so that they name the cause.
+	retryDelay = 3 * time.Second
 )
 
 // Config selects the operator to test.
@@ -109,7 +110,7 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 		if isFinal || attemptCount == maxAttempts {
 			return failure
 		}
-		if backoff.Sleep(ctx, min(failure.GetRetryAfter(), maxRetryDelay)) != nil {
+		if backoff.Sleep(ctx, retryDelay) != nil {
 			return failure
 		}
 	}

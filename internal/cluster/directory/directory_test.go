@@ -164,6 +164,19 @@ func TestParseLinkNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestParseLinkTellsACutFromAMissingCharacter(t *testing.T) {
+	text := newSampleLink(t, 1).String()
+	for index := len(linkScheme); index < len(text); index++ {
+		if _, err := ParseLink(text[:index] + " 10:18"); !errors.Is(err, ErrIncompleteLink) {
+			t.Errorf("error after a cut at %d of %d is %v, expected ErrIncompleteLink", index, len(text), err)
+		}
+		damaged := text[:index] + text[index+1:]
+		if _, err := ParseLink(damaged); !errors.Is(err, ErrChangedLink) && !strings.HasPrefix(text, damaged) {
+			t.Errorf("error without character %d of %d is %v, expected ErrChangedLink", index, len(text), err)
+		}
+	}
+}
+
 func FuzzParseLink(f *testing.F) {
 	f.Add(newSampleLink(f, 1).String())
 	f.Fuzz(func(t *testing.T, text string) {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -22,6 +24,8 @@ const (
 	linkChecksumSize = 4
 	// base32 encodes groups of 5 bytes as 8 characters.
 	groupBytes, groupCharacters = 5, 8
+	// linkHeaderCharacters encode the format version and the length.
+	linkHeaderCharacters = 5
 	// maxLinkProofServers keeps the link short; the first reply brings the others.
 	maxLinkProofServers = 2
 )
@@ -88,31 +92,42 @@ func (l *Link) GetFrontName() string {
 	return front.Host
 }
 
-// ParseLink returns the newest valid link of the first operator in pasted text. It ignores surrounding
-// text, letter case, and whitespace, punctuation or invisible characters inside the link.
-// Its error is about the last of the candidates that are most like a link.
+// ParseLink returns the first of ParseLinks.
 func ParseLink(text string) (*Link, error) {
+	links, err := ParseLinks(text)
+	if err != nil {
+		return nil, err
+	}
+	return links[0], nil
+}
+
+// ParseLinks returns the newest valid link of each operator in pasted text, in the order of their first links.
+// It ignores surrounding text, letter case, and whitespace, punctuation or invisible characters inside
+// a link. If there is none, its error is about the last of the candidates that are most like a link.
+func ParseLinks(text string) (links []*Link, _ error) {
 	text = strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) {
 			return -1
 		}
 		return unicode.ToLower(character)
 	}, text)
-	var newest *Link
 	bestErr, bestProgress := ErrMissingLink, matchedScheme
 	for _, candidate := range strings.Split(text, linkScheme)[1:] {
 		link, progress, err := decodeLink(candidate)
-		switch {
-		case err == nil && (newest == nil || (link.RootKey.Equal(newest.RootKey) && link.MinVersion > newest.MinVersion)):
-			newest = link
-		case err != nil && progress >= bestProgress:
-			bestErr, bestProgress = err, progress
+		if err != nil {
+			if progress >= bestProgress {
+				bestErr, bestProgress = err, progress
+			}
+		} else if index := slices.IndexFunc(links, func(other *Link) bool { return other.RootKey.Equal(link.RootKey) }); index < 0 {
+			links = append(links, link)
+		} else if link.MinVersion > links[index].MinVersion {
+			links[index] = link
 		}
 	}
-	if newest == nil {
+	if len(links) == 0 {
 		return nil, bestErr
 	}
-	return newest, nil
+	return links, nil
 }
 
 // decodeProgress tells a damaged link from a mention of the scheme in a sentence.
@@ -125,15 +140,46 @@ const (
 )
 
 // decodeLink decodes the lowercase text that follows the scheme.
-func decodeLink(text string) (_ *Link, progress decodeProgress, _ error) {
-	// These digits are not in the alphabet, and are mistyped letters unless they follow the link.
-	hasMistypedLetter := strings.ContainsAny(text, "0189")
-	text = strings.Map(func(character rune) rune {
+func decodeLink(text string) (*Link, decodeProgress, error) {
+	characters := strings.Map(func(character rune) rune {
 		if strings.ContainsRune(linkAlphabet, character) {
 			return character
 		}
 		return -1
 	}, text)
+	link, progress, err := decodeCharacters(characters)
+	if errors.Is(err, ErrIncompleteLink) && (mistypedLetterPattern.MatchString(text) || lacksInnerCharacter(characters)) {
+		err = ErrChangedLink
+	}
+	return link, progress, err
+}
+
+// mistypedLetterPattern matches a digit that is not in linkAlphabet inside a link, and not one in a time that follows it.
+var mistypedLetterPattern = regexp.MustCompile(`[a-z2-7]{8}[0189][a-z2-7]{8}`)
+
+// lacksInnerCharacter reports whether characters, which are fewer than their length field demands,
+// are a whole link without one character other than the last.
+func lacksInnerCharacter(characters string) bool {
+	canInsertAt := func(index int) bool {
+		return strings.ContainsFunc(linkAlphabet, func(inserted rune) bool {
+			_, progress, _ := decodeCharacters(characters[:index] + string(inserted) + characters[index:])
+			return progress == matchedChecksum
+		})
+	}
+	if _, _, err := decodeCharacters(characters + "a"); !errors.Is(err, ErrIncompleteLink) {
+		return !canInsertAt(len(characters))
+	}
+	// A character that is missing from the length field changes the length.
+	for index := range min(len(characters), linkHeaderCharacters) {
+		if canInsertAt(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// decodeCharacters takes only characters of linkAlphabet.
+func decodeCharacters(text string) (_ *Link, progress decodeProgress, _ error) {
 	encoded, err := base32.NewEncoding(linkAlphabet).DecodeString(text[:len(text)-len(text)%groupCharacters])
 	if err != nil {
 		return nil, progress, fmt.Errorf("decode link: %w", err)
@@ -147,9 +193,6 @@ func decodeLink(text string) (_ *Link, progress decodeProgress, _ error) {
 		progress = matchedVersion
 	}
 	if !input.ReadUint16LengthPrefixed(&body) || !input.ReadBytes(&checksum, linkChecksumSize) {
-		if hasMistypedLetter {
-			return nil, progress, ErrChangedLink
-		}
 		return nil, progress, ErrIncompleteLink
 	}
 	if !bytes.Equal(checksum, computeChecksum(encoded[:len(encoded)-len(input)-linkChecksumSize])) {

@@ -30,8 +30,10 @@ type Controller interface {
 	GetClient() *client.Client
 	GetProxyAddress() string
 	ListLinks() []state.SavedLink
-	// UseLink connects with a valid link of any operator.
+	// UseLink connects with a valid link of any operator, also if it cannot be saved.
 	UseLink(link *directory.Link) error
+	// IsLinkUnsaved reports whether the last link of UseLink is not on the disk yet.
+	IsLinkUnsaved() bool
 	// Diagnose writes a report, and returns a *doctor.StageError if the client cannot connect.
 	Diagnose(ctx context.Context, report io.Writer) error
 	OpenBrowser() error
@@ -65,6 +67,7 @@ type statusResponse struct {
 	ExpectedWaitSeconds float64        `json:"expectedWaitSeconds"`
 	// LinkName is empty until there is a link.
 	LinkName        string `json:"linkName"`
+	IsLinkUnsaved   bool   `json:"isLinkUnsaved"`
 	RelayCount      int    `json:"relayCount"`
 	BytesSent       int64  `json:"bytesSent"`
 	BytesReceived   int64  `json:"bytesReceived"`
@@ -102,7 +105,7 @@ func (s *Server) getStatus(*http.Request) any {
 		status := running.Status()
 		response.State, response.Problem, response.ExpectedWaitSeconds = string(status.State), status.Problem, status.ExpectedWait.Seconds()
 		response.LinkName, response.RelayCount = formatLinkName(getLink(running)), status.RelayCount
-		response.IsOnStandby = status.IsOnStandby
+		response.IsOnStandby, response.IsLinkUnsaved = status.IsOnStandby, s.controller.IsLinkUnsaved()
 		response.BytesSent, response.BytesReceived = status.BytesSent, status.BytesReceived
 	}
 	return response
@@ -157,18 +160,26 @@ func (s *Server) setLink(request *http.Request) any {
 		}
 		return errorResponse{"failed", err.Error()}
 	}
-	link, err := directory.ParseLink(parameters.Link)
+	links, err := directory.ParseLinks(parameters.Link)
 	for cause, code := range linkErrorCodes {
 		if errors.Is(err, cause) {
 			return errorResponse{Code: code}
 		}
 	}
-	switch current := getLink(s.controller.GetClient()); {
-	case err != nil:
+	if err != nil {
 		return errorResponse{"failed", err.Error()}
-	case current == nil:
-	case current.RootKey.Equal(link.RootKey) && link.MinVersion <= current.MinVersion:
+	}
+	// A message can have the link that no longer works before its replacement.
+	current := getLink(s.controller.GetClient())
+	links = slices.DeleteFunc(links, func(link *directory.Link) bool {
+		return current != nil && current.RootKey.Equal(link.RootKey) && link.MinVersion <= current.MinVersion
+	})
+	if len(links) == 0 {
 		return errorResponse{Code: "knownLink"}
+	}
+	link := links[0]
+	switch {
+	case current == nil:
 	case parameters.IsConfirmed:
 	case current.RootKey.Equal(link.RootKey):
 		return errorResponse{Code: "confirmNewerLink"}
@@ -178,7 +189,7 @@ func (s *Server) setLink(request *http.Request) any {
 	if err := s.controller.UseLink(link); err != nil {
 		return errorResponse{"failed", err.Error()}
 	}
-	return struct{}{}
+	return map[string]bool{"isLinkUnsaved": s.controller.IsLinkUnsaved()}
 }
 
 func (s *Server) shareLink(*http.Request) any {

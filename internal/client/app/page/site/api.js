@@ -2,9 +2,9 @@
 
 /** @typedef {typeof import("./locales/en.js").default} Strings */
 /** @typedef {keyof Strings["results"]} ResultCode */
-/** @typedef {{error?: ResultCode, notice?: ResultCode, detail?: string}} Result */
+/** @typedef {{error?: ResultCode, notice?: ResultCode, detail?: string, time?: Date}} Result */
 /** @typedef {keyof Strings["problems"]} Problem */
-/** @typedef {{report: string, stage?: keyof Strings["stages"], problem?: Problem}} Diagnosis */
+/** @typedef {{report: string, stage?: keyof Strings["stages"], problem?: Problem, time: Date}} Diagnosis */
 
 /**
  * @template T
@@ -20,6 +20,7 @@
  * @property {number} [expectedWaitSeconds]
  * @property {string} [linkName]
  * @property {boolean} [isOnStandby]
+ * @property {boolean} [isLinkUnsaved]
  * @property {number} [relayCount]
  * @property {number} [bytesSent]
  * @property {number} [bytesReceived]

@@ -1,23 +1,32 @@
 // Changes the page's model on each status and each action of the user.
 
 import { callAPI, watchStatus } from "./api.js";
+import { ProblemFilter } from "./problem-filter.js";
 import { CHART_SECONDS, drawPage, getElement, getField, getPageState, getStrings, setText } from "./view.js";
 
 /** @import {APIResponse, Diagnosis, ProgramStatus, Result, ResultCode} from "./api.js" */
 
 /** @type {import("./view.js").Model} */
 const model = { samples: [], results: {} };
+/** A notice about a link describes one moment, and would mislead beside a later failure. */
+const LINK_NOTICE_TIMEOUT_MS = 20_000;
+/** Ends the check that is running, which then starts again. */
+let checkController = new AbortController();
+let problemFilter = new ProblemFilter();
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 
 /** @param {ProgramStatus} status */
 function handleStatus(status) {
   const previous = model.status;
-  const state = getPageState(status);
   const hasLinkChanged = status.linkName !== previous?.linkName;
+  if (hasLinkChanged) problemFilter = new ProblemFilter();
+  status.problem = problemFilter.selectProblem(status, performance.now());
+  const state = getPageState(status);
   const contradictingStates = model.diagnosis?.problem ? ["connected", "idle"] : ["failing"];
   if (hasLinkChanged || (contradictingStates.includes(state) && previous && state !== getPageState(previous))) model.diagnosis = undefined;
   if (hasLinkChanged) {
     model.samples = [];
+    checkController.abort();
     setSharing(false);
     if (status.instanceID) loadSavedLinks();
   }
@@ -38,8 +47,9 @@ function handleStatus(status) {
  */
 function bindAction(id, action, pendingNotice) {
   const button = getElement(id);
-  button.addEventListener("click", async () => {
-    if (button.ariaDisabled) return;
+  button.addEventListener("click", async event => {
+    // The action can end before the second click of a double click.
+    if (button.ariaDisabled || event.detail > 1) return;
     button.ariaDisabled = "true";
     model.results[id] = { notice: pendingNotice };
     const result = action();
@@ -103,6 +113,7 @@ async function copyText(id) {
 
 bindAction("use-link", async () => {
   const link = getField("link").value;
+  /** @type {APIResponse<{isLinkUnsaved: boolean}>} */
   let result = await callAPI("POST", "link", { link });
   if (result.error === "confirmNewerLink" || result.error === "confirmOtherOperator") {
     if (!await askForConfirmation(getStrings().results[result.error])) return { notice: "keptLink" };
@@ -113,18 +124,26 @@ bindAction("use-link", async () => {
   // A newer link of the same operator can have the same name.
   setSharing(false);
   model.diagnosis = undefined;
-  return { notice: "usedLink" };
+  checkController.abort();
+  if (model.status) model.status.isLinkUnsaved = result.isLinkUnsaved;
+  /** @type {Result} */
+  const shown = { notice: "usedLink" };
+  setTimeout(() => delete shown.notice, LINK_NOTICE_TIMEOUT_MS);
+  return shown;
 });
 
 bindAction("diagnose", async () => {
-  const linkName = model.status?.linkName;
   model.diagnosis = undefined;
   model.results["copy-report"] = {};
-  /** @type {APIResponse<Diagnosis>} */
-  const result = await callAPI("POST", "diagnosis");
-  if (result.error) return result;
-  if (model.status?.linkName === linkName) model.diagnosis = result;
-  return {};
+  for (;;) {
+    const { signal } = checkController = new AbortController();
+    /** @type {APIResponse<Diagnosis>} */
+    const result = await callAPI("POST", "diagnosis", undefined, signal);
+    if (signal.aborted) continue;
+    if (result.error) return result;
+    model.diagnosis = { ...result, time: new Date() };
+    return {};
+  }
 }, "diagnosing");
 
 bindAction("share", async () => {
@@ -137,6 +156,9 @@ bindAction("share", async () => {
   setText("shared-link", result.link);
   Object.assign(getElement("code"), { hidden: !result.image, src: `data:image/png;base64,${result.image ?? ""}` });
   setSharing(true);
+  // The image has no height until it is decoded. A link that is too long has no image.
+  await /** @type {HTMLImageElement} */ (getElement("code")).decode().catch(() => {});
+  getElement(result.image ? "code" : "shared-link").scrollIntoView({ block: "nearest" });
   return {};
 });
 
@@ -148,7 +170,7 @@ for (const id of ["keep", "replace"]) getElement(id).addEventListener("click", (
 getElement("link").addEventListener("keydown", event => {
   if (event.key !== "Enter") return;
   event.preventDefault();
-  getElement("use-link").click();
+  if (!event.repeat) getElement("use-link").click();
 });
 getElement("language").addEventListener("change", async () => {
   model.language = getField("language").value;

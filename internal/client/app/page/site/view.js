@@ -86,10 +86,12 @@ function drawChart(samples) {
  * @param {string} id
  * @param {Result} result
  */
-function drawResult(id, { error, notice, detail }) {
+function drawResult(id, { error, notice, detail, time }) {
   const code = error ?? notice;
+  const timeText = time && new Intl.DateTimeFormat(document.documentElement.lang, { dateStyle: "medium", timeStyle: "short" }).format(time);
   // U+2068 and U+2069 isolate English details in right-to-left text.
-  setText(`${id}-result`, (code ? getStrings().results[code] : "") + (detail ? ` \u2068(${detail})\u2069` : ""));
+  setText(`${id}-result`, (code ? getStrings().results[code] : "") + (detail ? ` \u2068(${detail})\u2069` : "") +
+    (timeText ? ` ${getStrings().checkTime.replace("{}", timeText)}` : ""));
   getElement(`${id}-result`).dataset.isGood = String(!error);
 }
 
@@ -132,8 +134,10 @@ export function drawPage({ status, language, samples, diagnosis, results }) {
   setText("advice", diagnosis?.problem ? strings.problems[diagnosis.problem] : "");
   setText("report", diagnosis?.report ?? "");
   /** @type {Model["results"]} */
-  const shownResults = { diagnose: {}, "open-browser": {}, ...results };
-  if (diagnosis) shownResults.diagnose = summarizeDiagnosis(diagnosis, state);
+  const shownResults = { diagnose: {}, "open-browser": {}, "use-link": {}, ...results };
+  const linkResult = shownResults["use-link"];
+  if (status.isLinkUnsaved && !linkResult?.error) shownResults["use-link"] = { error: "unsavedLink" };
+  if (diagnosis) shownResults.diagnose = { ...summarizeDiagnosis(diagnosis, state), time: diagnosis.time };
   if (status.browserFailure) shownResults["open-browser"] = { error: "browserFailed", detail: status.browserFailure };
   for (const [id, result] of Object.entries(shownResults)) drawResult(id, result);
 }
