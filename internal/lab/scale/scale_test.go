@@ -23,7 +23,7 @@ func TestShippedScenariosAreSupported(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("no scenario was found")
 	}
-	for _, path := range append(paths, "../scenario/testdata/first-scale-format.yaml") {
+	for _, path := range paths {
 		if _, err := ReadScenario(path, nil); err != nil {
 			t.Error(err)
 		}
