@@ -23,6 +23,8 @@ const (
 	// packets is lost apart from each other, or if the queue exceeds saturatedQueue.
 	overloadShare  = 0.25
 	saturatedQueue = 750 * time.Millisecond
+	// A base round trip beyond maxRouteRTT is a queue that has been there since the path's handshake.
+	maxRouteRTT = time.Second
 	// Loss counts only above forwardLossFactor times that of the other direction.
 	forwardLossFactor = 4
 	// gapSpan is long enough that a burst of loss, which leaves one gap on each path, is no saturation.
@@ -72,7 +74,8 @@ func (p *AckPacer) GetInterval() time.Duration {
 
 // AddQueue records the queue that an acknowledgement has met. It follows path.AddReverseDelay.
 func (p *AckPacer) AddQueue(path *PathLimit) {
-	p.sample.queue = min(p.sample.queue, path.delay.reverse.previous-path.delay.reverse.getBase())
+	hiddenQueue := max(path.delay.baseRTT-maxRouteRTT, 0)
+	p.sample.queue = min(p.sample.queue, path.delay.reverse.previous-path.delay.reverse.getBase()+hiddenQueue)
 }
 
 // AddPacket records a packet of size bytes from the peer on path.
