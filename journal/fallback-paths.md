@@ -33,6 +33,17 @@ The share falls by two thirds with each 50 ms, which is the mean length of the l
 
 An overloaded owner makes every relay late, and would delay the standby as much: 7% of the bytes moved in one run of `bridge-congested-link`. The holdoff therefore includes the margins of overload and throttling.
 
+## Replies
+
+A message waited for the client to find the relay late, and its reply for the bridge to find the same. Data on the standby now tells the receiver.
+
+| Stall at a holdoff of 150 ms, p50; p90; p99 | Before | After |
+|---|---|---|
+| Chat | 0.84; 1.38; 1.55 s | 0.58; 0.73; 0.91 s |
+| Audio | 0.61; 0.81; 1.32 s | 0.61; 0.82; 1.35 s |
+
+Chat's share on the standby without any relay loss rose from 1.2% to 2.0%, of very few bytes.
+
 ## Transfers
 
 Each row adds to the last, at a holdoff of 200 ms, with 300 losses. New relays carry at least half of the link.

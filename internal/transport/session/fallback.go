@@ -32,6 +32,21 @@ func (e *engine) getFallbackTime(path *pathState, hasConfirmedFallback bool) mon
 	return monotime.Never
 }
 
+// followPeerToFallback runs when data arrives on an unused fallback path. The peer has then waited
+// for the ordinary paths, and a reply on one that has been silent since would wait as long again.
+func (e *engine) followPeerToFallback() {
+	silentSince := e.now.Add(-fallbackHoldoff)
+	for _, path := range e.paths {
+		if path.IsFallback || path.lastPacketAt > silentSince {
+			continue
+		}
+		if path.health == healthResponsive {
+			e.markLate(path)
+		}
+		path.lateAt = min(path.lateAt, silentSince)
+	}
+}
+
 // isActiveFallback reports whether p is a fallback path that works and is in use.
 func (p *pathState) isActiveFallback() bool { return p.IsFallback && !p.isUnused && p.isConnected() }
 

@@ -181,3 +181,14 @@ func TestRelayTakesATransferOverAtTheFallbacksRate(t *testing.T) {
 		t.Errorf("the first second on the relay delivers %.0f bytes, expected 1.5 times the front's %.0f", rate, budgetedFront.rate)
 	}
 }
+
+func TestReplyFollowsAMessageOntoTheFallback(t *testing.T) {
+	s, relay, _ := newStandbySimulator(1, frontLink)
+	roundTrips := s.startChat(time.Second)
+	s.runFor(10500 * time.Millisecond)
+	s.losePath(relay, true)
+	s.runFor(5 * time.Second)
+	if stall := slices.Max(*roundTrips) - getPercentile(*roundTrips, 50); stall > 700*time.Millisecond {
+		t.Errorf("the loss delayed a message by %v, expected one endpoint's detection of at most 0.7 s", stall)
+	}
+}
