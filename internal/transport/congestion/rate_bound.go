@@ -15,7 +15,8 @@ const (
 	// The bound's growth per sample starts at minBoundGrowth, and is multiplied by boundAcceleration.
 	minBoundGrowth    = 0.01
 	boundAcceleration = 1.1
-	// A bound far below an earlier rate may come from a passing fault, and is tested again at once.
+	// A bound far below an earlier rate, or one that did not end the loss, may come from
+	// a passing fault, and is tested again at once.
 	deepCutFactor, deepCutGrowth = 4, 0.5
 )
 
@@ -23,6 +24,8 @@ const (
 // short to measure.
 type rateBound struct {
 	rate, growth float64
+	// cutRate is the rate after the last cut.
+	cutRate float64
 	// cleanRate is the decaying maximum of the rates that were delivered without heavy loss.
 	cleanRate float64
 	// Packets that were sent up to ignoredUntil count in no sample.
@@ -54,9 +57,11 @@ func (b *rateBound) applySample(now monotime.Time, isBacklogged bool) {
 	rate := float64(b.ackedBytes) / now.Sub(b.sampleAt).Seconds()
 	switch {
 	case isHeavy && b.hadHeavyLoss:
+		// A policer passes the rate that it passed before, and hardly any passes less than minBoundRate.
+		wasCutFutile := b.rate <= b.cutRate/boundDecrease || rate < minBoundRate
 		b.rate = max(boundDecrease*rate, minBoundRate)
-		b.growth, b.ignoredUntil = minBoundGrowth, now
-		if b.rate < b.cleanRate/deepCutFactor {
+		b.cutRate, b.growth, b.ignoredUntil = b.rate, minBoundGrowth, now
+		if wasCutFutile || b.rate < b.cleanRate/deepCutFactor {
 			b.growth = deepCutGrowth
 		}
 	case !isHeavy:

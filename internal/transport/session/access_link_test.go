@@ -195,3 +195,22 @@ func TestFrozenRelayDoesNotDelayTheNextDetection(t *testing.T) {
 		t.Error("NeedsPath is false 2.5 s after the last acknowledgement")
 	}
 }
+
+func TestUploadRecoversFromLongRandomLoss(t *testing.T) {
+	t.Parallel()
+	access := linkProfile{delay: 80 * millisecond, rate: 2 * megabit, queue: 300 * millisecond}
+	for _, lossShare := range []float64{0.15, 0.4} {
+		for seed := range uint64(4) {
+			s := newAccessSimulator(seed, access, access, wideRelay, 2)
+			d := s.startTransfer(1<<30, 0, true)
+			s.runFor(5 * time.Second)
+			s.uplink.lossShare, s.downlink.lossShare = lossShare, lossShare
+			s.runFor(40 * time.Second)
+			s.uplink.lossShare, s.downlink.lossShare = 0, 0
+			s.runFor(10 * time.Second)
+			if share := s.measureShare(d, 2*time.Second); share < 0.8 {
+				t.Errorf("seed %d: 10 s after a loss of %.2f the upload uses %.2f of the capacity, expected 0.8", seed, lossShare, share)
+			}
+		}
+	}
+}
