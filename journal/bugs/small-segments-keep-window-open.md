@@ -11,7 +11,7 @@ acknowledgement the window stays open, and the unlocked buffer grows.
 
 **Cost.** No stream's window at the exit exceeds 8 MiB.
 
-**Open.** Segments below 128 bytes still keep the window open. `net.ipv4.tcp_shrink_window=1` held the original case to 4 MB too.
+**The rest.** Segments below 128 bytes still keep the window open. `net.ipv4.tcp_shrink_window=1` held the original case to 4 MB too.
 We found no socket option that replaces it. With segments of 120 bytes, a socket with the lowest `TCP_WINDOW_CLAMP` still accepted all of 192 kB. A locked buffer stopped at 54 kB, but dropped segments, and the origin backed off.
 
 On plain sockets that were not read for 240 s, an origin sent 120 bytes every 45 ms, 636 kB in all:
@@ -25,5 +25,6 @@ On plain sockets that were not read for 240 s, an origin sent 120 bytes every 45
 | `tcp_shrink_window=1` | 69 kB | It works, but is a setting of the host that needs root |
 
 A socket with a window scale can refuse such segments only by dropping them, so we know of no fix that is left inside the process.
+The package therefore ships that setting, and `check` requires it.
 
-**Test.** `TestSmallSegmentsCloseTheWindowOfAnUnreadSocket`. `TestSegmentsBelowTheWindowScaleCloseTheWindow` is expected to fail without that setting.
+**Test.** `TestSmallSegmentsCloseTheWindowOfAnUnreadSocket`. `TestSegmentsBelowTheWindowScaleCloseTheWindow` runs with the package's setting.

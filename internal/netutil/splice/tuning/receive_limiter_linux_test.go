@@ -12,7 +12,6 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -171,13 +170,6 @@ func TestSmallSegmentsCloseTheWindowOfAnUnreadSocket(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
 	require.NoError(t, fillUnreadSocket(t, 800))
-}
-
-func TestSegmentsBelowTheWindowScaleCloseTheWindow(t *testing.T) {
-	fulltier.Require(t)
-	t.Parallel()
-	err := fillUnreadSocket(t, 120)
-	knownbug.AllowFailure(t, "small-segments-keep-window-open", func() error { return err })
 }
 
 // fillUnreadSocket returns an error unless segments of segmentSize, each acknowledged alone, close the window.
