@@ -120,6 +120,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Forwarding carriers to their owner](bridge-forwarding.md) | Current |
 | [Upgrading a bridge in place](bridge-upgrade.md) | Current |
 | [A bridge that knows it is the bottleneck](bridge-overload.md) | Current |
+| [A slow or lossy bridge breaks no stream](slow-and-lossy-bridges.md) | Current |
+| [Moving new connections off a bad bridge](bridge-health.md) | Current |
 | [When the bottleneck is the bridge](bridge-congestion.md) | Current |
 | [Bridge CPU and memory](bridge-cpu.md) | Current |
 | [The bridge's event loop](bridge-event-loop.md) | Current |

@@ -17,5 +17,6 @@ timeline:
   - {at: 56s, target: bridge-1, action: break-dns, delay: 6s}
 expect:
   streams.broken: {max: 0}
+  streams.not_opened: {max: 0}
   traffic.later.first_byte.max_s: {max: 1}
-show: [traffic.later.first_byte.p50_s, traffic.later.time.p50_s, traffic.later.time.max_s, traffic.request.first_byte.max_s, traffic.chat.longest_wait.max_s, streams.not_opened, events.bridge.session_created]
+show: [traffic.later.first_byte.p50_s, traffic.later.time.p50_s, traffic.later.time.max_s, traffic.request.first_byte.max_s, traffic.chat.longest_wait.max_s, events.bridge.session_created]

@@ -16,5 +16,6 @@ timeline:
   - {at: 10s, target: bridge-1, action: link, link: {loss: 10%}}
 expect:
   streams.broken: {max: 0}
+  streams.not_opened: {max: 0}
   traffic.later.first_byte.max_s: {max: 1}
-show: [traffic.later.first_byte.p50_s, traffic.later.time.p50_s, traffic.later.time.max_s, traffic.request.first_byte.max_s, traffic.chat.longest_wait.max_s, streams.not_opened, events.bridge.session_created]
+show: [traffic.later.first_byte.p50_s, traffic.later.time.p50_s, traffic.later.time.max_s, traffic.request.first_byte.max_s, traffic.chat.longest_wait.max_s, events.bridge.session_created]
