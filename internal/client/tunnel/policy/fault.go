@@ -110,7 +110,7 @@ func (p *Policy) locateFarFault(m *match) faultLocation {
 	switch {
 	case m.hop.IsTokenRefused:
 		return faultToken
-	case m.hop.Status != carrier.HopConnected || m.hop.IsRedialing:
+	case !m.hasStableHop():
 		return faultIngress
 	case m.refusal != nil || (p.isBridgeSlow() && !p.hasDialedInTime(m)):
 		return faultOwner
@@ -129,7 +129,7 @@ func (p *Policy) locateFarFault(m *match) faultLocation {
 // hasDialedInTime reports whether a bridge has just answered the new relay of m. That is newer
 // evidence than the last notice of a session without a path.
 func (p *Policy) hasDialedInTime(m *match) bool {
-	return p.isResumeUrgent() && m.state == matchOpen && m.hop.Bridge != "" && m.hopTime.Before(m.silentTime)
+	return p.isResumeUrgent() && m.state == matchOpen && m.hasReachedBridge() && m.hopTime.Before(m.silentTime)
 }
 
 // isResumeUrgent reports whether streams break unless a new match works in time.

@@ -168,7 +168,7 @@ func (p *Policy) failMatch(m *match, failure *rendezvous.Failure) {
 
 // retireMatch gives up a match without interrupting the traffic on it.
 func (p *Policy) retireMatch(m *match) {
-	m.state, m.fault = matchRetiring, faultNone
+	m.state, m.silentTime, m.fault = matchRetiring, time.Time{}, faultNone
 	for _, retired := range slices.Clone(m.paths) {
 		if retired.state <= PathOpening {
 			p.closePath(retired)

@@ -26,13 +26,15 @@ func (s *session) getRoundTrip() time.Duration {
 	return shortest
 }
 
+func (s *session) isAvailable() bool { return s.hasHealthyPath && !s.notice.IsDraining }
+
 // canTakeStreams reports whether s may become the primary session. New streams do not return to a slow
 // owner, whose own notice takes several of its round trips.
 func (p *Policy) canTakeStreams(s *session) bool {
-	if !s.hasHealthyPath || s.notice.IsDraining {
+	if !s.isAvailable() {
 		return false
 	}
-	if p.primary == nil || s == p.primary || !p.primary.hasHealthyPath || p.primary.notice.IsDraining {
+	if p.primary == nil || s == p.primary || !p.primary.isAvailable() {
 		return true
 	}
 	roundTrip := s.getRoundTrip()
@@ -81,4 +83,17 @@ func (p *Policy) hasForwardingFailed(s *session) bool {
 // isConfinedToStandby reports whether only the standby reaches the owner of s, although relays reach other nodes.
 func (p *Policy) isConfinedToStandby(s *session) bool {
 	return s.isConnected && ((p.hasRelayLeft(s) && p.hasElapsed(s.relayTime, liveRelaySilence)) || (p.hasForwardingFailed(s) && p.hasElapsed(s.relayTime, minBridgeSilence)))
+}
+
+// needsSuccessor waits for a new stream after an upgrade, which all sessions of a node hear of at once,
+// and while the exit is down, which may end or hold for every node.
+func (p *Policy) needsSuccessor(s *session) bool {
+	switch {
+	case s.isOwnerUnreachable:
+		return true
+	case p.hasNewStream:
+		return s.notice.IsDraining || p.isConfinedToStandby(s)
+	}
+	canWait := s.notice.IsExitDown || (s.notice.IsUpgrade && s.hasStreams())
+	return s.notice.IsDraining && !canWait
 }

@@ -18,6 +18,10 @@ const redialInterval = 4 * time.Second
 // owners cannot reach each other then alternate, each within its resume window.
 const minResumeTimeLeft = 30 * time.Second
 
+func (m *match) hasStableHop() bool {
+	return m.hop.Status == carrier.HopConnected && !m.hop.IsRedialing
+}
+
 // isForwardedTo reports whether the relay of m is connected to another node than the owner of s.
 func (m *match) isForwardedTo(s *session) bool {
 	return m.hop.Status == carrier.HopConnected && m.hasReachedBridge() && s.owner != "" && m.hop.Bridge != s.owner
@@ -46,7 +50,7 @@ func (p *Policy) requestRedials() {
 		interval = max(interval, clampToResumeWindow(overloadedSilence, p.getResumeTimeLeft()))
 	}
 	for _, m := range filterItems(p.matches, func(m *match) bool {
-		return m.takesPaths() && m.hop.Status == carrier.HopConnected && !m.hop.IsRedialing
+		return m.takesPaths() && m.hasStableHop()
 	}) {
 		var request carrier.RedialRequest
 		target := p.chooseRedialTarget(m)

@@ -36,7 +36,7 @@ type silenceHistory struct {
 }
 
 func (p *Policy) isSilent(m *match) bool {
-	return m.takesPaths() && !m.silentTime.IsZero() && p.hasPassed(m.silentTime)
+	return !m.silentTime.IsZero() && p.hasPassed(m.silentTime)
 }
 
 // isOverloaded ignores the notice of an older session while the primary one works.
