@@ -127,13 +127,14 @@ func (p *Policy) checkStandby() {
 	}
 }
 
-// lacksStandby reports whether the loss of its relays would leave s without a path. It gives a first standby time to open.
+// lacksStandby reports whether s should have a spare in place of its standby. While the answer is
+// unknown, the client neither requests a spare nor releases one.
 func (p *Policy) lacksStandby(s *session) bool {
-	if s.owner == "" || s.isReportedSilent() {
-		return false // A spare would not help.
-	}
-	if s.standby.state == PathOpening {
-		return s.standby.failureCount > 0 || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
+	switch {
+	case s.owner == "" || s.isReportedSilent():
+		return p.hasSpare()
+	case s.standby.state == PathOpening && s.standby.failureCount == 0:
+		return p.hasSpare() || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
 	}
 	return !s.standby.state.isHealthy() || s.standby.isOwnerSilent || s.observed.Standby.IsFrontLate
 }

@@ -351,3 +351,13 @@ func TestNewStreamLeavesAnOwnerThatTheRelayHasLeft(t *testing.T) {
 	s.expectCount("opens in the older session", older.pendingOpenCount, 0, 0)
 	s.runUntil("the stream opens", time.Second, s.hasOpenedStreams)
 }
+
+func TestSpareIsNotReleasedForAStandbyThatHasNotOpened(t *testing.T) {
+	s := startConnected(t, 4)
+	s.runFor(10 * time.Second)
+	s.handle(NetworkChanged{}) // The client tries the standby again, and the fronts offer none.
+	s.runFor(10 * time.Second)
+	s.getOwner().isDraining = true
+	s.runFor(10 * time.Second)
+	s.expectCount("granted matches", s.grantCount, 2, 2)
+}
