@@ -80,6 +80,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Offers inside a session](offers-in-session.md) | Current |
 | [Matching without STUN](matching-without-stun.md) | Current |
 | [Other browsers' ClientHellos](client-hellos.md) | Current |
+| [Slow fronts made clients open more connections](slow-fronts.md) | Current |
 
 ## `front`
 

@@ -35,3 +35,5 @@ Two clients lose both relays 10 s after the probes, and four idle relays remain.
 Of the 5.5 s, the client and the relay each wait 2 s for STUN once. Later gatherings wait 0.6 s.
 `lab/scenarios/regression/stun-down.yaml` adds a Chromium relay and a client that starts during the outage. Its stalls were 5.0 and 8.6 s at 72% CPU.
 In the longer one the first offer was refused, and the client waits 5 s after a refusal until a match without STUN has worked.
+
+In `censor-stun`, where open relays are free, the slowest 1 MB download took 5.5, 6.7 and 10.7 s on three seeds, against 13.2, 8.4 and 6.5 s at 5081176 (45 to 57% CPU). That shows no difference.

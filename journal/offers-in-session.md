@@ -45,9 +45,11 @@ An answered offer no longer proves that a front works. The check before an idle 
 
 ## Figures
 
-| 230 s of that scenario | Broken chats | Stall p99 | Slots per session |
-|---|---|---|---|
-| 5081176 | 11 of 16 | infinite (25 samples) | 1.03 |
-| Offers inside the session | 0 of 16 | 0.43 s (42 samples) | 1.98 |
+That scenario ran for 230 s on three seeds, with the standby off, both versions side by side, and the host's CPU at 57 to 66%.
+
+| Version | Broken chats of 16 | Stall p99 | Samples | Slots per session |
+|---|---|---|---|---|
+| 5081176 | 11, 11, 15 | infinite | 25, 29, 29 | 1.03, 1.21, 0.86 |
+| Offers inside the session | 0, 0, 0 | 0.43, 0.48, 0.79 s | 42, 36, 58 | 1.98, 1.99, 1.98 |
 
 A client that holds one match, or loses all of them at once, still needs a front.

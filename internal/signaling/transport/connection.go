@@ -34,6 +34,8 @@ type connection struct {
 	isPingLate atomic.Bool
 	// hasReplied is set by the first valid reply.
 	hasReplied atomic.Bool
+	// lastUseTime is when the connection was opened or last sent a request.
+	lastUseTime atomic.Pointer[time.Time]
 
 	browser browserKind
 	host    string
@@ -47,6 +49,7 @@ type connection struct {
 // newConnection starts HTTP on stream, which is socket or a TLS connection over it.
 func newConnection(ctx context.Context, socket, stream net.Conn, protocol string) (_ *connection, err error) {
 	result := &connection{socket: socket}
+	result.lastUseTime.Store(new(time.Now()))
 	if protocol == http2.NextProtoTLS {
 		result.http2, err = (&http2.Transport{IdleConnTimeout: idleTimeout, MaxHeaderListSize: maxResponseHeaderBytes}).NewClientConn(stream)
 	} else {
@@ -76,6 +79,9 @@ func (c *connection) isAvailable() bool {
 	return c.http1.Available() > 0
 }
 
+// isInUse covers every request in progress, since none lasts for surplusIdleTimeout.
+func (c *connection) isInUse() bool { return time.Since(*c.lastUseTime.Load()) < surplusIdleTimeout }
+
 func (c *connection) isClosed() bool {
 	if c.http2 != nil {
 		return c.http2.State().Closed
@@ -84,6 +90,7 @@ func (c *connection) isClosed() bool {
 }
 
 func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
+	c.lastUseTime.Store(new(time.Now()))
 	request = c.browser.adaptRequest(request)
 	if c.http2 != nil {
 		return c.http2.RoundTrip(request)
@@ -94,13 +101,13 @@ func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
 // checkLiveness sends an HTTP/2 PING and closes the connection if no reply comes.
 func (c *connection) checkLiveness(ctx context.Context, roundTrip *roundTripEstimate) bool {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, roundTrip.scaleTimeout(pingTimeout, 4))
+	ctx, cancel := context.WithTimeout(ctx, max(roundTrip.scaleTimeout(pingTimeout, 4), 2*roundTrip.getLateAnswerDelay()))
 	defer cancel()
 	if err := c.http2.Ping(ctx); err != nil {
 		c.close()
 		return false
 	}
-	roundTrip.recordSample(time.Since(startTime))
+	roundTrip.recordPing(time.Since(startTime))
 	c.isPingLate.Store(false)
 	return true
 }

@@ -83,8 +83,7 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 		case <-ctx.Done():
 			return e.abandonAttempts(ctx.Err())
 		case <-e.nextStart.C:
-			e.queueRedial(e.running[len(e.running)-1])
-			e.startNextAttempt(attemptContext)
+			e.startHedge(attemptContext)
 		case received := <-e.events:
 			if e.handleEvent(attemptContext, received) {
 				return e.result
@@ -114,6 +113,17 @@ func (e *exchange) awaitOvertakenProbe() {
 	}
 }
 
+// startHedge starts no attempt while maxConnectedFronts reachable fronts hold the request. Their silence
+// then comes from an overload, which another copy would add to.
+func (e *exchange) startHedge(ctx context.Context) {
+	if len(e.running) < maxConnectedFronts || slices.ContainsFunc(e.running, func(a *attempt) bool { return !a.isConfirmed || a.isProbe }) {
+		e.queueRedial(e.running[len(e.running)-1])
+		e.startNextAttempt(ctx)
+	} else {
+		e.nextStart.Reset(connectStagger) // One of them may have failed by then.
+	}
+}
+
 func (e *exchange) startNextAttempt(ctx context.Context) {
 	if len(e.queue) == 0 {
 		return
@@ -125,7 +135,7 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 		e.startCount++
 	}
 	ctx, next.cancel = context.WithCancel(ctx)
-	e.nextStart.Reset(min(e.transport.roundTrip.scaleTimeout(connectStagger, 3), maxConnectStagger))
+	e.nextStart.Reset(e.transport.roundTrip.getConnectStagger())
 	report := func(report event) {
 		report.attempt = next
 		select {
@@ -213,7 +223,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			}
 			e.reportOvertakenFronts(current.front)
 			if e.result != nil {
-				e.transport.demoteFront(current.front)
+				e.transport.demoteFront(current.front, true)
 			}
 			if errors.Is(e.result, signaling.ErrRefusingBrokers) {
 				e.transport.startMove(current.front)
@@ -256,7 +266,7 @@ func (e *exchange) recordFailure(failed *attempt, err *FrontError) {
 	numbered := *err
 	numbered.Number = 1 + slices.IndexFunc(e.transport.store.Current().Fronts, func(entry directory.Front) bool { return e.transport.getRoute(entry) == failed.front.route })
 	e.transport.options.Logger.Debug("front_failed", "front", numbered.Number, "stage", string(err.Stage), "error", err.describe())
-	e.transport.demoteFront(failed.front)
+	e.transport.demoteFront(failed.front, true)
 	e.transport.options.OnResult(failed.front.route.baseURL, false)
 	delete(e.unresolvedFronts, failed.front)
 	if errors.Is(err, errTimeout) && failed.reusedConnection != nil {
@@ -289,7 +299,7 @@ func (e *exchange) abandonAttempts(cause error) error {
 func (e *exchange) reportOvertakenFronts(winner *front) {
 	for silent, startIndex := range e.unresolvedFronts {
 		if startIndex < e.unresolvedFronts[winner] {
-			e.transport.demoteFront(silent)
+			e.transport.demoteFront(silent, false)
 			e.transport.options.OnResult(silent.route.baseURL, false)
 		}
 	}

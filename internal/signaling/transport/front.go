@@ -27,7 +27,9 @@ type front struct {
 	handshakeTimeout backoff.RetryTimeout
 	// lastMoveNumber is that of the last move from or to the front. transport.mutex guards it.
 	lastMoveNumber uint64
-	standby        standbyHistory
+	// hasFailed is set from a failed request until a valid reply. transport.mutex guards it.
+	hasFailed bool
+	standby   standbyHistory
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
@@ -149,11 +151,12 @@ func (f *front) completeDial(dial *pendingDial) {
 		return
 	}
 	for _, existing := range f.connections {
-		if existing.isPingLate.Load() {
+		if existing.http2 != nil {
 			existing.retire()
 		}
 	}
 	f.connections = append(f.connections, dial.connection)
+	f.transport.scheduleSurplusCheck()
 	if f.transport.lifetime.Err() != nil {
 		dial.connection.close()
 	}

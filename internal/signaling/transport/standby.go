@@ -19,6 +19,9 @@ import (
 // whose standby has failed comes after the others.
 const standbyPenaltyDuration = time.Minute
 
+// furtherFrontDelay is the longest hint for a session without a relay, while a front remains that it has not asked.
+const furtherFrontDelay = 5 * time.Second
+
 // standbyHistory is what a client remembers of one front's standby. It is apart from the order of the
 // fronts, since a front whose budget is spent still serves signaling.
 type standbyHistory struct {
@@ -99,14 +102,16 @@ type standbySelector struct {
 	transport *Transport
 	request   standby.Request
 	tried     []*front
+	hasDialed bool
 }
 
 func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error) {
-	candidates, err := s.listCandidates()
+	candidates, err := s.limitDials(s.listCandidates())
 	if len(candidates) == 0 {
 		return nil, err
 	}
 	if !candidates[0].hasConnection() {
+		s.hasDialed = true
 		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
 		if err := s.transport.runExchange(ctx, candidates, &message{isPreconnect: true}); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
@@ -115,6 +120,28 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
 	s.tried = append(s.tried, selected)
 	return &standbyFront{front: selected, owner: s.request.Owner}, nil
+}
+
+// limitDials takes the results of listCandidates. Once maxConnectedFronts are connected, those come first, and a
+// Conn dials one further front, or none as a precaution. Otherwise each refusal by an overloaded front would cost all others a handshake.
+func (s *standbySelector) limitDials(candidates []*front, err error) ([]*front, error) {
+	if len(candidates) == 0 || len(listConnectedFronts(s.transport.getFronts())) < maxConnectedFronts {
+		return candidates, err
+	}
+	isPrecaution := s.request.IsPrecaution()
+	if connected := slices.DeleteFunc(slices.Clone(candidates), func(f *front) bool { return !f.hasConnection() }); len(connected) > 0 {
+		return connected, err
+	} else if !s.hasDialed && !isPrecaution {
+		return candidates, err
+	}
+	refused, isRefused := errors.AsType[*standby.RefusedError](err)
+	if !isRefused {
+		return nil, standby.ErrFrontFailed
+	}
+	if s.request.Owner != "" && !isPrecaution {
+		refused.RetryAfter = min(refused.RetryAfter, furtherFrontDelay)
+	}
+	return nil, refused
 }
 
 // listCandidates returns the untried fronts that have not refused, and the error that applies without one.
@@ -142,11 +169,7 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 	return candidates, standby.ErrUnavailable
 }
 
-func (f *front) hasConnection() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return slices.ContainsFunc(f.connections, (*connection).isAvailable)
-}
+func (f *front) hasConnection() bool { return f.hasConnectionThat((*connection).isAvailable) }
 
 // standbyFront implements standby.Front.
 type standbyFront struct {
@@ -160,13 +183,13 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, newFrontError(StageRequest, err)
 	}
-	conn, _, frontError := s.front.getConnection(ctx, time.Time{}, (*connection).reserveRequest)
+	// Each request in flight would need its own handshake, and a censor can recognize a burst of those.
+	isUnusable := func(c *connection) bool { return c.http2 == nil && request.URL.Scheme == "https" }
+	conn, _, frontError := s.front.getConnection(ctx, time.Time{}, func(c *connection) bool { return isUnusable(c) || c.reserveRequest() })
 	if frontError != nil {
 		return nil, frontError
 	}
-	// Each request in flight would need its own handshake, and a censor can recognize a burst of those.
-	if conn.http2 == nil && request.URL.Scheme == "https" {
-		conn.http1.Release()
+	if isUnusable(conn) {
 		return nil, standby.ErrUnavailable
 	}
 	s.lastConnection.Store(conn)

@@ -113,8 +113,8 @@ type Transport struct {
 	failureLogs  rate.Sometimes
 	roundTrip    roundTripEstimate
 	// moveCount counts the calls of startMove.
-	moveCount      atomic.Uint64
-	isFindingFront atomic.Bool
+	moveCount                               atomic.Uint64
+	isFindingFront, isSurplusCheckScheduled atomic.Bool
 	// fallback is nil for a client.
 	fallback *signaling.DirectoryFallback
 
@@ -229,6 +229,7 @@ func (t *Transport) Preconnect(ctx context.Context, resumeDeadline time.Time) er
 // on new ones. Call it when they are probably dead.
 func (t *Transport) ResetConnections() {
 	t.resolver.Reset()
+	t.roundTrip.lateAnswer.Store(nil)
 	for _, front := range t.getFronts() {
 		front.closeConnections()
 	}
@@ -297,13 +298,23 @@ func (t *Transport) getFronts() []*front {
 		t.adoptDirectory(current)
 	}
 	fronts := slices.Clone(t.fronts)
+	if index := slices.IndexFunc(fronts, func(f *front) bool { return f != fronts[0] && f.isBackup() }); index > 1 {
+		moveFront(fronts, index, 1)
+	}
 	if index := slices.Index(fronts, t.refusingFront); index > 1 {
-		fronts = slices.Insert(slices.Delete(fronts, index, index+1), 1, t.refusingFront)
+		moveFront(fronts, index, 1)
 	}
 	if index := slices.Index(fronts, t.lateFront); index > 0 {
-		fronts = slices.Insert(slices.Delete(fronts, index, index+1), 0, t.lateFront)
+		moveFront(fronts, index, 0)
 	}
 	return fronts
+}
+
+// moveFront moves fronts[index] to the lower newIndex.
+func moveFront(fronts []*front, index, newIndex int) {
+	moved := fronts[index]
+	copy(fronts[newIndex+1:], fronts[newIndex:index])
+	fronts[newIndex] = moved
 }
 
 func (t *Transport) setLateFront(target *front) {
@@ -369,10 +380,11 @@ func (t *Transport) removeFront(target *front) bool {
 	return index >= 0
 }
 
-// demoteFront moves target to the end of the order.
-func (t *Transport) demoteFront(target *front) {
+// demoteFront moves target to the end of the order. Unless it hasFailed, it was only overtaken.
+func (t *Transport) demoteFront(target *front, hasFailed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	target.hasFailed = target.hasFailed || hasFailed
 	if t.lateFront == target {
 		t.lateFront = nil
 	}
@@ -391,7 +403,7 @@ func (t *Transport) promoteFront(target *front, hasReplied bool) {
 	}
 	t.fronts = slices.Insert(t.fronts, 0, target)
 	if hasReplied {
-		t.refusingFront = nil
+		t.refusingFront, target.hasFailed = nil, false
 		if t.lateFront == target {
 			t.lateFront = nil
 		}
