@@ -1,7 +1,7 @@
 # A censor blocks the fronts, and the connected clients then lose both of their relays, 13 s apart.
 # A broker is frozen at the first loss. The clients must replace each relay through their sessions.
 seed: 8103
-duration: 40s
+duration: 80s
 servers: {brokers: 3, link: {delay: 5ms}}
 relays:
   - {name: first, count: 1, nat: port, site: a, link: {delay: 20ms}}
