@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
@@ -74,7 +75,7 @@ func TestClientsRecoverFromABlockOfTheOnlyFront(t *testing.T) {
 	expectText(t, readFile(t, s.operator.getPath("site/deployment.json")), newLink)
 }
 
-// A network namespace has no wall clock of its own, so the certificate's dates
+// A network namespace has no wall clock of its own, so the dates of the certificate and the link
 // are moved in place of the client's clock.
 func TestCertificateDatesDoNotLockOutAClient(t *testing.T) {
 	t.Parallel()
@@ -89,7 +90,13 @@ func TestCertificateDatesDoNotLockOutAClient(t *testing.T) {
 		s.startNginx(t, front, s.getPath("server."), front.getPath("dated."))
 		s.addName(s.front.getDNSName(), front.GetAddress())
 		expectText(t, user.runScript(t, "! curl -sS https://"+s.front.getDNSName()), "SSL certificate problem")
-		user.startClient(t, s.readLink(t))
+		if yearOffset < 0 {
+			expectText(t, user.runScript(t, "! pathfrost doctor "+s.readLink(t)), "the certificate expired before")
+		}
+		link, err := directory.ParseLink(s.readLink(t))
+		require.NoError(t, err)
+		link.Bootstrap.IssueDate = link.Bootstrap.IssueDate.AddDate(yearOffset, 0, 0)
+		user.startClient(t, link.String())
 		user.waitForOrigin(t)
 	}
 }

@@ -79,8 +79,10 @@ func (c *connection) isAvailable() bool {
 	return c.http1.Available() > 0
 }
 
-// isInUse covers every request in progress, since none lasts for surplusIdleTimeout.
-func (c *connection) isInUse() bool { return time.Since(*c.lastUseTime.Load()) < surplusIdleTimeout }
+// isInUse reports whether a request is in progress or recent. Only a standby's, over HTTP/2, can outlast surplusIdleTimeout.
+func (c *connection) isInUse() bool {
+	return time.Since(*c.lastUseTime.Load()) < surplusIdleTimeout || c.http2 != nil && c.http2.State().StreamsActive > 0
+}
 
 func (c *connection) isClosed() bool {
 	if c.http2 != nil {
