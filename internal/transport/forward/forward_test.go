@@ -64,6 +64,28 @@ func TestStandingLinkReachesANodeThatHasBecomeSlow(t *testing.T) {
 	})
 }
 
+func TestChannelWaitsForASlowDialOnlyOnOneHost(t *testing.T) {
+	for isLocal, expected := range map[bool]error{true: nil, false: ErrUnreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			options := Options{TakesSessions: func() bool { return true }, CountDrop: func() {}, IsLocal: isLocal}
+			options.AcceptChannel = func(channel *Channel, _ []byte) Receiver { return newTestEnd(channel) }
+			owner := New(options)
+			defer owner.Close()
+			options.Dial = func(context.Context, string) (net.Conn, error) {
+				time.Sleep(dialWait + time.Second)
+				dialed, accepted := net.Pipe()
+				go owner.ServeLink(accepted)
+				return dialed, nil
+			}
+			ingress := New(options)
+			defer ingress.Close()
+			if _, err := ingress.Open("owner", []byte{0}, false, newTestEnd(nil)); !errors.Is(err, expected) {
+				t.Errorf("IsLocal %t: error is %v, expected %v", isLocal, err, expected)
+			}
+		})
+	}
+}
+
 // testPair is an ingress and an owner, joined by unbuffered pipes.
 type testPair struct {
 	ingress                   *Forwarder

@@ -57,6 +57,9 @@ type Options struct {
 	// Replaced is closed once another process has this one's listener. Peers then keep their
 	// channels here, and dial again for new ones.
 	Replaced <-chan struct{}
+	// IsLocal means that the peers run on this host. A dead one refuses at once, so a slow dial
+	// shows only a busy host, and channels wait for its end instead of dialWait.
+	IsLocal bool
 	// LinkCount is the number of links to each peer. 0 means LinksPerPeer.
 	LinkCount int
 	// StatusInterval is how often this end proves that it is alive. 0 means every second.
@@ -204,7 +207,9 @@ func (f *Forwarder) addLink(nodeName string, target *peer, started *dial) {
 		target.dialed = nil
 	})
 	defer endWait()
-	defer time.AfterFunc(dialWait, endWait).Stop()
+	if !f.options.IsLocal {
+		defer time.AfterFunc(dialWait, endWait).Stop()
+	}
 	added := f.dialLink(nodeName)
 	started.isConnected.Store(added != nil)
 	f.mutex.Lock()
