@@ -1,6 +1,8 @@
 package deployment
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -131,6 +133,35 @@ func TestNodeWithAnOldDiskCatchesUpBeforeItVotes(t *testing.T) {
 	n.setPartition([]string{"broker-1", "bridge-1"})
 	expectRefused(t, second, "use the newest copy")
 	expectPublished(t, first)
+}
+
+func TestGrantOfANodeThatThenLosesItsDiskDoesNotCount(t *testing.T) {
+	n, first, _ := newTwoCopies(t)
+	n.setPartition([]string{"bridge-2", "bridge-3"})
+	plan, err := checkNodes(t.Context(), first)
+	require.NoError(t, err)
+	// Each reservation reaches probe-1 first, which then catches up from peers that have not received it.
+	caller, restarts := first.caller, make(chan struct{}, 2)
+	first.caller = func(ctx context.Context, node cluster.Node, protocol string, request []byte) ([]byte, error) {
+		isReservation := bytes.Contains(request, []byte("Reservation"))
+		if isReservation && node.Name != "probe-1" {
+			<-restarts
+		}
+		reply, err := caller(ctx, node, protocol, request)
+		if isReservation && node.Name == "probe-1" {
+			n.setPartition()
+			n.startNode(filepath.Join(first.Path, "probe-1"))
+			n.syncAllNodes()
+			n.setPartition([]string{"bridge-2", "bridge-3"})
+			for range cap(restarts) {
+				restarts <- struct{}{}
+			}
+		}
+		return reply, err
+	}
+	if err := first.reserveSequence(t.Context(), plan); !errors.Is(err, ErrNoQuorum) {
+		t.Errorf("error is %v, expected ErrNoQuorum, since only two nodes hold the reservation", err)
+	}
 }
 
 func TestReservationSurvivesARestartOfEveryNode(t *testing.T) {
