@@ -49,7 +49,21 @@ The nodes that a publish removes are not asked and do not vote, because one may 
 - The record was first sent in a request of its own. A node that got only the manifest would have refused every higher one that lacked the revocation. The record is now inside the manifest.
 - Nodes that start one after another stayed unverified until their next timer, so stopping one right after the start blocked publishing. A node that catches up now tells the others.
 
+## What the tests find
+
+`TestNoConfirmedChangeIsLostUnderRandomFaults` runs the real nodes and two copies in virtual time, with partitions, killed commands, restarts and old disks. It passed 100 seeds (`-simulation-seeds 100`).
+A seed fixes the faults and delays but not the keys, so a failure may need several runs to recur. Each rule was then removed in turn:
+
+| Rule removed | Failing seeds of 24 | Directed test that fails |
+|---|---|---|
+| A confirming node holds no higher reservation | 11 | `TestPublishIsNotConfirmedAfterAHigherReservation` |
+| A granting node shows a manifest that was checked | 6 | None |
+| Nodes that have not caught up count as possibly empty | 2 | `TestNodeWithAnOldDiskCatchesUpBeforeItVotes` |
+| The same process answers twice | 0 | `TestGrantOfANodeThatThenLosesItsDiskDoesNotCount` |
+| Pending manifests add their voters | 0 | `TestCopyOfAPendingPublishNeedsAQuorumOfItsNodes` |
+| Records outlast a higher manifest | 0 | `TestHigherVersionDoesNotUndoARevocation` |
+
 ## Cost
 
-A publish takes six requests to each node instead of two: 0.35 s for seven nodes on loopback, on two saturated cores. An operator who reaches only a minority can no longer
+A publish takes six requests to each node instead of two. Two runs with seven nodes on loopback took 0.12 and 0.35 s, on two busy cores. An operator who reaches only a minority can no longer
 change settings or add a node without `--skip-unreachable`.

@@ -19,7 +19,7 @@ A newer manifest that lists the node undoes this. In the tester's script the las
 **Limits.** A modified bridge can ignore the proof, and one that reaches no peer has no proof.
 Those sessions end when the relay or the client gets the directory.
 
-**Test.** `TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted`, `TestRevokedBridgeClosesCarriersWithoutTheEndSignal`, `TestLaggingBridgeServesButReachesNoRevokedOwner`, `TestBridgeThatNoMemberHasAdmittedServes`.
+**Test.** `TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted`, `TestRevokedBridgeClosesCarriersWithoutTheEndSignal`, `TestLaggingBridgeServesButReachesNoRevokedOwner`.
 
 **A further cost,** which the fix's tester found. A member list does not tell a revoked node from one that its signer never knew. So an outdated copy of `operator/` that revokes
 another node and reaches a higher version during a partition stops a bridge that only the current copy lists, in 4 of 4 runs. A new signing key with `--readmit` restored it within 2 s.

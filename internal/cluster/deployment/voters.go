@@ -93,7 +93,7 @@ func checkQuorum(sets []voterSet, votes votesByKey, skippedNames []string) error
 	text := "a change needs a majority, and there is no vote from " + strings.Join(gap.silentNames, ", ") +
 		" (unreachable, unable to save, not upgraded, or removed by this change)"
 	if len(gap.unverifiedNames) > 0 {
-		text += "; " + strings.Join(gap.unverifiedNames, ", ") + " may have an old disk, having reached too few peers since a restart"
+		text += "; " + strings.Join(gap.unverifiedNames, ", ") + " may have an old disk, having reached too few peers since a restart or the last change of nodes"
 	}
 	return fmt.Errorf("%w: %s. Publish again when more nodes answer. If they are lost for good, add --skip-unreachable %s, "+
 		"which discards any change that only they have", ErrNoQuorum, text, strings.Join(sortUniqueNames(gap.silentNames, skippedNames), ","))
