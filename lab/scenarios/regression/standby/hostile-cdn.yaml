@@ -1,6 +1,7 @@
 # Users without UDP transfer files through a CDN that buffers all standby requests, and cuts or repeats a fifth.
 seed: 3902
-duration: 60s
+# The run ends with the last transfer, after about 12 s. This only bounds one that hangs.
+duration: 5m
 servers: {cdn: {cut: 10%, repeat: 10%}, link: {delay: 8ms}}
 relays:
   - {count: 2, link: {delay: 20ms}}
