@@ -20,6 +20,10 @@ So the client records whether each observed mapping kept the local port.
 My first plan counted a failed trial as evidence of blocked UDP, like any match without STUN. A client behind a symmetric NAT, with only STUN blocked,
 would then have backed off for up to 15 minutes after two trials, where it used to wait in line for an open relay. Trials have their own backoff instead.
 
+The first version also let every unobserved client try an ordinary relay. The lab's test of blocked UDP then failed: such a client used 28 slot-seconds in a 25 s run, where it
+had used none. In a national block of UDP that would drain the pool. The client cannot tell the two cases apart, but the broker can: in an outage of STUN, relays' answers lack it too.
+So a trial needs two such answers in a row. A client that starts while only its own STUN is blocked still needs an open relay first, from which it learns its mapping.
+
 A relay's observation cannot disprove preservation: a router that changes the port after an unsolicited packet does so in every match with an open relay.
 For those routers the offer keeps its second socket, as it does with STUN.
 

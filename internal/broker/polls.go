@@ -150,6 +150,9 @@ func (b *Broker) checkAnswers(keys *keyring, p *poll, address netip.Addr, posted
 		}
 		var encoded []byte
 		if !answer.IsDeclined {
+			if p.Capacity > 0 { // A repost has capacity 0.
+				b.stunOutage.recordAnswer(answer.Descriptor)
+			}
 			encoded = (&signaling.Answer{
 				Match: answer.Match, RelayClass: match.RelayClass, Method: match.Method, Domain: p.Domain,
 				Descriptor: answer.Descriptor.ResolveLocalPorts(address, p.credential.provenAddress).FilterCandidates(b.settings.AllowPrivateCandidates),

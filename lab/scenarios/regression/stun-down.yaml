@@ -1,7 +1,7 @@
 # The only STUN servers go down, and then the clients' relays leave. Every router preserves ports.
 # The remaining relays are a native one and a page. One client starts during the outage.
 seed: 8105
-duration: 55s
+duration: 80s
 servers: {link: {delay: 5ms}}
 relays:
   - {name: leaving, count: 2, nat: port, site_count: 2, link: {delay: 20ms}}
@@ -12,7 +12,7 @@ clients:
   - {name: late, count: 1, nat: port, config: {max_matches: 1}, start: 26s, link: {delay: 40ms}, traffic: [{kind: download, size: 100kB}]}
 timeline:
   - {at: 15s, action: blackhole, target: probe}
-  - {at: 18s, action: kill, target: leaving}
+  - {at: 18s, action: kill, target: active}
 expect:
   traffic.chat.completed: {min: 2}
   traffic.download.completed: {min: 1}
