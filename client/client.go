@@ -56,6 +56,9 @@ type Config struct {
 	// of each. A download needs four times the product of its rate and round trip, or
 	// it slows down. The default is 128 MiB, allocated as needed.
 	BufferBytes int
+	// HasStrictBufferLimit lowers those 64 KiB to 8 KiB, for a process with a hard memory limit.
+	// While blocked connections fill BufferBytes, the others move 4 KiB per round trip.
+	HasStrictBufferLimit bool
 	// NATClass overrides the measured class until hole punching fails: "open", "port-restricted" or "symmetric".
 	NATClass string
 	// AllowPrivateCandidates permits relays at private and loopback addresses. It
@@ -142,7 +145,7 @@ func New(config Config) (*Client, error) {
 	})
 	c.manager = tunnel.Start(tunnel.Config{
 		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Standby: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
-		Pool:       session.NewBufferPool(cmp.Or(config.BufferBytes, defaultBufferBytes)),
+		Pool:       newBufferPool(config),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})
 	var ctx context.Context
@@ -219,4 +222,12 @@ func (c *Client) Close() error {
 	c.dialer.Close()
 	c.logQueue.Flush()
 	return nil
+}
+
+func newBufferPool(config Config) *session.BufferPool {
+	limitBytes := cmp.Or(config.BufferBytes, defaultBufferBytes)
+	if config.HasStrictBufferLimit {
+		return session.NewStrictBufferPool(limitBytes)
+	}
+	return session.NewBufferPool(limitBytes)
 }

@@ -52,6 +52,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The tail when the only relay is lost](only-relay-tail.md) | Current |
 | [How many matches and carriers a transfer gets](bulk-allocation.md) | Current |
 | [Keep-alive for plain HTTP](http-keep-alive.md) | Current |
+| [Memory of blocked transfers on a phone](mobile-memory.md) | Current |
 | [An origin's 2xx before the end of an upload](http-early-responses.md) | Current |
 | [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
 | [Two layers that each block](tun-layers.md) | Current |

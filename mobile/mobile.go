@@ -24,9 +24,10 @@ const MTU = tun.MTU
 
 // iOS ends a network extension that uses 50 MiB.
 const (
-	// memoryLimit makes the garbage collector work harder instead of letting the heap double.
-	memoryLimit = 16 << 20
-	// bufferBytes gives one download a window of 3 MiB, or 140 Mbit/s at 170 ms.
+	// gcPercent keeps a small heap from doubling. Near memoryLimit the garbage collector works harder still.
+	gcPercent   = 50
+	memoryLimit = 42 << 20
+	// bufferBytes gives one download a window of 2 MiB, or 95 Mbit/s at 170 ms.
 	bufferBytes = 6 << 20
 )
 
@@ -88,7 +89,7 @@ type Tunnel struct {
 }
 
 // Start begins to connect and returns at once. Until there is a relay, applications'
-// connections wait. It sets the Go runtime's memory limit.
+// connections wait. It sets the Go runtime's memory limit and GC percentage.
 func Start(config *Config, application Application) (*Tunnel, error) {
 	if config == nil || application == nil {
 		return nil, errors.New("config and application are required")
@@ -105,13 +106,14 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	if err != nil {
 		return nil, fmt.Errorf("descriptor %d is not a TUN device: %w", config.Descriptor, err)
 	}
-	clientConfig := client.Config{Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, BufferBytes: bufferBytes}
+	clientConfig := client.Config{Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, BufferBytes: bufferBytes, HasStrictBufferLimit: true}
 	sockets := &protector{application: application}
 	tun.Bypass{GetNameServer: t.getNameServer, Protect: sockets.protectSocket}.Configure(&clientConfig)
 	if t.client, err = client.New(clientConfig); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
 	debug.SetMemoryLimit(memoryLimit)
+	debug.SetGCPercent(gcPercent)
 
 	var ctx context.Context
 	ctx, t.stop = context.WithCancel(context.Background())

@@ -1,4 +1,4 @@
-# Many blocked transfers take the mobile package past iOS's memory limit
+# Many blocked transfers took the mobile package past iOS's memory limit
 
 **Found by** an independent tester.
 
@@ -19,6 +19,6 @@ Smaller buffers only move the threshold, and their effect on speed and on loss i
 and it resets a stream that has been paused for five minutes. A limit of about 140 connections would fit, but would also refuse ordinary use,
 because any idle connection can become a blocked one.
 
-**Open.** The initial windows of 1,024 streams alone are 64 MiB, so a bound needs a smaller initial window in the protocol, and a budget that includes the stack.
+**Fix.** [Every buffer of a blocked transfer is now small or counted](../mobile-memory.md).
 
-**Test.** `TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers` (tag `lab`) is expected to fail.
+**Test.** `TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers` (tag `lab`), `TestStrictPoolBoundsBlockedTransfersAndStopsNone`.

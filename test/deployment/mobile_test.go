@@ -18,7 +18,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -74,28 +73,29 @@ func TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers(t *testing.T) {
 	const transferCount, maxBytes, socketBufferBytes = 800, 50 << 20, 16 << 10
 	for _, direction := range []string{"download", "upload"} {
 		t.Run(direction, func(t *testing.T) {
+			t.Parallel()
 			s := newService(t, 1, 1)
 			s.startServers(t)
 			relay, phone := s.addHomeHost(t, "relay"), s.addHomeHost(t, "phone")
 			s.startRelay(t, relay, "--max-mbit 0")
 			_, pid := s.startMobileApplication(t, phone)
 			content := make([]byte, 16<<20)
-			knownbug.ExpectFailure(t, "mobile-memory-per-connection", func() error {
-				for index := range transferCount {
-					receiver, sender := phone.dialThroughTUN(t, s.origin)
-					if direction == "upload" {
-						receiver, sender = sender, receiver
-					}
-					require.NoError(t, errors.Join(receiver.SetReadBuffer(socketBufferBytes), sender.SetWriteBuffer(socketBufferBytes)))
-					go func() { _, _ = sender.Write(content) }()
-					_, err := receiver.Read(make([]byte, 1))
-					require.NoError(t, err)
-					if usedBytes := readMemoryBytes(t, pid, "RssAnon"); usedBytes > maxBytes {
-						return fmt.Errorf("%d bytes of memory with %d blocked transfers, expected at most %d", usedBytes, index+1, maxBytes)
-					}
+			peakBytes := 0
+			for index := range transferCount {
+				receiver, sender := phone.dialThroughTUN(t, s.origin)
+				if direction == "upload" {
+					receiver, sender = sender, receiver
 				}
-				return nil
-			})
+				require.NoError(t, errors.Join(receiver.SetReadBuffer(socketBufferBytes), sender.SetWriteBuffer(socketBufferBytes)))
+				go func() { _, _ = sender.Write(content) }()
+				_, err := receiver.Read(make([]byte, 1))
+				require.NoError(t, err)
+				if peakBytes = max(peakBytes, readMemoryBytes(t, pid, "RssAnon")); peakBytes > maxBytes {
+					t.Fatalf("%d bytes of memory with %d blocked transfers, expected at most %d", peakBytes, index+1, maxBytes)
+				} else if (index+1)%100 == 0 {
+					t.Logf("%d transfers: %.1f MiB anonymous at the peak", index+1, float64(peakBytes)/(1<<20))
+				}
+			}
 		})
 	}
 }

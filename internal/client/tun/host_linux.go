@@ -71,7 +71,7 @@ func ServeHost(ctx context.Context, tunnel Tunnel, bypass Bypass, logger *slog.L
 	watcher.Go(func() { maintainSettings(ctx, settings, changes, logger) })
 	close(bypass.lookups.deviceReady)
 	onReady()
-	if err := serveDevice(ctx, device, tunnel, bypass.lookups, linkLocal); err != nil {
+	if err := serveDevice(ctx, device, tunnel, getHostBufferSizes(), bypass.lookups, linkLocal); err != nil {
 		return explainBlock(err)
 	}
 	return nil

@@ -28,6 +28,7 @@ type peerState struct {
 	// firstEdge and lastEdge are the sequence numbers at which the receive window ended.
 	hasEdge             bool
 	firstEdge, lastEdge uint32
+	window              int
 }
 
 func (p *peerState) WasAborted() bool {
@@ -42,11 +43,19 @@ func (p *peerState) GetWindowEdge() uint32 {
 	return p.lastEdge - p.firstEdge
 }
 
+// getWindow returns 0 before the first segment.
+func (p *peerState) getWindow() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.window
+}
+
 func (p *peerState) recordAcknowledgement(segment header.TCP) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.wasAborted = p.wasAborted || segment.Flags().Contains(header.TCPFlagRst)
-	p.lastEdge = segment.AckNumber() + uint32(segment.WindowSize())<<p.windowScale
+	p.window = int(segment.WindowSize()) << p.windowScale
+	p.lastEdge = segment.AckNumber() + uint32(p.window)
 	if !p.hasEdge {
 		p.hasEdge, p.firstEdge = true, p.lastEdge
 	}

@@ -28,7 +28,7 @@ type scriptedApplication struct {
 func connectApplication(t *testing.T) *scriptedApplication {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	t.Cleanup(cancel)
-	var s server
+	s := server{buffers: getHostBufferSizes()}
 	a := &scriptedApplication{ctx: ctx, clock: faketime.NewManualClock(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), inspector: newSegmentInspector()}}
 	if err := s.createStack(a.link.Endpoint, a.clock); err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func connectApplication(t *testing.T) *scriptedApplication {
 	t.Cleanup(s.stack.Destroy)
 	accepted := make(chan *localConn, 1)
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, 0, 1, func(request *tcp.ForwarderRequest) {
-		local, _ := acceptConnection(request)
+		local, _ := s.acceptConnection(request)
 		accepted <- local
 	}).HandlePacket)
 	a.sendSegment(header.TCPFlagSyn, 0, 0, header.TCPOptionMSS, 4, testSegmentSize>>8, testSegmentSize&0xff, header.TCPOptionSACKPermitted, 2, header.TCPOptionNOP, header.TCPOptionNOP)

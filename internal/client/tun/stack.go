@@ -36,10 +36,6 @@ const (
 	// headroom precedes each packet, for the header that the device needs on some systems.
 	headroom = 16
 	nicID    = 1
-	// tcpBufferSize is enough, because the other end is the local kernel.
-	tcpBufferSize = 128 << 10
-	// tcpSendBufferSize is smaller, because every paused download fills it.
-	tcpSendBufferSize = 32 << 10
 	// maxPendingConnections is a session's stream limit. Further SYNs are dropped, and repeated by the kernel.
 	maxPendingConnections = 1024
 	// minRetransmissionTimeout exceeds the 40 ms for which Linux delays an acknowledgement.
@@ -62,8 +58,9 @@ type Tunnel interface {
 
 // server is the user-space stack of one device.
 type server struct {
-	tunnel Tunnel
-	stack  *stack.Stack
+	tunnel  Tunnel
+	stack   *stack.Stack
+	buffers bufferSizes
 	// ctx ends when Serve stops, and with it every handler.
 	ctx context.Context
 	// querySlots bounds the DNS queries in progress.
@@ -83,18 +80,18 @@ type server struct {
 	handlers  sync.WaitGroup
 }
 
-// Serve handles the packets of device until ctx ends or the device fails. It then
+// Serve handles the packets of a phone's device until ctx ends or the device fails. It then
 // resets every open connection, and closes device.
 func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error {
-	return serveDevice(ctx, device, tunnel, nil, nil)
+	return serveDevice(ctx, device, tunnel, getPhoneBufferSizes(), nil, nil)
 }
 
 // serveDevice takes nil for lookups and linkLocal unless the device takes a Linux host.
-func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, lookups *ownLookups, linkLocal *linkLocalDNS) error {
+func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, buffers bufferSizes, lookups *ownLookups, linkLocal *linkLocalDNS) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &server{
-		tunnel: tunnel, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
+		tunnel: tunnel, buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
 		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
 	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)
@@ -186,7 +183,7 @@ func (s *server) createStack(link stack.LinkEndpoint, clock tcpip.Clock) tcpip.E
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, tcpBufferSize, maxPendingConnections, s.serveTCP).HandlePacket)
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, s.buffers.receiveBytes, maxPendingConnections, s.serveTCP).HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleUDP)
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
 	hasSACK := tcpip.TCPSACKEnabled(true)
@@ -199,8 +196,8 @@ func (s *server) createStack(link stack.LinkEndpoint, clock tcpip.Clock) tcpip.E
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(maxRetransmissionCount))),
 		// The application may reuse its port at once, and without a listener gVisor drops a SYN in TIME-WAIT.
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))),
-		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpSendBufferSize, Max: tcpSendBufferSize}),
-		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBufferSize, Max: tcpBufferSize}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: s.buffers.minSendBytes, Default: maxSendBytes, Max: maxSendBytes}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: s.buffers.receiveBytes, Max: s.buffers.receiveBytes}),
 		s.stack.CreateNIC(nicID, link),
 		// The stack takes packets for every address, and replies from it.
 		s.stack.SetPromiscuousMode(nicID, true), s.stack.SetSpoofing(nicID, true),

@@ -16,7 +16,7 @@ import (
 )
 
 func TestStopResetsAConnectionWhoseLastACKIsQueued(t *testing.T) {
-	var s server
+	s := server{buffers: getHostBufferSizes()}
 	a := &scriptedApplication{ctx: t.Context(), link: &deviceLink{Endpoint: channel.New(100, MTU, ""), inspector: newSegmentInspector()}}
 	if err := s.createStack(a.link.Endpoint, faketime.NewManualClock()); err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func TestStopResetsAConnectionWhoseLastACKIsQueued(t *testing.T) {
 	s.handlers.Add(1)
 	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, 0, 1, func(request *tcp.ForwarderRequest) {
 		defer s.handlers.Done()
-		if local, err := acceptConnection(request); err == nil {
+		if local, err := s.acceptConnection(request); err == nil {
 			_, _ = local.Read(make([]byte, 1))
 		}
 	}).HandlePacket)

@@ -11,7 +11,6 @@ const (
 	// blockSize is the unit of allocation of stream buffers.
 	blockSize = 8 << 10
 	// The first initialBlockCount positions of a buffer hold an unaligned InitialWindow.
-	// Blocks after them are charged to the BufferPool.
 	initialBlockCount = InitialWindow/blockSize + 1
 )
 
@@ -85,7 +84,7 @@ func (b *blockBuffer) appendRange(output []byte, start, end wire.Offset) []byte 
 // longer be written.
 func (b *blockBuffer) retainRange(start, end wire.Offset) {
 	for b.blocks.Len() > 0 && (start == end || b.firstBlock < start/blockSize) {
-		b.chargePool(initialBlockCount, -blockSize)
+		b.chargePool(b.budget.pool.uncountedBlockCount, -blockSize)
 		b.freeBlock(b.blocks.Pop())
 		b.firstBlock++
 	}
@@ -98,7 +97,7 @@ func (b *blockBuffer) retainRange(start, end wire.Offset) {
 
 // chargePool adds size to the pool's use, if the block at index counts against it.
 func (b *blockBuffer) chargePool(index int, size int64) {
-	if index >= initialBlockCount && index < b.blocks.Len() && *b.blocks.At(index) != nil {
+	if index >= b.budget.pool.uncountedBlockCount && index < b.blocks.Len() && *b.blocks.At(index) != nil {
 		b.budget.pool.usedBytes.Add(size)
 	}
 }

@@ -48,20 +48,6 @@ func (b *MemoryBudget) IsShort() bool { return b.UsedBytes() >= b.limitBytes/4*3
 // GetShareBytes returns what a session may hold while the budget is short.
 func (b *MemoryBudget) GetShareBytes() int64 { return max(b.limitBytes/shareDivisor, minShareBytes) }
 
-// BufferPool bounds what streams buffer beyond InitialWindow in each direction. Unlike a
-// MemoryBudget it never refuses or resets a stream. It is safe for concurrent use.
-type BufferPool struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
-}
-
-// NewBufferPool returns a pool of limitBytes. Zero selects the default of Limits.SessionBufferBytes.
-func NewBufferPool(limitBytes int) *BufferPool {
-	return &BufferPool{limitBytes: int64(cmp.Or(limitBytes, defaultSessionBufferBytes))}
-}
-
-func (p *BufferPool) getFreeBytes() int64 { return max(p.limitBytes-p.usedBytes.Load(), 0) }
-
 // sessionBudget is one session's use of a MemoryBudget and a BufferPool. The engine's
 // driver serializes access. With a nil node it refuses nothing.
 type sessionBudget struct {

@@ -63,8 +63,7 @@ func (e *engine) storeData(stream *streamState, frame *wire.Frame, payload []byt
 	if !isInOrder && e.gapCount >= maxGapCount {
 		return false
 	}
-	// Windows are granted against the memory in use, so their sum can exceed the pool.
-	if frame.GetEnd() > stream.readOffset+InitialWindow && e.budget.pool.getFreeBytes() == 0 {
+	if stream != e.control && !e.budget.pool.admitsData(stream.readOffset, frame.GetEnd()) {
 		return false
 	}
 	if e.budget.node != nil {
