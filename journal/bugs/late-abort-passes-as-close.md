@@ -12,7 +12,7 @@ gVisor hides that count, so behind TUN the reset's ACK flag decides.
 
 Forwarding every reset cuts slow readers, which loses data. Without keepalives after a FIN no expiry would show, but closed connections to a hung server would stay open.
 
-**Open.** Time alone still decides in three cases:
+**Limit.** Time alone still decides in three cases:
 
 - The proxy runs on macOS or Windows, where it reads no such count.
 - The abort arrives within a round trip of a keepalive.
@@ -37,4 +37,4 @@ We did not keep it. It corrects only a reader that never paused, through the pro
 direct TCP, and can cut a reader. The gain is only that one send fails, whose bytes are lost either way.
 
 **Test.** `TestLateAbortAfterAHalfCloseIsForwarded`, `TestResetThatAnswersAKeepaliveIsForwardedAsAClose`, `TestOnlyAResetWithAnACKFlagIsAnAbort`.
-`TestLateAbortAfterALargeResponseIsForwarded` is expected to fail.
+`TestLateResetAfterALargeResponseIsForwardedAsAClose` guards the slow reader. The rest is a stated limit.

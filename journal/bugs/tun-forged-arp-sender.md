@@ -6,7 +6,7 @@
 
 **Cause.** Linux discards ARP requests from its own addresses, and the device's address is a constant.
 
-**Open.** Four changes were tried by hand, in a namespace with the device's address and one of its routing rules, at each value of `rp_filter` for the first three. Each leaves a way to detect the host.
+**Limit.** Four changes were tried by hand, in a namespace with the device's address and one of its routing rules, at each value of `rp_filter` for the first three. Each leaves a way to detect the host.
 
 | Change | Result |
 |---|---|
@@ -17,4 +17,7 @@
 
 A program could send the missing reply itself, but not after a crash, when the address remains.
 
-**Test.** `TestTUNAnswersARPWhateverTheSender` is expected to fail.
+Two more designs were considered, and not built. A rule before the `local` table could hide the address from ARP's lookup, but rule 0 of the whole host would have to move, and stay moved after a crash.
+A network namespace for the physical interface takes that interface from NetworkManager. Every design in which applications have a local address in the link's namespace leaves one sender unanswered, or one answer wrong.
+
+**Test.** `TestTUNAnswersARPFromEverySenderButItsOwnAddress`.

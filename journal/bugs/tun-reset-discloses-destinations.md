@@ -19,8 +19,9 @@ that rule stays, with one in the firewall for multicast.
 - A shutdown of every kind of socket: a raw socket still sent.
 - A random address: it would not name Pathfrost, but would still show a tunnel and its destinations.
 
-**Open.** Linux lists a bound, unconnected TCP socket only from 6.8. Before that, one that is bound before the stop and connects after it sends its SYN.
-No such kernel was run, nor one without `CONFIG_INET_DIAG_DESTROY`. One fix is untried: reading the address of every socket of every process through `pidfd_getfd`.
+**Older kernels.** Linux lists a bound, unconnected TCP socket only from 6.8. `ResetHost` tests that with a socket of its own. Without the list it copies each process's IPv6 TCP sockets
+and reads their addresses, and keeps the rule if it cannot. Keeping the rule on every such kernel was rejected: Debian 12 would always keep a trace.
+The search is tested on a newer kernel (`TestBoundSocketIsFoundWithoutTheKernelsList`). No older kernel was run, nor one without `CONFIG_INET_DIAG_DESTROY`.
 
 **Cost.** A connected IPv6 UDP socket gets an error at the stop. The abort disconnects it, so a program that names the destination in each send goes on from the host's address,
 as one with an unconnected socket does. An independent tester found that the first fix did this to IPv4 sockets too, which could send nothing before. Those are now left alone.

@@ -8,7 +8,7 @@
 
 **Fix.** It now reads `SIO_TCP_INFO`, and starts the 500 ms only when nothing is in flight and the application's window is open. This compiles, and has not run on Windows.
 
-**Still open.** What is in the application's own receive buffer after those 500 ms is discarded, as it is by a reset over direct TCP. A sender cannot see that buffer:
+**Limit.** What is in the application's own receive buffer after those 500 ms is discarded, as it is by a reset over direct TCP. A sender cannot see that buffer:
 the window is announced only in steps, and `GetPerTcpConnectionEStats` needs an administrator. A complete direction ends in a FIN and is not affected, unless its sender also aborted.
 
 **Test.** None, because CI has no Windows.

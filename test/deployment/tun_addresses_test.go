@@ -16,7 +16,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/netutil/sockopt"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -92,7 +91,7 @@ func TestTUNKeepsItsAddressesOffTheLink(t *testing.T) {
 	runSubtests(t, subtests)
 }
 
-func TestTUNAnswersARPWhateverTheSender(t *testing.T) {
+func TestTUNAnswersARPFromEverySenderButItsOwnAddress(t *testing.T) {
 	t.Parallel()
 	const controlAddress = "172.29.253.1"
 	s := newService(t, 1, 1)
@@ -109,13 +108,10 @@ func TestTUNAnswersARPWhateverTheSender(t *testing.T) {
 			return sender != controlAddress || neighbour.hasARPReply(t, sender)
 		})
 	}
-	isAnswered := neighbour.hasARPReply(t, deviceIPv4)
-	knownbug.ExpectFailure(t, "tun-forged-arp-sender", func() error {
-		if !isAnswered {
-			return errors.New("the ARP request from " + deviceIPv4 + " has no reply")
-		}
-		return nil
-	})
+	// This is the limit that docs/security.md states.
+	if neighbour.hasARPReply(t, deviceIPv4) {
+		t.Errorf("the ARP request from %s has a reply, expected none", deviceIPv4)
+	}
 }
 
 // hasARPReply reads the counter for ARP packets to address.

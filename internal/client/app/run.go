@@ -59,8 +59,8 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	if !config.TUN {
 		logger.Info("Set your applications to use this SOCKS5 or HTTP proxy.", telemetry.ListenKey, address.String())
 	}
-	if !address.IP.IsLoopback() {
-		logger.Warn("The proxy has no password, and other devices can reach it.")
+	if warning := describeExposure(address.IP, config.TUN); warning != "" {
+		logger.Warn(warning)
 	}
 	registerMetrics(roleTelemetry.Registry, running)
 	var workers sync.WaitGroup
@@ -91,6 +91,18 @@ func listenForApplications(ctx context.Context, address string) (*net.TCPListene
 type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
+}
+
+// describeExposure returns the warning for a proxy that listens on address, if there is one.
+func describeExposure(address net.IP, hasTUN bool) string {
+	switch {
+	case address.IsLoopback():
+		return ""
+	case hasTUN:
+		return "Other devices cannot reach the proxy, because --tun blocks incoming connections."
+	default:
+		return "The proxy has no password, and other devices can reach it."
+	}
 }
 
 // ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.

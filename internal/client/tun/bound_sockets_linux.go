@@ -45,8 +45,10 @@ func disableBoundSockets() (areAllDisabled bool) {
 		}
 		inodes = slices.DeleteFunc(inodes, func(inode uint32) bool { return disabledInodes[inode] })
 		if len(inodes) > 0 {
-			visitDescriptors(inodes, func(processID, descriptor int, inode uint32) {
-				disabledInodes[inode] = disabledInodes[inode] || disableSending(processID, descriptor, inode)
+			visitSockets(func(processID, descriptor int, inode uint32) {
+				if slices.Contains(inodes, inode) && !disabledInodes[inode] {
+					disabledInodes[inode] = disableSending(processID, descriptor, inode)
+				}
 			})
 		} else if !mayHaveOtherSockets(source) {
 			return true
@@ -56,45 +58,48 @@ func disableBoundSockets() (areAllDisabled bool) {
 	return false
 }
 
-// visitDescriptors calls visit for each descriptor that a process has for a socket in inodes.
-func visitDescriptors(inodes []uint32, visit func(processID, descriptor int, inode uint32)) {
-	inodesByTarget := map[string]uint32{}
-	for _, inode := range inodes {
-		inodesByTarget[fmt.Sprintf("socket:[%d]", inode)] = inode
-	}
+// visitSockets calls visit for each descriptor that a process has for a socket.
+func visitSockets(visit func(processID, descriptor int, inode uint32)) {
 	paths, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
 	for _, path := range paths {
 		target, _ := os.Readlink(path) // The descriptor may have been closed.
-		if inode, isListed := inodesByTarget[target]; isListed {
-			var processID, descriptor int
-			if _, err := fmt.Sscanf(path, "/proc/%d/fd/%d", &processID, &descriptor); err == nil {
-				visit(processID, descriptor, inode)
-			}
+		var processID, descriptor int
+		var inode uint32
+		if _, err := fmt.Sscanf(path+" "+target, "/proc/%d/fd/%d socket:[%d]", &processID, &descriptor, &inode); err == nil {
+			visit(processID, descriptor, inode)
 		}
 	}
 }
 
-// disableSending makes each further send on a UDP socket of processID fail with EPIPE, without a signal.
-// It needs Linux 5.6 and the permission to trace that process.
-func disableSending(processID, descriptor int, inode uint32) (isDisabled bool) {
+// useSocket calls use with a copy of a descriptor of processID. It needs Linux 5.6 and the permission to trace that process.
+func useSocket(processID, descriptor int, inode uint32, use func(socket int)) error {
 	process, err := unix.PidfdOpen(processID, 0)
 	if err != nil {
-		return false
+		return err
 	}
 	defer unix.Close(process)
 	socket, err := unix.PidfdGetfd(process, descriptor, 0)
 	if err != nil {
-		return false
+		return err
 	}
 	defer unix.Close(socket)
 	// The process may have reused descriptor.
 	var status unix.Stat_t
 	if unix.Fstat(socket, &status) != nil || status.Ino != uint64(inode) {
-		return false
+		return unix.EBADF
 	}
-	// The shutdown also takes effect if it returns ENOTCONN.
-	err = unix.Shutdown(socket, unix.SHUT_WR)
-	return err == nil || errors.Is(err, unix.ENOTCONN)
+	use(socket)
+	return nil
+}
+
+// disableSending makes each further send on a UDP socket of processID fail with EPIPE, without a signal.
+func disableSending(processID, descriptor int, inode uint32) (isDisabled bool) {
+	_ = useSocket(processID, descriptor, inode, func(socket int) {
+		// The shutdown also takes effect if it returns ENOTCONN.
+		err := unix.Shutdown(socket, unix.SHUT_WR)
+		isDisabled = err == nil || errors.Is(err, unix.ENOTCONN)
+	})
+	return isDisabled
 }
 
 // listSocketInodes returns an inode number for each socket of protocol that can send from the IPv6 address source.
@@ -115,6 +120,9 @@ func listSocketInodes(protocol uint8, source netip.Addr) (inodes []uint32, _ err
 // mayHaveOtherSockets is false if no TCP, ping, raw or UDP-Lite socket can send from the IPv6 address source.
 func mayHaveOtherSockets(source netip.Addr) bool {
 	if inodes, err := listSocketInodes(unix.IPPROTO_TCP, source); err != nil || len(inodes) > 0 {
+		return true
+	}
+	if !listsBoundSockets() && mayHaveUnlistedSocket(source) {
 		return true
 	}
 	// Netlink has no list of ping sockets, and often none of the others. These tables print an address as four native words.
