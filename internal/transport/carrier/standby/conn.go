@@ -72,9 +72,11 @@ type Conn struct {
 	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
 	openingDatagrams map[string]bool
 	// pinger is nil unless the front accepts pings. pingCount counts those since the last request.
-	pinger    Pinger
-	pingCount uint8
-	isPinging bool
+	pinger          Pinger
+	pingCount       uint8
+	isPinging       bool
+	pingTime        time.Time
+	minPingInterval time.Duration
 }
 
 // Open returns at once. The first datagrams travel with the first request, and the Conn tries one

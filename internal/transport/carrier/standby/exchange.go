@@ -244,7 +244,7 @@ func (e *exchange) handleResult(ended result) error {
 		e.isAccepted, e.firstDatagrams = true, nil
 		e.conn.endOpening()
 		e.isDirect, e.spacing = response.AcceptsPings, min(response.Spacing, MaxSpacing)
-		e.conn.recordResponse(e.front, response.AcceptsPings)
+		e.conn.recordResponse(e.front, response)
 	}
 	if len(response.SealedDirectory) > 0 {
 		e.conn.config.AdoptDirectory(response.SealedDirectory)

@@ -12,6 +12,8 @@ const (
 	// A reply is late after two of TCP's retransmissions, whose timeout is a round trip and minRetransmissionDelay at first.
 	pingRoundTripCount, minRetransmissionDelay = 4, 200 * time.Millisecond
 	lateReplyMargin                            = 3 * minRetransmissionDelay
+	// A front that is short of CPU time gets one ping in pingSpacingFactor times its spacing.
+	pingSpacingFactor = 15
 )
 
 // Pinger is a Front whose connection can be checked without a request.
@@ -20,13 +22,14 @@ type Pinger interface {
 	Ping() error
 }
 
-// CheckFront sends a ping, unless one is under way or the front accepts none. It does not block.
+// CheckFront sends a ping, unless one is under way or the front accepts none now. It does not block.
 func (c *Conn) CheckFront() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pinger == nil || c.isPinging {
+	if c.pinger == nil || c.isPinging || time.Since(c.pingTime) < c.minPingInterval {
 		return
 	}
+	c.pingTime = time.Now()
 	c.isPinging, c.pingCount = true, min(c.pingCount, math.MaxUint8-1)+1
 	go c.pingFront(c.pinger)
 }
@@ -60,11 +63,12 @@ func (c *Conn) setFrontLate(isLate bool) {
 }
 
 // recordResponse takes the front that has responded.
-func (c *Conn) recordResponse(front Front, acceptsPings bool) {
+func (c *Conn) recordResponse(front Front, response ResponseMessage) {
 	c.setFrontLate(false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pinger = nil; acceptsPings {
+	c.pinger, c.minPingInterval = nil, pingSpacingFactor*min(response.Spacing, MaxSpacing)
+	if response.AcceptsPings {
 		c.pinger, _ = front.(Pinger)
 	}
 }

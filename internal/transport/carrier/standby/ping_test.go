@@ -11,7 +11,7 @@ import (
 // pingedFront answers its first request at once, and holds the others.
 type pingedFront struct {
 	*scriptedFront
-	acceptsPings             bool
+	response                 ResponseMessage
 	replies                  chan error
 	pingCount, reportedCount atomic.Int64
 }
@@ -25,7 +25,9 @@ func (f *pingedFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 		case <-ctx.Done():
 		}
 	}
-	return ResponseMessage{CarrierTag: request.CarrierID.GetTag(), AcceptsPings: f.acceptsPings, HoldDuration: MaxHoldDuration}.Marshal(), err
+	response := f.response
+	response.CarrierTag, response.HoldDuration = request.CarrierID.GetTag(), MaxHoldDuration
+	return response.Marshal(), err
 }
 
 func (f *pingedFront) Ping() error {
@@ -33,8 +35,8 @@ func (f *pingedFront) Ping() error {
 	return <-f.replies
 }
 
-func openWithPingedFront(t *testing.T, acceptsPings bool, request Request) (*Conn, *pingedFront) {
-	front := &pingedFront{scriptedFront: newScriptedFront(nil), acceptsPings: acceptsPings, replies: make(chan error)}
+func openWithPingedFront(t *testing.T, response ResponseMessage, request Request) (*Conn, *pingedFront) {
+	front := &pingedFront{scriptedFront: newScriptedFront(nil), response: response, replies: make(chan error)}
 	conn := Open(t.Context(), request, Config{
 		GetDirectoryVersion: func() uint64 { return 0 }, SelectFront: func(context.Context) (Front, error) { return front, nil },
 	})
@@ -46,7 +48,7 @@ func openWithPingedFront(t *testing.T, acceptsPings bool, request Request) (*Con
 func TestFrontIsLateWhileAPingIsUnanswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lateCount atomic.Int64
-		conn, front := openWithPingedFront(t, true, Request{OnFrontLate: func() { lateCount.Add(1) }})
+		conn, front := openWithPingedFront(t, ResponseMessage{AcceptsPings: true}, Request{OnFrontLate: func() { lateCount.Add(1) }})
 		for delay, isExpectedLate := range map[time.Duration]bool{lateReplyMargin / 2: false, 2 * lateReplyMargin: true} {
 			conn.CheckFront()
 			conn.CheckFront()
@@ -68,10 +70,24 @@ func TestFrontIsLateWhileAPingIsUnanswered(t *testing.T) {
 
 func TestFrontBehindAProxyGetsNoPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		conn, front := openWithPingedFront(t, false, Request{})
+		conn, front := openWithPingedFront(t, ResponseMessage{}, Request{})
 		conn.CheckFront()
 		if synctest.Wait(); front.pingCount.Load() != 0 {
 			t.Error("a front that accepts no pings got one")
+		}
+	})
+}
+
+func TestFrontThatIsShortOfCPUGetsFewPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, front := openWithPingedFront(t, ResponseMessage{AcceptsPings: true, Spacing: MaxSpacing}, Request{})
+		close(front.replies)
+		for range 60 {
+			conn.CheckFront()
+			time.Sleep(time.Second)
+		}
+		if count := front.pingCount.Load(); count != 4 {
+			t.Errorf("the front got %d pings in a minute, expected 4", count)
 		}
 	})
 }
