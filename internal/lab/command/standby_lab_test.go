@@ -14,7 +14,8 @@ func TestRegressionScenariosWithStandby(t *testing.T) {
 	runSubtests(t, map[string][]string{
 		"bridge-upgrade": nil, "client-drain-full-pool": nil, "client-last-relay": nil, "client-owner-loss": nil, "client-owner-partition": nil,
 		"client-throttled-flows": nil, "ingress-loss": nil, "nat-paced-outage": nil, "nat-paced-relay-leaves": nil, "nat-udp-block": nil, "small-mtu": nil,
-		"blocked-fronts":   nil,
+		// A client takes 2 s to notice the block and get a spare, and a busy host adds to that.
+		"blocked-fronts":   {"timeline.1.at=20s", "timeline.2.at=21s"},
 		"client-udp-block": {"duration=24s", "expect={traffic.download.completed: {min: 3}, standby.byte_share: {min: 1}}"},
 		"stall-of-cut-relays": {
 			"servers.cdn={cut: 2%, repeat: 2%}",

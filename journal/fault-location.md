@@ -1,0 +1,65 @@
+# Locating a fault once
+
+## Problem
+Ten predicates of the client's policy each inferred whether the access link, the relay, the ingress or the owner had failed, and they called each other.
+The package had 328 `&&` and `||` in 2,179 lines, and the standby had to pass through it. Its simulation lost no packet, so it could not
+protect the rules that exist for lossy links ([policy-ablation.md](policy-ablation.md)).
+
+Three bugs had one cause, the release of a silent match on a timer: a spare was closed while no broker could replace it, carriers were closed
+during an outage while the fronts were blocked, and an outage during the owner's pause cost the last slot.
+
+## Design
+The simulation first got packet loss and fades. `Decide` now stores one `faultLocation` in each match, and a table gives its timeout and
+whether its slot is worth keeping (`fault.go`). The decisions about an owner are in `owner.go`.
+
+A match that has worked is released only when another works and a broker has answered. Earlier attempts at a longer timeout had failed
+because a client with a dead flow then waited for its own slot. But a release never reaches the relay over a dead flow, so it had freed nothing.
+The relay evicts a silent carrier when it needs the slot.
+
+| Package `policy`, without tests | `&&` and `\|\|` | `if` and `case` | Lines |
+|---|---|---|---|
+| 5081176 | 328 | 192 | 2,179 |
+| With the classification | 291 | | |
+| With the standby, the check of its front, and slow owners | 328 | | |
+| With one function for a request's backoff, and one flag less | 315 | 248 | 2,707 |
+
+So the operators are fewer, but the package has more branches than before. Two contexts still override the table: an announced overload, and
+waiting streams whose relays have never delivered.
+
+Totals of 300 random fault schedules of 3 minutes, with up to four matches and no standby:
+
+| Link | Version | Matches | Offers | Broken streams | Time without a path | Slots |
+|---|---|---|---|---|---|---|
+| No loss | 5081176's policy | 6,364 | 11,731 | 89 | 28.4% | 1.54 |
+| | Classification | 6,266 | 12,037 | 97 | 28.6% | 1.53 |
+| | Final | 6,210 | 11,823 | 101 | 28.2% | 1.53 |
+| Mobile | 5081176's policy | 6,655 | 11,078 | 98 | 26.4% | 1.59 |
+| | Classification | 6,498 | 11,183 | 92 | 26.1% | 1.59 |
+| | Final | 6,685 | 11,382 | 78 | 25.5% | 1.60 |
+
+The faults include bridges that stay silent for minutes, so streams break in every version, several at a time. With one match the broken
+streams were 77 and 107 before, and 90 and 115 after. The draws diverge between versions, and intermediate ones ranged from 77 to 123.
+
+## What the tunnel's first tests found
+- After an outage of 57 s, the first carrier to recover made the others count as lost by the owner, since their paths had ended too. They were closed
+  after 0.4 s. The timeout now grows with the outage, up to 6 s.
+- A relay acknowledges a probe just before the path is answered. That one moment made a whole outage count as a slow bridge, which lengthens
+  timeouts for 30 s. The bridge's silence is now timed from the relay's first acknowledgement.
+
+## The wait after a long outage
+One client's opens once waited 16.5 s after its link had returned. **The cause is not established.** The slow-bridge error above fits, and so does the
+backoff of up to 15 s after an attempt that had itself taken 20 s to time out. The backoff now counts from the start of the attempt.
+Ten clients with outages of 125 to 153 s reconnected within 5.2 s before that change and 6.5 s after it, so that run did not reproduce the wait.
+With both changes, the fault schedule that had shown it passed once, with 2,853 opens and no standby.
+
+## A slow owner
+One of two bridges gets a delay of 2 s each way (`impaired-bridge-slow`). The figure is the slowest first byte from 5 s after the fault, at 25-65% CPU.
+
+| Rule for returning to the older session | Standby on | Off |
+|---|---|---|
+| As soon as it has a path | 18.5 s | 8.8 s |
+| Unless its smoothed round trip is three times the successor's | 17.0 s | 10.6 s |
+| The same, 10 s after its recovery | 0.70 s | 0.63 s |
+
+**Wrong guess:** that a path's round trip is current once it is responsive. It keeps the old value for its first replies. The code waits 3 s, which gave 0.5-0.6 s on three seeds.
+With both bridges slow, eight clients created 8 sessions without the standby. With it the bridges answered 14 more handshakes, which no client completed.
