@@ -51,10 +51,24 @@ Captures showed that acknowledgements were only the first cause.
 | The client tried further relays for the transfer, at 8 kB a try | `Stats.Bulk` is false under the limit | Lab chat p50 1.9-3.1 s to 0.7-0.9 s, with the next row |
 | DTLS repeated its flight from 50 ms on, and ICE its checks every 100 ms | Both wait for the part of the round trip above 500 ms | |
 | A rendezvous queued 3 s ahead of a probe, which started a second one | A path whose large packets all took 500 ms longer than small ones gets three times that as a margin | p99 of the worst seed 12.1 to 8.4 s |
-| The standby's TLS handshakes timed out and were repeated | Such a client holds a spare instead | |
+| The standby's TLS handshakes timed out and were repeated | Such a client holds a spare instead | None measured |
+| The queue never emptied after the handshake, so it passed for the route's delay | A base round trip beyond 1 s counts as a queue | p99 4.6-9.2 s to 3.1-6.9 s |
 
 Wrong guess: clearing the missing size when a late path delivers in order did not shorten the handshake's queue, because the path was late again at once.
 A first padding budget of half the peak rate delayed the report of a break by up to 2 s on a path that drops only large packets.
+
+## Browser relays
+
+The SACKs that keep a browser's window open take up to 2 kB each half round trip. When they queue, the window stays full and calls for more.
+
+| Chromium relays, one run each, at 55-85% CPU | 32 kbit/s: chat p50; p99; download | 10 kbit/s: chat p50; p99 |
+|---|---|---|
+| No change | 2.0; 20.9 s; 0.51 Mbit/s | 7.7; 21.7 s |
+| SCTP infers the limit from the session's late writes | 1.1; 9.6 s; 0.48 Mbit/s | 4.4; 10.6 s |
+| **The session tells the carrier** | 0.39; 6.2 s; 0.87 Mbit/s | 5.9; 20.7 s |
+
+Inference failed at 32 kbit/s, where the session's delay is mostly too short to notice. At 10 kbit/s the setup with a browser keeps the link full from the first second, so
+neither end ever sees a small packet pass quickly. Timeouts then start further rendezvous. No stream broke, but this case is not solved.
 
 ## Limits
 

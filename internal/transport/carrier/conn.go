@@ -45,6 +45,12 @@ type Conn interface {
 	Close() error
 }
 
+// Throttler is a Conn with traffic of its own, which it can reduce.
+type Throttler interface {
+	// SetThrottled tells whether the uplink is too narrow for that traffic. It never blocks.
+	SetThrottled(isThrottled bool)
+}
+
 // ClientConn is the client's end of the hop to a relay.
 type ClientConn interface {
 	Conn

@@ -48,7 +48,7 @@ func (*scriptedPeer) WritePackets([]Packet) {}
 func (*scriptedPeer) Close() error          { return nil }
 
 func (p *scriptedPeer) send(payload []byte) {
-	p.receive(p.path, Packet{p.sentCount, payload})
+	p.receive(p.path, Packet{Number: p.sentCount, Payload: payload})
 	p.sentCount++
 }
 

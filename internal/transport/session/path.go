@@ -7,6 +7,8 @@ import "fmt"
 type Packet struct {
 	Number  uint64
 	Payload []byte
+	// IsThrottled tells a PacketWriter that this endpoint's link has no room for optional traffic.
+	IsThrottled bool
 }
 
 // PacketWriter is the sending side of a path.

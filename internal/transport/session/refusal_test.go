@@ -25,7 +25,7 @@ func TestPathWhoseOnlyPacketWasRefusedIsNotAcknowledged(t *testing.T) {
 	options.ID = 1
 	second, _ := p.addPath(p, options) // The engine has room for a path.
 	// Packet 0, the hello, is lost.
-	p.receive(second, Packet{1, encodeData(1, 6, 0, "x")})
+	p.receive(second, Packet{Number: 1, Payload: encodeData(1, 6, 0, "x")})
 	p.closePath(second, ErrPathLost)
 	p.advance()
 	if p.err != nil || second.receiver.HasPackets() {

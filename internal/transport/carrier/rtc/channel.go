@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
@@ -31,7 +32,8 @@ type channel struct {
 	transport net.Conn
 	closeOnce sync.Once
 	// texts are the string messages of the packet being read.
-	texts []string
+	texts       []string
+	isThrottled atomic.Bool
 
 	// mutex guards the fields below, and is held while a packet is sent.
 	mutex       sync.Mutex
@@ -53,7 +55,7 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
 	})
 	config := sctp.Config{
-		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip,
+		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip, IsThrottled: c.isThrottled.Load,
 		SendPacket:      func(packet []byte) { _, _ = transport.Write(packet) }, // The reader reports a failure.
 		DeliverDatagram: func(datagram []byte) { c.Push(datagram) },
 		DeliverText:     func(text string) { c.texts = append(c.texts, text) },
@@ -148,6 +150,9 @@ func (c *channel) handleTimeout() {
 func (c *channel) WriteDatagrams(datagrams [][]byte) error {
 	return c.update(func(now time.Time) { c.association.WriteDatagrams(now, datagrams) })
 }
+
+// SetThrottled implements carrier.Throttler.
+func (c *channel) SetThrottled(isThrottled bool) { c.isThrottled.Store(isThrottled) }
 
 // GetRoundTrip implements carrier.ClientConn.
 func (c *channel) GetRoundTrip() time.Duration { return c.agent.GetRoundTrip() }

@@ -47,6 +47,8 @@ type Config struct {
 	DeliverDatagram func(datagram []byte)
 	DeliverText     func(text string)
 	GetRoundTrip    func() time.Duration
+	// IsThrottled, if set, reports whether the uplink has room for only a few SACKs a second.
+	IsThrottled func() bool
 }
 
 // Association is one end of a data channel.

@@ -112,6 +112,7 @@ func (a *Association) handleInitAck(now time.Time, tag uint32, body []byte) erro
 	peerTSN := readTSN(body[initialTSNOffset:])
 	if a.hidesLoss {
 		hider := newLossHider(now, peerTSN-1, a.config.GetRoundTrip)
+		hider.isThrottled = a.config.IsThrottled
 		if previous, isRestart := a.acknowledger.(*lossHider); isRestart {
 			hider.runCredit = previous.runCredit
 		}

@@ -13,6 +13,11 @@ const (
 	burstPacketCount = 8
 	burstSACKDelay   = 30 * time.Millisecond
 
+	// On a throttled uplink a SACK waits throttledSACKDelay, which is within dcSCTP's least timeout.
+	// A full window gets throttledSplitCount further ones, each of which widens it by a packet.
+	throttledSACKDelay  = 300 * time.Millisecond
+	throttledSplitCount = 3
+
 	// A pause after tailPacketCount chunks is probed probeCount times, probeInterval apart
 	// and so within dcSCTP's least timeout of 400 ms. A probe covers probeLength lost chunks.
 	tailPacketCount = 4
@@ -51,6 +56,10 @@ const (
 //   - Leading SACKs (see leadSender) keep the window from filling again.
 type lossHider struct {
 	getRoundTrip func() time.Duration
+	// isThrottled may be nil.
+	isThrottled func() bool
+	// splitCount SACKs for earlier TSNs precede the next ordinary one.
+	splitCount tsn
 	// highest has arrived, and acknowledged was in the last ordinary SACK.
 	highest, acknowledged tsn
 	lastDataTime          time.Time
@@ -84,6 +93,10 @@ func (h *lossHider) addData(now time.Time, number tsn, size int, isFragment bool
 	if !number.isAfter(h.highest) {
 		return
 	}
+	if h.isThrottled != nil && h.isThrottled() {
+		h.addThrottledData(now, number, isFragment)
+		return
+	}
 	h.runCredit = min(h.runCredit+size, maxRunCredit)
 	h.wasLarge = size > carrier.MaxDatagramSize/2
 	if h.wasLarge {
@@ -109,6 +122,17 @@ func (h *lossHider) addData(now time.Time, number tsn, size int, isFragment bool
 	if isFragment && h.runCredit >= minRunLength*runSACKSize && now.Sub(h.runTime) >= max(h.getRoundTrip()/2, minRunInterval) {
 		h.isRunDue, h.deadline = true, now
 	}
+}
+
+// addThrottledData schedules only SACKs for what has arrived, in one small packet.
+func (h *lossHider) addThrottledData(now time.Time, number tsn, isFragment bool) {
+	if h.highest == h.acknowledged {
+		h.deadline = now.Add(throttledSACKDelay)
+	}
+	if isFragment {
+		h.splitCount = throttledSplitCount
+	}
+	h.highest, h.lastDataTime, h.remainingProbes, h.lead = number, now, 0, leadSender{}
 }
 
 // skipTo follows a timeout, since no gap was reported. On a long path a restart waits
@@ -137,6 +161,10 @@ func (h *lossHider) writeOwnSACKs(now time.Time, writer *packetWriter) {
 		}
 		return
 	case !isProbe:
+		for offset := min(h.splitCount, h.highest-h.acknowledged-1); offset > 0; offset-- {
+			writer.addSACK(h.highest-offset, nil)
+		}
+		h.splitCount = 0
 		writer.addSACK(h.highest, nil)
 	case isDue(h.deadline, now):
 		writer.addSACK(h.highest, nil)
