@@ -23,7 +23,7 @@ const (
 // A path that awaits its confirmation does so only if no fallback path has one.
 func (e *engine) getFallbackTime(path *pathState, hasConfirmedFallback bool) monotime.Time {
 	switch {
-	case path.IsFallback, path.health == healthSuspect, hasConfirmedFallback && !path.isConfirmed:
+	case path.IsFallback, path.health == healthSuspect, hasConfirmedFallback && !path.isConfirmed():
 		return monotime.LongAgo
 	case path.health == healthLate:
 		// An overloaded owner or a throttled link would delay a fallback path as much.
@@ -53,7 +53,7 @@ func (p *pathState) isActiveFallback() bool { return p.IsFallback && !p.isUnused
 // updateFallback decides whether the fallback paths are in use, and returns when that changes
 // unless a packet arrives.
 func (e *engine) updateFallback() monotime.Time {
-	hasConfirmedFallback := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.IsFallback && path.isConfirmed })
+	hasConfirmedFallback := slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.IsFallback && path.isConfirmed() })
 	useAt := monotime.LongAgo
 	for _, path := range e.paths {
 		useAt = max(useAt, e.getFallbackTime(path, hasConfirmedFallback))

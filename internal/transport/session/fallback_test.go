@@ -174,7 +174,7 @@ func TestRelayTakesATransferOverAtTheFallbacksRate(t *testing.T) {
 	s.losePath(relay, true)
 	s.runFor(2 * time.Second)
 	path := s.addPath(relayLink)
-	s.runUntil(s.now.Add(time.Second), func() bool { return path.down.senderPath.isConfirmed })
+	s.runUntil(s.now.Add(time.Second), func() bool { return path.down.senderPath.isConfirmed() })
 	readSize := d.readSize
 	s.runFor(time.Second)
 	if rate := float64(d.readSize - readSize); rate < 1.5*budgetedFront.rate {

@@ -2,27 +2,46 @@ package session
 
 import "pathfrost.org/pathfrost/internal/transport/wire"
 
+// frameState is the progress of a handshake frame that this endpoint sends.
+type frameState uint8
+
+const (
+	frameUnneeded frameState = iota
+	frameDue
+	frameSent
+	frameAcknowledged
+)
+
+// repeat makes a frame that is in flight due again.
+func (s *frameState) repeat() {
+	if *s == frameSent {
+		*s = frameDue
+	}
+}
+
 // handshake is the state of a path's first frames. Each endpoint sends a hello in a
 // full-size packet, because a censor may pass small packets and drop large ones.
 type handshake struct {
-	needsHello, isHelloAcknowledged, hasHello bool
-	// needsConfirm asks for a confirm frame. One numbered confirmFrom or above confirms
-	// the path when it is acknowledged.
-	needsConfirm, isConfirmed bool
-	confirmFrom               wire.PacketNumber
-	// hasConfirm is set at the server by the client's confirm frame.
-	hasConfirm bool
+	// Only a confirm frame numbered confirmFrom or above counts. The server needs none of its own
+	// until it has been paused.
+	hello, confirm frameState
+	confirmFrom    wire.PacketNumber
+	// hasHello is set by the peer's hello, and hasConfirm at the server by the client's confirm frame.
+	hasHello, hasConfirm bool
 	// isPeerRecent is FlagRecent of the peer's hello.
 	isPeerRecent bool
 	wasVerified  bool
 }
 
 // isVerified reports whether a full-size packet has passed in each direction.
-func (h *handshake) isVerified() bool { return h.isHelloAcknowledged && h.hasHello }
+func (h *handshake) isVerified() bool { return h.hello == frameAcknowledged && h.hasHello }
+
+// isConfirmed reports whether both endpoints have verified the path since this one was last paused.
+func (h *handshake) isConfirmed() bool { return h.confirm == frameAcknowledged }
 
 // sendHandshake sends the hello or confirm frame that path is waiting to send.
 func (e *engine) sendHandshake(path *pathState) {
-	if !path.needsHello && !path.needsConfirm {
+	if path.hello != frameDue && path.confirm != frameDue {
 		return
 	}
 	e.startPacket(path)
@@ -35,7 +54,8 @@ func (e *engine) sendHandshake(path *pathState) {
 }
 
 func (e *engine) appendHandshake(path *pathState) {
-	if path.needsHello {
+	if path.hello == frameDue {
+		path.hello = frameSent
 		hello := wire.Frame{Type: wire.TypeHello}
 		if e.isMetered {
 			hello.Flags = wire.FlagMetered
@@ -46,15 +66,16 @@ func (e *engine) appendHandshake(path *pathState) {
 		e.output.appendReliable(hello, nil)
 		e.output.padTo(path.minSize)
 	}
-	if path.needsConfirm {
+	if path.confirm == frameDue {
+		path.confirm = frameSent
 		e.output.appendReliable(wire.Frame{Type: wire.TypeConfirm}, nil)
 	}
-	path.needsHello, path.needsConfirm = false, false
 }
 
 // repeatHandshake schedules whichever of its frames path has not had acknowledged.
 func (p *pathState) repeatHandshake() {
-	p.needsHello, p.needsConfirm = !p.isHelloAcknowledged, p.confirmFrom > 0 && !p.isConfirmed
+	p.hello.repeat()
+	p.confirm.repeat()
 }
 
 // advanceHandshake acts on what has arrived. The client's confirm frame follows its
@@ -67,9 +88,11 @@ func (e *engine) advanceHandshake(path *pathState) {
 			path.requestConfirmation()
 		}
 	}
-	path.isConfirmed = path.isConfirmed || (path.hasConfirm && path.isVerified() && path.confirmFrom == 0)
+	if path.confirm == frameUnneeded && path.hasConfirm && path.isVerified() {
+		path.confirm = frameAcknowledged
+	}
 }
 
 func (p *pathState) requestConfirmation() {
-	p.needsConfirm, p.isConfirmed, p.confirmFrom = true, false, p.nextNumber
+	p.confirm, p.confirmFrom = frameDue, p.nextNumber
 }

@@ -123,15 +123,15 @@ func (e *engine) resendEarly() monotime.Time {
 		if path.history.Len() == 0 {
 			path.reviewAt = monotime.Never
 		} else if hasStopped := e.isOvertaken(path); hasStopped || e.now >= path.reviewAt {
-			path.reviewAt, path.reviewedAt = e.reviewPath(path, hasStopped), e.now
+			path.reviewAt, path.reviewedAt = e.resendOverduePackets(path, hasStopped), e.now
 		}
 		nextAt = min(nextAt, path.reviewAt)
 	}
 	return nextAt
 }
 
-// reviewPath resends the packets of path that are due, and returns when more may be.
-func (e *engine) reviewPath(path *pathState, hasStopped bool) monotime.Time {
+// resendOverduePackets resends the packets of path that are due, and returns when more may be.
+func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime.Time {
 	if hasStopped {
 		// Only as many as can leave now, so that little is sent twice if the path recovers.
 		for packet := path.findResendable(); packet != nil; packet = path.findResendable() {
