@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -148,14 +147,23 @@ func decodeLink(text string) (*Link, decodeProgress, error) {
 		return -1
 	}, text)
 	link, progress, err := decodeCharacters(characters)
-	if errors.Is(err, ErrIncompleteLink) && (mistypedLetterPattern.MatchString(text) || lacksInnerCharacter(characters)) {
+	if errors.Is(err, ErrIncompleteLink) && (hasMistypedLetter(text) || lacksInnerCharacter(characters)) {
 		err = ErrChangedLink
 	}
 	return link, progress, err
 }
 
-// mistypedLetterPattern matches a digit that is not in linkAlphabet inside a link, and not one in a time that follows it.
-var mistypedLetterPattern = regexp.MustCompile(`[a-z2-7]{8}[0189][a-z2-7]{8}`)
+// hasMistypedLetter reports whether a digit that is not in linkAlphabet is inside a link, and not in a time
+// that follows it. Package regexp would add 140 kB to the volunteer page.
+func hasMistypedLetter(text string) bool {
+	for index := groupCharacters; index+groupCharacters < len(text); index++ {
+		neighbors := text[index-groupCharacters:index] + text[index+1:index+1+groupCharacters]
+		if strings.IndexByte("0189", text[index]) >= 0 && strings.Trim(neighbors, linkAlphabet) == "" {
+			return true
+		}
+	}
+	return false
+}
 
 // lacksInnerCharacter reports whether characters, which are fewer than their length field demands,
 // are a whole link without one character other than the last.
