@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -111,14 +110,16 @@ func ParseLinks(text string) (links []*Link, _ error) {
 		return unicode.ToLower(character)
 	}, text)
 	bestErr, bestProgress := ErrMissingLink, matchedScheme
+	// A generic search of links would keep Link.String and its encoder in the volunteer page.
+	indexByRootKey := map[string]int{}
 	for _, candidate := range strings.Split(text, linkScheme)[1:] {
 		link, progress, err := decodeLink(candidate)
 		if err != nil {
 			if progress >= bestProgress {
 				bestErr, bestProgress = err, progress
 			}
-		} else if index := slices.IndexFunc(links, func(other *Link) bool { return other.RootKey.Equal(link.RootKey) }); index < 0 {
-			links = append(links, link)
+		} else if index, isKnown := indexByRootKey[string(link.RootKey)]; !isKnown {
+			indexByRootKey[string(link.RootKey)], links = len(links), append(links, link)
 		} else if link.MinVersion > links[index].MinVersion {
 			links[index] = link
 		}
