@@ -73,3 +73,38 @@ The hosts' time in steady churn, in percent: computing in user space; in the ker
 At a twentieth (43de065, 55 cores, added delay 30 ms at p99), only 27% of the users got a standby, and the stall's p99 was 7.2 s when a third of the relays vanished. The front had bounded held requests
 by its descriptors, which they do not use, and idle holders kept their standby while sessions without a relay were refused. Both were changed before the full run.
 My first guess, the limit for one prefix, was wrong: private addresses have none.
+
+## After the fronts' cost was cut
+The question: with [cheaper held standbys](standby-carrier.md) and [bounded connections to slow fronts](slow-fronts.md), does a front with the same 4,000 users and 60 bridges still collapse?
+A quarter of the population on 5 fronts answers that: e860c1a on 64 machines with 304 cores, with the 60 bridges on 15 hosts. Every host is counted. The changes were not measured apart at this size.
+
+The test network added 6 ms at p90 and 36-52 ms at p99. Without the standby it also delayed the site loss by 0.5 s at p99, where the control's p99 was 4.6 s, so only the loss of a third compares well.
+These hosts lost less CPU time to other tenants than those above, so part of the gain is theirs.
+
+| p50; p90; p99; last | Standby off | Standby on |
+|---|---|---|
+| Stall, steady churn (1,858; 1,534 samples) | 0.10; 0.56; 5.0; 6.9 | 0.05; 0.81; 1.2; 3.4 |
+| The control on mobile links | 0.01; 0.84; 1.8; 8.3 | 0.01; 0.84; 1.2; 3.3 |
+| Stall, the busiest 13% lost (6,485; 5,934) | 0.17; 2.8; 5.7; 11 | 0.25; 1.0; 1.7; 5.6 |
+| Stall, a third lost at once (10,932; 6,943) | 0.17; 3.9; 6.7; 11 | 0.40; 1.2; 2.0; 4.1 |
+| &ensp;fixed lines | 0.11; 2.0; 3.5; 7.1 | 0.20; 0.72; 1.2; 1.7 |
+| &ensp;mobile links | 0.22; 5.1; 7.5; 11 | 0.68; 1.4; 2.4; 4.1 |
+| Replacement then: detection | 3.3; 5.6; 6.5; 9.0 | 1.4; 2.7; 5.3; 6.9 |
+| &ensp;signaling | 0.50; 0.92; 2.0; 4.0 | 0.73; 1.5; 2.2; 5.2 |
+| &ensp;ICE, DTLS and attach | 1.0; 2.1; 3.9; 13 | 1.0; 2.2; 5.4; 23 |
+| First connection, mobile | 3.6; 5.7; 9.7; 19 | 1.9; 2.7; 4.9; 11 |
+| Matches per user; the standby's share of bytes, steady | 2.05; 0 | 1.08; 1.25% |
+| Fronts' cores; GiB, per 10,000 users | 1.2; 1.6 | 1.8; 2.2 |
+| Bridges' cores per 10,000 users, at 330 users each | 4.7 | 6.0 |
+| Fronts' hosts: user; kernel; disk; other tenants; idle | 8; 18; 0; 12; 63 | 13; 28; 0; 7; 52, and 21 idle when a third was lost |
+| Broken streams; violations | 0; 0 | 0; 0 |
+
+The collapse is gone, and the median is at the limit for a second path. The p99 when a third is lost is 2.0 times the mobile control's.
+
+## What stands in the way
+- **The fronts in a mass loss.** Their hosts were 81% busy, and signaling took 0.73 s against 0.27 s in steady churn. The same users on fewer fronts would wait.
+- **The link's own pauses.** In steady churn the stall's p99 is 1.3 s on mobile links, against a control of 1.2 s. Nothing is left to gain there but by sending data twice.
+- **The default budget.** Each front used 234 MB in a run in which its 4,000 users were present for about 160 s. That pace is about 3.8 TB a month, or less without the launches and mass losses, and the default gives held standbys 250 GB.
+  So after some hours most users of such a front keep a spare instead, and open the standby only when they lose both relays. The runs were too short to show that state.
+- **Bridges** pay for a status to each front every 100 ms, and for each standby's probes.
+- The full size has not run on this code.
