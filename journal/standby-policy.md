@@ -1,0 +1,70 @@
+# When a client holds the standby
+
+## Problem
+A new relay takes 2 s at best, and needs a slot, STUN and a broker. In `outage-in-full-pool`, 8 of 8 chats broke. In `site-loss` the stall's p99 was 4.1-4.8 s,
+although each user held 1.93 slots. [The standby](standby-carrier.md) needs no slot, but holding it costs the front requests and shows a censor traffic.
+
+A prototype without authentication or a budget had given these stalls, as p50; p99:
+
+| Prototype | Only relay lost | Site loss |
+|---|---|---|
+| No standby | 2.09; 3.89 s | 0.60; 5.12 s and 0.58; 4.72 s |
+| Opened on demand | 1.10; 1.95 s | |
+| Held, no spare | 0.58; 1.14 s | 0.81; 1.89 s and 0.81; 1.76 s |
+| Held, and a spare | | 0.64; 2.44 s |
+
+## Holding it, opening it on demand, or keeping a spare
+`bench/standby/site-loss`: 130 mobile users, and every 13 s the busiest 15% of the relays vanish. Each row is one run of about 300 samples.
+The share is the standby's part of the bytes after the start. It is high because each user loses a relay every 40 s.
+
+| Design | Seed | Stall p50; p99; maximum | Slots | Matches | Share | CPU |
+|---|---|---|---|---|---|---|
+| 5081176 | 1, 2, 3 | 0.49-0.57; 4.12, 4.13, 4.76 s | 1.93 | | | 40-53% |
+| On demand, when a relay is late (19cddb7) | 1 | 1.26; 2.22; 3.83 s | 0.99 | 430 | 7.3% | 53% |
+| Held, and a spare (cfb567c) | 1 | 0.61; 1.85; 2.92 s | 1.91 | 633 | 1.1% | 62% |
+| **Held** | 1 | 0.85; 1.76; 1.91 s | 0.98 | 431 | 7.6% | 67% |
+| | 1 | 0.85; 1.65; 2.95 s | 0.98 | 433 | 8.0% | 57% |
+| The same, after the [session's later changes](fallback-paths.md) | 2 | 0.69; 1.39; 1.57 s | 0.98 | 424 | 7.0% | 37% |
+
+Holding is the default. A spare doubles the slots and does not lower the p99, since spares vanish with their relays. Opening on demand adds 0.4 s to each stall.
+The other two remain where they fit: a metered client opens the standby on demand, and a heavy transfer keeps its spare.
+A client that a front refuses keeps its spare and opens the standby on demand.
+
+Nine smaller runs, three at a time on three cores, were discarded: 36-42% of their packets were late.
+
+## Rules, and what was rejected
+- **The standby is no match.** The rules for relays run as without it. Only the status, the choice of a session and the resume window count it.
+  With no deadline, failed matches back off as for a new client, so blocked UDP costs at most 12 slots in a simulated hour.
+- **A session that has never had a relay keeps the rank of a new one.** Otherwise anyone could get a resume's priority from one request to a front, and pass the queue and the limits on disclosed relays.
+- **Open connections without traffic for 2 min get a spare, not a standby.** With neither, a block of the fronts would go unnoticed until the relay was lost.
+- **A paced client keeps two matches.** With one, the standby would carry 25 s of each relay's 7 minutes, or 6% (*estimate*).
+- **A relay that was matched before the session existed redials its owner.** The front and the broker choose bridges independently, so most first paths would be forwarded for good.
+  That path is then absent for one round trip, which the standby covers.
+- **A front's report of a silent owner counts only until a relay delivers,** and moves only new connections.
+- **Wrong:** a standby that was still opening counted as a reason to release the spare. With the standby off, each attempt then cost a match: 6,921 in the simulation's random faults against 6,210.
+
+## A blocked front
+The standby and signaling share their fate. In `blocked-fronts`, a client's only relay dies 3 s after every front is blocked. Its held request showed the block only after up to 14 s,
+and one of two clients lost its session in both runs. With a spare, it would have asked for the next relay inside the session.
+
+| Option | Result |
+|---|---|
+| A request each second | Not built: 500 bytes each, six times the cost of holding |
+| TCP keepalives | Not built: they report only by closing the connection, after 3 s at best, and two lost packets would close it |
+| **An HTTP/2 PING after data, at most once a second** | The spare was requested 1.1-1.9 s after the block, and arrived 0.35 s later. The scenario passed on three seeds |
+
+The request for that spare must not wait its usual second for the front, so a late ping also tells the selector of transports.
+Pings cost a front 0.15 cores at 2,000 a second, and 240 bytes each, which is more than its held requests. Slots did not change (0.98).
+They are a pattern that a censor can see. A CDN may take them for a flood, so behind one the 14 s remain.
+
+## Other results
+| Benchmark | 5081176 | Now | Target |
+|---|---|---|---|
+| `outage-in-full-pool`: broken chats, three seeds | 8 of 8 | 0 | 0 |
+| Behind random ports: launch to an HTTPS response, median | 34 s | 1.9 s | 6 s |
+| Launch to first byte on mobile links, p50 | 3.2-3.3 s | 1.94-1.95 s | **1.8 s** |
+| `bridge-freeze`: slowest first byte | 3.03, 3.59, 3.65 s | 2.16 s (81% CPU), 2.67 s (50%) | **1.8 s** |
+
+The bold targets are missed. A launch takes five round trips: TCP, TLS, the session's handshake, the open and the request.
+After a freeze the slowest users had lost the front's report or their hello on TCP, which repeats it 0.5-1 s later. The relay now leaves the lost owner when
+the successor starts, which gives the handshake a second route; before that, one run gave 2.55 s. That is within the spread of the runs.
