@@ -1,6 +1,8 @@
 package signaling
 
 import (
+	"crypto/ecdh"
+	"crypto/hpke"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -118,6 +120,23 @@ type ReplyKey struct {
 	requestType RequestType
 }
 
+// OpenWithPrivateKey opens an offer or a registration.
+func (e *Envelope) OpenWithPrivateKey(privateKey hpke.PrivateKey) ([]byte, ReplyKey, error) {
+	recipient, err := hpke.NewRecipient(e.payload[:encapsulatedKeySize], privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(HPKEInfo))
+	if err != nil {
+		return nil, ReplyKey{}, ErrAuthentication
+	}
+	plaintext, err := recipient.Open(e.header, e.payload[encapsulatedKeySize:])
+	if err != nil {
+		return nil, ReplyKey{}, ErrAuthentication
+	}
+	key, err := recipient.Export(exporterContext, len(Key{}))
+	if err != nil {
+		return nil, ReplyKey{}, err
+	}
+	return plaintext, ReplyKey{Key(key), [requestTagSize]byte(e.payload), e.Type}, nil
+}
+
 // OpenWithKey opens a poll.
 func (e *Envelope) OpenWithKey(key Key) ([]byte, ReplyKey, error) {
 	plaintext, err := NewCipher(key).Open(nil, e.payload, e.header)
@@ -200,6 +219,14 @@ type Sender interface {
 
 // Encapsulator does the public-key work of one request.
 type Encapsulator func(brokerKey [32]byte) (encapsulatedKey []byte, sender Sender, err error)
+
+func encapsulateKey(brokerKey [32]byte) ([]byte, Sender, error) {
+	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(brokerKey[:])
+	if err != nil {
+		return nil, nil, err
+	}
+	return hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(HPKEInfo))
+}
 
 // SealToBroker returns an offer or a registration, and the key of its replies.
 func SealToBroker(requestType RequestType, brokerKey [32]byte, claim, plaintext []byte) ([]byte, ReplyKey, error) {
