@@ -1,5 +1,5 @@
 GO ?= go
-VERSION ?= 0.3.2
+VERSION ?= 0.4.0
 DIST ?= dist
 # The test cache cannot see changes to the binary that the process tests build.
 TEST_FLAGS ?= -timeout 30m -count 1

@@ -14,6 +14,10 @@ which left no room for the 55 kB page. Most of the rest is the standard library'
 | no bounds checks (rejected: peers control the input) | 1,383,863 |
 | no inlining (chosen) | 1,352,429 |
 
+The page later outgrew its 1.5 MB by 3 kB, with a core of 1,474,223 bytes. A sender for the one HPKE suite in use, in 60 lines (`signaling/smallhpke`), cut that to 1,369,339.
+Only the page uses it; clients and brokers keep the standard library, whose recipient checks it in a property test. The other lead was `math/big`, which `cryptobyte` links: 128 kB before
+compression, but every parser of the directory would have changed.
+
 Goodput with that build matches a plain JavaScript forwarder within the noise, so a zero-copy path was not built. The page inflates the module
 itself with `DecompressionStream`: a static host would otherwise send 5 MB unless configured.
 

@@ -17,3 +17,4 @@ timeline:
 expect:
   traffic.chat.completed: {min: 2}
   streams.broken: {max: 0}
+  traffic.chat.longest_wait.max_s: {max: 7}

@@ -16,3 +16,4 @@ timeline:
 expect:
   traffic.chat.completed: {min: 2}
   traffic.download.completed: {min: 1}
+  traffic.chat.longest_wait.max_s: {max: 25}

@@ -11,3 +11,5 @@ expect:
   traffic.download.completed: {min: 3}
   traffic.upload.completed: {min: 3}
   standby.byte_share: {min: 1}
+  traffic.download.longest_wait.max_s: {max: 45}
+  traffic.upload.longest_wait.max_s: {max: 45}
