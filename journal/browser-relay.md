@@ -21,6 +21,17 @@ compression, but every parser of the directory would have changed.
 Goodput with that build matches a plain JavaScript forwarder within the noise, so a zero-copy path was not built. The page inflates the module
 itself with `DecompressionStream`: a static host would otherwise send 5 MB unless configured.
 
+### One data segment
+The page later passed its limit by 1 to 3 kB. Go's linker starts a new data segment after each run of zeros: 87,210 of them, each with an offset that barely compresses.
+
+| Option | Saving in the compressed files |
+|---|---|
+| Strip comments from `wasm_exec.js` | 1 kB |
+| zlib with smaller blocks (`memLevel` 7) | 7 kB, and another build tool |
+| Merge the segments into one, zeros included (chosen) | 147 kB: 1,474,223 to 1,327,705 bytes |
+
+The inflated module grows from 5.9 to 6.9 MB. The memory of both modules had the same SHA-256 after instantiation.
+
 ## Timers in a worker
 The Go runtime's `setTimeout` is shadowed by one that runs in a worker. The guess was that the bandwidth limit needs it. That was wrong:
 without the worker a hidden page still forwarded 8.0 Mbit/s under a limit of 8 in both browsers, probably because every network event runs

@@ -31,6 +31,9 @@ func buildCore(outputDirectory string) error {
 	if err != nil {
 		return err
 	}
+	if module, err = mergeDataSegments(module); err != nil {
+		return err
+	}
 	// The program's output is 12 kB smaller than that of compress/gzip.
 	compressor := exec.Command("gzip", "-9", "-n")
 	compressor.Stdin = bytes.NewReader(module)
