@@ -57,6 +57,19 @@ Captures showed that acknowledgements were only the first cause.
 Wrong guess: clearing the missing size when a late path delivers in order did not shorten the handshake's queue, because the path was late again at once.
 A first padding budget of half the peak rate delayed the report of a break by up to 2 s on a path that drops only large packets.
 
+## The lab's result
+
+These are three seeds of `throttled-uplink` with native relays, at 36-42% CPU. No stream broke, and no healthy path closed. The target for chat is 5 s.
+
+| Standby | Chat p99 at 10 kbit/s | At 32 kbit/s | Offers without a reply for 10 s |
+|---|---|---|---|
+| Off | 3.7, 3.1, 3.2 s | 1.4, 3.0, 1.2 s | 0 |
+| On | 7.6, 8.5, 7.9 s | 1.2, 1.7, 1.7 s | 2 |
+| **On, and a path whose full packets all took 1.5 s counts as throttled** | 3.4, 7.9, 4.7 s | 1.0, 1.5, 1.5 s | 0 |
+
+What remains is the standby at launch: its request times out behind the relay's setup, and the client dials the front again with 2 kB of TLS each time.
+In `throttled-uplink-churn`, before the last row, no stream broke on three seeds and one offer waited 11.9 s. Chat's p99 was 17-37 s and 2.7-7.8 s, since each new relay takes 7 s of the narrower link.
+
 ## Browser relays
 
 The SACKs that keep a browser's window open take up to 2 kB each half round trip. When they queue, the window stays full and calls for more.

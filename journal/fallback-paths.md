@@ -58,3 +58,19 @@ Each row adds to the last, at a holdoff of 200 ms, with 300 losses. New relays c
 
 The receiver used to forget a range after eight acknowledgements, and sent those eight into the dead path. The sender then resent up to 350 kB that had arrived.
 That change also helps with a spare: the p99 of `s/mobile-down` fell from 2.10 to 1.28 s.
+
+## In the lab
+
+Each cell is one run, at 42-60% CPU unless stated. A p99 rests on the worst one to three samples.
+
+| Scenario | First version | With the holdoff and the changes for transfers | With replies too | Target |
+|---|---|---|---|---|
+| `no-spare`, p99 (control) | 1.11 (0.91) s | 1.52 (1.37) s | 1.17 (0.94), 1.47 (1.22) s | 1.2 s |
+| `site-loss`, p99 | 1.76 s | | 1.54 s at 88% CPU, 1.36 s, 1.22 s | 1.5 s |
+| `bulk`, p50; p90; p99 | 1.55; 5.2; 12.3 s | 1.54; 3.5; 14.0 s | 1.34; 3.0; 12.1 s at 91% CPU | p99 4 s |
+| `steady`, share (relay losses) | | 0.52% (14) | 1.05% (44) | 1% |
+
+The p99 of `no-spare` stays within 0.15-0.25 s of its control. The shorter holdoff does not show above that noise.
+
+`bulk` misses its target. In the three largest falls of a traced run, the new relay was narrow or shared, and delivered about a quarter of the old rate or less until the policy replaced it.
+Keeping the standby beside such a relay would end that stall, but would park transfers on the front. It was not built.

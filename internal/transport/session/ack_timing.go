@@ -15,6 +15,8 @@ const (
 	minAckBytes, maxAckBytes = 4 << 10, 64 << 10
 	// Outside a bulk transfer it then waits for the rest of the chunk, for this share of the usual delay.
 	chunkAckDivisor = 8
+	// maxUnthrottledRTT exceeds the round trip over a geostationary satellite and a relay.
+	maxUnthrottledRTT = 1500 * time.Millisecond
 )
 
 // scheduleAck decides when to acknowledge the packet of size bytes that has just arrived on path.
@@ -57,7 +59,12 @@ func (e *engine) requestAckDelay(path *pathState) {
 // isThrottled is Stats.IsThrottled.
 func (e *engine) isThrottled() bool {
 	return e.requestedAckDelay >= minSerializationDelay ||
-		slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.IsReliable && path.getSerializationDelay() > 0 })
+		slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.IsReliable && path.seemsThrottled() })
+}
+
+// seemsThrottled also holds for a link whose queue has never been short enough to show its serialization delay.
+func (p *pathState) seemsThrottled() bool {
+	return p.getSerializationDelay() > 0 || p.largeRTT > maxUnthrottledRTT
 }
 
 // getThrottleMargin returns how much later replies come, and how much rarer probes must be, while
