@@ -14,10 +14,6 @@ which left no room for the 55 kB page. Most of the rest is the standard library'
 | no bounds checks (rejected: peers control the input) | 1,383,863 |
 | no inlining (chosen) | 1,352,429 |
 
-The page later outgrew its 1.5 MB by 3 kB, with a core of 1,474,223 bytes. A sender for the one HPKE suite in use, in 60 lines (`signaling/smallhpke`), cut that to 1,369,339.
-Only the page uses it; clients and brokers keep the standard library, whose recipient checks it in a property test. The other lead was `math/big`, which `cryptobyte` links: 128 kB before
-compression, but every parser of the directory would have changed.
-
 Goodput with that build matches a plain JavaScript forwarder within the noise, so a zero-copy path was not built. The page inflates the module
 itself with `DecompressionStream`: a static host would otherwise send 5 MB unless configured.
 
@@ -28,6 +24,7 @@ The page later passed its limit by 1 to 3 kB. Go's linker starts a new data segm
 |---|---|
 | Strip comments from `wasm_exec.js` | 1 kB |
 | zlib with smaller blocks (`memLevel` 7) | 7 kB, and another build tool |
+| A sender of our own for the one HPKE suite, in place of the standard library's, which links the NIST curves and ML-KEM (da506c0) | 105 kB, and 60 lines of cryptography to maintain |
 | Merge the segments into one, zeros included (chosen) | 147 kB: 1,474,223 to 1,327,705 bytes |
 
 The inflated module grows from 5.9 to 6.9 MB. The memory of both modules had the same SHA-256 after instantiation.
