@@ -109,7 +109,7 @@ func (r *run) addIPv6Origin() {
 	runBatch := func(target *node, format string, arguments ...any) {
 		requireNoError(r.t, target.namespace.runCommand(fmt.Sprintf(strings.ReplaceAll(format, "; ", "\n"), arguments...), "ip", "-batch", "-"))
 	}
-	runBatch(origin, "address add %s/128 dev lo", originIPv6Address)
+	runBatch(origin, "address add %s/128 dev lo nodad", originIPv6Address)
 	for index, bridge := range r.nodes["bridge"] {
 		prefix := fmt.Sprintf("2001:db8:ffff:%d::", index+1)
 		runBatch(origin, "link add exit%d type veth peer exit netns %s; address add %s1/64 dev exit%[1]d nodad; link set exit%[1]d up", index, bridge.Namespace, prefix)
