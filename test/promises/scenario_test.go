@@ -202,7 +202,16 @@ func startBrokerCrashes(r *run) {
 // client is waiting for that answer, so it must be kept until one comes.
 func startLastSlot(r *run) {
 	r.history.HasStableSignaling = true
-	r.repeatStreams(r.nodes["client"][0], 4*time.Second, func(*rand.Rand) streamPlan { return planExchange("exchange") })
+	r.startTask(func(*rand.Rand) {
+		relayLog := r.nodes["relay"][0].getLogPath()
+		for time.Now().Before(r.loadEnd) {
+			r.recorder.runStream(r.nodes["client"][0], planExchange("exchange"))
+			// Each stream needs a new match.
+			waitUntil(time.Until(r.loadEnd), func() bool {
+				return countInFile(relayLog, "match_ended") == countInFile(relayLog, "match_started")
+			})
+		}
+	})
 	r.startTask(func(random *rand.Rand) {
 		brokers := r.nodes["broker"]
 		for time.Now().Before(r.loadEnd) {
