@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -41,8 +42,9 @@ const (
 type labHost struct {
 	stunsocket.Network
 	*network.Namespace
-	mutex        sync.Mutex // guards countsByPort
-	countsByPort map[uint16]int
+	mutex sync.Mutex // guards countsBySender
+	// countsBySender is indexed by the relay's socket, of which each match has its own.
+	countsBySender map[string]int
 }
 
 func (h *labHost) ListenPacket(protocol, address string) (net.PacketConn, error) {
@@ -56,18 +58,19 @@ func (h *labHost) Dial(protocol, address string) (net.Conn, error) {
 func openLabHost(t *testing.T, entry process.Entry) *labHost {
 	namespace, err := network.OpenNamespace(entry.Namespace)
 	require.NoError(t, err)
-	h := &labHost{Namespace: namespace, countsByPort: map[uint16]int{}}
+	h := &labHost{Namespace: namespace, countsBySender: map[string]int{}}
 	capture, err := h.ListenPacket("ip4:udp", "0.0.0.0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = capture.Close() })
 	go func() {
 		for packet := make([]byte, stunsocket.MaxPacketSize); ; {
-			if _, _, err := capture.ReadFrom(packet); err != nil {
+			_, source, err := capture.ReadFrom(packet)
+			if err != nil {
 				return
 			}
 			if port := binary.BigEndian.Uint16(packet[2:]); port >= firstGuessPort && port <= lastGuessPort {
 				h.mutex.Lock()
-				h.countsByPort[port]++
+				h.countsBySender[fmt.Sprintf("%s:%d", source, binary.BigEndian.Uint16(packet))]++
 				h.mutex.Unlock()
 			}
 		}
@@ -75,13 +78,13 @@ func openLabHost(t *testing.T, entry process.Entry) *labHost {
 	return h
 }
 
-func (h *labHost) countGuesses() (portCount, packetCount int) {
+func (h *labHost) countGuesses() (packetCount, maxPerMatch int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, count := range h.countsByPort {
-		packetCount += count
+	for _, count := range h.countsBySender {
+		packetCount, maxPerMatch = packetCount+count, max(maxPerMatch, count)
 	}
-	return len(h.countsByPort), packetCount
+	return packetCount, maxPerMatch
 }
 
 // A client asks a relay, through the real broker, to send guesses to another host of the lab.
@@ -155,10 +158,11 @@ func TestLyingClientCannotDirectGuessesAtAnotherHost(t *testing.T) {
 		}
 
 		time.Sleep(guessPeriod)
-		portCount, packetCount := spoofingHost.countGuesses()
-		t.Logf("the proven address got %d packets on %d ports", packetCount, portCount)
-		if portCount == 0 || packetCount > maxPacketsPerGuess*nat.MaxGuessCount {
-			t.Errorf("expected 1 to %d packets", maxPacketsPerGuess*nat.MaxGuessCount)
+		// If the first relay answers late, the broker gives the offer to the other one too.
+		packetCount, maxPerMatch := spoofingHost.countGuesses()
+		t.Logf("the proven address got %d packets, at most %d from one match", packetCount, maxPerMatch)
+		if packetCount == 0 || maxPerMatch > maxPacketsPerGuess*nat.MaxGuessCount {
+			t.Errorf("expected 1 to %d packets per match", maxPacketsPerGuess*nat.MaxGuessCount)
 		}
 
 		pacedCandidate = netip.AddrPortFrom(replayed.Address, firstGuessPort)
@@ -170,10 +174,10 @@ func TestLyingClientCannotDirectGuessesAtAnotherHost(t *testing.T) {
 		require.WaitUntil(t, waitTimeout, "paced guesses have reached the proven address", func() bool {
 			isAnswered := sendOffer(own) == nil
 			time.Sleep(3 * time.Second)
-			_, laterCount := spoofingHost.countGuesses()
+			laterCount, _ := spoofingHost.countGuesses()
 			return isAnswered && laterCount > packetCount
 		})
-		if _, packetCount := unrelatedPeer.countGuesses(); packetCount > 0 {
+		if packetCount, _ := unrelatedPeer.countGuesses(); packetCount > 0 {
 			t.Errorf("the other host got %d guesses", packetCount)
 		}
 	})
