@@ -32,12 +32,13 @@ test-race: generate
 	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
 	$(GO) test -race -cpu 1 $(TEST_FLAGS) $(call list_packages)
 
-# Runs only the tests under the build tag "lab". The packages that take longest start first.
+# Runs only the tests under the build tag "lab". The longest package starts first, and the
+# packages of test/promises and test/release last: together the three overload 32 cores.
 lab_test_files = $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' .)
 
 test-lab: build
-	$(GO) test -tags lab -p 3 $(TEST_FLAGS) -run "^($$(grep -hoP '^func \K(Test|Fuzz)\w+' $(lab_test_files) | paste -sd'|'))\$$" \
-		./internal/lab/command $$(dirname $(lab_test_files) | sort -ru)
+	$(GO) test -tags lab -p 2 $(TEST_FLAGS) -run "^($$(grep -hoP '^func \K(Test|Fuzz)\w+' $(lab_test_files) | paste -sd'|'))\$$" \
+		./internal/lab/command $$(dirname $(lab_test_files) | sort -u)
 
 # Runs every part, also after one has missed a target. That takes most of a day.
 # ARGS go to `pathfrost-lab bench`, for example --repeats 1, --parallel 4 or --baseline BINARY.
