@@ -45,6 +45,12 @@ A signal that tells relays to leave at once would shorten that. It was not built
 - **That TCP's smoothed round trip would do.** At 300 ms the verdict took 3.2 s, and 1.4 s with the smoothing undone.
 - **That an idle peer may test its name servers at the usual pace.** A bridge that has resolved no name starts testing only when another asks. Its first query came 0.75 s
   later, and in the simulation it sometimes still reported good health while all name servers were down.
+- **That peers notice a shared loss in time by themselves.** A bridge that is lucky at first keeps its low probe rate. A bridge now asks its peers for the full rate from 1% of loss.
+
+| 300 simulated runs each | 20% | 10% | 5% |
+|---|---|---|---|
+| A verdict although both bridges lose that much: before; after | 3; 0 | 21; 0 | 43; 6 |
+| No verdict within 4 s when one does: before; after | 0; 0 | 8; 6 | 248; 248 |
 
 ## Cost
 Each bridge sends 40 packets and one query a second; under loss up to 200 packets for a few seconds, and then 60.

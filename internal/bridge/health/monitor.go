@@ -47,6 +47,8 @@ type Monitor struct {
 	measurement  atomic.Pointer[measurement]
 	// isNameProbeRequested means that another bridge has doubted its name servers.
 	isNameProbeRequested atomic.Bool
+	// hasLinkDoubt means that another bridge has doubted its link during this tick, and isLinkDoubted during this or the last.
+	hasLinkDoubt, isLinkDoubted atomic.Bool
 
 	// mutex guards references and the fields of each.
 	mutex      sync.Mutex
@@ -78,6 +80,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		m.isLinkDoubted.Store(m.hasLinkDoubt.Swap(false))
 		if m.shouldProbeNames() && names.advance() {
 			workers.Go(func() { names.sendQuery(ctx, m.options.ProbeNameServers) })
 		}
@@ -104,6 +107,10 @@ func (m *Monitor) ServeLink(conn net.Conn) {
 		readFlags(conn, func(flags byte) {
 			if flags&flagDoubtsNames != 0 {
 				m.isNameProbeRequested.Store(true)
+			}
+			if flags&flagDoubtsLink != 0 {
+				m.hasLinkDoubt.Store(true)
+				m.isLinkDoubted.Store(true)
 			}
 		})
 	}()

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // hostFault applies to all links and queries of one node.
@@ -26,11 +28,11 @@ type hostFault struct {
 // testNetwork runs two bridges, a broker and a probe. It must be used inside a synctest bubble.
 type testNetwork struct {
 	ctx     context.Context
+	seed    uint64
 	workers sync.WaitGroup
 
 	// mutex guards the fields below, and each testLink's counters.
 	mutex                  sync.Mutex
-	random                 *rand.Rand
 	monitors               map[string]*Monitor
 	hostFaults             map[string]hostFault
 	verdicts               map[string][]Fault
@@ -44,6 +46,8 @@ type testLink struct {
 	network  *testNetwork
 	from, to string
 	counters tcpinfo.Counters
+	// random belongs to one link, so that the order of goroutines changes no loss.
+	random *rand.Rand
 }
 
 func (l *testLink) Write(data []byte) (int, error) {
@@ -52,7 +56,7 @@ func (l *testLink) Write(data []byte) (int, error) {
 	from, to := n.hostFaults[l.from], n.hostFaults[l.to]
 	n.probeCount++
 	l.counters.SegmentCount++
-	if n.random.Float64() < from.lossShare+to.lossShare {
+	if l.random.Float64() < from.lossShare+to.lossShare {
 		l.counters.RetransmitCount++
 	} else {
 		l.counters.DeliveredCount++
@@ -64,7 +68,7 @@ func (l *testLink) Write(data []byte) (int, error) {
 
 // startNetwork lets only bridge-1 resolve names for users.
 func startNetwork(t *testing.T, seed uint64, bridgeCount int) *testNetwork {
-	n := &testNetwork{ctx: t.Context(), random: rand.New(rand.NewPCG(seed, 0)), monitors: map[string]*Monitor{}, hostFaults: map[string]hostFault{}, verdicts: map[string][]Fault{}}
+	n := &testNetwork{ctx: t.Context(), seed: seed, monitors: map[string]*Monitor{}, hostFaults: map[string]hostFault{}, verdicts: map[string][]Fault{}}
 	t.Cleanup(n.workers.Wait)
 	nodes := []cluster.Node{{Name: "broker-1", Role: cluster.RoleBroker}, {Name: "probe-1", Role: cluster.RoleProbe}}
 	for index := range bridgeCount {
@@ -113,7 +117,7 @@ func (n *testNetwork) openLink(from, to string) net.Conn {
 	} else {
 		n.workers.Go(func() { readFlags(accepted, func(byte) {}) })
 	}
-	return &testLink{Conn: dialed, network: n, from: from, to: to}
+	return &testLink{Conn: dialed, network: n, from: from, to: to, random: rand.New(rand.NewPCG(n.seed, uint64(crc32.ChecksumIEEE([]byte(from+to)))))}
 }
 
 // applyFault returns the verdicts so far, after duration.
@@ -161,6 +165,17 @@ func TestNoBridgeIsImpairedWithoutABetterOne(t *testing.T) {
 			n.runLocked(func() { n.refusesSessions = test.refusesSessions })
 			if verdicts := n.applyFault(fault, 30*time.Second, test.faultyNames...); verdicts != "map[]" {
 				t.Fatalf("%+v with %+v: the verdicts are %s", fault, test, verdicts)
+			}
+		})
+	}
+}
+
+func TestSharedLossImpairsNoBridgeByChance(t *testing.T) {
+	fulltier.Require(t)
+	for seed := range uint64(27) {
+		synctest.Test(t, func(t *testing.T) {
+			if verdicts := startNetwork(t, seed, 2).applyFault(hostFault{lossShare: 0.12}, 10*time.Second, "bridge-1", "bridge-2"); verdicts != "map[]" {
+				t.Errorf("seed %d: the verdicts are %s", seed, verdicts)
 			}
 		})
 	}

@@ -23,6 +23,8 @@ const (
 	// higher the loss. After probeBurst they get sustainedProbeRate, about 50 kbit/s.
 	minProbeRate, maxProbeRate     = 40, 200
 	sustainedProbeRate, probeBurst = 60, 600
+	// doubtfulLossShare comes well before a bad measurement, so that peers have time to measure too.
+	doubtfulLossShare = maxLossShare / 4
 	// lossSegmentCount is the number of segments over which a reference's loss is averaged.
 	lossSegmentCount = 50
 	// maxStalledTickCount without an acknowledgement replace a reference.
@@ -34,6 +36,9 @@ const (
 const (
 	// flagDoubtsNames, from the dialer, asks a bridge that has resolved no name to test its name servers too.
 	flagDoubtsNames = 1
+	// flagDoubtsLink, from the dialer, asks a bridge to probe at maxProbeRate too. At the usual
+	// rate it could miss a loss that both share, and go on reporting good health.
+	flagDoubtsLink = 2
 	// flagIsGood, from a bridge that was dialed, means that it measures no fault and takes sessions.
 	flagIsGood = 1
 )
@@ -100,14 +105,20 @@ func (m *Monitor) runReference(ctx context.Context, r *reference, conn net.Conn)
 		readFlags(conn, func(flags byte) { m.recordReport(r, flags&flagIsGood != 0) })
 	})
 	for m.probeLimiter.Wait(ctx) == nil && backoff.Sleep(ctx, m.getProbeInterval()) == nil {
-		var flags byte
-		if m.measurement.Load().nameDelay > tickInterval {
-			flags = flagDoubtsNames
-		}
-		if _, err := conn.Write([]byte{flags}); err != nil {
+		if _, err := conn.Write([]byte{m.measurement.Load().getDoubtFlags()}); err != nil {
 			cancel()
 		}
 	}
+}
+
+func (m measurement) getDoubtFlags() (flags byte) {
+	if m.nameDelay > tickInterval {
+		flags |= flagDoubtsNames
+	}
+	if m.lossShare >= doubtfulLossShare {
+		flags |= flagDoubtsLink
+	}
+	return flags
 }
 
 func readFlags(conn net.Conn, handleFlags func(flags byte)) {
@@ -121,6 +132,9 @@ func (m *Monitor) getProbeInterval() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	totalRate := minProbeRate + (maxProbeRate-minProbeRate)*min(m.measurement.Load().lossShare/maxLossShare/goodSeverity, 1)
+	if m.isLinkDoubted.Load() {
+		totalRate = maxProbeRate
+	}
 	return min(time.Duration(float64(len(m.references))/totalRate*float64(time.Second)), tickInterval/2)
 }
 
