@@ -19,6 +19,7 @@ func openState(t *testing.T, stateDirectory, linkText string) *State {
 	t.Helper()
 	state, err := Open(stateDirectory, linkText)
 	require.NoError(t, err)
+	state.saver.Flush() // Open does not wait for a slow disk.
 	return state
 }
 

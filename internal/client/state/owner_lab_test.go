@@ -5,12 +5,10 @@ package state
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -51,24 +49,29 @@ func TestRootDoesNotChangeOwnersInItsOwnDirectory(t *testing.T) {
 }
 
 func TestRootWithOnlyCapChownReadsWhatItSaves(t *testing.T) {
-	const userID = 1234
+	const userID, directoryVariable = 1234, "PATHFROST_TEST_STATE_DIRECTORY"
+	if stateDirectory := os.Getenv(directoryVariable); stateDirectory != "" {
+		openState(t, stateDirectory, formatLink(1, 1, "https://first"))
+		openState(t, stateDirectory, formatLink(2, 1, "https://second"))
+		openState(t, stateDirectory, "")
+		if links := ListLinks(stateDirectory); len(links) != 2 {
+			t.Errorf("%d links are readable, expected 2", len(links))
+		}
+		return
+	}
 	for _, subdirectory := range []string{".", "pathfrost"} {
 		userDirectory := t.TempDir()
 		// Root has access through the group.
 		require.NoError(t, os.Chown(userDirectory, userID, os.Getegid()))
 		require.NoError(t, os.Chmod(userDirectory, 0o770))
-		t.Run(subdirectory, func(t *testing.T) {
-			// Capabilities belong to the thread, which exits with this goroutine.
-			runtime.LockOSThread()
-			capabilities := [2]unix.CapUserData{{Effective: 1 << unix.CAP_CHOWN, Permitted: 1 << unix.CAP_CHOWN}}
-			require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
-			stateDirectory := filepath.Join(userDirectory, subdirectory)
-			openState(t, stateDirectory, formatLink(1, 1, "https://first"))
-			openState(t, stateDirectory, formatLink(2, 1, "https://second"))
-			openState(t, stateDirectory, "")
-			if links := ListLinks(stateDirectory); len(links) != 2 {
-				t.Errorf("%d links are readable, expected 2", len(links))
-			}
-		})
+		// Capabilities belong to a thread, and a save runs on any thread, so a child process drops them.
+		child := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all,+chown", "--inh-caps=-all", os.Args[0], "-test.run=^"+t.Name()+"$")
+		stateDirectory := filepath.Join(userDirectory, subdirectory)
+		child.Env = append(os.Environ(), directoryVariable+"="+stateDirectory)
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("in %q: %v\n%s", subdirectory, err, output)
+		}
+		_, err := os.Stat(filepath.Join(stateDirectory, linkFileName))
+		require.NoError(t, err)
 	}
 }
