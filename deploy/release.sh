@@ -44,4 +44,10 @@ done
 
 go run ./cmd/pathfrost web --export "$work_directory/pathfrost-site" ${link:+"$link"}
 tar -czf "$output_directory/pathfrost-site-$version.tar.gz" -C "$work_directory" pathfrost-site
+if [ -n "$link" ]; then # A store signs an extension with its link inside, and accepts only a numeric version.
+  go run ./cmd/pathfrost web --export-extensions "$work_directory" --extension-version "${version%%[!0-9.]*}" "$link"
+  for browser in chromium firefox; do
+    mv "$work_directory/pathfrost-$browser-"*.zip "$output_directory/pathfrost-$browser-$version.zip"
+  done
+fi
 (cd "$output_directory" && sha256sum pathfrost*"$version"* > SHA256SUMS)

@@ -116,6 +116,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Relay slots, polling and limits](relay-slots.md) | Current |
 | [A match outlives its WebSocket](relay-redial.md) | Current |
 | [The relay in a web page](browser-relay.md) | Current |
+| [The browser extension](browser-extension.md) | Current |
 
 ## `bridge`
 

@@ -1,10 +1,10 @@
-// Package web embeds the static files of the volunteer page.
+// Package web embeds the static files of the volunteer page and the browser extension.
 package web
 
 import "embed"
 
-// Files holds the directory site. It includes site/core only if
+// Files holds the directories site and extension. It includes site/core only if
 // `go generate ./internal/web` ran before the build.
 //
-//go:embed site
+//go:embed site all:extension
 var Files embed.FS

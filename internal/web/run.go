@@ -21,6 +21,8 @@ type Config struct {
 	Listen                 string               `toml:"listen" help:"host:port of the page; HTTPS if tls is set, which browsers require except on localhost"`
 	TLS                    httpserver.TLSConfig `toml:"tls"`
 	Export                 string               `toml:"export" help:"write the page as static files to this directory and exit"`
+	ExportExtensions       string               `toml:"export_extensions" help:"write the Chromium and Firefox extensions as archives to this directory and exit"`
+	ExtensionVersion       string               `toml:"extension_version" help:"version of the exported extensions, such as 1.0.2; a store needs a higher one for each upload"`
 	AllowPrivateCandidates bool                 `toml:"allow_private_candidates" help:"let the page connect to clients at private and loopback addresses; for demos only"`
 }
 
@@ -29,11 +31,14 @@ func DefaultConfig() Config { return Config{Listen: "127.0.0.1:8080"} }
 
 // Validate returns an error that names the invalid key.
 func (c Config) Validate() error {
-	if c.Link == "" && c.Export == "" {
+	if c.Link == "" && (c.Export == "" || c.ExportExtensions != "") {
 		return errors.New("link: pass the deployment's pathfrost:// link, which `pathfrost init` prints")
 	}
 	if _, err := directory.ParseLink(c.Link); err != nil && c.Link != "" {
 		return fmt.Errorf("link: %w", err)
+	}
+	if c.ExportExtensions != "" && !extensionVersionPattern.MatchString(c.ExtensionVersion) {
+		return fmt.Errorf("extension_version: %q is not 1 to 4 numbers below 10000 joined by dots, such as 1.0.2", c.ExtensionVersion)
 	}
 	if err := config.ValidateHostPort("listen", c.Listen); err != nil {
 		return err
@@ -48,11 +53,17 @@ func (c Config) getServerOptions() httpserver.Options {
 	return httpserver.Options{Listen: c.Listen, TLS: c.TLS, StateDirectory: c.StateDirectory, MaxConnections: maxConnections}
 }
 
-// Run exports the page, or serves it until ctx ends.
+// Run exports the page or the extensions, or serves the page until ctx ends.
 func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetry) error {
 	site, err := NewSite(settings.Link, settings.AllowPrivateCandidates)
 	if err != nil {
 		return err
+	}
+	if settings.ExportExtensions != "" {
+		if err := ExportExtensions(settings.ExportExtensions, settings.Link, settings.ExtensionVersion, settings.AllowPrivateCandidates); err != nil {
+			return fmt.Errorf("export_extensions: %w", err)
+		}
+		roleTelemetry.Logger.Info("exported the extensions; upload each archive to its browser's store", "directory", settings.ExportExtensions)
 	}
 	if settings.Export != "" {
 		if err := site.Export(settings.Export); err != nil {
@@ -62,6 +73,8 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 		if settings.Link == "" {
 			roleTelemetry.Logger.Warn("no link was given: put it in deployment.json before publishing the page")
 		}
+	}
+	if settings.Export != "" || settings.ExportExtensions != "" {
 		return nil
 	}
 	server, err := httpserver.Listen(settings.getServerOptions(), site.NewHandler(), roleTelemetry.Logger)

@@ -100,13 +100,18 @@ type testbed struct {
 
 // startTestbed starts the servers. settings are added to the roles' configuration.
 func startTestbed(t testing.TB, serverLink network.Link, settings map[string]deployment.Settings) *testbed {
+	return startTestbedWithSpec(t, serverLink, func(_ *testbed, spec *deployment.Spec) { spec.Settings = settings })
+}
+
+// startTestbedWithSpec lets editSpec change the deployment before it is generated.
+func startTestbedWithSpec(t testing.TB, serverLink network.Link, editSpec func(*testbed, *deployment.Spec)) *testbed {
 	b := &testbed{t: t, network: network.New(1)}
 	t.Cleanup(b.network.Close)
 	b.servers = b.addHost(network.HostConfig{Link: serverLink, ExtraAddressCount: 1})
 	addresses := b.servers.ListAddresses()
 	at := func(port int) string { return netip.AddrPortFrom(addresses[0], uint16(port)).String() }
 	spec := deployment.Spec{
-		PrivateCA: true, TestNetwork: true, Standby: new(false), TrustedFronts: []string{"127.0.0.0/8"}, Settings: settings,
+		PrivateCA: true, TestNetwork: true, Standby: new(false), TrustedFronts: []string{"127.0.0.0/8"},
 		Fronts:  []deployment.Front{{Node: deployment.Node{Name: "front", URL: "https://" + at(443)}, Host: "broker.invalid"}},
 		Brokers: []deployment.Node{{Name: "broker", URL: "http://127.0.0.1:8000", LinkAddress: "127.0.0.1:7000"}},
 		Bridges: []deployment.Node{
@@ -118,6 +123,7 @@ func startTestbed(t testing.TB, serverLink network.Link, settings map[string]dep
 			STUNListen: []string{at(3478)}, ProbeAddresses: []string{addresses[0].String(), addresses[1].String()},
 		}},
 	}
+	editSpec(b, &spec)
 	var err error
 	b.deployment, err = deployment.Generate(spec, t.TempDir())
 	require.NoError(t, err)

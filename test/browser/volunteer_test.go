@@ -46,15 +46,23 @@ func (b *testbed) startBrowser(browserName string, host *network.Host) *voluntee
 }
 
 func (b *testbed) startBrowserWithProfile(browserName string, host *network.Host, profile fstest.MapFS) *volunteer {
-	v := &volunteer{t: b.t, name: browserName}
+	return b.launchBrowser(browser.Options{Name: browserName, ProfileDirectory: b.createProfile(profile), Namespace: host.Namespace})
+}
+
+func (b *testbed) createProfile(profile fstest.MapFS) (profileDirectory string) {
 	// A browser's child processes may write to the profile for a moment after it
 	// exits, which would fail the cleanup of t.TempDir.
 	profileDirectory, err := os.MkdirTemp(filepath.Dir(binaryPath), "profile")
 	require.NoError(b.t, err)
 	require.NoError(b.t, os.CopyFS(profileDirectory, profile))
-	v.Browser, err = browser.Launch(b.t.Context(), browser.Options{
-		Name: browserName, ProfileDirectory: profileDirectory, Namespace: host.Namespace, OnConsole: v.recordMessage,
-	})
+	return profileDirectory
+}
+
+func (b *testbed) launchBrowser(options browser.Options) *volunteer {
+	v := &volunteer{t: b.t, name: options.Name}
+	options.OnConsole = v.recordMessage
+	var err error
+	v.Browser, err = browser.Launch(b.t.Context(), options)
 	require.NoError(b.t, err)
 	b.t.Cleanup(func() {
 		if b.t.Failed() {

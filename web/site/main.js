@@ -1,9 +1,9 @@
-// Decides from the settings and the browser's state whether the relay runs.
+// Joins the view to the runner.
 
-import { isSupported } from "./loader.js";
+import { controlRunner } from "./control.js";
 import { loadLocale } from "./locale.js";
-import { createIdleStatus, Runner } from "./runner.js";
-import { readSettings, restoreValues, updateSettings, watchSaveFailure, watchSettings } from "./storage.js";
+import { Runner } from "./runner.js";
+import { readSettings, restoreValues, updateSettings, watchSaveFailure } from "./storage.js";
 import { View } from "./view.js";
 
 await restoreValues();
@@ -28,45 +28,8 @@ async function changeLanguage(language) {
   view.drawSettings(readSettings());
 }
 
-/**
- * @param {import("./storage.js").Settings} settings
- * @returns {PageState | undefined}
- */
-function findIdleReason(settings) {
-  if (!isSupported) return "unsupported";
-  if (!settings.isEnabled) return "off";
-  const { connection } = navigator;
-  if (settings.pauseOnMetered && (connection?.saveData || connection?.type === "cellular")) return "metered";
-  return undefined;
-}
-
-function applySettings() {
-  const settings = readSettings();
+const applySettings = controlRunner(runner, (settings, idleStatus) => {
   view.drawSettings(settings);
-  const idleReason = findIdleReason(settings);
-  if (idleReason) {
-    runner.stop();
-    view.drawStatus(createIdleStatus(idleReason), false);
-  } else {
-    runner.start();
-  }
-}
-
-// The change event also fires for each new speed estimate, which needs no retest.
-let connectionType = navigator.connection?.type;
-navigator.connection?.addEventListener("change", () => {
-  applySettings();
-  if (connectionType !== navigator.connection?.type) runner.handleNetworkChange();
-  connectionType = navigator.connection?.type;
+  if (idleStatus) view.drawStatus(idleStatus, false);
 });
-addEventListener("online", () => runner.handleNetworkChange());
-
-// Without an explicit close, clients notice a closed or frozen tab only by its silence.
-addEventListener("pagehide", () => runner.stop());
-document.addEventListener("freeze", () => runner.stop());
-addEventListener("pageshow", applySettings);
-document.addEventListener("resume", applySettings);
-
 watchSaveFailure(() => view.drawSettings(readSettings()));
-watchSettings(applySettings);
-applySettings();

@@ -4,7 +4,7 @@
 // down, that delays each answer until the broker has tried another relay. A
 // worker's timers keep their resolution (journal/browser-relay.md).
 
-/** @type {Worker | undefined} */
+/** @type {Worker | MessagePort | undefined} */
 let worker;
 /** @type {Map<number, () => void>} */
 const callbacks = new Map();
@@ -31,6 +31,12 @@ function startWorker() {
 }
 
 export const getWorker = () => (worker ??= startWorker());
+
+/** @param {MessagePort} port leads to the worker, for a frame that may not start one */
+export function setWorkerPort(port) {
+  port.onmessage = ({ data }) => fireTimer(data);
+  worker = port;
+}
 
 /**
  * @param {() => void} callback

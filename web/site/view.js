@@ -34,6 +34,12 @@ const SEVERITIES = { off: "idle", stopped: "idle", draining: "idle", starting: "
 /** @type {PageState[]} the states that being offline explains or makes untrue */
 const NETWORK_STATES = ["starting", "waiting", "relaying", "broker_unreachable", "bridge_unreachable", "udp_blocked", "failed"];
 
+/** @param {PageState} reported */
+export function classifyState(reported) {
+  const state = !navigator.onLine && NETWORK_STATES.includes(reported) ? "offline" : reported;
+  return { state, severity: SEVERITIES[state] ?? "warning" };
+}
+
 /** @param {string} id */
 const findElement = (id) => document.getElementById(id);
 
@@ -135,11 +141,11 @@ export class View {
   drawStatus(status, isOtherTab) {
     const { strings, formatCount, formatBytes } = this.#locale;
     this.#drawn = { status, isOtherTab, day: getToday() };
-    const state = !navigator.onLine && NETWORK_STATES.includes(status.state) ? "offline" : status.state;
+    const { state, severity } = classifyState(status.state);
     const bytesToday = status.usage.day === getToday() ? status.usage.bytes : 0;
     const isRunning = ["waiting", "relaying", "daily_limit"].includes(state);
     document.body.dataset.state = state;
-    document.body.dataset.severity = SEVERITIES[state] ?? "warning";
+    document.body.dataset.severity = severity;
     document.body.dataset.natClass = status.natClass;
     this.#switch.disabled = state === "unsupported";
     const advice = state === "waiting" || state === "relaying" ? ` ${isHandheld() ? strings.keepInFront : strings.keepOpen}` : "";

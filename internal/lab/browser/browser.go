@@ -51,6 +51,8 @@ type Options struct {
 	ProfileDirectory string
 	// Namespace is where the browser runs, in a process group of its own. nil means the caller's namespace and group.
 	Namespace *network.Namespace
+	// Extension, if set, is installed in the profile, in place of an earlier version.
+	Extension *Extension
 	// OnConsole receives each console message and uncaught exception of any tab.
 	OnConsole func(text string)
 }
@@ -58,7 +60,7 @@ type Options struct {
 // driver is what differs between the browsers.
 type driver interface {
 	// prepareCommand writes the profile and returns the command line.
-	prepareCommand(profileDirectory string) ([]string, error)
+	prepareCommand(profileDirectory string, extension *Extension) ([]string, error)
 	connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error)
 	openTab(ctx context.Context, c *connection) (tabDriver, error)
 }
@@ -92,7 +94,7 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	if !isKnown {
 		return nil, fmt.Errorf("browser %q is neither %s nor %s", options.Name, Chromium, Firefox)
 	}
-	arguments, err := selected.prepareCommand(options.ProfileDirectory)
+	arguments, err := selected.prepareCommand(options.ProfileDirectory, options.Extension)
 	if err != nil {
 		return nil, err
 	}

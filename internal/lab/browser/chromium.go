@@ -17,10 +17,10 @@ const CrashMessage = "the tab's renderer has crashed or was killed"
 // chromiumDriver speaks the DevTools protocol.
 type chromiumDriver struct{}
 
-func (chromiumDriver) prepareCommand(profileDirectory string) ([]string, error) {
+func (chromiumDriver) prepareCommand(profileDirectory string, extension *Extension) ([]string, error) {
 	arguments := []string{
 		"chromium", "--headless", "--remote-debugging-port=0", "--user-data-dir=" + profileDirectory,
-		"--ignore-certificate-errors", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-extensions", "--hide-scrollbars",
+		"--ignore-certificate-errors", "--disable-gpu", "--disable-quic", "--no-first-run", "--hide-scrollbars",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage",
 		// The address bar's renderer and software WebGL take over half of a start's CPU time, and 60 threads on 32 cores.
 		"--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup", "--disable-software-rasterizer",
@@ -28,7 +28,11 @@ func (chromiumDriver) prepareCommand(profileDirectory string) ([]string, error) 
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start as root otherwise.
 	}
-	return append(arguments, "about:blank"), nil
+	if extension == nil {
+		return append(arguments, "--disable-extensions", "about:blank"), nil
+	}
+	unpackedDirectory := getUnpackedDirectory(profileDirectory)
+	return append(arguments, "--load-extension="+unpackedDirectory, "about:blank"), extension.unpackArchive(unpackedDirectory)
 }
 
 func (chromiumDriver) connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error) {

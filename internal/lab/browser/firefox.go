@@ -26,9 +26,18 @@ user_pref("network.connectivity-service.enabled", false);
 // firefoxDriver speaks WebDriver BiDi.
 type firefoxDriver struct{}
 
-func (firefoxDriver) prepareCommand(profileDirectory string) ([]string, error) {
+func (firefoxDriver) prepareCommand(profileDirectory string, extension *Extension) ([]string, error) {
 	arguments := []string{"firefox-esr", "--headless", "--no-remote", "--remote-debugging-port", "0", "--profile", profileDirectory, "about:blank"}
-	return arguments, os.WriteFile(filepath.Join(profileDirectory, "user.js"), []byte(firefoxPreferences), 0o600)
+	preferences := firefoxPreferences
+	if extension != nil {
+		// Without the flag, WebDriver may not open an extension's pages.
+		arguments = append(arguments, "--remote-allow-system-access")
+		preferences += fmt.Sprintf(firefoxExtensionPreferences, extension.AddonID, FirefoxExtensionUUID)
+		if err := extension.copyArchive(filepath.Join(profileDirectory, "extensions")); err != nil {
+			return nil, err
+		}
+	}
+	return arguments, os.WriteFile(filepath.Join(profileDirectory, "user.js"), []byte(preferences), 0o600)
 }
 
 func (firefoxDriver) connect(ctx context.Context, client *http.Client, url string, onConsole func(string)) (*connection, error) {

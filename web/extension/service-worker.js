@@ -1,0 +1,17 @@
+// Chromium only. Creates the offscreen document, which outlives this worker, and draws the icon for it.
+
+import { drawIcon, openPopupAfterInstall } from "./action.js";
+
+async function createMissingDocument() {
+  const contexts = await chrome.runtime.getContexts({ contextTypes: ["OFFSCREEN_DOCUMENT"] });
+  if (contexts.length > 0) return;
+  await chrome.offscreen.createDocument({ url: "/extension/background.html", reasons: ["WEB_RTC"], justification: "Relays traffic over WebRTC data channels." });
+}
+
+// The browser starts this worker only for events that have a listener.
+chrome.runtime.onStartup.addListener(() => {});
+// An update otherwise waits until the extension is idle, which the offscreen document prevents.
+chrome.runtime.onUpdateAvailable.addListener(() => chrome.runtime.reload());
+chrome.runtime.onMessage.addListener((icon) => drawIcon(chrome.action, icon));
+openPopupAfterInstall();
+createMissingDocument();
