@@ -31,10 +31,7 @@ func runLateReset(t *testing.T, isLocal bool, size int, endPeer func(peer, socke
 	}()
 	_, err := io.ReadAll(stream.farReader)
 	require.NoError(t, err)
-	// The watcher may be inside recordFIN.
-	s.watcher.mutex.Lock()
-	s.finTime.Store(new(time.Now().Add(-closedSocketTimeout)))
-	s.watcher.mutex.Unlock()
+	s.updateState(func(state *endingState) { state.finTime = time.Now().Add(-closedSocketTimeout) })
 	require.NoError(t, endPeer(peer, socket))
 	<-result
 	return stream.ctx.Err() != nil
