@@ -22,6 +22,8 @@ import (
 const (
 	// handshakeTimeout bounds how long a connection without a request holds a descriptor.
 	handshakeTimeout = 30 * time.Second
+	// handshakeGrace is the last part of it, which begins only when this process runs.
+	handshakeGrace = 5 * time.Second
 	// maxConnections is twice a session's stream limit, so that the session's own
 	// refusal, which has a reply code, comes first.
 	maxConnections = 2048
@@ -142,9 +144,10 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, tunnel Tunnel, lo
 	defer socket.Close()
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	defer stopClosing()
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	endHandshake := limitHandshake(socket)
 	in := newInput(socket)
 	parsed, err := readRequest(in, socket)
+	endHandshake()
 	if refusal := (*requestError)(nil); errors.As(err, &refusal) {
 		logger.Warn("the proxy refused a request", "reason", refusal.reason)
 		refuseConnection(socket, refusal.reply)
@@ -152,7 +155,6 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, tunnel Tunnel, lo
 	if err != nil {
 		return
 	}
-	_ = socket.SetDeadline(time.Time{})
 	if parsed.isAssociation {
 		serveAssociation(ctx, socket, in, parsed, tunnel)
 		return
@@ -178,6 +180,22 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, tunnel Tunnel, lo
 		return
 	}
 	_ = splice.Run(ctx, socket, stream, resetStream)
+}
+
+// limitHandshake fails the calls of socket after handshakeTimeout. A deadline that was set at once would expire
+// while this process is suspended, and reset an application whose request arrived in time.
+func limitHandshake(socket net.Conn) (endHandshake func()) {
+	isSet := make(chan struct{})
+	timer := time.AfterFunc(handshakeTimeout-handshakeGrace, func() {
+		defer close(isSet)
+		_ = socket.SetDeadline(time.Now().Add(handshakeGrace))
+	})
+	return func() {
+		if !timer.Stop() {
+			<-isSet
+			_ = socket.SetDeadline(time.Time{})
+		}
+	}
 }
 
 // startTunnel sends the reply and forwards bytes that followed the request.
