@@ -39,6 +39,7 @@ Memory is bounded, so we measured what happens without it. Each row has 36 reade
 | Buffer of 72 KiB; spool capped at 192 KiB | 3 | 13 | 660-1,200 kB |
 | Buffer of 52 KiB; the same cap | 0, but one waited 61 s | 9 | 480-910 kB |
 | Buffer of 36 KiB that ignores the level; 132 kB read in 50 s | 1 | 0 | 390-540 kB |
+| The same with 190 kB; 24 other readers, half of them at 4 kB/s | 0 | 0 | 400-550 kB |
 | **Buffer of 72 KiB; whole spool** | 0 | 0 | 640-1,090 kB |
 | The same behind TUN | 0 | 0 | 620-690 kB |
 
@@ -56,5 +57,31 @@ Spooling at the client would scale with the users, but a phone has no such memor
 - TUN took 1.19 and 1.65 times the proxy's time with the prototype, which estimated the stack's queue. It now equals the proxy.
 - A pause is recognized in 60 s instead of 2 to 4 minutes, so a paused download spools at most 1.9 MB instead of 7.
 - A new deny list discards the spool, which would otherwise be delivered for hours.
+
+## Result
+
+Each run is the median of three HTTPS downloads from nginx, over the time through a plain proxy on the same link. Old and new alternated three times on eight cores, at load averages of 90 to 760 on the host's 32.
+
+| Origin's round trip | 5081176: 1 MB; 5 MB | Now: 1 MB; 5 MB |
+|---|---|---|
+| 100 ms | 1.7-2.3; 4.2-4.5 | 1.14-1.19; 0.98-1.06 |
+| 100 ms, CUBIC | 2.2-2.3; 4.1-4.5 | 1.17-1.25; 1.02-1.21 |
+| 100 ms, TUN | 2.3; 4.1-4.5 | 1.17-1.22; 1.00-1.12 |
+| 200 ms | 3.3-4.2; 9.3-9.5 | 1.16-1.18; 1.14-1.19 |
+| 200 ms, TUN | 3.2-3.7; 9.5-9.8 | 1.19-1.21; 1.15-1.20 |
+| Video segments: share of the proxy's rate | 0.15 | 0.94, 0.96, 0.88 |
+
+In one run the Go API took 1.53 s for 1 MB and 2.45 s for 5 MB, where the proxy had taken 1.3 and 2.1. With either end on 5081176, 1 MB takes 2.3 times as long, as before.
+Video got 0.83 once, beside another lab on two cores.
+
+The lab's transfer and page benchmarks now have their origin 100 ms away. In two runs beside 5081176, at 43-72% CPU:
+
+| Scenario | 5081176 | Now |
+|---|---|---|
+| `far-origin`: 1 MB; 5 MB, over direct TCP | 1.63-1.73; 3.2 | 0.82-0.91; 0.78-0.94 |
+| `good-download`; its bytes per payload byte | 32.6-35.0 s; 1.16-1.18 | 30.2-33.9 s; 1.17-1.21 |
+| `fat-download` | 49.2-59.7 s | 42.9-58.2 s |
+| `lossy-download` | 13.7-15.4 s | 10.0-12.9 s |
+| `page-load`, over direct TCP | 0.76-0.79 | 0.81 |
 
 The Windows and macOS code compiles, and has not run.

@@ -1,10 +1,12 @@
 # 200 MB through one relay with an uplink of 50 Mbit/s, which needs 35 s for it. The time has no target.
+# The origin is 100 ms beyond the exit.
 seed: 1
 duration: 200s
 servers:
   link: {delay: 5ms}
 config:
   client: {max_matches: 1}
+origin: {link: {delay: 45ms}}
 relays:
   - count: 1
     link: {delay: 15ms, up: 50Mbit, down: 50Mbit}

@@ -1,8 +1,10 @@
 # One client downloads 50 MB. The round trip to the bridge is 170 ms, and relay uplinks are the bottleneck.
+# The origin is 100 ms beyond the exit.
 seed: 1
 duration: 300s
 servers:
   link: {delay: 5ms}
+origin: {link: {delay: 45ms}}
 relays:
   - count: 8
     capacity: 4

@@ -1,8 +1,10 @@
 # The good profile with 1% loss in each direction of the client's link, and a 10 MB download.
+# The origin is 100 ms beyond the exit.
 seed: 1
 duration: 400s
 servers:
   link: {delay: 5ms}
+origin: {link: {delay: 45ms}}
 relays:
   - count: 8
     capacity: 4

@@ -1,8 +1,10 @@
 # Chromium loads 60 objects from 6 hosts over HTTP/2, at 170 ms and 1% loss, through a client and by direct TCP with BBR.
 # The direct host's delay includes that of a relay and a bridge, so both have the same round trip to the site.
+# The site is 100 ms beyond the exit.
 seed: 1
 servers: {link: {delay: 5ms}}
 duration: 240s
+origin: {link: {delay: 45ms}}
 relays:
   - {count: 4, link: {delay: 15ms, up: 20Mbit, down: 50Mbit}}
 clients:
