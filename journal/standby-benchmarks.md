@@ -1,0 +1,150 @@
+# The standby against 0.3.2, run by run
+
+The standby's first figures were single runs on an overloaded machine. This entry compares 6444bfa ("New") with 5081176 ("0.3.2") on a
+virtual machine with 32 AMD EPYC cores and Linux 6.18 that ran nothing else. [The manual](../docs/performance/standby.md) has the commands and the ranges.
+
+## Method, and what was wrong with it
+
+The versions alternated, with seeds 1, 2 and 3. The lab and the scenario files of 6444bfa ran both. "Off" is New with
+`deployment.standby=false`, and "CDN" is New behind the buffering nginx that cuts 2% and repeats 2% of the requests.
+The runs of 0.3.2 with default matches ran beside those of New.
+
+To fit 28 minutes, four to six large scenarios and up to ten small ones ran at once. The plan was to stay under 70% CPU, and it failed:
+the means were 56-85%, apart from 0.3.2's `bridge-freeze`. Nor does the mean show all the disturbance. At 60% CPU, up to 9% of the packets were late, and the control's p99
+reached 7 s, against about 1 s in the least disturbed runs. The likely cause is that labs started and ended during other labs' measurements.
+
+- A p99 near its control's p99 says little about relay losses. With under 100 samples, it is about the maximum.
+- `no-spare` looks better behind the CDN than without it. Those runs came last, with the fewest late packets.
+- Three runs of seed 1 took 11-15 s from launch to first byte. They started at about the same time; their logs were not examined.
+- `bridge-freeze` ran at 30-35% CPU for 0.3.2 and at 71-76% for New.
+
+## Stalls
+
+Times are in seconds. The shares are `standby.byte_share` and `standby.byte_share_after_startup`, and "Late" is `lab.late_packet_share`.
+
+| Scenario | Version | Seed | p50 | p99 | Samples | Control p99 | Slots | Share % | After start-up % | Launch p50 | Late % | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `site-loss` | 0.3.2 | 1 | 0.58 | 4.52 | 303 | 1.33 | 1.93 |  |  | 3.25 | 0.51 | 0 | 0 | 79 |
+| `site-loss` | 0.3.2 | 2 | 0.86 | 8.1 | 325 | 3.4 | 1.92 |  |  | 4.34 | 4.37 | 0 | 0 | 79 |
+| `site-loss` | 0.3.2 | 3 | 0.84 | 8.65 | 328 | 3.67 | 1.92 |  |  | 3.96 | 5.3 | 0 | 0 | 81 |
+| `site-loss` | New | 1 | 0.67 | 1.32 | 291 | 1.23 | 0.98 | 9.64 | 8.42 | 2.29 | 0.86 | 0 | 0 | 74 |
+| `site-loss` | New | 2 | 0.76 | 1.83 | 306 | 1.28 | 0.98 | 9.78 | 8.72 | 2.03 | 0.71 | 0 | 0 | 70 |
+| `site-loss` | New | 3 | 0.71 | 4.34 | 298 | 1.65 | 1.07 | 8.08 | 6.61 | 3.79 | 1.27 | 0 | 0 | 71 |
+| `site-loss` | Off | 1 | 0.72 | 7.75 | 285 | 1.8 | 1.94 | 0 | 0 | 3.78 | 2.27 | 0 | 0 | 58 |
+| `site-loss` | Off | 2 | 0.85 | 6.37 | 313 | 3.96 | 1.91 | 0 | 0 | 3.76 | 5.88 | 0 | 0 | 58 |
+| `site-loss` | Off | 3 | 0.84 | 7.05 | 314 | 5.37 | 1.93 | 0 | 0 | 3.53 | 4.23 | 0 | 0 | 56 |
+| `site-loss` | CDN | 1 | 0.71 | 3.1 | 303 | 1.58 | 1.04 | 8.5 | 7.84 | 11.07 | 1.6 | 0 | 0 | 84 |
+| `site-loss` | CDN | 2 | 0.68 | 1.69 | 300 | 1.46 | 0.99 | 8.93 | 8.04 | 2.86 | 0.87 | 0 | 0 | 83 |
+| `site-loss` | CDN | 3 | 0.84 | 4.51 | 302 | 2.5 | 1.04 | 8.85 | 7.84 | 3.3 | 2.67 | 0 | 0 | 83 |
+| `third-lost` | 0.3.2 | 1 | 0.79 | 5.84 | 334 | 1.18 | 1.93 |  |  | 3.32 | 1.03 | 0 | 0 | 82 |
+| `third-lost` | 0.3.2 | 2 | 0.91 | 8.13 | 340 | 4.8 | 1.91 |  |  | 3.63 | 6.78 | 0 | 0 | 81 |
+| `third-lost` | 0.3.2 | 3 | 0.93 | 9.99 | 323 | 3.4 | 1.89 |  |  | 3.52 | 5.38 | 0 | 0 | 82 |
+| `third-lost` | New | 1 | 0.67 | 1.34 | 202 | 1.96 | 0.98 | 7.64 | 6.26 | 1.84 | 1.03 | 0 | 0 | 75 |
+| `third-lost` | New | 2 | 0.74 | 1.5 | 193 | 1.98 | 0.99 | 6.74 | 5.56 | 1.86 | 1.18 | 0 | 0 | 71 |
+| `third-lost` | New | 3 | 0.64 | 1.31 | 202 | 1.3 | 0.98 | 7.19 | 5.99 | 1.8 | 1.2 | 0 | 0 | 72 |
+| `third-lost` | CDN | 1 | 0.66 | 1.58 | 212 | 1.18 | 0.99 | 7.42 | 6.12 | 1.98 | 0.16 | 0 | 0 | 75 |
+| `third-lost` | CDN | 2 | 0.66 | 1.38 | 200 | 1.15 | 0.99 | 5.63 | 4.16 | 2.38 | 0.12 | 0 | 0 | 78 |
+| `third-lost` | CDN | 3 | 0.68 | 1.84 | 211 | 1.18 | 0.99 | 6.44 | 5.1 | 2.29 | 0.31 | 0 | 0 | 79 |
+| `no-spare` | 0.3.2 | 1 | 2.18 | 5.02 | 133 | 1.49 | 1 |  |  | 3.22 | 0.48 | 0 | 0 | 78 |
+| `no-spare` | 0.3.2 | 2 | 2.83 | 8.41 | 102 | 4.92 | 1.01 |  |  | 4.78 | 1.47 | 0 | 0 | 78 |
+| `no-spare` | 0.3.2 | 3 | 2.75 | 6.04 | 116 | 3.33 | 1 |  |  | 5.62 | 1.2 | 0 | 0 | 78 |
+| `no-spare` | New | 1 | 0.65 | 3.42 | 120 | 3.33 | 0.99 | 9.03 | 8.03 | 1.88 | 1.18 | 0 | 0 | 75 |
+| `no-spare` | New | 2 | 0.63 | 5.01 | 111 | 5.22 | 0.99 | 8.31 | 7.61 | 1.81 | 1.15 | 0 | 0 | 72 |
+| `no-spare` | New | 3 | 0.64 | 3.05 | 122 | 1.68 | 0.99 | 7.68 | 6.76 | 1.83 | 0.81 | 0 | 0 | 71 |
+| `no-spare` | Off | 1 | 2.53 | 6.3 | 109 | 2.03 | 1.02 | 0 | 0 | 15.25 | 1.03 | 0 | 0 | 82 |
+| `no-spare` | Off | 2 | 3.25 | 6.2 | 109 | 2.2 | 0.99 | 0 | 0 | 4.93 | 0.83 | 0 | 0 | 82 |
+| `no-spare` | Off | 3 | 2.84 | 4.59 | 121 | 2.02 | 0.99 | 0 | 0 | 3.74 | 0.54 | 0 | 0 | 80 |
+| `no-spare` | CDN | 1 | 0.57 | 1.23 | 144 | 1.05 | 0.99 | 6.79 | 5.5 | 1.96 | 0.02 | 0 | 0 | 67 |
+| `no-spare` | CDN | 2 | 0.59 | 1.55 | 115 | 0.92 | 0.99 | 5.55 | 4.29 | 1.9 | 0.02 | 0 | 0 | 65 |
+| `no-spare` | CDN | 3 | 0.59 | 1.49 | 137 | 0.89 | 0.99 | 6.38 | 5.2 | 1.94 | 0.04 | 0 | 0 | 65 |
+| `bulk` | 0.3.2 | 1 | 4.03 | 51.58 | 91 | 11.84 | 0.98 |  |  | 3.13 | 1.09 | 0 | 0 | 77 |
+| `bulk` | 0.3.2 | 2 | 5.27 | 52.66 | 80 | 6.32 | 0.97 |  |  | 2.97 | 1.7 | 0 | 0 | 77 |
+| `bulk` | 0.3.2 | 3 | 6.49 | 48.85 | 85 | 7.44 | 0.95 |  |  | 3.2 | 1.56 | 0 | 0 | 79 |
+| `bulk` | New | 1 | 1.4 | 8.71 | 101 | 3.08 | 0.98 | 4.85 | 4.56 | 2.58 | 0.42 | 0 | 0 | 73 |
+| `bulk` | New | 2 | 1.31 | 25.22 | 76 | 5.19 | 0.99 | 3.52 | 2.68 | 2.2 | 0.51 | 0 | 0 | 69 |
+| `bulk` | New | 3 | 1.38 | 11.12 | 97 | 2.17 | 0.97 | 5.79 | 5.23 | 2.36 | 0.62 | 0 | 0 | 71 |
+| `bulk` | CDN | 1 | 1.74 | 13.48 | 78 | 4.83 | 1.01 | 3.33 | 3.26 | 15.33 | 0.36 | 0 | 0 | 84 |
+| `bulk` | CDN | 2 | 1.36 | 32.14 | 88 | 1.62 | 0.98 | 4.97 | 4.42 | 2.24 | 0.32 | 0 | 0 | 83 |
+| `bulk` | CDN | 3 | 1.37 | 7.64 | 104 | 3.33 | 0.98 | 5.92 | 5.37 | 4.42 | 0.48 | 0 | 0 | 83 |
+| `steady` | 0.3.2 | 1 | 1.35 | 4.29 | 18 | 1.25 | 1.02 |  |  | 3.39 | 0.37 | 0 | 0 | 75 |
+| `steady` | 0.3.2 | 2 | 1.96 | 7.83 | 44 | 4.97 | 1.02 |  |  | 3.21 | 1.24 | 0 | 0 | 70 |
+| `steady` | 0.3.2 | 3 | 0.92 | 2.94 | 31 | 1.22 | 1.01 |  |  | 3.19 | 0.46 | 0 | 0 | 69 |
+| `steady` | New | 1 | 0.77 | 1.83 | 20 | 1.85 | 1 | 5.06 | 2.36 | 3.07 | 3.52 | 0 | 0 | 58 |
+| `steady` | New | 2 | 0.94 | 5.19 | 49 | 2.52 | 1.01 | 5.31 | 2.33 | 3.71 | 3.8 | 0 | 0 | 59 |
+| `steady` | New | 3 | 0.91 | 4.41 | 20 | 1.81 | 1 | 4.22 | 1.76 | 5.01 | 2.33 | 0 | 0 | 58 |
+| `steady`, default matches | 0.3.2 | 1 | 0.99 | 3.01 | 25 | 4.87 | 2.01 |  |  | 3.19 | 8.88 | 0 | 0 | 61 |
+| `steady`, default matches | 0.3.2 | 2 | 0.58 | 2.49 | 68 | 1.92 | 1.99 |  |  | 3.25 | 3.04 | 0 | 0 | 60 |
+| `steady`, default matches | 0.3.2 | 3 | 0.52 | 1.78 | 42 | 2.52 | 2 |  |  | 3.13 | 3.49 | 0 | 0 | 60 |
+| `steady`, default matches | New | 1 | 0.85 | 7.01 | 10 | 7.19 | 1.05 | 4.73 | 3.36 | 1.83 | 9.01 | 0 | 0 | 60 |
+| `steady`, default matches | New | 2 | 0.75 | 3.68 | 34 | 2.6 | 1.02 | 4.43 | 2.96 | 1.81 | 3.88 | 0 | 0 | 59 |
+| `steady`, default matches | New | 3 | 0.67 | 1.39 | 24 | 2.62 | 1.03 | 5.69 | 4.52 | 1.82 | 3.19 | 0 | 0 | 59 |
+
+Further figures of `bulk`:
+
+| Version | Seed | Gap p99 | Download p50, Mbit/s | Upload p50, Mbit/s | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|
+| 0.3.2 | 1 | 9.82 | 2.68 | 0.56 | 0 | 0 | 77 |
+| 0.3.2 | 2 | 15.07 | 1.81 | 0.54 | 0 | 0 | 77 |
+| 0.3.2 | 3 | 9.52 | 2.14 | 0.52 | 0 | 0 | 79 |
+| New | 1 | 3.34 | 2.66 | 0.65 | 0 | 0 | 73 |
+| New | 2 | 3.35 | 1.52 | 0.6 | 0 | 0 | 69 |
+| New | 3 | 3.72 | 2.26 | 0.55 | 0 | 0 | 71 |
+| CDN | 1 | 8.19 | 2.85 | 0.75 | 0 | 0 | 84 |
+| CDN | 2 | 2.27 | 1.91 | 0.65 | 0 | 0 | 83 |
+| CDN | 3 | 2.98 | 2.06 | 0.59 | 0 | 0 | 83 |
+
+## `bridge-freeze`
+
+| Version | Seed | First byte p50 | Slowest | Completed of 90 | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|
+| 0.3.2 | 1 | 0.81 | 3.28 | 90 | 0 | 0 | 30 |
+| 0.3.2 | 2 | 0.81 | 2.85 | 90 | 0 | 0 | 31 |
+| 0.3.2 | 3 | 0.77 | 2.8 | 90 | 0 | 0 | 35 |
+| New | 1 | 1.04 | 2.76 | 90 | 0 | 0 | 72 |
+| New | 2 | 1.27 | 4.03 | 90 | 0 | 0 | 76 |
+| New | 3 | 0.93 | 5.15 | 90 | 0 | 0 | 71 |
+
+## `outage-in-full-pool`
+
+| Version | Seed | Share served after the outage | Streams not opened | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|
+| 0.3.2 | 1 | 0 | 26 | 8 | 8 (P1) | 70 |
+| 0.3.2 | 2 | 0 | 26 | 8 | 8 (P1) | 71 |
+| 0.3.2 | 3 | 0 | 26 | 8 | 8 (P1) | 72 |
+| New | 1 | 1 | 0 | 0 | 0 | 73 |
+| New | 2 | 1 | 0 | 0 | 0 | 70 |
+| New | 3 | 1 | 0 | 0 | 0 | 70 |
+
+## Small fault scenarios
+
+These are the reproductions of bugs in 0.3.2, with two to six clients and default settings. Lists are in the order of the seeds.
+
+| Fault | Version | Verdict | Broken | Violations | Figure | Values | CPU % |
+|---|---|---|---|---|---|---|---|
+| Fronts blocked, then both relays leave | 0.3.2 | fail, fail, fail | 2, 2, 2 | 0, 0, 0 | Longest chat wait | 64.15, 64.47, 64.5 | 71, 66, 67 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 1.3, 0.77, 1.9 | 72, 68, 70 |
+| One of two bridges delayed by 2 s for 80 s | 0.3.2 | fail, fail, fail | 2, 3, 6 | 2 (P1), 3 (P1), 6 (P1) | Longest chat wait | 60.41, 62.67, 62.1 | 76, 71, 71 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 10.25, 13.19, 8.31 | 59, 59, 58 |
+| No broker; one relay is offline for 10 s, then the other leaves | 0.3.2 | fail, fail, fail | 2, 2, 2 | 0, 0, 0 | Longest chat wait | 64.58, 64.34, 64.55 | 72, 66, 68 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 2.99, 1.15, 1.45 | 58, 60, 56 |
+| Fronts blocked, then 35 s without a link | 0.3.2 | fail, fail, fail | 2, 2, 2 | 0, 0, 0 | Longest chat wait | 64.44, 64.52, 70.45 | 80, 79, 76 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 36.13, 36.37, 35.96 | 72, 67, 69 |
+| STUN down, then both relays leave | 0.3.2 | fail, fail, fail | 2, 2, 1 | 2 (P1), 2 (P1), 1 (P1) | Longest chat wait | 64.16, 64.53, 64.52 | 78, 77, 74 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 0.82, 1.9, 3.68 | 66, 67, 65 |
+| 10% loss at the bridge for 100 s | 0.3.2 | fail, fail, fail | 0, 0, 0 | 0, 3 (P2), 0 | Longest download wait; slowest page | 18.72, 82.62, 32.65; 45.15, none, 102.3 | 70, 66, 67 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 3.49, 9.08, 5.43; 15.85, 30.83, 21.36 | 73, 69, 71 |
+| Uplink of 10 or 32 kbit/s | 0.3.2 | fail, fail, fail | 0, 0, 0 | 5 (P6), 4 (P6), 3 (P6) | Chat p99 at 10; at 32 kbit/s; healthy paths closed | 41.87, 33.4, 30.28; 11.19, 10.61, 10.34; 5, 8, 4 | 85, 84, 83 |
+|  | New | fail, pass, fail | 0, 0, 0 | 1 (P6), 0, 0 |  | 9.03, 4.8, 9.22; 2.02, 1.22, 1.28; 0, 0, 0 | 79, 78, 78 |
+| The same, with two relays killed every 12 s | 0.3.2 | fail, fail, fail | 0, 2, 0 | 5 (P6), 8 (P1, P6), 6 (P6) | Chat p99 at 10; at 32 kbit/s; healthy paths closed | 39.04, 71.08, 41.45; 13.5, 11.72, 13.04; 1, 0, 3 | 69, 64, 65 |
+|  | New | pass, pass, pass | 0, 0, 0 | 0, 0, 0 |  | 7.72, 28.55, 20; 6.28, 4.76, 6.35; 0, 0, 0 | 79, 72, 80 |
+
+New's one violation was an offer at 10 kbit/s that had no reply for 19 s. Its two failures also exceed the chat's limit of 5 s.
+The scenario with killed relays sets no limit on the chat. Both predate ce22cd1, which changed the detection of a throttled link.
+
+Two scripts ran three times each, always with seed 1, and each with its version's own lab:
+
+| Test | 0.3.2 | New | Target |
+|---|---|---|---|
+| Eight mobile users behind random ports, launch to an HTTPS response: median | 23.6, 29.8, 19.1 s | 2.0, 2.0, 2.0 s | 6 s |
+| The slowest of them | 43.7, 39.9, 37.8 s | 7.6, 7.6, 7.0 s | |
+| The only front is blocked: relay losses survived, of 4 | 1, 1, 1 | 4, 4, 4 | 4 |
