@@ -24,9 +24,12 @@ The share is the standby's part of the bytes after the start. It is high because
 | Held, and a spare (cfb567c) | 1 | 0.61; 1.85; 2.92 s | 1.91 | 633 | 1.1% | 62% |
 | **Held** | 1 | 0.85; 1.76; 1.91 s | 0.98 | 431 | 7.6% | 67% |
 | | 1 | 0.85; 1.65; 2.95 s | 0.98 | 433 | 8.0% | 57% |
-| The same, after the [session's later changes](fallback-paths.md) | 2 | 0.69; 1.39; 1.57 s | 0.98 | 424 | 7.0% | 37% |
+| After the [session's later changes](fallback-paths.md): on demand | 2 | 1.27; 2.17; 3.20 s | 0.99 | 430 | 7.3% | 48% |
+| Held, and a spare | 2 | 0.51; 1.34; 1.86 s | 1.91 | 632 | 0.8% | 40% |
+| **Held** | 2 | 0.69; 1.39; 1.57 s | 0.98 | 424 | 7.0% | 37% |
 
-Holding is the default. A spare doubles the slots and does not lower the p99, since spares vanish with their relays. Opening on demand adds 0.4 s to each stall.
+Holding is the default. A spare doubles the slots and leaves the p99 as it is, since spares vanish with their relays. It does lower the median by 0.2 s, and the standby's bytes to a seventh.
+Opening on demand adds 0.4-0.6 s to the median. Each design ran on two seeds only.
 The other two remain where they fit: a metered client opens the standby on demand, and a heavy transfer keeps its spare.
 A client that a front refuses keeps its spare and opens the standby on demand.
 
