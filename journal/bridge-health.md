@@ -28,6 +28,7 @@ fault that all share ends the good reports first.
 | Name servers take 6 s | 3.2, 2.4, 2.4 s | 0.71, 0.55, 0.88 s |
 | Name servers fail (one run) | 3.1 s | 0.69 s |
 | 10% loss | 2.9, 3.3, 1.9 s | 0.77, **1.15**, 0.70 s |
+| The same, with the last change below | not read | 1.00, **1.23**, 0.98 s |
 | 2 s each way | 6.5, 6.6, 6.2 s | 0.64, 0.75, 0.57 s |
 | 300 ms each way (one run, CPU 93%) | 1.4 s | **3.2 s** |
 

@@ -29,6 +29,9 @@ Overload control took the loss for congestion, and cut the share until downloads
 I had assumed that a congested link loses nothing once it is underused. But the measure is retransmissions, and those of a backlog went on for 5 s: 88, 100, 55, 25, 15
 and 4% in successive seconds. The first rule therefore lifted the limit every 6 s. Random loss stayed at about 9%.
 
+The longer `congested-bridge` gave longest waits of 10.6 and 3.2 s, beside 5.0 and 5.0 s of the old version, with 11-28% of packets late. Those runs are too disturbed to
+show whether it is as good as before, and the new version had other changes too.
+
 ## Outages of 60 s
 With the fronts blocked, a client's outage of 35 s ended its carriers for good. ICE gave up after 25 s, a page after 15 s, and the ingress 10 s after the owner closed the path.
 All now wait 65 s, as they did for paced carriers, and the eviction that those had applies to all. No slot lease was needed. An ingress still waits only 10 s after a
