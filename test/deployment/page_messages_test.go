@@ -95,7 +95,21 @@ func TestStatusPageDatesItsResultsAndKeepsThemTrue(t *testing.T) {
 	page.waitForText("diagnose-result", "Checking")
 	page.pasteLink(s.readLink(t))
 	page.waitUntil(`document.getElementById("confirmation").open`)
+	// The next status is held back until the new link's check has ended.
+	page.run(`const original = fetch, released = new Promise(resolve => window.releaseStatus = resolve);
+		window.fetch = async (url, options) => {
+			if (String(url).endsWith("status")) {
+				window.isStatusHeld = true;
+				await released;
+				return original(url, {...options, signal: undefined});
+			}
+			return original(url, options);
+		}`)
+	page.waitUntil("window.isStatusHeld")
 	page.run(`$("replace").click()`)
+	page.waitForText("diagnose-result", "works on this network")
+	page.run(`releaseStatus()`)
+	page.waitUntil(`!document.getElementById("link-name").innerText.includes("(0101")`)
 	page.waitForText("diagnose-result", "works on this network")
 	year := page.run(`return String(new Date().getFullYear())`)
 	page.expectInEachLanguage("diagnose-result", "زمان بررسی", "Время проверки", year)

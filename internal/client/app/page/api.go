@@ -189,7 +189,7 @@ func (s *Server) setLink(request *http.Request) any {
 	if err := s.controller.UseLink(link); err != nil {
 		return errorResponse{"failed", err.Error()}
 	}
-	return map[string]bool{"isLinkUnsaved": s.controller.IsLinkUnsaved()}
+	return map[string]any{"isLinkUnsaved": s.controller.IsLinkUnsaved(), "linkName": formatLinkName(getLink(s.controller.GetClient()))}
 }
 
 func (s *Server) shareLink(*http.Request) any {

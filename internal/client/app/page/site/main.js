@@ -12,6 +12,11 @@ const model = { samples: [], results: {} };
 const LINK_NOTICE_TIMEOUT_MS = 20_000;
 /** Ends the check that is running, which then starts again. */
 let checkController = new AbortController();
+/**
+ * The link that this page has just submitted. A check of it can end before a status names it.
+ * @type {string | undefined}
+ */
+let submittedLinkName;
 let problemFilter = new ProblemFilter();
 const dialog = /** @type {HTMLDialogElement} */ (getElement("confirmation"));
 
@@ -23,10 +28,12 @@ function handleStatus(status) {
   status.problem = problemFilter.selectProblem(status, performance.now());
   const state = getPageState(status);
   const contradictingStates = model.diagnosis?.problem ? ["connected", "idle"] : ["failing"];
-  if (hasLinkChanged || (contradictingStates.includes(state) && previous && state !== getPageState(previous))) model.diagnosis = undefined;
+  const isCheckOutdated = hasLinkChanged && status.linkName !== submittedLinkName;
+  if (isCheckOutdated) checkController.abort();
+  if (isCheckOutdated || (contradictingStates.includes(state) && previous && state !== getPageState(previous))) model.diagnosis = undefined;
   if (hasLinkChanged) {
     model.samples = [];
-    checkController.abort();
+    submittedLinkName = undefined;
     setSharing(false);
     if (status.instanceID) loadSavedLinks();
   }
@@ -113,7 +120,7 @@ async function copyText(id) {
 
 bindAction("use-link", async () => {
   const link = getField("link").value;
-  /** @type {APIResponse<{isLinkUnsaved: boolean}>} */
+  /** @type {APIResponse<{isLinkUnsaved: boolean, linkName: string}>} */
   let result = await callAPI("POST", "link", { link });
   if (result.error === "confirmNewerLink" || result.error === "confirmOtherOperator") {
     if (!await askForConfirmation(getStrings().results[result.error])) return { notice: "keptLink" };
@@ -124,6 +131,7 @@ bindAction("use-link", async () => {
   // A newer link of the same operator can have the same name.
   setSharing(false);
   model.diagnosis = undefined;
+  submittedLinkName = result.linkName;
   checkController.abort();
   if (model.status) model.status.isLinkUnsaved = result.isLinkUnsaved;
   /** @type {Result} */
