@@ -161,8 +161,9 @@ func TestLyingClientCannotDirectGuessesAtAnotherHost(t *testing.T) {
 		// If the first relay answers late, the broker gives the offer to the other one too.
 		packetCount, maxPerMatch := spoofingHost.countGuesses()
 		t.Logf("the proven address got %d packets, at most %d from one match", packetCount, maxPerMatch)
-		if packetCount == 0 || maxPerMatch > maxPacketsPerGuess*nat.MaxGuessCount {
-			t.Errorf("expected 1 to %d packets per match", maxPacketsPerGuess*nat.MaxGuessCount)
+		const matchBudget = maxPacketsPerGuess * nat.MaxGuessCount
+		if packetCount == 0 || maxPerMatch > matchBudget || packetCount > 2*matchBudget {
+			t.Errorf("expected 1 to %d packets from each of at most two matches", matchBudget)
 		}
 
 		pacedCandidate = netip.AddrPortFrom(replayed.Address, firstGuessPort)
