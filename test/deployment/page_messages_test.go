@@ -66,6 +66,10 @@ func TestStatusPageSaysWhatHappenedToAPastedLink(t *testing.T) {
 	page.waitForText("link-name", ":82")
 	page.pasteLink(second)
 	page.waitForText("use-link-result", "already has this link")
+	page.pasteLink("The link " + second + " is blocked. Use this one: " + first[:len(first)-20])
+	page.waitForText("use-link-result", "cut off")
+	page.pasteLink("This pathfrost:// link works: " + second)
+	page.waitForText("use-link-result", "already has this link")
 }
 
 func TestStatusPageDatesItsResultsAndKeepsThemTrue(t *testing.T) {

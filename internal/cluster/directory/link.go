@@ -93,7 +93,7 @@ func (l *Link) GetFrontName() string {
 // ParseLink returns the first of ParseLinks.
 func ParseLink(text string) (*Link, error) {
 	links, err := ParseLinks(text)
-	if err != nil {
+	if len(links) == 0 {
 		return nil, err
 	}
 	return links[0], nil
@@ -101,7 +101,8 @@ func ParseLink(text string) (*Link, error) {
 
 // ParseLinks returns the newest valid link of each operator in pasted text, in the order of their first links.
 // It ignores surrounding text, letter case, and whitespace, punctuation or invisible characters inside
-// a link. If there is none, its error is about the last of the candidates that are most like a link.
+// a link. The error is about the last of the invalid candidates that are most like a link. It accompanies
+// the valid links if text also has a damaged one.
 func ParseLinks(text string) (links []*Link, _ error) {
 	text = strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) {
@@ -124,10 +125,10 @@ func ParseLinks(text string) (links []*Link, _ error) {
 			links[index] = link
 		}
 	}
-	if len(links) == 0 {
-		return nil, bestErr
+	if len(links) > 0 && bestProgress == matchedScheme {
+		return links, nil
 	}
-	return links, nil
+	return links, bestErr
 }
 
 // decodeProgress tells a damaged link from a mention of the scheme in a sentence.

@@ -161,21 +161,13 @@ func (s *Server) setLink(request *http.Request) any {
 		return errorResponse{"failed", err.Error()}
 	}
 	links, err := directory.ParseLinks(parameters.Link)
-	for cause, code := range linkErrorCodes {
-		if errors.Is(err, cause) {
-			return errorResponse{Code: code}
-		}
-	}
-	if err != nil {
-		return errorResponse{"failed", err.Error()}
-	}
 	// A message can have the link that no longer works before its replacement.
 	current := getLink(s.controller.GetClient())
 	links = slices.DeleteFunc(links, func(link *directory.Link) bool {
 		return current != nil && current.RootKey.Equal(link.RootKey) && link.MinVersion <= current.MinVersion
 	})
 	if len(links) == 0 {
-		return errorResponse{Code: "knownLink"}
+		return describeUnusableText(err)
 	}
 	link := links[0]
 	switch {
@@ -190,6 +182,19 @@ func (s *Server) setLink(request *http.Request) any {
 		return errorResponse{"failed", err.Error()}
 	}
 	return map[string]any{"isLinkUnsaved": s.controller.IsLinkUnsaved(), "linkName": formatLinkName(getLink(s.controller.GetClient()))}
+}
+
+// describeUnusableText says why pasted text has no new link. parseErr is the error of directory.ParseLinks.
+func describeUnusableText(parseErr error) errorResponse {
+	if parseErr == nil {
+		return errorResponse{Code: "knownLink"}
+	}
+	for cause, code := range linkErrorCodes {
+		if errors.Is(parseErr, cause) {
+			return errorResponse{Code: code}
+		}
+	}
+	return errorResponse{"failed", parseErr.Error()}
 }
 
 func (s *Server) shareLink(*http.Request) any {
