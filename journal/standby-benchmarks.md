@@ -18,9 +18,36 @@ reached 7 s, against about 1 s in the least disturbed runs. The likely cause is 
 - Three runs of seed 1 took 11-15 s from launch to first byte. They started at about the same time; their logs were not examined.
 - `bridge-freeze` ran at 30-35% CPU for 0.3.2 and at 71-76% for New.
 
-## Stalls
+## Repeats with two labs at a time
+
+New's `site-loss` and `no-spare` then ran again as a pair, and `bridge-freeze` with both versions side by side. The manual shows these runs in place of the first ones.
+Of 0.3.2, only `bridge-freeze` was repeated. The first series had shown New as slower there, which unequal load explains.
 
 Times are in seconds. The shares are `standby.byte_share` and `standby.byte_share_after_startup`, and "Late" is `lab.late_packet_share`.
+
+| Scenario | Version | Seed | p50 | p99 | Samples | Control p99 | Slots | Share % | After start-up % | Launch p50 | Late % | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `site-loss` | New | 1 | 0.66 | 1.23 | 296 | 1.24 | 0.98 | 8.75 | 7.72 | 1.86 | 0 | 0 | 0 | 26 |
+| `site-loss` | New | 2 | 0.68 | 1.13 | 302 | 1.18 | 0.98 | 8.27 | 7.64 | 1.82 | 0 | 0 | 0 | 25 |
+| `site-loss` | New | 3 | 0.66 | 1.42 | 297 | 1.21 | 0.98 | 8.51 | 7.73 | 1.83 | 0 | 0 | 0 | 26 |
+| `no-spare` | New | 1 | 0.6 | 1.41 | 130 | 0.88 | 0.99 | 6.15 | 5 | 1.86 | 0 | 0 | 0 | 25 |
+| `no-spare` | New | 2 | 0.54 | 1.43 | 93 | 0.89 | 0.99 | 4.42 | 3.33 | 1.81 | 0.01 | 0 | 0 | 25 |
+| `no-spare` | New | 3 | 0.58 | 1.53 | 126 | 1 | 0.99 | 6.04 | 4.81 | 1.9 | 0.02 | 0 | 0 | 26 |
+
+`bridge-freeze`:
+
+| Version | Seed | First byte p50 | Slowest | Completed of 90 | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|
+| 0.3.2 | 1 | 0.81 | 2.76 | 90 | 0 | 0 | 11 |
+| 0.3.2 | 2 | 0.8 | 3.12 | 90 | 0 | 0 | 12 |
+| 0.3.2 | 3 | 0.8 | 2.99 | 90 | 0 | 0 | 11 |
+| New | 1 | 0.82 | 1.97 | 90 | 0 | 0 | 11 |
+| New | 2 | 0.81 | 1.81 | 90 | 0 | 0 | 11 |
+| New | 3 | 0.78 | 1.74 | 90 | 0 | 0 | 11 |
+
+The remaining sections are the first series.
+
+## Stalls
 
 | Scenario | Version | Seed | p50 | p99 | Samples | Control p99 | Slots | Share % | After start-up % | Launch p50 | Late % | Broken | Violations | CPU % |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
