@@ -20,7 +20,7 @@ reached 7 s, against about 1 s in the least disturbed runs. The likely cause is 
 
 ## Repeats with two labs at a time
 
-New's `site-loss` and `no-spare` then ran again as a pair, and `bridge-freeze` with both versions side by side. The manual shows these runs in place of the first ones.
+New's `site-loss` and `no-spare` then ran again as a pair, as did `steady` and `bulk`, and `bridge-freeze` with both versions side by side. The manual shows these runs in place of the first ones.
 Of 0.3.2, only `bridge-freeze` was repeated. The first series had shown New as slower there, which unequal load explains.
 
 Times are in seconds. The shares are `standby.byte_share` and `standby.byte_share_after_startup`, and "Late" is `lab.late_packet_share`.
@@ -33,6 +33,20 @@ Times are in seconds. The shares are `standby.byte_share` and `standby.byte_shar
 | `no-spare` | New | 1 | 0.6 | 1.41 | 130 | 0.88 | 0.99 | 6.15 | 5 | 1.86 | 0 | 0 | 0 | 25 |
 | `no-spare` | New | 2 | 0.54 | 1.43 | 93 | 0.89 | 0.99 | 4.42 | 3.33 | 1.81 | 0.01 | 0 | 0 | 25 |
 | `no-spare` | New | 3 | 0.58 | 1.53 | 126 | 1 | 0.99 | 6.04 | 4.81 | 1.9 | 0.02 | 0 | 0 | 26 |
+| `bulk` | New | 1 | 1.41 | 9.16 | 96 | 6.41 | 1 | 3.24 | 2.91 | 1.97 | 0 | 0 | 0 | 24 |
+| `bulk` | New | 2 | 1.28 | 9.52 | 79 | 3.84 | 1 | 3.43 | 2.76 | 1.79 | 0 | 0 | 0 | 22 |
+| `bulk` | New | 3 | 1.26 | 10.93 | 90 | 1.97 | 0.99 | 3.5 | 3.09 | 1.95 | 0 | 0 | 0 | 22 |
+| `steady` | New | 1 | 0.21 | 0.83 | 9 | 1.18 | 1 | 2.39 | 0.61 | 1.9 | 0 | 0 | 0 | 24 |
+| `steady` | New | 2 | 0.61 | 1.21 | 39 | 1.18 | 1 | 2.89 | 1.21 | 1.8 | 0.01 | 0 | 0 | 22 |
+| `steady` | New | 3 | 0.75 | 1.3 | 31 | 1.2 | 1 | 2.55 | 0.93 | 1.79 | 0.03 | 0 | 0 | 21 |
+
+`bulk` keeps its long tail without the disturbance, and its control is high too:
+
+| Version | Seed | Gap p99 | Download p50, Mbit/s | Upload p50, Mbit/s | Broken | Violations | CPU % |
+|---|---|---|---|---|---|---|---|
+| New | 1 | 1.96 | 3 | 0.71 | 0 | 0 | 24 |
+| New | 2 | 1.88 | 1.94 | 0.63 | 0 | 0 | 22 |
+| New | 3 | 2.26 | 2.61 | 0.61 | 0 | 0 | 22 |
 
 `bridge-freeze`:
 
