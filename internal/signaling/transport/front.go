@@ -150,12 +150,8 @@ func (f *front) completeDial(dial *pendingDial) {
 	if dial.err != nil {
 		return
 	}
-	for _, existing := range f.connections {
-		if existing.http2 != nil {
-			existing.retire()
-		}
-	}
 	f.connections = append(f.connections, dial.connection)
+	f.retireReplacedConnections()
 	f.transport.scheduleSurplusCheck()
 	if f.transport.lifetime.Err() != nil {
 		dial.connection.close()

@@ -37,6 +37,15 @@ func listConnectedFronts(fronts []*front) []*front {
 	return slices.DeleteFunc(slices.Clone(fronts), func(f *front) bool { return !f.isConnected() })
 }
 
+// retireReplacedConnections retires each HTTP/2 connection but the newest. It needs f.mutex.
+func (f *front) retireReplacedConnections() {
+	for _, replaced := range f.connections[:max(len(f.connections)-1, 0)] {
+		if replaced.http2 != nil {
+			replaced.retire()
+		}
+	}
+}
+
 // scheduleSurplusCheck follows each new connection.
 func (t *Transport) scheduleSurplusCheck() {
 	if !t.isSurplusCheckScheduled.Swap(true) {
@@ -48,6 +57,12 @@ func (t *Transport) scheduleSurplusCheck() {
 func (t *Transport) closeSurplusConnections() {
 	t.isSurplusCheckScheduled.Store(false)
 	connected := listConnectedFronts(t.getFronts())
+	// A canceled stream counts as active until the peer confirms its reset, and that closes no retired connection.
+	for _, f := range connected {
+		f.mutex.Lock()
+		f.retireReplacedConnections()
+		f.mutex.Unlock()
+	}
 	surplusCount := len(connected) - maxConnectedFronts
 	for index := len(connected) - 1; index > 0 && surplusCount > 0; index-- {
 		if !connected[index].hasConnectionThat((*connection).isInUse) {
