@@ -260,13 +260,14 @@ func TestRequestWithoutTheLinkIsNotRecognized(t *testing.T) {
 func TestMassLossBeyondTheRateKeepsChatsFast(t *testing.T) {
 	const maxMbit, duration = 8, 10 * time.Second
 	runWithFront(t, func(t *testing.T, f *testFront) {
-		chat, chatOwner := f.openEstablished()
 		var downloads []*testClient
 		var owners []*forward.Channel
 		for range 40 {
 			client, owner := f.openEstablished()
 			downloads, owners = append(downloads, client), append(owners, owner)
 		}
+		// The chat opens last, so that none of its held requests expires just before a message.
+		chat, chatOwner := f.openEstablished()
 		for _, owner := range owners {
 			go sendPackets(owner, 1000, 1100, duration/1000)
 		}
