@@ -55,3 +55,6 @@ A signal that tells relays to leave at once would shorten that. It was not built
 
 ## Cost
 Each bridge sends 40 packets and one query a second; under loss up to 200 packets for a few seconds, and then 60.
+
+Testing the name servers only on doubt was considered and not built. Cached answers hide a resolver that has lost its upstream, so any slow or failed lookup of a user
+must count as doubt, and a bridge with thousands of users has one every second. Only idle bridges would send less, and their first user would wait for the detection.

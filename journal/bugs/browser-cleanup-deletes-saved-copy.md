@@ -29,7 +29,7 @@ Three rules on the file alone came first, and each left a case: its birth time, 
   and saved images would no longer be opened by Firefox itself. That risks more than this bug does.
 
 **Cost.** A file for another program must be saved first, and so stays on the disk. A download that finishes while no Pathfrost process watches stays, but a browser without a client has no network.
-A user's file whose name is that of an incomplete download, such as `abcdefgh.part`, is still deleted.
+A file with the name of an incomplete download, such as `vacation.mp4.part`, is kept if others can read it, since Firefox creates its own with mode 0600. A private one cannot be told from Firefox's.
 
 **Test.** `TestSavedCopyWithOnlyTheModeOfADownloadIsKept`, `TestDownloadIsDeletedUnlessItHasTheModeOfASavedFile`, `TestClientRecordsTheDownloadsOfABrowserThatOutlivesItsParent`, and
 `TestCrashedBrowserLeavesNoTraceOfAnyWindow` with Debian's Firefox.

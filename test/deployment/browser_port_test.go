@@ -30,7 +30,7 @@ func TestBrowserThatOutlivesTheClientUsesNoOtherProgram(t *testing.T) {
 
 	// The mock browser holds no lock on the profile, so the client takes this for an exited browser's download.
 	const downloadPath = ".config/pathfrost/client/browser/firefox-1080/tmp/download.part"
-	user.runScript(t, "echo content > "+downloadPath)
+	user.runScript(t, "umask 077; echo content > "+downloadPath)
 	user.startClient(t, "")
 	user.waitForSuccess(t, "test ! -e "+downloadPath)
 	user.waitForSuccess(t, "curl -sSf --socks5-hostname 127.0.0.1:"+port+" https://"+originName)

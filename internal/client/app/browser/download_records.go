@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 )
 
 // recordDirectoryName is the profile's directory with one empty file for each download that Firefox has named in
@@ -26,8 +27,15 @@ func getRecordPath(info fs.FileInfo) string {
 // download that Firefox only opens is first empty, then private, and finally read-only. A saved one gets defaultMode.
 func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.FileMode) bool {
 	if firefoxPartPattern.MatchString(info.Name()) {
-		return true
+		return !hasSharedMode(info)
 	}
 	_, err := profile.Stat(getRecordPath(info))
 	return err == nil && (info.Size() == 0 || info.Mode() != defaultMode)
+}
+
+// hasSharedMode reports whether other users have access to the file, which Firefox gives to no unsaved download.
+// It is false on Windows, which has no such modes.
+func hasSharedMode(info fs.FileInfo) bool {
+	const groupAndOthers = 0o077
+	return runtime.GOOS != "windows" && info.Mode()&groupAndOthers != 0
 }

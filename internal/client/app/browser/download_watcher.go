@@ -158,8 +158,7 @@ func (w *downloadWatcher) takeRenamedPart(created fsnotify.Event, info fs.FileIn
 
 // forgetSavedFile deletes the record of a download that the user has saved in this directory, so that no later mode makes it temporary.
 func (w *downloadWatcher) forgetSavedFile(path string, info fs.FileInfo) {
-	const groupAndOthers = 0o077
-	if runtime.GOOS != "windows" && info.Mode()&groupAndOthers != 0 {
+	if hasSharedMode(info) {
 		delete(w.finishing, path)
 		_ = w.profile.Remove(getRecordPath(info))
 	}

@@ -49,7 +49,9 @@ func TestStartAndWaitDeleteOnlyUnsavedDownloads(t *testing.T) {
 	}{
 		{Firefox, "uA1W-Rzu.bin.part", "a", 0o600, 0o077, false},
 		{Firefox, "image.uA1W-Rzu.webp.part", "a", 0o600, 0o077, false},
+		{Firefox, "uA1W-Rzu.bin.part", "a", 0o600, 0o022, false},
 		{Firefox, "notes.part", "a", 0o600, 0o022, true},
+		{Firefox, "vacation.mp4.part", "a", 0o644, 0o022, true},
 		{Firefox, "empty.txt", "", 0o600, 0o022, true},
 		{Firefox, "extracted/image.png", "a", 0o600, 0o022, true},
 		{Firefox, "saved.webp", "a", 0o644, 0o022, true},
