@@ -42,7 +42,9 @@ func serveAssociation(ctx context.Context, socket *net.TCPConn, in *input, parse
 	if err == nil {
 		defer a.flow.Close()
 		localAddress := socket.LocalAddr().(*net.TCPAddr)
-		a.local, err = net.ListenUDP("udp", &net.UDPAddr{IP: localAddress.IP, Zone: localAddress.Zone})
+		var local net.PacketConn
+		local, err = (&net.ListenConfig{Control: tunnel.ControlSocket}).ListenPacket(ctx, "udp", (&net.UDPAddr{IP: localAddress.IP, Zone: localAddress.Zone}).String())
+		a.local, _ = local.(*net.UDPConn)
 	}
 	if err != nil {
 		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])

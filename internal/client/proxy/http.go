@@ -68,6 +68,10 @@ func readHTTPRequest(in *input) (*request, error) {
 	if err != nil {
 		return nil, newHTTPRequestError(err.Error())
 	}
+	return parseHTTPRequest(head)
+}
+
+func parseHTTPRequest(head *requestHead) (*request, error) {
 	parsed := &request{replyPrefix: []byte(httpName), formatFailure: formatHTTPFailure}
 	switch {
 	case head.method == http.MethodConnect:

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/splice"
@@ -53,11 +54,19 @@ type Tunnel struct {
 	Dial DialFunc
 	// ListenPacket opens a UDP flow, which takes udp.Address values. Its errors are those of Dial.
 	ListenPacket func(ctx context.Context) (net.PacketConn, error)
+	// ControlSocket, if set, prepares the UDP socket of each association.
+	ControlSocket func(network, address string, socket syscall.RawConn) error
 }
 
 // Serve accepts connections until ctx ends, then ends those that are open as
 // splice.Run does, and waits for them. It closes listener.
 func Serve(ctx context.Context, listener *net.TCPListener, tunnel Tunnel, logger *slog.Logger) {
+	AcceptConnections(ctx, listener, logger, func(socket *net.TCPConn) { serveConnection(ctx, socket, readRequest, tunnel, logger) })
+}
+
+// AcceptConnections runs serve for each connection until ctx ends, and waits for those calls. It closes
+// listener. Each socket is closed after serve, with a reset unless serve has closed it cleanly.
+func AcceptConnections(ctx context.Context, listener *net.TCPListener, logger *slog.Logger, serve func(socket *net.TCPConn)) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
@@ -77,7 +86,8 @@ func Serve(ctx context.Context, listener *net.TCPListener, tunnel Tunnel, logger
 		case slots <- struct{}{}:
 			handlers.Go(func() {
 				defer func() { <-slots }()
-				serveConnection(ctx, socket, tunnel, logger)
+				defer socket.Close()
+				serve(socket)
 			})
 		default:
 			_ = socket.Close()
@@ -140,13 +150,12 @@ func readRequest(in *input, output io.Writer) (*request, error) {
 	}
 }
 
-func serveConnection(ctx context.Context, socket *net.TCPConn, tunnel Tunnel, logger *slog.Logger) {
-	defer socket.Close()
+func serveConnection(ctx context.Context, socket *net.TCPConn, read func(*input, io.Writer) (*request, error), tunnel Tunnel, logger *slog.Logger) {
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	defer stopClosing()
 	endHandshake := limitHandshake(socket)
 	in := newInput(socket)
-	parsed, err := readRequest(in, socket)
+	parsed, err := read(in, socket)
 	endHandshake()
 	if refusal := (*requestError)(nil); errors.As(err, &refusal) {
 		logger.Warn("the proxy refused a request", "reason", refusal.reason)

@@ -73,6 +73,10 @@ func readSOCKSRequest(reader *bufio.Reader, output io.Writer) (*request, error) 
 	if err := negotiateMethod(reader, output); err != nil {
 		return nil, err
 	}
+	return readSOCKSCommand(reader)
+}
+
+func readSOCKSCommand(reader *bufio.Reader) (*request, error) {
 	header, err := readBytes(reader, 4)
 	if err != nil {
 		return nil, err
@@ -115,6 +119,11 @@ func negotiateMethod(reader *bufio.Reader, output io.Writer) error {
 		_, err := output.Write([]byte{socksVersion, methodNone})
 		return err
 	}
+	return negotiatePassword(reader, output, methods, func(string) bool { return true })
+}
+
+// negotiatePassword follows a greeting that offered methods. It ignores the user name.
+func negotiatePassword(reader *bufio.Reader, output io.Writer, methods []byte, checkPassword func(string) bool) error {
 	if !slices.Contains(methods, methodPassword) {
 		return &requestError{"SOCKS greeting offers no supported authentication method", []byte{socksVersion, methodUnacceptable}}
 	}
@@ -128,8 +137,12 @@ func negotiateMethod(reader *bufio.Reader, output io.Writer) error {
 	if _, err := readVersionedField(reader); err != nil {
 		return err
 	}
-	if _, err := readField(reader); err != nil {
+	password, err := readField(reader)
+	if err != nil {
 		return err
+	}
+	if !checkPassword(string(password)) {
+		return &requestError{"SOCKS password is wrong", []byte{passwordVersion, replyGeneralFailure}}
 	}
 	_, err = output.Write([]byte{passwordVersion, replySucceeded})
 	return err

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -14,6 +15,9 @@ import (
 
 // maxListenAttempts is how many of the kernel's TCP ports are tried for one that is free for UDP too.
 const maxListenAttempts = 16
+
+// acceptRetryDelay lets descriptors become free after Accept failed.
+const acceptRetryDelay = time.Second
 
 // linkLocalDNS takes the queries for link-local name servers. The firewall redirects each to the
 // address from which it was sent, and admits none from another host.
@@ -51,7 +55,7 @@ func (s *server) serveLinkLocalDNS(l *linkLocalDNS) {
 		for s.ctx.Err() == nil {
 			conn, err := l.listener.Accept()
 			if err != nil {
-				_ = backoff.Sleep(s.ctx, reopenDelay)
+				_ = backoff.Sleep(s.ctx, acceptRetryDelay)
 			} else if !isLinkLocalIPv6(conn.RemoteAddr().(*net.TCPAddr).AddrPort()) || !s.startHandler(func() { s.serveDNSConnection(conn, destination) }) {
 				_ = conn.Close()
 			}

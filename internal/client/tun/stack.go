@@ -28,6 +28,8 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"pathfrost.org/pathfrost/internal/client/flowtable"
 )
 
 const (
@@ -70,9 +72,8 @@ type server struct {
 	// lookups is nil unless the device takes a Linux host.
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
-	// flows is keyed by the application's socket.
-	flows     *lru.Cache[netip.AddrPort, *flow]
-	inspector *segmentInspector
+	flows            *flowtable.Table
+	inspector        *segmentInspector
 
 	// mutex guards isStopped, and orders additions to handlers before the wait for them.
 	mutex     sync.Mutex
@@ -94,8 +95,8 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 		tunnel: tunnel, buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
 		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
 	}
-	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)
-	s.flows, _ = lru.NewWithEvict(maxFlows, func(_ netip.AddrPort, evicted *flow) { evicted.stop() }) // Both fail only for a size below 1.
+	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // It fails only for a size below 1.
+	s.flows = flowtable.New(ctx, flowtable.Options{ListenPacket: tunnel.ListenPacket, StartHandler: func(handle func()) { s.startHandler(handle) }, Deliver: s.deliverDatagram})
 	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, inspector: s.inspector}
 	if err := s.createStack(link, tcpip.NewStdClock()); err != nil {
 		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())

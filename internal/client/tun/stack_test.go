@@ -16,6 +16,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/flowtable"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -72,7 +73,7 @@ func (t *recordingTunnel) DialContext(ctx context.Context, _, _ string) (net.Con
 
 // serveTestDevice discards what the stack sends. sendPacket returns once the stack has read packet.
 func serveTestDevice(t *testing.T, tunnel *recordingTunnel) (sendPacket func([]byte), stop func()) {
-	tunnel.sent, tunnel.flows = make(chan []byte, 2*maxFlows), make(chan *recordingFlow, 2*maxFlows)
+	tunnel.sent, tunnel.flows = make(chan []byte, 2*flowtable.MaxFlows), make(chan *recordingFlow, 2*flowtable.MaxFlows)
 	device, done := tuntest.NewChannelTUN(), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { done <- Serve(ctx, device.TUN(), tunnel) }()
@@ -188,7 +189,7 @@ func TestReceivingFlowOutlastsIdleOnes(t *testing.T) {
 	defer stop()
 	sendPacket(splitIntoFragments(1, encodeUDP(1000, nil))[0])
 	receiving := <-tunnel.flows
-	for index := range uint16(maxFlows + 10) {
+	for index := range uint16(flowtable.MaxFlows + 10) {
 		select {
 		case receiving.incoming <- []byte("sample"):
 		case <-receiving.ctx.Done():

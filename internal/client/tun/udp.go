@@ -3,6 +3,7 @@ package tun
 import (
 	"cmp"
 	"math"
+	"net"
 	"net/netip"
 
 	"gvisor.dev/gvisor/pkg/buffer"
@@ -10,6 +11,9 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
 // handleUDP runs on the goroutine that reads the device, so it does not block.
@@ -26,6 +30,21 @@ func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 	}
 	s.startQuery(destination, payload, func(response []byte) { s.writeUDP(destination, application, response) })
 	return true
+}
+
+// sendDatagram reports false, for an ICMP error, if no exit would take the destination.
+func (s *server) sendDatagram(application, destination netip.AddrPort, payload []byte) bool {
+	if !netpolicy.IsPublic(destination.Addr()) {
+		return false
+	}
+	s.flows.SendDatagram(application, udp.FromAddrPort(destination), payload)
+	return true
+}
+
+func (s *server) deliverDatagram(source net.Addr, application netip.AddrPort, payload []byte) {
+	if address, isIP := source.(*net.UDPAddr); isIP && address.AddrPort().Addr().Is4() == application.Addr().Is4() {
+		s.writeUDP(address.AddrPort(), application, payload)
+	}
 }
 
 // writeUDP delivers a datagram from any source. The stack fragments a large one.
