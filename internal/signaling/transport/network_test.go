@@ -96,6 +96,8 @@ func delayEcho(delay time.Duration) http.HandlerFunc {
 		case <-time.After(delay):
 			_, _ = writer.Write(body)
 		case <-request.Context().Done():
+			// Returning would send an empty 200, which a client can read between its close_notify and its close.
+			panic(http.ErrAbortHandler)
 		}
 	}
 }
