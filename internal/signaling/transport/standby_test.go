@@ -123,3 +123,19 @@ func TestStandbyAsksAnotherFrontForAnUnreachableBridge(t *testing.T) {
 		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
 	})
 }
+
+func TestStandbyAsksAnotherFrontAfterAReportOfSilence(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		first.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			message, _ := standby.ParseRequest(body)
+			_, _ = writer.Write(standby.ResponseMessage{CarrierTag: message.CarrierID.GetTag(), SilenceChangeCount: 1}.Marshal())
+		})
+		conn := transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1"})
+		if time.Sleep(10 * time.Millisecond); !conn.IsBridgeSilent() {
+			t.Fatal("the first front has not reported a silent bridge")
+		}
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		expectCount(t, "connections to the second front", &second.dialCount, 1)
+	})
+}

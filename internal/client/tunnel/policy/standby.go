@@ -18,6 +18,8 @@ const (
 	standbyOpenTimeout = 2 * time.Second
 	// The checks of a front are minCheckInterval apart, and up to a quarter more.
 	minCheckInterval = time.Second
+	// A standby that has moved to another front stays for minFrontChangeDelay, doubling with each further move.
+	minFrontChangeDelay = time.Second
 	// A standby that lasts for stableStandbyAge clears the count of failures.
 	stableStandbyAge = 30 * time.Second
 	// A transfer is too heavy for the standby once it has had a backlog for bulkBacklog, or has
@@ -105,15 +107,34 @@ func (s *session) getStandbyRetryTime() time.Time {
 	return s.standby.failureTime.Add(clampToResumeWindow(s.standby.retryDelay, s.getResumeTimeLeft()))
 }
 
+// needsOtherFront reports whether a front's report of a silent owner is all the evidence that s has, so that the
+// fault may be on that front's own link. Such a standby is kept for its backoff, in case the owner returns.
+func (p *Policy) needsOtherFront(s *session) bool {
+	return s.observed.Standby.IsBridgeSilent && s.isAwaitingRelay() && !slices.ContainsFunc(p.matches, (*match).isRelayLive) &&
+		p.hasElapsed(s.standby.openTime, s.standby.retryDelay)
+}
+
 func (p *Policy) updateStandbys() {
 	for _, s := range p.sessions {
-		if !p.needsStandby(s) {
+		switch {
+		case !p.needsStandby(s):
 			p.closeStandby(s)
-		} else if s.standby.state == pathWaiting && p.hasPassed(s.getStandbyRetryTime()) {
-			s.standby.state, s.standby.openTime = PathOpening, p.now
-			p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners)})
+		case s.standby.state == pathWaiting:
+			if p.hasPassed(s.getStandbyRetryTime()) {
+				p.openStandby(s)
+			}
+		case p.needsOtherFront(s):
+			p.addAction(CloseStandby{s.id})
+			s.standby.retryDelay = getBackoffDelay(minFrontChangeDelay, maxSignalingDelay, s.standby.failureCount, p.drawJitter())
+			s.standby.failureCount++
+			p.openStandby(s)
 		}
 	}
+}
+
+func (p *Policy) openStandby(s *session) {
+	s.standby.state, s.standby.openTime, s.observed.Standby = PathOpening, p.now, StandbyObservation{}
+	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners)})
 }
 
 // checkStandby finds a blocked front while the only relay can still carry the request for a spare.

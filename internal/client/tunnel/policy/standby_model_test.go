@@ -35,6 +35,8 @@ type standbyModel struct {
 	// checkTime is that of the unanswered check, or zero.
 	checkTime             time.Time
 	isCreating, isWorking bool
+	// isCutOff means that this standby's front reaches no bridge.
+	isCutOff bool
 }
 
 func (m *sessionModel) isOnHealthyStandby() bool {
@@ -77,7 +79,7 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	}
 	previous, isUsed := standby.StandbyObservation, s.countHealthyPaths(id) == 0
 	reachesFront, owner := !s.isFrontBlocked && !s.isLinkDown(), s.bridges[model.owner]
-	isOwnerSilent := owner != nil && (owner.isSilent || model.owner == s.front.unreachableBridge)
+	isOwnerSilent := owner != nil && (owner.isSilent || standby.isCutOff || model.owner == s.front.unreachableBridge)
 	if isWorking := reachesFront && !isOwnerSilent && (owner == nil || !owner.isDroppingPackets); isWorking != standby.isWorking {
 		standby.isWorking, standby.changeTime = isWorking, s.now
 	}

@@ -361,3 +361,30 @@ func TestSpareIsNotReleasedForAStandbyThatHasNotOpened(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.expectCount("granted matches", s.grantCount, 2, 2)
 }
+
+func TestSessionWithoutARelayLeavesAFrontThatIsCutOff(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.loseRelays()
+	s.runFor(time.Minute)
+	model := s.getCurrent()
+	model.standby.isCutOff = true
+	s.runFor(silenceReportDelay + roundTrip + 3*tickDuration)
+	if !model.isOnHealthyStandby() || model.standby.isCutOff {
+		t.Fatalf("the standby is %+v, expected a responsive one at another front", model.standby)
+	}
+}
+
+func TestSilentOwnerCausesFewChangesOfFront(t *testing.T) {
+	for hasRelay, maxOpenCount := range map[bool]int{true: 2, false: 8} {
+		s := startWithStandby(t, 4)
+		if !hasRelay {
+			s.loseRelays()
+		}
+		owner := s.getOwner()
+		owner.isSilent = true
+		s.runFor(20 * time.Second)
+		s.expectCount("standbys", s.front.openCount, 1, maxOpenCount)
+		owner.isSilent = false
+		s.runUntil("it is connected", 2*roundTrip, s.isConnected)
+	}
+}

@@ -39,7 +39,8 @@ type Front interface {
 	Post(ctx context.Context, body []byte) ([]byte, error)
 	// GetRoundTrip returns an estimate, or 0.
 	GetRoundTrip() time.Duration
-	// ReportError takes the reason for which the Conn has left the front.
+	// ReportError takes the reason for which the Conn has left the front. It also
+	// takes ErrBridgeUnreachable for each report of a silent bridge.
 	ReportError(err error)
 }
 
@@ -61,7 +62,7 @@ type Conn struct {
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// hasOutput has a value after a write.
+	// hasOutput has a value after a write, or when a check needs a request.
 	hasOutput                   chan struct{}
 	isBridgeSilent, isFrontLate atomic.Bool
 	roundTrip                   atomic.Int64
@@ -71,12 +72,7 @@ type Conn struct {
 	output Queue
 	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
 	openingDatagrams map[string]bool
-	// pinger is nil unless the front accepts pings. pingCount counts those since the last request.
-	pinger          Pinger
-	pingCount       uint8
-	isPinging       bool
-	pingTime        time.Time
-	minPingInterval time.Duration
+	check            frontCheck
 }
 
 // Open returns at once. The first datagrams travel with the first request, and the Conn tries one
@@ -137,11 +133,15 @@ func (c *Conn) WriteDatagrams(datagrams [][]byte) error {
 		}
 		c.output.Push(datagram, MaxQueueSize, now)
 	}
+	c.wakeExchange()
+	return nil
+}
+
+func (c *Conn) wakeExchange() {
 	select {
 	case c.hasOutput <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 func (c *Conn) endOpening() {

@@ -148,7 +148,7 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 		e.pollCount = idlePollCount
 	}
 	outputSize := e.conn.getOutputSize()
-	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0
+	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0 || e.conn.needsCheckRequest()
 	if e.requestCount >= maxRequestCount || !needsRequest && outputSize == 0 {
 		return sendTime, false
 	}
@@ -180,7 +180,8 @@ func (e *exchange) buildRequest() RequestMessage {
 		return request
 	}
 	e.lastNumber++
-	request := RequestMessage{Number: e.lastNumber, PingCount: e.conn.takePingCount(), Datagrams: e.firstDatagrams}
+	pingCount, isCheck := e.conn.takeChecks()
+	request := RequestMessage{Number: e.lastNumber, PingCount: pingCount, Datagrams: e.firstDatagrams}
 	if e.lastNumber > 1 || e.firstDatagrams == nil {
 		request.Datagrams = e.conn.takeOutput()
 	}
@@ -190,7 +191,7 @@ func (e *exchange) buildRequest() RequestMessage {
 			e.firstDatagrams = request.Datagrams
 		}
 	}
-	request.NeedsResponse = request.Datagrams != nil || e.lastNumber == 1
+	request.NeedsResponse = request.Datagrams != nil || e.lastNumber == 1 || isCheck
 	return request
 }
 
@@ -255,7 +256,11 @@ func (e *exchange) handleResult(ended result) error {
 	}
 	if response.SilenceChangeCount > e.silenceChangeCount {
 		e.silenceChangeCount = response.SilenceChangeCount
-		e.conn.setState(&e.conn.isBridgeSilent, e.silenceChangeCount%2 == 1)
+		isSilent := e.silenceChangeCount%2 == 1
+		if isSilent {
+			e.front.ReportError(ErrBridgeUnreachable) // The session's next Conn then starts at another front.
+		}
+		e.conn.setState(&e.conn.isBridgeSilent, isSilent)
 	}
 	return response.getError()
 }

@@ -14,12 +14,19 @@ type pingedFront struct {
 	response                 ResponseMessage
 	replies                  chan error
 	pingCount, reportedCount atomic.Int64
+	// checkCount counts the later requests that need a response. They get one at once, unless isBlocked.
+	checkCount atomic.Int64
+	isBlocked  atomic.Bool
 }
 
 func (f *pingedFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	request, err := ParseRequest(body)
 	f.reportedCount.Add(int64(request.PingCount))
-	if request.Number > 1 && !request.IsClosing {
+	isCheck := request.Number > 1 && request.NeedsResponse
+	if isCheck {
+		f.checkCount.Add(1)
+	}
+	if request.Number > 1 && !request.IsClosing && (!isCheck || f.isBlocked.Load()) {
 		select {
 		case <-time.After(MaxHoldDuration):
 		case <-ctx.Done():
@@ -74,6 +81,25 @@ func TestFrontBehindAProxyGetsNoPing(t *testing.T) {
 		conn.CheckFront()
 		if synctest.Wait(); front.pingCount.Load() != 0 {
 			t.Error("a front that accepts no pings got one")
+		}
+	})
+}
+
+func TestFrontBehindAProxyIsCheckedWithRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, front := openWithPingedFront(t, ResponseMessage{}, Request{})
+		for range 60 {
+			conn.CheckFront()
+			time.Sleep(time.Second)
+		}
+		if count := front.checkCount.Load(); count < 15 || count > 30 || conn.IsFrontLate() {
+			t.Errorf("%d checks in a minute and IsFrontLate %t, expected 15 to 30 and false", count, conn.IsFrontLate())
+		}
+		front.isBlocked.Store(true)
+		for startTime := time.Now(); !conn.IsFrontLate(); time.Sleep(100 * time.Millisecond) {
+			if conn.CheckFront(); time.Since(startTime) > minRequestCheckDelay+time.Second {
+				t.Fatalf("the front is not late %v after its block", time.Since(startTime))
+			}
 		}
 	})
 }
