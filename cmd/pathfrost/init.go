@@ -42,6 +42,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cost += describeCDNCost(created.Spec)
 		command.Printf(`Created %[1]s.
 
 %[6]s  1. Move %[2]s to offline storage.

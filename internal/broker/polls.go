@@ -40,6 +40,13 @@ func (p *poll) Cancel() {
 	p.broker.engine.CancelPoll(&p.Poll)
 }
 
+func getMaxHold(request longpoll.Request) time.Duration {
+	if request.Path == signaling.ShortRelayPath {
+		return signaling.ShortPollHold
+	}
+	return signaling.MaxPollHold
+}
+
 func makeRelayRefusal(reason signaling.Reason) signaling.Refusal {
 	limit := relayRetryAfter
 	if reason == signaling.ReasonExcludedCountry || reason == signaling.ReasonExcludedNetwork {
@@ -128,7 +135,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, from re
 	if p.Refusal == signaling.ReasonNone && p.Capacity > 0 && (b.lacksMemory(signaling.TypePoll) || !responder.CanHold()) {
 		p.Refusal = signaling.ReasonOverloaded
 	}
-	submitted := matching.PollRequest{Sequence: request.Sequence, Timestamps: p.credential.timestamps[:], Outcomes: request.Outcomes}
+	submitted := matching.PollRequest{Sequence: request.Sequence, MaxHold: from.maxHold, Timestamps: p.credential.timestamps[:], Outcomes: request.Outcomes}
 	submitted.Answers = b.checkAnswers(keys, p, from.address, request.Answers)
 	if !b.admission.AllowPoll(from.source.getPrefixKey(), b.readClock()) {
 		p.Refusal, p.Capacity, submitted = signaling.ReasonRateLimited, 0, matching.PollRequest{}

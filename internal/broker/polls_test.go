@@ -299,3 +299,17 @@ func TestSpareAvoidsSurvivingSiteWhileBurstHoldsOtherPolls(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestPollThroughACDNEndsBeforeItsTimeout(t *testing.T) {
+	for path, expected := range map[string]time.Duration{signaling.RelayPath: signaling.MaxPollHold, signaling.ShortRelayPath: signaling.ShortPollHold} {
+		runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+			relay := c.newRelay(relayOptions{class: nat.Open, capacity: 1})
+			relay.transport.path = path
+			startTime := time.Now()
+			<-c.pollOnce(relay, 0, 0)
+			if elapsed := time.Since(startTime).Round(time.Second); elapsed != expected {
+				c.t.Errorf("a poll to %s was held for %v, expected %v", path, elapsed, expected)
+			}
+		})
+	}
+}

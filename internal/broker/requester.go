@@ -2,13 +2,16 @@ package broker
 
 import (
 	"net/netip"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/admission"
 )
 
 // requester is the origin of one request.
 type requester struct {
-	source source
+	// maxHold is the longest that the route to a relay lets a poll wait.
+	maxHold time.Duration
+	source  source
 	// address is valid only if a front forwarded the request.
 	address netip.Addr
 	// sessionKey is 0 unless a session carried the request.

@@ -83,7 +83,7 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 	b.waitUntil(joinTimeout, func(stats matching.Stats) bool { return stats.LivePeerCount == stats.PeerCount })
 	group.Go(func() error {
 		return longpoll.Serve(serveContext, listener, longpoll.Options{
-			Handler: filter, Paths: []string{signaling.ClientPath, signaling.RelayPath},
+			Handler: filter, Paths: []string{signaling.ClientPath, signaling.RelayPath, signaling.ShortRelayPath},
 			MaxBodySize: signaling.MaxRequestSize, TrustedProxies: filter, MemoryBudget: b.connectionBudget,
 		})
 	})

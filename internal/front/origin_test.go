@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -33,7 +34,7 @@ func TestOriginServesOnlyItsCDN(t *testing.T) {
 	}
 	for _, testCase := range []struct{ method, path, secret, forwardedFor, body, expected string }{
 		{"POST", signaling.ClientPath, oldSecret, "192.0.2.1, 198.51.100.9", "sealed", "200 OK broker /v1/client [198.51.100.9]"},
-		{"POST", signaling.RelayPath, newSecret, "198.51.100.9", "sealed", "200 OK broker /v1/relay [198.51.100.9]"},
+		{"POST", signaling.RelayPath, newSecret, "198.51.100.9", "sealed", "200 OK broker /v1/relay/short [198.51.100.9]"},
 		{"POST", signaling.RelayPath, "", "198.51.100.9", "sealed", "404"},
 		{"POST", signaling.RelayPath, oldSecret + "a", "198.51.100.9", "sealed", "404"},
 		{"POST", signaling.ClientPath, oldSecret, "", "sealed", "400"},
@@ -77,4 +78,24 @@ func TestOriginReportsAnInvalidSecretFileOnlyToACheck(t *testing.T) {
 	require.NoError(t, os.WriteFile(site.settings.OriginSecretFile, []byte("short"), 0o600))
 	expectHeader(string(checkBody), "origin_secret_file")
 	expectHeader("sealed", "")
+}
+
+// With shielding, Fastly appends its edge to X-Forwarded-For.
+func TestOriginTakesTheAddressFromTheConfiguredHeader(t *testing.T) {
+	secret, site := strings.Repeat("a", minOriginSecretLength), newTestSite(t)
+	site.settings.OriginSecretFile, site.settings.ClientAddressHeader = filepath.Join(t.TempDir(), "origin.secret"), "Fastly-Client-IP"
+	require.NoError(t, os.WriteFile(site.settings.OriginSecretFile, []byte(secret), 0o600))
+	defer site.startFront(t)()
+	for address, expected := range map[string]string{"198.51.100.9": "broker /v1/client [198.51.100.9]", "": "address in Fastly-Client-IP"} {
+		request, err := http.NewRequest(http.MethodPost, site.Spec.Fronts[0].URL+signaling.ClientPath, strings.NewReader("sealed"))
+		require.NoError(t, err)
+		request.Header = http.Header{originSecretHeader: {secret}, "X-Forwarded-For": {"198.51.100.9, 192.0.2.44"}, "Fastly-Client-Ip": {address}}
+		response, err := site.client.Do(request)
+		require.NoError(t, err)
+		reply, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(reply), expected) {
+			t.Errorf("with the address %q the reply is %q, expected %q", address, reply, expected)
+		}
+	}
 }

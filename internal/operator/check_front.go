@@ -40,6 +40,8 @@ const (
 
 var errNoCORS = errors.New("the reply lacks `Access-Control-Allow-Origin: *`, so web pages cannot be relays")
 
+var errBotChallenge = errors.New("the CDN sends a challenge, which no client can solve: turn its bot protection off for this name")
+
 // route is how clients or relays reach the brokers through one front.
 type route struct{ url, host string }
 
@@ -52,6 +54,9 @@ func (c *checker) listFrontChecks(front directory.Front) []check {
 	subject := strings.TrimPrefix(front.URL, "https://")
 	clients, relays := route{front.URL + signaling.ClientPath, front.Host}, route{url: front.RelayURL + signaling.RelayPath}
 	checks := []check{c.newCertificateCheck(subject, front.URL)}
+	if front.ServerName != "" {
+		checks = append(checks, check{subject, "server_name", func(ctx context.Context) (string, error) { return c.checkServerName(ctx, front, clients) }})
+	}
 	if front.RelayURL != front.URL {
 		checks = append(checks, c.newCertificateCheck(strings.TrimPrefix(front.RelayURL, "https://"), front.RelayURL))
 	}
@@ -142,7 +147,7 @@ func (c *checker) checkAddresses(seen frontcheck.Observation) error {
 	case !seen.IsPeerTrusted:
 		return fmt.Errorf("the front connects to %s from %s, which is not in trusted_fronts, so the broker refuses its users", seen.Node, seen.Peer)
 	case seen.Client == netip.MustParseAddr(forgedAddress):
-		return errors.New("a forged X-Forwarded-For header was believed: the front must set or append to it, and users must not be in trusted_fronts")
+		return errors.New("a forged X-Forwarded-For header was believed: the front must set or append to it, a CDN must overwrite the origin's client_address_header, and users must not be in trusted_fronts")
 	case seen.Client == seen.Peer && !seen.Peer.IsLoopback():
 		return errors.New("the broker sees the front's address in place of the user's: make the front set X-Forwarded-For (or run this check from another machine)")
 	case !netpolicy.IsPublic(seen.Client):
@@ -151,7 +156,8 @@ func (c *checker) checkAddresses(seen frontcheck.Observation) error {
 	// Prefixes are compared, because a large NAT may use several addresses for one host.
 	own := slices.DeleteFunc(slices.Clone(c.getPublicAddresses()), func(address netip.Addr) bool { return address.Is4() != seen.Client.Is4() })
 	if len(own) > 0 && !slices.ContainsFunc(own, netpolicy.GetPrefix(seen.Client).Contains) {
-		return fmt.Errorf("%s sees this machine as %s, but STUN reports %s: if a CDN or another proxy is before the front, make the front believe its X-Forwarded-For", seen.Node, seen.Client, own[0])
+		return fmt.Errorf("%s sees this machine as %s, but STUN reports %s: list a proxy before the front in its trusted_proxies, "+
+			"and if a CDN adds its own hops to X-Forwarded-For, set the origin's client_address_header", seen.Node, seen.Client, own[0])
 	}
 	return nil
 }
@@ -167,9 +173,10 @@ func (c *checker) checkLongPoll(ctx context.Context, target route) (string, erro
 		if elapsed < minFrontTimeout || errors.Is(err, errNoCORS) {
 			return "", err
 		}
-		return "", fmt.Errorf("a request held for %s failed after %s; the front's timeout must be longer: %w", signaling.MaxPollHold, elapsed.Round(time.Second), err)
+		return "", fmt.Errorf("a held request failed after %s; the front's timeout must be longer than %s, or a CDN's than %s: %w",
+			elapsed.Round(time.Second), signaling.MaxPollHold, signaling.ShortPollHold, err)
 	}
-	return fmt.Sprintf("holds a request for %s", signaling.MaxPollHold), nil
+	return fmt.Sprintf("holds a request for %s", time.Since(startTime).Truncate(time.Second)), nil
 }
 
 func (c *checker) observeRequest(ctx context.Context, target route, body []byte) (observation frontcheck.Observation, header http.Header, reply []byte, err error) {
@@ -178,7 +185,10 @@ func (c *checker) observeRequest(ctx context.Context, target route, body []byte)
 		return observation, nil, nil, err
 	}
 	request.Host = target.host
-	request.Header.Set(httpserver.ForwardedForHeader, forgedAddress)
+	// Fastly passes on a visitor's own Fastly-Client-IP unless it is told not to.
+	for _, name := range []string{httpserver.ForwardedForHeader, "Fastly-Client-IP", "True-Client-IP", "X-Real-IP"} {
+		request.Header.Set(name, forgedAddress)
+	}
 	header, reply, err = c.sendRequest(request)
 	if bytes.HasPrefix(reply, []byte(signaling.ErrAuthentication.Error())) {
 		return observation, nil, nil, errors.New("a broker behind the front has another key: remove a revoked broker from the front, or run `pathfrost publish`")
@@ -201,6 +211,9 @@ func (c *checker) sendRequest(request *http.Request) (http.Header, []byte, error
 		return nil, nil, err
 	}
 	defer response.Body.Close()
+	if transport.IsBotChallenge(response.Header) {
+		return nil, nil, errBotChallenge
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, signaling.MaxReplySize))
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%w: %q", transport.StatusError(response.StatusCode), body[:min(len(body), maxQuotedReplySize)])

@@ -21,7 +21,7 @@ func TestClientRouteChecksTolerateABriefStallOfABroker(t *testing.T) {
 	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		loopback := netip.MustParseAddr("127.0.0.1")
-		reply, err := frontcheck.Answer(request.Context(), c.secrets.BrokerSecret, body,
+		reply, err := frontcheck.Answer(request.Context(), c.secrets.BrokerSecret, body, signaling.MaxPollHold,
 			frontcheck.Observation{Node: "broker-1", Peer: loopback, Client: loopback, IsPeerTrusted: true})
 		if err != nil || remainingFailures.Add(-1) >= 0 {
 			writer.WriteHeader(http.StatusBadGateway)
@@ -57,7 +57,7 @@ func TestInvalidFileOfAFrontFailsItsRouteAndNotItsLongPoll(t *testing.T) {
 	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		loopback := netip.MustParseAddr("127.0.0.1")
-		reply, _ := frontcheck.Answer(request.Context(), c.secrets.BrokerSecret, body,
+		reply, _ := frontcheck.Answer(request.Context(), c.secrets.BrokerSecret, body, signaling.MaxPollHold,
 			frontcheck.Observation{Node: "broker-1", Peer: loopback, Client: loopback, IsPeerTrusted: true})
 		writer.Header().Set(frontcheck.InvalidFileHeader, "origin_secret_file")
 		_, _ = writer.Write(reply)

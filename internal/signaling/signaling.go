@@ -19,6 +19,8 @@ import (
 const (
 	ClientPath = "/v1/client"
 	RelayPath  = "/v1/relay"
+	// ShortRelayPath is where a CDN's origin passes a relay's request to a broker, which then holds it for ShortPollHold.
+	ShortRelayPath = "/v1/relay/short"
 )
 
 const (
@@ -30,9 +32,10 @@ const (
 	MaxSlots = 4
 	// MaxPollAge is the age beyond which a poll is never handed out or honoured.
 	MaxPollAge = 30 * time.Second
-	// MaxPollHold is the longest that a broker holds a poll. CDNs commonly end
-	// a request after 30 s.
+	// MaxPollHold is the longest that a broker holds a poll.
 	MaxPollHold = 20 * time.Second
+	// ShortPollHold applies behind a CDN. By default Fastly ends a request after 15 s, and Akamai after 20 s.
+	ShortPollHold = 12 * time.Second
 	// AnswerRepostInterval is how often a relay posts an answer again until ICE
 	// connects.
 	AnswerRepostInterval = time.Second

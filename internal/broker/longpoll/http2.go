@@ -38,9 +38,9 @@ func serveHTTP2(s *server, conn net.Conn, account *memorybudget.Account, peer ne
 	}
 	// The caller closes conn to stop.
 	http2server.ServeConn(conn, wrapInput, options, func(request http2server.Request, stream *http2server.Stream) http2server.Canceler {
-		responder := http2Responder{stream}
+		responder, path := http2Responder{stream}, s.findPath(request.GetField(":method"), request.GetField(":path"))
 		switch {
-		case !s.isServed(request.GetField(":method"), request.GetField(":path")):
+		case path == "":
 			responder.Respond(http.StatusNotFound, []byte(notFoundText))
 			return nil
 		case len(request.Body) > s.MaxBodySize:
@@ -57,7 +57,7 @@ func serveHTTP2(s *server, conn net.Conn, account *memorybudget.Account, peer ne
 		if client != peer { // Only a trusted proxy can name another client.
 			protectAccount()
 		}
-		return s.Handler.Handle(Request{Body: request.Body, Peer: peer, Client: client, IsForwarded: len(forwardedFor) > 0}, responder)
+		return s.Handler.Handle(Request{Path: path, Body: request.Body, Peer: peer, Client: client, IsForwarded: len(forwardedFor) > 0}, responder)
 	})
 }
 

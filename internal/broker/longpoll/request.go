@@ -48,12 +48,13 @@ func (s *server) parseRequest(input []byte, peer netip.Addr) (request Request, i
 	method, rest, _ := bytes.Cut(line, []byte(" "))
 	target, version, _ := bytes.Cut(rest, []byte(" "))
 	header, isValid := parseFields(fields)
+	path := s.findPath(string(method), string(target))
 	switch {
 	case !isValid || (string(version) != "HTTP/1.1" && string(version) != "HTTP/1.0"):
 		err = errMalformed
 	case header.isChunked && string(version) == "HTTP/1.0":
 		err = errMalformed
-	case !s.isServed(string(method), string(target)):
+	case path == "":
 		err = errNotFound
 	case header.isChunked:
 		body, err = s.decodeChunks(body)
@@ -64,7 +65,7 @@ func (s *server) parseRequest(input []byte, peer netip.Addr) (request Request, i
 	case len(body) > max(header.contentLength, 0):
 		err = errMalformed // Pipelining is not supported.
 	}
-	request = Request{Body: body, Peer: peer, Client: s.TrustedProxies.ResolveClientAddress(peer, header.forwardedFor), IsForwarded: header.forwardedFor != nil}
+	request = Request{Path: path, Body: body, Peer: peer, Client: s.TrustedProxies.ResolveClientAddress(peer, header.forwardedFor), IsForwarded: header.forwardedFor != nil}
 	return request, header.isLast || string(version) == "HTTP/1.0", err
 }
 

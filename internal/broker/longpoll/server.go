@@ -70,6 +70,8 @@ type Canceler interface{ Cancel() }
 
 // Request is a complete POST request.
 type Request struct {
+	// Path is one of Options.Paths.
+	Path string
 	// Body is valid only during Handle.
 	Body []byte
 	// Peer is the source of the connection. Client is the address that trusted
@@ -214,9 +216,13 @@ func (s *server) hasSpareConnections() bool {
 	return s.connectionCount.Load()*100 <= int64(s.MaxConnections)*holdPercent
 }
 
-func (s *server) isServed(method, target string) bool {
+// findPath returns the element of Paths that a request is for, or "" if it is not served.
+func (s *server) findPath(method, target string) string {
 	path, _, _ := strings.Cut(target, "?")
-	return method == http.MethodPost && slices.Contains(s.Paths, path)
+	if index := slices.Index(s.Paths, path); index >= 0 && method == http.MethodPost {
+		return s.Paths[index]
+	}
+	return ""
 }
 
 // The bodies of the responses that the server makes itself.

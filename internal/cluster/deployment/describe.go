@@ -98,7 +98,7 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 		entries = append(entries, strings.Join(strings.Fields(strings.Join(words, " ")), " "))
 	}
 	for _, front := range public.Fronts {
-		addEntry("front", front.URL, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
+		addEntry("front", front.URL, front.ServerName, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
 	}
 	for _, server := range public.STUNServers {
 		addEntry("STUN server", server)

@@ -71,6 +71,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 	for _, front := range d.Spec.Fronts {
 		public.Fronts = append(public.Fronts, directory.Front{
 			URL: trimURL(front.URL), Host: front.getHost(), RelayURL: trimURL(cmp.Or(front.RelayURL, front.URL)), BrowserURL: trimURL(front.BrowserURL),
+			ServerName: front.ServerName, IsBehindCDN: front.OriginURL != "",
 		})
 	}
 	members := cluster.Manifest{Nodes: nodes}

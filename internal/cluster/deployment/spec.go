@@ -10,7 +10,10 @@ import (
 	"regexp"
 	"slices"
 
+	"golang.org/x/net/idna"
+
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
@@ -91,6 +94,8 @@ type Front struct {
 	// Host is the Host header that the front routes to the brokers. The default is the
 	// host of URL; only a CDN that allows domain fronting accepts another.
 	Host string `toml:"host,omitempty"`
+	// ServerName is directory.Front.ServerName.
+	ServerName string `toml:"server_name,omitempty"`
 	// OriginURL, when set, means that a CDN serves URL and forwards to this front there.
 	OriginURL string `toml:"origin_url,omitempty"`
 	// RelayURL is the endpoint for relays. The default is URL.
@@ -228,6 +233,9 @@ func (s Spec) Validate() error {
 	for index, front := range s.Fronts {
 		if parsed, err := url.Parse("//" + front.Host); err != nil || parsed.Host != front.Host {
 			problems = append(problems, fmt.Errorf("fronts[%d].host: %q is not a host name", index, front.Host))
+		}
+		if _, err := idna.Registration.ToASCII(front.ServerName); front.ServerName != "" && err != nil {
+			problems = append(problems, fmt.Errorf("fronts[%d].server_name: %q is neither a host name in lower case nor %q", index, front.ServerName, directory.NoServerName))
 		}
 		if front.OriginURL != "" {
 			problems = append(problems, validateURL(fmt.Sprintf("fronts[%d].origin_url", index), front.OriginURL, "https"))

@@ -96,6 +96,11 @@ type Front struct {
 	RelayURL string
 	// BrowserURL, when set, replaces RelayURL for relays in web pages.
 	BrowserURL string
+	// ServerName, when set, replaces the host of URL in a client's ClientHello. The certificate
+	// must still be valid for that host. NoServerName omits the extension.
+	ServerName string
+	// IsBehindCDN means that another company's server ends the connections to URL.
+	IsBehindCDN bool
 }
 
 // Endpoint is a bridge or a probe.

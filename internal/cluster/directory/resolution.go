@@ -2,6 +2,7 @@ package directory
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,10 +31,12 @@ func (d *Directory) FindAddresses(hostName string) []netip.Addr {
 // secondsPerDay is the unit of an encoded IssueDate.
 const secondsPerDay = 24 * 60 * 60
 
-// addOptionalFields encodes Hosts, DoHServers, ProofServers and IssueDate, which end both a directory
+// addOptionalFields encodes Hosts, DoHServers, ProofServers, IssueDate and the fronts' options, which end both a directory
 // and a link. It omits them if all are empty.
 func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
-	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 && d.IssueDate.IsZero() {
+	hasFrontOptions := slices.ContainsFunc(d.Fronts, Front.hasOptions)
+	hasDate := hasFrontOptions || !d.IssueDate.IsZero()
+	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 && !hasDate {
 		return
 	}
 	AddList(builder, d.Hosts, func(builder *cryptobyte.Builder, host Host) {
@@ -42,8 +45,11 @@ func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
 	})
 	addStringList(builder, d.DoHServers)
 	addStringList(builder, d.ProofServers)
-	if !d.IssueDate.IsZero() {
-		builder.AddUint16(uint16(d.IssueDate.Unix() / secondsPerDay))
+	if hasDate {
+		builder.AddUint16(uint16(max(d.IssueDate.Unix(), 0) / secondsPerDay))
+	}
+	if hasFrontOptions {
+		d.addFrontOptions(builder)
 	}
 }
 
@@ -52,10 +58,10 @@ func (d *Directory) readOptionalFields(input *cryptobyte.String) bool {
 		ReadList(input, &d.Hosts, func(input *cryptobyte.String, host *Host) bool {
 			return ReadStrings(input, &host.Name) && ReadList(input, &host.Addresses, readAddress)
 		}) && readStringList(input, &d.DoHServers) && readStringList(input, &d.ProofServers)
-	if day := uint16(0); input.ReadUint16(&day) {
+	if day := uint16(0); input.ReadUint16(&day) && day != 0 {
 		d.IssueDate = time.Unix(int64(day)*secondsPerDay, 0).UTC()
 	}
-	return isComplete
+	return isComplete && (input.Empty() || d.readFrontOptions(input))
 }
 
 func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {

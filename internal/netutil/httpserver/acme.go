@@ -39,6 +39,8 @@ type acmeCertificates struct {
 	logger  *slog.Logger
 	reports rate.Sometimes
 	domains []string
+	// alias is Options.ServerNameAlias.
+	alias string
 	// isObtained and renewed have the indexes of domains.
 	isObtained        []atomic.Bool
 	renewed           []atomic.Pointer[tls.Certificate]
@@ -69,6 +71,10 @@ func (a *acmeCertificates) newTLSConfig() *tls.Config {
 }
 
 func (a *acmeCertificates) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if a.isAlias(hello.ServerName) {
+		aliased := *hello
+		aliased.ServerName, hello = a.domains[0], &aliased
+	}
 	certificate, err := a.manager.GetCertificate(hello)
 	index := slices.Index(a.domains, hello.ServerName)
 	switch {
@@ -82,6 +88,10 @@ func (a *acmeCertificates) getCertificate(hello *tls.ClientHelloInfo) (*tls.Cert
 		certificate = a.selectNewer(index, certificate)
 	}
 	return certificate, err
+}
+
+func (a *acmeCertificates) isAlias(name string) bool {
+	return name != "" && name == a.alias && !slices.Contains(a.domains, name)
 }
 
 // getDomainCertificate returns the ECDSA certificate, which current clients get.

@@ -80,9 +80,9 @@ func (t TrustedProxies) GetClientAddress(request *http.Request) netip.Addr {
 }
 
 // GetForwardedAddress is GetClientAddress for a request whose sender has authenticated
-// itself as a proxy. It returns the zero Addr if the sender forwarded no address.
-func (t TrustedProxies) GetForwardedAddress(request *http.Request) netip.Addr {
-	hops := strings.Join(request.Header[ForwardedForHeader], ",")
+// itself as a proxy, and values of the header in which it lists the hops. It returns the zero Addr if there is none.
+func (t TrustedProxies) GetForwardedAddress(values []string) netip.Addr {
+	hops := strings.Join(values, ",")
 	commaIndex := strings.LastIndexByte(hops, ',')
 	return t.ResolveClientAddress(parseHop(strings.TrimSpace(hops[commaIndex+1:])), []string{hops[:max(commaIndex, 0)]})
 }

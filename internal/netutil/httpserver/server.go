@@ -33,6 +33,8 @@ const (
 	// idleTimeout is longer than nginx's 60 s upstream keep-alive timeout, so
 	// that the proxy closes first and never sends into a closing connection.
 	idleTimeout = 5 * time.Minute
+	// cdnIdleTimeout is longer than Cloudflare's 900 s, the longest of the common CDNs.
+	cdnIdleTimeout = 16 * time.Minute
 	// maxHeaderBytes leaves room for the headers that a CDN adds.
 	maxHeaderBytes = 16 << 10
 	// maxFrameSize is the smallest value that HTTP/2 allows; it bounds the read
@@ -55,6 +57,10 @@ type Options struct {
 	PlainListen string
 	// TLS is required when Listen is set.
 	TLS TLSConfig
+	// ServerNameAlias, when set, is a TLS server name that gets the certificate of the first of TLS.ACMEDomains.
+	ServerNameAlias string
+	// IsBehindCDN keeps idle connections open for longer than a CDN reuses them.
+	IsBehindCDN bool
 	// StateDirectory holds the ACME account and certificates.
 	StateDirectory string
 	// MaxConnections bounds the open connections of both listeners together,
@@ -144,6 +150,9 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	budgetBytes := cmp.Or(options.MemoryBudget, memorybudget.GetHostBudget())
 	server := &Server{HTTP: New(handler, logger), options: options, budget: memorybudget.New(budgetBytes)}
 	server.limiter = newConnectionLimiter(int(min(int64(options.MaxConnections), budgetBytes/meanConnectionCost)), server.isShortOfMemory)
+	if options.IsBehindCDN {
+		server.HTTP.IdleTimeout = cdnIdleTimeout
+	}
 	server.HTTP.ConnContext = addAccountToContext
 	server.HTTP.Protocols.SetHTTP2(!options.IsHTTP1Only)
 	server.HTTP.Protocols.SetUnencryptedHTTP2(!options.IsHTTP1Only)

@@ -52,6 +52,7 @@ func (s *Server) configureTLS(options Options, logger *slog.Logger) error {
 		return errors.New("state_directory: required with tls.acme_domains")
 	}
 	s.acme = newACMECertificates(options.TLS, options.StateDirectory, logger)
+	s.acme.alias = options.ServerNameAlias
 	s.HTTP.TLSConfig, s.listCertificates = s.acme.newTLSConfig(), s.acme.listCertificates
 	if options.TLS.ACMEHTTPListen == "" {
 		return nil

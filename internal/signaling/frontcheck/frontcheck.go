@@ -65,9 +65,9 @@ func NewRequest(brokerSecret [32]byte, options Options) ([]byte, error) {
 // IsRequest reports whether a signaling request's body is meant for Answer.
 func IsRequest(body []byte) bool { return len(body) > 0 && body[0] == requestMarker }
 
-// Answer authenticates body, waits as long as it asks, and returns the reply. Two
+// Answer authenticates body, waits as long as it asks up to maxHold, and returns the reply. Two
 // replies always differ, so equal ones prove a cache.
-func Answer(ctx context.Context, brokerSecret [32]byte, body []byte, observation Observation) ([]byte, error) {
+func Answer(ctx context.Context, brokerSecret [32]byte, body []byte, maxHold time.Duration, observation Observation) ([]byte, error) {
 	if !IsRequest(body) {
 		return nil, errors.New("not a front check")
 	}
@@ -86,7 +86,7 @@ func Answer(ctx context.Context, brokerSecret [32]byte, body []byte, observation
 	if opened.FailingNode == observation.Node {
 		return nil, ErrRequestedFailure
 	}
-	if err := backoff.Sleep(ctx, min(opened.Hold, signaling.MaxPollHold)); err != nil {
+	if err := backoff.Sleep(ctx, min(opened.Hold, maxHold)); err != nil {
 		return nil, err
 	}
 	plaintext, err = json.Marshal(observation)

@@ -94,12 +94,13 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 		report(event{kind: eventReused, connection: conn})
 	}
 	request.copyCount.Add(1) // Post reads it after eventConfirmed or after cancelling ctx, so no uncounted copy is sent.
-	// HTTP/1.1 has no PING, so there only the hedge delay reveals a dead connection.
-	if isFresh || conn.http2 == nil {
+	// Without a PING, which HTTP/1.1 lacks and a CDN limits, only the hedge delay reveals a dead connection.
+	isConfirmed := isFresh || conn.http2 == nil || !conn.allowPing()
+	if isConfirmed {
 		report(event{kind: eventConfirmed})
 	}
 	if conn.http2 != nil {
-		go t.watchConnection(ctx, conn, isFresh, report)
+		go t.watchConnection(ctx, conn, isConfirmed, report)
 		if request.IsUrgent {
 			go t.sendLossProbes(ctx, conn)
 		}
@@ -115,7 +116,9 @@ func (t *Transport) watchConnection(ctx context.Context, conn *connection, isCon
 		report(event{kind: eventConfirmed})
 	}
 	for backoff.Sleep(ctx, pingInterval) == nil {
-		conn.checkLiveness(t.lifetime, &t.roundTrip)
+		if conn.allowPing() {
+			conn.checkLiveness(t.lifetime, &t.roundTrip)
+		}
 	}
 }
 
@@ -123,7 +126,7 @@ func (t *Transport) watchConnection(ctx context.Context, conn *connection, isCon
 // segment within a round trip if a later one arrives, and otherwise only after a timeout.
 func (t *Transport) sendLossProbes(ctx context.Context, conn *connection) {
 	for range lossProbeCount {
-		if backoff.Sleep(ctx, max(t.GetRoundTrip()/2, minLossProbeInterval)) != nil {
+		if backoff.Sleep(ctx, max(t.GetRoundTrip()/2, minLossProbeInterval)) != nil || !conn.allowPing() {
 			return
 		}
 		go func() { _ = conn.http2.Ping(ctx) }() // watchConnection detects a dead connection.
@@ -149,6 +152,8 @@ func fetchReply(conn *connection, request *http.Request, maxSize int) ([]byte, *
 	// An error page is read too, so that its HTTP/1.1 connection stays usable.
 	reply, err := io.ReadAll(io.LimitReader(response.Body, int64(maxSize)+1))
 	switch {
+	case IsBotChallenge(response.Header):
+		return nil, newFrontError(StageStatus, fmt.Errorf("%w: %w", StatusError(response.StatusCode), errBotChallenge))
 	case response.StatusCode != http.StatusOK:
 		return nil, newFrontError(StageStatus, StatusError(response.StatusCode))
 	case err != nil:

@@ -109,7 +109,8 @@ func newHelloSpec(kind browserKind, listsTrustAnchors bool) (*utls.ClientHelloSp
 }
 
 type handshakeOptions struct {
-	serverName string
+	// serverName is sent unless it is empty. The certificate must be valid for verifiedName.
+	serverName, verifiedName string
 	// directory supplies the web root and the issue date.
 	directory *directory.Directory
 	browser   browserKind
@@ -128,7 +129,7 @@ func handshakeAsBrowser(ctx context.Context, conn net.Conn, options handshakeOpt
 			if state.Version < utls.VersionTLS12 { // Safari's hello offers older versions.
 				return safeError("the server chose a TLS version below 1.2")
 			}
-			if err := verifyChain(state.PeerCertificates, options.serverName, options.directory); err != nil {
+			if err := verifyChain(state.PeerCertificates, options.verifiedName, options.directory); err != nil {
 				return certificateError{err}
 			}
 			return nil

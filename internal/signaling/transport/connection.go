@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/cluster/resolver"
 )
@@ -18,6 +19,9 @@ const (
 	// pingTimeout closes a connection. Healthy lossy links are silent for up to
 	// 3 s; a second connection is opened well before, after getPingDelay.
 	pingTimeout = 5 * time.Second
+	// cdnPingInterval is the least time between PINGs to a CDN. Cloudflare closes a connection
+	// for frequent ones, at a threshold that it does not publish.
+	cdnPingInterval = 10 * time.Second
 	// idleTimeout closes an unused connection if the front has not done so.
 	idleTimeout = 10 * time.Minute
 	// maxResponseHeaderBytes leaves room for a CDN's headers and cookies.
@@ -36,6 +40,8 @@ type connection struct {
 	hasReplied atomic.Bool
 	// lastUseTime is when the connection was opened or last sent a request.
 	lastUseTime atomic.Pointer[time.Time]
+	// pingLimiter is nil unless the peer is a CDN.
+	pingLimiter *rate.Limiter
 
 	browser browserKind
 	host    string
@@ -99,6 +105,9 @@ func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
 	}
 	return c.http1.RoundTrip(request)
 }
+
+// allowPing reports whether an optional PING may be sent now, and counts it.
+func (c *connection) allowPing() bool { return c.pingLimiter == nil || c.pingLimiter.Allow() }
 
 // checkLiveness sends an HTTP/2 PING and closes the connection if no reply comes.
 func (c *connection) checkLiveness(ctx context.Context, roundTrip *roundTripEstimate) bool {

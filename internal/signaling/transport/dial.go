@@ -12,6 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/cluster/resolver"
 )
 
@@ -30,6 +33,8 @@ const sourceDialer resolver.Source = "application's dialer"
 type dialRequest struct {
 	// url has the scheme https, or http for HTTP/1.1 without TLS.
 	url *url.URL
+	// serverName is that of directory.Front.
+	serverName string
 	// pass, if not empty, is sent in the handshake.
 	pass  []byte
 	isDoH bool
@@ -58,9 +63,12 @@ func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, fail
 	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, newFrontError(StageConnect, safeError("the front's URL is not http or https"))
 	}
-	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, pass: pass, minTimeout: minTimeout})
+	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, serverName: target.serverName, pass: pass, minTimeout: minTimeout})
 	if conn == nil {
 		return nil, newDialError(attempts)
+	}
+	if target.isBehindCDN {
+		conn.pingLimiter = rate.NewLimiter(rate.Every(cdnPingInterval), 1)
 	}
 	return conn, nil
 }
@@ -111,7 +119,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 		host = t.options.MapAddress(ctx, candidate.Address).String()
 	}
 	address := net.JoinHostPort(host, getPort(request.url))
-	target := helloTarget{request.url.Hostname(), address}
+	target := helloTarget{directory.SelectServerName(request.url.Hostname(), request.serverName), address}
 	browser := t.hellos.selectBrowser(target)
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
@@ -128,7 +136,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 		}
 		stream, protocol := socket, ""
 		if request.url.Scheme == "https" {
-			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, t.store.Current(), browser, request.pass, listsTrustAnchors})
+			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, request.url.Hostname(), t.store.Current(), browser, request.pass, listsTrustAnchors})
 			t.recordHandshake(target, browser, err)
 			if err != nil {
 				_ = socket.Close()
@@ -149,7 +157,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 			_ = socket.Close()
 			return nil, &stageError{StageRequest, err}
 		}
-		conn.browser, conn.host, conn.source, conn.address = browser, target.serverName, candidate.Source, candidate.Address
+		conn.browser, conn.host, conn.source, conn.address = browser, request.url.Hostname(), candidate.Source, candidate.Address
 		return conn, nil
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -147,11 +146,10 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 }
 
 // queueSecondAttempt reports whether the front of failed is tried once more, because err may
-// not be its fault. A front answers 502 if one broker node dies with the request, and
-// nginx passes on the 503 of one that starts or stops.
+// not be its fault.
 func (e *exchange) queueSecondAttempt(failed *attempt, err *FrontError) bool {
 	status, _ := errors.AsType[StatusError](err)
-	if (status == http.StatusBadGateway || status == http.StatusServiceUnavailable) && !failed.isRedial {
+	if status.isWorthRepeating() && !failed.isRedial {
 		e.queue = slices.Insert(e.queue, 0, &attempt{front: failed.front, isRedial: true})
 		return true
 	}

@@ -80,10 +80,17 @@ type Options struct {
 
 // route is what identifies a front for one role.
 type route struct {
-	// baseURL is dialed, and its host is the TLS server name.
+	// baseURL is dialed, and its host must be in the certificate.
 	baseURL string
 	// host is the Host header; empty means the host of baseURL.
 	host string
+	// serverName and isBehindCDN are those of directory.Front.
+	serverName  string
+	isBehindCDN bool
+}
+
+func getClientRoute(entry directory.Front) route {
+	return route{entry.URL, entry.Host, entry.ServerName, entry.IsBehindCDN}
 }
 
 func (r route) String() string { return r.baseURL + " " + r.host }
@@ -133,7 +140,7 @@ type Transport struct {
 // NewClient returns a client's transport: it dials Front.URL and sends
 // Front.Host as the Host header.
 func NewClient(store *directory.Store, options Options) *Transport {
-	t := newTransport(store, options, func(f directory.Front) route { return route{f.URL, f.Host} })
+	t := newTransport(store, options, getClientRoute)
 	t.hedgeDelay, t.replyTimeout = signaling.ClientHedgeDelay, clientReplyTimeout
 	return t
 }
@@ -214,7 +221,7 @@ func (t *Transport) findWorkingFront() {
 
 // postToClientRoute sends one request to entry as a client would, on a connection of its own.
 func (t *Transport) postToClientRoute(ctx context.Context, entry directory.Front, body []byte, validate func(reply []byte) error) error {
-	target := &front{route: route{entry.URL, entry.Host}, transport: t}
+	target := &front{route: getClientRoute(entry), transport: t}
 	defer target.closeConnections()
 	return t.runExchange(ctx, []*front{target}, &message{Request: signaling.Request{Path: signaling.ClientPath, Body: body, Validate: validate}})
 }
