@@ -47,6 +47,7 @@ type Node struct {
 	LinkAddress string
 	// Settings is a TOML document with keys from ListPublishedKeys; see ApplySettings.
 	Settings string
+	Placement
 
 	sealedSecrets string
 }
@@ -71,6 +72,8 @@ type Manifest struct {
 	Signed []byte
 	// History is nil in a manifest of a release before 0.3.0.
 	History *History
+	// SignedBrokerTable is the input of ParseBrokerTable. It is empty unless a node has a Placement.
+	SignedBrokerTable []byte
 
 	// signedMemberList is empty in a manifest of the first release.
 	signedMemberList []byte
@@ -129,7 +132,10 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 	})
 	addSettings(&builder, nodes)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signMemberList(signer, sequence, nodes)) })
-	addHistory(&builder, signer, history)
+	addHistory(&builder, signer, history, hasPlacements(nodes))
+	if hasPlacements(nodes) {
+		addPlacements(&builder, signer, sequence, nodes)
+	}
 	payload, err := builder.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
@@ -167,7 +173,7 @@ func ParseManifest(rootKey ed25519.PublicKey, signed []byte) (*Manifest, error) 
 	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
 		!readSettings(&document.Payload, manifest.Nodes) ||
 		!document.Payload.Empty() && !document.Payload.ReadUint16LengthPrefixed((*cryptobyte.String)(&manifest.signedMemberList)) ||
-		!readHistory(&document.Payload, manifest) {
+		!readHistory(&document.Payload, manifest) || !readPlacements(&document.Payload, manifest) {
 		return nil, errors.New("manifest: payload is malformed")
 	}
 	if manifest.Directory, err = directory.Parse(rootKey, signedDirectory); err != nil {

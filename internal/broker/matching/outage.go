@@ -3,8 +3,8 @@ package matching
 import (
 	"time"
 
-	"pathfrost.org/pathfrost/internal/broker/splitmix"
 	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/netutil/splitmix"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/broker/splitmix"
 	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/splitmix"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 

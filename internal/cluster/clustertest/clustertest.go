@@ -19,6 +19,8 @@ import (
 // Options sizes a cluster. Nodes are named broker-1, bridge-1, probe-1 and so on.
 type Options struct {
 	Brokers, Bridges, Probes int
+	// GetPlacement, if set, returns the Placement of the node of role with the given index.
+	GetPlacement func(role cluster.Role, index int) cluster.Placement
 	// EditDirectory, if set, changes the directory before each signature, for
 	// example to set the URLs of test servers.
 	EditDirectory func(*directory.Directory)
@@ -65,6 +67,9 @@ func New(t testing.TB, options Options) *Cluster {
 	c.addNodes(t, cluster.RoleBroker, options.Brokers)
 	c.addNodes(t, cluster.RoleBridge, options.Bridges)
 	c.addNodes(t, cluster.RoleProbe, options.Probes)
+	if options.GetPlacement != nil {
+		c.SetPlacements(options.GetPlacement)
+	}
 	c.Sign(t)
 	for _, node := range c.Nodes {
 		require.NoError(t, os.WriteFile(filepath.Join(node.StateDirectory, cluster.ManifestFileName), c.Manifest.Signed, 0o600))
@@ -142,6 +147,15 @@ func (c *Cluster) SetSettings(role cluster.Role, text string) {
 // SetNodeSettings is SetSettings for one node.
 func (c *Cluster) SetNodeSettings(name, text string) {
 	c.listed[slices.IndexFunc(c.listed, func(node cluster.Node) bool { return node.Name == name })].Settings = text
+}
+
+// SetPlacements gives each node the result of getPlacement at the next Sign or Publish. index counts the nodes of role.
+func (c *Cluster) SetPlacements(getPlacement func(role cluster.Role, index int) cluster.Placement) {
+	counts := map[cluster.Role]int{}
+	for index, node := range c.listed {
+		c.listed[index].Placement = getPlacement(node.Role, counts[node.Role])
+		counts[node.Role]++
+	}
 }
 
 // GetLink returns the link for the current manifest.

@@ -134,6 +134,7 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 	for _, node := range nodes {
 		if !slices.Contains(omittedNames, node.Name) {
 			addEntry("link address", node.LinkAddress, "of", node.Name)
+			entries = append(entries, describePlacement(node)...)
 		}
 	}
 	return entries

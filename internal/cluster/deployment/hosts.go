@@ -77,13 +77,13 @@ func (p *Plan) listPreviousHosts(known server) (hosts []string) {
 // planRevokedBrokers keeps a step for each existing front until AcceptHostEdits. Nothing else
 // could find the entry of a revoked broker while its host is off.
 func (p *Plan) planRevokedBrokers(fronts []Front, installed map[string]flatSettings) {
-	var revokedNames []string
-	for _, node := range p.revoked {
-		if node.Role == cluster.RoleBroker {
-			revokedNames = append(revokedNames, node.Name)
-		}
-	}
 	for _, front := range fronts {
+		var revokedNames []string
+		for _, node := range p.revoked {
+			if node.Role == cluster.RoleBroker && mayListBroker(installed[front.Name], node) {
+				revokedNames = append(revokedNames, node.Name)
+			}
+		}
 		p.addRevokedBrokers(front.Name, slices.Concat(strings.Fields(installed[front.Name][revokedBrokersKey]), revokedNames))
 	}
 }

@@ -151,7 +151,7 @@ func (d *Deployment) planServer(p *Plan, server server, record flatSettings, has
 			if node.Settings, err = p.planPublishedSettings(node, installed, defaults); err != nil {
 				return fmt.Errorf("%s (%s): %w", server.key, server.Name, err)
 			}
-			node.LinkAddress = server.LinkAddress
+			node.LinkAddress, node.Placement = server.LinkAddress, p.planPlacement(d.Spec, server)
 			p.nodes = append(p.nodes, node)
 		}
 		if installed != nil {
@@ -164,6 +164,7 @@ func (d *Deployment) planServer(p *Plan, server server, record flatSettings, has
 	case server.role != roleFront:
 		added.identity = new(cluster.NewIdentity(server.Name, d.RootKey))
 		node = added.identity.GetNode(server.role, server.LinkAddress)
+		node.Placement = p.planPlacement(d.Spec, server)
 		if value := expected[acceptSessionsKey]; isAlwaysPublished(acceptSessionsKey, value) {
 			node.Settings = flatSettings{acceptSessionsKey: value}.format()
 		}
@@ -227,9 +228,12 @@ func (p *Plan) planPublishedSettings(node cluster.Node, installed flatSettings, 
 func (p *Plan) compareLocalSettings(name string, installed flatSettings) {
 	expected := p.installed[name]
 	for _, key := range installed.listDifferentKeys(expected) {
-		if key == frontBrokersKey {
+		switch {
+		case key == frontBrokersKey && p.areInBrokerTable(parseFrontBrokers(installed[key])):
+			expected[key] = installed[key]
+		case key == frontBrokersKey:
 			p.ManualSteps = append(p.ManualSteps, fmt.Sprintf("%s: set %s = %s in its config.toml and restart it", name, key, expected[key]))
-		} else {
+		default:
 			p.unapplied.add(describeEdit(key, installed[key], expected[key]), name)
 		}
 	}

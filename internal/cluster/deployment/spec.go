@@ -84,8 +84,12 @@ type Node struct {
 	// ws:// value also sets plain_listen.
 	BrowserURL string `toml:"browser_url,omitempty"`
 	// LinkAddress is the host:port at which other nodes reach this one. Fronts have none.
-	LinkAddress string   `toml:"link_address,omitempty"`
-	Settings    Settings `toml:"settings,omitempty"`
+	LinkAddress string `toml:"link_address,omitempty"`
+	// Cell is the number of a broker's cell.
+	Cell int `toml:"cell,omitempty"`
+	// Region names the location of a broker, bridge or front.
+	Region   string   `toml:"region,omitempty"`
+	Settings Settings `toml:"settings,omitempty"`
 }
 
 // Front describes one route to the brokers.
@@ -229,7 +233,7 @@ func (s Spec) Validate() error {
 	for _, address := range s.listSTUNServers() {
 		problems = append(problems, config.ValidateHostPort("stun_servers", address))
 	}
-	problems = append(problems, s.validateResolution())
+	problems = append(problems, s.validateResolution(), s.validatePlacements())
 	for index, front := range s.Fronts {
 		if parsed, err := url.Parse("//" + front.Host); err != nil || parsed.Host != front.Host {
 			problems = append(problems, fmt.Errorf("fronts[%d].host: %q is not a host name", index, front.Host))

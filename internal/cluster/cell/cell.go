@@ -1,0 +1,58 @@
+// Package cell numbers the groups into which a large deployment divides its brokers, and assigns
+// requesters to them. The assignment only keeps traffic local: any cell serves any request.
+package cell
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"net/netip"
+
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/splitmix"
+)
+
+// MaxCount bounds the cell numbers. A match ID has room for two of them.
+const MaxCount = 32
+
+// Number identifies a cell. It is below MaxCount.
+type Number uint8
+
+// Set is a set of cells. The zero value is empty.
+type Set uint32
+
+// Add inserts number.
+func (s *Set) Add(number Number) { *s |= 1 << number }
+
+// Contains reports whether number is in the set.
+func (s Set) Contains(number Number) bool { return s&(1<<number) != 0 }
+
+// All yields the cells in ascending order.
+func (s Set) All() iter.Seq[Number] {
+	return func(yield func(Number) bool) {
+		for rest := s; rest != 0 && yield(Number(bits.TrailingZeros32(uint32(rest)))); rest &= rest - 1 {
+		}
+	}
+}
+
+// Select returns the cell of s with the highest rendezvous hash for key, or 0 if s is empty. Removing
+// a cell from s moves only the keys of that cell, and spreads them evenly over the others.
+func (s Set) Select(key uint64) (selected Number) {
+	var highestScore uint64
+	for number := range s.All() {
+		if score := splitmix.MixBits(splitmix.MixBits(key) + uint64(number)); score >= highestScore {
+			selected, highestScore = number, score
+		}
+	}
+	return selected
+}
+
+// GetAddressKey returns the argument of Select for a requester. It depends only on the /24 or /48 of
+// a public address, so that the limits of a prefix apply in one cell.
+func GetAddressKey(address netip.Addr) uint64 {
+	if netpolicy.IsPublic(address) {
+		address = netpolicy.GetPrefix(netpolicy.Normalize(address)).Addr()
+	}
+	encoded := address.As16()
+	return splitmix.MixBits(binary.BigEndian.Uint64(encoded[:])) ^ binary.BigEndian.Uint64(encoded[8:])
+}
