@@ -46,6 +46,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | Decision | State |
 |---|---|
 | [The client's match policy as a state machine](client-policy.md) | Current |
+| [Sharing the connection with phones](sharing.md) | Current |
 | [A smaller client policy](policy-ablation.md) | Current |
 | [Locating a fault once](fault-location.md) | Current |
 | [When a client holds the standby](standby-policy.md) | Current |

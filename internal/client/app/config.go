@@ -3,8 +3,10 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -21,6 +23,8 @@ type Config struct {
 	Link                   string          `toml:"link" help:"the operator's pathfrost:// link; it is saved, so it is needed only once"`
 	Listen                 string          `toml:"listen" help:"host:port of the SOCKS5 and HTTP proxy"`
 	TUN                    bool            `toml:"tun" help:"take all TCP, UDP and DNS of this Linux host; needs root"`
+	Share                  bool            `toml:"share" help:"let phones on the local network use the tunnel, with a password"`
+	ShareAddress           netip.Addr      `toml:"share_address" help:"this computer's address in the network to share with; by default that of the default route"`
 	Metered                bool            `toml:"metered" help:"save data: use one relay and send nothing twice"`
 	MaxMatches             int             `toml:"max_matches" help:"most relays in use at a time, 1 to 4"`
 	IdleTimeout            config.Duration `toml:"idle_timeout" help:"how long a relay is kept while no connection is open"`
@@ -44,6 +48,9 @@ func (c Config) Validate() error {
 	}
 	if c.IdleTimeout < config.Duration(time.Second) {
 		return fmt.Errorf("idle_timeout: %v is less than 1s", c.IdleTimeout)
+	}
+	if c.Share && c.StateDirectory == "" {
+		return errors.New("state_directory: it is empty, and share needs a directory for its password")
 	}
 	if _, err := nat.ParseClass(c.NATClass); err != nil {
 		return fmt.Errorf("nat_class: %w", err)

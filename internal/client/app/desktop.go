@@ -20,6 +20,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/app/page"
 	"pathfrost.org/pathfrost/internal/client/doctor"
+	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
@@ -81,6 +82,14 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 		return err
 	}
 	defer d.replaceClient(nil)
+
+	d.sharing = newSharingService(config, d, nil, logger)
+	defer d.sharing.Stop()
+	if config.Share {
+		if err := d.sharing.Start(config.ShareAddress); err != nil {
+			return fmt.Errorf("share: %w", err)
+		}
+	}
 
 	server, err := page.Listen(d)
 	if err != nil {
@@ -157,10 +166,15 @@ func lockDesktop(ctx context.Context, launchFile string) (lock *flock.Flock, run
 // output may go to a log that other users read.
 func printPageLocation(console *os.File, message, url, launchFile string) {
 	location := launchFile
-	if info, err := console.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+	if isTerminal(console) {
 		location = url
 	}
 	fmt.Fprintf(console, "%s If its page does not open, open this in a browser:\n\n  %s\n\nFor the commands, run: pathfrost --help\n", message, location)
+}
+
+func isTerminal(console *os.File) bool {
+	info, err := console.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 // desktop is the page's controller, and the proxy's way to whichever client is running.
@@ -169,6 +183,7 @@ type desktop struct {
 	logger       *slog.Logger
 	proxyAddress netip.AddrPort
 	quit         func()
+	sharing      *sharing.Service
 	running      atomic.Pointer[client.Client]
 	// browserFailure is how the protected browser failed since it was last opened, or nil.
 	browserFailure atomic.Pointer[string]
@@ -212,6 +227,8 @@ func (d *desktop) ListenPacket(ctx context.Context) (net.PacketConn, error) {
 func (d *desktop) GetClient() *client.Client { return d.running.Load() }
 
 func (d *desktop) GetProxyAddress() string { return d.proxyAddress.String() }
+
+func (d *desktop) GetSharing() *sharing.Service { return d.sharing }
 
 func (d *desktop) ListLinks() []state.SavedLink { return state.ListLinks(d.config.StateDirectory) }
 

@@ -33,8 +33,9 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 
 	clientConfig := config.getClientConfig(logger)
 	var serveDevice serveFunc
+	var controlSocket socketControl
 	if config.TUN {
-		if serveDevice, err = prepareTUN(&clientConfig); err != nil {
+		if serveDevice, controlSocket, err = prepareTUN(&clientConfig); err != nil {
 			return err
 		}
 	}
@@ -61,6 +62,13 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	}
 	if warning := describeExposure(address.IP, config.TUN); warning != "" {
 		logger.Warn(warning)
+	}
+	if config.Share {
+		stopSharing, err := startTerminalSharing(config, running, controlSocket, logger, os.Stdout)
+		if err != nil {
+			return err
+		}
+		defer stopSharing()
 	}
 	registerMetrics(roleTelemetry.Registry, running)
 	var workers sync.WaitGroup
@@ -99,19 +107,23 @@ func describeExposure(address net.IP, hasTUN bool) string {
 	case address.IsLoopback():
 		return ""
 	case hasTUN:
-		return "Other devices cannot reach the proxy, because --tun blocks incoming connections."
+		return "Other devices cannot reach the proxy, because --tun blocks incoming connections. Use --share."
 	default:
-		return "The proxy has no password, and other devices can reach it."
+		return "The proxy has no password, and other devices can reach it. --share has a password."
 	}
 }
 
 // ServeProxy serves SOCKS5 and HTTP on listener through running, until ctx ends.
 func ServeProxy(ctx context.Context, listener *net.TCPListener, running Tunnel, logger *slog.Logger) {
-	proxy.Serve(ctx, listener, proxy.Tunnel{ListenPacket: running.ListenPacket, Dial: func(ctx context.Context, destination string) (proxy.Stream, error) {
+	proxy.Serve(ctx, listener, newProxyTunnel(running), logger)
+}
+
+func newProxyTunnel(running Tunnel) proxy.Tunnel {
+	return proxy.Tunnel{ListenPacket: running.ListenPacket, Dial: func(ctx context.Context, destination string) (proxy.Stream, error) {
 		conn, err := running.DialContext(ctx, "tcp", destination)
 		if err != nil {
 			return nil, err
 		}
 		return conn.(*client.Conn), nil
-	}}, logger)
+	}}
 }

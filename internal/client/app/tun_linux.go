@@ -12,18 +12,18 @@ import (
 )
 
 // prepareTUN makes the client's own sockets bypass the device.
-func prepareTUN(config *client.Config) (serveFunc, error) {
+func prepareTUN(config *client.Config) (serveFunc, socketControl, error) {
 	bypass := tun.NewHostBypass()
 	bypass.Configure(config)
 	socket, err := config.Network.ListenPacket("udp", "127.0.0.1:0")
 	if errors.Is(err, os.ErrPermission) {
-		return nil, errors.New("tun: it needs root; start the client with sudo")
+		return nil, nil, errors.New("tun: it needs root; start the client with sudo")
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return func(ctx context.Context, running *client.Client, onReady func()) error {
 		return serveTUN(ctx, running, bypass, config.Logger, onReady)
-	}, socket.Close()
+	}, bypass.Control, socket.Close()
 }
 
 // serveTUN opens the network only after SIGINT. SIGTERM also comes from a restart or a

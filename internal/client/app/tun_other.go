@@ -10,7 +10,7 @@ import (
 
 var errTUNUnsupported = errors.New("tun: only Linux is supported")
 
-func prepareTUN(*client.Config) (serveFunc, error) { return nil, errTUNUnsupported }
+func prepareTUN(*client.Config) (serveFunc, socketControl, error) { return nil, nil, errTUNUnsupported }
 
 // ResetTUN has an effect only on Linux.
 func ResetTUN() error { return errTUNUnsupported }

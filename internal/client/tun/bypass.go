@@ -30,7 +30,8 @@ func (b Bypass) Configure(config *client.Config) {
 	config.Network, config.DialFront, config.Resolver = b, b.dialContext, b.newResolver()
 }
 
-func (b Bypass) control(_, _ string, socket syscall.RawConn) error {
+// Control is Protect for a net.Dialer or a net.ListenConfig.
+func (b Bypass) Control(_, _ string, socket syscall.RawConn) error {
 	return sockopt.Apply(socket, b.Protect)
 }
 
@@ -45,11 +46,11 @@ func (b Bypass) newResolver() *net.Resolver {
 
 // dialAddress takes no host name.
 func (b Bypass) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: b.control}).DialContext(ctx, network, address)
+	return (&net.Dialer{Control: b.Control}).DialContext(ctx, network, address)
 }
 
 func (b Bypass) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: b.control, Resolver: b.newResolver()}).DialContext(ctx, network, address)
+	return (&net.Dialer{Control: b.Control, Resolver: b.newResolver()}).DialContext(ctx, network, address)
 }
 
 // Dial implements client.Network.
@@ -65,7 +66,7 @@ func (b Bypass) ListenPacket(network, address string) (net.PacketConn, error) {
 	}
 	socket, err := conn.(syscall.Conn).SyscallConn()
 	if err == nil {
-		err = b.control(network, address, socket)
+		err = b.Control(network, address, socket)
 	}
 	if err != nil {
 		_ = conn.Close()

@@ -91,7 +91,7 @@ func (l *ownLookups) dialNameServer(ctx context.Context, network, address string
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	socket, err := (&net.ListenConfig{Control: l.bypass.control}).ListenPacket(ctx, "udp", "")
+	socket, err := (&net.ListenConfig{Control: l.bypass.Control}).ListenPacket(ctx, "udp", "")
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,9 @@ func TestStopEndsWhileIPv6FragmentsArrive(t *testing.T) {
 	device, done := tuntest.NewChannelTUN(), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	go func() { done <- Serve(ctx, hookedDevice{device.TUN(), func() { device.Outbound <- fragment }}, struct{ Tunnel }{}) }()
+	go func() {
+		done <- Serve(ctx, hookedDevice{device.TUN(), func() { device.Outbound <- fragment }}, struct{ Tunnel }{})
+	}()
 	require.WaitUntil(t, 20*time.Second, "Serve has returned", func() bool { return len(done) > 0 })
 	require.NoError(t, <-done)
 }

@@ -17,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/app/browser"
 	"pathfrost.org/pathfrost/internal/client/doctor"
+	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
@@ -29,6 +30,7 @@ type Controller interface {
 	// GetClient returns nil until there is a link.
 	GetClient() *client.Client
 	GetProxyAddress() string
+	GetSharing() *sharing.Service
 	ListLinks() []state.SavedLink
 	// UseLink connects with a valid link of any operator, also if it cannot be saved.
 	UseLink(link *directory.Link) error
@@ -66,15 +68,16 @@ type statusResponse struct {
 	Problem             client.Problem `json:"problem"`
 	ExpectedWaitSeconds float64        `json:"expectedWaitSeconds"`
 	// LinkName is empty until there is a link.
-	LinkName        string `json:"linkName"`
-	IsLinkUnsaved   bool   `json:"isLinkUnsaved"`
-	RelayCount      int    `json:"relayCount"`
-	BytesSent       int64  `json:"bytesSent"`
-	BytesReceived   int64  `json:"bytesReceived"`
-	ProxyAddress    string `json:"proxyAddress"`
-	BrowserFailure  string `json:"browserFailure"`
-	RevealsTimeZone bool   `json:"revealsTimeZone"`
-	Language        string `json:"language"`
+	LinkName        string         `json:"linkName"`
+	IsLinkUnsaved   bool           `json:"isLinkUnsaved"`
+	RelayCount      int            `json:"relayCount"`
+	BytesSent       int64          `json:"bytesSent"`
+	BytesReceived   int64          `json:"bytesReceived"`
+	ProxyAddress    string         `json:"proxyAddress"`
+	BrowserFailure  string         `json:"browserFailure"`
+	RevealsTimeZone bool           `json:"revealsTimeZone"`
+	Language        string         `json:"language"`
+	Sharing         sharing.Status `json:"sharing"`
 }
 
 func (s *Server) newAPI() http.Handler {
@@ -83,6 +86,7 @@ func (s *Server) newAPI() http.Handler {
 		"GET /api/status": s.getStatus, "GET /api/links": s.listOtherLinks, "GET /api/share": s.shareLink,
 		"POST /api/link": s.setLink, "POST /api/diagnosis": s.runDiagnosis, "POST /api/browser": s.openBrowser, "POST /api/quit": s.quit,
 		"POST /api/language": s.setLanguage,
+		"POST /api/phones":   s.setSharing, "POST /api/phone-password": s.changeSharingPassword, "GET /api/phone-codes": s.getSharingCodes,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			response := handle(request)
@@ -100,6 +104,7 @@ func (s *Server) getStatus(*http.Request) any {
 	response := statusResponse{
 		InstanceID: s.instanceID, State: "noLink", ProxyAddress: s.controller.GetProxyAddress(),
 		BrowserFailure: s.controller.GetBrowserFailure(), RevealsTimeZone: browser.RevealsTimeZone(""), Language: s.controller.GetLanguage(),
+		Sharing: s.controller.GetSharing().GetStatus(),
 	}
 	if running := s.controller.GetClient(); running != nil {
 		status := running.Status()

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -27,6 +28,7 @@ type idleController struct {
 func (*idleController) GetClient() *client.Client      { return nil }
 func (*idleController) GetProxyAddress() string        { return "" }
 func (*idleController) GetBrowserFailure() string      { return "" }
+func (*idleController) GetSharing() *sharing.Service   { return sharing.NewService(sharing.Options{}) }
 func (*idleController) GetLanguage() string            { return "" }
 func (c *idleController) ListLinks() []state.SavedLink { return c.links }
 func (c *idleController) Quit()                        { c.quitCount++ }

@@ -28,6 +28,7 @@
  * @property {string} [browserFailure]
  * @property {boolean} [revealsTimeZone]
  * @property {string} [language]
+ * @property {import("./phones.js").SharingStatus} [sharing]
  */
 
 const POLL_INTERVAL_MS = 1000;

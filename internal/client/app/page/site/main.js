@@ -1,6 +1,7 @@
 // Changes the page's model on each status and each action of the user.
 
 import { callAPI, watchStatus } from "./api.js";
+import { drawPhones, setPhoneSharing } from "./phones.js";
 import { ProblemFilter } from "./problem-filter.js";
 import { CHART_SECONDS, drawPage, getElement, getField, getPageState, getStrings, setText } from "./view.js";
 
@@ -42,7 +43,9 @@ function handleStatus(status) {
   model.samples.push({ time, byteCount: (status.bytesSent ?? 0) + (status.bytesReceived ?? 0) });
   model.language ||= status.language;
   model.status = status;
+  if (status.sharing?.hasNetworkChanged && !model.results.phones?.error) model.results.phones = { error: "phoneNetworkChanged" };
   drawPage(model);
+  drawPhones(status.sharing);
 }
 
 /**
@@ -171,6 +174,18 @@ bindAction("share", async () => {
 });
 
 bindAction("copy-link", () => copyText("shared-link"));
+bindAction("copy-phone-key", () => copyText("phone-key"));
+bindAction("phone-password", async () => {
+  model.results["copy-phone-key"] = {};
+  const result = await callAPI("POST", "phone-password");
+  return result.error ? result : { notice: "changedPhonePassword" };
+});
+for (const id of ["phones", "phone-network"]) {
+  getElement(id).addEventListener("change", async () => {
+    Object.assign(model.results, { phones: await setPhoneSharing(), "phone-password": {}, "copy-phone-key": {} });
+    drawPage(model);
+  });
+}
 bindAction("copy-report", () => copyText("report"));
 bindAction("open-browser", () => callAPI("POST", "browser"));
 bindAction("quit", () => callAPI("POST", "quit"));
