@@ -136,5 +136,5 @@ func (p *standbyPaths) recordPath(added *ownedChannel) {
 }
 
 func getPathTraits(header channelheader.Header) session.PathTraits {
-	return session.PathTraits{IsFallback: header.IsStandby, IsReliable: header.IsStandby}
+	return session.PathTraits{IsFallback: header.IsStandby, IsReliable: header.IsStandby || header.Match.IsTCP}
 }

@@ -21,7 +21,9 @@ type credential struct {
 	relay pool.RelayID
 	key   signaling.Key
 	class nat.Class
-	site  uint32
+	// acceptsTCP is the prober's result, and counts only while the class is open.
+	acceptsTCP bool
+	site       uint32
 	// provenPrefix is the prefix that the prober measured; 0 if it was not public.
 	provenPrefix uint32
 	// provenAddress is the address that the prober measured, for later exclusions. It may be zero.
@@ -68,7 +70,7 @@ func (k *keyring) sealCredential(c *credential) []byte {
 	for _, stamp := range c.timestamps {
 		output = stamp.AppendTo(output)
 	}
-	return k.credentials.Seal(nil, signaling.AppendAddress(c.provenAddress, output), nil)
+	return k.credentials.Seal(nil, signaling.AppendBool(signaling.AppendAddress(c.provenAddress, output), c.acceptsTCP), nil)
 }
 
 func (k *keyring) openCredential(sealed []byte, c *credential) bool {
@@ -83,6 +85,6 @@ func (k *keyring) openCredential(sealed []byte, c *credential) bool {
 		c.timestamps[index] = membership.ReadTimestamp(d)
 	}
 	d.BeginOptionalFields()
-	c.provenAddress = d.ReadAddress()
+	c.provenAddress, c.acceptsTCP = d.ReadAddress(), d.ReadBool()
 	return d.IsValid()
 }

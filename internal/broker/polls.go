@@ -77,7 +77,7 @@ func (b *Broker) handleRegistration(r *sealedRequest) error {
 		if proven := r.keys.hashAddress(proof.Address); proven.isPublic {
 			p.credential.provenPrefix = proven.relayPrefix
 		}
-		p.credential.provenAddress = proof.Address
+		p.credential.provenAddress, p.credential.acceptsTCP = proof.Address, proof.AcceptsTCP
 		p.Refusal = max(p.Refusal, b.geography.checkRelayAddress(proof.Address))
 	} else if b.settings.AllowUnprovenClasses || b.settings.AllowPrivateCandidates {
 		p.credential.class = registration.Class
@@ -118,7 +118,7 @@ func (b *Broker) handlePoll(keys *keyring, envelope *signaling.Envelope, from re
 	}
 	now := time.Now()
 	p.Context, p.replyKey, p.DirectoryVersion, p.FreeSlots, p.Capacity = p, replyKey, request.DirectoryVersion, request.FreeSlots, request.Capacity
-	p.Relay, p.Measured = p.credential.relay, nat.Profile{Class: p.credential.getClass(now), Families: request.Families}
+	p.Relay, p.Measured = p.credential.relay, nat.Profile{Class: p.credential.getClass(now), Families: request.Families, UsesTCP: p.credential.acceptsTCP}
 	p.Domain, p.IsPublic = p.credential.getDomain(from.source)
 	p.AcceptsPaced, p.NeedsEviction = request.AcceptsPaced, request.NeedsEviction
 	p.IsLongLived = now.Sub(time.Unix(int64(p.credential.registeredAt), 0)) > longLivedAge

@@ -2,6 +2,7 @@ package nat
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -19,7 +20,7 @@ const (
 	// MaxCandidates bounds the addresses that one peer can make another send to.
 	MaxCandidates = 6
 	// MaxDescriptorSize bounds an encoded Descriptor.
-	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + maxGuessesSize + maxLocalPortsSize
+	MaxDescriptorSize = 1 + 1 + 2*(1+maxCredentialLength) + 32 + 1 + MaxCandidates*(1+1+16+2) + maxGuessesSize + maxLocalPortsSize + 2
 
 	descriptorVersion  = 2
 	flagMasksHelloTime = 0x01
@@ -27,6 +28,7 @@ const (
 	flagHasGuesses     = 0x04
 	flagPacedGuesses   = 0x08
 	flagHasLocalPorts  = 0x40
+	flagHasTCPPort     = 0x80
 	// flagCanRedial is always sent and never read. Released peers exchange hop states only if it is set.
 	flagCanRedial = 0x20
 	// RFC 8839 sets the minimum lengths. Browsers use at most 32 characters.
@@ -55,7 +57,7 @@ const (
 // Deferred candidates. The answer has to reach the offerer within it.
 const DeferredCheckDelay = 1200 * time.Millisecond
 
-// Candidate is a UDP address at which a peer may be reachable.
+// Candidate is an address at which a peer may be reachable.
 type Candidate struct {
 	Type    CandidateType
 	Address netip.AddrPort
@@ -81,7 +83,21 @@ type Descriptor struct {
 	Guesses Guesses
 	// LocalPorts is set by a peer without a public IPv4 candidate.
 	LocalPorts []LocalPort
+	// TCPPort is 0 for a data channel over UDP. An offer for one over TCP has ActiveTCPPort, and its
+	// answer has the relay's public TCP port and TCP candidates. An answer to a prober has
+	// that port beside UDP candidates.
+	TCPPort uint16
 }
+
+// ActiveTCPPort is the discard port, which RFC 6544 gives a candidate that only dials.
+const ActiveTCPPort = 9
+
+// IsTCP reports whether an offer, or the answer to a client, is for a data channel over TCP.
+func (d Descriptor) IsTCP() bool { return d.TCPPort != 0 }
+
+// IsAllowedTCPPort reports whether a relay's TCP candidate may have port. Like browsers, clients
+// and probers dial no system port but those of HTTP and HTTPS.
+func IsAllowedTCPPort(port uint16) bool { return port >= MinGuessPort || port == 80 || port == 443 }
 
 // Validate checks every limit of the wire format. The fields of a valid
 // descriptor are safe to embed in SDP.
@@ -183,6 +199,9 @@ func (d Descriptor) Marshal() []byte {
 	if len(d.LocalPorts) > 0 {
 		flags |= flagHasLocalPorts
 	}
+	if d.IsTCP() {
+		flags |= flagHasTCPPort
+	}
 	encoded := append(make([]byte, 0, MaxDescriptorSize/2), descriptorVersion, flags)
 	encoded = lengthprefix.AppendShort(encoded, d.Ufrag)
 	encoded = lengthprefix.AppendShort(encoded, d.Password)
@@ -198,6 +217,9 @@ func (d Descriptor) Marshal() []byte {
 	}
 	if len(d.LocalPorts) > 0 {
 		encoded = appendLocalPorts(encoded, d.LocalPorts)
+	}
+	if d.IsTCP() {
+		encoded = binary.BigEndian.AppendUint16(encoded, d.TCPPort)
 	}
 	return encoded
 }
@@ -228,6 +250,7 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 	}
 	isComplete = isComplete && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
 	isComplete = isComplete && (flags&flagHasLocalPorts == 0 || readLocalPorts(&input, &descriptor.LocalPorts))
+	isComplete = isComplete && (flags&flagHasTCPPort == 0 || input.ReadUint16(&descriptor.TCPPort))
 	if !isComplete { // Trailing bytes are fields of later versions.
 		return Descriptor{}, errors.New("descriptor is truncated")
 	}

@@ -22,6 +22,8 @@ const (
 func GetFamilies(descriptor Descriptor) (families Families) {
 	if !descriptor.IsIPv6Only {
 		families |= IPv4
+	} else if descriptor.IsTCP() {
+		families |= IPv6 // An offer for TCP lists no address.
 	}
 	if slices.ContainsFunc(descriptor.Candidates, func(c Candidate) bool { return c.Address.Addr().Is6() }) {
 		families |= IPv6
@@ -48,8 +50,10 @@ const (
 	MethodUncertain
 	// MethodPaced is MethodBirthday with a fifth of the mappings and five times the guesses.
 	MethodPaced
+	// MethodTCP has the client dial the relay's TCP port.
+	MethodTCP
 	// MethodCount is the number of methods, for arrays indexed by Method.
-	MethodCount = 7
+	MethodCount = 8
 )
 
 // String returns the name used in logs and metrics.
@@ -57,7 +61,7 @@ func (m Method) String() string {
 	if m >= MethodCount {
 		return fmt.Sprintf("Method(%d)", uint8(m))
 	}
-	return [MethodCount]string{"none", "ipv6", "direct", "prediction", "birthday", "uncertain", "paced"}[m]
+	return [MethodCount]string{"none", "ipv6", "direct", "prediction", "birthday", "uncertain", "paced", "tcp"}[m]
 }
 
 // UsesGuesses reports whether the method is probabilistic, so that a failure says
@@ -127,12 +131,14 @@ type Profile struct {
 	// GuessMethod is the method of a client whose offer has guesses that the directory
 	// allows, and MethodNone otherwise.
 	GuessMethod Method
+	// UsesTCP is set for a client that asks for TCP, and for an open relay that accepts TCP beside UDP.
+	UsesTCP bool
 }
 
 // GetClientProfile returns the profile of the client that made offer. It does not
 // verify the address proof: the relay does, and a client that forges one only fails.
 func GetClientProfile(class Class, offer Descriptor, policy GuessPolicy) Profile {
-	profile := Profile{Class: class, Families: GetFamilies(offer)}
+	profile := Profile{Class: class, Families: GetFamilies(offer), UsesTCP: offer.IsTCP()}
 	if method := GetGuessMethod(offer.Guesses); policy.Allows(method) {
 		profile.GuessMethod = method
 	}
@@ -142,6 +148,10 @@ func GetClientProfile(class Class, offer Descriptor, policy GuessPolicy) Profile
 // SelectMethod returns the cheapest method by which the pair can connect.
 func SelectMethod(client, relay Profile) Method {
 	switch common := client.Families & relay.Families; {
+	case client.UsesTCP && relay.UsesTCP && common != 0:
+		return MethodTCP
+	case client.UsesTCP:
+		return MethodNone
 	case common&IPv6 != 0:
 		return MethodIPv6
 	case common&IPv4 == 0:

@@ -21,6 +21,8 @@ const (
 	maxClockSkew       = 5 * time.Minute
 	maxProbeNameLength = 64
 	protocolVersion    = 1
+	// flagAcceptsTCP is the high bit of the class.
+	flagAcceptsTCP = 0x80
 	// proofContext separates proofs from other signatures by the same node key.
 	proofContext = "pathfrost NAT proof\x00"
 )
@@ -35,6 +37,8 @@ var (
 // Proof is a prober's signed statement of the class that it measured.
 type Proof struct {
 	Class Class
+	// AcceptsTCP means that the relay is open, and has answered a check over TCP at Address.
+	AcceptsTCP bool
 	// Address is the public IP address that answered the prober's packets. The
 	// proof holds for this address only. It must never be logged.
 	Address netip.Addr
@@ -72,7 +76,11 @@ func (p *Proof) Marshal() []byte { return append(p.appendFields(nil), p.Signatur
 func (p *Proof) appendFields(prefix []byte) []byte {
 	builder := cryptobyte.NewBuilder(prefix)
 	builder.AddUint8(protocolVersion)
-	builder.AddUint8(uint8(p.Class))
+	class := uint8(p.Class)
+	if p.AcceptsTCP {
+		class |= flagAcceptsTCP
+	}
+	builder.AddUint8(class)
 	builder.AddUint64(uint64(p.IssuedAt.Unix()))
 	for _, field := range [][]byte{p.Address.AsSlice(), []byte(p.ProbeName)} {
 		builder.AddUint8(uint8(len(field)))
@@ -98,6 +106,7 @@ func ParseProof(encoded []byte) (*Proof, error) {
 		!input.CopyBytes(proof.Signature[:]) || !input.Empty() {
 		return nil, errors.New("NAT proof is truncated or has trailing bytes")
 	}
+	proof.Class, proof.AcceptsTCP = proof.Class&^flagAcceptsTCP, proof.Class&flagAcceptsTCP != 0
 	var isAddress bool
 	proof.Address, isAddress = netip.AddrFromSlice(address)
 	if !isAddress || !proof.Class.IsValid() || len(name) > maxProbeNameLength {

@@ -35,6 +35,7 @@ type Status struct {
 	WindowSeconds float64       `json:"window_seconds"`
 	Nodes         []NodeStatus  `json:"nodes"`
 	Pool          []PoolStatus  `json:"pool"`
+	TCP           TCPStatus     `json:"tcp"`
 	Matches       []MatchStatus `json:"matches"`
 	Requests      []RequestRow  `json:"requests"`
 	Stages        []StageRow    `json:"stages"`
@@ -158,6 +159,7 @@ func summarizeReadings(nodes []cluster.Node, readings []reading, failures []erro
 			class.String(), pool.selectMetric("broker_relays").sum(), pool.selectMetric("broker_slots").sum(), pool.selectMetric("broker_free_slots").sum(),
 		})
 	}
+	status.TCP = summarizeTCP(readings, all)
 	status.addMatches(readings, all)
 	status.addRequests(all)
 	status.RequiredUpdates = listRequiredUpdates(nodes, readings, all)

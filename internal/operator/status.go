@@ -58,6 +58,7 @@ func (s *Status) WriteText(output io.Writer) error {
 	for _, pool := range s.Pool {
 		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\n", pool.Class, pool.Relays, pool.Slots, pool.FreeSlots)
 	}
+	s.TCP.writeRow(table)
 	fmt.Fprintln(table, "\nCOUNTRY\tUSERS IN 24 HOURS (ESTIMATE)")
 	for _, country := range slices.Sorted(maps.Keys(s.DailyUsers)) {
 		fmt.Fprintf(table, "%s\t%.0f\n", country, s.DailyUsers[country])

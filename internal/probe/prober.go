@@ -13,6 +13,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
+	"pathfrost.org/pathfrost/internal/transport/carrier/icetcp"
 )
 
 const (
@@ -51,6 +52,7 @@ type prober struct {
 	socket       *stunsocket.Socket
 	candidate    netip.AddrPort
 	allowPrivate bool
+	dialTCP      icetcp.DialFunc
 
 	// mutex guards measurements, which is keyed by the offer's ufrag.
 	mutex        sync.Mutex
@@ -66,7 +68,7 @@ func newProber(network stunsocket.Network, addresses addresses, allowPrivate boo
 	}
 	p := &prober{
 		network: network, socket: socket, candidate: addresses.getPublic(socket.GetAddress()),
-		allowPrivate: allowPrivate, measurements: make(map[string]chan arrival),
+		allowPrivate: allowPrivate, dialTCP: icetcp.DialHost, measurements: make(map[string]chan arrival),
 	}
 	socket.SetHandler(p.handlePacket)
 	return p, nil
@@ -113,36 +115,45 @@ func (p *prober) register(ufrag string) (arrivals chan arrival, unregister func(
 	}, nil
 }
 
-// measure returns the class and the public address of the relay that made answer.
-func (p *prober) measure(ctx context.Context, offerUfrag string, answer nat.Descriptor) (nat.Class, netip.Addr, error) {
+// measure returns the unsigned proof for the relay that made answer.
+func (p *prober) measure(ctx context.Context, offerUfrag string, answer nat.Descriptor) (*nat.Proof, error) {
 	arrivals, unregister, err := p.register(offerUfrag)
 	if err != nil {
-		return nat.Unknown, netip.Addr{}, err
+		return nil, err
 	}
 	defer unregister()
 	check := ice.Check{LocalUfrag: offerUfrag, Remote: ice.Credentials{Ufrag: answer.Ufrag, Password: answer.Password}, IsControlling: true}
 	source, roundTrip, err := p.confirmSource(ctx, check, arrivals)
 	if err != nil {
-		return nat.Unknown, netip.Addr{}, err
+		return nil, err
 	}
+	class, err := p.classifySource(ctx, check, answer, source, roundTrip)
+	if err != nil {
+		return nil, err
+	}
+	acceptsTCP := class == nat.Open && p.testTCP(ctx, check, netip.AddrPortFrom(source.Addr(), answer.TCPPort), roundTrip)
+	return &nat.Proof{Class: class, AcceptsTCP: acceptsTCP, Address: source.Addr()}, nil
+}
+
+// classifySource returns the class of the relay that has answered a check from source.
+func (p *prober) classifySource(ctx context.Context, check ice.Check, answer nat.Descriptor, source netip.AddrPort, roundTrip time.Duration) (nat.Class, error) {
 	// A router may forward a port and yet give outgoing packets another.
 	if index := slices.IndexFunc(answer.Candidates, func(c nat.Candidate) bool {
 		return c.Type == nat.CandidateForwarded && c.Address.Addr() == source.Addr() && c.Address.Port() >= nat.MinGuessPort
 	}); index >= 0 {
 		if class, err := p.testFiltering(ctx, check, answer.Candidates[index].Address, roundTrip); class != nat.PortRestricted {
-			return class, source.Addr(), err
+			return class, err
 		}
 	}
 	switch {
 	case slices.ContainsFunc(answer.Candidates, func(c nat.Candidate) bool { return c.Address == source }):
-		class, err := p.testFiltering(ctx, check, source, roundTrip)
-		return class, source.Addr(), err
+		return p.testFiltering(ctx, check, source, roundTrip)
 	case slices.ContainsFunc(answer.Candidates, func(c nat.Candidate) bool {
 		return c.Type == nat.CandidateServerReflexive && c.Address.Addr().Is4() == source.Addr().Is4()
 	}):
-		return nat.Symmetric, source.Addr(), nil
+		return nat.Symmetric, nil
 	}
-	return nat.Unknown, netip.Addr{}, errNoMapping
+	return nat.Unknown, errNoMapping
 }
 
 // confirmSource challenges the sources of checks until one answers.

@@ -135,11 +135,11 @@ func (s *Service) measureRelay(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
 	}
-	class, address, err := s.prober.measure(request.Context(), offerUfrag, answer)
+	proof, err := s.prober.measure(request.Context(), offerUfrag, answer)
 	if err != nil {
 		return nil, err
 	}
-	proof := &nat.Proof{Class: class, Address: address, IssuedAt: time.Now(), ProbeName: s.environment.Name}
+	proof.IssuedAt, proof.ProbeName = time.Now(), s.environment.Name
 	proof.Sign(s.environment.PrivateKey)
 	return proof, nil
 }

@@ -156,12 +156,17 @@ func (r *Relay) newRequester(onResult func(), onUDPLost func(offer nat.Descripto
 			r.mutex.Lock()
 			hasMoved := r.provenAddress.IsValid() && r.provenAddress != proof.Address
 			r.provenAddress, r.guesses.clockOffset = proof.Address, time.Until(proof.IssuedAt)
+			hasTCPChanged := r.acceptsTCP != proof.AcceptsTCP
+			r.acceptsTCP = proof.AcceptsTCP
 			r.mutex.Unlock()
 			r.setClass(proof.Class, proof.Marshal(), false)
 			r.mutex.Lock()
-			// The broker applies its exclusions to the addresses of the previous measurement.
-			if hasMoved || r.brokerState == StateExcluded {
+			// The broker applies its exclusions and its matching to the results of the previous measurement.
+			if hasMoved || hasTCPChanged || r.brokerState == StateExcluded {
 				r.interruptPoll()
+			}
+			if hasTCPChanged {
+				r.config.OnChange()
 			}
 			r.mutex.Unlock()
 			onResult()

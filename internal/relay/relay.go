@@ -91,6 +91,7 @@ type Relay struct {
 	isPollIdle         bool
 	brokerState        State // StateStarting, StateWaiting or the reason for not polling
 	natClass           nat.Class
+	acceptsTCP         bool // by the last proof
 	openState          openState
 	provenAddress      netip.Addr
 	isUDPBlocked       bool

@@ -47,6 +47,8 @@ const outageReportDelay = 1250 * time.Millisecond
 type Status struct {
 	State    State
 	NATClass nat.Class
+	// AcceptsTCP means that a prober has reached the relay over TCP, so it gets clients without UDP.
+	AcceptsTCP bool
 	// MatchCount is the number of slots in use, and ClientCount those among them
 	// that join a client to a bridge that answers.
 	MatchCount, ClientCount int
@@ -63,7 +65,7 @@ func (r *Relay) GetStatus() Status {
 	defer r.mutex.Unlock()
 	pauseReason := r.findPauseReason()
 	status := Status{
-		State: cmp.Or(pauseReason, r.brokerState), NATClass: r.natClass, MatchCount: len(r.matches),
+		State: cmp.Or(pauseReason, r.brokerState), NATClass: r.natClass, AcceptsTCP: r.acceptsTCP && r.natClass == nat.Open, MatchCount: len(r.matches),
 		ServedCount: r.servedCount, RelayedBytes: r.relayedBytes, Usage: r.usage,
 	}
 	lacksBridge := r.brokerLacksBridges

@@ -44,13 +44,27 @@ type Client struct {
 	pendingMatches []pendingMatch
 	outcomes       []Outcome
 	stageCounts    []StageCount
-	waitTickets    [RankCount][]byte
+	// udpWait and tcpWait are separate, since a client may wait for both kinds of relay at once.
+	udpWait, tcpWait waitState
 	// lacksResumePriority means that the last sealed reply to a resume renewed no ticket.
 	lacksResumePriority bool
-	// refusedResume is the offer for which the brokers keep a slot, or zero.
-	refusedResume OfferID
 	// consecutiveFailureCount is OfferRequest.ConsecutiveFailureCount without the overdue matches.
 	consecutiveFailureCount uint8
+}
+
+// waitState is a client's positions among those that wait for one kind of relay.
+type waitState struct {
+	tickets [RankCount][]byte
+	// refusedResume is the offer for which the brokers keep a slot, or zero.
+	refusedResume OfferID
+}
+
+// getWaitState needs mutex.
+func (c *Client) getWaitState(isTCP bool) *waitState {
+	if isTCP {
+		return &c.tcpWait
+	}
+	return &c.udpWait
 }
 
 type heldTicket struct {
@@ -81,20 +95,23 @@ func (c *Client) applyOfferReply(request *OfferRequest, reply *OfferReply, isOpe
 	c.addTicket(reply.Ticket)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	answer := &reply.Answer
+	answer, wait := &reply.Answer, c.getWaitState(request.Descriptor.IsTCP())
 	answer.rank = request.GetRank()
 	if answer.rank == RankResume {
-		c.refusedResume, c.lacksResumePriority = OfferID{}, len(reply.Ticket) == 0
+		wait.refusedResume, c.lacksResumePriority = OfferID{}, len(reply.Ticket) == 0
 		// Only its own call may withdraw an open offer, since it still awaits an answer.
 		if reply.Refusal.Reason != ReasonNone && len(reply.WaitTicket) > 0 && !isOpen {
-			c.refusedResume = request.ID
+			wait.refusedResume = request.ID
 		}
 	}
 	if len(reply.WaitTicket) > 0 {
-		c.waitTickets[answer.rank] = bytes.Clone(reply.WaitTicket)
+		wait.tickets[answer.rank] = bytes.Clone(reply.WaitTicket)
 	}
 	if reply.Refusal.Reason == ReasonNone && !answer.Method.UsesGuesses() {
 		pending := pendingMatch{answer.Match, answer.RelayClass, answer.Domain.Prefix, time.Now(), request.IsReachable}
+		if answer.Method == nat.MethodTCP {
+			pending.isReachable = func() bool { return true } // A slow dial says nothing of NAT classes.
+		}
 		c.pendingMatches = keepLast(append(c.pendingMatches, pending), MaxOutcomes)
 	}
 }
@@ -179,7 +196,7 @@ func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay boo
 	c.outcomes = keepLast(append(c.outcomes, Outcome{answer.Match, result}), MaxOutcomes)
 	c.pendingMatches = slices.DeleteFunc(c.pendingMatches, func(pending pendingMatch) bool { return pending.match == answer.Match })
 	if result == ResultCarriedData {
-		c.waitTickets[answer.rank] = nil // Until now a failed match could have kept the client's position.
+		c.getWaitState(answer.Method == nat.MethodTCP).tickets[answer.rank] = nil // Until now a failed match could have kept the client's position.
 		c.consecutiveFailureCount = 0
 	}
 	c.addStageCount(newStageCount(StageHolePunching, 0, hasReachedRelay))
@@ -189,10 +206,11 @@ func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay boo
 	if answer.Method.UsesGuesses() && result == ResultNoConnection {
 		return // Guessing can fail with any relay.
 	}
-	history := &c.history[answer.RelayClass]
-	if result == ResultNoConnection {
+	switch history := &c.history[answer.RelayClass]; {
+	case answer.Method == nat.MethodTCP: // It says nothing of NAT classes.
+	case result == ResultNoConnection:
 		history.FailureCount = addSaturating(history.FailureCount, 1)
-	} else {
+	default:
 		*history = ClassHistory{HasConnected: true}
 	}
 	if result != ResultCarriedData {
@@ -243,7 +261,7 @@ func (c *Client) addStageCount(added StageCount) {
 func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if offer.Class != c.class {
+	if offer.Class != c.class && !offer.Descriptor.IsTCP() {
 		c.class, c.history = offer.Class, [nat.ClassCount]ClassHistory{}
 	}
 	if len(c.failedPrefixes) > 0 && time.Since(c.lastFailure) > failureTTL {
@@ -254,7 +272,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	}
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
-	request.WaitTicket, request.ConsecutiveFailureCount = c.waitTickets[offer.GetRank()], c.consecutiveFailureCount
+	request.WaitTicket, request.ConsecutiveFailureCount = c.getWaitState(offer.Descriptor.IsTCP()).tickets[offer.GetRank()], c.consecutiveFailureCount
 	for _, pending := range c.pendingMatches {
 		if age := time.Since(pending.answeredAt); age < OverdueAge || age > maxOverdueAge {
 			continue

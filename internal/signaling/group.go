@@ -8,22 +8,38 @@ import (
 )
 
 // RelayGroup numbers the relays that can serve the same clients: those of one NAT class and
-// one set of address families. Brokers and bridges count slots by group.
+// one set of address families. Open relays that accept TCP have groups of their own. Brokers and bridges count slots by group.
 type RelayGroup uint8
 
 const (
 	familySetCount = int(nat.IPv4 | nat.IPv6)
+	// FirstTCPGroup follows the groups of the classes. The groups from it on accept TCP.
+	FirstTCPGroup = nat.ClassCount * familySetCount
 	// RelayGroupCount is the number of groups, for arrays indexed by RelayGroup.
-	RelayGroupCount = nat.ClassCount * familySetCount
+	RelayGroupCount = FirstTCPGroup + familySetCount
+	// TCPGroups are the groups that accept TCP.
+	TCPGroups GroupSet = 1<<RelayGroupCount - 1<<FirstTCPGroup
 )
 
-// GetRelayGroup returns the group of a relay. One with no known family counts as IPv4.
+// GetRelayGroup returns the group of a relay without TCP. One with no known family counts as IPv4.
 func GetRelayGroup(class nat.Class, families nat.Families) RelayGroup {
 	return RelayGroup(int(class)*familySetCount + int(max(families, nat.IPv4)) - 1)
 }
 
+// GetProfileGroup is the inverse of RelayGroup.GetProfile. It ignores UsesTCP unless the class is open.
+func GetProfileGroup(relay nat.Profile) RelayGroup {
+	group := GetRelayGroup(relay.Class, relay.Families)
+	if relay.UsesTCP && relay.Class == nat.Open {
+		return RelayGroup(FirstTCPGroup + int(group)%familySetCount)
+	}
+	return group
+}
+
 // GetProfile returns the profile of the group's relays.
 func (g RelayGroup) GetProfile() nat.Profile {
+	if TCPGroups.Contains(g) {
+		return nat.Profile{Class: nat.Open, Families: nat.Families(int(g)%familySetCount + 1), UsesTCP: true}
+	}
 	return nat.Profile{Class: nat.Class(int(g) / familySetCount), Families: nat.Families(int(g)%familySetCount + 1)}
 }
 

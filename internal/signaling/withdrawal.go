@@ -37,13 +37,21 @@ func (c *Client) NewOfferID() OfferID {
 func (c *Client) EndResumeWait(ctx context.Context) error {
 	c.refusals.resetRun()
 	c.mutex.Lock()
-	refused := c.refusedResume
-	c.refusedResume, c.waitTickets[RankResume] = OfferID{}, nil
+	refused := [...]OfferID{c.udpWait.endResume(), c.tcpWait.endResume()}
 	c.mutex.Unlock()
-	if refused == (OfferID{}) {
-		return nil
+	var err error
+	for _, id := range refused {
+		if id != (OfferID{}) {
+			err = errors.Join(err, c.postWithdrawal(ctx, id))
+		}
 	}
-	return c.postWithdrawal(ctx, refused)
+	return err
+}
+
+// endResume returns the refused resume, or zero.
+func (w *waitState) endResume() (refused OfferID) {
+	refused, w.refusedResume, w.tickets[RankResume] = w.refusedResume, OfferID{}, nil
+	return refused
 }
 
 func (c *Client) postWithdrawal(ctx context.Context, id OfferID) error {

@@ -23,15 +23,17 @@ type Header struct {
 // encodedHeader is a Header in wire order. A new field goes at its end, where earlier
 // releases ignore it, and is zero if they sent the header.
 type encodedHeader struct {
-	MatchID       signaling.MatchID
-	RelayClass    nat.Class
-	IsSpare       bool
-	RelayFamilies nat.Families
-	IsMovable     bool
-	Channel       uint8
-	IsPaced       bool
-	Source        token.SourceTag
-	IsStandby     bool
+	MatchID         signaling.MatchID
+	RelayClass      nat.Class
+	IsSpare         bool
+	RelayFamilies   nat.Families
+	IsMovable       bool
+	Channel         uint8
+	IsPaced         bool
+	Source          token.SourceTag
+	IsStandby       bool
+	RelayAcceptsTCP bool
+	IsTCP           bool
 }
 
 // minHeaderSize is the size of an encodedHeader up to its Channel.
@@ -41,7 +43,9 @@ const minHeaderSize = 21
 func (h Header) Marshal() []byte {
 	match := h.Match
 	// Append fails only for a type without a fixed size.
-	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, match.Source, h.IsStandby})
+	encoded, _ := binary.Append(nil, binary.BigEndian, encodedHeader{
+		match.ID, match.RelayClass, match.IsSpare, match.RelayFamilies, match.IsMovable, h.Channel, match.IsPaced, match.Source, h.IsStandby, match.RelayAcceptsTCP, match.IsTCP,
+	})
 	return encoded
 }
 
@@ -56,6 +60,6 @@ func Parse(payload []byte) (Header, error) {
 	_, err := binary.Decode(padded, binary.BigEndian, &fields)
 	return Header{Channel: fields.Channel, IsStandby: fields.IsStandby, Match: token.Match{
 		ID: fields.MatchID, RelayClass: fields.RelayClass, IsSpare: fields.IsSpare, RelayFamilies: fields.RelayFamilies, IsMovable: fields.IsMovable, IsPaced: fields.IsPaced,
-		Source: fields.Source,
+		Source: fields.Source, RelayAcceptsTCP: fields.RelayAcceptsTCP, IsTCP: fields.IsTCP,
 	}}, err
 }

@@ -239,8 +239,10 @@ func (pl *Pool) AddPoll(p *Poll, now timing.Instant) {
 
 func (pl *Pool) setTiers(p *Poll, record *reputation, now timing.Instant) {
 	record.expireFailures(now)
+	corrected := p.Measured
 	class, evidence := record.correctClass(p.Measured.Class)
-	tier := Tier{signaling.GetRelayGroup(class, p.Measured.Families), max(record.getGrade(now), pl.getShareGrade(p, now))}
+	corrected.Class = class
+	tier := Tier{signaling.GetProfileGroup(corrected), max(record.getGrade(now), pl.getShareGrade(p, now))}
 	if p.HasSymmetricAttempt && !record.hasConnected[nat.Symmetric] && pl.counts[tier.Group].RelayCount >= minRelaysToAwaitProof {
 		tier.Grade = max(tier.Grade, GradeResumeOnly)
 	}
@@ -253,7 +255,7 @@ func (pl *Pool) setTiers(p *Poll, record *reputation, now timing.Instant) {
 		if evidence.isInCooldown(now) {
 			grade = GradeResumeOnly
 		}
-		p.tiers[1], p.tierCount = Tier{signaling.GetRelayGroup(p.Measured.Class, p.Measured.Families), max(tier.Grade, grade)}, 2
+		p.tiers[1], p.tierCount = Tier{signaling.GetProfileGroup(p.Measured), max(tier.Grade, grade)}, 2
 	}
 }
 

@@ -178,7 +178,7 @@ func (d *Discoverer) SetForwardedPort(forwarded *ForwardedPort) { d.forwardedPor
 func (d *Discoverer) listServers() []string {
 	servers := slices.Clone(d.config.GetServers())
 	// An IPv6 server says nothing of the IPv4 NAT, and its response would end a gathering.
-	if ipv4Servers := slices.DeleteFunc(slices.Clone(servers), isIPv6Literal); len(ipv4Servers) > 0 && len(ipv4Servers) < len(servers) && !d.isIPv6Only() {
+	if ipv4Servers := slices.DeleteFunc(slices.Clone(servers), isIPv6Literal); len(ipv4Servers) > 0 && len(ipv4Servers) < len(servers) && !d.IsIPv6Only() {
 		servers = ipv4Servers
 	}
 	d.mutex.Lock()

@@ -69,7 +69,7 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 		d.isSTUNFailing = true
 		d.mutex.Unlock()
 	}
-	addresses.IsIPv6Only = !addresses.Mapped.Addr().Is4() && d.isIPv6Only()
+	addresses.IsIPv6Only = !addresses.Mapped.Addr().Is4() && d.IsIPv6Only()
 	return addresses
 }
 

@@ -94,8 +94,8 @@ func isNegativeAnswer(err error) bool {
 	return isWrongFamily || (isDNSError && dnsError.IsNotFound)
 }
 
-// isIPv6Only reports whether the host has neither an IPv4 route nor a known NAT64 prefix.
-func (d *Discoverer) isIPv6Only() bool {
+// IsIPv6Only reports whether the host has neither an IPv4 route nor a known NAT64 prefix.
+func (d *Discoverer) IsIPv6Only() bool {
 	lacksRoute := d.findLocalAddresses().lacksIPv4Route()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -109,7 +109,7 @@ func (d *Discoverer) queryServer(ctx context.Context, socket *stunsocket.Socket,
 		Host: host,
 		Attempt: func(ctx context.Context, candidate resolver.Candidate) (binding, error) {
 			// The NAT that matters is in IPv4.
-			if candidate.Address.Is6() && candidate.Source != resolver.SourceLiteral && !d.isIPv6Only() {
+			if candidate.Address.Is6() && candidate.Source != resolver.SourceLiteral && !d.IsIPv6Only() {
 				return binding{}, errOtherFamily
 			}
 			return d.requestBinding(ctx, socket, netip.AddrPortFrom(candidate.Address, uint16(port)))

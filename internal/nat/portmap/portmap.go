@@ -3,10 +3,12 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,6 +48,14 @@ var (
 type lease struct {
 	externalPort uint16
 	lifetime     time.Duration
+	isTCP        bool
+}
+
+func (l lease) getTransport() string {
+	if l.isTCP {
+		return "TCP"
+	}
+	return "UDP"
 }
 
 // mapper is one protocol's connection to a router.
@@ -56,7 +66,7 @@ type mapper interface {
 	deleteMapping(ctx context.Context, port uint16, granted lease) error
 }
 
-// Config configures a Maintainer. Every field is required.
+// Config configures a Maintainer. Every field is required, but those for TCP.
 type Config struct {
 	// Discovery must use the host's own network, since that is the one whose router is asked.
 	Discovery *discovery.Discoverer
@@ -64,9 +74,13 @@ type Config struct {
 	// OnChange is called when the relay has gained or lost the forwarded port, and after a repair.
 	OnChange func()
 	Logger   *slog.Logger
+	// TCPPort, unless 0, is mapped too by a router that maps the UDP port. SetExternalTCPPort
+	// gets the granted port, or 0, before OnChange.
+	TCPPort            uint16
+	SetExternalTCPPort func(port uint16)
 }
 
-// Maintainer holds one mapping.
+// Maintainer holds the mapping of one UDP port, and of one TCP port.
 type Maintainer struct {
 	config Config
 	// listMappers is replaced by tests, which must not reach the host's gateway.
@@ -74,10 +88,10 @@ type Maintainer struct {
 	networkChanged, repairRequested chan struct{}
 
 	// Only Run uses the fields below. mapper is nil without a mapping.
-	socket *stunsocket.Socket
-	mapper mapper
-	lease  lease
-	// deleteMapping removes the last granted mapping, which the router may hold until
+	socket          *stunsocket.Socket
+	mapper          mapper
+	lease, tcpLease lease
+	// deleteMapping removes the last granted mappings, which the router may hold until
 	// expiryTime even if a renewal has failed.
 	deleteMapping func(ctx context.Context)
 	expiryTime    time.Time
@@ -123,7 +137,7 @@ func (p *Maintainer) Run(ctx context.Context) {
 			}
 		} else if ctx.Err() == nil {
 			p.config.Logger.Debug("port_mapping_failed", "error", err.Error())
-			p.setMapping(nil, lease{})
+			p.setMapping(nil, lease{}, lease{})
 			// No jitter: no other relay asks this router, and early retries would reach the long
 			// delays before a restarting router is back.
 			delay = backoff.Exponential{Initial: minRetryDelay, Limit: maxRetryDelay}.GetDelayWithJitter(failureCount, 0)
@@ -172,30 +186,54 @@ func (p *Maintainer) updateMapping(ctx context.Context) error {
 }
 
 func (p *Maintainer) requestMapping(ctx context.Context, m mapper, externalPort uint16) (isGranted bool) {
-	granted, err := m.addMapping(ctx, p.socket.GetAddress().Port(), lease{externalPort, p.config.Lifetime})
+	granted, err := m.addMapping(ctx, p.socket.GetAddress().Port(), lease{externalPort: externalPort, lifetime: p.config.Lifetime})
 	if err != nil || granted.externalPort == 0 || granted.lifetime == 0 {
 		return false
 	}
+	tcpLease := p.requestTCPMapping(ctx, m)
 	p.expiryTime, p.deleteMapping = time.Now().Add(granted.lifetime), func(ctx context.Context) {
-		if m.deleteMapping(ctx, p.socket.GetAddress().Port(), granted) != nil {
-			p.config.Logger.Warn("the router did not confirm the removal of the forwarded port, which will expire", "port", granted.externalPort)
-		}
+		var deletions sync.WaitGroup
+		deletions.Go(func() { p.deleteLease(ctx, m, p.socket.GetAddress().Port(), granted) })
+		deletions.Go(func() { p.deleteLease(ctx, m, p.config.TCPPort, tcpLease) })
+		deletions.Wait()
 	}
-	p.setMapping(m, granted)
+	p.setMapping(m, granted, tcpLease)
 	return true
 }
 
-func (p *Maintainer) setMapping(m mapper, granted lease) {
-	isChanged := granted.externalPort != p.lease.externalPort
-	p.mapper, p.lease = m, granted
+// requestTCPMapping returns the zero lease unless m grants one.
+func (p *Maintainer) requestTCPMapping(ctx context.Context, m mapper) lease {
+	if p.config.TCPPort == 0 {
+		return lease{}
+	}
+	granted, err := m.addMapping(ctx, p.config.TCPPort, lease{cmp.Or(p.tcpLease.externalPort, p.config.TCPPort), p.config.Lifetime, true})
+	if err != nil || granted.lifetime == 0 {
+		return lease{}
+	}
+	return granted
+}
+
+// deleteLease does nothing for the zero lease.
+func (p *Maintainer) deleteLease(ctx context.Context, m mapper, port uint16, granted lease) {
+	if granted.externalPort != 0 && m.deleteMapping(ctx, port, granted) != nil {
+		p.config.Logger.Warn("the router did not confirm the removal of the forwarded port, which will expire", "port", granted.externalPort)
+	}
+}
+
+func (p *Maintainer) setMapping(m mapper, granted, tcpLease lease) {
+	isChanged := granted.externalPort != p.lease.externalPort || tcpLease.externalPort != p.tcpLease.externalPort
+	p.mapper, p.lease, p.tcpLease = m, granted, tcpLease
 	if !isChanged {
 		return
+	}
+	if p.config.TCPPort != 0 {
+		p.config.SetExternalTCPPort(tcpLease.externalPort)
 	}
 	if m == nil {
 		p.config.Logger.Info("the router no longer forwards a UDP port to this relay")
 		p.config.Discovery.SetForwardedPort(nil)
 	} else {
-		p.config.Logger.Info("the router forwards a UDP port to this relay", "protocol", m.getProtocol(), "port", granted.externalPort)
+		p.config.Logger.Info("the router forwards a UDP port to this relay", "protocol", m.getProtocol(), "port", granted.externalPort, "tcp_port", tcpLease.externalPort)
 		p.config.Discovery.SetForwardedPort(&discovery.ForwardedPort{Socket: p.socket, ExternalPort: granted.externalPort})
 	}
 	p.config.OnChange()

@@ -30,7 +30,7 @@ func (r *fakeRouter) addMapping(context.Context, uint16, lease) (lease, error) {
 	if !r.isEnabled.Load() {
 		return lease{}, errNoMapping
 	}
-	return lease{5000, time.Minute}, nil
+	return lease{externalPort: 5000, lifetime: time.Minute}, nil
 }
 
 func (r *fakeRouter) deleteMapping(ctx context.Context, _ uint16, _ lease) error {

@@ -42,15 +42,15 @@ type natPMP struct{ client *natpmp.Client }
 func (natPMP) getProtocol() string { return "NAT-PMP" }
 
 func (n natPMP) addMapping(_ context.Context, port uint16, requested lease) (lease, error) {
-	result, err := n.client.AddPortMappingWithDuration("udp", int(port), int(requested.externalPort), requested.lifetime)
+	result, err := n.client.AddPortMappingWithDuration(strings.ToLower(requested.getTransport()), int(port), int(requested.externalPort), requested.lifetime)
 	if err != nil {
 		return lease{}, err
 	}
-	return lease{result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second}, nil
+	return lease{result.MappedExternalPort, time.Duration(result.PortMappingLifetimeInSeconds) * time.Second, requested.isTCP}, nil
 }
 
-func (n natPMP) deleteMapping(ctx context.Context, port uint16, _ lease) error {
-	_, err := n.addMapping(ctx, port, lease{})
+func (n natPMP) deleteMapping(ctx context.Context, port uint16, granted lease) error {
+	_, err := n.addMapping(ctx, port, lease{isTCP: granted.isTCP})
 	return err
 }
 
@@ -72,7 +72,7 @@ func (u *upnp) addMapping(ctx context.Context, port uint16, requested lease) (le
 	arguments := &struct {
 		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
 	}{
-		"", strconv.Itoa(int(requested.externalPort)), "UDP", strconv.Itoa(int(port)), u.local.String(), "1", mappingDescription,
+		"", strconv.Itoa(int(requested.externalPort)), requested.getTransport(), strconv.Itoa(int(port)), u.local.String(), "1", mappingDescription,
 		strconv.Itoa(int(requested.lifetime.Seconds())),
 	}
 	for _, service := range services {
@@ -85,7 +85,7 @@ func (u *upnp) addMapping(ctx context.Context, port uint16, requested lease) (le
 }
 
 func (u *upnp) deleteMapping(ctx context.Context, _ uint16, granted lease) error {
-	return performAction(ctx, u.service, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", strconv.Itoa(int(granted.externalPort)), "UDP"})
+	return performAction(ctx, u.service, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", strconv.Itoa(int(granted.externalPort)), granted.getTransport()})
 }
 
 func performAction(ctx context.Context, service *goupnp.Service, action string, arguments any) error {

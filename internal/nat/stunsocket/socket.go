@@ -77,11 +77,19 @@ func Listen(network Network, address string) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	return NewSocket(conn), nil
+}
+
+// NewSocket takes ownership of conn, whose addresses must be *net.UDPAddr.
+func NewSocket(conn net.PacketConn) *Socket {
 	socket := &Socket{endpoint: &endpoint{conn: conn, stopped: make(chan struct{}), transactions: make(map[[stun.TransactionIDSize]byte]chan Response)}}
 	socket.receivers = []*Socket{socket}
 	go socket.receivePackets()
-	return socket, nil
+	return socket
 }
+
+// Stopped is closed once the socket is closed or has failed, and its handlers have returned.
+func (s *Socket) Stopped() <-chan struct{} { return s.stopped }
 
 // Share returns a socket on the same port with a handler of its own. Every handler gets
 // every packet. Closing the result leaves s open.

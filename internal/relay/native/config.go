@@ -23,7 +23,9 @@ type Config struct {
 	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count"`
 	Site                   string    `toml:"site" help:"name shared by relays that fail together, such as those of one host"`
 	UDPPort                int       `toml:"udp_port" help:"one UDP port for all clients, which you forward from the same port of your router; 0 uses a new port for each"`
-	DisablePortMapping     bool      `toml:"disable_port_mapping" help:"do not ask the router to forward a UDP port by NAT-PMP or UPnP"`
+	TCPPort                int       `toml:"tcp_port" help:"the TCP port for clients whose UDP is blocked, such as 443, which you forward from the same port of your router; 0 uses udp_port, or else a free port"`
+	DisableTCP             bool      `toml:"disable_tcp" help:"open no TCP port, and so serve no client whose UDP is blocked"`
+	DisablePortMapping     bool      `toml:"disable_port_mapping" help:"do not ask the router to forward ports by NAT-PMP or UPnP"`
 	NATClass               nat.Class `toml:"nat_class" help:"open, port-restricted or symmetric in place of the measured class, until a match fails to connect; brokers must allow unproven classes"`
 	AllowPrivateCandidates bool      `toml:"allow_private_candidates" help:"connect to clients at private and loopback addresses; for demos only"`
 }
@@ -58,6 +60,9 @@ func (c Config) Validate() error {
 	}
 	if c.UDPPort != 0 && (c.UDPPort < nat.MinGuessPort || c.UDPPort > math.MaxUint16) {
 		return fmt.Errorf("udp_port: %d is neither 0 nor between %d and %d", c.UDPPort, nat.MinGuessPort, math.MaxUint16)
+	}
+	if isAllowed := c.TCPPort == int(uint16(c.TCPPort)) && nat.IsAllowedTCPPort(uint16(c.TCPPort)); !isAllowed && c.TCPPort != 0 {
+		return fmt.Errorf("tcp_port: %d is not 0, 80, 443 or between %d and %d", c.TCPPort, nat.MinGuessPort, math.MaxUint16)
 	}
 	return c.GetLimits().Validate()
 }

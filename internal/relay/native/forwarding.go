@@ -18,9 +18,11 @@ func (r *Relay) setUpForwarding(settings Config) error {
 		r.fixedSocket = socket
 		r.discoverer.SetForwardedPort(&discovery.ForwardedPort{Socket: socket, ExternalPort: uint16(settings.UDPPort)})
 	} else if r.options.MayMapPorts && !settings.DisablePortMapping && !settings.AllowPrivateCandidates {
-		r.portMaintainer = portmap.New(portmap.Config{
-			Discovery: r.discoverer, Lifetime: portmap.DefaultLifetime, OnChange: r.HandlePortChange, Logger: r.options.Logger,
-		})
+		config := portmap.Config{Discovery: r.discoverer, Lifetime: portmap.DefaultLifetime, OnChange: r.HandlePortChange, Logger: r.options.Logger}
+		if r.listener != nil {
+			config.TCPPort, config.SetExternalTCPPort = r.listener.GetLocalPort(), r.listener.SetExternalPort
+		}
+		r.portMaintainer = portmap.New(config)
 	}
 	return nil
 }

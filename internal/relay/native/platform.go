@@ -41,6 +41,9 @@ func (p *platform) NewAnswer(ctx context.Context, offer nat.Descriptor, options 
 	if err != nil {
 		return nil, err
 	}
+	if options.IsMeasurement && config.Listener != nil {
+		created.AdvertiseTCP(config)
+	}
 	return created, nil
 }
 

@@ -4,6 +4,7 @@ package native
 import (
 	"context"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/transport/carrier/icetcp"
 	"pathfrost.org/pathfrost/internal/transport/carrier/rtc"
 )
 
@@ -39,6 +41,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Network carries the UDP traffic.
 	Network stunsocket.Network
+	// ListenTCP opens the TCP port. If it is nil and Network is set, the relay has none.
+	ListenTCP func(network, address string) (net.Listener, error)
 	// Transport replaces the connections to the fronts. Relays may share one.
 	Transport signaling.Transport
 	// MayMapPorts lets the relay ask the host's router for a port. Only the command sets it.
@@ -60,6 +64,8 @@ type Relay struct {
 	// At most one of fixedSocket and portMaintainer is set.
 	fixedSocket    *stunsocket.Socket
 	portMaintainer *portmap.Maintainer
+	// listener is nil if the relay takes no client over TCP.
+	listener *icetcp.Listener
 }
 
 // New returns a Relay that does nothing until Run.
@@ -89,9 +95,10 @@ func New(settings Config, options Options) (*Relay, error) {
 		options.Transport, discoveryConfig.Resolver = r.ownTransport, r.ownTransport.GetResolver()
 	}
 	r.discoverer = discovery.New(discoveryConfig)
+	host := &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}}
 	r.Relay, err = relay.New(relay.Config{
 		Store: store, Transport: options.Transport,
-		Platform: &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}},
+		Platform: host,
 		Site:     settings.Site, Limits: settings.GetLimits(), Usage: r.usageFile.load(),
 		AllowPrivateCandidates: settings.AllowPrivateCandidates, NATClass: settings.NATClass,
 		OnEvent:    options.Logger.Debug,
@@ -106,7 +113,21 @@ func New(settings Config, options Options) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, r.setUpForwarding(settings)
+	if r.listener, err = listenTCP(settings, options); err != nil {
+		return nil, err
+	}
+	host.rtcConfig.Listener = r.listener
+	if err := r.setUpForwarding(settings); err != nil {
+		r.closeListener()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Relay) closeListener() {
+	if r.listener != nil {
+		r.listener.Close()
+	}
 }
 
 // Run relays until ctx ends, then drains as relay.Relay.Run does.
@@ -136,6 +157,7 @@ func (r *Relay) Run(ctx context.Context) {
 	r.Relay.Run(ctx)
 	stopBackground()
 	group.Wait()
+	r.closeListener()
 	r.discoverer.FlushState()
 	if r.ownTransport != nil {
 		_ = r.ownTransport.Close() // Nothing is in flight.
@@ -165,13 +187,13 @@ func (r *Relay) reportStatus(ctx context.Context) {
 			r.options.Logger.Warn("the counts of data and port guesses were not saved; retrying", "error", err)
 		}
 		isSaveFailing = err != nil
-		isChanged := status.State != last.State || status.NATClass != last.NATClass
+		isChanged := status.State != last.State || status.NATClass != last.NATClass || status.AcceptsTCP != last.AcceptsTCP
 		if isChanged || isSummaryDue {
 			level := slog.LevelInfo
 			if slices.Contains([]relay.State{relay.StateBrokerUnreachable, relay.StateOutdated, relay.StateBrokerOutdated, relay.StateBridgeUnreachable, relay.StateUDPBlocked, relay.StateExcluded}, status.State) {
 				level = slog.LevelWarn
 			}
-			r.options.Logger.Log(ctx, level, describeState(status.State), "nat_class", status.NATClass.String(), "clients", status.ClientCount,
+			r.options.Logger.Log(ctx, level, describeState(status.State), "nat_class", status.NATClass.String(), "accepts_tcp", status.AcceptsTCP, "clients", status.ClientCount,
 				"clients_served", status.ServedCount, "megabytes_today", status.Usage.Bytes/1e6)
 		}
 		if isChanged && r.options.OnStatus != nil {

@@ -88,16 +88,29 @@ type Directive struct {
 
 func (r *Report) marshal() []byte {
 	body := signaling.AppendBool(signaling.AppendBool(binary.BigEndian.AppendUint32(nil, uint32(r.SessionCount)), r.IsDraining), r.IsOverloaded)
-	for _, counts := range r.Reclaimable {
-		for _, count := range counts[ReclaimExtraSpare:] {
-			body = binary.BigEndian.AppendUint32(body, uint32(count))
-		}
-	}
+	body = appendCounts(body, r.Reclaimable[:signaling.FirstTCPGroup])
 	body = binary.BigEndian.AppendUint16(body, uint16(len(r.ConfirmedMatches)))
 	for _, match := range r.ConfirmedMatches {
 		body = match.AppendTo(body)
 	}
-	return lengthprefix.AppendLong(nil, body)
+	return lengthprefix.AppendLong(nil, appendCounts(body, r.Reclaimable[signaling.FirstTCPGroup:]))
+}
+
+func appendCounts(output []byte, groups [][ReclaimKindCount]int) []byte {
+	for _, counts := range groups {
+		for _, count := range counts[ReclaimExtraSpare:] {
+			output = binary.BigEndian.AppendUint32(output, uint32(count))
+		}
+	}
+	return output
+}
+
+func readCounts(decoder *signaling.Decoder, groups [][ReclaimKindCount]int) {
+	for group := range groups {
+		for kind := ReclaimExtraSpare; kind < ReclaimKindCount; kind++ {
+			groups[group][kind] = int(decoder.ReadUint32())
+		}
+	}
 }
 
 func readReport(input io.Reader) (Report, error) {
@@ -111,14 +124,12 @@ func readReport(input io.Reader) (Report, error) {
 	}
 	decoder := signaling.NewDecoder(body)
 	report := Report{Load: Load{int(decoder.ReadUint32()), decoder.ReadBool(), decoder.ReadBool()}}
-	for group := range report.Reclaimable {
-		for kind := ReclaimExtraSpare; kind < ReclaimKindCount; kind++ {
-			report.Reclaimable[group][kind] = int(decoder.ReadUint32())
-		}
-	}
+	readCounts(decoder, report.Reclaimable[:signaling.FirstTCPGroup])
 	for count := decoder.ReadUint16(); count > 0 && decoder.IsValid(); count-- {
 		report.ConfirmedMatches = append(report.ConfirmedMatches, decoder.ReadID())
 	}
+	decoder.BeginOptionalFields()
+	readCounts(decoder, report.Reclaimable[signaling.FirstTCPGroup:])
 	if !decoder.IsValid() {
 		return Report{}, errors.New("feedback report is truncated")
 	}

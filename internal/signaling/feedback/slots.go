@@ -24,10 +24,10 @@ type HeldMatch[Handle any] struct {
 }
 
 func (m *HeldMatch[Handle]) getGroup() signaling.RelayGroup {
-	return signaling.GetRelayGroup(m.Token.RelayClass, m.Token.RelayFamilies)
+	return signaling.GetProfileGroup(nat.Profile{Class: m.Token.RelayClass, Families: m.Token.RelayFamilies, UsesTCP: m.Token.RelayAcceptsTCP})
 }
 
-// getReclaimPriority is highest for the slot that the most clients can use, by class and then by
+// getReclaimPriority is highest for the slot that the most clients can use, by class, TCP and
 // address family, and lowest for one that is slow to replace. The match that a session keeps must
 // not be the only one of use to a waiting client.
 func (m *HeldMatch[Handle]) getReclaimPriority() int {
@@ -37,7 +37,11 @@ func (m *HeldMatch[Handle]) getReclaimPriority() int {
 	relay := m.getGroup().GetProfile()
 	classOrder := [nat.ClassCount]int{nat.Symmetric: 0, nat.Unknown: 1, nat.PortRestricted: 2, nat.Open: 3}
 	familyOrder := [...]int{nat.IPv6: 0, nat.IPv4: 1, nat.IPv4 | nat.IPv6: 2}
-	return classOrder[relay.Class]*len(familyOrder) + familyOrder[relay.Families]
+	order := classOrder[relay.Class]
+	if relay.UsesTCP {
+		order++
+	}
+	return order*len(familyOrder) + familyOrder[relay.Families]
 }
 
 // SessionSlots is the owner's slot policy for one session, as a pure state machine. It never

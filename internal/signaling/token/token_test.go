@@ -12,7 +12,9 @@ import (
 
 func TestMatchTokenIsValidOnlyUnchangedAndInTime(t *testing.T) {
 	keys, now := NewKeys([32]byte{1}), time.Now()
-	expected := Match{signaling.MatchID{7}, nat.Open, true, nat.IPv6, true, true, SourceTag{17: 9}}
+	expected := Match{
+		ID: signaling.MatchID{7}, RelayClass: nat.Open, IsSpare: true, RelayFamilies: nat.IPv6, RelayAcceptsTCP: true, IsTCP: true, IsMovable: true, IsPaced: true, Source: SourceTag{17: 9},
+	}
 	encoded := keys.IssueMatchToken(SignedMatch{Match: expected}, now)
 	for offset, expectedErr := range map[time.Duration]error{0: nil, Lifetime / 2: nil, -Lifetime / 2: nil, 2 * Lifetime: ErrExpired, -2 * Lifetime: ErrExpired} {
 		if match, err := keys.VerifyMatchToken(encoded, now.Add(offset)); !errors.Is(err, expectedErr) || (err == nil && match.Match != expected) {

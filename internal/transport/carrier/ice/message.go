@@ -20,6 +20,8 @@ const (
 	networkInfo                        = "\x00\x00\x03\xe7"
 	// checkPriority is that of a peer-reflexive candidate on the default route.
 	checkPriority = "\x6e\x00\x1e\xff"
+	// tcpCheckPriority is the same for a TCP candidate.
+	tcpCheckPriority = "\x50\x00\x1e\xff"
 )
 
 // Credentials are one side's ICE username fragment and password.
@@ -41,6 +43,7 @@ type Check struct {
 	Remote        Credentials
 	IsControlling bool
 	IsNominating  bool
+	IsTCP         bool
 	TieBreaker    [8]byte
 }
 
@@ -60,7 +63,11 @@ func (c Check) Build() *stun.Message {
 	if c.IsNominating {
 		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
 	}
-	return stun.MustBuild(append(setters, stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(checkPriority)},
+	priority := checkPriority
+	if c.IsTCP {
+		priority = tcpCheckPriority
+	}
+	return stun.MustBuild(append(setters, stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(priority)},
 		stun.NewShortTermIntegrity(c.Remote.Password), stun.Fingerprint)...)
 }
 

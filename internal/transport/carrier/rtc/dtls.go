@@ -14,11 +14,15 @@ import (
 	"github.com/pion/logging"
 
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 // getFlightInterval returns the first DTLS retransmission timeout, which then doubles. On a long
 // link a flight is repeated before its answer is due, so that one lost packet costs little.
 func (p *peer) getFlightInterval() time.Duration {
+	if p.tcpConn != nil {
+		return carrier.MaxSetupTimeout // TCP repeats what is lost.
+	}
 	if p.isOfferer {
 		return 50 * time.Millisecond // As in Firefox. The flight is one small packet.
 	}

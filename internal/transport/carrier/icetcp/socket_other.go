@@ -1,0 +1,5 @@
+//go:build !linux
+
+package icetcp
+
+func tuneSocket(int) {}
