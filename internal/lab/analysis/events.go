@@ -6,6 +6,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
+	"pathfrost.org/pathfrost/internal/nat"
 )
 
 // match joins what the broker, the relay and the client logged about one match ID.
@@ -16,6 +17,7 @@ type match struct {
 	// assignedAt and the classes are the broker's view.
 	assignedAt              time.Time
 	clientClass, relayClass string
+	isTCP                   bool
 	// These are the client's view; each is zero if it did not happen.
 	accepted, attached, failed, released time.Time
 	// closed is when the last path through the match closed.
@@ -55,6 +57,7 @@ func (m *match) applyEvent(node *Node, event Event) {
 	switch string(node.Role) + " " + event.Message {
 	case "broker poll_handed_out":
 		m.assignedAt, m.offer, m.clientClass, m.relayClass = event.Time, event.Offer, event.ClientClass, event.RelayClass
+		m.isTCP = event.Method == nat.MethodTCP.String()
 	case "relay match_started":
 		m.relay, m.offer, m.Relay, m.Capacity, m.Start = node, event.Offer, node.Name, node.Capacity, event.Time
 	case "relay match_ended":

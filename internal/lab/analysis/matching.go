@@ -91,7 +91,7 @@ func computeMaximumMatching(clientCounts, slotCounts [nat.ClassCount]int) (match
 }
 
 func (a *analyzer) addMatchingFigures() {
-	for _, name := range []string{"matches.count", "matches.carried_data", "matches.impossible", "matches.open_slot_wasted", "classes.wrong", "classes.unknown"} {
+	for _, name := range []string{"matches.count", "matches.carried_data", "matches.tcp.count", "matches.tcp.carried_data", "matches.impossible", "matches.open_slot_wasted", "classes.wrong", "classes.unknown"} {
 		a.report.Set(name, 0)
 	}
 	times, failures := samples{}, []string{}
@@ -111,7 +111,9 @@ func (a *analyzer) addMatchingFigures() {
 		isGuessed := slices.ContainsFunc(match.client.Events, func(event Event) bool { return event.Message == "burst_started" && event.Match == match.ID })
 		a.report.Add("matches.guessed.count", countIf(isGuessed))
 		a.report.Add("matches.guessed.carried_data", countIf(isGuessed && carriedData))
-		a.report.Add("matches.impossible", countIf(isMeasured && !carriedData && !isGuessed && !match.client.NAT.CanConnect(match.relay.NAT)))
+		a.report.Add("matches.tcp.count", countIf(match.isTCP))
+		a.report.Add("matches.tcp.carried_data", countIf(match.isTCP && carriedData))
+		a.report.Add("matches.impossible", countIf(isMeasured && !carriedData && !isGuessed && !match.isTCP && !match.client.NAT.CanConnect(match.relay.NAT)))
 		if carriedData {
 			times.add("matches.setup", match.attached.Sub(match.accepted))
 		} else {
@@ -170,7 +172,7 @@ func getLoggedClass(node *Node, at time.Time) (class nat.Class) {
 // another relay could serve, while a symmetric client was waiting for a first path.
 func (a *analyzer) isOpenSlotWasted(candidate *match) bool {
 	clientClass, _ := nat.ParseClass(candidate.clientClass)
-	if candidate.client == nil || candidate.relayClass != nat.Open.String() || !nat.IsCompatible(clientClass, nat.PortRestricted) {
+	if candidate.client == nil || candidate.relayClass != nat.Open.String() || candidate.isTCP || !nat.IsCompatible(clientClass, nat.PortRestricted) {
 		return false
 	}
 	at := candidate.assignedAt

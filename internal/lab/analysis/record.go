@@ -82,6 +82,7 @@ type Event struct {
 	Class        string    `json:"class"`
 	ClientClass  string    `json:"client_class"`
 	RelayClass   string    `json:"relay_class"`
+	Method       string    `json:"method"`
 	PollAgeMS    float64   `json:"poll_age_ms"`
 	RetryAfterMS float64   `json:"retry_after_ms"`
 	StandbyBytes float64   `json:"standby_bytes"`

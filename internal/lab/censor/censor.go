@@ -19,6 +19,8 @@ const throttleBurstBytes = 4500
 // Rule selects packets and says what happens to them. A rule that sets none of
 // MaxPacketSize, MaxFlowBytes, Rate and Inspect drops everything that it selects.
 type Rule struct {
+	// Hosts selects the filters of NewHostFilter by name; nil selects every filter.
+	Hosts map[string]bool
 	// Match selects by remote address and port; nil selects every remote.
 	Match func(remote netip.AddrPort) bool
 	// Protocol selects TCP or UDP; 0 selects every protocol.
@@ -30,6 +32,8 @@ type Rule struct {
 	MaxFlowBytes int
 	// Rate polices each flow to this many bytes per second.
 	Rate float64
+	// IsPerHost counts all selected flows of a host as one.
+	IsPerHost bool
 	// RateAfterBytes exempts the first payload bytes of each flow from Rate.
 	RateAfterBytes int
 	// Inspect cuts a flow from the first packet for which it returns true. It is
@@ -80,13 +84,16 @@ type flow struct {
 }
 
 // NewFilter returns the filter for one host: host.AddFilter(censor.NewFilter()).
-func (c *Censor) NewFilter() network.Filter {
+func (c *Censor) NewFilter() network.Filter { return c.NewHostFilter("") }
+
+// NewHostFilter is NewFilter for a host that Rule.Hosts can select.
+func (c *Censor) NewHostFilter(name string) network.Filter {
 	flows := map[flowKey]*flow{}
 	return func(packet *network.Packet) bool {
 		c.mutex.RLock()
 		defer c.mutex.RUnlock()
 		for _, rule := range c.rules {
-			if rule.isSelected(packet) && !rule.isAllowed(packet, flows) {
+			if (rule.Hosts == nil || rule.Hosts[name]) && rule.isSelected(packet) && !rule.isAllowed(packet, flows) {
 				c.droppedPacketCount.Add(1)
 				return false
 			}
@@ -107,6 +114,9 @@ func (r *Rule) isAllowed(packet *network.Packet, flows map[flowKey]*flow) bool {
 		return r.MaxPacketSize > 0
 	}
 	key := flowKey{r, packet.Protocol, packet.GetLocal(), packet.GetRemote()}
+	if r.IsPerHost {
+		key = flowKey{rule: r}
+	}
 	state := flows[key]
 	if state == nil {
 		state = &flow{limiter: rate.NewLimiter(rate.Limit(r.Rate), throttleBurstBytes)}

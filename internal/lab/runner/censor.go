@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 )
 
-const stunPort = 3478
+const stunPort, dnsPort = 3478, 53
 
 // findNode returns the newest node seen at address, or nil.
 func (l *lab) findNode(address netip.Addr) *node {
@@ -36,8 +37,10 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	rule := censor.Rule{
 		Protocol:      map[string]network.Protocol{"tcp": network.TCP, "udp": network.UDP}[f.Protocol],
 		MaxPacketSize: int(f.MaxPacketSize.Draw(f.random, 0)), MaxFlowBytes: int(f.MaxFlowSize.Draw(f.random, 0)), Rate: f.Rate.Draw(f.random, 0),
-		RateAfterBytes: int(f.AfterFlowSize.Draw(f.random, 0)),
+		RateAfterBytes: int(f.AfterFlowSize.Draw(f.random, 0)), IsPerHost: f.PerClient,
 	}
+	var clients []*node
+	clients, rule.Hosts = l.selectCensoredClients(f)
 	if f.StockFingerprints {
 		// This rule excuses nothing: the product must pass it unharmed.
 		rule.Inspect = func(packet *network.Packet) bool { return fingerprint.IsStock(packet.Payload) }
@@ -46,7 +49,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	var affected []*node
 	switch f.Target {
 	case scenario.TargetAll:
-		affected = l.listNodes(string(scenario.Client))
+		affected = clients
 	case scenario.TargetSTUN:
 		rule.Match = func(remote netip.AddrPort) bool { return remote.Port() == stunPort }
 	default:
@@ -61,6 +64,11 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 			return n != nil && positions[n.position]
 		}
 	}
+	if matchTarget := rule.Match; f.ExceptDNS {
+		rule.Match = func(remote netip.AddrPort) bool {
+			return remote.Port() != dnsPort && (matchTarget == nil || matchTarget(remote))
+		}
+	}
 	for _, n := range affected {
 		l.markImpaired(n, f)
 	}
@@ -71,18 +79,39 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 		if f.Target == scenario.TargetAll {
 			relays = l.listNodes(string(scenario.Relay))
 		}
-		l.recordCut(f, relays, l.listNodes(string(scenario.Client)))
+		l.recordCut(f, relays, clients)
 	}
 	kind := history.Disconnection
 	if rule.Protocol != network.UDP && slices.ContainsFunc(affected, func(n *node) bool { return n.role != scenario.Relay }) {
 		kind = history.SignalingOutage
 	}
-	endFault := l.declareFault(f, kind, nil)
+	if rule.Hosts == nil {
+		clients = []*node{nil} // One fault concerns every client.
+	}
+	var endFaults []func()
+	for _, client := range clients {
+		endFaults = append(endFaults, l.declareFault(f, kind, client))
+	}
 	removeRule := l.censor.AddRule(rule)
 	return func() {
 		removeRule()
-		endFault()
+		for _, endFault := range endFaults {
+			endFault()
+		}
 	}
+}
+
+// selectCensoredClients returns the clients of a censor event, and the value of censor.Rule.Hosts.
+func (l *lab) selectCensoredClients(f fault) (clients []*node, names map[string]bool) {
+	clients = selectRole(l.listNodes(cmp.Or(f.Clients, string(scenario.Client))), scenario.Client)
+	if f.Clients == "" && !f.ClientShare.IsSet() {
+		return clients, nil
+	}
+	clients, names = l.selectNodes(fault{Event: scenario.Event{Share: f.ClientShare}, random: f.random}, clients), map[string]bool{}
+	for _, client := range clients {
+		names[client.record.Name] = true
+	}
+	return clients, names
 }
 
 // listSTUNAddresses returns a probe host's STUN endpoints: all of its addresses

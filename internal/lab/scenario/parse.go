@@ -140,6 +140,8 @@ func (v *validator) checkEvent(key string, event Event) {
 	v.require(event.Count >= 0 && event.Count <= maxCohortSize, "%s.count: %d is not between 0 and %d", key, event.Count, maxCohortSize)
 	isCensorTarget := (slices.Equal(actions, []Action{Censor}) || slices.Equal(actions, []Action{PoisonDNS})) && (event.Target == TargetAll || event.Target == TargetSTUN)
 	v.require(isCensorTarget || slices.Contains(v.targets, event.Target), "%s.target: %q is no role, cohort, node or site", key, event.Target)
+	v.require(event.Clients == "" || slices.Contains(v.targets, event.Clients), "%s.clients: %q is no cohort or node", key, event.Clients)
+	v.require(slices.Contains(actions, Censor) || (event.Clients == "" && !event.ClientShare.IsSet()), "%s: only the action %s takes clients and client_share", key, Censor)
 	if slices.Contains(actions, Partition) {
 		v.require(slices.Contains(v.targets, event.Peer), "%s.peer: %q is no role, cohort, node or site", key, event.Peer)
 	}
