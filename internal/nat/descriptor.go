@@ -250,7 +250,7 @@ func ParseDescriptor(encoded []byte) (Descriptor, error) {
 	}
 	isComplete = isComplete && (flags&flagHasGuesses == 0 || descriptor.Guesses.readFrom(&input))
 	isComplete = isComplete && (flags&flagHasLocalPorts == 0 || readLocalPorts(&input, &descriptor.LocalPorts))
-	isComplete = isComplete && (flags&flagHasTCPPort == 0 || input.ReadUint16(&descriptor.TCPPort))
+	isComplete = isComplete && (flags&flagHasTCPPort == 0 || (input.ReadUint16(&descriptor.TCPPort) && descriptor.IsTCP()))
 	if !isComplete { // Trailing bytes are fields of later versions.
 		return Descriptor{}, errors.New("descriptor is truncated")
 	}

@@ -139,6 +139,9 @@ func TestParseCandidateSkipsUnusableOnes(t *testing.T) {
 }
 
 func FuzzParseDescriptor(f *testing.F) {
+	tcpOffer := carriertest.NewDescriptor()
+	tcpOffer.TCPPort = nat.ActiveTCPPort
+	f.Add(tcpOffer.Marshal())
 	f.Add(carriertest.NewDescriptor(netip.MustParseAddrPort("198.18.0.1:5000")).Marshal())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		descriptor, err := nat.ParseDescriptor(encoded)

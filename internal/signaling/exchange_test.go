@@ -69,8 +69,7 @@ func TestQueriesThatReachNoBrokerBackOffAndEnd(t *testing.T) {
 func TestRelayGroupsAreDistinct(t *testing.T) {
 	var groups GroupSet
 	for group := range RelayGroup(RelayGroupCount) {
-		profile := group.GetProfile()
-		groups.Add(GetRelayGroup(profile.Class, profile.Families))
+		groups.Add(GetProfileGroup(group.GetProfile()))
 	}
 	if groups != 1<<RelayGroupCount-1 {
 		t.Errorf("the groups' profiles map to %b", groups)

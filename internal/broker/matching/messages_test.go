@@ -48,6 +48,10 @@ func TestMessagesRoundTrip(t *testing.T) {
 				t.Errorf("a claim without its optional source became %+v with error %v", actual, err)
 			}
 		}
+		encoded = encoded[:len(encoded)-getTCPFieldsSize(expected)]
+		if actual, err := ParseMessage(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%+v without its optional TCP groups became %+v with error %v", expected, actual, err)
+		}
 		if _, err := ParseMessage(encoded[:len(encoded)-1]); err == nil {
 			t.Errorf("truncated %T was accepted", expected)
 		}

@@ -344,6 +344,8 @@ func TestValidationNamesTheKey(t *testing.T) {
 		{"capacity", native.Config{Link: link, Capacity: 5}},
 		{"max_mbit", native.Config{Link: link, Capacity: 1, MaxMbit: 1e-9}},
 		{"max_daily_mb", native.Config{Link: link, Capacity: 1, MaxDailyMB: 1 << 60}},
+		{"tcp_port", native.Config{Link: link, Capacity: 1, TCPPort: 22}},
+		{"tcp_port", native.Config{Link: link, Capacity: 1, TCPPort: 65536 + 443}},
 	} {
 		if err := test.settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), test.key+":") {
 			t.Errorf("error = %v, expected one about %s", err, test.key)
