@@ -15,7 +15,8 @@ func TestHeaderExtendsThatOfTheFirstRelease(t *testing.T) {
 	}
 	const source = "the source's tag.."
 	header.IsStandby, header.Match.IsPaced, header.Match.Source = true, true, token.SourceTag([]byte(source))
-	if encoded, expected := string(header.Marshal()), firstEncoding+"\x01"+source+"\x01"; encoded != expected {
+	header.Match.RelayAcceptsTCP, header.Match.IsTCP = true, true
+	if encoded, expected := string(header.Marshal()), firstEncoding+"\x01"+source+"\x01\x01\x01"; encoded != expected {
 		t.Errorf("the encoding is %q, expected %q", encoded, expected)
 	}
 	if parsed, err := Parse(append(header.Marshal(), 9)); err != nil || parsed != header {
