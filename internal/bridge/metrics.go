@@ -116,7 +116,7 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 	addGaugeFunc("memory_bytes", "Memory in use by all of the node's processes, without garbage.", n.capacity.getMemoryBytes)
 	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.getLoadPercent()) })
 	addGaugeFunc("buffer_bytes", "Bytes in stream buffers.", n.bufferBudget.UsedBytes)
-	addGaugeFunc("spool_bytes", "Bytes read from destinations ahead of slow readers.", n.spoolBudget.UsedBytes)
+	addGaugeFunc("spool_bytes", "Bytes read from destinations ahead of slow readers, or reserved for that.", n.spoolBudget.UsedBytes)
 	addFlagFunc := func(name, help string, isSet func() bool) {
 		addGaugeFunc(name, help, func() int64 {
 			if isSet() {

@@ -10,6 +10,22 @@
 
 **Test.** `TestContextEndsBeforeWriteReportsTheOriginsReset`.
 
-**Later runs.** On two saturated cores, after the exit's window began to follow its reader, curl got 4 of about 1,800 such responses in part. In the three whose error was recorded,
-its own send had failed at the reset, with 4 to 258 kB unread. That fits bytes which its kernel held and it did not read, but no capture shows it.
-A client that reads on after a failed send got all of 555 responses, and curl with 5081176 all of 852. Those samples are too small to show or exclude a regression.
+## A second cause
+
+**Symptom.** On two saturated cores curl got 4 of about 1,800 such responses in part, with error 55. 5081176 had passed 852, so we suspected a regression, or curl itself. Both guesses were wrong.
+
+**Measurement.** Repetition did not reproduce it: 0 of 1,800 directly, and 0 of 1,800 through the proxy. Nor did `--limit-rate`. A preloaded library that delays each of curl's sends by 10 ms, as preemption would, did:
+
+| Route | Partial responses |
+|---|---|
+| Direct | 0 of 60 |
+| 5081176, HTTP | 4 of 60 |
+| Before the fix: HTTP; SOCKS5 | 3; 5 of 60 |
+| After it: HTTP; SOCKS5 | 0; 0 of 300 |
+
+**Cause.** curl empties its socket, and then sends if it can. Over direct TCP it cannot, because the origin does not read. The proxy discards the upload, so curl is always sending.
+If the end of the response and the reset both arrive between its read and its send, it stops at the failed send.
+
+**Fix.** The splice stops discarding, and resets such an application half a second after its last acknowledgement. Discarding during that time, as nginx does, would let a whole upload seem to succeed.
+
+**Test.** `TestUploadingApplicationHasTimeToReadTheResponseBeforeItsReset`.

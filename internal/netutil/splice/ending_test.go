@@ -152,6 +152,25 @@ func TestLimitsOfTheWaitForAReader(t *testing.T) {
 	}
 }
 
+func (s *steppedSocket) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestUploadingApplicationHasTimeToReadTheResponseBeforeItsReset(t *testing.T) {
+	for inputSize, expected := range map[int]time.Duration{0: 0, bufferSize: discardedInputResetDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := newFakeStream()
+			socket := &steppedSocket{sentTime: time.Now().Add(time.Second), inputSize: inputSize, ctx: stream.ctx}
+			go func() {
+				_, _ = stream.farWriter.Write([]byte("response"))
+				stream.reset()
+			}()
+			_ = RunSocket(socket, stream, stream.reset)
+			if delay := socket.abortTime.Sub(socket.sentTime); delay != expected {
+				t.Errorf("after %d discarded bytes the reset followed the acknowledgement by %v, expected %v", inputSize, delay, expected)
+			}
+		})
+	}
+}
+
 func TestAbortSoonReachesAPeerThatNeverReads(t *testing.T) {
 	const maxWait = 350 * time.Second
 	synctest.Test(t, func(t *testing.T) {

@@ -14,8 +14,8 @@ const (
 	// firstLevelBytes exceeds what Linux's default receive buffer of 128 KiB accepts without a read.
 	firstLevelBytes = 160 << 10
 	maxReaderLevel  = 7
-	// readerRatePeriod is the time constant of "recently". It spans the slow start of a distant origin.
-	readerRatePeriod = time.Second
+	// readerRatePeriod is the time constant of "recently". In it, a level's safe window reaches the next level at a round trip of 500 ms.
+	readerRatePeriod = 4 * time.Second
 	// The window is sampled after minSampleBytes, or 1/sampleDivisor of the recent bytes, which bounds the system calls.
 	minSampleBytes = 4 << 10
 	sampleDivisor  = 16

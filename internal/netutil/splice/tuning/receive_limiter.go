@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	// InitialBufferSize gives a window of about initialWindow.
-	InitialBufferSize = 72 << 10
-	initialWindow     = 45 << 10
-	// minBufferSize replaces it while the spools lack headroom. Its window is about minWindow,
-	// with which an origin's send buffer stays as small as over direct TCP.
-	minBufferSize = 36 << 10
-	minWindow     = 22 << 10
+	// InitialBufferSize gives about minWindow, with which an origin's send buffer stays as small as over direct TCP.
+	InitialBufferSize = 36 << 10
+	minWindow         = 22 << 10
+	// burstBufferSize gives about burstWindow, which carries a slow start until the first reader level arrives.
+	burstBufferSize = 72 << 10
+	burstWindow     = 45 << 10
+	// A window of 1/safeWindowDivisor of what the application has read gives the origin the send buffer of direct TCP.
+	safeWindowDivisor = 3
+	// IdleCheckInterval is how long a reservation outlasts the response that needed it.
+	IdleCheckInterval = time.Second
 	// sustainedGain is the window in bandwidth-delay products, so a window that limits the rate doubles.
 	sustainedGain = 2
 	// readLatency is added to the round trip for the scheduling delay of the reader.
@@ -32,36 +35,38 @@ const (
 
 // ReceiveLimiter sizes the receive buffer of a destination's socket, which Linux would size by the largest
 // burst of reads. The socket must be read through SyscallConn, without blocking. It is not safe for concurrent use.
+//
+// Up to safeWindow, a reader that direct TCP serves needs no spool. The window exceeds that only
+// after the spool of the slowest such reader has been reserved.
 type ReceiveLimiter struct {
 	*net.TCPConn
 	getRoundTrip  func(*net.TCPConn) time.Duration
 	getPeerReader func() (level int, capacity float64)
-	share         *SpoolShare
+	account       *SpoolAccount
 	// isEnabled is false if the system cannot unlock a buffer.
 	isEnabled bool
 	// restoredSize is set before each read, which undoes growth for overhead. It is 0 once window has grown.
-	restoredSize, window int
+	initialSize, restoredSize int
+	window, safeWindow        int
 	// windowDuration is the last measured round trip plus readLatency.
 	windowDuration time.Duration
 	burst          burstMeter
 	recent         decayingSum
+	// busyTime is when the origin last sent half of minWindow in a round trip.
+	busyTime time.Time
 }
 
 // NewReceiveLimiter gives socket a small buffer. getPeerReader returns the application's reader level, and the
-// capacity of its link in bytes per second or 0. The window follows that level only while share has headroom.
-func NewReceiveLimiter(socket *net.TCPConn, getPeerReader func() (level int, capacity float64), share *SpoolShare) *ReceiveLimiter {
-	size, window := InitialBufferSize, initialWindow
-	if !share.hasHeadroom() {
-		size, window = minBufferSize, minWindow
-	}
-	size = limitReceiveBuffer(socket, size)
+// capacity of its link in bytes per second or 0. account is also that of the socket's Spool.
+func NewReceiveLimiter(socket *net.TCPConn, getPeerReader func() (level int, capacity float64), account *SpoolAccount) *ReceiveLimiter {
+	size := limitReceiveBuffer(socket, InitialBufferSize)
 	return &ReceiveLimiter{
-		TCPConn: socket, getRoundTrip: getRoundTrip, getPeerReader: getPeerReader, share: share,
-		isEnabled: size > 0, restoredSize: size, window: window,
+		TCPConn: socket, getRoundTrip: getRoundTrip, getPeerReader: getPeerReader, account: account,
+		isEnabled: size > 0, initialSize: size, restoredSize: size, window: minWindow, safeWindow: minWindow,
 	}
 }
 
-// GetWindow returns the largest receive window so far, or 0 if it is not limited.
+// GetWindow returns the receive window, or 0 if it is not limited.
 func (l *ReceiveLimiter) GetWindow() int {
 	if !l.isEnabled {
 		return 0
@@ -86,41 +91,81 @@ func (l *ReceiveLimiter) RecordRead(now time.Time, size int) {
 	ratePeriod := max(l.windowDuration, minRatePeriod)
 	l.recent.addBytes(now, size, ratePeriod)
 	l.burst.addBytes(now, size)
-	if rampGain*l.recent.byteCount > float64(l.window) {
+	if rampGain*l.recent.byteCount >= burstWindow {
+		l.busyTime = now
+	}
+	if l.HasReservation() || rampGain*l.recent.byteCount > float64(l.window) {
 		l.followReader(ratePeriod)
 	}
 	if duration := now.Sub(l.burst.startTime); l.burst.isFast() && duration >= l.windowDuration {
 		l.windowDuration = l.getRoundTrip(l.TCPConn) + readLatency
 		rate := float64(l.burst.byteCount) / max(duration, l.windowDuration).Seconds()
 		l.growWindow(int(sustainedGain * rate * l.windowDuration.Seconds()))
+		l.raiseSafeWindow(l.window)
 		l.burst.startBurst(now)
 	}
 }
 
 // followReader grows the window in every round trip, as far as the application's own TCP has made room.
 func (l *ReceiveLimiter) followReader(ratePeriod time.Duration) {
-	nextStep := l.window + l.window/growthStepDivisor
-	getRampWindow := func() int {
-		return int(rampGain * l.recent.byteCount * l.windowDuration.Seconds() / max(ratePeriod, l.windowDuration).Seconds())
-	}
-	if l.windowDuration > 0 && getRampWindow() < nextStep {
-		return
-	}
-	level, capacity := l.getPeerReader()
-	if level == 0 || !l.share.hasHeadroom() {
-		return
-	}
 	if l.windowDuration == 0 {
 		l.windowDuration = l.getRoundTrip(l.TCPConn) + readLatency
 	}
-	window := min(getRampWindow(), levelGain*getLevelBytes(level))
+	nextStep := l.window + l.window/growthStepDivisor
+	window := int(rampGain * l.recent.byteCount * l.windowDuration.Seconds() / max(ratePeriod, l.windowDuration).Seconds())
+	if window < nextStep && !l.HasReservation() {
+		return
+	}
+	level, capacity := l.getPeerReader()
+	if level == 0 {
+		l.admitBurst(window)
+		return
+	}
+	l.raiseSafeWindow((getLevelBytes(level) - InitialReaderWindow) / safeWindowDivisor)
+	window = min(window, levelGain*getLevelBytes(level))
 	if capacity > 0 {
-		window = min(window, int(capacityGain*capacity*l.windowDuration.Seconds()))
+		window = min(window, max(burstWindow, int(capacityGain*capacity*l.windowDuration.Seconds())))
+	}
+	for window >= nextStep && !l.account.reserveBytes(l.getReservationBytes(window)) {
+		window = max(window/2, l.safeWindow)
 	}
 	if window >= nextStep {
 		l.growWindow(window)
 	}
 }
+
+// admitBurst grows the window to burstWindow if rampWindow reaches that. CheckIdleOrigin undoes it.
+func (l *ReceiveLimiter) admitBurst(rampWindow int) {
+	if l.window == minWindow && rampWindow >= burstWindow && l.account.reserveBytes(l.getReservationBytes(burstWindow)) {
+		l.growWindow(burstWindow)
+		l.restoredSize = max(burstBufferSize, l.initialSize)
+	}
+}
+
+func (l *ReceiveLimiter) getReservationBytes(window int) int64 {
+	return getSpoolBytes(window, getWakeBytes(l.safeWindow))
+}
+
+func (l *ReceiveLimiter) raiseSafeWindow(window int) {
+	l.safeWindow = max(l.safeWindow, window)
+	l.account.limitReservation(l.getReservationBytes(l.window))
+}
+
+// CheckIdleOrigin runs when the socket is empty and the stream has had room. It frees the reservation of an
+// origin that no longer fills its window. While HasReservation, it must run again within IdleCheckInterval.
+func (l *ReceiveLimiter) CheckIdleOrigin(now time.Time) {
+	if now.Sub(l.busyTime) < IdleCheckInterval {
+		return
+	}
+	if l.restoredSize > 0 {
+		l.window, l.restoredSize = minWindow, l.initialSize
+	}
+	// The application has read a whole response at this rate, which grows the buffers of direct TCP too.
+	l.raiseSafeWindow(l.window)
+}
+
+// HasReservation reports whether CheckIdleOrigin has anything to free.
+func (l *ReceiveLimiter) HasReservation() bool { return l.account.reservedBytes > 0 }
 
 func (l *ReceiveLimiter) growWindow(window int) {
 	if window > l.window {

@@ -19,7 +19,7 @@ import (
 const bufferSize = 32 << 10
 
 func newSlowReaderLimiter(socket *net.TCPConn) *ReceiveLimiter {
-	return NewReceiveLimiter(socket, func() (int, float64) { return 0, 0 }, NewSpoolBudget(1<<30, nil).NewShare())
+	return NewReceiveLimiter(socket, func() (int, float64) { return 0, 0 }, NewSpoolBudget(1<<30, nil).NewShare().NewAccount())
 }
 
 func setEthernetSegmentSize(descriptor uintptr) error {
@@ -109,7 +109,7 @@ func TestReceiveBufferGrowsOnlyForAFastStream(t *testing.T) {
 	// A buffer is at most twice its window.
 	for _, phase := range []struct{ bytesPerSecond, minSize, maxSize int }{
 		{8_000, InitialBufferSize, InitialBufferSize},
-		{500_000, InitialBufferSize, InitialBufferSize},
+		{500_000, burstBufferSize, burstBufferSize},
 		{2_000_000, 100_000, 210_000},
 		{12_500_000, 625_000, 1_300_000},
 		{16_000, 625_000, 1_300_000},
@@ -132,36 +132,62 @@ func TestReceiveBufferGrowsOnlyForAFastStream(t *testing.T) {
 	}
 }
 
-// measureWindow returns the window after an origin at 100 ms has filled it for ten round trips, up to 1 MB.
-func measureWindow(t *testing.T, level int, capacity float64, spooledBytes int64) int {
+// rampWindow returns a limiter after an origin at 100 ms has filled its window for ten round trips, up to 1 MB.
+func rampWindow(t *testing.T, level int, capacity float64, budget *SpoolBudget) *ReceiveLimiter {
 	const roundTrip = 100 * time.Millisecond
 	_, socket := connectOrigin(t)
-	budget, now := NewSpoolBudget(1<<30, nil), time.Now()
-	budget.AddExternalBytes(spooledBytes)
-	limiter := NewReceiveLimiter(socket, func() (int, float64) { return level, capacity }, budget.NewShare())
+	limiter, now := NewReceiveLimiter(socket, func() (int, float64) { return level, capacity }, budget.NewShare().NewAccount()), time.Now()
 	limiter.getRoundTrip = func(*net.TCPConn) time.Duration { return roundTrip - readLatency }
 	for index := 0; index < 10 && limiter.burst.byteCount < 1_000_000; index++ {
 		now = now.Add(roundTrip)
 		limiter.RecordRead(now, limiter.window)
 	}
-	return limiter.window
+	return limiter
 }
 
 func TestWindowFollowsTheReaderLevel(t *testing.T) {
 	for name, test := range map[string]struct {
-		level        int
-		capacity     float64
-		spooledBytes int64
-		expected     int
+		level       int
+		capacity    float64
+		budgetBytes int64
+		expected    int
+		isReserved  bool
 	}{
-		"slow reader":        {0, 0, 0, initialWindow},
-		"first level":        {1, 0, 0, 320 << 10},
-		"second level":       {2, 0, 0, 640 << 10},
-		"narrow link":        {maxReaderLevel, 1_000_000, 0, 125_000},
-		"nearly full spools": {maxReaderLevel, 0, 3 << 28, minWindow},
+		"slow reader":                 {0, 0, 1 << 30, burstWindow, true},
+		"first level":                 {1, 0, 1 << 30, 320 << 10, true},
+		"second level":                {2, 0, 1 << 30, 640 << 10, true},
+		"narrow link":                 {maxReaderLevel, 1_000_000, 1 << 30, 125_000, false},
+		"slow reader without memory":  {0, 0, 0, minWindow, false},
+		"second level without memory": {2, 0, 0, (256 << 10) / safeWindowDivisor, false},
 	} {
-		if window := measureWindow(t, test.level, test.capacity, test.spooledBytes); window != test.expected {
-			t.Errorf("%s: the window has %d bytes, expected %d", name, window, test.expected)
+		budget := NewSpoolBudget(test.budgetBytes, nil)
+		if window := rampWindow(t, test.level, test.capacity, budget).window; window != test.expected || (budget.UsedBytes() > 0) != test.isReserved {
+			t.Errorf("%s: the window has %d bytes and a reservation of %d, expected %d and one: %v", name, window, budget.UsedBytes(), test.expected, test.isReserved)
+		}
+	}
+}
+
+func TestStreamsThatStartTogetherDoNotOvercommitTheSpools(t *testing.T) {
+	const limitBytes = 256 << 20
+	budget, neededBytes := NewSpoolBudget(limitBytes, nil), int64(0)
+	for range 20 {
+		limiter := rampWindow(t, 1, 0, budget)
+		neededBytes += limiter.getReservationBytes(limiter.window)
+	}
+	if neededBytes == 0 || neededBytes > limitBytes || neededBytes != budget.UsedBytes() {
+		t.Errorf("the windows can need %d bytes and %d are reserved, expected the same, from 1 to %d", neededBytes, budget.UsedBytes(), limitBytes)
+	}
+}
+
+func TestIdleOriginFreesItsReservation(t *testing.T) {
+	for level, expected := range []int{minWindow, 320 << 10} {
+		budget := NewSpoolBudget(1<<30, nil)
+		limiter := rampWindow(t, level, 0, budget)
+		if limiter.CheckIdleOrigin(limiter.busyTime.Add(IdleCheckInterval / 2)); !limiter.HasReservation() {
+			t.Errorf("level %d: the reservation ended between two flights", level)
+		}
+		if limiter.CheckIdleOrigin(limiter.busyTime.Add(IdleCheckInterval)); budget.UsedBytes() != 0 || limiter.window != expected {
+			t.Errorf("level %d: %d bytes are reserved for a window of %d, expected none and %d", level, budget.UsedBytes(), limiter.window, expected)
 		}
 	}
 }

@@ -22,12 +22,29 @@ const (
 	progressPeriodCount = 12
 	minProgressBytes    = 140_000
 	spoolBlockSize      = 32 << 10
+	// maxFileBytes is the largest response that a reservation covers.
+	maxFileBytes = 50_000_000
+	// After settledPeriodCount periods the buffers towards the application are full, so the stream's rate is the
+	// reader's. The reservation then covers a fall to 1/slowdownDivisor of that rate.
+	settledPeriodCount = 2 * progressPeriodCount
+	slowdownDivisor    = 2
 )
+
+// getWakeBytes returns how much the exit must read to wake the writer of an origin that has used window.
+func getWakeBytes(window int) int {
+	return min(max(wakeWindowCount*window, minWakeBytes), maxWakeBytes)
+}
+
+// getSpoolBytes returns the largest spool of a stream with window, whose reader takes takenBytes in wakePeriodCount periods.
+func getSpoolBytes(window, takenBytes int) int64 {
+	wakeBytes := int64(getWakeBytes(window))
+	return max(0, maxFileBytes*(wakeBytes-int64(takenBytes))/wakeBytes)
+}
 
 // Spool reads a socket ahead of a slow stream, at the lowest rate that keeps the origin writing.
 // It is not safe for concurrent use.
 type Spool struct {
-	share      *SpoolShare
+	account    *SpoolAccount
 	readSocket func([]byte) (int, error)
 	// blocks have a capacity of spoolBlockSize, and offset bytes of the first have been read.
 	blocks [][]byte
@@ -37,14 +54,14 @@ type Spool struct {
 	// periodBytes were read in the period that ends at periodEnd. dueBytes is the shortfall of the one before.
 	periodEnd             time.Time
 	periodBytes, dueBytes int
-	// takenBytes has what the stream took in each recent period, and the current one at periodIndex.
+	// takenBytes has what the stream took in each recent period, in a ring whose current index follows periodCount.
 	takenBytes  [progressPeriodCount + 1]int32
-	periodIndex int
+	periodCount int
 }
 
 // NewSpool returns an empty spool. readSocket must not block, and returns eventloop.ErrWouldBlock instead.
-func NewSpool(share *SpoolShare, readSocket func([]byte) (int, error)) *Spool {
-	return &Spool{share: share, readSocket: readSocket}
+func NewSpool(account *SpoolAccount, readSocket func([]byte) (int, error)) *Spool {
+	return &Spool{account: account, readSocket: readSocket}
 }
 
 // IsEmpty reports whether the next Read would read the socket.
@@ -70,17 +87,21 @@ func (s *Spool) Read(buffer []byte) (size int, err error) {
 
 // RecordProgress counts size bytes that the stream has taken.
 func (s *Spool) RecordProgress(size int) {
-	s.takenBytes[s.periodIndex] = min(s.takenBytes[s.periodIndex]+int32(size), minProgressBytes)
+	current := &s.takenBytes[s.periodCount%len(s.takenBytes)]
+	*current = min(*current+int32(size), maxWakeBytes)
 }
+
+// WasRecentlyBlocked reports whether Fill has run in this period or the one before.
+func (s *Spool) WasRecentlyBlocked(now time.Time) bool { return now.Sub(s.periodEnd) < spoolPeriod }
 
 // Fill runs whenever the stream has no room. window is ReceiveLimiter.GetWindow. Fill returns
 // when it must run again if the stream stays blocked.
 func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 	if !now.Before(s.periodEnd) {
-		s.startPeriod(now, min(max(wakeWindowCount*window, minWakeBytes), maxWakeBytes))
+		s.startPeriod(now, window)
 	}
 	for s.dueBytes > 0 && s.err == nil {
-		if !s.reserveSpace(window > initialWindow) {
+		if !s.ensureSpace(window > minWindow) {
 			s.dueBytes = 0
 			break
 		}
@@ -94,49 +115,56 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 	return s.periodEnd
 }
 
-func (s *Spool) startPeriod(now time.Time, wakeBytes int) {
+func (s *Spool) startPeriod(now time.Time, window int) {
 	s.dueBytes = 0
-	if now.Sub(s.periodEnd) >= spoolPeriod {
+	switch takenBytes := s.countTakenBytes(); {
+	case !s.WasRecentlyBlocked(now):
 		// The stream had room for a whole period, so its reader has not paused.
 		s.RecordProgress(minProgressBytes)
-	} else if s.isProgressing() {
-		s.dueBytes = wakeBytes/wakePeriodCount - s.periodBytes
-	}
-	s.periodEnd, s.periodBytes, s.periodIndex = now.Add(spoolPeriod), 0, (s.periodIndex+1)%len(s.takenBytes)
-	s.takenBytes[s.periodIndex] = 0
-}
-
-func (s *Spool) isProgressing() bool {
-	var total int32
-	for index, size := range s.takenBytes {
-		if index != (s.periodIndex+1)%len(s.takenBytes) {
-			total += size
+	case takenBytes < minProgressBytes:
+		s.account.limitReservation(0)
+	default:
+		s.dueBytes = getWakeBytes(window)/wakePeriodCount - s.periodBytes
+		if s.periodCount >= settledPeriodCount {
+			s.account.limitReservation(getSpoolBytes(window, takenBytes*wakePeriodCount/progressPeriodCount/slowdownDivisor))
 		}
 	}
-	return total >= minProgressBytes
+	s.periodEnd, s.periodBytes, s.periodCount = now.Add(spoolPeriod), 0, s.periodCount+1
+	s.takenBytes[s.periodCount%len(s.takenBytes)] = 0
 }
 
-// reserveSpace reports whether the last block has room, and adds one if necessary.
-func (s *Spool) reserveSpace(hasWindowGrown bool) bool {
+// countTakenBytes covers the last progressPeriodCount periods.
+func (s *Spool) countTakenBytes() (total int) {
+	for index, size := range s.takenBytes {
+		if index != (s.periodCount+1)%len(s.takenBytes) {
+			total += int(size)
+		}
+	}
+	return total
+}
+
+// ensureSpace reports whether the last block has room, and adds one if necessary.
+func (s *Spool) ensureSpace(hasWindowGrown bool) bool {
 	if len(s.blocks) > 0 && len(s.blocks[len(s.blocks)-1]) < spoolBlockSize {
 		return true
 	}
-	if !s.share.reserveBlock(hasWindowGrown) {
+	if !s.account.acquireBlock(hasWindowGrown) {
 		return false
 	}
 	s.blocks = append(s.blocks, make([]byte, 0, spoolBlockSize))
 	return true
 }
 
-// Discard frees the spool. Further reads return err, which must not be nil.
+// Discard frees the spool and its reservation. Further reads return err, which must not be nil.
 func (s *Spool) Discard(err error) {
+	s.account.limitReservation(0)
 	for s.err = err; len(s.blocks) > 0; {
 		s.releaseFirstBlock()
 	}
 }
 
 func (s *Spool) releaseFirstBlock() {
-	s.share.releaseBlock()
+	s.account.releaseBlock()
 	s.blocks[0] = nil
 	s.blocks, s.offset = s.blocks[1:], 0
 }

@@ -3,15 +3,16 @@ package tuning
 import "sync/atomic"
 
 const (
-	// fileSpoolBytes is what a file of 50 MB needs at 32 kbit/s behind the largest window.
-	fileSpoolBytes = 44_000_000
-	maxShareBytes  = 128 << 20
-	// The last 1/reserveDivisor of a share is for streams whose windows have not grown. That of the
+	// maxSessionReservedBytes lets the six connections of a page grow at once.
+	maxSessionReservedBytes = 256 << 20
+	// Reservations leave 1/unreservedDivisor of the budget to the streams that have none.
+	unreservedDivisor = 4
+	// maxShareBytes bounds what a session's spools hold beyond their reservations.
+	maxShareBytes = 128 << 20
+	// The last 1/smoothingDivisor of a share is for streams whose windows have not grown. That of the
 	// budget also needs a session below minShareBytes, which evens out the reads of several streams.
-	reserveDivisor = 8
-	minShareBytes  = 1 << 20
-	// New windows are small once 1/headroomDivisor of the budget is left for the spools of earlier ones.
-	headroomDivisor = 3
+	smoothingDivisor = 8
+	minShareBytes    = 1 << 20
 )
 
 // SpoolBudget bounds the spools of a node. It is safe for concurrent use.
@@ -26,50 +27,86 @@ func NewSpoolBudget(limitBytes int64, handleRefusal func()) *SpoolBudget {
 	return &SpoolBudget{limitBytes: limitBytes, handleRefusal: handleRefusal}
 }
 
-// UsedBytes returns the size of all spools.
+// UsedBytes returns the memory that spools hold or have reserved.
 func (b *SpoolBudget) UsedBytes() int64 { return b.usedBytes.Load() }
 
 // AddExternalBytes changes UsedBytes by the spools of other processes that share the limit. deltaBytes may be negative.
 func (b *SpoolBudget) AddExternalBytes(deltaBytes int64) { b.usedBytes.Add(deltaBytes) }
 
-// NewShare returns the share of one session, which is at most maxShareBytes.
-func (b *SpoolBudget) NewShare() *SpoolShare {
-	return &SpoolShare{budget: b, limitBytes: min(maxShareBytes, subtractReserve(b.limitBytes))}
-}
+// NewShare returns the share of one session.
+func (b *SpoolBudget) NewShare() *SpoolShare { return &SpoolShare{budget: b} }
 
 // SpoolShare bounds the spools of one session. It is safe for concurrent use.
 type SpoolShare struct {
-	budget     *SpoolBudget
-	limitBytes int64
-	usedBytes  atomic.Int64
+	budget *SpoolBudget
+	// unreservedBytes is what the spools hold beyond their reservations.
+	reservedBytes, unreservedBytes atomic.Int64
 }
 
-func subtractReserve(limitBytes int64) int64 { return limitBytes - limitBytes/reserveDivisor }
+// NewAccount returns the account of one stream.
+func (s *SpoolShare) NewAccount() *SpoolAccount { return &SpoolAccount{share: s} }
 
-// hasHeadroom reports whether one more stream may come to depend on a spool.
-func (s *SpoolShare) hasHeadroom() bool {
-	return subtractReserve(s.limitBytes)-s.usedBytes.Load() >= fileSpoolBytes &&
-		s.budget.limitBytes-s.budget.UsedBytes() >= max(s.budget.limitBytes/headroomDivisor, fileSpoolBytes)
+// SpoolAccount is the memory of one stream's spool. A ReceiveLimiter reserves it, and a Spool
+// allocates it. It is not safe for concurrent use.
+type SpoolAccount struct {
+	share                    *SpoolShare
+	reservedBytes, heldBytes int64
 }
 
-func (s *SpoolShare) reserveBlock(hasWindowGrown bool) bool {
-	shareBytes, nodeBytes := s.usedBytes.Add(spoolBlockSize), s.budget.usedBytes.Add(spoolBlockSize)
-	shareLimit, nodeLimit := s.limitBytes, s.budget.limitBytes
-	if hasWindowGrown {
-		shareLimit = subtractReserve(shareLimit)
+// spoolTotals are the counters of a SpoolShare and its SpoolBudget after a change.
+type spoolTotals struct{ reservedBytes, unreservedBytes, nodeBytes int64 }
+
+func (a *SpoolAccount) setSizes(reservedBytes, heldBytes int64) spoolTotals {
+	reservedDelta := reservedBytes - a.reservedBytes
+	totalDelta := max(reservedBytes, heldBytes) - max(a.reservedBytes, a.heldBytes)
+	a.reservedBytes, a.heldBytes = reservedBytes, heldBytes
+	return spoolTotals{
+		a.share.reservedBytes.Add(reservedDelta), a.share.unreservedBytes.Add(totalDelta - reservedDelta), a.share.budget.usedBytes.Add(totalDelta),
 	}
-	if hasWindowGrown || shareBytes > minShareBytes {
-		nodeLimit = subtractReserve(nodeLimit)
-	}
-	if shareBytes <= shareLimit && nodeBytes <= nodeLimit {
+}
+
+// reserveBytes reports whether the reservation is now at least size. Otherwise it is unchanged.
+func (a *SpoolAccount) reserveBytes(size int64) bool {
+	previous, nodeLimit := a.reservedBytes, a.share.budget.limitBytes
+	if size <= previous {
 		return true
 	}
-	s.releaseBlock()
-	s.budget.handleRefusal()
+	totals := a.setSizes(size, a.heldBytes)
+	if totals.reservedBytes <= maxSessionReservedBytes && totals.nodeBytes <= nodeLimit-nodeLimit/unreservedDivisor {
+		return true
+	}
+	a.setSizes(previous, a.heldBytes)
 	return false
 }
 
-func (s *SpoolShare) releaseBlock() {
-	s.usedBytes.Add(-spoolBlockSize)
-	s.budget.usedBytes.Add(-spoolBlockSize)
+// limitReservation lowers the reservation to at most size.
+func (a *SpoolAccount) limitReservation(size int64) {
+	if size < a.reservedBytes {
+		a.setSizes(size, a.heldBytes)
+	}
 }
+
+func subtractSmoothing(limitBytes int64) int64 { return limitBytes - limitBytes/smoothingDivisor }
+
+// acquireBlock always succeeds within the reservation.
+func (a *SpoolAccount) acquireBlock(hasWindowGrown bool) bool {
+	totals, nodeLimit := a.setSizes(a.reservedBytes, a.heldBytes+spoolBlockSize), a.share.budget.limitBytes
+	if a.heldBytes <= a.reservedBytes {
+		return true
+	}
+	shareLimit := min(maxShareBytes, subtractSmoothing(nodeLimit))
+	if hasWindowGrown {
+		shareLimit = subtractSmoothing(shareLimit)
+	}
+	if hasWindowGrown || totals.unreservedBytes > minShareBytes {
+		nodeLimit = subtractSmoothing(nodeLimit)
+	}
+	if totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit {
+		return true
+	}
+	a.releaseBlock()
+	a.share.budget.handleRefusal()
+	return false
+}
+
+func (a *SpoolAccount) releaseBlock() { a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize) }

@@ -35,12 +35,12 @@ type simulatedDownload struct {
 	err                    error
 }
 
-func newSimulatedDownload(t *testing.T, share *SpoolShare, window int) *simulatedDownload {
+func newSimulatedDownload(t *testing.T, account *SpoolAccount, window int) *simulatedDownload {
 	d := &simulatedDownload{
 		t: t, source: rand.NewChaCha8([32]byte{}), expected: rand.NewChaCha8([32]byte{}), now: time.Now(), wakeTime: time.Now(),
 		window: window, bufferSize: min(bbrBufferWindows*window, maxSendBuffer),
 	}
-	d.spool = NewSpool(share, d.readSocket)
+	d.spool = NewSpool(account, d.readSocket)
 	return d
 }
 
@@ -89,9 +89,9 @@ func newTestBudget(limitBytes int64) (budget *SpoolBudget, refusalCount *int) {
 }
 
 func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
-	for _, window := range []int{initialWindow, 200_000, 4 << 20} {
+	for _, window := range []int{burstWindow, 200_000, 4 << 20} {
 		budget, refusalCount := newTestBudget(256 << 20)
-		download := newSimulatedDownload(t, budget.NewShare(), window)
+		download := newSimulatedDownload(t, budget.NewShare().NewAccount(), window)
 		download.runFor(4*time.Hour, 4000)
 		download.requireWholeFile()
 		if download.longestBlock >= nginxSendTimeout || *refusalCount > 0 || budget.UsedBytes() != 0 {
@@ -103,7 +103,7 @@ func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
 
 func TestSpoolOfAPausedReaderStopsGrowing(t *testing.T) {
 	budget, _ := newTestBudget(256 << 20)
-	download := newSimulatedDownload(t, budget.NewShare(), 4<<20)
+	download := newSimulatedDownload(t, budget.NewShare().NewAccount(), 4<<20)
 	download.runFor(time.Hour, (32<<10)/int(ReadAheadInterval.Seconds()))
 	if limit := 2 << 20; download.sentBytes-download.takenBytes > limit {
 		t.Errorf("the spool holds %d bytes, expected at most %d", download.sentBytes-download.takenBytes, limit)
@@ -115,7 +115,7 @@ func TestFullSpoolLosesNoByte(t *testing.T) {
 	budget, refusalCount := newTestBudget(limitBytes)
 	var downloads []*simulatedDownload
 	for range 3 {
-		download := newSimulatedDownload(t, budget.NewShare(), 4<<20)
+		download := newSimulatedDownload(t, budget.NewShare().NewAccount(), 4<<20)
 		download.runFor(10*time.Minute, 4000)
 		downloads = append(downloads, download)
 	}
@@ -135,9 +135,9 @@ func TestReaderThatIsSlowFromTheStartIsServedBesideFullSpools(t *testing.T) {
 	const limitBytes = 16 << 20
 	budget, _ := newTestBudget(limitBytes)
 	for range 2 {
-		newSimulatedDownload(t, budget.NewShare(), 4<<20).runFor(10*time.Minute, 4000)
+		newSimulatedDownload(t, budget.NewShare().NewAccount(), 4<<20).runFor(10*time.Minute, 4000)
 	}
-	download := newSimulatedDownload(t, budget.NewShare(), minWindow)
+	download := newSimulatedDownload(t, budget.NewShare().NewAccount(), minWindow)
 	download.runFor(4*time.Hour, 4000)
 	download.requireWholeFile()
 	if download.longestBlock >= nginxSendTimeout {
@@ -147,24 +147,56 @@ func TestReaderThatIsSlowFromTheStartIsServedBesideFullSpools(t *testing.T) {
 
 func TestOneSessionTakesOnlyItsShare(t *testing.T) {
 	budget, _ := newTestBudget(3 * maxShareBytes)
-	share := budget.NewShare()
+	account := budget.NewShare().NewAccount()
 	for _, hasWindowGrown := range []bool{true, false} {
 		previous := budget.UsedBytes()
-		for share.reserveBlock(hasWindowGrown) {
+		for account.acquireBlock(hasWindowGrown) {
 		}
 		if usedBytes := budget.UsedBytes(); usedBytes == previous || usedBytes > maxShareBytes {
 			t.Errorf("hasWindowGrown %v: the session holds %d bytes after %d, expected more, up to %d", hasWindowGrown, usedBytes, previous, maxShareBytes)
 		}
 	}
-	if other := budget.NewShare(); share.hasHeadroom() || !other.hasHeadroom() {
-		t.Errorf("hasHeadroom is %v for the full session and %v for another, expected false and true", share.hasHeadroom(), other.hasHeadroom())
+	if account.share.NewAccount().reserveBytes(maxSessionReservedBytes+1) || !budget.NewShare().NewAccount().reserveBytes(maxFileBytes) {
+		t.Error("the session could reserve beyond maxSessionReservedBytes, or another could not reserve one file")
+	}
+}
+
+func TestReservedReaderIsServedBesideFullSpools(t *testing.T) {
+	const window = 4 << 20
+	budget, refusalCount := newTestBudget(64 << 20)
+	account := budget.NewShare().NewAccount()
+	if !account.reserveBytes(getSpoolBytes(window, minWakeBytes)) {
+		t.Fatal("the reservation of an empty budget failed")
+	}
+	for range 3 {
+		newSimulatedDownload(t, budget.NewShare().NewAccount(), window).runFor(20*time.Minute, 4000)
+	}
+	previousCount := *refusalCount
+	download := newSimulatedDownload(t, account, window)
+	download.runFor(4*time.Hour, 4000)
+	download.requireWholeFile()
+	if download.longestBlock >= nginxSendTimeout || previousCount == 0 || *refusalCount > previousCount {
+		t.Errorf("the origin was blocked for %v, with %d refusals after the others' %d, expected under %v and only theirs",
+			download.longestBlock, *refusalCount-previousCount, previousCount, nginxSendTimeout)
+	}
+}
+
+func TestReservationEndsForAReaderThatNeedsNoSpool(t *testing.T) {
+	for bytesPerSecond, isKept := range map[int]bool{0: false, 4000: true, 16_000: false} {
+		budget, _ := newTestBudget(256 << 20)
+		account := budget.NewShare().NewAccount()
+		account.reserveBytes(getSpoolBytes(burstWindow, minWakeBytes))
+		newSimulatedDownload(t, account, burstWindow).runFor(3*time.Minute, bytesPerSecond)
+		if (account.reservedBytes > 0) != isKept {
+			t.Errorf("a reader of %d B/s keeps a reservation of %d bytes, expected one: %v", bytesPerSecond, account.reservedBytes, isKept)
+		}
 	}
 }
 
 func TestDiscardedSpoolEndsInAnErrorAlthoughItHeldTheFIN(t *testing.T) {
 	budget, _ := newTestBudget(16 << 20)
 	results := []error{nil, eventloop.ErrWouldBlock, io.EOF}
-	spool, now := NewSpool(budget.NewShare(), func([]byte) (size int, err error) {
+	spool, now := NewSpool(budget.NewShare().NewAccount(), func([]byte) (size int, err error) {
 		if err, results = results[0], results[1:]; err == nil {
 			size = 1
 		}
