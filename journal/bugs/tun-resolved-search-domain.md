@@ -10,7 +10,9 @@
 
 **Cost.** A new domain can fail for up to 15 s. The exit sees names below the search domain, as it does without systemd-resolved.
 
-**Open.** A name below that domain that does not exist can still get no answer instead of NXDOMAIN. The blocked interface fails within milliseconds, and its failure probably replaces the device's.
-Removing the other interfaces' domains was not tried: they would have to be restored, also after a crash.
+**Missing names.** A name below that domain that does not exist still got no answer. `dns_query_ready` in systemd-resolved takes the first success, and otherwise the failure of the last interface in its list.
+It reports the blocked interface's failure by silence. Removing that interface's domains would need them restored, also after a crash.
+A DNS query that is bound to an interface is now routed to this host and redirected to the client, as those for link-local servers were. Both interfaces then get the exit's answer.
+The IPv4 route needs a source address: Linux otherwise takes the server's, and refuses to send from it.
 
-**Test.** `TestTUNResolvesNamesBelowTheNetworksSearchDomain`. `TestTUNReportsAMissingNameBelowTheSearchDomain` may fail.
+**Test.** `TestTUNResolvesNamesBelowTheNetworksSearchDomain`, `TestTUNReportsAMissingNameBelowTheSearchDomain`.

@@ -9,7 +9,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 // startResolved runs systemd-resolved on user, with one line of configuration. A script that starts with environment uses it.
@@ -92,14 +91,13 @@ func TestTUNReportsAMissingNameBelowTheSearchDomain(t *testing.T) {
 	user.waitForLog(t, tunReadyText)
 	user.waitForOrigin(t)
 	expectText(t, user.runScript(t, environment+"dig missing.example.com"), "NXDOMAIN")
-	response := user.runScript(t, environment+"dig +tries=1 +time=3 missing.example.org || true")
-	// systemd-resolved reports the failure of either interface.
-	knownbug.AllowFailure(t, "tun-resolved-search-domain", func() error {
-		if !strings.Contains(response, "NXDOMAIN") {
-			return fmt.Errorf("got %q, expected NXDOMAIN", response)
-		}
-		return nil
-	})
+	// systemd-resolved reports the result of either interface, so eth0's query must get the exit's answer too.
+	user.runScript(t, "ip address add 2001:db8:7::2/64 dev eth0 nodad")
+	for _, server := range []string{s.nameServer.GetAddress().String(), "2001:db8:7::1"} {
+		user.runScript(t, environment+"resolvectl dns eth0 "+server+"; resolvectl flush-caches")
+		user.waitForSuccess(t, environment+"resolvectl query -i eth0 -t A "+originName+" | grep -F "+s.origin.GetAddress().String())
+		expectText(t, user.runScript(t, environment+"dig +tries=1 missing.example.org || true"), "NXDOMAIN")
+	}
 }
 
 func TestTUNStartsAfterResolvedHasStopped(t *testing.T) {

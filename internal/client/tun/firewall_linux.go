@@ -21,9 +21,9 @@ var (
 )
 
 // installFirewall replaces the tables atomically. It omits the ARP table if the kernel or nft does not support it.
-func installFirewall(linkLocalDNSPort int) error {
-	definitions := fmt.Sprintf("define device_name = %q\ndefine device_ipv4 = %s\ndefine device_ipv6 = %s\ndefine socket_mark = %d\ndefine link_local_dns_port = %d\n",
-		deviceName, netip.MustParsePrefix(deviceIPv4).Addr(), netip.MustParsePrefix(deviceIPv6).Addr(), socketMark, linkLocalDNSPort)
+func installFirewall(redirectedDNSPort int) error {
+	definitions := fmt.Sprintf("define device_name = %q\ndefine device_ipv4 = %s\ndefine device_ipv6 = %s\ndefine socket_mark = %d\ndefine redirected_dns_port = %d\n",
+		deviceName, netip.MustParsePrefix(deviceIPv4).Addr(), netip.MustParsePrefix(deviceIPv6).Addr(), socketMark, redirectedDNSPort)
 	script := definitions + removeFirewallScript + firewallRules
 	_, err := runNFT(script + removeARPTableScript + arpRules)
 	if err != nil {

@@ -55,12 +55,12 @@ func ServeHost(ctx context.Context, tunnel Tunnel, bypass Bypass, logger *slog.L
 	if err != nil {
 		return fmt.Errorf("tun: %w", err)
 	}
-	linkLocal, err := listenLinkLocalDNS()
+	redirected, err := listenRedirectedDNS()
 	if err != nil {
-		return fmt.Errorf("tun: listen for queries to link-local name servers: %w", err)
+		return fmt.Errorf("tun: listen for redirected DNS queries: %w", err)
 	}
-	defer linkLocal.Close()
-	settings := listHostSettings(linkLocal.getPort())
+	defer redirected.Close()
+	settings := listHostSettings(redirected.getPort())
 	for index, setting := range settings {
 		if _, err := setting.ensure(); err != nil && index == 0 {
 			return fmt.Errorf("tun: %w", err)
@@ -71,7 +71,7 @@ func ServeHost(ctx context.Context, tunnel Tunnel, bypass Bypass, logger *slog.L
 	watcher.Go(func() { maintainSettings(ctx, settings, changes, logger) })
 	close(bypass.lookups.deviceReady)
 	onReady()
-	if err := serveDevice(ctx, device, tunnel, getHostBufferSizes(), bypass.lookups, linkLocal); err != nil {
+	if err := serveDevice(ctx, device, tunnel, getHostBufferSizes(), bypass.lookups, redirected); err != nil {
 		return explainBlock(err)
 	}
 	return nil

@@ -111,7 +111,7 @@ func parseRemoteInterfaces(property string, ownAddresses []net.Addr) (indexes []
 			value, _ := strconv.ParseUint(field, 10, 8) // busctl prints bytes.
 			server = append(server, byte(value))
 		}
-		if !server.IsLoopback() && !slices.ContainsFunc(ownAddresses, func(own net.Addr) bool { return own.(*net.IPNet).IP.Equal(server) }) {
+		if !server.IsLoopback() && !containsAddress(ownAddresses, server) {
 			indexes = append(indexes, entry[1])
 		}
 	}

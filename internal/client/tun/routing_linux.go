@@ -38,6 +38,9 @@ const (
 	// failed instead, Linux would send them as if the destination were on the link.
 	// Of IPv6 it takes only queries to link-local name servers, for the firewall to redirect.
 	boundTable = deviceTable + 1
+	// queryTable delivers the other DNS queries of bound sockets to this host, for the firewall to redirect.
+	// systemd-resolved asks every interface that has a name's domain, and may report the failure of any.
+	queryTable = deviceTable + 2
 	// Loopback has this name and index in every network namespace.
 	loopbackName, loopbackIndex = "lo", 1
 	// routingProtocol keeps systemd-networkd from deleting the rules and routes as foreign.
@@ -95,6 +98,8 @@ func (f addressFamily) listRules(interfaces []net.Interface) (rules []*netlink.R
 	protocols := []int{unix.IPPROTO_TCP, unix.IPPROTO_UDP, unix.IPPROTO_UDPLITE, unix.IPPROTO_SCTP, unix.IPPROTO_DCCP, f.icmpProtocol}
 	for _, other := range interfaces {
 		addRule(boundPriority, unix.FR_ACT_BLACKHOLE, 0).IifName = other.Name
+		query := addRule(boundPriority, unix.FR_ACT_TO_TBL, queryTable)
+		query.OifName, query.Dport = other.Name, netlink.NewRulePortRange(dnsPort, dnsPort)
 		for _, protocol := range protocols {
 			bound := addRule(boundPriority, unix.FR_ACT_UNREACHABLE, 0)
 			bound.OifName, bound.IPProto = other.Name, protocol
@@ -172,7 +177,12 @@ func (c *routingChanges) addRoutes(family addressFamily, device, standby netlink
 	c.addDeviceRoute(family, standby, standbyMetric, unix.IFA_F_NOPREFIXROUTE)
 	for _, other := range interfaces {
 		if family.number == netlink.FAMILY_V4 || hasIPv6Address(other) {
-			c.addRoute(family.boundPrefix, netlink.Route{Table: boundTable, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: other.Index, Priority: other.Index})
+			route := netlink.Route{Table: boundTable, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: other.Index, Priority: other.Index}
+			c.addRoute(family.boundPrefix, route)
+			if route.Table = queryTable; family.number == netlink.FAMILY_V4 {
+				route.Src, _, _ = net.ParseCIDR(deviceIPv4) // The source would otherwise be the server's address.
+			}
+			c.addRoute(family.defaultPrefix, route)
 		}
 	}
 	if loopback, err := net.InterfaceByIndex(loopbackIndex); family.number == netlink.FAMILY_V6 && err == nil && hasIPv6Address(*loopback) {
@@ -234,7 +244,7 @@ func removeRouting() error {
 		for _, rule := range family.listRules(nil) {
 			errs = append(errs, removeRule(rule))
 		}
-		for _, table := range []int{deviceTable, boundTable} {
+		for _, table := range []int{deviceTable, boundTable, queryTable} {
 			routes, err := netlink.RouteListFiltered(family.number, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE)
 			errs = append(errs, err)
 			for _, route := range routes {

@@ -87,8 +87,8 @@ func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error
 	return serveDevice(ctx, device, tunnel, getPhoneBufferSizes(), nil, nil)
 }
 
-// serveDevice takes nil for lookups and linkLocal unless the device takes a Linux host.
-func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, buffers bufferSizes, lookups *ownLookups, linkLocal *linkLocalDNS) error {
+// serveDevice takes nil for lookups and redirected unless the device takes a Linux host.
+func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, buffers bufferSizes, lookups *ownLookups, redirected *redirectedDNS) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &server{
@@ -114,8 +114,8 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 			cancel()
 		}
 	})
-	if linkLocal != nil {
-		reader.Go(func() { s.serveLinkLocalDNS(linkLocal) })
+	if redirected != nil {
+		reader.Go(func() { s.serveRedirectedDNS(redirected) })
 	}
 	<-ctx.Done()
 	s.mutex.Lock()

@@ -27,10 +27,10 @@ type hostSetting struct {
 	ensure func() (hasChanged bool, _ error)
 }
 
-func listHostSettings(linkLocalDNSPort int) []hostSetting {
+func listHostSettings(redirectedDNSPort int) []hostSetting {
 	var standby standbyDevice
 	return []hostSetting{
-		{"firewall", newEnsureFunc(readFirewall, func() error { return installFirewall(linkLocalDNSPort) })},
+		{"firewall", newEnsureFunc(readFirewall, func() error { return installFirewall(redirectedDNSPort) })},
 		// The policies must exist before the routing adds the device's addresses.
 		{"xfrm", func() (bool, error) { return ensureXFRMPolicies(), nil }},
 		{"routing", func() (bool, error) { return ensureRouting(&standby) }},

@@ -19,16 +19,16 @@ const maxListenAttempts = 16
 // acceptRetryDelay lets descriptors become free after Accept failed.
 const acceptRetryDelay = time.Second
 
-// linkLocalDNS takes the queries for link-local name servers. The firewall redirects each to the
-// address from which it was sent, and admits none from another host.
-type linkLocalDNS struct {
+// redirectedDNS takes the queries that are bound to an interface, as those for link-local name servers and
+// systemd-resolved's are. The firewall redirects each to its source address, and admits none from another host.
+type redirectedDNS struct {
 	listener *net.TCPListener
 	socket   *net.UDPConn
 }
 
-func listenLinkLocalDNS() (_ *linkLocalDNS, err error) {
+func listenRedirectedDNS() (_ *redirectedDNS, err error) {
 	for range maxListenAttempts {
-		var l linkLocalDNS
+		var l redirectedDNS
 		if l.listener, err = net.ListenTCP("tcp", nil); err != nil {
 			break
 		}
@@ -40,23 +40,23 @@ func listenLinkLocalDNS() (_ *linkLocalDNS, err error) {
 	return nil, err
 }
 
-func (l *linkLocalDNS) getPort() int { return l.listener.Addr().(*net.TCPAddr).Port }
+func (l *redirectedDNS) getPort() int { return l.listener.Addr().(*net.TCPAddr).Port }
 
-func (l *linkLocalDNS) Close() error { return errors.Join(l.listener.Close(), l.socket.Close()) }
+func (l *redirectedDNS) Close() error { return errors.Join(l.listener.Close(), l.socket.Close()) }
 
-// serveLinkLocalDNS returns when s stops.
-func (s *server) serveLinkLocalDNS(l *linkLocalDNS) {
+// serveRedirectedDNS returns when s stops.
+func (s *server) serveRedirectedDNS(l *redirectedDNS) {
 	defer context.AfterFunc(s.ctx, func() { _ = l.Close() })()
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	// The redirection has replaced the server's address, and no link-local one is reachable through the tunnel.
+	// The redirection has replaced the server's address, so the exit's resolver answers.
 	destination := netip.AddrPortFrom(netip.IPv6Unspecified(), dnsPort)
 	readers.Go(func() {
 		for s.ctx.Err() == nil {
 			conn, err := l.listener.Accept()
 			if err != nil {
 				_ = backoff.Sleep(s.ctx, acceptRetryDelay)
-			} else if !isLinkLocalIPv6(conn.RemoteAddr().(*net.TCPAddr).AddrPort()) || !s.startHandler(func() { s.serveDNSConnection(conn, destination) }) {
+			} else if !isHostAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort()) || !s.startHandler(func() { s.serveDNSConnection(conn, destination) }) {
 				_ = conn.Close()
 			}
 		}
@@ -67,7 +67,7 @@ func (s *server) serveLinkLocalDNS(l *linkLocalDNS) {
 		if err != nil {
 			return
 		}
-		if isLinkLocalIPv6(application) {
+		if isHostAddress(application) {
 			s.startQuery(destination, slices.Clone(buffer[:size]), func(response []byte) { l.sendResponse(response, application) })
 		}
 	}
@@ -75,7 +75,7 @@ func (s *server) serveLinkLocalDNS(l *linkLocalDNS) {
 
 // sendResponse corrects the zone of an unbound socket, whose query arrives on loopback. Its real zone
 // is one of the interfaces that have its address, and the response stays on this host for each of them.
-func (l *linkLocalDNS) sendResponse(response []byte, application netip.AddrPort) {
+func (l *redirectedDNS) sendResponse(response []byte, application netip.AddrPort) {
 	if arrival, err := net.InterfaceByName(application.Addr().Zone()); err != nil || arrival.Flags&net.FlagLoopback == 0 {
 		_, _ = l.socket.WriteToUDPAddrPort(response, application)
 		return
@@ -93,8 +93,18 @@ func (l *linkLocalDNS) sendResponse(response []byte, application netip.AddrPort)
 	}
 }
 
-// isLinkLocalIPv6 matters while the firewall is missing: routing blocks a response to a neighbour,
-// but would send one to a remote host through the tunnel.
-func isLinkLocalIPv6(source netip.AddrPort) bool {
-	return source.Addr().Unmap().Is6() && source.Addr().IsLinkLocalUnicast()
+// isHostAddress matters while the firewall is missing: routing blocks a response to a link-local
+// neighbour, but would send one to a remote host through the tunnel.
+func isHostAddress(source netip.AddrPort) bool {
+	address := source.Addr().Unmap()
+	if address.Is6() && address.IsLinkLocalUnicast() {
+		return true
+	}
+	ownAddresses, _ := net.InterfaceAddrs() // A failure is a lost query.
+	return containsAddress(ownAddresses, address.AsSlice())
+}
+
+// containsAddress takes the result of net.InterfaceAddrs.
+func containsAddress(ownAddresses []net.Addr, address net.IP) bool {
+	return slices.ContainsFunc(ownAddresses, func(own net.Addr) bool { return own.(*net.IPNet).IP.Equal(address) })
 }
