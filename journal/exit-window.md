@@ -43,16 +43,48 @@ Memory is bounded, so we measured what happens without it. Each row has 36 reade
 | **Buffer of 72 KiB; whole spool** | 0 | 0 | 640-1,090 kB |
 | The same behind TUN | 0 | 0 | 620-690 kB |
 
-With 72 KiB some readers that direct TCP serves do need the spool: those of 4 kB/s, and those whose reads of 64 KiB raise the level once. A smaller first buffer would cost every fast download
-one or two round trips, which the target of 1.25 does not have. The choice is therefore made for each stream. It gets 72 KiB, and follows the level, only if a whole file of 50 MB would still fit in the spool.
-Otherwise it gets 36 KiB. We had scaled that case's reads down with its window, which cut one reader: a near BBR origin's buffer does not shrink in proportion. It now reads 190 kB in 50 s, still less than such a reader takes.
+With 72 KiB some readers that direct TCP serves do need the spool: those of 4 kB/s, and those whose reads of 64 KiB raise the level once.
+A near BBR origin's buffer does not shrink in proportion to the window, so the smallest window still reads 190 kB in 50 s, which is less than such a reader takes.
 
-The memory is not reserved, because nearly every download would hold 44 MB that it never uses. Streams that were admitted together can therefore still fill it.
-Spooling at the client would scale with the users, but a phone has no such memory.
+## Reservations
+
+The first design admitted a stream to the large windows while a third of the spool memory was free, and otherwise gave it 36 KiB that ignored the level.
+Streams that were admitted together could still fill the memory, and a bridge with under 448 MiB was slower than 5081176.
+
+| Option | Why not |
+|---|---|
+| Reserve 44 MB for each stream until it ends | The default 768 MiB would hold 17 connections |
+| Spool at the client | It scales with the users, but a phone has no such memory, and an abandoned stream costs the user's data |
+| Always keep the safe window | 1 MB takes 2.24 times a plain proxy's time, and 5 MB 2.0 |
+| **Reserve only while the window exceeds the safe one** | Chosen |
+
+The safe window is a third of what the application has read. A reservation is the spool of the slowest reader that the safe window would serve, so it shrinks with each level, and is 0 from the fourth.
+Most last under a second. A bridge without free memory loses speed and cuts nobody. How often a full-size bridge runs out of reservations was not measured.
+
+The level's time constant had to rise from 1 s to 4 s. With 1 s, a safe window cannot carry the next level's bytes at a round trip above 125 ms, and the stream would stay there.
+
+To test the safe window, a bridge was built with no spool memory at all. Each row has four origins, near and far with BBR and CUBIC, for 150 s, in one run at a load average of 40 to 90.
+
+| Prefetch; rate; size of reads | Direct TCP: cut of 4; send buffers | No spool |
+|---|---|---|
+| None; 4 kB/s | 0; 336-539 kB | 0; 184-470 kB |
+| None; 8 kB/s | 0; 345-525 kB | 0; 193-539 kB |
+| None; 4 kB/s; 64 KiB | 1; 543-815 kB | 0; 281-525 kB |
+| None; 8 kB/s; 64 KiB | 0; 364-1,016 kB | 0; 285-525 kB |
+| 128 kB; 8 kB/s | 3; 1.2-2.5 MB | 0; 285-497 kB |
+| 256 kB; 8 kB/s | 4; 2.5-4.0 MB | 0; 285-981 kB |
+| 256 kB; 16 kB/s | 2; 2.4-4.2 MB | 0; 285-884 kB |
+| 1 MB; 16 kB/s | 2; 0.4-4.2 MB | 0; 1.1-2.2 MB |
+
+With the default memory, 0 of 24 readers and 0 of the guard's 8 were cut. In single runs, 1 MB and 5 MB from an origin 100 ms away took:
+
+| 5081176 | No spool memory | Admission | Reservations | Plain proxy |
+|---|---|---|---|---|
+| 2.96; 9.04 s | 2.87; 4.25 s | 1.49; 2.05 s | 1.43; 2.01 s | 1.28; 2.13 s |
 
 ## Changes to the study's prototype
 
-- The level comes from the advance of the application's window edge in the last second. The prototype counted a burst without a pause, which a steady slow reader of the Go API never ends.
+- The level comes from the advance of the application's window edge in the last seconds. The prototype counted a burst without a pause, which a steady slow reader of the Go API never ends.
   It also counted the window's size, which is large from the start on other systems' loopback. The edge is available on Linux, Windows and macOS, and in the segments behind TUN.
 - TUN took 1.19 and 1.65 times the proxy's time with the prototype, which estimated the stack's queue. It now equals the proxy.
 - A pause is recognized in 60 s instead of 2 to 4 minutes, so a paused download spools at most 1.9 MB instead of 7.
