@@ -93,6 +93,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [What a front's connections cost](front-memory.md) | Current |
 | [Shedding load in the front](front-overload.md) | Current |
 | [What real CDNs require](real-cdns.md) | Current |
+| [Refusing a surge at the front](surge-at-the-front.md) | Current |
 | [The standby's wire method and links](standby-carrier.md) | Current |
 | [The standby's admission and budget](standby-budget.md) | Current |
 | [The standby against 0.3.2, run by run](standby-benchmarks.md) | Current |

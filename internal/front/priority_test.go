@@ -181,3 +181,31 @@ func TestPassUsesAreLimited(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadRefusalKeepsTheArrivalTime(t *testing.T) {
+	site := startBrokeredSite(t)
+	store := directory.NewStore(site.GetLink(), nil, nil)
+	sender := transport.NewClient(store, transport.Options{})
+	defer sender.Close()
+	require.NoError(t, sender.Preconnect(t.Context(), time.Time{}))
+	site.delay.Store(sheddingDelay)
+	recorder, key := &offerRecorder{Transport: sender}, site.keys.PassKey.DeriveQueueKey()
+	client := signaling.NewClient(recorder, store)
+	require.WaitUntil(t, time.Minute, "a refused client presents a valid queue ticket", func() bool {
+		if refuser := sendOffer(t.Context(), client, signaling.KindNew); refuser != "front" {
+			t.Fatalf("the offer was refused by %s, expected the front", refuser)
+		}
+		_, found := key.FindTicket(&recorder.last, time.Now())
+		return found
+	})
+}
+
+type offerRecorder struct {
+	signaling.Transport
+	last signaling.Envelope
+}
+
+func (r *offerRecorder) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	r.last, _ = signaling.ParseEnvelope(request.Body)
+	return r.Transport.Post(ctx, request)
+}

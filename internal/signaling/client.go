@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxClientRetryAfter is the longest hint that a client follows.
+	// maxClientRetryAfter is the longest hint of a broker that a client without a relay follows.
 	maxClientRetryAfter = time.Minute
+	// MaxSpareRetryAfter is the same for a spare. Brokers use it while fronts defer new sessions.
+	MaxSpareRetryAfter = 5 * time.Minute
 	// maxTickets bounds the tickets that a client holds.
 	maxTickets = 16
 	// failureTTL is how long failures steer matching after the last one.
@@ -198,6 +200,7 @@ func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay boo
 	if result == ResultCarriedData {
 		c.getWaitState(answer.Method == nat.MethodTCP).tickets[answer.rank] = nil // Until now a failed match could have kept the client's position.
 		c.consecutiveFailureCount = 0
+		c.queue.reset()
 	}
 	c.addStageCount(newStageCount(StageHolePunching, 0, hasReachedRelay))
 	if hasReachedRelay {

@@ -53,7 +53,10 @@ func (o *OfferCall) Send(ctx context.Context) (Answer, error) {
 		return Answer{}, err
 	}
 	ticket, hasTicket := c.takeTicket(offer.Kind)
-	o.request, o.claim, o.exchange = c.makeRequest(offer), makeClaim(offer, ticket.claim), StartOfferExchange(time.Now())
+	if o.request = c.makeRequest(offer); offer.Kind == KindNew && o.request.WaitTicket == nil {
+		c.queue.writeClaim(&ticket.claim)
+	}
+	o.claim, o.exchange = makeClaim(offer, ticket.claim), StartOfferExchange(time.Now())
 	reply, err := o.runSteps(ctx, TypeOffer)
 	if reply == nil {
 		c.restoreReports(o.request) // No broker is known to have seen them.
@@ -152,9 +155,13 @@ func (o *OfferCall) runSteps(ctx context.Context, requestType RequestType) (repl
 
 // postOfferRequest returns the sealed reply or nil, and a nil error only with an answer.
 func (c *Client) postOfferRequest(ctx context.Context, requestType RequestType, claim []byte, request *OfferRequest) (*OfferReply, ExchangeReply, error) {
-	maxUnsealedHint := maxUnsealedOfferRetryAfter
-	if request.Kind == KindResume {
+	maxSealedHint, maxUnsealedHint := maxClientRetryAfter, maxUnsealedOfferRetryAfter
+	switch request.Kind {
+	case KindResume:
 		maxUnsealedHint = unsealedRetryAfterStep
+	case KindSpare:
+		maxSealedHint = MaxSpareRetryAfter
+	default:
 	}
 	current := c.store.Current()
 	request.DirectoryVersion = current.Version
@@ -175,7 +182,7 @@ func (c *Client) postOfferRequest(ctx context.Context, requestType RequestType, 
 		reply, err = ParseOfferReply(plaintext)
 	}
 	if err == nil {
-		err = c.applyReply(reply.Directory, reply.Refusal, maxClientRetryAfter)
+		err = c.applyReply(reply.Directory, reply.Refusal, maxSealedHint)
 		if reply.IsUnassigned {
 			copies.unassignedCount++
 		}

@@ -3,7 +3,6 @@ package signaling
 import (
 	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 )
 
 const (
@@ -36,9 +35,7 @@ func (k *PassKey) VerifyPass(pass Pass) bool {
 }
 
 func (k *PassKey) computeMAC(pass Pass) []byte {
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write(pass[:passNonceSize])
-	return mac.Sum(nil)[:PassSize-passNonceSize]
+	return computeHMAC(k[:], pass[:passNonceSize])[:PassSize-passNonceSize]
 }
 
 // GetPass returns the unverified pass of an offer, or the zero Pass if its claim

@@ -48,6 +48,7 @@ type requester struct {
 	encapsulate Encapsulator
 	// unsealedRefusalCount counts refusals since the last sealed reply.
 	unsealedRefusalCount atomic.Uint32
+	queue                queuePosition
 }
 
 // SetEncapsulator replaces the key exchange, for a load generator that reuses
@@ -105,9 +106,15 @@ func (r *requester) exchange(ctx context.Context, request Request, replyKey Repl
 func (r *requester) parseUnsealedReply(request []byte, replyType uint8, payload []byte, maxHint time.Duration) (resultErr, frontErr error) {
 	switch replyType {
 	case replyRefused:
-		refusal := NewDecoder(payload).ReadRefusal()
+		decoder := NewDecoder(payload)
+		refusal := decoder.ReadRefusal()
 		if refusal.Reason != ReasonOverloaded && refusal.Reason != ReasonRateLimited {
 			return nil, errors.New("unsealed refusal is truncated or has a reason that must be sealed")
+		}
+		if envelope, _ := ParseEnvelope(request); envelope.IsDeferrable() {
+			if limit := r.queue.recordRefusal(decoder.ReadShortBytes()); refusal.ExpectedWait > 0 {
+				return newRefusedError(refusal, limit), ErrSuspectFront
+			}
 		}
 		refusalCount := r.unsealedRefusalCount.Add(1)
 		limit := min(time.Duration(min(refusalCount, unsealedRefusalsPerFront))*unsealedRetryAfterStep, maxHint)

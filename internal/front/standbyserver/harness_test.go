@@ -112,7 +112,7 @@ func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *test
 		DialBridge: func(_ context.Context, _ tls.Certificate, node cluster.Node, _ string) (net.Conn, error) {
 			return map[string]*testBridge{"a": f.bridgeA, "b": f.bridgeB}[node.Name].acceptLink(ctx)
 		},
-		HasCapacity: func(bool) bool { return true }, GetSchedulingDelay: func() time.Duration { return 0 },
+		HasCapacity: func(bool) bool { return true }, GetSchedulingDelay: func() time.Duration { return 0 }, GetNewcomerDelay: func() time.Duration { return 0 },
 	}
 	for _, adjust := range adjustments {
 		adjust(&options, f)

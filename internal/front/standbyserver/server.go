@@ -55,6 +55,8 @@ type Options struct {
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
 	HasCapacity        func(isNewSession bool) bool
 	GetSchedulingDelay func() time.Duration
+	// GetNewcomerDelay returns the least hint for a refused new session.
+	GetNewcomerDelay func() time.Duration
 	// FreeRequestRate is how many requests a second the standby may take however long that delay is.
 	FreeRequestRate float64
 	Registry        prometheus.Registerer
@@ -204,6 +206,9 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	}
 	flow, refusal := s.admitFlow(opening.Owner == "", source)
 	if flow == nil {
+		if opening.Owner == "" {
+			refusal.retryAfter = max(refusal.retryAfter, s.options.GetNewcomerDelay())
+		}
 		return nil, refusal
 	}
 	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}

@@ -422,3 +422,18 @@ func FuzzParseUsage(f *testing.F) {
 		}
 	})
 }
+
+func TestRefusedNewcomerStaysAwayAsLongAsItsOffer(t *testing.T) {
+	const delay = 8 * time.Minute
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		for owner, isLong := range map[string]bool{"": true, "a": false} {
+			client := f.openClient(standby.Request{Owner: owner})
+			client.requireRefusal(time.Second)
+			if refused, _ := errors.AsType[*standby.RefusedError](client.Err()); (refused.RetryAfter == delay) != isLong {
+				t.Errorf("with owner %q the hint is %v, expected %v only for a new session", owner, refused.RetryAfter, delay)
+			}
+		}
+	}, func(options *Options, _ *testFront) {
+		options.HasCapacity, options.GetNewcomerDelay = func(bool) bool { return false }, func() time.Duration { return delay }
+	})
+}

@@ -202,7 +202,11 @@ func (g *generator) summarizeOffers(phase Phase) {
 			g.result.getHistogram(prefix + "observed_broker_latency").addSample(offer.brokerTime)
 		case history.Refused:
 			counts["refusals"]++
-			refusalCounts[refusalKey{offer.kind, offer.refusal.Reason}]++
+			if offer.refusal.Reason == signaling.ReasonOverloaded && offer.refusal.ExpectedWait > 0 {
+				counts["deferrals"]++
+			} else {
+				refusalCounts[refusalKey{offer.kind, offer.refusal.Reason}]++
+			}
 			g.result.getHistogram(prefix + "observed_refusal_latency").addSample(offer.end - offer.start)
 			g.result.getHistogram(prefix + "retry_hint").addSample(offer.refusal.RetryAfter)
 		default:
@@ -234,6 +238,7 @@ func (g *generator) summarizeWaits(phase Phase) {
 		class, length := wait.class.String(), cmp.Or(wait.end, g.scenario.Duration)-wait.start
 		if !wait.isResume {
 			totals[prefix+"arrivals."+class]++
+			totals[prefix+"arrivals_per_s"] += 1 / (phase.End - phase.Start).Seconds()
 			if !wait.needsOpenRelay {
 				g.result.getHistogram(prefix + "newcomer_wait").addSample(length)
 			}

@@ -13,6 +13,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/linkkeys"
+	"pathfrost.org/pathfrost/internal/signaling/queuestatus"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
@@ -47,7 +48,8 @@ func ParseRequest(body []byte) ed25519.PublicKey {
 
 // IsReservedRequest reports whether only a front may send body, for itself.
 func IsReservedRequest(body []byte) bool {
-	return string(body) == signaling.PassKeyRequest || ParseRequest(body) != nil
+	_, isReport := queuestatus.ParseReport(body)
+	return isReport || string(body) == signaling.PassKeyRequest || ParseRequest(body) != nil
 }
 
 // Issue returns the Grant for frontKey.

@@ -21,7 +21,7 @@ var (
 )
 
 // These keep a front from making its clients reopen in a loop, or stay away for long.
-const minRetryAfter, maxRetryAfter, maxRetryAfterWithRelay = time.Second, time.Minute, 15 * time.Minute
+const minRetryAfter, maxRetryAfter, maxRetryAfterWithRelay = time.Second, 10 * time.Minute, 15 * time.Minute
 
 // RefusedError means that the front's budget has no room.
 type RefusedError struct {
