@@ -108,6 +108,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Spares that kept a slot from a waiting session](scarce-slots.md) | Current |
 | [Poll freshness without wall clocks](poll-freshness.md) | Current |
 | [Slow refusals in a surge](admission-queue.md) | Current |
+| [Cells](cells.md) | Current |
+| [Who takes a spare back](spare-eviction.md) | Current |
 | [Broker throughput and memory](broker-throughput.md) | Current |
 | [The tail of a site loss at full size](site-loss-tail.md) | Current |
 | [Offer homes and failover](offer-homes.md) | Replaced by [offer-failover](offer-failover.md) |

@@ -19,17 +19,28 @@ func newBrokerLoadCommand() *cobra.Command {
 
 Make a deployment with "init" and copy it to every machine. Start "node" on each
 broker's machine and "generate" on each load machine, all with the same --start.
+Start "pathfrost front --config DEPLOYMENT/front-N/config.toml" on the hosts of any --fronts.
 Allow 30 s for "generate" to map its memory; without --start it prints a time of its own.
 Then collect their result files and pass them to "report".
 
 Run "generate" with GODEBUG=gcshrinkstackoff=1, or its garbage collector may stall it.`,
 	}
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(newBrokerInitCommand(), newBrokerNodeCommand(), newBrokerGenerateCommand(), newBrokerReportCommand())
+	return command
+}
+
+func newBrokerInitCommand() *cobra.Command {
+	var hosts brokerload.Hosts
+	command := &cobra.Command{
 		Use: "init DEPLOYMENT HOST...", Short: "Write keys and configuration for one broker on each host", Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			return brokerload.GenerateDeployment(arguments[0], arguments[1:])
+			hosts.Brokers = arguments[1:]
+			return brokerload.GenerateDeployment(arguments[0], hosts)
 		},
-	}, newBrokerNodeCommand(), newBrokerGenerateCommand(), newBrokerReportCommand())
+	}
+	command.Flags().IntVar(&hosts.CellSize, "cell-size", 0, "consecutive brokers that form a cell; 0 means all")
+	command.Flags().StringSliceVar(&hosts.Fronts, "fronts", nil, "hosts of fronts, through which all load then goes")
+	command.Flags().IntVar(&hosts.BridgeCount, "bridges", brokerload.DefaultBridgeCount, "number of simulated bridges")
 	return command
 }
 
@@ -77,7 +88,7 @@ func newBrokerGenerateCommand() *cobra.Command {
 		})
 	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this generator, from 0")
 	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of generators")
-	command.Flags().StringVar(&options.FrontURL, "front", "", "http://HOST:PORT of a front with broker_host HOST that trusts this machine as a proxy")
+	command.Flags().StringSliceVar(&options.FrontURLs, "front", nil, "http://HOST:PORT of each front with broker_host HOST that trusts this machine as a proxy")
 	command.Flags().BoolVar(&options.IsSnowflake, "snowflake", false, "speak the protocol of Snowflake's broker")
 	return command
 }

@@ -29,6 +29,7 @@ func newScalePrepareCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&hosts.BasePort, "base-port", 9000, "first of the consecutive ports to use, about three per server")
 	command.Flags().BoolVar(&hosts.HasStandby, "standby", true, "let fronts carry sessions that have no working relay")
+	command.Flags().IntVar(&hosts.CellSize, "cell-size", 0, "consecutive brokers that form a cell; 0 means all")
 	settingsPath := command.Flags().String("settings", "", "TOML `file` with a table of configuration keys for each server role")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		var settings map[string]deployment.Settings

@@ -20,6 +20,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/broker/timing"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -43,8 +44,10 @@ func (r retiredTicketKeys) isExpired(now timing.Instant) bool {
 // keyring holds what is derived from one cluster.View. Every node derives the
 // same keys, so any node can serve any request. It is immutable.
 type keyring struct {
-	view                     *cluster.View
-	cluster                  matching.Cluster
+	view    *cluster.View
+	cluster matching.Cluster
+	// cellSize is the number of brokers over which fronts spread the requests of a prefix.
+	cellSize                 int
 	keyID                    signaling.KeyID
 	privateKey               hpke.PrivateKey
 	credentials, waitTickets signaling.Cipher
@@ -65,15 +68,20 @@ func newKeyring(view *cluster.View) *keyring {
 	}
 	nodes := matching.Cluster{
 		GuessPolicy: nat.GetGuessPolicy(view.Directory), Matches: matching.MatchCodec{Block: deriveBlock(view.BrokerSecret, "match ID")}, DirectoryVersion: view.Directory.Version,
+		Cells: map[string]cell.Number{},
 	}
+	cellSize := 0
 	for _, node := range view.ListNodes(cluster.RoleBroker) {
-		nodes.Brokers = append(nodes.Brokers, node.Name)
+		nodes.Brokers, nodes.Cells[node.Name] = append(nodes.Brokers, node.Name), node.Cell
+		if node.Cell == view.Self.Cell {
+			cellSize++
+		}
 	}
 	for _, bridge := range view.Directory.Bridges {
 		nodes.Bridges = append(nodes.Bridges, bridge.Name)
 	}
 	return &keyring{
-		view: view, cluster: nodes, sourceSecrets: [][32]byte{view.BrokerSecret},
+		view: view, cluster: nodes, cellSize: cellSize, sourceSecrets: [][32]byte{view.BrokerSecret},
 		waitTickets: signaling.NewCipher(cluster.DeriveKey(view.BrokerSecret, "wait ticket")),
 		keyID:       signaling.GetKeyID(view.Directory.BrokerKey), privateKey: privateKey,
 		credentials: signaling.NewCipher(cluster.DeriveKey(view.BrokerSecret, "relay credential")),

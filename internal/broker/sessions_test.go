@@ -58,7 +58,9 @@ func (c *testCluster) startOwner() *testOwner {
 				return status, reply
 			})
 		})
-		c.workers.Go(func() { bridge.UseLink(c.ctx, c.delayLink(near), func() { _ = near.Close() }) })
+		c.workers.Go(func() {
+			bridge.UseLink(c.ctx, c.delayLink(near), func() { _ = near.Close() }, func() brokerlink.Location { return brokerlink.Location{Cell: c.getNode(index).member.View().Self.Cell} })
+		})
 	}
 	time.Sleep(settleDuration)
 	return bridge

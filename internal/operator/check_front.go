@@ -29,6 +29,8 @@ const (
 	maxQuotedReplySize = 120
 	// routeRequestCount misses one of three brokers in 5 of a million checks.
 	routeRequestCount = 30
+	// maxRouteRequestCount fits checkTimeout at a round trip of 250 ms.
+	maxRouteRequestCount = 120
 	// requestsPerBroker misses a given broker in under one of a million checks.
 	requestsPerBroker = 14
 	// maxStallCount is how many of a check's client requests may fail with status 502. A front
@@ -89,8 +91,8 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 	}
 	var previousReply []byte
 	brokerNames := map[string]bool{}
-	stallCount := 0
-	for range routeRequestCount {
+	stallCount, requestCount := 0, min(routeRequestCount*max(len(c.deployment.Spec.Brokers)/3, 1), maxRouteRequestCount)
+	for range requestCount {
 		observation, header, reply, err := c.observeRequest(ctx, target, body)
 		if target.isStallError(err) && stallCount < maxStallCount {
 			stallCount++
@@ -110,7 +112,7 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 		previousReply, brokerNames[observation.Node] = reply, true
 	}
 	if stallCount > 0 {
-		return "", warning(fmt.Sprintf("%d of %d requests failed with status 502, which clients repeat: if this persists, a broker fails or lacks CPU", stallCount, routeRequestCount))
+		return "", warning(fmt.Sprintf("%d of %d requests failed with status 502, which clients repeat: if this persists, a broker fails or lacks CPU", stallCount, requestCount))
 	}
 	return fmt.Sprintf("reaches %s; uncached, with the sender's address", strings.Join(slices.Sorted(maps.Keys(brokerNames)), ", ")), nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
@@ -70,6 +71,10 @@ type PoolStatus struct {
 type Counter struct {
 	Total     float64 `json:"total"`
 	PerSecond float64 `json:"per_second"`
+}
+
+func (c Counter) add(other Counter) Counter {
+	return Counter{c.Total + other.Total, c.PerSecond + other.PerSecond}
 }
 
 // MatchStatus counts the matches of one pair of NAT classes by their outcome.
@@ -160,7 +165,7 @@ func summarizeReadings(nodes []cluster.Node, readings []reading, failures []erro
 		})
 	}
 	status.TCP = summarizeTCP(readings, all)
-	status.addMatches(readings, all)
+	status.addMatches(nodes, readings, all)
 	status.addRequests(all)
 	status.RequiredUpdates = listRequiredUpdates(nodes, readings, all)
 	stages := all.selectMetric("broker_client_stage_total")
@@ -206,16 +211,24 @@ func summarizeNode(node cluster.Node, own reading) NodeStatus {
 
 // addMatches counts each result by its most reliable reporter: bridges for traffic,
 // relays for failed connections, and clients for connections that carried nothing.
-func (s *Status) addMatches(readings []reading, all reading) {
+func (s *Status) addMatches(nodes []cluster.Node, readings []reading, all reading) {
 	countOutcomes := func(source reading, reporter, result string) map[string]Counter {
 		return source.selectMetric("broker_match_outcomes_total").selectLabel("witness", reporter).selectLabel("result", result).sumBy("client_class", "relay_class")
 	}
-	// Every broker receives every bridge's report, so the totals do not add up.
-	carried := map[string]Counter{}
-	for _, own := range readings {
+	// Every broker of a relay's cell counts a bridge's report, so the totals add up only across cells.
+	type cellPair struct {
+		cell cell.Number
+		pair string
+	}
+	largest, carried := map[cellPair]Counter{}, map[string]Counter{}
+	for index, own := range readings {
 		for pair, count := range countOutcomes(own, "bridge", "carried_data") {
-			carried[pair] = Counter{max(carried[pair].Total, count.Total), max(carried[pair].PerSecond, count.PerSecond)}
+			key := cellPair{nodes[index].Cell, pair}
+			largest[key] = Counter{max(largest[key].Total, count.Total), max(largest[key].PerSecond, count.PerSecond)}
 		}
+	}
+	for key, count := range largest {
+		carried[key.pair] = carried[key.pair].add(count)
 	}
 	noConnection, noData := countOutcomes(all, "relay", "no_connection"), countOutcomes(all, "client", "no_data")
 	assigned := all.selectMetric("broker_hand_outs_total").sumBy("client_class", "relay_class")
@@ -228,7 +241,7 @@ func (s *Status) addMatches(readings []reading, all reading) {
 func (s *Status) addRequests(all reading) {
 	counts := all.selectMetric("broker_offers_total").sumBy("kind", "result")
 	for key, count := range all.selectMetric("broker_admission_refusals_total").sumBy("priority", "reason") {
-		counts[key] = Counter{counts[key].Total + count.Total, counts[key].PerSecond + count.PerSecond}
+		counts[key] = counts[key].add(count)
 	}
 	for reason, count := range all.selectMetric("broker_relay_refusals_total").sumBy("reason") {
 		counts["relay\t"+reason] = count

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/broker/timing"
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -51,11 +53,7 @@ func (e *Engine) AdmitQuery(tag signaling.OfferTag) bool {
 // findAnswer returns an encoded answer to offer, or nil. Unless match is zero, it must be that
 // one, and its relay must still post it.
 func (e *Engine) findAnswer(offer signaling.OfferID, match signaling.MatchID) []byte {
-	record, _ := e.answers.Get(offer.GetTag(), e.now)
-	if record == nil {
-		return nil
-	}
-	for _, cached := range record.answers {
+	for _, cached := range e.listAnswers(offer.GetTag()) {
 		isSelected := match == signaling.MatchID{} || (match == cached.Match && e.now.Sub(cached.postedAt) <= maxRepostGap)
 		if cached.Offer == offer && isSelected {
 			return cached.Encoded
@@ -64,7 +62,15 @@ func (e *Engine) findAnswer(offer signaling.OfferID, match signaling.MatchID) []
 	return nil
 }
 
-// acceptAnswer runs on every node for every post of an answer.
+// receiveAnswer takes a post from a peer. Only this cell may know that the answer is unneeded.
+func (e *Engine) receiveAnswer(sender *membership.Node, answer Answer) {
+	if e.cells.isRemote(sender) && answer.Encoded != nil && e.isUnneeded(answer) {
+		e.sendMessage(sender, cancellationMessage{answer.Match})
+	}
+	e.acceptAnswer(answer)
+}
+
+// acceptAnswer runs for each post of an answer, on the nodes that distributeAnswer selects.
 func (e *Engine) acceptAnswer(answer Answer) {
 	e.endReturn(answer.Match)
 	if answer.Encoded != nil {
@@ -95,17 +101,22 @@ func (e *Engine) cacheAnswer(answer Answer) {
 // isUnneeded reports whether the client of answer has withdrawn its offer, or a bridge has seen
 // it use another answer. Nothing else cancels an answer.
 func (e *Engine) isUnneeded(answer Answer) bool {
-	record, _ := e.answers.Get(answer.Offer.GetTag(), e.now)
-	return e.isWithdrawn(answer.Offer.GetTag()) || (record != nil && slices.ContainsFunc(record.answers, func(other cachedAnswer) bool {
+	tag := answer.Offer.GetTag()
+	return e.isCancelled(answer.Match) || e.isWithdrawn(tag) || slices.ContainsFunc(e.listAnswers(tag), func(other cachedAnswer) bool {
 		_, isConfirmed := e.confirmedMatches.Get(other.Match, e.now)
 		return isConfirmed && other.Offer == answer.Offer && other.Match != answer.Match
-	}))
+	})
 }
 
 // isConnecting reports whether the relay of answer still waits for its client.
 func (e *Engine) isConnecting(answer Answer) bool {
 	_, isConfirmed := e.confirmedMatches.Get(answer.Match, e.now)
 	return !isConfirmed && !e.isWithdrawn(answer.Offer.GetTag()) && e.findAnswer(answer.Offer, answer.Match) != nil
+}
+
+func (e *Engine) isCancelled(match signaling.MatchID) bool {
+	_, found := e.cancelledMatches.Get(match, e.now)
+	return found
 }
 
 func (e *Engine) isWithdrawn(tag signaling.OfferTag) bool {
@@ -115,13 +126,26 @@ func (e *Engine) isWithdrawn(tag signaling.OfferTag) bool {
 
 // WithdrawOffer takes a client's verified withdrawal of the offer with the given tag.
 func (e *Engine) WithdrawOffer(tag signaling.OfferTag) {
-	if !e.isWithdrawn(tag) {
-		e.broadcastMessage(withdrawalMessage{tag})
-		e.applyWithdrawal(tag)
+	if e.isWithdrawn(tag) {
+		return
+	}
+	e.broadcastMessage(withdrawalMessage{tag})
+	e.applyWithdrawal(tag)
+	for _, cached := range e.listAnswers(tag) {
+		if relayCell, _ := e.getMatchCells(cached.Match); relayCell != e.cells.own {
+			e.sendToCells(cell.NewSet(relayCell), cancellationMessage{cached.Match})
+		}
 	}
 }
 
-// applyWithdrawal runs on every node. It cancels the answers of relays whose polls are held here;
+func (e *Engine) listAnswers(tag signaling.OfferTag) []cachedAnswer {
+	if record, _ := e.answers.Get(tag, e.now); record != nil {
+		return record.answers
+	}
+	return nil
+}
+
+// applyWithdrawal runs on every node of a cell. It cancels the answers of relays whose polls are held here;
 // the others are cancelled at their next post.
 func (e *Engine) applyWithdrawal(tag signaling.OfferTag) {
 	e.withdrawals.Put(tag, struct{}{}, e.now)
@@ -131,15 +155,27 @@ func (e *Engine) applyWithdrawal(tag signaling.OfferTag) {
 	if ticketID, isListed := e.refusedResumes.Get(tag, e.now); isListed {
 		e.unlistWaiter(ticketID)
 	}
-	record, _ := e.answers.Get(tag, e.now)
-	if record == nil {
+	for _, cached := range e.listAnswers(tag) {
+		e.cancelAtHeldPoll(cached.Match)
+	}
+}
+
+// applyCancellation is applyWithdrawal for one match that another cell has found unneeded.
+func (e *Engine) applyCancellation(sender *membership.Node, match signaling.MatchID) {
+	if e.isCancelled(match) {
 		return
 	}
-	for _, cached := range record.answers {
-		match, _ := e.cluster.Matches.DecodeMatchID(cached.Match)
-		if held := e.pool.FindPoll(match.Relay); held != nil {
-			e.cancelMatch(held.Owner.(*Poll), cached.Match)
-		}
+	e.cancelledMatches.Put(match, struct{}{}, e.now)
+	e.cancelAtHeldPoll(match)
+	if e.cells.isRemote(sender) {
+		e.broadcastMessage(cancellationMessage{match})
+	}
+}
+
+func (e *Engine) cancelAtHeldPoll(match signaling.MatchID) {
+	record, _ := e.cluster.Matches.DecodeMatchID(match)
+	if held := e.pool.FindPoll(record.Relay); held != nil {
+		e.cancelMatch(held.Owner.(*Poll), match)
 	}
 }
 

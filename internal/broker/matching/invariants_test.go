@@ -10,13 +10,14 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// This file checks the invariants S1, S2 and L of docs/protocol/signaling.md, and P6. Its limits
+// This file checks the invariants S1, S2 and L of docs/protocol/signaling.md, and P4 to P6. Its limits
 // are the documented values, not the constants of the code under test.
 const (
 	expectedSearchTimeout = 3500 * time.Millisecond
 	expectedQueryWindow   = 9 * time.Second
 	// expectedOfferDeadline ends the queries of a client that reaches no broker.
 	expectedOfferDeadline = 18500 * time.Millisecond
+	expectedMaxPollAge    = 30 * time.Second
 	// minStableInterval is the premise of L.
 	minStableInterval = 2300 * time.Millisecond
 	// maxRequestOverhead is two access delays, the admission queue and the delay before a repeat.
@@ -39,6 +40,20 @@ func (s *simulation) checkAssignment(assigned signaling.RelayOffer) {
 	}
 	s.matchIDs[assigned.Match], cause.isAssigned, o.assignedAt = true, true, cmp.Or(o.assignedAt, s.now)
 	s.counts.assignments.Add(1)
+}
+
+// checkPollAge sees the reply to every copy of a poll that its relay sent at sentAt.
+func (s *simulation) checkPollAge(p *Poll, sentAt timing.Instant) {
+	if len(p.Assignments) > 0 && s.now.Sub(sentAt) > expectedMaxPollAge {
+		s.addProblem(s.offers[p.Assignments[0].Offer.Offer], "P5: a poll was handed out after 30 s")
+	}
+}
+
+// checkCapacity sees a relay take an offer. It takes every one, so that this checks the nodes.
+func (s *simulation) checkCapacity(r *simRelay, assigned signaling.RelayOffer) {
+	if len(r.slots) > r.capacity {
+		s.addProblem(s.offers[assigned.Offer], "P4: a relay got more offers than its capacity")
+	}
 }
 
 // checkNodeReply sees the reply to every copy of a client's request, also one that is not delivered.

@@ -33,6 +33,11 @@ func listSampleMessages() []Message {
 		waiterMessage{1, 2, signaling.RankMove, demand{0b11, 0b100}, time.Second},
 		admissionMessage{1},
 		withdrawalMessage{1},
+		cancellationMessage{match},
+		&waitlistSummary{
+			rankCounts: [signaling.RankCount]int32{1, 3}, admissionCounts: [signaling.RankCount][signaling.RelayGroupCount]uint32{1: {2: 7}},
+			queues: []queueSummary{{count: 1, leaves: []int64{5}}, {rank: 1, group: 2, fallbackIndex: 1, count: 3, leaves: []int64{4, 4, 9}}},
+		},
 	}
 }
 
@@ -71,8 +76,12 @@ func FuzzParseMessage(f *testing.F) {
 		if again, err := ParseMessage(message.AppendTo(nil)); err != nil || !reflect.DeepEqual(again, message) {
 			t.Errorf("%+v became %+v with error %v", message, again, err)
 		}
-		engine := newTestEngine("broker-1", 1, "broker-2")
-		engine.ReceiveMessage("broker-2", message)
-		engine.Flush(&Output{})
+		for cellSize := 1; cellSize <= 2; cellSize++ {
+			engine := newTestEngine("broker-1", 1, "broker-1", "broker-2")
+			engine.SetCluster(groupIntoCells(engine.cluster, cellSize))
+			engine.ReceiveMessage("broker-2", message)
+			engine.waitlist.countAhead(signaling.RankNew, WaitTicket{ID: 1, ArrivalTime: 200})
+			engine.Flush(&Output{})
+		}
 	})
 }

@@ -87,7 +87,7 @@ func (e *Engine) GetQueueStatus(report queuestatus.Report, wallTime int64) queue
 	var group signaling.RelayGroup
 	for other := range allGroups.All() {
 		availableCount := max(total[other].countUsableSlots(signaling.RankNew)+e.bridges.countSpares(other), 0)
-		q.groups[other].addSample(e.waitlist.admissions[signaling.RankNew][other].GetCount(e.now), availableCount, e.now.Sub(q.updatedAt))
+		q.groups[other].addSample(e.waitlist.countAdmissions(signaling.RankNew, other, e.now), availableCount, e.now.Sub(q.updatedAt))
 		if total[other].capacity > total[group].capacity {
 			group = other
 		}

@@ -15,6 +15,7 @@ import (
 type simOffer struct {
 	request  signaling.OfferRequest
 	exchange signaling.OfferExchange
+	address  simAddress
 	// These are 0 until the first time.
 	assignedAt, answeredAt, closedAt timing.Instant
 	startedAt, lastSentAt            timing.Instant
@@ -52,7 +53,7 @@ func (s *simulation) withdrawOffer(o *simOffer) {
 	o.isWithdrawn, o.closedAt = true, s.now
 	s.counts.withdrawn.Add(1)
 	s.endedCount++
-	s.postRequest(simRoute{}, func(node *simNode, respond func(func())) func() {
+	s.postRequest(simRoute{addressKey: s.drawAddressKey(&o.address)}, func(node *simNode, respond func(func())) func() {
 		node.engine.WithdrawOffer(o.request.ID.GetTag())
 		respond(func() {})
 		return nil
@@ -74,6 +75,7 @@ func (s *simulation) sendOfferRequest(o *simOffer, isReplyLost bool) {
 	}
 	isQuery, age := o.exchange.GetStep().Type == signaling.TypeQuery, s.now.Sub(o.startedAt)
 	route, isHidden := s.drawClientRoute()
+	route.addressKey = s.drawAddressKey(&o.address)
 	if route.isDuplicated && !isQuery {
 		o.hasHiddenDuplicate, o.duplicateDelay = isHidden, o.duplicateDelay+s.duplicateDelay
 	}

@@ -22,6 +22,7 @@ type simRelay struct {
 	capacity    int
 	answerDelay time.Duration
 	sequence    uint32
+	address     simAddress
 	timestamps  []membership.Timestamp
 	slots       map[signaling.MatchID]*simSlot
 	// pollNumber ends the effect of older polls.
@@ -40,10 +41,11 @@ func (s *simulation) releaseSlot(r *simRelay, match signaling.MatchID) {
 func (s *simulation) postAnswers(r *simRelay, capacity int, answers []Answer, onReply func(*Poll)) {
 	r.sequence++
 	request := &PollRequest{Sequence: r.sequence, Timestamps: r.timestamps, Answers: answers}
-	freeSlots := max(capacity-len(r.slots), 0)
-	s.postRequest(simRoute{isRepeatable: true, isDuplicated: s.random.Float64() < s.duplicateShare}, func(node *simNode, respond func(func())) func() {
+	freeSlots, sentAt := max(capacity-len(r.slots), 0), s.now
+	s.postRequest(simRoute{isRepeatable: true, isDuplicated: s.random.Float64() < s.duplicateShare, addressKey: s.drawAddressKey(&r.address)}, func(node *simNode, respond func(func())) func() {
 		p := &Poll{Poll: pool.Poll{Relay: r.id, Domain: signaling.FailureDomain{Prefix: uint32(r.id)}, Measured: nat.Profile{Class: nat.Open}, FreeSlots: freeSlots, Capacity: capacity}}
 		p.Context = func(stamp membership.Timestamp) {
+			s.checkPollAge(p, sentAt)
 			respond(func() {
 				r.timestamps = append([]membership.Timestamp{stamp}, r.timestamps[:min(len(r.timestamps), 2)]...)
 				s.applyCancellations(r, p.Cancelled)
@@ -77,6 +79,7 @@ func (s *simulation) sendPoll(r *simRelay, answers []Answer) {
 		for _, assigned := range p.Assignments {
 			match := assigned.Offer.Match
 			r.slots[match], s.relayByMatch[match], delay = &simSlot{offer: s.offers[assigned.Offer.Offer]}, r, r.answerDelay
+			s.checkCapacity(r, assigned.Offer)
 			answers = append(answers, Answer{assigned.Offer.Offer, match, match[:]})
 		}
 		r.isFull = false

@@ -3,6 +3,7 @@
 package cell
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -20,6 +21,14 @@ type Number uint8
 
 // Set is a set of cells. The zero value is empty.
 type Set uint32
+
+// NewSet returns the set of numbers.
+func NewSet(numbers ...Number) (s Set) {
+	for _, number := range numbers {
+		s.Add(number)
+	}
+	return s
+}
 
 // Add inserts number.
 func (s *Set) Add(number Number) { *s |= 1 << number }
@@ -56,3 +65,17 @@ func GetAddressKey(address netip.Addr) uint64 {
 	encoded := address.As16()
 	return splitmix.MixBits(binary.BigEndian.Uint64(encoded[:])) ^ binary.BigEndian.Uint64(encoded[8:])
 }
+
+// Candidates collects the cells that can take one request. The zero value has none.
+type Candidates struct{ all, near Set }
+
+// Add inserts number. isNear says whether that cell is in the region that the request prefers.
+func (c *Candidates) Add(number Number, isNear bool) {
+	c.all.Add(number)
+	if isNear {
+		c.near.Add(number)
+	}
+}
+
+// Select is Set.Select among the near cells, or among all if none is near.
+func (c Candidates) Select(key uint64) Number { return cmp.Or(c.near, c.all).Select(key) }

@@ -182,6 +182,9 @@ func (s Spec) listServers() []server {
 	for index, front := range s.Fronts {
 		added := add(roleFront, index, front.Node, Settings{"broker_host": front.getHost(), frontBrokersKey: brokerURLs})
 		added.isExternal = front.External
+		if front.Region != "" {
+			added.roleSettings["region"] = front.Region
+		}
 		// The name of another front is in that front's certificate.
 		if !slices.ContainsFunc(s.Fronts, func(other Front) bool { return trimURL(other.URL) == trimURL(front.RelayURL) }) {
 			added.relayURL = front.RelayURL

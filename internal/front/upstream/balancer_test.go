@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -32,6 +34,9 @@ type fakeNode struct {
 	// ignoresConnections leaves new connections without a reply, and keeps the established ones.
 	ignoresConnections atomic.Bool
 	release            chan struct{}
+	// tableReply, if set, is the response to a request for the broker table.
+	tableReply        atomic.Pointer[[]byte]
+	tableRequestCount atomic.Int64
 }
 
 type pausableListener struct {
@@ -67,6 +72,11 @@ func (n *fakeNode) start(t *testing.T) {
 	}
 	server := httpserver.New(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
+		if _, isTableRequest := frontgrant.ParseTableRequest(body); isTableRequest {
+			n.tableRequestCount.Add(1)
+			_, _ = writer.Write(*cmp.Or(n.tableReply.Load(), new([]byte)))
+			return
+		}
 		n.requestCount.Add(1)
 		if request.URL.Path == "/hold" || string(body) == "hold" {
 			n.heldCount.Add(1)
@@ -190,7 +200,7 @@ func TestNewRequestLeavesStalledNodeBeforeItIsDown(t *testing.T) {
 	for range 4 {
 		expectEcho(t, balancer, "/")
 	}
-	if !balancer.nodes[0].isUsable() {
+	if !balancer.listMembers()[0].isUsable() {
 		t.Error("the requests waited until the paused node was declared down")
 	}
 	countBefore := nodes[0].requestCount.Load()
@@ -221,7 +231,7 @@ func TestOutageIsRefusedAndRestartNoticed(t *testing.T) {
 	if _, err := balancer.Send(t.Context(), Request{Path: "/"}); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("got %v, expected ErrUnavailable", err)
 	}
-	require.WaitUntil(t, testTimeout, "the node is down", func() bool { return !balancer.nodes[0].isUsable() })
+	require.WaitUntil(t, testTimeout, "the node is down", func() bool { return !balancer.listMembers()[0].isUsable() })
 	nodes[0].start(t)
 	require.WaitUntil(t, testTimeout, "the node is back", func() bool { return balancer.CountResponsiveNodes() == 1 })
 	expectEcho(t, balancer, "/")
@@ -252,7 +262,7 @@ func TestRequestReturnsToNodeThatItLeftInAStall(t *testing.T) {
 	}
 	require.WaitUntil(t, testTimeout, "the other node holds all requests", func() bool { return nodes[1].heldCount.Load() == requestCount })
 	nodes[0].isPaused.Store(false)
-	require.WaitUntil(t, testTimeout, "the paused node is back", balancer.nodes[0].isResponsive)
+	require.WaitUntil(t, testTimeout, "the paused node is back", balancer.listMembers()[0].isResponsive)
 	close(nodes[0].release)
 	_ = nodes[1].server.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -23,7 +24,7 @@ func (n *node) cutLinks(event Event, isTarget bool) (undo func() error, err erro
 	}
 	var routes []*netlink.Route
 	for index, peer := range n.deployment.Spec.Brokers {
-		if index == n.options.Index || !isTarget && (event.IsOneWay || index != event.nodeIndex) {
+		if isOnSameSide := slices.Contains(event.nodeIndexes, index) == isTarget; isOnSameSide || !isTarget && event.IsOneWay {
 			continue
 		}
 		host, _, _ := deployment.SplitURL(peer.URL)

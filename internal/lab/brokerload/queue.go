@@ -16,10 +16,12 @@ type queueingSender struct {
 	queue   *queue.Queue
 }
 
-func startQueueingSender(brokers sender) (_ sender, stop func()) {
+// startFrontStandIn also has brokers follow the broker table.
+func startFrontStandIn(brokers *upstream.Balancer) (_ sender, stop func()) {
 	started := queueingSender{brokers, queue.New()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
+	worker.Go(func() { brokers.FollowBrokerTable(ctx, "") })
 	worker.Go(func() { started.queue.Run(ctx, brokers) })
 	return started, func() {
 		cancel()

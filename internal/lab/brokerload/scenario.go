@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -55,8 +54,11 @@ type Scenario struct {
 
 // Servers describes the nodes under test.
 type Servers struct {
-	// Brokers applies on one machine; on many, the deployment decides.
-	Brokers int `yaml:"brokers"`
+	// Brokers, CellSize, Fronts and Bridges are those of Hosts on one machine; on many, the deployment decides.
+	Brokers  int `yaml:"brokers"`
+	CellSize int `yaml:"cell_size"`
+	Fronts   int `yaml:"fronts"`
+	Bridges  int `yaml:"bridges"`
 	// Cores pins each node to that many CPUs; 0 does not pin.
 	Cores int `yaml:"cores"`
 	// Flags are added to the broker's command line.
@@ -82,6 +84,8 @@ type Relays struct {
 	// AnswerDelay is the time that a relay takes to answer, but SlowShare of them take slowAnswerDelay.
 	AnswerDelay time.Duration `yaml:"answer_delay"`
 	SlowShare   float64       `yaml:"slow_share"`
+	// AreOpenRelaysInOneCell gives every open relay an address that fronts send to cell 0.
+	AreOpenRelaysInOneCell bool `yaml:"open_relays_in_one_cell"`
 	// UnmonitoredShare of the relays use HTTP/1.1 with no timeout or health
 	// check, so their polls wait in the socket buffers of a paused node.
 	UnmonitoredShare float64 `yaml:"unmonitored_share"`
@@ -98,6 +102,8 @@ type Clients struct {
 	IgnoreHintShare float64 `yaml:"ignore_hint_share"`
 	// LostReplyShare of the brokers' replies are dropped on the way to the client.
 	LostReplyShare float64 `yaml:"lost_reply_share"`
+	// AddressChangeShare of the clients' requests are followed by a change of the address.
+	AddressChangeShare float64 `yaml:"address_change_share"`
 }
 
 // Event is the part of scenario.Event that applies to brokers and simulated hosts,
@@ -123,12 +129,29 @@ type Event struct {
 	// Offset is the size of a scenario.ClockJump.
 	Offset time.Duration `yaml:"offset"`
 
-	// action is the first of Actions, and nodeIndex the index of the broker that Target names, or -1.
-	action    scenario.Action
-	nodeIndex int
+	// action is the first of Actions, and nodeIndexes are those of the brokers that Target names.
+	action      scenario.Action
+	nodeIndexes []int
 }
 
-func (e Event) isFault() bool { return strings.HasPrefix(e.Target, string(scenario.Broker)) }
+// cellPrefix and a cell's number are a target, which names the brokers of that cell.
+const cellPrefix = "cell-"
+
+func (e Event) isFault() bool {
+	return strings.HasPrefix(e.Target, string(scenario.Broker)) || strings.HasPrefix(e.Target, cellPrefix)
+}
+
+// listNodeIndexes returns the indexes of the brokers that target names.
+func (s Servers) listNodeIndexes(target string) (indexes []int) {
+	for index := range s.Brokers {
+		if target == fmt.Sprint(scenario.Broker, "-", index+1) || target == fmt.Sprint(cellPrefix, s.getCell(index)) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (s Servers) getCell(brokerIndex int) int { return brokerIndex / cmp.Or(s.CellSize, s.Brokers) }
 
 func (e Event) isRelayLoss() bool {
 	return e.Target == string(scenario.Relay) && e.action != scenario.Flood
@@ -159,7 +182,7 @@ func ParseScenario(text []byte) (*Scenario, error) {
 		Scenario      `yaml:",inline"`
 		RelayCohorts  []Relays  `yaml:"relays"`
 		ClientCohorts []Clients `yaml:"clients"`
-	}{Scenario: Scenario{Ramp: signaling.MaxPollHold, Transport: transportH2C, GeneratorCount: 1, Servers: Servers{Brokers: 1}}}
+	}{Scenario: Scenario{Ramp: signaling.MaxPollHold, Transport: transportH2C, GeneratorCount: 1, Servers: Servers{Brokers: 1, Bridges: DefaultBridgeCount}}}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&file); err != nil {
@@ -176,8 +199,7 @@ func ParseScenario(text []byte) (*Scenario, error) {
 	}
 	for index := range s.Timeline {
 		event := &s.Timeline[index]
-		nodeNumber, _ := strconv.Atoi(strings.TrimPrefix(event.Target, string(scenario.Broker)+"-"))
-		event.action, event.nodeIndex = cmp.Or(event.Actions.ListValues()...), nodeNumber-1
+		event.action, event.nodeIndexes = cmp.Or(event.Actions.ListValues()...), s.Servers.listNodeIndexes(event.Target)
 	}
 	return s, s.validate()
 }

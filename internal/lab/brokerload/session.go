@@ -154,7 +154,7 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	if !isBenchmark {
 		s.holdTime = time.Second + scenario.DrawDuration(settings.Lifetime, g.random.Rand, g.random.drawLifetime(defaultMeanSessionLifetime))
 	}
-	transport := &simulatedTransport{sender: g.sender, address: s.address, timeout: clientRequestTimeout, lostReplyShare: settings.LostReplyShare}
+	transport := &simulatedTransport{sender: g.sender, address: s.address, timeout: clientRequestTimeout, lostReplyShare: settings.LostReplyShare, addressChangeShare: settings.AddressChangeShare}
 	if g.options.IsSnowflake {
 		s.protocol = snowflakeClient{transport}
 	} else {

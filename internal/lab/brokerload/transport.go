@@ -1,12 +1,14 @@
 package brokerload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/front/upstream"
@@ -40,6 +42,9 @@ type simulatedTransport struct {
 	// timeout of 0 waits forever.
 	timeout        time.Duration
 	lostReplyShare float64
+	// After addressChangeShare of the requests, changedAddress is replaced. Unless it is nil, requests come from there.
+	addressChangeShare float64
+	changedAddress     atomic.Pointer[netip.Addr]
 }
 
 func (t *simulatedTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
@@ -55,7 +60,7 @@ func (t *simulatedTransport) sendBody(ctx context.Context, path string, body []b
 		ctx, cancel = context.WithTimeout(ctx, t.timeout)
 		defer cancel()
 	}
-	response, err := t.sender.Send(ctx, upstream.Request{Path: path, ClientAddress: t.address, Body: body})
+	response, err := t.sender.Send(ctx, upstream.Request{Path: path, ClientAddress: t.drawAddress(), Body: body})
 	switch {
 	case err != nil:
 		return err
@@ -67,4 +72,13 @@ func (t *simulatedTransport) sendBody(ctx context.Context, path string, body []b
 		return errReplyLost
 	}
 	return validate(response.Body)
+}
+
+// drawAddress returns the source address of the next request.
+func (t *simulatedTransport) drawAddress() netip.Addr {
+	address := *cmp.Or(t.changedAddress.Load(), &t.address)
+	if rand.Float64() < t.addressChangeShare {
+		t.changedAddress.Store(new(makeAddress(firstClientPrefix+rand.Uint32N(clientPrefixCount), 1)))
+	}
+	return address
 }

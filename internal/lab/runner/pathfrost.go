@@ -113,8 +113,11 @@ func (s *pathfrostSystem) prepare() (err error) {
 	maps.Copy(spec, s.scenario.Deployment)
 	for _, role := range []scenario.Role{scenario.Broker, scenario.Bridge, scenario.Front, scenario.Probe} {
 		var entries []deployment.Settings
-		for _, n := range s.listNodes(string(role)) {
+		for index, n := range s.listNodes(string(role)) {
 			entries = append(entries, s.describeServer(n))
+			if cellSize := s.scenario.Servers.CellSize; role == scenario.Broker && cellSize > 0 && index >= cellSize {
+				entries[index]["cell"] = index / cellSize
+			}
 		}
 		spec[string(role)+"s"] = entries
 	}

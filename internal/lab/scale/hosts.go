@@ -26,6 +26,8 @@ type Hosts struct {
 	BasePort int
 	// HasStandby sets the deployment's key standby.
 	HasStandby bool
+	// CellSize is that of deployment.Spec.SetCellSize.
+	CellSize int
 }
 
 func (h Hosts) listAddresses(role scenario.Role) []string {
@@ -76,6 +78,7 @@ func Prepare(hosts Hosts, settings map[string]deployment.Settings, outputDirecto
 		port += 2
 		spec.Probes = append(spec.Probes, deployment.Probe{Node: node, STUNListen: []string{allocateAddress(hosts.Probes[index])}})
 	}
+	spec.SetCellSize(hosts.CellSize)
 	if _, err := deployment.Generate(spec, outputDirectory); err != nil {
 		return err
 	}

@@ -164,6 +164,7 @@ func (s *Scenario) validate() error {
 	v.require(s.Duration > 0, "duration: a positive value such as 60s is required")
 	v.require(s.Scale > 0, "scale: %v is not positive", s.Scale)
 	v.require(slices.IsSortedFunc(s.Phases, func(a, b Phase) int { return cmp.Compare(a.Start, b.Start) }), "phases: the start times must ascend")
+	v.require(s.Servers.CellSize >= 0, "servers.cell_size must not be negative")
 	v.require(min(s.Servers.Brokers, s.Servers.Bridges, s.Servers.Fronts, s.Servers.Probes) > 0, "servers: every count must be at least 1")
 	for _, role := range ListRoles() {
 		v.addGroup(string(role), min(s.Servers.GetCount(role), MaxLabCohortSize))

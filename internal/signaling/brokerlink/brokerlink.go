@@ -45,6 +45,15 @@ type Origin struct {
 	Source token.SourceTag
 }
 
+// getCellKey returns the argument of cell.Set.Select. The sessions of one prefix share it, so that
+// further sessions reach no further cell's budgets.
+func (o Origin) getCellKey() uint64 {
+	if o.Source.IsFromBroker() {
+		return binary.BigEndian.Uint64(o.Source[len(o.Source)-sessionKeySize:])
+	}
+	return o.Session
+}
+
 func (o Origin) marshal() string {
 	return hex.EncodeToString(append(binary.BigEndian.AppendUint64(nil, o.Session), o.Source[:]...))
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
@@ -43,27 +44,41 @@ type Pool struct {
 	links []*link
 }
 
+// Location is that of a broker, as seen from the other end of its link.
+type Location struct {
+	Cell cell.Number
+	// IsNear means that both ends are in one region.
+	IsNear bool
+}
+
 type link struct {
 	*http2.ClientConn
 	// roundTrip is that of the last PING, in nanoseconds.
 	roundTrip atomic.Int64
+	// location is the result of locate at the last PING.
+	location atomic.Pointer[Location]
+	locate   func() Location
 }
 
 // Run keeps a link to each broker of the manifest until ctx ends.
 func (p *Pool) Run(ctx context.Context, member *cluster.Member) {
 	feedback.MaintainBrokerLinks(ctx, member, Protocol, redialDelay, func(ctx context.Context, conn *cluster.Conn) {
-		p.UseLink(ctx, conn, func() { _ = conn.NetConn().Close() })
+		p.UseLink(ctx, conn, func() { _ = conn.NetConn().Close() }, func() Location {
+			view := member.View()
+			broker, _ := view.FindNode(conn.Peer.Name)
+			return Location{broker.Cell, broker.Region == view.Self.Region}
+		})
 	})
 }
 
 // UseLink sends requests over conn until it fails, its broker is silent or ctx ends. closeSocket must not block.
-func (p *Pool) UseLink(ctx context.Context, conn net.Conn, closeSocket func()) {
+func (p *Pool) UseLink(ctx context.Context, conn net.Conn, closeSocket func(), locate func() Location) {
 	defer closeSocket()
 	client, err := (&http2.Transport{MaxHeaderListSize: maxHeaderSize}).NewClientConn(conn)
 	if err != nil {
 		return
 	}
-	added := &link{ClientConn: client}
+	added := &link{ClientConn: client, locate: locate}
 	if added.sendPing(ctx, silenceTimeout) != nil {
 		return
 	}
@@ -84,6 +99,7 @@ func (l *link) getPingTimeout() time.Duration {
 func (l *link) sendPing(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	l.location.Store(new(l.locate()))
 	startTime := time.Now()
 	err := l.Ping(ctx)
 	l.roundTrip.Store(int64(time.Since(startTime)))
@@ -93,20 +109,38 @@ func (l *link) sendPing(ctx context.Context, timeout time.Duration) error {
 // Forward is an insession.ForwardFunc for the session that origin describes. It never repeats a request
 // that a broker may have acted on: only the client may, since only it knows how many copies exist.
 func (p *Pool) Forward(ctx context.Context, origin Origin, body []byte) ([]byte, error) {
-	p.mutex.Lock()
-	links := slices.Clone(p.links)
-	p.mutex.Unlock()
 	failure := insession.ErrUnreachable
-	for _, index := range rand.Perm(len(links)) {
-		if !links[index].ReserveNewRequest() {
-			if !links[index].State().Closed {
+	for _, candidate := range p.sortLinks(origin) {
+		if !candidate.ReserveNewRequest() {
+			if !candidate.State().Closed {
 				failure = insession.ErrOverloaded
 			}
-		} else if reply, err := links[index].postRequest(ctx, origin, body); !errors.Is(err, errDeclined) {
+		} else if reply, err := candidate.postRequest(ctx, origin, body); !errors.Is(err, errDeclined) {
 			return reply, err
 		}
 	}
 	return nil, failure
+}
+
+// sortLinks returns the links in random order, but those to the cell of origin first.
+func (p *Pool) sortLinks(origin Origin) []*link {
+	p.mutex.Lock()
+	links := slices.Clone(p.links)
+	p.mutex.Unlock()
+	rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	var cells cell.Candidates
+	for _, candidate := range links {
+		location := candidate.location.Load()
+		cells.Add(location.Cell, location.IsNear)
+	}
+	selected, selectedCount := cells.Select(origin.getCellKey()), 0
+	for index, candidate := range links {
+		if candidate.location.Load().Cell == selected {
+			links[selectedCount], links[index] = candidate, links[selectedCount]
+			selectedCount++
+		}
+	}
+	return links
 }
 
 // postRequest uses the reservation of ReserveNewRequest.

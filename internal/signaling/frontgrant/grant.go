@@ -1,5 +1,6 @@
 // Package frontgrant is what a broker gives a front, which holds no keys of its own, so that it can
 // carry standby paths: a credential for the bridges, their link addresses, and the directory for clients.
+// It also carries the table by which a front finds the brokers' cells.
 package frontgrant
 
 import (
@@ -49,7 +50,8 @@ func ParseRequest(body []byte) ed25519.PublicKey {
 // IsReservedRequest reports whether only a front may send body, for itself.
 func IsReservedRequest(body []byte) bool {
 	_, isReport := queuestatus.ParseReport(body)
-	return isReport || string(body) == signaling.PassKeyRequest || ParseRequest(body) != nil
+	_, isTableRequest := ParseTableRequest(body)
+	return isReport || isTableRequest || string(body) == signaling.PassKeyRequest || ParseRequest(body) != nil
 }
 
 // Issue returns the Grant for frontKey.

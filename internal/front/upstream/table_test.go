@@ -1,0 +1,116 @@
+package upstream
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/cell"
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+// signTable returns a broker's reply with the next table of operator. Two consecutive nodes form a
+// cell, and cell 1 is in the region east.
+func signTable(t *testing.T, operator *clustertest.Cluster, nodes ...*fakeNode) *[]byte {
+	operator.SetPlacements(func(_ cluster.Role, index int) cluster.Placement {
+		return cluster.Placement{Cell: cell.Number(index / 2), Region: []string{"west", "east"}[index/2], BrokerURL: "http://" + nodes[index].address}
+	})
+	operator.Sign(t)
+	return new(frontgrant.MarshalTableReply(&cluster.View{Manifest: operator.Manifest}, operator.RootKey, 0))
+}
+
+func followTable(t *testing.T, balancer *Balancer) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var follower sync.WaitGroup
+	follower.Go(func() { balancer.FollowBrokerTable(ctx, "east") })
+	t.Cleanup(func() { cancel(); follower.Wait() })
+}
+
+func waitForMembers(t *testing.T, balancer *Balancer, nodes ...*fakeNode) {
+	require.WaitUntil(t, testTimeout, "the balancer has the nodes of the table", func() bool {
+		members := balancer.listMembers()
+		return members[len(members)-1].cell == 1 && slices.EqualFunc(members, nodes, func(m member, n *fakeNode) bool { return m.address == n.address && m.isResponsive() })
+	})
+}
+
+// selectCells returns the cells that two requests from each of eight hosts of one /24 select.
+func selectCells(balancer *Balancer, path string, prefix byte, isTried ...bool) (cells cell.Set, nodeCount int) {
+	members, isSelected := slices.Clone(balancer.listMembers()), map[int]bool{}
+	for index := range members {
+		// A stall on a busy machine must not change the result.
+		members[index].node = &node{}
+		members[index].startResponsivePeriod()
+	}
+	for host := range byte(16) {
+		index := balancer.selectNode(members, append(isTried, make([]bool, len(members))...), &Request{Path: path, ClientAddress: netip.AddrFrom4([4]byte{11, 0, prefix, host / 2})})
+		isSelected[index] = true
+		cells.Add(members[index].cell)
+	}
+	return cells, len(isSelected)
+}
+
+func TestPublishedTableAddsACellAndKeepsEachPrefixInOne(t *testing.T) {
+	balancer, nodes := startCluster(t, 2)
+	for range 2 {
+		added := &fakeNode{address: "127.0.0.1:0"}
+		added.start(t)
+		nodes = append(nodes, added)
+	}
+	reply := signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...)
+	nodes[0].tableReply.Store(reply)
+	nodes[1].tableReply.Store(reply)
+	followTable(t, balancer)
+	waitForMembers(t, balancer, nodes...)
+	expectEcho(t, balancer, signaling.ClientPath)
+	var clientCells cell.Set
+	for prefix := range byte(20) {
+		cells, nodeCount := selectCells(balancer, signaling.ClientPath, prefix)
+		if clientCells |= cells; cells == cell.NewSet(0, 1) || nodeCount != 2 {
+			t.Errorf("the clients of one prefix reach %d nodes of cells %b, expected both nodes of one", nodeCount, cells)
+		}
+		nearCells, _ := selectCells(balancer, signaling.RelayPath, prefix)
+		remainingCells, _ := selectCells(balancer, signaling.RelayPath, prefix, false, false, true, true)
+		if nearCells != cell.NewSet(1) || remainingCells != cell.NewSet(0) {
+			t.Errorf("relays reach cells %b, and %b once those have failed; expected the front's region and then the other", nearCells, remainingCells)
+		}
+	}
+	if clientCells != cell.NewSet(0, 1) {
+		t.Errorf("20 prefixes of clients reach cells %b, expected both", clientCells)
+	}
+}
+
+func TestOneBrokerCanNeitherReplaceNorRollBackTheTable(t *testing.T) {
+	fulltier.Require(t)
+	balancer, nodes := startCluster(t, 4)
+	operator, forger := clustertest.New(t, clustertest.Options{Brokers: 4}), clustertest.New(t, clustertest.Options{Brokers: 4})
+	seized := nodes[0]
+	// expectIgnored lets the balancer finish one whole request to seized.
+	expectIgnored := func(reply *[]byte) {
+		seized.tableReply.Store(reply)
+		count := seized.tableRequestCount.Load()
+		require.WaitUntil(t, testTimeout, "two requests for the table", func() bool { return seized.tableRequestCount.Load() >= count+2 })
+		if !slices.EqualFunc(balancer.listMembers(), nodes, func(m member, n *fakeNode) bool { return m.address == n.address }) {
+			t.Fatal("the balancer adopted the table of a seized broker")
+		}
+	}
+	var forged *[]byte
+	for range 5 {
+		forged = signTable(t, forger, seized, seized, seized, seized) // Its version is the highest.
+	}
+	outdated, current := signTable(t, operator, seized, seized, seized, seized), signTable(t, operator, nodes...)
+	followTable(t, balancer)
+	expectIgnored(forged)
+	for _, honest := range nodes[1:] {
+		honest.tableReply.Store(current)
+	}
+	waitForMembers(t, balancer, nodes...)
+	expectIgnored(forged)
+	expectIgnored(outdated)
+}
