@@ -42,6 +42,12 @@ func (m *Mux) SetPathTraits(traits session.PathTraits) {
 	m.traits = traits
 }
 
+func (m *Mux) isReliable() bool {
+	m.deliveryMutex.Lock()
+	defer m.deliveryMutex.Unlock()
+	return m.traits.IsReliable
+}
+
 // Done is closed when the carrier and all of its channels have ended.
 func (m *Mux) Done() <-chan struct{} { return m.done }
 

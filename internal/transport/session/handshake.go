@@ -46,7 +46,7 @@ func (e *engine) sendHandshake(path *pathState) {
 	}
 	e.startPacket(path)
 	e.appendHandshake(path)
-	if path.nextNumber == 0 && path.packetSize < path.maxSize {
+	if path.nextNumber == 0 && path.packetSize < path.maxSize && !e.isThrottled() {
 		// The first hello also probes the largest size.
 		e.output.padTo(path.maxSize)
 	}

@@ -82,9 +82,13 @@ func (e *engine) recordDataFrame(path *pathState, stream *streamState, frame *wi
 	}
 }
 
+// allowsCopies reports whether this endpoint may send data twice. On a throttled link, a copy
+// would wait behind the packet that it protects and delay the next one.
+func (e *engine) allowsCopies() bool { return !e.isMetered && !e.isThrottled() }
+
 // scheduleReview makes resendEarly look at a packet that is being sent on path.
 func (e *engine) scheduleReview(path *pathState, content *packetContent) {
-	if content.first.Type == wire.TypePadding || e.isMetered {
+	if content.first.Type == wire.TypePadding || !e.allowsCopies() {
 		return
 	}
 	switch {
@@ -148,11 +152,14 @@ func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime
 		}
 		return monotime.Never
 	}
+	if !e.allowsCopies() {
+		return monotime.Never
+	}
 	other, otherRTT := e.findFastestPath(path)
 	nextAt, bytesAhead := monotime.Never, 0
 	for packet := range path.history.Since(0) {
 		bytesAhead += packet.Size
-		if !packet.Content.isResendable() || e.isMetered {
+		if !packet.Content.isResendable() {
 			continue
 		}
 		target, resendAt := e.findCopyTarget(path, other, packet, bytesAhead, otherRTT)
