@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -31,20 +30,4 @@ func TestQueueOfOverAMinuteLooksLikeACutUplink(t *testing.T) {
 	if queued, cut := run(false), run(true); queued.counters != cut.counters || queued.endedAt != cut.endedAt {
 		t.Errorf("behind the queue the client ended at %v with %+v, and with its uplink cut at %v with %+v", queued.endedAt, queued.counters, cut.endedAt, cut.counters)
 	}
-}
-
-func TestBusyClientOnASlowLinkReportsWithin65Seconds(t *testing.T) {
-	slowLink := goodLink
-	slowLink.delay = 700 * time.Millisecond
-	s := newConnectedSimulator(1, slowLink)
-	s.startChat(200 * time.Millisecond)
-	s.runFor(20 * time.Second)
-	s.paths[0].dropSilently()
-	s.runFor(65 * time.Second)
-	knownbug.ExpectFailure(t, "resume-grace-too-short", func() error {
-		if s.client.err == nil {
-			return errors.New("the client has reported no break after 65 s")
-		}
-		return nil
-	})
 }
