@@ -72,6 +72,11 @@ func (p *AckPacer) GetInterval() time.Duration {
 	return monotime.ConvertSeconds(ackWireSize / (ackCapacityShare * p.capacity))
 }
 
+// AssumeThrottled sets the strictest limit, before any acknowledgement has saturated the way back.
+func (p *AckPacer) AssumeThrottled() {
+	p.capacity, p.measuredCapacity = minReverseCapacity, minReverseCapacity
+}
+
 // AddQueue records the queue that an acknowledgement has met. It follows path.AddReverseDelay.
 func (p *AckPacer) AddQueue(path *PathLimit) {
 	hiddenQueue := max(path.delay.baseRTT-maxRouteRTT, 0)

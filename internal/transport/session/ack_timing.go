@@ -27,7 +27,7 @@ func (e *engine) scheduleAck(path *pathState, size int, isProbe, isOutOfOrder bo
 	case isProbe:
 		delay = 0
 	case e.parser.AckDelay > 0:
-		delay, byteLimit = e.parser.AckDelay, math.MaxInt
+		delay, byteLimit, e.hasHadAckLimit = e.parser.AckDelay, math.MaxInt, true
 	case isOutOfOrder:
 		delay = 0
 	case !e.bulk.isActive && path.receiver.GetUnreportedBytes()+size >= byteLimit:
@@ -56,15 +56,24 @@ func (e *engine) requestAckDelay(path *pathState) {
 	}
 }
 
-// isThrottled is Stats.IsThrottled.
-func (e *engine) isThrottled() bool {
-	return e.requestedAckDelay >= minSerializationDelay ||
-		slices.ContainsFunc(e.paths, func(path *pathState) bool { return !path.IsReliable && path.seemsThrottled() })
+// reportThrottling tells the server what the handshake has shown of the uplink. The server's own
+// measurement needs a full queue, and replaces this report once it has set a limit.
+func (e *engine) reportThrottling(path *pathState) {
+	if e.isClient && !e.hasHadAckLimit && !path.IsReliable && path.getSerializationDelay() > 0 {
+		e.output.buffer = wire.AppendThrottled(e.output.buffer)
+	}
 }
 
-// seemsThrottled also holds for a link whose queue has never been short enough to show its serialization delay.
+// isThrottled is Stats.IsThrottled. It outlasts the paths that showed it until another carries data.
+func (e *engine) isThrottled() bool {
+	return e.requestedAckDelay >= minSerializationDelay || slices.ContainsFunc(e.paths, (*pathState).seemsThrottled) ||
+		(e.primaryPath != nil && e.primaryPath.seemsThrottled())
+}
+
+// seemsThrottled also holds for a link whose queue has never been short enough to show its serialization
+// delay. A reliable carrier's delay may be a retransmission.
 func (p *pathState) seemsThrottled() bool {
-	return p.getSerializationDelay() > 0 || p.largeRTT > maxUnthrottledRTT
+	return !p.IsReliable && (p.getSerializationDelay() > 0 || p.largeRTT > maxUnthrottledRTT)
 }
 
 // getThrottleMargin returns how much later replies come, and how much rarer probes must be, while

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ type channel struct {
 	closeOnce sync.Once
 	// texts are the string messages of the packet being read.
 	texts       []string
-	isThrottled atomic.Bool
+	isThrottled *atomic.Bool
 
 	// mutex guards the fields below, and is held while a packet is sent.
 	mutex       sync.Mutex
@@ -50,7 +51,7 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 	if err != nil {
 		return nil, fmt.Errorf("DTLS: %w", err)
 	}
-	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, transport: transport}
+	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, transport: transport, isThrottled: cmp.Or(p.isThrottled, new(atomic.Bool))}
 	c.Control = carrier.NewControl(func(text string) {
 		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
 	})

@@ -21,7 +21,8 @@ func (p *peer) gatherCandidates(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	agentConfig := ice.Config{IsControlling: p.isOfferer, AllowPrivate: config.AllowPrivate, Socket: socket}
+	agentConfig := ice.Config{IsControlling: p.isOfferer, AllowPrivate: config.AllowPrivate, Socket: socket, IsThrottled: config.IsThrottled}
+	p.isThrottled = config.IsThrottled
 	deferredContext, cancelDeferred := context.WithCancel(ctx)
 	defer cancelDeferred()
 	deferredAddresses := make(chan discovery.Addresses, 1)
