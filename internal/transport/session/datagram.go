@@ -212,7 +212,7 @@ func (e *engine) handleDatagram(stream *streamState, frame *wire.Frame, payload 
 	if frame.Offset > 0 || !frame.HasFIN() {
 		payload = e.addFragment(queues, frame, payload)
 	}
-	if payload != nil && !stream.isClosed && e.chargeDatagram(queues.unreadBytes, len(payload)) {
+	if payload != nil && !stream.isClosed() && e.chargeDatagram(queues.unreadBytes, len(payload)) {
 		queues.unread.Push(slices.Clone(payload))
 		queues.unreadBytes += len(payload)
 		e.notify(stream)
@@ -258,7 +258,7 @@ func (e *engine) readDatagram(stream *streamState, buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, io.ErrShortBuffer
 	}
-	if queues := stream.datagrams; queues != nil && queues.unread.Len() > 0 && !stream.isClosed {
+	if queues := stream.datagrams; queues != nil && queues.unread.Len() > 0 && !stream.isClosed() {
 		payload := e.popUnreadDatagram(queues)
 		e.counters.PayloadBytesReceived += uint64(len(payload))
 		return copy(buffer, payload), nil

@@ -10,6 +10,8 @@ const (
 	frameDue
 	frameSent
 	frameAcknowledged
+	// frameAnswered is an acknowledged hello whose path has been reported as verified.
+	frameAnswered
 )
 
 // repeat makes a frame that is in flight due again.
@@ -26,15 +28,33 @@ type handshake struct {
 	// until it has been paused.
 	hello, confirm frameState
 	confirmFrom    wire.PacketNumber
-	// hasHello is set by the peer's hello, and hasConfirm at the server by the client's confirm frame.
-	hasHello, hasConfirm bool
-	// isPeerRecent is FlagRecent of the peer's hello.
-	isPeerRecent bool
-	wasVerified  bool
+	peer           peerState
+}
+
+// peerState is the progress of the peer's handshake frames.
+type peerState uint8
+
+const (
+	peerSilent      peerState = iota
+	peerHello                 // its hello has arrived
+	peerRecentHello           // that had FlagRecent
+	peerConfirmed             // the client's confirm frame has arrived too
+)
+
+func (h *handshake) hasHello() bool { return h.peer != peerSilent }
+
+func (h *handshake) recordHello(flags wire.Flags) {
+	switch {
+	case h.peer == peerConfirmed:
+	case flags&wire.FlagRecent != 0:
+		h.peer = peerRecentHello
+	default:
+		h.peer = peerHello
+	}
 }
 
 // isVerified reports whether a full-size packet has passed in each direction.
-func (h *handshake) isVerified() bool { return h.hello == frameAcknowledged && h.hasHello }
+func (h *handshake) isVerified() bool { return h.hello >= frameAcknowledged && h.hasHello() }
 
 // isConfirmed reports whether both endpoints have verified the path since this one was last paused.
 func (h *handshake) isConfirmed() bool { return h.confirm == frameAcknowledged }
@@ -82,13 +102,13 @@ func (p *pathState) repeatHandshake() {
 // acknowledgement of the server's hello, so both ends have verified the path when the
 // server reads it, and the client knows so from the reply.
 func (e *engine) advanceHandshake(path *pathState) {
-	if path.isVerified() && !path.wasVerified {
-		path.wasVerified, e.events.hasStateChange = true, true
+	if path.isVerified() && path.hello != frameAnswered {
+		path.hello, e.events.hasStateChange = frameAnswered, true
 		if e.isClient {
 			path.requestConfirmation()
 		}
 	}
-	if path.confirm == frameUnneeded && path.hasConfirm && path.isVerified() {
+	if path.confirm == frameUnneeded && path.peer == peerConfirmed && path.isVerified() {
 		path.confirm = frameAcknowledged
 	}
 }

@@ -29,7 +29,7 @@ func (s *Stream) GetPeerReader() (level int, capacity float64) {
 func (e *engine) setReaderLevel(stream *streamState, level uint8) {
 	isHigher := level > stream.readerLevel
 	stream.readerLevel = level
-	if isHigher && !stream.isRemoved && !stream.isFullyReceived() && !stream.isReadClosed {
+	if isHigher && !stream.isRemoved() && !stream.isFullyReceived() && !stream.isReadClosed() {
 		e.queueWindow(stream)
 	}
 }

@@ -30,12 +30,12 @@ func (e *engine) handleData(stream *streamState, frame *wire.Frame, payload []by
 		e.announceWindow(stream, stream.finalOffset)
 	}
 	if stream.received.Prefix > oldPrefix || frame.HasFIN() {
-		if !stream.isOpen {
+		if !stream.hasOpened() {
 			if err := e.parseStreamHeader(stream); err != nil {
 				return err
 			}
 		}
-		if stream.isClosed {
+		if stream.isClosed() {
 			e.discardData(stream)
 		}
 		e.notify(stream)
@@ -90,9 +90,9 @@ func (e *engine) storeData(stream *streamState, frame *wire.Frame, payload []byt
 // the error says why, and is nil if the caller must wait.
 func (s *streamState) getReadableSize() (int, error) {
 	switch {
-	case (s.isClosed || s.isReadClosed) && s.err == nil:
+	case !s.hasReader() && s.err == nil:
 		return 0, net.ErrClosed
-	case s.isClosed || s.isReadClosed || !s.isOpen:
+	case !s.hasReader() || !s.hasOpened():
 		return 0, s.err
 	case s.readOffset < s.received.Prefix:
 		return int(s.received.Prefix - s.readOffset), nil
@@ -124,7 +124,7 @@ func (e *engine) read(stream *streamState, buffer []byte) (int, error) {
 
 // discardData drops the in-order data of a closed stream.
 func (e *engine) discardData(stream *streamState) {
-	if stream.isOpen && stream.readOffset < stream.received.Prefix {
+	if stream.hasOpened() && stream.readOffset < stream.received.Prefix {
 		stream.hasDiscardedData = true
 		e.consumeData(stream, stream.received.Prefix)
 	}
@@ -134,7 +134,7 @@ func (e *engine) consumeData(stream *streamState, end wire.Offset) {
 	start := stream.readOffset
 	stream.readOffset = end
 	stream.receiveBuffer.retainRange(end, stream.received.GetEnd())
-	if !stream.isRemoved && !stream.isReadClosed {
+	if !stream.isRemoved() && !stream.isReadClosed() {
 		e.returnCredit(stream, start)
 	}
 }

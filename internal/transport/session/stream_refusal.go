@@ -40,11 +40,11 @@ func (e *engine) checkRefusal(frame *wire.Frame) (isRefused bool, _ error) {
 
 // closeRead discards the incoming direction of stream, and makes the peer's writes fail.
 func (e *engine) closeRead(stream *streamState) {
-	if stream.isReadClosed {
+	if stream.isReadClosed() {
 		return
 	}
-	stream.isReadClosed = true
-	if !stream.isRemoved {
+	stream.endReader(readerStopped)
+	if !stream.isRemoved() {
 		e.refuseData(stream)
 		e.announceWindow(stream, stream.received.Prefix)
 	}
@@ -62,7 +62,7 @@ func (s *streamState) getDrainError() error {
 
 // getWriteError returns why stream cannot be written, or nil.
 func (s *streamState) getWriteError() error {
-	if s.err == nil && (s.isClosed || s.isFINWritten) {
+	if s.err == nil && (s.isClosed() || s.writer == writerFinished) {
 		return net.ErrClosed
 	}
 	return s.getDrainError()
