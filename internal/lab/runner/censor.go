@@ -23,7 +23,10 @@ func (l *lab) findNode(address netip.Addr) *node {
 
 // blockDirectAccess adds the rule that is always in force.
 func (l *lab) blockDirectAccess() {
-	addresses := l.originHost.ListAddresses()
+	var addresses []netip.Addr
+	if !l.scenario.HasDirectWorkload() {
+		addresses = l.originHost.ListAddresses()
+	}
 	for _, role := range l.system.listBlockedRoles() {
 		for _, server := range l.listNodes(string(role)) {
 			addresses = append(addresses, server.host.ListAddresses()...)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -39,10 +40,11 @@ func (l *lab) startOrigin() error {
 
 func (l *lab) listenAtOrigin(port string) (net.Listener, error) {
 	listener, err := l.originHost.Listen("tcp", net.JoinHostPort(l.originHost.GetAddress().String(), port))
-	if err != nil || !slices.ContainsFunc(l.scenario.Clients, func(c scenario.ClientCohort) bool { return c.Direct }) {
+	hasDirectTraffic := l.scenario.HasDirectWorkload() || slices.ContainsFunc(l.scenario.Clients, func(c scenario.ClientCohort) bool { return c.Direct })
+	if err != nil || !hasDirectTraffic {
 		return listener, err
 	}
-	return listener, setCongestionControl(listener.(syscall.Conn), originCongestionControl)
+	return listener, setCongestionControl(listener.(syscall.Conn), cmp.Or(l.scenario.Origin.CongestionControl, originCongestionControl))
 }
 
 // dialDirectly connects from the node's host without Pathfrost.

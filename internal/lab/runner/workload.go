@@ -48,8 +48,9 @@ func (l *lab) runWorkloads(n *node, launched time.Time) {
 	// The application outlives a killed client, to see how its streams end.
 	workload.Runner{
 		Application: application, RunDuration: l.scenario.Duration,
-		NewRandom: func(index int) *rand.Rand { return l.newRandom("workload", n.record.Name, index) },
-		OnTask:    func(task analysis.Task) { l.update(func() { l.record.Tasks = append(l.record.Tasks, task) }) },
+		DirectApplication: &traffic.Application{Client: n.record.Name, Origin: l.origin, Dial: n.dialDirectly},
+		NewRandom:         func(index int) *rand.Rand { return l.newRandom("workload", n.record.Name, index) },
+		OnTask:            func(task analysis.Task) { l.update(func() { l.record.Tasks = append(l.record.Tasks, task) }) },
 		RunSiteTask: func(load scenario.Workload, size int64, task *analysis.Task) bool {
 			// These transfers have no stream in the history, so any error fails the run.
 			err := l.runSiteTask(l.ctx, n, application, load, size, task)

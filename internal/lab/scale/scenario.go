@@ -71,10 +71,10 @@ func (s *Scenario) checkSupport() error {
 		problems = append(problems, err)
 	}
 	for _, cohort := range s.Clients {
-		usesSite := func(w scenario.Workload) bool {
-			return w.Kind == scenario.Page || w.Kind == scenario.TLSBurst || w.Kind == scenario.Packages
+		isUnsupported := func(w scenario.Workload) bool {
+			return w.Direct || w.Kind == scenario.Page || w.Kind == scenario.TLSBurst || w.Kind == scenario.Packages
 		}
-		refuse(cohort.Direct || slices.ContainsFunc(cohort.Traffic, usesSite), "cohort %s: direct, page, tls-burst and packages", cohort.Name)
+		refuse(cohort.Direct || slices.ContainsFunc(cohort.Traffic, isUnsupported), "cohort %s: direct, page, tls-burst and packages", cohort.Name)
 		_, err := s.getClientSettings(cohort)
 		problems = append(problems, err)
 	}

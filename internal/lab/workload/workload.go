@@ -25,6 +25,8 @@ const (
 // Runner runs one application's workloads.
 type Runner struct {
 	Application *traffic.Application
+	// DirectApplication runs the streams of workloads with Direct.
+	DirectApplication *traffic.Application
 	// RunDuration is the scenario's. A stream without a duration lasts beyond it.
 	RunDuration time.Duration
 	// NewRandom returns the generator of the workload at an index, or of the choice among them at -1.
@@ -66,6 +68,9 @@ func (r Runner) Run(ctx, startContext context.Context, workloads []scenario.Work
 
 // runTask runs the workload once and reports whether it completed.
 func (r Runner) runTask(ctx context.Context, workload scenario.Workload, random *rand.Rand) bool {
+	if workload.Direct {
+		r.Application = r.DirectApplication
+	}
 	task := analysis.Task{Client: r.Application.Client, Label: workload.Name, Kind: workload.Kind, Rate: workload.Rate.Draw(random, 0), Start: time.Now()}
 	duration := scenario.DrawDuration(workload.Duration, random, 2*r.RunDuration)
 	drawSize := func(fallback float64) int64 { return max(1, int64(workload.Size.Draw(random, fallback))) }
