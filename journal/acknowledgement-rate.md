@@ -87,3 +87,26 @@ neither end ever sees a small packet pass quickly. Timeouts then start further r
 
 The limit starts about 2 s into a download. With four paths at 10 kbit/s the queue overflows before that, and one message took 6 s.
 Behind a policer of 10 kbit/s, two paths gave a chat p99 of 2.3 s, and four lost healthy paths.
+
+## Every byte at 10 kbit/s
+
+Captures of four clients showed where the first 45 s went, in which the link carries 56 kB.
+
+| Use | kB | Cause |
+|---|---|---|
+| TCP to the front | 26-35 | The session repeated its padded hello and its key exchange into the standby, and TCP retransmitted all of it |
+| The relay's path | 10 | Two or three hellos for each path, and 6 acknowledgements a second until the owner had measured the link |
+| ICE checks | 5 | One every 100 ms until the first answer, and one every 900 ms to each vanished relay |
+| STUN, and ICMP for its late answers | 4 | |
+| DTLS | 2.5 | The flight was sent two to four times |
+
+The cause was the same everywhere: each layer repeated on its own timer, and only the session knew that the link was throttled.
+
+| Change, one run of four clients each, at 23-35% CPU | Chat p99 | With a relay killed every 24 s per client: p50; p99 |
+|---|---|---|
+| None | 7.1 s | 6.4; 54.7 s |
+| No repeated hello over TCP, no copies, checks that back off | 6.6 s | 2.0; 26.3 s |
+| The client reports the throttle, so acknowledgements are limited from the first byte; ICE and DTLS of new carriers know it too | 1.7 s | 1.1; 18.2 s |
+| A full-size probe is repeated only once it is lost; the standby's rate follows the limit | | 0.7; 10.2 s |
+
+Wrong guess: that the standby's waste alone kept the first row high. Removing it gained 0.5 s, because the download's first ten seconds filled the queue anyway.

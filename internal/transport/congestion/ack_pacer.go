@@ -26,7 +26,7 @@ const (
 	// A base round trip beyond maxRouteRTT is a queue that has been there since the path's handshake.
 	maxRouteRTT = time.Second
 	// Loss counts only above forwardLossFactor times that of the other direction.
-	forwardLossFactor = 4
+	forwardLossFactor, forwardSpan = 4, 128 * PacketSize
 	// gapSpan is long enough that a burst of loss, which leaves one gap on each path, is no saturation.
 	gapSpan = 24
 	// The estimate grows by reverseGrowth with each sample, and at least once a second. A queue above
@@ -48,6 +48,8 @@ type AckPacer struct {
 	wasSaturated               bool
 	// gapShare is the share of about the last gapSpan packets that followed a missing one.
 	gapShare float64
+	// forward counts about the last forwardSpan bytes of the other direction.
+	forward lossSample
 	// queuedAt is the last saturation, or the last sample without a queue.
 	queuedAt monotime.Time
 }
@@ -83,8 +85,21 @@ func (p *AckPacer) AddQueue(path *PathLimit) {
 	p.sample.queue = min(p.sample.queue, path.delay.reverse.previous-path.delay.reverse.getBase()+hiddenQueue)
 }
 
-// AddPacket records a packet of size bytes from the peer on path.
-func (p *AckPacer) AddPacket(now monotime.Time, path *PathLimit, size int, isAfterGap bool) {
+// AddOutcome records this endpoint's packets that have been acknowledged or lost.
+func (p *AckPacer) AddOutcome(ackedBytes, lostBytes int) {
+	p.forward = lossSample{p.forward.ackedBytes + ackedBytes, p.forward.lostBytes + lostBytes}
+	if p.forward.getSize() > forwardSpan {
+		p.forward = lossSample{p.forward.ackedBytes / 2, p.forward.lostBytes / 2}
+	}
+}
+
+// getUsualGapShare returns the share of gaps that loss in both directions explains.
+func (p *AckPacer) getUsualGapShare() float64 {
+	return forwardLossFactor * float64(p.forward.lostBytes) / float64(p.forward.getSize()+1)
+}
+
+// AddPacket records a packet of size bytes from the peer.
+func (p *AckPacer) AddPacket(now monotime.Time, size int, isAfterGap bool) {
 	s := &p.sample
 	s.wireBytes, s.packetCount = s.wireBytes+size+wireOverhead, s.packetCount+1
 	p.gapShare -= p.gapShare / gapSpan
@@ -97,7 +112,7 @@ func (p *AckPacer) AddPacket(now monotime.Time, path *PathLimit, size int, isAft
 	if s.queue == unknownQueue {
 		s.queue = p.previousQueue
 	}
-	isSaturated := p.isSaturated(now, path.lossShare)
+	isSaturated := p.isSaturated(now)
 	p.updateCapacity(now, isSaturated)
 	p.wasSaturated, p.previousQueue, p.sample = isSaturated, s.queue, reverseSample{startedAt: now, queue: unknownQueue}
 }
@@ -106,18 +121,19 @@ func (s *reverseSample) getRate(now monotime.Time) float64 {
 	return float64(s.wireBytes) / now.Sub(s.startedAt).Seconds()
 }
 
-func (p *AckPacer) isSaturated(now monotime.Time, forwardLossShare float64) bool {
+func (p *AckPacer) isSaturated(now monotime.Time) bool {
 	s := &p.sample
 	// The peer's own congestion control handles its data, and a few packets fill no link.
 	if s.wireBytes > 3*ackWireSize*s.packetCount || s.getRate(now) < minReverseCapacity/2 {
 		return false
 	}
 	growth := (s.queue - p.previousQueue).Seconds() / now.Sub(s.startedAt).Seconds()
-	return growth > overloadShare || s.queue > saturatedQueue || p.gapShare > max(overloadShare, forwardLossFactor*forwardLossShare)
+	return growth > overloadShare || s.queue > saturatedQueue || p.gapShare > max(overloadShare, p.getUsualGapShare())
 }
 
 func (p *AckPacer) updateCapacity(now monotime.Time, isSaturated bool) {
-	rate, hasQueue := p.sample.getRate(now), p.sample.queue > maxReverseQueue || p.sample.gapCount > 1
+	rate, usualGapCount := p.sample.getRate(now), int(p.getUsualGapShare()*float64(p.sample.packetCount))
+	hasQueue := p.sample.queue > maxReverseQueue || p.sample.gapCount > 1+usualGapCount
 	if isSaturated || !hasQueue {
 		p.queuedAt = now
 	}

@@ -18,16 +18,19 @@ const (
 // capacityEstimator measures a path's narrowest link by how far apart it delivers two packets
 // that were sent together. Other traffic on that link hardly changes the result.
 type capacityEstimator struct {
-	secondsPerByte             float64
-	pairCount                  int
-	lastSentAt, lastReceivedAt monotime.Time
+	// recentSecondsPerByte is the mean of about the last precisePairCount pairs.
+	secondsPerByte, recentSecondsPerByte float64
+	pairCount                            int
+	lastSentAt, lastReceivedAt           monotime.Time
 }
 
 func (e *capacityEstimator) addArrival(packet Arrival, window float64) {
 	if packet.State.isConsecutive && packet.SentAt == e.lastSentAt && packet.Size > PacketSize/2 {
 		gap := min(max(packet.ReceivedAt.Sub(e.lastReceivedAt), 0), time.Second)
 		e.pairCount = min(e.pairCount+1, pairSpan+int(window)/PacketSize)
-		e.secondsPerByte += (gap.Seconds()/float64(packet.Size) - e.secondsPerByte) / float64(e.pairCount)
+		sample := gap.Seconds() / float64(packet.Size)
+		e.secondsPerByte += (sample - e.secondsPerByte) / float64(e.pairCount)
+		e.recentSecondsPerByte += (sample - e.recentSecondsPerByte) / float64(min(e.pairCount, precisePairCount))
 	}
 	e.lastSentAt, e.lastReceivedAt = packet.SentAt, packet.ReceivedAt
 }

@@ -56,13 +56,31 @@ type Delivery struct {
 	State  SendState
 }
 
+// CarrierKind groups the paths that one policer can limit without limiting the others.
+type CarrierKind uint8
+
+// A censor polices UDP apart from TCP, and a front has a budget of its own.
+const (
+	CarrierDatagram CarrierKind = iota
+	CarrierReliable
+	CarrierFallback
+	carrierKindCount
+)
+
+// carrierLimit paces the paths of one CarrierKind.
+type carrierLimit struct {
+	bound rateBound
+	pacer Pacer
+}
+
 // Controller bounds the sum over a session's paths in one direction.
 type Controller struct {
 	model
 	headroom float64
-	bound    rateBound
-	pacer    Pacer
-	lastPath *PathLimit
+	carriers [carrierKindCount]carrierLimit
+	// primaryKind is that of the path that takes data first.
+	primaryKind CarrierKind
+	lastPath    *PathLimit
 	// queuedAt is the last acknowledgement that showed a queue on the access link.
 	queuedAt, backloggedAt, lowLatencyUntil monotime.Time
 	hadQueue, isDraining                    bool
@@ -70,13 +88,15 @@ type Controller struct {
 	// crossTrafficQueue the least queue since.
 	drainedAt         monotime.Time
 	crossTrafficQueue time.Duration
+	linkShare         linkShare
 }
 
 // New returns a controller that sets no limit until the link is full. rtt is a guess.
 func New(rtt time.Duration) Controller {
+	unbounded := carrierLimit{bound: rateBound{rate: math.Inf(1)}}
 	return Controller{
-		model: model{rtt: rtt, emptyRTT: rtt}, headroom: unlimitedHeadroom, bound: rateBound{rate: math.Inf(1)},
-		backloggedAt: monotime.LongAgo, queuedAt: monotime.LongAgo,
+		model: model{rtt: rtt, emptyRTT: rtt}, headroom: unlimitedHeadroom, carriers: [...]carrierLimit{unbounded, unbounded, unbounded},
+		backloggedAt: monotime.LongAgo, queuedAt: monotime.LongAgo, linkShare: 1,
 	}
 }
 
@@ -92,9 +112,20 @@ func (c *Controller) GetWindow() int {
 	return max(int(gain*c.getBDP()), minWindow)
 }
 
-// GetRate returns the pacing rate in bytes per second.
-func (c *Controller) GetRate() float64 {
-	return min(sessionPacingGain*float64(c.GetWindow())/c.emptyRTT.Seconds(), c.bound.rate)
+// GetRate returns the pacing rate of the primary path's kind, in bytes per second.
+func (c *Controller) GetRate() float64 { return c.getPacingRate(c.primaryKind) }
+
+func (c *Controller) getPacingRate(kind CarrierKind) float64 {
+	return min(sessionPacingGain*float64(c.GetWindow())/c.emptyRTT.Seconds(), c.carriers[kind].bound.rate)
+}
+
+// SetPrimaryPath records the path that takes data first.
+func (c *Controller) SetPrimaryPath(path *PathLimit) {
+	if c.primaryKind == CarrierFallback && path.kind != CarrierFallback && path.isInStartup() {
+		// The last queue may have been the front's, so the new path's own startup finds the link's rate.
+		c.headroom, c.isDraining = unlimitedHeadroom, false
+	}
+	c.primaryKind = path.kind
 }
 
 // GetPeakRate returns the most bytes per second that have been delivered lately.
@@ -103,8 +134,10 @@ func (c *Controller) GetPeakRate() float64 { return c.peakRate }
 // GetBDP returns the bytes in flight that GetPeakRate needs.
 func (c *Controller) GetBDP() int { return int(c.getBDP()) }
 
-// IsLossLimited reports whether heavy loss bounds the rate.
-func (c *Controller) IsLossLimited() bool { return c.bound.rate < 2*c.peakRate }
+// IsLossLimited reports whether heavy loss bounds the rate of the primary path's kind.
+func (c *Controller) IsLossLimited() bool {
+	return c.carriers[c.primaryKind].bound.isLimiting(c.peakRate)
+}
 
 // IsLinkFull reports whether a recent queue or heavy loss shows that the access link is the bottleneck.
 func (c *Controller) IsLinkFull(now monotime.Time) bool {
@@ -117,7 +150,7 @@ func (c *Controller) RequireLowLatency(until monotime.Time) { c.lowLatencyUntil 
 
 // GetSendTime returns when pacing allows the next packet on path, which is now or later.
 func (c *Controller) GetSendTime(now monotime.Time, path *PathLimit) monotime.Time {
-	return max(c.pacer.GetSendTime(now), path.pacer.GetSendTime(now))
+	return max(c.carriers[path.kind].pacer.GetSendTime(now), path.pacer.GetSendTime(now))
 }
 
 // OnBacklog records that data waits for a window or a pacer.
@@ -132,8 +165,9 @@ func (c *Controller) OnPathAdded(now monotime.Time, path *PathLimit) {
 			c.drainedAt = now.Add(2*c.rtt - drainInterval)
 		}
 	}
-	// A policer of single flows has not yet slowed the path, so the bound doubles until heavy loss returns.
-	c.bound = rateBound{rate: c.bound.rate, growth: 1, hadHeavyLoss: c.IsLossLimited(), ignoredUntil: now}
+	// A policer of single flows has not yet slowed the path.
+	c.carriers[path.kind].bound.lift(now, c.peakRate)
+	path.lossShare = c.randomLossShare
 }
 
 // Departure describes a packet that is being sent.
@@ -154,7 +188,7 @@ func (c *Controller) OnSent(now monotime.Time, path *PathLimit, packet Departure
 		isConsecutive: c.lastPath == path,
 	}
 	packet.IsChunk = packet.IsChunk && !c.IsLossLimited()
-	c.pacer.chargePacket(now, packet, c.GetRate(), burst)
+	c.carriers[path.kind].pacer.chargePacket(now, packet, c.getPacingRate(path.kind), burst)
 	path.chargePacer(now, packet, burst)
 	c.lastPath = path
 	if c.isDraining && packet.SessionBytesInFlight-packet.Size < window {
@@ -166,7 +200,10 @@ func (c *Controller) OnSent(now monotime.Time, path *PathLimit, packet Departure
 // OnDelivered records an acknowledgement on path.
 func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery Delivery, others Baseline) {
 	delivery.MeanRTT = max(delivery.MeanRTT, time.Millisecond)
-	path.recordDelivery(now, &delivery, others, c.crossTrafficQueue)
+	bound := &c.carriers[path.kind].bound
+	c.randomLossShare = min(bound.randomShare, path.lossShare)
+	path.setRandomLossShare(c.randomLossShare)
+	path.recordDelivery(now, &delivery, others, c.getForeignQueue(path.getAccessQueue(now), path))
 
 	queue := min(path.getAccessQueue(now), others.accessQueue)
 	if now < path.comparableAt && others.hasPath() {
@@ -176,7 +213,9 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 		c.isDraining, c.crossTrafficQueue = false, queue
 	}
 	c.crossTrafficQueue = min(c.crossTrafficQueue, queue)
-	queue -= c.crossTrafficQueue
+	isLinkQueued := c.isStanding(queue)
+	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued)
+	queue -= c.getForeignQueue(queue, path)
 
 	roundCount := peakRoundCount
 	if now < c.lowLatencyUntil {
@@ -195,11 +234,20 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 	if isRoundEnd {
 		c.endRound(now)
 	}
-	if c.isStanding(queue) {
+	if isLinkQueued {
 		// The windows alone correct the overflow of a queue that shows.
-		c.bound.ignoredUntil = now
+		bound.ignoredUntil = now
+		if c.linkShare.isContended() {
+			c.headroom = min(c.headroom, contendedHeadroom)
+		}
 	}
-	c.bound.recordDelivery(now, &delivery)
+	bound.isUplinkShared = path.isUplinkShared() && !others.hasPath()
+	bound.recordDelivery(now, &delivery)
+}
+
+// getForeignQueue returns the part of the access link's queue that the session does not drain.
+func (c *Controller) getForeignQueue(queue time.Duration, path *PathLimit) time.Duration {
+	return max(c.crossTrafficQueue, c.linkShare.getForeignQueue(queue, path.delay.baseRTT))
 }
 
 func (c *Controller) endRound(now monotime.Time) {
@@ -215,6 +263,6 @@ func (c *Controller) endRound(now monotime.Time) {
 // OnLost records a packet on path that later ones have overtaken.
 func (c *Controller) OnLost(now monotime.Time, path *PathLimit, size int, sentAt monotime.Time, others Baseline) {
 	if isRelayLoss := path.recordLoss(now, sentAt, others); !isRelayLoss {
-		c.bound.recordLoss(size, sentAt)
+		c.carriers[path.kind].bound.recordLoss(size, sentAt)
 	}
 }

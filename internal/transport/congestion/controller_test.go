@@ -32,7 +32,7 @@ type packetInFlight struct {
 }
 
 func newBottleneck(rate float64, maxQueue time.Duration) *bottleneck {
-	return &bottleneck{rate: rate, maxQueue: maxQueue, controller: New(2 * oneWayDelay), path: NewPathLimit(12*PacketSize, 2*oneWayDelay)}
+	return &bottleneck{rate: rate, maxQueue: maxQueue, controller: New(2 * oneWayDelay), path: NewPathLimit(CarrierDatagram, 12*PacketSize, 2*oneWayDelay)}
 }
 
 func (b *bottleneck) sendPackets() {

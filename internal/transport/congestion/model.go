@@ -29,9 +29,14 @@ type model struct {
 	// roundRates holds the highest rate of each recent round with a backlog, newest first.
 	roundRates [peakRoundCount]float32
 	roundAt    monotime.Time
+	// randomLossShare of the packets are in flight without being delivered, at any rate.
+	randomLossShare float64
 }
 
-func (m *model) getBDP() float64 { return min(m.peakRate*m.emptyRTT.Seconds(), maxWindow) }
+// getSendRate returns the bytes per second that must be sent for peakRate to arrive.
+func (m *model) getSendRate() float64 { return m.peakRate / (1 - m.randomLossShare) }
+
+func (m *model) getBDP() float64 { return min(m.getSendRate()*m.emptyRTT.Seconds(), maxWindow) }
 
 // isStanding reports whether queue shows a full link. It is half of what the least headroom causes.
 func (m *model) isStanding(queue time.Duration) bool {

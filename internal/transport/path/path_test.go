@@ -92,6 +92,18 @@ func TestLostDatagramCostsNoTimeoutWhileAnOwnerIsAvoided(t *testing.T) {
 	})
 }
 
+func TestSlowReliableCarrierGetsOneFlight(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, owner *testOwner) {
+		slow := owner.newCarrier(reliableHelloTimeout * 3 / 4)
+		slow.SetPathTraits(session.PathTraits{IsReliable: true})
+		sent := recordDatagrams(slow.up)
+		_, _, err := slow.Create(t.Context(), owner.getDirectory, []string{"bridge-1"})
+		if count := len(sent.listDatagrams()); err != nil || count >= maxFragmentCount {
+			t.Errorf("Create returned %v after %d datagrams, expected nil after one flight", err, count)
+		}
+	})
+}
+
 func TestSecondCarrierCompletesTheHandshake(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, owner *testOwner) {
 		first := owner.newCarrier(roundTrip)

@@ -88,3 +88,52 @@ func TestOtherTrafficOnAThrottledUplinkMakesNoPathSuspect(t *testing.T) {
 		t.Errorf("the path is suspect at %v", s.now)
 	}
 }
+
+func TestAcknowledgementsAreLimitedFromTheStartOfADownload(t *testing.T) {
+	s := newThrottledSimulator(1, linkProfile{rate: 10 * kilobit, queue: 3 * time.Second}, 1)
+	s.startDownload(1<<40, 0)
+	if s.runUntil(s.now.Add(20*time.Second), func() bool { return s.uplink.busyUntil.Sub(s.now) > time.Second }) {
+		t.Errorf("the uplink's queue exceeds 1 s at %v", s.now)
+	}
+}
+
+func TestSecondPathSendsOneHelloOnAThrottledUplink(t *testing.T) {
+	s := newThrottledSimulator(1, linkProfile{rate: 10 * kilobit, queue: 3 * time.Second}, 1)
+	s.uplink.send(2000, func() {})
+	path := s.addPath(relayLink)
+	s.runFor(8 * time.Second)
+	if count := countLargePackets(path.up); count != 1 || !path.up.senderPath.isConfirmed() {
+		t.Errorf("the client sent %d large packets and isConfirmed is %t, expected 1 and true", count, path.up.senderPath.isConfirmed())
+	}
+}
+
+func countLargePackets(d *direction) (count int) {
+	for _, packet := range d.transcript {
+		if len(packet.Payload) >= minLargeSize {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLostAcknowledgementsDoNotLookLikeThrottling(t *testing.T) {
+	for seed := range uint64(50) {
+		if s := newLossySimulator(seed, 0.25, 3); s.client.getStats().IsThrottled {
+			t.Errorf("seed %d: IsThrottled is true", seed)
+		}
+	}
+}
+
+func TestFallbackCarriesLittleOnAThrottledUplink(t *testing.T) {
+	s := newThrottledSimulator(1, linkProfile{rate: 10 * kilobit, queue: 3 * time.Second}, 1)
+	s.addStandby(budgetedFront)
+	d := s.startDownload(1<<40, 0)
+	s.runFor(10 * time.Second)
+	s.losePath(s.paths[0], false)
+	s.runFor(2 * time.Second)
+	size, readSize := s.getFallbackBytes(), d.readSize
+	s.runFor(5 * time.Second)
+	if size = s.getFallbackBytes() - size; size > 60e3 || d.readSize == readSize {
+		t.Errorf("in 5 s the fallback path carried %d bytes, and %d were read", size, d.readSize-readSize)
+	}
+}

@@ -192,3 +192,19 @@ func TestReplyFollowsAMessageOntoTheFallback(t *testing.T) {
 		t.Errorf("the loss delayed a message by %v, expected one endpoint's detection of at most 0.7 s", stall)
 	}
 }
+
+func TestReliablePathRepeatsItsHelloOnlyIfThatWasDropped(t *testing.T) {
+	for isDropped, expectedCount := range map[bool]int{false: 1, true: 2} {
+		s := newSimulator(1, Limits{})
+		path := s.addPathWithTraits(frontLink, PathTraits{IsFallback: true, IsReliable: true})
+		path.up.frozenUntil = s.now.Add(3 * time.Second)
+		if isDropped {
+			path.up.sizeLimit = 0
+			s.scheduleAfter(time.Millisecond, func() { path.up.sizeLimit = maxPacketSize })
+		}
+		s.runFor(4 * time.Second)
+		if count := countLargePackets(path.up); count != expectedCount || !s.client.isConfirmed {
+			t.Errorf("isDropped %t: the client sent %d hellos and isConfirmed is %t, expected %d and true", isDropped, count, s.client.isConfirmed, expectedCount)
+		}
+	}
+}

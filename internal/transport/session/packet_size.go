@@ -43,10 +43,14 @@ func newSizeProbe(options PathOptions) sizeProbe {
 	return probe
 }
 
-func (s *sizeProbe) recordDeliveredSize(size int, roundTrip time.Duration) {
-	if size >= s.minSize {
+// recordSizeDelay takes the newest packet of an acknowledgement. The first one for an older packet may have been lost.
+func (s *sizeProbe) recordSizeDelay(size int, roundTrip time.Duration) {
+	if size >= s.minSize && roundTrip > 0 {
 		s.largeRTT = min(cmp.Or(s.largeRTT, roundTrip), roundTrip)
 	}
+}
+
+func (s *sizeProbe) recordDeliveredSize(size int) {
 	if size > s.minSize {
 		s.largeLosses = 0
 	}
@@ -75,12 +79,13 @@ func (p *pathState) getSerializationDelay() time.Duration {
 }
 
 // allowsPadding reports whether a packet may repeat the proof of path's unprovenSize. On a narrow link
-// the earlier proofs are still in the queue, and further ones would keep it full.
+// the earlier proofs are still in the queue, and further ones would keep it full. On a throttled one,
+// the reply to a small probe must first show that they were lost.
 func (e *engine) allowsPadding(path *pathState) bool {
 	if path.unprovenSize < minLargeSize || e.controller.GetPeakRate() >= sizeProbeRate {
 		return true
 	}
-	return path.history.GetBytesInFlight() < path.unprovenSize || e.paddingPacer.GetSendTime(e.now) <= e.now
+	return path.history.GetBytesInFlight() < path.unprovenSize || (e.paddingPacer.GetSendTime(e.now) <= e.now && !e.isThrottled())
 }
 
 // chargePadding records a packet on path that was padded to size.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/congestion"
@@ -17,6 +18,9 @@ const (
 	lowLatencyHold = 10 * time.Second
 	// rateLimitBurst is the time whose packets leave together under that limit.
 	rateLimitBurst = 20 * time.Millisecond
+	// A fallback path's carrier sends acknowledgements of its own. With throttledFallbackBytes for each one
+	// that the session may send, they leave the uplink room for the rendezvous that ends the fallback.
+	throttledFallbackBytes = 3 << 10
 )
 
 // getBytesInFlight returns what counts against the session's window. The packets of an
@@ -67,6 +71,15 @@ func (e *engine) setRateLimit(bytesPerSecond float64) {
 	if bytesPerSecond <= 0 {
 		e.ratePacer = congestion.Pacer{}
 	}
+}
+
+// getRateLimit returns the bytes per second that streams may send on path, or zero without a limit.
+func (e *engine) getRateLimit(path *pathState) float64 {
+	if interval := e.ackPacer.GetInterval(); path.IsFallback && interval > 0 {
+		rate := throttledFallbackBytes / interval.Seconds()
+		return min(cmp.Or(e.rateLimit, rate), rate)
+	}
+	return e.rateLimit
 }
 
 // getRateLimitTime returns when the session's rate limit allows a packet.

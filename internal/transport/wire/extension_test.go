@@ -34,3 +34,12 @@ func TestAckDelayAppliesToItsPacketOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestThrottledAppliesToItsPacketOnly(t *testing.T) {
+	var parser Parser
+	for index, packet := range [][]byte{append(AppendThrottled(nil), byte(TypePing)), {byte(typeExtension), 0, byte(TypePing)}} {
+		if parser.Reset(packet); !parser.Next() || parser.IsThrottled != (index == 0) {
+			t.Errorf("packet %x gave IsThrottled %t and error %v", packet, parser.IsThrottled, parser.Err())
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,7 +62,7 @@ func startScriptedPeer(t *testing.T, isAgentControlling bool, lossCount int) *sc
 	p.lossCounts = map[netip.AddrPort]int{p.addresses[0]: lossCount, p.addresses[1]: allChecks}
 	socket, err := stunsocket.Listen(p, "")
 	require.NoError(t, err)
-	p.agent = NewAgent(Config{IsControlling: isAgentControlling, AllowPrivate: true, Socket: socket})
+	p.agent = NewAgent(Config{IsControlling: isAgentControlling, AllowPrivate: true, Socket: socket, IsThrottled: new(atomic.Bool)})
 	t.Cleanup(func() { _ = p.agent.Close() })
 	p.agent.Start(nat.Descriptor{
 		Ufrag: p.credentials.Ufrag, Password: p.credentials.Password,
@@ -215,4 +216,36 @@ func TestPausedAnswererSoonEndsOnlyIfItsPeerHasLeft(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (p *scriptedPeer) countChecks(duration time.Duration) int {
+	getCount := func() int {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return p.checkCount
+	}
+	count := getCount()
+	time.Sleep(duration)
+	return getCount() - count
+}
+
+func TestChecksBackOffOnceThePeerIsHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := startScriptedPeer(t, true, allChecks)
+		peer.sendCheck(0)
+		if count := peer.countChecks(2 * time.Second); count != 4 {
+			t.Errorf("%d checks were sent in 2 s, expected 4", count)
+		}
+	})
+}
+
+func TestThrottledOffererRetriesConsentSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := connectScriptedPeer(t, true)
+		peer.agent.config.IsThrottled.Store(true)
+		peer.loseChecks(0, allChecks)
+		if count := peer.countChecks(time.Minute); count < 10 || count > 25 {
+			t.Errorf("%d checks were sent in a minute, expected 10 to 25", count)
+		}
+	})
 }
