@@ -25,12 +25,14 @@ test: generate
 	$(GO) test -tags portable $(TEST_FLAGS) ./internal/netutil/eventloop ./internal/netutil/splice
 
 # Go 1.26 shares one race context between the threads that run a synctest bubble's timers,
-# which can crash the detector. Packages that use synctest therefore get one thread.
+# which can crash the detector. Packages that use synctest therefore get one thread, and
+# run as three processes, which divide the tests by their first letter.
 list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./mobile/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
 
 test-race: generate
 	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
-	$(GO) test -race -cpu 1 $(TEST_FLAGS) $(call list_packages)
+	printf '%s\n' '-run=^Test[A-D]' '-run=^Test[E-N]' '-skip=^Test[A-N]' | \
+		xargs -P 3 -I {} $(GO) test -race -cpu 1 -p 6 {} $(TEST_FLAGS) $(call list_packages)
 
 # Runs only the tests under the build tag "lab". The longest package starts first, and the
 # packages of test/promises and test/release last: together the three overload 32 cores.
