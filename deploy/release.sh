@@ -33,13 +33,22 @@ CONTROL
   dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/pathfrost_${version}_$architecture.deb"
 }
 
-for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64}; do
-  system=${platform%/*} architecture=${platform#*/}
-  binary=$output_directory/pathfrost-$version-$system-$architecture$(GOOS=$system go env GOEXE)
-  CGO_ENABLED=0 GOOS=$system GOARCH=$architecture go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$binary" ./cmd/pathfrost
-  if [ "$system" = linux ]; then
-    build_package "$architecture" "$binary"
+# Sets binary to the output's path. Many routers have no floating-point unit.
+build_program() {
+  local program=$1 system=${2%/*} architecture=${2#*/}
+  binary=$output_directory/$program-$version-$system-$architecture$(GOOS=$system go env GOEXE)
+  CGO_ENABLED=0 GOOS=$system GOARCH=$architecture GOARM=7,softfloat GOMIPS=softfloat \
+    go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$binary" "./cmd/$program"
+}
+
+for platform in ${PLATFORMS:-linux/amd64 linux/arm64 linux/arm darwin/amd64 darwin/arm64 windows/amd64}; do
+  build_program pathfrost "$platform"
+  if [[ $platform == linux/*64 ]]; then
+    build_package "${platform#*/}" "$binary"
   fi
+done
+for platform in ${ROUTER_PLATFORMS-linux/arm64 linux/arm linux/mips linux/mipsle}; do
+  build_program pathfrost-relay "$platform"
 done
 
 go run ./cmd/pathfrost web --export "$work_directory/pathfrost-site" ${link:+"$link"}

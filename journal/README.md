@@ -120,6 +120,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 
 | Decision | State |
 |---|---|
+| [Relays on routers, and the client in Termux](small-devices.md) | Current |
 | [Relay slots, polling and limits](relay-slots.md) | Current |
 | [A match outlives its WebSocket](relay-redial.md) | Current |
 | [The relay in a web page](browser-relay.md) | Current |

@@ -13,6 +13,7 @@ type CoreState =
   | "excluded"
   | "prefix_full"
   | "daily_limit"
+  | "outside_hours"
   | "draining"
   | "stopped";
 
@@ -23,6 +24,9 @@ interface Limits {
   capacity: number;
   bitsPerSecond: number;
   dailyBytes: number;
+  /** The local hours in which to relay, from 0 to 24. Equal ones mean the whole day. */
+  startHour: number;
+  endHour: number;
 }
 
 /** Bytes relayed on one local calendar day, written as YYYYMMDD. */

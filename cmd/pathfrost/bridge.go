@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/cmd/internal/role"
 	"pathfrost.org/pathfrost/internal/bridge"
 	"pathfrost.org/pathfrost/internal/netutil/handover"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -14,7 +15,7 @@ import (
 
 func newBridgeCommand() *cobra.Command {
 	var process *handover.Process
-	command := newListeningRoleCommand("bridge", "Run a bridge node, which owns sessions and dials their destinations", bridge.DefaultConfig(),
+	command := role.NewListeningCommand("bridge", "Run a bridge node, which owns sessions and dials their destinations", bridge.DefaultConfig(),
 		func(network, address string) (net.Listener, error) { return process.Listen(network, address) },
 		func(ctx context.Context, config bridge.Config, roleTelemetry *telemetry.Telemetry) error {
 			return bridge.RunInProcess(ctx, config, roleTelemetry, process)

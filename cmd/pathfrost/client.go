@@ -7,13 +7,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"pathfrost.org/pathfrost/cmd/internal/role"
 	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
 
 func newClientCommand() *cobra.Command {
-	return newRoleCommand("client [LINK]", "Run a local SOCKS5 and HTTP proxy that connects through volunteer relays", app.DefaultConfig(), app.Run)
+	return role.NewCommand("client [LINK]", "Run a local SOCKS5 and HTTP proxy that connects through volunteer relays", app.DefaultConfig(), app.Run)
 }
 
 func newResetTUNCommand() *cobra.Command {

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/cmd/internal/role"
 	"pathfrost.org/pathfrost/internal/client/doctor"
 )
 
@@ -10,7 +11,7 @@ func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor [LINK]",
 		Short: "Find out why the client does not connect, in a report that is safe to share",
-		Args:  setLinkFromArguments,
+		Args:  role.SetLinkFromArguments,
 	}
 	loadConfig := bindClientConfig(command, "link", "state-directory", "allow-private-candidates")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -3,9 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"pathfrost.org/pathfrost/cmd/internal/role"
 	"pathfrost.org/pathfrost/internal/web"
 )
 
 func newWebCommand() *cobra.Command {
-	return newRoleCommand("web [LINK]", "Serve the volunteer page, or export it as static files", web.DefaultConfig(), web.Run)
+	return role.NewCommand("web [LINK]", "Serve the volunteer page, or export it as static files", web.DefaultConfig(), web.Run)
 }

@@ -30,6 +30,7 @@ type Limits struct {
 	BitsPerSecond int64
 	// DailyBytes applies to a local calendar day, and is 0 for no limit.
 	DailyBytes int64
+	Hours      Hours
 }
 
 // Validate returns an error that names the invalid limit.
@@ -42,7 +43,18 @@ func (l Limits) Validate() error {
 	case l.DailyBytes < 0:
 		return fmt.Errorf("daily data limit: %d bytes is negative; 0 means no limit", l.DailyBytes)
 	}
-	return nil
+	return l.Hours.validate()
+}
+
+// findExceededLimit returns the state of a relay that has to drain and pause, or "".
+func (l Limits) findExceededLimit(usage Usage, now time.Time) State {
+	switch {
+	case l.isDailyLimitNear(usage):
+		return StateDailyLimit
+	case !l.Hours.contains(now):
+		return StateOutsideHours
+	}
+	return ""
 }
 
 // isDailyLimitNear reports whether the relay has to drain to stay within DailyBytes.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -29,6 +30,44 @@ func TestDailyLimitDrainsAndResumesNextDay(t *testing.T) {
 	})
 }
 
+// The virtual clock starts at midnight UTC, and the hours are local.
+func TestEndOfTheHoursDrainsAnIdleClientUntilTheyBeginAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hour := time.Now().Hour()
+		f := startFixture(t, Config{Limits: Limits{Capacity: 1, Hours: Hours{(hour + 2) % hoursPerDay, (hour + 1) % hoursPerDay}}})
+		f.advanceTime(time.Duration(60-time.Now().Minute())*time.Minute - time.Second)
+		client, _ := f.connectClient()
+		f.advanceTime(signaling.MaxPollHold)
+		f.replies <- pollReply{}
+		select {
+		case <-client.Exiting():
+		case <-time.After(time.Second):
+			t.Fatal("the client was not told to move when the poll ended")
+		}
+		f.advanceTime(58 * time.Minute)
+		f.expectStatus(StateOutsideHours, 0)
+		if f.heldPolls != 0 {
+			t.Errorf("%d polls are held outside the hours", f.heldPolls)
+		}
+		f.advanceTime(2*time.Minute + pauseCheckInterval)
+		f.connectClient()
+		f.expectStatus(StateRelaying, 1)
+	})
+}
+
+func TestHoursIncludeTheirStartAndMaySpanMidnight(t *testing.T) {
+	for hours, expected := range map[Hours]string{
+		{}: "########################", {0, 24}: "########################", {24, 0}: "########################",
+		{9, 17}: ".........########.......", {22, 7}: "#######...............##", {22, 24}: "......................##",
+	} {
+		for hour, mark := range expected {
+			if isContained := hours.contains(time.Date(2027, 1, 1, hour, 59, 0, 0, time.Local)); isContained != (mark == '#') {
+				t.Errorf("%v contains hour %d: %t", hours, hour, isContained)
+			}
+		}
+	}
+}
+
 func TestRaisingDailyLimitResumesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		usage := Usage{}
@@ -44,7 +83,7 @@ func TestRaisingDailyLimitResumesAtOnce(t *testing.T) {
 }
 
 func TestInvalidLimitsAreRejected(t *testing.T) {
-	for _, limits := range []Limits{{}, {Capacity: 5}, {Capacity: 1, BitsPerSecond: -1}, {Capacity: 1, BitsPerSecond: 1000}, {Capacity: 1, DailyBytes: -1}} {
+	for _, limits := range []Limits{{}, {Capacity: 5}, {Capacity: 1, BitsPerSecond: -1}, {Capacity: 1, BitsPerSecond: 1000}, {Capacity: 1, DailyBytes: -1}, {Capacity: 1, Hours: Hours{0, 25}}} {
 		if _, err := New(Config{Limits: limits}); err == nil {
 			t.Errorf("limits %+v were accepted", limits)
 		}

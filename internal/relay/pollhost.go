@@ -16,25 +16,26 @@ import (
 // long timer would miss the time that the host spends asleep.
 const pauseCheckInterval = time.Minute
 
-// dailyLimitRefreshInterval keeps the traffic of a relay that has used up its data small.
-const dailyLimitRefreshInterval = 20 * time.Minute
+// limitRefreshInterval keeps the traffic of a relay that its limits have paused small.
+const limitRefreshInterval = 20 * time.Minute
 
 // pollHost is a Relay as its poll loop sees it.
 type pollHost struct {
 	*Relay
 	// onRegistered runs after each successful check of the broker.
 	onRegistered func()
-	// dailyLimitRefreshes limits the directory requests in StateDailyLimit.
-	dailyLimitRefreshes *rate.Limiter
+	// limitRefreshes limits the directory requests while a limit is exceeded.
+	limitRefreshes *rate.Limiter
 }
 
 func (r *Relay) runPollLoop(ctx context.Context, onRegistered func()) {
-	RunPollLoop(ctx, r.signaler, pollHost{r, onRegistered, rate.NewLimiter(rate.Every(dailyLimitRefreshInterval), 1)})
+	RunPollLoop(ctx, r.signaler, pollHost{r, onRegistered, rate.NewLimiter(rate.Every(limitRefreshInterval), 1)})
 }
 
 func (h pollHost) PrepareStep(interrupt context.CancelFunc) PollStep {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.enforceLimits() // The hours can end while no data flows.
 	// A lowered capacity is advertised once the matches beyond it have drained.
 	step := PollStep{IsWaiting: h.brokerState == StateWaiting, Poll: signaling.Poll{FreeSlots: h.countAdvertisedSlots(), Capacity: max(h.limits.Capacity, len(h.matches))}}
 	step.Poll.AcceptsPaced = h.acceptsPaced()
@@ -48,7 +49,7 @@ func (h pollHost) PrepareStep(interrupt context.CancelFunc) PollStep {
 		step.Pause = func(ctx context.Context) error {
 			defer h.config.OnChange()
 			err := backoff.Sleep(ctx, pauseCheckInterval)
-			if err == nil && (pauseReason != StateDailyLimit || h.dailyLimitRefreshes.Allow()) {
+			if err == nil && (!pauseReason.isExceededLimit() || h.limitRefreshes.Allow()) {
 				h.refreshDirectory(ctx)
 			}
 			return err

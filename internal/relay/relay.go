@@ -187,7 +187,7 @@ func (r *Relay) SetLimits(limits Limits) error {
 	r.bandwidth.setRate(limits.BitsPerSecond)
 	r.drainMatchesFrom(limits.Capacity)
 	r.usage.advanceTo(time.Now())
-	r.enforceDailyLimit()
+	r.enforceLimits()
 	r.interruptPoll()
 	r.config.OnChange()
 	return nil
@@ -245,9 +245,9 @@ func (r *Relay) countFreeSlots() int {
 // findPauseReason returns the local reason not to take offers, if any. It needs mutex.
 func (r *Relay) findPauseReason() State {
 	r.usage.advanceTo(time.Now())
-	switch {
-	case r.limits.isDailyLimitNear(r.usage):
-		return StateDailyLimit
+	switch exceeded := r.limits.findExceededLimit(r.usage, time.Now()); {
+	case exceeded != "":
+		return exceeded
 	case r.isUDPBlocked:
 		return StateUDPBlocked
 	case r.bridgeFailureCount >= unreachableFailureCount:
@@ -265,9 +265,9 @@ func (r *Relay) drainMatchesFrom(index int) {
 	}
 }
 
-// enforceDailyLimit needs mutex.
-func (r *Relay) enforceDailyLimit() {
-	if r.limits.isDailyLimitNear(r.usage) {
+// enforceLimits needs mutex.
+func (r *Relay) enforceLimits() {
+	if r.limits.findExceededLimit(r.usage, time.Now()) != "" {
 		r.drainMatchesFrom(0)
 		r.interruptPoll()
 	}
@@ -278,7 +278,7 @@ func (r *Relay) enforceDailyLimit() {
 func (r *Relay) addUsage(byteCount, cost int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	defer r.enforceDailyLimit()
+	defer r.enforceLimits()
 	r.usage.advanceTo(time.Now())
 	if r.limits.DailyBytes > 0 && r.usage.Bytes+cost > r.limits.DailyBytes {
 		r.usage.Bytes = max(r.usage.Bytes, r.limits.DailyBytes)

@@ -34,11 +34,16 @@ const (
 	StatePrefixFull State = "prefix_full"
 	// StateDailyLimit lasts until local midnight or a higher limit.
 	StateDailyLimit State = "daily_limit"
+	// StateOutsideHours lasts until Limits.Hours begin.
+	StateOutsideHours State = "outside_hours"
 	// StateDraining means that clients are moving away before the relay stops.
 	StateDraining State = "draining"
 	// StateStopped is final.
 	StateStopped State = "stopped"
 )
+
+// isExceededLimit reports whether the volunteer's Limits cause s.
+func (s State) isExceededLimit() bool { return s == StateDailyLimit || s == StateOutsideHours }
 
 // outageReportDelay keeps a redial or a short delay out of the volunteer's status.
 const outageReportDelay = 1250 * time.Millisecond
@@ -81,7 +86,7 @@ func (r *Relay) GetStatus() Status {
 		status.State, status.ClientCount = StateStopped, 0 // The matches have ended, even if they still hold slots.
 	case r.isDraining:
 		status.State = StateDraining
-	case status.ClientCount > 0 && pauseReason != StateDailyLimit:
+	case status.ClientCount > 0 && !pauseReason.isExceededLimit():
 		status.State = StateRelaying
 	case lacksBridge && status.State == StateWaiting:
 		status.State = StateBridgeUnreachable

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
@@ -176,7 +177,12 @@ func TestDailyLimitSurvivesReloadAndMeteredPauses(t *testing.T) {
 		p.saveScreenshots("daily-limit")
 		require.NoError(t, p.Navigate(newWaitContext(t), b.pageURL+"?debug&reloaded"))
 		p.waitUntil(`location.search.includes("reloaded") && document.body.dataset.state === "daily_limit"`)
+		p.selectOption("startHour", fmt.Sprint((time.Now().Hour()+2)%24))
+		p.selectOption("endHour", fmt.Sprint((time.Now().Hour()+2)%24+1))
 		p.selectOption("dailyBytes", "0")
+		p.waitForState(relay.StateOutsideHours)
+		p.selectOption("endHour", "24")
+		p.selectOption("startHour", "0")
 		if !<-result {
 			t.Fatal("the download did not complete after the limit was raised")
 		}

@@ -48,7 +48,7 @@ func TestMain(m *testing.M) {
 
 func installPackage() error {
 	command := exec.Command("sh", "-c", `deploy/release.sh 0.0.0 "$0/dist" && dpkg -x "$0"/dist/*.deb "$0"`, packageRoot)
-	command.Dir, command.Env = "../..", append(os.Environ(), "PLATFORMS=linux/"+runtime.GOARCH)
+	command.Dir, command.Env = "../..", append(os.Environ(), "PLATFORMS=linux/arm linux/"+runtime.GOARCH, "ROUTER_PLATFORMS=linux/arm linux/mips")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build and extract the package (run `make build` first): %w\n%s", err, output)
 	}

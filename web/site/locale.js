@@ -34,6 +34,8 @@ export async function loadLocale(preferredTags) {
     direction: LANGUAGES[language]?.direction ?? "ltr",
     strings,
     formatCount: new Intl.NumberFormat(language).format,
+    /** @param {number} hour */
+    formatHour: (hour) => [hour, 0].map(new Intl.NumberFormat(language, { minimumIntegerDigits: 2 }).format).join(":"),
     /** @param {number} bytes */
     formatBytes: (bytes) => (bytes >= 1e9 ? gigabytes.format(bytes / 1e9) : megabytes.format(bytes / 1e6)),
     /** @param {number} bitsPerSecond */

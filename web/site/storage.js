@@ -9,7 +9,7 @@ import { readCopy, writeCopy } from "./database.js";
  * small beside a home data cap.
  * @type {Settings}
  */
-const DEFAULT_SETTINGS = { isEnabled: false, capacity: 4, bitsPerSecond: 10e6, dailyBytes: 2e9, pauseOnMetered: true, language: "" };
+const DEFAULT_SETTINGS = { isEnabled: false, capacity: 4, bitsPerSecond: 10e6, dailyBytes: 2e9, startHour: 0, endHour: 24, pauseOnMetered: true, language: "" };
 
 /** The core's ranges. A saved value outside them gets its default. */
 const MAX_CAPACITY = 4;
@@ -140,6 +140,7 @@ export async function restoreValues() {
 function isInRange(key, value) {
   if (typeof value !== "number") return true;
   if (!Number.isSafeInteger(value)) return false;
+  if (key.endsWith("Hour")) return value >= 0 && value <= 24;
   if (key === "capacity") return value >= 1 && value <= MAX_CAPACITY;
   return value === 0 || value >= (key === "bitsPerSecond" ? MIN_BITS_PER_SECOND : 0);
 }

@@ -26,10 +26,12 @@ const LIMIT_CHOICES = {
   capacity: [1, 2, 3, 4],
   bitsPerSecond: [1e6, 2e6, 5e6, 10e6, 25e6, 0],
   dailyBytes: [100e6, 500e6, 2e9, 10e9, 0],
+  startHour: Array.from({ length: 24 }, (_, index) => index),
+  endHour: Array.from({ length: 24 }, (_, index) => index + 1),
 };
 
 /** @type {Partial<Record<PageState, string>>} the colour of a state; any other is a warning */
-const SEVERITIES = { off: "idle", stopped: "idle", draining: "idle", starting: "ready", waiting: "ready", relaying: "active" };
+const SEVERITIES = { off: "idle", outside_hours: "idle", stopped: "idle", draining: "idle", starting: "ready", waiting: "ready", relaying: "active" };
 
 /** @type {PageState[]} the states that being offline explains or makes untrue */
 const NETWORK_STATES = ["starting", "waiting", "relaying", "broker_unreachable", "bridge_unreachable", "udp_blocked", "failed"];
@@ -115,21 +117,21 @@ export class View {
 
   /** @param {Settings} settings */
   drawSettings(settings) {
-    const { strings, formatCount, formatRate, formatBytes } = this.#locale;
+    const { strings, formatCount, formatRate, formatBytes, formatHour } = this.#locale;
     this.#switch.setAttribute("aria-checked", String(settings.isEnabled));
     this.#meteredCheckbox.checked = settings.pauseOnMetered;
     const isEmbed = document.body.classList.contains("embed");
     const savedText = isEmbed ? strings.rememberedForSite : strings.remembered;
     setText("memory", canRemember() ? (hasSaveFailed() ? strings.notSaved : savedText) : strings.notRemembered);
     document.body.classList.toggle("forgetful", !canRemember() || hasSaveFailed());
-    const formats = { capacity: formatCount, bitsPerSecond: formatRate, dailyBytes: formatBytes };
+    const formats = { capacity: formatCount, bitsPerSecond: formatRate, dailyBytes: formatBytes, startHour: formatHour, endHour: formatHour };
     for (const name of /** @type {(keyof Limits)[]} */ (Object.keys(formats))) {
       const select = findSelect(name);
       if (!select) continue;
       // Options are changed in place, so that an open list stays open.
       const values = [...new Set([...LIMIT_CHOICES[name], settings[name]])];
       select.length = values.length;
-      values.forEach((value, index) => Object.assign(select[index] ?? {}, { value, text: value ? formats[name](value) : strings.noLimit }));
+      values.forEach((value, index) => Object.assign(select[index] ?? {}, { value, text: value || name.endsWith("Hour") ? formats[name](value) : strings.noLimit }));
       select.value = String(settings[name]);
     }
   }
@@ -143,7 +145,7 @@ export class View {
     this.#drawn = { status, isOtherTab, day: getToday() };
     const { state, severity } = classifyState(status.state);
     const bytesToday = status.usage.day === getToday() ? status.usage.bytes : 0;
-    const isRunning = ["waiting", "relaying", "daily_limit"].includes(state);
+    const isRunning = ["waiting", "relaying", "daily_limit", "outside_hours"].includes(state);
     document.body.dataset.state = state;
     document.body.dataset.severity = severity;
     document.body.dataset.natClass = status.natClass;

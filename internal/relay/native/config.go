@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
+	"strconv"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
@@ -21,6 +23,7 @@ type Config struct {
 	Capacity               int       `toml:"capacity" help:"clients served at a time, 1 to 4"`
 	MaxMbit                float64   `toml:"max_mbit" help:"bandwidth limit in Mbit/s, both directions of all clients together; 0 for none"`
 	MaxDailyMB             int64     `toml:"max_daily_mb" help:"megabytes relayed per local day; 0 for none. Restarts keep the count"`
+	Hours                  string    `toml:"hours" help:"local hours of the day in which to relay, such as 22-7; empty for all"`
 	Site                   string    `toml:"site" help:"name shared by relays that fail together, such as those of one host"`
 	UDPPort                int       `toml:"udp_port" help:"one UDP port for all clients, which you forward from the same port of your router; 0 uses a new port for each"`
 	TCPPort                int       `toml:"tcp_port" help:"the TCP port for clients whose UDP is blocked, such as 443, which you forward from the same port of your router; 0 uses udp_port, or else a free port"`
@@ -40,7 +43,8 @@ func DefaultConfig() Config { return Config{Capacity: relay.MaxCapacity, MaxMbit
 
 // GetLimits converts the limits to the core's units.
 func (c Config) GetLimits() relay.Limits {
-	return relay.Limits{Capacity: c.Capacity, BitsPerSecond: int64(c.MaxMbit * 1e6), DailyBytes: c.MaxDailyMB * 1e6}
+	hours, _ := parseHours(c.Hours) // Validate reports the error.
+	return relay.Limits{Hours: hours, Capacity: c.Capacity, BitsPerSecond: int64(c.MaxMbit * 1e6), DailyBytes: c.MaxDailyMB * 1e6}
 }
 
 // Validate returns an error that names the invalid key.
@@ -64,5 +68,21 @@ func (c Config) Validate() error {
 	if isAllowed := c.TCPPort == int(uint16(c.TCPPort)) && nat.IsAllowedTCPPort(uint16(c.TCPPort)); !isAllowed && c.TCPPort != 0 {
 		return fmt.Errorf("tcp_port: %d is not 0, 80, 443 or between %d and %d", c.TCPPort, nat.MinGuessPort, math.MaxUint16)
 	}
+	if _, err := parseHours(c.Hours); err != nil {
+		return err
+	}
 	return c.GetLimits().Validate()
+}
+
+var hoursPattern = regexp.MustCompile(`^\s*(?:(\d\d?)(?::00)?\s*[-–]\s*(\d\d?)(?::00)?)?\s*$`)
+
+// parseHours takes "22-7" or "22:00 – 07:00", and "" for the whole day.
+func parseHours(text string) (hours relay.Hours, _ error) {
+	groups := hoursPattern.FindStringSubmatch(text)
+	if groups == nil {
+		return hours, fmt.Errorf("hours: %q is not a range of whole hours, such as 22-7", text)
+	}
+	hours.Start, _ = strconv.Atoi(groups[1]) // An empty group gives 0.
+	hours.End, _ = strconv.Atoi(groups[2])
+	return hours, nil
 }

@@ -216,6 +216,7 @@ func describeState(state relay.State) string {
 		relay.StateExcluded:          "idle: the operator uses no relays in this country or network",
 		relay.StatePrefixFull:        "idle: this network already has its share of relays",
 		relay.StateDailyLimit:        "idle: the daily data limit is reached; resuming at midnight",
+		relay.StateOutsideHours:      "idle: the local time is outside the hours setting; resuming when they begin",
 		relay.StateDraining:          "stopping: waiting for clients to move to other relays",
 		relay.StateStopped:           "stopped",
 	}[state]

@@ -343,6 +343,8 @@ func TestValidationNamesTheKey(t *testing.T) {
 		{"link", native.Config{Capacity: 1, Link: link[:40]}},
 		{"capacity", native.Config{Link: link, Capacity: 5}},
 		{"max_mbit", native.Config{Link: link, Capacity: 1, MaxMbit: 1e-9}},
+		{"hours", native.Config{Link: link, Capacity: 1, Hours: "22:30-7"}},
+		{"hours", native.Config{Link: link, Capacity: 1, Hours: "22:00 – 25:00"}},
 		{"max_daily_mb", native.Config{Link: link, Capacity: 1, MaxDailyMB: 1 << 60}},
 		{"tcp_port", native.Config{Link: link, Capacity: 1, TCPPort: 22}},
 		{"tcp_port", native.Config{Link: link, Capacity: 1, TCPPort: 65536 + 443}},

@@ -103,6 +103,7 @@ func readLimits(limits js.Value) relay.Limits {
 		Capacity:      limits.Get("capacity").Int(),
 		BitsPerSecond: int64(limits.Get("bitsPerSecond").Float()),
 		DailyBytes:    int64(limits.Get("dailyBytes").Float()),
+		Hours:         relay.Hours{Start: limits.Get("startHour").Int(), End: limits.Get("endHour").Int()},
 	}
 }
 

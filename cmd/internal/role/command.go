@@ -1,4 +1,5 @@
-package main
+// Package role is the command line that the programs share.
+package role
 
 import (
 	"context"
@@ -9,46 +10,31 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pathfrost.org/pathfrost/internal/bridge"
-	"pathfrost.org/pathfrost/internal/broker"
-	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/config"
-	"pathfrost.org/pathfrost/internal/front"
-	"pathfrost.org/pathfrost/internal/probe"
-	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/telemetry"
-	"pathfrost.org/pathfrost/internal/web"
 )
 
-// roleConfig is a role's configuration struct, which embeds config.Common.
-type roleConfig interface {
+// Config is a role's configuration struct, which embeds config.Common.
+type Config interface {
 	GetCommon() config.Common
 	Validate() error
 }
 
-// getDefaultsByRole returns the configuration of every role that deployment.toml can set keys for.
-func getDefaultsByRole() map[string]any {
-	return map[string]any{
-		"bridge": bridge.DefaultConfig(), "broker": broker.DefaultConfig(), "client": app.DefaultConfig(), "front": front.DefaultConfig(),
-		"probe": probe.DefaultConfig(), "relay": native.DefaultConfig(), "web": web.DefaultConfig(),
-	}
-}
-
-// newRoleCommand returns a command that loads and validates a configuration,
+// NewCommand returns a command that loads and validates a configuration,
 // starts telemetry and calls run. The context of run ends on SIGINT or SIGTERM.
 // If the configuration has a link, it may also be given as the one argument.
-func newRoleCommand[C roleConfig](use, short string, defaults C, run func(context.Context, C, *telemetry.Telemetry) error) *cobra.Command {
-	return newListeningRoleCommand(use, short, defaults, net.Listen, run)
+func NewCommand[C Config](use, short string, defaults C, run func(context.Context, C, *telemetry.Telemetry) error) *cobra.Command {
+	return NewListeningCommand(use, short, defaults, net.Listen, run)
 }
 
-// newListeningRoleCommand is newRoleCommand with the function that opens metrics_listen.
-func newListeningRoleCommand[C roleConfig](
+// NewListeningCommand is NewCommand with the function that opens metrics_listen.
+func NewListeningCommand[C Config](
 	use, short string, defaults C, listen func(network, address string) (net.Listener, error), run func(context.Context, C, *telemetry.Telemetry) error,
 ) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
 	loadConfig := config.Bind(command.Flags(), defaults)
 	if command.Flags().Lookup("link") != nil {
-		command.Args = setLinkFromArguments
+		command.Args = SetLinkFromArguments
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings, err := loadConfig()
@@ -64,7 +50,7 @@ func newListeningRoleCommand[C roleConfig](
 			return err
 		}
 		roleTelemetry := telemetry.New(logger)
-		roleTelemetry.SetVersion(version)
+		roleTelemetry.SetVersion(command.Root().Version)
 		if common.MetricsListen != "" {
 			listener, err := listen("tcp", common.MetricsListen)
 			if err != nil {
@@ -84,9 +70,9 @@ func newListeningRoleCommand[C roleConfig](
 	return command
 }
 
-// setLinkFromArguments joins all arguments, because a shell splits an unquoted
+// SetLinkFromArguments joins all arguments, because a shell splits an unquoted
 // link that a chat program wrapped.
-func setLinkFromArguments(command *cobra.Command, arguments []string) error {
+func SetLinkFromArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 0 {
 		return nil
 	}
