@@ -54,6 +54,7 @@ func newInitCommand() *cobra.Command {
 %[5]s
 `, created.Path, filepath.Join(created.Path, deployment.RootKeyFileName), created.GetOperatorDirectory(),
 			filepath.Join(created.Path, deployment.LinkFileName), created.GetLink(), cost)
+		printFurtherLinksHint(command, created)
 		return nil
 	}
 	return command

@@ -149,6 +149,17 @@ func (k *keyring) getNewerDirectory(knownVersion uint64) []byte {
 	return nil
 }
 
+// maxTunneledDirectorySize leaves room for an answer in a session's control message of 64 KiB.
+const maxTunneledDirectorySize = 56 << 10
+
+// selectDirectory returns the signed directory, or its summary if that suffices or only that fits the requester's route.
+func (k *keyring) selectDirectory(from requester, isSummarySufficient bool) []byte {
+	if signed := k.view.Directory.Signed; !isSummarySufficient && (from.address.IsValid() || len(signed) <= maxTunneledDirectorySize) {
+		return signed
+	}
+	return k.view.GetShortestDirectory()
+}
+
 // source is a requester's address reduced to keyed hashes of its prefix. A
 // non-public address is hashed whole.
 type source struct {

@@ -13,15 +13,16 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 )
 
 const (
 	manifestContext = "pathfrost manifest v1\x00"
-	// maxManifestSize covers the largest directory, the largest node list and a deny list
+	// MaxNodeCount bounds the nodes of one manifest.
+	MaxNodeCount = 1024
+	// maxManifestSize covers the largest directory, MaxNodeCount nodes and a deny list
 	// of about 7,000 entries.
-	maxManifestSize = 256 << 10
-	// nodeEntrySize is that of a node without its name, role and link address: four lengths, the sealed secrets and two keys.
-	nodeEntrySize = 4 + 112 + 2*32
+	maxManifestSize = 1 << 20
 )
 
 // Role is the job of a cluster node.
@@ -74,11 +75,15 @@ type Manifest struct {
 	History *History
 	// SignedBrokerTable is the input of ParseBrokerTable. It is empty unless a node has a Placement.
 	SignedBrokerTable []byte
+	// SignedSummary is empty unless Directory exceeds directory.MaxUnsummarizedSize.
+	SignedSummary []byte
 
 	// signedMemberList is empty in a manifest of the first release.
 	signedMemberList []byte
 	// signedRevocations is the record of History.RevokedKeys. A stored manifest may lack it.
 	signedRevocations []byte
+	// bridgeCredentials has one for each of Directory.Bridges if there is a summary.
+	bridgeCredentials [][]byte
 }
 
 // FindNode returns the node with the given name.
@@ -120,7 +125,7 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 		return nil, err
 	}
 	var builder cryptobyte.Builder
-	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signedDirectory) })
+	builder.AddBytes(lengthprefix.AppendLong(nil, signedDirectory))
 	directory.AddList(&builder, nodes, func(builder *cryptobyte.Builder, node Node) {
 		sealed, err := sealSecrets(node, secrets)
 		if err != nil {
@@ -132,9 +137,14 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 	})
 	addSettings(&builder, nodes)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signMemberList(signer, sequence, nodes)) })
-	addHistory(&builder, signer, history, hasPlacements(nodes))
-	if hasPlacements(nodes) {
+	hasSummary := len(signedDirectory) > directory.MaxUnsummarizedSize
+	needsPlacements := hasSummary || hasPlacements(nodes)
+	addHistory(&builder, signer, history, needsPlacements)
+	if needsPlacements {
 		addPlacements(&builder, signer, sequence, nodes)
+	}
+	if hasSummary {
+		addSummary(&builder, signer, sequence, &public)
 	}
 	payload, err := builder.Bytes()
 	if err != nil {
@@ -147,13 +157,10 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 	return signed, nil
 }
 
-// checkListSizes names the limits that the lists' two-byte lengths set.
+// checkListSizes names the limit that nodes or history exceeds.
 func checkListSizes(nodes []Node, history History) error {
-	size := 0
-	for index, node := range nodes {
-		if size += nodeEntrySize + len(node.Name) + len(node.Role) + len(node.LinkAddress); size > math.MaxUint16 {
-			return fmt.Errorf("%d brokers, bridges and probes exceed the manifest's limit, which is %d with these names and link addresses", len(nodes), index)
-		}
+	if len(nodes) > MaxNodeCount {
+		return fmt.Errorf("%d brokers, bridges, probes and gateways exceed the manifest's limit, which is %d", len(nodes), MaxNodeCount)
 	}
 	if maxCount := math.MaxUint16 / len(Key{}); len(history.RevokedKeys) > maxCount {
 		return fmt.Errorf("one signing key can revoke at most %d nodes: replace the signing key", maxCount)
@@ -169,11 +176,11 @@ func ParseManifest(rootKey ed25519.PublicKey, signed []byte) (*Manifest, error) 
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
 	manifest := &Manifest{SigningKey: document.SigningKey, Signed: signed}
-	var signedDirectory cryptobyte.String
-	if !document.Payload.ReadUint16LengthPrefixed(&signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
+	var signedDirectory []byte
+	if !lengthprefix.ReadLong(&document.Payload, &signedDirectory) || !directory.ReadList(&document.Payload, &manifest.Nodes, readNode) ||
 		!readSettings(&document.Payload, manifest.Nodes) ||
 		!document.Payload.Empty() && !document.Payload.ReadUint16LengthPrefixed((*cryptobyte.String)(&manifest.signedMemberList)) ||
-		!readHistory(&document.Payload, manifest) || !readPlacements(&document.Payload, manifest) {
+		!readHistory(&document.Payload, manifest) || !readPlacements(&document.Payload, manifest) || !readSummary(&document.Payload, manifest) {
 		return nil, errors.New("manifest: payload is malformed")
 	}
 	if manifest.Directory, err = directory.Parse(rootKey, signedDirectory); err != nil {

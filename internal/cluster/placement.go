@@ -77,7 +77,9 @@ func addPlacements(builder *cryptobyte.Builder, signer directory.Signer, sequenc
 		builder.SetError(fmt.Errorf("broker table: %w", err))
 	}
 	builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) {
-		builder.AddBytes(signer.Sign(brokerTableContext, sequence, payload))
+		if hasPlacements(nodes) {
+			builder.AddBytes(signer.Sign(brokerTableContext, sequence, payload))
+		}
 	})
 }
 

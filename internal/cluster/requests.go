@@ -5,10 +5,16 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"io"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
-// maxMessageSize bounds a request and a reply of listRequestProtocols.
-const maxMessageSize = maxManifestSize
+const (
+	// maxMessageSize bounds a request and a reply of listRequestProtocols.
+	maxMessageSize = maxManifestSize
+	// maxStrangerRequestSize applies instead to a key that neither the manifest nor the root key vouches for.
+	maxStrangerRequestSize = 256 << 10
+)
 
 // listRequestProtocols returns the protocols of one request and one reply. A node serves them to any
 // key, because their documents are signed and a new signing key is not yet a member.
@@ -56,10 +62,23 @@ func (m *Member) HandleRequest(peerKey ed25519.PublicKey, protocol string, reque
 func (m *Member) serveRequest(conn *tls.Conn) {
 	defer conn.Close()
 	// Reading to the half-close keeps the later Close from resetting the link.
-	if request, err := io.ReadAll(io.LimitReader(conn, maxMessageSize)); err == nil {
-		state := conn.ConnectionState()
+	state := conn.ConnectionState()
+	if request, err := m.readRequest(conn, getPeerKey(state)); err == nil {
 		_, _ = conn.Write(m.HandleRequest(getPeerKey(state), state.NegotiatedProtocol, request))
 	}
+}
+
+// readRequest truncates a request at the limit for peerKey.
+func (m *Member) readRequest(conn io.Reader, peerKey ed25519.PublicKey) ([]byte, error) {
+	request, err := io.ReadAll(io.LimitReader(conn, maxStrangerRequestSize))
+	if err != nil || len(request) < maxStrangerRequestSize {
+		return request, err
+	}
+	if _, isMember := m.View().findPeer(peerKey); !isMember && !directory.IsDelegatedTo(m.identity.RootKey[:], request, peerKey) {
+		return request, nil
+	}
+	rest, err := io.ReadAll(io.LimitReader(conn, maxMessageSize-maxStrangerRequestSize))
+	return append(request, rest...), err
 }
 
 // exchange writes request, half-closes, and reads the reply until ctx ends.

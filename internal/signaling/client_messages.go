@@ -84,6 +84,8 @@ type OfferRequest struct {
 	QueriedMatch MatchID
 	// ConsecutiveFailureCount counts the failed and overdue matches, of any class, since one carried data.
 	ConsecutiveFailureCount uint8
+	// AcceptsSummary lets the reply have the summary of a newer directory in place of that.
+	AcceptsSummary bool
 }
 
 // OfferReply is the plaintext of the reply to an OfferRequest.
@@ -137,7 +139,7 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = AppendList(output, r.StageCounts, func(count StageCount, output []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(append(output, uint8(count.Stage)), count.Front), count.Successes, count.Failures)
 	})
-	return append(r.QueriedMatch.AppendTo(AppendDuration(output, r.Age)), r.ConsecutiveFailureCount)
+	return AppendBool(append(r.QueriedMatch.AppendTo(AppendDuration(output, r.Age)), r.ConsecutiveFailureCount), r.AcceptsSummary)
 }
 
 // ParseOfferRequest decodes a request. The result does not alias plaintext.
@@ -159,6 +161,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	})
 	d.BeginOptionalFields()
 	r.Age, r.QueriedMatch, r.ConsecutiveFailureCount = d.ReadDuration(), d.ReadMatchID(), d.ReadUint8()
+	r.AcceptsSummary = d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("offer request is truncated or has a field out of range")
 	}

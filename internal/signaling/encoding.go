@@ -136,7 +136,14 @@ func (d *Decoder) ReadInto(field []byte) { copy(field, d.readBytes(len(field))) 
 func (d *Decoder) ReadShortBytes() []byte { return d.readBytes(int(d.ReadUint8())) }
 
 // ReadLongBytes is the inverse of lengthprefix.AppendLong. An empty field is nil.
-func (d *Decoder) ReadLongBytes() []byte { return d.readBytes(int(d.ReadUint16())) }
+func (d *Decoder) ReadLongBytes() []byte {
+	length := uint32(d.ReadUint16())
+	if length == lengthprefix.EscapeLength {
+		length = d.ReadUint32()
+		d.Require(length <= MaxReplySize)
+	}
+	return d.readBytes(int(min(length, MaxReplySize)))
+}
 
 func (d *Decoder) readBytes(size int) (field []byte) {
 	if size > 0 {

@@ -164,7 +164,7 @@ func (c *Client) postOfferRequest(ctx context.Context, requestType RequestType, 
 	default:
 	}
 	current := c.store.Current()
-	request.DirectoryVersion = current.Version
+	request.describeDirectory(current)
 	sealed, replyKey, err := c.encapsulate.sealRequest(requestType, current.BrokerKey, claim, request.AppendTo(make([]byte, 0, 2*clientPaddingUnit)))
 	if err != nil {
 		return nil, ExchangeReply{IsUnassigned: true}, err

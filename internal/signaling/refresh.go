@@ -3,6 +3,7 @@ package signaling
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	minRefreshDelay = 10 * time.Minute
 	// refreshTimeout lets the transport try several fronts.
 	refreshTimeout = time.Minute
+	// knownVersionOffset follows the scarcityMarker in the claim of a directory request.
+	knownVersionOffset = 1
 )
 
 // IsRefusalReply reports whether reply is an unsealed refusal. It reads only the clear header.
@@ -29,6 +32,21 @@ func IsRefusalReply(reply []byte) bool {
 // IsDirectoryRequest reports whether the envelope came from NewDirectoryRequest.
 func (e *Envelope) IsDirectoryRequest() bool { return e.KeyID == KeyID{} }
 
+// HasDirectory reports whether the envelope is a directory request from a holder of the complete directory with that version.
+func (e *Envelope) HasDirectory(version uint64) bool {
+	return e.IsDirectoryRequest() && len(e.Claim) == TicketSize && binary.BigEndian.Uint64(e.Claim[knownVersionOffset:]) == version
+}
+
+// describeDirectory sets the fields by which a broker selects the reply's directory. A summary does for a
+// client that has no session yet. After a failed match it may not, since a bridge can lack its credential.
+func (r *OfferRequest) describeDirectory(current *directory.Directory) {
+	r.AcceptsSummary = r.Kind == KindNew && r.ConsecutiveFailureCount == 0
+	r.DirectoryVersion = current.GetCompleteVersion()
+	if r.AcceptsSummary {
+		r.DirectoryVersion = current.Version
+	}
+}
+
 // NewDirectoryRequest returns the Body and Validate of a Request to ClientPath that
 // updates store. The request is random bytes with an offer's size under key ID zero,
 // which a broker answers with its signed directory, at no cost in relays or cryptography.
@@ -38,6 +56,7 @@ func NewDirectoryRequest(store *directory.Store) (body []byte, validate func(rep
 
 // newDirectoryRequest calls onReply for each valid reply.
 func newDirectoryRequest(store *directory.Store, claim [TicketSize]byte, onReply func(Scarcity)) (body []byte, validate func(reply []byte) error) {
+	binary.BigEndian.PutUint64(claim[knownVersionOffset:], store.Current().GetCompleteVersion())
 	payload := makeRandomPayload()
 	replyKey := ReplyKey{requestTag: [requestTagSize]byte(payload), requestType: TypeOffer}
 	body = append(makeHeader(TypeOffer, KeyID{}, claim[:]), payload...)

@@ -13,6 +13,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // The HTTP paths that requests are posted to.
@@ -27,7 +29,7 @@ const (
 	// MaxRequestSize is twice the largest request of this version.
 	MaxRequestSize = 8 << 10
 	// MaxReplySize covers the largest directory and MaxSlots offers.
-	MaxReplySize = 48 << 10
+	MaxReplySize = directory.MaxSignedSize + 16<<10
 	// MaxSlots is the most matches that one relay serves at a time.
 	MaxSlots = 4
 	// MaxPollAge is the age beyond which a poll is never handed out or honoured.

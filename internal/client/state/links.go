@@ -156,9 +156,13 @@ func hasOperator(links []*directory.Link, rootKey ed25519.PublicKey) bool {
 	return slices.ContainsFunc(links, func(link *directory.Link) bool { return link.RootKey.Equal(rootKey) })
 }
 
-// isSuperseded reports whether other, which may be nil, is of the same operator as link and at least as new.
+// isSuperseded reports whether other, which may be nil, is of the same operator as link and newer, or
+// as new and with all of its fronts.
 func isSuperseded(link, other *directory.Link) bool {
-	return other != nil && other.RootKey.Equal(link.RootKey) && other.MinVersion >= link.MinVersion
+	if other == nil || !other.RootKey.Equal(link.RootKey) {
+		return false
+	}
+	return other.MinVersion > link.MinVersion || other.MinVersion == link.MinVersion && other.Bootstrap.HasFrontsOf(link)
 }
 
 func findLink(stateDirectory, id string) (SavedLink, error) {

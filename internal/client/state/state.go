@@ -72,8 +72,8 @@ func load(stored files, linkText string) (*State, error) {
 			return nil, err
 		}
 		if !isSuperseded(given, state.link) {
-			given = stored.findNewestLink(given)
-			state.link, state.unsaved.link = given, given
+			state.link = stored.findNewestLink(given)
+			state.unsaved.link = state.link
 			_ = state.saver.Save(state.saveChanges) // RetrySaves reports a failure, and waits for a stalled disk.
 		}
 	}
@@ -97,25 +97,25 @@ func (s *State) GetLink() *directory.Link {
 	current := s.Current()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current.Version > 0 {
-		return directory.NewLink(s.link.RootKey, current)
+	if current.GetCompleteVersion() > 0 {
+		return s.link.Renew(current)
 	}
 	return s.link
 }
 
-// ReplaceLink adopts a link of the same operator. It reports false if the link is no newer
-// than what the store knows. After ErrNotSaved the newest link is in use, and RetrySaves saves it.
+// ReplaceLink adopts a link of the same operator. It reports false if the store already knows
+// all that the link says. After ErrNotSaved the newest link is in use, and RetrySaves saves it.
 func (s *State) ReplaceLink(linkText string) (isNewer bool, err error) {
 	link, err := directory.ParseLink(linkText)
 	if err != nil {
 		return false, err
 	}
-	knownVersion := s.Current().Version
+	known := s.Current()
 	if err := s.SetLink(link); err != nil {
 		return false, err
 	}
 	s.mutex.Lock()
-	if isNewer = link.MinVersion > max(knownVersion, s.link.MinVersion); isNewer {
+	if isNewer = !isSuperseded(link, s.link) && link.MinVersion > known.GetCompleteVersion(); isNewer {
 		s.link, s.unsaved.link = link, link
 	}
 	s.mutex.Unlock()

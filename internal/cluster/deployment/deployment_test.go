@@ -148,6 +148,7 @@ func TestSwitchesAndAddressesReachTheLink(t *testing.T) {
 birthday_punching = true
 browser_sctp = false
 standby = false
+public_resolvers = false
 stun_servers = ["stun.test:3478"]
 doh_servers = ["https://doh.test/dns-query"]
 addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.2"]}
@@ -159,7 +160,7 @@ addresses = {"STUN.test" = ["192.0.2.1", "2001:db8::1"], "doh.test" = ["192.0.2.
 	link, err := directory.ParseLink(d.GetLink().String())
 	require.NoError(t, err)
 	actual := fmt.Sprint(link.Bootstrap.Switches, link.Bootstrap.FindAddresses("stun.test."), link.Bootstrap.DoHServers)
-	if expected := "{true true true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
+	if expected := "{true true true true true true} [192.0.2.1 2001:db8::1] [https://doh.test/dns-query]"; actual != expected {
 		t.Errorf("the link has %s, expected %s", actual, expected)
 	}
 }
@@ -194,7 +195,7 @@ func TestInitNamesTheLimitOfNodesAndCanBeRepeated(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
 	d, path := generateDeployment(t), t.TempDir()
-	for number := range 1000 {
+	for number := range 1100 {
 		addBridge(d, 1000+number)
 	}
 	_, err := Generate(d.Spec, path)
@@ -208,7 +209,7 @@ func TestInitNamesTheLimitOfNodesAndCanBeRepeated(t *testing.T) {
 	d.Spec.Bridges = d.Spec.Bridges[:maxCount-len(d.Spec.Brokers)-len(d.Spec.Probes)]
 	largest, err := Generate(d.Spec, path)
 	require.NoError(t, err)
-	if len(largest.Manifest.Nodes) != maxCount || maxCount < 300 {
+	if len(largest.Manifest.Nodes) != maxCount || maxCount < 1000 {
 		t.Errorf("the manifest has %d nodes, and the error named %d", len(largest.Manifest.Nodes), maxCount)
 	}
 }

@@ -121,6 +121,7 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 		{public.Switches.DisablePortPrediction, "port_prediction = false"}, {public.Switches.EnableBirthdayPunching, "birthday_punching = true"},
 		{public.Switches.DisablePacedPunching, "paced_punching = false"}, {public.Switches.DisableStandby, "standby = false"},
 		{public.Switches.DisableBrowserSCTP, "browser_sctp = false"}, {public.IsTestNetwork, "test_network = true"}, {len(public.WebRoot) > 0, "private_ca = true"},
+		{public.Switches.DisablePublicResolvers, "public_resolvers = false"},
 	} {
 		if setting.isSet {
 			addEntry(setting.text)

@@ -60,6 +60,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 			EnableBirthdayPunching: d.Spec.BirthdayPunching,
 			DisableBrowserSCTP:     d.Spec.BrowserSCTP != nil && !*d.Spec.BrowserSCTP,
 			DisableStandby:         d.Spec.Standby != nil && !*d.Spec.Standby,
+			DisablePublicResolvers: d.Spec.PublicResolvers != nil && !*d.Spec.PublicResolvers,
 		},
 	}
 	if !public.Switches.DisablePortPrediction || !public.Switches.DisablePacedPunching || public.Switches.EnableBirthdayPunching {

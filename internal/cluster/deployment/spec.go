@@ -61,7 +61,9 @@ type Spec struct {
 	Standby *bool `toml:"standby,omitempty"`
 	// PacedPunching defaults to PortPrediction, since a censor can recognize both.
 	PacedPunching *bool `toml:"paced_punching,omitempty"`
-	// DoHServers are the URLs of DNS over HTTPS servers. There is no default.
+	// PublicResolvers lets clients ask well-known name servers when the system's fails. Nil means true.
+	PublicResolvers *bool `toml:"public_resolvers,omitempty"`
+	// DoHServers are the URLs of DNS over HTTPS servers, which clients ask before those.
 	DoHServers []string `toml:"doh_servers,omitempty"`
 	// Addresses maps the host names of fronts, STUN servers and DoHServers to IP addresses.
 	Addresses map[string][]netip.Addr `toml:"addresses,omitempty"`

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// MaxSignedSize bounds a signed directory, so that it fits in one signaling
-// reply or session control message. About 300 bridges fit.
-const MaxSignedSize = 32 << 10
+// MaxSignedSize bounds a signed directory, so that it fits in one signaling reply. It holds
+// 1,000 bridges with 85 characters in name and URL, and 40 fronts.
+const MaxSignedSize = 128 << 10
 
 const directoryContext = "pathfrost directory v1\x00"
 
@@ -32,6 +32,7 @@ const (
 	// flagPacedPunchingDiffers is relative to port prediction, which a directory of 0.2.0 can switch off.
 	flagPacedPunchingDiffers
 	flagDisableStandby
+	flagDisablePublicResolvers
 )
 
 // Directory is immutable once parsed.
@@ -61,10 +62,15 @@ type Directory struct {
 	// IssueDate is the start, in UTC, of the day on which the operator signed the directory. It may be
 	// zero. It is a time that a client with a wrong clock knows to be past.
 	IssueDate time.Time
-	Bridges   []Endpoint
-	Probes    []Endpoint
-	// Signed is the document that this value was parsed from; nil in a link.
+	// GatewayZones are the DNS zones under which gateways take signaling requests.
+	GatewayZones []string
+	Bridges      []Endpoint
+	Probes       []Endpoint
+	// Signed is the document that this value was parsed from; nil in a link and after a summary.
 	Signed []byte
+
+	// summaryRootKey verifies bridges' credentials. It is nil unless this is a summary.
+	summaryRootKey ed25519.PublicKey
 }
 
 // Switches turn techniques on or off for all clients and relays. The zero value
@@ -84,6 +90,8 @@ type Switches struct {
 	DisableBrowserSCTP bool
 	// DisableStandby stops fronts from carrying sessions that have no working relay.
 	DisableStandby bool
+	// DisablePublicResolvers leaves clients the system's resolver and Directory.DoHServers.
+	DisablePublicResolvers bool
 }
 
 // Front is one route to the brokers.
@@ -129,6 +137,10 @@ func findEndpoint(endpoints []Endpoint, name string) (Endpoint, bool) {
 // Sign encodes and signs d under the given sequence number, ignoring d.Version
 // and d.Signed.
 func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
+	return d.signAs(directoryContext, signer, sequence)
+}
+
+func (d *Directory) signAs(context string, signer Signer, sequence uint32) ([]byte, error) {
 	var builder cryptobyte.Builder
 	d.addBootstrap(&builder)
 	AddList(&builder, d.Bridges, addEndpoint)
@@ -138,18 +150,22 @@ func (d *Directory) Sign(signer Signer, sequence uint32) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode directory, which holds at most %d bytes and 255 in a name or URL: %w", MaxSignedSize, err)
 	}
-	signed := signer.Sign(directoryContext, sequence, payload)
+	signed := signer.Sign(context, sequence, payload)
 	return signed, checkSize(signed)
 }
 
 // Parse verifies a signed directory against rootKey and decodes it. Bytes after
 // the known fields are ignored, so that a later release can append fields.
 func Parse(rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
+	return parseAs(directoryContext, rootKey, signed)
+}
+
+func parseAs(context string, rootKey ed25519.PublicKey, signed []byte) (*Directory, error) {
 	if err := checkSize(signed); err != nil {
 		return nil, err
 	}
 	signed = bytes.Clone(signed)
-	document, err := Verify(rootKey, directoryContext, signed)
+	document, err := Verify(rootKey, context, signed)
 	if err != nil {
 		return nil, fmt.Errorf("directory: %w", err)
 	}
@@ -196,6 +212,7 @@ func (d *Directory) getFlagFields() map[uint8]*bool {
 		flagEnableBirthdayPunching: &d.Switches.EnableBirthdayPunching,
 		flagDisableBrowserSCTP:     &d.Switches.DisableBrowserSCTP,
 		flagDisableStandby:         &d.Switches.DisableStandby,
+		flagDisablePublicResolvers: &d.Switches.DisablePublicResolvers,
 	}
 }
 

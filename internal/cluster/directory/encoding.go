@@ -1,6 +1,10 @@
 package directory
 
-import "golang.org/x/crypto/cryptobyte"
+import (
+	"golang.org/x/crypto/cryptobyte"
+
+	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
+)
 
 // AddStrings appends each value with a one-byte length.
 func AddStrings(builder *cryptobyte.Builder, values ...string) {
@@ -21,19 +25,23 @@ func ReadStrings(input *cryptobyte.String, values ...*string) bool {
 	return true
 }
 
-// AddList appends items after a two-byte length that counts bytes.
+// AddList appends items as one field of lengthprefix.AppendLong.
 func AddList[T any](builder *cryptobyte.Builder, items []T, addItem func(*cryptobyte.Builder, T)) {
-	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) {
-		for _, item := range items {
-			addItem(builder, item)
-		}
-	})
+	var list cryptobyte.Builder
+	for _, item := range items {
+		addItem(&list, item)
+	}
+	encoded, err := list.Bytes()
+	if err != nil {
+		builder.SetError(err)
+	}
+	builder.AddBytes(lengthprefix.AppendLong(nil, encoded))
 }
 
 // ReadList is the inverse of AddList. readItem must consume at least one byte.
 func ReadList[T any](input *cryptobyte.String, items *[]T, readItem func(*cryptobyte.String, *T) bool) bool {
 	var list cryptobyte.String
-	if !input.ReadUint16LengthPrefixed(&list) {
+	if !lengthprefix.ReadLong(input, (*[]byte)(&list)) {
 		return false
 	}
 	for !list.Empty() {

@@ -24,8 +24,6 @@ const (
 	groupBytes, groupCharacters = 5, 8
 	// linkHeaderCharacters encode the format version and the length.
 	linkHeaderCharacters = 5
-	// maxLinkProofServers keeps the link short; the first reply brings the others.
-	maxLinkProofServers = 2
 )
 
 // The errors of ParseLink.
@@ -49,16 +47,8 @@ type Link struct {
 	// MinVersion is the directory version that the link was made from. Older
 	// directories are refused.
 	MinVersion uint64
-	// Bootstrap is that directory without its Version, Bridges, Probes and Signed.
+	// Bootstrap is the part of that directory which ListLinks selects.
 	Bootstrap *Directory
-}
-
-// NewLink returns the link for a parsed directory.
-func NewLink(rootKey ed25519.PublicKey, current *Directory) *Link {
-	bootstrap := *current
-	bootstrap.Version, bootstrap.Bridges, bootstrap.Probes, bootstrap.Signed = 0, nil, nil, nil
-	bootstrap.ProofServers = bootstrap.ProofServers[:min(len(bootstrap.ProofServers), maxLinkProofServers)]
-	return &Link{RootKey: rootKey, MinVersion: current.Version, Bootstrap: &bootstrap}
 }
 
 // String returns the pasteable text: the scheme, then base32 of format version,

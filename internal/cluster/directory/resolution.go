@@ -31,10 +31,10 @@ func (d *Directory) FindAddresses(hostName string) []netip.Addr {
 // secondsPerDay is the unit of an encoded IssueDate.
 const secondsPerDay = 24 * 60 * 60
 
-// addOptionalFields encodes Hosts, DoHServers, ProofServers, IssueDate and the fronts' options, which end both a directory
+// addOptionalFields encodes Hosts, DoHServers, ProofServers, IssueDate, the fronts' options and GatewayZones, which end both a directory
 // and a link. It omits them if all are empty.
 func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
-	hasFrontOptions := slices.ContainsFunc(d.Fronts, Front.hasOptions)
+	hasFrontOptions := len(d.GatewayZones) > 0 || slices.ContainsFunc(d.Fronts, Front.hasOptions)
 	hasDate := hasFrontOptions || !d.IssueDate.IsZero()
 	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 && !hasDate {
 		return
@@ -51,6 +51,9 @@ func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
 	if hasFrontOptions {
 		d.addFrontOptions(builder)
 	}
+	if len(d.GatewayZones) > 0 {
+		addStringList(builder, d.GatewayZones)
+	}
 }
 
 func (d *Directory) readOptionalFields(input *cryptobyte.String) bool {
@@ -61,7 +64,7 @@ func (d *Directory) readOptionalFields(input *cryptobyte.String) bool {
 	if day := uint16(0); input.ReadUint16(&day) && day != 0 {
 		d.IssueDate = time.Unix(int64(day)*secondsPerDay, 0).UTC()
 	}
-	return isComplete && (input.Empty() || d.readFrontOptions(input))
+	return isComplete && (input.Empty() || d.readFrontOptions(input)) && (input.Empty() || readStringList(input, &d.GatewayZones))
 }
 
 func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {

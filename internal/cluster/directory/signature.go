@@ -83,6 +83,15 @@ func Verify(rootKey ed25519.PublicKey, context string, signed []byte) (Document,
 	}, nil
 }
 
+// IsDelegatedTo reports whether the start of a signed document has rootKey's delegation to signingKey.
+func IsDelegatedTo(rootKey ed25519.PublicKey, start []byte, signingKey ed25519.PublicKey) bool {
+	if len(start) < headerSize {
+		return false
+	}
+	delegation := Delegation(start[1:])
+	return delegation.SigningKey().Equal(signingKey) && hasValidSignature(rootKey, delegationContext, delegation[:])
+}
+
 // hasValidSignature checks a message that ends in its own signature.
 func hasValidSignature(key ed25519.PublicKey, context string, message []byte) bool {
 	bodySize := len(message) - ed25519.SignatureSize

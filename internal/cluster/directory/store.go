@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -57,14 +58,14 @@ func (s *Store) Changed() <-chan struct{} {
 	return s.changed
 }
 
-// Update adopts signed if it verifies and is newer. If only saving fails, the
+// Update adopts signed, a directory or a summary, if it verifies and is newer. A summary is not saved. If only saving fails, the
 // directory is adopted and Update returns true with the error. Each later Update repeats the save.
 func (s *Store) Update(signed []byte) (changed bool, err error) {
 	s.retrySave()
 	if len(signed) > 0 && bytes.Equal(signed, s.Current().Signed) {
 		return false, nil
 	}
-	parsed, err := Parse(s.rootKey, signed)
+	parsed, err := parseUpdate(s.rootKey, signed)
 	if err != nil {
 		return false, err
 	}
@@ -73,11 +74,14 @@ func (s *Store) Update(signed []byte) (changed bool, err error) {
 	if knownVersion := max(s.current.Version, s.minVersion); parsed.Version < knownVersion {
 		return false, fmt.Errorf("%w: received %d, known %d", ErrRollback, parsed.Version, knownVersion)
 	}
-	if parsed.Version == s.current.Version {
+	if parsed.Version == s.current.Version && (parsed.IsSummary() || !s.current.IsSummary()) {
 		return false, nil
 	}
+	if parsed.IsSummary() {
+		parsed.completeFrom(s.current)
+	}
 	s.replaceLocked(parsed)
-	if s.save != nil {
+	if s.save != nil && !parsed.IsSummary() {
 		err := s.save(parsed.Signed)
 		if s.isUnsaved = err != nil; s.isUnsaved {
 			return true, fmt.Errorf("save directory: %w", err)
@@ -96,18 +100,27 @@ func (s *Store) retrySave() {
 
 // SetLink adopts the fronts, STUN servers and broker key of a link that is newer
 // than the known directory. The known bridges and probes stay until the next
-// Update, so that open sessions can still attach paths.
+// Update, so that open sessions can still attach paths. Of a link as new as the last it takes
+// the fronts, while it has no complete directory, which would list them.
 func (s *Store) SetLink(link *Link) error {
 	if !s.rootKey.Equal(link.RootKey) {
 		return errors.New("link belongs to another operator")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if link.MinVersion > max(s.current.Version, s.minVersion) {
-		partial := *link.Bootstrap
+	switch partial := *link.Bootstrap; {
+	case link.MinVersion > max(s.current.Version, s.minVersion):
 		partial.Bridges, partial.Probes = s.current.Bridges, s.current.Probes
+		if s.current.IsSummary() {
+			partial.Version, partial.summaryRootKey = link.MinVersion, s.rootKey
+		}
 		s.minVersion = link.MinVersion
 		s.replaceLocked(&partial)
+	case link.MinVersion >= s.minVersion && s.current.Signed == nil && !s.current.HasFrontsOf(link):
+		merged := *s.current
+		merged.Fronts = slices.Concat(partial.Fronts, slices.DeleteFunc(slices.Clone(merged.Fronts), partial.hasFront))
+		merged.Hosts = slices.Concat(merged.Hosts, partial.Hosts)
+		s.replaceLocked(&merged)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ type Grant struct {
 	IsEnabled  bool
 	AccessKey  standby.AccessKey
 	Credential cluster.FrontCredential
-	// SealedDirectory is the signed directory under linkkeys.Keys.Directory.
+	// SealedDirectory is the signed directory, or its summary, under linkkeys.Keys.Directory.
 	SealedDirectory []byte
 	// Bridges have a name, a key and a link address.
 	Bridges []cluster.Node
@@ -60,12 +60,8 @@ func Issue(view *cluster.View, rootKey, frontKey ed25519.PublicKey, now time.Tim
 	grant := Grant{DirectoryVersion: view.Directory.Version, IsEnabled: !view.Directory.Switches.DisableStandby, AccessKey: keys.Access}
 	if grant.IsEnabled {
 		grant.Credential = cluster.IssueFrontCredential(view.BridgeSecret, frontKey, now)
-		grant.SealedDirectory = keys.Directory.Seal(nil, view.Directory.Signed, nil)
+		grant.SealedDirectory = keys.Directory.Seal(nil, view.GetShortestDirectory(), nil)
 		grant.Bridges = view.ListNodes(cluster.RoleBridge)
-	}
-	// With close to 300 bridges the directory does not fit. A new client then gets it with the reply to its offer.
-	if len(grant.Marshal()) > signaling.MaxReplySize {
-		grant.SealedDirectory = nil
 	}
 	return grant
 }

@@ -51,6 +51,9 @@ type TicketRequest struct{}
 // Tickets gives the client fresh resume tickets, which replace all that it holds.
 type Tickets struct{ Tickets [][]byte }
 
+// MaxDirectorySize is the largest Directory.Signed: 64 KiB, less the type and the length.
+const MaxDirectorySize = 64<<10 - 3
+
 // Directory gives the client a signed directory newer than the one in its Hello.
 type Directory struct{ Signed []byte }
 

@@ -22,13 +22,14 @@ func newCertificate(name string, key ed25519.PrivateKey) (tls.Certificate, error
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, nil
 }
 
-// findOwner checks the certificate's name and key against the directory. The result
-// is authentic once the handshake has completed, and not before.
+// findOwner checks the certificate's name and key against the directory, or against the stapled
+// credential. The result is authentic once the handshake has completed, and not before.
 func findOwner(state tls.ConnectionState, current *directory.Directory) (directory.Endpoint, error) {
 	certificate := state.PeerCertificates[0]
-	endpoint, isListed := current.FindBridge(certificate.Subject.CommonName)
-	if !isListed || !endpoint.PublicKey.Equal(certificate.PublicKey) {
-		return directory.Endpoint{}, fmt.Errorf("the bridge's key is not in directory version %d", current.Version)
+	key, _ := certificate.PublicKey.(ed25519.PublicKey)
+	owner := directory.Endpoint{Name: certificate.Subject.CommonName, PublicKey: key}
+	if len(key) != ed25519.PublicKeySize {
+		return owner, fmt.Errorf("the bridge's key has type %T, expected Ed25519", certificate.PublicKey)
 	}
-	return endpoint, nil
+	return owner, current.CheckBridge(owner, state.OCSPResponse)
 }

@@ -22,6 +22,9 @@ var errReplayed = errors.New("the path ID was already used")
 // the owner's type for a session. Keys exist only in memory, and each handshake makes
 // new ones, so no session can be created twice. It is safe for concurrent use.
 type Server[S any] struct {
+	// GetCredential returns the node's result of directory.Signer.SignCredential, or nil. Set it before the first handshake.
+	GetCredential func() []byte
+
 	key    ed25519.PrivateKey
 	config *tls.QUICConfig
 
@@ -57,11 +60,15 @@ func NewServer[S any](name string, key ed25519.PrivateKey) (*Server[S], error) {
 		return nil, err
 	}
 	config := newTLSConfig()
-	config.Certificates = []tls.Certificate{certificate}
-	return &Server[S]{
-		key: key, config: &tls.QUICConfig{TLSConfig: config},
-		index: map[uint64]*sessionKeys[S]{},
-	}, nil
+	s := &Server[S]{key: key, config: &tls.QUICConfig{TLSConfig: config}, index: map[uint64]*sessionKeys[S]{}}
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		stapled := certificate
+		if s.GetCredential != nil {
+			stapled.OCSPStaple = s.GetCredential()
+		}
+		return &stapled, nil
+	}
+	return s, nil
 }
 
 // acceptHello does the public-key work of a new session, and returns the answering
