@@ -5,35 +5,37 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
 const (
 	// paddedQuerySize hides the length of the name (RFC 8467).
 	paddedQuerySize = 128
-	paddingOption   = 12
-	// paddingOverhead is the size of an OPT record with an empty padding option.
-	paddingOverhead = 15
-	// MaxDoHResponseSize is the largest response that Config.ExchangeDoH needs to read.
+	// MaxDoHResponseSize is the largest response that a DoHConn needs to read.
 	MaxDoHResponseSize = 4096
 )
 
 var errMalformedResponse = errors.New("answered with something other than a DNS response")
 
-func (r *Resolver) queryDoH(ctx context.Context, key lookupKey) (addresses []netip.Addr, err error) {
-	var queries [][]byte
-	for _, recordType := range []dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA} {
-		query, err := encodeQuery(key.host, recordType)
-		if err != nil {
-			return nil, fmt.Errorf("encode the query: %w", err)
+// DoHConn is a connection to a DNS over HTTPS server. It is safe for concurrent use.
+type DoHConn interface {
+	// ExchangeQuery takes and returns one DNS message.
+	ExchangeQuery(ctx context.Context, query []byte) ([]byte, error)
+	Close()
+}
+
+// dohClient implements Client.
+type dohClient struct{ DoHConn }
+
+func (c dohClient) LookupAddresses(ctx context.Context, host string) (addresses []netip.Addr, err error) {
+	for _, recordType := range []uint16{dns.TypeA, dns.TypeAAAA} {
+		records, queryErr := c.queryRecords(ctx, dns.Fqdn(host), recordType)
+		addresses, err = append(addresses, listAddresses(records)...), queryErr
+		if err != nil && !errors.Is(err, ErrNoSuchHost) {
+			break
 		}
-		queries = append(queries, query)
-	}
-	responses, err := r.config.ExchangeDoH(ctx, key.serverURL, queries)
-	for _, response := range responses {
-		parsed, parseErr := parseResponse(response)
-		addresses, err = append(addresses, parsed...), errors.Join(err, parseErr)
 	}
 	if len(addresses) > 0 {
 		return addresses, nil
@@ -41,44 +43,61 @@ func (r *Resolver) queryDoH(ctx context.Context, key lookupKey) (addresses []net
 	return nil, err
 }
 
-func encodeQuery(host string, recordType dnsmessage.Type) ([]byte, error) {
-	name, err := dnsmessage.NewName(host + ".")
+func (c dohClient) LookupText(ctx context.Context, name string) (texts []string, _ error) {
+	records, err := c.queryRecords(ctx, name, dns.TypeTXT)
+	for _, record := range records {
+		if text, isText := record.(*dns.TXT); isText {
+			texts = append(texts, strings.Join(text.Txt, ""))
+		}
+	}
+	return texts, err
+}
+
+func (c dohClient) queryRecords(ctx context.Context, name string, recordType uint16) ([]dns.RR, error) {
+	query, err := encodeQuery(name, recordType)
+	if err != nil {
+		return nil, errors.New("the name cannot be encoded")
+	}
+	response, err := c.ExchangeQuery(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	message := dnsmessage.Message{
-		Header:    dnsmessage.Header{RecursionDesired: true},
-		Questions: []dnsmessage.Question{{Name: name, Type: recordType, Class: dnsmessage.ClassINET}},
-	}
-	unpadded, err := message.Pack()
-	if err != nil {
-		return nil, err
-	}
-	padding := make([]byte, paddedQuerySize-1-(len(unpadded)+paddingOverhead-1)%paddedQuerySize)
-	options := dnsmessage.Resource{Body: &dnsmessage.OPTResource{Options: []dnsmessage.Option{{Code: paddingOption, Data: padding}}}}
-	if err := options.Header.SetEDNS0(MaxDoHResponseSize, dnsmessage.RCodeSuccess, false); err != nil {
-		return nil, err
-	}
-	message.Additionals = []dnsmessage.Resource{options}
+	return parseResponse(response)
+}
+
+func encodeQuery(name string, recordType uint16) ([]byte, error) {
+	message, padding := new(dns.Msg).SetQuestion(name, recordType).SetEdns0(MaxDoHResponseSize, false), &dns.EDNS0_PADDING{}
+	message.Id, message.IsEdns0().Option = 0, []dns.EDNS0{padding} // RFC 8484, section 4.1.
+	padding.Padding = make([]byte, paddedQuerySize-1-(message.Len()-1)%paddedQuerySize)
 	return message.Pack()
 }
 
-// parseResponse returns every address in the answer section, which follows any aliases.
-func parseResponse(response []byte) (addresses []netip.Addr, err error) {
-	var message dnsmessage.Message
-	if message.Unpack(response) != nil || !message.Response {
+// parseResponse returns the answer section, which follows any aliases.
+func parseResponse(response []byte) ([]dns.RR, error) {
+	var message dns.Msg
+	switch {
+	case message.Unpack(response) != nil || !message.Response:
 		return nil, errMalformedResponse
+	case message.Rcode != dns.RcodeSuccess && message.Rcode != dns.RcodeNameError:
+		return nil, fmt.Errorf("answered with DNS error %d", message.Rcode)
+	case len(message.Answer) == 0:
+		return nil, ErrNoSuchHost
 	}
-	if message.RCode != dnsmessage.RCodeSuccess && message.RCode != dnsmessage.RCodeNameError {
-		return nil, fmt.Errorf("answered with DNS error %d", message.RCode)
-	}
-	for _, answer := range message.Answers {
-		switch body := answer.Body.(type) {
-		case *dnsmessage.AResource:
-			addresses = append(addresses, netip.AddrFrom4(body.A))
-		case *dnsmessage.AAAAResource:
-			addresses = append(addresses, netip.AddrFrom16(body.AAAA))
+	return message.Answer, nil
+}
+
+func listAddresses(records []dns.RR) (addresses []netip.Addr) {
+	for _, record := range records {
+		var octets []byte
+		switch record := record.(type) {
+		case *dns.A:
+			octets = record.A
+		case *dns.AAAA:
+			octets = record.AAAA
+		}
+		if address, isValid := netip.AddrFromSlice(octets); isValid {
+			addresses = append(addresses, address.Unmap())
 		}
 	}
-	return addresses, nil
+	return addresses
 }

@@ -1,9 +1,8 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -16,6 +15,8 @@ const (
 	lookupTimeout = 10 * time.Second
 	// lookupDelay is how long a lookup may be silent before Race goes on beside it.
 	lookupDelay = 2 * time.Second
+	// fallbackDelay replaces it for a fallback server, of which a network may block most.
+	fallbackDelay = 500 * time.Millisecond
 	// answerTTL keeps the retries to a blocked server from repeating its lookups.
 	answerTTL = time.Minute
 	// dohFailureTTL bounds the rate of handshakes with a blocked DNS over HTTPS server.
@@ -24,8 +25,12 @@ const (
 	maxAnswerCount = 4
 )
 
-// lookupKey has an empty serverURL for the system's resolver.
-type lookupKey struct{ host, serverURL string }
+type lookupKey struct {
+	host   string
+	server NameServer
+}
+
+func (s NameServer) isFallback() bool { return s.Source != SourceSystem && s.Source != SourceDoH }
 
 // lookup is shared by concurrent races and outlives them, so that a caller with a
 // short timeout gets the answer at its next attempt.
@@ -50,6 +55,9 @@ func (r *Resolver) startLookup(key lookupKey) *lookup {
 		return previous
 	}
 	started := &lookup{overdueTime: startTime.Add(lookupDelay), done: make(chan struct{})}
+	if key.server.isFallback() {
+		started.overdueTime = startTime.Add(fallbackDelay)
+	}
 	if previous != nil && previous.wasOverdue {
 		started.overdueTime = startTime
 	}
@@ -63,7 +71,7 @@ func (r *Resolver) startLookup(key lookupKey) *lookup {
 		started.wasOverdue = time.Since(startTime) > lookupDelay
 		if err == nil {
 			started.expiryTime = started.expiryTime.Add(answerTTL)
-		} else if key.serverURL != "" {
+		} else if key.server.Source != SourceSystem {
 			started.expiryTime = started.expiryTime.Add(dohFailureTTL)
 		}
 	}()
@@ -73,15 +81,12 @@ func (r *Resolver) startLookup(key lookupKey) *lookup {
 func (r *Resolver) queryAddresses(key lookupKey) (addresses []netip.Addr, err error) {
 	ctx, cancel := context.WithTimeout(r.config.Lifetime, lookupTimeout)
 	defer cancel()
-	if key.serverURL != "" {
-		addresses, err = r.queryDoH(ctx, key)
-	} else if addresses, err = r.config.LookupHost(ctx, "ip", key.host); err != nil {
-		// The error's text names the local resolver.
-		if dnsError, isDNSError := errors.AsType[*net.DNSError](err); isDNSError && dnsError.IsNotFound {
-			return nil, ErrNoSuchHost
-		}
-		return nil, ErrNoAnswer
+	client, err := r.OpenClient(ctx, key.server)
+	if err != nil {
+		return nil, err
 	}
+	defer client.Close()
+	addresses, err = client.LookupAddresses(ctx, key.host)
 	if err != nil {
 		return nil, err
 	}
@@ -116,4 +121,28 @@ func interleaveFamilies(addresses []netip.Addr) (ordered []netip.Addr) {
 		}
 	}
 	return ordered
+}
+
+// listLookupSteps puts first the name server that last worked on this network.
+func (r *Resolver) listLookupSteps(host string, skipsDoH bool) (steps []step) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, server := range r.ListNameServers(host) {
+		if skipsDoH && server.Source != SourceSystem {
+			continue
+		}
+		index := len(steps)
+		if server == r.workingServer {
+			index = 0
+		}
+		steps = slices.Insert(steps, index, step{source: server.Source, key: lookupKey{host, server}})
+	}
+	return steps
+}
+
+// setWorkingServer ignores the zero value.
+func (r *Resolver) setWorkingServer(server NameServer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.workingServer = cmp.Or(server, r.workingServer)
 }

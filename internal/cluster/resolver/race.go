@@ -32,6 +32,11 @@ const (
 	// SourceProxy has no address, because the proxy resolves the name.
 	SourceProxy Source = "proxy"
 	SourceDoH   Source = "DNS over HTTPS"
+	// The next four are the fallback servers.
+	SourcePublicDoH Source = "public DNS over HTTPS"
+	SourceSystemTCP Source = "system DNS over TCP"
+	SourcePublicTCP Source = "public DNS over TCP"
+	SourcePublicUDP Source = "public DNS over UDP"
 	// SourceDemoted is an address that was passed to Resolver.Demote.
 	SourceDemoted Source = "address that failed before"
 )
@@ -93,6 +98,11 @@ type step struct {
 	source  Source
 	address netip.Addr
 	key     lookupKey
+	// server is the one that gave address, or zero.
+	server NameServer
+	// isRunning is set from the step's start until its outcome. abandonTime is set for a fallback lookup in progress.
+	isRunning   bool
+	abandonTime time.Time
 }
 
 func (s step) isLookup() bool { return s.key.host != "" }
@@ -112,6 +122,8 @@ type race[T any] struct {
 	request  Request[T]
 	queue    []step
 	started  []step
+	// trusted holds the saved and the signed addresses.
+	trusted []netip.Addr
 	// seen holds the addresses that are queued or started.
 	seen         []netip.Addr
 	runningCount int
@@ -135,6 +147,9 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 	defer cancel()
 	isDecided := false
 	for r.startNextStep(ctx); r.runningCount > 0; {
+		if r.hasOnlyOverdueFallbacks() {
+			cancel()
+		}
 		claims := r.claims
 		if r.claimIndex >= 0 || isDecided {
 			claims = nil
@@ -147,10 +162,12 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 			r.nextStart.Reset(claimDelay)
 		case ended := <-r.outcomes:
 			r.runningCount--
+			r.started[ended.index].isRunning = false
 			endedStep := r.started[ended.index]
 			switch isWinner := ended.err == nil && !endedStep.isLookup(); {
 			case isWinner && result == nil:
 				result, isDecided = &Result[T]{ended.value, Candidate{Source: endedStep.source, Address: endedStep.address}}, true
+				resolver.setWorkingServer(endedStep.server)
 			case isWinner && request.Discard != nil:
 				request.Discard(ended.value)
 			case ended.err != nil && !isDecided:
@@ -167,12 +184,32 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 }
 
 func (r *race[T]) continueAfter(ctx context.Context, ended outcome[T]) {
-	answerSteps := r.makeSteps(r.started[ended.index].source, ended.addresses)
+	endedStep := r.started[ended.index]
+	answerSteps := r.makeSteps(endedStep.source, ended.addresses)
+	for index := range answerSteps {
+		answerSteps[index].server = endedStep.key.server
+	}
+	if r.isAuthentic(endedStep.key.server, ended.addresses) {
+		r.queue = slices.DeleteFunc(r.queue, func(queued step) bool { return queued.isLookup() && queued.key.server.isFallback() })
+	}
 	r.queue = append(answerSteps, r.queue...)
 	if r.claimIndex == ended.index || r.claimIndex < 0 && (len(answerSteps) > 0 || ended.index == len(r.started)-1 || r.runningCount == 0) {
 		r.claimIndex = -1
 		r.startNextStep(ctx)
 	}
+}
+
+// isAuthentic reports whether an answer is evidently not forged. If its addresses fail, then no further name server would help.
+func (r *race[T]) isAuthentic(server NameServer, addresses []netip.Addr) bool {
+	return slices.ContainsFunc(addresses, func(address netip.Addr) bool { return server.IsEncrypted() || slices.Contains(r.trusted, address) })
+}
+
+// hasOnlyOverdueFallbacks reports whether the race should fail now. A blocked fallback server would otherwise
+// keep the caller from a server that has only restarted. A late answer serves the next race.
+func (r *race[T]) hasOnlyOverdueFallbacks() bool {
+	return len(r.queue) == 0 && !slices.ContainsFunc(r.started, func(started step) bool {
+		return started.isRunning && (started.abandonTime.IsZero() || time.Now().Before(started.abandonTime))
+	})
 }
 
 func (r *race[T]) queueSteps() {
@@ -187,14 +224,10 @@ func (r *race[T]) queueSteps() {
 	host, current := directory.NormalizeHostName(r.request.Host), r.resolver.config.Store.Current()
 	saved, demoted := r.resolver.listAddresses(host)
 	demotedSteps := r.makeSteps(SourceDemoted, demoted)
+	r.trusted = slices.Concat(saved, current.FindAddresses(host))
+	lookups := r.resolver.listLookupSteps(host, r.request.SkipsDoH)
 	r.queue = slices.Concat(r.makeSteps(SourceSaved, saved), r.makeSteps(SourceSigned, interleaveFamilies(current.FindAddresses(host))),
-		[]step{{source: SourceSystem, key: lookupKey{host: host}}}, proxySteps)
-	if r.resolver.config.ExchangeDoH != nil && !r.request.SkipsDoH {
-		for _, serverURL := range current.DoHServers {
-			r.queue = append(r.queue, step{source: SourceDoH, key: lookupKey{host, serverURL}})
-		}
-	}
-	r.queue = append(r.queue, demotedSteps...)
+		lookups[:1], proxySteps, lookups[1:], demotedSteps)
 }
 
 // makeSteps returns an attempt for each address that has none yet.
@@ -214,6 +247,7 @@ func (r *race[T]) startNextStep(ctx context.Context) {
 	next, index := r.queue[0], len(r.started)
 	r.queue, r.started = r.queue[1:], append(r.started, next)
 	r.runningCount++
+	r.started[index].isRunning = true
 	if next.isLookup() {
 		pending := r.resolver.startLookup(next.key)
 		select {
@@ -221,6 +255,9 @@ func (r *race[T]) startNextStep(ctx context.Context) {
 			r.nextStart.Stop()
 		default:
 			r.nextStart.Reset(time.Until(pending.overdueTime))
+			if next.key.server.isFallback() {
+				r.started[index].abandonTime = pending.overdueTime
+			}
 		}
 		go func() {
 			select {

@@ -1,6 +1,7 @@
 // Package resolver finds a working address for a front or a STUN server on a network
 // whose DNS may be poisoned. Race tries, in this order, the addresses that last worked,
-// those in the signed directory, the system's resolver and DNS over HTTPS.
+// those in the signed directory, the system's resolver, DNS over HTTPS and plain DNS
+// over other routes.
 package resolver
 
 import (
@@ -42,9 +43,12 @@ type Config struct {
 	AllowPrivate bool
 	// LookupHost is the system's resolver. Nil means net.DefaultResolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	// ExchangeDoH sends DNS messages to a server of Directory.DoHServers and returns
-	// the responses. Nil turns DNS over HTTPS off.
-	ExchangeDoH func(ctx context.Context, serverURL string, queries [][]byte) ([][]byte, error)
+	// LookupText is its LookupTXT.
+	LookupText func(ctx context.Context, name string) ([]string, error)
+	// ConnectDoH connects to a DNS over HTTPS server. Nil turns DNS over HTTPS off.
+	ConnectDoH func(ctx context.Context, serverURL string) (DoHConn, error)
+	// DialFallback opens the sockets to plain name servers. It needs ConnectDoH. Nil turns every fallback server off.
+	DialFallback func(ctx context.Context, network, address string) (net.Conn, error)
 	// Lifetime ends the lookups in progress, which outlive a Race.
 	Lifetime context.Context
 	Logger   *slog.Logger
@@ -70,6 +74,8 @@ type Resolver struct {
 	// demoted addresses accept connections but do not deliver replies.
 	demoted []record
 	lookups map[lookupKey]*lookup
+	// workingServer gave the last address from a lookup at which an attempt succeeded. It is zero on a new network.
+	workingServer NameServer
 }
 
 // New returns a Resolver that has sent nothing.
@@ -79,6 +85,9 @@ func New(config Config) *Resolver {
 	}
 	if config.LookupHost == nil {
 		config.LookupHost = net.DefaultResolver.LookupNetIP
+	}
+	if config.LookupText == nil {
+		config.LookupText = net.DefaultResolver.LookupTXT
 	}
 	if config.Lifetime == nil {
 		config.Lifetime = context.Background()
@@ -166,11 +175,11 @@ func (r *Resolver) Demote(host string, address netip.Addr) {
 	r.demoted = prependRecord(slices.DeleteFunc(r.demoted, func(other record) bool { return other == demoted }), demoted)
 }
 
-// Reset forgets the lookups and the demotions. Call it when the host's network changes.
+// Reset forgets the lookups, the demotions and which name server worked. Call it when the host's network changes.
 func (r *Resolver) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.demoted = nil
+	r.demoted, r.workingServer = nil, NameServer{}
 	clear(r.lookups)
 }
 

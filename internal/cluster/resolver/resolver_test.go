@@ -2,13 +2,12 @@ package resolver
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
@@ -27,15 +26,10 @@ func TestRacesWithShortTimeoutsStillReachDoH(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			},
-			ExchangeDoH: func(_ context.Context, _ string, queries [][]byte) ([][]byte, error) {
+			ConnectDoH: func(context.Context, string) (DoHConn, error) {
 				dohCount++
 				time.Sleep(time.Second)
-				var message dnsmessage.Message
-				err := message.Unpack(queries[0])
-				message.Response = true
-				message.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: message.Questions[0].Name}, Body: &dnsmessage.AResource{A: [4]byte{192, 0, 2, 1}}}}
-				response, packErr := message.Pack()
-				return [][]byte{response}, errors.Join(err, packErr)
+				return mockServer{netip.MustParseAddr("192.0.2.1")}, nil
 			},
 		})
 		for raceIndex := range 20 {
@@ -65,11 +59,12 @@ func TestAddressOfAVirtualResolverIsUsedButNotSaved(t *testing.T) {
 }
 
 func FuzzParseResponse(f *testing.F) {
-	query, _ := encodeQuery("front.test", dnsmessage.TypeA)
+	query, _ := encodeQuery("front.test.", dns.TypeA)
 	query[2] |= 0x80
 	f.Add(query)
 	f.Fuzz(func(t *testing.T, response []byte) {
-		if addresses, err := parseResponse(response); err != nil && addresses != nil || len(addresses) > len(response)/4 {
+		records, err := parseResponse(response)
+		if addresses := listAddresses(records); err != nil && addresses != nil || len(addresses) > len(response)/4 {
 			t.Fatalf("%d bytes gave %d addresses and error %v", len(response), len(addresses), err)
 		}
 	})

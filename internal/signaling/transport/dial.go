@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"net/url"
 	"slices"
 	"time"
@@ -166,14 +165,10 @@ func getPort(target *url.URL) string {
 	return cmp.Or(target.Port(), map[string]string{"http": "80", "https": "443", "socks5": "1080", "socks5h": "1080"}[target.Scheme])
 }
 
-// getLookupFunction returns the system's resolver. With a custom dialer and no custom
-// resolver, the queries go through the dialer.
-func getLookupFunction(options Options) func(ctx context.Context, network, host string) ([]netip.Addr, error) {
-	if options.lookupHost != nil {
-		return options.lookupHost
-	}
+// getSystemResolver sends the queries through a custom dialer, unless there is a custom resolver.
+func getSystemResolver(options Options) *net.Resolver {
 	if options.Resolver == nil && options.DialContext != nil {
-		return (&net.Resolver{PreferGo: true, Dial: options.DialContext}).LookupNetIP
+		return &net.Resolver{PreferGo: true, Dial: options.DialContext}
 	}
-	return cmp.Or(options.Resolver, net.DefaultResolver).LookupNetIP
+	return cmp.Or(options.Resolver, net.DefaultResolver)
 }

@@ -17,7 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -40,13 +40,13 @@ func (n *testNetwork) addDoHServer(answer netip.Addr) *testFront {
 	n.directory.DoHServers = []string{"https://doh.front.example/dns-query"}
 	n.directory.Hosts = append(n.directory.Hosts, directory.Host{Name: "doh.front.example", Addresses: []netip.Addr{server.address}})
 	server.setHandler(func(writer http.ResponseWriter, request *http.Request) {
-		var message dnsmessage.Message
+		var message dns.Msg
 		query, _ := io.ReadAll(request.Body)
 		if message.Unpack(query) != nil || len(query)%128 != 0 || request.Header.Get("Content-Type") != dnsMessageType {
 			n.t.Errorf("query of %d bytes is not a padded DNS message", len(query))
 		}
-		if question := message.Questions[0]; question.Type == dnsmessage.TypeA {
-			message.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AResource{A: answer.As4()}}}
+		if question := message.Question[0]; question.Qtype == dns.TypeA {
+			message.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeA, Class: question.Qclass}, A: answer.AsSlice()}}
 		}
 		message.Response = true
 		response, _ := message.Pack()

@@ -74,6 +74,8 @@ type Options struct {
 	// GuardSave, if set, runs each write to StateDirectory.
 	GuardSave statefile.Guard
 
+	// usesFallbackServers is for a client outside a closed network. A relay's network does not censor names.
+	usesFallbackServers bool
 	// lookupHost replaces Resolver in tests.
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
@@ -140,6 +142,7 @@ type Transport struct {
 // NewClient returns a client's transport: it dials Front.URL and sends
 // Front.Host as the Host header.
 func NewClient(store *directory.Store, options Options) *Transport {
+	options.usesFallbackServers = !options.AllowPrivate
 	t := newTransport(store, options, getClientRoute)
 	t.hedgeDelay, t.replyTimeout = signaling.ClientHedgeDelay, clientReplyTimeout
 	return t
@@ -178,11 +181,19 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		t.options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive(), Resolver: options.Resolver}).DialContext
 	}
 	t.lifetime, t.endLifetime = context.WithCancel(context.Background())
-	t.resolver = resolver.New(resolver.Config{
+	system := getSystemResolver(options)
+	resolverConfig := resolver.Config{
 		Store: store, StateDirectory: options.StateDirectory, IsReadOnly: options.IsReadOnly, AllowPrivate: options.AllowPrivate,
-		LookupHost: getLookupFunction(options), ExchangeDoH: t.exchangeDoH, Lifetime: t.lifetime, Logger: options.Logger,
+		LookupHost: system.LookupNetIP, LookupText: system.LookupTXT, ConnectDoH: t.connectDoH, Lifetime: t.lifetime, Logger: options.Logger,
 		GuardSave: options.GuardSave,
-	})
+	}
+	if options.lookupHost != nil {
+		resolverConfig.LookupHost = options.lookupHost
+	}
+	if options.usesFallbackServers {
+		resolverConfig.DialFallback = t.dialNameServer
+	}
+	t.resolver = resolver.New(resolverConfig)
 	if options.StateDirectory != "" {
 		// The file is a hint: without it the directory's order applies.
 		saved, _ := os.ReadFile(filepath.Join(options.StateDirectory, stateFileName))
