@@ -15,6 +15,7 @@ import (
 )
 
 func TestSlowDestinationGetsEveryAcknowledgedByte(t *testing.T) {
+	fulltier.Require(t)
 	for name, closesSession := range map[string]bool{"stream closed": false, "session closed": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, nil)

@@ -10,6 +10,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // host is the truth about a simulated client or relay.
@@ -202,6 +203,7 @@ func (s *simulation) getRandomMatching(seed uint64) (size int) {
 }
 
 func TestMatchesCarryDataDespiteWrongClasses(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name                        string
@@ -233,6 +235,7 @@ func TestMatchesCarryDataDespiteWrongClasses(t *testing.T) {
 }
 
 func TestServedClientsApproachMaximumMatching(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	for _, test := range []struct {
 		name          string

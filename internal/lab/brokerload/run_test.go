@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func buildBinaries(t *testing.T) Options {
@@ -40,4 +42,7 @@ func runScenarios(t *testing.T, pattern string) {
 	}
 }
 
-func TestSmallScenarios(t *testing.T) { runScenarios(t, "testdata/loopback/*.yaml") }
+func TestSmallScenarios(t *testing.T) {
+	fulltier.Require(t)
+	runScenarios(t, "testdata/loopback/*.yaml")
+}

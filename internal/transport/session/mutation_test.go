@@ -7,11 +7,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // TestSimulationDetectsMutations compiles the package with one mechanism removed,
 // and requires the simulation to report the corresponding violation.
 func TestSimulationDetectsMutations(t *testing.T) {
+	fulltier.Require(t)
 	mutations := []struct{ name, file, original, replacement, expected string }{
 		{"no data retransmission", "acknowledge.go", "e.requeueData(frame.stream, frame.Offset, getSendEnd(&frame.Frame))", "", "P1|P2"},
 		{"no control retransmission", "acknowledge.go", "e.controlFrames.Push(frame.Frame)", "", "stalled"},

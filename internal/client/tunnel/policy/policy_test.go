@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 func (s *simulation) expectCount(name string, count, minCount, maxCount int) {
@@ -319,10 +320,12 @@ func (s *simulation) injectFault() {
 // The simulation checks every action. After the faults the client must settle at its target of
 // matches, and closing it must release everything.
 func TestRandomFaultsKeepTheInvariants(t *testing.T) {
+	fulltier.Require(t)
 	runRandomFaults(t, 2, func(*simulation) {})
 }
 
 func TestRandomFaultsKeepTheInvariantsWithAStandby(t *testing.T) {
+	fulltier.Require(t)
 	runRandomFaults(t, 1, func(s *simulation) { s.front.hasStandby, s.link = true, newMobileLink() })
 }
 
