@@ -68,7 +68,7 @@ type Config struct {
 	// a goroutine of its own, and may block or call the Client; records beyond 4,096 are then dropped.
 	Logger *slog.Logger
 
-	// Network opens UDP sockets, and DialFront TCP connections to the fronts. Nil
+	// Network opens UDP sockets, and DialFront TCP connections to fronts and relays. Nil
 	// means the host's network. A VPN application sets both to bypass its own tunnel.
 	Network   Network
 	DialFront func(ctx context.Context, network, address string) (net.Conn, error)
@@ -144,7 +144,7 @@ func New(config Config) (*Client, error) {
 		Resolver: config.Resolver, GuardSave: stored.GuardHintSave, Alternatives: []signaling.Alternative{inSession},
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Sources: tunnel.NewMatchSources(c.dialer), Brokers: c.dialer, Standby: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
+		Source: tunnel.NewMatchSource(c.dialer), Brokers: c.dialer, Standby: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
 		Pool:       newBufferPool(config),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})

@@ -32,10 +32,10 @@ func requiresIPv6(client, relay nat.Profile) bool {
 	return nat.SelectMethod(client, relay) == nat.MethodIPv6 && (client.Families&relay.Families&nat.IPv4 == 0 || !nat.IsCompatible(client.Class, relay.Class))
 }
 
-// hasIPv6Route reports whether ICE selected a route on which the relay sees an IPv6 address.
+// hasIPv6Route reports whether ICE selected a UDP route on which the relay sees an IPv6 address.
 func (m *Match) hasIPv6Route() bool {
 	_, byPeer := m.offer.GetMappings()
-	return byPeer.Addr().Is6()
+	return byPeer.Addr().Is6() && !m.offer.Descriptor().IsTCP()
 }
 
 // recordFamilyFailure counts the match's failure against IPv6 if isIPv6, and otherwise against a fallback to IPv4.

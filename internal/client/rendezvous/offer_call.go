@@ -22,7 +22,7 @@ type offerCall struct {
 func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message signaling.Offer, newMatch func(signaling.Answer) *Match) (*Match, *Failure) {
 	call := &offerCall{OfferCall: d.signaling.NewOfferCall(message), dialer: d, offer: offer, newMatch: newMatch}
 	call.logger = d.config.Logger.With("offer", call.GetID().String())
-	call.logger.Debug("offer_sent", "kind", message.Kind.String(), "class", message.Class.String())
+	call.logger.Debug("offer_sent", "kind", message.Kind.String(), "class", message.Class.String(), "is_tcp", message.Descriptor.IsTCP())
 	if d.days.RecordUse(time.Now()) {
 		d.signaling.CountDailyUser()
 	}
@@ -30,7 +30,7 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 	if err == nil {
 		return call.acceptAnswer(answer), nil
 	}
-	failure := &Failure{Stage: getSignalingStage(err), LacksMapping: !offer.HasMapping(), Cause: errors.Join(err, context.Cause(ctx))}
+	failure := &Failure{Stage: getSignalingStage(err), LacksMapping: lacksMapping(offer.Offer), Cause: errors.Join(err, context.Cause(ctx))}
 	failure.LacksPriority = message.Kind == signaling.KindResume && d.signaling.LacksResumePriority()
 	isCancelled := errors.Is(ctx.Err(), context.Canceled)
 	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused && !isCancelled {
@@ -43,7 +43,7 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 		call.abandonOffer("offer_cancelled")
 	case call.IsOpen():
 		failure.AwaitLateMatch = call.keepOpen()
-	case (len(d.pacedAttempt) > 0 || message.Descriptor.Guesses.IsPaced) && failure.GetRetryAfter() > 0:
+	case (len(d.pacedAttempt) > 0 || message.Descriptor.Guesses.IsPaced) && failure.GetRetryAfter() > 0 && offer.HasMapping():
 		// A new socket for each retry would take a quarter of the attempt's mappings, and all that a prediction has left.
 		d.replacePreparedOffer(offer)
 	default:

@@ -13,6 +13,8 @@ type CarrierKind int
 const (
 	// CarrierWebRTC is a data channel over UDP.
 	CarrierWebRTC CarrierKind = iota
+	// CarrierTCP is a data channel over a TCP connection to an open relay. Such slots are scarce.
+	CarrierTCP
 	// CarrierKindCount is the number of kinds.
 	CarrierKindCount
 )
@@ -29,7 +31,7 @@ type Request struct {
 	// the paced attempt in progress has ended. Without it such a spare gets only an open relay.
 	IsPaced bool
 	// RequiresMapping fails the request before it reaches a broker, unless a STUN
-	// server answers.
+	// server answers. CarrierTCP ignores it and AvoidsOpenRelay.
 	RequiresMapping bool
 	// ResumeDeadline is when streams break unless a path is found, or zero.
 	ResumeDeadline time.Time
@@ -39,7 +41,7 @@ type Request struct {
 type Grant struct {
 	ID     signaling.MatchID
 	Domain signaling.FailureDomain
-	// HasMapping is true if a STUN server answered for this match.
+	// HasMapping is true if a STUN server answered for this match. One over TCP asks none.
 	HasMapping bool
 	// RelayClass is the class that the broker believes the relay to have.
 	RelayClass nat.Class

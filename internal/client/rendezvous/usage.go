@@ -12,8 +12,8 @@ import (
 // udpHeaderSize is the IPv4 and UDP headers, which a mobile operator bills too.
 const udpHeaderSize = 28
 
-// Usage counts every UDP packet with its headers, and signaling messages and the standby's datagrams
-// without their TLS and HTTP framing.
+// Usage counts every UDP packet with its headers, the bytes of TCP connections to relays, and signaling
+// messages and the standby's datagrams without their TLS and HTTP framing.
 type Usage struct {
 	BytesSent, BytesReceived atomic.Int64
 }
@@ -51,6 +51,26 @@ func (c meteredPacketConn) WriteTo(packet []byte, address net.Addr) (int, error)
 	}
 	return size, err
 }
+
+type meteredConn struct {
+	net.Conn
+	usage *Usage
+}
+
+func (c meteredConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.usage.BytesReceived.Add(int64(size))
+	return size, err
+}
+
+func (c meteredConn) Write(data []byte) (int, error) {
+	size, err := c.Conn.Write(data)
+	c.usage.BytesSent.Add(int64(size))
+	return size, err
+}
+
+// NetConn lets the carrier set options of the system's socket.
+func (c meteredConn) NetConn() net.Conn { return c.Conn }
 
 type meteredTransport struct {
 	signaling.Transport

@@ -76,7 +76,7 @@ func runWithNetwork(t *testing.T, hasStandby bool, test func(n *testNetwork)) {
 		}
 		n.hasStandby.Store(hasStandby)
 		n.manager = Start(Config{
-			Sources: MatchSources{rendezvous.CarrierWebRTC: n}, Brokers: n, Standby: n, Store: store, Logger: slog.New(slog.DiscardHandler),
+			Source: n, Brokers: n, Standby: n, Store: store, Logger: slog.New(slog.DiscardHandler),
 			InSession: &insession.Transport{}, Pool: session.NewBufferPool(1 << 20), MaxMatches: 4, IdleTimeout: DefaultIdleTimeout,
 		})
 		defer time.Sleep(5 * time.Minute) // The bridges' sessions time out.

@@ -11,7 +11,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
-// MatchSource gets relay slots for one kind of carrier. Its methods are safe for concurrent use.
+// MatchSource gets relay slots of every rendezvous.CarrierKind. Its methods are safe for concurrent use.
 type MatchSource interface {
 	// RequestMatch returns a match or a *rendezvous.Failure. If the request has failed and a relay
 	// may still answer, it first calls reportDeferral. Cancelling ctx withdraws the request.
@@ -29,7 +29,7 @@ type Match interface {
 	ReportFailure(failure *rendezvous.Failure)
 }
 
-// Brokers is what all kinds of carrier share of signaling. *rendezvous.Dialer documents its methods.
+// Brokers is the signaling that concerns no single match. *rendezvous.Dialer documents its methods.
 type Brokers interface {
 	CheckBrokers(ctx context.Context) (signaling.Scarcity, error)
 	EndResumeWait(ctx context.Context)
@@ -38,17 +38,12 @@ type Brokers interface {
 	GetClass() nat.Class
 }
 
-// MatchSources has a source for each rendezvous.CarrierKind.
-type MatchSources [rendezvous.CarrierKindCount]MatchSource
+// NewMatchSource returns the source that dialer provides.
+func NewMatchSource(dialer *rendezvous.Dialer) MatchSource { return dialerSource{dialer} }
 
-// NewMatchSources returns the sources that dialer provides.
-func NewMatchSources(dialer *rendezvous.Dialer) MatchSources {
-	return MatchSources{rendezvous.CarrierWebRTC: webRTCSource{dialer}}
-}
+type dialerSource struct{ *rendezvous.Dialer }
 
-type webRTCSource struct{ *rendezvous.Dialer }
-
-func (s webRTCSource) RequestMatch(ctx context.Context, request rendezvous.Request, reportDeferral func(*rendezvous.Failure)) (Match, error) {
+func (s dialerSource) RequestMatch(ctx context.Context, request rendezvous.Request, reportDeferral func(*rendezvous.Failure)) (Match, error) {
 	granted, err := s.Dialer.RequestMatch(ctx, request)
 	if failure, isFailure := errors.AsType[*rendezvous.Failure](err); isFailure && failure.AwaitLateMatch != nil {
 		reportDeferral(failure)

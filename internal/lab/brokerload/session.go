@@ -313,6 +313,11 @@ func (g *generator) executeAction(s *session, action policy.Action) {
 func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
 	m := &sessionMatch{id: action.Match}
 	s.matches = append(s.matches, m)
+	if action.CarrierKind == rendezvous.CarrierTCP {
+		// The simulated relays accept no TCP.
+		g.endMatch(s, m, &rendezvous.Failure{Stage: rendezvous.StageBroker, Cause: &signaling.RefusedError{RetryAfter: time.Hour}})
+		return
+	}
 	offer := signaling.Offer{
 		ID: signaling.NewOfferID(), Kind: action.Kind, Class: s.statedClass, OwnerHint: action.OwnerHint,
 		AvoidDomains: action.AvoidDomains, IsExtraSpare: action.IsExtraSpare, AvoidsOpenRelay: action.AvoidsOpenRelay,

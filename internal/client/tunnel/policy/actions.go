@@ -37,7 +37,7 @@ type RequestRedial struct {
 }
 
 // PrepareOffer gathers the next offer in advance.
-type PrepareOffer struct{ CarrierKind rendezvous.CarrierKind }
+type PrepareOffer struct{}
 
 // AwaitBrokers has the driver report BrokersAnswered as soon as one does.
 type AwaitBrokers struct{}

@@ -28,6 +28,8 @@ const (
 	// matchOpen has a carrier, and matchVerified has had a verified path over it.
 	matchOpen
 	matchVerified
+	// matchSuspended has worked, and has no paths during a trial without UDP.
+	matchSuspended
 	// matchRetiring waits for its paths to end.
 	matchRetiring
 )
@@ -85,7 +87,7 @@ func (p *Policy) shouldReleaseMatch(m *match) bool {
 	switch {
 	case m.fault == faultNone:
 		return false
-	case m.fault == faultToken && p.needsSlotForReplacement():
+	case m.fault == faultToken && p.needsSlotForReplacement(m):
 		return true
 	case !m.isRelayLive():
 		return p.isDispensable(m) && p.hasPassed(p.getReleaseTime(m))
@@ -120,9 +122,9 @@ func (p *Policy) getReleaseTime(m *match) time.Time {
 }
 
 // needsSlotForReplacement reports whether the pool is full, and the next request is due. It can then take
-// the slot of a match whose token is void.
-func (p *Policy) needsSlotForReplacement() bool {
-	urgent, timeLeft := p.getUrgentRetry(), p.getResumeTimeLeft()
+// the slot of m, whose token is void.
+func (p *Policy) needsSlotForReplacement(m *match) bool {
+	urgent, timeLeft := p.getUrgentRetry(m.request.CarrierKind), p.getResumeTimeLeft()
 	if p.isConnected() || urgent.lastFailure == nil {
 		return false
 	}
@@ -147,7 +149,10 @@ func (p *Policy) recordSuccess(m *match) {
 	m.state, m.silentTime, m.fault, m.flowStartTime = matchVerified, time.Time{}, faultNone, p.now
 	p.addAction(ReportMatch{Match: m.id})
 	r := p.getRetry(m.request)
-	r.signalingFailureCount, r.matchFailureCount, p.udpBlock = 0, 0, udpBlock{worksWithoutSTUN: !m.grant.HasMapping}
+	r.signalingFailureCount, r.matchFailureCount = 0, 0
+	if m.isUDP() {
+		p.udpBlock = udpBlock{worksWithoutSTUN: m.lacksMapping()}
+	}
 }
 
 // failMatch records a match that never carried data. failure is nil if its carrier opened.
@@ -161,9 +166,7 @@ func (p *Policy) failMatch(m *match, failure *rendezvous.Failure) {
 		return // It has taken long enough, and shows no block.
 	}
 	p.delayRetry(m, failure)
-	if !p.hasHealthyMatch {
-		p.udpBlock.recordFailure(p.now, failure, p.drawJitter())
-	}
+	p.recordUDPFailure(m, failure)
 }
 
 // retireMatch gives up a match without interrupting the traffic on it.

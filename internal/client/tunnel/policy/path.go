@@ -155,6 +155,12 @@ func (p *Policy) closePath(closed *path) {
 	p.addAction(ClosePath{closed.getID()})
 }
 
+func (p *Policy) closePaths(m *match) {
+	for _, closed := range slices.Clone(m.paths) {
+		p.closePath(closed)
+	}
+}
+
 func removePaths(paths ...*path) {
 	for _, a := range slices.Clone(paths) {
 		a.session.paths, a.match.paths = removeItem(a.session.paths, a), removeItem(a.match.paths, a)

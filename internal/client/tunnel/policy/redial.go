@@ -31,9 +31,7 @@ func (m *match) isForwardedTo(s *session) bool {
 func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 	if hop.Generation != m.hop.Generation {
 		m.previousBridge = m.hop.Bridge
-		for _, ended := range slices.Clone(m.paths) {
-			p.closePath(ended)
-		}
+		p.closePaths(m)
 	}
 	m.hop, m.hopTime = hop, p.now
 }

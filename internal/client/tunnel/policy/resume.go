@@ -10,12 +10,14 @@ import "pathfrost.org/pathfrost/internal/signaling"
 func (p *Policy) requestResumeMatches() {
 	overdue := filterItems(p.sessions, p.isResumeOverdue)
 	if len(overdue) == 0 {
-		*p.getUrgentRetry() = retry{}
+		for kind := range p.retries {
+			p.retries[kind].urgent = retry{}
+		}
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.
 		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) {
-			p.requestUrgentMatch(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
+			p.requestUrgentMatches(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
 		}
 	}
 }

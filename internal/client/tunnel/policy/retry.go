@@ -17,14 +17,6 @@ const (
 	immediateRetryCount = 16
 	// resumeAttemptCount attempts fit in whatever remains of the resume window.
 	resumeAttemptCount = 8
-
-	// blockedUDPThreshold matches without any UDP reply mean that UDP is blocked.
-	// If only STUN was blocked before, its silence is no evidence and more are needed.
-	blockedUDPThreshold, blockedUDPThresholdWithoutSTUN = 2, 8
-	// While UDP is blocked, STUN is tried every stunRetryDelay, which takes no slot,
-	// and a match after minBlockedUDPDelay, doubling up to maxBlockedUDPDelay.
-	stunRetryDelay                         = 5 * time.Second
-	minBlockedUDPDelay, maxBlockedUDPDelay = 90 * time.Second, 15 * time.Minute
 )
 
 // retry paces one kind of request. It outlives sessions, because a network that failed one
@@ -57,7 +49,12 @@ func (p *Policy) getRetry(request rendezvous.Request) *retry {
 	return p.retries[request.CarrierKind].selectRetry(request)
 }
 
-func (p *Policy) getUrgentRetry() *retry { return &p.retries[p.carrierKind].urgent }
+func (p *Policy) getUrgentRetry(kind rendezvous.CarrierKind) *retry { return &p.retries[kind].urgent }
+
+// getLastFailure returns why the last urgent request for UDP failed, or nil. TCP is only tried beside it.
+func (p *Policy) getLastFailure() *rendezvous.Failure {
+	return p.getUrgentRetry(rendezvous.CarrierWebRTC).lastFailure
+}
 
 func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r, isUrgent := p.getRetry(m.request), m.request.Kind != signaling.KindSpare
@@ -69,7 +66,7 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	case m.isGranted():
 		r.signalingFailureCount, r.matchFailureCount = 0, r.matchFailureCount+1
 		if !isUrgent {
-			r.delay = getBackoffDelay(minRetryDelay, maxMatchDelay, r.matchFailureCount-1, p.drawJitter())
+			r.delay = getBackoffDelay(minRetryDelay, p.getMaxSpareDelay(m), r.matchFailureCount-1, p.drawJitter())
 		} else if r.matchFailureCount > immediateRetryCount {
 			r.delay = getBackoffDelay(time.Second, maxMatchDelay, r.matchFailureCount-immediateRetryCount, p.drawJitter())
 		}
@@ -79,6 +76,13 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 		r.delay = p.drawRemainingDelay(m.requestTime, maxSignalingDelay, r.signalingFailureCount)
 		r.signalingFailureCount++
 	}
+}
+
+func (p *Policy) getMaxSpareDelay(m *match) time.Duration {
+	if p.isRetest(m) {
+		return maxBlockedUDPDelay
+	}
+	return maxMatchDelay
 }
 
 // drawRemainingDelay counts the backoff from the start of the failed attempt. Only an attempt in
@@ -108,32 +112,8 @@ func getBackoffDelay(initial, limit time.Duration, retryIndex int, jitter float6
 	return backoff.Exponential{Initial: initial, Limit: limit}.GetDelayWithJitter(retryIndex, jitter)
 }
 
-// udpBlock is the evidence that the network drops all UDP.
-type udpBlock struct {
-	// matchCount counts consecutive matches in which no UDP reply arrived.
-	matchCount int
-	// Until nextMatchTime, an attempt ends before it takes a slot unless a STUN server answers.
-	nextMatchTime    time.Time
-	worksWithoutSTUN bool
-}
-
-func (b *udpBlock) recordFailure(now time.Time, failure *rendezvous.Failure, jitter float64) {
-	threshold := blockedUDPThreshold
-	if b.worksWithoutSTUN {
-		threshold = blockedUDPThresholdWithoutSTUN
-	}
-	if !failure.LacksMapping || failure.Stage == rendezvous.StageHandshake {
-		b.matchCount, b.nextMatchTime = 0, time.Time{}
-	} else if failure.IndicatesSilentRelay() {
-		b.matchCount++
-		if b.matchCount >= threshold {
-			b.nextMatchTime = now.Add(getBackoffDelay(minBlockedUDPDelay, maxBlockedUDPDelay, b.matchCount-threshold, jitter))
-		}
-	}
-}
-
 // allowsHedging reports whether a slow attempt may be overlapped by another.
 func (p *Policy) allowsHedging(m *match) bool {
-	return (m.grant.HasMapping || p.udpBlock.worksWithoutSTUN && p.udpBlock.matchCount < blockedUDPThresholdWithoutSTUN) &&
-		(p.getUrgentRetry().matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
+	isBlocked := m.lacksMapping() && (!p.udpBlock.worksWithoutSTUN || p.udpBlock.matchCount >= blockedUDPThresholdWithoutSTUN)
+	return !isBlocked && !p.isRetest(m) && (p.getUrgentRetry(m.request.CarrierKind).matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
 }

@@ -60,6 +60,8 @@ type matchModel struct {
 	rate, byteCount float64
 }
 
+func (m *matchModel) isTCP() bool { return m.CarrierKind == rendezvous.CarrierTCP }
+
 type pathModel struct {
 	OpenPath
 	// changeTime is when isWorking last changed.
@@ -98,10 +100,15 @@ type simulation struct {
 	front                   frontModel
 	// frontFailureDelay is how long a request to a blocked front takes to fail.
 	frontFailureDelay time.Duration
+	// stunTimeout delays each request for UDP while that is blocked.
+	stunTimeout time.Duration
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
-	slotCount, openSlotCount                    int
+	slotCount, openSlotCount int
+	// tcpSlotCount counts the free slots that accept TCP. All UDP flows together carry at most udpRate.
+	tcpSlotCount                                int
+	udpRate                                     float64
 	needsPacing, hasVoidTickets, isFrontBlocked bool
 	// isScarcityIncomplete models brokers that are partitioned.
 	isScarcityIncomplete bool
@@ -114,7 +121,8 @@ type simulation struct {
 	backlogTime                            time.Time
 	linkRate, throttleBytes, throttledRate float64
 
-	requests                                                          []RequestMatch
+	// requests are those for UDP.
+	requests, tcpRequests                                             []RequestMatch
 	failureReportCount                                                int
 	grantCount, brokenCount, preparedCount, redialCount, createdCount int
 }
@@ -125,7 +133,7 @@ func newSimulation(t *testing.T, maxMatches int, seed uint64) *simulation {
 		policy:   New(Config{MaxMatches: maxMatches, IdleTimeout: 3 * time.Minute, Seed: seed}),
 		bridges:  map[string]*bridgeModel{"a": {}, "b": {}, "c": {}},
 		sessions: map[SessionID]*sessionModel{}, matches: map[MatchID]*matchModel{}, paths: map[PathID]*pathModel{},
-		roundTrip: roundTrip, slotCount: 100, prepareRelay: func(*matchModel) {}, linkRate: math.Inf(1), throttleBytes: math.Inf(1),
+		roundTrip: roundTrip, slotCount: 100, prepareRelay: func(*matchModel) {}, linkRate: math.Inf(1), udpRate: math.Inf(1), throttleBytes: math.Inf(1),
 	}
 }
 
@@ -242,10 +250,14 @@ func (s *simulation) advanceMatch(m *matchModel) {
 	}
 	// age counts from the answer.
 	age, setupDelay, setupTimeout := s.now.Sub(m.requestTime)-2*s.roundTrip, 4*s.roundTrip, max(8*time.Second, 8*s.roundTrip)
-	if s.needsPacing && !m.isGranted {
+	needsPacing, isBlocked := s.needsPacing && !m.isTCP(), s.isUDPBlocked && !m.isTCP()
+	if isBlocked && !m.isGranted {
+		age -= s.stunTimeout
+	}
+	if needsPacing && !m.isGranted {
 		m.isOpenRelay = !m.IsPaced && (s.openSlotCount > 0 || m.Kind == signaling.KindSpare || s.countPacedAttempts() > 0)
 	}
-	isPaced := s.needsPacing && !m.isOpenRelay
+	isPaced := needsPacing && !m.isOpenRelay
 	if isPaced {
 		setupDelay, setupTimeout = pacedDelay, pacedTimeout
 	}
@@ -262,7 +274,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 	case !m.isGranted && s.isFrontBlocked && age < s.frontFailureDelay:
 	case !m.isGranted && s.isFrontBlocked:
 		endMatch(&rendezvous.Failure{Stage: rendezvous.StageBroker})
-	case !m.isGranted && s.isUDPBlocked && m.RequiresMapping:
+	case !m.isGranted && isBlocked && m.RequiresMapping:
 		endMatch(&rendezvous.Failure{Stage: rendezvous.StageSTUN, LacksMapping: true})
 	case !m.isGranted && *s.getPool(m) <= 0:
 		refusal := newRefusal(retryHint)
@@ -272,7 +284,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 		s.grantMatch(m, isPaced)
 	case m.isSilent:
 		if !m.isOpen && age > setupTimeout {
-			endMatch(&rendezvous.Failure{Stage: rendezvous.StageHolePunching, LacksMapping: s.isUDPBlocked})
+			endMatch(&rendezvous.Failure{Stage: rendezvous.StageHolePunching, LacksMapping: isBlocked})
 		}
 	case m.lacksBridgeRoute && age > redialTimeout:
 		endMatch(nil)
@@ -294,6 +306,9 @@ func newRefusal(retryAfter time.Duration) *rendezvous.Failure {
 }
 
 func (s *simulation) getPool(m *matchModel) *int {
+	if m.isTCP() {
+		return &s.tcpSlotCount
+	}
 	if s.needsPacing && m.isOpenRelay {
 		return &s.openSlotCount
 	}
@@ -311,7 +326,8 @@ func (s *simulation) countPacedAttempts() int {
 }
 
 func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
-	m.isGranted, m.ingress, m.rate, m.isSilent = true, m.OwnerHint, 600_000, s.isUDPBlocked
+	m.isGranted, m.ingress, m.rate, m.isSilent = true, m.OwnerHint, 600_000, s.isUDPBlocked && !m.isTCP()
+	m.isOpenRelay = m.isOpenRelay || m.isTCP()
 	if m.ingress == "" {
 		m.ingress = s.drawBridge()
 	}
@@ -321,8 +337,8 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	s.grantCount++
 	s.expectCount("paced attempts", s.countPacedAttempts(), 0, 1)
 	grant := rendezvous.Grant{
-		Domain: signaling.FailureDomain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked,
-		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing,
+		Domain: signaling.FailureDomain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked && !m.isTCP(),
+		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing && !m.isTCP(),
 	}
 	if m.isOpenRelay {
 		grant.RelayClass = nat.Open
@@ -436,6 +452,8 @@ func (s *simulation) advancePath(a *pathModel) {
 func (s *simulation) getPathRate(a *pathModel) float64 {
 	if m := s.matches[a.Match]; m == nil || a.state != PathResponsive || s.backlogTime.IsZero() {
 		return 0
+	} else if !m.isTCP() && s.udpRate < m.rate {
+		return s.udpRate / float64(s.countMatches(func(other *matchModel) bool { return other.isOpen && !other.isTCP() }))
 	} else if m.byteCount < s.throttleBytes {
 		return m.rate
 	}
@@ -465,6 +483,9 @@ func (s *simulation) advanceTransfer() {
 	if s.backlogTime.IsZero() {
 		return
 	}
+	if s.getCurrent().isOnHealthyStandby() && s.countHealthyPaths(s.getStatus().Current) == 0 {
+		relayRate = standbyRate
+	}
 	s.getCurrent().rate += (min(relayRate, s.linkRate) - s.getCurrent().rate) * tickDuration.Seconds() * 2
 }
 
@@ -490,7 +511,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	}
 	if !s.backlogTime.IsZero() {
 		// A censor's policer looks like the client's own link.
-		observed.BacklogDuration, observed.NeedsCapacity = s.now.Sub(s.backlogTime), s.getRelayRate() < s.linkRate && s.throttledRate == 0
+		observed.BacklogDuration, observed.NeedsCapacity = s.now.Sub(s.backlogTime), s.getRelayRate() < s.linkRate && s.throttledRate == 0 && math.IsInf(s.udpRate, 1)
 	}
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
@@ -534,7 +555,11 @@ func (s *simulation) execute(action Action) {
 		to.streamCount, to.pendingOpenCount = to.streamCount+from.pendingOpenCount, to.pendingOpenCount+from.pendingOpenCount
 		from.streamCount, from.pendingOpenCount, s.hasChanged = from.streamCount-from.pendingOpenCount, 0, true
 	case RequestMatch:
-		s.requests = append(s.requests, action)
+		if action.CarrierKind == rendezvous.CarrierTCP {
+			s.tcpRequests = append(s.tcpRequests, action)
+		} else {
+			s.requests = append(s.requests, action)
+		}
 		s.matches[action.Match] = &matchModel{RequestMatch: action, requestTime: s.now}
 	case RequestRedial:
 		m := s.matches[action.Match]

@@ -9,6 +9,8 @@ import (
 const (
 	// A front reports a silent bridge after silenceReportDelay. A standby fails after frontTimeout without a front.
 	silenceReportDelay, frontTimeout = 400 * time.Millisecond, 5 * time.Second
+	// standbyRate is what a front gives one session, in bytes per second.
+	standbyRate = 250_000
 	// The reply to a check is overdue after lateCheckDelay.
 	lateCheckDelay = 4*roundTrip + 600*time.Millisecond
 )

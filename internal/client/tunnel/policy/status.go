@@ -70,11 +70,11 @@ func (p *Policy) GetStatus() Status {
 	}
 	if connected := cmp.Or(p.findFallback(), p.current); connected.isConnected {
 		if !connected.hasHealthyPath {
-			status.IsOnStandby, status.Failure = true, p.getUrgentRetry().lastFailure
+			status.IsOnStandby, status.Failure = true, p.getLastFailure()
 		}
 		return status
 	}
-	status.State, status.Failure = StateReconnecting, p.getUrgentRetry().lastFailure
+	status.State, status.Failure = StateReconnecting, p.getLastFailure()
 	if !p.current.hasWorked {
 		status.State = StateConnecting
 	}

@@ -67,7 +67,7 @@ func (c *trialCause) observe(now time.Time, backlog time.Duration, isPresent boo
 // updateTransfer returns how many matches the client should have, which is at least minCount.
 func (p *Policy) updateTransfer(minCount int) int {
 	t, working := &p.transfer, p.listByRate()
-	observed := slices.MaxFunc(p.sessions, func(a, b *session) int { return cmp.Compare(a.observed.Rate, b.observed.Rate) }).observed
+	observed := p.getBusiestSession().observed
 	if observed.BacklogDuration > 0 {
 		p.scheduleAfter(busyInterval)
 	} else if p.hasElapsed(t.relayLimitTime, transferEndDelay) {
@@ -83,7 +83,7 @@ func (p *Policy) updateTransfer(minCount int) int {
 		p.lateTrialTime = p.now
 	}
 	// A transfer gets its spare before any trial.
-	mayAdd := !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp() && !p.canStandbyReplaceSpare()
+	mayAdd := p.mayTryMatches() && !p.canStandbyReplaceSpare()
 	// A path without its spare cannot tell its relay from the client's link.
 	areRelaysLimit := p.relayLimit.observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
 	slow := filterItems(working, func(m *match) bool { return p.isSlow(m, observed.Rate) })
@@ -109,6 +109,14 @@ func (p *Policy) updateTransfer(minCount int) int {
 		t.baseline = observed.Rate // A new transfer gains speed until the trial's matches work.
 	}
 	return t.targetCount
+}
+
+func (p *Policy) getBusiestSession() *session {
+	return slices.MaxFunc(p.sessions, func(a, b *session) int { return cmp.Compare(a.observed.Rate, b.observed.Rate) })
+}
+
+func (p *Policy) mayTryMatches() bool {
+	return !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp()
 }
 
 func (p *Policy) canFurtherMatchHelp() bool {

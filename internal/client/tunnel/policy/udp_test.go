@@ -1,0 +1,216 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// policedRate is 256 kbit/s.
+const policedRate = 32_000
+
+func (s *simulation) countTCPMatches() int {
+	return len(filterItems(s.policy.matches, (*match).isHealthyTCP))
+}
+
+func (s *simulation) isOnTCPAlone() bool {
+	return s.countTCPMatches() > 0 && s.countTCPMatches() == s.getStatus().MatchCount
+}
+
+func (s *simulation) isOnUDPAlone() bool {
+	return s.getStatus().IsOnRelay() && s.countMatches((*matchModel).isTCP) == 0
+}
+
+func (s *simulation) blockUDP() {
+	s.isUDPBlocked, s.stunTimeout = true, 2*time.Second
+	for _, m := range s.matches {
+		m.isSilent = !m.isTCP()
+	}
+}
+
+// runWithAndWithoutStandby passes test a connected client and its number of matches.
+func runWithAndWithoutStandby(t *testing.T, test func(s *simulation, matchCount int)) {
+	t.Run("standby", func(t *testing.T) { test(startWithStandby(t, 4), 1) })
+	t.Run("no standby", func(t *testing.T) { test(startConnected(t, 4), 2) })
+}
+
+func TestLaunchWithoutUDPTakesATCPRelay(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.tcpSlotCount = 10
+	s.blockUDP()
+	s.openStream()
+	s.runUntil("the stream opens", s.stunTimeout+2*answerDelay+connectDelay+3*roundTrip, s.hasOpenedStreams)
+	if request := s.tcpRequests[0]; request.Kind != signaling.KindNew {
+		t.Fatalf("the first request for TCP is %+v, expected that of a new session", request)
+	}
+	s.runFor(time.Hour)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 2, 2)
+	s.expectCount("matches over UDP", s.grantCount-2, 2, 12)
+}
+
+func TestClientMovesToTCPWhileUDPIsBlocked(t *testing.T) {
+	runWithAndWithoutStandby(t, func(s *simulation, matchCount int) {
+		s.tcpSlotCount = 10
+		for range 2 {
+			s.blockUDP()
+			s.runUntil("it is on TCP", 5*time.Second, s.isOnTCPAlone)
+			s.runFor(10 * time.Minute)
+			s.expectCount("matches over TCP", s.countTCPMatches(), matchCount, matchCount)
+			s.isUDPBlocked = false
+			s.runUntil("it has returned to UDP", stunRetryDelay+5*time.Second, s.isOnUDPAlone)
+			s.runFor(time.Minute)
+		}
+		s.waitForMatches(matchCount, 0)
+		s.expectCount("requests for TCP", len(s.tcpRequests), 2*matchCount, 2*matchCount)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	})
+}
+
+func TestLostTCPRelayIsReplacedWithoutWaitingForUDP(t *testing.T) {
+	s := startConnected(t, 1)
+	s.tcpSlotCount = 10
+	s.blockUDP()
+	s.runFor(time.Minute)
+	for range 5 {
+		for _, m := range s.matches {
+			m.isSilent = true
+		}
+		s.runFor(3 * roundTrip)
+		s.runUntil("it reconnects", 2*time.Second-3*roundTrip, s.isConnected)
+		s.runFor(47 * time.Second)
+	}
+}
+
+func TestClientWaitsOnTheStandbyForAFreeTCPSlot(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.blockUDP()
+	s.runFor(5 * time.Minute)
+	s.expectOnStandby(true)
+	s.tcpSlotCount = 1
+	s.runUntil("it is on TCP", retryHint+3*time.Second, s.isOnTCPAlone)
+}
+
+func TestClientMovesToTCPIfOnlySTUNPasses(t *testing.T) {
+	runWithAndWithoutStandby(t, func(s *simulation, _ int) {
+		s.tcpSlotCount, s.prepareRelay = 10, func(m *matchModel) { m.isSilent = !m.isTCP() }
+		for _, m := range s.matches {
+			m.isSilent = true
+		}
+		s.runUntil("it is on TCP", 5*time.Second, s.isOnTCPAlone)
+		s.runFor(time.Hour)
+		s.expectCount("matches in an hour", s.grantCount, 4, 25)
+		s.prepareRelay = func(*matchModel) {}
+		s.runUntil("it has returned to UDP", maxBlockedUDPDelay+10*time.Second, s.isOnUDPAlone)
+	})
+}
+
+func TestFaultsThatSpareUDPTakeNoTCPSlot(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulation){
+		"lost relays":   func(s *simulation) { s.loseRelays() },
+		"silent bridge": func(s *simulation) { s.setBridges(bridgeModel{isSilent: true}) },
+		"outage":        func(s *simulation) { s.link.fadeEndTime = s.now.Add(40 * time.Second) },
+		"one failed replacement": func(s *simulation) {
+			failingIndex := s.grantCount
+			s.getFirstMatch().isSilent, s.prepareRelay = true, func(m *matchModel) { m.isSilent = s.grantCount == failingIndex }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithAndWithoutStandby(t, func(s *simulation, _ int) {
+				injectFault(s)
+				s.runFor(50 * time.Second)
+				s.expectCount("requests for TCP", len(s.tcpRequests), 0, 0)
+			})
+		})
+	}
+}
+
+// getShareOfFastTime runs s for duration, and returns the share of it in which the rate was at least bulkRate.
+func (s *simulation) getShareOfFastTime(duration time.Duration) float64 {
+	var fastDuration time.Duration
+	for range duration / tickDuration {
+		if s.advance(); s.getCurrent().rate >= bulkRate {
+			fastDuration += tickDuration
+		}
+	}
+	return fastDuration.Seconds() / duration.Seconds()
+}
+
+func TestTransferLeavesThrottledUDPAndReturns(t *testing.T) {
+	for name, tcpSlotCount := range map[string]int{"TCP relay": 10, "standby": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithStandby(t, 4)
+			s.tcpSlotCount, s.udpRate = tcpSlotCount, policedRate
+			s.startTransfer()
+			s.runUntil("the rate has risen", slowUDPDuration+3*time.Second, func() bool { return s.getCurrent().rate > 4*policedRate })
+			s.expectOnStandby(tcpSlotCount == 0)
+			s.expectCount("percent of the time at a high rate", int(100*s.getShareOfFastTime(time.Hour)), 97, 100)
+			s.udpRate = 1e9
+			s.runUntil("it has returned to UDP", maxAvoidDuration+5*time.Second, s.isOnUDPAlone)
+			s.expectCount("broken streams", s.brokenCount, 0, 0)
+		})
+	}
+}
+
+func TestStandbyReplacesThrottledUDPOnlyDuringATransfer(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.udpRate = policedRate
+	s.startTransfer()
+	s.runFor(10 * time.Second)
+	s.expectOnStandby(true)
+	s.backlogTime, s.getCurrent().rate = time.Time{}, 0
+	s.runUntil("it has a relay", standbyLinger+2*time.Second, func() bool { return s.getStatus().IsOnRelay() })
+}
+
+func TestThrottledUDPIsKeptWithoutAnAlternative(t *testing.T) {
+	s := startConnected(t, 4)
+	s.udpRate = policedRate
+	s.startTransfer()
+	s.runFor(time.Hour)
+	s.expectCount("granted matches", s.grantCount, 2, 2)
+}
+
+func TestNarrowLinkMakesFewTrialsWithoutUDP(t *testing.T) {
+	for _, tcpSlotCount := range []int{0, 10} {
+		s := startWithStandby(t, 4)
+		s.tcpSlotCount, s.linkRate, s.front.useDuration = tcpSlotCount, policedRate, 0
+		s.startTransfer()
+		s.runFor(time.Hour)
+		s.expectCount("granted matches", s.grantCount, 2, 2+2*min(tcpSlotCount, 8))
+		s.expectCount("seconds on the standby", int(s.front.useDuration/time.Second), 0, 70)
+		s.runUntil("it is on UDP", udpTrialDuration+5*time.Second, s.isOnUDPAlone)
+	}
+}
+
+func TestPacedClientReturnsFromTCP(t *testing.T) {
+	s := startWithPacedMatches(t)
+	s.tcpSlotCount = 10
+	s.blockUDP()
+	s.runUntil("it is on TCP", 10*time.Second, s.isOnTCPAlone)
+	s.runFor(5 * time.Minute)
+	s.isUDPBlocked = false
+	s.runUntil("it has returned to UDP", pacedTimeout+3*pacedDelay, s.isOnUDPAlone)
+}
+
+func TestRandomFaultsKeepTheInvariantsWithTCP(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newSimulation(t, 4, seed)
+		s.front.hasStandby, s.tcpSlotCount = seed%2 == 0, 3
+		for range 40 {
+			s.injectFault()
+			if s.isUDPBlocked = false; s.random.IntN(3) > 0 {
+				s.blockUDP()
+			}
+			s.runFor(time.Duration(s.random.ExpFloat64() * float64(3*time.Second)))
+			s.expectCount("pending matches", len(s.policy.listPending()), 0, maxPendingMatches)
+		}
+		s.slotCount, s.notice, s.isUDPBlocked = 100, OwnerNotified{}, false
+		s.setBridges(bridgeModel{})
+		s.openStream()
+		s.runFor(2 * time.Minute)
+		if !s.isOnUDPAlone() || slices.ContainsFunc(s.policy.matches, (*match).isPending) {
+			t.Fatalf("seed %d: the status is %+v with %d TCP matches, expected only working matches over UDP", seed, s.getStatus(), s.countTCPMatches())
+		}
+	}
+}
