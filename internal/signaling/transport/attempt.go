@@ -40,6 +40,8 @@ type eventKind int
 const (
 	// eventReused: the request is going out on an existing connection.
 	eventReused eventKind = iota
+	// eventStalled: the TCP connection for an urgent request is overdue.
+	eventStalled
 	// eventConfirmed: a handshake or a PING showed that the front is reachable.
 	eventConfirmed
 	// eventFinished: the attempt has a reply or an error.
@@ -72,16 +74,19 @@ type attempt struct {
 // runAttempt sends request to the front of current, or only connects for a Preconnect. It returns
 // an eventFinished.
 func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *message, report func(event)) event {
-	target := current.front
+	target, wait := current.front, dialWait{resumeDeadline: request.ResumeDeadline}
+	if request.IsUrgent {
+		wait.onStalled = func() { report(event{kind: eventStalled}) }
+	}
 	if request.isPreconnect {
-		_, _, err := target.getConnection(ctx, request.ResumeDeadline, (*connection).isAvailable)
+		_, _, err := target.getConnection(ctx, wait, (*connection).isAvailable)
 		return event{kind: eventFinished, err: err}
 	}
 	httpRequest, err := target.newRequest(request.Path, request.Body)
 	if err != nil {
 		return event{kind: eventFinished, err: newFrontError(StageRequest, err)}
 	}
-	conn, isFresh, frontError := target.getConnection(ctx, request.ResumeDeadline, (*connection).reserveRequest)
+	conn, isFresh, frontError := target.getConnection(ctx, wait, (*connection).reserveRequest)
 	if frontError != nil && !current.isRedial {
 		conn = target.reserveLateConnection()
 	}

@@ -39,6 +39,8 @@ type dialRequest struct {
 	isDoH bool
 	// minTimeout, if longer, replaces connectTimeout.
 	minTimeout time.Duration
+	// onStalled, if set, is called if a TCP connection is overdue.
+	onStalled func()
 }
 
 // stageError is the failure of one connection attempt.
@@ -62,7 +64,7 @@ func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, fail
 	if err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, newFrontError(StageConnect, safeError("the front's URL is not http or https"))
 	}
-	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, serverName: target.serverName, pass: pass, minTimeout: minTimeout})
+	conn, attempts := t.dialServer(ctx, dialRequest{url: parsed, serverName: target.serverName, pass: pass, minTimeout: minTimeout, onStalled: f.markDialStalled})
 	if conn == nil {
 		return nil, newDialError(attempts)
 	}
@@ -122,7 +124,9 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 	browser := t.hellos.selectBrowser(target)
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
+		stopWatching := t.watchConnect(request.onStalled)
 		socket, err := t.dialSocket(ctx, address, proxyURL)
+		stopWatching()
 		if err != nil {
 			return nil, &stageError{StageConnect, err}
 		}

@@ -18,6 +18,10 @@ const connectStagger = time.Second
 // maxConnectStagger bounds it on a slow link, whose measured round trip may include an outage.
 const maxConnectStagger = 3 * time.Second
 
+// parallelDialCount further fronts are dialed at once for a stalled user, if one does not answer a SYN. A censor
+// that has blocked one has probably blocked most, and the dial of a blocked front costs the operator nothing.
+const parallelDialCount = 3
+
 // exchange is the failover of one Post or Preconnect. It starts the next attempt
 // when the newest one fails, is not confirmed in time, or stays without a reply
 // for the hedge delay. Earlier attempts that are confirmed keep running, and the
@@ -192,6 +196,12 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		current.reusedConnection = received.connection
 		if isNewest && !current.isProbe {
 			e.nextStart.Reset(e.transport.roundTrip.getPingDelay())
+		}
+	case eventStalled:
+		if isNewest && !slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed }) {
+			for range parallelDialCount {
+				e.startNextAttempt(ctx)
+			}
 		}
 	case eventConfirmed:
 		current.isConfirmed = true

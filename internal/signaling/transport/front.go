@@ -45,6 +45,9 @@ type pendingDial struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
+	// stalled ends once a TCP connection of the dial is overdue.
+	stalled     context.Context
+	markStalled context.CancelFunc
 	// front.mutex guards lastStartTime and runningCount.
 	lastStartTime time.Time
 	runningCount  int
@@ -53,9 +56,17 @@ type pendingDial struct {
 	err        *FrontError
 }
 
+// dialWait is how a request waits for a dial. The zero value is valid.
+type dialWait struct {
+	// resumeDeadline is that of signaling.Request.
+	resumeDeadline time.Time
+	// onStalled, if set, is called on another goroutine once the dial's TCP connection is overdue.
+	onStalled func()
+}
+
 // getConnection returns a connection that claim accepted, dialing if there is
-// none. isFresh reports that its handshake ended during the call. resumeDeadline may be zero.
-func (f *front) getConnection(ctx context.Context, resumeDeadline time.Time, claim func(*connection) bool) (_ *connection, isFresh bool, _ *FrontError) {
+// none. isFresh reports that its handshake ended during the call.
+func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*connection) bool) (_ *connection, isFresh bool, _ *FrontError) {
 	for {
 		f.mutex.Lock()
 		f.connections = slices.DeleteFunc(f.connections, (*connection).isClosed)
@@ -66,12 +77,13 @@ func (f *front) getConnection(ctx context.Context, resumeDeadline time.Time, cla
 		if f.pendingDial == nil {
 			f.pendingDial = &pendingDial{done: make(chan struct{})}
 			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
+			f.pendingDial.stalled, f.pendingDial.markStalled = context.WithCancel(context.Background())
 			f.startDial(f.pendingDial)
 		}
 		dial := f.pendingDial
 		f.mutex.Unlock()
 
-		if err := f.awaitDial(ctx, resumeDeadline, dial); err != nil {
+		if err := f.awaitDial(ctx, wait, dial); err != nil {
 			return nil, false, newFrontError(StageConnect, err)
 		}
 		switch {
@@ -100,9 +112,12 @@ func (f *front) reserveLateConnection() *connection {
 }
 
 // awaitDial returns nil once dial has its results, or the error of ctx.
-func (f *front) awaitDial(ctx context.Context, resumeDeadline time.Time, dial *pendingDial) error {
+func (f *front) awaitDial(ctx context.Context, wait dialWait, dial *pendingDial) error {
+	if wait.onStalled != nil {
+		defer context.AfterFunc(dial.stalled, wait.onStalled)()
+	}
 	for _, leadTime := range []time.Duration{firstParallelDialLeadTime, lastParallelDialLeadTime} {
-		if timeLeft := time.Until(resumeDeadline); timeLeft > leadTime {
+		if timeLeft := time.Until(wait.resumeDeadline); timeLeft > leadTime {
 			defer time.AfterFunc(timeLeft-leadTime, func() { f.startParallelDial(dial) }).Stop()
 		}
 	}
@@ -111,6 +126,14 @@ func (f *front) awaitDial(ctx context.Context, resumeDeadline time.Time, dial *p
 		return ctx.Err()
 	case <-dial.done:
 		return nil
+	}
+}
+
+func (f *front) markDialStalled() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.pendingDial != nil {
+		f.pendingDial.markStalled()
 	}
 }
 

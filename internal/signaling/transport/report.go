@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
 )
@@ -32,7 +31,7 @@ func (t *Transport) CheckFronts(ctx context.Context) []FrontReport {
 
 func (t *Transport) checkFront(ctx context.Context, target *front) FrontReport {
 	defer target.closeConnections()
-	conn, _, failure := target.getConnection(ctx, time.Time{}, (*connection).isAvailable)
+	conn, _, failure := target.getConnection(ctx, dialWait{}, (*connection).isAvailable)
 	if failure != nil {
 		return FrontReport{Detail: failure.describe()}
 	}

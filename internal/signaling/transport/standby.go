@@ -113,7 +113,8 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	if !candidates[0].hasConnection() {
 		s.hasDialed = true
 		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
-		if err := s.transport.runExchange(ctx, candidates, &message{isPreconnect: true}); err != nil {
+		isUrgent := s.request.Owner != "" && !s.request.IsPrecaution()
+		if err := s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true}); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
 		}
 	}
@@ -185,7 +186,7 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	// Each request in flight would need its own handshake, and a censor can recognize a burst of those.
 	isUnusable := func(c *connection) bool { return c.http2 == nil && request.URL.Scheme == "https" }
-	conn, _, frontError := s.front.getConnection(ctx, time.Time{}, func(c *connection) bool { return isUnusable(c) || c.reserveRequest() })
+	conn, _, frontError := s.front.getConnection(ctx, dialWait{}, func(c *connection) bool { return isUnusable(c) || c.reserveRequest() })
 	if frontError != nil {
 		return nil, frontError
 	}

@@ -253,3 +253,36 @@ func TestPublishedFrontReplacesRemovedOne(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgentRequestDialsSeveralFrontsOnceOneIgnoresItsSYN(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	for isUrgent, maxDelay := range map[bool]time.Duration{true: 9 * roundTrip, false: 5 * connectStagger} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newTestNetwork(t, time.Now())
+			network.roundTrip = roundTrip
+			var fronts []*testFront
+			for _, name := range []string{"a", "b", "c", "d", "e"} {
+				fronts = append(fronts, network.addFront(name+".front.example", "h2"))
+			}
+			transport := network.newTransport(NewClient, "")
+			post := func() {
+				request := signaling.Request{Path: signaling.ClientPath, Body: []byte("offer"), IsUrgent: isUrgent, Validate: func([]byte) error { return nil }}
+				if _, err := transport.Post(t.Context(), request); err != nil {
+					t.Fatal(err)
+				}
+			}
+			post()
+			expectCount(t, "connections to the second front while the first works", &fronts[1].dialCount, 0)
+			transport.ResetConnections()
+			for _, blocked := range fronts[:3] {
+				blocked.dialDelay.Store(int64(time.Minute))
+			}
+			startTime := time.Now()
+			if post(); time.Since(startTime) > maxDelay || isUrgent == (time.Since(startTime) > 3*connectStagger) {
+				t.Errorf("the reply took %v with IsUrgent %t, expected at most %v", time.Since(startTime), isUrgent, maxDelay)
+			}
+			expectCount(t, "connections to the last front", &fronts[4].dialCount, 0)
+			time.Sleep(2 * time.Minute) // The blocked dials end.
+		})
+	}
+}
