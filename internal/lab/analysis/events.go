@@ -95,6 +95,8 @@ func (a *analyzer) collectOffers() {
 				indexByID[event.Offer] = len(a.History.Offers)
 				a.History.Offers = append(a.History.Offers, history.Offer{ID: event.Offer, Client: client.Name, Start: event.Time, End: a.getEnd(client)})
 				a.report.Add("offers.by_kind."+event.Kind+".count", 1)
+				a.report.Add("offers.tcp.count", countIf(event.IsTCP))
+				a.report.Add("offers.udp.count", countIf(!event.IsTCP))
 			}
 			if index, isKnown := indexByID[event.Offer]; isKnown {
 				a.applyOfferEvent(&a.History.Offers[index], client, event)

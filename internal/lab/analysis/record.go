@@ -76,6 +76,7 @@ type Event struct {
 	Match        string    `json:"match"`
 	Path         any       `json:"path"`
 	Kind         string    `json:"kind"`
+	IsTCP        bool      `json:"is_tcp"`
 	Reason       string    `json:"reason"`
 	Owner        string    `json:"owner"`
 	Stage        string    `json:"stage"`

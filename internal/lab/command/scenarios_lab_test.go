@@ -42,7 +42,7 @@ func TestSmallScenarios(t *testing.T) {
 func TestBlockedUDPIsReportedWithoutAMatch(t *testing.T) {
 	t.Parallel()
 	runScenario(t, true, "bench/matching/censor-udp", "relays.0.count=2", "relays.0.nat=port", "duration=25s",
-		"expect={clients.udp_warnings: {min: 1}, events.client.offer_sent: {max: 8}, slots.seconds: {max: 0}}")
+		"expect={clients.udp_warnings: {min: 1}, offers.udp.count: {max: 8}, offers.tcp.count: {max: 10}, slots.seconds: {max: 0}}")
 }
 
 // With one relay there is no choice, so the broker must find each pair compatible

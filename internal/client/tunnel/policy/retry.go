@@ -72,6 +72,10 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 		}
 	case failure.Stage == rendezvous.StageSTUN || (failure.IndicatesBlockedUDP() && !p.udpBlock.worksWithoutSTUN):
 		r.delay = max(r.delay, stunRetryDelay) // A relay would probably be of no use.
+	case m.isTCP():
+		// A deployment may have no such relay at all, and its users then stay on the standby for hours.
+		r.delay = max(r.delay, p.drawRemainingDelay(m.requestTime, maxTCPRetryDelay, r.signalingFailureCount))
+		r.signalingFailureCount++
 	case r.delay == 0:
 		r.delay = p.drawRemainingDelay(m.requestTime, maxSignalingDelay, r.signalingFailureCount)
 		r.signalingFailureCount++

@@ -77,7 +77,7 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	} else if s.isAwaitingRelay() {
 		maxDelay = maxPathRetryDelay
 	}
-	ended.retryDelay = max(event.RetryAfter, p.drawRemainingDelay(ended.openTime, maxDelay, ended.failureCount))
+	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter())-p.now.Sub(ended.openTime))
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
 	s.setSilenceReport(event.IsBridgeUnreachable)
 }

@@ -21,6 +21,8 @@ const (
 	// and a match after minBlockedUDPDelay, doubling up to maxBlockedUDPDelay.
 	stunRetryDelay                         = 5 * time.Second
 	minBlockedUDPDelay, maxBlockedUDPDelay = 90 * time.Second, 15 * time.Minute
+	// maxTCPRetryDelay bounds the backoff between refused requests for TCP.
+	maxTCPRetryDelay = 8 * time.Second
 
 	// A backlog that moves at less than bulkRate for slowUDPDuration may be throttled. UDP is then avoided
 	// for udpTrialDuration, which covers a rendezvous and a ramp-up, and longer if the rate grows by minUDPTrialGain.

@@ -88,8 +88,9 @@ func TestClientWaitsOnTheStandbyForAFreeTCPSlot(t *testing.T) {
 	s.blockUDP()
 	s.runFor(5 * time.Minute)
 	s.expectOnStandby(true)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 35, 80)
 	s.tcpSlotCount = 1
-	s.runUntil("it is on TCP", retryHint+3*time.Second, s.isOnTCPAlone)
+	s.runUntil("it is on TCP", maxTCPRetryDelay+3*time.Second, s.isOnTCPAlone)
 }
 
 func TestClientMovesToTCPIfOnlySTUNPasses(t *testing.T) {

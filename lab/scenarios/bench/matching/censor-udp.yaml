@@ -1,4 +1,4 @@
-# All UDP is blocked. The client must say so, back off and leave the relays free.
+# All UDP is blocked, and no relay accepts TCP. The client must say so, back off and leave the relays free.
 seed: 1
 duration: 60s
 servers:
@@ -18,6 +18,7 @@ timeline:
 expect:
   served.count: {max: 0}
   clients.udp_warnings: {min: 1}
-  events.client.offer_sent: {max: 2}
+  offers.udp.count: {max: 2}
+  offers.tcp.count: {max: 16}
   slots.held_at_end: {max: 0}
   censor.dropped_packets: {min: 1}
