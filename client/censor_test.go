@@ -47,6 +47,22 @@ func TestBlockedUDPIsReportedAndStopsTakingSlots(t *testing.T) {
 	c.dialEcho()
 }
 
+func TestConnectsThroughATCPRelayWithoutUDP(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	cluster := clienttest.Start(t, 1)
+	cluster.StartTCPRelays(2)
+	network := &filteredNetwork{}
+	network.setFilter(func(net.Addr, int) bool { return true })
+	c := startClient(t, cluster, client.Config{Network: network})
+	c.waitForStatus("it has a relay", func(status client.Status) bool { return status.RelayCount > 0 })
+	const size = 1 << 20
+	checkEcho(t, c.dialEcho(), size)
+	if status := c.Status(); status.BytesSent < size || status.BytesReceived < size {
+		t.Fatalf("the status counts %d bytes sent and %d received, expected at least %d of each", status.BytesSent, status.BytesReceived, size)
+	}
+}
+
 func TestRelaysThatDropLargePacketsAreReplaced(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()

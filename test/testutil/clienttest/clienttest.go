@@ -94,14 +94,20 @@ func (c *Cluster) StartFront(name string) { startServer(c, name, front.DefaultCo
 // StartBridge starts the bridge with the given name. Stop drains it.
 func (c *Cluster) StartBridge(name string) { startServer(c, name, bridge.DefaultConfig(), bridge.Run) }
 
-// StartRelays starts open relays, each in its own site, and returns their names.
-func (c *Cluster) StartRelays(count int) (names []string) {
+// StartRelays starts open relays, each in its own site, and returns their names. They accept no TCP,
+// which would hide a fault of UDP.
+func (c *Cluster) StartRelays(count int) (names []string) { return c.startRelays(count, true) }
+
+// StartTCPRelays is StartRelays for relays that accept TCP too.
+func (c *Cluster) StartTCPRelays(count int) (names []string) { return c.startRelays(count, false) }
+
+func (c *Cluster) startRelays(count int, disablesTCP bool) (names []string) {
 	for range count {
 		c.relayCount++
 		name := fmt.Sprint("relay-", c.relayCount)
 		settings := native.DefaultConfig()
 		settings.Link, settings.StateDirectory, settings.Site = c.GetLink().String(), c.t.TempDir(), name
-		settings.NATClass, settings.AllowPrivateCandidates = nat.Open, true
+		settings.NATClass, settings.AllowPrivateCandidates, settings.DisableTCP = nat.Open, true, disablesTCP
 		c.startNode(name, func(ctx context.Context) error { return native.Run(ctx, settings, telemetry.New(nil)) })
 		names = append(names, name)
 	}

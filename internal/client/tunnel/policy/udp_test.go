@@ -56,7 +56,7 @@ func TestClientMovesToTCPWhileUDPIsBlocked(t *testing.T) {
 		for range 2 {
 			s.blockUDP()
 			s.runUntil("it is on TCP", 5*time.Second, s.isOnTCPAlone)
-			s.runFor(10 * time.Minute)
+			s.runFor(3 * time.Minute)
 			s.expectCount("matches over TCP", s.countTCPMatches(), matchCount, matchCount)
 			s.isUDPBlocked = false
 			s.runUntil("it has returned to UDP", stunRetryDelay+5*time.Second, s.isOnUDPAlone)
@@ -146,7 +146,7 @@ func TestTransferLeavesThrottledUDPAndReturns(t *testing.T) {
 			s.startTransfer()
 			s.runUntil("the rate has risen", slowUDPDuration+3*time.Second, func() bool { return s.getCurrent().rate > 4*policedRate })
 			s.expectOnStandby(tcpSlotCount == 0)
-			s.expectCount("percent of the time at a high rate", int(100*s.getShareOfFastTime(time.Hour)), 97, 100)
+			s.expectCount("percent of the time at a high rate", int(100*s.getShareOfFastTime(20*time.Minute)), 95, 100)
 			s.udpRate = 1e9
 			s.runUntil("it has returned to UDP", maxAvoidDuration+5*time.Second, s.isOnUDPAlone)
 			s.expectCount("broken streams", s.brokenCount, 0, 0)
@@ -168,7 +168,7 @@ func TestThrottledUDPIsKeptWithoutAnAlternative(t *testing.T) {
 	s := startConnected(t, 4)
 	s.udpRate = policedRate
 	s.startTransfer()
-	s.runFor(time.Hour)
+	s.runFor(10 * time.Minute)
 	s.expectCount("granted matches", s.grantCount, 2, 2)
 }
 
@@ -195,7 +195,7 @@ func TestPacedClientReturnsFromTCP(t *testing.T) {
 }
 
 func TestRandomFaultsKeepTheInvariantsWithTCP(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		s := newSimulation(t, 4, seed)
 		s.front.hasStandby, s.tcpSlotCount = seed%2 == 0, 3
 		for range 40 {

@@ -3,7 +3,7 @@ seed: 3901
 duration: 50s
 servers: {fronts: 4, bridges: 2, link: {delay: 8ms}}
 relays:
-  - {count: 2, link: {delay: 20ms}}
+  - {count: 2, config: {disable_tcp: true}, link: {delay: 20ms}}
 clients:
   - {count: 6, nat: blocked, link: {delay: 60ms, loss: 1%}, traffic: [{kind: chat, interval: 500ms}]}
 timeline:

@@ -4,7 +4,7 @@ seed: 3902
 duration: 5m
 servers: {cdn: {cut: 10%, repeat: 10%}, link: {delay: 8ms}}
 relays:
-  - {count: 2, link: {delay: 20ms}}
+  - {count: 2, config: {disable_tcp: true}, link: {delay: 20ms}}
 clients:
   - {count: 3, nat: blocked, link: {delay: 60ms, loss: 1%}, traffic: [{kind: download, size: 1MB}, {kind: upload, size: 500kB}]}
 expect:
