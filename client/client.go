@@ -169,20 +169,30 @@ func (c *Client) DialContext(ctx context.Context, network, address string) (net.
 	if network != "tcp" {
 		return nil, net.UnknownNetworkError(network)
 	}
+	return c.DialWithHello(ctx, address, nil)
+}
+
+// DialWithHello is DialContext followed by a Write of hello, which saves a round trip by sending both
+// at once. A dial that moves to another bridge sends hello again on a new connection, so the destination
+// must tolerate that, as it does for a TLS ClientHello. hello has at most 4,096 bytes.
+func (c *Client) DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error) {
 	if err := proxy.ValidateDestination(address); err != nil {
 		return nil, err
 	}
-	stream, err := c.openStream(ctx, address)
+	if len(hello) > proxy.MaxHelloSize {
+		return nil, fmt.Errorf("hello has %d bytes, expected at most %d", len(hello), proxy.MaxHelloSize)
+	}
+	stream, err := c.openStream(ctx, address, hello...)
 	if err != nil {
 		return nil, err
 	}
 	return &Conn{stream: stream}, nil
 }
 
-func (c *Client) openStream(ctx context.Context, destination string) (*session.Stream, error) {
+func (c *Client) openStream(ctx context.Context, destination string, hello ...byte) (*session.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, err := c.manager.OpenStream(ctx, destination)
+	stream, err := c.manager.OpenStream(ctx, destination, hello...)
 	if err == nil {
 		return stream, nil
 	}

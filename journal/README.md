@@ -59,6 +59,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Memory of blocked transfers on a phone](mobile-memory.md) | Current |
 | [An origin's 2xx before the end of an upload](http-early-responses.md) | Current |
 | [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
+| [Direct routes](direct-routes.md) | Current |
+| [Round trips of a new HTTPS connection](optimistic-connect.md) | Current |
 | [Two layers that each block](tun-layers.md) | Current |
 | [Browsers that send nothing around the proxy](browser-leaks.md) | Current |
 | [Chromium's time zone on Windows](chromium-time-zone.md) | Current |

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/direct"
+	"pathfrost.org/pathfrost/internal/client/doctor"
 	"pathfrost.org/pathfrost/internal/client/tun"
 )
 
@@ -44,6 +46,12 @@ type Config struct {
 	NameServer string
 	// Metered saves data, and pauses for a few seconds when a relay is lost.
 	Metered bool
+	// DirectRoutes has a domain or an address range on each line, which bypass the tunnel. The application saves
+	// it, and must tell the user that any site can use a direct route to learn the phone's address.
+	DirectRoutes string
+	// OptimisticConnect saves two round trips of each HTTPS connection. It is off because a missing host then
+	// looks like a reset to other applications. See journal/optimistic-connect.md.
+	OptimisticConnect bool
 }
 
 // Application is what the platform's code implements. Its methods are called on any thread.
@@ -65,9 +73,13 @@ type Status struct {
 	// Message says in English what the client is doing, what failed and what to try.
 	Message string
 	// FailedStage is where the last attempt to connect failed, or empty.
-	FailedStage  string
-	IsUDPBlocked bool
-	RelayCount   int
+	FailedStage string
+	// Problem is the code of client.Status.Problem, for a translated text. While it is "queued",
+	// ExpectedWaitSeconds is the broker's estimate.
+	Problem             string
+	ExpectedWaitSeconds int
+	IsUDPBlocked        bool
+	RelayCount          int
 	// BytesSent and BytesReceived are the data used on the network. They change without an event.
 	BytesSent     int64
 	BytesReceived int64
@@ -76,16 +88,21 @@ type Status struct {
 func convertStatus(status client.Status) *Status {
 	return &Status{
 		State: string(status.State), IsOnStandby: status.IsOnStandby, Message: status.Message, FailedStage: string(status.FailedStage), IsUDPBlocked: status.IsUDPBlocked,
+		Problem: string(status.Problem), ExpectedWaitSeconds: int(status.ExpectedWait.Seconds()),
 		RelayCount: status.RelayCount, BytesSent: status.BytesSent, BytesReceived: status.BytesReceived,
 	}
 }
 
 // Tunnel is a running client. It is safe for concurrent use.
 type Tunnel struct {
-	client     *client.Client
-	nameServer atomic.Pointer[netip.Addr]
-	stop       context.CancelFunc
-	workers    sync.WaitGroup
+	client       *client.Client
+	nameServer   atomic.Pointer[netip.Addr]
+	routes       *direct.Router
+	doctorConfig doctor.Config
+	// ctx ends at Stop.
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 }
 
 // Start begins to connect and returns at once. Until there is a relay, applications'
@@ -94,8 +111,10 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	if config == nil || application == nil {
 		return nil, errors.New("config and application are required")
 	}
-	t := &Tunnel{}
-	if err := t.setNameServer(config.NameServer); err != nil {
+	t, sockets := &Tunnel{}, &protector{application: application}
+	bypass := tun.Bypass{GetNameServer: t.getNameServer, Protect: sockets.protectSocket}
+	t.routes = direct.NewRouter(bypass.NewDialer())
+	if err := errors.Join(t.setNameServer(config.NameServer), t.SetDirectRoutes(config.DirectRoutes)); err != nil {
 		return nil, err
 	}
 	descriptor, err := unix.FcntlInt(uintptr(config.Descriptor), unix.F_DUPFD_CLOEXEC, 0)
@@ -107,20 +126,20 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 		return nil, fmt.Errorf("descriptor %d is not a TUN device: %w", config.Descriptor, err)
 	}
 	clientConfig := client.Config{Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, BufferBytes: bufferBytes, HasStrictBufferLimit: true}
-	sockets := &protector{application: application}
-	tun.Bypass{GetNameServer: t.getNameServer, Protect: sockets.protectSocket}.Configure(&clientConfig)
+	bypass.Configure(&clientConfig)
+	t.doctorConfig = doctor.Config{StateDirectory: config.StateDirectory, Network: clientConfig.Network, DialContext: clientConfig.DialFront, Resolver: clientConfig.Resolver}
 	if t.client, err = client.New(clientConfig); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
 	debug.SetMemoryLimit(memoryLimit)
 	debug.SetGCPercent(gcPercent)
 
-	var ctx context.Context
-	ctx, t.stop = context.WithCancel(context.Background())
+	options := tun.Options{Routes: t.routes, IsOptimistic: config.OptimisticConnect}
+	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.workers.Go(func() {
 		var reporter sync.WaitGroup
-		reporter.Go(func() { t.reportChanges(ctx, application) })
-		err := tun.Serve(ctx, device, t.client)
+		reporter.Go(func() { t.reportChanges(t.ctx, application) })
+		err := tun.Serve(t.ctx, device, t.client, options)
 		t.stop()
 		reporter.Wait()
 		_ = t.client.Close()

@@ -20,11 +20,16 @@ import (
 // Config configures the client process.
 type Config struct {
 	config.Common
-	Link                   string          `toml:"link" help:"the operator's pathfrost:// link; it is saved, so it is needed only once"`
-	Listen                 string          `toml:"listen" help:"host:port of the SOCKS5 and HTTP proxy"`
-	TUN                    bool            `toml:"tun" help:"take all TCP, UDP and DNS of this Linux host; needs root"`
-	Share                  bool            `toml:"share" help:"let phones on the local network use the tunnel, with a password"`
-	ShareAddress           netip.Addr      `toml:"share_address" help:"this computer's address in the network to share with; by default that of the default route"`
+	Link                   string     `toml:"link" help:"the operator's pathfrost:// link; it is saved, so it is needed only once"`
+	Listen                 string     `toml:"listen" help:"host:port of the SOCKS5 and HTTP proxy"`
+	TUN                    bool       `toml:"tun" help:"take all TCP, UDP and DNS of this Linux host; needs root"`
+	Share                  bool       `toml:"share" help:"let phones on the local network use the tunnel, with a password"`
+	ShareAddress           netip.Addr `toml:"share_address" help:"this computer's address in the network to share with; by default that of the default route"`
+	DirectDestinations     []string   `toml:"direct_destinations" help:"domains, address ranges and \"local\" that bypass the tunnel; any site can use them to learn your address"`
+	DirectDestinationsFile string     `toml:"direct_destinations_file" help:"a file with one such entry on each line; by default direct-routes.txt in state_directory"`
+	// OptimisticConnect saves one round trip of each HTTPS connection, and two with TUN. It is off because a program
+	// cannot tell a missing host from a reset. Turn it on for browsing on a slow link. See journal/optimistic-connect.md.
+	OptimisticConnect      bool            `toml:"optimistic_connect" help:"start HTTPS sooner: confirm a connection before the exit has made it, and with tun a name before it is resolved"`
 	Metered                bool            `toml:"metered" help:"save data: use one relay and send nothing twice"`
 	MaxMatches             int             `toml:"max_matches" help:"most relays in use at a time, 1 to 4"`
 	IdleTimeout            config.Duration `toml:"idle_timeout" help:"how long a relay is kept while no connection is open"`
@@ -51,6 +56,9 @@ func (c Config) Validate() error {
 	}
 	if c.Share && c.StateDirectory == "" {
 		return errors.New("state_directory: it is empty, and share needs a directory for its password")
+	}
+	if err := c.validateDirectRoutes(); err != nil {
+		return err
 	}
 	if _, err := nat.ParseClass(c.NATClass); err != nil {
 		return fmt.Errorf("nat_class: %w", err)

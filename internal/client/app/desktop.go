@@ -19,6 +19,7 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/app/page"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/doctor"
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
@@ -83,6 +84,9 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 	}
 	defer d.replaceClient(nil)
 
+	if d.routes, err = loadDirectRoutes(config, &net.Dialer{}, logger); err != nil {
+		logger.Warn("No direct route applies until the list is corrected on the page.", "error", err)
+	}
 	d.sharing = newSharingService(config, d, nil, logger)
 	defer d.sharing.Stop()
 	if config.Share {
@@ -115,7 +119,7 @@ func RunDesktop(ctx context.Context, config Config, logger *slog.Logger, console
 		logger.Warn("The file that opens the page is not saved. The proxy runs, and Pathfrost keeps trying.", "error", launchError)
 	}
 	workers.Go(func() { retrySaves(ctx, &d.linkSaver) })
-	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, logger) })
+	workers.Go(func() { serveRecordedProxy(ctx, config, listener, d, d.routes.Router, logger) })
 	return server.Serve(ctx)
 }
 
@@ -184,6 +188,7 @@ type desktop struct {
 	proxyAddress netip.AddrPort
 	quit         func()
 	sharing      *sharing.Service
+	routes       *direct.ListFile
 	running      atomic.Pointer[client.Client]
 	// browserFailure is how the protected browser failed since it was last opened, or nil.
 	browserFailure atomic.Pointer[string]
@@ -217,6 +222,13 @@ func (d *desktop) DialContext(ctx context.Context, network, address string) (net
 	return nil, client.ErrNoLink
 }
 
+func (d *desktop) DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error) {
+	if running := d.GetClient(); running != nil {
+		return running.DialWithHello(ctx, address, hello)
+	}
+	return nil, client.ErrNoLink
+}
+
 func (d *desktop) ListenPacket(ctx context.Context) (net.PacketConn, error) {
 	if running := d.GetClient(); running != nil {
 		return running.ListenPacket(ctx)
@@ -229,6 +241,8 @@ func (d *desktop) GetClient() *client.Client { return d.running.Load() }
 func (d *desktop) GetProxyAddress() string { return d.proxyAddress.String() }
 
 func (d *desktop) GetSharing() *sharing.Service { return d.sharing }
+
+func (d *desktop) GetDirectRoutes() *direct.ListFile { return d.routes }
 
 func (d *desktop) ListLinks() []state.SavedLink { return state.ListLinks(d.config.StateDirectory) }
 

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/app/browser"
+	"pathfrost.org/pathfrost/internal/client/direct"
+	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 )
 
@@ -48,9 +50,9 @@ func (i instance) computeProof(nonce string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// serveRecordedProxy is ServeProxy, also on a port for browsers that findRunningProxy can find.
+// serveRecordedProxy serves the proxy on listener, and without routes on a port for browsers that findRunningProxy can find.
 // It deletes the unsaved downloads of browsers that have exited.
-func serveRecordedProxy(ctx context.Context, config Config, listener *net.TCPListener, running Tunnel, logger *slog.Logger) {
+func serveRecordedProxy(ctx context.Context, config Config, listener *net.TCPListener, running Tunnel, routes *direct.Router, logger *slog.Logger) {
 	var browserProxy sync.WaitGroup
 	defer browserProxy.Wait()
 	if config.StateDirectory != "" {
@@ -62,7 +64,7 @@ func serveRecordedProxy(ctx context.Context, config Config, listener *net.TCPLis
 			}
 		})
 	}
-	ServeProxy(ctx, listener, running, logger)
+	proxy.Serve(ctx, listener, newUserTunnel(config, running, routes), logger)
 }
 
 func serveBrowserProxy(ctx context.Context, config Config, clientPort int, running Tunnel, logger *slog.Logger) error {
@@ -73,12 +75,12 @@ func serveBrowserProxy(ctx context.Context, config Config, clientPort int, runni
 	// The profile follows the configured port, because clientPort differs while another program has that one.
 	_, portText, _ := net.SplitHostPort(config.Listen)
 	configuredPort, _ := strconv.Atoi(portText)
-	listener, proxy, err := browser.Listen(ctx, stateDirectory, configuredPort)
+	listener, browserProxy, err := browser.Listen(ctx, stateDirectory, configuredPort)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	record, path := instance{proxy, rand.Text()}, getInstancePath(stateDirectory, fmt.Sprint(clientPort))
+	record, path := instance{browserProxy, rand.Text()}, getInstancePath(stateDirectory, fmt.Sprint(clientPort))
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
@@ -92,7 +94,8 @@ func serveBrowserProxy(ctx context.Context, config Config, clientPort int, runni
 	if err := saveWithRetries(ctx, &retries, saveRecord); err != nil {
 		logger.Warn("`pathfrost browser` will not find this client until its record is saved. Pathfrost keeps trying.", "error", err)
 	}
-	ServeProxy(ctx, listener, provingTunnel{running, record}, logger)
+	// A site could use a direct route to learn the user's address. A browser shows an error page for a reset as for a refusal.
+	proxy.Serve(ctx, listener, newOptimisticTunnel(provingTunnel{running, record}), logger)
 	return nil
 }
 

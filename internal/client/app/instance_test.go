@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/app/browser"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/netutil/statefile"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -32,7 +34,7 @@ func TestBrowserFindsOnlyTheClientOfItsStateDirectory(t *testing.T) {
 		t.Cleanup(server.Wait)
 		proxyAddress := getProxyAddress(listener.Addr())
 		server.Go(func() {
-			serveRecordedProxy(ctx, newTestConfig(stateDirectory, proxyAddress), listener, &desktop{}, slog.New(slog.DiscardHandler))
+			serveRecordedProxy(ctx, newTestConfig(stateDirectory, proxyAddress), listener, &desktop{}, direct.NewRouter(&net.Dialer{}), slog.New(slog.DiscardHandler))
 		})
 		recordPath = getInstancePath(stateDirectory, strconv.Itoa(int(proxyAddress.Port())))
 		var record instance
@@ -87,7 +89,7 @@ func TestFailedSaveOfTheInstanceRecordIsRetried(t *testing.T) {
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
 	server.Go(func() {
-		serveRecordedProxy(ctx, config, listener, &desktop{}, slog.New(slog.NewTextHandler(logFile, nil)))
+		serveRecordedProxy(ctx, config, listener, &desktop{}, direct.NewRouter(&net.Dialer{}), slog.New(slog.NewTextHandler(logFile, nil)))
 	})
 	require.WaitUntil(t, time.Minute, "the failed save is logged", func() bool {
 		content, _ := os.ReadFile(logFile.Name())

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/telemetry"
@@ -19,7 +20,7 @@ import (
 const NetworkOpenMessage = "Traffic goes directly to the network again, without Pathfrost."
 
 // serveFunc carries traffic through running until ctx ends. It calls onReady once no traffic bypasses it.
-type serveFunc func(ctx context.Context, running *client.Client, onReady func()) error
+type serveFunc func(ctx context.Context, running *client.Client, routes *direct.Router, onReady func()) error
 
 // Run serves the proxy, and the TUN device if configured, until ctx ends. If standard input is a terminal, it takes
 // pasted links from it.
@@ -33,11 +34,16 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 
 	clientConfig := config.getClientConfig(logger)
 	var serveDevice serveFunc
-	var controlSocket socketControl
+	// directDialer opens the sockets that bypass the tunnel.
+	directDialer := &net.Dialer{}
 	if config.TUN {
-		if serveDevice, controlSocket, err = prepareTUN(&clientConfig); err != nil {
+		if serveDevice, directDialer, err = prepareTUN(&clientConfig, config.OptimisticConnect); err != nil {
 			return err
 		}
+	}
+	routes, err := loadDirectRoutes(config, directDialer, logger)
+	if err != nil {
+		return err
 	}
 	links := readTerminalLinks(ctx, os.Stdin, logger)
 	running, err := client.New(clientConfig)
@@ -64,7 +70,7 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 		logger.Warn(warning)
 	}
 	if config.Share {
-		stopSharing, err := startTerminalSharing(config, running, controlSocket, logger, os.Stdout)
+		stopSharing, err := startTerminalSharing(config, running, directDialer.Control, logger, os.Stdout)
 		if err != nil {
 			return err
 		}
@@ -76,11 +82,11 @@ func Run(ctx context.Context, config Config, roleTelemetry *telemetry.Telemetry)
 	ctx, stopWorkers := context.WithCancel(ctx)
 	defer stopWorkers()
 	workers.Go(func() { adoptLinks(ctx, links, running, logger) })
-	workers.Go(func() { serveRecordedProxy(ctx, config, listener, running, logger) })
+	workers.Go(func() { serveRecordedProxy(ctx, config, listener, running, routes.Router, logger) })
 	startReporting := func() { workers.Go(func() { reportStatus(ctx, running, roleTelemetry) }) }
 	if config.TUN {
 		// A user takes "Connected" to mean that the device is protected.
-		return serveDevice(ctx, running, startReporting)
+		return serveDevice(ctx, running, routes.Router, startReporting)
 	}
 	startReporting()
 	<-ctx.Done()
@@ -98,6 +104,7 @@ func listenForApplications(ctx context.Context, address string) (*net.TCPListene
 // Tunnel is the part of a *client.Client that the proxy uses.
 type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
 }
 
@@ -120,10 +127,6 @@ func ServeProxy(ctx context.Context, listener *net.TCPListener, running Tunnel, 
 
 func newProxyTunnel(running Tunnel) proxy.Tunnel {
 	return proxy.Tunnel{ListenPacket: running.ListenPacket, Dial: func(ctx context.Context, destination string) (proxy.Stream, error) {
-		conn, err := running.DialContext(ctx, "tcp", destination)
-		if err != nil {
-			return nil, err
-		}
-		return conn.(*client.Conn), nil
+		return convertDialResult(running.DialContext(ctx, "tcp", destination))
 	}}
 }

@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"strings"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/tun"
 )
 
 // prepareTUN makes the client's own sockets bypass the device.
-func prepareTUN(config *client.Config) (serveFunc, socketControl, error) {
+func prepareTUN(config *client.Config, isOptimistic bool) (serveFunc, *net.Dialer, error) {
 	bypass := tun.NewHostBypass()
 	bypass.Configure(config)
 	socket, err := config.Network.ListenPacket("udp", "127.0.0.1:0")
@@ -21,16 +23,20 @@ func prepareTUN(config *client.Config) (serveFunc, socketControl, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	return func(ctx context.Context, running *client.Client, onReady func()) error {
-		return serveTUN(ctx, running, bypass, config.Logger, onReady)
-	}, bypass.Control, socket.Close()
+	return func(ctx context.Context, running *client.Client, routes *direct.Router, onReady func()) error {
+		return serveTUN(ctx, running, tun.Options{Routes: routes, IsOptimistic: isOptimistic}, bypass, config.Logger, onReady)
+	}, bypass.NewDialer(), socket.Close()
 }
 
 // serveTUN opens the network only after SIGINT. SIGTERM also comes from a restart or a
 // shutdown, while the user's applications keep sending.
-func serveTUN(ctx context.Context, running *client.Client, bypass tun.Bypass, logger *slog.Logger, onReady func()) error {
-	err := tun.ServeHost(ctx, running, bypass, logger, func() {
-		logger.Info("All traffic of this device now goes through Pathfrost. Only Ctrl-C or `pathfrost reset-tun` opens the network again.")
+func serveTUN(ctx context.Context, running *client.Client, options tun.Options, bypass tun.Bypass, logger *slog.Logger, onReady func()) error {
+	err := tun.ServeHost(ctx, running, options, bypass, logger, func() {
+		exception := ""
+		if options.Routes.GetList().CountEntries() > 0 {
+			exception = ", except for the direct routes"
+		}
+		logger.Info("All traffic of this device now goes through Pathfrost" + exception + ". Only Ctrl-C or `pathfrost reset-tun` opens the network again.")
 		onReady()
 	})
 	if err != nil {

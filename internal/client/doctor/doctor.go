@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
+	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
@@ -37,6 +39,10 @@ type Config struct {
 	// Link and StateDirectory are the client's. The directory is only read.
 	Link, StateDirectory   string
 	AllowPrivateCandidates bool
+	// These are those of rendezvous.Config, for a check that must bypass a VPN.
+	Network     stunsocket.Network
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	Resolver    *net.Resolver
 }
 
 // StageError reports the check that shows why a client would not connect.
@@ -88,16 +94,17 @@ func (d *doctor) printCheck(isPassed bool, name any, detail string) {
 func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failure {
 	fronts := transport.NewClient(d.store, transport.Options{
 		StateDirectory: config.StateDirectory, IsReadOnly: true, AllowPrivate: config.AllowPrivateCandidates,
+		DialContext: config.DialContext, Resolver: config.Resolver,
 	})
 	defer fronts.Close()
 	reports := fronts.CheckFronts(ctx)
 	for index, report := range reports {
 		d.printCheck(report.IsWorking, fmt.Sprintf("front %d of %d", index+1, len(reports)), report.Detail)
 	}
-	class := d.checkSTUN(ctx, fronts)
+	class := d.checkSTUN(ctx, fronts, config.Network)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
 		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: fronts,
-		StateDirectory: config.StateDirectory, IsReadOnly: true,
+		StateDirectory: config.StateDirectory, IsReadOnly: true, Network: config.Network, DialContext: config.DialContext, Resolver: config.Resolver,
 	})
 	defer dialer.Close()
 	for attemptCount := 1; ; attemptCount++ {
@@ -116,9 +123,9 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	}
 }
 
-func (d *doctor) checkSTUN(ctx context.Context, fronts *transport.Transport) nat.Class {
+func (d *doctor) checkSTUN(ctx context.Context, fronts *transport.Transport, network stunsocket.Network) nat.Class {
 	class, err := discovery.New(discovery.Config{
-		GetServers: func() []string { return d.store.Current().STUNServers }, Resolver: fronts.GetResolver(),
+		GetServers: func() []string { return d.store.Current().STUNServers }, Resolver: fronts.GetResolver(), Network: network,
 	}).Classify(ctx)
 	if err != nil && class == nat.Unknown {
 		d.printCheck(false, rendezvous.StageSTUN, "the NAT class cannot be measured; a few relays work without it")

@@ -52,6 +52,9 @@ type DialFunc func(ctx context.Context, destination string) (Stream, error)
 // Tunnel is the proxy's way to destinations.
 type Tunnel struct {
 	Dial DialFunc
+	// DialWithHello, if set, replaces Dial for SOCKS and CONNECT requests to HTTPSPort. They are confirmed at
+	// once, which saves a round trip, and a failed dial resets them.
+	DialWithHello HelloDialFunc
 	// ListenPacket opens a UDP flow, which takes udp.Address values. Its errors are those of Dial.
 	ListenPacket func(ctx context.Context) (net.PacketConn, error)
 	// ControlSocket, if set, prepares the UDP socket of each association.
@@ -102,7 +105,7 @@ type request struct {
 	successReply []byte
 	// replyPrefix starts every reply, whether of success or failure.
 	replyPrefix []byte
-	// formatFailure returns the reply for a failed dial.
+	// formatFailure returns the reply for a failed dial. It is nil after confirmBeforeDial.
 	formatFailure func(dialErr error) []byte
 	// head is set for plain HTTP.
 	head *requestHead
@@ -169,13 +172,21 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, read func(*input,
 		return
 	}
 
+	dial := tunnel.Dial
+	if tunnel.DialWithHello != nil && parsed.head == nil && strings.HasSuffix(parsed.destination, ":"+strconv.Itoa(HTTPSPort)) {
+		if dial, err = confirmBeforeDial(socket, in, parsed, tunnel.DialWithHello); err != nil {
+			return
+		}
+	}
 	var stream Stream
 	sentCount, err := dialWhileConnected(ctx, socket, in, parsed, func(ctx context.Context) (abort func(), err error) {
-		stream, err = tunnel.Dial(ctx, parsed.destination)
+		stream, err = dial(ctx, parsed.destination)
 		return func() { stream.Reset(session.CodeAborted) }, err
 	})
 	if err != nil {
-		refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
+		if parsed.formatFailure != nil {
+			refuseConnection(socket, parsed.formatFailure(err)[sentCount:])
+		}
 		return
 	}
 	if parsed.head != nil {

@@ -73,7 +73,8 @@ func (s *server) start(ctx context.Context, workers *sync.WaitGroup, options Opt
 		return errors.Join(options.Control(network, address, socket), splice.PrepareResetOnClose(network, address, socket))
 	}}
 	tunnel := options.Tunnel
-	tunnel.ControlSocket = options.Control
+	// Unlike Shadowsocks, the proxy reports a success, which must be true.
+	tunnel.ControlSocket, tunnel.DialWithHello = options.Control, nil
 	for address, serve := range map[netip.AddrPort]func(*net.TCPConn, netip.Addr){
 		s.getShadowsocksAddress(): func(socket *net.TCPConn, _ netip.Addr) { encrypted.ServeConnection(ctx, socket) },
 		s.getProxyAddress(): func(socket *net.TCPConn, device netip.Addr) {

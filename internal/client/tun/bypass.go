@@ -50,7 +50,12 @@ func (b Bypass) dialAddress(ctx context.Context, network, address string) (net.C
 }
 
 func (b Bypass) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: b.Control, Resolver: b.newResolver()}).DialContext(ctx, network, address)
+	return b.NewDialer().DialContext(ctx, network, address)
+}
+
+// NewDialer returns a dialer whose sockets and lookups bypass the device.
+func (b Bypass) NewDialer() *net.Dialer {
+	return &net.Dialer{Control: b.Control, Resolver: b.newResolver()}
 }
 
 // Dial implements client.Network.

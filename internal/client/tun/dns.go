@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/publicsuffix"
 	"golang.org/x/sync/errgroup"
 
+	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -60,12 +61,18 @@ func (s *server) startQuery(destination netip.AddrPort, query []byte, sendRespon
 func (s *server) exchangeDNS(network string, destination netip.AddrPort, query []byte) []byte {
 	message, _, err := lookup.UnpackQuery(query)
 	isValid := err == nil
-	// This needs no slot, because other queries hold them all while the tunnel is down.
+	// A probe or a local answer needs no slot, because other queries hold them all while the tunnel is down.
 	if isValid && s.lookups.recordUpstream(&message, destination) {
 		// A failure makes the resolver try its other servers.
 		message.Response, message.RecursionAvailable, message.RCode = true, true, dnsmessage.RCodeServerFailure
 		response, _ := message.Pack()
 		return response
+	}
+	isForwarded := isValid && s.needsOriginalServer(&message, destination.Addr())
+	if isValid && !isForwarded {
+		if response := s.answerLocally(network, &message, query); response != nil {
+			return response
+		}
 	}
 	select {
 	case s.querySlots <- struct{}{}:
@@ -73,7 +80,7 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	default:
 		return nil
 	}
-	if isValid && s.needsOriginalServer(&message, destination.Addr()) {
+	if isForwarded {
 		ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
 		defer cancel()
 		return forwardQuery(ctx, s.dialThroughTunnel, network, destination, query)
@@ -81,6 +88,7 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	ctx, cancel := context.WithTimeout(s.ctx, exitQueryTimeout)
 	defer cancel()
 	response, _ := s.tunnel.ExchangeDNS(ctx, network, query)
+	s.cacheResponse(query, response)
 	return response
 }
 
@@ -242,5 +250,5 @@ func (s *server) transferZone(local *localConn, destination netip.AddrPort, quer
 	_ = local.SetDeadline(time.Time{})
 	// After a failed write, the splice's read fails too.
 	_ = writeDNSMessage(remote, query)
-	s.spliceConnection(local, remote.(tunnelConn))
+	s.spliceConnection(local, remote.(proxy.Stream))
 }

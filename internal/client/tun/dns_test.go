@@ -27,6 +27,12 @@ func (answeringTunnel) ExchangeDNS(context.Context, string, []byte) ([]byte, err
 	return []byte(tunnelResponse), nil
 }
 
+func newSingleSlotServer(t testing.TB, tunnel Tunnel, lookups *ownLookups) *server {
+	device := newServer(t.Context(), tunnel, newTestOptions(), getHostBufferSizes(), lookups)
+	device.querySlots = make(chan struct{}, 1)
+	return device
+}
+
 func encodeQuery(t testing.TB, name string) []byte {
 	query, err := (&dnsmessage.Message{
 		Header:    dnsmessage.Header{RecursionDesired: true},
@@ -40,7 +46,7 @@ func TestOnlyAProbeInProgressAddsAnUpstream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ownName = "front.test."
 		lookups := newOwnLookups(Bypass{}, nil)
-		device := &server{ctx: t.Context(), tunnel: answeringTunnel{}, querySlots: make(chan struct{}, 1), lookups: lookups}
+		device := newSingleSlotServer(t, answeringTunnel{}, lookups)
 		getServer := func(index byte) netip.AddrPort {
 			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, index}), dnsPort)
 		}
@@ -97,7 +103,7 @@ func TestQueryTimeoutExceedsThatOfTheExit(t *testing.T) {
 	const exitTimeout, roundTrip = 20 * time.Second, 2 * time.Second
 	for delay, expected := range map[time.Duration]string{exitTimeout + roundTrip: tunnelResponse, 30 * time.Second: ""} {
 		synctest.Test(t, func(t *testing.T) {
-			device := &server{ctx: t.Context(), tunnel: delayedTunnel{delay: delay}, querySlots: make(chan struct{}, 1)}
+			device := newSingleSlotServer(t, delayedTunnel{delay: delay}, nil)
 			for _, network := range []string{"udp", "tcp"} {
 				if actual := device.exchangeDNS(network, netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, "origin.test.")); string(actual) != expected {
 					t.Errorf("the %s response with a delay of %v is %q, expected %q", network, delay, actual, expected)
@@ -118,10 +124,7 @@ func (echoingTunnel) ExchangeDNS(ctx context.Context, _ string, query []byte) ([
 }
 
 func newEchoingServer(t *testing.T) *server {
-	return &server{
-		ctx: t.Context(), tunnel: echoingTunnel{},
-		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
-	}
+	return newServer(t.Context(), echoingTunnel{}, newTestOptions(), getHostBufferSizes(), nil)
 }
 
 // dialDNSConnection returns the application's end of a connection that serveDNSConnection serves.
@@ -201,7 +204,7 @@ func FuzzQueryToAPrivateServerGoesToTheExit(f *testing.F) {
 	require.NoError(f, writeDNSMessage(&seed, encodeQuery(f, "front.test.")))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		device := &server{ctx: t.Context(), tunnel: answeringTunnel{}, querySlots: make(chan struct{}, 1)}
+		device := newSingleSlotServer(t, answeringTunnel{}, nil)
 		query := readDNSMessage(bytes.NewReader(input))
 		if actual := string(device.exchangeDNS("tcp", netip.MustParseAddrPort("127.0.0.1:53"), query)); actual != tunnelResponse {
 			t.Errorf("the query's route is %q", actual)

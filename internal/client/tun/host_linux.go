@@ -38,7 +38,7 @@ func NewHostBypass() Bypass {
 // ServeHost routes the whole host through tunnel, calls onReady, and serves until ctx ends.
 // The firewall and the routing rules each block every other way out, and both are restored
 // if another program changes them. Traffic stays blocked afterwards, until ResetHost.
-func ServeHost(ctx context.Context, tunnel Tunnel, bypass Bypass, logger *slog.Logger, onReady func()) error {
+func ServeHost(ctx context.Context, tunnel Tunnel, options Options, bypass Bypass, logger *slog.Logger, onReady func()) error {
 	// Creating the device first keeps a second process away from the first one's rules.
 	device, err := wireguardtun.CreateTUN(deviceName, MTU)
 	if errors.Is(err, unix.EBUSY) {
@@ -71,7 +71,7 @@ func ServeHost(ctx context.Context, tunnel Tunnel, bypass Bypass, logger *slog.L
 	watcher.Go(func() { maintainSettings(ctx, settings, changes, logger) })
 	close(bypass.lookups.deviceReady)
 	onReady()
-	if err := serveDevice(ctx, device, tunnel, getHostBufferSizes(), bypass.lookups, redirected); err != nil {
+	if err := serveDevice(ctx, device, tunnel, options, getHostBufferSizes(), bypass.lookups, redirected); err != nil {
 		return explainBlock(err)
 	}
 	return nil

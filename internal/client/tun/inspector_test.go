@@ -10,6 +10,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
+	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
@@ -49,7 +50,7 @@ func TestOnlyAResetWithAnACKFlagIsAnAbort(t *testing.T) {
 
 // idleStream has no data until ctx ends. It calls onRead at each Read.
 type idleStream struct {
-	tunnelConn
+	proxy.Stream
 	ctx    context.Context
 	onRead func()
 }

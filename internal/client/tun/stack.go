@@ -2,7 +2,8 @@
 // DNS through a client.
 //
 // gVisor's user-space stack accepts connections to every address. A TCP handshake
-// completes only after the exit has connected. Port 53 of every address is answered by
+// completes only after the exit has connected, unless Options.IsOptimistic.
+// Port 53 of every address is answered by
 // the exit's resolver, so the configured name server never learns a name. Only a resolver that
 // iterates or validates reaches its server, through the tunnel. Other protocols, and multicast, are dropped.
 package tun
@@ -29,6 +30,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/flowtable"
 )
 
@@ -54,13 +56,25 @@ const (
 // Tunnel is the part of a *client.Client that Serve uses.
 type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
 	ExchangeDNS(ctx context.Context, network string, query []byte) ([]byte, error)
+}
+
+// Options says how a device's traffic leaves.
+type Options struct {
+	// Routes is required. Its sockets must bypass the device. A listed name gets a placeholder address,
+	// which no other name shares.
+	Routes *direct.Router
+	// IsOptimistic saves two round trips, and tells applications of a failure only by a later reset. Every
+	// name gets a placeholder at once, and a handshake with proxy.HTTPSPort completes before the dial.
+	IsOptimistic bool
 }
 
 // server is the user-space stack of one device.
 type server struct {
 	tunnel  Tunnel
+	options Options
 	stack   *stack.Stack
 	buffers bufferSizes
 	// ctx ends when Serve stops, and with it every handler.
@@ -72,8 +86,11 @@ type server struct {
 	// lookups is nil unless the device takes a Linux host.
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
-	flows            *flowtable.Table
-	inspector        *segmentInspector
+	answers          *lru.Cache[string, cachedAnswer]
+	placeholders     *placeholderTable
+	// directFlows work while the tunnel does not.
+	flows, directFlows *flowtable.Table
+	inspector          *segmentInspector
 
 	// mutex guards isStopped, and orders additions to handlers before the wait for them.
 	mutex     sync.Mutex
@@ -81,22 +98,29 @@ type server struct {
 	handlers  sync.WaitGroup
 }
 
+// newServer leaves the stack to createStack.
+func newServer(ctx context.Context, tunnel Tunnel, options Options, buffers bufferSizes, lookups *ownLookups) *server {
+	s := &server{
+		tunnel: tunnel, options: options, placeholders: newPlaceholderTable(), buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
+		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
+	}
+	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Both fail only for a size below 1.
+	s.answers, _ = lru.New[string, cachedAnswer](maxCachedAnswers)
+	s.flows, s.directFlows = s.newFlowTable(tunnel.ListenPacket), s.newFlowTable(options.Routes.ListenPacket)
+	return s
+}
+
 // Serve handles the packets of a phone's device until ctx ends or the device fails. It then
 // resets every open connection, and closes device.
-func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel) error {
-	return serveDevice(ctx, device, tunnel, getPhoneBufferSizes(), nil, nil)
+func Serve(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, options Options) error {
+	return serveDevice(ctx, device, tunnel, options, getPhoneBufferSizes(), nil, nil)
 }
 
 // serveDevice takes nil for lookups and redirected unless the device takes a Linux host.
-func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, buffers bufferSizes, lookups *ownLookups, redirected *redirectedDNS) error {
+func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel, options Options, buffers bufferSizes, lookups *ownLookups, redirected *redirectedDNS) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := &server{
-		tunnel: tunnel, buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
-		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
-	}
-	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // It fails only for a size below 1.
-	s.flows = flowtable.New(ctx, flowtable.Options{ListenPacket: tunnel.ListenPacket, StartHandler: func(handle func()) { s.startHandler(handle) }, Deliver: s.deliverDatagram})
+	s := newServer(ctx, tunnel, options, buffers, lookups)
 	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, inspector: s.inspector}
 	if err := s.createStack(link, tcpip.NewStdClock()); err != nil {
 		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())
@@ -130,6 +154,10 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 	reader.Wait()
 	s.stack.Destroy()
 	return readErr
+}
+
+func (s *server) newFlowTable(listenPacket func(context.Context) (net.PacketConn, error)) *flowtable.Table {
+	return flowtable.New(s.ctx, flowtable.Options{ListenPacket: listenPacket, StartHandler: func(handle func()) { s.startHandler(handle) }, Deliver: s.deliverDatagram})
 }
 
 // abortHandlers resets connections until every handler has returned. One whose dial has just

@@ -16,6 +16,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/flowtable"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -71,12 +72,14 @@ func (t *recordingTunnel) DialContext(ctx context.Context, _, _ string) (net.Con
 	return unusedStream{}, nil
 }
 
+func newTestOptions() Options { return Options{Routes: direct.NewRouter(&net.Dialer{})} }
+
 // serveTestDevice discards what the stack sends. sendPacket returns once the stack has read packet.
 func serveTestDevice(t *testing.T, tunnel *recordingTunnel) (sendPacket func([]byte), stop func()) {
 	tunnel.sent, tunnel.flows = make(chan []byte, 2*flowtable.MaxFlows), make(chan *recordingFlow, 2*flowtable.MaxFlows)
 	device, done := tuntest.NewChannelTUN(), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
-	go func() { done <- Serve(ctx, device.TUN(), tunnel) }()
+	go func() { done <- Serve(ctx, device.TUN(), tunnel, newTestOptions()) }()
 	go func() {
 		for {
 			select {

@@ -74,7 +74,7 @@ func TestStopEndsWhileIPv6FragmentsArrive(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	go func() {
-		done <- Serve(ctx, hookedDevice{device.TUN(), func() { device.Outbound <- fragment }}, struct{ Tunnel }{})
+		done <- Serve(ctx, hookedDevice{device.TUN(), func() { device.Outbound <- fragment }}, struct{ Tunnel }{}, newTestOptions())
 	}()
 	require.WaitUntil(t, 20*time.Second, "Serve has returned", func() bool { return len(done) > 0 })
 	require.NoError(t, <-done)

@@ -34,16 +34,27 @@ func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 
 // sendDatagram reports false, for an ICMP error, if no exit would take the destination.
 func (s *server) sendDatagram(application, destination netip.AddrPort, payload []byte) bool {
-	if !netpolicy.IsPublic(destination.Addr()) {
+	target, isKnown := s.placeholders.translateDestination(destination)
+	switch {
+	case !isKnown:
+		return false
+	case s.options.Routes.IsDirect(target):
+		s.directFlows.SendDatagram(application, target, payload)
+	case target.Name != "" || netpolicy.IsPublic(target.IP):
+		s.flows.SendDatagram(application, target, payload)
+	default:
 		return false
 	}
-	s.flows.SendDatagram(application, udp.FromAddrPort(destination), payload)
 	return true
 }
 
 func (s *server) deliverDatagram(source net.Addr, application netip.AddrPort, payload []byte) {
-	if address, isIP := source.(*net.UDPAddr); isIP && address.AddrPort().Addr().Is4() == application.Addr().Is4() {
-		s.writeUDP(address.AddrPort(), application, payload)
+	address, _ := udp.FromNetAddr(source) // The IP of a failure is not valid.
+	if address.Name != "" {
+		address.IP = s.placeholders.findAddress(address.Name)
+	}
+	if address.IP.BitLen() == application.Addr().BitLen() {
+		s.writeUDP(netip.AddrPortFrom(address.IP, address.Port), application, payload)
 	}
 }
 

@@ -3,7 +3,6 @@ package page
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -16,6 +15,7 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/app/browser"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/doctor"
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
@@ -31,6 +31,7 @@ type Controller interface {
 	GetClient() *client.Client
 	GetProxyAddress() string
 	GetSharing() *sharing.Service
+	GetDirectRoutes() *direct.ListFile
 	ListLinks() []state.SavedLink
 	// UseLink connects with a valid link of any operator, also if it cannot be saved.
 	UseLink(link *directory.Link) error
@@ -51,12 +52,6 @@ type Controller interface {
 type errorResponse struct {
 	Code   string `json:"error"`
 	Detail string `json:"detail,omitempty"`
-}
-
-// linkErrorCodes has the page's code for each error of directory.ParseLink.
-var linkErrorCodes = map[error]string{
-	directory.ErrMissingLink: "missingLink", directory.ErrIncompleteLink: "incompleteLink", directory.ErrChangedLink: "changedLink",
-	directory.ErrUnsupportedLink: "unsupportedLink", directory.ErrMalformedLink: "malformedLink",
 }
 
 // statusResponse is ProgramStatus in site/api.js.
@@ -85,8 +80,8 @@ func (s *Server) newAPI() http.Handler {
 	for pattern, handle := range map[string]func(*http.Request) any{
 		"GET /api/status": s.getStatus, "GET /api/links": s.listOtherLinks, "GET /api/share": s.shareLink,
 		"POST /api/link": s.setLink, "POST /api/diagnosis": s.runDiagnosis, "POST /api/browser": s.openBrowser, "POST /api/quit": s.quit,
-		"POST /api/language": s.setLanguage,
-		"POST /api/phones":   s.setSharing, "POST /api/phone-password": s.changeSharingPassword, "GET /api/phone-codes": s.getSharingCodes,
+		"POST /api/language": s.setLanguage, "GET " + directRoutesPath: s.getDirectRoutes, "POST " + directRoutesPath: s.setDirectRoutes,
+		"POST /api/phones": s.setSharing, "POST /api/phone-password": s.changeSharingPassword, "GET /api/phone-codes": s.getSharingCodes,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			response := handle(request)
@@ -124,13 +119,12 @@ func getLink(running *client.Client) (link *directory.Link) {
 	return link
 }
 
-// formatLinkName includes the start of the root key, because operators can share a front.
-// Its 64 bits keep one operator from choosing another's name.
+// formatLinkName includes the operator's ID, because operators can share a front.
 func formatLinkName(link *directory.Link) string {
 	if link == nil {
 		return ""
 	}
-	return link.GetFrontName() + " (" + hex.EncodeToString(link.RootKey[:8]) + ")"
+	return link.GetFrontName() + " (" + state.GetOperatorID(link) + ")"
 }
 
 // listOtherLinks returns the newest saved link of each operator but the one in use.
@@ -194,10 +188,8 @@ func describeUnusableText(parseErr error) errorResponse {
 	if parseErr == nil {
 		return errorResponse{Code: "knownLink"}
 	}
-	for cause, code := range linkErrorCodes {
-		if errors.Is(parseErr, cause) {
-			return errorResponse{Code: code}
-		}
+	if code := state.GetLinkErrorCode(parseErr); code != "" {
+		return errorResponse{Code: code}
 	}
 	return errorResponse{"failed", parseErr.Error()}
 }

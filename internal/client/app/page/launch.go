@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 
+	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 )
 
@@ -63,7 +64,7 @@ func SendLink(ctx context.Context, url, link string) error {
 	case response.Code == "confirmOtherOperator":
 		return errors.New("link: the running Pathfrost uses another operator; paste the link into its page, or quit it first")
 	}
-	for cause, code := range linkErrorCodes {
+	for cause, code := range state.ListLinkErrorCodes() {
 		if code == response.Code {
 			return cause
 		}

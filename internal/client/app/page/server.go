@@ -99,7 +99,7 @@ func (s *Server) newHandler() http.Handler {
 			http.Error(writer, "the Authorization header lacks the page's secret", http.StatusUnauthorized)
 		default:
 			s.anonymous.authenticateConnection(request.Context())
-			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestSize)
+			request.Body = http.MaxBytesReader(writer, request.Body, getMaxBodySize(request))
 			api.ServeHTTP(writer, request)
 		}
 	})

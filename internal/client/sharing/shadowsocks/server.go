@@ -50,13 +50,11 @@ func (s *Server) ServeConnection(ctx context.Context, socket *net.TCPConn) {
 	}
 	_ = socket.SetReadDeadline(time.Time{})
 	s.onAuthentication(socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
-	stream, err := s.tunnel.Dial(ctx, destination)
+	stream, err := s.tunnel.DialWithPayload(ctx, destination, payload)
 	if err != nil {
 		return
 	}
 	resetStream := func() { stream.Reset(session.CodeAborted) }
-	// If the stream has failed, the splice delivers what it had received before the reset.
-	_, _ = stream.Write(payload)
 	if !stopClosing() {
 		resetStream()
 		return

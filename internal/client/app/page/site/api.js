@@ -2,7 +2,7 @@
 
 /** @typedef {typeof import("./locales/en.js").default} Strings */
 /** @typedef {keyof Strings["results"]} ResultCode */
-/** @typedef {{error?: ResultCode, notice?: ResultCode, detail?: string, time?: Date}} Result */
+/** @typedef {{error?: ResultCode, notice?: ResultCode, number?: number, detail?: string, time?: Date}} Result */
 /** @typedef {keyof Strings["problems"]} Problem */
 /** @typedef {{report: string, stage?: keyof Strings["stages"], problem?: Problem, time: Date}} Diagnosis */
 

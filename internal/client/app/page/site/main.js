@@ -1,6 +1,7 @@
 // Changes the page's model on each status and each action of the user.
 
 import { callAPI, watchStatus } from "./api.js";
+import { loadDirectRoutes, saveDirectRoutes } from "./direct-routes.js";
 import { drawPhones, setPhoneSharing } from "./phones.js";
 import { ProblemFilter } from "./problem-filter.js";
 import { CHART_SECONDS, drawPage, getElement, getField, getPageState, getStrings, setText } from "./view.js";
@@ -41,6 +42,10 @@ function handleStatus(status) {
   const time = performance.now() / 1000;
   model.samples = model.samples.filter(sample => time - sample.time <= CHART_SECONDS + 1);
   model.samples.push({ time, byteCount: (status.bytesSent ?? 0) + (status.bytesReceived ?? 0) });
+  if (status.instanceID && !model.results["save-direct-routes"]) {
+    model.results["save-direct-routes"] = {};
+    loadDirectRoutes().then(result => { model.results["save-direct-routes"] = result; });
+  }
   model.language ||= status.language;
   model.status = status;
   if (status.sharing?.hasNetworkChanged && !model.results.phones?.error) model.results.phones = { error: "phoneNetworkChanged" };
@@ -186,6 +191,7 @@ for (const id of ["phones", "phone-network"]) {
     drawPage(model);
   });
 }
+bindAction("save-direct-routes", saveDirectRoutes);
 bindAction("copy-report", () => copyText("report"));
 bindAction("open-browser", () => callAPI("POST", "browser"));
 bindAction("quit", () => callAPI("POST", "quit"));

@@ -86,11 +86,11 @@ function drawChart(samples) {
  * @param {string} id
  * @param {Result} result
  */
-function drawResult(id, { error, notice, detail, time }) {
+function drawResult(id, { error, notice, number, detail, time }) {
   const code = error ?? notice;
   const timeText = time && new Intl.DateTimeFormat(document.documentElement.lang, { dateStyle: "medium", timeStyle: "short" }).format(time);
   // U+2068 and U+2069 isolate English details in right-to-left text.
-  setText(`${id}-result`, (code ? getStrings().results[code] : "") + (detail ? ` \u2068(${detail})\u2069` : "") +
+  setText(`${id}-result`, (code ? getStrings().results[code].replace("{}", formatNumber(number ?? 0)) : "") + (detail ? ` \u2068(${detail})\u2069` : "") +
     (timeText ? ` ${getStrings().checkTime.replace("{}", timeText)}` : ""));
   getElement(`${id}-result`).dataset.isGood = String(!error);
 }

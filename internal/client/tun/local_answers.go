@@ -1,0 +1,94 @@
+package tun
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/transport/lookup"
+	"pathfrost.org/pathfrost/internal/transport/udp"
+)
+
+const (
+	// placeholderTTL is short, because a placeholder means nothing once the client has stopped.
+	placeholderTTL = time.Second
+	// maxCachedAnswers of at most maxCachedResponseSize take about a megabyte.
+	maxCachedAnswers      = 1024
+	maxCachedResponseSize = 512
+	// maxCacheTTL is the exit's.
+	maxCacheTTL = 5 * time.Minute
+)
+
+// hostNamePattern matches the names that the exit dials. It excludes the spellings of addresses, and services such as _ldap._tcp.
+var hostNamePattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]*\.)*[a-z][a-z0-9-]*$`)
+
+// cachedAnswer is an answer of the exit. Many hosts have no cache of their own.
+type cachedAnswer struct {
+	lookup.Answer
+	// expiry has no monotonic clock, which stops while some systems sleep.
+	expiry time.Time
+}
+
+// answerLocally returns nil if query, which is message, needs the exit.
+func (s *server) answerLocally(network string, message *dnsmessage.Message, query []byte) []byte {
+	parsed, err := lookup.ParseQuery(query)
+	if err != nil {
+		return nil
+	}
+	answer, isAnswered := s.answerWithPlaceholder(message.Questions[0])
+	if !isAnswered {
+		cached, _ := s.answers.Get(strings.ToLower(parsed.GetDestination()))
+		answer = cached.Answer
+		if answer.TTL = min(answer.TTL, time.Until(cached.expiry)); answer.TTL <= 0 {
+			return nil
+		}
+	}
+	response, _ := parsed.ReadResponse(bytes.NewReader(answer.Marshal()), network == "udp")
+	return response
+}
+
+// answerWithPlaceholder gives a name one IPv4 address, and no other record that has an address.
+func (s *server) answerWithPlaceholder(question dnsmessage.Question) (_ lookup.Answer, isAnswered bool) {
+	name := strings.ToLower(strings.TrimSuffix(question.Name.String(), "."))
+	hasAddresses := slices.Contains([]dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA, dnsmessage.TypeHTTPS}, question.Type)
+	if !hasAddresses || !s.needsPlaceholder(name) {
+		return lookup.Answer{}, false
+	}
+	answer := lookup.Answer{TTL: placeholderTTL}
+	if question.Type == dnsmessage.TypeA {
+		answer.Records = append(answer.Records, &dnsmessage.AResource{A: s.placeholders.assignAddress(name).As4()})
+	}
+	return answer, true
+}
+
+func (s *server) needsPlaceholder(name string) bool {
+	if s.options.Routes.IsDirect(udp.Address{Name: name}) {
+		return true
+	}
+	// A listed range needs a name's real address. Resolvers try names of the local network that do not exist.
+	isLocalName := !strings.Contains(name, ".") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".arpa")
+	return s.options.IsOptimistic && !s.options.Routes.HasPublicRanges() && !isLocalName && hostNamePattern.MatchString(name)
+}
+
+// cacheResponse takes the exit's response to query.
+func (s *server) cacheResponse(query, response []byte) {
+	var message dnsmessage.Message
+	parsed, err := lookup.ParseQuery(query)
+	if err != nil || len(response) > maxCachedResponseSize || message.Unpack(response) != nil || message.Truncated {
+		return
+	}
+	// The exit gives every record one TTL. A failure has no record, and a negative answer one in Authorities.
+	records := slices.Concat(message.Answers, message.Authorities)
+	if len(records) == 0 {
+		return
+	}
+	answer := lookup.Answer{Code: message.RCode, TTL: min(time.Duration(records[0].Header.TTL)*time.Second, maxCacheTTL)}
+	for _, record := range message.Answers {
+		answer.Records = append(answer.Records, record.Body)
+	}
+	s.answers.Add(strings.ToLower(parsed.GetDestination()), cachedAnswer{answer, time.Now().Round(0).Add(answer.TTL)})
+}

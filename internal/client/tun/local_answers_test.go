@@ -1,0 +1,100 @@
+package tun
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"pathfrost.org/pathfrost/internal/client/direct"
+	"pathfrost.org/pathfrost/internal/transport/lookup"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+// exitTunnel counts its lookups, and gives each the same answer.
+type exitTunnel struct {
+	Tunnel
+	answer      lookup.Answer
+	lookupCount int
+}
+
+func newExitTunnel() *exitTunnel {
+	return &exitTunnel{answer: lookup.Answer{TTL: time.Minute, Records: []dnsmessage.ResourceBody{&dnsmessage.AResource{A: [4]byte{9, 9, 9, 9}}}}}
+}
+
+func (t *exitTunnel) ExchangeDNS(_ context.Context, _ string, query []byte) ([]byte, error) {
+	t.lookupCount++
+	parsed, _ := lookup.ParseQuery(query)
+	return parsed.ReadResponse(bytes.NewReader(t.answer.Marshal()), true)
+}
+
+func lookUpName(t *testing.T, device *server, name string) (response dnsmessage.Message, address netip.Addr) {
+	require.NoError(t, response.Unpack(device.exchangeDNS("udp", netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, name))))
+	for _, record := range response.Answers {
+		address = netip.AddrFrom4(record.Body.(*dnsmessage.AResource).A)
+	}
+	return response, address
+}
+
+func TestAnswerIsCachedForItsTTL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		exit := newExitTunnel()
+		device := newSingleSlotServer(t, exit, nil)
+		_, expected := lookUpName(t, device, "a.test.")
+		time.Sleep(40 * time.Second)
+		response, address := lookUpName(t, device, "A.Test.")
+		if header := response.Answers[0].Header; exit.lookupCount != 1 || address != expected || header.TTL != 20 || header.Name.String() != "A.Test." {
+			t.Errorf("after %d lookups the answer is %v with %v, expected one lookup, %v and a TTL of 20", exit.lookupCount, address, header, expected)
+		}
+		for _, test := range []struct {
+			answer        lookup.Answer
+			expectedCount int
+		}{{lookup.Answer{Code: dnsmessage.RCodeServerFailure}, 2}, {lookup.Answer{Code: dnsmessage.RCodeNameError, TTL: time.Second}, 1}} {
+			time.Sleep(20 * time.Second)
+			exit.answer, exit.lookupCount = test.answer, 0
+			lookUpName(t, device, "a.test.")
+			if response, _ := lookUpName(t, device, "a.test."); response.RCode != test.answer.Code || exit.lookupCount != test.expectedCount {
+				t.Errorf("%v after %d lookups, expected %v after %d", response.RCode, exit.lookupCount, test.answer.Code, test.expectedCount)
+			}
+		}
+	})
+}
+
+func TestWhichNamesGetAPlaceholder(t *testing.T) {
+	for _, test := range []struct {
+		list, name               string
+		isOptimistic, isExpected bool
+	}{
+		{"", "a.test.", false, false}, {"bank.test", "WWW.bank.test.", false, true}, {"bank.test", "notbank.test.", false, false},
+		{"local", "a.test.", true, true}, {"9.9.9.0/24", "a.test.", true, false}, {"", "printer.", true, false}, {"", "1.2.3.4.", true, false},
+	} {
+		exit := newExitTunnel()
+		device := newSingleSlotServer(t, exit, nil)
+		list, err := direct.ParseList(test.list)
+		require.NoError(t, err)
+		device.options.Routes.SetList(list)
+		device.options.IsOptimistic = test.isOptimistic
+		if _, address := lookUpName(t, device, test.name); isPlaceholder(address) != test.isExpected || (exit.lookupCount == 0) != test.isExpected {
+			t.Errorf("%+v: the address is %v, after %d lookups", test, address, exit.lookupCount)
+		}
+	}
+}
+
+func TestPlaceholderStandsForOneName(t *testing.T) {
+	table := newPlaceholderTable()
+	used, unused := netip.AddrPortFrom(table.assignAddress("used.test"), 1), netip.AddrPortFrom(table.assignAddress("unused.test"), 1)
+	for index := range maxPlaceholders {
+		table.assignAddress(fmt.Sprint("name", index))
+		if target, _ := table.translateDestination(used); target.Name != "used.test" {
+			t.Fatalf("after %d other names the placeholder stands for %v, expected used.test", index, target)
+		}
+	}
+	if target, _ := table.translateDestination(unused); target.Name == "unused.test" || target.IP.IsValid() || len(table.addresses) != maxPlaceholders {
+		t.Errorf("an evicted placeholder stands for %v among %d names, expected neither its name nor an address among %d", target, len(table.addresses), maxPlaceholders)
+	}
+}

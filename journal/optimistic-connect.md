@@ -1,0 +1,25 @@
+# Round trips of a new HTTPS connection
+
+**Problem.** The first HTTPS byte took 3.1 round trips through the proxy, and 4.1 behind TUN: a lookup, the dial, the handshake and the request. The minimum is 2. WireGuard takes 4.1.
+
+An application sends its hello only after a success. So the dial's round trip can be saved only by reporting success early, and the lookup's only by inventing an address or remembering one.
+
+| Option | Result |
+|---|---|
+| Confirm every port at once | Not built. A scanner or a client with fallback addresses would be misled, and protocols whose server speaks first gain nothing |
+| Send any first bytes with the open | Not built. An unanswered open moves to another bridge, and would repeat a POST |
+| **Send one TLS record, for port 443** | Built. It is the default only for the protected browser, which shows an error page either way |
+| Dial a name's port 443 while it is looked up | Not built. It is truthful, but connects to every name that a page merely prefetches, and not to the address that the application picks |
+| **Cache the exit's answers** | Built, and on. It is truthful, and saves nothing at a name's first lookup |
+| **Placeholder addresses** | Built, behind `optimistic_connect`: a missing name then seems to exist |
+
+Round trips to the first byte, 310 ms from the origin, in seven fetches with curl at a load average of 200 on 32 cores:
+
+| Route | 5081176, from the study | Default | `optimistic_connect` |
+|---|---|---|---|
+| SOCKS5, CONNECT | 3.1 | 3.13-3.27 | 2.15-2.28 |
+| The protected browser's port | 3.1 | 2.15-2.21 | 2.18-2.23 |
+| TUN: a cached name | 4.1 | 3.12-3.13 | 2.16-2.22 |
+| TUN: a new or expired name | 4.1 | 4.13-4.16 | 2.19 |
+
+The TUN stack delivers a hello with post-quantum keys in two segments. Sending only the first would gain nothing, so both connectors wait for the whole record.

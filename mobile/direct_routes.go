@@ -1,0 +1,30 @@
+//go:build linux || darwin
+
+package mobile
+
+import (
+	"errors"
+	"fmt"
+
+	"pathfrost.org/pathfrost/internal/client/direct"
+)
+
+// FindBadDirectRoute returns the number of the first line of text that is no valid entry, from 1, or 0.
+func FindBadDirectRoute(text string) int {
+	_, err := direct.ParseList(text)
+	if lineErr, isBadLine := errors.AsType[*direct.LineError](err); isBadLine {
+		return lineErr.LineNumber
+	}
+	return 0
+}
+
+// SetDirectRoutes replaces Config.DirectRoutes, and resets the direct connections that text no longer covers.
+// After an error the previous list stays in use.
+func (t *Tunnel) SetDirectRoutes(text string) error {
+	list, err := direct.ParseList(text)
+	if err != nil {
+		return fmt.Errorf("direct routes: %w", err)
+	}
+	t.routes.SetList(list)
+	return nil
+}
