@@ -58,7 +58,7 @@ type host struct {
 	cluster         launcher.Cluster
 }
 
-func newInternet(t *testing.T) *internet {
+func newInternet(t testing.TB) *internet {
 	i := &internet{network: network.New(1), directory: t.TempDir()}
 	t.Cleanup(i.network.Close)
 	i.nameServer = i.addHost(t, network.HostConfig{Name: "dns"})

@@ -47,7 +47,7 @@ type service struct {
 }
 
 // newService creates the hosts and their entries, and starts only the origin.
-func newService(t *testing.T, brokerCount, bridgeCount int) *service {
+func newService(t testing.TB, brokerCount, bridgeCount int) *service {
 	s := &service{internet: newInternet(t), entries: map[string]string{}, processByName: map[string]*process.Process{}, originRoutes: http.NewServeMux()}
 	s.operator = s.addHomeHost(t, "operator")
 	for index := range brokerCount {
@@ -125,7 +125,7 @@ func (s *service) runInit(t testing.TB) {
 }
 
 // startServers runs `init`, and starts the brokers, the bridges, the probe and the first front.
-func (s *service) startServers(t *testing.T) {
+func (s *service) startServers(t testing.TB) {
 	s.runInit(t)
 	nodes := slices.Concat(s.brokers, s.bridges, []*host{s.probe})
 	for _, node := range nodes {
