@@ -52,7 +52,9 @@ func (h *host) dialName(ctx context.Context, network, address string) (net.Conn,
 	return h.DialContext(ctx, network, net.JoinHostPort(addresses[0].String(), port))
 }
 
-func (h *host) openSocket(context.Context) (net.PacketConn, error) { return h.ListenPacket("udp", ":0") }
+func (h *host) openSocket(context.Context) (net.PacketConn, error) {
+	return h.ListenPacket("udp", ":0")
+}
 
 // startBenchService has an origin at originDelay, and relays that limit nothing.
 func startBenchService(b *testing.B, originDelay time.Duration) *service {

@@ -37,6 +37,7 @@ function selectLine(lineNumber) {
   const end = lines.join("\n").length;
   field.setSelectionRange(end - (lines.at(-1)?.length ?? 0), end);
   field.focus();
+  field.scrollTop = (lineNumber - 2) * parseFloat(getComputedStyle(field).lineHeight);
 }
 
 /** @returns {Promise<Result>} */
