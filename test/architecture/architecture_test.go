@@ -23,7 +23,7 @@ func findRole(packagePath string) string {
 	for role, roots := range map[string][]string{
 		"bridge":   {"internal/bridge"},
 		"broker":   {"internal/broker"},
-		"client":   {"client", "mobile", "internal/client/app", "internal/client/doctor", "internal/client/proxy", "internal/client/rendezvous", "internal/client/sharing", "internal/client/tun", "internal/client/tunnel"},
+		"client":   {"client", "mobile", "internal/client/app", "internal/client/direct", "internal/client/doctor", "internal/client/proxy", "internal/client/rendezvous", "internal/client/sharing", "internal/client/tun", "internal/client/tunnel"},
 		"front":    {"internal/front"},
 		"probe":    {"internal/probe"},
 		"relay":    {"internal/relay"},
