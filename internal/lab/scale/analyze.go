@@ -56,6 +56,7 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 	}
 	slices.SortFunc(record.Losses, func(a, b analysis.Loss) int { return a.Time.Compare(b.Time) })
 	h.addFaults(record, users)
+	addUDPBlocks(record, users)
 
 	stalls, violations := analysis.AnalyzeShard(record)
 	h.addViolations(violations)
@@ -157,19 +158,24 @@ func (h *host) fetchRelayRecords(ctx context.Context, offers map[string]bool) ([
 func (h *host) addRelay(record *analysis.Record, relay relayRecord, address netip.Addr, userByOffer map[string]*user) {
 	node := relay.toNode()
 	record.Nodes = append(record.Nodes, node)
+	users := map[*user]bool{}
+	for _, event := range relay.Events {
+		if u := userByOffer[event.Offer]; u != nil && !users[u] {
+			users[u] = true
+			addBlockLosses(record, u, node)
+		}
+	}
 	if relay.Lost.IsZero() {
 		return
 	}
 	loss := analysis.Loss{Time: relay.Lost, Relay: node, Kind: relay.Kind, Rates: map[string]float64{}, Shares: map[string]float64{}}
-	for _, event := range relay.Events {
-		if u := userByOffer[event.Offer]; u != nil {
-			loss.Rates[u.name], loss.Shares[u.name] = u.getRate(address, relay.Ports, int32(relay.Lost.Sub(h.Start).Seconds()))
-		}
+	for u := range users {
+		loss.Rates[u.name], loss.Shares[u.name] = u.getRate(address, relay.Ports, int32(relay.Lost.Sub(h.Start).Seconds()))
 	}
 	record.Losses = append(record.Losses, loss)
 }
 
-// getRate returns the UDP bytes per second that the user exchanged with the given
+// getRate returns the bytes per second that the user exchanged with the given
 // ports in the whole seconds before lossSecond, and their fraction of all.
 func (u *user) getRate(address netip.Addr, ports []uint16, lossSecond int32) (rate, share float64) {
 	u.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,7 +38,7 @@ type user struct {
 	// connectionTime is from a bridge fault until a new connection worked; zero if none did.
 	connectionTime time.Duration
 
-	// mutex guards bytesBySecond, the UDP bytes of each remote address in each
+	// mutex guards bytesBySecond, the bytes of each remote address but the fronts in each
 	// second of the run.
 	mutex         sync.Mutex
 	bytesBySecond map[remoteSecond]int32
@@ -59,6 +60,7 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 	defer stopClients()
 	applicationContext, cancel := context.WithDeadline(ctx, h.Start.Add(h.plan.Duration))
 	defer cancel()
+	frontAddresses := h.listFrontAddresses()
 	var users []*user
 	var applications sync.WaitGroup
 	for _, cohort := range h.plan.Clients {
@@ -67,7 +69,11 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 			u := &user{name: scenario.GetNodeName(cohort.Name, index), cohort: cohort, bytesBySecond: map[remoteSecond]int32{}}
 			random := h.newRandom(u.name)
 			u.network = h.newPeerNetwork(cohort.Cohort, routers[index], random)
+			u.network.udpBlocks = h.drawUDPBlocks(u)
 			u.network.onPacket = func(remote netip.AddrPort, size int) {
+				if frontAddresses[remote] {
+					return
+				}
 				u.mutex.Lock()
 				defer u.mutex.Unlock()
 				u.bytesBySecond[remoteSecond{remote, int32(time.Since(h.Start).Seconds())}] += int32(size)
@@ -84,6 +90,15 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 	}
 	applications.Wait()
 	return errors.Join(ctx.Err(), h.analyzeUsers(ctx, users, origin.Close()))
+}
+
+func (h *host) listFrontAddresses() map[netip.AddrPort]bool {
+	addresses := map[netip.AddrPort]bool{}
+	for _, front := range h.deployment.GetLink().Bootstrap.Fronts {
+		address, _ := netip.ParseAddrPort(strings.TrimPrefix(front.URL, "https://")) // Prepare wrote the URL.
+		addresses[address] = true
+	}
+	return addresses
 }
 
 // runUser returns when the user leaves or applicationContext ends. A user who stays

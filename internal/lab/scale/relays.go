@@ -91,7 +91,7 @@ func (h *host) runRelays(ctx context.Context, hostIndex int) error {
 		}
 	}
 	for index, event := range h.plan.Timeline {
-		if !isServerTarget(event.Target) {
+		if h.plan.isRelayTarget(event.Target) {
 			go r.applyEvent(ctx, index, event, hostIndex)
 		}
 	}
@@ -228,7 +228,11 @@ func (r *relayHost) startRelay(ctx context.Context, settings native.Config, netw
 		return nil, err
 	}
 	fronts := transport.NewRelay(directory.NewStore(link, nil, nil), transport.Options{DialContext: network.dialFront})
-	relay, err := native.New(settings, native.Options{Logger: log.newLogger(), Network: network, Transport: fronts})
+	options := native.Options{Logger: log.newLogger(), Network: network, Transport: fronts}
+	if !network.nat.HasRouter() {
+		options.ListenTCP = network.listenOverLink
+	}
+	relay, err := native.New(settings, options)
 	if err != nil {
 		return nil, err
 	}

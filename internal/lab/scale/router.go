@@ -38,7 +38,7 @@ const (
 var errMappingLimit = errors.New("the router's mapping limit is reached")
 
 // peerNetwork is one client's or relay's router and link, on the host's real sockets.
-// They apply to UDP, and the link also to dialOverLink's connections.
+// They apply to UDP, and the link also to the connections of dialOverLink and listenOverLink.
 type peerNetwork struct {
 	stunsocket.HostNetwork
 	nat      scenario.NAT
@@ -48,10 +48,13 @@ type peerNetwork struct {
 	roundTrip time.Duration
 	// drawPort returns the next public port that a symmetric router tries.
 	drawPort func() int
-	// isBlackholed drops all UDP and signaling traffic from then on.
+	// lacksUDP is set behind a router that passes no UDP.
+	lacksUDP  bool
+	udpBlocks []udpBlock
+	// isBlackholed drops all traffic to clients and fronts from then on.
 	isBlackholed atomic.Bool
 	mappingCount atomic.Int32
-	// onPacket, if set, is called with the remote address of each packet.
+	// onPacket, if set, is called with the remote address of each packet or TCP segment.
 	onPacket func(remote netip.AddrPort, size int)
 
 	// mutex guards openPorts.
@@ -62,7 +65,7 @@ type peerNetwork struct {
 func (h *host) newPeerNetwork(cohort scenario.Cohort, router scenario.NAT, random *rand.Rand) *peerNetwork {
 	link := cohort.Link.Draw(random, network.Link{})
 	n := &peerNetwork{
-		nat: router, options: cohort.Router, openPorts: map[uint16]bool{}, roundTrip: 2 * link.Delay,
+		nat: router, lacksUDP: router.GetClass() == nat.Unknown, options: cohort.Router, openPorts: map[uint16]bool{}, roundTrip: 2 * link.Delay,
 		drawPort: func() int { return firstRandomPort + rand.IntN(randomPortCount) },
 		up:       newLinkDirection(link, network.Upstream, random), down: newLinkDirection(link, network.Downstream, random),
 	}
@@ -86,7 +89,7 @@ func (n *peerNetwork) Dial(_, address string) (net.Conn, error) {
 	return n.HostNetwork.Dial("udp4", address)
 }
 
-// listOpenPorts returns the UDP ports by which others know this peer.
+// listOpenPorts returns the ports by which others know this peer.
 func (n *peerNetwork) listOpenPorts() (ports []uint16) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -124,7 +127,10 @@ func (n *peerNetwork) openMapping() (conn net.PacketConn, err error) {
 }
 
 func (n *peerNetwork) markOpen(conn net.PacketConn) (markClosed func()) {
-	port := stunsocket.ToAddrPort(conn.LocalAddr()).Port()
+	return n.markPortOpen(stunsocket.ToAddrPort(conn.LocalAddr()).Port())
+}
+
+func (n *peerNetwork) markPortOpen(port uint16) (markClosed func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.openPorts[port] = true
@@ -198,7 +204,7 @@ func (s *natSocket) findMapping(remote netip.AddrPort, data []byte) (net.PacketC
 func (s *natSocket) WriteTo(data []byte, address net.Addr) (int, error) {
 	remote := stunsocket.ToAddrPort(address)
 	mapping, err := s.findMapping(remote, data)
-	if errors.Is(err, errMappingLimit) || (mapping == nil && err == nil) || s.network.isBlackholed.Load() {
+	if errors.Is(err, errMappingLimit) || (mapping == nil && err == nil) || s.network.dropsUDP() {
 		return len(data), nil
 	} else if err != nil {
 		return 0, err
@@ -222,7 +228,7 @@ func (s *natSocket) isAdmitted(mapping net.PacketConn, remote netip.AddrPort) bo
 	defer s.mutex.Unlock()
 	known := s.mappings[remote]
 	isLive := known.public == mapping && time.Since(known.sendTime) < network.UDPTimeout
-	return !s.network.isBlackholed.Load() && (s.network.nat.GetClass() == nat.Open || isLive)
+	return !s.network.dropsUDP() && (s.network.nat.GetClass() == nat.Open || isLive)
 }
 
 func (s *natSocket) receivePackets(mapping net.PacketConn, markClosed func()) {

@@ -62,9 +62,9 @@ func (s *Scenario) checkSupport() error {
 		refuse(cohort.NAT64 || len(cohort.IPv6.ListValues())+len(cohort.Class.ListValues()) > 0, "cohort %s: ipv6, nat64 and class", cohort.Name)
 		refuse(cohort.Router.OtherConnectionRate > 0 || cohort.Router.UnrepliedTimeout > 0, "cohort %s: router.other_connections or router.unreplied_timeout", cohort.Name)
 		refuse(cohort.Router.AddressCount > 1 || cohort.Router.BlockSize > blockPortCount, "cohort %s: router.addresses, or a block_size above %d", cohort.Name, blockPortCount)
-		refuse(slices.ContainsFunc(cohort.NAT.ListValues(), func(n scenario.NAT) bool { return n.GetClass() == nat.Unknown }), "cohort %s: nat blocked", cohort.Name)
 	}
 	for _, cohort := range s.Relays {
+		refuse(slices.ContainsFunc(cohort.NAT.ListValues(), func(n scenario.NAT) bool { return n.GetClass() == nat.Unknown }), "cohort %s: nat blocked", cohort.Name)
 		refuse(len(cohort.Traffic)+len(cohort.Implementation.ListValues()) > 0, "cohort %s: traffic and implementation", cohort.Name)
 		refuse(!hasOnly(cohort.Loss, scenario.Close, scenario.Blackhole), "cohort %s: a loss other than close and blackhole", cohort.Name)
 		_, err := s.getRelaySettings(cohort)
@@ -83,7 +83,9 @@ func (s *Scenario) checkSupport() error {
 		if isServerTarget(event.Target) {
 			isSupported = hasOnly(event.Action, scenario.Close, scenario.Kill, scenario.Freeze, scenario.External, scenario.Upgrade)
 		}
-		refuse(!isSupported || event.Every.IsSet(), "timeline.%d: anything but one close or blackhole of relays, or one close, kill, freeze, external or upgrade of servers", index)
+		isSupported = isSupported || isUDPBlock(event)
+		refuse(!isSupported || event.Every.IsSet(),
+			"timeline.%d: anything but one close or blackhole of relays, one close, kill, freeze, external or upgrade of servers, or one block of all UDP", index)
 	}
 	return errors.Join(problems...)
 }

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 )
 
-// A client's TCP connection crosses its link as a model: segments share the link with the client's
+// A peer's TCP connection crosses its link as a model: segments share the link with the client's
 // datagrams and arrive in order, and a lost one is sent again. There is no congestion control.
 const (
 	segmentSize = 1400
@@ -31,17 +32,57 @@ func (n *peerNetwork) dialOverLink(ctx context.Context, network, address string)
 		return nil, err
 	}
 	_ = backoff.Sleep(ctx, n.roundTrip) // The handshake. The caller notices the end of ctx.
+	return n.connectOverLink(remote), nil
+}
+
+// connectOverLink returns the peer's end of remote.
+func (n *peerNetwork) connectOverLink(remote net.Conn) net.Conn {
 	local, near := net.Pipe()
 	retransmissionDelay := minRetransmissionDelay + 2*n.roundTrip
 	go n.up.copyStream(remote, near, retransmissionDelay)
 	go n.down.copyStream(near, remote, retransmissionDelay)
-	return linkConn{local, remote.RemoteAddr()}, nil
+	return linkConn{local, remote.RemoteAddr().(*net.TCPAddr), n}
+}
+
+// listenOverLink opens a relay's TCP port, whose connections cross its link and end silently in a blackhole.
+func (n *peerNetwork) listenOverLink(network, address string) (net.Listener, error) {
+	listener, err := net.Listen(network, address)
+	if err != nil {
+		return nil, err
+	}
+	n.markPortOpen(listener.Addr().(*net.TCPAddr).AddrPort().Port())
+	return linkListener{listener, n}, nil
+}
+
+type linkListener struct {
+	net.Listener
+	network *peerNetwork
+}
+
+func (l linkListener) Accept() (net.Conn, error) {
+	remote, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.network.connectOverLink(silenceableConn{remote, l.network}), nil
 }
 
 // linkConn is a pipe that reports the address of the connection behind it.
 type linkConn struct {
 	net.Conn
-	remoteAddress net.Addr
+	remoteAddress *net.TCPAddr
+	network       *peerNetwork
+}
+
+func (c linkConn) Read(buffer []byte) (int, error) { return c.countBytes(c.Conn.Read(buffer)) }
+
+func (c linkConn) Write(data []byte) (int, error) { return c.countBytes(c.Conn.Write(data)) }
+
+func (c linkConn) countBytes(size int, err error) (int, error) {
+	if remote := c.remoteAddress.AddrPort(); c.network.onPacket != nil {
+		c.network.onPacket(netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), size)
+	}
+	return size, err
 }
 
 func (c linkConn) RemoteAddr() net.Addr { return c.remoteAddress }

@@ -48,7 +48,10 @@ func (n *NAT) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (n NAT) hasRouter(types ...network.RouterType) bool {
+// HasRouter is false for a host with a public address.
+func (n NAT) HasRouter() bool { return n.String() != noNAT }
+
+func (n NAT) hasRouterOf(types ...network.RouterType) bool {
 	return slices.ContainsFunc(types, func(t network.RouterType) bool { return t == n.CGNAT || slices.Contains(n.Routers, t) })
 }
 
@@ -56,11 +59,11 @@ func (n NAT) hasRouter(types ...network.RouterType) bool {
 // only if UDP is blocked.
 func (n NAT) GetClass() nat.Class {
 	switch {
-	case n.hasRouter(network.UDPBlocked):
+	case n.hasRouterOf(network.UDPBlocked):
 		return nat.Unknown
-	case n.hasRouter(network.SymmetricRandom, network.SymmetricSequential, network.SymmetricBlock):
+	case n.hasRouterOf(network.SymmetricRandom, network.SymmetricSequential, network.SymmetricBlock):
 		return nat.Symmetric
-	case n.hasRouter(network.PortRestricted, network.PortRandom, network.PortCollision):
+	case n.hasRouterOf(network.PortRestricted, network.PortRandom, network.PortCollision):
 		return nat.PortRestricted
 	}
 	return nat.Open
@@ -69,7 +72,7 @@ func (n NAT) GetClass() nat.Class {
 // GetClientClass is GetClass, except that a client whose ports can be predicted reaches
 // the same relays as a port-restricted one.
 func (n NAT) GetClientClass() nat.Class {
-	if n.GetClass() == nat.Symmetric && !n.hasRouter(network.SymmetricRandom) {
+	if n.GetClass() == nat.Symmetric && !n.hasRouterOf(network.SymmetricRandom) {
 		return nat.PortRestricted
 	}
 	return n.GetClass()
