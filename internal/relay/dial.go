@@ -9,6 +9,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// three round trips of 500 ms.
 	secondDialDelay = 1500 * time.Millisecond
 	maxDialTargets  = 2
+	// clientCheckInterval is how soon an overdue dial ends after its client has left.
+	clientCheckInterval = 500 * time.Millisecond
 )
 
 // bridgeDial opens a WebSocket and sends the match token.
@@ -49,8 +52,10 @@ func drawBridges(listed *directory.Directory, excludedNames ...string) []directo
 
 // startFirstDial dials the bridge that the broker named, and failing that another, since
 // every node accepts the token and forwards to the session's owner.
-func (m *match) startFirstDial() *bridgeDial {
-	return m.startDial(m.ctx, m.relay.getFirstDialTimeout(), func(string) []byte { return m.offer.MatchToken }, func(ctx context.Context) []directory.Endpoint {
+// A dial that is overdue counts as failed, and goes on: the bridges may only have become slow.
+func (m *match) startFirstDial() (_ *bridgeDial, overdue <-chan struct{}) {
+	overdueSignal := make(chan struct{})
+	return m.startDial(m.ctx, maxDialTimeout, func(string) []byte { return m.offer.MatchToken }, func(ctx context.Context) []directory.Endpoint {
 		if m.offer.Descriptor.Guesses.IsPaced {
 			// The bridge would close a carrier that stays unused for so long.
 			select {
@@ -60,9 +65,31 @@ func (m *match) startFirstDial() *bridgeDial {
 			}
 		}
 		m.relay.recordDialStart()
+		go func() {
+			if backoff.Sleep(ctx, m.relay.getFirstDialTimeout()) == nil {
+				m.relay.recordBridgeDial(false, 0)
+				close(overdueSignal)
+			}
+		}()
 		listed := m.relay.config.Store.Current()
 		return append(findBridges(listed, m.offer.Bridge), drawBridges(listed, m.offer.Bridge)...)
-	}, m.relay.recordBridgeDial)
+	}, m.relay.recordBridgeDial), overdueSignal
+}
+
+// waitForFirstDial reports whether dial has succeeded. Once it is overdue, it is worth the slot only
+// while client keeps the match.
+func waitForFirstDial(dial *bridgeDial, overdue <-chan struct{}, client carrier.RelayConn) bool {
+	select {
+	case <-dial.done:
+	case <-overdue:
+	}
+	for !dial.isDone() && client.Err() == nil {
+		select {
+		case <-dial.done:
+		case <-time.After(clientCheckInterval):
+		}
+	}
+	return dial.isDone() && !dial.hasFailed()
 }
 
 func scaleDialTimeout(expectedDuration time.Duration) time.Duration {

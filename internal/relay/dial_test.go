@@ -74,3 +74,15 @@ func TestRelayLearnsTheDialTimeoutOfSlowBridges(t *testing.T) {
 		expectForwarding(t, client, bridge)
 	})
 }
+
+func TestOverdueFirstDialServesAClientThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.dialDelay = dialTimeout + 2*time.Second
+		client := f.connectClientOnly()
+		f.advanceTime(f.dialDelay)
+		f.expectStatus(StateRelaying, 1)
+		carriertest.ExpectDatagrams(t, f.dials[0].conn, []byte("token"))
+		expectForwarding(t, client, f.dials[0].conn)
+	})
+}

@@ -83,6 +83,8 @@ const MaxAcknowledgementDelay = 200 * time.Millisecond
 // RelayConn is the relay's end of the hop to a client.
 type RelayConn interface {
 	Conn
+	// Err returns nil until the hop has ended. It consumes no datagram.
+	Err() error
 	// AnnounceExit sends one unreliable notice that closes the client's Exiting.
 	AnnounceExit()
 	// RedialRequests holds the client's newest request that its one reader has not seen.

@@ -79,14 +79,22 @@ func (p *PipeEnd) ReadDatagrams() (datagrams [][]byte, err error) {
 	return datagrams, nil
 }
 
-// WriteDatagrams implements carrier.Conn. It panics on a datagram of invalid size.
-func (p *PipeEnd) WriteDatagrams(datagrams [][]byte) error {
+// Err implements carrier.RelayConn.
+func (p *PipeEnd) Err() error {
 	select {
 	case <-p.closed:
 		return net.ErrClosed
 	case <-p.peer.closed:
 		return io.ErrClosedPipe
 	default:
+		return nil
+	}
+}
+
+// WriteDatagrams implements carrier.Conn. It panics on a datagram of invalid size.
+func (p *PipeEnd) WriteDatagrams(datagrams [][]byte) error {
+	if err := p.Err(); err != nil {
+		return err
 	}
 	p.mutex.Lock()
 	shouldDeliver := p.filter
