@@ -200,7 +200,8 @@ func (c *Controller) OnSent(now monotime.Time, path *PathLimit, packet Departure
 // OnDelivered records an acknowledgement on path.
 func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery Delivery, others Baseline) {
 	delivery.MeanRTT = max(delivery.MeanRTT, time.Millisecond)
-	bound := &c.carriers[path.kind].bound
+	bound, needsLowLatency := &c.carriers[path.kind].bound, now < c.lowLatencyUntil
+	path.delay.tolerance = getTolerance(needsLowLatency)
 	c.randomLossShare = min(bound.randomShare, path.lossShare)
 	path.setRandomLossShare(c.randomLossShare)
 	path.recordDelivery(now, &delivery, others, c.getForeignQueue(path.getAccessQueue(now), path))
@@ -214,18 +215,22 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 	}
 	c.crossTrafficQueue = min(c.crossTrafficQueue, queue)
 	isLinkQueued := c.isStanding(queue)
-	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued)
+	// Packet pairs that TCP releases together say nothing of the link.
+	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued && !path.delay.isOrdered)
 	queue -= c.getForeignQueue(queue, path)
 
 	roundCount := peakRoundCount
-	if now < c.lowLatencyUntil {
+	if needsLowLatency {
 		roundCount = shortPeakRoundCount
 	}
 	isRoundEnd := c.addDelivery(now, &delivery, delivery.State.session, path.delay.getEmptyRTT(delivery.MeanRTT, queue), roundCount)
 	// A burst shows a short queue while the mean rate is still far below the capacity.
 	isBurst := c.headroom >= unlimitedHeadroom && queue < c.emptyRTT/2 && c.peakRate < fullCapacityShare*path.GetCapacity()
 	if delivery.State.isBacklogged && c.isStanding(queue) && !isBurst {
-		c.headroom, c.hadQueue = minHeadroom, true
+		// A window without headroom leaves the link idle in each retransmission of an ordered path.
+		if !path.delay.isOrdered || needsLowLatency {
+			c.headroom, c.hadQueue = minHeadroom, true
+		}
 		if isRoundEnd {
 			c.queuedAt = now
 		}

@@ -32,6 +32,9 @@ const (
 type pathDelay struct {
 	forward, reverse delayFilter
 	baseRTT          time.Duration
+	// isOrdered is set for a relay over TCP, whose jitter includes the delay of each retransmission.
+	isOrdered bool
+	tolerance retransmissionTolerance
 	// jitter is the typical largest step of either delay in a round trip, and previousStep that of the last one.
 	jitter, previousStep time.Duration
 	// medianStep is the median change between two reverse delays. Unlike jitter, it does not rise when
@@ -45,6 +48,9 @@ type pathDelay struct {
 
 // getQueue returns the standing queue in the forward direction, less what may be jitter.
 func (d *pathDelay) getQueue() time.Duration {
+	if d.isOrdered {
+		return d.forward.getQueue() - time.Duration(d.tolerance.allowance*float64(d.jitter))
+	}
 	return d.forward.getQueue() - min(d.jitter/2, maxJitterAllowance)
 }
 
@@ -57,7 +63,7 @@ func (d *pathDelay) getQueue() time.Duration {
 func (d *pathDelay) getRelayQueue(others Baseline, isLossy bool) time.Duration {
 	queue, noise := d.forward.getQueue(), max(noiseFactor*(d.jitter-hostJitter), minNoise)
 	reverseNoise := noise
-	if isLossy {
+	if isLossy && !d.isOrdered {
 		reverseNoise = min(noise, max(medianNoiseFactor*d.medianStep, minNoise))
 	}
 	return max(min(queue, d.reverse.getQueue())-reverseNoise, queue-others.peakQueue-noise)
@@ -67,6 +73,14 @@ func (d *pathDelay) getRelayQueue(others Baseline, isLossy bool) time.Duration {
 func (d *pathDelay) getEmptyRTT(rtt, queue time.Duration) time.Duration {
 	longest := d.baseRTT + d.forward.getQueue() + d.reverse.getQueue() + maxPause
 	return max(min(rtt, longest)-max(queue, 0), min(d.baseRTT, rtt))
+}
+
+func (d *pathDelay) addForwardSample(now monotime.Time, delay time.Duration) {
+	interval := d.jitter
+	if d.isOrdered {
+		interval = time.Duration(d.tolerance.interval * float64(interval))
+	}
+	d.forward.addSample(now, delay, max(d.baseRTT/4, interval))
 }
 
 func (d *pathDelay) addReverseSample(now monotime.Time, delay time.Duration) {
