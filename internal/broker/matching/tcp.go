@@ -11,7 +11,8 @@ const tcpReserveDivisor = 2
 
 // reserveTCPSlots keeps the slots with TCP for the clients that have no UDP, if the client's other
 // fast choices have at least as many. It then comes after those clients, and leaves a share free.
-func reserveTCPSlots(choices []choice, total *supply) {
+// An offer that lacksSTUN comes after them in any pool: its UDP is probably blocked, and it would hold a slot in vain.
+func reserveTCPSlots(choices []choice, total *supply, lacksSTUN bool) {
 	var otherGroups signaling.GroupSet
 	for _, c := range choices {
 		if c.penalty < minSkippedPenalty && c.cost < costPaced {
@@ -19,10 +20,11 @@ func reserveTCPSlots(choices []choice, total *supply) {
 		}
 	}
 	tcp, others := total.sumGroups(signaling.TCPGroups), total.sumGroups(otherGroups&^signaling.TCPGroups)
-	if tcp.capacity == 0 || others.capacity < tcp.capacity {
+	isMinority := others.capacity >= tcp.capacity
+	if tcp.capacity == 0 || (!isMinority && !lacksSTUN) {
 		return
 	}
-	isReserved := tcp.countUsableSlots(signaling.RankSpare) <= int(tcp.capacity)/tcpReserveDivisor
+	isReserved := isMinority && tcp.countUsableSlots(signaling.RankSpare) <= int(tcp.capacity)/tcpReserveDivisor
 	for index := range choices {
 		if c := &choices[index]; signaling.TCPGroups.Contains(c.group) {
 			c.isFallback = true

@@ -61,20 +61,28 @@ func TestSlotsWithTCPAreKeptForClientsWithoutUDP(t *testing.T) {
 }
 
 func TestLaterClientWithoutUDPGetsAFreedTCPSlotFirst(t *testing.T) {
+	t.Run("other open relays", func(t *testing.T) { checkTCPOfferGoesFirst(t, nil, openIPv4Group, tcpIPv4Group) })
+	t.Run("UDP offer without STUN", func(t *testing.T) { checkTCPOfferGoesFirst(t, []nat.LocalPort{{Port: 5000}}, tcpIPv4Group) })
+}
+
+// checkTCPOfferGoesFirst has a full relay in each of groups, and a waiting UDP offer with localPorts.
+func checkTCPOfferGoesFirst(t *testing.T, localPorts []nat.LocalPort, groups ...signaling.RelayGroup) {
 	engine := newTestEngine("broker-1", 1, "broker-1")
 	submitPoll := func(group signaling.RelayGroup, sequence uint32, freeSlots int) *Poll {
 		poll := &Poll{Poll: pool.Poll{Relay: pool.RelayID(group), Domain: signaling.FailureDomain{Prefix: uint32(group)}, Measured: group.GetProfile(), FreeSlots: freeSlots, Capacity: 4}}
 		engine.SubmitPoll(poll, &PollRequest{Sequence: sequence, Timestamps: []membership.Timestamp{engine.members.GetTimestamp(0)}})
 		return poll
 	}
-	submitPoll(openIPv4Group, 1, 0)
-	submitPoll(tcpIPv4Group, 1, 0)
+	for _, group := range groups {
+		submitPoll(group, 1, 0)
+	}
 	var offers []*Offer
-	for index, tcpPort := range []uint16{0, nat.ActiveTCPPort} {
-		offer, output := &Offer{Request: new(newRequest(signaling.KindNew, nat.Symmetric, tcpPort)), ReceivedTime: int64(index+1) * 1000}, Output{}
-		engine.SubmitOffer(offer)
+	for index, descriptor := range []nat.Descriptor{{LocalPorts: localPorts}, {TCPPort: nat.ActiveTCPPort}} {
+		first, second, output := newRequest(signaling.KindNew, nat.Symmetric, 0), newRequest(signaling.KindNew, nat.Symmetric, 0), Output{}
+		first.Descriptor, second.Descriptor = descriptor, descriptor
+		engine.SubmitOffer(&Offer{Request: &first, ReceivedTime: int64(index+1) * 1000})
 		engine.Flush(&output)
-		offers = append(offers, &Offer{Request: new(newRequest(signaling.KindNew, nat.Symmetric, tcpPort)), Ticket: output.Results[0].Ticket})
+		offers = append(offers, &Offer{Request: &second, Ticket: output.Results[0].Ticket})
 	}
 	if stats, expected := engine.GetStats().TCP, (TCPStats{RelayCount: 1, Capacity: 4, WaiterCount: 1}); stats != expected {
 		t.Errorf("the statistics are %+v, expected %+v", stats, expected)
