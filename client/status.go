@@ -40,12 +40,18 @@ const (
 // Problem is a code for what keeps a Client from working.
 type Problem = rendezvous.Problem
 
+// DNSSignaling says whether signaling goes over DNS.
+type DNSSignaling = rendezvous.DNSSignaling
+
 // Status is a snapshot of a Client. It holds no address and no destination.
 type Status struct {
 	State State
 	// IsOnStandby is true in StateConnected while no relay works, and traffic passes through one of the
 	// operator's fronts at a limited rate. The Client keeps looking for a relay.
 	IsOnStandby bool
+	// DNSSignaling is "encrypted" or "plain" while no front can be reached and the Client has found its relays
+	// through DNS queries, and else empty. The user's provider can see plain queries.
+	DNSSignaling DNSSignaling
 	// Message says in English what the Client is doing, what failed and what to try.
 	Message string
 	// FailedStage is where the last attempt to get a relay failed, while none works.
@@ -84,9 +90,12 @@ func (c *Client) Status() Status {
 		RelayCount: current.MatchCount, PathCount: current.MatchCount,
 		SessionCount: current.SessionCount, ConnectionCount: current.StreamCount,
 		BytesSent: usage.BytesSent.Load(), BytesReceived: usage.BytesReceived.Load(),
-		DirectoryVersion: c.state.Current().Version, Changed: changed,
+		DirectoryVersion: c.state.Current().Version, Changed: changed, DNSSignaling: c.dialer.GetDNSSignaling(),
 	}
 	status.Problem, status.Message = describeStatus(current)
+	if status.DNSSignaling != "" && current.State == StateConnected {
+		status.Message += " No front can be reached, so the relay was found through " + string(status.DNSSignaling) + " DNS queries."
+	}
 	if current.Failure != nil {
 		status.ExpectedWait = current.Failure.GetExpectedWait()
 		status.FailedStage, status.IsUDPBlocked = current.Failure.Stage, current.Failure.IndicatesBlockedUDP()

@@ -86,6 +86,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Telling a bridge that two matches have one source](source-tags.md) | Current |
 | [Offers inside a session](offers-in-session.md) | Current |
 | [Matching without STUN](matching-without-stun.md) | Current |
+| [Signaling over DNS](signaling-over-dns.md) | Current |
 | [Public resolvers as a fallback](fallback-resolvers.md) | Current |
 | [Short links, a summary for the first reply, and 1,000 nodes](directory-size.md) | Current |
 | [Other browsers' ClientHellos](client-hellos.md) | Current |

@@ -70,6 +70,8 @@ type Status struct {
 	State string
 	// IsOnStandby means that the client is connected through a front, at a limited rate, until a relay works.
 	IsOnStandby bool
+	// DNSSignaling is that of client.Status: "encrypted", "plain" or empty.
+	DNSSignaling string
 	// Message says in English what the client is doing, what failed and what to try.
 	Message string
 	// FailedStage is where the last attempt to connect failed, or empty.
@@ -88,7 +90,7 @@ type Status struct {
 func convertStatus(status client.Status) *Status {
 	return &Status{
 		State: string(status.State), IsOnStandby: status.IsOnStandby, Message: status.Message, FailedStage: string(status.FailedStage), IsUDPBlocked: status.IsUDPBlocked,
-		Problem: string(status.Problem), ExpectedWaitSeconds: int(status.ExpectedWait.Seconds()),
+		DNSSignaling: string(status.DNSSignaling), Problem: string(status.Problem), ExpectedWaitSeconds: int(status.ExpectedWait.Seconds()),
 		RelayCount: status.RelayCount, BytesSent: status.BytesSent, BytesReceived: status.BytesReceived,
 	}
 }

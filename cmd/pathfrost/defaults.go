@@ -5,6 +5,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker"
 	"pathfrost.org/pathfrost/internal/client/app"
 	"pathfrost.org/pathfrost/internal/front"
+	"pathfrost.org/pathfrost/internal/front/gateway"
 	"pathfrost.org/pathfrost/internal/probe"
 	"pathfrost.org/pathfrost/internal/relay/native"
 	"pathfrost.org/pathfrost/internal/web"
@@ -14,6 +15,6 @@ import (
 func getDefaultsByRole() map[string]any {
 	return map[string]any{
 		"bridge": bridge.DefaultConfig(), "broker": broker.DefaultConfig(), "client": app.DefaultConfig(), "front": front.DefaultConfig(),
-		"probe": probe.DefaultConfig(), "relay": native.DefaultConfig(), "web": web.DefaultConfig(),
+		"gateway": gateway.DefaultConfig(), "probe": probe.DefaultConfig(), "relay": native.DefaultConfig(), "web": web.DefaultConfig(),
 	}
 }

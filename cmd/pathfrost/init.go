@@ -55,6 +55,7 @@ func newInitCommand() *cobra.Command {
 `, created.Path, filepath.Join(created.Path, deployment.RootKeyFileName), created.GetOperatorDirectory(),
 			filepath.Join(created.Path, deployment.LinkFileName), created.GetLink(), cost)
 		printFurtherLinksHint(command, created)
+		printDelegationHints(command, created)
 		return nil
 	}
 	return command

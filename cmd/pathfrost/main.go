@@ -21,7 +21,7 @@ func main() {
 	root.AddCommand(
 		newClientCommand(), newBrowserCommand(), newLinksCommand(), newDoctorCommand(), newResetTUNCommand(),
 		role.NewRelayCommand("relay"), newWebCommand(),
-		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(),
+		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(), newGatewayCommand(),
 		newInitCommand(), newPublishCommand(), newPrintLinksCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newUpgradeCommand(), newDemoCommand(),
 	)
 	role.Execute(root)

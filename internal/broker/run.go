@@ -107,8 +107,11 @@ func (b *Broker) getLinkHandlers(roleTelemetry *telemetry.Telemetry) map[string]
 			}
 		},
 		brokerlink.Protocol: func(ctx context.Context, conn *cluster.Conn) {
-			if conn.Peer.Role == cluster.RoleBridge {
+			switch conn.Peer.Role {
+			case cluster.RoleBridge:
 				brokerlink.Serve(ctx, peerConn{conn}, b.handleSessionRequest)
+			case cluster.RoleGateway:
+				brokerlink.Serve(ctx, peerConn{conn}, b.handleGatewayRequest)
 			}
 		},
 		feedback.Protocol: func(_ context.Context, conn *cluster.Conn) {

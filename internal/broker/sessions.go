@@ -38,12 +38,21 @@ func (sessionResponder) CanHold() bool { return false }
 
 // handleSessionRequest is a brokerlink.Handler.
 func (b *Broker) handleSessionRequest(ctx context.Context, origin brokerlink.Origin, body []byte) (status int, reply []byte) {
+	b.metrics.sessionRequests.Inc()
+	return b.handleLinkRequest(ctx, b.identifySession(b.getKeys(), origin), body)
+}
+
+// handleGatewayRequest is a brokerlink.Handler. It ignores the origin, so that a seized gateway can charge nobody else.
+func (b *Broker) handleGatewayRequest(ctx context.Context, _ brokerlink.Origin, body []byte) (status int, reply []byte) {
+	return b.handleLinkRequest(ctx, requester{source: source{clientKey: admission.GatewayPrefixKey, isPublic: true}, country: unknownCountry}, body)
+}
+
+func (b *Broker) handleLinkRequest(ctx context.Context, from requester, body []byte) (status int, reply []byte) {
 	if b.isDraining.Load() || b.member.CheckMembership() != nil {
 		return http.StatusServiceUnavailable, []byte("this broker node is stopping or revoked\n")
 	}
-	b.metrics.sessionRequests.Inc()
-	keys, responses := b.getKeys(), make(sessionResponder, 1)
-	canceler := b.handleMessage(keys, body, b.identifySession(keys, origin), responses)
+	responses := make(sessionResponder, 1)
+	canceler := b.handleMessage(b.getKeys(), body, from, responses)
 	select {
 	case response := <-responses:
 		return response.status, response.body

@@ -283,3 +283,21 @@ func TestOnlyASessionWithBrokerAccessCarriesRequests(t *testing.T) {
 	carrier.RemoveSession(carrier)
 	expectCanPost(signaling.Request{}, false)
 }
+
+func TestRequestsOverDNSHaveOneBudgetOfTheirOwn(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(settings *Config) { settings.PrefixRequestRate = 1 }}, func(c *testCluster) {
+		node := c.getNode(0)
+		countAccepted := func(handle brokerlink.Handler) (count int) {
+			for index := range 2 * admission.PrefixBurstSeconds {
+				body, _ := signaling.NewDirectoryRequest(c.deployment.NewStore())
+				if _, reply := handle(c.ctx, brokerlink.Origin{Session: uint64(index + 1)}, body); !signaling.IsRefusalReply(reply) {
+					count++
+				}
+			}
+			return count
+		}
+		if overDNS, inSessions := countAccepted(node.handleGatewayRequest), countAccepted(node.handleSessionRequest); overDNS != admission.PrefixBurstSeconds || inSessions != overDNS {
+			t.Errorf("%d requests over DNS and then %d of unknown sessions were accepted, expected %d each", overDNS, inSessions, admission.PrefixBurstSeconds)
+		}
+	})
+}

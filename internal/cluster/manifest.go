@@ -33,6 +33,8 @@ const (
 	RoleBroker Role = "broker"
 	RoleBridge Role = "bridge"
 	RoleProbe  Role = "probe"
+	// RoleGateway takes signaling requests over DNS.
+	RoleGateway Role = "gateway"
 	// RoleOperator is the Peer of a link opened with the delegated signing key.
 	RoleOperator Role = "operator"
 )

@@ -115,7 +115,7 @@ func (c *checker) listChecks() []check {
 	var checks []check
 	for _, node := range c.deployment.Manifest.Nodes {
 		checks = append(checks, check{node.Name, "node links", func(ctx context.Context) (string, error) { return c.checkNode(ctx, node) }})
-		if node.Role != cluster.RoleBroker {
+		if node.Role != cluster.RoleBroker && node.Role != cluster.RoleGateway {
 			checks = append(checks, c.newFileCheck(node, "TLS files", "certificate_files_invalid", newLoadError("tls.certificate_file or tls.key_file", string(node.Role))))
 		}
 	}
@@ -137,6 +137,7 @@ func (c *checker) listChecks() []check {
 		checks = append(checks, check{server, "STUN", func(ctx context.Context) (string, error) { return checkSTUN(ctx, server) }})
 	}
 	checks = append(checks, c.listAddressChecks()...)
+	checks = append(checks, c.listGatewayChecks()...)
 	spec := c.deployment.Spec
 	for _, broker := range spec.Brokers {
 		checks = append(checks, check{broker.Name, "exclusions", func(context.Context) (string, error) { return checkExclusions(spec, broker) }})

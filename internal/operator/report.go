@@ -197,9 +197,10 @@ func summarizeNode(node cluster.Node, own reading) NodeStatus {
 		status.UptimeSeconds = time.Since(time.Unix(int64(startTime), 0)).Round(time.Second).Seconds()
 	}
 	for _, name := range map[cluster.Role][]string{
-		cluster.RoleBroker: {"relays", "live_peers", "expected_peers"},
-		cluster.RoleBridge: {"sessions", "streams", "load_percent", "old_processes"},
-		cluster.RoleProbe:  {"measurements_total"},
+		cluster.RoleBroker:  {"relays", "live_peers", "expected_peers"},
+		cluster.RoleBridge:  {"sessions", "streams", "load_percent", "old_processes"},
+		cluster.RoleProbe:   {"measurements_total"},
+		cluster.RoleGateway: {"requests_total"},
 	}[node.Role] {
 		status.Load[name] = own.totals.selectMetric(string(node.Role) + "_" + name).sum()
 	}

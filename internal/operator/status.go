@@ -93,6 +93,8 @@ func (n NodeStatus) formatLoad() string {
 			load += fmt.Sprintf(", %.0f old processes", count)
 		}
 		return load
+	case cluster.RoleGateway:
+		return fmt.Sprintf("%.0f requests over DNS", n.Load["requests_total"])
 	default:
 		return fmt.Sprintf("%.0f measurements", n.Load["measurements_total"])
 	}

@@ -17,6 +17,9 @@ const (
 	// before a client's request is also sent another way. Every running broker has replied by then.
 	ClientHedgeDelay    = SearchTimeout + 250*time.Millisecond
 	HedgeRoundTripCount = 2
+	// maxFailureDuration is how long fronts may be reachable and deliver nothing before they count as
+	// blocked, as when a CDN has closed the account. A restart of the brokers is shorter.
+	maxFailureDuration = 15 * time.Second
 )
 
 // ErrOvertaken is the cause with which a Selector cancels a request that another transport has completed.
@@ -35,6 +38,8 @@ type Alternative interface {
 type Selector struct {
 	routes       []*route
 	getRoundTrip func() time.Duration
+	// failureStartTime is when the primary transport first failed since its last valid reply, or nil.
+	failureStartTime atomic.Pointer[time.Time]
 }
 
 type route struct {
@@ -77,6 +82,22 @@ type selection struct {
 	reached      chan *routeAttempt
 	ended        chan *routeAttempt
 	nextStart    *time.Timer
+	// hasReachedPrimary and hasReachedAlternative are set with an attempt's hasReached.
+	hasReachedPrimary, hasReachedAlternative atomic.Bool
+}
+
+func (s *selection) isCutOff() bool {
+	startTime := s.failureStartTime.Load()
+	hasFailedForLong := startTime != nil && time.Since(*startTime) >= maxFailureDuration
+	return !s.hasReachedAlternative.Load() && (!s.hasReachedPrimary.Load() || hasFailedForLong)
+}
+
+func (s *Selector) recordPrimaryResult(attempt *routeAttempt) {
+	if attempt.hasValidReply() {
+		s.failureStartTime.Store(nil)
+	} else if !errors.Is(attempt.err, context.Canceled) {
+		s.failureStartTime.CompareAndSwap(nil, new(time.Now()))
+	}
 }
 
 // Post implements Transport. If no transport delivers a valid reply, the error is the primary one's.
@@ -87,11 +108,13 @@ func (s *Selector) Post(ctx context.Context, request Request) (total PostResult,
 		reached: make(chan *routeAttempt, len(s.routes)), ended: make(chan *routeAttempt, len(s.routes)),
 	}
 	defer current.nextStart.Stop()
+	current.request.isCutOff = current.isCutOff
 	decisive := current.runAttempts(ctx)
 	cancel(ErrOvertaken)
 	for range current.runningCount {
 		<-current.ended
 	}
+	s.recordPrimaryResult(current.started[0])
 	for index, attempt := range current.started {
 		total.CopyCount += attempt.result.CopyCount
 		if index < slices.Index(current.started, decisive) {
@@ -138,6 +161,11 @@ func (s *selection) startNextAttempt(ctx context.Context) {
 	request.OnReached = func() {
 		if !attempt.hasReached.Swap(true) {
 			attempt.route.isUnreachable.Store(false)
+			if attempt.route == s.routes[0] {
+				s.hasReachedPrimary.Store(true)
+			} else {
+				s.hasReachedAlternative.Store(true)
+			}
 			s.reached <- attempt
 		}
 	}

@@ -82,7 +82,14 @@ type Request struct {
 	ExcludesSession bool
 	// OnReached, if set, is called by ReportReached.
 	OnReached func()
+
+	// isCutOff is set by a Selector.
+	isCutOff func() bool
 }
+
+// IsCutOff reports whether a transport of last resort is justified now: no other has reached its server
+// with this request, or only the primary one has, and that has been failing for long.
+func (r *Request) IsCutOff() bool { return r.isCutOff == nil || r.isCutOff() }
 
 // ReportReached tells the requester that the Transport has evidence of reaching its front or bridge.
 // It may be called more than once, and only during Post.

@@ -20,6 +20,9 @@ const (
 
 // findRole returns the role that a package belongs to, or "" for a shared package.
 func findRole(packagePath string) string {
+	if packagePath == "internal/front/gateway" {
+		return "gateway"
+	}
 	for role, roots := range map[string][]string{
 		"bridge":   {"internal/bridge"},
 		"broker":   {"internal/broker"},

@@ -20,6 +20,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/overdns"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/path"
@@ -101,9 +102,10 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	for index, report := range reports {
 		d.printCheck(report.IsWorking, fmt.Sprintf("front %d of %d", index+1, len(reports)), report.Detail)
 	}
+	brokers := d.selectTransport(ctx, fronts, slices.ContainsFunc(reports, func(report transport.FrontReport) bool { return report.IsWorking }))
 	class := d.checkSTUN(ctx, fronts, config.Network)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
-		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: fronts,
+		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: brokers,
 		StateDirectory: config.StateDirectory, IsReadOnly: true, Network: config.Network, DialContext: config.DialContext, Resolver: config.Resolver,
 	})
 	defer dialer.Close()
@@ -121,6 +123,25 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 			return failure
 		}
 	}
+}
+
+// selectTransport returns the one that a client would use. It tests the gateways only if it needs them, since that can be seen.
+func (d *doctor) selectTransport(ctx context.Context, fronts *transport.Transport, hasWorkingFront bool) signaling.Transport {
+	const name = "DNS signaling"
+	if len(d.store.Current().GatewayZones) == 0 {
+		return fronts
+	} else if hasWorkingFront {
+		d.printLine("%-7s %-16s %s", "unused", name, "a front works")
+		return fronts
+	}
+	gateways, request := overdns.NewTransport(d.store, fronts.GetResolver()), signaling.Request{Path: signaling.ClientPath}
+	request.Body, request.Validate = signaling.NewDirectoryRequest(d.store)
+	if _, err := gateways.Post(ctx, request); err != nil {
+		d.printCheck(false, name, err.Error())
+		return fronts
+	}
+	d.printCheck(true, name, fmt.Sprintf("%s: a broker answers", gateways.GetWorkingServer().Source))
+	return gateways
 }
 
 func (d *doctor) checkSTUN(ctx context.Context, fronts *transport.Transport, network stunsocket.Network) nat.Class {

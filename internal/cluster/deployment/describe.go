@@ -106,6 +106,9 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 	for _, server := range public.DoHServers {
 		addEntry("DNS over HTTPS server", server)
 	}
+	for _, zone := range public.GatewayZones {
+		addEntry("gateway zone", zone)
+	}
 	for _, server := range public.ProofServers {
 		addEntry("address proof server", server)
 	}

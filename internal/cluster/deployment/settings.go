@@ -42,7 +42,10 @@ func getListenAddress(host, port string) string {
 func (s server) getSettings(spec Spec) Settings {
 	host, port, usesTLS := SplitURL(s.listenURL)
 	settings := Settings{"listen": getListenAddress(host, port), "state_directory": "."}
-	if s.role == cluster.RoleBroker {
+	switch s.role {
+	case cluster.RoleGateway:
+		delete(settings, "listen")
+	case cluster.RoleBroker:
 		// Cleartext with users' addresses never gets more interfaces than its URL names.
 		settings["listen"] = net.JoinHostPort(host, port)
 	}

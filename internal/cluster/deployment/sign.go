@@ -54,6 +54,7 @@ func (d *Deployment) signManifest(plan *Plan) (*cluster.Manifest, error) {
 func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certificate) directory.Directory {
 	public := directory.Directory{
 		STUNServers: d.Spec.listSTUNServers(), IsTestNetwork: d.Spec.TestNetwork, Hosts: d.Spec.listHosts(), DoHServers: d.Spec.DoHServers,
+		GatewayZones: d.Spec.listGatewayZones(),
 		Switches: directory.Switches{
 			DisablePortPrediction:  d.Spec.PortPrediction != nil && !*d.Spec.PortPrediction,
 			DisablePacedPunching:   !*cmp.Or(d.Spec.PacedPunching, d.Spec.PortPrediction, new(true)),
@@ -103,7 +104,7 @@ func (d *Deployment) writeNode(nodeDirectory string, node newNode, authority *tl
 			return err
 		}
 	}
-	if authority != nil && node.role != cluster.RoleBroker {
+	if authority != nil && node.role != cluster.RoleBroker && node.role != cluster.RoleGateway {
 		if err := issueCertificate(nodeDirectory, authority, node.listTLSHosts()); err != nil {
 			return err
 		}

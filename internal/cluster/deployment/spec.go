@@ -71,8 +71,9 @@ type Spec struct {
 	Brokers   []Node                  `toml:"brokers"`
 	Bridges   []Node                  `toml:"bridges"`
 	Probes    []Probe                 `toml:"probes,omitempty"`
+	Gateways  []Gateway               `toml:"gateways,omitempty"`
 	// Settings apply to every config.toml of a role: front, broker, bridge,
-	// probe, client, relay or web.
+	// probe, gateway, client, relay or web.
 	Settings map[string]Settings `toml:"settings,omitempty"`
 }
 
@@ -181,6 +182,9 @@ func (s Spec) listServers() []server {
 	for index, probe := range s.Probes {
 		add(cluster.RoleProbe, index, probe.Node, Settings{"stun_listen": probe.STUNListen, "probe_addresses": probe.ProbeAddresses})
 	}
+	for index, gateway := range s.Gateways {
+		add(cluster.RoleGateway, index, gateway.Node, Settings{"zone": gateway.Zone, "dns_listen": gateway.DNSListen})
+	}
 	for index, front := range s.Fronts {
 		added := add(roleFront, index, front.Node, Settings{"broker_host": front.getHost(), frontBrokersKey: brokerURLs})
 		added.isExternal = front.External
@@ -238,7 +242,7 @@ func (s Spec) Validate() error {
 	for _, address := range s.listSTUNServers() {
 		problems = append(problems, config.ValidateHostPort("stun_servers", address))
 	}
-	problems = append(problems, s.validateResolution(), s.validatePlacements())
+	problems = append(problems, s.validateResolution(), s.validateGateways(), s.validatePlacements())
 	for index, front := range s.Fronts {
 		if parsed, err := url.Parse("//" + front.Host); err != nil || parsed.Host != front.Host {
 			problems = append(problems, fmt.Errorf("fronts[%d].host: %q is not a host name", index, front.Host))
@@ -262,7 +266,7 @@ func (s Spec) Validate() error {
 		}
 	}
 	for role := range s.Settings {
-		if known := append([]string{"front", "broker", "bridge", "probe"}, userRoles...); !slices.Contains(known, role) {
+		if known := append([]string{"front", "broker", "bridge", "probe", "gateway"}, userRoles...); !slices.Contains(known, role) {
 			problems = append(problems, fmt.Errorf("settings.%s: expected one of %v", role, known))
 		}
 	}
@@ -294,7 +298,9 @@ func (s server) validate() error {
 	case cluster.RoleBroker:
 		scheme = "http"
 	}
-	problems = append(problems, validateURL(s.key+".url", s.URL, scheme))
+	if s.role != cluster.RoleGateway {
+		problems = append(problems, validateURL(s.key+".url", s.URL, scheme))
+	}
 	if s.BrowserURL != "" {
 		problems = append(problems, validateURL(s.key+".browser_url", s.BrowserURL, scheme, plainScheme))
 	}

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 )
@@ -24,6 +24,8 @@ const (
 	dnsPort          = 53
 	recordTTLSeconds = 60
 	maxMessageSize   = 1500
+	// maxForwardedNameLength is the longest name that passed in Iran in 2026.
+	maxForwardedNameLength = 101
 )
 
 // Poison replaces the answers to some queries.
@@ -45,12 +47,16 @@ type Poison struct {
 type Resolver struct {
 	// address and dns64Address are the two services of the resolver's host.
 	address, dns64Address netip.AddrPort
+	host                  *network.Host
 
 	// mutex guards the fields below.
 	mutex       sync.Mutex
 	records     map[string][]netip.Addr
 	poisons     []*Poison
 	queryCounts map[netip.Addr]int
+	// recursorByZone has the resolvers to which the names below a zone are forwarded.
+	recursorByZone map[string]netip.Addr
+	forwardedCount int
 }
 
 // NewResolver adds a host that serves DNS until the network closes.
@@ -62,7 +68,7 @@ func NewResolver(internet *network.Network) (*Resolver, error) {
 	addresses := host.ListAddresses()
 	r := &Resolver{
 		address: netip.AddrPortFrom(addresses[0], dnsPort), dns64Address: netip.AddrPortFrom(addresses[1], dnsPort),
-		records: map[string][]netip.Addr{}, queryCounts: map[netip.Addr]int{},
+		records: map[string][]netip.Addr{}, queryCounts: map[netip.Addr]int{}, recursorByZone: map[string]netip.Addr{}, host: host,
 	}
 	// Hosts discover the NAT64 prefix from this name (RFC 7050).
 	r.SetRecord("ipv4only.arpa", netip.MustParseAddr("192.0.0.170"), netip.MustParseAddr("192.0.0.171"))
@@ -82,6 +88,33 @@ func (r *Resolver) SetRecord(name string, addresses ...netip.Addr) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.records[name] = addresses
+}
+
+// ForwardZone passes the queries below zone, unless they are poisoned or too long, to the resolver at recursor.
+func (r *Resolver) ForwardZone(zone string, recursor netip.Addr) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recursorByZone[zone] = recursor
+}
+
+// GetForwardedCount returns the number of queries below the zones of ForwardZone.
+func (r *Resolver) GetForwardedCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.forwardedCount
+}
+
+// findRecursor returns the zero value for a name in no forwarded zone.
+func (r *Resolver) findRecursor(name string) netip.Addr {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for zone, recursor := range r.recursorByZone {
+		if strings.HasSuffix(name, "."+zone) {
+			r.forwardedCount++
+			return recursor
+		}
+	}
+	return netip.Addr{}
 }
 
 // AddPoison applies poison until remove is called.
@@ -121,39 +154,45 @@ func (r *Resolver) findAddresses(source netip.Addr, name string) (addresses []ne
 
 // answerQuery returns nil if there is no reply.
 func (r *Resolver) answerQuery(query []byte, source netip.Addr, isDNS64 bool) []byte {
-	var message dnsmessage.Message
-	if message.Unpack(query) != nil || len(message.Questions) != 1 {
+	var message dns.Msg
+	if message.Unpack(query) != nil || len(message.Question) != 1 {
 		return nil
 	}
-	question := message.Questions[0]
-	addresses, poison := r.findAddresses(source, strings.TrimSuffix(strings.ToLower(question.Name.String()), "."))
+	question := message.Question[0]
+	name := strings.TrimSuffix(strings.ToLower(question.Name), ".")
+	addresses, poison := r.findAddresses(source, name)
 	if poison.IsDropped {
 		return nil
 	}
 	time.Sleep(poison.Delay)
-	reply := dnsmessage.Message{Header: dnsmessage.Header{ID: message.ID, Response: true, RecursionDesired: true, RecursionAvailable: true}, Questions: message.Questions}
-	if poison.IsFailed {
-		reply.RCode = dnsmessage.RCodeServerFailure
-	} else if len(addresses) == 0 {
-		reply.RCode = dnsmessage.RCodeNameError
+	if recursor := r.findRecursor(name); recursor.IsValid() && (poison.Match == nil || poison.Delay > 0) && len(name) <= maxForwardedNameLength {
+		return forwardQuery(r.host, netip.AddrPortFrom(recursor, dnsPort), query)
 	}
-	isSynthesized := isDNS64 && !slices.ContainsFunc(addresses, netip.Addr.Is6)
-	for _, address := range addresses {
-		record := dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET, TTL: recordTTLSeconds}}
-		switch {
-		case question.Type == dnsmessage.TypeA && address.Is4():
-			record.Body = &dnsmessage.AResource{A: address.As4()}
-		case question.Type == dnsmessage.TypeAAAA && address.Is6():
-			record.Body = &dnsmessage.AAAAResource{AAAA: address.As16()}
-		case question.Type == dnsmessage.TypeAAAA && isSynthesized:
-			record.Body = &dnsmessage.AAAAResource{AAAA: network.MapToNAT64(address).As16()}
-		default:
-			continue
-		}
-		reply.Answers = append(reply.Answers, record)
+	reply := new(dns.Msg).SetReply(&message)
+	reply.RecursionAvailable, reply.Answer = true, makeRecords(question, addresses, isDNS64)
+	if poison.IsFailed {
+		reply.Rcode = dns.RcodeServerFailure
+	} else if len(addresses) == 0 {
+		reply.Rcode = dns.RcodeNameError
 	}
 	packed, _ := reply.Pack() // A name that cannot be packed gets no reply.
 	return packed
+}
+
+func makeRecords(question dns.Question, addresses []netip.Addr, isDNS64 bool) (records []dns.RR) {
+	isSynthesized := isDNS64 && !slices.ContainsFunc(addresses, netip.Addr.Is6)
+	header := dns.RR_Header{Name: question.Name, Rrtype: question.Qtype, Class: dns.ClassINET, Ttl: recordTTLSeconds}
+	for _, address := range addresses {
+		switch {
+		case question.Qtype == dns.TypeA && address.Is4():
+			records = append(records, &dns.A{Hdr: header, A: address.AsSlice()})
+		case question.Qtype == dns.TypeAAAA && address.Is6():
+			records = append(records, &dns.AAAA{Hdr: header, AAAA: address.AsSlice()})
+		case question.Qtype == dns.TypeAAAA && isSynthesized:
+			records = append(records, &dns.AAAA{Hdr: header, AAAA: network.MapToNAT64(address).AsSlice()})
+		}
+	}
+	return records
 }
 
 // serveQueries calls answer for each datagram, concurrently, until host closes.

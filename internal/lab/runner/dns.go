@@ -6,8 +6,11 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/dns"
+	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/process"
 	"pathfrost.org/pathfrost/internal/lab/report"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 )
@@ -18,6 +21,8 @@ const (
 	originName   = "origin" + domainSuffix
 	// stunNameCount is the number of IPv4 STUN addresses of a probe host.
 	stunNameCount = 2
+	// recursorDelay puts the gateways on another continent than the users' resolver.
+	recursorDelay = 30 * time.Millisecond
 )
 
 func (l *lab) startResolver() (err error) {
@@ -72,6 +77,35 @@ func (l *lab) addDNSRecords(servers []*node) {
 	}
 }
 
+// getZone has 14 characters, like a short real one.
+func getZone(gateway *node) string { return gateway.name + domainSuffix }
+
+// startRecursor puts Unbound between the lab's resolver and the gateways, if there are any.
+func (l *lab) startRecursor() error {
+	gateways := l.listNodes(string(scenario.Gateway))
+	if len(gateways) == 0 {
+		return nil
+	}
+	host, err := l.network.AddHost(network.HostConfig{Name: "recursor", Link: network.Link{Delay: recursorDelay}})
+	if err != nil {
+		return err
+	}
+	unbound := dns.Unbound{Directory: l.getPath(), Address: host.GetAddress(), ServerByZone: map[string]netip.Addr{}}
+	for _, gateway := range gateways {
+		unbound.ServerByZone[getZone(gateway)] = gateway.host.GetAddress()
+		l.resolver.ForwardZone(getZone(gateway), unbound.Address)
+	}
+	command, err := unbound.NewCommand()
+	if err != nil {
+		return err
+	}
+	child, err := l.processes.StartCommand(process.Entry{Role: "recursor", Name: "recursor", Address: unbound.Address.String()}, command, host.Enter)
+	if err != nil {
+		return fmt.Errorf("start unbound for servers.gateways: %w", err)
+	}
+	return l.processes.WaitForListener(l.ctx, child, host.DialContext, netip.AddrPortFrom(unbound.Address, dnsPort).String())
+}
+
 // poisonDNS falsifies the answers that clients get for the target's names. It excuses nothing.
 func (l *lab) poisonDNS(f fault) (remove func()) {
 	var names []string
@@ -108,6 +142,7 @@ func (l *lab) addDNSFigures(result *report.Report) {
 	for _, role := range scenario.ListRoles() {
 		result.Set("dns.queries."+string(role), 0)
 	}
+	result.Set("dns.signaling_queries", float64(l.resolver.GetForwardedCount()))
 	for address, count := range l.resolver.GetQueryCounts() {
 		if n := l.findNode(address); n != nil {
 			result.Add("dns.queries."+string(n.role), float64(count))

@@ -78,6 +78,9 @@ func (s *pathfrostSystem) describeServer(n *node) deployment.Settings {
 		}
 	case scenario.Probe:
 		entry["probe_addresses"], entry["stun_listen"] = listProbeAddresses(n), listSTUNAddresses(n)
+	case scenario.Gateway:
+		entry["zone"], entry["dns_listen"] = getZone(n), []string{net.JoinHostPort(address, "53")}
+		delete(entry, "url")
 	}
 	additions, _ := s.scenario.Deployment[string(n.role)+"s"].(scenario.Settings)
 	for key, value := range additions {
@@ -111,7 +114,7 @@ func (s *pathfrostSystem) prepare() (err error) {
 		spec["stun_servers"] = s.listSTUNNames()
 	}
 	maps.Copy(spec, s.scenario.Deployment)
-	for _, role := range []scenario.Role{scenario.Broker, scenario.Bridge, scenario.Front, scenario.Probe} {
+	for _, role := range []scenario.Role{scenario.Broker, scenario.Bridge, scenario.Front, scenario.Probe, scenario.Gateway} {
 		var entries []deployment.Settings
 		for index, n := range s.listNodes(string(role)) {
 			entries = append(entries, s.describeServer(n))
@@ -119,7 +122,9 @@ func (s *pathfrostSystem) prepare() (err error) {
 				entries[index]["cell"] = index / cellSize
 			}
 		}
-		spec[string(role)+"s"] = entries
+		if len(entries) > 0 {
+			spec[string(role)+"s"] = entries
+		}
 	}
 	// The operator works inside the lab, where the servers' names resolve.
 	s.deployment, err = launcher.Initialize(s.originHost.Command(s.ctx, s.options.Binary), spec, s.getPath(deploymentDirectoryName))

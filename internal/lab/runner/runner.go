@@ -212,6 +212,9 @@ func (l *lab) start() (err error) {
 		}
 	}
 	l.addDNSRecords(servers)
+	if err := l.startRecursor(); err != nil {
+		return err
+	}
 	if err := l.system.prepare(); err != nil {
 		return err
 	}

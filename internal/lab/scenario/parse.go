@@ -166,6 +166,7 @@ func (s *Scenario) validate() error {
 	v.require(slices.IsSortedFunc(s.Phases, func(a, b Phase) int { return cmp.Compare(a.Start, b.Start) }), "phases: the start times must ascend")
 	v.require(s.Servers.CellSize >= 0, "servers.cell_size must not be negative")
 	v.require(min(s.Servers.Brokers, s.Servers.Bridges, s.Servers.Fronts, s.Servers.Probes) > 0, "servers: every count must be at least 1")
+	v.require(s.Servers.Gateways == 0 || s.Servers.Gateways > 0 && s.DNS, "servers.gateways: %d needs to be positive, with the top-level key dns: true", s.Servers.Gateways)
 	for _, role := range ListRoles() {
 		v.addGroup(string(role), min(s.Servers.GetCount(role), MaxLabCohortSize))
 	}

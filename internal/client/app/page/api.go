@@ -58,10 +58,11 @@ type errorResponse struct {
 type statusResponse struct {
 	InstanceID string `json:"instanceID"`
 	// State is a client.State, or "noLink".
-	State               string         `json:"state"`
-	IsOnStandby         bool           `json:"isOnStandby"`
-	Problem             client.Problem `json:"problem"`
-	ExpectedWaitSeconds float64        `json:"expectedWaitSeconds"`
+	State               string              `json:"state"`
+	IsOnStandby         bool                `json:"isOnStandby"`
+	DNSSignaling        client.DNSSignaling `json:"dnsSignaling"`
+	Problem             client.Problem      `json:"problem"`
+	ExpectedWaitSeconds float64             `json:"expectedWaitSeconds"`
 	// LinkName is empty until there is a link.
 	LinkName        string         `json:"linkName"`
 	IsLinkUnsaved   bool           `json:"isLinkUnsaved"`
@@ -106,6 +107,7 @@ func (s *Server) getStatus(*http.Request) any {
 		response.State, response.Problem, response.ExpectedWaitSeconds = string(status.State), status.Problem, status.ExpectedWait.Seconds()
 		response.LinkName, response.RelayCount = formatLinkName(getLink(running)), status.RelayCount
 		response.IsOnStandby, response.IsLinkUnsaved = status.IsOnStandby, s.controller.IsLinkUnsaved()
+		response.DNSSignaling = status.DNSSignaling
 		response.BytesSent, response.BytesReceived = status.BytesSent, status.BytesReceived
 	}
 	return response

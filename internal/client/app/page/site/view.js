@@ -119,7 +119,8 @@ export function drawPage({ status, language, samples, diagnosis, results }) {
   document.body.dataset.state = state;
   document.title = `Pathfrost: ${title}`;
   setText("state", title);
-  setText("explanation", problem || (status.isOnStandby && state === "connected" ? strings.onStandby : detail));
+  const explanation = problem || (status.isOnStandby && state === "connected" ? strings.onStandby : detail);
+  setText("explanation", status.dnsSignaling ? `${explanation} ${strings.dnsSignaling[status.dnsSignaling]}` : explanation);
   setText("link-label", state === "noLink" ? strings.firstLink : strings.newLink);
   setText("link-name", status.linkName ?? "");
   setText("received", formatBytes(status.bytesReceived));

@@ -38,6 +38,10 @@ export default {
   checkTime: "Checked: {}.",
   failedStage: "Failed step: {}.",
   expectedWait: "The wait is about {} min.",
+  dnsSignaling: {
+    encrypted: "The service's usual addresses cannot be reached from this network, so Pathfrost contacts it through encrypted DNS.",
+    plain: "The service's usual addresses cannot be reached from this network, so Pathfrost contacts it through DNS. Your provider can see those requests, but not what you visit. A new link may avoid this.",
+  },
   onStandby: "No volunteer is passing your traffic on right now, so it takes the service's standby route, which is slower. Pathfrost keeps looking for a volunteer.",
   slow: "The service is overloaded, so sites load slowly.",
   openBrowser: "Open the protected browser",

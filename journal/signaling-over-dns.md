@@ -1,0 +1,55 @@
+# Signaling over DNS
+
+**Problem.** With every front of its link blocked, a client without a session never connected. Resolvers stay open in most blocks, and in some shutdowns.
+
+A study gave the constraints. An offer has 650 to 900 bytes, and its reply 640 to 1,310. In 2026 Iran passed names of only 101 characters, in random case. With Unbound 1.17.1, four labels caused four A queries before the
+TXT query; a response that was held for 0.3 to 1.5 s over UDP caused 5 to 7 copies of the query, and at 2.5 s the client got nothing. A broker takes up to 3.5 s, and only a client may repeat an offer (P7).
+
+## Posting once
+
+| Option | Result |
+|---|---|
+| The client chooses the ID, and the gateway remembers it | Not built. Each forged datagram makes state. After a restart or an expiry the client's repeated uploads post a second copy that it does not know of |
+| The same, with a bitmap of missing fragments and a serial number in each status | Not built. The first copy may be posted before any status arrives |
+| **The gateway chooses the ID** | Chosen. It costs a round trip, which also finds a working resolver with one short query in place of 20 long ones |
+
+## No amplification
+
+| Option | Largest response over its query, by UDP |
+|---|---|
+| Records over UDP | About 5 |
+| Pad the fetch's name to 101 characters | About 4; EDNS padding does not pass a resolver |
+| Leave out the OPT record to pay for a short answer | Over 1: a record needs 14 bytes, and OPT has 11 |
+| **No record over UDP** | 1 |
+
+The last needs the resolver's TCP, which RFC 7766 requires but which some networks may block. No real resolver was tested. It has two further gains: only a verified source opens a transfer, so a limit for each
+prefix means something; and a fetch can be held for 1 s without a resolver's UDP timer repeating it. `dns.Server` answers a connection's queries one at a time, so the gateway has its own short loop around `dns.Conn`.
+
+Uploads are acknowledged by an empty answer, so they need no TCP. A lying resolver can forge that, which only costs the exchange's timeout. The client uses `net.Resolver.LookupTXT` for plain DNS, so that an application's resolver applies.
+
+## When to start
+
+Plain queries show the zone to the provider, so a false start is a harm, not only a cost.
+
+| Rule | Fault |
+|---|---|
+| As the next transport, after 1 s | Every slow handshake shows the zone |
+| After a fixed 5 s | Every outage of over 5 s does, when the link returns before TCP's backoff ends |
+| **3 s after a neutral name has resolved, unless a front has been reached by then** | Chosen. A client whose first four fronts are blocked and whose fifth works still shows it |
+
+A front that completes TLS and then fails is usually a restart of the brokers, but may be a closed CDN account. It counts as blocked after 15 s.
+
+## Measured
+
+`lab/scenarios/bench/dns-launch.yaml`: 20 clients on mobile links, four fronts and all DoH servers silently dropped, Unbound 30 ms from both the users' resolver and the gateway.
+
+| Seed | Launch to first byte: median, p90, worst | Mean CPU of the host |
+|---|---|---|
+| 1 | 8.2, 8.7, 9.0 s | 60% |
+
+About 4.5 s of that is the wait for the fronts. In `regression/dns-signaling.yaml`, on links of 80 ms, a launch took 6.5 s. A resume over DNS, with the last gateway dead, stalled for 4.2 s (one run, 67% CPU).
+
+## Left out
+
+- All users over DNS share one prefix's budgets at a broker. A resolver's address would split them, but a censor can use every resolver.
+- The route is not saved, so each launch first gives the fronts their time.
