@@ -138,6 +138,10 @@ func TestDoctorNamesTheFailingStageAndIsSafeToShare(t *testing.T) {
 		"UDP blocked": withRelay(func(_ *service, user, _ *host) {
 			user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})
 		}, "FAILED STUN", "Pathfrost needs UDP"),
+		"UDP blocked, with a TCP relay": newCase(func(t *testing.T, s *service, user, _ *host) {
+			s.startRelay(t, s.addHost(t, network.HostConfig{Name: "open-relay"}), "")
+			user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})
+		}, "FAILED STUN", "accepts TCP", "ok bridge", "Pathfrost works"),
 		"relay blocked": withRelay(func(_ *service, user, relay *host) { user.blockHosts(relay) },
 			"ok STUN", "ok broker", "FAILED hole punching"),
 		"bridge unreachable": withRelay(func(s *service, _, relay *host) { relay.blockHosts(s.bridges...) }, "ok hole punching", "FAILED bridge"),

@@ -109,8 +109,23 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 		StateDirectory: config.StateDirectory, IsReadOnly: true, Network: config.Network, DialContext: config.DialContext, Resolver: config.Resolver,
 	})
 	defer dialer.Close()
+	failure := d.checkUDPRelays(ctx, dialer)
+	if failure == nil || ctx.Err() != nil || failure.IndicatesNoBroker() || failure.Stage == rendezvous.StageBroker && !failure.IndicatesBlockedUDP() {
+		return failure
+	}
+	d.printLine("Trying a relay that accepts TCP, as a client would now.")
+	tcpFailure := d.checkRelay(ctx, dialer, rendezvous.Request{Kind: signaling.KindNew, CarrierKind: rendezvous.CarrierTCP})
+	if tcpFailure == nil {
+		return nil
+	}
+	d.printCheck(false, tcpFailure.Stage, tcpFailure.Error())
+	return failure
+}
+
+// checkUDPRelays returns nil at the first relay that works, or else the last failure.
+func (d *doctor) checkUDPRelays(ctx context.Context, dialer *rendezvous.Dialer) *rendezvous.Failure {
 	for attemptCount := 1; ; attemptCount++ {
-		failure := d.checkRelay(ctx, dialer)
+		failure := d.checkRelay(ctx, dialer, rendezvous.Request{Kind: signaling.KindNew})
 		if failure == nil || ctx.Err() != nil {
 			return failure
 		}
@@ -157,8 +172,8 @@ func (d *doctor) checkSTUN(ctx context.Context, fronts *transport.Transport, net
 }
 
 // checkRelay takes one match as far as it goes, and prints the stages that pass.
-func (d *doctor) checkRelay(ctx context.Context, dialer *rendezvous.Dialer) *rendezvous.Failure {
-	match, err := dialer.RequestMatch(ctx, rendezvous.Request{Kind: signaling.KindNew})
+func (d *doctor) checkRelay(ctx context.Context, dialer *rendezvous.Dialer, request rendezvous.Request) *rendezvous.Failure {
+	match, err := dialer.RequestMatch(ctx, request)
 	if failure, isFailure := errors.AsType[*rendezvous.Failure](err); isFailure {
 		return failure
 	}
