@@ -1,9 +1,6 @@
 package longpoll
 
 import (
-	"bufio"
-	"bytes"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,8 +18,8 @@ const (
 	maxStreams = 16384
 	// maxBufferedSize holds a response to every stream.
 	maxBufferedSize = 32 << 20
-	// frameBufferSize lets one read return a batch of requests.
-	frameBufferSize = 32 << 10
+	// receiveWindowSize never stalls a front.
+	receiveWindowSize = 16 << 20
 )
 
 // serveHTTP2 serves a connection whose first bytes are already in buffered.
@@ -30,14 +27,11 @@ func serveHTTP2(s *server, conn net.Conn, account *memorybudget.Account, peer ne
 	account.Add(http2ConnectionCost)
 	protectAccount := sync.OnceFunc(account.Protect)
 	options := &http2server.Options{
-		MaxStreams: maxStreams, MaxHeaderSize: maxHeaderSize, MaxBodySize: s.MaxBodySize, MaxBufferedSize: maxBufferedSize,
+		MaxStreams: maxStreams, MaxHeaderSize: maxHeaderSize, MaxBodySize: s.MaxBodySize, MaxBufferedSize: maxBufferedSize, ReceiveWindowSize: receiveWindowSize,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, ChargeMemory: account.Add,
 	}
-	wrapInput := func(input io.Reader) io.Reader {
-		return bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), input), frameBufferSize)
-	}
 	// The caller closes conn to stop.
-	http2server.ServeConn(conn, wrapInput, options, func(request http2server.Request, stream *http2server.Stream) http2server.Canceler {
+	http2server.ServeConn(conn, buffered, options, func(request http2server.Request, stream *http2server.Stream) http2server.Canceler {
 		responder, path := http2Responder{stream}, s.findPath(request.GetField(":method"), request.GetField(":path"))
 		switch {
 		case path == "":

@@ -1,26 +1,25 @@
-// Package http2server serves the brokers' HTTP/2 connections, each of which holds thousands
-// of small requests for long. It is for the private network; public ports use net/http.
+// Package http2server serves HTTP/2 connections that hold small requests for long: thousands on
+// each of a broker's, and one or two on each of a front's.
 //
-// net/http keeps two goroutines for each connection and passes every frame between
-// them. Here one goroutine reads and dispatches, frames are queued in a buffer, and a
-// writer exists only while that buffer is not empty. A request is dispatched once its
-// whole body has arrived, so the package cannot serve uploads or tunnels.
+// net/http keeps two goroutines for each connection and passes every frame between them. Here input
+// is handled where it is read (input.go), on one goroutine or on an event loop (serve.go), and
+// frames are queued in a buffer (output.go). A request is dispatched once its whole body has
+// arrived, so the package cannot serve uploads or tunnels.
 package http2server
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"io"
 	"math"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 )
 
 const (
@@ -29,8 +28,8 @@ const (
 	maxFrameSize           = 16 << 10
 	initialHeaderTableSize = 4096
 
-	// receiveWindowSize never stalls a peer. Options.MaxBufferedSize bounds the memory.
-	receiveWindowSize = 16 << 20
+	// streamWindowSize is that of net/http. No stream's window is ever replenished.
+	streamWindowSize = 1 << 20
 	// outputShareDivisor of Options.MaxBufferedSize may hold DATA frames, so that a large
 	// response leaves room for the headers and control frames of other streams.
 	outputShareDivisor = 8
@@ -41,7 +40,7 @@ const (
 	chargeUnit = 16 << 10
 )
 
-// Options has no optional field.
+// Options has no optional field but OnBusyChange.
 type Options struct {
 	// MaxStreams bounds the requests of a connection. A stream that the peer resets counts
 	// until its handler has responded, so resets cannot multiply the work.
@@ -52,15 +51,19 @@ type Options struct {
 	// MaxBufferedSize bounds a connection's incomplete requests, beyond which one is
 	// refused, and also its unsent output, beyond which it is closed.
 	MaxBufferedSize int
+	// ReceiveWindowSize is the connection's flow-control window. MaxBufferedSize bounds the memory.
+	ReceiveWindowSize int
 	// ReadTimeout bounds the arrival of one request, and WriteTimeout the sending of one response.
 	ReadTimeout, WriteTimeout time.Duration
-	// IdleTimeout ends a connection on which nothing arrives.
+	// IdleTimeout ends a connection of Serve on which nothing arrives, unless it is 0.
 	IdleTimeout time.Duration
 	// ChargeMemory gets each change in the bytes that streams and output hold. No lock is held.
 	ChargeMemory func(byteCount int64)
+	// OnBusyChange is called when the first request is complete, and when the last has had its response. It must not call the Connection.
+	OnBusyChange func(isBusy bool)
 }
 
-// Handler is called on the connection's reading goroutine, and must not block. It may return nil.
+// Handler is called by the connection's reader, and must not block. It may return nil.
 type Handler func(request Request, stream *Stream) Canceler
 
 // Canceler is told when the peer has abandoned a request. Respond must still be called.
@@ -85,12 +88,27 @@ func (r Request) GetField(name string) string {
 	return ""
 }
 
-type connection struct {
+// phase is the stage of a connection's life. It only increases.
+type phase uint8
+
+const (
+	phaseOpen phase = iota
+	// phaseDraining follows a GOAWAY without an error. The streams that exist may finish.
+	phaseDraining
+	// phaseLingering discards input for lingerTimeout.
+	phaseLingering
+	// phaseAborted sends nothing more.
+	phaseAborted
+)
+
+// Connection is the server's end of one connection.
+type Connection struct {
 	conn    net.Conn
 	options *Options
 	handler Handler
-	// headerDeadline is set while a header block arrives. Only the reading goroutine uses it.
-	headerDeadline time.Time
+	// socket is the layer under conn after Attach, and otherwise nil.
+	socket *eventloop.Conn
+	input  inputState
 
 	// mutex guards the fields below, and those of every Stream.
 	mutex sync.Mutex
@@ -99,121 +117,79 @@ type connection struct {
 	lastStreamID uint32
 	// blockedStreams wait for send window or for room in output.
 	blockedStreams []*Stream
+	// partialCount is the number of incomplete requests.
+	partialCount int
 	// partialSize counts the bytes of incomplete requests, and copiedSize those of blocked responses.
 	partialSize, copiedSize, unacknowledgedSize int
 	sendWindow, initialStreamWindow             int64
-	// batchSize is the buffer being written, and chargedSize the sum passed to Options.ChargeMemory.
-	batchSize, chargedSize int
-	// isAborted is set once nothing more may be sent.
-	isWriting, isAborted bool
-	output, headerBlock  bytes.Buffer
-	// framer reads on the reading goroutine, without the mutex. It writes to output, which cannot fail.
-	framer  *http2.Framer
-	encoder *hpack.Encoder
+	// inputSize is the incomplete frame, batchSize the buffer being written, and chargedSize the sum passed to Options.ChargeMemory.
+	inputSize, batchSize, chargedSize int
+	phase                             phase
+	// isWriting means that someone will write output. isBusy is the last argument of Options.OnBusyChange.
+	isWriting, isBusy bool
+	// output is nil while nothing is queued.
+	output *[]byte
 }
 
-// ServeConn serves conn until it ends, and closes it. wrapInput, which may be nil, can add
-// buffering or bytes already read.
-func ServeConn(conn net.Conn, wrapInput func(io.Reader) io.Reader, options *Options, handler Handler) {
-	defer conn.Close()
-	c := &connection{
+// New returns a Connection whose preface has yet to be read from conn. The caller must call Serve or Attach.
+func New(conn net.Conn, options *Options, handler Handler) *Connection {
+	c := &Connection{
 		conn: conn, options: options, handler: handler, streams: map[uint32]*Stream{},
+		input:      inputState{expectedPreface: http2.ClientPreface, decoder: hpack.NewDecoder(initialHeaderTableSize, nil)},
 		sendWindow: initialWindowSize, initialStreamWindow: initialWindowSize,
 	}
-	var input io.Reader = c
-	if wrapInput != nil {
-		input = wrapInput(c)
-	}
-	if c.start(input) != nil {
-		return
-	}
-	defer c.cancelStreams()
-	for {
-		frame, err := c.readFrame()
-		if err == nil {
-			err = c.handleFrame(frame)
-		}
-		if err != nil && !c.handleError(err) {
-			return
-		}
-	}
+	c.queueSettings()
+	return c
 }
 
-// start sends the server's preface and reads the client's.
-func (c *connection) start(input io.Reader) error {
-	c.framer, c.encoder = http2.NewFramer(&c.output, input), hpack.NewEncoder(&c.headerBlock)
-	c.framer.SetMaxReadFrameSize(maxFrameSize)
-	c.framer.SetReuseFrames()
-	c.framer.MaxHeaderListSize, c.framer.ReadMetaHeaders = uint32(c.options.MaxHeaderSize), hpack.NewDecoder(initialHeaderTableSize, nil)
-	// A table for responses would cost each connection more memory than it saves in traffic.
-	c.encoder.SetMaxDynamicTableSizeLimit(0)
+// Shutdown takes no further request, and closes the connection after the responses to those that it has.
+func (c *Connection) Shutdown() {
 	c.mutex.Lock()
-	_ = c.framer.WriteSettings(
-		http2.Setting{ID: http2.SettingMaxFrameSize, Val: maxFrameSize},
-		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.options.MaxStreams)},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(c.options.MaxHeaderSize)},
-	)
-	_ = c.framer.WriteWindowUpdate(0, receiveWindowSize)
-	c.unlockAndFlush()
-	defer time.AfterFunc(c.options.ReadTimeout, c.abort).Stop()
-	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(input, preface); err != nil || string(preface) != http2.ClientPreface {
-		return cmp.Or(err, errors.New("the connection does not start with the HTTP/2 preface"))
+	defer c.unlockAndFlush()
+	if c.phase == phaseOpen {
+		c.phase = phaseDraining
+		c.queueFrame(http2.FrameGoAway, 0, 0, encodeWords(c.lastStreamID, uint32(http2.ErrCodeNo)))
 	}
-	return nil
 }
 
-// readFrame bounds the time of a header block, which empty CONTINUATION frames could extend without end.
-func (c *connection) readFrame() (http2.Frame, error) {
-	c.headerDeadline = time.Time{}
-	header, err := c.framer.ReadFrameHeader()
-	if err != nil {
-		return nil, err
-	}
-	if header.Type == http2.FrameHeaders {
-		c.headerDeadline = time.Now().Add(c.options.ReadTimeout)
-	}
-	return c.framer.ReadFrameForHeader(header)
-}
-
-// Read reads from the peer under headerDeadline or the idle timeout. It is exported only for io.Reader.
-func (c *connection) Read(buffer []byte) (int, error) {
+// fail ends the connection with a GOAWAY.
+func (c *Connection) fail(code http2.ErrCode) {
 	c.mutex.Lock()
-	if !c.isAborted {
-		_ = c.conn.SetReadDeadline(cmp.Or(c.headerDeadline, time.Now().Add(c.options.IdleTimeout))) // Read reports a closed socket.
+	defer c.unlockAndFlush()
+	if c.phase == phaseOpen {
+		c.queueFrame(http2.FrameGoAway, 0, 0, encodeWords(c.lastStreamID, uint32(code)))
 	}
-	c.mutex.Unlock()
-	return c.conn.Read(buffer)
+	c.startLingering()
 }
 
-// handleError reports whether the connection can go on.
-func (c *connection) handleError(err error) bool {
+// startLingering needs the mutex.
+func (c *Connection) startLingering() {
+	if c.phase < phaseLingering {
+		c.phase = phaseLingering
+		time.AfterFunc(lingerTimeout, c.Abort)
+	}
+}
+
+// handleError takes an error of the framer or of handleFrame.
+func (c *Connection) handleError(err error) {
 	if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
 		c.mutex.Lock()
-		_ = c.framer.WriteRSTStream(streamError.StreamID, streamError.Code)
+		c.queueReset(streamError.StreamID, streamError.Code)
 		c.lastStreamID = max(c.lastStreamID, streamError.StreamID)
 		c.unlockAndCancel(c.streams[streamError.StreamID])
-		return true
+	} else if code, hasCode := errors.AsType[http2.ConnectionError](err); hasCode {
+		c.fail(http2.ErrCode(code))
+	} else {
+		c.fail(http2.ErrCodeProtocol)
 	}
-	code, isProtocolError := errors.AsType[http2.ConnectionError](err)
-	if errors.Is(err, http2.ErrFrameTooLarge) {
-		code, isProtocolError = http2.ConnectionError(http2.ErrCodeFrameSize), true
-	}
-	c.mutex.Lock()
-	sendsGoAway := !c.isAborted && (isProtocolError || errors.Is(err, os.ErrDeadlineExceeded))
-	if sendsGoAway {
-		_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil)
-		_ = c.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
-	}
-	c.unlockAndFlush()
-	if sendsGoAway {
-		_, _ = io.CopyN(io.Discard, c.conn, int64(c.options.MaxBufferedSize))
-	}
-	return false
 }
 
-func (c *connection) handleFrame(frame http2.Frame) error {
+func (c *Connection) handleFrame(frame http2.Frame) error {
 	c.mutex.Lock()
+	if c.phase >= phaseLingering {
+		c.mutex.Unlock()
+		return nil
+	}
 	c.replenishWindow(frame.Header())
 	stream := c.streams[frame.Header().StreamID]
 	err := c.checkStreamState(frame, stream)
@@ -235,14 +211,14 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 		return nil
 	case *http2.PingFrame:
 		if !frame.IsAck() {
-			_ = c.framer.WritePing(true, frame.Data)
+			c.queueFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
 		}
 	case *http2.WindowUpdateFrame:
 		err = c.increaseSendWindow(frame, stream)
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
 			err = frame.ForeachSetting(c.applySetting)
-			_ = c.framer.WriteSettingsAck()
+			c.queueFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 			c.resumeBlockedStreams()
 		}
 	case *http2.PushPromiseFrame:
@@ -253,20 +229,20 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 }
 
 // replenishWindow also counts the DATA frames that are discarded. It needs the mutex.
-func (c *connection) replenishWindow(header http2.FrameHeader) {
+func (c *Connection) replenishWindow(header http2.FrameHeader) {
 	if header.Type != http2.FrameData {
 		return
 	}
 	c.unacknowledgedSize += int(header.Length)
-	if c.unacknowledgedSize > receiveWindowSize/2 {
-		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacknowledgedSize))
+	if c.unacknowledgedSize > c.options.ReceiveWindowSize/2 {
+		c.queueFrame(http2.FrameWindowUpdate, 0, 0, encodeWords(uint32(c.unacknowledgedSize)))
 		c.unacknowledgedSize = 0
 	}
 }
 
 // checkStreamState applies RFC 9113, sections 5.1 and 8.1. The frames of a closed stream
 // pass, and are then discarded. It needs the mutex.
-func (c *connection) checkStreamState(frame http2.Frame, stream *Stream) error {
+func (c *Connection) checkStreamState(frame http2.Frame, stream *Stream) error {
 	header := frame.Header()
 	trailers, isHeaders := frame.(*http2.MetaHeadersFrame)
 	isData := header.Type == http2.FrameData
@@ -283,7 +259,7 @@ func (c *connection) checkStreamState(frame http2.Frame, stream *Stream) error {
 }
 
 // increaseSendWindow needs the mutex.
-func (c *connection) increaseSendWindow(frame *http2.WindowUpdateFrame, stream *Stream) error {
+func (c *Connection) increaseSendWindow(frame *http2.WindowUpdateFrame, stream *Stream) error {
 	if frame.StreamID == 0 {
 		c.sendWindow += int64(frame.Increment)
 		if c.sendWindow > math.MaxInt32 {
@@ -299,7 +275,7 @@ func (c *connection) increaseSendWindow(frame *http2.WindowUpdateFrame, stream *
 	return nil
 }
 
-func (c *connection) applySetting(setting http2.Setting) error {
+func (c *Connection) applySetting(setting http2.Setting) error {
 	if setting.ID == http2.SettingInitialWindowSize {
 		c.initialStreamWindow = int64(setting.Val)
 	}
@@ -307,7 +283,7 @@ func (c *connection) applySetting(setting http2.Setting) error {
 }
 
 // openStream needs the mutex.
-func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) {
+func (c *Connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) {
 	if frame.StreamID%2 == 0 {
 		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
 	}
@@ -316,7 +292,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) 
 	switch {
 	case !isValid:
 		return nil, http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol}
-	case len(c.streams) >= c.options.MaxStreams:
+	case len(c.streams) >= c.options.MaxStreams, c.phase != phaseOpen:
 		return nil, http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	stream := &Stream{connection: c, id: frame.StreamID, partial: &partialRequest{Request: Request{Fields: frame.Fields}, contentLength: contentLength}}
@@ -324,13 +300,14 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) (*Stream, error) 
 		stream.partial.size += int(field.Size())
 	}
 	c.streams[stream.id], c.partialSize = stream, c.partialSize+stream.partial.size
+	c.partialCount++
 	stream.timer = time.AfterFunc(c.options.ReadTimeout, stream.expireRequest)
 	return stream, nil
 }
 
 // unlockAndReceive adds data to the request of stream, and dispatches it if that completes it.
 // It ignores data for a stream that is nil, closed or dispatched.
-func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) error {
+func (c *Connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) error {
 	if stream == nil || stream.partial == nil {
 		c.unlockAndFlush()
 		return nil
@@ -362,7 +339,7 @@ func (c *connection) unlockAndReceive(stream *Stream, data []byte, isEnd bool) e
 }
 
 // unlockAndCancel closes stream, which may be nil, and tells its handler.
-func (c *connection) unlockAndCancel(stream *Stream) {
+func (c *Connection) unlockAndCancel(stream *Stream) {
 	isAbandoned := stream != nil && !stream.isClosed && stream.isHandlerRunning
 	if stream != nil {
 		stream.close()
@@ -373,8 +350,8 @@ func (c *connection) unlockAndCancel(stream *Stream) {
 	}
 }
 
-func (c *connection) cancelStreams() {
-	c.abort()
+func (c *Connection) cancelStreams() {
+	c.Abort()
 	c.mutex.Lock()
 	streams := c.streams
 	c.streams = map[uint32]*Stream{}
@@ -385,59 +362,24 @@ func (c *connection) cancelStreams() {
 	}
 }
 
-func (c *connection) abort() {
+// Abort ends the connection at once. It does not block.
+func (c *Connection) Abort() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.abortLocked()
 }
 
 // abortLocked wakes the reader and the writer. Closing a TLS connection here could block.
-func (c *connection) abortLocked() {
-	c.isAborted = true
-	_ = c.conn.SetDeadline(time.Unix(1, 0))
+func (c *Connection) abortLocked() {
+	c.phase = phaseAborted
+	if c.socket != nil {
+		_ = c.socket.Close()
+	} else {
+		_ = c.conn.SetDeadline(time.Unix(1, 0))
+	}
 }
 
 // resumeBlockedStreams needs the mutex.
-func (c *connection) resumeBlockedStreams() {
+func (c *Connection) resumeBlockedStreams() {
 	c.blockedStreams = slices.DeleteFunc(c.blockedStreams, (*Stream).sendBody)
-}
-
-// unlockAndFlush releases the mutex and has the queued frames sent.
-func (c *connection) unlockAndFlush() {
-	if c.output.Len()+c.copiedSize > c.options.MaxBufferedSize {
-		c.abortLocked()
-	}
-	switch {
-	case c.isAborted:
-		c.output = bytes.Buffer{}
-	case !c.isWriting && c.output.Len() > 0:
-		c.isWriting = true
-		go c.writeOutput()
-	}
-	// The slices of an incomplete request have spare capacity.
-	heldSize := len(c.streams)*streamCost + c.partialSize*3/2 + c.copiedSize + c.output.Cap() + c.batchSize
-	change := heldSize/chargeUnit*chargeUnit - c.chargedSize
-	c.chargedSize += change
-	c.mutex.Unlock()
-	c.options.ChargeMemory(int64(change))
-}
-
-func (c *connection) writeOutput() {
-	c.mutex.Lock()
-	defer c.unlockAndFlush()
-	var batch bytes.Buffer
-	for c.output.Len() > 0 && !c.isAborted {
-		batch, c.output = c.output, batch
-		c.batchSize = batch.Cap()
-		_ = c.conn.SetWriteDeadline(time.Now().Add(c.options.WriteTimeout)) // The write reports a closed socket.
-		c.mutex.Unlock()
-		_, err := batch.WriteTo(c.conn)
-		c.mutex.Lock()
-		if err != nil {
-			c.abortLocked()
-		}
-		c.resumeBlockedStreams()
-	}
-	c.output = bytes.Buffer{} // An idle connection keeps no buffer.
-	c.isWriting, c.batchSize = false, 0
 }

@@ -25,7 +25,7 @@ const postHeaders = "\x83\x86\x84"
 
 func getTestOptions() *Options {
 	return &Options{
-		MaxStreams: 8, MaxHeaderSize: 4096, MaxBodySize: 2000, MaxBufferedSize: 10_000,
+		MaxStreams: 8, MaxHeaderSize: 4096, MaxBodySize: 2000, MaxBufferedSize: 10_000, ReceiveWindowSize: 16 << 20,
 		ReadTimeout: 15 * time.Second, WriteTimeout: time.Minute, IdleTimeout: 5 * time.Minute, ChargeMemory: func(int64) {},
 	}
 }
@@ -258,7 +258,7 @@ func FuzzServeConn(f *testing.F) {
 	_ = framer.WriteRSTStream(1, http2.ErrCodeCancel)
 	f.Add(frames.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		c := &connection{}
+		c := &Connection{}
 		conn := scriptedConn{input: io.MultiReader(strings.NewReader(http2.ClientPreface), bytes.NewReader(input))}
 		ServeConn(conn, nil, getTestOptions(), func(request Request, stream *Stream) Canceler {
 			c = stream.connection

@@ -2,19 +2,28 @@ package http2server
 
 import (
 	"bytes"
+	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
+// ErrStreamClosed means that the peer has gone, has reset the stream, or has not accepted the response in time.
+var ErrStreamClosed = errors.New("the HTTP/2 stream is closed")
+
+// Header is the start of a response.
+type Header struct {
+	Status int
+	Fields []hpack.HeaderField
+}
+
 // Stream is one request's way back.
 type Stream struct {
-	connection *connection
+	connection *Connection
 	id         uint32
-	// canceler is used only by the reading goroutine.
+	// canceler is used only by the connection's reader.
 	canceler Canceler
 
 	// The connection's mutex guards the fields below.
@@ -25,10 +34,13 @@ type Stream struct {
 	// the response has blocked.
 	timer *time.Timer
 	// isPeerSending means that the request was dispatched before its end.
-	isHandlerRunning, isPeerSending, isClosed bool
-	windowIncrease                            int64
-	// unsent is a copy of the blocked part of the body.
+	isHandlerRunning, isPeerSending bool
+	// isReset means that the stream was closed before the end of its response.
+	isClosed, isReset bool
+	windowIncrease    int64
+	// unsent is the blocked part of the body. It is a copy unless Write waits for sent to be closed.
 	unsent []byte
+	sent   chan struct{}
 }
 
 type partialRequest struct {
@@ -39,15 +51,42 @@ type partialRequest struct {
 	contentLength int
 }
 
-// Respond sends the whole response. It must be called exactly once, from any goroutine.
-// It does not block, and does not keep fields or body. The fields must fit one frame.
+// Respond sends the whole response. It may be called from any goroutine, does not block, and does not
+// keep fields or body. Each stream needs exactly one call of Respond, of Reset, or of Write with isEnd.
 func (s *Stream) Respond(status int, fields []hpack.HeaderField, body []byte) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
-	if !s.queueResponse(status, fields, body) {
+	if !s.queueResponse(&Header{status, fields}, body, true) {
 		s.unsent, c.copiedSize = bytes.Clone(s.unsent), c.copiedSize+len(s.unsent)
 	}
+}
+
+// Write sends a part of the response, and blocks until flow control has let all of data pass.
+// Only the first call has a header. Options.WriteTimeout counts from the first call that blocks.
+func (s *Stream) Write(header *Header, data []byte, isEnd bool) error {
+	c := s.connection
+	c.mutex.Lock()
+	if !s.queueResponse(header, data, isEnd) {
+		sent := make(chan struct{})
+		s.sent = sent
+		c.unlockAndFlush()
+		<-sent
+		c.mutex.Lock()
+	}
+	defer c.unlockAndFlush()
+	if s.isReset {
+		return ErrStreamClosed
+	}
+	return nil
+}
+
+// Reset ends a response that cannot be completed.
+func (s *Stream) Reset() {
+	s.connection.mutex.Lock()
+	defer s.connection.unlockAndFlush()
+	s.isHandlerRunning = false
+	s.reset(http2.ErrCodeInternal)
 }
 
 // expireRequest and expireResponse are the two uses of timer.
@@ -67,26 +106,25 @@ func (s *Stream) expireResponse() {
 
 // The methods below need the connection's mutex.
 
-// queueResponse reports whether nothing is left to send.
-func (s *Stream) queueResponse(status int, fields []hpack.HeaderField, body []byte) (isDone bool) {
+// queueResponse reports whether nothing is left to send. header may be nil.
+func (s *Stream) queueResponse(header *Header, data []byte, isEnd bool) (isDone bool) {
 	c := s.connection
-	s.isHandlerRunning = false
+	s.isHandlerRunning = !isEnd
 	if s.isClosed {
 		s.close()
 		return true
 	}
-	c.headerBlock.Reset()
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
-	for _, field := range fields {
-		_ = c.encoder.WriteField(field)
+	if header != nil {
+		c.queueHeader(s.id, header)
 	}
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
-	s.unsent = body
+	s.unsent = data
 	if s.writeData() {
 		return true
 	}
 	c.blockedStreams = append(c.blockedStreams, s)
-	s.timer = time.AfterFunc(c.options.WriteTimeout, s.expireResponse)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(c.options.WriteTimeout, s.expireResponse)
+	}
 	return false
 }
 
@@ -94,23 +132,26 @@ func (s *Stream) queueResponse(status int, fields []hpack.HeaderField, body []by
 func (s *Stream) writeData() (isDone bool) {
 	c := s.connection
 	for {
-		room := int64(c.options.MaxBufferedSize/outputShareDivisor - c.output.Len())
+		room := int64(c.options.MaxBufferedSize/outputShareDivisor - c.getOutputSize())
 		size := max(min(int64(len(s.unsent)), maxFrameSize, room, c.sendWindow, c.initialStreamWindow+s.windowIncrease), 0)
-		isEnd := size == int64(len(s.unsent))
+		isEnd := size == int64(len(s.unsent)) && !s.isHandlerRunning
 		if size == 0 && !isEnd {
-			return false
+			return len(s.unsent) == 0
 		}
-		_ = c.framer.WriteData(s.id, isEnd, s.unsent[:size])
+		var flags http2.Flags
+		if isEnd {
+			flags = http2.FlagDataEndStream
+		}
+		c.queueFrame(http2.FrameData, flags, s.id, s.unsent[:size])
 		s.unsent, s.windowIncrease, c.sendWindow = s.unsent[size:], s.windowIncrease-size, c.sendWindow-size
 		if isEnd {
-			if s.isPeerSending {
-				_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeNo)
-			}
-			s.markClosed()
 			break
 		}
 	}
-	s.unsent = nil
+	if s.isPeerSending {
+		c.queueReset(s.id, http2.ErrCodeNo)
+	}
+	s.markClosed()
 	return true
 }
 
@@ -118,13 +159,24 @@ func (s *Stream) writeData() (isDone bool) {
 func (s *Stream) sendBody() (isDone bool) {
 	previousSize := len(s.unsent)
 	isDone = s.writeData()
-	s.connection.copiedSize -= previousSize - len(s.unsent)
+	s.releaseUnsent(previousSize-len(s.unsent), isDone)
 	return isDone
+}
+
+// releaseUnsent follows the sending or the dropping of byteCount blocked bytes.
+func (s *Stream) releaseUnsent(byteCount int, isDone bool) {
+	if s.sent == nil {
+		s.connection.copiedSize -= byteCount
+	} else if isDone {
+		close(s.sent)
+		s.sent = nil
+	}
 }
 
 func (s *Stream) stopReceiving() {
 	if s.partial != nil {
 		s.timer.Stop()
+		s.connection.partialCount--
 		s.connection.partialSize -= s.partial.size
 		s.partial, s.timer = nil, nil
 	}
@@ -132,7 +184,7 @@ func (s *Stream) stopReceiving() {
 
 func (s *Stream) reset(code http2.ErrCode) {
 	if !s.isClosed {
-		_ = s.connection.framer.WriteRSTStream(s.id, code)
+		s.connection.queueReset(s.id, code)
 	}
 	s.close()
 }
@@ -142,9 +194,10 @@ func (s *Stream) close() {
 	c := s.connection
 	if len(s.unsent) > 0 {
 		c.blockedStreams = slices.DeleteFunc(c.blockedStreams, func(other *Stream) bool { return other == s })
-		c.copiedSize -= len(s.unsent)
+		s.releaseUnsent(len(s.unsent), true)
 		s.unsent = nil
 	}
+	s.isReset = s.isReset || !s.isClosed
 	s.markClosed()
 }
 

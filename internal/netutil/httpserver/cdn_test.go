@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,12 +47,7 @@ func TestOriginKeepsAnIdleConnectionForAsLongAsCloudflareReusesIt(t *testing.T) 
 	const reuseDuration = 900 * time.Second
 	for _, isHTTP2 := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			conn, accepted := net.Pipe()
-			listener := make(queueListener, 1)
-			listener <- accepted
-			startServer(t, Options{
-				PlainListen: "127.0.0.1:0", IsBehindCDN: true, MemoryBudget: 1 << 30, OpenListener: func(string, string) (net.Listener, error) { return &onceListener{queueListener: listener}, nil },
-			}, func(http.ResponseWriter, *http.Request) {}, slog.New(slog.DiscardHandler))
+			_, conn := startPipeServer(t, Options{IsBehindCDN: true}, func(http.ResponseWriter, *http.Request) {})
 			transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
 			transport.Protocols.SetHTTP1(!isHTTP2)
 			transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
@@ -67,16 +61,3 @@ func TestOriginKeepsAnIdleConnectionForAsLongAsCloudflareReusesIt(t *testing.T) 
 		})
 	}
 }
-
-// onceListener can be closed repeatedly, and has an address.
-type onceListener struct {
-	queueListener
-	closing sync.Once
-}
-
-func (l *onceListener) Close() error {
-	l.closing.Do(func() { close(l.queueListener) })
-	return nil
-}
-
-func (*onceListener) Addr() net.Addr { return &net.TCPAddr{} }

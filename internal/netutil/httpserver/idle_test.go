@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,40 +47,49 @@ func TestConnectionsThatEndDuringARequestAreFreed(t *testing.T) {
 	})
 }
 
-// queueListener returns the connections of a channel.
-type queueListener chan net.Conn
+// pipeListener returns one in-memory connection.
+type pipeListener struct {
+	accepted chan net.Conn
+	closing  sync.Once
+}
 
-func (l queueListener) Accept() (net.Conn, error) {
-	if conn := <-l; conn != nil {
+func (l *pipeListener) Accept() (net.Conn, error) {
+	if conn := <-l.accepted; conn != nil {
 		return conn, nil
 	}
 	return nil, net.ErrClosed
 }
 
-func (l queueListener) Close() error   { close(l); return nil }
-func (l queueListener) Addr() net.Addr { return nil }
+func (l *pipeListener) Close() error {
+	l.closing.Do(func() { close(l.accepted) })
+	return nil
+}
+
+func (*pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+// startPipeServer returns the client's end of the server's only connection, for a test on a virtual clock.
+func startPipeServer(t *testing.T, options Options, handler http.HandlerFunc) (*Server, net.Conn) {
+	conn, accepted := net.Pipe()
+	listener := &pipeListener{accepted: make(chan net.Conn, 1)}
+	listener.accepted <- accepted
+	options.PlainListen, options.MemoryBudget = "127.0.0.1:0", 1<<30
+	options.OpenListener = func(string, string) (net.Listener, error) { return listener, nil }
+	return startServer(t, options, handler, slog.New(slog.DiscardHandler)), conn
+}
 
 func TestIdleTimeoutStartsAfterTheLastRequest(t *testing.T) {
 	for _, isHTTP2 := range []bool{false, true} {
 		t.Run(fmt.Sprint(isHTTP2), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				server := New(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(time.Minute) }), slog.New(slog.DiscardHandler))
-				defer server.Close()
-				var isClosed atomic.Bool
-				server.ConnState = func(_ net.Conn, state http.ConnState) { isClosed.Store(state == http.StateClosed) }
-				replaceIdleTimer(server)
-				conn, accepted := net.Pipe()
-				listener := make(queueListener, 1)
-				listener <- accepted
-				go func() {
-					_ = server.Serve(streamListener{Listener: budgetListener{listener, memorybudget.New(1 << 30)}})
-				}()
+				server, conn := startPipeServer(t, Options{}, func(http.ResponseWriter, *http.Request) { time.Sleep(time.Minute) })
+				isClosed := func() bool { return server.budget.GetUsage().UsedBytes == 0 }
 				sendRequest(t, conn, isHTTP2, "/")
 				time.Sleep(idleTimeout - time.Second)
-				wasClosedEarly := isClosed.Load()
+				wasClosedEarly := isClosed()
 				time.Sleep(2 * time.Second)
-				if wasClosedEarly || !isClosed.Load() {
-					t.Errorf("closed before idleTimeout: %v, after it: %v; expected false and true", wasClosedEarly, isClosed.Load())
+				synctest.Wait()
+				if wasClosedEarly || !isClosed() {
+					t.Errorf("closed before idleTimeout: %v, after it: %v; expected false and true", wasClosedEarly, isClosed())
 				}
 			})
 		})

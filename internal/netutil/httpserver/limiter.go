@@ -96,14 +96,19 @@ func (l *connectionLimiter) evictIdle() (hasEvicted bool) {
 // trackIdleConnections returns an http.Server.ConnState that also calls next, unless it is nil.
 func (l *connectionLimiter) trackIdleConnections(next func(net.Conn, http.ConnState)) func(net.Conn, http.ConnState) {
 	return func(conn net.Conn, state http.ConnState) {
-		if limited, isLimited := findBudgetConn(conn).Conn.(*limitedConn); isLimited {
-			l.mutex.Lock()
-			l.setIdle(limited, state == http.StateNew || state == http.StateIdle)
-			l.mutex.Unlock()
-		}
+		l.markIdle(conn, state == http.StateNew || state == http.StateIdle)
 		if next != nil {
 			next(conn, state)
 		}
+	}
+}
+
+// markIdle tells whether conn has no request.
+func (l *connectionLimiter) markIdle(conn net.Conn, isIdle bool) {
+	if limited, isLimited := findBudgetConn(conn).Conn.(*limitedConn); isLimited {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.setIdle(limited, isIdle)
 	}
 }
 
@@ -179,5 +184,5 @@ func (c *limitedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// CloseWrite lets net/http end a response with a FIN before it closes.
-func (c *limitedConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+// NetConn returns the next lower layer, as that of tls.Conn does.
+func (c *limitedConn) NetConn() net.Conn { return c.Conn }

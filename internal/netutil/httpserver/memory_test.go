@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -79,7 +77,7 @@ func TestFinishedAndCancelledRequestsAreReleased(t *testing.T) {
 	}
 	require.WaitUntil(t, time.Minute, "only the connection is charged", func() bool {
 		usage := server.budget.GetUsage()
-		return usage.EvictionCount == 0 && usage.UsedBytes >= connectionCost && usage.UsedBytes < connectionCost+streamCost
+		return usage.EvictionCount == 0 && usage.UsedBytes >= http2ConnectionCost && usage.UsedBytes < http2ConnectionCost+streamCost
 	})
 }
 
@@ -95,7 +93,7 @@ func TestOrdinaryLoadFitsTheBudget(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
 	}
-	if usage := server.budget.GetUsage(); usage.EvictionCount != 0 || usage.UsedBytes < pollCount*streamCost+(pollCount+clientCount)*connectionCost {
+	if usage := server.budget.GetUsage(); usage.EvictionCount != 0 || usage.UsedBytes < pollCount*streamCost+(pollCount+clientCount)*http2ConnectionCost {
 		t.Errorf("usage is %+v, expected no eviction, and a charge for each connection and poll", usage)
 	}
 }
@@ -120,24 +118,4 @@ func TestHijackedConnectionsLeaveTheBudget(t *testing.T) {
 	if usage := server.budget.GetUsage(); usage.UsedBytes != 0 || usage.EvictionCount != 0 {
 		t.Errorf("usage is %+v, expected no bytes and no eviction", usage)
 	}
-}
-
-// FuzzFrameScanner compares the scanner with the library's parser, for any division of the input.
-func FuzzFrameScanner(f *testing.F) {
-	f.Add([]byte("\x00\x00\x02\x01\x04\x80\x00\x00\x01ab\x00\x00\x00\x00\x01\x00\x00\x00\x01\x00\x01"), uint8(3))
-	f.Fuzz(func(t *testing.T, input []byte, chunkSize uint8) {
-		var scanner frameScanner
-		var actual, expected []string
-		for chunk := range slices.Chunk(input, int(chunkSize)+1) {
-			scanner.scanFrames(chunk, func(header http2.FrameHeader) { actual = append(actual, header.String()) })
-		}
-		for len(input) >= frameHeaderSize {
-			header, err := http2.ReadFrameHeader(bytes.NewReader(input))
-			require.NoError(t, err)
-			expected, input = append(expected, header.String()), input[min(len(input), frameHeaderSize+int(header.Length)):]
-		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("got headers %v, expected %v", actual, expected)
-		}
-	})
 }

@@ -13,12 +13,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/crypto/acme"
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/config"
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/internal/telemetry"
 )
@@ -40,8 +42,11 @@ const (
 	// maxFrameSize is the smallest value that HTTP/2 allows; it bounds the read
 	// buffer of each connection.
 	maxFrameSize = 16 << 10
-	// meanConnectionCost is that of connections of which two in five hold a request.
-	meanConnectionCost = connectionCost + streamCost*2/5
+	// meanStreamCost is that of a request with a browser's header.
+	meanStreamCost = streamCost + 4<<10
+	// These are the mean costs of connections of which two in five, or with HTTP/2 all, hold a request.
+	meanHTTP1ConnectionCost = 64 << 10
+	meanHTTP2ConnectionCost = http2ConnectionCost + meanStreamCost
 	// shutdownTimeout is how long requests in progress may take after the
 	// context of Serve ends. Handlers that hold requests release them sooner.
 	shutdownTimeout = 2 * time.Second
@@ -109,8 +114,12 @@ type Server struct {
 
 	tlsListener, plainListener net.Listener
 	limiter                    *connectionLimiter
-	budget                     *memorybudget.Budget
-	options                    Options
+	connections                *connectionSet
+	// loop serves the HTTP/2 connections. It is nil without a TCP listener for them.
+	loop    *eventloop.Loop
+	logger  *slog.Logger
+	budget  *memorybudget.Budget
+	options Options
 	// listCertificates returns those being served. It is nil without TLS.
 	listCertificates func() []*tls.Certificate
 	// acme is nil unless the certificates come from ACME.
@@ -148,44 +157,66 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		options.OpenListener = net.Listen
 	}
 	budgetBytes := cmp.Or(options.MemoryBudget, memorybudget.GetHostBudget())
-	server := &Server{HTTP: New(handler, logger), options: options, budget: memorybudget.New(budgetBytes)}
+	server := &Server{HTTP: New(handler, logger), options: options, budget: memorybudget.New(budgetBytes), connections: newConnectionSet(), logger: logger}
+	meanConnectionCost := int64(meanHTTP2ConnectionCost)
+	if options.IsHTTP1Only || options.IsBehindCDN {
+		meanConnectionCost = meanHTTP1ConnectionCost
+	}
 	server.limiter = newConnectionLimiter(int(min(int64(options.MaxConnections), budgetBytes/meanConnectionCost)), server.isShortOfMemory)
 	if options.IsBehindCDN {
 		server.HTTP.IdleTimeout = cdnIdleTimeout
 	}
 	server.HTTP.ConnContext = addAccountToContext
-	server.HTTP.Protocols.SetHTTP2(!options.IsHTTP1Only)
-	server.HTTP.Protocols.SetUnencryptedHTTP2(!options.IsHTTP1Only)
+	disableHTTP2(server.HTTP)
 	if options.Listen != "" {
 		if err := server.configureTLS(options, logger); err != nil {
 			return nil, err
 		}
-		listener, err := options.OpenListener("tcp", options.Listen)
+		listener, err := server.openListener(options.Listen)
 		if err != nil {
 			server.Close()
 			return nil, fmt.Errorf("listen: %w", err)
 		}
-		server.tlsListener = server.wrapListener(listener)
+		server.tlsListener = listener
 		logger.Info("listening for HTTPS", telemetry.ListenKey, listener.Addr().String())
 	}
 	if options.PlainListen != "" {
-		listener, err := options.OpenListener("tcp", options.PlainListen)
+		listener, err := server.openListener(options.PlainListen)
 		if err != nil {
 			server.Close()
 			return nil, fmt.Errorf("plain_listen: %w", err)
 		}
-		server.plainListener = server.wrapListener(listener)
+		server.plainListener = listener
 		logger.Info("listening for HTTP", telemetry.ListenKey, listener.Addr().String())
 	}
 	return server, nil
 }
 
-func (s *Server) wrapListener(listener net.Listener) net.Listener {
-	listener = budgetListener{s.limiter.wrapListener(listener), s.budget}
-	if s.options.WrapListener == nil {
-		return listener
+// disableHTTP2 leaves net/http only HTTP/1.1.
+func disableHTTP2(server *http.Server) {
+	server.Protocols.SetHTTP2(false)
+	server.Protocols.SetUnencryptedHTTP2(false)
+}
+
+// openListener returns a listener with the layers below TLS.
+func (s *Server) openListener(address string) (net.Listener, error) {
+	listener, err := s.options.OpenListener("tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	return s.options.WrapListener(listener)
+	if _, isTCP := listener.(*net.TCPListener); isTCP && !s.options.IsHTTP1Only {
+		if s.loop == nil {
+			if s.loop, err = eventloop.New(); err != nil {
+				return nil, errors.Join(err, listener.Close())
+			}
+		}
+		listener = eventloop.Listener{Listener: listener}
+	}
+	listener = budgetListener{s.limiter.wrapListener(listener), s.budget}
+	if s.options.WrapListener != nil {
+		listener = s.options.WrapListener(listener)
+	}
+	return listener, nil
 }
 
 // TLSAddr returns the address of the HTTPS listener, which must exist.
@@ -202,13 +233,13 @@ func (s *Server) CountConnections() (openCount, maxCount int) {
 }
 
 // GetMaxStreams returns how many held HTTP/2 requests would fill the memory budget.
-func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / streamCost) }
+func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / meanStreamCost) }
 
-// addProtocolLayers adds TLS, unless tlsConfig is nil, and the accounting of HTTP/2 streams.
+// addProtocolLayers adds TLS, unless tlsConfig is nil, and the server of HTTP/2.
 func (s *Server) addProtocolLayers(listener net.Listener, tlsConfig *tls.Config) net.Listener {
 	switch {
 	case !s.options.IsHTTP1Only:
-		return streamListener{listener, tlsConfig}
+		return s.startProtocolListener(listener, tlsConfig)
 	case tlsConfig != nil:
 		return tls.NewListener(listener, tlsConfig)
 	default:
@@ -234,9 +265,6 @@ func (s *Server) listProtocols() []string {
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s.HTTP.ConnState = s.limiter.trackIdleConnections(releaseAtHijack(s.HTTP.ConnState))
-	if !s.options.IsHTTP1Only {
-		replaceIdleTimer(s.HTTP)
-	}
 	if s.tlsListener != nil {
 		// The copy is made first, because net/http modifies TLSConfig when it starts to serve.
 		tlsConfig := s.HTTP.TLSConfig.Clone()
@@ -247,8 +275,8 @@ func (s *Server) Serve(ctx context.Context) error {
 		group.Go(func() error { return s.HTTP.Serve(s.addProtocolLayers(s.plainListener, nil)) })
 	}
 	if s.challengeServer != nil {
-		replaceIdleTimer(s.challengeServer)
-		group.Go(func() error { return s.challengeServer.Serve(streamListener{Listener: s.challengeListener}) })
+		disableHTTP2(s.challengeServer)
+		group.Go(func() error { return s.challengeServer.Serve(s.challengeListener) })
 	}
 	if s.options.MemoryBudget == 0 {
 		group.Go(func() error {
@@ -263,7 +291,10 @@ func (s *Server) Serve(ctx context.Context) error {
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
+	var shutdowns sync.WaitGroup
+	shutdowns.Go(func() { s.connections.drain(shutdownContext) })
 	_ = s.HTTP.Shutdown(shutdownContext)
+	shutdowns.Wait()
 	s.Close()
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -274,6 +305,10 @@ func (s *Server) Serve(ctx context.Context) error {
 // Close closes the listeners and every connection that was not hijacked.
 func (s *Server) Close() {
 	_ = s.HTTP.Close()
+	s.connections.abort()
+	if s.loop != nil {
+		s.loop.Close()
+	}
 	if s.challengeServer != nil {
 		_ = s.challengeServer.Close()
 	}
