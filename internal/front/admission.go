@@ -139,13 +139,15 @@ func (p *delayProbe) getDelay() time.Duration {
 	return max(time.Duration(p.lastDelay.Load()), time.Since(p.startTime)-time.Duration(p.dueTime.Load()))
 }
 
-func (p *delayProbe) measureDelays(ctx context.Context) {
+// measureDelays includes the wait in the server's event loop, which a saturated loop keeps out of the run queue.
+func (p *delayProbe) measureDelays(ctx context.Context, waitForTurn func(timeout time.Duration)) {
 	for ctx.Err() == nil {
 		dueTime := time.Since(p.startTime) + delayProbeInterval
 		p.dueTime.Store(int64(dueTime))
 		time.Sleep(delayProbeInterval)
 		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
 		runtime.Gosched()
+		waitForTurn(2 * classPoll.getMaxDelay())
 		p.lastDelay.Store(max(int64(time.Since(p.startTime)-dueTime), p.lastDelay.Load()*delayDecayPercent/100))
 	}
 }

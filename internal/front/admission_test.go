@@ -182,7 +182,7 @@ func TestProbeDetectsRunQueue(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	probe := &delayProbe{startTime: time.Now()}
-	goroutines.Go(func() { probe.measureDelays(ctx) })
+	goroutines.Go(func() { probe.measureDelays(ctx, func(time.Duration) {}) })
 	for range 30 {
 		goroutines.Go(func() {
 			for ctx.Err() == nil {

@@ -12,6 +12,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/config"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 )
 
 const (
@@ -65,9 +66,11 @@ func (h *handler) reloadOriginSecrets(ctx context.Context, path string, logger *
 	}
 }
 
-func (s originSecrets) authenticateRequest(request *http.Request) bool {
-	return len(s) > 0 && slices.ContainsFunc(request.Header[originSecretHeader], func(secret string) bool {
-		return slices.Contains(s, sha256.Sum256([]byte(secret)))
+func (h *handler) isOrigin() bool { return len(*h.originSecrets.Load()) > 0 }
+
+func (h *handler) isFromCDN(request *httpserver.Request) bool {
+	return h.isOrigin() && slices.ContainsFunc(request.ListValues(originSecretHeader), func(secret string) bool {
+		return slices.Contains(*h.originSecrets.Load(), sha256.Sum256([]byte(secret)))
 	})
 }
 

@@ -62,40 +62,40 @@ func (h *handler) fetchGrant(ctx context.Context, body []byte) ([]byte, error) {
 	return response.Body, nil
 }
 
-// serveStandby answers whoever lacks the link as the site does.
-func (h *handler) serveStandby(writer http.ResponseWriter, request *http.Request) {
-	body, failure := readBody(writer, request)
+// dispatchStandby leaves whoever lacks the link to the site.
+func (h *handler) dispatchStandby(request *httpserver.Request, respond func(httpserver.Response)) (_ httpserver.Canceler, isTaken bool) {
 	source := h.findSource(request)
-	if failure != nil || !source.IsValid() {
-		h.serveSite(writer, request)
-		return
+	if len(request.Body) > signaling.MaxRequestSize || !source.IsValid() {
+		return nil, false
 	}
-	if frontcheck.IsRequest(body) {
-		h.serveStandbyStatus(writer, request, upstream.Request{Path: signaling.ClientPath, ClientAddress: source, Body: body})
-		return
+	waiting, err := h.standby.StartRequest(request.Body, source, func(reply []byte) {
+		if reply == nil {
+			respond(httpserver.Response{Status: http.StatusServiceUnavailable}) // The peer has gone, so this is neither sent nor counted.
+		} else {
+			respond(h.makeResponse(routeStandby, http.StatusOK, reply))
+		}
+	})
+	if errors.Is(err, standbyserver.ErrStarting) {
+		respond(h.makeFailure(routeStandby, http.StatusServiceUnavailable))
+		return nil, true
 	}
-	reply, err := h.standby.HandleRequest(request.Context(), body, source)
-	switch {
-	case errors.Is(err, standbyserver.ErrNotStandby):
-		h.serveSite(writer, request)
-	case err != nil:
-		h.writeResponse(writer, request, routeStandby, newRefusal(http.StatusServiceUnavailable))
-	default:
-		h.writeResponse(writer, request, routeStandby, &upstream.Response{StatusCode: http.StatusOK, Body: reply})
-	}
+	return waiting, err == nil
 }
 
-// serveStandbyStatus lets a broker authenticate the operator's request: only that gets status 200.
-func (h *handler) serveStandbyStatus(writer http.ResponseWriter, request *http.Request, check upstream.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), brokerTimeout)
-	defer cancel()
+// serveStandbyStatus lets a broker authenticate the operator's request: only that is served.
+func (h *handler) serveStandbyStatus(ctx context.Context, writer http.ResponseWriter, request *httpserver.Request) (isServed bool) {
+	source := h.findSource(request)
 	defer h.siteRequests.releaseSlot()
-	if h.siteRequests.acquireSlot() && h.admission.hasCPUTime(classSite) {
-		if response, err := h.balancer.Send(ctx, check); err == nil && response.StatusCode == http.StatusOK {
-			body, _ := json.Marshal(h.standby.GetStatus()) // It has only numbers and a string.
-			h.writeResponse(writer, request, routeStandby, &upstream.Response{StatusCode: http.StatusOK, Body: body})
-			return
-		}
+	if !h.siteRequests.acquireSlot() || !frontcheck.IsRequest(request.Body) || !source.IsValid() || !h.admission.hasCPUTime(classSite) {
+		return false
 	}
-	h.serveSite(writer, request)
+	ctx, cancel := context.WithTimeout(ctx, brokerTimeout)
+	defer cancel()
+	response, err := h.balancer.Send(ctx, upstream.Request{Path: signaling.ClientPath, ClientAddress: source, Body: request.Body})
+	if err != nil || response.StatusCode != http.StatusOK {
+		return false
+	}
+	body, _ := json.Marshal(h.standby.GetStatus()) // It has only numbers and a string.
+	h.makeResponse(routeStandby, http.StatusOK, body).Write(writer)
+	return true
 }

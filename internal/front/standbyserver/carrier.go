@@ -103,7 +103,7 @@ func (c *clientCarrier) updateSilence() {
 func (c *clientCarrier) ReceiveDatagrams(datagrams [][]byte) {
 	s, now := c.server, time.Now()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	if c.ending != nil {
 		return
 	}
@@ -135,7 +135,7 @@ func (c *clientCarrier) ReceiveDatagrams(datagrams [][]byte) {
 func (c *clientCarrier) HandleClose(closeSignal []byte) {
 	s := c.server
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	link := c.link
 	switch {
 	case c.ending != nil:
@@ -147,7 +147,7 @@ func (c *clientCarrier) HandleClose(closeSignal []byte) {
 		go func() {
 			link.forwarder.Connect(link.node.Name)
 			s.mutex.Lock()
-			defer s.mutex.Unlock()
+			defer s.unlockAndRespond()
 			if cause := s.getOwnerEnding(link); cause.status == standby.StatusBridgeUnreachable {
 				c.end(cause)
 			} else {
@@ -174,7 +174,7 @@ func (c *clientCarrier) setTimer(delay time.Duration) {
 func (c *clientCarrier) handleTimer() {
 	s := c.server
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	if c.ending == nil {
 		c.sendResponses()
 	} else if s.carriers[c.id] == c {

@@ -64,7 +64,7 @@ func (s *Server) fetchGrant(ctx context.Context) (frontgrant.Grant, error) {
 
 func (s *Server) adoptGrant(ctx context.Context, grant frontgrant.Grant) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	if !grant.IsEnabled || s.options.MonthlyGB == 0 {
 		grant.IsEnabled, grant.Bridges = false, nil
 		s.endCarriers(ending{status: standby.StatusUnavailable})

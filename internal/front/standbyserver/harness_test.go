@@ -1,6 +1,7 @@
 package standbyserver
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -184,6 +185,21 @@ func (f *testFront) openEstablished(adjustments ...func(*testClient)) (*testClie
 	channel := <-f.bridgeA.channels
 	carrier.WriteHopSignal(channel, carrier.SignalEstablished)
 	return client, channel
+}
+
+// HandleRequest is Server.StartRequest that waits for the response.
+func (f *testFront) HandleRequest(ctx context.Context, body []byte, source netip.Addr) ([]byte, error) {
+	replies := make(chan []byte, 1)
+	body = bytes.Clone(body)
+	waiting, err := f.StartRequest(body, source, func(reply []byte) { replies <- reply })
+	if clear(body); err != nil { // The HTTP server reuses its buffer.
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, waiting.Cancel)()
+	if reply := <-replies; reply != nil {
+		return reply, nil
+	}
+	return nil, ctx.Err()
 }
 
 func (c *testClient) Post(ctx context.Context, body []byte) (reply []byte, err error) {

@@ -36,15 +36,14 @@ const (
 // the response to any one of them, so all get the same.
 type heldRequest struct {
 	number     uint32
-	copyCount  int
+	copies     []*WaitingRequest
 	expiryTime time.Time
-	// response is set before done is closed.
-	response standby.ResponseMessage
-	done     chan struct{}
+	// response is nil while the request is held.
+	response *standby.ResponseMessage
 }
 
-// addRequest passes the datagrams of a new request on, and holds it. The caller must call releaseRequest.
-func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int) *heldRequest {
+// addRequest passes the datagrams of a new request on, and holds it.
+func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int, waiting *WaitingRequest) {
 	now, metrics := time.Now(), c.server.metrics
 	expiryTime := now.Add(request.GetHoldDuration() - rand.N(holdJitter))
 	if c.roundTrip = min(request.RoundTrip, maxPacingRoundTrip); expiryTime.After(c.lastExpiryTime) {
@@ -54,14 +53,18 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int)
 	isCharged := c.ending == nil && c.tryCharge(size, metrics.receivedBytes)
 	held := c.findOriginal(request.Number)
 	if held == nil {
-		held = &heldRequest{number: request.Number, expiryTime: expiryTime, done: make(chan struct{})}
+		held = &heldRequest{number: request.Number, expiryTime: expiryTime}
 		if c.held = append(c.held, held); isCharged {
 			c.passToBridge(request.Datagrams, now)
 		} else {
 			metrics.drops.Add(float64(len(request.Datagrams)))
 		}
 	}
-	held.copyCount++
+	if held.response != nil {
+		c.server.queueResponse(waiting, *held.response)
+	} else {
+		held.copies, waiting.carrier, waiting.held = append(held.copies, waiting), c, held
+	}
 	if request.NeedsResponse && c.dueTime.IsZero() {
 		c.dueTime = now.Add(standby.MaxResponseDelay)
 	}
@@ -73,26 +76,18 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int)
 	default:
 		c.sendResponses()
 	}
-	return held
 }
 
 // findOriginal returns the held or recently answered request with number, or nil.
 func (c *clientCarrier) findOriginal(number uint32) *heldRequest {
-	isOriginal := func(other *heldRequest) bool { return other.number == number && other.copyCount < maxCopyCount }
+	isOriginal := func(other *heldRequest) bool { return other.number == number && len(other.copies) < maxCopyCount }
 	if index := slices.IndexFunc(c.held, isOriginal); index >= 0 {
 		return c.held[index]
 	}
-	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(getPayloadSize(c.answered[index].response), c.server.metrics.sentBytes) {
+	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(getPayloadSize(*c.answered[index].response), c.server.metrics.sentBytes) {
 		return c.answered[index]
 	}
 	return nil
-}
-
-// releaseRequest follows the response, or the loss of the sender. A request without senders gets no datagrams.
-func (c *clientCarrier) releaseRequest(released *heldRequest) {
-	if released.copyCount--; released.copyCount == 0 {
-		c.held = slices.DeleteFunc(c.held, func(other *heldRequest) bool { return other == released })
-	}
 }
 
 func (c *clientCarrier) tryCharge(byteCount int, counter prometheus.Counter) bool {
@@ -129,7 +124,7 @@ func (c *clientCarrier) sendResponses() {
 			break
 		}
 		oldest := c.respondToOldest(c.buildResponse(allowance, now))
-		if getPayloadSize(oldest.response) > 0 {
+		if getPayloadSize(*oldest.response) > 0 {
 			oldest.expiryTime, c.answered = now.Add(repeatTimeout), append(c.answered, oldest)
 		}
 	}
@@ -147,7 +142,7 @@ func (c *clientCarrier) sendResponses() {
 func (c *clientCarrier) getResponseTime(allowance int) time.Time {
 	responseTime, heldCount, copyCount := c.held[0].expiryTime, len(c.held), 0
 	for _, request := range c.held {
-		copyCount += request.copyCount
+		copyCount += len(request.copies)
 		responseTime = getEarlierTime(responseTime, request.expiryTime)
 	}
 	if !c.dueTime.IsZero() {
@@ -197,7 +192,10 @@ func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.Resp
 
 func (c *clientCarrier) respondToOldest(response standby.ResponseMessage) *heldRequest {
 	oldest := c.held[0]
-	c.held, c.dueTime, oldest.response = slices.Delete(c.held, 0, 1), time.Time{}, response
-	close(oldest.done)
+	c.held, c.dueTime, oldest.response = slices.Delete(c.held, 0, 1), time.Time{}, &response
+	for _, waiting := range oldest.copies {
+		c.server.queueResponse(waiting, response)
+	}
+	oldest.copies = nil
 	return oldest
 }

@@ -33,7 +33,7 @@ const (
 	precautionRetryDelay = 8 * time.Minute
 )
 
-// The errors of Server.HandleRequest, beside that of its context.
+// The errors of Server.StartRequest.
 var (
 	// ErrNotStandby means that the request must be answered like any other for an unknown page.
 	ErrNotStandby = errors.New("the request does not prove that its sender has the link")
@@ -86,9 +86,11 @@ type Server struct {
 	// blocked holds the carriers whose datagrams wait for the budget.
 	blocked               map[*clientCarrier]struct{}
 	openCount, queuedSize int
-	throttle              throttle
-	isolationDuration     time.Duration
-	isStopped             bool
+	// answered holds the requests that unlockAndRespond must answer.
+	answered          []answeredRequest
+	throttle          throttle
+	isolationDuration time.Duration
+	isStopped         bool
 }
 
 // New needs a valid Config. The caller must call Run.
@@ -125,14 +127,14 @@ func (s *Server) Run(ctx context.Context) {
 		}
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	s.isStopped = true
 	s.endCarriers(ending{status: standby.StatusUnknownCarrier})
 }
 
 func (s *Server) handleTick() {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	s.throttle.observeTick(s.options.GetSchedulingDelay(), s.options.FreeRequestRate)
 	s.observeBridges()
 	s.budget.Advance(time.Now())
@@ -153,8 +155,9 @@ func (s *Server) endCarriers(cause ending) {
 	}
 }
 
-// HandleRequest returns the response to body, after up to the request's hold duration. source is the client's address.
-func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Addr) ([]byte, error) {
+// StartRequest does not block, and does not keep body. source is the client's address. Without an error it calls respond
+// once, after up to the request's hold duration, with the response or after WaitingRequest.Cancel with nil.
+func (s *Server) StartRequest(body []byte, source netip.Addr, respond func(reply []byte)) (*WaitingRequest, error) {
 	request, err := standby.ParseRequest(body)
 	grant := s.grant.Load()
 	switch {
@@ -166,29 +169,16 @@ func (s *Server) HandleRequest(ctx context.Context, body []byte, source netip.Ad
 	if proof := grant.AccessKey.GetProof(request.CarrierID); !hmac.Equal(proof[:], request.Proof[:]) {
 		return nil, ErrNotStandby
 	}
-	arrivalTime := time.Now()
+	waiting := &WaitingRequest{server: s, arrivalTime: time.Now(), respond: respond}
 	s.mutex.Lock()
+	defer s.unlockAndRespond()
 	s.throttle.requestCount++
-	target, refusal := s.findOrOpenCarrier(request, source)
-	if target == nil {
-		s.mutex.Unlock()
-		return refusal.getResponse(request.CarrierID).Marshal(), nil
+	if target, refusal := s.findOrOpenCarrier(request, source); target != nil {
+		target.addRequest(request, len(body), waiting)
+	} else {
+		s.queueResponse(waiting, refusal.getResponse(request.CarrierID))
 	}
-	held := target.addRequest(request, len(body))
-	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		target.releaseRequest(held)
-	}()
-	select {
-	case <-held.done:
-		response := held.response
-		response.HoldDuration, response.AcceptsPings = time.Since(arrivalTime), s.options.AcceptsPings
-		return response.Marshal(), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return waiting, nil
 }
 
 // findOrOpenCarrier needs s.mutex. It returns nil and the reason if there is no carrier for request.
@@ -252,7 +242,7 @@ func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, 
 func (s *Server) connectCarrier(opened *clientCarrier, candidates []*bridgeLink) {
 	link, channel := openChannel(candidates, opened)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	defer s.unlockAndRespond()
 	if channel != nil {
 		opened.setChannel(link, channel)
 		return

@@ -119,9 +119,9 @@ type Connection struct {
 	blockedStreams []*Stream
 	// partialCount is the number of incomplete requests.
 	partialCount int
-	// partialSize counts the bytes of incomplete requests, and copiedSize those of blocked responses.
-	partialSize, copiedSize, unacknowledgedSize int
-	sendWindow, initialStreamWindow             int64
+	// partialSize counts the bytes of incomplete requests, and copiedSize and keptSize those of the blocked responses of Respond and Finish.
+	partialSize, copiedSize, keptSize, unacknowledgedSize int
+	sendWindow, initialStreamWindow                       int64
 	// inputSize is the incomplete frame, batchSize the buffer being written, and chargedSize the sum passed to Options.ChargeMemory.
 	inputSize, batchSize, chargedSize int
 	phase                             phase

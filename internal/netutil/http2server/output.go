@@ -113,7 +113,7 @@ func (c *Connection) unlockAndFlush() {
 		c.startLingering()
 	}
 	// The slices of an incomplete request have spare capacity, and so has output.
-	heldSize := len(c.streams)*streamCost + c.partialSize*2 + c.copiedSize + c.inputSize + c.getOutputSize()*3/2 + c.batchSize
+	heldSize := len(c.streams)*streamCost + c.partialSize*2 + c.copiedSize + 2*c.keptSize + c.inputSize + c.getOutputSize()*3/2 + c.batchSize
 	change := heldSize/chargeUnit*chargeUnit - c.chargedSize
 	c.chargedSize += change
 	c.mutex.Unlock()

@@ -38,9 +38,10 @@ type Stream struct {
 	// isReset means that the stream was closed before the end of its response.
 	isClosed, isReset bool
 	windowIncrease    int64
-	// unsent is the blocked part of the body. It is a copy unless Write waits for sent to be closed.
-	unsent []byte
-	sent   chan struct{}
+	// unsent is the blocked part of the body. Either it counts in heldSize, or Write waits for sent to be closed.
+	unsent   []byte
+	heldSize *int
+	sent     chan struct{}
 }
 
 type partialRequest struct {
@@ -52,13 +53,25 @@ type partialRequest struct {
 }
 
 // Respond sends the whole response. It may be called from any goroutine, does not block, and does not
-// keep fields or body. Each stream needs exactly one call of Respond, of Reset, or of Write with isEnd.
+// keep fields or body. Each stream needs exactly one call of Respond, Finish or Reset, or of Write with isEnd.
 func (s *Stream) Respond(status int, fields []hpack.HeaderField, body []byte) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
 	if !s.queueResponse(&Header{status, fields}, body, true) {
-		s.unsent, c.copiedSize = bytes.Clone(s.unsent), c.copiedSize+len(s.unsent)
+		s.unsent, s.heldSize = bytes.Clone(s.unsent), &c.copiedSize
+		c.copiedSize += len(s.unsent)
+	}
+}
+
+// Finish is Respond that keeps body. Only Options.ChargeMemory then bounds the responses that wait for the peer.
+func (s *Stream) Finish(header *Header, body []byte) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	if !s.queueResponse(header, body, true) {
+		s.heldSize = &c.keptSize
+		c.keptSize += len(s.unsent)
 	}
 }
 
@@ -166,7 +179,7 @@ func (s *Stream) sendBody() (isDone bool) {
 // releaseUnsent follows the sending or the dropping of byteCount blocked bytes.
 func (s *Stream) releaseUnsent(byteCount int, isDone bool) {
 	if s.sent == nil {
-		s.connection.copiedSize -= byteCount
+		*s.heldSize -= byteCount
 	} else if isDone {
 		close(s.sent)
 		s.sent = nil

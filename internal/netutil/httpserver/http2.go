@@ -2,10 +2,12 @@ package httpserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"runtime/debug"
 	"sync/atomic"
@@ -21,8 +23,8 @@ const (
 	maxHTTP2Streams    = 250
 	maxHTTP2HeaderSize = maxHeaderBytes + 320
 	http2WindowSize    = 1 << 20
-	// maxHTTP2BodySize is above the limit of every role. A longer body is cut one byte later.
-	maxHTTP2BodySize = 16 << 10
+	// maxBodySize is above the limit of every role. A longer body is cut one byte later.
+	maxBodySize = 16 << 10
 	// maxHTTP2BufferedSize holds 60 incomplete requests of the largest size.
 	maxHTTP2BufferedSize = 512 << 10
 	// streamCost covers a handler's stack, its context and its request, and fieldCost the entry of one header field.
@@ -36,9 +38,7 @@ type http2Peer struct {
 	conn       net.Conn
 	connection *http2server.Connection
 	account    *memorybudget.Account
-	// ctx holds account.
-	ctx           context.Context
-	remoteAddress string
+	address    netip.Addr
 	// idleTime is since when the connection has no request, or nil.
 	idleTime  atomic.Pointer[time.Time]
 	idleTimer *time.Timer
@@ -47,9 +47,9 @@ type http2Peer struct {
 // serveHTTP2 returns at once if the event loop can watch conn, and otherwise at its end.
 func (s *Server) serveHTTP2(conn net.Conn, firstInput []byte) {
 	accounted := findBudgetConn(conn)
-	p := &http2Peer{server: s, conn: conn, account: accounted.account, ctx: addAccountToContext(context.Background(), conn), remoteAddress: conn.RemoteAddr().String()}
+	p := &http2Peer{server: s, conn: conn, account: accounted.account, address: parseHop(conn.RemoteAddr().String())}
 	p.connection = http2server.New(conn, &http2server.Options{
-		MaxStreams: maxHTTP2Streams, MaxHeaderSize: maxHTTP2HeaderSize, MaxBodySize: maxHTTP2BodySize, MaxBufferedSize: maxHTTP2BufferedSize,
+		MaxStreams: maxHTTP2Streams, MaxHeaderSize: maxHTTP2HeaderSize, MaxBodySize: maxBodySize, MaxBufferedSize: maxHTTP2BufferedSize,
 		ReceiveWindowSize: http2WindowSize, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, ChargeMemory: p.account.Add, OnBusyChange: p.setBusy,
 	}, p.startRequest)
 	if !s.connections.addHTTP2(p.connection) {
@@ -96,37 +96,39 @@ func (p *http2Peer) checkIdleTime() {
 	}
 }
 
-// cancelFunc implements http2server.Canceler.
-type cancelFunc context.CancelFunc
-
-func (f cancelFunc) Cancel() { f() }
-
 func (p *http2Peer) startRequest(received http2server.Request, stream *http2server.Stream) http2server.Canceler {
+	if canceler, isTaken := p.dispatchRequest(received, stream); isTaken {
+		return canceler
+	}
 	// The handler copies the body.
 	cost := streamCost + 2*len(received.Body)
 	for _, field := range received.Fields {
 		cost += fieldCost + len(field.Name) + len(field.Value)
 	}
 	p.account.Add(int64(cost))
-	ctx, cancel := context.WithCancel(p.ctx)
+	ctx, cancel := context.WithCancel(addAccountToContext(context.Background(), p.conn))
 	writer := &responseWriter{peer: p, stream: stream, cost: cost, cancel: cancel}
 	if request := p.newRequest(ctx, received); request != nil {
 		writer.isHead = request.Method == http.MethodHead
-		go writer.runHandler(p.server.HTTP.Handler, request)
+		go writer.runHandler(p.server.handler, request)
 	} else {
 		go writer.runHandler(http.HandlerFunc(rejectRequest), nil)
 	}
-	return cancelFunc(cancel)
+	return CancelFunc(cancel)
 }
 
 func rejectRequest(writer http.ResponseWriter, _ *http.Request) {
 	writer.WriteHeader(http.StatusBadRequest)
 }
 
+func getHost(received http2server.Request) string {
+	return cmp.Or(received.GetField(":authority"), received.GetField("host"))
+}
+
 // newRequest returns nil if the path is malformed.
 func (p *http2Peer) newRequest(ctx context.Context, received http2server.Request) *http.Request {
 	request := http.Request{
-		Proto: "HTTP/2.0", ProtoMajor: 2, RemoteAddr: p.remoteAddress, Header: make(http.Header, len(received.Fields)),
+		Proto: "HTTP/2.0", ProtoMajor: 2, RemoteAddr: p.conn.RemoteAddr().String(), Host: getHost(received), Header: make(http.Header, len(received.Fields)),
 		ContentLength: int64(len(received.Body)), Body: io.NopCloser(bytes.NewReader(bytes.Clone(received.Body))),
 	}
 	values := make([]string, len(received.Fields))
@@ -136,9 +138,7 @@ func (p *http2Peer) newRequest(ctx context.Context, received http2server.Request
 			request.Method = field.Value
 		case ":path":
 			request.RequestURI = field.Value
-		case ":authority":
-			request.Host = field.Value
-		case ":scheme":
+		case ":authority", ":scheme":
 		default:
 			if name := http.CanonicalHeaderKey(field.Name); request.Header[name] != nil {
 				request.Header[name] = append(request.Header[name], field.Value)
@@ -146,9 +146,6 @@ func (p *http2Peer) newRequest(ctx context.Context, received http2server.Request
 				values[index], request.Header[name] = field.Value, values[index:index+1:index+1]
 			}
 		}
-	}
-	if request.Host == "" {
-		request.Host = request.Header.Get("Host")
 	}
 	var err error
 	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {

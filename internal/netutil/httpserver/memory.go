@@ -146,14 +146,6 @@ func addAccountToContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, accountKey{}, findAccount(conn))
 }
 
-// ProtectConnection makes the connection of request, which comes from an authenticated
-// proxy, one of the last to be closed when memory is short.
-func ProtectConnection(request *http.Request) {
-	if account, hasAccount := request.Context().Value(accountKey{}).(*memorybudget.Account); hasAccount {
-		account.Protect()
-	}
-}
-
 // releaseAtHijack returns an http.Server.ConnState that also calls next, unless it is nil.
 func releaseAtHijack(next func(net.Conn, http.ConnState)) func(net.Conn, http.ConnState) {
 	return func(conn net.Conn, state http.ConnState) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2/hpack"
@@ -108,5 +107,5 @@ func (w *responseWriter) buildHeader(hasWholeBody bool) *http2server.Header {
 	if _, hasLength := w.header["Content-Length"]; !hasLength && hasWholeBody && allowsBody(w.status) && !w.isHead {
 		fields = append(fields, hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(w.body))})
 	}
-	return &http2server.Header{Status: w.status, Fields: append(fields, hpack.HeaderField{Name: "date", Value: time.Now().UTC().Format(http.TimeFormat)})}
+	return &http2server.Header{Status: w.status, Fields: append(fields, getDateField())}
 }

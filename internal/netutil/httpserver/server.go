@@ -42,11 +42,9 @@ const (
 	// maxFrameSize is the smallest value that HTTP/2 allows; it bounds the read
 	// buffer of each connection.
 	maxFrameSize = 16 << 10
-	// meanStreamCost is that of a request with a browser's header.
-	meanStreamCost = streamCost + 4<<10
-	// These are the mean costs of connections of which two in five, or with HTTP/2 all, hold a request.
+	// These are the mean costs of connections of which two in five hold a request, or with HTTP/2 all hold two.
 	meanHTTP1ConnectionCost = 64 << 10
-	meanHTTP2ConnectionCost = http2ConnectionCost + meanStreamCost
+	meanHTTP2ConnectionCost = http2ConnectionCost + 2*dispatchedCost
 	// shutdownTimeout is how long requests in progress may take after the
 	// context of Serve ends. Handlers that hold requests release them sooner.
 	shutdownTimeout = 2 * time.Second
@@ -78,6 +76,8 @@ type Options struct {
 	// IsHTTP1Only is for a server of WebSockets. A hijacked connection is then that of
 	// WrapListener, or a *tls.Conn directly over it.
 	IsHTTP1Only bool
+	// Dispatch, when set, may take a POST from the handler.
+	Dispatch Dispatcher
 	// OpenListener opens each TCP listener. Nil means net.Listen.
 	OpenListener func(network, address string) (net.Listener, error)
 	// WrapListener, when set, wraps each TCP listener, below TLS. Its connections must be
@@ -114,6 +114,7 @@ type Server struct {
 
 	tlsListener, plainListener net.Listener
 	limiter                    *connectionLimiter
+	handler                    http.Handler
 	connections                *connectionSet
 	// loop serves the HTTP/2 connections. It is nil without a TCP listener for them.
 	loop    *eventloop.Loop
@@ -157,7 +158,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		options.OpenListener = net.Listen
 	}
 	budgetBytes := cmp.Or(options.MemoryBudget, memorybudget.GetHostBudget())
-	server := &Server{HTTP: New(handler, logger), options: options, budget: memorybudget.New(budgetBytes), connections: newConnectionSet(), logger: logger}
+	server := &Server{HTTP: New(options.Dispatch.wrapHandler(handler), logger), handler: handler, options: options, budget: memorybudget.New(budgetBytes), connections: newConnectionSet(), logger: logger}
 	meanConnectionCost := int64(meanHTTP2ConnectionCost)
 	if options.IsHTTP1Only || options.IsBehindCDN {
 		meanConnectionCost = meanHTTP1ConnectionCost
@@ -232,8 +233,15 @@ func (s *Server) CountConnections() (openCount, maxCount int) {
 	return s.limiter.openCount, s.limiter.maxCount
 }
 
-// GetMaxStreams returns how many held HTTP/2 requests would fill the memory budget.
-func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / meanStreamCost) }
+// GetMaxStreams returns how many HTTP/2 requests that Options.Dispatch holds would fill the memory budget.
+func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / dispatchedCost) }
+
+// WaitForTurn returns once the HTTP/2 connections that have input now have been read, or after timeout.
+func (s *Server) WaitForTurn(timeout time.Duration) {
+	if s.loop != nil {
+		s.loop.WaitForTurn(timeout)
+	}
+}
 
 // addProtocolLayers adds TLS, unless tlsConfig is nil, and the server of HTTP/2.
 func (s *Server) addProtocolLayers(listener net.Listener, tlsConfig *tls.Config) net.Listener {

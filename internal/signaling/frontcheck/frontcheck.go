@@ -18,7 +18,7 @@ import (
 
 const (
 	// InvalidFileHeader, in a front's response to an authenticated request, names a setting whose file it cannot load.
-	InvalidFileHeader = "X-Invalid-File"
+	InvalidFileHeader = "x-invalid-file"
 	// requestMarker is a first byte that no signaling request has.
 	requestMarker = 0xff
 	// maxRequestAge bounds how long a front can replay a request to hold connections.
