@@ -8,6 +8,16 @@ import "time"
 // precautionVolumeDivisor gives precautions a quarter of the monthly volume.
 const precautionVolumeDivisor = 4
 
+// maxCheckInterval makes a busy client's pings cost about as much as its polls, instead of 13 times that.
+const maxCheckInterval = 10 * time.Second
+
+// GetCheckInterval returns how far apart the clients must keep their checks of the front. It grows from 0
+// to maxCheckInterval while the precautions' bucket falls from full to where no further one is admitted.
+func (b *Budget) GetCheckInterval(now time.Time) time.Duration {
+	spentShare := 1 - b.precautions.refill(now)/b.precautions.capacity
+	return time.Duration(min(2*spentShare, 1) * float64(maxCheckInterval))
+}
+
 // HasRoomForPrecaution reports whether another may be admitted. It turns false well before
 // KeepPrecaution does, so that new ones do not displace those that exist.
 func (b *Budget) HasRoomForPrecaution(now time.Time) bool {

@@ -25,7 +25,7 @@ type Config struct {
 
 // DefaultConfig returns a rate that leaves most of a 1 Gbit/s link to signaling.
 func DefaultConfig() Config {
-	return Config{MaxMbit: 100, SessionMbit: 2, MonthlyGB: automaticVolume, MaxCarriers: 20_000}
+	return Config{MaxMbit: 100, SessionMbit: 2, MonthlyGB: automaticVolume, MaxCarriers: 50_000}
 }
 
 // ResolveVolume returns c with a MonthlyGB that is not automatic.

@@ -124,6 +124,8 @@ type ResponseMessage struct {
 	HoldDuration, RetryAfter time.Duration
 	// Spacing is the least time between requests with datagrams, while the front is short of CPU time.
 	Spacing time.Duration
+	// CheckInterval is the least time between the client's checks of the front, while that is short of CPU time or volume.
+	CheckInterval time.Duration
 	// SealedDirectory is in the first response to a new session whose directory is outdated.
 	SealedDirectory []byte
 	Datagrams       [][]byte
@@ -205,6 +207,7 @@ func (m ResponseMessage) Marshal() []byte {
 	addDuration(&builder, m.HoldDuration)
 	addDuration(&builder, m.RetryAfter)
 	addDuration(&builder, m.Spacing)
+	addDuration(&builder, m.CheckInterval)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.SealedDirectory) })
 	return appendDatagrams(builder.BytesOrPanic(), m.Datagrams)
 }
@@ -215,7 +218,10 @@ func ParseResponse(body []byte) (m ResponseMessage, err error) {
 	input := cryptobyte.String(body)
 	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint8(&flags)
 	m.AcceptsPings = flags&flagAcceptsPings != 0
-	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount) && readDuration(&input, &m.HoldDuration) && readDuration(&input, &m.RetryAfter) && readDuration(&input, &m.Spacing)
+	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount)
+	for _, field := range [...]*time.Duration{&m.HoldDuration, &m.RetryAfter, &m.Spacing, &m.CheckInterval} {
+		hasDurations = hasDurations && readDuration(&input, field)
+	}
 	if !hasDurations || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
 		return ResponseMessage{}, fmt.Errorf("%w: expected a standby response of version %d", carrier.ErrProtocol, version)
 	}

@@ -12,8 +12,8 @@ const (
 	// A reply is late after two of TCP's retransmissions, whose timeout is a round trip and minRetransmissionDelay at first.
 	pingRoundTripCount, minRetransmissionDelay = 4, 200 * time.Millisecond
 	lateReplyMargin                            = 3 * minRetransmissionDelay
-	// A front that is short of CPU time gets one check in pingSpacingFactor times its spacing.
-	pingSpacingFactor = 15
+	// MaxCheckInterval is the longest ResponseMessage.CheckInterval that a client follows.
+	MaxCheckInterval = 15 * time.Second
 	// A front that accepts no pings is checked with a request, at least minRequestCheckDelay after its last response.
 	// Such a request releases a held one, so the checks replace the renewals and cost less than as much again.
 	minRequestCheckDelay = 2 * time.Second
@@ -103,7 +103,7 @@ func (c *Conn) recordResponse(front Front, response ResponseMessage) {
 		close(check.responded)
 	}
 	check.pinger, check.responded, check.needsRequest = nil, nil, false
-	check.minInterval = pingSpacingFactor * min(response.Spacing, MaxSpacing)
+	check.minInterval = min(response.CheckInterval, MaxCheckInterval)
 	if response.AcceptsPings {
 		check.pinger, _ = front.(Pinger)
 	}

@@ -106,7 +106,7 @@ func TestFrontBehindAProxyIsCheckedWithRequests(t *testing.T) {
 
 func TestFrontThatIsShortOfCPUGetsFewPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		conn, front := openWithPingedFront(t, ResponseMessage{AcceptsPings: true, Spacing: MaxSpacing}, Request{})
+		conn, front := openWithPingedFront(t, ResponseMessage{AcceptsPings: true, CheckInterval: time.Hour}, Request{})
 		close(front.replies)
 		for range 60 {
 			conn.CheckFront()
