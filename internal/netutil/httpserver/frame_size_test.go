@@ -18,7 +18,11 @@ func fetchSettings(t *testing.T, server *http.Server) map[http2.SettingID]uint32
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	conn, err := net.Dial("tcp", listener.Addr().String())
+	return fetchSettingsAt(t, listener.Addr())
+}
+
+func fetchSettingsAt(t *testing.T, address net.Addr) map[http2.SettingID]uint32 {
+	conn, err := net.Dial("tcp", address.String())
 	require.NoError(t, err)
 	defer conn.Close()
 	_, err = io.WriteString(conn, http2.ClientPreface)

@@ -52,6 +52,17 @@ func TestMemoryStaysWithinBudget(t *testing.T) {
 	}
 }
 
+func TestDispatchedRequestsStayWithinBudget(t *testing.T) {
+	fulltier.Require(t)
+	workloads := stalledpeer.ListWorkloads("/")
+	workload := workloads[slices.IndexFunc(workloads, func(w stalledpeer.Workload) bool { return w.Name == "stalled responses" })]
+	server := startServer(t, Options{PlainListen: "127.0.0.1:0", MemoryBudget: stalledpeer.Budget, Dispatch: func(_ *Request, respond func(Response)) (Canceler, bool) {
+		respond(Response{Status: http.StatusOK, Body: make([]byte, 40_000)})
+		return nil, true
+	}}, nil, slog.New(slog.DiscardHandler))
+	workload.CheckMemory(t, func() (net.Conn, error) { return net.Dial("tcp", server.PlainAddr().String()) })
+}
+
 func echoAndHold(writer http.ResponseWriter, request *http.Request) {
 	_, _ = io.Copy(writer, request.Body)
 	if request.URL.Path == "/hold" {
