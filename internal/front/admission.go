@@ -16,7 +16,9 @@ import (
 
 const (
 	// delayProbeInterval is the pause between measurements of the scheduling delay.
-	delayProbeInterval = 10 * time.Millisecond
+	// While that is under idleDelay, each costs wake-ups of its own, and idleProbeInterval applies.
+	delayProbeInterval           = 10 * time.Millisecond
+	idleDelay, idleProbeInterval = 2 * time.Millisecond, 50 * time.Millisecond
 	// delayDecayPercent of the previous delay is the least that the next counts as.
 	// One short measurement would otherwise admit all that waits in socket buffers.
 	delayDecayPercent = 90
@@ -142,9 +144,13 @@ func (p *delayProbe) getDelay() time.Duration {
 // measureDelays includes the wait in the server's event loop, which a saturated loop keeps out of the run queue.
 func (p *delayProbe) measureDelays(ctx context.Context, waitForTurn func(timeout time.Duration)) {
 	for ctx.Err() == nil {
-		dueTime := time.Since(p.startTime) + delayProbeInterval
+		interval := delayProbeInterval
+		if time.Duration(p.lastDelay.Load()) < idleDelay {
+			interval = idleProbeInterval
+		}
+		dueTime := time.Since(p.startTime) + interval
 		p.dueTime.Store(int64(dueTime))
-		time.Sleep(delayProbeInterval)
+		time.Sleep(interval)
 		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
 		runtime.Gosched()
 		waitForTurn(2 * classPoll.getMaxDelay())

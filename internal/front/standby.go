@@ -34,7 +34,7 @@ func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, r
 	}
 	budget.MaxCarriers = max(min(budget.MaxCarriers, int(float64(maxRequests)*standbyRequestShare)/standbyserver.MaxWaitingRequests), 1)
 	return standbyserver.New(standbyserver.Options{
-		Config: budget, StateDirectory: settings.StateDirectory, AcceptsPings: !isBehindProxy,
+		Config: budget, Loop: server.GetLoop(), StateDirectory: settings.StateDirectory, AcceptsPings: !isBehindProxy,
 		FreeRequestRate: float64(freeStandbyRequestRate * runtime.GOMAXPROCS(0)),
 		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, GetNewcomerDelay: h.queue.GetNewcomerDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {

@@ -9,6 +9,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
@@ -39,7 +40,7 @@ type bridgeLink struct {
 
 func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridgeLink {
 	link := &bridgeLink{server: s, node: node, carriers: map[*clientCarrier]struct{}{}}
-	link.forwarder = forward.New(forward.Options{Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc})
+	link.forwarder = forward.New(forward.Options{Loop: s.options.Loop, Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc})
 	ctx, link.stop = context.WithCancel(ctx)
 	s.workers.Go(func() {
 		defer link.forwarder.Close()
@@ -83,7 +84,7 @@ func (c *observedConn) Read(buffer []byte) (int, error) {
 	if size > 0 {
 		c.link.hasInput.Store(true)
 		c.link.isDown.Store(false)
-	} else {
+	} else if !errors.Is(err, eventloop.ErrWouldBlock) {
 		c.link.server.requestGrant() // A revocation replaces the credential, and ends the link.
 	}
 	return size, err

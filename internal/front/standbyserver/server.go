@@ -21,6 +21,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/front/budget"
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -41,11 +42,13 @@ var (
 	ErrStarting = errors.New("the front has no grant yet")
 )
 
-// Options configures a Server. All but StateDirectory are required.
+// Options configures a Server. All but Loop and StateDirectory are required.
 type Options struct {
 	// AcceptsPings is false behind a proxy or a CDN, which would receive them.
 	AcceptsPings bool
 	Config
+	// Loop, if set, serves the links to the bridges.
+	Loop *eventloop.Loop
 	// StateDirectory keeps the month's usage.
 	StateDirectory string
 	// FetchGrant returns a broker's reply to body.

@@ -236,12 +236,8 @@ func (s *Server) CountConnections() (openCount, maxCount int) {
 // GetMaxStreams returns how many HTTP/2 requests that Options.Dispatch holds would fill the memory budget.
 func (s *Server) GetMaxStreams() int { return int(s.budget.GetUsage().LimitBytes / dispatchedCost) }
 
-// WaitForTurn returns once the HTTP/2 connections that have input now have been read, or after timeout.
-func (s *Server) WaitForTurn(timeout time.Duration) {
-	if s.loop != nil {
-		s.loop.WaitForTurn(timeout)
-	}
-}
+// GetLoop returns the event loop of the HTTP/2 connections, which ends with the server.
+func (s *Server) GetLoop() *eventloop.Loop { return s.loop }
 
 // addProtocolLayers adds TLS, unless tlsConfig is nil, and the server of HTTP/2.
 func (s *Server) addProtocolLayers(listener net.Listener, tlsConfig *tls.Config) net.Listener {

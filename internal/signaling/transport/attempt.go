@@ -100,7 +100,7 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 	}
 	request.copyCount.Add(1) // Post reads it after eventConfirmed or after cancelling ctx, so no uncounted copy is sent.
 	// Without a PING, which HTTP/1.1 lacks and a CDN limits, only the hedge delay reveals a dead connection.
-	isConfirmed := isFresh || conn.http2 == nil || !conn.allowPing()
+	isConfirmed := isFresh || conn.http2 == nil || request.Path == signaling.RelayPath && conn.hasJustReplied() || !conn.allowPing()
 	if isConfirmed {
 		report(event{kind: eventConfirmed})
 	}

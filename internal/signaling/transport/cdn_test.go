@@ -55,6 +55,15 @@ func (c pingCounter) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+func countPings(network *testNetwork, transport *Transport) *atomic.Int64 {
+	count := new(atomic.Int64)
+	transport.options.DialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		conn, err := network.dial(ctx, protocol, address)
+		return pingCounter{conn, count}, err
+	}
+	return count
+}
+
 func TestResumesSendFewPingsToACDN(t *testing.T) {
 	const resumeCount, replyDelay = 20, time.Second
 	for isBehindCDN, expectedCount := range map[bool]int64{false: resumeCount*(1+lossProbeCount) - 1, true: 2} {
@@ -63,15 +72,11 @@ func TestResumesSendFewPingsToACDN(t *testing.T) {
 			network.addFront("edge.front.example", "h2").setHandler(delayEcho(replyDelay))
 			network.directory.Fronts[0].IsBehindCDN = isBehindCDN
 			transport := network.newTransport(NewClient, "")
-			var pingCount atomic.Int64
-			transport.options.DialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
-				conn, err := network.dial(ctx, protocol, address)
-				return pingCounter{conn, &pingCount}, err
-			}
+			pingCount := countPings(network, transport)
 			for range resumeCount {
 				require.NoError(t, postNonceWith(t.Context(), transport, signaling.Request{IsUrgent: true}))
 			}
-			expectCount(t, "PINGs", &pingCount, expectedCount)
+			expectCount(t, "PINGs", pingCount, expectedCount)
 		})
 	}
 }
@@ -100,4 +105,19 @@ func TestBotChallengeIsNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConsecutivePollsSendOnePingEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pollCount = 5
+		network := newTestNetwork(t, time.Now())
+		network.addFront("first.front.example", "h2").setHandler(delayEcho(signaling.MaxPollHold))
+		transport := network.newTransport(NewRelay, "")
+		pingCount := countPings(network, transport)
+		for range pollCount {
+			_, err := transport.Post(t.Context(), signaling.Request{Path: signaling.RelayPath, Body: []byte(sealedReplyPrefix + strings.Repeat("a", 100)), Validate: func([]byte) error { return nil }})
+			require.NoError(t, err)
+		}
+		expectCount(t, "PINGs", pingCount, pollCount)
+	})
 }

@@ -22,6 +22,8 @@ const (
 	// cdnPingInterval is the least time between PINGs to a CDN. Cloudflare closes a connection
 	// for frequent ones, at a threshold that it does not publish.
 	cdnPingInterval = 10 * time.Second
+	// maxFreshReplyAge is far longer than a relay needs between two polls.
+	maxFreshReplyAge = 200 * time.Millisecond
 	// idleTimeout closes an unused connection if the front has not done so.
 	idleTimeout = 10 * time.Minute
 	// maxResponseHeaderBytes leaves room for a CDN's headers and cookies.
@@ -36,8 +38,8 @@ type connection struct {
 	// isPingLate keeps new requests off an HTTP/2 connection whose PING is late. It
 	// is retired only once another exists, since an overloaded front may refuse that.
 	isPingLate atomic.Bool
-	// hasReplied is set by the first valid reply.
-	hasReplied atomic.Bool
+	// replyTime is that of the last valid reply, or nil.
+	replyTime atomic.Pointer[time.Time]
 	// lastUseTime is when the connection was opened or last sent a request.
 	lastUseTime atomic.Pointer[time.Time]
 	// pingLimiter is nil unless the peer is a CDN.
@@ -104,6 +106,12 @@ func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
 		return c.http2.RoundTrip(request)
 	}
 	return c.http1.RoundTrip(request)
+}
+
+// hasJustReplied reports whether a reply shows what a PING would, as it does for a relay's next poll.
+func (c *connection) hasJustReplied() bool {
+	replyTime := c.replyTime.Load()
+	return replyTime != nil && time.Since(*replyTime) < maxFreshReplyAge
 }
 
 // allowPing reports whether an optional PING may be sent now, and counts it.

@@ -289,7 +289,7 @@ func (t *Transport) GetResolver() *resolver.Resolver { return t.resolver }
 // Only a sealed reply proves that it leads to a broker.
 func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *FrontError) {
 	if err == nil {
-		conn.hasReplied.Store(true)
+		conn.replyTime.Store(new(time.Now()))
 		if signaling.IsSealedReply(reply) {
 			t.resolver.Confirm(conn.host, conn.address)
 		}
@@ -298,7 +298,7 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 	// The right server sends a refusal, 429 or a 5xx status when it, or a broker, is overloaded.
 	status, _ := errors.AsType[StatusError](err)
 	isOverloaded := status.isTemporary() || signaling.IsRefusalReply(reply)
-	if !conn.hasReplied.Load() && !isOverloaded && conn.address.IsValid() && conn.source != resolver.SourceLiteral {
+	if conn.replyTime.Load() == nil && !isOverloaded && conn.address.IsValid() && conn.source != resolver.SourceLiteral {
 		t.resolver.Demote(conn.host, conn.address)
 		conn.retire()
 	}

@@ -150,11 +150,13 @@ func (l *link) hasEnded() bool {
 
 // superviseReader sends this node's status and checks the peer's silence, until the reader has ended.
 func (l *link) superviseReader(ended <-chan error) error {
-	statusTicks, silenceTicks := time.Tick(cmp.Or(l.options.StatusInterval, statusInterval)), time.Tick(silenceCheckInterval)
+	interval := cmp.Or(l.options.StatusInterval, statusInterval)
+	statusTimer, silenceTicks := time.NewTimer(getAlignedDelay(interval)), time.Tick(silenceCheckInterval)
 	l.sendStatus()
 	for replaced := l.options.Replaced; ; {
 		select {
-		case <-statusTicks:
+		case <-statusTimer.C:
+			statusTimer.Reset(getAlignedDelay(interval))
 			l.sendStatus()
 		case <-replaced:
 			replaced = nil
@@ -165,6 +167,12 @@ func (l *link) superviseReader(ended <-chan error) error {
 			return err
 		}
 	}
+}
+
+// getAlignedDelay returns the time until the wall clock's next multiple of interval. All links
+// then send their statuses in one wake-up, and a node receives those of near peers in few.
+func getAlignedDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 func (l *link) sendStatus() {
