@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -195,4 +196,20 @@ func TestProbeDetectsRunQueue(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+func TestCollectorRunsLessOftenWhileCPUTimeIsShort(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*gcPercentInterval)
+		defer cancel()
+		startTime, percents := time.Now(), []int{100}
+		getDelay := func() time.Duration { return time.Since(startTime) / (3 * gcPercentInterval) % 2 * time.Second }
+		adaptGCPercent(ctx, getDelay, func(percent int) (previous int) {
+			percents = append(percents, percent)
+			return percents[len(percents)-2]
+		})
+		if expected := []int{100, idleGCPercent, busyGCPercent, idleGCPercent, busyGCPercent, 100}; !slices.Equal(percents, expected) {
+			t.Errorf("the settings were %v, expected %v", percents, expected)
+		}
+	})
 }

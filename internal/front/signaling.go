@@ -56,10 +56,10 @@ func (h *handler) dispatchSignaling(request *httpserver.Request, call *signaling
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), brokerTimeout)
-	go func() {
-		defer cancel()
-		call.handleResult(h.balancer.Send(ctx, call.request))
-	}()
+	h.balancer.Start(ctx, call.request, func(result *upstream.Response, err error) {
+		cancel()
+		call.handleResult(result, err)
+	})
 	return httpserver.CancelFunc(cancel)
 }
 

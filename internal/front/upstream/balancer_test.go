@@ -287,7 +287,7 @@ func TestClientRequestStaysOnANodeThatAwaitsItsFirstHealthCheck(t *testing.T) {
 	defer target.closeConnections()
 	require.NoError(t, target.addConnection(t.Context()))
 	time.AfterFunc(2*stallTimeout, func() { close(nodes[0].release) })
-	response, _, err := balancer.sendToNode(t.Context(), target, Request{Path: signaling.ClientPath, Body: []byte("hold")}, true)
+	response, _, err := balancer.sendToNode(t.Context(), target, Request{Path: signaling.ClientPath, Body: []byte("hold")}, &attempt{startTime: time.Now()}, true)
 	if err != nil || string(response.Body) != "hold" {
 		t.Errorf("got %+v, %v; expected an echo", response, err)
 	}
@@ -300,7 +300,7 @@ func TestClientRequestStaysOnAStalledNodeThatAnswersItsDial(t *testing.T) {
 	target.hasPassedCheck.Store(true)
 	require.NoError(t, target.addConnection(t.Context()))
 	startTime := time.Now()
-	_, isWritten, err := balancer.sendToNode(t.Context(), target, Request{Path: signaling.ClientPath, Body: []byte("hold")}, true)
+	_, isWritten, err := balancer.sendToNode(t.Context(), target, Request{Path: signaling.ClientPath, Body: []byte("hold")}, &attempt{startTime: time.Now()}, true)
 	if elapsed := time.Since(startTime); !isWritten || err == nil || elapsed < stallTimeout {
 		t.Errorf("got isWritten %v, %v after %s; expected a cancellation after at least %s", isWritten, err, elapsed, stallTimeout)
 	}

@@ -61,6 +61,8 @@ type connection struct {
 	// framer writes to output, which cannot fail.
 	framer  *http2.Framer
 	encoder *hpack.Encoder
+	// readerCallback is the onEnd of the stream that the current frame has completed, or nil.
+	readerCallback func()
 }
 
 // stream is one request. Its response and err may be read once done is closed.
@@ -70,6 +72,8 @@ type stream struct {
 	done       chan struct{}
 	response   Response
 	err        error
+	// onEnd is set by notifyAtEnd.
+	onEnd func()
 }
 
 // newConnection takes ownership of socket.
@@ -179,6 +183,15 @@ func (c *connection) startStream(request Request) *stream {
 	return s
 }
 
+func (s *stream) isDone() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // cancel withdraws the request unless it is done.
 func (s *stream) cancel() {
 	c := s.connection
@@ -198,6 +211,7 @@ func (c *connection) finishStream(s *stream, err error) {
 	delete(c.streams, s.id)
 	s.err = err
 	close(s.done)
+	s.scheduleCallback()
 }
 
 // ping returns once the node has answered a PING, and so has sent its SETTINGS.
@@ -232,7 +246,11 @@ func (c *connection) readFrames() {
 		}
 		c.mutex.Lock()
 		c.handleFrame(frame)
-		c.unlockAndFlush()
+		callback := c.readerCallback
+		c.readerCallback = nil
+		if c.unlockAndFlush(); callback != nil {
+			callback()
+		}
 	}
 }
 

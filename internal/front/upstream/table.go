@@ -50,7 +50,7 @@ func (b *Balancer) FollowBrokerTable(ctx context.Context, region string) {
 func (f *tableFollower) fetchTable(ctx context.Context, source *node) {
 	ctx, cancel := context.WithTimeout(ctx, tableRequestTimeout)
 	defer cancel()
-	response, _, err := f.sendToNode(ctx, source, Request{Path: signaling.ClientPath, Body: frontgrant.MarshalTableRequest(f.version)}, false)
+	response, _, err := f.sendToNode(ctx, source, Request{Path: signaling.ClientPath, Body: frontgrant.MarshalTableRequest(f.version)}, &attempt{startTime: time.Now()}, false)
 	if err != nil || response.StatusCode != http.StatusOK {
 		return
 	}

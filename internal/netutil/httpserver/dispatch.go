@@ -16,8 +16,8 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
-// dispatchedCost covers what a Dispatcher keeps of a request beside its body: at most a goroutine with a small stack.
-const dispatchedCost = 6 << 10
+// dispatchedCost covers what a Dispatcher keeps of a request beside its body.
+const dispatchedCost = 4 << 10
 
 // Dispatcher sees each POST before the server's handler, and must not block. A request that it takes holds no
 // goroutine and no http.Request on HTTP/2. It must then call respond exactly once, from any goroutine, with no lock held.
