@@ -177,7 +177,7 @@ func getEarlierTime(first, second time.Time) time.Time {
 
 func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
 	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount, Spacing: c.server.throttle.spacing}
-	response.CheckInterval = max(response.Spacing*(standby.MaxCheckInterval/standby.MaxSpacing), c.server.budget.GetCheckInterval(now))
+	response.CheckInterval = max(checkSpacingFactor*response.Spacing, c.server.budget.GetCheckInterval(now))
 	if allowance == 0 {
 		return response
 	}

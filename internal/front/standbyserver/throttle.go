@@ -16,6 +16,8 @@ const (
 	spacingGrowthDivisor, spacingDecayDivisor = 20, 50
 	// From shortageSpacing on, the front takes only the carriers of sessions that have lost their relays.
 	shortageSpacing = 100 * time.Millisecond
+	// A client checks the front once in checkSpacingFactor times the spacing.
+	checkSpacingFactor = 15
 	// The request rate is averaged over rateTickCount ticks.
 	rateTickCount = 10
 )
