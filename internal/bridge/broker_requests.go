@@ -30,7 +30,7 @@ func (s *ownedSession) grantBrokerAccessLocked(match token.Match) {
 // handleBrokerMessageLocked takes a control.BrokerRequest or a control.BrokerCancel.
 func (s *ownedSession) handleBrokerMessageLocked(message control.Message) {
 	if s.brokerAccess.server == nil {
-		s.brokerAccess.server = insession.NewServer(s.node.ctx, s.forwardBrokerRequest, s.sendMessage)
+		s.brokerAccess.server = insession.NewServer(s.owner.ctx, s.forwardBrokerRequest, s.sendMessage)
 	}
 	s.brokerAccess.server.HandleMessage(message)
 }
@@ -39,5 +39,5 @@ func (s *ownedSession) forwardBrokerRequest(ctx context.Context, body []byte) ([
 	s.mutex.Lock()
 	origin := brokerlink.Origin{Session: s.ticketSession, Source: s.brokerAccess.source}
 	s.mutex.Unlock()
-	return s.node.brokerLinks.Forward(ctx, origin, body)
+	return s.owner.brokerLinks.Forward(ctx, origin, body)
 }

@@ -12,7 +12,7 @@ type tokenKeys struct {
 	secret [32]byte
 }
 
-func (n *node) getTokenKeys() *tokenKeys {
+func (n *nodeState) getTokenKeys() *tokenKeys {
 	secret := n.member.View().BridgeSecret
 	cached := n.tokenKeys.Load()
 	if cached != nil && cached.secret == secret {
@@ -23,9 +23,9 @@ func (n *node) getTokenKeys() *tokenKeys {
 	return derived
 }
 
-func (n *node) getLoad() feedback.Load {
+func (o *sessionOwner) getLoad() feedback.Load {
 	// Relays cannot connect to a node without a certificate, so the brokers must prefer the others.
-	server := n.server.Load()
-	isDraining := n.getAdmissionStatus() != path.StatusAccepted || n.isImpaired() || (server != nil && server.CheckCertificates() != nil)
-	return feedback.Load{SessionCount: n.sessions.countSessions(), IsDraining: isDraining, IsOverloaded: n.isOverloaded()}
+	server := o.server.Load()
+	isDraining := o.getAdmissionStatus() != path.StatusAccepted || o.isImpaired() || (server != nil && server.CheckCertificates() != nil)
+	return feedback.Load{SessionCount: o.sessions.countSessions(), IsDraining: isDraining, IsOverloaded: o.isOverloaded()}
 }

@@ -17,8 +17,8 @@ func TestSessionsAvoidEveryNodeThatAcceptsNone(t *testing.T) {
 	c.SetSettings(cluster.RoleBridge, "accept_sessions = false")
 	c.SetNodeSettings("bridge-2", "")
 	c.Publish(t)
-	if notice := awaitMessage[control.Draining](client); notice.IsUpgrade || !c.nodes["bridge-1"].getLoad().IsDraining {
-		t.Errorf("notice is %+v and load %+v, expected a drain", notice, c.nodes["bridge-1"].getLoad())
+	if notice := awaitMessage[control.Draining](client); notice.IsUpgrade || !c.nodes["bridge-1"].owner.getLoad().IsDraining {
+		t.Errorf("notice is %+v and load %+v, expected a drain", notice, c.nodes["bridge-1"].owner.getLoad())
 	}
 	for range 10 {
 		next := c.newClient()
@@ -31,7 +31,7 @@ func TestSessionsAvoidEveryNodeThatAcceptsNone(t *testing.T) {
 
 	c.SetSettings(cluster.RoleBridge, "accept_sessions = true")
 	c.Publish(t)
-	require.WaitUntil(t, waitTimeout, "bridge-1 accepts sessions again", c.nodes["bridge-1"].canOwnSession)
+	require.WaitUntil(t, waitTimeout, "bridge-1 accepts sessions again", c.nodes["bridge-1"].owner.canOwnSession)
 }
 
 func TestBridgeReportsAPublishedSettingThatItRefuses(t *testing.T) {

@@ -68,11 +68,11 @@ func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 		clients = append(clients, client)
 	}
 	close(isOpen)
-	require.WaitUntil(t, waitTimeout, "the blocked readers hold half of the budget", func() bool { return node.bufferBudget.UsedBytes() >= c.bufferLimit/2 })
+	require.WaitUntil(t, waitTimeout, "the blocked readers hold half of the budget", func() bool { return node.owner.bufferBudget.UsedBytes() >= c.bufferLimit/2 })
 	time.Sleep(2 * maintenanceInterval)
 	startEcho(t, established, 2_000_000)()
 	startEcho(t, unrelatedPeer.openStream(), 100_000)()
-	if used := node.bufferBudget.UsedBytes(); used > c.bufferLimit {
+	if used := node.owner.bufferBudget.UsedBytes(); used > c.bufferLimit {
 		t.Errorf("%d bytes are buffered, with a limit of %d", used, c.bufferLimit)
 	}
 	for _, origin := range unread {
@@ -85,7 +85,7 @@ func TestMemoryPressureResetsNoStreamAndEnds(t *testing.T) {
 	for _, origin := range unread {
 		go func() { _, _ = io.Copy(io.Discard, origin) }()
 	}
-	require.WaitUntil(t, waitTimeout, "the memory is returned", func() bool { return node.bufferBudget.UsedBytes() < c.bufferLimit/16 })
+	require.WaitUntil(t, waitTimeout, "the memory is returned", func() bool { return node.owner.bufferBudget.UsedBytes() < c.bufferLimit/16 })
 }
 
 func TestSessionStreamsAboveTheDefault(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 // session: this one, another generation of this node, or another node. It implements
 // forward.Receiver.
 type channelRoute struct {
-	node   *node
+	router *channelRouter
 	header channelheader.Header
 	output channelOutput
 	// isForwarded is true if another node sent the channel. It then stays on this node, so
@@ -77,16 +77,16 @@ func (r *channelRoute) setOwner(owner forward.Receiver) {
 // findOwner routes the channel by signal, its first hello or attach, of which header is the
 // parsed form. It does not block, since the caller serves other channels too.
 func (r *channelRoute) findOwner(signal []byte, header path.Header) {
-	n := r.node
-	if n.member.IsRevoked() {
+	router := r.router
+	if router.member.IsRevoked() {
 		r.refuseWithReason(path.StatusOwnerUnreachable, refusalRevoked)
 		return
 	}
-	self := path.GetNodeID(n.publicKey)
+	self := path.GetNodeID(router.publicKey)
 	if header.Kind == path.KindHello {
 		r.output = newSessionOutput{r.output}
-		prefersThisNode := r.isForwarded || n.canOwnSession() && !slices.Contains(header.Avoid, self)
-		if prefersThisNode && !n.isReplaced() {
+		prefersThisNode := r.isForwarded || router.localOwner.canOwnSession() && !slices.Contains(header.Avoid, self)
+		if prefersThisNode && !router.isReplaced() {
 			r.ownLocally()
 		} else {
 			go r.routeNewSession(prefersThisNode, header.Avoid)
@@ -100,7 +100,7 @@ func (r *channelRoute) findOwner(signal []byte, header path.Header) {
 				r.refuse(path.StatusOwnerUnreachable)
 			}
 		}()
-	case n.pathServer.IsIndexed(header):
+	case router.localOwner.pathServer.IsIndexed(header):
 		r.ownLocally()
 	default:
 		go r.searchGenerations(bytes.Clone(signal))
@@ -121,7 +121,7 @@ func (o newSessionOutput) Close(closeSignal []byte) {
 
 // routeNewSession uses this node as the last resort.
 func (r *channelRoute) routeNewSession(prefersThisNode bool, avoided []path.NodeID) {
-	closedNodes := *r.node.closedNodes.Load()
+	closedNodes := *r.router.closedNodes.Load()
 	isEligible := func(name string, id path.NodeID) bool {
 		return !slices.Contains(closedNodes, name) && !slices.Contains(avoided, id)
 	}
@@ -132,8 +132,8 @@ func (r *channelRoute) routeNewSession(prefersThisNode bool, avoided []path.Node
 	switch {
 	case prefersThisNode && r.passToNewestGeneration():
 	case !r.isForwarded && r.forwardToPeer(true, isEligible):
-	case !r.isForwarded && len(avoided) > 0 && !r.node.canOwnSession() && r.forwardToPeer(true, isAvoided):
-	case !r.node.isReplaced():
+	case !r.isForwarded && len(avoided) > 0 && !r.router.localOwner.canOwnSession() && r.forwardToPeer(true, isAvoided):
+	case !r.router.isReplaced():
 		r.ownLocally()
 	case prefersThisNode || !r.passToNewestGeneration():
 		r.refuse(path.StatusDraining)
@@ -142,14 +142,14 @@ func (r *channelRoute) routeNewSession(prefersThisNode bool, avoided []path.Node
 
 // forwardToPeer reports whether another node for which isEligible holds took the channel.
 func (r *channelRoute) forwardToPeer(isNewSession bool, isEligible func(name string, id path.NodeID) bool) bool {
-	n := r.node
-	candidates := slices.DeleteFunc(slices.Clone(n.member.View().Directory.Bridges), func(bridge directory.Endpoint) bool {
-		return bridge.PublicKey.Equal(n.publicKey) || !isEligible(bridge.Name, path.GetNodeID(bridge.PublicKey))
+	router := r.router
+	candidates := slices.DeleteFunc(slices.Clone(router.member.View().Directory.Bridges), func(bridge directory.Endpoint) bool {
+		return bridge.PublicKey.Equal(router.publicKey) || !isEligible(bridge.Name, path.GetNodeID(bridge.PublicKey))
 	})
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	for _, candidate := range candidates[:min(len(candidates), maxOwnerCandidates)] {
-		if r.openLinkChannel(n.forwarder, candidate.Name, isNewSession, routeForwarded) {
-			n.logger.Debug("carrier_forwarded", "owner", candidate.Name)
+		if r.openLinkChannel(router.forwarder, candidate.Name, isNewSession, routeForwarded) {
+			router.logger.Debug("carrier_forwarded", "owner", candidate.Name)
 			return true
 		}
 	}
@@ -159,8 +159,8 @@ func (r *channelRoute) forwardToPeer(isNewSession bool, isEligible func(name str
 // passToNewestGeneration reports whether a newer generation took the channel. That one
 // decides whether it admits the session.
 func (r *channelRoute) passToNewestGeneration() bool {
-	newest, exists := r.node.findNewerGeneration()
-	return exists && r.openLinkChannel(r.node.generationForwarder, newest.GetAddress(), false, routeGeneration)
+	newest, exists := r.router.findNewerGeneration()
+	return exists && r.openLinkChannel(r.router.generationForwarder, newest.GetAddress(), false, routeGeneration)
 }
 
 func (r *channelRoute) openLinkChannel(links *forward.Forwarder, target string, isNewSession bool, counted routeKind) bool {
@@ -168,19 +168,19 @@ func (r *channelRoute) openLinkChannel(links *forward.Forwarder, target string, 
 	if err != nil {
 		return false
 	}
-	r.node.metrics.countRoute(counted)
+	r.router.metrics.countRoute(counted)
 	r.setOwner(remoteOwner{channel})
 	return true
 }
 
 func (r *channelRoute) ownLocally() {
 	r.countLocalRoute()
-	r.setOwner(r.node.newOwnedChannel(r.header, r.output, false))
+	r.setOwner(r.router.localOwner.newOwnedChannel(r.header, r.output, false))
 }
 
 func (r *channelRoute) countLocalRoute() {
 	if !r.isForwarded {
-		r.node.metrics.countRoute(routeDirect)
+		r.router.metrics.countRoute(routeDirect)
 	}
 }
 
@@ -189,7 +189,7 @@ func (r *channelRoute) refuse(status path.Status) {
 }
 
 func (r *channelRoute) refuseWithReason(status path.Status, reason refusal) {
-	r.node.metrics.countRefusal(reason)
+	r.router.metrics.countRefusal(reason)
 	r.output.Close(path.MarshalClose(r.header.Channel, status))
 }
 
@@ -244,7 +244,7 @@ func (r *channelRoute) parseFirstSignal(signal []byte) (_ path.Header, isValid b
 	header, err := path.ParseHeader(signal)
 	switch mismatch, isMismatch := errors.AsType[*protocol.MismatchError](err); {
 	case isMismatch:
-		r.node.metrics.countMismatch(mismatch)
+		r.router.metrics.countMismatch(mismatch)
 		r.refuse(path.StatusUnsupportedVersion)
 	case err != nil:
 		r.refuse(path.StatusMalformed)

@@ -31,12 +31,12 @@ func (n *node) startDrain(deadline time.Time) {
 		return
 	}
 	n.telemetry.SetReady(false)
-	n.logger.Info("draining; a second signal stops at once", "session_count", n.sessions.countSessions(), "timeout", time.Until(deadline).Round(time.Second).String())
-	n.notifySessions()
+	n.logger.Info("draining; a second signal stops at once", "session_count", n.owner.sessions.countSessions(), "timeout", time.Until(deadline).Round(time.Second).String())
+	n.owner.notifySessions()
 }
 
-func (n *node) notifySessions() {
-	for _, owned := range n.sessions.listSessions() {
+func (o *sessionOwner) notifySessions() {
+	for _, owned := range o.sessions.listSessions() {
 		owned.sendUpdates(time.Now())
 	}
 }
@@ -56,16 +56,16 @@ func (n *node) runUntilDrained(ctx, drainSignal context.Context) {
 	}
 	waitUntil(ctx, func() bool {
 		return isPastDrainDeadline() || hasPassed(n.upgradeDeadline.Load()) ||
-			n.streamCount.Load() == 0 && !slices.ContainsFunc(n.sessions.listSessions(), (*ownedSession).delaysDrain) && !n.hasBusyOldGeneration()
+			n.owner.streamCount.Load() == 0 && !slices.ContainsFunc(n.owner.sessions.listSessions(), (*ownedSession).delaysDrain) && !n.hasBusyOldGeneration()
 	})
 	n.closeSessions()
 	if n.isReplaced() {
-		n.moveCarriers(ctx, isPastDrainDeadline)
+		n.ingress.moveCarriers(ctx, isPastDrainDeadline)
 		// At the deadline the other generations close their sessions, some through these carriers.
 		ctx, cancel := context.WithTimeout(ctx, resetTimeout)
 		defer cancel()
 		waitUntil(ctx, func() bool {
-			return !isPastDrainDeadline() || n.carriers.countCarriers() == 0 || n.otherUsage.Load().SessionCount == 0
+			return !isPastDrainDeadline() || n.ingress.carriers.countCarriers() == 0 || n.otherUsage.Load().SessionCount == 0
 		})
 	}
 }
@@ -88,28 +88,28 @@ func (n *node) hasBusyOldGeneration() bool {
 
 // closeSessions breaks the remaining sessions, which resets their streams at both ends.
 func (n *node) closeSessions() {
-	n.sessions.stopCreating()
+	n.owner.sessions.stopCreating()
 	var closers sync.WaitGroup
-	for _, owned := range n.sessions.listSessions() {
+	for _, owned := range n.owner.sessions.listSessions() {
 		closers.Go(func() { _ = owned.session.Close() })
 	}
 	closers.Wait()
-	n.startShutdown()
+	n.owner.startShutdown()
 	ctx, cancel := context.WithTimeout(context.Background(), resetTimeout)
 	defer cancel()
 	waitUntil(ctx, func() bool {
-		return n.sessions.countSessions() == 0 && n.streamCount.Load() == 0 && !n.hasUnsentDrainDeadline() && !n.hasBusyOldGeneration()
+		return n.owner.sessions.countSessions() == 0 && n.owner.streamCount.Load() == 0 && !n.hasUnsentDrainDeadline() && !n.hasBusyOldGeneration()
 	})
 }
 
 // moveCarriers makes the relays dial the newest generation. Its first pause lets the
 // connections that were accepted just before the upgrade become carriers.
-func (n *node) moveCarriers(ctx context.Context, mustStop func() bool) {
+func (i *carrierIngress) moveCarriers(ctx context.Context, mustStop func() bool) {
 	pause := func(duration time.Duration) bool { return !mustStop() && backoff.Sleep(ctx, duration) == nil }
 	if !pause(maxCarrierMoveInterval) {
 		return
 	}
-	carriers := n.carriers.listCarriers()
+	carriers := i.carriers.listCarriers()
 	for index, open := range carriers {
 		if index > 0 && !pause(min(carrierMoveDuration/time.Duration(len(carriers)), maxCarrierMoveInterval)) {
 			return
@@ -120,8 +120,8 @@ func (n *node) moveCarriers(ctx context.Context, mustStop func() bool) {
 	// match, and in a full pool the client might get no other.
 	redialDeadline := time.Now().Add(redialTimeout)
 	waitUntil(ctx, func() bool {
-		return mustStop() || n.carriers.countCarriers() == 0 ||
-			hasPassed(&redialDeadline) && (n.drainDeadline.Load() != nil || hasPassed(n.upgradeDeadline.Load()) || !slices.ContainsFunc(n.carriers.listCarriers(), (*ingressCarrier).hasOpenChannel))
+		return mustStop() || i.carriers.countCarriers() == 0 ||
+			hasPassed(&redialDeadline) && (i.drainDeadline.Load() != nil || hasPassed(i.upgradeDeadline.Load()) || !slices.ContainsFunc(i.carriers.listCarriers(), (*ingressCarrier).hasOpenChannel))
 	})
 }
 

@@ -13,15 +13,15 @@ import (
 func TestSessionCreatedOnAFailedExitIsToldToMoveAndLaterToStay(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client, node := c.newClient(), c.nodes["bridge-1"]
-	node.handleExitHealth(false)
+	node.owner.handleExitHealth(false)
 	client.addPath("bridge-1")
-	owned := node.sessions.listSessions()[0]
+	owned := node.owner.sessions.listSessions()[0]
 	if notice, shouldMove := owned.getDrainingNotice(time.Now().Add(exitRetryDelay)); !shouldMove || !notice.IsExitDown {
 		t.Fatalf("the notice after %v is %+v with shouldMove=%t, expected a failed exit", exitRetryDelay, notice, shouldMove)
 	}
-	node.handleExitHealth(false) // The session is now older than the failure.
+	node.owner.handleExitHealth(false) // The session is now older than the failure.
 	awaitMessage[control.Draining](client)
-	node.handleExitHealth(true)
+	node.owner.handleExitHealth(true)
 	awaitMessage[control.Serving](client)
 }
 
@@ -30,10 +30,10 @@ func TestSessionIsToldToMoveOnlyWhileAnotherExitMayWork(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client, node, peer := c.newClient(), c.nodes["bridge-1"], c.nodes["bridge-2"]
 	client.addPath("bridge-1")
-	owned := node.sessions.listSessions()[0]
-	node.handleExitHealth(false)
+	owned := node.owner.sessions.listSessions()[0]
+	node.owner.handleExitHealth(false)
 	for _, isPeerHealthy := range []bool{true, false, true} {
-		peer.handleExitHealth(isPeerHealthy)
+		peer.owner.handleExitHealth(isPeerHealthy)
 		require.WaitUntil(t, waitTimeout, "the notice follows the health of bridge-2", func() bool {
 			_, shouldMove := owned.getDrainingNotice(time.Now().Add(exitRetryDelay))
 			return shouldMove == isPeerHealthy
@@ -55,15 +55,15 @@ func TestImpairedNodeSendsNewStreamsAndSessionsToAnother(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	client, node := c.newClient(), c.nodes["bridge-1"]
 	client.addPath("bridge-1")
-	node.handleImpairment(health.FaultLoss)
-	if notice := awaitMessage[control.Draining](client); !notice.IsExitDown || !node.getLoad().IsDraining {
-		t.Fatalf("the notice is %+v and the load %+v, expected a failed exit and no new sessions", notice, node.getLoad())
+	node.owner.handleImpairment(health.FaultLoss)
+	if notice := awaitMessage[control.Draining](client); !notice.IsExitDown || !node.owner.getLoad().IsDraining {
+		t.Fatalf("the notice is %+v and the load %+v, expected a failed exit and no new sessions", notice, node.owner.getLoad())
 	}
 	newcomer := c.newClient()
 	newcomer.addPath("bridge-1")
 	if newcomer.identity.Owner != "bridge-2" {
 		t.Fatalf("the owner is %s, expected bridge-2", newcomer.identity.Owner)
 	}
-	node.handleImpairment(health.NoFault)
+	node.owner.handleImpairment(health.NoFault)
 	awaitMessage[control.Serving](client)
 }

@@ -77,7 +77,7 @@ func (w *exitPolicyWatcher) acceptSettings(view *cluster.View) error {
 
 // reloadSettings applies the last valid keys that a manifest has set.
 func (w *exitPolicyWatcher) reloadSettings() error {
-	w.node.closedNodes.Store(new(w.node.member.View().ListClosedBridges()))
+	w.node.router.closedNodes.Store(new(w.node.member.View().ListClosedBridges()))
 	settings, err := cluster.ApplySettings(w.acceptedView.Load(), w.local)
 	if err = cmp.Or(err, settings.Validate()); err != nil {
 		return err
@@ -94,8 +94,8 @@ func (w *exitPolicyWatcher) applyRules(settings *Config, denyListText string) er
 	}
 	w.denyListText = denyListText
 	w.node.settings.Store(settings)
-	w.node.exit.SetRules(settings.AllowDestinations, settings.DenyPorts, list)
-	w.node.exit.SetCanaries(settings.ExitCanaries)
+	w.node.owner.exit.SetRules(settings.AllowDestinations, settings.DenyPorts, list)
+	w.node.owner.exit.SetCanaries(settings.ExitCanaries)
 	w.node.metrics.denyListEntries.Set(float64(list.CountEntries()))
 	err = list.CheckEntries()
 	if w.hasIgnoredEntry = err != nil; w.hasIgnoredEntry {

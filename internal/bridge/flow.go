@@ -10,24 +10,24 @@ import (
 
 // serveFlow forwards one UDP flow until the client closes it.
 func (s *ownedSession) serveFlow(stream *session.Stream) {
-	n := s.node
-	if !n.exit.CarriesUDP() {
+	owner := s.owner
+	if !owner.exit.CarriesUDP() {
 		stream.Reject(session.CodeDenied)
 		return
 	}
-	releasePort, isAdmitted := n.exit.AcquireFlowPort(exit.SessionKey(s.ticketSession))
+	releasePort, isAdmitted := owner.exit.AcquireFlowPort(exit.SessionKey(s.ticketSession))
 	if !isAdmitted {
-		n.metrics.dials.WithLabelValues("ports_exhausted").Inc()
+		owner.metrics.dials.WithLabelValues("ports_exhausted").Inc()
 		stream.Reject(session.CodeLimit)
 		return
 	}
 	defer releasePort()
 	// The stream has one descriptor already. This one is for the other IP version.
-	n.capacity.acquireDescriptor(newStreamThreshold)
-	defer n.capacity.releaseDescriptor()
+	owner.capacity.acquireDescriptor(newStreamThreshold)
+	defer owner.capacity.releaseDescriptor()
 	_ = stream.Accept() // A failure also fails the first read.
-	count := func(outcome exit.Outcome) { n.metrics.datagrams.WithLabelValues(string(outcome)).Inc() }
-	err := n.exit.ServeFlow(stream.Context(), stream, exit.FlowConfig{
+	count := func(outcome exit.Outcome) { owner.metrics.datagrams.WithLabelValues(string(outcome)).Inc() }
+	err := owner.exit.ServeFlow(stream.Context(), stream, exit.FlowConfig{
 		Session: exit.SessionKey(s.ticketSession), Count: count, HeldBytes: s.heldBytes, AcquireDescriptors: s.acquireFlowDescriptors,
 		AllowNewPeer: func() bool { return s.dialLimiter.allowImmediately(1) },
 		AllowUpload: func(size int) bool {
@@ -43,7 +43,7 @@ func (s *ownedSession) serveFlow(stream *session.Stream) {
 
 // acquireFlowDescriptors is exit.FlowConfig.AcquireDescriptors.
 func (s *ownedSession) acquireFlowDescriptors(count int) (release func(), isAdmitted bool) {
-	capacity, threshold := s.node.capacity, newStreamThreshold
+	capacity, threshold := s.owner.capacity, newStreamThreshold
 	if s.flowDescriptorCount.Add(int32(count)) > fairStreamCount {
 		threshold = extraStreamThreshold
 	}

@@ -59,12 +59,12 @@ func (g *oldGenerations) sumUsage(excluded *oldGeneration) (total generation.Usa
 // getOwnUsage needs oldGenerations.mutex.
 func (n *node) getOwnUsage() generation.Usage {
 	usage := generation.Usage{
-		ProcessCount: 1, SessionCount: int64(n.sessions.countSessions()), StreamCount: n.streamCount.Load(),
-		CarrierCount: int64(n.carriers.countCarriers()), PathCount: n.pathCount.Load(),
-		MemoryBytes: n.capacity.memoryBytes.Load(), BufferBytes: n.bufferBudget.UsedBytes() - n.otherUsage.Load().BufferBytes,
-		SpoolBytes: n.spoolBudget.UsedBytes() - n.otherUsage.Load().SpoolBytes,
+		ProcessCount: 1, SessionCount: int64(n.owner.sessions.countSessions()), StreamCount: n.owner.streamCount.Load(),
+		CarrierCount: int64(n.ingress.carriers.countCarriers()), PathCount: n.owner.pathCount.Load(),
+		MemoryBytes: n.capacity.memoryBytes.Load(), BufferBytes: n.owner.bufferBudget.UsedBytes() - n.otherUsage.Load().BufferBytes,
+		SpoolBytes: n.owner.spoolBudget.UsedBytes() - n.otherUsage.Load().SpoolBytes,
 	}
-	if n.isOverloaded() {
+	if n.owner.isOverloaded() {
 		usage.OverloadedCount = 1
 	}
 	return usage
@@ -74,8 +74,8 @@ func (n *node) getOwnUsage() generation.Usage {
 // metrics. It needs oldGenerations.mutex.
 func (n *node) setOtherUsage(usage generation.Usage) {
 	previous := n.otherUsage.Swap(&usage)
-	n.bufferBudget.AddExternalBytes(usage.BufferBytes - previous.BufferBytes)
-	n.spoolBudget.AddExternalBytes(usage.SpoolBytes - previous.SpoolBytes)
+	n.owner.bufferBudget.AddExternalBytes(usage.BufferBytes - previous.BufferBytes)
+	n.owner.spoolBudget.AddExternalBytes(usage.SpoolBytes - previous.SpoolBytes)
 	n.metrics.carriers.Add(float64(usage.CarrierCount - previous.CarrierCount))
 	n.capacity.otherMemoryBytes.Store(usage.MemoryBytes)
 }
@@ -113,9 +113,9 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 		}
 		n.metrics.counters.addIncreases(report.Increases)
 		for _, match := range report.ConfirmedMatches {
-			n.reporter.ConfirmMatch(match)
+			n.owner.reporter.ConfirmMatch(match)
 		}
-		directive := generation.Directive{Settings: settings, ScarceGroups: n.reporter.GetScarceGroups(), LacksBrokerLink: n.reporter.lacksBrokerLink(time.Now())}
+		directive := generation.Directive{Settings: settings, ScarceGroups: n.owner.reporter.GetScarceGroups(), LacksBrokerLink: n.owner.reporter.lacksBrokerLink(time.Now())}
 		if !n.isReplaced() {
 			directive.DrainDeadline = n.drainDeadline.Load()
 		}
@@ -168,7 +168,7 @@ func (n *node) exchangeReports(ctx context.Context, newest generation.Entry) {
 		isLast := ctx.Err() != nil
 		report := generation.Report{ManifestVersion: n.member.View().Directory.Version, Increases: n.metrics.counters.takeIncreases(), AcceptsRevocationProof: true}
 		n.updateOldGenerations(func() { report.Usage = n.getOwnUsage() })
-		report.Reclaimable, report.ConfirmedMatches = n.reporter.takeReport()
+		report.Reclaimable, report.ConfirmedMatches = n.owner.reporter.takeReport()
 		var directive generation.Directive
 		if encoder.Encode(report) != nil || decoder.Decode(&directive) != nil {
 			if isNodeStopping {
@@ -188,7 +188,7 @@ func (n *node) exchangeReports(ctx context.Context, newest generation.Entry) {
 
 func (n *node) applyDirective(ctx context.Context, directive generation.Directive) {
 	n.updateOldGenerations(func() { n.setOtherUsage(directive.OtherUsage) })
-	n.reporter.applyDirective(directive)
+	n.owner.reporter.applyDirective(directive)
 	if directive.Manifest != nil {
 		if err := n.member.Update(directive.Manifest); err != nil {
 			n.logger.Warn("manifest from the newest process was not stored", "error", err)

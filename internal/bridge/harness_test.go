@@ -141,10 +141,10 @@ func (c *testCluster) startNode(name string) *testNode {
 	require.NoError(c.t, err)
 	started.isStarved = func(time.Duration) bool { return c.isStarved.Load() }
 	if c.bufferLimit > 0 {
-		started.bufferBudget = session.NewMemoryBudget(c.bufferLimit)
+		started.owner.bufferBudget = session.NewMemoryBudget(c.bufferLimit)
 	}
 	if c.copyLimit > 0 {
-		started.copyBudget = splice.NewCopyBudget(c.copyLimit)
+		started.owner.copyBudget = splice.NewCopyBudget(c.copyLimit)
 	}
 	server, err := started.listen()
 	require.NoError(c.t, err)
@@ -164,7 +164,7 @@ func (c *testCluster) startNode(name string) *testNode {
 		}
 		<-started.done
 		require.WaitUntil(c.t, waitTimeout, name+" has released everything", func() bool {
-			return started.capacity.descriptorCount.Load() == 0 && started.bufferBudget.UsedBytes() == 0 && started.copyBudget.UsedBytes() == 0
+			return started.capacity.descriptorCount.Load() == 0 && started.owner.bufferBudget.UsedBytes() == 0 && started.owner.copyBudget.UsedBytes() == 0
 		})
 		require.NoError(c.t, started.telemetry.WriteMetrics(logWriter))
 		logWriter.mutex.Lock()

@@ -55,17 +55,17 @@ func TestRedialedMatchIsNotItsOwnSpare(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.WaitUntil(t, waitTimeout, "the owner has two healthy paths", func() bool {
-		paths := owner.sessions.listSessions()[0].session.Stats().Paths
+		paths := owner.owner.sessions.listSessions()[0].session.Stats().Paths
 		return len(paths) == 2 && paths[0].IsHealthy() && paths[1].IsHealthy()
 	})
-	if index := owner.indexSlots(time.Now()); index.CountCandidates() != (feedback.Reclaimable{}) {
+	if index := owner.owner.indexSlots(time.Now()); index.CountCandidates() != (feedback.Reclaimable{}) {
 		t.Fatalf("the releasable slots are %v, expected none", index.CountCandidates())
 	}
 }
 
 func TestRelayThatWasCutOffMayRedial(t *testing.T) {
 	c := startCluster(t, 1, nil)
-	carriers := &c.nodes["bridge-1"].carriers
+	carriers := &c.nodes["bridge-1"].ingress.carriers
 	for _, test := range []struct {
 		silence    time.Duration
 		isReleased bool
@@ -96,7 +96,7 @@ func TestSessionResumesOnNodeAtItsMemoryLimit(t *testing.T) {
 		startEcho(t, stream, 1000)()
 	}
 	owner.otherUsage.Store(&generation.Usage{CarrierCount: maxCarriersPerSession})
-	if owner.canAdmitCarrier() {
+	if owner.ingress.canAdmitCarrier() {
 		t.Errorf("a node at its memory limit admits more than %d carriers for one session", maxCarriersPerSession)
 	}
 }
@@ -159,7 +159,7 @@ func TestCollectedTokensCannotFillANode(t *testing.T) {
 	for _, client := range admitted {
 		require.NoError(t, client.Close())
 	}
-	require.WaitUntil(t, waitTimeout, "the first source has no session", func() bool { return c.nodes["bridge-1"].sessions.countSessions() == 2 })
+	require.WaitUntil(t, waitTimeout, "the first source has no session", func() bool { return c.nodes["bridge-1"].owner.sessions.countSessions() == 2 })
 	_, err := createSession(token.SourceTag{1}, 0)
 	require.NoError(t, err)
 }

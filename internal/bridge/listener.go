@@ -45,7 +45,7 @@ func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
 		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
 			return false
 		}
-		if l.gate.AdmitConnection(time.Now(), readCPUTime(), int(l.node.pathlessCount.Load())) {
+		if l.gate.AdmitConnection(time.Now(), readCPUTime(), int(l.node.owner.pathlessCount.Load())) {
 			return true
 		}
 		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {

@@ -60,9 +60,12 @@ func (n *node) runMaintenance(ctx context.Context) {
 		}
 		if isDue {
 			n.enforceRevocation()
-			n.keepPeerLinks()
-			m.hops.chooseHops(now, now.Sub(intervalStart), n.carriers.listCarriers())
-			m.controller.AddNodeSample(now, n.isStarved(totalDelay/time.Duration(probeCount)), n.maintainSessions(now))
+			n.router.keepPeerLinks()
+			m.hops.chooseHops(now, now.Sub(intervalStart), n.ingress.carriers.listCarriers())
+			n.adaptCollector()
+			n.ingress.matches.expireEntries(now)
+			n.owner.isEveryExitDown.Store(n.owner.isExitDown() && !n.router.hasAlternativeExit())
+			m.controller.AddNodeSample(now, n.isStarved(totalDelay/time.Duration(probeCount)), n.owner.maintainSessions(now))
 			intervalStart, probeCount, totalDelay = now, 0, 0
 		}
 		if limit := m.controller.GetLimit(); limit != m.applied || isDue {
@@ -72,27 +75,28 @@ func (n *node) runMaintenance(ctx context.Context) {
 }
 
 // keepPeerLinks gives every owner a route through this node before its relays need one.
-func (n *node) keepPeerLinks() {
-	for _, bridge := range n.member.View().Directory.Bridges {
-		if !bridge.PublicKey.Equal(n.publicKey) {
-			n.forwarder.KeepLink(bridge.Name)
+func (r *channelRouter) keepPeerLinks() {
+	for _, bridge := range r.member.View().Directory.Bridges {
+		if !bridge.PublicKey.Equal(r.publicKey) {
+			r.forwarder.KeepLink(bridge.Name)
 		}
 	}
 }
 
-// maintainSessions returns the sessions that are sending.
-func (n *node) maintainSessions(now time.Time) (flows []overload.Flow) {
+func (n *node) adaptCollector() {
 	n.capacity.sampleMemory()
 	// The generations share the memory that is left for garbage equally.
 	others, memory := n.otherUsage.Load(), n.capacity
 	freeBytes := max(memory.memoryLimit-memory.getMemoryBytes(), 0)
 	n.setMemoryLimit(min(memory.memoryBytes.Load()+freeBytes/(others.ProcessCount+1), memory.memoryLimit))
 	n.setGCPercent(memory.getGCPercent())
-	n.sessions.releaseFinishedSessions()
-	n.matches.expireEntries(now)
-	n.isEveryExitDown.Store(n.isExitDown() && !n.hasAlternativeExit())
+}
+
+// maintainSessions returns the sessions that are sending.
+func (o *sessionOwner) maintainSessions(now time.Time) (flows []overload.Flow) {
+	o.sessions.releaseFinishedSessions()
 	pathCount, pathlessCount := 0, int64(0)
-	for _, owned := range n.sessions.listSessions() {
+	for _, owned := range o.sessions.listSessions() {
 		stats := owned.maintain(now)
 		if len(stats.Paths) == 0 {
 			pathlessCount++
@@ -102,30 +106,30 @@ func (n *node) maintainSessions(now time.Time) (flows []overload.Flow) {
 			flows = append(flows, overload.Flow{Rate: stats.SendRate, IsBacklogged: stats.IsBacklogged})
 		}
 	}
-	n.pathlessCount.Store(pathlessCount)
-	n.pathCount.Store(int64(pathCount))
+	o.pathlessCount.Store(pathlessCount)
+	o.pathCount.Store(int64(pathCount))
 	return flows
 }
 
 // applyLimit also applies a change of session_max_mbit.
 func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
-	wasOverloaded := m.isOverloaded()
-	m.fairShare.Store(int64(limit.Share))
+	wasOverloaded := m.owner.isOverloaded()
+	m.owner.fairShare.Store(int64(limit.Share))
 	if limit.IsLink || m.applied.IsLink {
-		for _, open := range m.carriers.listCarriers() {
+		for _, open := range m.ingress.carriers.listCarriers() {
 			open.paceCarrier(limit)
 		}
 	}
-	for _, owned := range m.sessions.listSessions() {
-		owned.applyRateLimits(m.getFairShare())
-		if wasOverloaded != m.isOverloaded() {
+	for _, owned := range m.owner.sessions.listSessions() {
+		owned.applyRateLimits(m.owner.getFairShare())
+		if wasOverloaded != m.owner.isOverloaded() {
 			owned.sendUpdates(now)
 		}
 	}
 	switch {
-	case m.isOverloaded() && (!wasOverloaded || limit.IsLink != m.applied.IsLink):
+	case m.owner.isOverloaded() && (!wasOverloaded || limit.IsLink != m.applied.IsLink):
 		m.logger.Warn("this node is overloaded, and limits each session to a fair share", "is_link_congested", limit.IsLink)
-	case wasOverloaded && !m.isOverloaded():
+	case wasOverloaded && !m.owner.isOverloaded():
 		m.logger.Info("this node is no longer overloaded")
 	case limit != m.applied:
 		m.logger.Debug("fair_share", "bytes_per_second", int64(limit.Share))
@@ -134,12 +138,12 @@ func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
 }
 
 // isShortOfCPU does not wait for maintenance, which a starved process runs late.
-func (n *node) isShortOfCPU() bool {
+func (n *nodeState) isShortOfCPU() bool {
 	starvationTime := n.starvationTime.Load()
 	return starvationTime != nil && n.isStarved(time.Since(*starvationTime))
 }
 
 // getFairShare returns each session's limit in bytes per second, or 0 unless the node is overloaded.
-func (n *node) getFairShare() float64 { return float64(n.fairShare.Load()) }
+func (o *sessionOwner) getFairShare() float64 { return float64(o.fairShare.Load()) }
 
-func (n *node) isOverloaded() bool { return n.fairShare.Load() > 0 }
+func (o *sessionOwner) isOverloaded() bool { return o.fairShare.Load() > 0 }

@@ -27,9 +27,9 @@ func TestBlockedStreamsStayWithinTheCopyBudget(t *testing.T) {
 	for _, origin := range origins {
 		go func() { _, _ = origin.Write(expected) }()
 	}
-	require.WaitUntil(t, waitTimeout, "the streams are blocked", func() bool { return node.copyBudget.UsedBytes() >= streamCount*smallBufferSize })
+	require.WaitUntil(t, waitTimeout, "the streams are blocked", func() bool { return node.owner.copyBudget.UsedBytes() >= streamCount*smallBufferSize })
 	time.Sleep(100 * time.Millisecond)
-	if used, limit := node.copyBudget.UsedBytes(), c.copyLimit+(streamCount+1)*smallBufferSize; used > limit {
+	if used, limit := node.owner.copyBudget.UsedBytes(), c.copyLimit+(streamCount+1)*smallBufferSize; used > limit {
 		t.Errorf("%d blocked streams hold %d bytes of copy buffers, expected at most %d", streamCount, used, limit)
 	}
 	client.addPath("bridge-1")

@@ -109,14 +109,14 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 	addGaugeFunc := func(name, help string, getValue func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	addGaugeFunc("sessions", "Sessions that this node owns.", func() int64 { return int64(n.sessions.countSessions()) + n.otherUsage.Load().SessionCount })
-	addGaugeFunc("streams", "Streams that are dialing or open.", func() int64 { return n.streamCount.Load() + n.otherUsage.Load().StreamCount })
-	addGaugeFunc("paths", "Paths of this node's sessions.", func() int64 { return n.pathCount.Load() + n.otherUsage.Load().PathCount })
+	addGaugeFunc("sessions", "Sessions that this node owns.", func() int64 { return int64(n.owner.sessions.countSessions()) + n.otherUsage.Load().SessionCount })
+	addGaugeFunc("streams", "Streams that are dialing or open.", func() int64 { return n.owner.streamCount.Load() + n.otherUsage.Load().StreamCount })
+	addGaugeFunc("paths", "Paths of this node's sessions.", func() int64 { return n.owner.pathCount.Load() + n.otherUsage.Load().PathCount })
 	addGaugeFunc("old_processes", "Processes that an upgrade has replaced and that still run.", func() int64 { return n.otherUsage.Load().ProcessCount })
 	addGaugeFunc("memory_bytes", "Memory in use by all of the node's processes, without garbage.", n.capacity.getMemoryBytes)
-	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.getLoadPercent()) })
-	addGaugeFunc("buffer_bytes", "Bytes in stream buffers.", n.bufferBudget.UsedBytes)
-	addGaugeFunc("spool_bytes", "Bytes read from destinations ahead of slow readers, or reserved for that.", n.spoolBudget.UsedBytes)
+	addGaugeFunc("load_percent", "Use of the scarcest of sessions, descriptors and memory; new sessions stop near 100.", func() int64 { return int64(n.owner.getLoadPercent()) })
+	addGaugeFunc("buffer_bytes", "Bytes in stream buffers.", n.owner.bufferBudget.UsedBytes)
+	addGaugeFunc("spool_bytes", "Bytes read from destinations ahead of slow readers, or reserved for that.", n.owner.spoolBudget.UsedBytes)
 	addFlagFunc := func(name, help string, isSet func() bool) {
 		addGaugeFunc(name, help, func() int64 {
 			if isSet() {
@@ -126,14 +126,14 @@ func newMetrics(registry prometheus.Registerer, n *node) *nodeMetrics {
 		})
 	}
 	addFlagFunc("draining", "1 after SIGTERM.", func() bool { return n.drainDeadline.Load() != nil })
-	addFlagFunc("overloaded", "1 while this node's CPU or link is its sessions' bottleneck.", func() bool { return n.isOverloaded() || n.otherUsage.Load().OverloadedCount > 0 })
+	addFlagFunc("overloaded", "1 while this node's CPU or link is its sessions' bottleneck.", func() bool { return n.owner.isOverloaded() || n.otherUsage.Load().OverloadedCount > 0 })
 	addFlagFunc("accept_sessions", "The value of accept_sessions in force.", func() bool { return n.settings.Load().AcceptSessions })
-	addGaugeFunc("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0.", n.fairShare.Load)
-	addFlagFunc("exit_healthy", "0 while no exit address reaches any of exit_canaries.", n.exit.IsHealthy)
-	addFlagFunc("impaired", "1 while this node's network or name servers are so much worse than another node's that new connections move.", n.isImpaired)
+	addGaugeFunc("fair_share_bytes_per_second", "The download rate to which each session is held while the node is overloaded; otherwise 0.", n.owner.fairShare.Load)
+	addFlagFunc("exit_healthy", "0 while no exit address reaches any of exit_canaries.", n.owner.exit.IsHealthy)
+	addFlagFunc("impaired", "1 while this node's network or name servers are so much worse than another node's that new connections move.", n.owner.isImpaired)
 	addFlagFunc("lacks_window_shrinking", "1 unless net.ipv4.tcp_shrink_window is 1.", lacksWindowShrinking)
 	addGaugeFunc("exit_canaries", "Entries of exit_canaries in force.", func() int64 { return int64(len(n.settings.Load().ExitCanaries)) })
-	addGaugeFunc("exit_addresses_failing", "Exit addresses that reach no canary.", func() int64 { return int64(n.exit.CountFailingAddresses()) })
+	addGaugeFunc("exit_addresses_failing", "Exit addresses that reach no canary.", func() int64 { return int64(n.owner.exit.CountFailingAddresses()) })
 	payload := newVector("payload_bytes_total", "Stream bytes, each counted once.", "direction")
 	return &nodeMetrics{
 		carriers:        newGauge("carriers", "Relays' open WebSockets."),

@@ -31,8 +31,8 @@ func TestDrainFinishesStreamsAndMovesNewSessions(t *testing.T) {
 	require.NoError(t, err)
 	stream := client.openStream()
 	draining.drain()
-	if message := awaitMessage[control.Draining](client); message.Remaining < 50*time.Minute || !draining.getLoad().IsDraining {
-		t.Errorf("message %+v, load %+v", message, draining.getLoad())
+	if message := awaitMessage[control.Draining](client); message.Remaining < 50*time.Minute || !draining.owner.getLoad().IsDraining {
+		t.Errorf("message %+v, load %+v", message, draining.owner.getLoad())
 	}
 	next := c.newClient()
 	if _, err := next.connect(held); err != nil || next.identity.Owner != "bridge-2" {
@@ -124,7 +124,7 @@ func TestSilentConnectionsDoNotKeepRelaysOut(t *testing.T) {
 		require.NoError(t, err)
 		defer conn.Close()
 		require.WaitUntil(t, waitTimeout, "the oldest connections are closed", func() bool {
-			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.pending.MaxCount()))
+			return node.capacity.descriptorCount.Load() == int64(1+min(index+1, node.ingress.pending.MaxCount()))
 		})
 	}
 	c.newClient().addPath("bridge-1")
@@ -160,7 +160,7 @@ func TestMemoryUseStopsNewSessions(t *testing.T) {
 	c := startCluster(t, 1, func(settings *Config) { settings.MemoryLimitMiB = 64 })
 	defer runtime.KeepAlive(make([]byte, 64<<20))
 	runtime.GC()
-	require.WaitUntil(t, waitTimeout, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].getAdmissionStatus() == path.StatusOverloaded })
+	require.WaitUntil(t, waitTimeout, "the node refuses sessions", func() bool { return c.nodes["bridge-1"].owner.getAdmissionStatus() == path.StatusOverloaded })
 }
 
 func TestDialRateLimit(t *testing.T) {
@@ -272,8 +272,8 @@ func TestOverloadIsToldToClientsAndBrokers(t *testing.T) {
 	c.isStarved.Store(true)
 	node, client := c.startNode("bridge-1"), c.newClient()
 	client.addPath("bridge-1")
-	if !awaitMessage[control.Overload](client).IsOverloaded || !node.getLoad().IsOverloaded || node.prefersSessions() {
-		t.Errorf("the load is %+v", node.getLoad())
+	if !awaitMessage[control.Overload](client).IsOverloaded || !node.owner.getLoad().IsOverloaded || node.owner.prefersSessions() {
+		t.Errorf("the load is %+v", node.owner.getLoad())
 	}
 	startEcho(t, client.openStream(), 1000)()
 	c.isStarved.Store(false)
@@ -287,7 +287,7 @@ func TestFailedExitMovesOlderSessionsOnly(t *testing.T) {
 	c := startCluster(t, 2, nil)
 	older, newer := c.newClient(), c.newClient()
 	older.addPath("bridge-1")
-	c.nodes["bridge-1"].handleExitHealth(false)
+	c.nodes["bridge-1"].owner.handleExitHealth(false)
 	newer.addPath("bridge-1")
 	awaitMessage[control.Draining](older)
 	time.Sleep(2 * maintenanceInterval)

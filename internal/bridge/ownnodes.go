@@ -204,6 +204,6 @@ func (w *ownNodesWatcher) applyPolicy() {
 	// SetOwnNodes checks every open connection.
 	if !reflect.DeepEqual(nodes, w.applied) {
 		w.applied = nodes
-		w.node.exit.SetOwnNodes(nodes)
+		w.node.owner.exit.SetOwnNodes(nodes)
 	}
 }

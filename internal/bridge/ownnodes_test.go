@@ -24,7 +24,7 @@ import (
 func (c *testCluster) newIdleNode(settings Config) *node {
 	n, err := newNode(settings, c.Nodes["bridge-1"].Member, telemetry.New(slog.New(slog.DiscardHandler)), exit.Config{}, c.openFileLimit)
 	require.NoError(c.t, err)
-	n.exit = exit.New(exit.Config{
+	n.owner.exit = exit.New(exit.Config{
 		IsTestNetwork: true, AllowedPrefixes: settings.AllowDestinations,
 		Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, syscall.ECONNREFUSED },
 	})
@@ -35,7 +35,7 @@ func (c *testCluster) newIdleNode(settings Config) *node {
 func requireDialError(t *testing.T, n *node, expected error, destinations ...string) {
 	t.Helper()
 	for _, destination := range destinations {
-		if _, err := n.exit.Dial(t.Context(), 0, destination); !errors.Is(err, expected) {
+		if _, err := n.owner.exit.Dial(t.Context(), 0, destination); !errors.Is(err, expected) {
 			t.Errorf("%s: error is %v, expected %v", destination, err, expected)
 		}
 	}
@@ -83,7 +83,7 @@ func TestNodeAddressesAreDeniedAfterSlowOrFailedLookups(t *testing.T) {
 	require.NoError(t, watcher.initializePolicy(t.Context()))
 	go watcher.run(t.Context())
 	require.WaitUntil(t, waitTimeout, "the bridge's address is denied", func() bool {
-		_, err := n.exit.Dial(t.Context(), 0, "198.18.9.9:9100")
+		_, err := n.owner.exit.Dial(t.Context(), 0, "198.18.9.9:9100")
 		return errors.Is(err, exit.ErrDenied)
 	})
 }

@@ -87,7 +87,7 @@ func (l *uploadLimiter) reserveWrite(size int) time.Duration {
 // applyRateLimits applies session_max_mbit to both directions, and fairShare, in bytes
 // per second, to downloads. 0 means no limit.
 func (s *ownedSession) applyRateLimits(fairShare float64) {
-	uploadRate := s.node.settings.Load().SessionMaxMbit * 1e6 / 8
+	uploadRate := s.owner.settings.Load().SessionMaxMbit * 1e6 / 8
 	downloadRate := uploadRate
 	if fairShare > 0 && (downloadRate == 0 || fairShare < downloadRate) {
 		downloadRate = fairShare

@@ -57,7 +57,7 @@ func startWriters(limiter *uploadLimiter, streamCount, size int, duration time.D
 func TestDefaultSettingsBoundAFloodOfDatagrams(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	c.newClient().addPath("bridge-1")
-	limiter := c.nodes["bridge-1"].sessions.listSessions()[0].uploadLimiter.Load()
+	limiter := c.nodes["bridge-1"].owner.sessions.listSessions()[0].uploadLimiter.Load()
 	if limiter == nil {
 		t.Fatal("a session has no upload limit by default")
 	}

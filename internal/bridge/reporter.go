@@ -41,7 +41,7 @@ func newNodeReporter(n *node) *nodeReporter {
 		r.mutex.Lock()
 		r.reportTime = time.Now()
 		r.mutex.Unlock()
-		load, others := n.getLoad(), n.otherUsage.Load()
+		load, others := n.owner.getLoad(), n.otherUsage.Load()
 		load.SessionCount += int(others.SessionCount)
 		load.IsOverloaded = load.IsOverloaded || others.OverloadedCount > 0
 		return load

@@ -8,11 +8,11 @@ func (n *node) enforceRevocation() {
 	if !n.member.IsRevoked() {
 		return
 	}
-	for _, open := range n.carriers.listCarriers() {
+	for _, open := range n.ingress.carriers.listCarriers() {
 		_ = open.conn.Close() // Without carrier.SignalEnd, the relay dials another node.
 	}
 	// An ingress that lacks the new manifest still forwards.
-	for _, owned := range n.sessions.listSessions() {
+	for _, owned := range n.owner.sessions.listSessions() {
 		for _, stats := range owned.session.Stats().Paths {
 			stats.Path.Fail(path.ErrChannelClosed)
 		}

@@ -55,7 +55,7 @@ func TestNoGenerationOfARevokedBridgeServesUntilItIsReadmitted(t *testing.T) {
 	c.revokeBridge("bridge-1")
 	oldClient.waitForNoPath()
 	newClient.waitForNoPath()
-	require.WaitUntil(t, waitTimeout, "no carrier is left", func() bool { return old.carriers.countCarriers()+newest.carriers.countCarriers() == 0 })
+	require.WaitUntil(t, waitTimeout, "no carrier is left", func() bool { return old.ingress.carriers.countCarriers()+newest.ingress.carriers.countCarriers() == 0 })
 	if hop, err := bridgetest.DialCarrier(t.Context(), newest.url, nil, c.issueToken()); err == nil {
 		_ = hop.Close()
 		t.Fatal("the revoked bridge accepted a WebSocket")

@@ -119,7 +119,7 @@ func TestRetiredPathFreesItsCarrier(t *testing.T) {
 		spare := c.dialCarrier(ingress)
 		_, err := client.connect(spare)
 		require.NoError(t, err)
-		c.nodes["bridge-1"].sessions.listSessions()[0].session.Stats().Paths[1].Path.Retire()
+		c.nodes["bridge-1"].owner.sessions.listSessions()[0].session.Stats().Paths[1].Path.Retire()
 		select {
 		case <-spare.Done():
 		case <-time.After(nextChannelTimeout - time.Second):
@@ -150,7 +150,7 @@ func TestCarrierOutlastsAnOutageOnlyAfterTheOwnerClosedItsChannel(t *testing.T) 
 
 func TestEndedSessionIsNeverCreatedAgain(t *testing.T) {
 	c := startCluster(t, 2, nil)
-	client, sessions := c.newClient(), c.nodes["bridge-1"].sessions
+	client, sessions := c.newClient(), c.nodes["bridge-1"].owner.sessions
 	// The client gets no packet from the owner, so it goes on sending its Finished.
 	_, err := client.openChannel(c.dialCarrier("bridge-1"))
 	require.NoError(t, err)
@@ -268,7 +268,7 @@ func TestTokenLimitsOpenSessions(t *testing.T) {
 	require.NoError(t, connect(first))
 	third.addPath("bridge-1")
 	require.NoError(t, first.Close())
-	require.WaitUntil(t, waitTimeout, "the first session is removed", func() bool { return c.nodes["bridge-1"].sessions.countSessions() == 2 })
+	require.WaitUntil(t, waitTimeout, "the first session is removed", func() bool { return c.nodes["bridge-1"].owner.sessions.countSessions() == 2 })
 	require.NoError(t, connect(c.newClient()))
 }
 

@@ -28,8 +28,8 @@ type generationSearch struct {
 // searchGenerations lists the generations after attachSignal has arrived. Each registers before
 // it creates a session, so the list includes the owner if that is running.
 func (r *channelRoute) searchGenerations(attachSignal []byte) {
-	n := r.node
-	others, err := n.listOtherGenerations()
+	router := r.router
+	others, err := router.listOtherGenerations()
 	if err == nil && len(others) == 0 {
 		r.ownLocally()
 		return
@@ -40,20 +40,20 @@ func (r *channelRoute) searchGenerations(attachSignal []byte) {
 	}
 	for range len(others) + 1 {
 		// A generation answers only its first attach signal, which must be the same for all.
-		candidate := &channelRoute{node: n, header: r.header, held: [][]byte{attachSignal}}
+		candidate := &channelRoute{router: router, header: r.header, held: [][]byte{attachSignal}}
 		candidate.output = searchOutput{search, candidate}
 		search.candidates = append(search.candidates, candidate)
 	}
 	r.setOwner(search)
 	for index, other := range others {
 		go func() {
-			if candidate := search.candidates[index]; !candidate.openLinkChannel(n.generationForwarder, other.GetAddress(), false, routeNone) {
+			if candidate := search.candidates[index]; !candidate.openLinkChannel(router.generationForwarder, other.GetAddress(), false, routeNone) {
 				candidate.refuse(path.StatusOwnerUnreachable)
 			}
 		}()
 	}
 	local := search.candidates[len(others)]
-	local.setOwner(n.newOwnedChannel(r.header, local.output, true))
+	local.setOwner(router.localOwner.newOwnedChannel(r.header, local.output, true))
 }
 
 func (s *generationSearch) ReceiveDatagrams(datagrams [][]byte) {
@@ -84,7 +84,7 @@ func (o searchOutput) WriteDatagrams(datagrams [][]byte) error {
 		if o.candidate == s.candidates[len(s.candidates)-1] {
 			s.route.countLocalRoute()
 		} else {
-			s.route.node.metrics.countRoute(routeGeneration)
+			s.route.router.metrics.countRoute(routeGeneration)
 		}
 	}
 	return s.route.output.WriteDatagrams(datagrams)
@@ -108,7 +108,7 @@ func (o searchOutput) Close(closeSignal []byte) {
 	case s.failure != nil:
 		s.route.output.Close(s.failure)
 	default:
-		s.route.node.metrics.countRefusal(refusalUnknownSession)
+		s.route.router.metrics.countRefusal(refusalUnknownSession)
 		s.route.output.Close(closeSignal)
 	}
 }

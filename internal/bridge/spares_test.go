@@ -44,7 +44,7 @@ func TestOwnerReportsAndReclaimsSlots(t *testing.T) {
 	}
 	restricted, open := signaling.GetRelayGroup(nat.PortRestricted, nat.IPv4), signaling.GetRelayGroup(nat.Open, nat.IPv4)
 	withSpare, onOpenRelay := newClient(nat.PortRestricted, nat.PortRestricted), newClient(nat.Open)
-	for _, owned := range c.nodes["bridge-1"].sessions.listSessions() {
+	for _, owned := range c.nodes["bridge-1"].owner.sessions.listSessions() {
 		// On loopback a short pause of the host makes a path suspect, and its session then rightly keeps the other.
 		owned.session.SetBridgeOverloaded(true)
 	}
@@ -74,9 +74,9 @@ func TestOwnerReportsAndReclaimsSlots(t *testing.T) {
 
 // expireBrokerLink has brokerLinkTimeout pass without a report.
 func (n *testNode) expireBrokerLink() {
-	n.reporter.mutex.Lock()
-	defer n.reporter.mutex.Unlock()
-	n.reporter.reportTime = time.Now().Add(-brokerLinkTimeout)
+	n.owner.reporter.mutex.Lock()
+	defer n.owner.reporter.mutex.Unlock()
+	n.owner.reporter.reportTime = time.Now().Add(-brokerLinkTimeout)
 }
 
 func TestEveryGenerationAnnouncesAMissingBrokerLink(t *testing.T) {
@@ -98,7 +98,7 @@ func TestEveryGenerationAnnouncesAMissingBrokerLink(t *testing.T) {
 	waitForDirective := func() {
 		t.Helper()
 		for _, change := range []int64{100, -100} {
-			newest.streamCount.Add(change)
+			newest.owner.streamCount.Add(change)
 			require.WaitUntil(t, waitTimeout, "the old generation has a directive", func() bool { return (old.otherUsage.Load().StreamCount >= 100) == (change > 0) })
 		}
 	}
@@ -106,7 +106,7 @@ func TestEveryGenerationAnnouncesAMissingBrokerLink(t *testing.T) {
 		expired.expireBrokerLink()
 		waitForDirective()
 	}
-	if !old.reporter.lacksBrokerLink(time.Now()) {
+	if !old.owner.reporter.lacksBrokerLink(time.Now()) {
 		t.Fatal("a directive of a generation without a broker link counted as a report")
 	}
 	expectNotices(control.Scarcity{LacksBrokerLink: true})

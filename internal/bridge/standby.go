@@ -29,17 +29,17 @@ const (
 
 // standbyIngress takes the channels of fronts. Only this node can own them, as with those of other bridges.
 type standbyIngress struct {
-	node                          *node
+	router                        *channelRouter
 	attachLimiter, sessionLimiter *rate.Limiter
 	channelCount                  atomic.Int64
 }
 
 // newStandbyHandler returns the function that serves an authenticated front's link.
-func (n *node) newStandbyHandler() func(net.Conn) {
-	ingress := &standbyIngress{node: n, attachLimiter: rate.NewLimiter(standbyAttachRate, standbyAttachBurst), sessionLimiter: rate.NewLimiter(standbySessionRate, standbySessionBurst)}
+func (r *channelRouter) newStandbyHandler() func(net.Conn) {
+	ingress := &standbyIngress{router: r, attachLimiter: rate.NewLimiter(standbyAttachRate, standbyAttachBurst), sessionLimiter: rate.NewLimiter(standbySessionRate, standbySessionBurst)}
 	return forward.New(forward.Options{
-		Loop: n.loop, AcceptChannel: ingress.acceptChannel, TakesSessions: n.prefersSessions, CountDrop: n.metrics.forwardDrops.Inc,
-		Replaced: n.replaced.Done(), StatusInterval: standby.HeartbeatInterval,
+		Loop: r.loop, AcceptChannel: ingress.acceptChannel, TakesSessions: r.localOwner.prefersSessions, CountDrop: r.metrics.forwardDrops.Inc,
+		Replaced: r.replaced.Done(), StatusInterval: standby.HeartbeatInterval,
 	}).ServeLink
 }
 
@@ -53,17 +53,17 @@ func (i *standbyIngress) acceptChannel(channel *forward.Channel, encodedHeader [
 		limiter = i.sessionLimiter
 	}
 	if i.channelCount.Load() >= maxStandbyChannels || !limiter.Allow() {
-		i.node.metrics.countRefusal(refusalOverloaded)
+		i.router.metrics.countRefusal(refusalOverloaded)
 		channel.Close(path.MarshalClose(0, path.StatusOverloaded))
 		return nil
 	}
-	i.node.metrics.countRoute(routeStandby)
+	i.router.metrics.countRoute(routeStandby)
 	i.channelCount.Add(1)
 	accepted := &standbyChannel{isNewSession: isNewSession, release: sync.OnceFunc(func() { i.channelCount.Add(-1) })}
 	// The random ID counts the channel as a match of its own, which no broker hears of.
 	header := channelheader.Header{IsStandby: true, Match: token.Match{Source: token.MakeFrontTag(source)}}
 	rand.Read(header.Match.ID[:])
-	accepted.channelRoute = channelRoute{node: i.node, header: header, output: standbyOutput{channel, accepted.release}, isForwarded: true}
+	accepted.channelRoute = channelRoute{router: i.router, header: header, output: standbyOutput{channel, accepted.release}, isForwarded: true}
 	return accepted
 }
 

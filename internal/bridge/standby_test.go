@@ -96,7 +96,7 @@ func (c *testClient) addStandbyPath(links *forward.Forwarder) *frontCarrier {
 }
 
 func countFallbackPaths(owner *testNode) (count int) {
-	for _, owned := range owner.sessions.listSessions() {
+	for _, owned := range owner.owner.sessions.listSessions() {
 		count += len(slices.DeleteFunc(owned.session.Stats().Paths, func(stats session.PathStats) bool { return !stats.IsFallback }))
 	}
 	return count

@@ -12,7 +12,7 @@ func TestNewPathReplacesLostTickets(t *testing.T) {
 	client := c.newClient()
 	client.addPath("bridge-1")
 	awaitMessage[control.Tickets](client)
-	for _, owned := range c.nodes["bridge-1"].sessions.listSessions() {
+	for _, owned := range c.nodes["bridge-1"].owner.sessions.listSessions() {
 		owned.mutex.Lock()
 		owned.ticketTime = owned.ticketTime.Add(-time.Minute)
 		owned.mutex.Unlock()
@@ -28,7 +28,7 @@ func TestTicketRequestIsServedOnceAndAfterAMinute(t *testing.T) {
 	client := c.newClient()
 	client.addPath("bridge-1")
 	awaitMessage[control.Tickets](client)
-	owned := c.nodes["bridge-1"].sessions.listSessions()[0]
+	owned := c.nodes["bridge-1"].owner.sessions.listSessions()[0]
 	getTicketTime := func() time.Time {
 		owned.mutex.Lock()
 		defer owned.mutex.Unlock()

@@ -79,7 +79,7 @@ func TestTokenThatARevokedNodeCouldForgeIsNotRenewed(t *testing.T) {
 			}
 			c.Publish(t, revokedName)
 			for _, delay := range []time.Duration{0, 2 * maxRenewalInterval} {
-				ingress.renewTokens(time.Now().Add(delay))
+				ingress.ingress.renewTokens(time.Now().Add(delay))
 			}
 			for name, hop := range hops {
 				if reply, renewed := pingBridge(hop); reply != carrier.SignalPong || renewed != nil {
@@ -93,11 +93,11 @@ func TestTokenThatARevokedNodeCouldForgeIsNotRenewed(t *testing.T) {
 func TestTokenIsRenewedOnlyOnACarrierThatStaysOpen(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	hop := c.dialAdmittedHop("bridge-1", c.issueSignedToken("broker-1", time.Now().Add(-token.Lifetime/2)))
-	c.nodes["bridge-1"].renewTokens(time.Now().Add(maxRenewalInterval / 2))
+	c.nodes["bridge-1"].ingress.renewTokens(time.Now().Add(maxRenewalInterval / 2))
 	if _, renewed := pingBridge(hop); renewed != nil {
 		t.Fatalf("the token was renewed before %v", maxRenewalInterval)
 	}
-	c.nodes["bridge-1"].renewTokens(time.Now().Add(maxRenewalInterval))
+	c.nodes["bridge-1"].ingress.renewTokens(time.Now().Add(maxRenewalInterval))
 	_, err := token.NewKeys(c.Secrets.BridgeSecret).VerifyMatchToken(waitForRenewedToken(t, hop), time.Now().Add(token.Lifetime))
 	require.NoError(t, err)
 }
@@ -108,6 +108,6 @@ func TestRenewalOfAVoidTokenIsRepeated(t *testing.T) {
 	hop := c.dialAdmittedHop("bridge-1", c.issueSignedToken("broker-1", time.Now()))
 	c.Publish(t, "bridge-2")
 	waitForRenewedToken(t, hop)
-	ingress.renewTokens(time.Now().Add(maxRenewalInterval / 10))
+	ingress.ingress.renewTokens(time.Now().Add(maxRenewalInterval / 10))
 	c.dialAdmittedHop("bridge-1", waitForRenewedToken(t, hop))
 }

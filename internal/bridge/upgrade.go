@@ -51,12 +51,12 @@ func (n *node) upgrade(drainSignal context.Context) (pid int, err error) {
 	}
 	n.upgradeDeadline.Store(new(time.Now().Add(time.Duration(n.config.OldProcessTimeout))))
 	n.markReplaced()
-	n.logger.Info("upgraded", "new_pid", pid, "session_count", n.sessions.countSessions(), "timeout", n.config.OldProcessTimeout.String())
-	n.notifySessions()
+	n.logger.Info("upgraded", "new_pid", pid, "session_count", n.owner.sessions.countSessions(), "timeout", n.config.OldProcessTimeout.String())
+	n.owner.notifySessions()
 	return pid, nil
 }
 
-func (n *node) isReplaced() bool { return n.upgradeDeadline.Load() != nil }
+func (n *nodeState) isReplaced() bool { return n.upgradeDeadline.Load() != nil }
 
 func (n *node) handleUpgradeSignals(ctx, drainSignal context.Context) {
 	for {
@@ -109,13 +109,13 @@ func RequestUpgrade(ctx context.Context, stateDirectory string) (pid int, _ erro
 }
 
 // listOtherGenerations returns the node's other running processes, oldest first.
-func (n *node) listOtherGenerations() ([]generation.Entry, error) {
+func (n *nodeState) listOtherGenerations() ([]generation.Entry, error) {
 	running, err := generation.List(n.config.StateDirectory)
 	return slices.DeleteFunc(running, func(entry generation.Entry) bool { return entry == n.generation }), err
 }
 
 // findNewerGeneration returns the newest generation, unless that is this one.
-func (n *node) findNewerGeneration() (newest generation.Entry, exists bool) {
+func (n *nodeState) findNewerGeneration() (newest generation.Entry, exists bool) {
 	others, _ := n.listOtherGenerations()
 	if len(others) > 0 {
 		newest = others[len(others)-1]
@@ -143,7 +143,7 @@ func (n *node) registerGeneration() (*generation.Registration, error) {
 func (n *node) serveGenerationLinks(ctx, drainSignal context.Context, listener net.Listener) error {
 	handlers := map[string]cluster.Handler{}
 	for protocol, serve := range map[string]func(*cluster.Conn){
-		forward.Protocol:           func(conn *cluster.Conn) { n.generationForwarder.ServeLink(conn) },
+		forward.Protocol:           func(conn *cluster.Conn) { n.router.generationForwarder.ServeLink(conn) },
 		generation.ReportProtocol:  n.serveOldGeneration,
 		generation.UpgradeProtocol: func(conn *cluster.Conn) { n.serveUpgradeRequest(drainSignal, conn) },
 	} {

@@ -133,12 +133,12 @@ func (c *testCluster) waitForExit(exiting *testNode) {
 
 // dialIdleCarrier returns a carrier that is exempt from firstChannelTimeout.
 func (c *testCluster) dialIdleCarrier(ingress string) *path.Mux {
-	previous := c.nodes[ingress].carriers.listCarriers()
+	previous := c.nodes[ingress].ingress.carriers.listCarriers()
 	hop := c.dialHop(ingress, c.issueToken())
 	carrier.WriteHopSignal(hop, carrier.SignalPing)
 	_, err := hop.ReadDatagrams() // The pong follows the admission, which starts the timer.
 	require.NoError(c.t, err)
-	for _, open := range c.nodes[ingress].carriers.listCarriers() {
+	for _, open := range c.nodes[ingress].ingress.carriers.listCarriers() {
 		if !slices.Contains(previous, open) {
 			open.closeTimer.Stop()
 		}
@@ -162,7 +162,7 @@ func TestEveryGenerationReachesEverySession(t *testing.T) {
 		client := c.newClient()
 		_, err := client.connect(first)
 		require.NoError(t, err)
-		if count := c.nodes["bridge-1"].sessions.countSessions(); count != 1 {
+		if count := c.nodes["bridge-1"].owner.sessions.countSessions(); count != 1 {
 			t.Fatalf("generation %d has %d sessions, expected 1", round+1, count)
 		}
 		clients[round], streams[round] = client, client.openStream()
@@ -191,7 +191,7 @@ func TestEveryGenerationReachesEverySession(t *testing.T) {
 	avoiding := c.newClient()
 	_, err := avoiding.connect(firstOfPeer, "bridge-2")
 	require.NoError(t, err)
-	if count := c.nodes["bridge-1"].sessions.countSessions(); count != 2 {
+	if count := c.nodes["bridge-1"].owner.sessions.countSessions(); count != 2 {
 		t.Errorf("the newest generation has %d sessions, expected the forwarded one as its second", count)
 	}
 }
@@ -204,7 +204,7 @@ func TestUnknownSessionNeedsDenialOfEveryGeneration(t *testing.T) {
 	ended.addPath("bridge-1")
 	require.NoError(t, ended.Close())
 	old := c.upgradeNode("bridge-1")
-	require.WaitUntil(t, waitTimeout, "the session has ended", func() bool { return old.sessions.countSessions() == 1 })
+	require.WaitUntil(t, waitTimeout, "the session has ended", func() bool { return old.owner.sessions.countSessions() == 1 })
 	requireRefusal := func(expected error) {
 		t.Helper()
 		resumed := c.newClient()
@@ -307,7 +307,7 @@ func TestDrainOfAnEmptyNodeStopsAnOldGeneration(t *testing.T) {
 	client.addPath("bridge-1")
 	// The node that does not own the session only forwards for it.
 	name := "bridge-1"
-	if c.nodes[name].sessions.countSessions() > 0 {
+	if c.nodes[name].owner.sessions.countSessions() > 0 {
 		name = "bridge-2"
 	}
 	old := c.upgradeNode(name)
@@ -357,10 +357,10 @@ func TestGenerationsShareBufferBudget(t *testing.T) {
 	newest := c.nodes["bridge-1"]
 	limitBytes := old.capacity.memoryLimit / bufferBudgetDivisor
 	for holder, other := range map[*testNode]*testNode{old: newest, newest: old} {
-		holder.bufferBudget.AddExternalBytes(limitBytes)
-		require.WaitUntil(t, waitTimeout, "the other generation refuses sessions", func() bool { return other.getAdmissionStatus() == path.StatusOverloaded })
-		holder.bufferBudget.AddExternalBytes(-limitBytes)
-		require.WaitUntil(t, waitTimeout, "the budget is free", func() bool { return !old.bufferBudget.IsShort() && !newest.bufferBudget.IsShort() })
+		holder.owner.bufferBudget.AddExternalBytes(limitBytes)
+		require.WaitUntil(t, waitTimeout, "the other generation refuses sessions", func() bool { return other.owner.getAdmissionStatus() == path.StatusOverloaded })
+		holder.owner.bufferBudget.AddExternalBytes(-limitBytes)
+		require.WaitUntil(t, waitTimeout, "the budget is free", func() bool { return !old.owner.bufferBudget.IsShort() && !newest.owner.bufferBudget.IsShort() })
 		require.WaitUntil(t, waitTimeout, "the other generation's heap is counted", func() bool { return other.capacity.otherMemoryBytes.Load() > 0 })
 	}
 }
