@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/test/testutil/clienttest"
@@ -33,7 +33,7 @@ func TestExchangeDNSReportsItsDeadline(t *testing.T) {
 	c := startClient(t, cluster, client.Config{})
 	c.dialEcho()
 	// The exit answers a name without a dot by itself.
-	query, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("dotless."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}).Pack()
+	query, err := new(dns.Msg).SetQuestion("dotless.", dns.TypeA).Pack()
 	require.NoError(t, err)
 	// The timeout follows the round trip, so that contexts end just as the response arrives.
 	timeout := time.Millisecond

@@ -87,6 +87,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Offers inside a session](offers-in-session.md) | Current |
 | [Matching without STUN](matching-without-stun.md) | Current |
 | [Signaling over DNS](signaling-over-dns.md) | Current |
+| [One DNS library](one-dns-library.md) | Current |
 | [Public resolvers as a fallback](fallback-resolvers.md) | Current |
 | [Short links, a summary for the first reply, and 1,000 nodes](directory-size.md) | Current |
 | [Other browsers' ClientHellos](client-hellos.md) | Current |

@@ -17,4 +17,4 @@ The exit makes the same exchange in its query and in the response, and the clien
 **Cost.** The exit does not cache these names. An older bridge refuses the destination, so the query gets no answer, as before.
 A response is a server failure if a name in its answers contains the substitute, or has a dot in a label while the question has none.
 
-**Test.** `TestQueryMayHaveADotInALabel`, `TestDotInALabelReachesTheNameServerAndTheApplication`, `TestDotInALabelBypassesNoPolicyAndSharesNoCacheEntry` and `FuzzSwapDotsIsItsOwnInverse`.
+**Test.** `TestQueryMayHaveADotInALabel`, `TestDotInALabelReachesTheNameServerAndTheApplication`, `TestDotInALabelBypassesNoPolicyAndSharesNoCacheEntry` and `FuzzExitAsksForTheApplicationsName`.

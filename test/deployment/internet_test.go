@@ -21,7 +21,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/lab/launcher"
 	"pathfrost.org/pathfrost/internal/lab/network"
@@ -109,21 +109,21 @@ func (i *internet) serveNames(socket net.PacketConn) {
 		if err != nil {
 			return
 		}
-		var query dnsmessage.Message
-		if query.Unpack(buffer[:size]) != nil || len(query.Questions) != 1 {
+		var query dns.Msg
+		if query.Unpack(buffer[:size]) != nil || len(query.Question) != 1 {
 			continue
 		}
-		question := query.Questions[0]
-		reply := dnsmessage.Message{Header: dnsmessage.Header{ID: query.ID, Response: true, RecursionAvailable: true}, Questions: query.Questions}
-		header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
-		value, isKnown := i.addressByName.Load(strings.ToLower(question.Name.String()))
+		question, reply := query.Question[0], new(dns.Msg).SetReply(&query)
+		reply.RecursionAvailable = true
+		header := dns.RR_Header{Name: question.Name, Rrtype: question.Qtype, Class: question.Qclass}
+		value, isKnown := i.addressByName.Load(strings.ToLower(question.Name))
 		switch address, _ := value.(netip.Addr); {
 		case !isKnown:
-			reply.RCode = dnsmessage.RCodeNameError
-		case question.Type == dnsmessage.TypeA && address.Is4():
-			reply.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: address.As4()}}}
-		case question.Type == dnsmessage.TypeAAAA && address.Is6():
-			reply.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AAAAResource{AAAA: address.As16()}}}
+			reply.Rcode = dns.RcodeNameError
+		case question.Qtype == dns.TypeA && address.Is4():
+			reply.Answer = []dns.RR{&dns.A{Hdr: header, A: address.AsSlice()}}
+		case question.Qtype == dns.TypeAAAA && address.Is6():
+			reply.Answer = []dns.RR{&dns.AAAA{Hdr: header, AAAA: address.AsSlice()}}
 		}
 		if packed, err := reply.Pack(); err == nil {
 			_, _ = socket.WriteTo(packed, peer)

@@ -22,9 +22,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/pion/stun/v4"
 	"github.com/quic-go/quic-go/http3"
-	"golang.org/x/net/dns/dnsmessage"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -139,7 +139,7 @@ func (c *relayChurn) associate(t *testing.T) (resolves func() bool) {
 	var queryID uint16
 	return func() bool {
 		queryID++
-		message := dnsmessage.Message{Header: dnsmessage.Header{ID: queryID}, Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(originName + "."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}
+		message := dns.Msg{MsgHdr: dns.MsgHdr{Id: queryID}, Question: []dns.Question{{Name: originName + ".", Qtype: dns.TypeA, Qclass: dns.ClassINET}}}
 		query, _ := message.Pack()
 		_, _ = socket.WriteTo(slices.Concat(header, query), relay)
 		_ = socket.SetReadDeadline(time.Now().Add(time.Second))
@@ -148,8 +148,8 @@ func (c *relayChurn) associate(t *testing.T) (resolves func() bool) {
 			if err != nil {
 				return false
 			}
-			if message.Unpack(buffer[len(header):size]) == nil && message.ID == queryID {
-				return len(message.Answers) == 1 && message.Answers[0].Body.(*dnsmessage.AResource).A == c.origin.GetAddress().As4()
+			if message.Unpack(buffer[len(header):size]) == nil && message.Id == queryID {
+				return len(message.Answer) == 1 && message.Answer[0].(*dns.A).A.Equal(c.origin.GetAddress().AsSlice())
 			}
 		}
 	}

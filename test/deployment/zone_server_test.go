@@ -3,12 +3,10 @@
 package deployment_test
 
 import (
-	"encoding/binary"
-	"io"
 	"net/netip"
 	"testing"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -24,20 +22,16 @@ func (h *host) startZoneServer(t *testing.T) {
 			return
 		}
 		defer conn.Close()
-		var size uint16
-		_ = binary.Read(conn, binary.BigEndian, &size)
-		query, _ := io.ReadAll(io.LimitReader(conn, int64(size)))
-		var message dnsmessage.Message
-		if message.Unpack(query) != nil {
+		stream := &dns.Conn{Conn: conn}
+		message, err := stream.ReadMsg()
+		if err != nil {
 			return
 		}
-		zone := message.Questions[0].Name
-		start := &dnsmessage.SOAResource{NS: zone, MBox: zone}
-		for _, record := range []dnsmessage.ResourceBody{start, &dnsmessage.AResource{}, start} {
-			message.Response, message.Additionals = true, nil
-			message.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: zone, Class: dnsmessage.ClassINET}, Body: record}}
-			response, _ := message.Pack()
-			_, _ = conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...))
+		zone := message.Question[0].Name
+		start := &dns.SOA{Hdr: dns.RR_Header{Name: zone, Rrtype: dns.TypeSOA, Class: dns.ClassINET}, Ns: zone, Mbox: zone}
+		for _, record := range []dns.RR{start, &dns.A{Hdr: dns.RR_Header{Name: zone, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: make([]byte, 4)}, start} {
+			message.Response, message.Extra, message.Answer = true, nil, []dns.RR{record}
+			_ = stream.WriteMsg(message)
 		}
 	}()
 }

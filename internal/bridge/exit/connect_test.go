@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
 func TestDialUsesTheSlowerAnswer(t *testing.T) {
@@ -17,17 +17,17 @@ func TestDialUsesTheSlowerAnswer(t *testing.T) {
 	for _, test := range []struct {
 		name      string
 		addresses []string
-		slowType  dnsmessage.Type
+		slowType  uint16
 		// failure is nil for addresses that do not answer.
 		failure     error
 		maxDuration time.Duration
 	}{
-		{"IPv6 is refused", []string{workingIPv4, "2001:db8::2"}, dnsmessage.TypeA, syscall.ECONNREFUSED, answerDelay},
-		{"IPv6 is denied", []string{workingIPv4, "::1"}, dnsmessage.TypeA, nil, answerDelay},
-		{"IPv4 is denied", []string{"10.0.0.1", workingIPv6}, dnsmessage.TypeAAAA, nil, answerDelay},
-		{"IPv4 is unreachable", []string{"198.18.0.2", workingIPv6}, dnsmessage.TypeAAAA, syscall.EHOSTUNREACH, answerDelay},
-		{"IPv4 times out", []string{"198.18.0.2", workingIPv6}, dnsmessage.TypeAAAA, nil, answerDelay},
-		{"two IPv4 addresses time out", []string{"198.18.0.2", "198.18.0.3", workingIPv6}, dnsmessage.TypeAAAA, nil, resolutionDelay + attemptTimeout},
+		{"IPv6 is refused", []string{workingIPv4, "2001:db8::2"}, dns.TypeA, syscall.ECONNREFUSED, answerDelay},
+		{"IPv6 is denied", []string{workingIPv4, "::1"}, dns.TypeA, nil, answerDelay},
+		{"IPv4 is denied", []string{"10.0.0.1", workingIPv6}, dns.TypeAAAA, nil, answerDelay},
+		{"IPv4 is unreachable", []string{"198.18.0.2", workingIPv6}, dns.TypeAAAA, syscall.EHOSTUNREACH, answerDelay},
+		{"IPv4 times out", []string{"198.18.0.2", workingIPv6}, dns.TypeAAAA, nil, answerDelay},
+		{"two IPv4 addresses time out", []string{"198.18.0.2", "198.18.0.3", workingIPv6}, dns.TypeAAAA, nil, resolutionDelay + attemptTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			exit := New(Config{IsTestNetwork: true, Connect: func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
@@ -39,7 +39,7 @@ func TestDialUsesTheSlowerAnswer(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}})
-			exit.names.resolve = func(_ context.Context, _ string, recordType dnsmessage.Type) resolution {
+			exit.names.resolve = func(_ context.Context, _ string, recordType uint16) resolution {
 				if recordType == test.slowType {
 					time.Sleep(answerDelay)
 				}

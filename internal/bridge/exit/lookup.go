@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
@@ -35,14 +35,14 @@ func (e *Exit) Lookup(ctx context.Context, session SessionKey, question lookup.Q
 		policyDomain, isValid = strings.ReplaceAll(domain, substitute, "."), isValid && !strings.Contains(zone, substitute)
 	}
 	if !isValid || zone == domain || zone == "local" || zone == "internal" || zone == "arpa" || e.policy.Load().denyList.containsDomain(policyDomain) {
-		return lookup.Answer{Code: dnsmessage.RCodeNameError}
+		return lookup.Answer{Code: dns.RcodeNameError}
 	}
 	ctx, cancel := withDialTimeout(ctx)
 	defer cancel()
 	switch question.Type {
-	case dnsmessage.TypeA, dnsmessage.TypeAAAA:
+	case dns.TypeA, dns.TypeAAAA:
 		return newAnswer(e.selectAddresses(session, policyDomain, names.getResolution(ctx, session, nameKey{domain, question.Type})))
-	case dnsmessage.TypeMX, dnsmessage.TypeSRV, dnsmessage.TypeTXT:
+	case dns.TypeMX, dns.TypeSRV, dns.TypeTXT:
 		releasePort, isAdmitted := e.ports.acquirePort(portHolder{session: session, isLookup: true})
 		if !isAdmitted {
 			return newAnswer(recordSet{err: ErrResourceLimit})
@@ -51,7 +51,7 @@ func (e *Exit) Lookup(ctx context.Context, session SessionKey, question lookup.Q
 		return newAnswer(servers.queryRecords(ctx, domain, question.Type))
 	default:
 		// The response code of another question shows whether the name exists.
-		result := names.getResolution(ctx, session, nameKey{domain, dnsmessage.TypeA})
+		result := names.getResolution(ctx, session, nameKey{domain, dns.TypeA})
 		return newAnswer(recordSet{err: result.err, ttl: time.Until(result.expiry)})
 	}
 }
@@ -65,9 +65,9 @@ func (e *Exit) selectAddresses(session SessionKey, domain string, result resolut
 		}
 		e.answeredDomains.Add(sessionAddress{session, address.Unmap()}, domain)
 		if address.Is4() {
-			answer.records = append(answer.records, &dnsmessage.AResource{A: address.As4()})
+			answer.records = append(answer.records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: address.AsSlice()})
 		} else {
-			answer.records = append(answer.records, &dnsmessage.AAAAResource{AAAA: address.As16()})
+			answer.records = append(answer.records, &dns.AAAA{Hdr: dns.RR_Header{Rrtype: dns.TypeAAAA}, AAAA: address.AsSlice()})
 		}
 	}
 	return answer
@@ -78,7 +78,7 @@ func newAnswer(result recordSet) lookup.Answer {
 	case result.err == nil:
 		return lookup.Answer{Records: result.records, TTL: result.ttl}
 	case isNotFound(result.err):
-		return lookup.Answer{Code: dnsmessage.RCodeNameError, TTL: result.ttl}
+		return lookup.Answer{Code: dns.RcodeNameError, TTL: result.ttl}
 	}
-	return lookup.Answer{Code: dnsmessage.RCodeServerFailure}
+	return lookup.Answer{Code: dns.RcodeServerFailure}
 }

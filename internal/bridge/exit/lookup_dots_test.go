@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -23,7 +23,7 @@ func TestDotInALabelReachesTheNameServerAndTheApplication(t *testing.T) {
 		client, server := net.Pipe()
 		go func() {
 			defer server.Close()
-			if query, err := readMessage(server, false); err == nil && bytes.Contains(query, []byte(question)) {
+			if query, err := (&dns.Conn{Conn: server}).ReadMsgHeader(nil); err == nil && bytes.Contains(query, []byte(question)) {
 				response := string(query[:2]) + "\x81\x80\x00\x01\x00\x01\x00\x00\x00\x00" + question + record
 				_, _ = server.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...))
 			}
@@ -45,14 +45,14 @@ func TestDotInALabelBypassesNoPolicyAndSharesNoCacheEntry(t *testing.T) {
 	exit.nameServers.dial = server.dial
 	list, _ := ParseDenyList("denied.test")
 	exit.SetRules(exit.config.AllowedPrefixes, nil, list)
-	exit.Lookup(t.Context(), 0, lookup.Question{Name: "minute.a-b.test.", Type: dnsmessage.TypeA})
+	exit.Lookup(t.Context(), 0, lookup.Question{Name: "minute.a-b.test.", Type: dns.TypeA})
 	exit.nameServers.dial = func(context.Context, string, string) (net.Conn, error) { return nil, errNotDialed }
-	for name, expected := range map[string]dnsmessage.RCode{
-		"minute.a-b.test.": dnsmessage.RCodeServerFailure,
-		"a-b.denied.test.": dnsmessage.RCodeNameError, "www-denied.test.": dnsmessage.RCodeNameError,
-		"a.b-internal.": dnsmessage.RCodeNameError, "a.internal-.": dnsmessage.RCodeNameError, "a.b-onion.": dnsmessage.RCodeNameError, "a-b.": dnsmessage.RCodeNameError,
+	for name, expected := range map[string]int{
+		"minute.a-b.test.": dns.RcodeServerFailure,
+		"a-b.denied.test.": dns.RcodeNameError, "www-denied.test.": dns.RcodeNameError,
+		"a.b-internal.": dns.RcodeNameError, "a.internal-.": dns.RcodeNameError, "a.b-onion.": dns.RcodeNameError, "a-b.": dns.RcodeNameError,
 	} {
-		if answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: name, Type: dnsmessage.TypeA, DotSubstitute: '-'}); answer.Code != expected {
+		if answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: name, Type: dns.TypeA, DotSubstitute: '-'}); answer.Code != expected {
 			t.Errorf("%q: the answer is %+v, expected %v", name, answer, expected)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -20,31 +20,30 @@ func TestEmptyAnswersKeepTheirMeaning(t *testing.T) {
 	exit.nameServers.dial = new(fakeNameServer).dial
 	for _, test := range []struct {
 		name       string
-		recordType dnsmessage.Type
-		code       dnsmessage.RCode
+		recordType uint16
+		code       int
 	}{
-		{"mailonly.test.", dnsmessage.TypeA, dnsmessage.RCodeSuccess},
-		{"mailonly.test.", dnsmessage.TypeTXT, dnsmessage.RCodeSuccess},
-		{"minute.test.", dnsmessage.TypeAAAA, dnsmessage.RCodeSuccess},
-		{"flaky.test.", dnsmessage.TypeA, dnsmessage.RCodeServerFailure},
-		{"partial.test.", dnsmessage.TypeAAAA, dnsmessage.RCodeServerFailure},
-		{"failing.test.", dnsmessage.TypeMX, dnsmessage.RCodeServerFailure},
-		{"missing.test.", dnsmessage.TypeA, dnsmessage.RCodeNameError},
-		{"missing.test.", dnsmessage.TypeMX, dnsmessage.RCodeNameError},
+		{"mailonly.test.", dns.TypeA, dns.RcodeSuccess},
+		{"mailonly.test.", dns.TypeTXT, dns.RcodeSuccess},
+		{"minute.test.", dns.TypeAAAA, dns.RcodeSuccess},
+		{"flaky.test.", dns.TypeA, dns.RcodeServerFailure},
+		{"partial.test.", dns.TypeAAAA, dns.RcodeServerFailure},
+		{"failing.test.", dns.TypeMX, dns.RcodeServerFailure},
+		{"missing.test.", dns.TypeA, dns.RcodeNameError},
+		{"missing.test.", dns.TypeMX, dns.RcodeNameError},
 	} {
-		question := dnsmessage.Question{Name: dnsmessage.MustNewName(test.name), Type: test.recordType, Class: dnsmessage.ClassINET}
-		encoded, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{question}}).Pack()
+		encoded, err := new(dns.Msg).SetQuestion(test.name, test.recordType).Pack()
 		require.NoError(t, err)
 		query, err := lookup.ParseQuery(encoded)
 		require.NoError(t, err)
 		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: test.name, Type: test.recordType})
 		encoded, err = query.ReadResponse(bytes.NewReader(answer.Marshal()), true)
 		require.NoError(t, err)
-		var response dnsmessage.Message
+		var response dns.Msg
 		require.NoError(t, response.Unpack(encoded))
-		isCacheable := len(response.Authorities) == 1 && response.Authorities[0].Header.TTL > 0
-		if response.RCode != test.code || len(response.Answers) > 0 || isCacheable == (test.code == dnsmessage.RCodeServerFailure) {
-			t.Errorf("%s %v: %v with authorities %v, expected %v, with an SOA record unless it is a failure", test.name, test.recordType, response.RCode, response.Authorities, test.code)
+		isCacheable := len(response.Ns) == 1 && response.Ns[0].Header().Ttl > 0
+		if response.Rcode != test.code || len(response.Answer) > 0 || isCacheable == (test.code == dns.RcodeServerFailure) {
+			t.Errorf("%s %v: %v with authorities %v, expected %v, with an SOA record unless it is a failure", test.name, test.recordType, response.Rcode, response.Ns, test.code)
 		}
 	}
 }
@@ -55,7 +54,7 @@ func TestDeniedDomainCoversTheAddressThatItsLookupGave(t *testing.T) {
 	defer listener.Close()
 	const session, otherSession SessionKey = 0, 1
 	exit := newLoopbackExit()
-	exit.Lookup(t.Context(), session, lookup.Question{Name: "www.named.test.", Type: dnsmessage.TypeA})
+	exit.Lookup(t.Context(), session, lookup.Question{Name: "www.named.test.", Type: dns.TypeA})
 	connections := map[SessionKey]*Connection{}
 	for _, key := range []SessionKey{session, otherSession} {
 		connections[key], err = exit.Dial(t.Context(), key, listener.Addr().String())

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"strings"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
 // probeZone is signed with opt-out, so a resolver cannot deny a new name in it from its cache.
@@ -18,6 +18,6 @@ func (e *Exit) UsesNameServers() bool { return e.hasQueried.Load() }
 // ProbeNameServers reports whether the name servers can deny a random name before ctx ends.
 // No user chooses that name. Users can use up sockets, so a lack of them is no failure.
 func (e *Exit) ProbeNameServers(ctx context.Context) bool {
-	err := e.resolveType(ctx, strings.ToLower(rand.Text())+probeZone, dnsmessage.TypeA).err
+	err := e.resolveType(ctx, strings.ToLower(rand.Text())+probeZone, dns.TypeA).err
 	return err == nil || isNotFound(err) || errors.Is(err, ErrResourceLimit)
 }

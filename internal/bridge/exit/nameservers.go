@@ -1,31 +1,31 @@
 package exit
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"io"
-	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
+	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/cluster/resolver"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
 const (
 	// maxUDPResponseSize avoids IP fragmentation. A larger response comes over TCP.
 	maxUDPResponseSize = 1232
-	// tcpPrefixSize is the size of the length before each message over TCP.
-	tcpPrefixSize = 2
 	// defaultNoDataTTL applies to a missing type without an SOA record. Each dial to a name
 	// with one IP version would otherwise wait for a query.
-	defaultNoDataTTL = 5 * time.Second
-	// placeholderName is what Go's resolver is asked for. It is never sent.
-	placeholderName = "placeholder.invalid."
+	defaultNoDataTTL   = 5 * time.Second
+	resolverConfigPath = "/etc/resolv.conf"
+	// maxNameServerCount is that of the C library.
+	maxNameServerCount = 3
 )
 
 var (
@@ -40,7 +40,7 @@ var (
 
 // recordSet is the answer to one question. err is nil for a name without records of that type.
 type recordSet struct {
-	records []dnsmessage.ResourceBody
+	records []dns.RR
 	err     error
 	ttl     time.Duration
 }
@@ -52,34 +52,67 @@ type nameServers struct {
 	dotSubstitute lookup.DotSubstitute
 }
 
-// queryRecords takes a result of normalizeName. Go's resolver supplies the system's name servers
-// with their order, timeout and attempts. It does not make the exchange, because it refuses some
-// valid names, alters records, and returns no TTL or response code.
-func (s nameServers) queryRecords(ctx context.Context, domain string, recordType dnsmessage.Type) recordSet {
-	name, err := dnsmessage.NewName(domain + ".")
+// readResolverConfig reads the file for each query, so that a change applies at once. A missing file means the local host.
+func readResolverConfig() (config *dns.ClientConfig, network string, _ error) {
+	text, err := os.ReadFile(resolverConfigPath)
+	if isResourceError(err) {
+		return nil, "", err
+	}
+	config, network = parseResolverConfig(text)
+	return config, network, nil
+}
+
+func parseResolverConfig(text []byte) (config *dns.ClientConfig, network string) {
+	config, err := dns.ClientConfigFromReader(bytes.NewReader(text))
 	if err != nil {
-		return recordSet{err: errNoSuchName}
+		return parseResolverConfig(nil)
 	}
-	query := &dnsmessage.Message{
-		Header:      dnsmessage.Header{RecursionDesired: true},
-		Questions:   []dnsmessage.Question{{Name: name, Type: recordType, Class: dnsmessage.ClassINET}},
-		Additionals: []dnsmessage.Resource{{Body: &dnsmessage.OPTResource{}}},
+	config.Servers = slices.DeleteFunc(config.Servers, func(server string) bool {
+		_, err := netip.ParseAddr(server)
+		return err != nil
+	})
+	if config.Servers = config.Servers[:min(len(config.Servers), maxNameServerCount)]; len(config.Servers) == 0 {
+		config.Servers = []string{"127.0.0.1", "::1"}
 	}
-	_ = query.Additionals[0].Header.SetEDNS0(maxUDPResponseSize, dnsmessage.RCodeSuccess, false) // It always returns nil.
-	// Pack fails for a label over 63 bytes. RFC 7686 forbids a query for an onion service.
-	if _, err := query.Pack(); err != nil || strings.HasSuffix(domain, ".onion") {
-		return recordSet{err: errNoSuchName}
-	}
-	result := recordSet{err: errNameServerFailed}
-	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if result.err != nil && !isNotFound(result.err) {
-			if result = s.exchangeQuery(ctx, network, address, query); errors.Is(result.err, errTruncated) {
-				result = s.exchangeQuery(ctx, "tcp", address, query)
-			}
+	for line := range strings.Lines(string(text)) {
+		if strings.HasPrefix(line, "options") && slices.Contains(strings.Fields(line), "use-vc") {
+			return config, "tcp"
 		}
-		return nil, errNotDialed
-	}}
-	_, _ = resolver.LookupTXT(ctx, placeholderName) // It calls Dial on this goroutine, once for each attempt.
+	}
+	return config, "udp"
+}
+
+// askInTurn returns the first conclusive result, or the last.
+func (s nameServers) askInTurn(ctx context.Context, query *dns.Msg) (result recordSet) {
+	config, network, err := readResolverConfig()
+	if err != nil {
+		return recordSet{err: err}
+	}
+	for _, server := range slices.Repeat(config.Servers, config.Attempts) {
+		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(config.Timeout)*time.Second)
+		address := net.JoinHostPort(server, config.Port)
+		if result = s.exchangeQuery(attemptContext, network, address, query); errors.Is(result.err, errTruncated) {
+			result = s.exchangeQuery(attemptContext, "tcp", address, query)
+		}
+		if cancel(); result.err == nil || isNotFound(result.err) || ctx.Err() != nil {
+			break
+		}
+	}
+	return result
+}
+
+// queryRecords takes a result of normalizeName. Go's resolver is not used, because it refuses
+// some valid names, alters records, and returns no TTL or response code.
+func (s nameServers) queryRecords(ctx context.Context, domain string, recordType uint16) recordSet {
+	name := s.dotSubstitute.EscapeName(domain)
+	// RFC 7686 forbids a query for an onion service.
+	if name == "" || strings.HasSuffix(name, ".onion.") {
+		return recordSet{err: errNoSuchName}
+	}
+	result := s.askInTurn(ctx, new(dns.Msg).SetQuestion(name, recordType).SetEdns0(maxUDPResponseSize, false))
+	for _, record := range result.records {
+		s.dotSubstitute.SwapDots(record)
+	}
 	switch netError, isNetError := errors.AsType[net.Error](result.err); {
 	case result.err == nil, isNotFound(result.err):
 	case isResourceError(result.err):
@@ -93,24 +126,19 @@ func (s nameServers) queryRecords(ctx context.Context, domain string, recordType
 }
 
 // exchangeQuery sends query to one name server, with a new ID and from a new socket.
-func (s nameServers) exchangeQuery(ctx context.Context, network, address string, query *dnsmessage.Message) recordSet {
-	conn, err := s.dial(ctx, network, address)
+func (s nameServers) exchangeQuery(ctx context.Context, network, address string, query *dns.Msg) recordSet {
+	socket, err := s.dial(ctx, network, address)
 	if err != nil {
 		return recordSet{err: err}
 	}
+	conn := &dns.Conn{Conn: socket, UDPSize: maxUDPResponseSize}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
-	query.ID = uint16(rand.Uint32())
-	encoded, _ := query.Pack() // queryRecords has checked it.
-	encoded = s.dotSubstitute.SwapDots(encoded)
-	_, isUDP := conn.(net.PacketConn)
-	if !isUDP {
-		encoded = append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
-	}
-	for _, err = conn.Write(encoded); err == nil; {
+	query.Id = dns.Id()
+	for err = conn.WriteMsg(query); err == nil || errors.Is(err, dns.ErrShortRead); {
 		var response []byte
-		if response, err = readMessage(conn, isUDP); err == nil {
-			if result := parseResponse(s.dotSubstitute.SwapDots(response), query); !errors.Is(result.err, errUnrelatedResponse) {
+		if response, err = conn.ReadMsgHeader(nil); err == nil {
+			if result := parseResponse(response, query); !errors.Is(result.err, errUnrelatedResponse) {
 				return result
 			}
 		}
@@ -118,55 +146,36 @@ func (s nameServers) exchangeQuery(ctx context.Context, network, address string,
 	return recordSet{err: err}
 }
 
-func readMessage(conn io.Reader, isUDP bool) ([]byte, error) {
-	if isUDP {
-		message := make([]byte, maxUDPResponseSize)
-		size, err := conn.Read(message)
-		return message[:size], err
-	}
-	var prefix [tcpPrefixSize]byte
-	if _, err := io.ReadFull(conn, prefix[:]); err != nil {
-		return nil, err
-	}
-	message := make([]byte, binary.BigEndian.Uint16(prefix[:]))
-	_, err := io.ReadFull(conn, message)
-	return message, err
-}
-
 // parseResponse returns the records of the query's type, with the smallest TTL of all answers.
-func parseResponse(encoded []byte, query *dnsmessage.Message) recordSet {
-	var parser dnsmessage.Parser
-	header, headerErr := parser.Start(encoded)
-	if headerErr != nil || !header.Response || header.ID != query.ID {
-		return recordSet{err: errUnrelatedResponse}
+func parseResponse(encoded []byte, query *dns.Msg) recordSet {
+	var response dns.Msg
+	err := response.Unpack(encoded) // After an error in a record, the header and the question are valid.
+	expected := query.Question[0]
+	isExpected := func(question dns.Question) bool {
+		return question.Qtype == expected.Qtype && question.Qclass == expected.Qclass && strings.EqualFold(question.Name, expected.Name)
 	}
-	expected := query.Questions[0]
-	question, err := parser.Question()
+	isReferral := response.Rcode == dns.RcodeSuccess && len(response.Answer) == 0 && !response.Authoritative && !response.RecursionAvailable
 	switch {
-	case err != nil || question.Type != expected.Type || question.Class != expected.Class || !strings.EqualFold(question.Name.String(), expected.Name.String()):
+	case !response.Response || response.Id != query.Id || !slices.ContainsFunc(response.Question, isExpected):
 		return recordSet{err: errUnrelatedResponse}
-	case header.Truncated:
+	case response.Truncated:
 		return recordSet{err: errTruncated}
-	case header.RCode != dnsmessage.RCodeSuccess && header.RCode != dnsmessage.RCodeNameError, parser.SkipAllQuestions() != nil:
-		return recordSet{err: errNameServerFailed}
-	}
-	answers, err := parser.AllAnswers()
-	isReferral := header.RCode == dnsmessage.RCodeSuccess && len(answers) == 0 && !header.Authoritative && !header.RecursionAvailable
-	if err != nil || isReferral {
+	case err != nil, isReferral, response.Rcode != dns.RcodeSuccess && response.Rcode != dns.RcodeNameError:
 		return recordSet{err: errNameServerFailed}
 	}
 	result := recordSet{ttl: maxCacheTTL}
-	if header.RCode == dnsmessage.RCodeNameError {
+	if response.Rcode == dns.RcodeNameError {
 		result.err = errNoSuchName
 	}
-	for _, answer := range answers {
-		result.ttl = min(result.ttl, time.Duration(answer.Header.TTL)*time.Second)
-		if result.err == nil && answer.Header.Type == expected.Type && answer.Header.Class == expected.Class {
-			result.records = append(result.records, answer.Body)
+	for _, answer := range response.Answer {
+		header := answer.Header()
+		result.ttl = min(result.ttl, time.Duration(header.Ttl)*time.Second)
+		if result.err == nil && header.Rrtype == expected.Qtype && header.Class == expected.Qclass && header.Rdlength > 0 {
+			result.records = append(result.records, answer)
 		}
 	}
 	if len(result.records) == 0 {
-		ttl, hasTTL := readNegativeTTL(&parser)
+		ttl, hasTTL := findNegativeTTL(response.Ns)
 		if !hasTTL && result.err == nil {
 			ttl = defaultNoDataTTL
 		}
@@ -175,18 +184,18 @@ func parseResponse(encoded []byte, query *dnsmessage.Message) recordSet {
 	return result
 }
 
-// readNegativeTTL applies RFC 2308, section 5.
-func readNegativeTTL(parser *dnsmessage.Parser) (_ time.Duration, hasTTL bool) {
-	for record, err := parser.Authority(); err == nil; record, err = parser.Authority() {
-		if start, isSOA := record.Body.(*dnsmessage.SOAResource); isSOA {
-			return time.Duration(min(record.Header.TTL, start.MinTTL)) * time.Second, true
+// findNegativeTTL applies RFC 2308, section 5.
+func findNegativeTTL(authorities []dns.RR) (_ time.Duration, hasTTL bool) {
+	for _, record := range authorities {
+		if start, isSOA := record.(*dns.SOA); isSOA {
+			return time.Duration(min(start.Hdr.Ttl, start.Minttl)) * time.Second, true
 		}
 	}
 	return 0, false
 }
 
 // resolveType returns the addresses of recordType, A or AAAA, from the hosts file or the name servers.
-func (s nameServers) resolveType(ctx context.Context, domain string, recordType dnsmessage.Type) resolution {
+func (s nameServers) resolveType(ctx context.Context, domain string, recordType uint16) resolution {
 	hostsFile := net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errNotDialed }}
 	hostName := domain
 	if strings.Contains(domain, ".") {
@@ -198,21 +207,14 @@ func (s nameServers) resolveType(ctx context.Context, domain string, recordType 
 	startTime := time.Now()
 	answer := s.queryRecords(ctx, domain, recordType)
 	result := resolution{err: answer.err, expiry: startTime.Add(answer.ttl)}
-	for _, record := range answer.records {
-		switch record := record.(type) {
-		case *dnsmessage.AResource:
-			result.addresses = append(result.addresses, netip.AddrFrom4(record.A))
-		case *dnsmessage.AAAAResource:
-			result.addresses = append(result.addresses, netip.AddrFrom16(record.AAAA))
-		}
-	}
+	result.addresses = resolver.ListAddresses(answer.records)
 	return result
 }
 
 // filterAddresses returns the addresses that belong in records of recordType.
-func filterAddresses(addresses []netip.Addr, recordType dnsmessage.Type) (kept []netip.Addr) {
+func filterAddresses(addresses []netip.Addr, recordType uint16) (kept []netip.Addr) {
 	for _, address := range addresses {
-		if address = address.Unmap(); address.Is4() == (recordType == dnsmessage.TypeA) {
+		if address = address.Unmap(); address.Is4() == (recordType == dns.TypeA) {
 			kept = append(kept, address)
 		}
 	}

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"reflect"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -26,27 +27,42 @@ func newResolvingExit() *Exit {
 }
 
 func TestLookupPassesRecordsUnchanged(t *testing.T) {
-	var manyRecords []dnsmessage.ResourceBody
-	for index := range byte(100) {
-		manyRecords = append(manyRecords, &dnsmessage.AResource{A: [4]byte{198, 18, 0, index}})
+	var manyRecords []string
+	for index := range 100 {
+		manyRecords = append(manyRecords, fmt.Sprint("198.18.0.", index))
 	}
-	for question, expected := range map[lookup.Question]lookup.Answer{
-		{Name: "strings.test.", Type: dnsmessage.TypeTXT}:   {Records: []dnsmessage.ResourceBody{&dnsmessage.TXTResource{TXT: []string{"a=1", "b=2"}}, &dnsmessage.TXTResource{TXT: []string{""}}}},
-		{Name: "name-.blog.test.", Type: dnsmessage.TypeA}:  {Records: []dnsmessage.ResourceBody{&dnsmessage.AResource{A: [4]byte{198, 18, 0, 1}}}},
-		{Name: "-mail.test.", Type: dnsmessage.TypeMX}:      {Records: []dnsmessage.ResourceBody{&dnsmessage.MXResource{Pref: 5, MX: dnsmessage.MustNewName("-mail.test.")}}},
-		{Name: "many.test.", Type: dnsmessage.TypeA}:        {Records: manyRecords},
-		{Name: "bare.test.", Type: dnsmessage.TypeMX}:       {Code: dnsmessage.RCodeNameError},
-		{Name: "missing.test.", Type: dnsmessage.TypeHTTPS}: {Code: dnsmessage.RCodeNameError},
-		{Name: "hidden.onion.", Type: dnsmessage.TypeA}:     {Code: dnsmessage.RCodeNameError},
+	for question, expected := range map[lookup.Question]struct {
+		code    int
+		records []string
+	}{
+		{Name: "strings.test.", Type: dns.TypeTXT}:   {records: []string{`"a=1" "b=2"`, `""`}},
+		{Name: "name-.blog.test.", Type: dns.TypeA}:  {records: []string{"198.18.0.1"}},
+		{Name: "-mail.test.", Type: dns.TypeMX}:      {records: []string{"5 -mail.test."}},
+		{Name: "many.test.", Type: dns.TypeA}:        {records: manyRecords},
+		{Name: "bare.test.", Type: dns.TypeMX}:       {code: dns.RcodeNameError},
+		{Name: "missing.test.", Type: dns.TypeHTTPS}: {code: dns.RcodeNameError},
+		{Name: "hidden.onion.", Type: dns.TypeA}:     {code: dns.RcodeNameError},
 	} {
-		var actual dnsmessage.Message
+		var actual dns.Msg
 		require.NoError(t, actual.Unpack(newResolvingExit().Lookup(t.Context(), 0, question).Marshal()))
-		var records []dnsmessage.ResourceBody
-		for _, answer := range actual.Answers {
-			records = append(records, answer.Body)
+		var records []string
+		for _, answer := range actual.Answer {
+			records = append(records, strings.TrimPrefix(answer.String(), answer.Header().String()))
 		}
-		if actual.RCode != expected.Code || !reflect.DeepEqual(records, expected.Records) {
-			t.Errorf("%v: code %v with records %v, expected %v with %v", question, actual.RCode, records, expected.Code, expected.Records)
+		if actual.Rcode != expected.code || !slices.Equal(records, expected.records) {
+			t.Errorf("%v: code %v with records %v, expected %v with %v", question, actual.Rcode, records, expected.code, expected.records)
+		}
+	}
+}
+
+func TestResolverConfigGivesServersOptionsAndDefaults(t *testing.T) {
+	for text, expected := range map[string]string{
+		"": "[127.0.0.1 ::1] 5 2 udp", "# options use-vc\nnameserver name.test\nnameserver fe80::1%eth0\n": "[fe80::1%eth0] 5 2 udp",
+		strings.Repeat("nameserver 192.0.2.1\n", 4) + "options timeout:1 attempts:3 use-vc\n": "[192.0.2.1 192.0.2.1 192.0.2.1] 1 3 tcp",
+	} {
+		config, network := parseResolverConfig([]byte(text))
+		if actual := fmt.Sprintf("%v %d %d %s", config.Servers, config.Timeout, config.Attempts, network); actual != expected {
+			t.Errorf("%q gives %s, expected %s", text, actual, expected)
 		}
 	}
 }
@@ -56,8 +72,8 @@ func TestLookupAsksForNamesThatAreNoHostNames(t *testing.T) {
 		"My Printer._ipp._tcp.test.": true, "user+tag=a@b._spf.test.": true, "0/25.test.": true, "*.blog.test.": true, "B\u00dcRO.test.": true,
 		"My Printer._ipp._tcp.LOCAL.": false, "a b.": false, "a b..test.": false,
 	} {
-		answer := newResolvingExit().Lookup(t.Context(), 0, lookup.Question{Name: name, Type: dnsmessage.TypeA})
-		if (len(answer.Records) > 0) != isResolved || (answer.Code == dnsmessage.RCodeSuccess) != isResolved {
+		answer := newResolvingExit().Lookup(t.Context(), 0, lookup.Question{Name: name, Type: dns.TypeA})
+		if (len(answer.Records) > 0) != isResolved || (answer.Code == dns.RcodeSuccess) != isResolved {
 			t.Errorf("%q: the answer is %+v, expected an address: %t", name, answer, isResolved)
 		}
 	}
@@ -79,7 +95,7 @@ func TestUnansweredAAAADoesNotDelayA(t *testing.T) {
 	initializeResolver(t)
 	synctest.Test(t, func(t *testing.T) {
 		exit, startTime := newResolvingExit(), time.Now()
-		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: "ipv4only.test.", Type: dnsmessage.TypeA})
+		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: "ipv4only.test.", Type: dns.TypeA})
 		_, err := exit.Dial(t.Context(), 0, "ipv4only.test:80")
 		if duration := time.Since(startTime); len(answer.Records) != 1 || !errors.Is(err, ErrRefused) || duration > time.Second {
 			t.Errorf("after %v the answer is %+v and the dial's error %v", duration, answer, err)
@@ -92,8 +108,8 @@ func TestFailureOfOneTypeIsNotCached(t *testing.T) {
 	server, exit := &fakeNameServer{}, newResolvingExit()
 	exit.nameServers.dial = server.dial
 	for range 2 {
-		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: "partial.test.", Type: dnsmessage.TypeAAAA})
-		if answer.Code != dnsmessage.RCodeServerFailure || server.queryCount.Swap(0) == 0 {
+		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: "partial.test.", Type: dns.TypeAAAA})
+		if answer.Code != dns.RcodeServerFailure || server.queryCount.Swap(0) == 0 {
 			t.Fatalf("answer %+v, expected a server failure from a new query", answer)
 		}
 	}
@@ -145,14 +161,15 @@ func TestForgedResponseIsIgnoredAndTruncatedOneRepeatedOverTCP(t *testing.T) {
 	go func() {
 		query := make([]byte, 512)
 		size, peer, _ := socket.ReadFrom(query)
-		var message dnsmessage.Message
+		var message dns.Msg
 		_ = message.Unpack(query[:size])
-		id, question := message.ID, message.Questions[0]
-		otherQuestion := dnsmessage.Question{Name: dnsmessage.MustNewName("other.test."), Type: question.Type, Class: question.Class}
-		for _, response := range []dnsmessage.Message{
-			{Header: dnsmessage.Header{ID: id + 1, Response: true, RCode: dnsmessage.RCodeNameError}, Questions: message.Questions},
-			{Header: dnsmessage.Header{ID: id, Response: true, RCode: dnsmessage.RCodeNameError}, Questions: []dnsmessage.Question{otherQuestion}},
-			{Header: dnsmessage.Header{ID: id, Response: true, Truncated: true}, Questions: message.Questions},
+		id, otherQuestion := message.Id, message.Question[0]
+		otherQuestion.Name = "other.test."
+		_, _ = socket.WriteTo([]byte{0}, peer)
+		for _, response := range []dns.Msg{
+			{MsgHdr: dns.MsgHdr{Id: id + 1, Response: true, Rcode: dns.RcodeNameError}, Question: message.Question},
+			{MsgHdr: dns.MsgHdr{Id: id, Response: true, Rcode: dns.RcodeNameError}, Question: []dns.Question{otherQuestion}},
+			{MsgHdr: dns.MsgHdr{Id: id, Response: true, Truncated: true}, Question: message.Question},
 		} {
 			encoded, _ := response.Pack()
 			_, _ = socket.WriteTo(encoded, peer)
@@ -163,7 +180,7 @@ func TestForgedResponseIsIgnoredAndTruncatedOneRepeatedOverTCP(t *testing.T) {
 			return server.dial(ctx, network, address)
 		}
 		return net.Dial("udp", socket.LocalAddr().String())
-	}}.queryRecords(t.Context(), "many.test", dnsmessage.TypeA)
+	}}.queryRecords(t.Context(), "many.test", dns.TypeA)
 	if result.err != nil || len(result.records) != 100 {
 		t.Errorf("%d records and error %v, expected 100", len(result.records), result.err)
 	}
@@ -172,17 +189,15 @@ func TestForgedResponseIsIgnoredAndTruncatedOneRepeatedOverTCP(t *testing.T) {
 func FuzzParseResponse(f *testing.F) {
 	// An A record for "a." with a TTL of 60 s.
 	f.Add([]byte("\x00\x01\x81\x80\x00\x01\x00\x01\x00\x00\x00\x00\x01a\x00\x00\x01\x00\x01\xc0\x0c\x00\x01\x00\x01\x00\x00\x00\x3c\x00\x04\xc0\x00\x02\x01"))
-	query := &dnsmessage.Message{
-		Header:    dnsmessage.Header{ID: 1},
-		Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("a."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}},
-	}
+	query := new(dns.Msg).SetQuestion("a.", dns.TypeA)
+	query.Id = 1
 	f.Fuzz(func(t *testing.T, response []byte) {
 		result := parseResponse(response, query)
 		if result.ttl < 0 || result.ttl > maxCacheTTL || result.err != nil && len(result.records) > 0 {
 			t.Errorf("%d records with TTL %v and error %v", len(result.records), result.ttl, result.err)
 		}
 		for _, record := range result.records {
-			if _, isA := record.(*dnsmessage.AResource); !isA {
+			if _, isA := record.(*dns.A); !isA {
 				t.Errorf("record %#v answers a question of type A", record)
 			}
 		}

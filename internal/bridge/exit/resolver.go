@@ -9,7 +9,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
 const (
@@ -30,11 +30,11 @@ type resolution struct {
 }
 
 // resolveFunc returns the addresses of recordType, which is A or AAAA.
-type resolveFunc func(ctx context.Context, domain string, recordType dnsmessage.Type) resolution
+type resolveFunc func(ctx context.Context, domain string, recordType uint16) resolution
 
 type nameKey struct {
 	domain     string
-	recordType dnsmessage.Type
+	recordType uint16
 }
 
 // nameCache keeps resolutions in memory for their TTL, and merges concurrent lookups of one nameKey.
@@ -126,13 +126,13 @@ func (c *nameCache) removeLookup(key nameKey, lookup *pendingLookup) {
 
 // getCachedResolver returns the resolver for the lookups of session.
 func (e *Exit) getCachedResolver(session SessionKey) resolveFunc {
-	return func(ctx context.Context, domain string, recordType dnsmessage.Type) resolution {
+	return func(ctx context.Context, domain string, recordType uint16) resolution {
 		return e.names.getResolution(ctx, session, nameKey{domain, recordType})
 	}
 }
 
 // resolveType is the resolveFunc without a cache.
-func (e *Exit) resolveType(ctx context.Context, domain string, recordType dnsmessage.Type) resolution {
+func (e *Exit) resolveType(ctx context.Context, domain string, recordType uint16) resolution {
 	if e.config.Resolve == nil {
 		return e.nameServers.resolveType(ctx, domain, recordType)
 	}
@@ -145,8 +145,8 @@ func (e *Exit) resolveType(ctx context.Context, domain string, recordType dnsmes
 // pendingIPv6 delivers its result. Otherwise pendingIPv6 is nil.
 func resolveAddresses(ctx context.Context, domain string, resolve resolveFunc, isUsable func(netip.Addr) bool) (merged resolution, pendingIPv6 <-chan resolution) {
 	ipv6Results := make(chan resolution, 1)
-	go func() { ipv6Results <- resolve(ctx, domain, dnsmessage.TypeAAAA).limitAddresses() }()
-	ipv4 := resolve(ctx, domain, dnsmessage.TypeA).limitAddresses()
+	go func() { ipv6Results <- resolve(ctx, domain, dns.TypeAAAA).limitAddresses() }()
+	ipv4 := resolve(ctx, domain, dns.TypeA).limitAddresses()
 	var ipv6 resolution
 	select {
 	case ipv6 = <-ipv6Results:

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -26,44 +26,43 @@ type fakeNameServer struct{ queryCount atomic.Int64 }
 
 func (s *fakeNameServer) formatResponse(query []byte) []byte {
 	s.queryCount.Add(1)
-	var message dnsmessage.Message
+	var message dns.Msg
 	_ = message.Unpack(query)
-	question := message.Questions[0]
-	label, _, _ := strings.Cut(question.Name.String(), ".")
-	message.Response, message.RecursionAvailable, message.Additionals = true, true, nil
-	newRecord := func(ttl uint32, body dnsmessage.ResourceBody) dnsmessage.Resource {
-		return dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET, TTL: ttl}, Body: body}
-	}
-	ttl := map[string]uint32{"minute": 60, "day": 86400, "partial": 60}[label]
+	question := message.Question[0]
+	label, _, _ := strings.Cut(question.Name, ".")
+	message.Response, message.RecursionAvailable, message.Extra, message.Compress = true, true, nil, true
+	header := dns.RR_Header{Name: question.Name, Rrtype: question.Qtype, Class: dns.ClassINET, Ttl: map[string]uint32{"minute": 60, "day": 86400, "partial": 60}[label]}
+	start := &dns.SOA{Hdr: dns.RR_Header{Name: question.Name, Rrtype: dns.TypeSOA, Class: dns.ClassINET, Ttl: 90}, Ns: question.Name, Mbox: question.Name, Minttl: 30}
 	switch {
 	case label == "missing":
-		message.RCode = dnsmessage.RCodeNameError
-		message.Authorities = append(message.Authorities, newRecord(90, &dnsmessage.SOAResource{NS: question.Name, MBox: question.Name, MinTTL: 30}))
-	case label == "flaky" && question.Type == dnsmessage.TypeA:
+		message.Rcode, message.Ns = dns.RcodeNameError, []dns.RR{start}
+	case label == "flaky" && question.Qtype == dns.TypeA:
 		time.Sleep(20 * time.Millisecond) // The resolver then keeps the error of the empty AAAA response.
-		message.RCode = dnsmessage.RCodeServerFailure
-	case label == "flaky" || (label == "mailonly" && question.Type != dnsmessage.TypeMX):
-		message.Authorities = append(message.Authorities, newRecord(90, &dnsmessage.SOAResource{NS: question.Name, MBox: question.Name, MinTTL: 30}))
-	case label == "failing" || (label == "partial" && question.Type == dnsmessage.TypeAAAA):
-		message.RCode = dnsmessage.RCodeServerFailure
-	case label == "ipv4only" && question.Type == dnsmessage.TypeAAAA, label == "silent":
+		message.Rcode = dns.RcodeServerFailure
+	case label == "flaky" || (label == "mailonly" && question.Qtype != dns.TypeMX):
+		message.Ns = []dns.RR{start}
+	case label == "failing" || (label == "partial" && question.Qtype == dns.TypeAAAA):
+		message.Rcode = dns.RcodeServerFailure
+	case label == "ipv4only" && question.Qtype == dns.TypeAAAA, label == "silent":
 		return nil
 	case label == "strings":
-		message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.TXTResource{TXT: []string{"a=1", "b=2"}}), newRecord(ttl, &dnsmessage.TXTResource{TXT: []string{""}}))
+		header.Rrtype = dns.TypeTXT
+		message.Answer = []dns.RR{&dns.TXT{Hdr: header, Txt: []string{"a=1", "b=2"}}, &dns.TXT{Hdr: header, Txt: []string{""}}}
 	case label == "many":
+		header.Rrtype = dns.TypeA
 		for index := range byte(100) {
-			message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.AResource{A: [4]byte{198, 18, 0, index}}))
+			message.Answer = append(message.Answer, &dns.A{Hdr: header, A: []byte{198, 18, 0, index}})
 		}
 	case label == "bare":
-		message.RCode = dnsmessage.RCodeNameError
-	case question.Type == dnsmessage.TypeA:
-		message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.AResource{A: [4]byte{198, 18, 0, 1}}), newRecord(ttl, &dnsmessage.AResource{A: [4]byte{10, 0, 0, 1}}))
-	case question.Type == dnsmessage.TypeTXT:
-		message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.TXTResource{TXT: []string{"text"}}))
-	case question.Type == dnsmessage.TypeMX:
-		message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.MXResource{Pref: 5, MX: question.Name}))
-	case question.Type == dnsmessage.TypeSRV:
-		message.Answers = append(message.Answers, newRecord(ttl, &dnsmessage.SRVResource{Port: 5222, Target: question.Name}))
+		message.Rcode = dns.RcodeNameError
+	case question.Qtype == dns.TypeA:
+		message.Answer = []dns.RR{&dns.A{Hdr: header, A: []byte{198, 18, 0, 1}}, &dns.A{Hdr: header, A: []byte{10, 0, 0, 1}}}
+	case question.Qtype == dns.TypeTXT:
+		message.Answer = []dns.RR{&dns.TXT{Hdr: header, Txt: []string{"text"}}}
+	case question.Qtype == dns.TypeMX:
+		message.Answer = []dns.RR{&dns.MX{Hdr: header, Preference: 5, Mx: question.Name}}
+	case question.Qtype == dns.TypeSRV:
+		message.Answer = []dns.RR{&dns.SRV{Hdr: header, Port: 5222, Target: question.Name}}
 	}
 	response, _ := message.Pack()
 	return response
@@ -91,7 +90,7 @@ func (s *fakeNameServer) dial(context.Context, string, string) (net.Conn, error)
 
 // The resolver's own semaphore must be created outside a synctest bubble.
 func initializeResolver(t *testing.T) {
-	require.NoError(t, nameServers{dial: new(fakeNameServer).dial}.resolveType(t.Context(), "minute.test", dnsmessage.TypeA).err)
+	require.NoError(t, nameServers{dial: new(fakeNameServer).dial}.resolveType(t.Context(), "minute.test", dns.TypeA).err)
 }
 
 func TestCacheRespectsTTLs(t *testing.T) {
@@ -105,7 +104,7 @@ func TestCacheRespectsTTLs(t *testing.T) {
 			countQueries := func(streamCount int) int64 {
 				var streams sync.WaitGroup
 				for range streamCount {
-					streams.Go(func() { cache.getResolution(t.Context(), 0, nameKey{label + ".test", dnsmessage.TypeA}) })
+					streams.Go(func() { cache.getResolution(t.Context(), 0, nameKey{label + ".test", dns.TypeA}) })
 				}
 				streams.Wait()
 				return server.queryCount.Swap(0)
@@ -134,8 +133,8 @@ func TestMergedAddressesExpireWithTheShorterTTL(t *testing.T) {
 		{[]string{"198.18.0.1"}, time.Hour, time.Minute, time.Hour},
 		{[]string{"2001:db8::1"}, time.Minute, time.Hour, time.Hour},
 	} {
-		merged, _ := resolveAddresses(t.Context(), "site.test", func(_ context.Context, _ string, recordType dnsmessage.Type) resolution {
-			ttl := map[dnsmessage.Type]time.Duration{dnsmessage.TypeA: test.ipv4TTL, dnsmessage.TypeAAAA: test.ipv6TTL}[recordType]
+		merged, _ := resolveAddresses(t.Context(), "site.test", func(_ context.Context, _ string, recordType uint16) resolution {
+			ttl := map[uint16]time.Duration{dns.TypeA: test.ipv4TTL, dns.TypeAAAA: test.ipv6TTL}[recordType]
 			return resolution{addresses: filterAddresses(parseAddresses(test.addresses...), recordType), expiry: now.Add(ttl)}
 		}, func(netip.Addr) bool { return false })
 		if ttl := merged.expiry.Sub(now); ttl != test.expectedTTL || !slices.Equal(merged.addresses, parseAddresses(test.addresses...)) {
@@ -157,14 +156,14 @@ func TestTTLIsReadFromUDP(t *testing.T) {
 	startTime := time.Now()
 	result := nameServers{dial: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", socket.LocalAddr().String())
-	}}.resolveType(t.Context(), "minute.test", dnsmessage.TypeA)
+	}}.resolveType(t.Context(), "minute.test", dns.TypeA)
 	if result.err != nil || result.expiry.Before(startTime.Add(time.Minute)) || time.Until(result.expiry) > time.Minute {
 		t.Fatalf("result %+v, expected a TTL of a minute", result)
 	}
 }
 
 func TestCacheIsBounded(t *testing.T) {
-	cache := newNameCache(func(context.Context, string, dnsmessage.Type) resolution {
+	cache := newNameCache(func(context.Context, string, uint16) resolution {
 		return resolution{expiry: time.Now().Add(time.Hour)}
 	}, newPortBudget(dynamicPortCount))
 	for index := range maxCachedNames + 10 {
@@ -182,20 +181,20 @@ func TestLookupShowsOnlyWhatThePolicyAllows(t *testing.T) {
 	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	for _, test := range []struct {
 		name       string
-		recordType dnsmessage.Type
-		code       dnsmessage.RCode
+		recordType uint16
+		code       int
 		expected   string
 	}{
-		{"Minute.test.", dnsmessage.TypeA, 0, "{198, 18, 0, 1}"}, {"minute.test.", dnsmessage.TypeAAAA, 0, ""}, {"minute.test.", dnsmessage.TypeHTTPS, 0, ""},
-		{"minute.test.", dnsmessage.TypeTXT, 0, "text"}, {"minute.test.", dnsmessage.TypeMX, 0, "Pref: 5"}, {"minute._tcp.test.", dnsmessage.TypeSRV, 0, "Port: 5222"},
-		{"missing.test.", dnsmessage.TypeA, dnsmessage.RCodeNameError, ""}, {"failing.test.", dnsmessage.TypeA, dnsmessage.RCodeServerFailure, ""},
-		{"www.blocked.test.", dnsmessage.TypeA, dnsmessage.RCodeNameError, ""}, {"minute.internal.", dnsmessage.TypeTXT, dnsmessage.RCodeNameError, ""},
-		{"minute.", dnsmessage.TypeA, dnsmessage.RCodeNameError, ""},
+		{"Minute.test.", dns.TypeA, 0, "198.18.0.1"}, {"minute.test.", dns.TypeAAAA, 0, ""}, {"minute.test.", dns.TypeHTTPS, 0, ""},
+		{"minute.test.", dns.TypeTXT, 0, "text"}, {"minute.test.", dns.TypeMX, 0, "MX\t5 "}, {"minute._tcp.test.", dns.TypeSRV, 0, " 5222 "},
+		{"missing.test.", dns.TypeA, dns.RcodeNameError, ""}, {"failing.test.", dns.TypeA, dns.RcodeServerFailure, ""},
+		{"www.blocked.test.", dns.TypeA, dns.RcodeNameError, ""}, {"minute.internal.", dns.TypeTXT, dns.RcodeNameError, ""},
+		{"minute.", dns.TypeA, dns.RcodeNameError, ""},
 	} {
-		var answer dnsmessage.Message
+		var answer dns.Msg
 		require.NoError(t, answer.Unpack(exit.Lookup(t.Context(), 0, lookup.Question{Name: test.name, Type: test.recordType}).Marshal()))
-		if answer.RCode != test.code || len(answer.Answers) != min(len(test.expected), 1) ||
-			(test.expected != "" && (answer.Answers[0].Header.TTL == 0 || !strings.Contains(answer.Answers[0].GoString(), test.expected))) {
+		if answer.Rcode != test.code || len(answer.Answer) != min(len(test.expected), 1) ||
+			(test.expected != "" && (answer.Answer[0].Header().Ttl == 0 || !strings.Contains(answer.Answer[0].String(), test.expected))) {
 			t.Errorf("%s %v: answer %#v", test.name, test.recordType, &answer)
 		}
 	}

@@ -6,12 +6,11 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 	"golang.org/x/net/publicsuffix"
 	"golang.org/x/sync/errgroup"
 
@@ -36,10 +35,6 @@ const (
 	exitQueryTimeout = 25 * time.Second
 	// maxValidatedDomains is more than a user visits in a day.
 	maxValidatedDomains = 1024
-	// These are the record types of RFC 4034 that only a validator asks for.
-	typeDS, typeDNSKEY dnsmessage.Type = 43, 48
-	// typeIXFR asks for an incremental zone transfer (RFC 1995).
-	typeIXFR dnsmessage.Type = 251
 )
 
 // validatedDomain is a registrable domain for whose DNSSEC keys server has been asked.
@@ -59,18 +54,18 @@ func (s *server) startQuery(destination netip.AddrPort, query []byte, sendRespon
 
 // exchangeDNS returns nil if the query gets no response.
 func (s *server) exchangeDNS(network string, destination netip.AddrPort, query []byte) []byte {
-	message, _, err := lookup.UnpackQuery(query)
+	message, err := lookup.UnpackQuery(query)
 	isValid := err == nil
 	// A probe or a local answer needs no slot, because other queries hold them all while the tunnel is down.
-	if isValid && s.lookups.recordUpstream(&message, destination) {
+	if isValid && s.lookups.recordUpstream(message, destination) {
 		// A failure makes the resolver try its other servers.
-		message.Response, message.RecursionAvailable, message.RCode = true, true, dnsmessage.RCodeServerFailure
+		message.Response, message.RecursionAvailable, message.Rcode = true, true, dns.RcodeServerFailure
 		response, _ := message.Pack()
 		return response
 	}
-	isForwarded := isValid && s.needsOriginalServer(&message, destination.Addr())
+	isForwarded := isValid && s.needsOriginalServer(message, destination.Addr())
 	if isValid && !isForwarded {
-		if response := s.answerLocally(network, &message, query); response != nil {
+		if response := s.answerLocally(network, message, query); response != nil {
 			return response
 		}
 	}
@@ -94,23 +89,21 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 
 // needsOriginalServer reports whether query comes from a resolver that iterates or validates.
 // Such a resolver rejects the exit's answers, which have neither referrals nor signatures.
-func (s *server) needsOriginalServer(query *dnsmessage.Message, destination netip.Addr) bool {
+func (s *server) needsOriginalServer(query *dns.Msg, destination netip.Addr) bool {
 	// A server thus learns no domain but those whose keys it was asked for. A public suffix has no name here.
 	domain := validatedDomain{server: destination}
-	domain.name, _ = publicsuffix.EffectiveTLDPlusOne(strings.ToLower(strings.TrimSuffix(query.Questions[0].Name.String(), ".")))
-	switch recordType := query.Questions[0].Type; {
+	domain.name, _ = publicsuffix.EffectiveTLDPlusOne(strings.ToLower(strings.TrimSuffix(query.Question[0].Name, ".")))
+	switch recordType := query.Question[0].Qtype; {
 	case !netpolicy.IsPublic(destination):
 		return false
 	case !query.RecursionDesired:
 		return true
-	case recordType == typeDS || recordType == typeDNSKEY:
+	case recordType == dns.TypeDS || recordType == dns.TypeDNSKEY: // Only a validator asks for these.
 		s.validatedDomains.Add(domain, struct{}{})
 		return true
 	default:
 		// Many forwarders ask for signatures without checking them.
-		return s.validatedDomains.Contains(domain) && slices.ContainsFunc(query.Additionals, func(record dnsmessage.Resource) bool {
-			return record.Header.Type == dnsmessage.TypeOPT && record.Header.DNSSECAllowed()
-		})
+		return s.validatedDomains.Contains(domain) && query.IsEdns0() != nil && query.IsEdns0().Do()
 	}
 }
 
@@ -234,8 +227,8 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 }
 
 func isZoneTransfer(query []byte) bool {
-	message, _, err := lookup.UnpackQuery(query)
-	return err == nil && (message.Questions[0].Type == dnsmessage.TypeAXFR || message.Questions[0].Type == typeIXFR)
+	message, err := lookup.UnpackQuery(query)
+	return err == nil && (message.Question[0].Qtype == dns.TypeAXFR || message.Question[0].Qtype == dns.TypeIXFR)
 }
 
 // transferZone connects local to destination, whose response to query has any number of messages.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -34,10 +34,7 @@ func newSingleSlotServer(t testing.TB, tunnel Tunnel, lookups *ownLookups) *serv
 }
 
 func encodeQuery(t testing.TB, name string) []byte {
-	query, err := (&dnsmessage.Message{
-		Header:    dnsmessage.Header{RecursionDesired: true},
-		Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(name), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}},
-	}).Pack()
+	query, err := (&dns.Msg{MsgHdr: dns.MsgHdr{RecursionDesired: true}, Question: []dns.Question{{Name: name, Qtype: dns.TypeA, Qclass: dns.ClassINET}}}).Pack()
 	require.NoError(t, err)
 	return query
 }
@@ -56,7 +53,7 @@ func TestOnlyAProbeInProgressAddsAnUpstream(t *testing.T) {
 			}
 		}
 		conn, resolver := net.Pipe()
-		var probe dnsmessage.Message
+		var probe dns.Msg
 		go func() {
 			defer resolver.Close()
 			buffer := make([]byte, 512)
@@ -71,18 +68,19 @@ func TestOnlyAProbeInProgressAddsAnUpstream(t *testing.T) {
 			iterativeQuery, _ := probe.Pack()
 			device.exchangeDNS("udp", getServer(98), iterativeQuery)
 			for _, index := range []byte{1, 1, 2, 3, 4, 5} {
-				response := device.exchangeDNS("udp", getServer(index), encodeQuery(t, strings.ToUpper(probe.Questions[0].Name.String())))
-				if header, err := new(dnsmessage.Parser).Start(response); header.RCode != dnsmessage.RCodeServerFailure {
-					t.Errorf("the probe's response has %v, with error %v, expected a server failure", header.RCode, err)
+				response := device.exchangeDNS("udp", getServer(index), encodeQuery(t, strings.ToUpper(probe.Question[0].Name)))
+				var header dns.Msg
+				if err := header.Unpack(response); header.Rcode != dns.RcodeServerFailure {
+					t.Errorf("the probe's response has %v, with error %v, expected a server failure", header.Rcode, err)
 				}
 			}
 		}()
 		dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
-		actual := lookups.probeUpstreams(t.Context(), dial, netip.AddrPort{}, dnsmessage.MustNewName(ownName))
+		actual := lookups.probeUpstreams(t.Context(), dial, netip.AddrPort{}, ownName)
 		if expected := []netip.AddrPort{getServer(1), getServer(2), getServer(3), getServer(4)}; !slices.Equal(actual, expected) {
 			t.Errorf("the upstreams are %v, expected %v", actual, expected)
 		}
-		expectTunnel(probe.Questions[0].Name.String())
+		expectTunnel(probe.Question[0].Name)
 	})
 }
 
@@ -179,21 +177,16 @@ func TestConnectionAnswersMoreQueriesThanThereAreSlots(t *testing.T) {
 func TestKeyQueryDisclosesNoOtherDomain(t *testing.T) {
 	var device server
 	device.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains)
-	var option dnsmessage.Resource
-	require.NoError(t, option.Header.SetEDNS0(1232, dnsmessage.RCodeSuccess, true))
 	for _, test := range []struct {
 		name       string
-		recordType dnsmessage.Type
+		recordType uint16
 		expected   bool
 	}{
-		{".", typeDNSKEY, true}, {"co.uk.", typeDS, true}, {"Example.co.uk.", typeDS, true},
-		{"www.example.co.uk.", dnsmessage.TypeA, true}, {"other.co.uk.", dnsmessage.TypeA, false}, {"example.org.", dnsmessage.TypeA, false},
+		{".", dns.TypeDNSKEY, true}, {"co.uk.", dns.TypeDS, true}, {"Example.co.uk.", dns.TypeDS, true},
+		{"www.example.co.uk.", dns.TypeA, true}, {"other.co.uk.", dns.TypeA, false}, {"example.org.", dns.TypeA, false},
 	} {
-		query := dnsmessage.Message{
-			Header: dnsmessage.Header{RecursionDesired: true}, Additionals: []dnsmessage.Resource{option},
-			Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName(test.name), Type: test.recordType}},
-		}
-		if actual := device.needsOriginalServer(&query, netip.MustParseAddr("9.9.9.9")); actual != test.expected {
+		query := new(dns.Msg).SetQuestion(test.name, test.recordType).SetEdns0(1232, true)
+		if actual := device.needsOriginalServer(query, netip.MustParseAddr("9.9.9.9")); actual != test.expected {
 			t.Errorf("the query for %s goes to its own server: %t", test.name, actual)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -34,12 +34,12 @@ type cachedAnswer struct {
 }
 
 // answerLocally returns nil if query, which is message, needs the exit.
-func (s *server) answerLocally(network string, message *dnsmessage.Message, query []byte) []byte {
+func (s *server) answerLocally(network string, message *dns.Msg, query []byte) []byte {
 	parsed, err := lookup.ParseQuery(query)
-	if err != nil {
+	if err != nil || parsed.HasDotInLabel() {
 		return nil
 	}
-	answer, isAnswered := s.answerWithPlaceholder(message.Questions[0])
+	answer, isAnswered := s.answerWithPlaceholder(message.Question[0])
 	if !isAnswered {
 		cached, _ := s.answers.Get(strings.ToLower(parsed.GetDestination()))
 		answer = cached.Answer
@@ -52,15 +52,15 @@ func (s *server) answerLocally(network string, message *dnsmessage.Message, quer
 }
 
 // answerWithPlaceholder gives a name one IPv4 address, and no other record that has an address.
-func (s *server) answerWithPlaceholder(question dnsmessage.Question) (_ lookup.Answer, isAnswered bool) {
-	name := strings.ToLower(strings.TrimSuffix(question.Name.String(), "."))
-	hasAddresses := slices.Contains([]dnsmessage.Type{dnsmessage.TypeA, dnsmessage.TypeAAAA, dnsmessage.TypeHTTPS}, question.Type)
+func (s *server) answerWithPlaceholder(question dns.Question) (_ lookup.Answer, isAnswered bool) {
+	name := strings.ToLower(strings.TrimSuffix(question.Name, "."))
+	hasAddresses := slices.Contains([]uint16{dns.TypeA, dns.TypeAAAA, dns.TypeHTTPS}, question.Qtype)
 	if !hasAddresses || !s.needsPlaceholder(name) {
 		return lookup.Answer{}, false
 	}
 	answer := lookup.Answer{TTL: placeholderTTL}
-	if question.Type == dnsmessage.TypeA {
-		answer.Records = append(answer.Records, &dnsmessage.AResource{A: s.placeholders.assignAddress(name).As4()})
+	if question.Qtype == dns.TypeA {
+		answer.Records = append(answer.Records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: s.placeholders.assignAddress(name).AsSlice()})
 	}
 	return answer, true
 }
@@ -76,19 +76,16 @@ func (s *server) needsPlaceholder(name string) bool {
 
 // cacheResponse takes the exit's response to query.
 func (s *server) cacheResponse(query, response []byte) {
-	var message dnsmessage.Message
+	var message dns.Msg
 	parsed, err := lookup.ParseQuery(query)
 	if err != nil || len(response) > maxCachedResponseSize || message.Unpack(response) != nil || message.Truncated {
 		return
 	}
-	// The exit gives every record one TTL. A failure has no record, and a negative answer one in Authorities.
-	records := slices.Concat(message.Answers, message.Authorities)
+	// The exit gives every record one TTL. A failure has no record, and a negative answer one in the authority section.
+	records := slices.Concat(message.Answer, message.Ns)
 	if len(records) == 0 {
 		return
 	}
-	answer := lookup.Answer{Code: message.RCode, TTL: min(time.Duration(records[0].Header.TTL)*time.Second, maxCacheTTL)}
-	for _, record := range message.Answers {
-		answer.Records = append(answer.Records, record.Body)
-	}
+	answer := lookup.Answer{Code: message.Rcode, Records: message.Answer, TTL: min(time.Duration(records[0].Header().Ttl)*time.Second, maxCacheTTL)}
 	s.answers.Add(strings.ToLower(parsed.GetDestination()), cachedAnswer{answer, time.Now().Round(0).Add(answer.TTL)})
 }

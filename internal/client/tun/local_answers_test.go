@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
@@ -24,7 +24,7 @@ type exitTunnel struct {
 }
 
 func newExitTunnel() *exitTunnel {
-	return &exitTunnel{answer: lookup.Answer{TTL: time.Minute, Records: []dnsmessage.ResourceBody{&dnsmessage.AResource{A: [4]byte{9, 9, 9, 9}}}}}
+	return &exitTunnel{answer: lookup.Answer{TTL: time.Minute, Records: []dns.RR{&dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: []byte{9, 9, 9, 9}}}}}
 }
 
 func (t *exitTunnel) ExchangeDNS(_ context.Context, _ string, query []byte) ([]byte, error) {
@@ -33,10 +33,10 @@ func (t *exitTunnel) ExchangeDNS(_ context.Context, _ string, query []byte) ([]b
 	return parsed.ReadResponse(bytes.NewReader(t.answer.Marshal()), true)
 }
 
-func lookUpName(t *testing.T, device *server, name string) (response dnsmessage.Message, address netip.Addr) {
+func lookUpName(t *testing.T, device *server, name string) (response dns.Msg, address netip.Addr) {
 	require.NoError(t, response.Unpack(device.exchangeDNS("udp", netip.MustParseAddrPort("10.0.0.1:53"), encodeQuery(t, name))))
-	for _, record := range response.Answers {
-		address = netip.AddrFrom4(record.Body.(*dnsmessage.AResource).A)
+	for _, record := range response.Answer {
+		address = netip.AddrFrom4([4]byte(record.(*dns.A).A.To4()))
 	}
 	return response, address
 }
@@ -48,18 +48,18 @@ func TestAnswerIsCachedForItsTTL(t *testing.T) {
 		_, expected := lookUpName(t, device, "a.test.")
 		time.Sleep(40 * time.Second)
 		response, address := lookUpName(t, device, "A.Test.")
-		if header := response.Answers[0].Header; exit.lookupCount != 1 || address != expected || header.TTL != 20 || header.Name.String() != "A.Test." {
+		if header := response.Answer[0].Header(); exit.lookupCount != 1 || address != expected || header.Ttl != 20 || header.Name != "A.Test." {
 			t.Errorf("after %d lookups the answer is %v with %v, expected one lookup, %v and a TTL of 20", exit.lookupCount, address, header, expected)
 		}
 		for _, test := range []struct {
 			answer        lookup.Answer
 			expectedCount int
-		}{{lookup.Answer{Code: dnsmessage.RCodeServerFailure}, 2}, {lookup.Answer{Code: dnsmessage.RCodeNameError, TTL: time.Second}, 1}} {
+		}{{lookup.Answer{Code: dns.RcodeServerFailure}, 2}, {lookup.Answer{Code: dns.RcodeNameError, TTL: time.Second}, 1}} {
 			time.Sleep(20 * time.Second)
 			exit.answer, exit.lookupCount = test.answer, 0
 			lookUpName(t, device, "a.test.")
-			if response, _ := lookUpName(t, device, "a.test."); response.RCode != test.answer.Code || exit.lookupCount != test.expectedCount {
-				t.Errorf("%v after %d lookups, expected %v after %d", response.RCode, exit.lookupCount, test.answer.Code, test.expectedCount)
+			if response, _ := lookUpName(t, device, "a.test."); response.Rcode != test.answer.Code || exit.lookupCount != test.expectedCount {
+				t.Errorf("%v after %d lookups, expected %v after %d", response.Rcode, exit.lookupCount, test.answer.Code, test.expectedCount)
 			}
 		}
 	})

@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
+
+	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
 const (
@@ -42,33 +44,30 @@ func newOwnLookups(bypass Bypass, listServers func(configured netip.AddrPort) []
 
 // probeUpstreams returns the servers to which resolver forwards a random name below domain.
 // No other program knows that name, so none can add a server.
-func (l *ownLookups) probeUpstreams(ctx context.Context, dial dialFunc, resolver netip.AddrPort, domain dnsmessage.Name) []netip.AddrPort {
-	name, nameErr := dnsmessage.NewName(strings.ToLower(rand.Text() + "." + domain.String()))
-	probe, err := (&dnsmessage.Message{
-		Header:    dnsmessage.Header{RecursionDesired: true},
-		Questions: []dnsmessage.Question{{Name: name, Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}},
-	}).Pack()
-	if nameErr != nil || err != nil {
+func (l *ownLookups) probeUpstreams(ctx context.Context, dial dialFunc, resolver netip.AddrPort, domain string) []netip.AddrPort {
+	name := strings.ToLower(rand.Text() + "." + domain)
+	probe, err := new(dns.Msg).SetQuestion(name, dns.TypeA).Pack()
+	if _, isValid := dns.IsDomainName(name); !isValid || err != nil {
 		return nil
 	}
 	l.mutex.Lock()
-	l.upstreams[name.String()] = nil
+	l.upstreams[name] = nil
 	l.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, nextServerDelay)
 	defer cancel()
 	forwardQuery(ctx, dial, "udp", resolver, probe)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	defer delete(l.upstreams, name.String())
-	return l.upstreams[name.String()]
+	defer delete(l.upstreams, name)
+	return l.upstreams[name]
 }
 
 // recordUpstream takes a query that has entered the device. l may be nil.
-func (l *ownLookups) recordUpstream(query *dnsmessage.Message, destination netip.AddrPort) (isProbe bool) {
+func (l *ownLookups) recordUpstream(query *dns.Msg, destination netip.AddrPort) (isProbe bool) {
 	if l == nil {
 		return false
 	}
-	name := strings.ToLower(query.Questions[0].Name.String())
+	name := strings.ToLower(query.Question[0].Name)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	upstreams, isProbe := l.upstreams[name]
@@ -95,7 +94,7 @@ func (l *ownLookups) dialNameServer(ctx context.Context, network, address string
 	if err != nil {
 		return nil, err
 	}
-	return &queryConn{UDPConn: socket.(*net.UDPConn), listServers: func(name dnsmessage.Name) []netip.AddrPort {
+	return &queryConn{UDPConn: socket.(*net.UDPConn), listServers: func(name string) []netip.AddrPort {
 		servers := l.listServers(configured)
 		if slices.Contains(servers, configured) {
 			// The probe follows the dial, with which ctx may end, and has its own timeout.
@@ -108,7 +107,7 @@ func (l *ownLookups) dialNameServer(ctx context.Context, network, address string
 // queryConn sends one query to several servers in turn, until one of them answers it.
 type queryConn struct {
 	*net.UDPConn
-	listServers func(dnsmessage.Name) []netip.AddrPort
+	listServers func(string) []netip.AddrPort
 	servers     []netip.AddrPort
 	askedCount  int
 	query       []byte
@@ -122,11 +121,11 @@ func (c *queryConn) SetDeadline(deadline time.Time) error {
 
 // Write leaves the sending to Read.
 func (c *queryConn) Write(query []byte) (int, error) {
-	var message dnsmessage.Message
-	if err := message.Unpack(query); err != nil {
+	message, err := lookup.UnpackQuery(query)
+	if err != nil {
 		return 0, err
 	}
-	c.query, c.servers = slices.Clone(query), c.listServers(message.Questions[0].Name)
+	c.query, c.servers = slices.Clone(query), c.listServers(message.Question[0].Name)
 	return len(query), nil
 }
 
@@ -146,8 +145,9 @@ func (c *queryConn) Read(buffer []byte) (int, error) {
 		if err != nil && (isLast || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			return 0, err
 		}
-		header, err := new(dnsmessage.Parser).Start(buffer[:size])
-		isAnswer := err == nil && (header.RCode == dnsmessage.RCodeSuccess || header.RCode == dnsmessage.RCodeNameError)
+		var response dns.Msg
+		_ = response.Unpack(buffer[:size]) // A truncated response has an error, and a valid header.
+		isAnswer := response.Response && (response.Rcode == dns.RcodeSuccess || response.Rcode == dns.RcodeNameError)
 		if isAnswer && slices.Contains(c.servers, netip.AddrPortFrom(source.Addr().Unmap(), source.Port())) {
 			return size, nil
 		}

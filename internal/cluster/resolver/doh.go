@@ -32,7 +32,7 @@ type dohClient struct{ DoHConn }
 func (c dohClient) LookupAddresses(ctx context.Context, host string) (addresses []netip.Addr, err error) {
 	for _, recordType := range []uint16{dns.TypeA, dns.TypeAAAA} {
 		records, queryErr := c.queryRecords(ctx, dns.Fqdn(host), recordType)
-		addresses, err = append(addresses, listAddresses(records)...), queryErr
+		addresses, err = append(addresses, ListAddresses(records)...), queryErr
 		if err != nil && !errors.Is(err, ErrNoSuchHost) {
 			break
 		}
@@ -86,17 +86,18 @@ func parseResponse(response []byte) ([]dns.RR, error) {
 	return message.Answer, nil
 }
 
-func listAddresses(records []dns.RR) (addresses []netip.Addr) {
+// ListAddresses returns those of the A and AAAA records.
+func ListAddresses(records []dns.RR) (addresses []netip.Addr) {
 	for _, record := range records {
 		var octets []byte
 		switch record := record.(type) {
 		case *dns.A:
-			octets = record.A
+			octets = record.A.To4()
 		case *dns.AAAA:
 			octets = record.AAAA
 		}
 		if address, isValid := netip.AddrFromSlice(octets); isValid {
-			addresses = append(addresses, address.Unmap())
+			addresses = append(addresses, address)
 		}
 	}
 	return addresses

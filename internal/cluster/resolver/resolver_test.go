@@ -64,7 +64,7 @@ func FuzzParseResponse(f *testing.F) {
 	f.Add(query)
 	f.Fuzz(func(t *testing.T, response []byte) {
 		records, err := parseResponse(response)
-		if addresses := listAddresses(records); err != nil && addresses != nil || len(addresses) > len(response)/4 {
+		if addresses := ListAddresses(records); err != nil && addresses != nil || len(addresses) > len(response)/4 {
 			t.Fatalf("%d bytes gave %d addresses and error %v", len(response), len(addresses), err)
 		}
 	})

@@ -2,20 +2,14 @@ package lookup
 
 import (
 	"bytes"
-	"encoding/binary"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
-const (
-	// These are the sizes of a message's header, and of the fields after the name of a question and of a record.
-	headerSize, questionFieldsSize, recordFieldsSize = 12, 4, 10
-	maxLabelLength                                   = 63
+// maxEncodedNameSize is the limit of RFC 1035, section 2.3.4.
+const maxEncodedNameSize = 255
 
-	typeDNAME dnsmessage.Type = 39
-)
-
-// DotSubstitute is the byte that stands for a dot inside a label, which package dnsmessage refuses.
+// DotSubstitute is the byte that stands for a dot inside a label, in a name without escapes.
 // The zero value substitutes nothing.
 type DotSubstitute byte
 
@@ -25,76 +19,69 @@ func (s DotSubstitute) isValid() bool {
 	return s != 0 && s != '.' && (s|lowerCaseBit < 'a' || s|lowerCaseBit > 'z')
 }
 
-// UnpackQuery is dnsmessage.Message.Unpack for a message with one question, whose labels may contain dots.
-// If they do, the names in message have substitute instead, which is a byte that the question's name lacks.
-func UnpackQuery(encoded []byte) (message dnsmessage.Message, substitute DotSubstitute, _ error) {
-	var characters []byte
-	visitLabels(encoded, headerSize, func(label []byte) { characters = append(characters, label...) })
-	if bytes.IndexByte(characters, '.') >= 0 {
-		// substitute wraps to 0 if the name contains every candidate.
-		for substitute = 1; substitute != 0 && (!substitute.isValid() || bytes.IndexByte(characters, byte(substitute)) >= 0); {
-			substitute++
-		}
+// splitLabels takes a name with the escapes of package dns.
+func splitLabels(name string) (labels [][]byte) {
+	encoded := make([]byte, maxEncodedNameSize)
+	if _, err := dns.PackDomainName(name, encoded, 0, nil, false); err != nil {
+		return nil
 	}
-	if message.Unpack(substitute.SwapDots(encoded)) != nil || len(message.Questions) != 1 {
-		return dnsmessage.Message{}, 0, ErrMalformed
+	for length := int(encoded[0]); length > 0; length = int(encoded[0]) {
+		labels, encoded = append(labels, encoded[1:1+length]), encoded[1+length:]
 	}
-	return message, substitute, nil
+	return labels
 }
 
-// SwapDots returns message with s and the dot exchanged in the labels of its questions, of its records' owners, and of
-// the data of NS, CNAME, DNAME, PTR, MX, SRV and SOA records. A second call undoes it. message is not modified.
-func (s DotSubstitute) SwapDots(message []byte) []byte {
-	if s == 0 || len(message) < headerSize {
-		return message
+// joinLabels is the inverse of splitLabels. It returns "" if a label is empty or too long, or the name is.
+func joinLabels(labels [][]byte) string {
+	const maxLabelLength = 63
+	var encoded []byte
+	for _, label := range labels {
+		if len(label) == 0 || len(label) > maxLabelLength {
+			return ""
+		}
+		encoded = append(append(encoded, byte(len(label))), label...)
 	}
-	message = bytes.Clone(message)
-	swapLabel := func(label []byte) {
+	name, _, _ := dns.UnpackDomainName(append(encoded, 0), 0) // It is empty after an error.
+	return name
+}
+
+// swapInLabels exchanges s and the dot, in place.
+func (s DotSubstitute) swapInLabels(labels [][]byte) [][]byte {
+	for _, label := range labels {
 		for index, character := range label {
-			switch character {
-			case '.':
-				label[index] = byte(s)
-			case byte(s):
-				label[index] = '.'
+			if s != 0 && (character == '.' || character == byte(s)) {
+				label[index] ^= '.' ^ byte(s)
 			}
 		}
 	}
-	offset := headerSize
-	for questionCount := binary.BigEndian.Uint16(message[4:]); questionCount > 0 && offset < len(message); questionCount-- {
-		offset = visitLabels(message, offset, swapLabel) + questionFieldsSize
-	}
-	for {
-		offset = visitLabels(message, offset, swapLabel) + recordFieldsSize
-		if offset > len(message) {
-			return message
-		}
-		fields := message[offset-recordFieldsSize : offset]
-		data := message[offset:min(offset+int(binary.BigEndian.Uint16(fields[8:])), len(message))]
-		switch dnsmessage.Type(binary.BigEndian.Uint16(fields)) {
-		case dnsmessage.TypeNS, dnsmessage.TypeCNAME, typeDNAME, dnsmessage.TypePTR:
-			visitLabels(data, 0, swapLabel)
-		case dnsmessage.TypeMX:
-			visitLabels(data, 2, swapLabel) // The name follows a preference.
-		case dnsmessage.TypeSRV:
-			visitLabels(data, 6, swapLabel) // The name follows a priority, a weight and a port.
-		case dnsmessage.TypeSOA:
-			visitLabels(data, visitLabels(data, 0, swapLabel), swapLabel)
-		default:
-		}
-		offset += len(data)
-	}
+	return labels
 }
 
-// visitLabels calls visit for each label of the name at offset, up to a compression pointer.
-// It returns the offset after the name, which exceeds len(data) if the name is cut off.
-func visitLabels(data []byte, offset int, visit func(label []byte)) (endOffset int) {
-	for offset < len(data) && data[offset] != 0 {
-		length := int(data[offset])
-		if length > maxLabelLength {
-			return offset + 2
+// unescapeName returns the bytes of name, and the substitute for the dots in its labels: one that it lacks, or 0.
+func unescapeName(name string) (_ string, substitute DotSubstitute, isValid bool) {
+	labels := splitLabels(name)
+	if characters := bytes.Join(labels, nil); bytes.IndexByte(characters, '.') >= 0 {
+		for substitute = 1; !substitute.isValid() || bytes.IndexByte(characters, byte(substitute)) >= 0; substitute++ {
+			if substitute == 0 {
+				return "", 0, false // The name contains every candidate.
+			}
 		}
-		visit(data[offset+1 : min(offset+1+length, len(data))])
-		offset += 1 + length
 	}
-	return offset + 1
+	return string(bytes.Join(substitute.swapInLabels(labels), []byte("."))) + ".", substitute, true
+}
+
+// EscapeName returns domain, which has no final dot, as a name for package dns. That is empty if domain is no valid name.
+func (s DotSubstitute) EscapeName(domain string) string {
+	return joinLabels(s.swapInLabels(bytes.Split([]byte(domain), []byte("."))))
+}
+
+// SwapDots exchanges s and the dot in the target of record, in place. Of the types that an exit
+// passes on, only MX and SRV have one. A second call undoes it.
+func (s DotSubstitute) SwapDots(record dns.RR) {
+	switch record := record.(type) {
+	case *dns.MX:
+		record.Mx = joinLabels(s.swapInLabels(splitLabels(record.Mx)))
+	case *dns.SRV:
+		record.Target = joinLabels(s.swapInLabels(splitLabels(record.Target)))
+	}
 }

@@ -1,8 +1,10 @@
 package lookup
 
 import (
-	"bytes"
+	"strings"
 	"testing"
+
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -29,13 +31,23 @@ func TestDestinationWithAnInvalidDotSubstituteIsNoLookup(t *testing.T) {
 	}
 }
 
-func FuzzSwapDotsIsItsOwnInverse(f *testing.F) {
-	f.Add(encodeQueryWithLabel("2.1"), byte(1))
-	f.Add(newAnswer(2).Marshal(), byte(1))
-	f.Fuzz(func(t *testing.T, message []byte, character byte) {
-		substitute := DotSubstitute(character)
-		if actual := substitute.SwapDots(substitute.SwapDots(message)); !bytes.Equal(actual, message) {
-			t.Errorf("two swaps gave %x, expected %x", actual, message)
+func FuzzExitAsksForTheApplicationsName(f *testing.F) {
+	f.Add(encodeQueryWithLabel("2.1"))
+	f.Add(encodeQueryWithLabel("\\ \xff"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		query, err := ParseQuery(encoded)
+		if err != nil || query.name == "." || query.message.Question[0].Qclass != dns.ClassINET {
+			return
+		}
+		question, _ := ParseDestination(query.GetDestination())
+		expected := query.message.Question[0].Name
+		if actual := question.DotSubstitute.EscapeName(strings.TrimSuffix(question.Name, ".")); actual != expected {
+			t.Errorf("the exit asks for %q, expected %q", actual, expected)
+		}
+		record := &dns.MX{Mx: expected}
+		question.DotSubstitute.SwapDots(record)
+		if question.DotSubstitute.SwapDots(record); record.Mx != expected {
+			t.Errorf("two swaps gave %q, expected %q", record.Mx, expected)
 		}
 	})
 }

@@ -16,15 +16,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 )
 
 const (
 	destinationPrefix = "dns/"
 	// MaxMessageSize is the limit of DNS over TCP.
 	MaxMessageSize = 1<<16 - 1
-	// minSizeLimit is what every resolver takes over UDP.
-	minSizeLimit = 512
 )
 
 // ErrMalformed does not quote the message, which names a destination.
@@ -33,7 +31,7 @@ var ErrMalformed = errors.New("DNS message is malformed, or is not one question"
 // Question asks for the records of one type.
 type Question struct {
 	Name string
-	Type dnsmessage.Type
+	Type uint16
 	// DotSubstitute applies to Name, and to the names in the Answer.
 	DotSubstitute DotSubstitute
 }
@@ -44,7 +42,7 @@ func ParseDestination(destination string) (question Question, isLookup bool) {
 	typeText, name, hasName := strings.Cut(rest, "/")
 	typeText, substituteText, hasSubstitute := strings.Cut(typeText, ",")
 	number, err := strconv.ParseUint(typeText, 10, 16)
-	question = Question{Name: name, Type: dnsmessage.Type(number)}
+	question = Question{Name: name, Type: uint16(number)}
 	if hasSubstitute {
 		character, err := strconv.ParseUint(substituteText, 10, 8)
 		if question.DotSubstitute = DotSubstitute(character); err != nil || !question.DotSubstitute.isValid() {
@@ -56,56 +54,77 @@ func ParseDestination(destination string) (question Question, isLookup bool) {
 
 // Answer is the exit's reply.
 type Answer struct {
-	Code    dnsmessage.RCode
-	Records []dnsmessage.ResourceBody
+	Code int
+	// Records need only a type in their headers.
+	Records []dns.RR
 	// TTL is how long Records, or their absence, may be cached.
 	TTL time.Duration
 }
 
 // Marshal encodes the answer, or a server failure if a record cannot be encoded.
 func (a Answer) Marshal() []byte {
-	root := dnsmessage.MustNewName(".")
-	header := dnsmessage.ResourceHeader{Name: root, Class: dnsmessage.ClassINET, TTL: uint32(max(a.TTL, 0) / time.Second)}
-	message := dnsmessage.Message{Header: dnsmessage.Header{RCode: a.Code}}
-	for _, body := range a.Records {
-		message.Answers = append(message.Answers, dnsmessage.Resource{Header: header, Body: body})
-	}
-	if len(a.Records) == 0 && header.TTL > 0 {
+	header := dns.RR_Header{Name: ".", Rrtype: dns.TypeSOA, Class: dns.ClassINET, Ttl: uint32(max(a.TTL, 0) / time.Second)}
+	message := dns.Msg{MsgHdr: dns.MsgHdr{Rcode: a.Code}, Compress: true}
+	if len(a.Records) == 0 && header.Ttl > 0 {
 		// RFC 2308, section 5: a negative answer without this record is not cached.
-		message.Authorities = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.SOAResource{NS: root, MBox: root, MinTTL: header.TTL}}}
+		message.Ns = []dns.RR{&dns.SOA{Hdr: header, Ns: ".", Mbox: ".", Minttl: header.Ttl}}
+	}
+	for _, record := range a.Records {
+		record, header.Rrtype = dns.Copy(record), record.Header().Rrtype
+		*record.Header() = header
+		message.Answer = append(message.Answer, record)
 	}
 	encoded, err := message.Pack()
 	if err != nil || len(encoded) > MaxMessageSize {
-		return Answer{Code: dnsmessage.RCodeServerFailure}.Marshal()
+		return Answer{Code: dns.RcodeServerFailure}.Marshal()
 	}
 	return encoded
 }
 
 // Query is an application's DNS query.
 type Query struct {
-	message       dnsmessage.Message
+	message *dns.Msg
+	// name has dotSubstitute in place of escapes.
+	name          string
 	dotSubstitute DotSubstitute
+}
+
+// UnpackQuery returns a message that has one whole question.
+func UnpackQuery(encoded []byte) (*dns.Msg, error) {
+	var message dns.Msg
+	// Unpack accepts a question that ends early, and leaves its class 0.
+	if message.Unpack(encoded) != nil || len(message.Question) != 1 || message.Question[0].Qclass == 0 {
+		return nil, ErrMalformed
+	}
+	return &message, nil
 }
 
 // ParseQuery parses a DNS message without a length prefix.
 func ParseQuery(encoded []byte) (*Query, error) {
-	message, dotSubstitute, err := UnpackQuery(encoded)
-	if err != nil || message.Response || message.OpCode != 0 {
+	message, err := UnpackQuery(encoded)
+	if err != nil || message.Response || message.Opcode != dns.OpcodeQuery {
 		return nil, ErrMalformed
 	}
-	return &Query{message, dotSubstitute}, nil
+	name, dotSubstitute, isValid := unescapeName(message.Question[0].Name)
+	if !isValid {
+		return nil, ErrMalformed
+	}
+	return &Query{message, name, dotSubstitute}, nil
 }
+
+// HasDotInLabel reports whether the name of q has a dot that separates no labels.
+func (q *Query) HasDotInLabel() bool { return q.dotSubstitute != 0 }
 
 // GetDestination returns the destination of the stream that answers q.
 func (q *Query) GetDestination() string {
-	question := q.message.Questions[0]
-	if question.Class != dnsmessage.ClassINET {
-		question.Name = dnsmessage.MustNewName(".") // The exit asks no name server for it.
+	question, name := q.message.Question[0], q.name
+	if question.Qclass != dns.ClassINET {
+		name = "." // The exit asks no name server for it.
 	}
 	if q.dotSubstitute != 0 {
-		return fmt.Sprintf("%s%d,%d/%s", destinationPrefix, question.Type, q.dotSubstitute, question.Name)
+		return fmt.Sprintf("%s%d,%d/%s", destinationPrefix, question.Qtype, q.dotSubstitute, name)
 	}
-	return fmt.Sprintf("%s%d/%s", destinationPrefix, question.Type, question.Name)
+	return fmt.Sprintf("%s%d/%s", destinationPrefix, question.Qtype, name)
 }
 
 // ReadResponse reads the exit's Answer, and returns the response for the application.
@@ -115,33 +134,31 @@ func (q *Query) ReadResponse(stream io.Reader, isUDP bool) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var response dnsmessage.Message
-	if response.Unpack(encoded) != nil {
+	var answer dns.Msg
+	if answer.Unpack(encoded) != nil {
 		return nil, ErrMalformed
 	}
-	if q.message.Questions[0].Class != dnsmessage.ClassINET {
-		response = dnsmessage.Message{Header: dnsmessage.Header{RCode: dnsmessage.RCodeRefused}}
+	if q.message.Question[0].Qclass != dns.ClassINET {
+		answer = dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeRefused}}
 	}
-	response = dnsmessage.Message{Questions: q.message.Questions, Answers: response.Answers, Authorities: response.Authorities, Header: dnsmessage.Header{
-		ID: q.message.ID, Response: true, RecursionDesired: q.message.RecursionDesired, RecursionAvailable: true, RCode: response.RCode,
-	}}
-	for index := range response.Answers {
-		response.Answers[index].Header.Name = q.message.Questions[0].Name
+	response := new(dns.Msg).SetRcode(q.message, answer.Rcode)
+	response.RecursionAvailable, response.Compress, response.Answer, response.Ns = true, true, answer.Answer, answer.Ns
+	for _, record := range response.Answer {
+		record.Header().Name = q.message.Question[0].Name
+		q.dotSubstitute.SwapDots(record)
 	}
-	if q.findOptions() != nil {
+	if q.message.IsEdns0() != nil {
 		// RFC 6891, section 6.1.1. Without it, resolvers repeat the query without extensions.
-		options := dnsmessage.Resource{Body: &dnsmessage.OPTResource{}}
-		_ = options.Header.SetEDNS0(minSizeLimit, dnsmessage.RCodeSuccess, false) // It always returns nil.
-		response.Additionals = append(response.Additionals, options)
+		response.SetEdns0(dns.MinMsgSize, false)
 	}
 	if encoded, err = response.Pack(); len(encoded) > q.getSizeLimit(isUDP) {
-		response.Truncated, response.Answers = true, nil
+		response.Truncated, response.Answer, response.Ns = true, nil, nil
 		encoded, err = response.Pack()
 	}
 	if err != nil {
 		return nil, ErrMalformed
 	}
-	return q.dotSubstitute.SwapDots(encoded), nil
+	return encoded, nil
 }
 
 // getSizeLimit applies RFC 6891, section 6.2.3.
@@ -149,17 +166,8 @@ func (q *Query) getSizeLimit(isUDP bool) int {
 	if !isUDP {
 		return MaxMessageSize
 	}
-	if options := q.findOptions(); options != nil {
-		return max(minSizeLimit, int(options.Class))
+	if options := q.message.IsEdns0(); options != nil {
+		return max(dns.MinMsgSize, int(options.UDPSize()))
 	}
-	return minSizeLimit
-}
-
-func (q *Query) findOptions() *dnsmessage.ResourceHeader {
-	for _, record := range q.message.Additionals {
-		if record.Header.Type == dnsmessage.TypeOPT {
-			return &record.Header
-		}
-	}
-	return nil
+	return dns.MinMsgSize
 }

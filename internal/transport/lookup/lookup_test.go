@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -14,7 +14,7 @@ const encodedQuery = "\x12\x34\x01\x00\x00\x01\x00\x00\x00\x00\x00\x00\x03wWw\x0
 
 func newAnswer(recordCount int) (answer Answer) {
 	for index := range recordCount {
-		answer.Records = append(answer.Records, &dnsmessage.AResource{A: [4]byte{192, 0, 2, byte(index)}})
+		answer.Records = append(answer.Records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: []byte{192, 0, 2, byte(index)}})
 	}
 	return answer
 }
@@ -22,7 +22,7 @@ func newAnswer(recordCount int) (answer Answer) {
 func TestResponseMatchesTheQueryAndItsSizeLimit(t *testing.T) {
 	query, err := ParseQuery([]byte(encodedQuery))
 	require.NoError(t, err)
-	if question, isLookup := ParseDestination(query.GetDestination()); !isLookup || question != (Question{Name: "wWw.test.", Type: dnsmessage.TypeA}) {
+	if question, isLookup := ParseDestination(query.GetDestination()); !isLookup || question != (Question{Name: "wWw.test.", Type: dns.TypeA}) {
 		t.Fatalf("the exit reads %v", question)
 	}
 	for _, test := range []struct {
@@ -31,11 +31,11 @@ func TestResponseMatchesTheQueryAndItsSizeLimit(t *testing.T) {
 	}{{2, 2, true}, {40, 0, true}, {40, 40, false}} {
 		encoded, err := query.ReadResponse(bytes.NewReader(newAnswer(test.recordCount).Marshal()), test.isUDP)
 		require.NoError(t, err)
-		var response dnsmessage.Message
+		var response dns.Msg
 		require.NoError(t, response.Unpack(encoded))
-		if response.ID != 0x1234 || len(response.Answers) != test.expectedCount || response.Truncated != (test.expectedCount == 0) ||
-			(test.expectedCount > 0 && response.Answers[0].Header.Name.String() != "wWw.test.") {
-			t.Errorf("%+v: response %+v", test, response.Header)
+		if response.Id != 0x1234 || len(response.Answer) != test.expectedCount || response.Truncated != (test.expectedCount == 0) ||
+			(test.expectedCount > 0 && response.Answer[0].Header().Name != "wWw.test.") {
+			t.Errorf("%+v: response %+v", test, response.MsgHdr)
 		}
 	}
 }
@@ -44,9 +44,9 @@ func TestQuestionOfAnotherClassIsRefused(t *testing.T) {
 	query, err := ParseQuery([]byte(encodedQuery[:len(encodedQuery)-1] + "\x03"))
 	require.NoError(t, err)
 	encoded, err := query.ReadResponse(bytes.NewReader(newAnswer(1).Marshal()), true)
-	var response dnsmessage.Message
+	var response dns.Msg
 	require.NoError(t, errors.Join(err, response.Unpack(encoded)))
-	if response.RCode != dnsmessage.RCodeRefused || len(response.Answers) > 0 || response.Questions[0].Class != dnsmessage.ClassCHAOS {
+	if response.Rcode != dns.RcodeRefused || len(response.Answer) > 0 || response.Question[0].Qclass != dns.ClassCHAOS {
 		t.Errorf("response %+v, expected a refusal", response)
 	}
 }
