@@ -39,6 +39,12 @@ Plain queries show the zone to the provider, so a false start is a harm, not onl
 
 A front that completes TLS and then fails is usually a restart of the brokers, but may be a closed CDN account. It counts as blocked after 15 s.
 
+## Wrong guess: the caller repeats a failed request
+
+The first version sent one copy, and left repeats to the offer's own logic. The promise check (`broker-crashes-over-dns`) then found two answered offers lost, and replies after 16 to 19 s.
+A broker had crashed with the request, and the gateway said so at once. But the selector went on waiting for the blocked fronts, and the relay stopped reposting meanwhile. A failure also brought back the 4 s of delays.
+The transport now repeats a failed exchange once, as the other two do, and a failure only changes the order of routes.
+
 ## Measured
 
 `lab/scenarios/bench/dns-launch.yaml`: 20 clients on mobile links, four fronts and all DoH servers silently dropped, Unbound 30 ms from both the users' resolver and the gateway.

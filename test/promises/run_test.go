@@ -179,7 +179,7 @@ func runScenario(t *testing.T, scenario scenario, seed uint64, hasStandby bool) 
 	for _, bridge := range r.nodes["bridge"] {
 		r.recorder.bridgeNames[bridge.Address] = bridge.Name
 	}
-	for _, server := range slices.Concat(r.nodes["bridge"], r.nodes["broker"], r.nodes["front"], r.nodes["probe"]) {
+	for _, server := range slices.Concat(r.nodes["bridge"], r.nodes["broker"], r.nodes["front"], r.nodes["probe"], r.nodes["gateway"]) {
 		r.history.ServerAddresses = append(r.history.ServerAddresses, server.Address)
 	}
 
@@ -247,7 +247,7 @@ func TestPromises(t *testing.T) {
 	semaphore := make(chan struct{}, *networkCount)
 	scenarios := slices.Concat(listFaultScenarios(), listShortageScenarios(), listFeatureScenarios(), listBridgeScenarios())
 	if *runsLargeScenarios {
-		scenarios = slices.Concat(scenarios, listLargeScenarios(), listLargeBridgeScenarios())
+		scenarios = slices.Concat(scenarios, listLargeScenarios(), listLargeBridgeScenarios(), listGatewayScenarios())
 	}
 	var group sync.WaitGroup
 	startScenarios := func(scenarios []scenario, seed uint64, hasStandby bool) {

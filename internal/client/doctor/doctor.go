@@ -155,7 +155,7 @@ func (d *doctor) selectTransport(ctx context.Context, fronts *transport.Transpor
 		d.printCheck(false, name, err.Error())
 		return fronts
 	}
-	d.printCheck(true, name, fmt.Sprintf("%s: a broker answers", gateways.GetWorkingServer().Source))
+	d.printCheck(true, name, fmt.Sprintf("%s: a broker answers", gateways.GetLastServer().Source))
 	return gateways
 }
 

@@ -30,9 +30,9 @@ func (d *Dialer) recordFrontResult(frontURL string, isSuccess bool) {
 	}
 }
 
-// GetDNSSignaling describes the last reply over DNS, unless a front has replied or the network has changed since.
+// GetDNSSignaling describes the last request over DNS, unless a front has replied or the network has changed since.
 func (d *Dialer) GetDNSSignaling() DNSSignaling {
-	switch server := d.gateways.GetWorkingServer(); {
+	switch server := d.gateways.GetLastServer(); {
 	case server.Source == "":
 		return ""
 	case server.IsEncrypted():

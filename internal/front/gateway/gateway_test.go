@@ -36,17 +36,26 @@ func TestEachRequestIsPostedOnceDespiteLossAndDuplicates(t *testing.T) {
 	})
 }
 
-func TestRestartedGatewayPostsNoSecondCopy(t *testing.T) {
-	runNetwork(t, func(n *testNetwork) {
-		n.brokerDelay = signaling.SearchTimeout
-		transport := n.newTransport()
-		time.AfterFunc(2*time.Second, func() { n.startGateway(testZone, 1) })
-		if result, err := transport.Post(n.t.Context(), n.newRequest()); err == nil || result.CopyCount != 1 || n.getPostCount() != 1 {
-			t.Errorf("%d copies reported, %d posts and error %v, expected one copy and an error", result.CopyCount, n.getPostCount(), err)
-		}
-		_, err := transport.Post(n.t.Context(), n.newRequest())
-		require.NoError(t, err)
-	})
+func TestRequestThatAGatewayLosesIsRepeatedOnceAndCounted(t *testing.T) {
+	for lossCount := 1; lossCount <= 2; lossCount++ {
+		runNetwork(t, func(n *testNetwork) {
+			n.brokerDelay = signaling.SearchTimeout
+			transport := n.newTransport()
+			for index := range lossCount {
+				time.AfterFunc(time.Duration(2+2*index)*time.Second, func() { n.startGateway(testZone, 1) })
+			}
+			if result, err := transport.Post(n.t.Context(), n.newRequest()); (err != nil) != (lossCount == 2) || result.CopyCount != 2 || n.getPostCount() != 2 {
+				t.Errorf("%d restarts: %d copies reported, %d posts and error %v, expected 2 of each", lossCount, result.CopyCount, n.getPostCount(), err)
+			}
+			n.brokerDelay = 0
+			startTime := time.Now()
+			_, err := transport.Post(n.t.Context(), n.newRequest())
+			require.NoError(t, err)
+			if elapsed := time.Since(startTime); elapsed != 6*roundTrip {
+				t.Errorf("%d restarts: the next request took %v, expected six round trips and no wait for the fronts", lossCount, elapsed)
+			}
+		})
+	}
 }
 
 func TestBlockedZoneAndResolversArePassedOverAndTheRouteIsKept(t *testing.T) {
@@ -57,8 +66,8 @@ func TestBlockedZoneAndResolversArePassedOverAndTheRouteIsKept(t *testing.T) {
 		require.NoError(t, err)
 		startTime := time.Now()
 		_, err = transport.Post(n.t.Context(), n.newRequest())
-		if elapsed := time.Since(startTime); err != nil || elapsed != 4*roundTrip || transport.GetWorkingServer().Source != resolver.SourcePublicTCP {
-			t.Errorf("the second request took %v through %v with error %v, expected four round trips: the opening, two of uploads, and the rest of the reply", elapsed, transport.GetWorkingServer(), err)
+		if elapsed := time.Since(startTime); err != nil || elapsed != 4*roundTrip || transport.GetLastServer().Source != resolver.SourcePublicTCP {
+			t.Errorf("the second request took %v through %v with error %v, expected four round trips: the opening, two of uploads, and the rest of the reply", elapsed, transport.GetLastServer(), err)
 		}
 	})
 }

@@ -99,7 +99,13 @@ func (l *lab) startRecursor() error {
 	if err != nil {
 		return err
 	}
-	child, err := l.processes.StartCommand(process.Entry{Role: "recursor", Name: "recursor", Address: unbound.Address.String()}, command, host.Enter)
+	entry := process.Entry{Role: "recursor", Name: "recursor", Address: unbound.Address.String()}
+	if l.isInteractive {
+		if entry.Namespace, err = host.PublishName(entry.Name); err != nil {
+			return err
+		}
+	}
+	child, err := l.processes.StartCommand(entry, command, host.Enter)
 	if err != nil {
 		return fmt.Errorf("start unbound for servers.gateways: %w", err)
 	}

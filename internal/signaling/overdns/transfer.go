@@ -86,11 +86,12 @@ func (x *transfer) sendQuery(ctx context.Context, query Query, retryDelay time.D
 	return parseResponse(texts[0])
 }
 
-// exchangeMessages uploads the request, and returns the reply.
-func (x *transfer) exchangeMessages(ctx context.Context) ([]byte, error) {
+// exchangeMessages uploads the request, and returns the reply. It counts the copy in result.
+func (x *transfer) exchangeMessages(ctx context.Context, result *signaling.PostResult) ([]byte, error) {
 	if x.opening.Status == StatusBusy {
 		return x.makeRefusal()
 	}
+	result.CopyCount++
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	// The first fetch does not wait for the uploads' responses, which would cost a round trip. It is

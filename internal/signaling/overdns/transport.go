@@ -52,8 +52,10 @@ type Transport struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// working delivered the last reply, and is used first and without delay. failed is used last. Both may be zero.
-	working, failed route
+	// last is the route of the last transfer, or zero. Its kind of name server is used without delay.
+	// It goes first, or last if it hasFailed.
+	last      route
+	hasFailed bool
 }
 
 // NewTransport returns a Transport to the gateways in the directory of store.
@@ -62,24 +64,24 @@ func NewTransport(store *directory.Store, servers NameServers) *Transport {
 }
 
 // Reset forgets which route works. Call it when a front replies, and when the network changes.
-func (t *Transport) Reset() { t.setRoutes(route{}, route{}) }
+func (t *Transport) Reset() { t.setLastRoute(route{}, false) }
 
-func (t *Transport) setRoutes(working, failed route) {
+func (t *Transport) setLastRoute(last route, hasFailed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.working, t.failed = working, failed
+	t.last, t.hasFailed = last, hasFailed
 }
 
-func (t *Transport) getRoutes() (working, failed route) {
+func (t *Transport) getLastRoute() (_ route, hasFailed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.working, t.failed
+	return t.last, t.hasFailed
 }
 
-// GetWorkingServer returns the name server through which the last reply came, or zero after a failure or Reset.
-func (t *Transport) GetWorkingServer() resolver.NameServer {
-	working, _ := t.getRoutes()
-	return working.server
+// GetLastServer returns the name server that carried the last transfer, or zero after Reset.
+func (t *Transport) GetLastServer() resolver.NameServer {
+	last, _ := t.getLastRoute()
+	return last.server
 }
 
 // CanPost implements signaling.Alternative. A directory refresh is not worth the exposure.
@@ -88,29 +90,36 @@ func (t *Transport) CanPost(request signaling.Request) bool {
 	return len(t.store.Current().GatewayZones) > 0 && err == nil && !envelope.IsDirectoryRequest() && request.IsCutOff()
 }
 
-// Post implements signaling.Transport, for signaling.ClientPath. It sends at most one copy. Its error has no name or address.
+// Post implements signaling.Transport, for signaling.ClientPath. Its error has no name or address.
 func (t *Transport) Post(ctx context.Context, request signaling.Request) (result signaling.PostResult, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	opened, err := t.newSearch(ctx, request).openRoute()
+	current := t.newSearch(ctx, request)
+	opened, err := current.openRoute()
 	if err != nil {
 		return result, err
 	}
 	request.ReportReached()
-	if opened.opening.Status == StatusOpened {
-		result.CopyCount = 1
+	reply, err := opened.exchangeMessages(ctx, &result)
+	if err != nil {
+		// The request is repeated once, as at a front. The caller would do so only after the blocked fronts' timeouts,
+		// when a relay no longer reposts the answer that a crashed broker has lost.
+		zones := sortByHistory(slices.Clone(current.zones), opened.zone, true)
+		if repeated, openErr := openAnyZone(ctx, opened.client, opened.server, zones, signaling.Request{Body: request.Body}); openErr == nil {
+			opened = repeated
+			reply, err = opened.exchangeMessages(ctx, &result)
+		}
 	}
-	reply, err := opened.exchangeMessages(ctx)
 	if err == nil {
 		err = request.Validate(reply)
 	}
-	if err == nil {
-		t.setRoutes(opened.route, route{})
-	} else if !errors.Is(ctx.Err(), context.Canceled) {
-		t.setRoutes(route{}, opened.route)
-		err = fmt.Errorf("%s: %w", opened.server.Source, err)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		t.setLastRoute(opened.route, err != nil)
 	}
-	return result, err
+	if err != nil {
+		return result, fmt.Errorf("%s: %w", opened.server.Source, err)
+	}
+	return result, nil
 }
 
 // search finds the route of one Post.
@@ -119,7 +128,7 @@ type search struct {
 	ctx              context.Context
 	request          signaling.Request
 	servers          NameServers
-	working          route
+	lastServer       resolver.NameServer
 	zones            []string
 	encrypted, plain []resolver.NameServer
 	// hasConnection is set once a DNS over HTTPS server has one. encryptedDone is closed once all have failed.
@@ -128,14 +137,14 @@ type search struct {
 }
 
 func (t *Transport) newSearch(ctx context.Context, request signaling.Request) *search {
-	working, failed := t.getRoutes()
-	s := &search{ctx: ctx, request: request, servers: t.servers, working: working, encryptedDone: make(chan struct{})}
+	last, hasFailed := t.getLastRoute()
+	s := &search{ctx: ctx, request: request, servers: t.servers, lastServer: last.server, encryptedDone: make(chan struct{})}
 	// A link is not signed, so its zones are not known to be valid.
 	zones := slices.DeleteFunc(slices.Clone(t.store.Current().GatewayZones), func(zone string) bool { return directory.ValidateZone("", zone) != nil })
-	if s.zones = sortByHistory(zones, working.zone, failed.zone); len(s.zones) == 0 {
+	if s.zones = sortByHistory(zones, last.zone, hasFailed); len(s.zones) == 0 {
 		return s
 	}
-	for _, server := range sortByHistory(t.servers.ListNameServers(s.zones[0]), working.server, failed.server) {
+	for _, server := range sortByHistory(t.servers.ListNameServers(s.zones[0]), last.server, hasFailed) {
 		if server.IsEncrypted() {
 			s.encrypted = append(s.encrypted, server)
 		} else {
@@ -145,9 +154,12 @@ func (t *Transport) newSearch(ctx context.Context, request signaling.Request) *s
 	return s
 }
 
-// sortByHistory moves first to the start of items, and last to the end.
-func sortByHistory[T comparable](items []T, first, last T) []T {
-	ranks := map[T]int{last: 1, first: -1}
+// sortByHistory moves last to the start of items, or to the end if it hasFailed.
+func sortByHistory[T comparable](items []T, last T, hasFailed bool) []T {
+	ranks := map[T]int{last: -1}
+	if hasFailed {
+		ranks[last] = 1
+	}
 	slices.SortStableFunc(items, func(a, b T) int { return ranks[a] - ranks[b] })
 	return items
 }
@@ -172,12 +184,9 @@ func (s *search) openRoute() (*transfer, error) {
 }
 
 func (s *search) openEncrypted(ctx context.Context) (opened *transfer, err error) {
-	if !s.working.server.IsEncrypted() {
-		err = backoff.Sleep(ctx, encryptedDelay)
-	}
-	stagger := encryptedStagger
-	if s.working.server.IsEncrypted() {
-		stagger = plainStagger
+	stagger := plainStagger
+	if !s.lastServer.IsEncrypted() {
+		stagger, err = encryptedStagger, backoff.Sleep(ctx, encryptedDelay)
 	}
 	if err == nil {
 		opened, err = s.raceServers(ctx, s.encrypted, stagger)
@@ -189,7 +198,7 @@ func (s *search) openEncrypted(ctx context.Context) (opened *transfer, err error
 }
 
 func (s *search) openPlain(ctx context.Context) (*transfer, error) {
-	if !slices.Contains(s.plain, s.working.server) {
+	if !slices.Contains(s.plain, s.lastServer) {
 		if err := s.waitForLastResort(ctx); err != nil {
 			return nil, err
 		}
@@ -249,11 +258,15 @@ func (s *search) openThrough(ctx context.Context, server resolver.NameServer) (*
 	if server.IsEncrypted() {
 		s.hasConnection.Store(true)
 	}
-	return raceAttempts(ctx, len(s.zones), plainStagger, func(ctx context.Context, index int) (*transfer, error) {
-		if !s.request.IsCutOff() {
+	return openAnyZone(ctx, client, server, s.zones, s.request)
+}
+
+func openAnyZone(ctx context.Context, client resolver.Client, server resolver.NameServer, zones []string, request signaling.Request) (*transfer, error) {
+	return raceAttempts(ctx, len(zones), plainStagger, func(ctx context.Context, index int) (*transfer, error) {
+		if !request.IsCutOff() {
 			return nil, errNotCutOff
 		}
-		return openTransfer(ctx, client, route{server, s.zones[index]}, s.request.Body)
+		return openTransfer(ctx, client, route{server, zones[index]}, request.Body)
 	})
 }
 
@@ -270,7 +283,7 @@ func CheckZone(ctx context.Context, store *directory.Store, servers NameServers,
 	if err != nil {
 		return fmt.Errorf("%w: the resolver %w", ErrNoGateway, err)
 	}
-	reply, err := opened.exchangeMessages(ctx)
+	reply, err := opened.exchangeMessages(ctx, &signaling.PostResult{})
 	if err != nil {
 		return err
 	}
