@@ -41,7 +41,7 @@ type Config struct {
 	// Link is the operator's pathfrost:// link. It may be empty if StateDirectory
 	// holds one.
 	Link string
-	// StateDirectory keeps the link, the operator's newest directory, and the front
+	// StateDirectory keeps the link, the operator's newest directory, and the front, bridge
 	// and STUN servers that last worked. Empty keeps them in memory only.
 	StateDirectory string
 	// Metered saves data: one relay, no frame sent twice, and a standby only after a fault.
@@ -107,6 +107,7 @@ func adaptTransport(transport Transport) signaling.Transport {
 // Client is safe for concurrent use.
 type Client struct {
 	state    *state.State
+	bridges  *state.BridgeRecorder
 	dialer   *rendezvous.Dialer
 	manager  *tunnel.Manager
 	logQueue *logqueue.Queue
@@ -137,6 +138,7 @@ func New(config Config) (*Client, error) {
 	}
 	logQueue, logger := logqueue.New(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler())
 	c := &Client{state: stored, logQueue: logQueue, dialerDone: make(chan struct{}), dials: bindDialers(&config)}
+	c.bridges = state.NewBridgeRecorder(config.StateDirectory, stored.GuardHintSave)
 	inSession := &insession.Transport{}
 	c.dialer = rendezvous.NewDialer(rendezvous.Config{
 		Store: stored.Store, Logger: logger, StateDirectory: config.StateDirectory, Class: class,
@@ -144,7 +146,7 @@ func New(config Config) (*Client, error) {
 		Resolver: config.Resolver, GuardSave: stored.GuardHintSave, Alternatives: []signaling.Alternative{inSession},
 	})
 	c.manager = tunnel.Start(tunnel.Config{
-		Source: tunnel.NewMatchSource(c.dialer), Brokers: c.dialer, Standby: c.dialer, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
+		Source: tunnel.NewMatchSource(c.dialer), Brokers: c.dialer, Standby: c.dialer, Bridges: c.bridges, Store: stored.Store, Logger: logger, Metered: config.Metered, InSession: inSession,
 		Pool:       newBufferPool(config),
 		MaxMatches: cmp.Or(config.MaxMatches, MaxMatches), IdleTimeout: cmp.Or(config.IdleTimeout, tunnel.DefaultIdleTimeout),
 	})
@@ -230,6 +232,7 @@ func (c *Client) Close() error {
 	<-c.dialerDone
 	c.dials.close()
 	c.dialer.Close()
+	c.bridges.Flush()
 	c.logQueue.Flush()
 	return nil
 }

@@ -97,7 +97,7 @@ func RemoveLink(stateDirectory, id string) error {
 		archivedNames, _ := fs.Glob(os.DirFS(stateDirectory), archiveDirectoryName+"/.*.tmp")
 		names = append(names, archivedNames...)
 		if !hasOperator(remaining, removed.RootKey) {
-			names = append(names, getArchivedDirectoryName(removed), statefile.LastFrontName, statefile.LastHelloName, statefile.STUNServersName)
+			names = append(names, getArchivedDirectoryName(removed), statefile.LastFrontName, statefile.LastBridgeName, statefile.LastHelloName, statefile.STUNServersName)
 			if _, err := directory.Parse(removed.RootKey, stored.read(directoryFileName)); err == nil {
 				names = append(names, directoryFileName)
 			}

@@ -210,3 +210,17 @@ func TestCloseEndsTheSessionOverTheStandby(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionAfterAnIdlePeriodGetsTheLastOwner(t *testing.T) {
+	for _, hasStandby := range []bool{true, false} {
+		runWithNetwork(t, hasStandby, func(n *testNetwork) {
+			n.openStream("bridge-1", 2*time.Second).Reset(session.CodeAborted)
+			time.Sleep(DefaultIdleTimeout + time.Minute)
+			if name := n.recorder.GetBridge(); name != "bridge-1" {
+				t.Fatalf("the recorded bridge is %q, expected bridge-1", name)
+			}
+			n.recorder.RecordBridge("bridge-2") // The network would choose bridge-1.
+			n.openStream("bridge-2", 2*time.Second)
+		})
+	}
+}

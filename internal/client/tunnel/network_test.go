@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -37,9 +39,10 @@ const (
 // testNetwork is brokers, relays and fronts on a virtual clock. Its bridges run real sessions, which
 // send their owner's name and then echo every stream.
 type testNetwork struct {
-	t       *testing.T
-	manager *Manager
-	bridges []*testBridge
+	recorder *state.BridgeRecorder
+	t        *testing.T
+	manager  *Manager
+	bridges  []*testBridge
 	// isFull refuses every match, and isLinkDown drops every packet.
 	isFull, isLinkDown, hasStandby atomic.Bool
 	endedWaitCount                 atomic.Int32
@@ -68,7 +71,7 @@ func runWithNetwork(t *testing.T, hasStandby bool, test func(n *testNetwork)) {
 		}
 	}})
 	synctest.Test(t, func(t *testing.T) {
-		n, store := &testNetwork{t: t}, cluster.NewStore()
+		n, store := &testNetwork{t: t, recorder: state.NewBridgeRecorder("", nil)}, cluster.NewStore()
 		for _, endpoint := range store.Current().Bridges {
 			server, err := path.NewServer[*session.Session](endpoint.Name, keys[endpoint.Name])
 			require.NoError(t, err)
@@ -76,7 +79,7 @@ func runWithNetwork(t *testing.T, hasStandby bool, test func(n *testNetwork)) {
 		}
 		n.hasStandby.Store(hasStandby)
 		n.manager = Start(Config{
-			Source: n, Brokers: n, Standby: n, Store: store, Logger: slog.New(slog.DiscardHandler),
+			Source: n, Brokers: n, Standby: n, Bridges: n.recorder, Store: store, Logger: slog.New(slog.DiscardHandler),
 			InSession: &insession.Transport{}, Pool: session.NewBufferPool(1 << 20), MaxMatches: 4, IdleTimeout: DefaultIdleTimeout,
 		})
 		defer time.Sleep(5 * time.Minute) // The bridges' sessions time out.
@@ -122,7 +125,7 @@ func (n *testNetwork) OpenStandby(_ context.Context, request standby.Request) (r
 	if !n.hasStandby.Load() {
 		return nil, standby.ErrUnavailable
 	}
-	bridge := n.selectBridge(request.Owner, request.AvoidedBridges)
+	bridge := n.selectBridge(cmp.Or(request.Owner, request.PreferredBridge), request.AvoidedBridges)
 	return n.connect(bridge, &n.standbys, session.PathTraits{IsFallback: true, IsReliable: true}), nil
 }
 

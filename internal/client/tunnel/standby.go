@@ -37,6 +37,8 @@ func (m *Manager) startStandby(action policy.OpenStandby) {
 	identity := s.identity
 	if identity != nil {
 		request.Owner, request.AvoidedBridges = identity.Owner, nil
+	} else {
+		request.PreferredBridge = m.getPreferredOwner(action.AvoidedOwners)
 	}
 	// The carrier outlasts the path, so that it delivers the path's last datagram.
 	conn, err := m.config.Standby.OpenStandby(context.Background(), request)

@@ -95,6 +95,9 @@ func (s *Server) listCandidates(opening *standby.Opening) []*bridgeLink {
 		}
 	}
 	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	if index := slices.Index(preferred, s.bridges[opening.PreferredBridge]); index > 0 {
+		preferred[0], preferred[index] = preferred[index], preferred[0]
+	}
 	return append(preferred, avoided...)
 }
 

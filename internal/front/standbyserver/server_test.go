@@ -437,3 +437,15 @@ func TestRefusedNewcomerStaysAwayAsLongAsItsOffer(t *testing.T) {
 		options.HasCapacity, options.GetNewcomerDelay = func(bool) bool { return false }, func() time.Duration { return delay }
 	})
 }
+
+func TestNewSessionGetsItsPreferredBridge(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		for range 10 {
+			f.openClient(standby.Request{PreferredBridge: "b"}).requireError(time.Second, nil)
+		}
+		if count := len(f.bridgeB.channels); count != 10 {
+			t.Errorf("bridge b has %d channels, expected 10", count)
+		}
+		f.openClient(standby.Request{PreferredBridge: "unlisted"}).requireError(time.Second, nil)
+	})
+}

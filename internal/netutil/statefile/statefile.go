@@ -12,6 +12,8 @@ const (
 	// AddressesName has a host and its address on each line.
 	AddressesName = "addresses.txt"
 	LastFrontName = "last-front"
+	// LastBridgeName has the bridge that new sessions prefer, and until when.
+	LastBridgeName = "last-bridge"
 	// LastHelloName names the browser whose ClientHello last worked.
 	LastHelloName   = "last-hello"
 	STUNServersName = "stun-servers.txt"

@@ -28,6 +28,8 @@ type MoveOpens struct{ Session SessionID }
 type RequestMatch struct {
 	Match MatchID
 	rendezvous.Request
+	// AvoidedOwners is that of OpenPath.
+	AvoidedOwners []string
 }
 
 // RequestRedial asks a relay to replace its WebSocket. RelayObserved shows IsRedialing until it is done.

@@ -18,6 +18,8 @@ const maxOpeningDatagrams = 4
 type Request struct {
 	// Owner names the bridge of the session to attach to. It is empty for a new session.
 	Owner string
+	// PreferredBridge, if set, should own a new session.
+	PreferredBridge string
 	// AvoidedBridges should not own a new session. The last MaxAvoidedBridges count.
 	AvoidedBridges []string
 	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget

@@ -186,7 +186,7 @@ func (e *exchange) buildRequest() RequestMessage {
 		request.Datagrams = e.conn.takeOutput()
 	}
 	if !e.isAccepted {
-		request.Opening = &Opening{e.conn.config.GetDirectoryVersion(), e.conn.request.Owner, e.conn.request.AvoidedBridges}
+		request.Opening = &Opening{e.conn.config.GetDirectoryVersion(), e.conn.request.Owner, e.conn.request.PreferredBridge, e.conn.request.AvoidedBridges}
 		if e.firstDatagrams == nil {
 			e.firstDatagrams = request.Datagrams
 		}

@@ -67,8 +67,10 @@ func (k AccessKey) GetProof(id CarrierID) [16]byte {
 type Opening struct {
 	DirectoryVersion uint64
 	// Owner names the session's bridge, and is empty for a new session.
-	Owner          string
-	AvoidedBridges []string
+	Owner string
+	// PreferredBridge may be set for a new session.
+	PreferredBridge string
+	AvoidedBridges  []string
 }
 
 // RequestMessage is the body of a request.
@@ -153,6 +155,7 @@ func (m RequestMessage) Marshal() []byte {
 	if m.Opening != nil {
 		builder.AddUint64(m.Opening.DirectoryVersion)
 		addName(&builder, m.Opening.Owner)
+		addName(&builder, m.Opening.PreferredBridge)
 		builder.AddUint8(uint8(len(m.Opening.AvoidedBridges)))
 		for _, name := range m.Opening.AvoidedBridges {
 			addName(&builder, name)
@@ -182,7 +185,7 @@ func ParseRequest(body []byte) (m RequestMessage, err error) {
 
 func (o *Opening) readFields(input *cryptobyte.String) bool {
 	var avoidedCount uint8
-	isValid := input.ReadUint64(&o.DirectoryVersion) && readName(input, &o.Owner) && input.ReadUint8(&avoidedCount)
+	isValid := input.ReadUint64(&o.DirectoryVersion) && readName(input, &o.Owner) && readName(input, &o.PreferredBridge) && input.ReadUint8(&avoidedCount)
 	if !isValid || avoidedCount > MaxAvoidedBridges {
 		return false
 	}

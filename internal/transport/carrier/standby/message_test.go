@@ -13,7 +13,7 @@ import (
 
 func FuzzParseRequest(f *testing.F) {
 	f.Add(RequestMessage{Number: 7, IsClosing: true}.Marshal())
-	f.Add(RequestMessage{Opening: &Opening{3, "a", []string{"b", "c"}}, NeedsResponse: true, RoundTrip: time.Second, Datagrams: [][]byte{{1}, {2, 3}}}.Marshal())
+	f.Add(RequestMessage{Opening: &Opening{3, "a", "d", []string{"b", "c"}}, NeedsResponse: true, RoundTrip: time.Second, Datagrams: [][]byte{{1}, {2, 3}}}.Marshal())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if parsed, err := ParseRequest(body); err == nil {
 			if again, err := ParseRequest(parsed.Marshal()); err != nil || !reflect.DeepEqual(again, parsed) {
