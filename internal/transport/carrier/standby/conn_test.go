@@ -84,3 +84,36 @@ func TestFrontThatHoldsNoRequestGetsABoundedRate(t *testing.T) {
 		require.NoError(t, conn.Close())
 	})
 }
+
+// throttledFront takes a round trip for each roundTripSize bytes of a request. It holds those without datagrams.
+type throttledFront struct{ *scriptedFront }
+
+func (f throttledFront) Post(ctx context.Context, body []byte) ([]byte, error) {
+	request, _ := ParseRequest(body)
+	if request.Datagrams == nil {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(time.Duration(2+len(body)/roundTripSize) * f.GetRoundTrip())
+	return f.scriptedFront.Post(ctx, body)
+}
+
+func (throttledFront) GetRoundTrip() time.Duration { return time.Second }
+
+func TestFirstRequestOnAThrottledUplinkIsNoFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fronts := []Front{throttledFront{newScriptedFront(echoRequest)}}
+		conn := Open(t.Context(), Request{}, Config{GetDirectoryVersion: func() uint64 { return 0 }, SelectFront: func(context.Context) (Front, error) {
+			if len(fronts) == 0 {
+				return nil, ErrFrontFailed
+			}
+			defer func() { fronts = nil }()
+			return fronts[0], nil
+		}})
+		require.NoError(t, conn.WriteDatagrams([][]byte{make([]byte, 1100), make([]byte, 700)}))
+		_, err := conn.ReadDatagrams()
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+		time.Sleep(time.Minute) // The held requests end.
+	})
+}

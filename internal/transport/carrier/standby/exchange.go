@@ -25,6 +25,9 @@ const (
 	minResponseTimeout    = 1500 * time.Millisecond
 	timeoutRoundTripCount = 3
 	maxRoundTrip          = 6 * time.Second
+	// Until a response has measured the round trip, each roundTripSize bytes of the first request add one. A throttled
+	// uplink takes that long for them, with TCP's spurious retransmissions and an offer ahead.
+	roundTripSize = 256
 	// It has also failed after maxFailureCount consecutive rounds of errors, whose delays double from minRetryDelay.
 	maxFailureCount = 5
 	minRetryDelay   = 25 * time.Millisecond
@@ -117,7 +120,11 @@ func (e *exchange) run() error {
 }
 
 func (e *exchange) getResponseTimeout() time.Duration {
-	return minResponseTimeout + timeoutRoundTripCount*e.roundTrip
+	firstSize := 0
+	for _, datagram := range e.firstDatagrams {
+		firstSize += len(datagram)
+	}
+	return minResponseTimeout + time.Duration(timeoutRoundTripCount+firstSize/roundTripSize)*e.roundTrip
 }
 
 func (e *exchange) setRoundTrip(roundTrip time.Duration) {
