@@ -24,6 +24,8 @@ const (
 	throttledShare = 0.25
 	// minSpareShare of a transfer's rate should survive the loss of its fastest match.
 	minSpareShare = 0.375
+	// Many relays are slower than a quarter of minFastRate, in bytes per second.
+	minFastRate = 250_000
 	// Further matches stay for transferEndDelay after the relays were last the limit, which spans the
 	// pause between two transfers. Within a transfer it doubles whenever more matches were needed.
 	transferEndDelay = 2500 * time.Millisecond
@@ -34,6 +36,8 @@ type transfer struct {
 	// relayLimitTime is when the relays were last the limit. targetCount matches have worked since changeTime.
 	relayLimitTime, changeTime time.Time
 	targetCount, growthCount   int
+	// rate is the session's, when a match last worked.
+	rate float64
 
 	// cause is nil between trials. previousCount and baseline are the matches and the rate before the trial.
 	cause         *trialCause
@@ -76,6 +80,7 @@ func (p *Policy) updateTransfer(minCount int) int {
 	if len(working) != t.targetCount {
 		t.changeTime = p.now
 	}
+	t.rate = observed.Rate
 	t.targetCount, p.bestRate = max(t.targetCount, minCount), max(p.bestRate, observed.Rate)
 	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.healthChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
 	// Two fresh relays that both wait for the bridge share a limit, which further ones cannot lift.
@@ -160,6 +165,7 @@ func (p *Policy) updateTrial(observed SessionObserved, working, slow []*match, h
 	needsReplacement := cause == &p.slowMatch && len(slow) > 0
 	hasReplaced := needsReplacement && slices.ContainsFunc(added, func(m *match) bool { return !slices.Contains(slow, m) })
 	switch {
+	case cause == &p.lostRelay:
 	case observed.BacklogDuration > 0 && (hasGrown || hasReplaced):
 		cause.doublingCount = 0
 	case needsReplacement && !mustEnd && trialShare > minTrialGain*t.trialShare:
@@ -184,4 +190,20 @@ func sumMatchRates(matches []*match) (rate float64) {
 		rate += m.paths.sumRates()
 	}
 	return rate
+}
+
+// requestSecondReplacement gives a fast transfer that has lost its last relay two new ones, of which a trial keeps the
+// faster. The first may be narrow, which a trial would show only after its ramp-up and another rendezvous.
+func (p *Policy) requestSecondReplacement() {
+	t := &p.transfer
+	if t.rate < minFastRate || p.config.IsMetered || !p.mayTryMatches() || p.hasElapsed(p.healthChangeTime, trialTimeout/2) {
+		return
+	}
+	if t.cause != &p.lostRelay {
+		t.targetCount = 1
+		p.startTrial(&p.lostRelay, 2)
+	}
+	if slices.ContainsFunc(p.listPending(), (*match).isGranted) {
+		p.requestSpares(2, 2)
+	}
 }

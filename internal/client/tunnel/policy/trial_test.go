@@ -144,3 +144,23 @@ func TestFadesOfTheOwnLinkCauseFewTrials(t *testing.T) {
 	}
 	s.expectCount("granted matches", s.grantCount, 2, 5)
 }
+
+func TestFastTransferReplacesItsOnlyRelayByTheBetterOfTwo(t *testing.T) {
+	for rate, expectedGrantCount := range map[float64]int{2 * minFastRate: 3, minFastRate / 2: 2} {
+		s := startWithStandby(t, 1)
+		s.linkRate = rate
+		s.startTransfer()
+		s.runFor(10 * time.Second)
+		s.getFirstMatch().isSilent = true
+		s.prepareRelay = func(m *matchModel) {
+			if s.grantCount == 1 {
+				m.rate = minFastRate / 2
+			}
+		}
+		s.runFor(3 * roundTrip)
+		s.runUntil("the relays can carry it", 2500*time.Millisecond, func() bool { return s.getRelayRate() >= rate })
+		s.runFor(time.Minute)
+		s.waitForMatches(1, 0)
+		s.expectCount("granted matches", s.grantCount, expectedGrantCount, expectedGrantCount)
+	}
+}
