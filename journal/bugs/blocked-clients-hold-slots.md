@@ -8,7 +8,11 @@ Four of the ten other users' chats stalled for 30-49 s, and none broke. Without 
 **Likely cause.** `requestUrgentMatch` lets a client without a working match hold up to four attempts, even when slots are scarce.
 They have a resume's rank, so a user who has just lost a relay has no priority over them. No run has shown that fewer attempts end the stalls.
 
-**Open.** No fix was tried. Parallel attempts are how a client quickly finds a relay when a censor blocks only some, so a lower limit would delay those users.
+**Fixed with the standby.** A client that is connected, also by the standby alone, makes one attempt at a time while slots are scarce. After two failures it asks for
+[a TCP relay](../carrier-choice.md), and beside one its attempts back off to 15 min. `TestBlockedClientOnTheStandbyHoldsOneSlotWhileSlotsAreScarce` covers the first rule.
+
+**Open without it.** Two designs were considered, and neither was built. With one attempt at a time, each dead relay would stall its user for 8 s instead of 1 s.
+Cancelling an overdue attempt before the next would also cancel those that have only lost a packet, and in a full pool their slot then goes to another user.
 
 **Test.** `TestBlockedClientHoldsOneSlotWhileSlotsAreScarce` is expected to fail. It shows the likely cause and not the stall:
 one simulated client, whose relays are all silent while STUN answers, holds four slots at a resume's rank.

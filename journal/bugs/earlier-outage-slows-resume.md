@@ -1,4 +1,4 @@
-# Partly open: an earlier outage slowed the resume after the next one
+# An earlier outage slowed the resume after the next one
 
 **Found by** an independent tester who checked clients' histories under faults.
 
@@ -17,11 +17,12 @@ The script that showed the bug now passes with seeds 1 and 2.
 
 **Cost.** One more STUN transaction, from a new socket, for each increase to a round trip above 0.67 s.
 
-**Still open** if the link fails again before that transaction ends: the high value then stays until a later response. A second tester gave 176
+**A second case.** If the link failed again before that transaction ended, the high value stayed until a later response. A second tester gave 176
 clients, in four runs, an outage of 18.5 s, under 4 s online, and an outage of 54 or 55.5 s. 21 of them gathered for 15 s, and the streams of 2 were
 reset. With 6.5 s online, none of 88 was reset.
+That transaction now gets twice the round trip, and without a response the previous value applies again. This was checked in the virtual network only.
 
 The test of a long round trip failed 4 of 8,000 runs, when the virtual host reused a closed socket's port. With a port for each socket it passed 8,000 of 8,000.
 
 **Test.** `TestOutageDoesNotInflateTheRoundTrip` and `TestLongRoundTripIsMeasuredAgainOnceAndKept` in `internal/nat/discovery`.
-`TestOutageDuringTheSecondMeasurementDoesNotExtendGatherings` is expected to fail.
+`TestOutageDuringTheSecondMeasurementDoesNotExtendGatherings` covers the second case.

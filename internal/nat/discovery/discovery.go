@@ -67,7 +67,7 @@ type Discoverer struct {
 	addressChanged chan struct{}
 	networkChanged chan struct{}
 	// slowServers has the server whose response increased the round trip, for Run to query again.
-	slowServers chan netip.AddrPort
+	slowServers chan slowResponse
 	// retest signals Run to classify again.
 	retest         chan struct{}
 	failureRetests *rate.Limiter
@@ -124,7 +124,7 @@ func New(config Config) *Discoverer {
 	}
 	d := &Discoverer{
 		config: config, addressChanged: make(chan struct{}, 1), networkChanged: make(chan struct{}, 1), cancelClassification: func() {},
-		orderSeed: maphash.MakeSeed(), saver: statefile.Saver{Guard: config.GuardSave}, slowServers: make(chan netip.AddrPort, 1),
+		orderSeed: maphash.MakeSeed(), saver: statefile.Saver{Guard: config.GuardSave}, slowServers: make(chan slowResponse, 1),
 		retest: make(chan struct{}, 1), failureRetests: rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 	}
 	d.resetScanBudget()

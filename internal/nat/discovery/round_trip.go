@@ -38,7 +38,7 @@ func (d *Discoverer) recordResponseTime(server netip.AddrPort, duration time.Dur
 	d.lastResponseTime = duration
 	if d.roundTrip > previous && timeoutRoundTrips*d.roundTrip > gatherTimeout {
 		select {
-		case d.slowServers <- server:
+		case d.slowServers <- slowResponse{server, previous}:
 		default: // A measurement is already pending.
 		}
 	}
@@ -52,20 +52,33 @@ func (d *Discoverer) verifyRoundTrips(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case server := <-d.slowServers:
-			d.measureRoundTrip(ctx, server)
+		case slow := <-d.slowServers:
+			d.measureRoundTrip(ctx, slow)
 		}
 	}
 }
 
-// measureRoundTrip lowers the round trip if server responds within it, and otherwise keeps it.
-func (d *Discoverer) measureRoundTrip(ctx context.Context, server netip.AddrPort) {
+// slowResponse has raised the round trip from previousRoundTrip.
+type slowResponse struct {
+	server            netip.AddrPort
+	previousRoundTrip time.Duration
+}
+
+// measureRoundTrip lowers the round trip if the server responds within it, and keeps it after a later response.
+// Without any, the link has failed again and the value is unconfirmed, so the previous one applies.
+func (d *Discoverer) measureRoundTrip(ctx context.Context, slow slowResponse) {
 	socket, err := d.OpenSocket()
 	if err != nil {
 		return
 	}
 	defer socket.Close()
-	ctx, cancel := context.WithTimeout(ctx, d.GetRoundTrip())
+	unconfirmed := d.GetRoundTrip()
+	ctx, cancel := context.WithTimeout(ctx, 2*unconfirmed)
 	defer cancel()
-	_, _ = d.requestBinding(ctx, socket, server) // It records the response time.
+	_, err = d.requestBinding(ctx, socket, slow.server) // It records the response time.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err != nil && d.roundTrip == unconfirmed {
+		d.roundTrip = slow.previousRoundTrip
+	}
 }

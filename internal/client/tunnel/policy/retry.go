@@ -119,5 +119,7 @@ func getBackoffDelay(initial, limit time.Duration, retryIndex int, jitter float6
 // allowsHedging reports whether a slow attempt may be overlapped by another.
 func (p *Policy) allowsHedging(m *match) bool {
 	isBlocked := m.lacksMapping() && (!p.udpBlock.worksWithoutSTUN || p.udpBlock.matchCount >= blockedUDPThresholdWithoutSTUN)
-	return !isBlocked && !p.isRetest(m) && (p.getUrgentRetry(m.request.CarrierKind).matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
+	// While the client is connected, an attempt that is late costs it little, and a second one costs another user a slot.
+	isCostly := p.isConnected() && (p.current.notice.IsScarce || p.isRetest(m))
+	return !isBlocked && !isCostly && (p.getUrgentRetry(m.request.CarrierKind).matchFailureCount <= immediateRetryCount || p.getResumeTimeLeft() > 0)
 }

@@ -388,3 +388,12 @@ func TestSilentOwnerCausesFewChangesOfFront(t *testing.T) {
 		s.runUntil("it is connected", 2*roundTrip, s.isConnected)
 	}
 }
+
+func TestSparseTrafficBesideAStandbyPreparesNoOffer(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.runFor(time.Minute)
+	s.expectCount("prepared offers", s.preparedCount, 0, 0)
+	s.getCurrent().rate = minSteadyRate
+	s.runFor(time.Minute)
+	s.expectCount("prepared offers", s.preparedCount, 4, 5)
+}

@@ -1,7 +1,6 @@
 package discovery_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
 	"pathfrost.org/pathfrost/internal/probe/nattest"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -38,13 +36,10 @@ func TestOutageDuringTheSecondMeasurementDoesNotExtendGatherings(t *testing.T) {
 		socket, err := discoverer.OpenSocket()
 		require.NoError(t, err)
 		defer socket.Close()
-		knownbug.ExpectFailure(t, "earlier-outage-slows-resume", func() error {
-			startTime := time.Now()
-			discoverer.Gather(t.Context(), socket)
-			if duration := time.Since(startTime); duration > expectedTimeout {
-				return fmt.Errorf("a gathering took %v on a link with a round trip of %v, expected at most %v", duration, roundTrip, expectedTimeout)
-			}
-			return nil
-		})
+		startTime := time.Now()
+		discoverer.Gather(t.Context(), socket)
+		if duration := time.Since(startTime); duration > expectedTimeout {
+			t.Errorf("a gathering took %v on a link with a round trip of %v, expected at most %v", duration, roundTrip, expectedTimeout)
+		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
-func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
-	s := startConnected(t, 4)
+// countSlotsOfBlockedClient returns the most slots that the failing attempts of s hold at once while slots are scarce.
+func countSlotsOfBlockedClient(s *simulation) int {
 	s.notice.IsScarce = true
 	s.decide()
 	// STUN still answers, but no carrier passes data or opens.
@@ -25,8 +25,18 @@ func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
 		}))
 	}
 	if maxSlotCount == 0 {
-		t.Fatal("no resume request was granted")
+		s.t.Fatal("no resume request was granted")
 	}
+	return maxSlotCount
+}
+
+func TestBlockedClientOnTheStandbyHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.expectCount("slots", countSlotsOfBlockedClient(s), 1, 1)
+}
+
+func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
+	maxSlotCount := countSlotsOfBlockedClient(startConnected(t, 4))
 	knownbug.ExpectFailure(t, "blocked-clients-hold-slots", func() error {
 		if maxSlotCount > 1 {
 			return fmt.Errorf("failing resume attempts hold %d slots at once, expected 1", maxSlotCount)
