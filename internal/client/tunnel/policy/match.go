@@ -13,6 +13,8 @@ const (
 	// A match that falls silent within cutMatchAge and cutMatchBytes was probably cut.
 	// Censors let about 16 KB pass, enough for every handshake and probe.
 	cutMatchAge, cutMatchBytes = 30 * time.Second, 64 << 10
+	// A relay's dial of a bridge and the first path take dialRoundTripCount round trips.
+	dialRoundTripCount = 5
 	// A client without resume priority keeps its last slot until lastReleaseTimeLeft remains of the resume window.
 	lastReleaseTimeLeft = 10 * time.Second
 )
@@ -89,6 +91,8 @@ func (p *Policy) shouldReleaseMatch(m *match) bool {
 		return false
 	case m.fault == faultToken && p.needsSlotForReplacement(m):
 		return true
+	case m.state == matchOpen && !p.hasDialedInTime(m) && !p.hasElapsed(m.answerTime, dialRoundTripCount*p.smoothedRoundTrip):
+		return false // The bridge may be slow.
 	case !m.isRelayLive():
 		return p.isDispensable(m) && p.hasPassed(p.getReleaseTime(m))
 	case m.state == matchVerified:

@@ -178,3 +178,15 @@ func TestOnlyARequestDuringAnOutageHasAResumeDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRelayGetsTimeToDialASlowBridge(t *testing.T) {
+	s := startConnected(t, 4)
+	s.getOwner().extraRoundTrip = 4 * time.Second
+	s.runFor(20 * time.Second)
+	s.dialDelay, s.attachDelay = 12*time.Second, 16*time.Second
+	for _, m := range s.matches {
+		m.isClosed = true
+	}
+	s.runFor(time.Second)
+	s.runUntil("it reconnects", s.attachDelay+time.Second, s.isConnected)
+}

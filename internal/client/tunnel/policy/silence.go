@@ -68,14 +68,14 @@ func (p *Policy) updateSilences() {
 	if isWorking := slices.ContainsFunc(p.matches, (*match).isHealthy); isWorking != p.hasHealthyMatch {
 		p.hasHealthyMatch, p.healthChangeTime = isWorking, p.now
 	}
-	var roundTrip time.Duration
+	var roundTrip, smoothedRoundTrip time.Duration
 	for _, s := range p.sessions {
 		p.updateSessionState(s)
 		for _, usable := range filterItems(s.paths, (*path).isHealthy) {
-			roundTrip = max(roundTrip, usable.observed.RoundTrip)
+			roundTrip, smoothedRoundTrip = max(roundTrip, usable.observed.RoundTrip), max(smoothedRoundTrip, usable.observed.SmoothedRoundTrip)
 		}
 	}
-	p.roundTrip = cmp.Or(roundTrip, p.roundTrip)
+	p.roundTrip, p.smoothedRoundTrip = cmp.Or(roundTrip, p.roundTrip), cmp.Or(smoothedRoundTrip, p.smoothedRoundTrip)
 	p.locateFaults()
 	if p.hasHealthyMatch || !slices.ContainsFunc(p.matches, (*match).isRelayLive) {
 		p.silences.bridgeSilenceTime = time.Time{}

@@ -104,6 +104,8 @@ type simulation struct {
 	stunTimeout time.Duration
 	// attachDelay is how long a bridge takes to answer a new path.
 	attachDelay time.Duration
+	// dialDelay is how long a new relay takes to name its bridge.
+	dialDelay time.Duration
 	// openSlotCount applies to a client that needsPacing, for requests that are not paced.
 	slotCount, openSlotCount int
 	// tcpSlotCount counts the free slots that accept TCP. All UDP flows together carry at most udpRate.
@@ -288,7 +290,7 @@ func (s *simulation) advanceMatch(m *matchModel) {
 		}
 	case m.lacksBridgeRoute && age > redialTimeout:
 		endMatch(nil)
-	case m.lacksBridgeRoute && m.isOpen:
+	case (m.lacksBridgeRoute || age < s.dialDelay) && m.isOpen:
 		m.lastReceiveTime = s.now
 	case m.isOpen:
 		m.lastReceiveTime = s.now
