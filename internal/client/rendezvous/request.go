@@ -43,6 +43,8 @@ type Grant struct {
 	Domain signaling.FailureDomain
 	// HasMapping is true if a STUN server answered for this match. One over TCP asks none.
 	HasMapping bool
+	// IsSTUNSilent is true without HasMapping, and if a later gathering has failed, as after that of a prepared offer.
+	IsSTUNSilent bool
 	// RelayClass is the class that the broker believes the relay to have.
 	RelayClass nat.Class
 	// ExtraSetupTime is how much longer than usual Connect may take, because the relay has

@@ -48,11 +48,9 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 		addresses.ExpectedPort = forwarded.ExternalPort
 	}
 	timeout := gatherTimeout
-	d.mutex.Lock()
-	if d.isSTUNFailing {
+	if d.IsSTUNFailing() {
 		timeout = failingGatherTimeout
 	}
-	d.mutex.Unlock()
 	queryContext, cancel := context.WithTimeout(ctx, d.scaleTimeout(timeout))
 	defer cancel()
 	if bindings := d.queryServers(queryContext, socket, 1, func([]binding) bool { return true }); len(bindings) > 0 {
@@ -71,6 +69,13 @@ func (d *Discoverer) Gather(ctx context.Context, socket *stunsocket.Socket) (add
 	}
 	addresses.IsIPv6Only = !addresses.Mapped.Addr().Is4() && d.IsIPv6Only()
 	return addresses
+}
+
+// IsSTUNFailing reports whether a Gather has got no response, and no server has responded since.
+func (d *Discoverer) IsSTUNFailing() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isSTUNFailing
 }
 
 // RestoreGatherTimeout gives the next Gather its full timeout. A host that does not Run needs

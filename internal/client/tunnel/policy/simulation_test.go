@@ -339,7 +339,7 @@ func (s *simulation) grantMatch(m *matchModel, isPaced bool) {
 	s.grantCount++
 	s.expectCount("paced attempts", s.countPacedAttempts(), 0, 1)
 	grant := rendezvous.Grant{
-		Domain: signaling.FailureDomain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked && !m.isTCP(),
+		Domain: signaling.FailureDomain{Prefix: m.prefix}, HasMapping: !s.isUDPBlocked && !m.isTCP(), IsSTUNSilent: s.isUDPBlocked && !m.isTCP(),
 		RelayClass: nat.PortRestricted, IsPaced: isPaced, NeedsPacing: s.needsPacing && !m.isTCP(),
 	}
 	if m.isOpenRelay {

@@ -39,7 +39,7 @@ type udpBlock struct {
 	failureCount, matchCount int
 	// Until nextMatchTime, an attempt ends before it takes a slot unless a STUN server answers.
 	nextMatchTime time.Time
-	// isSTUNSilent means that no STUN server answered for the last offer that a broker did.
+	// isSTUNSilent means that no STUN server answered when a broker last did.
 	isSTUNSilent, worksWithoutSTUN bool
 }
 
@@ -105,7 +105,7 @@ func (p *Policy) isRetest(m *match) bool {
 // isUnanswered reports whether the pending match m has taken too long for UDP that works.
 func (p *Policy) isUnanswered(m *match) bool {
 	if m.isGranted() {
-		return !m.isRelayLive() && p.isOverdue(m)
+		return m.state < matchOpen && p.isOverdue(m)
 	}
 	return p.hasElapsed(m.requestTime, p.scaleTimeout(minHedgeDelay, 3))
 }
