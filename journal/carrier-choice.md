@@ -1,0 +1,63 @@
+# Choosing between UDP, TCP and the standby
+
+## Problem
+A client without UDP lived on the standby, at the operator's cost, although [relays now accept TCP](../docs/protocol/carrier.md#over-tcp). One whose UDP was policed to
+256 kbit/s never noticed: 2 MB took 71 s in 0.3.2, against 0.6 s over plain TCP. TCP slots are scarce, so a client must not take one for an ordinary fault.
+
+Figures are single lab runs on three to five cores of a shared host at 37-57% CPU, unless noted. The scenarios are in `lab/scenarios/bench/tcp`.
+
+## When to ask for TCP
+| Option | Result |
+|---|---|
+| Always ask for both | Not built. Every resume would take a scarce slot and disclose an open relay |
+| After one attempt without data | Not built. That is the usual result of a site loss |
+| When STUN is silent | Not built. An outage of the link looks the same, and would spend resume tickets twice as fast |
+| **When a broker answers and STUN does not, or after two attempts without data** | Kept. In the simulation a lost relay, a silent bridge, an outage and one failed replacement take no TCP slot |
+
+The return needed no rule of its own. A TCP match counts as one to replace, as an open relay does behind random ports.
+
+- **Wrong:** that an attempt over TCP is overdue as early as one over UDP. The relay sends nothing for two round trips, so each move took a second TCP slot: 43 matches for 18 users, and 28 after the fix.
+- **Wrong:** that an open carrier without a path is evidence against UDP. Behind a slow bridge the client then asked for TCP.
+- With only DTLS blocked, the attempts beside a TCP relay took 196-270 matches an hour in the simulation. One at a time, backing off to 15 min, they take at most 25.
+- After a block, some clients were refused the spare that would return them to UDP. The likely cause is that their failures during the block counted against their NAT class. They are now forgotten when STUN answers again.
+
+## Throttling
+A slow transfer does not show whether the link, the relay or a censor limits it, so the client makes a trial.
+
+| Option | Result |
+|---|---|
+| Tell a policer from a narrow link by the round trip | Not built. At 256 kbit/s a short queue is 40-80 ms, which mobile jitter hides, and a censor may shape too |
+| Measure a TCP path beside the UDP ones | Not built. The standby cannot be measured so, and [a throttled path holds the others back](policy-ablation.md#trials) |
+| Close the UDP matches, and compare before and after | A narrow link lost its relays at each trial, which `TestBulkTransferKeepsASpareBesideTheStandby` showed |
+| **Close only their paths, for 8 s** | Kept. A bridge keeps an unused carrier for 10 s, so a failed trial costs no rendezvous |
+
+The threshold of 500 kbit/s is a quarter of what a front gives a session. A higher one would put ordinary mobile links on trial.
+
+| `udp-throttled`: 4 MB policed from the start; the stall when policing begins in mid-use | TCP relay | Standby |
+|---|---|---|
+| The trial waits until that of fresh UDP relays has ended | 20-27 s; 22 s | Not in 45 s; over 40 s |
+| It waits for six round trips of a fresh relay | 20-26 s; 18 s | 34-38 s; 29 s |
+THROTTLE
+
+In the first row the standby never won, because the client judged the demand by a timer that a missing relay resets, and went back every 3 s.
+The session's rate also stayed at the policer's for 4 s after the move. It now has a bound for each kind of carrier.
+
+## Three of four fronts blocked at the same time
+In `udp-cut` the standby and signaling lose their front with the relay. The next front was dialed each second, after a redial of the first.
+
+| Version | Stall p50; p99 of 18 users |
+|---|---|
+| One front each second | 5.3; 7.0 s. 5.7; 20 s, when one TLS handshake timed out |
+| Three more at once if a SYN is unanswered after 1.5 round trips | 4.5; 5.2 s |
+CUT
+
+A busy front's kernel still answers a SYN, so this adds no handshake under overload. Dialing all fronts whenever the standby is late would be a second faster,
+and was not built: after a site loss every front is late, and each client would add three handshakes. A censor that blocks by server name gains nothing from it, and gets the old stagger.
+
+## A fast transfer's replacement
+In `standby/bulk` the longest stalls (9.3, 9.3 and 8.9 s) had gaps of only 1 s. The replacement was narrow or shared, and gave under a quarter of the old rate.
+The trial for a slow match began 8 round trips after it attached, and took a rendezvous more.
+BULK
+
+## Conditions
+COUNT
