@@ -51,6 +51,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [A smaller client policy](policy-ablation.md) | Current |
 | [Locating a fault once](fault-location.md) | Current |
 | [When a client holds the standby](standby-policy.md) | Current |
+| [Choosing between UDP, TCP and the standby](carrier-choice.md) | Current |
+| [A stable exit address](stable-exit.md) | Current |
 | [When the client asks for a relay](client-reconnection.md) | Current |
 | [Matches only for failed relays](client-redials.md) | Current |
 | [The tail when the only relay is lost](only-relay-tail.md) | Current |

@@ -52,7 +52,7 @@ In `udp-cut` the standby and signaling lose their front with the relay. The next
 CUT
 
 A busy front's kernel still answers a SYN, so this adds no handshake under overload. Dialing all fronts whenever the standby is late would be a second faster,
-and was not built: after a site loss every front is late, and each client would add three handshakes. A censor that blocks by server name gains nothing from it, and gets the old stagger.
+and was not built: after a site loss every front is late, and each client would add three handshakes. If a censor blocks by server name, the SYN is answered and the old stagger applies.
 
 ## A fast transfer's replacement
 In `standby/bulk` the longest stalls (9.3, 9.3 and 8.9 s) had gaps of only 1 s. The replacement was narrow or shared, and gave under a quarter of the old rate.

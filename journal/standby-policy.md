@@ -58,7 +58,23 @@ and one of two clients lost its session in both runs. With a spare, it would hav
 
 The request for that spare must not wait its usual second for the front, so a late ping also tells the selector of transports.
 Pings cost a front 0.15 cores at 2,000 a second, and 240 bytes each, which is more than its held requests. Slots did not change (0.98).
-They are a pattern that a censor can see. A CDN may take them for a flood, so behind one the 14 s remain.
+They are a pattern that a censor can see. A CDN may take them for a flood.
+
+Behind a CDN the check is a request, 2 s after the last response. It releases a held request that would have been renewed anyway, so the rate rises from 0.2 to about 0.35 a second (*estimate*).
+In one run with ten users, whose relays died 7 s after the block, all had asked for a spare by then, against five before. The longest wait fell from over 23 s to 0.5 s.
+
+## A throttled uplink
+At 10 kbit/s a spare's offer once waited 19 s. A capture showed 14 kB of the standby's in TCP's queue: its hellos, and those of its next attempts.
+The first attempt timed out at 6.7 s, a second before its response, and each further one dialed the front again.
+
+| Version | Slowest offer | Session created | Standbys opened in the first 25 s |
+|---|---|---|---|
+| Before (2 users) | 9.3 s | 12.2-12.6 s | |
+| No repeated hellos on a reliable carrier (6 users) | 5.2 s | 11.8-12.5 s | 3-4 |
+| A further round trip of timeout for each 512 bytes due, up to four (4 users) | 5.2 s | 8.0-8.4 s for two, 12.1-12.3 s for two | 1; 4-5 |
+| **One for each 256 bytes of the first request** (5 users) | 5.2 s | 8.0-8.4 s for four, 12.2 s for one | 1; 3 |
+
+The third row also slowed the failover of uploads from a blocked front. The slowest offer is now the first, which waits for the TLS handshake.
 
 ## Other results
 | Benchmark | 5081176 | Now | Target |
