@@ -37,7 +37,7 @@ The threshold of 500 kbit/s is a quarter of what a front gives a session. A high
 |---|---|---|
 | The trial waits until that of fresh UDP relays has ended | 20-27 s; 22 s | Not in 45 s; over 40 s |
 | It waits for six round trips of a fresh relay | 20-26 s; 18 s | 34-38 s; 29 s |
-THROTTLE
+| It asks for TCP at once, and the session has a rate bound for each kind of carrier | 20-21 s; 15 s | 34-41 s; 12 s |
 
 In the first row the standby never won, because the client judged the demand by a timer that a missing relay resets, and went back every 3 s.
 The session's rate also stayed at the policer's for 4 s after the move. It now has a bound for each kind of carrier.
@@ -49,7 +49,6 @@ In `udp-cut` the standby and signaling lose their front with the relay. The next
 |---|---|
 | One front each second | 5.3; 7.0 s. 5.7; 20 s, when one TLS handshake timed out |
 | Three more at once if a SYN is unanswered after 1.5 round trips | 4.5; 5.2 s |
-CUT
 
 A busy front's kernel still answers a SYN, so this adds no handshake under overload. Dialing all fronts whenever the standby is late would be a second faster,
 and was not built: after a site loss every front is late, and each client would add three handshakes. If a censor blocks by server name, the SYN is answered and the old stagger applies.
@@ -57,7 +56,4 @@ and was not built: after a site loss every front is late, and each client would 
 ## A fast transfer's replacement
 In `standby/bulk` the longest stalls (9.3, 9.3 and 8.9 s) had gaps of only 1 s. The replacement was narrow or shared, and gave under a quarter of the old rate.
 The trial for a slow match began 8 round trips after it attached, and took a rendezvous more.
-BULK
 
-## Conditions
-COUNT
