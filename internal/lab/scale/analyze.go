@@ -246,6 +246,20 @@ func (h *host) addFaults(record *analysis.Record, users []*user) {
 	}
 }
 
+// listAttachedMatches returns the matches that have a path at a time, by a client's events, the oldest first.
+func listAttachedMatches(events []analysis.Event, at time.Time) (matches []string) {
+	for _, event := range events {
+		switch {
+		case event.Match == "" || !event.Time.Before(at):
+		case event.Message == "path_attached" && !slices.Contains(matches, event.Match):
+			matches = append(matches, event.Match)
+		case event.Message == "match_ended":
+			matches = slices.DeleteFunc(matches, func(match string) bool { return match == event.Match })
+		}
+	}
+	return matches
+}
+
 func (h *host) addEventFigures(u *user) {
 	events, sendEvents := u.log.listEvents(), map[string]analysis.Event{}
 	for _, event := range events {
@@ -268,14 +282,7 @@ func (h *host) addEventFigures(u *user) {
 	}
 	for index, phase := range h.plan.Phases {
 		end := h.Start.Add(h.plan.getPhaseEnd(index) - time.Second)
-		attached := map[string]bool{}
-		for _, event := range events {
-			if event.Message == "path_attached" && event.Match != "" && event.Time.Before(end) {
-				attached[event.Match] = true
-			} else if event.Message == "match_ended" && event.Time.Before(end) {
-				delete(attached, event.Match)
-			}
-		}
+		attached := listAttachedMatches(events, end)
 		if u.isPresent(end) {
 			for _, prefix := range u.listPrefixes(phase.Name + ".clients") {
 				h.addShare(prefix+".with_relay_share", len(attached) > 0)

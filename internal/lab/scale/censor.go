@@ -63,11 +63,12 @@ func addUDPBlocks(record *analysis.Record, users []*user) {
 	}
 }
 
-// addBlockLosses records that u loses relay at the start of each of its blocks. The analysis
-// takes a stall sample only if they have a match then.
+// addBlockLosses records a loss at the start of each block of u if relay then has its oldest match,
+// so that a user with spares gives one stall sample.
 func addBlockLosses(record *analysis.Record, u *user, relay *analysis.Node) {
 	for _, block := range u.network.udpBlocks {
-		if u.isPresent(block.start) {
+		attached := listAttachedMatches(u.log.listEvents(), block.start)
+		if len(attached) > 0 && slices.ContainsFunc(relay.Events, func(event analysis.Event) bool { return event.Match == attached[0] }) {
 			record.Losses = append(record.Losses, analysis.Loss{
 				Time: block.start, End: block.end, Relay: relay, Kind: scenario.Censor, Clients: []string{u.name}, Shares: map[string]float64{u.name: 1},
 			})
