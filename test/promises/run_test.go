@@ -27,6 +27,7 @@ var (
 	binaryDirectory    = flag.String("bin", "../../bin", "directory of pathfrost and pathfrost-lab")
 	runsLargeScenarios = flag.Bool("large", false, "also run the scenarios that need many processes, browsers or much CPU time")
 	runsAllWithStandby = flag.Bool("standby", false, "repeat every scenario with the standby on, instead of a few")
+	runsAllOverTCP     = flag.Bool("tcp", false, "repeat every scenario that can with clients that lack UDP, instead of a few")
 	keepsOutput        = flag.Bool("keep", false, "keep history.json and the logs of a scenario that passes")
 )
 
@@ -190,6 +191,10 @@ func runScenario(t *testing.T, scenario scenario, seed uint64, hasStandby bool) 
 		return client.restartWithTUN()
 	})
 
+	if strings.HasSuffix(scenario.name, tcpSuffix) {
+		r.forEachNode(r.nodes["client"], func(client *node) error { return client.namespace.applyRules(blockUDPRules) })
+	}
+
 	hangTimer := time.AfterFunc(hangTimeout, cancel)
 	defer hangTimer.Stop()
 	r.exchangeOnEachClient("initial")
@@ -262,6 +267,7 @@ func TestPromises(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		// The standby would hide a broken relay path, so every scenario runs without it.
 		startScenarios(scenarios, seed, false)
+		startScenarios(listTCPScenarios(scenarios), seed, false)
 		startScenarios(listStandbyScenarios(scenarios), seed, true)
 	}
 	group.Wait()
