@@ -11,7 +11,7 @@ const tcpReserveDivisor = 2
 
 // reserveTCPSlots keeps the slots with TCP for the clients that have no UDP, if the client's other
 // fast choices have at least as many. It then comes after those clients, and leaves a share free.
-// An offer that lacksSTUN comes after them in any pool: its UDP is probably blocked, and it would hold a slot in vain.
+// An offer that lacksSTUN does so in any pool: its UDP is probably blocked, and it would hold a slot in vain.
 func reserveTCPSlots(choices []choice, total *supply, lacksSTUN bool) {
 	var otherGroups signaling.GroupSet
 	for _, c := range choices {
@@ -20,11 +20,10 @@ func reserveTCPSlots(choices []choice, total *supply, lacksSTUN bool) {
 		}
 	}
 	tcp, others := total.sumGroups(signaling.TCPGroups), total.sumGroups(otherGroups&^signaling.TCPGroups)
-	isMinority := others.capacity >= tcp.capacity
-	if tcp.capacity == 0 || (!isMinority && !lacksSTUN) {
+	if tcp.capacity == 0 || (others.capacity < tcp.capacity && !lacksSTUN) {
 		return
 	}
-	isReserved := isMinority && tcp.countUsableSlots(signaling.RankSpare) <= int(tcp.capacity)/tcpReserveDivisor
+	isReserved := tcp.countUsableSlots(signaling.RankSpare) <= int(tcp.capacity)/tcpReserveDivisor
 	for index := range choices {
 		if c := &choices[index]; signaling.TCPGroups.Contains(c.group) {
 			c.isFallback = true
