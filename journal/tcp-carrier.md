@@ -1,0 +1,71 @@
+# A TCP carrier to open relays
+
+## The problem
+
+Iran blocked UDP and WebRTC in 2025 and 2026. With UDP dropped, a request failed after 75 s. With UDP policed to 256 kbit/s, 2 MB took 71 s,
+where TCP took 0.6 s. The standby then carries a session, but at the operator's cost and only while a front is reachable.
+
+## The form on the wire
+
+| Option | For | Against |
+|---|---|---|
+| **ICE-TCP (RFC 6544) under the same DTLS and SCTP** | It is what a browser sends to a conference server without UDP. The match's password already authenticates the first packet. Only a `net.PacketConn` is new | The first bytes are a recognizable STUN check. SCTP, DTLS and the session take 8% of the link |
+| TLS with a WebSocket | It passes filters that allow only TLS | A volunteer has no name or certificate, so the handshake would be unlike any site's. Port 443 needs privileges. Not built |
+| TURN over TLS | Browsers do this too | The same certificate problem, and a third protocol layer. Not built |
+| Random bytes | No signature | Filters for fully encrypted flows exist. Not built |
+
+Chromium 156, given a passive TCP candidate, sent a two-byte length and a check of 100 bytes every 125 ms. It differed from its UDP check in the
+priority (`0x50001eff` for `0x6e001eff`), and nominated from the first. The client does the same. Pion's `TCPMuxDefault` was not used: it routes by username
+before any integrity check, and closes at once on a bad first packet, which shows a prober where its parser stops.
+
+One connection for each match made two things simple. A replay of the first check finds no match, and the end of the connection ends the carrier.
+
+## The proof and the groups
+
+The probe dials only the address that has just answered its UDP check, so it cannot be aimed at a third party. The result is one bit of the signed class.
+Brokers of the previous release reject such a proof, so probes are upgraded after them. A second proof would have avoided that order, at the cost of a field that only old brokers need.
+
+Three groups join the twelve, which fits the 16 bits of a set. They stay open relays for every other rule.
+
+*Wrong guess:* that the waitlist alone would keep the slots. With 12 clients on 12 TCP slots and UDP cut, the clients asked for both kinds. Their UDP offers, which had
+no STUN mapping, took 30 of the first 33 slots handed out and held them for up to 15 s, and seven streams broke. Such an offer now waits behind offers for TCP, and as a spare leaves half the slots free.
+Refusing it altogether would lock out a network that blocks STUN and unusual TCP ports but passes other UDP.
+
+Still open: a match whose UDP is cut holds its slot for about 30 s, until the relay may evict it. The first offer of a client that has never had UDP can hold one for 15 s.
+
+## The rate
+
+The link has 20 Mbit/s, a queue of 100 ms and a round trip of 170 ms, and the download 30 MB. Direct TCP with BBR takes 14.0, 14.5 and 14.9 s at 0, 1 and 3% loss.
+Headers limit the carrier to 92% of that. The rows are single runs with two or three downloads each, on one path, beside chat.
+
+| Option | Seconds at 0%, 1%, 3% | Chat p50 in s at 0%, 1%, 3% |
+|---|---|---|
+| The controller for datagrams | 16, 22-25, 28-31 | 0.25, 0.34, 0.33 |
+| Without the estimate of capacity by packet pairs | 17, 23-24, 28-35 | 0.26, 0.34, 0.35 |
+| That, and a delay up to the jitter is no queue | 16-17, 18-19, 19-22 | 0.28, 0.45, 0.50 |
+| The same with three times the jitter, so hardly any limit | 17, 20-21, 20-21 | 0.34, 0.42, 0.60 |
+| A startup like BBR's, then pacing at the mean rate | 16-17, 19, 21-23 | 0.24, 0.39, 0.39 (p99 up to 2.2) |
+| Pacing at the mean rate with a gain that follows its growth; window 1.5 times the product | 16, 17-21, 19-21 | 0.27, 0.42, 0.49 |
+| The same with a window of twice the product | 16, 16-18, 18-19 | 0.55, 0.65, 0.66 |
+
+The second, fourth and fifth rows ran on a busy host, with up to 10% of the packets late.
+
+Each loss holds up a round trip of packets, and at 2,000 packets a second there is nearly always one. The controller read that as a queue.
+
+*Wrong guess:* that the kernel controls the hop, so that the session needs only a large window. `TCP_INFO` showed a pacing rate of 7 to 8.6 MB/s on a link of 2.4 MB/s for the whole
+download. BBR leaves its startup only on samples that the application does not limit, and a relay's nearly always are. Each burst of the session overflowed the access link, up to 678 segments
+were resent in 300 ms, and the round trip reached 1 s. So the session paces, from a rate over three round trips.
+
+The last two rows trade chat for rate, so the session uses both: its usual small headroom and a short delay filter while it has a conversation, and otherwise the large window.
+Turning off the yield to the volunteer's own traffic gained nothing measurable, so it stays.
+
+Six downloads for each cell, in three alternating runs at 15 to 17% CPU, with the client's own choice of matches:
+
+| Share of direct TCP | 0% | 1% | 3% |
+|---|---|---|---|
+| Alone, before and after | 0.88, 0.88 | 0.79, 0.86 | 0.69, 0.84 |
+| Beside chat, before and after | 0.89, 0.87 | 0.75, 0.81 | 0.74, 0.71 |
+
+The simulator's TCP has no congestion control and resends after a fixed timeout. It shows a gain while the rate rises (0.42 to 0.57 of the link in the first 15 s at 3%) and none later (0.66 and 0.63).
+
+Not built: passing small datagrams ahead in the relay's queue, which the session would take for loss, and which does not help behind a retransmission; and a second connection for chat, which would.
