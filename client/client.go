@@ -184,17 +184,26 @@ func (c *Client) DialWithHello(ctx context.Context, address string, hello []byte
 	if len(hello) > proxy.MaxHelloSize {
 		return nil, fmt.Errorf("hello has %d bytes, expected at most %d", len(hello), proxy.MaxHelloSize)
 	}
-	stream, err := c.openStream(ctx, address, hello...)
+	// The open or the first read reports a failed write.
+	var sentSize int
+	stream, err := c.openStreamEarly(ctx, address, func(pending *session.Stream) { sentSize, _ = pending.TryWrite(hello) })
 	if err != nil {
 		return nil, err
+	}
+	if sentSize < len(hello) {
+		_, _ = stream.Write(hello[sentSize:])
 	}
 	return &Conn{stream: stream}, nil
 }
 
-func (c *Client) openStream(ctx context.Context, destination string, hello ...byte) (*session.Stream, error) {
+func (c *Client) openStream(ctx context.Context, destination string) (*session.Stream, error) {
+	return c.openStreamEarly(ctx, destination, func(*session.Stream) {})
+}
+
+func (c *Client) openStreamEarly(ctx context.Context, destination string, sendEarly func(*session.Stream)) (*session.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, err := c.manager.OpenStream(ctx, destination, hello...)
+	stream, err := c.manager.OpenStreamEarly(ctx, destination, sendEarly)
 	if err == nil {
 		return stream, nil
 	}

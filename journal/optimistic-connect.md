@@ -23,3 +23,11 @@ Round trips to the first byte, 310 ms from the origin, in seven fetches with cur
 | TUN: a new or expired name | 4.1 | 4.13-4.16 | 2.19 |
 
 The TUN stack delivers a hello with post-quantum keys in two segments. Sending only the first would gain nothing, so both connectors wait for the whole record.
+
+## The first datagrams of a flow
+
+`BenchmarkConnectors` timed eight workloads on four links. Its worst median was a call behind TUN on the satellite link: a p90 round trip of 1.53 times direct UDP's, in three of three runs.
+A socket's datagrams waited a round trip for the exit to accept its flow, as every new QUIC connection did too. UDP reports no success, so they now go with the open. That gave 1.02.
+They still wait while no path works, because the session drops a datagram after 200 ms.
+
+The next worst, 1.23 to 1.29 for a page on DSL, was the host's load: SOCKS alone took 1.05. A trace shows the exit's window at 45 KiB for two round trips there, until the first reader level.

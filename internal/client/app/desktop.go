@@ -230,8 +230,12 @@ func (d *desktop) DialWithHello(ctx context.Context, address string, hello []byt
 }
 
 func (d *desktop) ListenPacket(ctx context.Context) (net.PacketConn, error) {
+	return d.ListenPacketEarly(ctx, func(net.PacketConn) {})
+}
+
+func (d *desktop) ListenPacketEarly(ctx context.Context, sendEarly func(net.PacketConn)) (net.PacketConn, error) {
 	if running := d.GetClient(); running != nil {
-		return running.ListenPacket(ctx)
+		return running.ListenPacketEarly(ctx, sendEarly)
 	}
 	return nil, client.ErrNoLink
 }

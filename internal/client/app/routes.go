@@ -54,6 +54,7 @@ func newUserTunnel(config Config, running Tunnel, routes *direct.Router) proxy.T
 // newOptimisticTunnel is newProxyTunnel for applications that can take a reset in place of a refusal.
 func newOptimisticTunnel(running Tunnel) proxy.Tunnel {
 	tunnel := newProxyTunnel(running)
+	tunnel.ListenPacketEarly = running.ListenPacketEarly
 	tunnel.DialWithHello = func(ctx context.Context, destination string, hello []byte) (proxy.Stream, error) {
 		return convertDialResult(running.DialWithHello(ctx, destination, hello))
 	}

@@ -106,6 +106,7 @@ type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
+	ListenPacketEarly(ctx context.Context, sendEarly func(pending net.PacketConn)) (net.PacketConn, error)
 }
 
 // describeExposure returns the warning for a proxy that listens on address, if there is one.

@@ -13,6 +13,7 @@ import (
 // RouteProxy returns tunnel with r's destinations taken out of it.
 func (r *Router) RouteProxy(tunnel proxy.Tunnel) proxy.Tunnel {
 	routed := tunnel
+	routed.ListenPacketEarly = nil
 	routed.Dial = func(ctx context.Context, destination string) (proxy.Stream, error) {
 		if address, err := udp.ParseAddress(destination); err == nil && r.IsDirect(address) {
 			return r.Dial(ctx, address)

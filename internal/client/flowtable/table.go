@@ -26,10 +26,18 @@ const (
 	reopenDelay = time.Second
 )
 
+// ListenFunc opens a flow, which takes udp.Address values. It may first pass sendEarly
+// a flow that is still opening, and takes only writes.
+type ListenFunc func(ctx context.Context, sendEarly func(pending net.PacketConn)) (net.PacketConn, error)
+
+// IgnoreEarly adapts a function that never calls sendEarly.
+func IgnoreEarly(listenPacket func(context.Context) (net.PacketConn, error)) ListenFunc {
+	return func(ctx context.Context, _ func(net.PacketConn)) (net.PacketConn, error) { return listenPacket(ctx) }
+}
+
 // Options configures a Table. All fields are required.
 type Options struct {
-	// ListenPacket opens a flow, which takes udp.Address values.
-	ListenPacket func(ctx context.Context) (net.PacketConn, error)
+	ListenPacket ListenFunc
 	// StartHandler runs handle on a goroutine of its own.
 	StartHandler func(handle func())
 	// Deliver passes a datagram from source to application. It must not retain payload.
@@ -49,7 +57,7 @@ type flow struct {
 	stop      context.CancelFunc
 	idleTimer *time.Timer
 
-	// mutex guards the fields below. conn is nil, and datagrams are queued, until the flow is open.
+	// mutex guards the fields below. conn is nil, and datagrams are queued, until the flow takes writes.
 	mutex  sync.Mutex
 	conn   net.PacketConn
 	queued []datagram
@@ -91,22 +99,27 @@ func (t *Table) SendDatagram(application netip.AddrPort, destination udp.Address
 	}
 }
 
+// attachConn sends the queued datagrams, and all further ones, to conn.
+func (f *flow) attachConn(conn net.PacketConn) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, waiting := range f.queued {
+		_, _ = conn.WriteTo(waiting.payload, waiting.destination)
+	}
+	f.conn, f.queued = conn, nil
+}
+
 // serveFlow returns when the flow is idle, evicted or broken. The application's next
 // datagram then opens a new one.
 func (t *Table) serveFlow(ctx context.Context, f *flow, application netip.AddrPort) {
-	conn, err := t.options.ListenPacket(ctx)
+	conn, err := t.options.ListenPacket(ctx, f.attachConn)
 	if err != nil {
 		_ = backoff.Sleep(ctx, reopenDelay)
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	f.mutex.Lock()
-	for _, waiting := range f.queued {
-		_, _ = conn.WriteTo(waiting.payload, waiting.destination)
-	}
-	f.conn, f.queued = conn, nil
-	f.mutex.Unlock()
+	f.attachConn(conn)
 
 	buffer := make([]byte, udp.MaxDatagramSize)
 	for {

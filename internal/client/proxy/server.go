@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/client/flowtable"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -57,6 +58,8 @@ type Tunnel struct {
 	DialWithHello HelloDialFunc
 	// ListenPacket opens a UDP flow, which takes udp.Address values. Its errors are those of Dial.
 	ListenPacket func(ctx context.Context) (net.PacketConn, error)
+	// ListenPacketEarly, if set, is for a protocol that reports no success. The proxy does not use it.
+	ListenPacketEarly flowtable.ListenFunc
 	// ControlSocket, if set, prepares the UDP socket of each association.
 	ControlSocket func(network, address string, socket syscall.RawConn) error
 }

@@ -58,6 +58,7 @@ type Tunnel interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 	DialWithHello(ctx context.Context, address string, hello []byte) (net.Conn, error)
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
+	ListenPacketEarly(ctx context.Context, sendEarly func(pending net.PacketConn)) (net.PacketConn, error)
 	ExchangeDNS(ctx context.Context, network string, query []byte) ([]byte, error)
 }
 
@@ -106,7 +107,7 @@ func newServer(ctx context.Context, tunnel Tunnel, options Options, buffers buff
 	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Both fail only for a size below 1.
 	s.answers, _ = lru.New[string, cachedAnswer](maxCachedAnswers)
-	s.flows, s.directFlows = s.newFlowTable(tunnel.ListenPacket), s.newFlowTable(options.Routes.ListenPacket)
+	s.flows, s.directFlows = s.newFlowTable(tunnel.ListenPacketEarly), s.newFlowTable(flowtable.IgnoreEarly(options.Routes.ListenPacket))
 	return s
 }
 
@@ -156,7 +157,7 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 	return readErr
 }
 
-func (s *server) newFlowTable(listenPacket func(context.Context) (net.PacketConn, error)) *flowtable.Table {
+func (s *server) newFlowTable(listenPacket flowtable.ListenFunc) *flowtable.Table {
 	return flowtable.New(s.ctx, flowtable.Options{ListenPacket: listenPacket, StartHandler: func(handle func()) { s.startHandler(handle) }, Deliver: s.deliverDatagram})
 }
 

@@ -39,7 +39,7 @@ type recordingFlow struct {
 	ctx            context.Context
 }
 
-func (t *recordingTunnel) ListenPacket(ctx context.Context) (net.PacketConn, error) {
+func (t *recordingTunnel) ListenPacketEarly(ctx context.Context, _ func(net.PacketConn)) (net.PacketConn, error) {
 	flow := &recordingFlow{sent: t.sent, incoming: make(chan []byte), ctx: ctx}
 	t.flows <- flow
 	return flow, nil

@@ -179,7 +179,7 @@ func TestHelloReachesTheOwnerOnceAfterItsOpenHasMoved(t *testing.T) {
 	runWithNetwork(t, true, func(n *testNetwork) {
 		n.runChat(n.openStream("bridge-1", 3*roundTrip), 5*time.Second)
 		n.bridges[0].isFrozen.Store(true)
-		stream, err := n.manager.OpenStream(n.t.Context(), "origin.test:7", []byte("hello")...)
+		stream, err := n.manager.OpenStreamEarly(n.t.Context(), "origin.test:7", func(pending *session.Stream) { _, _ = pending.TryWrite([]byte("hello")) })
 		require.NoError(n.t, err)
 		// The echo does not wait for a further round trip.
 		n.expectText(stream, "bridge-2hello", roundTrip/2)

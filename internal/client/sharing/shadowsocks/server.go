@@ -82,8 +82,12 @@ func (s *Server) ServeDatagrams(ctx context.Context, socket *net.UDPConn, networ
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
+	listenPacket := s.tunnel.ListenPacketEarly
+	if listenPacket == nil {
+		listenPacket = flowtable.IgnoreEarly(s.tunnel.ListenPacket)
+	}
 	flows := flowtable.New(ctx, flowtable.Options{
-		ListenPacket: s.tunnel.ListenPacket, StartHandler: handlers.Go,
+		ListenPacket: listenPacket, StartHandler: handlers.Go,
 		Deliver: func(source net.Addr, application netip.AddrPort, payload []byte) {
 			if address, err := udp.FromNetAddr(source); err == nil {
 				_, _ = socket.WriteToUDPAddrPort(s.datagramKeys.sealDatagram(address, payload), application)
