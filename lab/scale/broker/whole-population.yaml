@@ -7,6 +7,7 @@ duration: 340s
 ramp: 45s
 generators: 7
 servers: {brokers: 12, cell_size: 3, fronts: 8, bridges: 60}
+deployment: {birthday_punching: true}
 relays:
   - count: 250000
     nat: {addr: 1.75%, port: 88.25%, sym-random: 10%}
