@@ -45,6 +45,8 @@ The first version sent one copy, and left repeats to the offer's own logic. The 
 A broker had crashed with the request, and the gateway said so at once. But the selector went on waiting for the blocked fronts, and the relay stopped reposting meanwhile. A failure also brought back the 4 s of delays.
 The transport now repeats a failed exchange once, as the other two do, and a failure only changes the order of routes.
 
+The next run still had replies after 13 s. A resume had gone into the session just before its last path was declared dead, and that counted as "reached" for the session's timeout of 12 s. It now counts only while the session has a working path.
+
 ## Measured
 
 `lab/scenarios/bench/dns-launch.yaml`: 20 clients on mobile links, four fronts and all DoH servers silently dropped, Unbound 30 ms from both the users' resolver and the gateway.

@@ -32,8 +32,8 @@ type Alternative interface {
 	CanPost(request Request) bool
 }
 
-// Selector is a Transport that tries others in a fixed order. It starts the next when the newest
-// fails, does not reach its server in time, or gets no reply within the hedge delay. Those
+// Selector is a Transport that tries others in a fixed order. It starts the next when the newest fails or does not
+// reach its server in time, or when the primary one gets no reply within the hedge delay. Those
 // that have started keep running, and the first valid reply wins. It is safe for concurrent use.
 type Selector struct {
 	routes       []*route
@@ -82,14 +82,18 @@ type selection struct {
 	reached      chan *routeAttempt
 	ended        chan *routeAttempt
 	nextStart    *time.Timer
-	// hasReachedPrimary and hasReachedAlternative are set with an attempt's hasReached.
-	hasReachedPrimary, hasReachedAlternative atomic.Bool
+	// These are set with an attempt's hasReached. reachedAlternative is the last such route, or nil.
+	hasReachedPrimary  atomic.Bool
+	reachedAlternative atomic.Pointer[route]
 }
 
 func (s *selection) isCutOff() bool {
+	// A session counts as reached at once, although its last path may just have died.
+	if reached := s.reachedAlternative.Load(); reached != nil && reached.canPost(Request{Path: s.request.Path, Body: s.request.Body}) {
+		return false
+	}
 	startTime := s.failureStartTime.Load()
-	hasFailedForLong := startTime != nil && time.Since(*startTime) >= maxFailureDuration
-	return !s.hasReachedAlternative.Load() && (!s.hasReachedPrimary.Load() || hasFailedForLong)
+	return !s.hasReachedPrimary.Load() || startTime != nil && time.Since(*startTime) >= maxFailureDuration
 }
 
 func (s *Selector) recordPrimaryResult(attempt *routeAttempt) {
@@ -133,7 +137,7 @@ func (s *selection) runAttempts(ctx context.Context) *routeAttempt {
 		case <-s.nextStart.C:
 			s.startNextAttempt(ctx)
 		case attempt := <-s.reached:
-			if attempt == newest {
+			if attempt == newest && attempt.route == s.routes[0] {
 				s.nextStart.Reset(ClientHedgeDelay + HedgeRoundTripCount*s.getRoundTrip())
 			}
 		case attempt := <-s.ended:
@@ -164,7 +168,7 @@ func (s *selection) startNextAttempt(ctx context.Context) {
 			if attempt.route == s.routes[0] {
 				s.hasReachedPrimary.Store(true)
 			} else {
-				s.hasReachedAlternative.Store(true)
+				s.reachedAlternative.Store(attempt.route)
 			}
 			s.reached <- attempt
 		}

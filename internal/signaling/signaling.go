@@ -87,8 +87,8 @@ type Request struct {
 	isCutOff func() bool
 }
 
-// IsCutOff reports whether a transport of last resort is justified now: no other has reached its server
-// with this request, or only the primary one has, and that has been failing for long.
+// IsCutOff reports whether a transport of last resort is justified now: no alternative that has taken this
+// request still works, and the primary transport has not reached its server or has been failing for long.
 func (r *Request) IsCutOff() bool { return r.isCutOff == nil || r.isCutOff() }
 
 // ReportReached tells the requester that the Transport has evidence of reaching its front or bridge.

@@ -119,6 +119,27 @@ func TestPlainDNSIsTheLastResort(t *testing.T) {
 	}
 }
 
+// testSession takes requests until lossTime, and never replies.
+type testSession struct {
+	testFront
+	lossTime time.Time
+}
+
+func (s testSession) CanPost(signaling.Request) bool { return time.Now().Before(s.lossTime) }
+
+func TestDNSWaitsOnlyWhileTheSessionHasAPath(t *testing.T) {
+	for lifetime, expected := range map[time.Duration]time.Duration{1500 * time.Millisecond: 3*time.Second + 2*roundTrip, 9500 * time.Millisecond: 11*time.Second + 2*roundTrip} {
+		runNetwork(t, func(n *testNetwork) {
+			startTime := time.Now()
+			session := testSession{testFront{replyDelay: time.Hour}, startTime.Add(lifetime)}
+			_, err := signaling.NewSelector(testFront{reachDelay: time.Hour}, func() time.Duration { return 0 }, session, n.newTransport()).Post(n.t.Context(), n.newRequest())
+			if delay := n.getFirstQueryDelay(resolver.SourcePublicDoH, startTime); err != nil || delay != expected {
+				t.Errorf("with a path for %v, the first query came after %v with error %v, expected %v", lifetime, delay, err, expected)
+			}
+		})
+	}
+}
+
 func TestFrontThatOnlyFailsCountsAsBlockedAfter15Seconds(t *testing.T) {
 	runNetwork(t, func(n *testNetwork) {
 		selector := signaling.NewSelector(testFront{replyDelay: time.Second, err: errors.New("status 403")}, func() time.Duration { return 0 }, n.newTransport())
