@@ -20,8 +20,9 @@ import (
 
 const (
 	// These bound what all fronts together can open, per second and at once, if one of them is seized.
+	// standbySessionBurst covers a full bridge's share of the users of a lost third of the bridges.
 	standbyAttachRate, standbyAttachBurst   = 2000, 20_000
-	standbySessionRate, standbySessionBurst = 200, 1000
+	standbySessionRate, standbySessionBurst = 200, 4000
 	maxStandbyChannels                      = 100_000
 	// maxStandbyPaths lets a session move between fronts, and keeps it from taking many shares of their budgets.
 	maxStandbyPaths = 2

@@ -45,12 +45,15 @@ func (r Refusal) GetRetryDelay(isNewSession bool) time.Duration {
 // Admit returns an unproven Flow, which the caller must close, or the reason for none.
 func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, Refusal) {
 	source := b.getPrefix(key, now)
-	openings := &source.attaches
+	isReplacement := isNewSession && source.hasReplacement(now)
 	if isNewSession {
-		openings = &source.newSessions
-		if refusal := b.checkNewSession(source, now); refusal != RefusalNone {
+		if refusal := b.checkNewSession(source, isReplacement, now); refusal != RefusalNone {
 			return nil, refusal
 		}
+	}
+	openings := &source.attaches
+	if isNewSession && !isReplacement {
+		openings = &source.newSessions
 	}
 	switch {
 	case b.GetStage() == StageSpent:
@@ -63,7 +66,9 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 		return nil, RefusalPrefix
 	}
 	openings.tokens--
-	if isNewSession {
+	if isReplacement {
+		source.replacementCount--
+	} else if isNewSession {
 		b.newSessions.tokens--
 	}
 	b.flowCount++
@@ -74,11 +79,11 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 }
 
 // checkNewSession admits a new session only from what the existing ones leave.
-func (b *Budget) checkNewSession(source *prefix, now time.Time) Refusal {
+func (b *Budget) checkNewSession(source *prefix, isReplacement bool, now time.Time) Refusal {
 	switch {
 	case b.GetStage() != StageOpen, b.newcomers.refill(now) < MaxUnprovenBytes:
 		return RefusalVolume
-	case now.Sub(b.contentionTime) < contentionMemory, b.newSessions.refill(now) < 1:
+	case !isReplacement && (now.Sub(b.contentionTime) < contentionMemory || b.newSessions.refill(now) < 1):
 		return RefusalRate
 	case b.isShortOfFlows():
 		return RefusalFlowCount

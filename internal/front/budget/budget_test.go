@@ -309,3 +309,41 @@ func TestPrecautionsLeaveVolumeAndFlowsToOtherSessions(t *testing.T) {
 		t.Error("a precaution is kept while flows are short")
 	}
 }
+
+func TestEachEstablishedFlowOfALostBridgeAdmitsOneReplacement(t *testing.T) {
+	const flowCount, key = 3000, PrefixKey(1)
+	limits := newLimits()
+	limits.MaxFlows = 100_000
+	s := newSimulation(t, limits, 0)
+	countAdmissions := func(key PrefixKey) (count int) {
+		for flow, _ := s.Admit(key, true, s.now); flow != nil; flow, _ = s.Admit(key, true, s.now) {
+			flow.Close()
+			count++
+		}
+		return count
+	}
+	for index := range flowCount {
+		s.addSenders(1, PrefixKey(index+1), 0, true)
+	}
+	s.addSenders(10, key, 0, false)
+	for newcomerKey := PrefixKey(flowCount + 1); countAdmissions(newcomerKey) > 0; newcomerKey++ {
+	}
+	for _, lost := range s.senders {
+		lost.GrantReplacement(s.now)
+		lost.GrantReplacement(s.now)
+		lost.Close()
+	}
+	if count := countAdmissions(flowCount + 100); count != 0 {
+		t.Errorf("a prefix that lost no flow has opened %d sessions beyond the rate", count)
+	}
+	for index := range flowCount - 1 {
+		if count := countAdmissions(PrefixKey(index + 1)); count != 1 {
+			t.Fatalf("prefix %d has opened %d sessions beyond the rate, expected 1", index+1, count)
+		}
+	}
+	for _, expected := range []bool{true, false} {
+		if s.run(replacementLifetime * 2 / 3); s.HasReplacement(flowCount, s.now) != expected {
+			t.Errorf("HasReplacement is %v at %v, expected %v", !expected, s.now, expected)
+		}
+	}
+}

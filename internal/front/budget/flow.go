@@ -1,5 +1,7 @@
 package budget
 
+import "time"
+
 // MaxUnprovenBytes holds a directory, and a handshake that is repeated several times.
 const MaxUnprovenBytes = 96 << 10
 
@@ -14,6 +16,7 @@ type Flow struct {
 	unprovenBytes                         int
 	isNewSession, isProven, isEstablished bool
 	isDebtor, isClosed                    bool
+	nextReplacementTime                   time.Time
 }
 
 // MarkProven ends the limit of MaxUnprovenBytes.

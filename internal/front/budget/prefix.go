@@ -22,6 +22,8 @@ type prefix struct {
 	isLimited                     bool
 	volume, attaches, newSessions bucket
 	flowCount, unprovenCount      int
+	replacementCount              int
+	replacementExpiryTime         time.Time
 	// claims is empty outside repayClass.
 	claims []claim[*Flow]
 }
@@ -55,7 +57,7 @@ func (b *Budget) sweepPrefixes(now time.Time) {
 	}
 	b.sweepTime = now
 	for key, entry := range b.prefixes {
-		if entry.flowCount == 0 && entry.volume.isFull(now) && entry.attaches.isFull(now) && entry.newSessions.isFull(now) {
+		if entry.flowCount == 0 && !entry.hasReplacement(now) && entry.volume.isFull(now) && entry.attaches.isFull(now) && entry.newSessions.isFull(now) {
 			delete(b.prefixes, key)
 		}
 	}

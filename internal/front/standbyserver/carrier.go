@@ -93,6 +93,9 @@ func (c *clientCarrier) updateSilence() {
 	case c.isNewSession && !c.flow.IsProven():
 		c.end(ending{status: standby.StatusBridgeUnreachable})
 	default:
+		if c.link.isSilent {
+			c.flow.GrantReplacement(time.Now())
+		}
 		c.silenceChangeCount++
 		c.dueTime = time.Now()
 		c.sendResponses()
@@ -186,6 +189,9 @@ func (c *clientCarrier) handleTimer() {
 func (c *clientCarrier) end(cause ending) {
 	if s := c.server; c.ending == nil {
 		c.ending, c.answered = &cause, nil
+		if cause.status == standby.StatusBridgeUnreachable {
+			c.flow.GrantReplacement(time.Now())
+		}
 		c.flow.Close()
 		c.popOutput(2 * standby.MaxQueueSize)
 		c.setTimer(endedLifetime)

@@ -56,7 +56,7 @@ type Options struct {
 	// DialBridge is cluster.DialNode.
 	DialBridge func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error)
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
-	HasCapacity        func(isNewSession bool) bool
+	HasCapacity        func(isNewcomer bool) bool
 	GetSchedulingDelay func() time.Duration
 	// GetNewcomerDelay returns the least hint for a refused new session.
 	GetNewcomerDelay func() time.Duration
@@ -199,9 +199,6 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	}
 	flow, refusal := s.admitFlow(opening.Owner == "", source)
 	if flow == nil {
-		if opening.Owner == "" {
-			refusal.retryAfter = max(refusal.retryAfter, s.options.GetNewcomerDelay())
-		}
 		return nil, refusal
 	}
 	opened := &clientCarrier{server: s, id: request.CarrierID, isNewSession: opening.Owner == "", flow: flow, openTime: time.Now()}
@@ -226,20 +223,28 @@ func (s *Server) refusePrecaution() ending {
 
 // admitFlow needs s.mutex.
 func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, ending) {
-	if isNewSession && s.throttle.isShortOfCPU() || !s.options.HasCapacity(isNewSession) {
-		s.metrics.refusals.WithLabelValues(refusalOverload).Inc()
-		return nil, newRefusal(budget.RefusalRate.GetRetryDelay(isNewSession))
-	}
-	key := budget.SharedPrefix
+	key, now := budget.SharedPrefix, time.Now()
 	if netpolicy.IsPublic(source) {
 		key = budget.PrefixKey(maphash.Comparable(s.seed, netpolicy.GetPrefix(netpolicy.Normalize(source))) | 1)
 	}
-	flow, refusal := s.budget.Admit(key, isNewSession, time.Now())
+	isNewcomer := isNewSession && !s.budget.HasReplacement(key, now)
+	if isNewcomer && s.throttle.isShortOfCPU() || !s.options.HasCapacity(isNewcomer) {
+		return nil, s.refuseFlow(refusalOverload, budget.RefusalRate, isNewcomer)
+	}
+	flow, refusal := s.budget.Admit(key, isNewSession, now)
 	if flow == nil {
-		s.metrics.refusals.WithLabelValues(refusal.String()).Inc()
-		return nil, newRefusal(refusal.GetRetryDelay(isNewSession))
+		return nil, s.refuseFlow(refusal.String(), refusal, isNewcomer)
 	}
 	return flow, ending{}
+}
+
+func (s *Server) refuseFlow(label string, limit budget.Refusal, isNewcomer bool) ending {
+	s.metrics.refusals.WithLabelValues(label).Inc()
+	refusal := newRefusal(limit.GetRetryDelay(isNewcomer))
+	if isNewcomer {
+		refusal.retryAfter = max(refusal.retryAfter, s.options.GetNewcomerDelay())
+	}
+	return refusal
 }
 
 func (s *Server) connectCarrier(opened *clientCarrier, candidates []*bridgeLink) {

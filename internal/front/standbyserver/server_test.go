@@ -449,3 +449,26 @@ func TestNewSessionGetsItsPreferredBridge(t *testing.T) {
 		f.openClient(standby.Request{PreferredBridge: "unlisted"}).requireError(time.Second, nil)
 	})
 }
+
+func TestUsersOfALostBridgeAreNotRefusedAsNewcomers(t *testing.T) {
+	for name, loseBridge := range map[string]func(*testBridge){
+		"frozen": func(b *testBridge) { b.isFrozen.Store(true) },
+		"killed": func(b *testBridge) { b.isKilled.Store(true); b.closeLinks() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFront(t, func(_ *testing.T, f *testFront) {
+				displaced, _ := f.openEstablished()
+				openNewSession := func() *testClient {
+					return f.openClient(standby.Request{}, func(c *testClient) { c.source = displaced.source })
+				}
+				openNewSession().requireRefusal(time.Second)
+				loseBridge(f.bridgeA)
+				f.openClient(standby.Request{}).requireRefusal(time.Second)
+				openNewSession().requireError(time.Second, nil)
+				openNewSession().requireRefusal(time.Second)
+			}, func(options *Options, _ *testFront) {
+				options.HasCapacity = func(isNewcomer bool) bool { return !isNewcomer }
+			})
+		})
+	}
+}

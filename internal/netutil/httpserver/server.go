@@ -37,6 +37,9 @@ const (
 	idleTimeout = 5 * time.Minute
 	// cdnIdleTimeout is longer than Cloudflare's 900 s, the longest of the common CDNs.
 	cdnIdleTimeout = 16 * time.Minute
+	// keepAliveIdleTime keeps a connection in the table of a cloud's NAT, which forgets it after 4 minutes or more.
+	// Go's default of 15 s would wake a phone's radio four times a minute.
+	keepAliveIdleTime = 2 * time.Minute
 	// maxHeaderBytes leaves room for the headers that a CDN adds.
 	maxHeaderBytes = 16 << 10
 	// maxFrameSize is the smallest value that HTTP/2 allows; it bounds the read
@@ -78,7 +81,7 @@ type Options struct {
 	IsHTTP1Only bool
 	// Dispatch, when set, may take a POST from the handler.
 	Dispatch Dispatcher
-	// OpenListener opens each TCP listener. Nil means net.Listen.
+	// OpenListener opens each TCP listener. Nil means listenWithRareKeepAlives.
 	OpenListener func(network, address string) (net.Listener, error)
 	// WrapListener, when set, wraps each TCP listener, below TLS. Its connections must be
 	// *batch.Conn values or have a NetConn method.
@@ -155,7 +158,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		return nil, err
 	}
 	if options.OpenListener == nil {
-		options.OpenListener = net.Listen
+		options.OpenListener = listenWithRareKeepAlives
 	}
 	budgetBytes := cmp.Or(options.MemoryBudget, memorybudget.GetHostBudget())
 	server := &Server{HTTP: New(options.Dispatch.wrapHandler(handler), logger), handler: handler, options: options, budget: memorybudget.New(budgetBytes), connections: newConnectionSet(), logger: logger}
@@ -197,6 +200,10 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 func disableHTTP2(server *http.Server) {
 	server.Protocols.SetHTTP2(false)
 	server.Protocols.SetUnencryptedHTTP2(false)
+}
+
+func listenWithRareKeepAlives(network, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: keepAliveIdleTime}).Listen(context.Background(), network, address)
 }
 
 // openListener returns a listener with the layers below TLS.
