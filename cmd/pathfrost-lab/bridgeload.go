@@ -21,6 +21,7 @@ func newBridgeLoadCommand() *cobra.Command {
 	flags.IntVar(&options.UserCount, "users", 1300, "users to draw from a scenario file")
 	flags.IntVar(&options.SurgeCount, "surge", 1500, "carriers of those users to replace within 3 s, after the measured time")
 	flags.IntVar(&options.ArrivalCount, "arrivals", 200, "users of a lost bridge that connect after the surge, while all others open a stream")
+	flags.IntVar(&options.PathCount, "paths", 2, "carriers of each of those users: 2 with a spare, or 1")
 	routes := flags.StringSlice("routes", []string{"direct", "forwarded"}, "routes to measure")
 	repeatCount := flags.Int("repeats", 3, "runs of each scenario on each route")
 	command.RunE = func(command *cobra.Command, names []string) error {

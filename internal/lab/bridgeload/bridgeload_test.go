@@ -38,7 +38,7 @@ func readOperatorLoad(t *testing.T) *scenario.Scenario {
 
 func TestUsersHaveTheScenariosExactShares(t *testing.T) {
 	countsByRate := map[float64]int{}
-	for _, u := range drawUsers(readOperatorLoad(t), 4000) {
+	for _, u := range drawUsers(readOperatorLoad(t), 4000, defaultPathCount) {
 		countsByRate[u.workload.Rate.Draw(u.random, 0)]++
 	}
 	if expected := (map[float64]int{0: 2400, 8000: 1000, 30_000: 560, 320_000: 40}); !maps.Equal(countsByRate, expected) {

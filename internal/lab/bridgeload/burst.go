@@ -60,7 +60,7 @@ func (g *generator) runBurst(ctx context.Context, users, arrivals []*user, stead
 
 func (g *generator) addPathsWithRetries(ctx context.Context, u *user) error {
 	deadline := time.Now().Add(retryTimeout)
-	for pathIndex := 0; pathIndex < pathsPerUser; {
+	for pathIndex := 0; pathIndex < len(u.links); {
 		if err := g.addPath(ctx, u, pathIndex); err == nil {
 			pathIndex++
 		} else if time.Now().After(deadline) || backoff.Sleep(ctx, retryDelay) != nil {

@@ -23,6 +23,9 @@ func RunAll(ctx context.Context, output io.Writer, names []string, options Optio
 	if err != nil {
 		return err
 	}
+	if options.PathCount < 0 || options.PathCount > defaultPathCount {
+		return fmt.Errorf("paths is %d, expected 1 or %d", options.PathCount, defaultPathCount)
+	}
 	if options.UserCount < 1 || options.SurgeCount < 0 || options.ArrivalCount < 0 {
 		return fmt.Errorf("users is %d, surge is %d and arrivals is %d, expected at least 1, 0 and 0", options.UserCount, options.SurgeCount, options.ArrivalCount)
 	}
