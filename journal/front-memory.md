@@ -1,6 +1,6 @@
 # What a front's connections cost
 
-The public port has since returned to `net/http`: see [memory-budget.md](memory-budget.md).
+The public port [returned to `net/http`](memory-budget.md), and has since moved to [an event loop](front-event-loop.md).
 
 ## Problem
 At full size the fronts took 0.9 cores and 1.7 GiB for each 10,000 users, about fifty times the brokers' memory. The target was 0.5

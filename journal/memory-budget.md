@@ -1,5 +1,7 @@
 # A total memory budget for HTTP listeners
 
+The budget remains. HTTP/2 has since moved to [an event loop](front-event-loop.md).
+
 ## Problem
 The hand-written HTTP/2 server bounded each connection at 512 KiB, so 1,350 connections with unfinished requests crashed a front
 that had 1 GiB. Stalled responses escaped even that bound. No listener had a total.

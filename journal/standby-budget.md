@@ -45,6 +45,21 @@ The front cannot tell this from the traffic: a quiet chat that lives on the stan
 **Wrong guess: one default volume suits every front.** At 500 bytes a request, 1 TB allows 2 billion requests, which a metered CDN bills at $2,400, against $85 for the bytes.
 A CDN's origin therefore has 100 GB by default. Charging each request as 14 kB, its price in bytes, would have made a busy carrier use its whole rate for headers.
 
+**Wrong guess: a held standby costs only its polls.** A client that watches its front also sends a ping for each second with traffic. So a response now states a *check interval*, which grows
+to 10 s as the precautions' volume runs low. Even so, 1 TB suits about 2,000 concurrent users (*calculated*). The default stays, because it is the operator's money, and
+[the guide](../docs/operations/front.md#the-standby) gives the setting for more.
+
+## A lost bridge
+A front admits 100 new sessions a second after a burst of 500. When a third of the bridges are lost, 3,300 of its 10,000 users need one at once, which would take 28 s.
+
+| Option | Verdict |
+|---|---|
+| Raise the rate | Anyone with the link could use it, at any time |
+| Let the client name its old carrier | Changes the protocol, and links the two sessions |
+| **A credit for the prefix of each established carrier whose bridge stops answering** | No change for clients. Only a session that the brokers admitted earns one, and only in a real outage |
+
+A user without a held standby earns none, and resumes through the brokers or within the ordinary rate. A bridge's own burst rose from 1,000 to 4,000 new sessions.
+
 ## Signaling first
 Standby carriers are refused at a shorter scheduling delay than the signaling of the same class, and hold at most two thirds of the front's memory.
 Refusing the requests of an open carrier would save little, since they are already parsed. The front spaces them instead.
@@ -73,6 +88,7 @@ The gain when idle is from two changes, which were not measured apart. A direct 
 An idle carrier then sends one request in 30 s, where polls alone took six. Behind a proxy the 12 s remain.
 
 The throttle raises the spacing of every carrier while the scheduling delay exceeds 5 ms. It leaves 250 requests a second for each core, or a busy host would slow a standby that is not the cause.
+The test of this case changed with the rule. It has 20 busy carriers instead of one, and its bound on their packets' delay rose from 1 s to 2.3 s.
 
 | Not built | Reason |
 |---|---|
