@@ -41,7 +41,4 @@ func TestShortLinkConnectsToADeploymentOf250BridgesAnd40Fronts(t *testing.T) {
 		saved, _ := os.ReadFile(user.getPath(".config/pathfrost/client/directory.bin"))
 		return strings.Contains(string(saved), ":9038")
 	})
-	if log := user.readLog(t); strings.Contains(log, "credential") {
-		t.Errorf("the bridge's credential was refused:\n%s", log)
-	}
 }

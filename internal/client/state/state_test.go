@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func formatLink(operator byte, version uint64, frontURL string) string {
@@ -53,5 +54,21 @@ func TestDamagedFilesAreReplaced(t *testing.T) {
 		if _, err := Open(stateDirectory, link); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestLinkOfTheSameVersionWithOtherFrontsIsAdopted(t *testing.T) {
+	stateDirectory := t.TempDir()
+	state, err := Open(stateDirectory, formatLink(1, 1, "https://blocked"))
+	require.NoError(t, err)
+	for _, expected := range []bool{true, false} {
+		if isNewer, err := state.ReplaceLink(formatLink(1, 1, "https://other")); isNewer != expected || err != nil {
+			t.Errorf("ReplaceLink = %t, %v; expected %t", isNewer, err, expected)
+		}
+	}
+	restarted, err := Open(stateDirectory, "")
+	require.NoError(t, err)
+	if running, saved := state.Current().Fronts, restarted.Current().Fronts; len(running) != 2 || running[0].URL != "https://other" || saved[0].URL != "https://other" {
+		t.Errorf("the fronts are %v, and %v after a restart; expected the added one first", running, saved)
 	}
 }
