@@ -12,7 +12,8 @@ Each new session went to a random bridge. With five bridges the address changed 
 | **The client names its last bridge** | 0 changes in 12 pauses of 4 users, in one run |
 
 An offer already had a field for the owner, and the standby's opening got one. Brokers and fronts remain free to ignore the name, and do so for a bridge that is down.
-A broker also ignores it during a drain or an overload, and a bridge that takes no sessions forwards the handshake, as for any new session.
+A broker also ignores it during an overload. A bridge that takes no sessions forwards the handshake, and the relay then dials the owner.
+Ignoring it during a drain was wrong: the same field names the real owner of a session that the standby has created.
 
 The name is one of few, and fronts and relays saw it before. So it links a user's sessions no more than the exit address does.
 The record on disk ends at a whole hour, and is deleted with the link.

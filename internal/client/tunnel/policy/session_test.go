@@ -118,3 +118,13 @@ func TestPacketsThatWaitedThroughAPauseDoNotVouchForARelay(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.expectCount("broken streams", s.brokenCount, 0, 0)
 }
+
+func TestRelayLeavesADrainingIngressThatForwardedTheHandshake(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.bridges["a"].isDraining, s.prepareRelay = true, func(m *matchModel) { m.ingress = "a" }
+	s.openStream()
+	s.runFor(10 * time.Second)
+	if ingress := s.getFirstMatch().ingress; ingress != s.getCurrent().owner {
+		t.Fatalf("the ingress is %s, expected the owner %s", ingress, s.getCurrent().owner)
+	}
+}
