@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 // writeFields sends a complete header block of alternating names and values.
@@ -96,4 +97,21 @@ func TestEndlessHeaderBlockEndsAtTheReadTimeout(t *testing.T) {
 		}
 		p.expectEvents(t, 0, "GOAWAY NO_ERROR, closed")
 	})
+}
+
+func TestLoweredHeaderTableSizeIsConfirmedInTheNextHeaderBlock(t *testing.T) {
+	p := startRawPeer(t, false, respondAfter(0, nil))
+	for index, tableSize := range []uint32{initialHeaderTableSize, 100, initialHeaderTableSize, 0} {
+		require.NoError(t, p.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: tableSize}))
+		p.openStream(uint32(2*index+1), true)
+		var headers *http2.HeadersFrame
+		for headers == nil {
+			frame, err := p.ReadFrame()
+			require.NoError(t, err)
+			headers, _ = frame.(*http2.HeadersFrame)
+		}
+		if block := headers.HeaderBlockFragment(); (block[0] == zeroTableSizeUpdate) != (tableSize < initialHeaderTableSize) {
+			t.Errorf("after a table size of %d the header block is %x", tableSize, block)
+		}
+	}
 }

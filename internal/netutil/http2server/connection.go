@@ -127,6 +127,8 @@ type Connection struct {
 	phase                             phase
 	// isWriting means that someone will write output. isBusy is the last argument of Options.OnBusyChange.
 	isWriting, isBusy bool
+	// needsTableSizeUpdate is set from the peer's lowering of its HPACK table size until the next header block (RFC 9113, 4.3.1).
+	needsTableSizeUpdate bool
 	// output is nil while nothing is queued.
 	output *[]byte
 }
@@ -278,6 +280,8 @@ func (c *Connection) increaseSendWindow(frame *http2.WindowUpdateFrame, stream *
 func (c *Connection) applySetting(setting http2.Setting) error {
 	if setting.ID == http2.SettingInitialWindowSize {
 		c.initialStreamWindow = int64(setting.Val)
+	} else if setting.ID == http2.SettingHeaderTableSize && setting.Val < initialHeaderTableSize {
+		c.needsTableSizeUpdate = true
 	}
 	return setting.Valid()
 }

@@ -14,6 +14,9 @@ import (
 // maxPooledSize keeps the buffer of one large batch from being charged to every later user of outputPool.
 const maxPooledSize = 8 << 10
 
+// zeroTableSizeUpdate is HPACK's dynamic table size update to 0.
+const zeroTableSizeUpdate = 0x20
+
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // headerEncoder adds nothing to the peer's table, so connections share it. A table for
@@ -83,6 +86,10 @@ func (c *Connection) queueHeader(streamID uint32, header *Header) {
 	e := encoderPool.Get().(*headerEncoder)
 	defer encoderPool.Put(e)
 	e.block.Reset()
+	if c.needsTableSizeUpdate {
+		c.needsTableSizeUpdate = false
+		e.block.WriteByte(zeroTableSizeUpdate)
+	}
 	_ = e.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(header.Status)})
 	for _, field := range header.Fields {
 		_ = e.encoder.WriteField(field)
