@@ -155,7 +155,7 @@ func (p *Policy) recordSuccess(m *match) {
 	r := p.getRetry(m.request)
 	r.signalingFailureCount, r.matchFailureCount = 0, 0
 	if m.isUDP() {
-		p.udpBlock = udpBlock{worksWithoutSTUN: m.lacksMapping()}
+		p.udpBlock.worksWithoutSTUN = !m.grant.HasMapping
 	}
 }
 
@@ -170,7 +170,9 @@ func (p *Policy) failMatch(m *match, failure *rendezvous.Failure) {
 		return // It has taken long enough, and shows no block.
 	}
 	p.delayRetry(m, failure)
-	p.recordUDPFailure(m, failure)
+	if m.isUDP() {
+		p.recordUDPFailure(m, failure)
+	}
 }
 
 // retireMatch gives up a match without interrupting the traffic on it.

@@ -82,8 +82,9 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	}
 }
 
+// getMaxSpareDelay is long for a retest that STUN cannot replace. udpBlock paces the others.
 func (p *Policy) getMaxSpareDelay(m *match) time.Duration {
-	if p.isRetest(m) {
+	if p.isRetest(m) && m.grant.HasMapping {
 		return maxBlockedUDPDelay
 	}
 	return maxMatchDelay

@@ -196,14 +196,12 @@ func sumMatchRates(matches []*match) (rate float64) {
 // faster. The first may be narrow, which a trial would show only after its ramp-up and another rendezvous.
 func (p *Policy) requestSecondReplacement() {
 	t := &p.transfer
-	if t.rate < minFastRate || p.config.IsMetered || !p.mayTryMatches() || p.hasElapsed(p.healthChangeTime, trialTimeout/2) {
+	if t.rate < minFastRate || p.config.IsMetered || !p.mayTryMatches() || p.hasElapsed(p.healthChangeTime, trialTimeout/2) ||
+		!slices.ContainsFunc(p.listPending(), (*match).isGranted) {
 		return
 	}
-	if t.cause != &p.lostRelay {
-		t.targetCount = 1
+	if t.targetCount < 2 {
 		p.startTrial(&p.lostRelay, 2)
 	}
-	if slices.ContainsFunc(p.listPending(), (*match).isGranted) {
-		p.requestSpares(2, 2)
-	}
+	p.requestSpares(2, 2)
 }

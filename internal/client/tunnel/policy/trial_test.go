@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -162,5 +163,18 @@ func TestFastTransferReplacesItsOnlyRelayByTheBetterOfTwo(t *testing.T) {
 		s.runFor(time.Minute)
 		s.waitForMatches(1, 0)
 		s.expectCount("granted matches", s.grantCount, expectedGrantCount, expectedGrantCount)
+	}
+}
+
+func TestFadeCostsAFastTransferNoMatch(t *testing.T) {
+	s := startConnected(t, 4)
+	s.startTransfer()
+	s.waitForMatches(4, 3*time.Second)
+	s.runFor(time.Minute)
+	matchIDs := s.listMatchIDs()
+	s.link.fadeEndTime = s.now.Add(600 * time.Millisecond)
+	s.runFor(10 * time.Second)
+	if !slices.Equal(s.listMatchIDs(), matchIDs) {
+		t.Fatalf("the matches are %v, expected %v", s.listMatchIDs(), matchIDs)
 	}
 }

@@ -33,7 +33,19 @@ const (
 	minAvoidDuration, maxAvoidDuration = time.Minute, 16 * time.Minute
 )
 
-// udpBlock is the evidence, since UDP last carried data, that the network drops it.
+// udpState is what the client believes of UDP. Decide derives it once.
+type udpState int
+
+const (
+	udpPreferred udpState = iota
+	// udpSuspect: no match over UDP works, and the evidence points to a block.
+	udpSuspect
+	// udpOnTrial and udpAvoided: something else may be faster, or has proved to be.
+	udpOnTrial
+	udpAvoided
+)
+
+// udpBlock is the evidence, since a match over UDP last worked, that the network drops it.
 type udpBlock struct {
 	// failureCount counts the attempts without data, and matchCount the consecutive ones in which no UDP reply arrived.
 	failureCount, matchCount int
@@ -45,25 +57,67 @@ type udpBlock struct {
 
 // udpThrottle is what the trials without UDP have shown.
 type udpThrottle struct {
+	// state is udpOnTrial or udpAvoided, until endTime.
+	state   udpState
+	endTime time.Time
 	// fastTime is when UDP was last not too slow, and demandTime when the traffic last needed more than baseline.
-	fastTime, demandTime, nextTrialTime, avoidEndTime time.Time
+	fastTime, demandTime, nextTrialTime time.Time
 	// baseline is the rate before the last trial.
-	baseline float64
-	// failureCount includes a trial that is running.
+	baseline                   float64
 	failureCount, successCount int
 }
 
 func (m *match) isTCP() bool        { return m.request.CarrierKind == rendezvous.CarrierTCP }
 func (m *match) isUDP() bool        { return !m.isTCP() }
-func (m *match) isHealthyUDP() bool { return m.isUDP() && m.isHealthy() }
-func (m *match) isHealthyTCP() bool { return m.isTCP() && m.isHealthy() }
 func (m *match) lacksMapping() bool { return m.isUDP() && !m.grant.HasMapping }
 
-// recordUDPFailure ignores a failure while another match shows that UDP works.
-func (p *Policy) recordUDPFailure(m *match, failure *rendezvous.Failure) {
-	if m.isTCP() || slices.ContainsFunc(p.matches, (*match).isHealthyUDP) {
-		return
+// hasHealthy reports whether a match of one kind works.
+func (p *Policy) hasHealthy(isKind func(*match) bool) bool {
+	return slices.ContainsFunc(filterItems(p.matches, isKind), (*match).isHealthy)
+}
+
+func (p *Policy) getPreferredKind() rendezvous.CarrierKind {
+	return [...]rendezvous.CarrierKind{udpOnTrial: rendezvous.CarrierTCP, udpAvoided: rendezvous.CarrierTCP}[p.udpState]
+}
+
+// listUrgentKinds returns the kinds to request while no match works.
+func (p *Policy) listUrgentKinds() []rendezvous.CarrierKind {
+	switch {
+	case p.hasLeftUDP:
+		return []rendezvous.CarrierKind{rendezvous.CarrierTCP}
+	case p.udpState == udpPreferred:
+		return []rendezvous.CarrierKind{rendezvous.CarrierWebRTC}
 	}
+	return []rendezvous.CarrierKind{rendezvous.CarrierTCP, rendezvous.CarrierWebRTC}
+}
+
+// isRetest reports whether the attempt m only shows if UDP has returned, since a TCP relay carries the traffic.
+func (p *Policy) isRetest(m *match) bool {
+	return m.isUDP() && p.udpState == udpSuspect && p.hasHealthyMatch
+}
+
+func (p *Policy) updateUDPState() {
+	worksOverUDP := p.hasHealthy((*match).isUDP)
+	if worksOverUDP {
+		p.udpBlock = udpBlock{worksWithoutSTUN: p.udpBlock.worksWithoutSTUN}
+	}
+	p.hasLeftUDP = false
+	switch {
+	case !p.hasPassed(p.udpThrottle.endTime):
+		p.updateUDPTrial()
+		p.udpState = p.udpThrottle.state
+	case worksOverUDP:
+		p.udpState = p.startDueUDPTrial()
+	default:
+		p.udpState, p.udpThrottle.fastTime = p.assessUDPBlock(), p.now
+	}
+	for _, m := range filterItems(p.matches, (*match).isUDP) {
+		p.updateSuspension(m)
+	}
+}
+
+// recordUDPFailure takes the failure of the attempt m over UDP.
+func (p *Policy) recordUDPFailure(m *match, failure *rendezvous.Failure) {
 	b, threshold := &p.udpBlock, blockedUDPThreshold
 	if b.worksWithoutSTUN {
 		threshold = blockedUDPThresholdWithoutSTUN
@@ -82,104 +136,65 @@ func (p *Policy) recordUDPFailure(m *match, failure *rendezvous.Failure) {
 	}
 }
 
-// isUDPSuspect reports whether a TCP relay is worth a request. An outage of the client's link is no reason: one
-// attempt at least must have reached a broker. The next one then counts while it still waits for STUN.
-func (p *Policy) isUDPSuspect() bool {
-	if p.isUDPAvoided() || slices.ContainsFunc(p.matches, (*match).isHealthyUDP) {
-		return false
+// assessUDPBlock suspects nothing in an outage of the client's link: one attempt at least must have
+// reached a broker. The next one then counts while it still waits for STUN.
+func (p *Policy) assessUDPBlock() udpState {
+	count := p.udpBlock.failureCount + len(filterItems(filterItems(p.listPending(), (*match).isUDP), p.isUnanswered))
+	if count >= suspectUDPThreshold || (p.udpBlock.isSTUNSilent && !p.udpBlock.worksWithoutSTUN) {
+		return udpSuspect
 	}
-	count := p.udpBlock.failureCount
-	for _, m := range filterItems(p.listPending(), (*match).isUDP) {
-		if p.isUnanswered(m) {
-			count++
-		}
-	}
-	return count >= suspectUDPThreshold || (p.udpBlock.isSTUNSilent && !p.udpBlock.worksWithoutSTUN)
-}
-
-// isRetest reports whether the attempt m only shows if UDP has returned, since a TCP relay carries the traffic.
-func (p *Policy) isRetest(m *match) bool {
-	return m.isUDP() && p.udpBlock.failureCount >= suspectUDPThreshold && p.hasHealthyMatch
+	return udpPreferred
 }
 
 // isUnanswered reports whether the pending match m has taken too long for UDP that works.
 func (p *Policy) isUnanswered(m *match) bool {
-	if m.isGranted() {
-		return m.state < matchOpen && p.isOverdue(m)
+	if m.state == matchRequested {
+		return p.hasElapsed(m.requestTime, p.scaleTimeout(minHedgeDelay, 3))
 	}
-	return p.hasElapsed(m.requestTime, p.scaleTimeout(minHedgeDelay, 3))
+	return m.state == matchConnecting && p.isOverdue(m)
 }
 
-func (p *Policy) isUDPAvoided() bool { return !p.hasPassed(p.udpThrottle.avoidEndTime) }
-
-func (p *Policy) getPreferredKind() rendezvous.CarrierKind {
-	if p.isUDPAvoided() {
-		return rendezvous.CarrierTCP
+// startDueUDPTrial returns the state of UDP that works. It starts no trial that could cost the client
+// its slot, or only load a slow bridge.
+func (p *Policy) startDueUDPTrial() udpState {
+	t, observed := &p.udpThrottle, p.getBusiestSession().observed
+	if observed.Rate >= bulkRate || !p.mayTryMatches() {
+		t.fastTime = p.now
 	}
-	return rendezvous.CarrierWebRTC
-}
-
-// canLeaveUDP reports whether UDP is avoided and something else delivers: a TCP relay, or for a
-// transfer the standby, once no TCP relay was to be had.
-func (p *Policy) canLeaveUDP() bool {
-	if !p.isUDPAvoided() {
-		return false
+	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || p.now.Before(t.nextTrialTime) {
+		return udpPreferred
 	}
-	tcp := &p.retries[rendezvous.CarrierTCP]
-	isRefused := getLaterTime(tcp.first.failureTime, tcp.urgent.failureTime).After(p.udpThrottle.fastTime)
-	return slices.ContainsFunc(p.matches, (*match).isHealthyTCP) || (isRefused && p.hasTriedFreshMatch() && p.isStandbyInDemand())
+	t.state, t.endTime = udpOnTrial, p.now.Add(p.scaleTimeout(udpTrialDuration, 24))
+	t.fastTime, t.baseline = p.now, max(observed.Rate, minSteadyRate)
+	t.nextTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
+	t.failureCount++
+	return udpOnTrial
 }
 
-// isStandbyInDemand reports whether a transfer runs, and every session has a standby that could carry it.
-func (p *Policy) isStandbyInDemand() bool {
-	return !slices.ContainsFunc(p.sessions, func(s *session) bool { return !s.standby.state.isHealthy() }) && !p.hasElapsed(p.udpThrottle.demandTime, standbyLinger)
-}
-
-// listUrgentKinds returns the kinds to request while no match works.
-func (p *Policy) listUrgentKinds() []rendezvous.CarrierKind {
-	switch {
-	case p.canLeaveUDP():
-		return []rendezvous.CarrierKind{rendezvous.CarrierTCP}
-	case p.isUDPAvoided() || p.isUDPSuspect():
-		return []rendezvous.CarrierKind{rendezvous.CarrierTCP, rendezvous.CarrierWebRTC}
-	}
-	return []rendezvous.CarrierKind{rendezvous.CarrierWebRTC}
-}
-
-// updateUDPThrottle compares a slow transfer with and without UDP, one after the other: beside a
+// updateUDPTrial compares a slow transfer with and without UDP, one after the other: beside a
 // throttled path the session's congestion control holds a faster one back.
-func (p *Policy) updateUDPThrottle() {
+func (p *Policy) updateUDPTrial() {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
 	if observed.BacklogDuration > 0 || observed.Rate > t.baseline {
 		t.demandTime = p.now
 	}
-	canLeave := p.canLeaveUDP()
-	for _, m := range filterItems(p.matches, (*match).isUDP) {
-		p.updateSuspension(m, canLeave)
-	}
+	p.hasLeftUDP = p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
 	switch {
-	case canLeave:
-		if t.failureCount > 0 && observed.Rate >= minUDPTrialGain*t.baseline {
-			t.avoidEndTime = p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
-			t.nextTrialTime, t.failureCount, t.successCount = time.Time{}, 0, t.successCount+1
-		}
-	case p.isUDPAvoided():
-		if t.failureCount > 0 && observed.Rate >= minUDPTrialGain*bulkRate {
-			t.avoidEndTime = p.now // UDP has recovered before the trial could begin.
-		}
-	case !p.isUDPSlow(observed):
-		t.fastTime = p.now
-	case min(p.now.Sub(t.fastTime), observed.BacklogDuration) >= slowUDPDuration && !p.now.Before(t.nextTrialTime):
-		t.fastTime, t.avoidEndTime, t.baseline = p.now, p.now.Add(p.scaleTimeout(udpTrialDuration, 24)), max(observed.Rate, minSteadyRate)
-		t.nextTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
-		t.failureCount++
+	case t.state == udpAvoided:
+	case p.hasLeftUDP && observed.Rate >= minUDPTrialGain*t.baseline:
+		t.state, t.endTime = udpAvoided, p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
+		t.nextTrialTime, t.failureCount, t.successCount = time.Time{}, 0, t.successCount+1
+	case observed.Rate >= minUDPTrialGain*bulkRate:
+		t.endTime = p.now // UDP has recovered before the client could leave it.
 	}
 }
 
-// isUDPSlow is false while a trial could cost the client its slot, or only load a slow bridge.
-func (p *Policy) isUDPSlow(observed SessionObserved) bool {
-	isSlow := observed.BacklogDuration > 0 && observed.Rate < bulkRate
-	return isSlow && slices.ContainsFunc(p.matches, (*match).isHealthyUDP) && p.mayTryMatches()
+// canStandbyReplaceUDP reports whether a transfer runs, no TCP relay was to be had, and every session has a standby.
+func (p *Policy) canStandbyReplaceUDP() bool {
+	tcp := &p.retries[rendezvous.CarrierTCP]
+	isRefused := getLaterTime(tcp.first.failureTime, tcp.urgent.failureTime).After(p.udpThrottle.fastTime)
+	lacksStandby := slices.ContainsFunc(p.sessions, func(s *session) bool { return !s.standby.state.isHealthy() })
+	return isRefused && !lacksStandby && p.hasTriedFreshMatch() && !p.hasElapsed(p.udpThrottle.demandTime, standbyLinger)
 }
 
 // hasTriedFreshMatch lets a trial of further relays go before the standby, since only the old flows may be throttled.
@@ -191,13 +206,13 @@ func (p *Policy) hasTriedFreshMatch() bool {
 
 // updateSuspension ends the paths over m at once, since the session prefers even a retiring one to its
 // standby. The slot is kept until the trial has succeeded, so that a failed one costs no rendezvous.
-func (p *Policy) updateSuspension(m *match, isSuspended bool) {
+func (p *Policy) updateSuspension(m *match) {
 	switch {
-	case !isSuspended:
+	case !p.hasLeftUDP:
 		if m.state == matchSuspended {
 			m.state, m.silentTime = matchVerified, p.now.Add(p.getReplyTimeout())
 		}
-	case p.udpThrottle.failureCount == 0 || m.state < matchVerified:
+	case p.udpState == udpAvoided || m.state < matchVerified:
 		p.closeMatch(m)
 	default:
 		m.state, m.silentTime, m.fault = max(m.state, matchSuspended), time.Time{}, faultNone

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -12,7 +13,7 @@ import (
 const policedRate = 32_000
 
 func (s *simulation) countTCPMatches() int {
-	return len(filterItems(s.policy.matches, (*match).isHealthyTCP))
+	return len(filterItems(filterItems(s.policy.matches, (*match).isTCP), (*match).isHealthy))
 }
 
 func (s *simulation) isOnTCPAlone() bool {
@@ -66,6 +67,19 @@ func TestClientMovesToTCPWhileUDPIsBlocked(t *testing.T) {
 		s.expectCount("requests for TCP", len(s.tcpRequests), 2*matchCount, 2*matchCount)
 		s.expectCount("broken streams", s.brokenCount, 0, 0)
 	})
+}
+
+func TestClientReturnsSoonAfterALongBlock(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount = 1
+	s.blockUDP()
+	s.runFor(time.Minute)
+	s.policy.retries[rendezvous.CarrierWebRTC].first.matchFailureCount = 20 // As after several hours.
+	grantCount := s.grantCount
+	s.runUntil("it tries a match", maxBlockedUDPDelay, func() bool { return s.grantCount > grantCount })
+	s.runFor(10 * time.Second)
+	s.isUDPBlocked = false
+	s.runUntil("it has returned to UDP", maxMatchDelay+5*time.Second, s.isOnUDPAlone)
 }
 
 func TestLostTCPRelayIsReplacedWithoutWaitingForUDP(t *testing.T) {
@@ -214,4 +228,17 @@ func TestRandomFaultsKeepTheInvariantsWithTCP(t *testing.T) {
 			t.Fatalf("seed %d: the status is %+v with %d TCP matches, expected only working matches over UDP", seed, s.getStatus(), s.countTCPMatches())
 		}
 	}
+}
+
+func TestRecoveredRelayClearsTheEvidenceAgainstUDP(t *testing.T) {
+	s := startWithStandby(t, 1)
+	recovered := s.getFirstMatch()
+	s.blockUDP()
+	s.runFor(30 * time.Second)
+	s.isUDPBlocked, recovered.isSilent, s.slotCount = false, false, 0
+	s.runFor(20 * time.Second)
+	s.expectOnStandby(false)
+	s.tcpRequests, s.slotCount, recovered.isClosed = nil, 10, true
+	s.runFor(10 * time.Second)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 0, 0)
 }
