@@ -44,7 +44,11 @@ function handleStatus(status) {
   model.samples.push({ time, byteCount: (status.bytesSent ?? 0) + (status.bytesReceived ?? 0) });
   if (status.instanceID && !model.results["save-direct-routes"]) {
     model.results["save-direct-routes"] = {};
-    loadDirectRoutes().then(result => { model.results["save-direct-routes"] = result; });
+    loadDirectRoutes().then(result => {
+      // The next status repeats a request that a change of the network has failed.
+      if (result.error === "stopped") delete model.results["save-direct-routes"];
+      else model.results["save-direct-routes"] = result;
+    });
   }
   model.language ||= status.language;
   model.status = status;
