@@ -88,6 +88,7 @@ func newBrokerGenerateCommand() *cobra.Command {
 		})
 	command.Flags().IntVar(&options.ShardIndex, "shard", 0, "index of this generator, from 0")
 	command.Flags().IntVar(&options.ShardCount, "shards", 1, "number of generators")
+	command.Flags().StringSliceVar(&options.SessionShardAddresses, "session-shards", nil, "HOST:PORT of each of the first shards, which then divide the sessions and relays")
 	command.Flags().StringSliceVar(&options.FrontURLs, "front", nil, "http://HOST:PORT of each front with broker_host HOST that trusts this machine as a proxy")
 	command.Flags().BoolVar(&options.IsSnowflake, "snowflake", false, "speak the protocol of Snowflake's broker")
 	return command

@@ -92,12 +92,14 @@ type annotation struct {
 	// isDetached marks an offer whose client will not tell the relay that it connected.
 	isDetached bool
 	isFlood    bool
+	// shardIndex is that of an offer's generator.
+	shardIndex int
 }
 
 func (a annotation) makeDescriptor(address netip.Addr) nat.Descriptor {
 	fingerprint := binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), a.offerID[:]...), uint64(a.nanoseconds))
 	fingerprint = append(binary.BigEndian.AppendUint32(fingerprint, uint32(a.holdTime/time.Second)), byte(a.class))
-	fingerprint = append(signaling.AppendBool(signaling.AppendBool(fingerprint, a.isDetached), a.isFlood), 0)
+	fingerprint = append(signaling.AppendBool(signaling.AppendBool(fingerprint, a.isDetached), a.isFlood), byte(a.shardIndex))
 	password := base64.RawStdEncoding.EncodeToString(a.offerID[:])
 	return nat.Descriptor{
 		Ufrag: password[:8], Password: password, Fingerprint: [32]byte(fingerprint),
@@ -110,6 +112,6 @@ func readAnnotation(descriptor nat.Descriptor) annotation {
 	return annotation{
 		offerID: signaling.OfferID(fingerprint), nanoseconds: int64(binary.BigEndian.Uint64(fingerprint[16:])),
 		holdTime: time.Duration(binary.BigEndian.Uint32(fingerprint[24:])) * time.Second,
-		class:    nat.Class(fingerprint[28]), isDetached: fingerprint[29] == 1, isFlood: fingerprint[30] == 1,
+		class:    nat.Class(fingerprint[28]), isDetached: fingerprint[29] == 1, isFlood: fingerprint[30] == 1, shardIndex: int(fingerprint[31]),
 	}
 }

@@ -39,6 +39,8 @@ type Scenario struct {
 	// GeneratorCount is the number of shards on one machine. Above 1 it needs sessions: the first
 	// shard runs them, and the others the surges.
 	GeneratorCount int `yaml:"generators"`
+	// SessionGeneratorCount of those divide the sessions and relays. One keeps up with about 100,000 sessions.
+	SessionGeneratorCount int `yaml:"session_generators"`
 	// CompareRuns, if positive, runs Pathfrost's and Snowflake's broker
 	// alternately, that many times each.
 	CompareRuns int     `yaml:"compare_runs"`
@@ -50,6 +52,11 @@ type Scenario struct {
 	Clients  Clients `yaml:"-"`
 	Timeline []Event `yaml:"timeline"`
 	Phases   []Phase `yaml:"phases"`
+}
+
+// canShardSessions reports whether no session changes a relay in ways that shards.go does not mirror.
+func (s *Scenario) canShardSessions() bool {
+	return s.Relays.hasTrueClasses() && !slices.ContainsFunc(s.Timeline, func(event Event) bool { return event.ReturningClients > 0 })
 }
 
 // Servers describes the nodes under test.

@@ -387,7 +387,8 @@ func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult
 		if !isLive() {
 			g.runAfter(connectTimeout-model.duration, fail)
 		} else if !m.isEnded {
-			m.isOpen, m.matched.session = true, s
+			m.isOpen, m.matched.session, m.matched.isConnected = true, s, true
+			g.sendUpdate(m.matched, matchUpdate{Kind: updateConnected})
 			g.handleEvent(s, policy.CarrierOpened{Match: m.id})
 			g.runPolicy(s)
 		}
@@ -403,9 +404,8 @@ func (g *generator) openPath(s *session, m *sessionMatch) {
 		g.establishSession(s)
 		g.handleEvent(s, policy.SessionCreated{PathID: policy.PathID{Session: s.id, Match: m.id}, Owner: s.owner.name})
 	}
-	if r := m.matched.relay; len(r.outcomes) < signaling.MaxOutcomes {
-		r.outcomes = append(r.outcomes, signaling.Outcome{Match: m.matched.id, Result: signaling.ResultCarriedData})
-	}
+	m.matched.addCarriedOutcome()
+	g.sendUpdate(m.matched, matchUpdate{Kind: updateCarried})
 	s.protocol.ReportOutcome(m.answer, signaling.ResultCarriedData)
 	s.owner.reporter.ConfirmMatch(m.matched.id)
 }

@@ -5,7 +5,8 @@ kind: broker
 seed: 1
 duration: 340s
 ramp: 45s
-generators: 7
+generators: 20
+session_generators: 8
 servers: {brokers: 12, cell_size: 3, fronts: 8, bridges: 60}
 deployment: {birthday_punching: true}
 relays:
