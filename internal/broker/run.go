@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/rawconn"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/brokerlink"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
@@ -73,7 +74,9 @@ func (b *Broker) Serve(ctx context.Context, listener, linkListener net.Listener,
 		b.runCore(serveContext)
 		return nil
 	})
-	group.Go(func() error { return b.member.Serve(serveContext, linkListener, b.getLinkHandlers(roleTelemetry)) })
+	group.Go(func() error {
+		return b.member.Serve(serveContext, rawconn.Listener{Listener: linkListener}, b.getLinkHandlers(roleTelemetry))
+	})
 	group.Go(func() error {
 		feedback.MaintainBrokerLinks(serveContext, b.member, peerProtocol, redialDelay, func(ctx context.Context, conn *cluster.Conn) {
 			b.writeToPeer(ctx, conn.Peer.Name, peerConn{conn})

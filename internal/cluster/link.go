@@ -16,6 +16,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/pending"
+	"pathfrost.org/pathfrost/internal/netutil/rawconn"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
@@ -122,7 +123,7 @@ func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(getHandshakeTimeout(socket)))
 	defer cancel()
 	config.ServerName, _, _ = net.SplitHostPort(address)
-	conn := tls.Client(&batch.Conn{Conn: eventloop.NewConn(socket)}, config)
+	conn := tls.Client(&batch.Conn{Conn: eventloop.NewConn(rawconn.Wrap(socket))}, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
 		return nil, err

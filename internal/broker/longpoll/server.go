@@ -23,6 +23,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/internal/netutil/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/rawconn"
 )
 
 const (
@@ -179,7 +180,7 @@ func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
 		return
 	}
 	if err == nil {
-		serveHTTP2(s, conn, account, getPeerAddress(conn), input[:size])
+		serveHTTP2(s, rawconn.Wrap(conn), account, getPeerAddress(conn), input[:size])
 	}
 	_ = conn.Close()
 	s.connectionCount.Add(-1)
