@@ -36,8 +36,7 @@ type Scenario struct {
 	Ramp time.Duration `yaml:"ramp"`
 	// Transport is h2c, as from "pathfrost front", or http1, as from nginx.
 	Transport string `yaml:"transport"`
-	// GeneratorCount is the number of shards on one machine. Above 1 it needs sessions: the first
-	// shard runs them, and the others the surges.
+	// GeneratorCount is the number of shards on one machine. GeneratorOptions says how they divide the load.
 	GeneratorCount int `yaml:"generators"`
 	// SessionGeneratorCount of those divide the sessions and relays. One keeps up with about 100,000 sessions.
 	SessionGeneratorCount int `yaml:"session_generators"`

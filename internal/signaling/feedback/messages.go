@@ -79,7 +79,7 @@ type Reclaim struct {
 	Group signaling.RelayGroup
 }
 
-// Directive is a broker's message. One follows each report, and others come at any time.
+// Directive is a broker's message. One follows at least every second report, and others come at any time.
 type Directive struct {
 	// ScarceGroups have new or resuming sessions waiting for a slot.
 	ScarceGroups signaling.GroupSet
