@@ -68,7 +68,10 @@ func newKeyring(view *cluster.View) *keyring {
 	}
 	nodes := matching.Cluster{
 		GuessPolicy: nat.GetGuessPolicy(view.Directory), Matches: matching.MatchCodec{Block: deriveBlock(view.BrokerSecret, "match ID")}, DirectoryVersion: view.Directory.Version,
-		Cells: map[string]cell.Number{},
+		Cells: map[string]cell.Number{}, Regions: map[string]string{},
+	}
+	for _, node := range view.Nodes {
+		nodes.Regions[node.Name] = node.Region
 	}
 	cellSize := 0
 	for _, node := range view.ListNodes(cluster.RoleBroker) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -40,6 +41,7 @@ func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, r
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
 			return cluster.DialNode(ctx, certificate, node, protocol)
 		},
+		GetClientRegion: func(source netip.Addr) string { return h.balancer.GetClientRegion(source) },
 		HasCapacity: func(isNewSession bool) bool {
 			if isNewSession {
 				return !h.isShortOfConnections() && h.admission.hasCPUTime(classStandbySession)

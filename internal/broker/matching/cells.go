@@ -30,8 +30,6 @@ type cellTable struct {
 	// nodes is indexed by cell, and numbers like the members.
 	nodes   [cell.MaxCount][]*membership.Node
 	numbers []cell.Number
-	// scopes are the own cell, and then any others.
-	scopes []cell.Set
 	// remotePeers are the nodes of other cells.
 	remotePeers []remotePeer
 	// deferredAnswers are the reposts since the last summary.
@@ -67,10 +65,6 @@ func newCellTable(members *membership.Membership, numberByName map[string]cell.N
 		if number != t.own {
 			t.remotePeers = append(t.remotePeers, remotePeer{Node: node})
 		}
-	}
-	t.scopes = []cell.Set{cell.NewSet(t.own)}
-	if len(t.remotePeers) > 0 {
-		t.scopes = append(t.scopes, t.all&^t.scopes[0])
 	}
 	return t
 }

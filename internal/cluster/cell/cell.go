@@ -67,15 +67,15 @@ func GetAddressKey(address netip.Addr) uint64 {
 }
 
 // Candidates collects the cells that can take one request. The zero value has none.
-type Candidates struct{ all, near Set }
+type Candidates struct{ all, preferred Set }
 
-// Add inserts number. isNear says whether that cell is in the region that the request prefers.
-func (c *Candidates) Add(number Number, isNear bool) {
+// Add inserts number. isPreferred says whether the request prefers the region of that cell.
+func (c *Candidates) Add(number Number, isPreferred bool) {
 	c.all.Add(number)
-	if isNear {
-		c.near.Add(number)
+	if isPreferred {
+		c.preferred.Add(number)
 	}
 }
 
-// Select is Set.Select among the near cells, or among all if none is near.
-func (c Candidates) Select(key uint64) Number { return cmp.Or(c.near, c.all).Select(key) }
+// Select is Set.Select among the preferred cells, or among all if there is none.
+func (c Candidates) Select(key uint64) Number { return cmp.Or(c.preferred, c.all).Select(key) }

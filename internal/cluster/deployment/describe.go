@@ -99,6 +99,9 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 	}
 	for _, front := range public.Fronts {
 		addEntry("front", front.URL, front.ServerName, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
+		if front.RegionNumber != 0 {
+			addEntry("region number", fmt.Sprint(front.RegionNumber), "of front", front.URL)
+		}
 	}
 	for _, server := range public.STUNServers {
 		addEntry("STUN server", server)

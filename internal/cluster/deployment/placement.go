@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/cell"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/config"
 )
 
@@ -31,7 +32,20 @@ func (s Spec) validatePlacements() error {
 			problems = append(problems, fmt.Errorf("%s.region: %q differs from %q of %s, which is in cell %d too", server.key, server.Region, first.Region, first.key, server.Cell))
 		}
 	}
+	if count := len(s.listFrontRegions()); count > directory.MaxRegionNumber {
+		problems = append(problems, fmt.Errorf("fronts: they are in %d regions, and the limit is %d", count, directory.MaxRegionNumber))
+	}
 	return errors.Join(problems...)
+}
+
+// listFrontRegions returns the region of each directory.Front.RegionNumber from 1.
+func (s Spec) listFrontRegions() (regions []string) {
+	for _, front := range s.Fronts {
+		if front.Region != "" && !slices.Contains(regions, front.Region) {
+			regions = append(regions, front.Region)
+		}
+	}
+	return regions
 }
 
 func (s server) validatePlacement() error {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -73,7 +74,8 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 	for _, front := range d.Spec.Fronts {
 		public.Fronts = append(public.Fronts, directory.Front{
 			URL: trimURL(front.URL), Host: front.getHost(), RelayURL: trimURL(cmp.Or(front.RelayURL, front.URL)), BrowserURL: trimURL(front.BrowserURL),
-			ServerName: front.ServerName, IsBehindCDN: front.OriginURL != "",
+			RegionNumber: uint8(slices.Index(d.Spec.listFrontRegions(), front.Region) + 1),
+			ServerName:   front.ServerName, IsBehindCDN: front.OriginURL != "",
 		})
 	}
 	members := cluster.Manifest{Nodes: nodes}

@@ -109,6 +109,8 @@ type Front struct {
 	ServerName string
 	// IsBehindCDN means that another company's server ends the connections to URL.
 	IsBehindCDN bool
+	// RegionNumber is equal for the fronts of one region, and 0 for a front in none.
+	RegionNumber uint8
 }
 
 // Endpoint is a bridge or a probe.

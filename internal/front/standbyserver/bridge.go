@@ -36,6 +36,7 @@ type bridgeLink struct {
 	detector           silenceDetector
 	wasHeard, isSilent bool
 	carriers           map[*clientCarrier]struct{}
+	region             string
 }
 
 func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridgeLink {

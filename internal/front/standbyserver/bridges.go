@@ -3,6 +3,7 @@ package standbyserver
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ func (s *Server) updateBridges(ctx context.Context, nodes []cluster.Node) {
 		} else if s.bridges[node.Name] == nil {
 			s.bridges[node.Name] = s.startBridgeLink(ctx, node)
 		}
+		s.bridges[node.Name].region = node.Region
 	}
 	for _, removed := range previous {
 		removed.stop()
@@ -75,8 +77,9 @@ func (s *Server) getIsolationEnding() ending {
 	return newRefusal(min(max(s.isolationDuration/2, minRetryDelay), maxRetryDelay))
 }
 
-// listCandidates needs s.mutex. It returns the owner, or the bridges for a new session with the avoided ones last.
-func (s *Server) listCandidates(opening *standby.Opening) []*bridgeLink {
+// listCandidates needs s.mutex. It returns the owner, or the bridges for a new session in the
+// region of its client's relays first, and the avoided ones last.
+func (s *Server) listCandidates(opening *standby.Opening, source netip.Addr) []*bridgeLink {
 	if opening.Owner != "" {
 		if link := s.bridges[opening.Owner]; link != nil {
 			return []*bridgeLink{link}
@@ -95,6 +98,9 @@ func (s *Server) listCandidates(opening *standby.Opening) []*bridgeLink {
 		}
 	}
 	rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
+	region := s.options.GetClientRegion(source)
+	near := slices.DeleteFunc(slices.Clone(preferred), func(link *bridgeLink) bool { return link.region != region })
+	preferred = append(near, slices.DeleteFunc(preferred, func(link *bridgeLink) bool { return link.region == region })...)
 	if index := slices.Index(preferred, s.bridges[opening.PreferredBridge]); index > 0 {
 		preferred[0], preferred[index] = preferred[index], preferred[0]
 	}

@@ -105,7 +105,7 @@ type testFront struct {
 func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *testFront {
 	f := &testFront{t: t, bridgeA: &testBridge{channels: make(chan *forward.Channel, 1000)}, bridgeB: &testBridge{channels: make(chan *forward.Channel, 1000)}}
 	key := make(ed25519.PublicKey, ed25519.PublicKeySize)
-	grant := frontgrant.Grant{DirectoryVersion: 2, IsEnabled: true, SealedDirectory: []byte("directory"), Bridges: []cluster.Node{{Name: "a", PublicKey: key}, {Name: "b", PublicKey: key}}}
+	grant := frontgrant.Grant{DirectoryVersion: 2, IsEnabled: true, SealedDirectory: []byte("directory"), Bridges: []cluster.Node{{Name: "a", PublicKey: key}, {Name: "b", PublicKey: key, Placement: cluster.Placement{Region: "east"}}}}
 	ctx, cancel := context.WithCancel(t.Context())
 	options := Options{
 		Config: DefaultConfig().ResolveVolume(false), Registry: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
@@ -113,7 +113,8 @@ func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *test
 		DialBridge: func(_ context.Context, _ tls.Certificate, node cluster.Node, _ string) (net.Conn, error) {
 			return map[string]*testBridge{"a": f.bridgeA, "b": f.bridgeB}[node.Name].acceptLink(ctx)
 		},
-		HasCapacity: func(bool) bool { return true }, GetSchedulingDelay: func() time.Duration { return 0 }, GetNewcomerDelay: func() time.Duration { return 0 },
+		GetClientRegion: func(netip.Addr) string { return "" },
+		HasCapacity:     func(bool) bool { return true }, GetSchedulingDelay: func() time.Duration { return 0 }, GetNewcomerDelay: func() time.Duration { return 0 },
 	}
 	for _, adjust := range adjustments {
 		adjust(&options, f)

@@ -60,6 +60,8 @@ type Options struct {
 	GetSchedulingDelay func() time.Duration
 	// GetNewcomerDelay returns the least hint for a refused new session.
 	GetNewcomerDelay func() time.Duration
+	// GetClientRegion is that of upstream.Balancer.
+	GetClientRegion func(source netip.Addr) string
 	// FreeRequestRate is how many requests a second the standby may take however long that delay is.
 	FreeRequestRate float64
 	Registry        prometheus.Registerer
@@ -210,7 +212,7 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	}
 	s.carriers[opened.id] = opened
 	s.openCount++
-	go s.connectCarrier(opened, s.listCandidates(opening))
+	go s.connectCarrier(opened, s.listCandidates(opening, source))
 	return opened, ending{}
 }
 

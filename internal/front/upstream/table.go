@@ -35,7 +35,7 @@ type tableFollower struct {
 }
 
 // FollowBrokerTable replaces the nodes with those of the operator's signed table, in a deployment
-// that has one, until ctx ends. Relays then go to the cells of region. It must return before Close.
+// that has one, until ctx ends. region is the front's. It must return before Close.
 func (b *Balancer) FollowBrokerTable(ctx context.Context, region string) {
 	f := &tableFollower{Balancer: b, region: region, witnesses: map[*node]cluster.Key{}}
 	for delay := healthInterval; backoff.Sleep(ctx, delay) == nil; delay = min(2*delay, tableInterval) {
@@ -99,7 +99,8 @@ func (f *tableFollower) replaceMembers(table cluster.BrokerTable) error {
 		} else {
 			next[index] = f.startMember(address, index)
 		}
-		next[index].cell, next[index].isNear = table.Brokers[index].Cell, table.Brokers[index].Region == f.region
+		broker := table.Brokers[index]
+		next[index].cell, next[index].region, next[index].isNear = broker.Cell, broker.Region, broker.Region == f.region
 	}
 	f.members.Store(&next)
 	for _, m := range previous {

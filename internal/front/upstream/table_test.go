@@ -26,10 +26,10 @@ func signTable(t *testing.T, operator *clustertest.Cluster, nodes ...*fakeNode) 
 	return new(frontgrant.MarshalTableReply(&cluster.View{Manifest: operator.Manifest}, operator.RootKey, 0))
 }
 
-func followTable(t *testing.T, balancer *Balancer) {
+func followTable(t *testing.T, balancer *Balancer, region string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	follower.Go(func() { balancer.FollowBrokerTable(ctx, "east") })
+	follower.Go(func() { balancer.FollowBrokerTable(ctx, region) })
 	t.Cleanup(func() { cancel(); follower.Wait() })
 }
 
@@ -56,7 +56,8 @@ func selectCells(balancer *Balancer, path string, prefix byte, isTried ...bool) 
 	return cells, len(isSelected)
 }
 
-func TestPublishedTableAddsACellAndKeepsEachPrefixInOne(t *testing.T) {
+// startCells returns a balancer in region that was configured with the first of two cells.
+func startCells(t *testing.T, region string) *Balancer {
 	balancer, nodes := startCluster(t, 2)
 	for range 2 {
 		added := &fakeNode{address: "127.0.0.1:0"}
@@ -66,23 +67,43 @@ func TestPublishedTableAddsACellAndKeepsEachPrefixInOne(t *testing.T) {
 	reply := signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...)
 	nodes[0].tableReply.Store(reply)
 	nodes[1].tableReply.Store(reply)
-	followTable(t, balancer)
+	followTable(t, balancer, region)
 	waitForMembers(t, balancer, nodes...)
-	expectEcho(t, balancer, signaling.ClientPath)
-	var clientCells cell.Set
-	for prefix := range byte(20) {
-		cells, nodeCount := selectCells(balancer, signaling.ClientPath, prefix)
-		if clientCells |= cells; cells == cell.NewSet(0, 1) || nodeCount != 2 {
-			t.Errorf("the clients of one prefix reach %d nodes of cells %b, expected both nodes of one", nodeCount, cells)
+	expectEcho(t, balancer, signaling.RelayPath)
+	return balancer
+}
+
+func TestPublishedTableAddsACellAndKeepsEachPrefixInOne(t *testing.T) {
+	balancer := startCells(t, "")
+	for _, path := range []string{signaling.ClientPath, signaling.RelayPath} {
+		var reachedCells cell.Set
+		for prefix := range byte(20) {
+			cells, nodeCount := selectCells(balancer, path, prefix)
+			if reachedCells |= cells; cells == cell.NewSet(0, 1) || nodeCount != 2 {
+				t.Errorf("%s: one prefix reaches %d nodes of cells %b, expected both nodes of one", path, nodeCount, cells)
+			}
 		}
-		nearCells, _ := selectCells(balancer, signaling.RelayPath, prefix)
-		remainingCells, _ := selectCells(balancer, signaling.RelayPath, prefix, false, false, true, true)
-		if nearCells != cell.NewSet(1) || remainingCells != cell.NewSet(0) {
-			t.Errorf("relays reach cells %b, and %b once those have failed; expected the front's region and then the other", nearCells, remainingCells)
+		if reachedCells != cell.NewSet(0, 1) {
+			t.Errorf("%s: 20 prefixes reach cells %b, expected both", path, reachedCells)
 		}
 	}
-	if clientCells != cell.NewSet(0, 1) {
-		t.Errorf("20 prefixes of clients reach cells %b, expected both", clientCells)
+}
+
+func TestRelaysStayInTheFrontsRegionAndClientsLeaveIt(t *testing.T) {
+	balancer := startCells(t, "east")
+	for _, test := range []struct {
+		path     string
+		isTried  []bool
+		expected cell.Number
+	}{
+		{signaling.RelayPath, nil, 1}, {signaling.RelayPath, []bool{false, false, true, true}, 0},
+		{signaling.ClientPath, nil, 0}, {signaling.ClientPath, []bool{true, true}, 1},
+	} {
+		for prefix := range byte(20) {
+			if cells, _ := selectCells(balancer, test.path, prefix, test.isTried...); cells != cell.NewSet(test.expected) {
+				t.Fatalf("%+v: the requests reach cells %b", test, cells)
+			}
+		}
 	}
 }
 
@@ -105,7 +126,7 @@ func TestOneBrokerCanNeitherReplaceNorRollBackTheTable(t *testing.T) {
 		forged = signTable(t, forger, seized, seized, seized, seized) // Its version is the highest.
 	}
 	outdated, current := signTable(t, operator, seized, seized, seized, seized), signTable(t, operator, nodes...)
-	followTable(t, balancer)
+	followTable(t, balancer, "")
 	expectIgnored(forged)
 	for _, honest := range nodes[1:] {
 		honest.tableReply.Store(current)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"syscall/js"
 	"time"
@@ -27,23 +28,37 @@ const frontTimeout = signaling.MaxPollHold + 8*time.Second
 type platform struct {
 	store *directory.Store
 	// frontIndex is the front that is tried first.
-	frontIndex atomic.Int32
-	history    gather.History
-	fallback   *signaling.DirectoryFallback
+	frontIndex   atomic.Int32
+	history      gather.History
+	fallback     *signaling.DirectoryFallback
+	nearestFront *signaling.NearestFrontFinder
 	// connections is the page's Set of open peer connections and WebSockets.
 	connections js.Value
 	dialGate    dialgate.Gate
 }
 
 func newPlatform(store *directory.Store, connections js.Value) *platform {
-	// Only RelayPath has the CORS header, and a broker answers a directory request on either path.
-	return &platform{store: store, connections: connections, fallback: signaling.NewDirectoryFallback(store, func(ctx context.Context, front directory.Front, body []byte, validate func([]byte) error) error {
-		reply, err := postRequest(ctx, front.URL+signaling.RelayPath, body, signaling.MaxReplySize)
+	p := &platform{store: store, connections: connections}
+	p.fallback = signaling.NewDirectoryFallback(store, newFrontPoster(func(front directory.Front) string { return front.URL }))
+	// The browser decides when a connection closes.
+	dial := func(directory.Front) (signaling.FrontPoster, func()) { return newFrontPoster(getRelayURL), func() {} }
+	p.nearestFront = signaling.NewNearestFrontFinder(store, dial, func(front directory.Front) {
+		p.frontIndex.Store(int32(max(slices.Index(store.Current().Fronts, front), 0)))
+	})
+	return p
+}
+
+func getRelayURL(front directory.Front) string { return cmp.Or(front.BrowserURL, front.RelayURL) }
+
+// newFrontPoster uses RelayPath. Only that has the CORS header, and a broker answers a directory request on either path.
+func newFrontPoster(getURL func(directory.Front) string) signaling.FrontPoster {
+	return func(ctx context.Context, front directory.Front, body []byte, validate func([]byte) error) error {
+		reply, err := postRequest(ctx, getURL(front)+signaling.RelayPath, body, signaling.MaxReplySize)
 		if err != nil {
 			return err
 		}
 		return validate(reply)
-	})}
+	}
 }
 
 // trackConnection lets the page close connection if the core crashes.
@@ -57,6 +72,7 @@ func (*platform) PostToProbe(ctx context.Context, probe directory.Endpoint, path
 }
 
 func (p *platform) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	p.nearestFront.PrepareRequest(ctx, context.Background())
 	err := p.postToFronts(ctx, request.Path, request.Body, request.Validate)
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		p.fallback.HandleResult(context.Background(), err)
@@ -71,7 +87,7 @@ func (p *platform) postToFronts(ctx context.Context, path string, body []byte, v
 	for offset := range fronts {
 		index := (firstIndex + offset) % len(fronts)
 		frontContext, cancel := context.WithTimeout(ctx, frontTimeout)
-		reply, err := postRequest(frontContext, cmp.Or(fronts[index].BrowserURL, fronts[index].RelayURL)+path, body, signaling.MaxReplySize)
+		reply, err := postRequest(frontContext, getRelayURL(fronts[index])+path, body, signaling.MaxReplySize)
 		cancel()
 		if err == nil {
 			err = validate(reply)

@@ -30,7 +30,7 @@ type Grant struct {
 	Credential cluster.FrontCredential
 	// SealedDirectory is the signed directory, or its summary, under linkkeys.Keys.Directory.
 	SealedDirectory []byte
-	// Bridges have a name, a key and a link address.
+	// Bridges have a name, a key, a link address and a region.
 	Bridges []cluster.Node
 }
 
@@ -74,6 +74,9 @@ func (g Grant) Marshal() []byte {
 	for _, bridge := range g.Bridges {
 		output = lengthprefix.AppendShort(lengthprefix.AppendShort(lengthprefix.AppendShort(output, bridge.Name), bridge.LinkAddress), bridge.PublicKey)
 	}
+	for _, bridge := range g.Bridges {
+		output = lengthprefix.AppendShort(output, bridge.Region)
+	}
 	return output
 }
 
@@ -94,6 +97,10 @@ func Parse(body []byte) (Grant, error) {
 		grant.Bridges = append(grant.Bridges, cluster.Node{
 			Role: cluster.RoleBridge, Name: string(decoder.ReadShortBytes()), LinkAddress: string(decoder.ReadShortBytes()), PublicKey: readField(make([]byte, ed25519.PublicKeySize)),
 		})
+	}
+	decoder.BeginOptionalFields()
+	for index := range grant.Bridges {
+		grant.Bridges[index].Region = string(decoder.ReadShortBytes())
 	}
 	if !decoder.IsValid() {
 		return Grant{}, errors.New("the broker's reply is not a front grant")

@@ -124,8 +124,9 @@ type Transport struct {
 	// moveCount counts the calls of startMove.
 	moveCount                               atomic.Uint64
 	isFindingFront, isSurplusCheckScheduled atomic.Bool
-	// fallback is nil for a client.
-	fallback *signaling.DirectoryFallback
+	// fallback and nearestFront are nil for a client.
+	fallback     *signaling.DirectoryFallback
+	nearestFront *signaling.NearestFrontFinder
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -135,7 +136,7 @@ type Transport struct {
 	lastSuccess    string
 	// refusingFront is tried second, until any front replies.
 	refusingFront *front
-	// lateFront replied to a probe after refusingFront did. It is tried first, until it replies again or fails.
+	// lateFront replied to a probe after refusingFront did, or is a relay's nearest. It is tried first, until it replies again or fails.
 	lateFront *front
 }
 
@@ -154,6 +155,7 @@ func NewRelay(store *directory.Store, options Options) *Transport {
 	t := newTransport(store, options, func(f directory.Front) route { return route{baseURL: f.RelayURL} })
 	t.hedgeDelay, t.replyTimeout = math.MaxInt64/2, relayReplyTimeout
 	t.fallback = signaling.NewDirectoryFallback(store, t.postToClientRoute)
+	t.nearestFront = signaling.NewNearestFrontFinder(store, t.dialForMeasurement, t.moveToFront)
 	return t
 }
 
@@ -210,6 +212,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 // The error is signaling.ErrSuspectFront if Validate returned that. Any other is an *Error,
 // which wraps the context's error if that ended first.
 func (t *Transport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	if t.nearestFront != nil {
+		t.nearestFront.PrepareRequest(ctx, t.lifetime)
+	}
 	sent := &message{Request: request}
 	err := t.runExchange(ctx, t.getFronts(), sent)
 	if errors.Is(context.Cause(ctx), signaling.ErrOvertaken) {

@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"context"
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/signaling"
+)
+
+// dialForMeasurement is a signaling.FrontDialer. Its connection is apart from those of the polls.
+func (t *Transport) dialForMeasurement(entry directory.Front) (_ signaling.FrontPoster, closeConnection func()) {
+	target := &front{route: t.getRoute(entry), transport: t}
+	return func(ctx context.Context, _ directory.Front, body []byte, validate func(reply []byte) error) error {
+		result := t.runAttempt(ctx, &attempt{front: target}, &message{Request: signaling.Request{Path: signaling.RelayPath, Body: body}}, func(event) {})
+		if result.err != nil {
+			return result.err
+		}
+		return validate(result.reply)
+	}, target.closeConnections
+}
+
+// moveToFront has the next request try entry first. The connections to other fronts close once their polls have ended.
+func (t *Transport) moveToFront(entry directory.Front) {
+	fronts := t.getFronts()
+	index := slices.IndexFunc(fronts, func(f *front) bool { return f.route == t.getRoute(entry) })
+	if index <= 0 {
+		return
+	}
+	t.setLateFront(fronts[index])
+	for _, other := range slices.Delete(fronts, index, index+1) {
+		other.retireConnections()
+	}
+}
