@@ -57,7 +57,7 @@ func TestSlotsWithTCPAreKeptForClientsWithoutUDP(t *testing.T) {
 		"UDP spare without STUN":     {spareWithoutSTUN, countsByGroup{tcpIPv4Group: 2}, countsByGroup{}},
 		"UDP spare, no other relay":  {newRequest(signaling.KindSpare, nat.Symmetric, udp), countsByGroup{tcpIPv4Group: 1}, countsByGroup{tcpIPv4Group: 6}},
 	} {
-		if actual := countAssignments(test.request, test.freeSlots); !maps.Equal(actual, test.expected) {
+		if actual := countAssignments(test.request, test.freeSlots, 6); !maps.Equal(actual, test.expected) {
 			t.Errorf("%s: the assignments by group are %v, expected %v", name, actual, test.expected)
 		}
 	}
