@@ -19,17 +19,42 @@ func TestResumeIsServedWhenItsPrefixHasFilledItsSubset(t *testing.T) {
 			relays = append(relays, c.startRelays(100, relayOptions{class: nat.PortRestricted, capacity: 4, node: anyNode})...)
 		}
 		client, matchCount := c.newClient(nat.PortRestricted, anyNode), 0
-		for answer, err := client.send(signaling.KindNew); err == nil; answer, err = client.send(signaling.KindNew) {
+		for answer, err := client.send(signaling.KindSpare); err == nil; answer, err = client.send(signaling.KindSpare) {
 			findRelay(relays, answer).connect(answer.Match)
 			matchCount++
 		}
 		if matchCount > 3*relayCount {
-			c.t.Fatalf("new sessions got %d slots, expected those of half of the %d relays", matchCount, relayCount)
+			c.t.Fatalf("spares got %d slots, expected those of half of the %d relays", matchCount, relayCount)
 		}
 		for range 100 {
 			client.issueTickets(1)
 			answer := client.requireMatch(signaling.KindResume)
 			findRelay(relays, answer).connect(answer.Match)
+		}
+	})
+}
+
+func TestNewSessionsOfOnePrefixCanUseEverySlot(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
+		const relayCount = 600
+		var relays []*testRelay
+		for range relayCount / 100 {
+			relays = append(relays, c.startRelays(100, relayOptions{class: nat.PortRestricted, capacity: 4})...)
+		}
+		client, disclosed := c.newClient(nat.PortRestricted, 0), map[*testRelay]bool{}
+		for matchCount := range 4 * relayCount {
+			answer, err := client.send(signaling.KindNew)
+			if err != nil {
+				c.t.Fatalf("%d of %d slots are matched: %v", matchCount, 4*relayCount, err)
+			}
+			relay := findRelay(relays, answer)
+			relay.connect(answer.Match)
+			// The subset is half of the relays. It must not grow before its slots are taken.
+			if disclosed[relay] = true; matchCount < relayCount*3/2 && len(disclosed) > relayCount*5/8 {
+				c.t.Fatalf("%d matches disclosed %d relays", matchCount+1, len(disclosed))
+			}
 		}
 	})
 }
