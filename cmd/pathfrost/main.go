@@ -22,7 +22,7 @@ func main() {
 		newClientCommand(), newBrowserCommand(), newLinksCommand(), newDoctorCommand(), newResetTUNCommand(),
 		role.NewRelayCommand("relay"), newWebCommand(),
 		newBrokerCommand(), newBridgeCommand(), newFrontCommand(), newProbeCommand(), newGatewayCommand(),
-		newInitCommand(), newPublishCommand(), newPrintLinksCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newUpgradeCommand(), newDemoCommand(),
+		newInitCommand(), newPublishCommand(), newAddBridgeCommand(), newPrintLinksCommand(), newDelegateCommand(), newStatusCommand(), newCheckCommand(), newUpgradeCommand(), newDemoCommand(),
 	)
 	role.Execute(root)
 }

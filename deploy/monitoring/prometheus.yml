@@ -1,4 +1,5 @@
-# List the metrics_listen of each broker, bridge, probe and front. The alert rules rely on the job name.
+# `pathfrost init` and `pathfrost publish` write prometheus-targets.json. Copy it beside this file after each;
+# Prometheus reads it again by itself. The alert rules rely on the job name.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -6,5 +7,5 @@ rule_files:
   - alerts.yml
 scrape_configs:
   - job_name: pathfrost
-    static_configs:
-      - targets: ["10.0.1.1:9100", "10.0.1.2:9100", "10.0.1.3:9100", "10.0.2.1:9100", "10.0.2.2:9100"]
+    file_sd_configs:
+      - files: [prometheus-targets.json]

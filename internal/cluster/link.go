@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,8 +31,6 @@ const (
 	maxLinksPerPeer = 128
 	// acceptRetryDelay keeps the accept loop from spinning while descriptors are short.
 	acceptRetryDelay = 50 * time.Millisecond
-	// noProtocolAlert is no_application_protocol (RFC 7301), from a release without versionsProtocol.
-	noProtocolAlert tls.AlertError = 120
 )
 
 // ErrNotMember reports a peer whose key is not in the current manifest.
@@ -103,8 +100,6 @@ func DialNode(ctx context.Context, certificate tls.Certificate, node Node, proto
 		},
 	})
 	switch {
-	case err != nil && strings.HasSuffix(err.Error(), noProtocolAlert.Error()): // A received alert has no exported type.
-		return nil, newMismatchError(node, protocol, nil)
 	case err != nil:
 		return nil, fmt.Errorf("dial node %s: %w", node.Name, err)
 	case conn.ConnectionState().NegotiatedProtocol == versionsProtocol:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -44,9 +45,25 @@ func FetchStatus(ctx context.Context, certificate tls.Certificate, node Node) ([
 	return fetchReply(ctx, certificate, node, StatusProtocol)
 }
 
-// linkReportProtocol makes a node dial every other node. It replies with a
+// linkReportProtocol makes a node dial its ListLinkTestPeers. It replies with a
 // LinkReport in JSON, and only to the operator.
 const linkReportProtocol = "pathfrost-links/1"
+
+// linkTestPeerCount keeps the dials of a test of all nodes in proportion to their number.
+const linkTestPeerCount = 32
+
+// ListLinkTestPeers returns the nodes that the named one dials for its LinkReport: the brokers, and up
+// to linkTestPeerCount nodes that are evenly spaced in the manifest. Each node is thus dialed by as many.
+func (m *Manifest) ListLinkTestPeers(name string) (peers []Node) {
+	ownIndex, otherCount := slices.IndexFunc(m.Nodes, func(node Node) bool { return node.Name == name }), len(m.Nodes)-1
+	for offset := range otherCount {
+		node := m.Nodes[(ownIndex+1+offset)%len(m.Nodes)]
+		if isSampled := offset*linkTestPeerCount%otherCount < linkTestPeerCount; isSampled || node.Role == RoleBroker {
+			peers = append(peers, node)
+		}
+	}
+	return peers
+}
 
 // LinkReport is a node's own test of its links.
 type LinkReport struct {
@@ -73,7 +90,7 @@ func (m *Member) serveLinkReport(ctx context.Context, conn *Conn) {
 	report := LinkReport{Time: time.Now(), Failures: map[string]string{}}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	m.syncAllPeers(ctx, m.callPeer, m.View().Nodes, func(node Node, _ *Vote, err error) {
+	m.syncAllPeers(ctx, m.callPeer, m.View().ListLinkTestPeers(m.Name()), func(node Node, _ *Vote, err error) {
 		if err != nil {
 			report.Failures[node.Name] = err.Error()
 		}

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"text/tabwriter"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -49,15 +48,15 @@ type warning string
 
 func (w warning) Error() string { return string(w) }
 
-const verdictFailed = "FAIL"
+const verdictPassed, verdictWarning, verdictFailed = "ok", "warn", "FAIL"
 
 func getVerdict(err error) string {
 	if _, isWarning := errors.AsType[warning](err); isWarning {
-		return "warn"
+		return verdictWarning
 	} else if err != nil {
 		return verdictFailed
 	}
-	return "ok"
+	return verdictPassed
 }
 
 // checker holds what the checks share.
@@ -70,6 +69,8 @@ type checker struct {
 	defaultsByRole map[string]any
 	// exitCheckTime is when the bridges have tested the canaries that they had at the start.
 	exitCheckTime time.Time
+	// sampleFetchers reads the metrics of each node once, by its name.
+	sampleFetchers map[string]func() (samples, error)
 	// getPublicAddresses returns the addresses of this machine that STUN reports.
 	getPublicAddresses func() []netip.Addr
 }
@@ -86,22 +87,20 @@ func Check(ctx context.Context, d *deployment.Deployment, defaultsByRole map[str
 	shared.defaultsByRole, shared.exitCheckTime = defaultsByRole, time.Now().Add(canaryDelay)
 	defer shared.transport.CloseIdleConnections()
 	shared.getPublicAddresses = sync.OnceValue(func() []netip.Addr { return findPublicAddresses(ctx, d.Manifest.Directory.STUNServers) })
+	shared.sampleFetchers = map[string]func() (samples, error){}
+	for _, node := range d.Manifest.Nodes {
+		shared.sampleFetchers[node.Name] = sync.OnceValues(func() (samples, error) { return fetchSamples(ctx, d, node) })
+	}
 	checks := shared.listChecks()
 	details, failures := runConcurrently(checks, func(c check) (string, error) { return c.run(ctx) })
 
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	failureCount := 0
-	for index, c := range checks {
-		verdict, detail := getVerdict(failures[index]), details[index]
-		if failures[index] != nil {
-			detail = strings.ReplaceAll(failures[index].Error(), "\n", "; ")
-		}
-		if verdict == verdictFailed {
+	results, failureCount := make([]checkResult, len(checks)), 0
+	for index, finished := range checks {
+		if results[index] = newCheckResult(finished, details[index], failures[index]); results[index].verdict == verdictFailed {
 			failureCount++
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", verdict, c.subject, c.name, removeControlCharacters(detail))
 	}
-	if err := table.Flush(); err != nil {
+	if err := writeCheckResults(output, results, d.Manifest); err != nil {
 		return err
 	}
 	if failureCount > 0 {
@@ -173,12 +172,21 @@ func (c *checker) listEndpointChecks(endpoint directory.Endpoint, name string, r
 	return checks
 }
 
-func (c *checker) checkOpenBridges(ctx context.Context) (string, error) {
-	status, err := FetchStatus(ctx, c.deployment, 0)
-	if err != nil {
-		return "", err
+// fetchSharedSamples reads the metrics of node once for all checks.
+func (c *checker) fetchSharedSamples(ctx context.Context, node cluster.Node) (samples, error) {
+	if fetch := c.sampleFetchers[node.Name]; fetch != nil {
+		return fetch()
 	}
-	return "a bridge accepts them", status.checkOpenBridges()
+	return fetchSamples(ctx, c.deployment, node)
+}
+
+func (c *checker) checkOpenBridges(ctx context.Context) (string, error) {
+	bridges := c.deployment.Manifest.ListNodes(cluster.RoleBridge)
+	readings, failures := runConcurrently(bridges, func(node cluster.Node) (reading, error) {
+		totals, err := c.fetchSharedSamples(ctx, node)
+		return reading{totals: totals}, err
+	})
+	return "a bridge accepts them", summarizeReadings(bridges, readings, failures, 0).checkOpenBridges()
 }
 
 // checkPublication tests that the manifest which the other checks expect is the operator's last word.
@@ -225,7 +233,7 @@ func (c *checker) checkNode(ctx context.Context, node cluster.Node) (string, err
 	if skew := max(startTime.Sub(report.Time), time.Until(report.Time)); skew > maxClockSkew {
 		problems = append(problems, fmt.Errorf("its clock differs from this machine's by %s: run NTP on both", skew.Round(time.Second)))
 	}
-	return fmt.Sprintf("reaches %d other nodes", len(c.deployment.Manifest.Nodes)-1), errors.Join(problems...)
+	return fmt.Sprintf("reaches %d other nodes", len(c.deployment.Manifest.ListLinkTestPeers(node.Name))), errors.Join(problems...)
 }
 
 func (c *checker) newCertificateCheck(subject, url string) check {

@@ -71,7 +71,7 @@ func (c *checker) checkBridgeURL(ctx context.Context, bridge directory.Endpoint)
 }
 
 func (c *checker) checkBridgeKernel(ctx context.Context, node cluster.Node) (string, error) {
-	own, err := fetchSamples(ctx, c.deployment, node)
+	own, err := c.fetchSharedSamples(ctx, node)
 	if err != nil {
 		return "", err
 	}
@@ -94,7 +94,7 @@ func checkWindowShrinking(own samples, isTrial bool) error {
 }
 
 func (c *checker) checkBridgeExit(ctx context.Context, node cluster.Node) (string, error) {
-	own, err := fetchSamples(ctx, c.deployment, node)
+	own, err := c.fetchSharedSamples(ctx, node)
 	if err != nil {
 		return "", err
 	}

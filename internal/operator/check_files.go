@@ -16,7 +16,7 @@ var errDenyList = fmt.Errorf("an entry of the deny list denies nothing, or %w", 
 // newFileCheck fails with problem while the gauge metricName says that node cannot load a file.
 func (c *checker) newFileCheck(node cluster.Node, checkName, metricName string, problem error) check {
 	return check{node.Name, checkName, func(ctx context.Context) (string, error) {
-		own, err := fetchSamples(ctx, c.deployment, node)
+		own, err := c.fetchSharedSamples(ctx, node)
 		if err == nil && own.selectMetric(metricName).sum() > 0 {
 			err = problem
 		}

@@ -135,8 +135,6 @@ func (c *checker) checkRepeatedOffers(ctx context.Context, target route) (string
 			stallCount++
 		case err != nil:
 			return "", err
-		case observation.Node == options.FailingNode:
-			return "", fmt.Errorf("%s must be updated for this check", observation.Node)
 		case options.FailingNode == "":
 			options.FailingNode = observation.Node
 		}

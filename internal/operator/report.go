@@ -35,6 +35,7 @@ const (
 type Status struct {
 	WindowSeconds float64       `json:"window_seconds"`
 	Nodes         []NodeStatus  `json:"nodes"`
+	Groups        []GroupStatus `json:"groups"`
 	Pool          []PoolStatus  `json:"pool"`
 	TCP           TCPStatus     `json:"tcp"`
 	Matches       []MatchStatus `json:"matches"`
@@ -164,6 +165,7 @@ func summarizeReadings(nodes []cluster.Node, readings []reading, failures []erro
 			class.String(), pool.selectMetric("broker_relays").sum(), pool.selectMetric("broker_slots").sum(), pool.selectMetric("broker_free_slots").sum(),
 		})
 	}
+	status.Groups = summarizeGroups(nodes, status.Nodes)
 	status.TCP = summarizeTCP(readings, all)
 	status.addMatches(nodes, readings, all)
 	status.addRequests(all)

@@ -39,14 +39,15 @@ func (s *Status) checkOpenBridges() error {
 	return nil
 }
 
-// WriteText writes the status as tables.
+// WriteText writes the status as tables. Of more than maxListedNodes nodes it lists those that are not ready.
 func (s *Status) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	s.writeGroups(table)
 	fmt.Fprintln(table, "NODE\tSTATE\tUPTIME\tVERSION\tLOAD")
 	for _, node := range s.Nodes {
 		if node.State == stateUnreachable {
 			fmt.Fprintf(table, "%s\t%s\t-\t-\t%s\n", node.Name, node.State, node.Error)
-		} else {
+		} else if node.State != stateReady || len(s.Nodes) <= maxListedNodes {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, time.Duration(node.UptimeSeconds)*time.Second, node.Version, cmp.Or(node.Error, node.formatLoad()))
 		}
 	}

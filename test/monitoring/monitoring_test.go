@@ -77,15 +77,9 @@ func TestEveryQueryHasDataOnARunningCluster(t *testing.T) {
 	require.NoError(t, err)
 	child := demotest.Start(t, executable, nil, "--socks", socksAddress, "--relay-half-life", "4s")
 	stateDirectory, deadline := child.StateDirectory, time.Now().Add(3*time.Minute)
-	running, err := deployment.Open(filepath.Join(stateDirectory, "demo-deployment"))
-	require.NoError(t, err)
-	var targets []string
-	for _, node := range slices.Concat(running.Spec.Brokers, running.Spec.Bridges, []deployment.Node{running.Spec.Fronts[0].Node}) {
-		targets = append(targets, fmt.Sprintf("%q", node.Settings["metrics_listen"]))
-	}
 	configPath := filepath.Join(stateDirectory, "prometheus.yml")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
-		"scrape_configs: [{job_name: pathfrost, scrape_interval: 1s, static_configs: [{targets: [%s]}]}]", strings.Join(targets, ", ")), 0o600))
+		"scrape_configs: [{job_name: pathfrost, scrape_interval: 1s, file_sd_configs: [{files: [%q]}]}]", filepath.Join(stateDirectory, "demo-deployment", deployment.TargetsFileName)), 0o600))
 	var group process.Group
 	defer group.Stop(10 * time.Second)
 	_, err = group.Start(process.Entry{Name: "prometheus"}, exec.Command("prometheus", "--config.file", configPath,

@@ -168,7 +168,7 @@ func (d *Deployment) CommitPending() error {
 		return err
 	}
 	d.Manifest = d.pending.manifest
-	if err := errors.Join(d.writeEpochs(), writeTOML(operatorDirectory, installedFileName, d.pending.Installed), d.writeLink(isNewDeployment)); err != nil {
+	if err := errors.Join(d.writeEpochs(), writeTOML(operatorDirectory, installedFileName, d.pending.Installed), d.writeLink(isNewDeployment), d.writeTargets()); err != nil {
 		return err
 	}
 	d.pending = pendingPublish{}

@@ -1,0 +1,87 @@
+//go:build linux
+
+package process_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+// mockHost stands in for ssh, sudo and systemctl. The remote command runs here, with /var/lib below directory.
+type mockHost struct{ directory string }
+
+func newMockHost(t *testing.T) mockHost {
+	host := mockHost{t.TempDir()}
+	for name, script := range map[string]string{
+		"ssh":       `exec sh -c "$(printf %s "$3" | sed "s|/var/lib|$MOCK_HOST/var/lib|g")"`,
+		"sudo":      `shift; exec "$@"`,
+		"systemctl": `echo "$1" >> "$MOCK_HOST/calls"; ! test -e "$MOCK_HOST/fail-$1"`,
+	} {
+		// A file that this process has open for writing cannot be executed while another test forks.
+		output, err := exec.Command("sh", "-c", `printf '#!/bin/sh\n%s\n' "$1" > "$0"; chmod +x "$0"`, filepath.Join(host.directory, name), script).CombinedOutput()
+		if err != nil {
+			t.Fatalf("write %s: %v\n%s", name, err, output)
+		}
+	}
+	return host
+}
+
+func (h mockHost) addBridge(c *testCluster, bridge deployment.Node, flags ...string) (string, error) {
+	command := exec.CommandContext(c.t.Context(), executable, slices.Concat([]string{
+		"add-bridge", c.Deployment.Path, bridge.Name, "--url", bridge.URL, "--link-address", bridge.LinkAddress, "--ssh", "host.invalid",
+	}, flags)...)
+	command.Env = append(os.Environ(), "MOCK_HOST="+h.directory, "PATH="+h.directory+":"+os.Getenv("PATH"))
+	output, err := command.CombinedOutput()
+	published, openErr := deployment.Open(c.Deployment.Path)
+	require.NoError(c.t, openErr)
+	c.signedDirectories = slices.Concat(c.signedDirectories, published.Manifest.Directory.Signed)
+	return string(output), err
+}
+
+func TestOneCommandAddsAndReplacesABridge(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	c, host := startCluster(t, 3, 1, nil), newMockHost(t)
+	installedDirectory, specPath := filepath.Join(host.directory, "var/lib/pathfrost/bridge"), filepath.Join(c.Deployment.GetOperatorDirectory(), deployment.SpecFileName)
+	bridge := deployment.Node{Name: "bridge-2", URL: "wss://" + allocateAddress(t), LinkAddress: allocateAddress(t)}
+	expectResult := func(isSuccess bool, expected string, flags ...string) {
+		t.Helper()
+		if output, err := host.addBridge(c, bridge, flags...); (err == nil) != isSuccess || !strings.Contains(output, expected) {
+			t.Fatalf("add-bridge %s %v: %v, expected %q in:\n%s", bridge.Name, flags, err, expected, output)
+		}
+	}
+	failurePath := filepath.Join(host.directory, "fail-enable")
+	require.NoError(t, os.WriteFile(failurePath, nil, 0o600))
+	expectResult(false, "bridge-2 is published but not installed")
+	require.NoError(t, os.Remove(failurePath))
+	expectResult(true, "bridge-2 is installed and started")
+	expectResult(true, "have already left")
+
+	bridge.Name = "bridge-3"
+	other := bridge
+	bridge.LinkAddress = allocateAddress(t)
+	expectResult(false, "already runs another bridge")
+	if spec, err := os.ReadFile(specPath); err != nil || strings.Contains(string(spec), bridge.Name) {
+		t.Fatalf("a refused command has changed %s (error: %v)", deployment.SpecFileName, err)
+	}
+	bridge = other
+	expectResult(true, "revoked bridge-2", "--replace", "bridge-2")
+
+	// The installed directory is all that the bridge needs, and the operator's machine has no copy.
+	require.NoError(t, os.Symlink(installedDirectory, filepath.Join(c.Deployment.Path, bridge.Name)))
+	if info, err := os.Stat(filepath.Join(installedDirectory, "node.key")); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("the installed key has error %v or can be read by others", err)
+	}
+	c.findProcess("bridge-1").Signal(os.Kill)
+	c.startServer("bridge", bridge.Name)
+	c.startRelays(2)
+	checkTransfer(t, c.startClient("client"))
+}
