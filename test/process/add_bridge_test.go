@@ -3,6 +3,7 @@
 package process_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -76,10 +77,14 @@ func TestOneCommandAddsAndReplacesABridge(t *testing.T) {
 	expectResult(true, "revoked bridge-2", "--replace", "bridge-2")
 
 	// The installed directory is all that the bridge needs, and the operator's machine has no copy.
-	require.NoError(t, os.Symlink(installedDirectory, filepath.Join(c.Deployment.Path, bridge.Name)))
 	if info, err := os.Stat(filepath.Join(installedDirectory, "node.key")); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("the installed key has error %v or can be read by others", err)
 	}
+	configPath := filepath.Join(installedDirectory, "config.toml")
+	settings, err := os.ReadFile(configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, "metrics_listen = %q\n%s", allocateAddress(t), settings), 0o600))
+	require.NoError(t, os.Rename(installedDirectory, filepath.Join(c.Deployment.Path, bridge.Name)))
 	c.findProcess("bridge-1").Signal(os.Kill)
 	c.startServer("bridge", bridge.Name)
 	c.startRelays(2)

@@ -1,12 +1,17 @@
 package upstream
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
@@ -22,6 +27,8 @@ const (
 	rootKeyWitnessCount = 2
 	// removalDelay lets a node that has left the table finish its offers.
 	removalDelay = signaling.SearchTimeout + time.Second
+	// tableFileName holds the hash of the configured addresses, and then the reply with the adopted table.
+	tableFileName = "broker-table.bin"
 )
 
 // tableFollower is the state of FollowBrokerTable.
@@ -29,15 +36,22 @@ type tableFollower struct {
 	*Balancer
 	region  string
 	version uint64
+	// filePath is empty without a state directory. A file with another configurationHash is ignored.
+	filePath          string
+	configurationHash []byte
 	// rootKey is nil until enough nodes have named one. Until then witnesses has the key that each has named.
 	rootKey   *cluster.Key
 	witnesses map[*node]cluster.Key
 }
 
 // FollowBrokerTable replaces the nodes with those of the operator's signed table, in a deployment
-// that has one, until ctx ends. region is the front's. It must return before Close.
-func (b *Balancer) FollowBrokerTable(ctx context.Context, region string) {
+// that has one, until ctx ends. region is the front's. With a stateDirectory, a restart does not need
+// the configured nodes. It must return before Close.
+func (b *Balancer) FollowBrokerTable(ctx context.Context, region, stateDirectory string) {
 	f := &tableFollower{Balancer: b, region: region, witnesses: map[*node]cluster.Key{}}
+	if stateDirectory != "" {
+		f.loadTable(filepath.Join(stateDirectory, tableFileName))
+	}
 	for delay := healthInterval; backoff.Sleep(ctx, delay) == nil; delay = min(2*delay, tableInterval) {
 		for _, source := range b.listMembers() {
 			if source.isResponsive() {
@@ -61,6 +75,24 @@ func (f *tableFollower) fetchTable(ctx context.Context, source *node) {
 	f.version = table.Version
 	if err := f.replaceMembers(table); err != nil {
 		f.logger.Error("the published broker table is invalid", "error", err)
+	} else if f.filePath != "" {
+		if err := atomicfile.WriteState(f.filePath, slices.Concat(f.configurationHash, response.Body)); err != nil {
+			f.logger.Warn("cannot save the broker table", "error", err)
+		}
+	}
+}
+
+// loadTable adopts the table and the root key in filePath. The members must still be the configured nodes.
+func (f *tableFollower) loadTable(filePath string) {
+	digest := sha256.New()
+	for _, m := range f.listMembers() {
+		digest.Write([]byte(m.address + "\n"))
+	}
+	f.filePath, f.configurationHash = filePath, digest.Sum(nil)
+	content, _ := os.ReadFile(filePath)
+	reply, isSameConfiguration := bytes.CutPrefix(content, f.configurationHash)
+	if rootKey, table, err := frontgrant.ParseTableReply(reply); isSameConfiguration && err == nil && f.replaceMembers(table) == nil {
+		f.rootKey, f.version = &rootKey, table.Version
 	}
 }
 

@@ -3,6 +3,8 @@ package upstream
 import (
 	"context"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -26,10 +28,10 @@ func signTable(t *testing.T, operator *clustertest.Cluster, nodes ...*fakeNode) 
 	return new(frontgrant.MarshalTableReply(&cluster.View{Manifest: operator.Manifest}, operator.RootKey, 0))
 }
 
-func followTable(t *testing.T, balancer *Balancer, region string) {
+func followTable(t *testing.T, balancer *Balancer, region, stateDirectory string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	follower.Go(func() { balancer.FollowBrokerTable(ctx, region) })
+	follower.Go(func() { balancer.FollowBrokerTable(ctx, region, stateDirectory) })
 	t.Cleanup(func() { cancel(); follower.Wait() })
 }
 
@@ -67,7 +69,7 @@ func startCells(t *testing.T, region string) *Balancer {
 	reply := signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...)
 	nodes[0].tableReply.Store(reply)
 	nodes[1].tableReply.Store(reply)
-	followTable(t, balancer, region)
+	followTable(t, balancer, region, "")
 	waitForMembers(t, balancer, nodes...)
 	expectEcho(t, balancer, signaling.RelayPath)
 	return balancer
@@ -107,6 +109,30 @@ func TestRelaysStayInTheFrontsRegionAndClientsLeaveIt(t *testing.T) {
 	}
 }
 
+func TestRestartedFrontUsesTheSavedTableUnlessItsBrokersWereEdited(t *testing.T) {
+	balancer, nodes := startCluster(t, 4)
+	stateDirectory, reply := t.TempDir(), signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...)
+	startFront := func(configured *fakeNode) *Balancer {
+		started := New([]string{configured.address}, balancer.logger)
+		t.Cleanup(started.Close)
+		followTable(t, started, "", stateDirectory)
+		return started
+	}
+	nodes[0].tableReply.Store(reply)
+	waitForMembers(t, startFront(nodes[0]), nodes...)
+	require.WaitUntil(t, testTimeout, "the table is saved", func() bool {
+		_, err := os.Stat(filepath.Join(stateDirectory, tableFileName))
+		return err == nil
+	})
+	nodes[0].tableReply.Store(new([]byte))
+	waitForMembers(t, startFront(nodes[0]), nodes...)
+
+	edited := &tableFollower{Balancer: balancer}
+	if edited.loadTable(filepath.Join(stateDirectory, tableFileName)); edited.rootKey != nil {
+		t.Error("a front with other brokers in its configuration trusts the saved root key")
+	}
+}
+
 func TestOneBrokerCanNeitherReplaceNorRollBackTheTable(t *testing.T) {
 	fulltier.Require(t)
 	balancer, nodes := startCluster(t, 4)
@@ -126,7 +152,7 @@ func TestOneBrokerCanNeitherReplaceNorRollBackTheTable(t *testing.T) {
 		forged = signTable(t, forger, seized, seized, seized, seized) // Its version is the highest.
 	}
 	outdated, current := signTable(t, operator, seized, seized, seized, seized), signTable(t, operator, nodes...)
-	followTable(t, balancer, "")
+	followTable(t, balancer, "", "")
 	expectIgnored(forged)
 	for _, honest := range nodes[1:] {
 		honest.tableReply.Store(current)

@@ -21,7 +21,7 @@ func startFrontStandIn(brokers *upstream.Balancer) (_ sender, stop func()) {
 	started := queueingSender{brokers, queue.New()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
-	worker.Go(func() { brokers.FollowBrokerTable(ctx, "") })
+	worker.Go(func() { brokers.FollowBrokerTable(ctx, "", "") })
 	worker.Go(func() { started.queue.Run(ctx, brokers) })
 	return started, func() {
 		cancel()
