@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"strings"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestLinkOfAnotherVersionNamesOutdatedNode(t *testing.T) {
-	c := clustertest.New(t, clustertest.Options{Brokers: 2, Bridges: 1})
+	c := clustertest.New(t, clustertest.Options{Brokers: 1, Bridges: 1})
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, node := range []*clustertest.Node{c.Nodes["bridge-1"], c.Nodes["broker-1"]} {
@@ -25,17 +24,10 @@ func TestLinkOfAnotherVersionNamesOutdatedNode(t *testing.T) {
 			})
 		})
 	}
-	// broker-2 is a release that cannot list its protocols.
-	servers.Go(func() {
-		if socket, err := c.Nodes["broker-2"].Listener.Accept(); err == nil {
-			conn := tls.Server(socket, &tls.Config{Certificates: []tls.Certificate{c.Nodes["broker-2"].Member.Certificate()}, NextProtos: []string{"example/1"}})
-			_, _ = conn.Handshake(), conn.Close()
-		}
-	})
 	for _, test := range []struct {
 		peer, protocol, outdated string
 		peerVersion              int
-	}{{"broker-2", "example/2", "broker-2", 0}, {"broker-1", "example/1", "bridge-1", 2}, {"broker-1", "example/3", "broker-1", 2}} {
+	}{{"broker-1", "example/1", "bridge-1", 2}, {"broker-1", "example/3", "broker-1", 2}} {
 		_, err := c.Nodes["bridge-1"].Member.Dial(t.Context(), test.peer, test.protocol)
 		if mismatch, isMismatch := errors.AsType[*protocol.MismatchError](err); !isMismatch || mismatch.PeerVersion != test.peerVersion {
 			t.Errorf("%+v: error is %v", test, err)

@@ -90,8 +90,10 @@ func (c *rawTCPConn) Read(buffer []byte) (int, error) {
 func (c *rawTCPConn) Write(data []byte) (writtenSize int, err error) {
 	c.write.mutex.Lock()
 	defer c.write.mutex.Unlock()
-	for size := 0; writtenSize < len(data) && err == nil; writtenSize += size {
+	for writtenSize < len(data) && err == nil {
+		var size int
 		size, err = c.write.transferBytes(c.socket.Write, data[writtenSize:])
+		writtenSize += size
 	}
 	return writtenSize, err
 }
