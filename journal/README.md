@@ -121,6 +121,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Slow refusals in a surge](admission-queue.md) | Current |
 | [Cells](cells.md) | Current |
 | [Regions](regions.md) | Current |
+| [Operating 250 bridges](many-bridges.md) | Current |
 | [Who takes a spare back](spare-eviction.md) | Current |
 | [Broker throughput and memory](broker-throughput.md) | Current |
 | [The tail of a site loss at full size](site-loss-tail.md) | Current |
