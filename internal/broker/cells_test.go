@@ -189,8 +189,9 @@ func TestPublishedChangeOfTheCellsLosesNoOffer(t *testing.T) {
 		for _, cellSize := range []int{3, 6, 1} {
 			var clients sync.WaitGroup
 			for range 6 {
+				client := c.newClient(nat.Open, anyNode)
 				clients.Go(func() {
-					if answer, err := c.newClient(nat.Open, anyNode).send(signaling.KindNew); err != nil || !findRelay(relays, answer).connect(answer.Match) {
+					if answer, err := client.send(signaling.KindNew); err != nil || !findRelay(relays, answer).connect(answer.Match) {
 						c.t.Errorf("during a change to cells of %d, an offer got error %v or a released answer", cellSize, err)
 					}
 				})
