@@ -15,6 +15,9 @@ The cost is that direct traffic passes the user-space stack, and has no ICMP, mu
 **Placeholders** come from 240.0.0.0/4. 198.18.0.0/15, which other tunnels use, is the lab's Internet. They are random: with a counter, an address that an application
 kept across a restart would lead to another name, perhaps on a direct route.
 
+**Search domains.** The first version leaked. When a lookup fails or times out, glibc appends the network's search domain. With `.ir` listed and a provider's `isp.ir` from DHCP,
+`blocked.example.isp.ir` got a placeholder, and was then looked up directly. A name that extends a recent unlisted one now stays in the tunnel. Reading `resolv.conf` instead would not work on a phone.
+
 **A name never matches a range.** That would need a lookup. Outside the tunnel it leaks the name, and inside it costs a round trip and returns the address for the exit's country.
 Behind TUN the application has already made that lookup, so a range covers it.
 

@@ -80,12 +80,14 @@ func TestTUNSendsOnlyListedDestinationsDirectly(t *testing.T) {
 		expectText(t, user.runScript(t, "curl -sS http://"+phoneAddress), computerAddress)
 		// curl's codes are for an unknown name, and for a failed TLS handshake.
 		expectText(t, user.runScript(t, "curl -s https://missing"+destinationDomain+" || echo code $?"), map[bool]string{true: "code 6", false: "code 35"}[flags == ""])
+		// glibc appends the search domain, which is listed, after the failure.
+		user.runScript(t, "! LOCALDOMAIN="+bankName+" curl -s http://marker"+destinationDomain)
 		client.Signal(syscall.SIGKILL)
 		_ = client.Wait()
 		user.runScript(t, fmt.Sprintf("! curl -sm 2 http://%s && ! curl -sm 2 http://%s", bank.GetAddress(), s.origin.GetAddress()))
 	}
 	for _, leak := range listLeaks() {
-		if !strings.Contains(leak, bankName) {
+		if !strings.Contains(leak, bankName) || strings.Contains(leak, "marker") {
 			t.Errorf("a packet left the tunnel: %s", leak)
 		}
 	}

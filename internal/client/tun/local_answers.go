@@ -2,6 +2,7 @@ package tun
 
 import (
 	"bytes"
+	"hash/maphash"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	// maxCachedAnswers of at most maxCachedResponseSize take about a megabyte.
 	maxCachedAnswers      = 1024
 	maxCachedResponseSize = 512
+	// maxTunneledNames outlasts the time for which a local resolver caches a failure.
+	maxTunneledNames = 4096
 	// maxCacheTTL is the exit's.
 	maxCacheTTL = 5 * time.Minute
 )
@@ -67,11 +70,25 @@ func (s *server) answerWithPlaceholder(question dns.Question) (_ lookup.Answer, 
 
 func (s *server) needsPlaceholder(name string) bool {
 	if s.options.Routes.IsDirect(udp.Address{Name: name}) {
-		return true
+		return !s.extendsTunneledName(name)
+	}
+	if strings.Contains(name, ".") {
+		s.tunneledNames.Add(maphash.String(s.nameSeed, name), struct{}{})
 	}
 	// A listed range needs a name's real address. Resolvers try names of the local network that do not exist.
 	isLocalName := !strings.Contains(name, ".") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".arpa")
 	return s.options.IsOptimistic && !s.options.Routes.HasPublicRanges() && !isLocalName && hostNamePattern.MatchString(name)
+}
+
+// extendsTunneledName reports whether name is a recent unlisted name followed by a domain. After a failed lookup,
+// resolvers append the network's search domain. If that is listed, a direct lookup would reveal the unlisted name.
+func (s *server) extendsTunneledName(name string) bool {
+	for index, character := range name {
+		if character == '.' && s.tunneledNames.Contains(maphash.String(s.nameSeed, name[:index])) {
+			return true
+		}
+	}
+	return false
 }
 
 // cacheResponse takes the exit's response to query.

@@ -85,6 +85,23 @@ func TestWhichNamesGetAPlaceholder(t *testing.T) {
 	}
 }
 
+func TestListedSearchDomainMakesNoUnlistedNameDirect(t *testing.T) {
+	list, err := direct.ParseList(".ir")
+	require.NoError(t, err)
+	for _, isOptimistic := range []bool{false, true} {
+		device := newSingleSlotServer(t, newExitTunnel(), nil)
+		device.options.Routes.SetList(list)
+		device.options.IsOptimistic = isOptimistic
+		lookUpName(t, device, "Blocked.test.")
+		lookUpName(t, device, "bank.")
+		for name, isExpected := range map[string]bool{"blocked.test.provider.ir.": false, "blocked.tests.ir.": true, "bank.ir.": true} {
+			if _, address := lookUpName(t, device, name); isPlaceholder(address) != isExpected {
+				t.Errorf("isOptimistic %v: %s has the address %v, expected a placeholder: %v", isOptimistic, name, address, isExpected)
+			}
+		}
+	}
+}
+
 func TestPlaceholderStandsForOneName(t *testing.T) {
 	table := newPlaceholderTable()
 	used, unused := netip.AddrPortFrom(table.assignAddress("used.test"), 1), netip.AddrPortFrom(table.assignAddress("unused.test"), 1)

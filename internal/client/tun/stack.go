@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"net/netip"
 	"sync"
@@ -89,6 +90,9 @@ type server struct {
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
 	answers          *lru.Cache[string, cachedAnswer]
 	placeholders     *placeholderTable
+	// tunneledNames has the hashes, with nameSeed, of the unlisted names whose addresses were last asked for.
+	tunneledNames *lru.Cache[uint64, struct{}]
+	nameSeed      maphash.Seed
 	// directFlows work while the tunnel does not.
 	flows, directFlows *flowtable.Table
 	inspector          *segmentInspector
@@ -102,10 +106,11 @@ type server struct {
 // newServer leaves the stack to createStack.
 func newServer(ctx context.Context, tunnel Tunnel, options Options, buffers bufferSizes, lookups *ownLookups) *server {
 	s := &server{
-		tunnel: tunnel, options: options, placeholders: newPlaceholderTable(), buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
+		tunnel: tunnel, options: options, placeholders: newPlaceholderTable(), nameSeed: maphash.MakeSeed(), buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
 		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
 	}
-	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Both fail only for a size below 1.
+	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Each fails only for a size below 1.
+	s.tunneledNames, _ = lru.New[uint64, struct{}](maxTunneledNames)
 	s.answers, _ = lru.New[string, cachedAnswer](maxCachedAnswers)
 	s.flows, s.directFlows = s.newFlowTable(tunnel.ListenPacketEarly), s.newFlowTable(flowtable.IgnoreEarly(options.Routes.ListenPacket))
 	return s
