@@ -72,3 +72,23 @@ In nine shortened runs each at 77%, it took 164 on average against 188, exceeded
 ## Left
 On a saturated host, a bridge took the emulated network's delay for a congested link. The first share and its ceiling come from two samples of deliveries, which were
 nearly zero, so the share fell to 1,500 B/s. It grew by 1-8% a second for 8 s, and reached 10 kB/s after 15 s.
+
+## A second attempt, for 1.8 cores
+The next target was 1.8 cores and 0.5 GiB at 5,000 users. Users without a spare take 2.4 to 2.6 cores and 0.46 GiB, against 2.6 to 2.8 and 0.65 to 0.69 with one
+(three runs each, not alternated, host CPU 12-21%). **The cores are missed.** A third of the profile is system calls, most of them sends, so only fewer messages would help.
+Prototypes of these reached 1.6 to 2.3 cores:
+
+| Not adopted | Gain | Reason |
+|---|---|---|
+| Acknowledge after 250 ms | 11% | A lost relay is noticed later, which adds to every stall |
+| Read one-way flows of 4 KiB/s or more every 400 ms | 10% | Audio gets 190 ms more delay, and gaps of 400 ms |
+| No `setsockopt` after small reads | 4%, within the noise | The limits for slow readers depend on it |
+
+The loop's locks matter only when eight cores are saturated, which takes about 30,000 users on one bridge. `BenchmarkSaturatedLoop`, alternated on an idle host, in µs for a task:
+
+| Cores | 1 | 4 | 8 |
+|---|---|---|---|
+| As it is | 10.7, 11.0, 10.8 | 2.91, 2.92, 2.93 | 1.54, 1.65, 1.54 |
+| Up to four tasks for each lock (not kept) | 10.7, 10.7, 10.7 | 2.89, 2.85, 2.90 | 1.54, 1.52, 1.54 |
+
+Eight cores thus give seven times the rate of one. A loop for each core gained 9 to 26% in a prototype. It would tie each session's sockets to one loop, and was not built.
