@@ -24,7 +24,7 @@ const (
 func (s *Scenario) estimateHeapSize(options GeneratorOptions) int {
 	g, size := generator{scenario: s, options: options}, minHeapSize
 	if g.hasSessions() || s.Clients.Count == 0 {
-		size += hostHeapSize * (s.Relays.Count + s.Clients.Count)
+		size += hostHeapSize * (s.Relays.Count + s.Clients.Count) / g.countSessionShards()
 	}
 	for _, event := range s.Timeline {
 		clientCount := event.ReturningClients
