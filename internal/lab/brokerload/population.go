@@ -92,7 +92,7 @@ type annotation struct {
 	// isDetached marks an offer whose client will not tell the relay that it connected.
 	isDetached bool
 	isFlood    bool
-	// shardIndex is that of an offer's generator.
+	// shardIndex is that of the sender's generator.
 	shardIndex int
 }
 

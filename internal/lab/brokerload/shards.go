@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/nat"
@@ -20,7 +21,9 @@ import (
 const (
 	// maxQueuedUpdates is several seconds of a mass loss. The executor waits beyond it, which shows as generator_lag.
 	maxQueuedUpdates = 1 << 16
-	shardRedialDelay = 50 * time.Millisecond
+	// After maxUpdateDelay, an answer that no generator has announced counts as wrong.
+	maxUpdateDelay  = 10 * time.Second
+	shardRetryDelay = 50 * time.Millisecond
 )
 
 type updateKind uint8
@@ -83,7 +86,7 @@ func (g *generator) linkSessionShards() error {
 func (l shardLink) sendUpdates(ctx context.Context, address string) {
 	conn, err := net.Dial("tcp", address)
 	for ; err != nil; conn, err = net.Dial("tcp", address) {
-		if backoff.Sleep(ctx, shardRedialDelay) != nil {
+		if backoff.Sleep(ctx, shardRetryDelay) != nil {
 			return
 		}
 	}
@@ -118,6 +121,19 @@ func (g *generator) sendUpdate(m *match, update matchUpdate) {
 		select {
 		case m.link <- update:
 		case <-g.ctx.Done():
+		}
+	}
+}
+
+// waitForAssignment lets the updateAssigned of another generator's answer catch up with that. The executor must not call it.
+func (g *generator) waitForAssignment(id signaling.OfferID, answer signaling.Answer) {
+	isKnown := readAnnotation(answer.Descriptor).shardIndex == g.options.ShardIndex
+	for deadline := g.getTime() + maxUpdateDelay; !isKnown && g.getTime() < deadline; {
+		g.executor.call(func() {
+			isKnown = slices.ContainsFunc(g.pendingOffers[id], func(m *match) bool { return m.id == answer.Match })
+		})
+		if !isKnown {
+			time.Sleep(shardRetryDelay)
 		}
 	}
 }
