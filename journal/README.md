@@ -113,6 +113,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 
 | Decision | State |
 |---|---|
+| [Brokers and fronts on many machines](scale-runs-control-plane.md) | Current |
 | [Offers without coordinators](offers-without-coordinators.md) | Current |
 | [Matching policy](matching-policy.md) | Current |
 | [One slot policy](slot-policy.md) | Current |

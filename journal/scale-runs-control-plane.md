@@ -6,3 +6,37 @@ One machine with 32 cores leaves two questions open.
 
 1. Does throughput grow with cells? On one machine the generators, twelve brokers and the kernel's loopback compete for the same cores and caches.
 2. Do brokers and fronts hold 400,000 users, 250,000 relays and a surge of two million? The generators alone need more than 32 cores for that.
+
+The machines had four cores each, and tunnels between them that use those cores. Their processors and neighbours vary: one broker's host showed 35 to 46% CPU before any load.
+
+## Cells
+
+Each broker was pinned to two cores. Each cell had 20,000 relays, three generators and a window of 4,000 offers. Runs alternated.
+
+| Offered for each cell | One cell | Four cells |
+|---|---|---|
+| 15,000/s | 14,988; 14,924 | 60,010; 57,416 |
+| 20,000/s | 19,883; 18,541 | 75,904; 71,592 |
+| 28,000/s | 25,800; 21,384 | 83,842; 79,787 |
+| 40,000/s | 26,670; 21,394 | 89,241; 78,128 |
+
+The ratio of the peaks is 3.3 and 3.7. Runs of one size differ by more than the ratio differs from its target of 3.5. The brokers used about three quarters of their cores, so the window may have been a limit too.
+
+## The whole population
+
+| Run | Result |
+|---|---|
+| One generator with 8 cores for all sessions and relays | **Invalid.** Its single executor fell 16 s behind from about 280,000 sessions on. Relays then answered late, and 149,000 sessions broke. The first guess, a limit on polls at the fronts, was wrong: held polls seemed stuck at 134,000 only because the gauges were sampled in that executor too |
+| Eight generators of sessions | **Invalid.** Each mapped the heap for all sessions, and ran out of memory. The surge alone then ran against brokers without relays. Fronts defer nobody in that state: brokers refused 44,000 to 65,000 offers a second, with a p99 of 90 to 119 ms |
+| The same, with the heap divided | No promise broke. Resumes in the loss took 5.7 s at p99, with a generator lag of 1.3 s. 12 answers counted as wrong |
+| Twelve generators of sessions, and answers that wait for their assignment | No promise broke, no wrong answer. Resumes took 5.4 s, with a lag of 54 ms |
+
+**Sessions in several generators.** A broker matches a session with any generator's relay, and the session must see that relay die. Putting the time of death into the answer would need no messages,
+but the client's policy releases matches at times that nobody knows in advance. So generators mirror their shared matches over TCP (`shards.go`).
+
+The check of answers did not tell a foreign offer ID from an assignment that had not arrived yet. With a lag of 1.3 s the second is likely, and the count fell from 12 to 0 once answers waited for it. That is evidence, not proof.
+
+**The resume's tail** belongs to symmetric clients: 10.3 s at p99 in the loss and 9.9 s in the surge, against 4.0 and 0.5 s for the others. The model lets 8% of their paced attempts fail, and tries each for up to 16 s.
+That is a likely cause and was not isolated. A real client uses its standby meanwhile, which this generator does not model.
+
+**Offers for each arrival** count resumes and spares too. Of 34,000 offers a second in the surge, fronts deferred 22,000 to 24,000, and brokers refused about 7,000.

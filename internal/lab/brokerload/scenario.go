@@ -38,7 +38,7 @@ type Scenario struct {
 	Transport string `yaml:"transport"`
 	// GeneratorCount is the number of shards on one machine. GeneratorOptions says how they divide the load.
 	GeneratorCount int `yaml:"generators"`
-	// SessionGeneratorCount of those divide the sessions and relays. One keeps up with about 100,000 sessions.
+	// SessionGeneratorCount of those divide the sessions and relays. One keeps up with about 50,000 sessions.
 	SessionGeneratorCount int `yaml:"session_generators"`
 	// CompareRuns, if positive, runs Pathfrost's and Snowflake's broker
 	// alternately, that many times each.

@@ -6,7 +6,7 @@ seed: 1
 duration: 340s
 ramp: 45s
 generators: 20
-session_generators: 8
+session_generators: 12
 servers: {brokers: 12, cell_size: 3, fronts: 8, bridges: 60}
 deployment: {birthday_punching: true}
 relays:
