@@ -23,6 +23,9 @@ Behind TUN the application has already made that lookup, so a range covers it.
 
 **`local` is the interfaces' private subnets,** and not all private ranges. A provider's or a censor's servers use those too, and a site could make a browser contact one.
 
+**A listed name must resolve to a public address,** or to a listed one. The first version dialed any result. With `.ir` listed, any such site could then name 127.0.0.1
+and reach this computer's services, while the browser saw only a proxy or a placeholder.
+
 **Ports 53 and 853 are never direct.** A list with `local` or a country's ranges contains the network's resolver, which would learn every name.
 
 **Lists.** A line has one entry, and a bare word is an error. If spaces separated entries and `ir` needed no dot, a heading such as "Sites in Iran" would send all of `.in` direct,

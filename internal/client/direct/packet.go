@@ -96,7 +96,8 @@ func (c *packetConn) resolveName(ctx context.Context, name string) netip.Addr {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	addresses, err := c.router.dialer.Resolver.LookupNetIP(ctx, "ip", name)
-	if err != nil {
+	addresses = slices.DeleteFunc(addresses, func(found netip.Addr) bool { return !c.router.isAllowedAddress(found) })
+	if err != nil || len(addresses) == 0 {
 		return netip.Addr{}
 	}
 	address := addresses[max(slices.IndexFunc(addresses, func(found netip.Addr) bool { return found.Unmap().Is4() }), 0)].Unmap()

@@ -17,6 +17,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/client/sharing"
+	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -31,6 +32,8 @@ const (
 	// subnetsTTL is how long the interfaces' subnets are cached.
 	subnetsTTL = 2 * time.Second
 )
+
+var errLocalAddress = errors.New("a listed name resolves to a local address that is not listed")
 
 // Router is safe for concurrent use. Its errors never name a destination.
 type Router struct {
@@ -108,7 +111,9 @@ func (r *Router) Dial(ctx context.Context, destination udp.Address) (proxy.Strea
 	if !r.IsDirect(destination) {
 		return nil, &session.OpenError{Code: session.CodeDenied}
 	}
-	conn, err := r.dialer.DialContext(ctx, "tcp", normalizeAddress(destination).String())
+	dialer := r.dialer
+	dialer.Control = r.controlDial
+	conn, err := dialer.DialContext(ctx, "tcp", normalizeAddress(destination).String())
 	if err != nil {
 		return nil, &session.OpenError{Code: classifyDialError(err)}
 	}
@@ -128,6 +133,31 @@ func (r *Router) Dial(ctx context.Context, destination udp.Address) (proxy.Strea
 	return opened, nil
 }
 
+// controlDial runs for each address of a dial, after the lookup.
+func (r *Router) controlDial(network, address string, socket syscall.RawConn) error {
+	if peer, err := netip.ParseAddrPort(address); err != nil || !r.isAllowedAddress(peer.Addr()) {
+		return errLocalAddress
+	} else if r.dialer.Control == nil {
+		return nil
+	}
+	return r.dialer.Control(network, address, socket)
+}
+
+// isAllowedAddress reports whether a listed name may resolve to address. Whoever controls its DNS
+// could otherwise reach this host and its network, unseen by a browser's own protection.
+func (r *Router) isAllowedAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	if r.IsDirect(udp.Address{IP: address}) {
+		return true
+	}
+	ownAddresses, _ := net.InterfaceAddrs() // Android refuses this.
+	return netpolicy.IsPublic(address) && !slices.ContainsFunc(ownAddresses, func(own net.Addr) bool {
+		// A home network has public addresses only in IPv6.
+		prefix, _ := netip.ParsePrefix(own.String())
+		return prefix.Addr() == address || address.Is6() && prefix.Contains(address)
+	})
+}
+
 // normalizeAddress makes the name that is looked up the one that was matched.
 func normalizeAddress(destination udp.Address) udp.Address {
 	if destination.Name != "" {
@@ -139,6 +169,8 @@ func normalizeAddress(destination udp.Address) udp.Address {
 func classifyDialError(err error) session.Code {
 	lookupErr, isLookup := errors.AsType[*net.DNSError](err)
 	switch networkErr, isNetwork := errors.AsType[net.Error](err); {
+	case errors.Is(err, errLocalAddress):
+		return session.CodeDenied
 	case isLookup && lookupErr.IsNotFound:
 		return session.CodeNameNotFound
 	case errors.Is(err, syscall.ECONNREFUSED):

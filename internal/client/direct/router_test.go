@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"syscall"
@@ -107,6 +108,27 @@ func TestRefusedDirectDialNeverFallsBackToTheTunnel(t *testing.T) {
 	}
 }
 
+func TestListedNameReachesThisHostOnlyIfItsAddressIsListed(t *testing.T) {
+	destination := fmt.Sprint("localhost:", listenLoopback(t).Addr().(*net.TCPAddr).Port)
+	for list, expectedStatus := range map[string]string{".localhost": "403", ".localhost\n127.0.0.0/8": "200"} {
+		router := newTestRouter(t, list)
+		application, statusLine := requestConnect(t, router, destination)
+		require.NoError(t, errors.Join(application.SetLinger(0), application.Close()))
+		flow, err := router.ListenPacket(t.Context())
+		require.NoError(t, err)
+		address := flow.(*packetConn).resolveName(t.Context(), "localhost")
+		require.NoError(t, flow.Close())
+		if !strings.Contains(statusLine, expectedStatus) || address.IsValid() != (expectedStatus == "200") {
+			t.Errorf("list %q: the reply is %q and UDP goes to %v, expected status %s for both", list, statusLine, address, expectedStatus)
+		}
+	}
+	for _, text := range []string{"0.0.0.0", "::ffff:127.0.0.1", "169.254.0.1", "192.168.1.1", "fe80::1%lo", "240.0.0.1"} {
+		if newTestRouter(t, ".localhost").isAllowedAddress(netip.MustParseAddr(text)) {
+			t.Errorf("a name may resolve to %s, expected a refusal", text)
+		}
+	}
+}
+
 func listenUDP(t *testing.T) net.PacketConn {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -125,7 +147,7 @@ func (f loopbackFlow) WriteTo(payload []byte, _ net.Addr) (int, error) {
 func TestAssociationSendsOnlyListedDatagramsDirectly(t *testing.T) {
 	exit, destination, stranger := listenUDP(t), listenUDP(t), listenUDP(t)
 	tunnel := proxy.Tunnel{ListenPacket: func(context.Context) (net.PacketConn, error) { return loopbackFlow{exit}, nil }}
-	flow, err := newTestRouter(t, ".localhost").RouteProxy(tunnel).ListenPacket(t.Context())
+	flow, err := newTestRouter(t, ".localhost\n127.0.0.1").RouteProxy(tunnel).ListenPacket(t.Context())
 	require.NoError(t, err)
 	defer flow.Close()
 	buffer := make([]byte, 100)
@@ -137,8 +159,8 @@ func TestAssociationSendsOnlyListedDatagramsDirectly(t *testing.T) {
 		return source
 	}
 	listed := udp.Address{Name: "LocalHost", Port: uint16(destination.LocalAddr().(*net.UDPAddr).Port)}
-	_, _ = flow.WriteTo([]byte("same address"), destination.LocalAddr())
-	expectDatagram(flow, "same address")
+	_, _ = flow.WriteTo([]byte("unlisted"), &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: int(listed.Port)})
+	expectDatagram(flow, "unlisted")
 	_, _ = flow.WriteTo([]byte("listed"), listed)
 	source := expectDatagram(destination, "listed")
 	_, _ = stranger.WriteTo([]byte("unsolicited"), source)
