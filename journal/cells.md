@@ -44,3 +44,21 @@ node even in a deployment with one cell. The price is one wrong delivery after t
 
 **Fronts learn the brokers from a signed table.** A list in each front's file would need a restart of every front for each new cell. An unsigned table would let one seized broker
 take all of a front's traffic, even after its revocation. A front holds no key, so it trusts the root key that two configured brokers name.
+
+## Results
+
+With the same load, on 8 of 32 vCPUs. The host's load differs between the rows, and it raises the cost of both sizes.
+
+| | 3 brokers, cores | 12 in four cells | Ratio | CPU load |
+|---|---|---|---|---|
+| Cells | 1.44, 1.49 | 2.22, 2.27 | 1.53 | 50% |
+| The same, while the hypervisor took CPU time | 1.61 | 2.88 | 1.79 | 62% |
+| With the next two changes | 0.98, 0.93, 0.93 | 1.43, 1.35, 1.26 | 1.46, 1.45, 1.36 | 20 to 33% |
+
+**Raw system calls.** A mostly idle Go process wakes the runtime's monitor thread at each system call. That thread used 26% of the CPU time of six brokers.
+`netutil/rawconn` took them from 1.67 to 1.35 cores, on a host at 61 to 71%.
+
+**Fewer writes.** Outcomes and renewed waiters go with the next heartbeat, and a bridge gets a directive for every second report. Their gain was not measured separately.
+
+**What remains** is mostly per node. Twelve brokers write 1,440 times a second and three write 580 times, and heartbeats and summaries account for the difference.
+Longer intervals would lower the ratio, but they would also delay the detection of a failed node and make slot counts older. They were not tried.
