@@ -44,3 +44,15 @@ Builds alternated three times on an otherwise idle virtual machine with 32 EPYC 
 
 ## Wrong guess
 Counting every connection with an unfinished request as busy let stalled peers keep new connections out. Only a request that has reached its handler counts.
+
+## Not adopted: the same loop for brokers
+A broker reads HTTP/1.1, which nginx sends, with an epoll loop of its own. Moving it to `eventloop` removed about 165 lines. One broker with 8,000 relays shared three cores with
+the generator, and the builds alternated at 36-48% host CPU.
+
+| | Its own loop | `eventloop` |
+|---|---|---|
+| KiB for each held poll | 4.1, 4.0, 4.0 | 5.8, 5.7, 5.9 |
+| CPU µs for each match, at 2,000 a second | 522, 464, 501 | 394, 407, 419 |
+| The same at 5,000 a second | 314, 281, 305 | 293, 305, 284 |
+
+It saves CPU time only at low rates, where a broker has enough, and costs 40% more memory. The saturated rate was not measured.
