@@ -249,3 +249,25 @@ func TestThrottledOffererRetriesConsentSlowly(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleAnswererSendsKeepalivesOnlyToASilentPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const probeInterval, probeCount = 10 * time.Second, 60
+		peer, count := connectScriptedPeer(t, false), 0
+		for range probeCount {
+			peer.incoming <- datagram{[]byte("probe"), peer.addresses[0]}
+			_, _ = peer.agent.WriteTo([]byte("reply"), nil)
+			count += peer.countChecks(probeInterval)
+		}
+		if limit := int(probeCount * probeInterval / (22 * time.Second)); count > limit || peer.agent.IsStalled() {
+			t.Errorf("%d checks were sent and IsStalled is %t, expected at most %d and false", count, peer.agent.IsStalled(), limit)
+		}
+		peer.loseChecks(0, allChecks)
+		if count := peer.countChecks(18 * time.Second); count == 0 {
+			t.Error("no check was sent in 18 s of silence")
+		}
+		if time.Sleep(stallTimeout); !peer.agent.IsStalled() {
+			t.Errorf("IsStalled is false %v later", stallTimeout)
+		}
+	})
+}

@@ -74,9 +74,6 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 		a.sendCheck(r)
 	}
 	a.updateSelection(r)
-	if r == a.selected.Load() {
-		a.lastCheckTime = time.Now()
-	}
 }
 
 func (a *Agent) handleResponse(r *route, message *stun.Message) {
