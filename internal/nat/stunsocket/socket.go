@@ -56,9 +56,10 @@ type Socket struct {
 
 // endpoint is one socket of the system.
 type endpoint struct {
-	conn    net.PacketConn
-	stopped chan struct{}
-	nat64   atomic.Pointer[NAT64Prefix]
+	conn        net.PacketConn
+	stopped     chan struct{}
+	nat64       atomic.Pointer[NAT64Prefix]
+	isModerated atomic.Bool
 	// dropEndTime is dropDuration after the last write that timed out, or nil.
 	dropEndTime atomic.Pointer[time.Time]
 
@@ -151,10 +152,15 @@ func (e *endpoint) receivePackets() {
 	// Windows reports a truncated datagram as an error, so the buffer holds a
 	// reassembled one of several fragments.
 	buffer := make([]byte, 2*MaxPacketSize)
+	var moderator moderator
 	for {
+		start := time.Now()
 		size, address, err := e.conn.ReadFrom(buffer)
 		if err != nil && size == 0 {
 			return
+		}
+		if now := time.Now(); e.isModerated.Load() {
+			time.Sleep(moderator.addRead(now, now.Sub(start)))
 		}
 		if size == 0 || size > MaxPacketSize {
 			continue

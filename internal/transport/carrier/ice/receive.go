@@ -17,7 +17,9 @@ func (a *Agent) handlePacket(socket *stunsocket.Socket, packet []byte, source ne
 	a.lastPacketNanoseconds.Store(time.Now().UnixNano())
 	isSTUN := stunsocket.IsSTUN(packet)
 	if selected := a.selected.Load(); !isSTUN && selected != nil && selected.socket == socket && selected.remote == source {
-		a.EnqueuePacket(packet)
+		if takePacket := a.takePacket.Load(); takePacket == nil || !(*takePacket)(packet) {
+			a.EnqueuePacket(packet)
+		}
 		return
 	}
 	a.mutex.Lock()
@@ -40,6 +42,15 @@ func (a *Agent) handleData(r *route, packet []byte) {
 		a.EnqueuePacket(packet)
 	case len(r.earlyPackets) < maxEarlyPacketCount:
 		r.earlyPackets = append(r.earlyPackets, slices.Clone(packet))
+	}
+}
+
+// SetDataHandler needs a connected agent. It offers the data packets of the selected route to takePacket, as to a stunsocket.Handler.
+// ReadFrom returns those for which it reports false. From then on, a dense flow over UDP arrives in batches.
+func (a *Agent) SetDataHandler(takePacket func(packet []byte) bool) {
+	a.takePacket.Store(&takePacket)
+	if !a.config.IsTCP {
+		a.selected.Load().socket.EnableModeration()
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pion/dtls/v3"
+
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -29,17 +31,17 @@ type hop interface {
 type channel struct {
 	*carrier.ReceiveQueue
 	*carrier.Control
-	agent     *ice.Agent
-	transport net.Conn
-	closeOnce sync.Once
-	// texts are the string messages of the packet being read.
-	texts       []string
+	agent       *ice.Agent
+	transport   net.Conn
+	closeOnce   sync.Once
 	isThrottled *atomic.Bool
 
 	// mutex guards the fields below, and is held while a packet is sent.
 	mutex       sync.Mutex
 	association *sctp.Association
-	timer       *time.Timer
+	// texts are the string messages of the packet being read.
+	texts []string
+	timer *time.Timer
 	// timerDeadline is the zero time unless timer is running.
 	timerDeadline time.Time
 }
@@ -76,8 +78,33 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 		_ = c.Close()
 		return nil, fmt.Errorf("SCTP: %w", errors.Join(context.Cause(ctx), err))
 	}
+	if p.isOfferer {
+		c.openRecordsInline(transport)
+	}
 	go c.receivePackets(buffer, p.sctpPolicy)
 	return c, nil
+}
+
+// openRecordsInline handles application records on the socket's goroutine. Pion goes on reading all others.
+func (c *channel) openRecordsInline(transport *dtls.Conn) {
+	opener, err := newRecordOpener(transport)
+	if err != nil {
+		return // Pion reads these too.
+	}
+	// Two sockets may call the handler while the selected route changes.
+	var mutex sync.Mutex
+	c.agent.SetDataHandler(func(packet []byte) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		plaintext, isTaken := opener.openRecord(packet)
+		if plaintext != nil && c.Err() == nil {
+			if err := c.handlePacket(plaintext); err != nil {
+				c.End(err)
+				go c.Close() // Close waits for this handler.
+			}
+		}
+		return isTaken
+	})
 }
 
 func (c *channel) isEstablished() bool {
@@ -96,7 +123,7 @@ func (c *channel) receivePackets(buffer []byte, policy *SCTPPolicy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.association.HidesLoss() {
-		policy.recordEnd(errors.Is(err, sctp.ErrRejected))
+		policy.recordEnd(errors.Is(c.Err(), sctp.ErrRejected))
 	}
 }
 
@@ -109,14 +136,21 @@ func (c *channel) receivePacket(buffer []byte) error {
 		}
 		return err
 	}
-	if endErr := c.update(func(now time.Time) { err = c.association.HandlePacket(now, buffer[:size]) }); endErr != nil {
-		return endErr
-	}
+	return c.handlePacket(buffer[:size])
+}
+
+// handlePacket takes one SCTP packet.
+func (c *channel) handlePacket(packet []byte) (err error) {
+	var texts []string
+	endErr := c.update(func(now time.Time) {
+		err = c.association.HandlePacket(now, packet)
+		texts, c.texts = c.texts, nil
+	})
 	// Control sends under its own mutex, so it is not called under this one.
-	for ; err == nil && len(c.texts) > 0; c.texts = c.texts[1:] {
-		err = c.HandleText(c.texts[0])
+	for ; err == nil && len(texts) > 0; texts = texts[1:] {
+		err = c.HandleText(texts[0])
 	}
-	return err
+	return cmp.Or(endErr, err)
 }
 
 // update runs change on an open association, and then sets the timer.

@@ -1,0 +1,47 @@
+# The client's CPU for a download
+
+## The problem
+
+At 100 Mbit/s the client took 48-52 ms of CPU per MB. `ssh -D` takes 8, and wireguard-go 48. On a phone that is battery.
+
+## The roofline
+
+A megabyte is 900 packets. Each needs a `recvfrom` (about 2.5 µs on this virtual machine), two passes of AES-GCM (0.7 µs), copies (0.3 µs) and the session's bookkeeping (1.5 µs).
+With the writes to the application and the acknowledgements, that is about 6 ms per MB. These are estimates from the profile. Half of the distance is 29 ms.
+
+## Where the time went
+
+`perf` showed 2.9 system calls and 0.9 context switches for each packet. Packets arrive one by one, and each woke five goroutines in turn.
+
+| Part | Share |
+|---|---|
+| The scheduler: futexes and `epoll` | 20% |
+| Pion's DTLS reader, which starts a goroutine for each read | 18% |
+| The runtime's monitor thread, woken by each system call after a pause | 14% |
+| Writing to the application | 12% |
+| Reading the socket | 11% |
+| Path and session | 11% |
+| Garbage collection | 6% |
+
+## Options
+
+These are single runs of `bench/client-cpu.yaml` with 150 MB, on three cores of a shared host. The rate was 77-79 Mbit/s in all.
+
+| Option | ms per MB |
+|---|---|
+| No change | 51.6 |
+| The socket's reader pauses for 1 ms; for 3 ms | 43.4; 36.6 |
+| Application records are decrypted on the socket's goroutine | 41.7 |
+| Both, with 2 ms | 34.0 |
+| **Both, with 4 ms** | 29.3, 30.1 |
+
+The pause applies from 1,000 packets a second on one socket, about 10 Mbit/s, so chat, calls and audio never wait. It adds up to 4 ms to the arrival times that congestion control sees.
+That is below its noise floor of 6 ms, which is why the pause is not longer. A fixed threshold for "the read had to wait" would pause after every packet on a slow processor, so it is relative to the quickest read.
+
+The keys come from pion's serialized state. If a later pion drops those fields, `TestRecordOpenerTakesEachAuthenticRecordOnce` fails, and the client falls back to pion's reader.
+The first version silently did fall back, because pion's header parser leaves the length unset.
+
+## What remains
+
+Each packet still wakes the thread that waits in `epoll`, even while the reader pauses, and that thread wakes the monitor: together about 40%. UDP has no low-water mark.
+Only a socket outside Go's poller avoids that. It would be code for Linux alone, with a thread for each socket, and was not built.
