@@ -33,6 +33,20 @@ func TestOnlySteadySmallSegmentsAreCoalesced(t *testing.T) {
 	}
 }
 
+func TestAudioIsCoalescedOnlyWhileThatIsAllowed(t *testing.T) {
+	var isAllowed bool
+	detector, now := flowDetector{allowsAudio: func() bool { return isAllowed }}, time.Now()
+	for _, isAllowed = range []bool{true, false, true} {
+		for range 110 {
+			now = now.Add(20 * time.Millisecond)
+			detector.addRead(now, 160)
+		}
+		if detector.isSteady != isAllowed {
+			t.Errorf("isSteady is %t, expected %t", detector.isSteady, isAllowed)
+		}
+	}
+}
+
 func TestSteadyFlowWaitsUntilTheClientSends(t *testing.T) {
 	faketime.RunTest(t, func(t *testing.T) {
 		var coalescer readCoalescer
