@@ -18,6 +18,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Acknowledgements on a throttled uplink](acknowledgement-rate.md) | Current |
 | [Recovering from random loss](rate-bound-recovery.md) | Current |
 | [The client's CPU for a download](client-cpu.md) | Current |
+| [The data that an idle chat and audio cost](idle-and-audio-cost.md) | Current |
 | [Lossy and shared links](lossy-and-shared-links.md) | Current |
 | [Receive windows](receive-windows.md) | Current |
 | [The exit's receive window](exit-window.md) | Current |

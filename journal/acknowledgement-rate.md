@@ -110,3 +110,13 @@ The cause was the same everywhere: each layer repeated on its own timer, and onl
 | A full-size probe is repeated only once it is lost; the standby's rate follows the limit | | 0.7; 10.2 s |
 
 Wrong guess: that the standby's waste alone kept the first row high. Removing it gained 0.5 s, because the download's first ten seconds filled the queue anyway.
+
+Three seeds of both benchmarks ran beside 0.3.2, at 36-50% CPU. No stream broke in any.
+
+| | 0.3.2 | Now |
+|---|---|---|
+| `throttled-uplink`: chat p99 at 10; at 32 kbit/s | 22-24; 4.8-9.0 s | 1.7, 2.3, 1.4; 0.8-1.2 s |
+| `throttled-uplink-churn` | 50-61; 8.0-8.5 s | **7.8**, 2.2, **10.1**; 2.9-4.3 s |
+| Offers without a reply for 10 s | 21 | 0 |
+
+Each remaining miss began with two rendezvous at once, a spare and a resume. One takes 4 s of the link; two took 15-20 s, and often both failed.

@@ -45,3 +45,7 @@ The first version silently did fall back, because pion's header parser leaves th
 
 Each packet still wakes the thread that waits in `epoll`, even while the reader pauses, and that thread wakes the monitor: together about 40%. UDP has no low-water mark.
 Only a socket outside Go's poller avoids that. It would be code for Linux alone, with a thread for each socket, and was not built.
+
+## On a quiet host
+
+Three alternating runs on 32 idle cores gave 52.0, 52.2 and 54.3 ms per MB for 0.3.2, and 22.3, 19.8 and 23.6 with both changes.

@@ -64,6 +64,21 @@ The first estimate used the capacity's long mean, which lags when a link fades: 
 
 A floor of half the capacity times the round trip, as each path keeps behind a volunteer's queue, was not built. Many users of one bottleneck would each claim half of their own link, whatever the loss.
 
+## In the lab
+
+Three seeds of 50 s alternated with 0.3.2, at 7-14% CPU. Shares are those of the worse of two clients.
+
+| | 0.3.2 | Now |
+|---|---|---|
+| `heavy-loss` at 10%, Mbit/s | 11.8, 7.3, 7.4 | 14.6, 14.0, 14.1 |
+| At 15% | 2.2, 1.6, 2.3 | 15.2, 13.2, 14.6 |
+| At 20% | 0.9, 1.6, 0.6 | 14.1, 12.4, 12.7 |
+| `shared-link` beside BBR, 50 ms queue | 29, 29, 26% | **30**, 52, 51% |
+| 150 ms | 39, 24, 20% | 48, 47, 46% |
+| 500 ms | 37, 23, 32% | 49, 47, 49% |
+
+Direct BBR reached 6.9-16.1, 3.3-14.4 and 2.4-9.8 Mbit/s. Two runs on three busy cores gave shares of only 30-40%.
+
 ## One bound for each kind of carrier
 
 A censor's policer of UDP, or a front's budget, bounded the paths that replaced them too, and the bound then grew by 1% a sample. UDP, TCP and fallback paths now each have their own.

@@ -46,3 +46,21 @@ and spends a few percent on copies; the formula multiplies each. Measured agains
 
 Only the first may be beyond the noise: a narrow spare spends up to 0.3 s on bytes that had arrived. It needs a timer for a lost report, and reaches neither 1 s nor 1.5 s, so it was not kept.
 Limiting a download to a multiple of its spare would meet the figure by making every such download slower. The client's policy replaces the narrow spare instead.
+
+## Resending only what is missing
+
+With the widened relays, 13% of the losses still stalled for over 1 s. Listing them showed that 48 of 80 were *announced* losses, which should be the quick ones. The owner hears of those within
+milliseconds, and resent its whole flight, oldest first, although most of it had passed the relay. A spare of half the rate spent most of a round trip on that.
+
+The first row of the table above was therefore right, and is now built, with its timer. Each row has 600 seeds.
+
+| Change | p90, s | Over 1 s |
+|---|---|---|
+| None | 1.12 | 80 |
+| Resend the last quarter of a round trip at once, and the rest unless the client reports it | 1.01 | 63 |
+| The last half | 1.00 | 60 |
+| **And the client's report that a flow has stopped makes an overdue path late** | 0.97 | 56 |
+| And the spare's window may grow quickly again, or is raised by 25% or 50% | 0.96-0.97 | 55-56 |
+
+On 600 other seeds the count fell from 81 to 58, and the p90 from 1.10 to 0.98 s. That is one in ten, with no margin: the test's own 100 seeds give 0.96 s, and a change that only perturbs them can move that by 0.1 s.
+The last row was a wrong guess from a trace in which the spare used two thirds of its relay. Four fifths of the remaining cases have a spare with under 0.7 of the link's rate.

@@ -24,7 +24,8 @@ func TestIdleCarrierIsCheapAndKeepsItsMappings(t *testing.T) {
 	const (
 		// Chromium checks more often during the first seconds.
 		settleTime = 8 * time.Second
-		idleTime   = 40 * time.Second
+		// The window holds whole periods of the consent checks (24 s), or the rate would depend on their phase.
+		idleTime = 48 * time.Second
 		// A session may cost 250 bytes a second with a spare, its own probes included.
 		maxBytesPerSecond = 100
 	)
