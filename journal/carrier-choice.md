@@ -21,6 +21,9 @@ The return needed no rule of its own. A TCP match counts as one to replace, as a
 - With only DTLS blocked, the attempts beside a TCP relay took 196-270 matches an hour in the simulation. One at a time, backing off to 15 min, they take at most 25.
 - After a block, some clients were refused the spare that would return them to UDP. The likely cause is that their failures during the block counted against their NAT class. They are now forgotten when STUN answers again.
 
+A client without UDP now sends more offers where no relay accepts TCP: 8 in its first 35 s beside the 2 for UDP, and then one every 4 to 8 s. The tests of that case
+had limited all offers, to 2 and to 8. They now apply these limits to the offers for UDP, and allow 16 and 10 for TCP.
+
 ## Throttling
 A slow transfer does not show whether the link, the relay or a censor limits it, so the client makes a trial.
 
