@@ -127,3 +127,16 @@ func TestClientConnectsSoonAfterAnOutageInWhichRequestsTimeOut(t *testing.T) {
 		s.runUntil("it connects", 2*time.Second, s.isConnected)
 	}
 }
+
+func TestThrottledUplinkCarriesOneRendezvousAtATime(t *testing.T) {
+	s := startConnected(t, 4)
+	s.front.isUplinkThrottled = true
+	for _, m := range s.matches {
+		m.isSilent = true
+		s.runFor(3 * roundTrip)
+	}
+	s.runUntil("it has two new matches", 10*time.Second, func() bool {
+		s.expectCount("attempts", s.countMatches(func(m *matchModel) bool { return !m.isOpen }), 0, 1)
+		return s.grantCount == 4 && s.getStatus().MatchCount == 2
+	})
+}
