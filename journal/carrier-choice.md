@@ -52,6 +52,11 @@ In `udp-cut` the standby and signaling lose their front with the relay. The next
 |---|---|
 | One front each second | 5.3; 7.0 s. 5.7; 20 s, when one TLS handshake timed out |
 | Three more at once if a SYN is unanswered after 1.5 round trips | 4.5; 5.2 s |
+| The same, and the standby reopens without a delay. Three seeds, 60 users, 16-17% of 32 quiet cores | 4.0-4.2; **5.3, 6.4 and 7.2 s** |
+| The standby off: the first row's version; the last row's, at 78% CPU | 10.2; 12.8 s. 8.0; 10.7 s |
+
+The target of 5 s is missed. In one trace with a round trip of 0.4 s, the client took 3.1 s from its offer to an answer through the open front: four round trips for a PING,
+1.5 for the SYN, and three for TLS and the offer. The standby's own timeout ended 0.3 s later, and its attach and first data took 1.4 s. A shorter wait for the PING would cost slow fronts handshakes, and was not tried.
 
 A busy front's kernel still answers a SYN, so this adds no handshake under overload. Dialing all fronts whenever the standby is late would be a second faster,
 and was not built: after a site loss every front is late, and each client would add three handshakes. If a censor blocks by server name, the SYN is answered and the old stagger applies.
@@ -60,3 +65,33 @@ and was not built: after a site loss every front is late, and each client would 
 In `standby/bulk` the longest stalls (9.3, 9.3 and 8.9 s) had gaps of only 1 s. The replacement was narrow or shared, and gave under a quarter of the old rate.
 The trial for a slow match began 8 round trips after it attached, and took a rendezvous more.
 
+
+Such a transfer now asks for two relays at once, and a trial keeps the faster. Both builds ran alternately for 68 s on 32 quiet cores, at 13-17% CPU, with 41-63 samples a run.
+
+| Replacements | Stall p50 | p99, seeds 1 to 3 | Control p99 | Slots per session |
+|---|---|---|---|---|
+| One | 1.26-1.33 s | 9.2, 3.8, 11.2 s | 1.7-5.4 s | 0.93-0.99 |
+| **Two, above 2 Mbit/s** | 1.20-1.37 s | 4.3, 4.4, 4.6 s | 1.1-1.6 s | 0.99-1.02 |
+
+The target of 4 s is still missed. What remains is the ramp-up on the standby and again on the new relay.
+**Wrong** at first: the rule reset the transfer's target at every silence, so a fade cost it its third and fourth matches.
+
+## Other figures of the same build
+| Benchmark | Result | Target |
+|---|---|---|
+| `bridge-freeze`, slowest first byte, three seeds at 15-16% CPU | **2.03-2.11 s** | 1.8 s |
+| Launch p50 in the twelve quiet runs | **1.69-1.94 s** | 1.8 s |
+| `steady` with default matches and 2.5 times the churn, one run at 62% CPU: stall p99 of 66; control; standby's share | 1.18 s; 1.22 s; 1.5% | 1.2 times the control; 1% |
+| An idle chat: default; metered. Sparse traffic beside a standby no longer prepares an offer | **0.47; 0.38 MB/h** | 0.25; 0.15 |
+
+The earlier 7 s and 3-4.5% of `steady` did not recur, and were probably those runs' load. A launch is five round trips, none of which the policy waits for.
+
+## Size of the policy
+| Version | `&&` and `\|\|` | Lines with `if` or `case` | Lines |
+|---|---|---|---|
+| 0.3.2 | 328 | 192 | 2,179 |
+| With the standby | 316 | 248 | 2,708 |
+| With this design | **360** | **278** | 3,021 |
+
+The aim of fewer conditions than 0.3.2 is missed. Deriving one state of UDP in each decision removed nine conditions, and showed stale evidence that the scattered predicates had kept.
+No older rule could go: each still serves a deployment without the standby or without TCP relays.
