@@ -53,7 +53,8 @@ In `udp-cut` the standby and signaling lose their front with the relay. The next
 | One front each second | 5.3; 7.0 s. 5.7; 20 s, when one TLS handshake timed out |
 | Three more at once if a SYN is unanswered after 1.5 round trips | 4.5; 5.2 s |
 | The same, and the standby reopens without a delay. Three seeds, 60 users, 16-17% of 32 quiet cores | 4.0-4.2; **5.3, 6.4 and 7.2 s** |
-| The standby off: the first row's version; the last row's, at 78% CPU | 10.2; 12.8 s. 8.0; 10.7 s |
+| The fronts blocked 13 s earlier, two seeds at 39-43% CPU | 0.7; 0.95 and 0.99 s |
+| The standby off: the first row's version; the third row's, at 78% CPU | 10.2; 12.8 s. 8.0; 10.7 s |
 
 The target of 5 s is missed. In one trace with a round trip of 0.4 s, the client took 3.1 s from its offer to an answer through the open front: four round trips for a PING,
 1.5 for the SYN, and three for TLS and the offer. The standby's own timeout ended 0.3 s later, and its attach and first data took 1.4 s. A shorter wait for the PING would cost slow fronts handshakes, and was not tried.

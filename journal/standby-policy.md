@@ -76,6 +76,9 @@ The first attempt timed out at 6.7 s, a second before its response, and each fur
 
 The third row also slowed the failover of uploads from a blocked front. The slowest offer is now the first, which waits for the TLS handshake.
 
+With churn, the chat's p99 was 2.2, 7.8 and 10.1 s on three seeds. Each miss began with two rendezvous at once, which took 15-20 s where one takes 4.
+With one at a time on such a link it was 2.0, 1.8 and 3.0 s.
+
 ## Other results
 | Benchmark | 5081176 | Now | Target |
 |---|---|---|---|
