@@ -29,9 +29,11 @@ Three groups join the twelve, which fits the 16 bits of a set. They stay open re
 
 *Wrong guess:* that the waitlist alone would keep the slots. With 12 clients on 12 TCP slots and UDP cut, the clients asked for both kinds. Their UDP offers, which had
 no STUN mapping, took 30 of the first 33 slots handed out and held them for up to 15 s, and seven streams broke. Such an offer now waits behind offers for TCP, and as a spare leaves half the slots free.
-Refusing it altogether would lock out a network that blocks STUN and unusual TCP ports but passes other UDP.
 
-Still open: a match whose UDP is cut holds its slot for about 30 s, until the relay may evict it. The first offer of a client that has never had UDP can hold one for 15 s.
+That still let the first offers of a launch take every free slot: seven clients on nine slots needed up to 24 to 28 s. Refusing such offers at the broker would lock out released clients, and
+networks that block STUN and unusual TCP ports but pass other UDP. So the client marks the offer, until TCP has failed it. The same launches then took 3.8 to 3.9 s.
+
+Still open: a match whose UDP is cut holds its slot for about 30 s, until the relay may evict it.
 
 ## The rate
 

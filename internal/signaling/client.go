@@ -48,6 +48,8 @@ type Client struct {
 	stageCounts    []StageCount
 	// udpWait and tcpWait are separate, since a client may wait for both kinds of relay at once.
 	udpWait, tcpWait waitState
+	// hasTCPFailed is the outcome of the last match over TCP.
+	hasTCPFailed bool
 	// lacksResumePriority means that the last sealed reply to a resume renewed no ticket.
 	lacksResumePriority bool
 	// consecutiveFailureCount is OfferRequest.ConsecutiveFailureCount without the overdue matches.
@@ -83,6 +85,7 @@ type pendingMatch struct {
 	prefix      uint32
 	answeredAt  time.Time
 	isReachable func() bool
+	isTCP       bool
 }
 
 // NewClient returns a Client that applies directory updates to store.
@@ -110,10 +113,7 @@ func (c *Client) applyOfferReply(request *OfferRequest, reply *OfferReply, isOpe
 		wait.tickets[answer.rank] = bytes.Clone(reply.WaitTicket)
 	}
 	if reply.Refusal.Reason == ReasonNone && !answer.Method.UsesGuesses() {
-		pending := pendingMatch{answer.Match, answer.RelayClass, answer.Domain.Prefix, time.Now(), request.IsReachable}
-		if answer.Method == nat.MethodTCP {
-			pending.isReachable = func() bool { return true } // A slow dial says nothing of NAT classes.
-		}
+		pending := pendingMatch{answer.Match, answer.RelayClass, answer.Domain.Prefix, time.Now(), request.IsReachable, answer.Method == nat.MethodTCP}
 		c.pendingMatches = keepLast(append(c.pendingMatches, pending), MaxOutcomes)
 	}
 }
@@ -210,7 +210,8 @@ func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay boo
 		return // Guessing can fail with any relay.
 	}
 	switch history := &c.history[answer.RelayClass]; {
-	case answer.Method == nat.MethodTCP: // It says nothing of NAT classes.
+	case answer.Method == nat.MethodTCP:
+		c.hasTCPFailed = result != ResultCarriedData // It says nothing of NAT classes.
 	case result == ResultNoConnection:
 		history.FailureCount = addSaturating(history.FailureCount, 1)
 	default:
@@ -227,6 +228,7 @@ func (c *Client) ResetHistory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.history, c.failedPrefixes, c.pendingMatches, c.consecutiveFailureCount = [nat.ClassCount]ClassHistory{}, nil, nil, 0
+	c.hasTCPFailed = false
 }
 
 // CountFrontResult counts one request to the front with the given directory URL.
@@ -276,13 +278,17 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	request := &OfferRequest{Offer: offer, History: c.history, FailedPrefixes: slices.Clone(c.failedPrefixes), Outcomes: c.outcomes, StageCounts: c.stageCounts}
 	c.outcomes, c.stageCounts = nil, nil
 	request.WaitTicket, request.ConsecutiveFailureCount = c.getWaitState(offer.Descriptor.IsTCP()).tickets[offer.GetRank()], c.consecutiveFailureCount
+	// A spare is how a client on TCP finds that UDP works without STUN.
+	request.AvoidsTCPRelay = len(offer.Descriptor.LocalPorts) > 0 && offer.Kind != KindSpare && !c.hasTCPFailed
 	for _, pending := range c.pendingMatches {
 		if age := time.Since(pending.answeredAt); age < OverdueAge || age > maxOverdueAge {
 			continue
 		}
 		request.FailedPrefixes = keepLast(append(request.FailedPrefixes, pending.prefix), MaxAvoidDomains)
 		request.ConsecutiveFailureCount = addSaturating(request.ConsecutiveFailureCount, 1)
-		if pending.isReachable == nil || !pending.isReachable() {
+		if pending.isTCP {
+			request.AvoidsTCPRelay = false // A slow dial says nothing of NAT classes.
+		} else if pending.isReachable == nil || !pending.isReachable() {
 			history := &request.History[pending.relayClass]
 			history.FailureCount = addSaturating(history.FailureCount, 1)
 			request.Outcomes = keepLast(append(request.Outcomes, Outcome{pending.match, ResultOverdue}), MaxOutcomes)

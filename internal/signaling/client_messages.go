@@ -84,6 +84,8 @@ type OfferRequest struct {
 	QueriedMatch MatchID
 	// ConsecutiveFailureCount counts the failed and overdue matches, of any class, since one carried data.
 	ConsecutiveFailureCount uint8
+	// AvoidsTCPRelay marks an offer for UDP that will probably fail. The client asks for relays that accept TCP with another offer.
+	AvoidsTCPRelay bool
 	// AcceptsSummary lets the reply have the summary of a newer directory in place of that.
 	AcceptsSummary bool
 }
@@ -139,7 +141,8 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 	output = AppendList(output, r.StageCounts, func(count StageCount, output []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(append(output, uint8(count.Stage)), count.Front), count.Successes, count.Failures)
 	})
-	return AppendBool(append(r.QueriedMatch.AppendTo(AppendDuration(output, r.Age)), r.ConsecutiveFailureCount), r.AcceptsSummary)
+	output = AppendBool(append(r.QueriedMatch.AppendTo(AppendDuration(output, r.Age)), r.ConsecutiveFailureCount), r.AcceptsSummary)
+	return AppendBool(output, r.AvoidsTCPRelay)
 }
 
 // ParseOfferRequest decodes a request. The result does not alias plaintext.
@@ -161,7 +164,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	})
 	d.BeginOptionalFields()
 	r.Age, r.QueriedMatch, r.ConsecutiveFailureCount = d.ReadDuration(), d.ReadMatchID(), d.ReadUint8()
-	r.AcceptsSummary = d.ReadBool()
+	r.AcceptsSummary, r.AvoidsTCPRelay = d.ReadBool(), d.ReadBool()
 	if !d.IsValid() {
 		return nil, errors.New("offer request is truncated or has a field out of range")
 	}

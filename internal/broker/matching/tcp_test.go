@@ -43,6 +43,8 @@ func TestSlotsWithTCPAreKeptForClientsWithoutUDP(t *testing.T) {
 	const udp, tcp = 0, nat.ActiveTCPPort
 	spareWithoutSTUN := newRequest(signaling.KindSpare, nat.Symmetric, udp)
 	spareWithoutSTUN.Descriptor.LocalPorts = []nat.LocalPort{{Port: 5000}}
+	avoidingOffer := newRequest(signaling.KindNew, nat.Symmetric, udp)
+	avoidingOffer.AvoidsTCPRelay = true
 	for name, test := range map[string]struct {
 		request             signaling.OfferRequest
 		freeSlots, expected countsByGroup
@@ -54,6 +56,7 @@ func TestSlotsWithTCPAreKeptForClientsWithoutUDP(t *testing.T) {
 		"UDP offer, no other slot":   {newRequest(signaling.KindNew, nat.Symmetric, udp), countsByGroup{openIPv4Group: 0, tcpIPv4Group: 1}, countsByGroup{tcpIPv4Group: 6}},
 		"UDP spare above a reserve":  {newRequest(signaling.KindSpare, nat.Symmetric, udp), countsByGroup{openIPv4Group: 0, tcpIPv4Group: 3}, countsByGroup{tcpIPv4Group: 6}},
 		"UDP spare within a reserve": {newRequest(signaling.KindSpare, nat.Symmetric, udp), countsByGroup{openIPv4Group: 0, tcpIPv4Group: 2}, countsByGroup{}},
+		"UDP offer that avoids TCP":  {avoidingOffer, countsByGroup{tcpIPv4Group: 4}, countsByGroup{}},
 		"UDP spare without STUN":     {spareWithoutSTUN, countsByGroup{tcpIPv4Group: 2}, countsByGroup{}},
 		"UDP spare, no other relay":  {newRequest(signaling.KindSpare, nat.Symmetric, udp), countsByGroup{tcpIPv4Group: 1}, countsByGroup{tcpIPv4Group: 6}},
 	} {
