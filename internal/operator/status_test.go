@@ -115,3 +115,15 @@ func TestStatusListsRefusedRelays(t *testing.T) {
 		t.Errorf("requests are %+v, expected only %+v", status.Requests, expected)
 	}
 }
+
+func TestStatusShowsTheShortfallOfTCPSlots(t *testing.T) {
+	status, err := FetchStatus(t.Context(), serveMetrics(t, map[string]string{
+		"broker-1": "pathfrost_broker_tcp_relays 3\npathfrost_broker_tcp_slots 12\npathfrost_broker_tcp_free_slots 0\npathfrost_broker_tcp_waiting_clients 41\n",
+	}), 0)
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, status.WriteText(&text))
+	if expected := "open, with TCP 3 12 0 41 clients without UDP wait"; !strings.Contains(strings.Join(strings.Fields(text.String()), " "), expected) {
+		t.Errorf("expected %q in %s", expected, text.String())
+	}
+}
