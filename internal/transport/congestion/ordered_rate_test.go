@@ -36,3 +36,27 @@ func TestOrderedRateFollowsTheMeanAndNotTheBursts(t *testing.T) {
 	runRounds(rateSampleCount+sampleRoundCount, true, 50e3)
 	expectGain(false, 0.5, 0.6)
 }
+
+// The volunteer's upload overflows the relay's uplink, and the carrier's retransmissions then raise the jitter.
+func TestOrderedPathTellsTheRelaysQueueFromRetransmissions(t *testing.T) {
+	const baseDelay, retransmissionDelay, relayQueue = 85 * time.Millisecond, 130 * time.Millisecond, 80 * time.Millisecond
+	for _, queue := range []time.Duration{0, relayQueue} {
+		path := NewPathLimit(CarrierReliable, 12*PacketSize, 2*baseDelay)
+		delay, now := &path.delay, monotime.Time(0)
+		addSamples := func(duration time.Duration, getExtraDelay func(elapsed time.Duration) time.Duration) {
+			for elapsed := time.Duration(0); elapsed < duration; elapsed += 5 * time.Millisecond {
+				now = now.Add(5 * time.Millisecond)
+				delay.addForwardSample(now, baseDelay+getExtraDelay(elapsed))
+				delay.addReverseSample(now, baseDelay+getExtraDelay(elapsed))
+			}
+		}
+		addSamples(time.Second, func(time.Duration) time.Duration { return 0 })
+		delay.jitter = retransmissionDelay
+		addSamples(3*time.Second, func(elapsed time.Duration) time.Duration {
+			return queue + max(retransmissionDelay-elapsed%(2*retransmissionDelay), 0)
+		})
+		if shown := delay.getRelayQueue(NewBaseline(), false); (shown > maxRelayQueue) != (queue > 0) {
+			t.Errorf("a queue of %s at the relay shows as %s", queue, shown)
+		}
+	}
+}

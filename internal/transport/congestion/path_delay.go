@@ -22,6 +22,10 @@ const (
 	noiseFactor = 3
 	// On a lossy path the noise of the reverse queue is at most medianNoiseFactor times medianStep.
 	medianNoiseFactor = 2
+	// The same holds on an ordered path, where that noise is at least minOrderedNoise. Its reverse
+	// queue spans orderedReverseFactor times the jitter, which outlasts a retransmission.
+	minOrderedNoise      = 15 * time.Millisecond
+	orderedReverseFactor = 2
 	// A delay that rises at once and then stays within routeTolerance for routeRoundCount
 	// round trips is a longer route. Another flow's queue rises and falls.
 	routeTolerance  = 2 * time.Millisecond
@@ -63,7 +67,10 @@ func (d *pathDelay) getQueue() time.Duration {
 func (d *pathDelay) getRelayQueue(others Baseline, isLossy bool) time.Duration {
 	queue, noise := d.forward.getQueue(), max(noiseFactor*(d.jitter-hostJitter), minNoise)
 	reverseNoise := noise
-	if isLossy && !d.isOrdered {
+	if d.isOrdered {
+		// Its loss does not show, and an overflow at the relay raises the jitter above that queue.
+		reverseNoise = min(noise, max(medianNoiseFactor*d.medianStep, minOrderedNoise))
+	} else if isLossy {
 		reverseNoise = min(noise, max(medianNoiseFactor*d.medianStep, minNoise))
 	}
 	return max(min(queue, d.reverse.getQueue())-reverseNoise, queue-others.peakQueue-noise)
@@ -89,7 +96,11 @@ func (d *pathDelay) addReverseSample(now monotime.Time, delay time.Duration) {
 		change = -change
 	}
 	d.medianStep += change
-	d.reverse.addSample(now, delay, max(d.baseRTT/2, d.jitter))
+	interval := d.jitter
+	if d.isOrdered {
+		interval *= orderedReverseFactor
+	}
+	d.reverse.addSample(now, delay, max(d.baseRTT/2, interval))
 	if d.ackCount < firstAckCount {
 		d.ackCount, d.jitter = d.ackCount+1, max(d.jitter, min(d.reverse.step, maxJitterAllowance))
 	}
