@@ -1,4 +1,4 @@
-// Package cluster gives brokers, bridges and probes their identity, the signed
+// Package cluster gives brokers, bridges, probes and gateways their identity, the signed
 // membership list, shared secrets and authenticated node-to-node links.
 //
 // Nodes copy the manifest with the highest version from each other. The operator reserves a version
