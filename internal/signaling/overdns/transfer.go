@@ -7,6 +7,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -94,7 +95,7 @@ func (x *transfer) exchangeMessages(ctx context.Context, result *signaling.PostR
 	result.CopyCount++
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	// The first fetch does not wait for the uploads' responses, which would cost a round trip. It is
+	// The fetches do not wait for the uploads' responses, which would cost a round trip. They are
 	// also the only judge of the uploads: a response can be lost after the gateway has the fragment.
 	go func() {
 		_ = runLookups(ctx, len(x.fragments), func(ctx context.Context, index int) error {
@@ -102,17 +103,31 @@ func (x *transfer) exchangeMessages(ctx context.Context, result *signaling.PostR
 			return nil
 		})
 	}()
-	first, err := x.fetchFragment(ctx, 0, x.retryDelay+HoldDuration)
-	if err != nil || first.FragmentCount <= 1 {
-		return first.Fragment, err
+	return x.fetchReply(ctx)
+}
+
+// fetchReply asks for the first PrefetchCount fragments before it knows how many exist, which saves a usual reply a round trip.
+func (x *transfer) fetchReply(ctx context.Context) ([]byte, error) {
+	var prefetches [PrefetchCount]func() (Response, error)
+	for index := range prefetches {
+		prefetches[index] = sync.OnceValues(func() (Response, error) { return x.fetchFragment(ctx, index, x.retryDelay+HoldDuration) })
+		go func() { _, _ = prefetches[index]() }() // The result is kept for the calls below.
 	}
-	others := make([][]byte, first.FragmentCount-1)
-	err = runLookups(ctx, len(others), func(ctx context.Context, index int) error {
-		response, err := x.fetchFragment(ctx, 1+index, x.retryDelay)
-		others[index] = response.Fragment
+	first, err := prefetches[0]()
+	if err != nil {
+		return nil, err
+	}
+	fragments := make([][]byte, first.FragmentCount)
+	err = runLookups(ctx, len(fragments), func(ctx context.Context, index int) error {
+		fetch := func() (Response, error) { return x.fetchFragment(ctx, index, x.retryDelay) }
+		if index < PrefetchCount {
+			fetch = prefetches[index]
+		}
+		response, err := fetch()
+		fragments[index] = response.Fragment
 		return err
 	})
-	return append(first.Fragment, slices.Concat(others...)...), err
+	return slices.Concat(fragments...), err
 }
 
 // fetchFragment polls until the reply is ready.
