@@ -51,8 +51,8 @@ func TestRequestThatAGatewayLosesIsRepeatedOnceAndCounted(t *testing.T) {
 			startTime := time.Now()
 			_, err := transport.Post(n.t.Context(), n.newRequest())
 			require.NoError(t, err)
-			if elapsed := time.Since(startTime); elapsed != 5*roundTrip {
-				t.Errorf("%d restarts: the next request took %v, expected five round trips and no wait for the fronts", lossCount, elapsed)
+			if elapsed := time.Since(startTime); elapsed != 6*roundTrip {
+				t.Errorf("%d restarts: the next request took %v, expected six round trips and no wait for the fronts", lossCount, elapsed)
 			}
 		})
 	}
@@ -66,8 +66,8 @@ func TestBlockedZoneAndResolversArePassedOverAndTheRouteIsKept(t *testing.T) {
 		require.NoError(t, err)
 		startTime := time.Now()
 		_, err = transport.Post(n.t.Context(), n.newRequest())
-		if elapsed := time.Since(startTime); err != nil || elapsed != 3*roundTrip || transport.GetLastServer().Source != resolver.SourcePublicTCP {
-			t.Errorf("the second request took %v through %v with error %v, expected three round trips: the opening, and two of uploads", elapsed, transport.GetLastServer(), err)
+		if elapsed := time.Since(startTime); err != nil || elapsed != 4*roundTrip || transport.GetLastServer().Source != resolver.SourcePublicTCP {
+			t.Errorf("the second request took %v through %v with error %v, expected four round trips: the opening, two of uploads, and the rest of the reply", elapsed, transport.GetLastServer(), err)
 		}
 	})
 }

@@ -18,7 +18,7 @@ import (
 // many users' queries on one connection, and a held fetch would delay them all.
 
 const (
-	// A resolver that opens a connection for each query has about six for each request of the last second.
+	// A resolver that opens a connection for each query has about three for each request of the last second.
 	maxConnections       = 4096
 	maxPrefixConnections = 512
 	// idleTimeout closes a connection without a query, or whose peer does not read (RFC 7766, section 6.2.3).

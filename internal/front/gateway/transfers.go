@@ -27,8 +27,8 @@ const (
 	maxPrefixCount = 4096
 	// maxReplyBytes bounds the replies of all transfers. Only directories make them large.
 	maxReplyBytes = 64 << 20
-	// maxHeldCount bounds one transfer's fetches that wait for its reply. A client may repeat each once meanwhile.
-	maxHeldCount = 2 * overdns.PrefetchCount
+	// maxHeldCount bounds one transfer's fetches that wait for its reply.
+	maxHeldCount = 4
 )
 
 // The values of the label result.

@@ -30,8 +30,6 @@ const (
 	// MaxUploadCount fragments hold signaling.MaxRequestSize under the longest zone.
 	MaxUploadCount = 320
 	maxFetchCount  = signaling.MaxReplySize / ReplyFragmentSize
-	// PrefetchCount fragments hold an answer with a summary.
-	PrefetchCount = 5
 	// HoldDuration is how long a gateway holds a fetch whose reply is not ready. Unbound drops a client's query after 1.9 s.
 	HoldDuration = time.Second
 

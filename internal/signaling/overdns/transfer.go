@@ -7,7 +7,6 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,7 +94,7 @@ func (x *transfer) exchangeMessages(ctx context.Context, result *signaling.PostR
 	result.CopyCount++
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	// The fetches do not wait for the uploads' responses, which would cost a round trip. They are
+	// The first fetch does not wait for the uploads' responses, which would cost a round trip. It is
 	// also the only judge of the uploads: a response can be lost after the gateway has the fragment.
 	go func() {
 		_ = runLookups(ctx, len(x.fragments), func(ctx context.Context, index int) error {
@@ -103,31 +102,17 @@ func (x *transfer) exchangeMessages(ctx context.Context, result *signaling.PostR
 			return nil
 		})
 	}()
-	return x.fetchReply(ctx)
-}
-
-// fetchReply asks for the first PrefetchCount fragments before it knows how many exist, which saves a usual reply a round trip.
-func (x *transfer) fetchReply(ctx context.Context) ([]byte, error) {
-	var prefetches [PrefetchCount]func() (Response, error)
-	for index := range prefetches {
-		prefetches[index] = sync.OnceValues(func() (Response, error) { return x.fetchFragment(ctx, index, x.retryDelay+HoldDuration) })
-		go func() { _, _ = prefetches[index]() }() // The result is kept for the calls below.
+	first, err := x.fetchFragment(ctx, 0, x.retryDelay+HoldDuration)
+	if err != nil || first.FragmentCount <= 1 {
+		return first.Fragment, err
 	}
-	first, err := prefetches[0]()
-	if err != nil {
-		return nil, err
-	}
-	fragments := make([][]byte, first.FragmentCount)
-	err = runLookups(ctx, len(fragments), func(ctx context.Context, index int) error {
-		fetch := func() (Response, error) { return x.fetchFragment(ctx, index, x.retryDelay) }
-		if index < PrefetchCount {
-			fetch = prefetches[index]
-		}
-		response, err := fetch()
-		fragments[index] = response.Fragment
+	others := make([][]byte, first.FragmentCount-1)
+	err = runLookups(ctx, len(others), func(ctx context.Context, index int) error {
+		response, err := x.fetchFragment(ctx, 1+index, x.retryDelay)
+		others[index] = response.Fragment
 		return err
 	})
-	return slices.Concat(fragments...), err
+	return append(first.Fragment, slices.Concat(others...)...), err
 }
 
 // fetchFragment polls until the reply is ready.
