@@ -51,11 +51,17 @@ The next run still had replies after 13 s. A resume had gone into the session ju
 
 `lab/scenarios/bench/dns-launch.yaml`: 20 clients on mobile links, four fronts and all DoH servers silently dropped, Unbound 30 ms from both the users' resolver and the gateway.
 
-| Seed | Launch to first byte: median, p90, worst | Mean CPU of the host |
-|---|---|---|
-| 1 | 8.2, 8.7, 9.0 s | 60% |
+| Version, on seeds 1, 2 and 3 | Launch to first byte: median, s | p90 (target 10) | Slowest download | Mean CPU of the host, % |
+|---|---|---|---|---|
+| First, on seed 1 only | 8.2 | 8.7 | 9.0 | 60 |
+| The same, on a later build | 8.4, 8.7, 8.1 | 9.1, **10.2**, 9.5 | 10.4, 10.9, 15.5 | 40-47 |
+| That, fetching five fragments ahead | 8.3, 8.4, 7.9 | 9.3, **10.4**, 9.1 | 10.8, 12.6, 13.5 | 28-46 |
+| That without the prefetch, repeating the link test after 1 s | 8.1, 8.5, 8.4 | 9.3, 9.9, 9.3 | 10.1, 12.4, 12.1 | 32-34 |
 
-About 4.5 s of that is the wait for the fronts. In `regression/dns-signaling.yaml`, on links of 80 ms, a launch took 6.5 s. A resume over DNS, with the last gateway dead, stalled for 4.2 s (one run, 67% CPU).
+Each figure is one run, and the differences are within the spread. The prefetch (commit "Try fetching five fragments of a DNS reply ahead") was reverted, because it sends five times as many polls.
+The repetition stays: before it, one lost packet of the link test cost 4 s, since `net.Resolver` merged the repeated lookup with the lost one.
+
+About 4.5 s of a launch is the wait for the fronts. In `regression/dns-signaling.yaml`, on links of 80 ms, a launch took 6.5 s. A resume over DNS, with the last gateway dead, stalled for 4.2 s (one run, 67% CPU).
 
 ## Left out
 

@@ -101,13 +101,14 @@ func TestPlainDNSIsTheLastResort(t *testing.T) {
 		"slow handshake":              {front: testFront{reachDelay: 1900 * time.Millisecond, replyDelay: 11 * time.Second}},
 		"only the fourth front works": {front: testFront{reachDelay: 3800 * time.Millisecond, replyDelay: signaling.SearchTimeout}, isDoHBlocked: true},
 		"outage of the link":          {front: testFront{reachDelay: 9 * time.Second}, isDoHBlocked: true, outage: 6500 * time.Millisecond},
+		"first link test lost":        {front: blockedFront, isDoHBlocked: true, outage: 1100 * time.Millisecond, expectedPlain: 5*time.Second + roundTrip},
 		"fronts blocked":              {front: blockedFront, expectedDoH: 2*time.Second + 2*roundTrip},
 		"fronts and DoH blocked":      {front: blockedFront, isDoHBlocked: true, expectedPlain: 4*time.Second + roundTrip},
 	} {
 		runNetwork(t, func(n *testNetwork) {
 			startTime := time.Now()
 			if n.linkUpTime = startTime.Add(test.outage); test.isDoHBlocked {
-				n.blockedSources = []resolver.Source{resolver.SourcePublicDoH}
+				n.blockedSources = []resolver.Source{resolver.SourcePublicDoH, resolver.SourcePublicTCP}
 			}
 			selector := signaling.NewSelector(test.front, func() time.Duration { return 0 }, n.newTransport())
 			_, err := selector.Post(n.t.Context(), n.newRequest())

@@ -30,9 +30,8 @@ const (
 	plainStagger = 1500 * time.Millisecond
 	// linkTestName is asked for by many systems (RFC 7050), so it shows nothing.
 	linkTestName = "ipv4only.arpa"
-	// linkTestStagger separates the lookups of it, of which each plain server gets linkTestCount.
+	// linkTestStagger separates the plain servers' lookups of it, and is the first timeout of each.
 	linkTestStagger = time.Second
-	linkTestCount   = 3
 	// openTimeout bounds the search for a route.
 	openTimeout = 15 * time.Second
 )
@@ -208,8 +207,8 @@ func (s *search) openPlain(ctx context.Context) (*transfer, error) {
 
 // waitForLastResort returns nil once the link is known to work, and the fronts and DNS over HTTPS have had their time on it.
 func (s *search) waitForLastResort(ctx context.Context) error {
-	if _, err := raceAttempts(ctx, linkTestCount*len(s.plain), linkTestStagger, func(ctx context.Context, index int) (any, error) {
-		return nil, s.testLink(ctx, s.plain[index%len(s.plain)])
+	if _, err := raceAttempts(ctx, len(s.plain), linkTestStagger, func(ctx context.Context, index int) (any, error) {
+		return nil, s.testLink(ctx, s.plain[index])
 	}); err != nil {
 		return fmt.Errorf("every name server %w", resolver.ErrNoAnswer)
 	}
@@ -230,10 +229,17 @@ func (s *search) testLink(ctx context.Context, server resolver.NameServer) error
 		return err
 	}
 	defer client.Close()
-	if _, err := client.LookupAddresses(ctx, linkTestName); !errors.Is(err, resolver.ErrNoSuchHost) {
-		return err
+	// A lookup must end before its repetition, because net.Resolver merges concurrent ones.
+	for timeout := linkTestStagger; ; timeout *= 2 {
+		lookupContext, cancel := context.WithTimeout(ctx, timeout)
+		_, err := client.LookupAddresses(lookupContext, linkTestName)
+		isOverdue := lookupContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil || errors.Is(err, resolver.ErrNoSuchHost) {
+			return nil
+		} else if !isOverdue {
+			return err
+		}
 	}
-	return nil
 }
 
 func (s *search) raceServers(ctx context.Context, servers []resolver.NameServer, stagger time.Duration) (*transfer, error) {
