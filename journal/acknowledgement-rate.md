@@ -120,3 +120,6 @@ Three seeds of both benchmarks ran beside 0.3.2, at 36-50% CPU. No stream broke 
 | Offers without a reply for 10 s | 21 | 0 |
 
 Each remaining miss began with two rendezvous at once, a spare and a resume. One takes 4 s of the link; two took 15-20 s, and often both failed.
+
+Through Chromium relays, two runs of two clients at 10 kbit/s gave a chat p99 of 15.8 and 8.1 s, the second with one rendezvous at a time. In it one offer waited 10.3 s.
+SCTP's setup and its own acknowledgements keep that link two thirds full, so **this case is still not solved.**
