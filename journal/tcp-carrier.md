@@ -59,7 +59,6 @@ download. BBR leaves its startup only on samples that the application does not l
 were resent in 300 ms, and the round trip reached 1 s. So the session paces, from a rate over three round trips.
 
 The last two rows trade chat for rate, so the session uses both: its usual small headroom and a short delay filter while it has a conversation, and otherwise the large window.
-Turning off the yield to the volunteer's own traffic gained nothing measurable, so it stays.
 
 Six downloads for each cell, in three alternating runs at 15 to 17% CPU, with the client's own choice of matches:
 
@@ -70,4 +69,23 @@ Six downloads for each cell, in three alternating runs at 15 to 17% CPU, with th
 
 The simulator's TCP has no congestion control and resends after a fixed timeout. It shows a gain while the rate rises (0.42 to 0.57 of the link in the first 15 s at 3%) and none later (0.66 and 0.63).
 
-Not built: passing small datagrams ahead in the relay's queue, which the session would take for loss, and which does not help behind a retransmission; and a second connection for chat, which would.
+## The volunteer's own upload
+
+*Wrong guess:* that the rule for a relay's queue still applied. A volunteer's CUBIC upload kept 13 to 49% of a 5 Mbit/s uplink, against 81% beside a UDP carrier. The overflow there makes the carrier
+retransmit, which raises the jitter, and the noise derived from it hid the queue. An ordered path now takes its reverse noise from the median step, as a lossy one does.
+
+| Reverse interval in jitters; least noise | Volunteer's share in the lab | Share of a link with random loss, simulated |
+|---|---|---|
+| Before | 0.13-0.49 | 0.73 |
+| 1; 6 ms | 0.87, 0.87 | 0.50 |
+| 3; 6 ms | 0.89, 0.93 | 0.59 |
+| 3; 8 ms | 0.60-0.89 | 0.63 |
+| **2; 15 ms** | 0.54-0.92, nine runs | 0.72 |
+| 3; 15 ms | 0.39-0.94, six runs | 0.76 |
+| 2; 25 ms | 0.51, 0.70 | 0.75 |
+
+The chosen row costs the downloads above nothing: 0.89, 0.89 and 0.83 of direct TCP afterwards. The volunteer's share is bimodal, for a reason that was not found.
+
+## Not built
+
+Passing small datagrams ahead in the relay's queue, which the session would take for loss, and which does not help behind a retransmission; and a second connection for chat, which would.
