@@ -79,6 +79,12 @@ Three seeds of 50 s alternated with 0.3.2, at 7-14% CPU. Shares are those of the
 
 Direct BBR reached 6.9-16.1, 3.3-14.4 and 2.4-9.8 Mbit/s. Two runs on three busy cores gave shares of only 30-40%.
 
+**Beside CUBIC behind a 500 ms queue the result is not stable.** One run left both such clients 13%, and another gave 53-55% (0.3.2: 15-21%). A trace of the second shows a likely cause of the first.
+The competitor's startup overflows the queue, one such loss counts as the relay's, and that path's window then grows by a few percent in each round trip of 0.65 s. Further paths rescued the second run.
+A path that joins behind a foreign queue also takes it for its route, so the older paths seem congested at their relays. Neither is fixed.
+
+The volunteers' benchmarks kept 0.74 and 0.96 at a 25 ms queue over UDP, and 0.67 at 1 Mbit/s. `narrow-download-policer` gave 0.89 of direct TCP with relays over UDP only, against 0.90 before.
+
 ## One bound for each kind of carrier
 
 A censor's policer of UDP, or a front's budget, bounded the paths that replaced them too, and the bound then grew by 1% a sample. UDP, TCP and fallback paths now each have their own.
