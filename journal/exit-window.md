@@ -82,6 +82,9 @@ With the default memory, 0 of 24 readers and 0 of the guard's 8 were cut. In sin
 |---|---|---|---|---|
 | 2.96; 9.04 s | 2.87; 4.25 s | 1.49; 2.05 s | 1.43; 2.01 s | 1.28; 2.13 s |
 
+Three alternating runs at 37% host CPU then gave 1.11-1.12 for 1 MB and 0.93-0.95 for 5 MB, over a plain proxy's time, where 5081176 took 2.29-2.36 and 4.0.
+Video segments got 0.68, 0.95 and 0.95 of its rate, against 0.15 each time. The first ran beside a build on its three cores. Three further runs gave 0.94, 0.94 and 1.61, which was probably a disturbed reference.
+
 ## Changes to the study's prototype
 
 - The level comes from the advance of the application's window edge in the last seconds. The prototype counted a burst without a pause, which a steady slow reader of the Go API never ends.
