@@ -64,3 +64,10 @@ The first row of the table above was therefore right, and is now built, with its
 
 On 600 other seeds the count fell from 81 to 58, and the p90 from 1.10 to 0.98 s. That is one in ten, with no margin: the test's own 100 seeds give 0.96 s, and a change that only perturbs them can move that by 0.1 s.
 The last row was a wrong guess from a trace in which the spare used two thirds of its relay. Four fifths of the remaining cases have a spare with under 0.7 of the link's rate.
+
+## A download on one relay and the standby
+
+`standby/bulk` still misses its p99 of 4 s: one run of 98 losses gave 11.6 s, with a p90 of 4.2 s, at 19% CPU. Before these changes it gave 9.2-10.9 s.
+The eleven longest stalls are all downloads, and each had data again after 0.7-1.1 s. The rest of each is time below a quarter of the earlier rate. The standby's 2 Mbit/s is about that quarter for a fast link, and
+the scenario allows one relay of 2 to 20 Mbit/s. Whether the standby or the next relay was the limit was not separated. In `BenchmarkFallback`, whose next relay carries at least half of the link, the p99 is 4.3-4.5 s,
+with or without a new startup after the standby.
