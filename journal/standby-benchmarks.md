@@ -189,3 +189,17 @@ Two scripts ran three times each, always with seed 1, and each with its version'
 | Eight mobile users behind random ports, launch to an HTTPS response: median | 23.6, 29.8, 19.1 s | 2.0, 2.0, 2.0 s | 6 s |
 | The slowest of them | 43.7, 39.9, 37.8 s | 7.6, 7.6, 7.0 s | |
 | The only front is blocked: relay losses survived, of 4 | 1, 1, 1 | 4, 4, 4 | 4 |
+
+## After the TCP carrier and the new congestion control
+
+79bc06f4 against 5081176, alternately, with seeds 1 to 3, two scenarios at a time on an otherwise idle machine (CPU 20 to 22%). No stream or promise broke.
+
+| Scenario | Version | Stall p99, s | Samples | Control p99, s | Stall p50, s |
+|---|---|---|---|---|---|
+| `site-loss` | 0.3.2 | 4.56, 5.49, 5.74 | 291, 280, 299 | 1.08, 1.40, 1.10 | 0.50, 0.59, 0.55 |
+| | New | 1.41, 1.43, 1.59 | 299, 299, 299 | 1.10, 1.12, 1.18 | 0.72, 0.66, 0.68 |
+| `steady`, default matches | 0.3.2 | 1.80, 1.06, 2.22 | 24, 64, 45 | 1.31, 1.32, 1.29 | 0.63, 0.30, 0.23 |
+| | New | 1.04, 1.54, 1.86 | 14, 40, 33 | 1.15, 1.21, 1.21 | 0.55, 0.62, 0.69 |
+
+The p99 of 7 s with default matches did not recur, so it came from the disturbed host. With so few samples that p99 is the maximum: 0.9, 1.3 and 1.5 times the control.
+The median is higher than with a spare. `site-loss` had 1.13 to 1.42 s at 6444bfa; the two builds were not run alternately, so a small regression is not excluded.
