@@ -203,3 +203,14 @@ Two scripts ran three times each, always with seed 1, and each with its version'
 
 The p99 of 7 s with default matches did not recur, so it came from the disturbed host. With so few samples that p99 is the maximum: 0.9, 1.3 and 1.5 times the control.
 The median is higher than with a spare. `site-loss` had 1.13 to 1.42 s at 6444bfa; the two builds were not run alternately, so a small regression is not excluded.
+
+ac4d4752 against 5081176 in the same way, at 20 to 33% CPU. The hypervisor delayed seed 1 of 0.3.2 and seed 2 of New.
+
+| Scenario | Version | Stall p99, s | Samples | Control p99, s | Stall p50, s |
+|---|---|---|---|---|---|
+| `bulk` | 0.3.2 | 15.8, 15.9, 13.1 | 78, 87, 109 | 2.86, 1.79, 5.83 | 2.99, 2.90, 3.04 |
+| | New | 7.85, 5.10, 9.61 | 102, 95, 91 | 1.68, 5.32, 4.91 | 1.18, 1.30, 1.33 |
+| `no-spare` | 0.3.2 | 3.76, 4.17, 3.40 | 145, 109, 137 | 0.85, 0.93, 0.90 | 2.09, 1.97, 1.96 |
+| | New | 1.21, 1.21, 1.05 | 118, 104, 135 | 1.01, 0.99, 1.01 | 0.59, 0.61, 0.61 |
+
+The 49 to 53 s of 0.3.2 in `bulk` above were mostly the disturbed host. Runs of `bulk` that were cut to 68 s gave 4.3 to 4.6 s on half as many samples, and one other full run 11.6 s.
