@@ -59,22 +59,28 @@ type Handler func(ctx context.Context, conn *Conn)
 
 // Dial opens a link to the named node for the given protocol.
 func (m *Member) Dial(ctx context.Context, nodeName, protocol string) (*Conn, error) {
+	return m.DialWithTimeout(ctx, nodeName, protocol, handshakeTimeout)
+}
+
+// DialWithTimeout is Dial with connectTimeout for TCP's handshake. A long one reaches a node with a
+// long round trip. It suits a caller that starts further dials meanwhile, since TCP's repetitions back off.
+func (m *Member) DialWithTimeout(ctx context.Context, nodeName, protocol string, connectTimeout time.Duration) (*Conn, error) {
 	node, found := m.View().FindNode(nodeName)
 	if !found {
 		return nil, fmt.Errorf("dial node %q: %w", nodeName, ErrNotMember)
 	}
-	return m.dialMember(ctx, node, protocol)
+	return m.dialMember(ctx, node, protocol, connectTimeout)
 }
 
 // DialSelf opens a link to another process of this node, which listens on address.
 func (m *Member) DialSelf(ctx context.Context, address, protocol string) (*Conn, error) {
 	self := m.View().Self
 	self.LinkAddress = address
-	return m.dialMember(ctx, self, protocol)
+	return m.dialMember(ctx, self, protocol, handshakeTimeout)
 }
 
-func (m *Member) dialMember(ctx context.Context, node Node, protocol string) (*Conn, error) {
-	conn, err := DialNode(ctx, m.certificate, node, protocol)
+func (m *Member) dialMember(ctx context.Context, node Node, protocol string, connectTimeout time.Duration) (*Conn, error) {
+	conn, err := DialNodeWithTimeout(ctx, m.certificate, node, protocol, connectTimeout)
 	m.recordDialResult(linkTarget{node.Name, protocol}, err)
 	if err != nil {
 		return nil, err
@@ -86,7 +92,12 @@ func (m *Member) dialMember(ctx context.Context, node Node, protocol string) (*C
 // tools call it with the delegated signing key. If node has another version of protocol,
 // the error is a protocol.MismatchError.
 func DialNode(ctx context.Context, certificate tls.Certificate, node Node, protocol string) (*tls.Conn, error) {
-	conn, err := dialTLS(ctx, node.LinkAddress, &tls.Config{
+	return DialNodeWithTimeout(ctx, certificate, node, protocol, handshakeTimeout)
+}
+
+// DialNodeWithTimeout is DialNode with the connectTimeout of Member.DialWithTimeout.
+func DialNodeWithTimeout(ctx context.Context, certificate tls.Certificate, node Node, protocol string, connectTimeout time.Duration) (*tls.Conn, error) {
+	conn, err := dialTLS(ctx, node.LinkAddress, connectTimeout, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{certificate},
 		NextProtos:   []string{protocol, versionsProtocol},
@@ -109,9 +120,9 @@ func DialNode(ctx context.Context, certificate tls.Certificate, node Node, proto
 }
 
 // dialTLS adds the layers below TLS with which a bridge moves a link to its event loop.
-func dialTLS(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+func dialTLS(ctx context.Context, address string, connectTimeout time.Duration, config *tls.Config) (*tls.Conn, error) {
 	startTime := time.Now()
-	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func NewCaller(certificate tls.Certificate) Caller {
 
 // callPeer is this node's Caller.
 func (m *Member) callPeer(ctx context.Context, node Node, protocol string, request []byte) ([]byte, error) {
-	conn, err := m.dialMember(ctx, node, protocol)
+	conn, err := m.dialMember(ctx, node, protocol, handshakeTimeout)
 	if err != nil {
 		return nil, err
 	}

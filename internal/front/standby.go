@@ -18,6 +18,7 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/internal/telemetry"
+	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
 // standbyRequestShare is the part of a front's requests that standby carriers hold at worst. Idle ones hold a quarter of that.
@@ -39,7 +40,7 @@ func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, r
 		FreeRequestRate: float64(freeStandbyRequestRate * runtime.GOMAXPROCS(0)),
 		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, GetNewcomerDelay: h.queue.GetNewcomerDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
-			return cluster.DialNode(ctx, certificate, node, protocol)
+			return cluster.DialNodeWithTimeout(ctx, certificate, node, protocol, forward.DialTimeout)
 		},
 		GetClientRegion: func(source netip.Addr) string { return h.balancer.GetClientRegion(source) },
 		HasCapacity: func(isNewSession bool) bool {

@@ -16,6 +16,8 @@ import (
 const (
 	// reconnectInterval is how often a bridge without a link is dialed.
 	reconnectInterval = 500 * time.Millisecond
+	// A bridge is down once a dial has taken downTimeout. The dial goes on, since the bridge may only be slow.
+	downTimeout = 5 * time.Second
 	// maxRoundTrip keeps one slow handshake from hiding a bridge's silence.
 	maxRoundTrip = 500 * time.Millisecond
 )
@@ -56,7 +58,11 @@ func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridge
 
 func (l *bridgeLink) dialBridge(ctx context.Context, _ string) (net.Conn, error) {
 	startTime := time.Now()
+	unanswered := time.AfterFunc(downTimeout, func() { l.isDown.Store(true) })
 	conn, err := l.server.options.DialBridge(ctx, l.server.certificate, l.node, cluster.FrontProtocol)
+	if unanswered.Stop(); errors.Is(ctx.Err(), context.Canceled) && err != nil {
+		return nil, err // Another dial has succeeded.
+	}
 	if l.isDown.Store(isUnanswered(err)); err != nil {
 		return nil, err
 	}

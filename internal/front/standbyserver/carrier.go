@@ -15,7 +15,8 @@ import (
 
 const (
 	// A carrier ends idleTimeout after the expiry of its last request, or if it is unproven after proofTimeout.
-	idleTimeout, proofTimeout = 10 * time.Second, 20 * time.Second
+	// That covers a bridge with a round trip of 8 s, and two lost packets on its link.
+	idleTimeout, proofTimeout = 10 * time.Second, carrier.MaxSetupTimeout
 	// For endedLifetime, up to maxEndedCount carriers that have ended tell late requests why.
 	endedLifetime, maxEndedCount = 5 * time.Second, 4096
 )

@@ -53,7 +53,7 @@ type Options struct {
 	StateDirectory string
 	// FetchGrant returns a broker's reply to body.
 	FetchGrant func(ctx context.Context, body []byte) ([]byte, error)
-	// DialBridge is cluster.DialNode.
+	// DialBridge is cluster.DialNodeWithTimeout.
 	DialBridge func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error)
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
 	HasCapacity        func(isNewcomer bool) bool

@@ -22,9 +22,9 @@ const (
 	maxLinksPerPeer = 2 * LinksPerPeer
 	// dialWait allows one SYN retransmission before "owner unreachable".
 	dialWait = 3 * time.Second
-	// dialTimeout lets the handshake finish through congested queues, for later channels. The
-	// peer's first status then gets statusTimeout, or statusRoundTrips on a slow link.
-	dialTimeout                     = 20 * time.Second
+	// DialTimeout lets the handshake finish through congested queues or at a round trip of 8 s, for later
+	// channels. The peer's first status then gets statusTimeout, or statusRoundTrips on a slow link.
+	DialTimeout                     = 20 * time.Second
 	statusTimeout, statusRoundTrips = 5 * time.Second, 2
 	// standingRedialDelay separates the dials of KeepLink to a node that is down.
 	standingRedialDelay = 5 * time.Second
@@ -64,6 +64,8 @@ type Options struct {
 	LinkCount int
 	// StatusInterval is how often this end proves that it is alive. 0 means every second.
 	StatusInterval time.Duration
+	// GetRoundTrip returns that of a link. Nil selects the kernel's estimate.
+	GetRoundTrip func(link net.Conn) time.Duration
 }
 
 // Forwarder holds one node's links. It is safe for concurrent use.
@@ -86,6 +88,9 @@ type peer struct {
 	lastFailTime time.Time
 	// standingDialTime is when KeepLink last found no link.
 	standingDialTime time.Time
+	// dialContext is shared by the dials that overlap. The first that succeeds ends the others.
+	dialContext context.Context
+	cancelDials context.CancelFunc
 }
 
 type dial struct {
@@ -96,6 +101,9 @@ type dial struct {
 
 // New returns a Forwarder that dials links when they are first needed.
 func New(options Options) *Forwarder {
+	if options.GetRoundTrip == nil {
+		options.GetRoundTrip = readRoundTrip
+	}
 	forwarder := &Forwarder{options: options, peers: map[string]*peer{}}
 	forwarder.ctx, forwarder.cancel = context.WithCancel(context.Background())
 	return forwarder
@@ -176,8 +184,11 @@ func (f *Forwarder) getPeer(nodeName string) *peer {
 func (f *Forwarder) startDial(nodeName string, target *peer) {
 	if target.dialed == nil && time.Since(target.lastFailTime) > redialDelay && f.ctx.Err() == nil {
 		started := &dial{done: make(chan struct{})}
-		target.dialed = started
-		f.workers.Go(func() { f.addLink(nodeName, target, started) })
+		if target.dialed = started; target.dialContext == nil || target.dialContext.Err() != nil {
+			target.dialContext, target.cancelDials = context.WithCancel(f.ctx)
+		}
+		ctx := target.dialContext
+		f.workers.Go(func() { f.addLink(ctx, nodeName, target, started) })
 	}
 }
 
@@ -199,7 +210,7 @@ func (f *Forwarder) chooseLink(nodeName string) (chosen *link, dialed *dial) {
 	return chosen, target.dialed
 }
 
-func (f *Forwarder) addLink(nodeName string, target *peer, started *dial) {
+func (f *Forwarder) addLink(ctx context.Context, nodeName string, target *peer, started *dial) {
 	endWait := sync.OnceFunc(func() {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -210,7 +221,7 @@ func (f *Forwarder) addLink(nodeName string, target *peer, started *dial) {
 	if !f.options.IsLocal {
 		defer time.AfterFunc(dialWait, endWait).Stop()
 	}
-	added := f.dialLink(nodeName)
+	added := f.dialLink(ctx, nodeName)
 	started.isConnected.Store(added != nil)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -218,6 +229,7 @@ func (f *Forwarder) addLink(nodeName string, target *peer, started *dial) {
 		target.lastFailTime = time.Now()
 		return
 	}
+	target.cancelDials()
 	target.links = append(target.links, added)
 	if len(target.links) > maxLinksPerPeer {
 		closeAbruptly(target.links[0].conn)
@@ -226,10 +238,10 @@ func (f *Forwarder) addLink(nodeName string, target *peer, started *dial) {
 }
 
 // dialLink returns a link whose peer has sent its status, or nil.
-func (f *Forwarder) dialLink(nodeName string) *link {
-	ctx, cancel := context.WithTimeout(f.ctx, dialTimeout)
+func (f *Forwarder) dialLink(ctx context.Context, nodeName string) *link {
+	handshakeContext, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
-	conn, err := f.options.Dial(ctx, nodeName)
+	conn, err := f.options.Dial(handshakeContext, nodeName)
 	if err != nil {
 		return nil
 	}
@@ -242,8 +254,9 @@ func (f *Forwarder) dialLink(nodeName string) *link {
 	case <-dialed.ready:
 		return dialed
 	case <-dialed.done:
+	case <-ctx.Done():
 	case <-time.After(tcpinfo.ScaleTimeout(conn, statusTimeout, statusRoundTrips)):
-		closeAbruptly(conn)
 	}
+	closeAbruptly(conn)
 	return nil
 }

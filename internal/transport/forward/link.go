@@ -52,6 +52,12 @@ const (
 	// silenceTimeout ends a link. It outlasts TCP's backoff under congestion, when
 	// closing would end all of the link's paths.
 	silenceTimeout = 25 * time.Second
+	// On a slow link these count instead, in round trips of up to maxRoundTrip. TCP takes one to repair
+	// a loss, two if that was the last packet of its window, and three to four for a lost repetition.
+	stallRoundTrips, silenceRoundTrips = 4, 8
+	maxRoundTrip                       = 10 * time.Second
+	// writeTimeout ends a link whose peer sends and does not read.
+	writeTimeout = silenceRoundTrips * maxRoundTrip
 	// readBufferSize holds several TLS records.
 	readBufferSize = 64 << 10
 	// A link stands for many carriers, so it reads or writes about maxCallsPerTurn times before other tasks have their turn.

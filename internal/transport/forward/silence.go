@@ -1,8 +1,11 @@
 package forward
 
 import (
+	"net"
 	"os"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 // silenceCheckInterval is the precision of stallTimeout and silenceTimeout.
@@ -22,11 +25,20 @@ func (r silenceReader) Read(buffer []byte) (int, error) {
 
 // checkSilence counts checks instead of time, so a pause of this process is no silence of the peer.
 func (l *link) checkSilence() {
-	switch time.Duration(l.silentCheckCount.Add(1)-1) * silenceCheckInterval {
-	case stallTimeout:
-		l.markStalled()
-	case silenceTimeout:
-		l.writer.fail(os.ErrDeadlineExceeded)
-	default:
+	silence := time.Duration(l.silentCheckCount.Add(1)-1) * silenceCheckInterval
+	if silence < stallTimeout {
+		return
 	}
+	roundTrip := min(l.options.GetRoundTrip(l.conn), maxRoundTrip)
+	switch {
+	case silence >= max(silenceTimeout, silenceRoundTrips*roundTrip):
+		l.writer.fail(os.ErrDeadlineExceeded)
+	case silence >= stallRoundTrips*roundTrip && !l.isStalled.Load():
+		l.markStalled()
+	}
+}
+
+func readRoundTrip(conn net.Conn) time.Duration {
+	counters, _ := tcpinfo.ReadCounters(conn)
+	return counters.RoundTrip
 }

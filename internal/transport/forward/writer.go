@@ -229,8 +229,8 @@ func (w *frameWriter) dequeueFrame(frames []byte, channel *Channel, quantum int)
 }
 
 func (w *frameWriter) writeFrames(now time.Time) (err error) {
-	if w.writeDeadline.Sub(now) < silenceTimeout {
-		w.writeDeadline = now.Add(silenceTimeout + silenceCheckInterval)
+	if w.writeDeadline.Sub(now) < writeTimeout {
+		w.writeDeadline = now.Add(writeTimeout + silenceCheckInterval)
 		_ = w.conn.SetWriteDeadline(w.writeDeadline) // If it fails, so does the write.
 	}
 	if socket := batch.FindConn(w.conn); socket != nil {

@@ -1,0 +1,62 @@
+package forward
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pathfrost.org/pathfrost/test/testutil/require"
+)
+
+// TCP delivers nothing for one to four round trips after a lost packet.
+func TestLinkWithALongRoundTripOutlastsTheRepairOfALoss(t *testing.T) {
+	const roundTrip = 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t)
+		pair.ingress.options.GetRoundTrip = func(net.Conn) time.Duration { return roundTrip }
+		unanswered, ownerEnd := pair.openChannel(t)
+		pair.isFrozen.Store(true)
+		time.Sleep(3*roundTrip + time.Second)
+		pair.openChannel(t)
+		pair.isFrozen.Store(false)
+		require.NoError(t, ownerEnd.WriteDatagrams([][]byte{{1}}))
+		synctest.Wait()
+		if len(unanswered.closeReason) > 0 || len(unanswered.datagrams) != 1 {
+			t.Fatalf("the channel was closed %d times and has %d datagrams, expected 0 and 1", len(unanswered.closeReason), len(unanswered.datagrams))
+		}
+		pair.isFrozen.Store(true)
+		startTime := time.Now()
+		<-unanswered.closeReason
+		if silence := time.Since(startTime); silence < silenceRoundTrips*roundTrip || silence > silenceRoundTrips*roundTrip+time.Second {
+			t.Errorf("the link ended after %v of silence, expected %d round trips", silence, silenceRoundTrips)
+		}
+	})
+}
+
+func TestFirstLinkEndsTheOverlappingDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t)
+		dial := pair.ingress.options.Dial
+		var startedCount atomic.Int32
+		pair.ingress.options.LinkCount = 1
+		pair.ingress.options.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+			startedCount.Add(1)
+			select {
+			case <-time.After(17 * time.Second):
+				return dial(ctx, name)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		for !pair.ingress.Connect("owner") {
+			time.Sleep(redialDelay)
+		}
+		time.Sleep(DialTimeout)
+		if startedCount.Load() < 2 || pair.dialCount.Load() != 1 {
+			t.Errorf("%d dials made %d links, expected several dials and one link", startedCount.Load(), pair.dialCount.Load())
+		}
+	})
+}
