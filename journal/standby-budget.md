@@ -58,7 +58,9 @@ A front admits 100 new sessions a second after a burst of 500. When a third of t
 | Let the client name its old carrier | Changes the protocol, and links the two sessions |
 | **A credit for the prefix of each established carrier whose bridge stops answering** | No change for clients. Only a session that the brokers admitted earns one, and only in a real outage |
 
-A user without a held standby earns none, and resumes through the brokers or within the ordinary rate. A bridge's own burst rose from 1,000 to 4,000 new sessions.
+At first a user without a held standby earned none: a metered or idle one, and most users of a CDN. Such a client already names its lost owner as a bridge to avoid, so it now gets
+a replacement if the front too finds that bridge lost. Anyone with the link can make that claim during an outage. The claims therefore have a bucket of their own, which cannot take
+the credit of a held standby. A bridge's own burst rose from 1,000 to 4,000 new sessions.
 
 ## Signaling first
 Standby carriers are refused at a shorter scheduling delay than the signaling of the same class, and hold at most two thirds of the front's memory.

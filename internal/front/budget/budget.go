@@ -63,8 +63,8 @@ type Budget struct {
 	limits Limits
 	usage  Usage
 	// front has the rate. newcomers has the volume of the flows that are not established.
-	front, newcomers bucket
-	newSessions      bucket
+	front, newcomers    bucket
+	newSessions, claims bucket
 	// precautions has the volume for flows that wait while a relay works.
 	precautions bucket
 	prefixes    map[PrefixKey]*prefix
@@ -81,6 +81,7 @@ func New(limits Limits, usage Usage, now time.Time) *Budget {
 	b := &Budget{
 		limits: limits, usage: usage, prefixes: map[PrefixKey]*prefix{},
 		front: newBucket(limits.Rate, limits.Rate*burstDuration.Seconds(), now), newSessions: newBucket(newSessionRate, newSessionBurst, now),
+		claims: newBucket(claimRate, claimBurst, now),
 	}
 	b.newcomers = b.newVolumeBucket(newcomerVolumeDivisor, now)
 	b.precautions = b.newVolumeBucket(precautionVolumeDivisor, now)

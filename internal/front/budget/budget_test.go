@@ -347,3 +347,28 @@ func TestEachEstablishedFlowOfALostBridgeAdmitsOneReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimedReplacementsAreLimitedByPrefixAndInTotal(t *testing.T) {
+	s := newSimulation(t, newLimits(), 0)
+	countReplacements := func(key PrefixKey) (count int) {
+		for s.ClaimReplacement(key, s.now); s.HasReplacement(key, s.now); s.ClaimReplacement(key, s.now) {
+			flow, refusal := s.Admit(key, true, s.now)
+			if flow == nil {
+				t.Fatalf("a replacement was refused for %v", refusal)
+			}
+			flow.Close()
+			count++
+		}
+		return count
+	}
+	totalCount := countReplacements(1)
+	if totalCount != prefixNewSessionBurst {
+		t.Errorf("one prefix got %d replacements, expected %d", totalCount, prefixNewSessionBurst)
+	}
+	for key := PrefixKey(2); key < 100; key++ {
+		totalCount += countReplacements(key)
+	}
+	if totalCount != claimBurst {
+		t.Errorf("all prefixes got %d replacements, expected %d", totalCount, claimBurst)
+	}
+}

@@ -2,8 +2,12 @@ package budget
 
 import "time"
 
-// replacementLifetime is how long a prefix keeps its unused replacements, and the least time between two from one flow.
-const replacementLifetime = 30 * time.Second
+const (
+	// replacementLifetime is how long a prefix keeps its unused replacements, and the least time between two from one flow.
+	replacementLifetime = 30 * time.Second
+	// These limit the replacements that are claimed, per second and at once. The burst is a third of a large front's users.
+	claimRate, claimBurst = 10, 5000
+)
 
 // GrantReplacement records that the flow's bridge has stopped answering. If the flow is established, its prefix may then
 // open one new session under the limits on rate for existing ones. The users of a lost bridge all need that at once.
@@ -11,12 +15,26 @@ func (f *Flow) GrantReplacement(now time.Time) {
 	if !f.isEstablished || now.Before(f.nextReplacementTime) {
 		return
 	}
-	if !f.prefix.hasReplacement(now) {
-		f.prefix.replacementCount = 0
-	}
 	f.nextReplacementTime = now.Add(replacementLifetime)
-	f.prefix.replacementCount++
-	f.prefix.replacementExpiryTime = f.nextReplacementTime
+	f.prefix.addReplacement(now)
+}
+
+// ClaimReplacement is GrantReplacement for a client that had no flow, and names a bridge that has stopped answering.
+// Nothing proves its session, so claims have a limit of their own, and count as new sessions of their prefix.
+func (b *Budget) ClaimReplacement(key PrefixKey, now time.Time) {
+	if source := b.getPrefix(key, now); !source.hasReplacement(now) && min(b.claims.refill(now), source.newSessions.refill(now)) >= 1 {
+		b.claims.tokens--
+		source.newSessions.tokens--
+		source.addReplacement(now)
+	}
+}
+
+func (p *prefix) addReplacement(now time.Time) {
+	if !p.hasReplacement(now) {
+		p.replacementCount = 0
+	}
+	p.replacementCount++
+	p.replacementExpiryTime = now.Add(replacementLifetime)
 }
 
 // HasReplacement reports whether the next new session of the prefix counts as a replacement.

@@ -105,6 +105,9 @@ func (c *observedConn) NetConn() net.Conn {
 	return c.Conn
 }
 
+// isLost needs Server.mutex.
+func (l *bridgeLink) isLost() bool { return l.isSilent || l.isDown.Load() }
+
 // isResponsive needs Server.mutex.
 func (l *bridgeLink) isResponsive() bool {
 	return l.wasHeard && !l.detector.isSilent(time.Duration(l.roundTrip.Load()))

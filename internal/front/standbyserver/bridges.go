@@ -73,6 +73,12 @@ func (s *Server) canBlameBridge(link *bridgeLink) bool {
 	return s.isolationDuration == 0 || len(s.bridges) == 1 && link.wasHeard
 }
 
+// isBridgeLost needs s.mutex.
+func (s *Server) isBridgeLost(name string) bool {
+	link := s.bridges[name]
+	return link != nil && link.isLost()
+}
+
 func (s *Server) getIsolationEnding() ending {
 	return newRefusal(min(max(s.isolationDuration/2, minRetryDelay), maxRetryDelay))
 }
@@ -123,7 +129,7 @@ func (s *Server) getOwnerEnding(owner *bridgeLink) ending {
 	case owner == nil:
 	case !s.canBlameBridge(owner):
 		return s.getIsolationEnding()
-	case owner.isDown.Load(), owner.isSilent:
+	case owner.isLost():
 	default:
 		return newRefusal(minRetryDelay)
 	}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,7 +200,7 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	case request.HasRelay && (s.throttle.isShortOfCPU() || !s.budget.HasRoomForPrecaution(time.Now())):
 		return nil, s.refusePrecaution()
 	}
-	flow, refusal := s.admitFlow(opening.Owner == "", source)
+	flow, refusal := s.admitFlow(opening, source)
 	if flow == nil {
 		return nil, refusal
 	}
@@ -224,10 +225,14 @@ func (s *Server) refusePrecaution() ending {
 }
 
 // admitFlow needs s.mutex.
-func (s *Server) admitFlow(isNewSession bool, source netip.Addr) (*budget.Flow, ending) {
+func (s *Server) admitFlow(opening *standby.Opening, source netip.Addr) (*budget.Flow, ending) {
 	key, now := budget.SharedPrefix, time.Now()
 	if netpolicy.IsPublic(source) {
 		key = budget.PrefixKey(maphash.Comparable(s.seed, netpolicy.GetPrefix(netpolicy.Normalize(source))) | 1)
+	}
+	isNewSession := opening.Owner == ""
+	if isNewSession && slices.ContainsFunc(opening.AvoidedBridges, s.isBridgeLost) {
+		s.budget.ClaimReplacement(key, now)
 	}
 	isNewcomer := isNewSession && !s.budget.HasReplacement(key, now)
 	if isNewcomer && s.throttle.isShortOfCPU() || !s.options.HasCapacity(isNewcomer) {

@@ -472,3 +472,17 @@ func TestUsersOfALostBridgeAreNotRefusedAsNewcomers(t *testing.T) {
 		})
 	}
 }
+
+func TestUserOfALostBridgeNeedsNoHeldStandbyForAReplacement(t *testing.T) {
+	runWithFront(t, func(_ *testing.T, f *testFront) {
+		displaced := standby.Request{AvoidedBridges: []string{"a"}}
+		f.openClient(displaced).requireRefusal(time.Second)
+		f.bridgeA.isFrozen.Store(true)
+		for _, other := range []string{"b", "unlisted"} {
+			f.openClient(standby.Request{AvoidedBridges: []string{other}}).requireRefusal(time.Second)
+		}
+		f.openClient(displaced).requireError(time.Second, nil)
+	}, func(options *Options, _ *testFront) {
+		options.HasCapacity = func(isNewcomer bool) bool { return !isNewcomer }
+	})
+}
