@@ -64,6 +64,7 @@ type ownedChannel struct {
 	match token.Match
 	// isCounted is set once the channel has become a path or was counted as refused.
 	isCounted atomic.Bool
+	hasEnded  atomic.Bool
 	// isCandidate is true if another generation may own the channel, and counts its result.
 	isCandidate bool
 	isStandby   bool
@@ -101,6 +102,7 @@ func (c *ownedChannel) AddPath(target *ownedSession, join func(*session.Session)
 }
 
 func (c *ownedChannel) EndChannel(status path.Status, closeSignal []byte) {
+	c.hasEnded.Store(true)
 	isOtherOwner := c.isCandidate && (status == path.StatusUnknownSession || status == path.StatusClosed)
 	if !c.isCounted.Swap(true) && !isOtherOwner {
 		c.owner.metrics.countRefusal(getRefusal(status))

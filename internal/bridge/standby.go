@@ -109,7 +109,7 @@ func (o standbyOutput) Close(closeSignal []byte) {
 type standbyPaths struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// channels holds the newest, of which some may have ended.
+	// channels holds the newest. Some may have ended since the last was added.
 	channels []*ownedChannel
 	// isEstablished is set by the session's first relay path, which shows that the brokers have admitted it.
 	isEstablished bool
@@ -121,6 +121,7 @@ func (p *standbyPaths) recordPath(added *ownedChannel) {
 	defer p.mutex.Unlock()
 	var uninformed []*ownedChannel
 	if added.isStandby {
+		p.channels = slices.DeleteFunc(p.channels, func(other *ownedChannel) bool { return other.hasEnded.Load() })
 		if p.channels = append(p.channels, added); len(p.channels) > maxStandbyPaths {
 			go p.channels[0].Fail(path.ErrChannelClosed) // The caller holds the lock of another channel.
 			p.channels = slices.Delete(p.channels, 0, 1)

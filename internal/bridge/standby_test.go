@@ -141,6 +141,17 @@ func TestFrontLearnsWhenASessionHasHadARelay(t *testing.T) {
 	require.NoError(t, second.Err())
 }
 
+func TestEndedStandbyPathDoesNotDisplaceAnOpenOne(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	links, client := c.newFrontLinks(c.issueCredential), c.newClient()
+	first := client.addStandbyPath(links)
+	for range 2 * maxStandbyPaths {
+		require.NoError(t, client.addStandbyPath(links).Close())
+		require.WaitUntil(t, waitTimeout, "one standby path is left", func() bool { return countFallbackPaths(c.nodes["bridge-1"]) <= 1 })
+	}
+	require.NoError(t, first.Err())
+}
+
 func TestCarrierForAnExistingSessionCreatesNone(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	mux := path.NewMux(c.openFrontCarrier(c.newFrontLinks(c.issueCredential), false))

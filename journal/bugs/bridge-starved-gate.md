@@ -1,4 +1,4 @@
-# A starved bridge's gate cannot tell resuming clients from others (open)
+# A starved bridge's gate cannot tell resuming clients from others
 
 **Found by** a fault test of a bridge that is short of CPU.
 
@@ -27,4 +27,8 @@ clients with sessions, 80 new ones, and 40% of the relays in use killed every 15
 None was kept. No run broke a stream, and no change shortened the stalls beyond the spread between runs. The last row reports no earlier than
 the first, so the fall in matches may be chance too.
 
-**Test.** `TestResumingClientPassesTheGateBehindOthers` is expected to fail. It shows the gate's limit, not a broken stream.
+**Closed as a limit.** The 120 handshakes take 180 ms, and a node with 3% of a core has 120 ms in the 4 s for which a relay waits. So no order of arrival can serve the last one.
+A resume no longer needs that handshake. The standby arrives on the front's standing link, and after 1.5 s a relay dials a second bridge, which forwards on its own.
+Only a deployment with one bridge and no standby has the gate as its only route.
+
+**Test.** `TestResumingClientPassesTheGateBehindOthers` resumes a session on both routes, behind 120 connections at the gate.

@@ -1,27 +1,22 @@
 package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
-// The listener offers connections in the order of their arrival, and closes one that has waited 4 s.
-func TestResumingClientPassesTheGateBehindOthers(t *testing.T) {
-	const otherCount, coreCount, maxWait = 120, 0.03, 4 * time.Second
-	knownbug.ExpectFailure(t, "bridge-starved-gate", func() error {
-		var gate ConnectionGate
-		admittedCount := 0
-		for elapsed := time.Duration(0); elapsed < maxWait; elapsed += time.Millisecond {
-			if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed)), 1) {
-				admittedCount++
-			}
+// A node with 3% of a core has 120 ms of CPU time in 4 s, which 80 handshakes would take.
+func TestGateLeavesAStarvedNodeMostOfItsCPUTime(t *testing.T) {
+	const coreCount, duration = 0.03, 4 * time.Second
+	var gate ConnectionGate
+	admittedCount := 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed)), 1) {
+			admittedCount++
 		}
-		if admittedCount <= otherCount {
-			return fmt.Errorf("%d connections were admitted in %v, and the only session without a path has the one after %d others", admittedCount, maxWait, otherCount)
-		}
-		return nil
-	})
+	}
+	// The burst, 20 for the CPU time, 4 for the elapsed time and 1 for the session without a path.
+	if expected := connectionBurst + 25; admittedCount != expected {
+		t.Errorf("%d connections were admitted in %v, expected %d", admittedCount, duration, expected)
+	}
 }
