@@ -127,7 +127,7 @@ func (f *Forwarder) Open(nodeName string, header []byte, isNewSession bool, rece
 	if chosen == nil {
 		return nil, ErrUnreachable
 	}
-	if isNewSession && !chosen.peerTakesSessions.Load() {
+	if isNewSession && !chosen.suitsNewSessions() {
 		return nil, ErrNoSessions
 	}
 	channel, err := chosen.openChannel(header, receiver)

@@ -38,6 +38,11 @@ func (l *link) checkSilence() {
 	}
 }
 
+// suitsNewSessions ignores the round trip, since a new session can go to another node.
+func (l *link) suitsNewSessions() bool {
+	return l.peerTakesSessions.Load() && time.Duration(l.silentCheckCount.Load())*silenceCheckInterval <= stallTimeout
+}
+
 func readRoundTrip(conn net.Conn) time.Duration {
 	counters, _ := tcpinfo.ReadCounters(conn)
 	return counters.RoundTrip

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,9 @@ func TestLinkWithALongRoundTripOutlastsTheRepairOfALoss(t *testing.T) {
 		pair.isFrozen.Store(true)
 		time.Sleep(3*roundTrip + time.Second)
 		pair.openChannel(t)
+		if _, err := pair.tryOpen(true); !errors.Is(err, ErrNoSessions) {
+			t.Errorf("a new session got error %v, expected ErrNoSessions", err)
+		}
 		pair.isFrozen.Store(false)
 		require.NoError(t, ownerEnd.WriteDatagrams([][]byte{{1}}))
 		synctest.Wait()
