@@ -1,14 +1,10 @@
 package bridgeload
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"maps"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,19 +12,6 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
-
-func TestVerifierDetectsLostAndChangedBytes(t *testing.T) {
-	source, request := newTraffic(nil), streamRequest{Offset: patternPeriod - 10}
-	stream := slices.Concat(source.pattern[request.Offset:patternPeriod], source.pattern[:200_000])
-	if err := source.verifyPattern(bytes.NewReader(stream), request); !errors.Is(err, io.EOF) || source.verifiedBytes.Load() != int64(len(stream)) {
-		t.Fatalf("error %v after %d bytes", err, source.verifiedBytes.Load())
-	}
-	for _, damaged := range [][]byte{slices.Concat(stream[:1000], stream[2000:]), append(slices.Clone(stream[:150_000]), ^stream[150_000])} {
-		if err := source.verifyPattern(bytes.NewReader(damaged), request); !errors.Is(err, errWrongBytes) {
-			t.Errorf("error is %v, expected errWrongBytes", err)
-		}
-	}
-}
 
 func readOperatorLoad(t *testing.T) *scenario.Scenario {
 	population, err := readPopulation("../../../lab/scale/operator-load.yaml")

@@ -3,12 +3,12 @@ package bridgeload
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -72,11 +72,10 @@ func (g *generator) addPathsWithRetries(ctx context.Context, u *user) error {
 
 // timeShortStream records the time from startTime until a stream is open, and then ends the stream.
 func (g *generator) timeShortStream(ctx context.Context, opened *session.Session, startTime time.Time, recordLatency func(time.Duration)) error {
-	stream, err := g.openStream(ctx, opened, streamRequest{Mode: modeClose})
+	stream, err := opened.OpenStream(ctx, g.originAddress)
 	if err != nil {
 		return err
 	}
 	recordLatency(time.Since(startTime))
-	_, err = io.Copy(io.Discard, stream)
-	return errors.Join(err, stream.Close())
+	return g.runStream(ctx, stream, traffic.Request{Label: "empty"})
 }

@@ -22,7 +22,7 @@ const (
 	pageConnectionCount = 6
 )
 
-// DialFunc opens a TCP connection.
+// DialFunc opens a TCP connection, or a stream that stands for one.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // DialContext implements proxy.ContextDialer.
@@ -35,7 +35,7 @@ func (dial DialFunc) Dial(network, address string) (net.Conn, error) {
 	return dial(context.Background(), network, address)
 }
 
-// Application opens streams to an Origin through a SOCKS5 proxy.
+// Application opens streams to an Origin through a SOCKS5 proxy, or by Dial alone.
 type Application struct {
 	// Client names the application in the history.
 	Client string
@@ -52,7 +52,7 @@ func (a *Application) RunStream(ctx context.Context, request Request) bool {
 	stream := a.Origin.addStream(ctx, a.Client, request)
 	defer func() { stream.record.End = time.Now() }()
 	socket, err := a.connect(ctx)
-	return err == nil && stream.run(socket.(*net.TCPConn))
+	return err == nil && stream.run(socket)
 }
 
 func (a *Application) connect(ctx context.Context) (socket net.Conn, err error) {

@@ -22,6 +22,8 @@ const (
 // flow is one direction of a stream, shared by its sender and its receiver.
 type flow struct {
 	payload payload.Payload
+	// onDelivery, if set, replaces record.Deliveries.
+	onDelivery func(byteCount int64)
 	// mutex guards the fields below.
 	mutex     sync.Mutex
 	record    history.Flow
@@ -50,14 +52,15 @@ func (f *flow) write(writer io.Writer, buffer []byte, byteCount int) error {
 }
 
 // send writes byteCount bytes in chunks, one per interval. Chunks that a blocked
-// write delays are sent as soon as it returns.
-func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chunkSize int, interval time.Duration) error {
+// write delays are sent as soon as it returns. onWrite gets each chunk's due time.
+func (f *flow) send(ctx context.Context, writer io.Writer, byteCount int64, chunkSize int, interval time.Duration, onWrite func(due time.Time)) error {
 	buffer := make([]byte, 0, chunkSize+2*payload.SignatureSize)
 	for due := time.Now(); byteCount > 0; due = due.Add(interval) {
 		if backoff.Sleep(ctx, time.Until(due)) != nil {
 			return ctx.Err()
 		}
 		size := min(int64(chunkSize), byteCount)
+		onWrite(due)
 		if err := f.write(writer, buffer, int(size)); err != nil {
 			return err
 		}
@@ -114,7 +117,9 @@ func (f *flow) addDelivery(byteCount int64) {
 	if f.record.ReceivedBytes < f.sentBytes {
 		f.waitStart = now
 	}
-	if count := len(f.record.Deliveries); count > 0 && now.Sub(f.record.Deliveries[count-1].Time) < deliveryResolution {
+	if f.onDelivery != nil {
+		f.onDelivery(byteCount)
+	} else if count := len(f.record.Deliveries); count > 0 && now.Sub(f.record.Deliveries[count-1].Time) < deliveryResolution {
 		f.record.Deliveries[count-1].ByteCount += byteCount
 	} else {
 		f.record.Deliveries = append(f.record.Deliveries, history.Delivery{Time: now, ByteCount: byteCount})

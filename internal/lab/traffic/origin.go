@@ -94,9 +94,11 @@ func (o *Origin) handleConnection(conn *net.TCPConn) {
 	}
 }
 
-// resetConnection sends RST, unless conn is already closed.
-func resetConnection(conn *net.TCPConn) {
-	_ = conn.SetLinger(0)
+// resetConnection closes conn, and sends RST if it is an open TCP socket.
+func resetConnection(conn net.Conn) {
+	if socket, isSocket := conn.(*net.TCPConn); isSocket {
+		_ = socket.SetLinger(0)
+	}
 	_ = conn.Close()
 }
 

@@ -27,6 +27,11 @@ type Request struct {
 	// IsEcho makes each chunk a message that the origin answers at once with as
 	// many bytes. Pacing starts at the first reply, which is not timed.
 	IsEcho bool
+	// OnDelivery, if set, receives the size of each verified read at either end. The history then has no deliveries.
+	OnDelivery func(byteCount int64)
+	// OnChunk, if set, receives the latency of each chunk that the application has verified:
+	// since the write of a message, or since the time at which a download's chunk was due.
+	OnChunk func(latency time.Duration)
 }
 
 type stream struct {
@@ -35,6 +40,7 @@ type stream struct {
 	request  Request
 	record   history.Stream
 	up, down flow
+	chunks   chunkTimer
 	// isClaimed is guarded by Origin.mutex.
 	isClaimed bool
 }
@@ -44,13 +50,15 @@ func newStream(ctx context.Context, id uint64, client string, request Request) *
 	s := &stream{ctx: ctx, request: request, record: history.Stream{ID: id, Client: client, Label: request.Label, Start: time.Now()}}
 	s.up.payload, s.up.record.Size = payload.New(id, true), request.UpBytes
 	s.down.payload, s.down.record.Size = payload.New(id, false), request.DownBytes
+	s.up.onDelivery, s.down.onDelivery = request.OnDelivery, request.OnDelivery
+	s.chunks.chunkSize, s.chunks.onChunk = int64(request.ChunkSize), request.OnChunk
 	return s
 }
 
 // errorSharingConn hands the error of a failed write to the reader. The kernel reports
 // a reset once, so after a write has consumed it, a read would see a clean EOF.
 type errorSharingConn struct {
-	*net.TCPConn
+	net.Conn
 	// writeMutex guards writeError, and is held during a write.
 	writeMutex sync.Mutex
 	writeError error
@@ -59,7 +67,7 @@ type errorSharingConn struct {
 func (c *errorSharingConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	size, err := c.TCPConn.Write(data)
+	size, err := c.Conn.Write(data)
 	if errors.Is(err, syscall.ECONNRESET) {
 		c.writeError = err
 	}
@@ -67,7 +75,7 @@ func (c *errorSharingConn) Write(data []byte) (int, error) {
 }
 
 func (c *errorSharingConn) Read(buffer []byte) (int, error) {
-	size, err := c.TCPConn.Read(buffer)
+	size, err := c.Conn.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		// Nothing is sent after the peer's EOF; the deadline ends a blocked write.
 		_ = c.SetWriteDeadline(time.Now())
@@ -84,13 +92,13 @@ func exchange(ctx context.Context, conn *errorSharingConn, incoming *flow, onPro
 	sendContext, stopSending := context.WithCancel(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() { send(sendContext) })
-	defer context.AfterFunc(ctx, func() { resetConnection(conn.TCPConn) })()
+	defer context.AfterFunc(ctx, func() { resetConnection(conn.Conn) })()
 	ending := incoming.receive(ctx, conn, onProgress)
 	stopSending()
 	if ending == history.CleanEOF {
 		_ = conn.Close()
 	}
-	resetConnection(conn.TCPConn)
+	resetConnection(conn.Conn)
 	sender.Wait()
 	return ending
 }
@@ -98,7 +106,7 @@ func exchange(ctx context.Context, conn *errorSharingConn, incoming *flow, onPro
 // serve is the origin's end. Send errors are ignored here and in run, because
 // the receiving side of the same socket records them.
 func (s *stream) serve(ctx context.Context, socket *net.TCPConn) {
-	conn := &errorSharingConn{TCPConn: socket}
+	conn := &errorSharingConn{Conn: socket}
 	requestReceived := make(chan struct{})
 	var echoedBytes int64
 	onProgress := func(receivedBytes int64) {
@@ -117,16 +125,16 @@ func (s *stream) serve(ctx context.Context, socket *net.TCPConn) {
 		select {
 		case <-ctx.Done():
 		case <-requestReceived:
-			if s.down.send(ctx, conn, s.request.DownBytes-echoedBytes, s.request.ChunkSize, s.request.Interval) == nil {
-				_ = conn.CloseWrite()
+			if s.down.send(ctx, conn, s.request.DownBytes-echoedBytes, s.request.ChunkSize, s.request.Interval, s.chunks.startChunk) == nil {
+				_ = socket.CloseWrite()
 			}
 		}
 	})
 }
 
 // run is the application's end. It reports whether the whole reply arrived.
-func (s *stream) run(socket *net.TCPConn) bool {
-	conn := &errorSharingConn{TCPConn: socket}
+func (s *stream) run(socket net.Conn) bool {
+	conn := &errorSharingConn{Conn: socket}
 	s.record.Opened = time.Now()
 	if s.request.UpBytes == 0 || s.request.IsEcho {
 		s.down.addPending(0)
@@ -135,6 +143,7 @@ func (s *stream) run(socket *net.TCPConn) bool {
 	var pacingStart time.Time
 	var replyTimes []time.Time
 	onProgress := func(receivedBytes int64) {
+		s.chunks.endChunks(receivedBytes)
 		for s.request.IsEcho && int64(len(replyTimes)) < receivedBytes/int64(s.request.ChunkSize) {
 			if replyTimes = append(replyTimes, time.Now()); len(replyTimes) == 1 {
 				close(firstReply)
@@ -143,8 +152,10 @@ func (s *stream) run(socket *net.TCPConn) bool {
 	}
 	exchange(s.ctx, conn, &s.down, onProgress, func(ctx context.Context) {
 		_, _ = conn.Write(binary.BigEndian.AppendUint64(nil, s.record.ID))
-		remainingBytes := s.request.UpBytes
+		remainingBytes, onWrite := s.request.UpBytes, func(time.Time) {}
 		if s.request.IsEcho {
+			onWrite = func(time.Time) { s.chunks.startChunk(time.Now()) }
+			s.chunks.startChunk(time.Now())
 			_ = s.up.write(conn, nil, s.request.ChunkSize)
 			remainingBytes -= int64(s.request.ChunkSize)
 			select {
@@ -155,7 +166,7 @@ func (s *stream) run(socket *net.TCPConn) bool {
 			pacingStart = time.Now().Add(s.request.Interval)
 			_ = backoff.Sleep(ctx, s.request.Interval)
 		}
-		_ = s.up.send(ctx, conn, remainingBytes, s.request.ChunkSize, s.request.Interval)
+		_ = s.up.send(ctx, conn, remainingBytes, s.request.ChunkSize, s.request.Interval, onWrite)
 	})
 	if !pacingStart.IsZero() {
 		s.recordMessages(pacingStart, replyTimes[1:])

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,6 +94,36 @@ func TestEveryWorkloadCompletes(t *testing.T) {
 	}
 	if messages := record.Streams[3].Messages; len(messages) != 20 || !messages[19].Replied.After(messages[19].Sent) {
 		t.Errorf("chat recorded %v, expected 20 round trips", messages)
+	}
+}
+
+func TestHooksGetEveryByteAndEachChunksLatency(t *testing.T) {
+	const replyDelay = 20 * time.Millisecond
+	for _, test := range []struct {
+		request    Request
+		chunkCount int
+	}{
+		{NewDownload("download", 10_000, 100_000), 5},
+		{NewChat("chat", 100, time.Millisecond, 6*time.Millisecond), 7},
+	} {
+		application := newTestApplication(t, func(application *net.TCPConn, origin io.Reader) {
+			firstByte := make([]byte, 1)
+			_, _ = io.ReadFull(origin, firstByte)
+			time.Sleep(replyDelay)
+			forwardIntact(application, io.MultiReader(bytes.NewReader(firstByte), origin))
+		})
+		var byteCount atomic.Int64
+		var latencies []time.Duration
+		test.request.OnDelivery = func(size int64) { byteCount.Add(size) }
+		test.request.OnChunk = func(latency time.Duration) { latencies = append(latencies, latency) }
+		isComplete := application.RunStream(t.Context(), test.request)
+		record := application.Origin.Close().Streams[0]
+		if expected := test.request.UpBytes + test.request.DownBytes; !isComplete || byteCount.Load() != expected || len(record.Down.Deliveries) > 0 {
+			t.Errorf("%s: complete %v, %d bytes, deliveries %v; expected %d bytes and no deliveries", record.Label, isComplete, byteCount.Load(), record.Down.Deliveries, expected)
+		}
+		if len(latencies) != test.chunkCount || latencies[0] < replyDelay {
+			t.Errorf("%s: latencies %v, expected %d, the first at least %v", record.Label, latencies, test.chunkCount, replyDelay)
+		}
 	}
 }
 
