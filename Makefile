@@ -4,7 +4,7 @@ DIST ?= dist
 # The test cache cannot see changes to the binary that the process tests build.
 TEST_FLAGS ?= -timeout 30m -count 1
 
-.PHONY: build generate demo test-fast test test-race test-lab bench lint cross-compile release clean
+.PHONY: build generate demo test-fast test test-race test-race-simulations test-race-others test-lab bench lint cross-compile release clean
 
 build: generate
 	$(GO) build -trimpath -o bin/ ./cmd/pathfrost $(if $(filter linux,$(shell $(GO) env GOOS)),./cmd/pathfrost-lab)
@@ -26,21 +26,32 @@ test: generate
 
 # Go 1.26 shares one race context between the threads that run a synctest bubble's timers,
 # which can crash the detector. Packages that use synctest therefore get one thread, and
-# run as three processes, which divide the tests by their first letter.
+# run as four processes, which divide the tests by their first letter.
 list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./mobile/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
+run_on_one_thread = printf '%s\n' '-run=^Test[A-D]' '-run=^Test[E-M]' '-run=^TestN' '-skip=^Test[A-N]' | \
+	xargs -P 4 -I {} $(GO) test -race -cpu 1 -p 4 {} $(TEST_FLAGS)
+# These take minutes on one thread, so they run beside all the others.
+SIMULATION_PACKAGES = ./internal/broker ./internal/cluster/deployment ./internal/transport/session
 
 test-race: generate
-	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
-	printf '%s\n' '-run=^Test[A-D]' '-run=^Test[E-N]' '-skip=^Test[A-N]' | \
-		xargs -P 3 -I {} $(GO) test -race -cpu 1 -p 6 {} $(TEST_FLAGS) $(call list_packages)
+	$(MAKE) --jobs 2 --keep-going test-race-simulations test-race-others
 
-# Runs only the tests under the build tag "lab". The longest package starts first, and the
-# packages of test/promises and test/release last: together the three overload 32 cores.
+test-race-simulations:
+	$(run_on_one_thread) $(SIMULATION_PACKAGES)
+
+test-race-others:
+	$(GO) test -race $(TEST_FLAGS) $(call list_packages,-v)
+	$(run_on_one_thread) $$(echo "$(call list_packages)" | grep -vxF "$$($(GO) list $(SIMULATION_PACKAGES))")
+
+# Runs only the tests under the build tag "lab", two packages at a time: the longest beside light
+# ones, then those with browsers. The short ones follow, and keep the browsers apart from test/promises.
 lab_test_files = $$(grep -rlE --include='*_test.go' '^//go:build.*\blab\b' .)
+FIRST_LAB_PACKAGES = ./internal/lab/command ./internal/lab/brokerload ./internal/lab/scale ./internal/front \
+	./internal/transport/carrier/rtc ./test/browser ./test/deployment
 
 test-lab: build
 	$(GO) test -tags lab -p 2 $(TEST_FLAGS) -run "^($$(grep -hoP '^func \K(Test|Fuzz)\w+' $(lab_test_files) | paste -sd'|'))\$$" \
-		./internal/lab/command $$(dirname $(lab_test_files) | sort -u)
+		$(FIRST_LAB_PACKAGES) $$(dirname $(lab_test_files) | sort -u)
 
 # Runs every part, also after one has missed a target. That takes most of a day.
 # ARGS go to `pathfrost-lab bench`, for example --repeats 1, --parallel 4 or --baseline BINARY.

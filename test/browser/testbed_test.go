@@ -27,6 +27,7 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/web"
+	"pathfrost.org/pathfrost/test/testutil/processdir"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -46,8 +47,9 @@ var (
 func TestMain(m *testing.M) {
 	// -parallel overrides it.
 	_ = flag.Set("test.parallel", strconv.Itoa(min(maxParallelTestCount, runtime.GOMAXPROCS(0))))
-	binaryDirectory, err := os.MkdirTemp("", "pathfrost-browser-test")
+	binaryDirectory, remove, err := processdir.Create("pathfrost-browser-test")
 	if err == nil {
+		defer remove()
 		err = web.CheckCore()
 	}
 	if err == nil {
@@ -56,14 +58,10 @@ func TestMain(m *testing.M) {
 		build.Stderr = os.Stderr
 		err = build.Run()
 	}
-	exitCode := 1
-	if err == nil {
-		exitCode = m.Run()
-	} else {
-		fmt.Fprintln(os.Stderr, err)
+	if err != nil {
+		panic(err)
 	}
-	_ = os.RemoveAll(binaryDirectory)
-	os.Exit(exitCode)
+	m.Run()
 }
 
 // runInBrowsers runs test in parallel for each browser of -browsers.

@@ -39,8 +39,8 @@ func TestClientsRecoverFromABlockOfTheOnlyFront(t *testing.T) {
 
 	connected.blockHosts(s.front)
 	newcomer.blockHosts(s.front)
-	// script gives the client a terminal, into which the test pastes.
-	command := newcomer.newCommand(context.Background(), "exec script -qfec 'pathfrost client' output.log")
+	// script gives the client a terminal, into which the test pastes. The client is in a session of its own, so only the parent-death signal is sure to end it.
+	command := newcomer.newCommand(context.Background(), "exec script -qfec 'exec setpriv --pdeathsig KILL pathfrost client' output.log")
 	terminal, err := command.StdinPipe()
 	require.NoError(t, err)
 	writeFile(t, newcomer.getPath("output.log"), "")

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/test/testutil/processdir"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -33,17 +34,15 @@ func TestMain(m *testing.M) {
 	// The tests mostly wait, so even two cores run this many at once. -parallel overrides it.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(minParallelTestCount, runtime.GOMAXPROCS(0))))
 	var err error
-	if packageRoot, err = os.MkdirTemp("", "pathfrost-package"); err == nil {
+	var remove func()
+	if packageRoot, remove, err = processdir.Create("pathfrost-package"); err == nil {
+		defer remove()
 		err = installPackage()
 	}
-	exitCode := 1
-	if err == nil {
-		exitCode = m.Run()
-	} else {
-		fmt.Fprintln(os.Stderr, err)
+	if err != nil {
+		panic(err)
 	}
-	_ = os.RemoveAll(packageRoot)
-	os.Exit(exitCode)
+	m.Run()
 }
 
 func installPackage() error {

@@ -26,6 +26,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/lab/demo"
 	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/test/testutil/processdir"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -38,11 +39,11 @@ var executable string
 func TestMain(m *testing.M) {
 	// These tests mostly wait for timeouts, so the core count is no limit.
 	_ = flag.Set("test.parallel", "8")
-	buildDirectory, err := os.MkdirTemp("", "pathfrost-test-")
+	buildDirectory, remove, err := processdir.Create("pathfrost-test-")
 	if err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(buildDirectory)
+	defer remove()
 	executable = filepath.Join(buildDirectory, "pathfrost")
 	if output, err := exec.Command("go", "build", "-trimpath", "-o", executable, "../../cmd/pathfrost").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v\n%s", err, output))

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -254,21 +255,29 @@ func TestPromises(t *testing.T) {
 	if *runsLargeScenarios {
 		scenarios = slices.Concat(scenarios, listLargeScenarios(), listLargeBridgeScenarios(), listGatewayScenarios())
 	}
+	type variant struct {
+		scenario
+		hasStandby bool
+	}
+	var variants []variant
+	// The standby would hide a broken relay path, so every scenario runs without it.
+	for _, scenario := range slices.Concat(scenarios, listTCPScenarios(scenarios)) {
+		variants = append(variants, variant{scenario, false})
+	}
+	for _, scenario := range listStandbyScenarios(scenarios) {
+		variants = append(variants, variant{scenario, true})
+	}
+	// The longest start first, so that none is left running alone at the end.
+	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(b.duration, a.duration) })
 	var group sync.WaitGroup
-	startScenarios := func(scenarios []scenario, seed uint64, hasStandby bool) {
-		for _, scenario := range scenarios {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		for _, v := range variants {
 			semaphore <- struct{}{}
 			group.Go(func() {
 				defer func() { <-semaphore }()
-				t.Run(fmt.Sprintf("%s/seed=%d/standby=%t", scenario.name, seed, hasStandby), func(t *testing.T) { runScenario(t, scenario, seed, hasStandby) })
+				t.Run(fmt.Sprintf("%s/seed=%d/standby=%t", v.name, seed, v.hasStandby), func(t *testing.T) { runScenario(t, v.scenario, seed, v.hasStandby) })
 			})
 		}
-	}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		// The standby would hide a broken relay path, so every scenario runs without it.
-		startScenarios(scenarios, seed, false)
-		startScenarios(listTCPScenarios(scenarios), seed, false)
-		startScenarios(listStandbyScenarios(scenarios), seed, true)
 	}
 	group.Wait()
 }

@@ -5,14 +5,17 @@ package command
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"pathfrost.org/pathfrost/internal/lab/report"
+	"pathfrost.org/pathfrost/test/testutil/processdir"
 )
 
 const (
@@ -26,8 +29,9 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "pathfrost-lab-test-"); err == nil {
-		defer os.RemoveAll(binaryDirectory)
+	var remove func()
+	if binaryDirectory, remove, err = processdir.Create("pathfrost-lab-test-"); err == nil {
+		defer remove()
 		err = buildCommands(binaryDirectory, "./cmd/pathfrost", "./cmd/pathfrost-lab")
 	}
 	if err != nil {
@@ -88,11 +92,16 @@ func executeScenario(t *testing.T, scenarioName string, assignments ...string) (
 
 // runSubtests runs parallelLabCount subtests at a time, whatever -parallel is.
 func runSubtests[T any](t *testing.T, tests map[string]T, run func(*testing.T, T)) {
+	runInOrder(t, parallelLabCount, slices.Collect(maps.Keys(tests)), func(t *testing.T, name string) { run(t, tests[name]) })
+}
+
+// runInOrder starts a subtest for each of names in turn, with at most parallelCount running.
+func runInOrder(t *testing.T, parallelCount int, names []string, run func(t *testing.T, name string)) {
 	var group errgroup.Group
-	group.SetLimit(parallelLabCount)
-	for name, test := range tests {
+	group.SetLimit(parallelCount)
+	for _, name := range names {
 		group.Go(func() error {
-			t.Run(name, func(t *testing.T) { run(t, test) })
+			t.Run(name, func(t *testing.T) { run(t, name) })
 			return nil
 		})
 	}

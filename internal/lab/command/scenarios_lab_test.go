@@ -3,6 +3,8 @@
 package command
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -59,7 +61,10 @@ func TestEveryConnectablePairCarriesData(t *testing.T) {
 		}
 	}
 	delete(pairs, "port-collision_port-collision")
-	runSubtests(t, pairs, func(t *testing.T, pair [2]string) {
+	// These runs are short, so their process starts load the host more than other labs do.
+	const parallelPairCount = 2
+	runInOrder(t, parallelPairCount, slices.Sorted(maps.Keys(pairs)), func(t *testing.T, name string) {
+		pair := pairs[name]
 		runScenario(t, true, "good", "clients.0.nat="+pair[0], "relays.0.nat="+pair[1], "relays.0.count=1", "clients.0.traffic.0.size=10kB", "duration=60s")
 	})
 }
