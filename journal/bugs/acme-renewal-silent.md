@@ -1,6 +1,6 @@
 # A failed ACME renewal was silent
 
-**Found by** an independent tester of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** The node logged nothing, and stayed ready with an expired certificate. With a full disk it discarded the one that the authority
 had issued.

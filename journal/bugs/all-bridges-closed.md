@@ -1,6 +1,6 @@
 # `publish` closed the last open bridge
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** One bridge had `accept_sessions = false` from its start. Publishing it for the other locked new users out, and `status` and
 `check` exited 0.

@@ -1,6 +1,6 @@
 # An attempt without a mapping outlasted a STUN outage, and sessions broke
 
-**Found by** an independent tester who checked clients' histories under faults.
+**Found by** an independent test that checked clients' histories under faults.
 
 **Symptom.** The only probe was down from 10 s to 55 s, and the port-restricted relays restarted at 12 s. The streams of 5 to 8 of 12
 clients broke at 74 s, although relays had been reachable for 19 s. 0.2.0 lost none.

@@ -1,6 +1,6 @@
 # Clients whose DTLS is blocked stall other users in a full pool
 
-**Found by** an independent tester of the core, in 0.3.1.
+**Found by** an independent test of the core, in 0.3.1.
 
 **Symptom.** 26 clients shared 28 slots on seven relays, and DTLS was blocked for 16 of them. Three relays were killed and returned after 2 s.
 Four of the ten other users' chats stalled for 30-49 s, and none broke. Without the block, the longest gap of any chat was 5.3 s. Each case ran once.

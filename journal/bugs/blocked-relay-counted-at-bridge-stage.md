@@ -1,6 +1,6 @@
 # A block of relays' addresses was counted at stage `bridge`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With only the clients' packets to relays dropped, the broker counted 48 successes at `hole_punching` and 48 failures at `bridge`.
 

@@ -1,6 +1,6 @@
 # After an upgrade, a drain's timeout reset some applications 62 s late
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** A bridge with several processes got SIGTERM. In 2 of 5 runs, chats of the newer ones were reset only when their clients gave
 up.

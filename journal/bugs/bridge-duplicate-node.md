@@ -1,6 +1,6 @@
 # A moved bridge signed "unknown session" for live sessions
 
-**Found by** an independent tester of the cluster.
+**Found by** an independent test of the cluster.
 
 **Symptom.** An operator copied a bridge's directory to a new host, started it, changed the DNS name and drained the old process. All four
 chats were reset although the old process still held them.

@@ -1,6 +1,6 @@
 # Bridges of 0.2.0 and 0.3.0 could not forward to each other
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** During the documented upgrade, a chat whose relay landed on a bridge of the other release was reset after 60 s.
 

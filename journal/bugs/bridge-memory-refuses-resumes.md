@@ -1,6 +1,6 @@
 # A bridge at its memory limit refused the carriers that would free it
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** Five seconds without relays took a 64 MiB bridge from 14% to 128% of its memory. It refused 246 carriers and reset all 1,920
 connections. Two clients' blocked uploads did the same to a third client's chat.

@@ -1,6 +1,6 @@
 # The exit of an upgraded bridge's old process broke chats in a full pool
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With relays or clients of 0.2.0 and users waiting, one or two of eight chats in the new process were reset after `pathfrost
 upgrade`.

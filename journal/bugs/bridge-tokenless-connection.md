@@ -1,6 +1,6 @@
 # One HTTP request kept a connection without a token open for 300 s
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** After `GET /` with keep-alive, the bridge's public port kept the connection for 300 s, and a silent one for 15 s. The limit is
 10 s.

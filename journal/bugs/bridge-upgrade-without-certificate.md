@@ -1,6 +1,6 @@
 # A reload replaced a bridge with a process that had no certificate
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After a change from certificate files to an ACME authority that did not answer, `pathfrost upgrade` exited 0. No relay could
 complete TLS, and a chat in the old process was reset.

@@ -1,6 +1,6 @@
 # With `session_max_mbit`, an upload dropped all of a session's datagrams
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** Beside one TCP upload, 5 of a call's 750 datagrams arrived.
 

@@ -1,6 +1,6 @@
 # Relays without a route to the bridges were tried for 10 s each
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** 40 of 48 relays lost their route to the bridges, and still reached the front and the clients. 6 of 32 chats broke beside free, working relays.
 

@@ -1,6 +1,6 @@
 # Too many polls made a broker close its fronts' connections
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With `memory_limit_mib = 64`, 25,000 simulated relays and 1,500 clients, 503,750 polls failed in 40 s and none was refused.
 494 offers got neither a match nor a refusal.

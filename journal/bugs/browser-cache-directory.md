@@ -1,6 +1,6 @@
 # Chromium's cache outlived the state directory
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** Files stayed in `~/.cache/pathfrost`.
 

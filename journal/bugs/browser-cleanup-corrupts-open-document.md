@@ -1,6 +1,6 @@
 # Quitting the protected Firefox made LibreOffice drop a document's pictures
 
-**Found by** an independent tester of the [cleanup of unsaved downloads](browser-crash-leaves-pending-downloads.md), which introduced it. No release had it.
+**Found by** an independent test of the [cleanup of unsaved downloads](browser-crash-leaves-pending-downloads.md), which introduced it. No release had it.
 
 **Symptom.** The user opened a download with LibreOffice, saved it in the home directory, quit Firefox and saved again. The file lost its picture, with no error.
 

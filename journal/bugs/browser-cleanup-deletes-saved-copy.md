@@ -1,6 +1,6 @@
 # The cleanup of unsaved downloads deleted a saved copy
 
-**Found by** an independent tester of the [cleanup](browser-crash-leaves-pending-downloads.md), which introduced it.
+**Found by** an independent test of the [cleanup](browser-crash-leaves-pending-downloads.md), which introduced it.
 
 **Symptom.** The user opened a download with GNOME's image viewer, saved a copy in the proposed directory and quit Firefox. The copy was gone.
 
@@ -19,7 +19,7 @@ Three rules on the file alone came first, and each left a case: its birth time, 
 
 **Rejected or failed.**
 
-- The birth time alone: it kept the tester's copy, but not one that was rotated first.
+- The birth time alone: it kept the test's copy, but not one that was rotated first.
 - Deleting only `.part` files, or only after a crash: Firefox leaves opened attachments even at a clean exit.
 - Keeping every private file after a clean exit: Firefox may rename a download while it exits.
 - Keeping every writable file: a download that Firefox had renamed and not yet made read-only would stay after a crash.

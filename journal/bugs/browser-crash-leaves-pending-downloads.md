@@ -1,6 +1,6 @@
 # A browser's crash left pending downloads on the disk
 
-**Found by** an independent tester of the protected browser, and for Chromium by a check of the fix for unasked downloads.
+**Found by** an independent test of the protected browser, and for Chromium by a check of the fix for unasked downloads.
 
 **Symptom.** A page started a download, and the browser crashed or was killed before the user had answered its prompt. The content stayed:
 Firefox's in `$TMPDIR/mozilla_*`, with WebP, AVIF and some PDF attachments, for which it has no prompt; Chromium's in `~/Downloads/.org.chromium.*`,

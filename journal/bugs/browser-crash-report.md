@@ -1,6 +1,6 @@
 # A crash of the protected browser went around the proxy
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** After SIGSEGV, Firefox's crash reporter looked up and connected to Mozilla's telemetry host directly. Both browsers left a dump that named the visited site,
 outside the state directory.

@@ -1,6 +1,6 @@
 # An older Firefox opened the page without the proxy
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** After a change to an older Firefox, its dialog offered a new profile, which requested the page from the user's own address.
 

@@ -1,6 +1,6 @@
 # Any page could crash the protected Chromium
 
-**Found by** an independent tester of the fix for `mailto:` links.
+**Found by** an independent test of the fix for `mailto:` links.
 
 **Symptom.** A frame whose URL was redirected to a `mailto:` URL ended the browser's process with SIGTRAP, without a click. Every window was lost.
 

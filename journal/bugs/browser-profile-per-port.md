@@ -1,6 +1,6 @@
 # The protected browser lost its bookmarks while port 1080 was taken
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** Each start made a new profile.
 

@@ -1,6 +1,6 @@
 # A page in the protected Firefox saved files without a click
 
-**Found by** an independent tester of the protected browser.
+**Found by** an independent test of the protected browser.
 
 **Symptom.** A page or frame started a download, and the file stayed in `~/Downloads` after Firefox had quit. A click on it in the downloads
 panel opened it in the user's ordinary browser, which showed the site the user's address.

@@ -1,6 +1,6 @@
 # A page could start a program outside the proxy
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** A page in the protected browser navigated to a `mailto:` URL. Without a click or a prompt, the mail program started with the
 page's text. Where there was none, Chromium started the user's ordinary browser, which sent DNS queries directly.

@@ -1,6 +1,6 @@
 # The protected Firefox wrote visited domains to disk
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** After a page had opened an IndexedDB database, `storage/private/*/.metadata-v2` in the profile held its domain. The file
 stayed after a crash, a logout or a closed terminal, until the next start.

@@ -1,6 +1,6 @@
 # Ctrl+N in the protected Chromium recorded history
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** Seven files named a site that was visited in the second window.
 

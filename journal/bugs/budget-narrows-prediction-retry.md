@@ -1,6 +1,6 @@
 # The budget of mappings narrowed the retry of a port prediction
 
-**Found by** an independent tester of [port prediction](missed-port-prediction.md): behind a sequential NAT that is seven hops away and opens 300 flows/s,
+**Found by** an independent test of [port prediction](missed-port-prediction.md): behind a sequential NAT that is seven hops away and opens 300 flows/s,
 2 of 80 clients were unserved after 70 s. With every relay behind a `port-collision` router, most were.
 
 **Cause.** The burst's low TTL does not reach such a NAT, so its mappings open only at the resend. A `port-collision` router then passes only a guess that came earlier,

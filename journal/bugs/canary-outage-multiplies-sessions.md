@@ -1,6 +1,6 @@
 # An outage of the canary multiplied sessions
 
-**Found by** an independent tester of [an earlier fix](failed-exit-keeps-sessions.md).
+**Found by** an independent test of [an earlier fix](failed-exit-keeps-sessions.md).
 
 **Symptom.** While only the canary was down, a user with lasting connections got a further session every 10 s, up to seven. Three users filled a
 bridge with `max_sessions = 12`, and a fourth timed out, in 3 runs of 3. A client with seven sessions could not leave a draining node.

@@ -1,6 +1,6 @@
 # Cancelled offers used up resume tickets
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** A session whose offers were often cancelled could run out of its eight tickets. Its resumes then counted as new sessions for up to an hour.
 

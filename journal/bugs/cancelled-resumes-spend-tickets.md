@@ -1,6 +1,6 @@
 # Short stalls used up resume tickets, and a later resume lost its slot
 
-**Found by** an independent tester, as a lead: a resume makes up to 40 attempts with 8 tickets. That was a wrong guess, since every sealed reply renews one.
+**Found by** an independent test, as a suspicion: a resume makes up to 40 attempts with 8 tickets. That was a wrong guess, since every sealed reply renews one.
 
 **Symptom.** After 28 pauses of their relays, four clients lost them while new clients waited for the same slots. Two were ranked as new sessions for several offers in a row, and broke.
 

@@ -1,6 +1,6 @@
 # `publish` accepted a name that the certificate lacked
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With `private_ca`, a new host name in a bridge's `url` locked users out, with exit status 0.
 

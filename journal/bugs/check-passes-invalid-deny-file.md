@@ -1,6 +1,6 @@
 # `check` passed while a bridge could not load its deny file
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With one bad line in `deny_list_file`, new entries were not in force and the bridge would not have started again, but `check` exited with 0.
 It also called the publication complete after a setting had been removed from `deployment.toml`, or added where it needs an edit on a host.

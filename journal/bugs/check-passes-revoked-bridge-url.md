@@ -1,6 +1,6 @@
 # `check` passed a URL that led to a revoked bridge
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** A new bridge had a revoked one's URL, whose name still resolved to the old host. `check` said "accepts carriers", while that host refused every carrier and saw the volunteers' addresses.
 

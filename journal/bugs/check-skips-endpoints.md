@@ -1,6 +1,6 @@
 # `check` passed dead endpoints and untested canaries
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** It exited 0 with every `browser_url` dead, with a dead signed address of a `relay_url` or a STUN server, and with canaries that
 no bridge had reached.

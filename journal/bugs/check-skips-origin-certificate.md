@@ -1,6 +1,6 @@
 # `check` did not test the certificate of a front behind a CDN
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `check` exited with status 0 although the certificate at a front's `origin_url` expired in two days.
 

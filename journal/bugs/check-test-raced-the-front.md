@@ -1,6 +1,6 @@
 # A test ran `check` before the front had reached its broker
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `TestCheckFailsOnCertificateFilesThatCannotBeReloaded` failed 18 of 48 runs on idle cores, and none of 10 on busy ones.
 

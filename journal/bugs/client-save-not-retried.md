@@ -1,6 +1,6 @@
 # A link or directory whose save failed was never saved
 
-**Found by** independent testers of the proxy and of privacy.
+**Found by** independent tests of the proxy and of privacy.
 
 **Symptom.** After a full disk, a second paste was refused as no newer, and a restart lost the new fronts. Nothing was logged for a directory.
 

@@ -1,6 +1,6 @@
 # In a partition, a client stayed on the front whose brokers had no relay
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** Two sites, each with a front and a broker, lost their link. All relays polled through the first. Clients that preferred the second were refused until their streams broke,
 with 26 of 32 slots free: 6 of 6 clients.
@@ -13,9 +13,9 @@ A resume tries every front once at that pace, and faster if there are over five.
 | Attempt | Result |
 |---|---|
 | Move after every third refusal | Not built: with a full pool, clients would dial blocked fronts every second or two |
-| Move after any lasting refusals, and put the front last. We wrongly thought that the reply had no room for a flag | A tester broke 4 of 8 sessions with a full pool and three blocked fronts. An offer took 7-9 s, and brokers keep a resume's slot for 4 s |
+| Move after any lasting refusals, and put the front last. We wrongly thought that the reply had no room for a flag | An independent test broke 4 of 8 sessions with a full pool and three blocked fronts. An offer took 7-9 s, and brokers keep a resume's slot for 4 s |
 | Try only one other front | 0 of 8 broke, in three runs. The flag was added so that a full pool alone moves nobody |
-| End the other front's request when the first replies | A tester broke 4 of 4 sessions on slow links: the immediate refusal overtook the relay's answer. With that request left to finish, none broke in three runs |
+| End the other front's request when the first replies | An independent test broke 4 of 4 sessions on slow links: the immediate refusal overtook the relay's answer. With that request left to finish, none broke in three runs |
 | Double the time at every move | A resume tried five fronts in its 60 s. With eight fronts, of which only the last led to relays, 6 of 6 sessions broke |
 | Try all fronts before doubling, in the order of preference | 6 of 24 broke, all on slow links with three blocked fronts. Concurrent replies undid moves and reordered the fronts |
 | Move to the front untried for longest, and let no earlier request undo that | 0 of 24 broke, in four runs |

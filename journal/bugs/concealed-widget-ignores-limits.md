@@ -1,6 +1,6 @@
 # A widget that cannot see its site ignored its limits in a second tab
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** With `referrerpolicy="no-referrer"` in Firefox, a widget set to 1 client showed 3, and its switch stopped nothing.
 

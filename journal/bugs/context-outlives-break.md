@@ -1,6 +1,6 @@
 # `Conn.Context` did not end at a break after `CloseWrite`
 
-**Found by** an independent tester of the library.
+**Found by** an independent test of the library.
 
 **Symptom.** `Drain` reported a broken session, but `Context` stayed live for minutes, also after `Client.Close`.
 

@@ -1,6 +1,6 @@
 # A native relay forgot its daily count
 
-**Found by** an independent tester of relays, and a code review.
+**Found by** an independent test of relays, and a code review.
 
 **Symptom.** After a full disk, SIGHUP or SIGKILL, a relay with a limit of 20 MB relayed 40 MB in one day. A date that went back zeroed the count too.
 

@@ -1,6 +1,6 @@
 # The daily count was lost when the date went back and returned
 
-**Found by** an independent tester of the relays.
+**Found by** an independent test of the relays.
 
 **Symptom.** A relay that ran once with an earlier date, as a host without a clock battery does at boot, counted from zero when the date was corrected.
 

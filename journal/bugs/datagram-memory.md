@@ -1,6 +1,6 @@
 # Lost fragments and unread flows stopped all UDP of a session
 
-**Found by** an independent tester of the session layer.
+**Found by** an independent test of the session layer.
 
 **Symptom.** With 48 flows of 1,250-byte datagrams and 2% loss, no flow of the session got a datagram after 15 s. Ten sockets that were never read did
 the same without loss.

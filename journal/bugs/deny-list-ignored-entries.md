@@ -1,6 +1,6 @@
 # A deny list ignored two kinds of entry silently
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** An entry after a comment that ends in U+2028, and a mistyped address such as `۱۲۷.۰.۲۰`, denied nothing while `deny_list_invalid` was 0.
 

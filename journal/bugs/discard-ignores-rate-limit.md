@@ -1,6 +1,6 @@
 # The exit discarded input at line rate
 
-**Found by** an independent tester of the new ending rule.
+**Found by** an independent test of the new ending rule.
 
 **Symptom.** With `session_max_mbit = 8`, eight aborted downloads made the exit take 2 GB in under 5 s.
 

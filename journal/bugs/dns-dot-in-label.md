@@ -1,6 +1,6 @@
 # Tunneled DNS did not answer for a label with a dot
 
-**Found by** an independent tester of `--tun`.
+**Found by** an independent test of `--tun`.
 
 **Symptom.** A query for `room 2\.1._ipp._tcp.example` timed out. It resolved directly.
 

@@ -1,6 +1,6 @@
 # Tunneled DNS did not answer a question of class CH
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** Such a query got no response, so its sender waited for its timeout.
 

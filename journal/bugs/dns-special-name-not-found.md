@@ -1,6 +1,6 @@
 # Tunneled DNS denied names that are no host names
 
-**Found by** an independent tester of the client.
+**Found by** an independent test of the client.
 
 **Symptom.** Under `--tun`, existing names with a space, `+`, `=`, `@`, `/` or `*`, as DNS-SD and SPF use them, got NXDOMAIN in 24 of 24 queries.
 

@@ -1,6 +1,6 @@
 # The report of `doctor` could name a front
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** Behind an intercepting authority with a name constraint, it quoted the name from crypto/x509's error.
 

@@ -1,6 +1,6 @@
 # After one refusal, clients never left a draining bridge
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** If the other bridge declined for a moment as a drain began, all new streams stayed on the draining one, and its timeout reset streams of
 3 s.

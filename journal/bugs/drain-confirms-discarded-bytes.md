@@ -1,6 +1,6 @@
 # `Drain` confirmed bytes that the exit had discarded
 
-**Found by** a code review, and confirmed by an independent tester of the session.
+**Found by** a code review, and confirmed by an independent test of the session.
 
 **Symptom.** At 10% loss, `Drain` returned nil for 17 to 21 of 100 messages written after the destination's abort.
 

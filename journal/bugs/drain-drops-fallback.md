@@ -1,6 +1,6 @@
 # A relay loss during a drain closed the only usable session
 
-**Found by** an independent tester of the session layer.
+**Found by** an independent test of the session layer.
 
 **Symptom.** While the only bridge drained, a client without a stream lost its relay, closed its session, and could not create another for the rest of
 the drain.

@@ -1,6 +1,6 @@
 # Refused handshakes used up a carrier's channels
 
-**Found by** an independent tester of the session layer.
+**Found by** an independent test of the session layer.
 
 **Symptom.** After 127 refusals in four minutes a client stopped trying to leave a draining bridge.
 

@@ -1,6 +1,6 @@
 # `Drain`, `Conn.Close` and `Client.Close` gave the destination an error
 
-**Found by** an independent tester of the Go API.
+**Found by** an independent test of the Go API.
 
 **Symptom.** The destination got every byte and then a reset in place of EOF, 11 times in 20.
 

@@ -1,6 +1,6 @@
 # An earlier outage slowed the resume after the next one
 
-**Found by** an independent tester who checked clients' histories under faults.
+**Found by** an independent test that checked clients' histories under faults.
 
 **Symptom.** 24 clients with a one-way delay of 200 ms had an outage of 16 to 21 s, at least 30 s online, and an outage of 54 s.
 The streams of 2 to 4 clients were reset beside a nearly empty pool. Without the first outage none was.
@@ -17,7 +17,7 @@ The script that showed the bug now passes with seeds 1 and 2.
 
 **Cost.** One more STUN transaction, from a new socket, for each increase to a round trip above 0.67 s.
 
-**A second case.** If the link failed again before that transaction ended, the high value stayed until a later response. A second tester gave 176
+**A second case.** If the link failed again before that transaction ended, the high value stayed until a later response. A second test gave 176
 clients, in four runs, an outage of 18.5 s, under 4 s online, and an outage of 54 or 55.5 s. 21 of them gathered for 15 s, and the streams of 2 were
 reset. With 6.5 s online, none of 88 was reset.
 That transaction now gets twice the round trip, and without a response the previous value applies again. This was checked in the virtual network only.

@@ -1,6 +1,6 @@
 # An empty `epochs.toml` restored a revoked broker's secrets
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** The next publish exited 0, and the brokers used the revoked broker's key again. A `root.key` without its seed was likewise read
 as zeros.

@@ -1,6 +1,6 @@
 # An empty variable did not override the file
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With `PATHFROST_STATE_DIRECTORY=""` the client saved its link.
 

@@ -1,6 +1,6 @@
 # `ExchangeDNS` reported its deadline as a reset
 
-**Found by** an independent tester of the library.
+**Found by** an independent test of the library.
 
 **Symptom.** 8 of 1,200 queries that met their deadline returned a `*ResetError`.
 

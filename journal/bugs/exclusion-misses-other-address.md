@@ -1,6 +1,6 @@
 # An exclusion missed a relay that polled from its other address
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** A dual-stack relay whose IPv4 prefix was excluded went on carrying users, because it polled over IPv6. An excluded IPv6 prefix never applied to a relay that polled over IPv4.
 

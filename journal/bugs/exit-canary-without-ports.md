@@ -1,6 +1,6 @@
 # Users could make a bridge declare its exit failed
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** `exit_healthy` fell to 0 while users held every source port toward the only canary.
 

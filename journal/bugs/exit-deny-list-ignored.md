@@ -1,6 +1,6 @@
 # A deny file or entry was silently without effect
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** A file that was unreadable once was not read after `chown`, nor was a replacement of the same size and time. An entry with
 U+200C or U+200D was accepted and denied nothing.

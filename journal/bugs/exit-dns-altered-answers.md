@@ -1,6 +1,6 @@
 # The exit altered DNS answers, and did not find valid names
 
-**Found by** independent testers of the bridge and of applications.
+**Found by** independent tests of the bridge and of applications.
 
 **Symptom.** TXT strings were joined, an empty one gave a malformed message, and a missing name's MX query got NOERROR. An unanswered AAAA
 query withheld the A record for 10 s. Only 16 addresses were passed on. `name-.blog.test` did not exist, although it loads directly.

@@ -1,6 +1,6 @@
 # Users reached nodes' link and metrics ports through the exit
 
-**Found by** independent testers of the bridge and the core.
+**Found by** independent tests of the bridge and the core.
 
 **Symptom.** Link ports connected on a probe's second address, on another bridge's exit address and on 127.0.0.1, and the metrics port on
 127.0.0.2. With one silent name server, all ports of the other nodes connected. After EMFILE, the bridge's own addresses did for a minute.

@@ -1,6 +1,6 @@
 # A slow A answer made the exit fail a site that works
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** A name had A and AAAA records, and only IPv4 worked from the exit, as with an upstream proxy without IPv6. If the A answer came
 over 500 ms after the AAAA answer, the dial failed, 6 times of 6. Retries failed too, since the cancelled A query was never cached.

@@ -1,6 +1,6 @@
 # An established UDP conversation lost its source port to a later name
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** An association talked to a server by its address, and then sent one datagram to a name of that address. Its next datagram to
 the address left from a new port.

@@ -1,6 +1,6 @@
 # One slow name stopped a UDP flow, and a name's address never expired
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** Three datagrams to an unanswered name delayed those to another host by up to 13 s. A flow sent to a name's old address 320 s
 after a TTL of 2 s.

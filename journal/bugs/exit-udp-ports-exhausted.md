@@ -1,6 +1,6 @@
 # Users' UDP flows took the ports that the resolver needs
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** With as many flows as ephemeral ports, every connection by name failed at once with "timeout", at a load of 37%. A lack of
 descriptors was reported as an unreachable host.

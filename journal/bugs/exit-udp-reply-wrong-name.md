@@ -1,6 +1,6 @@
 # A UDP reply bore the wrong name when two names shared an address
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** One SOCKS5 association sent to two names of one host, and all 20 replies for the first arrived as from the second.
 

@@ -1,6 +1,6 @@
 # Returning volunteers ran cached scripts with a new core
 
-**Found by** an independent tester of the relays.
+**Found by** an independent test of the relays.
 
 **Symptom.** After the site was exported again to a file server that sends no `Cache-Control`, a returning volunteer's page crashed and
 reloaded every 30 s, for as long as the browser's cache was fresh: three days for an export that was a month old.

@@ -1,6 +1,6 @@
 # Clients stayed on a bridge whose exit was down
 
-**Found by** an independent tester of the bridge.
+**Found by** an independent test of the bridge.
 
 **Symptom.** After the healthy one of two bridges was restarted, every request failed for good. After three short outages of the canary, a client
 could not leave a bridge whose exit then really failed.

@@ -1,6 +1,6 @@
 # A failed publish was committed locally
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Undoing the edit then revoked a healthy bridge without a line in the plan, and `link.txt` named a version that no node had.
 

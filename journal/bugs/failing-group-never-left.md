@@ -1,6 +1,6 @@
 # A client never left a group of relays that carried no data
 
-**Found by** an independent tester of the core, in two cases.
+**Found by** an independent test of the core, in two cases.
 
 **Symptom.** Twenty port-restricted relays lost their route to the bridges. A client got 44 matches with them in a minute, and its stream broke beside six working open or dual-stack relays.
 The same happened when packets of over 700 bytes were dropped between the client and that class.

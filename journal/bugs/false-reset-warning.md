@@ -1,6 +1,6 @@
 # A warning named resets that had not happened
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** In an upgrade or a drain, clients logged that open connections were reset although every stream had completed.
 

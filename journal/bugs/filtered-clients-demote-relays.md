@@ -1,6 +1,6 @@
 # Clients whose large packets were dropped demoted healthy relays
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** With 14 relays and 8 filtered clients, other clients were refused for 15 to 45 s beside at least 12 free slots.
 

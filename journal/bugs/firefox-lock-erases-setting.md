@@ -1,6 +1,6 @@
 # The lock on the download directory erased an ordinary Firefox's setting
 
-**Found by** an independent tester of [that lock](browser-settings-move-downloads.md).
+**Found by** an independent test of [that lock](browser-settings-move-downloads.md).
 
 **Symptom.** A Firefox that was started from the protected one's `about:profiles` lost its chosen download directory for good.
 

@@ -1,6 +1,6 @@
 # A Firefox relay redialed a refusing bridge once a minute
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** The page returned 63 s after the end of a long outage, and an outage of 50 s reset a chat.
 

@@ -1,6 +1,6 @@
 # A Firefox relay returns late from an outage
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** The only relay, a Firefox page, polled again 19-29 s after outages of 40-52 s. An outage of 45 s broke its users' streams in 4 of 4 runs.
 Chromium returned after 4 s and a native relay after 1 s, and neither broke a stream. All runs had one front.

@@ -1,6 +1,6 @@
 # Firefox's address bar crashed or deadlocked the core
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** In 6 of 22 trials, entering an address either reloaded the page, which cancelled the navigation, or left a relay that took clients and forwarded nothing.
 

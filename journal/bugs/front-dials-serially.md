@@ -1,6 +1,6 @@
 # A front held requests for 35 s while it could not dial one broker
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** A broker's firewall dropped new connections and kept the established ones. A third of the requests took 10 to 35 s, with two brokers idle.
 

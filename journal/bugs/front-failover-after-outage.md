@@ -1,6 +1,6 @@
 # After an outage a client waited 18 s for a dead front
 
-**Found by** an independent tester of the whole cluster.
+**Found by** an independent test of the whole cluster.
 
 **Symptom.** With one of two fronts cut, 10 to 14 of 30 clients needed over 8 s for their first offer after an outage.
 

@@ -1,6 +1,6 @@
 # A front cancelled offers at the end of a stall of every broker
 
-**Found by** an independent tester of [the fix for a front's first offer](front-fails-first-offer.md).
+**Found by** an independent test of [the fix for a front's first offer](front-fails-first-offer.md).
 
 **Symptom.** After three brokers were paused for 1.2 s, 33 of 252 requests that needed a new connection got status 502.
 

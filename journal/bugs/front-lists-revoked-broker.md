@@ -1,6 +1,6 @@
 # `check` passed a front that listed a revoked broker
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** While the broker's host was off, `check` exited 0. Switched on, the host saw users' addresses.
 

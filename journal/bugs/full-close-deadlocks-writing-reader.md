@@ -1,6 +1,6 @@
 # A full close deadlocked a peer that writes while it reads
 
-**Found by** an independent tester of the session.
+**Found by** an independent test of the session.
 
 **Symptom.** One end sent 1 MB and closed. The other, which alternated reads and large writes on one thread, blocked for 330 s and got 115 kB.
 

@@ -1,6 +1,6 @@
 # The test of `git push` failed at times
 
-**Found by** an independent tester who repeated the application tests under load.
+**Found by** an independent test that repeated the application tests under load.
 
 **Symptom.** In 1 of 3 runs the origin reported `inflate: data stream error`.
 

@@ -1,6 +1,6 @@
 # A suspension of port guessing outlasted the session
 
-**Found by** an independent tester of [the wider retry](budget-narrows-prediction-retry.md): a client behind a sequential NAT lost its relay and found no other for 60 s, although reachable relays had slots.
+**Found by** an independent test of [the wider retry](budget-narrows-prediction-retry.md): a client behind a sequential NAT lost its relay and found no other for 60 s, although reachable relays had slots.
 
 **Cause.** Four failed guesses in a row suspended guessing for 60 s, which is as long as a session survives. Blocked relays cause such failures, and those of earlier spares counted too.
 
@@ -13,7 +13,7 @@ In the lab, eight clients had only blocked relays for 30 s, and then reachable o
 | Quiet NAT | 3 | 3 | 0 |
 | 300 flows/s | 5 | 4 | 0 |
 
-**Wrong guess.** The wider retry was suspected, but 0.3.1 breaks streams in the tester's scenario too.
+**Wrong guess.** The wider retry was suspected, but 0.3.1 breaks streams in the test's scenario too.
 
 **Cost.** A client whose guesses can never succeed goes on taking relays' slots and guesses while it tries to resume.
 With 10 such clients and 24 slots, the 90th percentile of new users' time to the first byte rose from 17-21 s to 26-35 s in four runs; all were served.

@@ -1,6 +1,6 @@
 # Plain HTTP hid a cut body, dropped a body and changed fields
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** A cut body ended in a FIN after `Connection: close` or `Transfer-Encoding: identity`. An HTTP/1.0 chunked PUT arrived empty. `Trailer` was removed, `Cache-Control` added, and fields were sorted and recased.
 

@@ -1,6 +1,6 @@
 # A complete response was cut when the origin then reset
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** An origin answered an upload with a whole 413 response and closed. 99 of 900 responses reached curl truncated.
 

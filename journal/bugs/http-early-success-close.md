@@ -1,6 +1,6 @@
 # After an early 2xx in HTTP/1.0, curl dropped its upload
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** An origin answered 202 as HTTP/1.0 with `Connection: keep-alive`, and read on. `curl -T` of 20 MB exited 0 after at most 1.2 MB. So it did with an HTTP/1.1 origin if only the request said `Connection: close`.
 

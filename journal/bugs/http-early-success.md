@@ -1,6 +1,6 @@
 # After an early 2xx, curl dropped its upload
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A server answered 202 before it read the body. `curl -T` of 20 MB exited 0, and the server had at most 3.3 MB.
 

@@ -1,6 +1,6 @@
 # The last response was cut by framing that the application ignores
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** An HTTP/1.0 response that named the chunked coding got a reset. Bytes beyond too small a `Content-Length` vanished before a clean FIN.
 

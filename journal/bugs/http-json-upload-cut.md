@@ -1,6 +1,6 @@
 # After an early 2xx, compact JSON uploads were cut
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** An upload with `MIT https://mit.test/` in its last bytes, or before 64 KiB without a space, lost its end in 15 of 15 runs. curl exited 0.
 

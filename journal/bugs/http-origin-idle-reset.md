@@ -1,6 +1,6 @@
 # An idle origin's reset failed the next request for another host
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** One host reset within 4 ms after its whole response. A PUT to a second host then failed up to 38 times in 1,000.
 

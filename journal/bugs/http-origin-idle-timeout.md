@@ -1,6 +1,6 @@
 # Requests were lost when an idle origin closed
 
-**Found by** an independent tester of real applications.
+**Found by** an independent test of real applications.
 
 **Symptom.** Node's POSTs failed after idle times of 5.70 to 5.95 s. A POST to one host failed 7 times in 450 when another host had just closed.
 

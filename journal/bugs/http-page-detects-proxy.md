@@ -1,6 +1,6 @@
 # A page could detect the proxy with a long URL
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** A `fetch` of the proxy's port with a URL of 70 kB resolved, where a closed port fails.
 

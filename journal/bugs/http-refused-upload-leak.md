@@ -1,6 +1,6 @@
 # A request went to the host that had refused the previous upload
 
-**Found by** an independent tester of real applications.
+**Found by** an independent test of real applications.
 
 **Symptom.** nginx refused boto3's PUT before its body. boto3 reused the connection for another host, and the first host received that request with its `Authorization` and body.
 

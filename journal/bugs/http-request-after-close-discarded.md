@@ -1,6 +1,6 @@
 # After an early 2xx to an upload with `Connection: close`, the next request was discarded
 
-**Found by** an independent tester of the fix for [early responses](http-early-success.md), which caused it.
+**Found by** an independent test of the fix for [early responses](http-early-success.md), which caused it.
 
 **Symptom.** python-requests reused the connection, and its next request failed with an error: 10 of 10 times.
 

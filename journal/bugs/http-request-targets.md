@@ -1,6 +1,6 @@
 # The proxy misread some request targets
 
-**Found by** independent testers of the proxy and of real applications.
+**Found by** independent tests of the proxy and of real applications.
 
 **Symptom.** `/50%off.html` and `ws://` URLs got 400. SOCKS5 reported success for the host `dns/1/localhost`, and delivered a DNS message.
 

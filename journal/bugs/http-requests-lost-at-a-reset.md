@@ -1,6 +1,6 @@
 # The HTTP proxy dropped acknowledged requests at the application's reset
 
-**Found by** a developer, who followed an untested lead. An independent tester of the client also found it after an ordinary close: of 200 pipelined requests the origin
+**Found by** following up an untested suspicion. An independent test of the client also found it after an ordinary close: of 200 pipelined requests the origin
 got 129 or 130. With the fix it gets all.
 
 **Symptom.** An application sent requests, waited for their TCP acknowledgement, and reset the connection or half-closed inside a body. In 25 of 92 such connections the origin missed

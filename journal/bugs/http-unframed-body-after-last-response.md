@@ -1,6 +1,6 @@
 # A body without a length was dropped if only the origin closed
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** curl's broadcast to Icecast, which has no `Connection: close`, reached no listener, and curl exited 0.
 

@@ -1,6 +1,6 @@
 # Plain HTTP discarded an audio broadcast
 
-**Found by** an independent tester of real applications.
+**Found by** an independent test of real applications.
 
 **Symptom.** ffmpeg sent five seconds of audio to Icecast and exited 0. A listener got 0 of 79,800 bytes.
 

@@ -1,6 +1,6 @@
 # A bridge short of memory reset an idle stream when it sent again
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A stream was idle for five minutes, in a session above its share of half-full buffers. If the first packet of its next message was lost, it could be reset
 within a second: 7 of 300 streams at 5% loss.

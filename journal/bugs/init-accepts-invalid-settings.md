@@ -1,6 +1,6 @@
 # `init` accepted settings with which a node could not start
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `trusted_fronts = ["0.0.0.0/0"]` under `[settings.broker]`, and an invalid `deny_list` on a new node, passed.
 

@@ -1,6 +1,6 @@
 # A dual-stack client without IPv4 UDP got only IPv4 relays
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** Its streams broke, and it reported that UDP was blocked, beside 12 free relays that it could reach over IPv6.
 

@@ -1,6 +1,6 @@
 # A client whose IPv6 matches carried no data never fell back to IPv4
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** IPv6 dropped packets of over 700 bytes. The client got IPv6 matches for a minute, and its stream broke beside ten free IPv4 relays.
 

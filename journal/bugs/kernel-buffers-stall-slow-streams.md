@@ -1,6 +1,6 @@
 # Kernel buffers stalled slow streams past their senders' timeouts
 
-**Found by** an independent tester of applications.
+**Found by** an independent test of applications.
 
 **Symptom.** Stock nginx cut audio that was played at 64 kbit/s after 2 to 8 of 20 MB. On an uplink of 300 kbit/s, boto3 and WebSocket pings timed out. Both work directly.
 

@@ -1,6 +1,6 @@
 # An appended `[[Bridges]]` discarded every `[[bridges]]`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `publish` revoked all listed bridges.
 

@@ -1,6 +1,6 @@
 # A killed command left temporary files for ever
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** 300 killed publishes and a complete one left 28 hidden `.tmp` files, of mode 0600 and beside their targets. They were of the link, the manifest and its
 records, and held no private key. The same code writes `tls.key` and the output of `delegate`, whose leftover would be a valid signing key that the operator does not know of.

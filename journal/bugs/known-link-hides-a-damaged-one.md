@@ -1,6 +1,6 @@
 # A known link hid a damaged one
 
-**Found by** an independent tester of the status page. 0.3.2 has it too.
+**Found by** an independent test of the status page. 0.3.2 has it too.
 
 **Symptom.** A message named the link in use and then its replacement, which was cut off. The page said that it already had this link, so the user stayed blocked.
 

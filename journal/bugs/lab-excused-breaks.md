@@ -1,6 +1,6 @@
 # The lab excused breaks that the promises forbid
 
-**Found by** an independent tester of the broker, and a code review.
+**Found by** an independent test of the broker, and a code review.
 
 **Symptom.** A run in which a block of 45 s broke all 16 streams reported 0 violations. The promise check `crowd` accepted every open that was refused after 75 s.
 

@@ -1,6 +1,6 @@
 # A lagging node blocked the replacement of the signing key
 
-**Found by** an independent tester of the fix that lists what a recovery reverts, which caused it.
+**Found by** an independent test of the fix that lists what a recovery reverts, which caused it.
 
 **Symptom.** A node had missed the publish that added a front. `publish` with a new signing key was refused, with the false message that this node's version removes the front.
 

@@ -1,6 +1,6 @@
 # An owner that missed a revocation refused renewed tokens
 
-**Found by** an independent tester of [token renewal](void-token-keeps-old-process.md), which introduced it.
+**Found by** an independent test of [token renewal](void-token-keeps-old-process.md), which introduced it.
 
 **Symptom.** An owner was cut off from the other nodes for 80 s while a third bridge was revoked. Relays reached it, but it refused their tokens, and 4 of 4 chats broke in both runs.
 

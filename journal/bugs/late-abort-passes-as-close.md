@@ -1,6 +1,6 @@
 # An abort 50 s or more after a half-close passed as a close
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** One end half-closed, and aborted 53 s later. The other end's next send succeeded, and only the second failed. Over direct TCP, or with an abort after 40 s, the first fails.
 

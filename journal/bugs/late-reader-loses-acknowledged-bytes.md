@@ -1,6 +1,6 @@
 # A slow reader that also writes lost acknowledged bytes
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** `Drain` returned nil, and a destination that wrote progress lines got 24.4 of 30 MB. A download that was wholly in the client lost its last 2 MB when a drain expired.
 

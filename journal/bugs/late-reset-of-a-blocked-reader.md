@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** An application aborted an upload that was blocked, because the destination did not read. The destination's socket was reset after 1,492 s. Over direct TCP it is reset at once.
 

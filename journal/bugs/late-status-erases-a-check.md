@@ -1,6 +1,6 @@
 # A late status erased the check of a new link
 
-**Found by** an independent tester of the status page, in five of six tries on local servers.
+**Found by** an independent test of the status page, in five of six tries on local servers.
 
 **Symptom.** The user changed links during a check. "Works on this network" appeared and vanished.
 

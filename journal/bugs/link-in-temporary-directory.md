@@ -1,6 +1,6 @@
 # A killed client left its link in TMPDIR
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** 73 of 80 kills during a save left a copy outside the state directory.
 

@@ -1,6 +1,6 @@
 # The exit's locked receive buffer dropped segments inside its window
 
-**Found by** an independent tester who checked a record of clients' requests.
+**Found by** an independent test that checked a record of clients' requests.
 
 **Symptom.** After a bridge's pause of 48 s, audio plays for a second and stalls for another 24 to 29 s, in 8 of 8 streams. No byte is lost. Release 0.2.0 resumed within 8 s.
 

@@ -1,6 +1,6 @@
 # The log named the fronts
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** "cannot reach a broker" listed their host names, which a censor wants and users post.
 

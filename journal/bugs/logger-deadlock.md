@@ -1,6 +1,6 @@
 # A Logger that called the Client deadlocked it
 
-**Found by** an independent tester of the Go API.
+**Found by** an independent test of the Go API.
 
 **Symptom.** A handler that added `Client.Status()` to each record hung the client for good at the first broken session, or at the first session at
 debug level.

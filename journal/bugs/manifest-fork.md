@@ -1,6 +1,6 @@
 # Two manifests of one version never converged
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Two publishes at once caused this in 44 of 45 rounds, and `check` passed.
 

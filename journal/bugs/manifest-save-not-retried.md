@@ -1,6 +1,6 @@
 # A node never saved a manifest after one failed write
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** A broker whose disk was full for a moment accepted a revoked bridge after its restart. `check` passed.
 

@@ -1,6 +1,6 @@
 # A broker that was short of memory refused every relay
 
-**Found by** an independent tester of the cluster.
+**Found by** an independent test of the cluster.
 
 **Symptom.** With `memory_limit_mib = 64`, 30,000 refused resumes filled the heap. The broker then refused the 10,000 relays that would have served them, and stayed short.
 

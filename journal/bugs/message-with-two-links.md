@@ -1,6 +1,6 @@
 # A message that quoted the old link before the fresh one was refused as known
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** A reply that quotes a blocked link and then gives a fresh one was reported as no newer than the saved link.
 

@@ -1,6 +1,6 @@
 # Many blocked transfers took the mobile package past iOS's memory limit
 
-**Found by** an independent tester.
+**Found by** an independent test.
 
 **Symptom.** On Linux the package used 68 MiB with 300 paused downloads, and 50 MiB with 150 blocked uploads. iOS ends a network extension at 50 MiB.
 

@@ -1,6 +1,6 @@
 # A relay that left an excluded network stayed excluded
 
-**Found by** an independent tester of the relays.
+**Found by** an independent test of the relays.
 
 **Symptom.** After its host had moved to an allowed network, a relay was refused as `excluded_network` and waited 20 to 40 minutes.
 

@@ -1,6 +1,6 @@
 # A network change during an outage lost the NAT64 prefix for a minute
 
-**Found by** an independent tester of the Go API.
+**Found by** an independent test of the Go API.
 
 **Symptom.** On an IPv6-only host, `NotifyNetworkChange` at the start of an outage of 37-42 s broke the session, although the network was back for 20
 s.

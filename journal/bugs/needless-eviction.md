@@ -1,6 +1,6 @@
 # Paced carriers were evicted although no user needed their slots
 
-**Found by** an independent tester of [eviction](paced-resume-too-slow.md). Eight paced clients lost their links; two returned after 40 s, and six after 52 s.
+**Found by** an independent test of [eviction](paced-resume-too-slow.md). Eight paced clients lost their links; two returned after 40 s, and six after 52 s.
 The first two recovered on their own carriers, but their resumes evicted the others: 8 of 16 chats broke. With 16 slots free, two arriving users
 evicted 6 of 12 carriers. Requests for spares evicted too.
 
@@ -8,7 +8,7 @@ evicted 6 of 12 carriers. Requests for spares evicted too.
 or not the client asked again.
 
 **Fix.** The optional poll field `NeedsEviction` makes the slot a last resort, which no spare gets. Only a second offer, 4-10 s after the decline, evicts.
-Brokers of 0.2.0 ignore the field. A second tester measured:
+Brokers of 0.2.0 ignore the field. A second test measured:
 
 | Load average 70-240 on 32 cores | Broken chats before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A new broker gave clients a directory that the members refused
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** An old copy of `operator/` replaced a broker while the operator's machine was offline. Every member refused that manifest, but the new broker
 gave its directory to clients and relays. They then refused the members' directory as older, also after the newest copy had published again.

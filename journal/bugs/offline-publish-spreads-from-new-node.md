@@ -1,6 +1,6 @@
 # An old copy readmitted a revoked bridge through a node that it added
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** An old backup of `operator/` replaced a bridge while the operator's machine was offline. The new bridge sent that manifest to
 every member, and the next publish exited 0. A bridge that 0.2.0 or another signing key had revoked owned sessions again; newer nodes and

@@ -1,6 +1,6 @@
 # An old backup readmitted a revoked bridge
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After one publish that reached no node, or was stopped by Ctrl-C, a restored `operator/` published with exit status 0. The
 revoked bridge then owned sessions.

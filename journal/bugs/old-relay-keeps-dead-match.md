@@ -1,6 +1,6 @@
 # With relays or bridges of 0.2.0, a client in a full pool never left a silent bridge
 
-**Found by** an independent tester of upgrades.
+**Found by** an independent test of upgrades.
 
 **Symptom.** Twelve clients filled three relays, which then lost their route to one of two bridges. With relays or bridges of 0.2.0, 3 to 7 chats broke.
 After an owner's loss, 1 to 5 of 12 new connections completed. A client of 0.2.0 survived both.

@@ -1,6 +1,6 @@
 # An older link replaced the newest one
 
-**Found by** independent testers of the library and of privacy.
+**Found by** independent tests of the library and of privacy.
 
 **Symptom.** Concurrent calls of `SetLink`, or two clients with one state directory, left the older link or directory on disk.
 

@@ -1,6 +1,6 @@
 # An older link won while another operator was the default
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** With an operator's old and fresh links saved and another operator selected, `pathfrost client OLD_LINK` used the old link and made it the default.
 

@@ -1,6 +1,6 @@
 # One failed relay queued a user for open relays beside free ones
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** With half of the port-restricted relays blocked and 4,500 users waiting for open ones, 4 of 32 port-restricted clients needed over 54 s. One was told to wait 1,440 minutes.
 

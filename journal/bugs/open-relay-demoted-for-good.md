@@ -1,6 +1,6 @@
 # An open relay stayed demoted for as long as it was in use
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** After 2.6 s of loss to two symmetric clients, an open relay was still `unknown` 41 minutes later, and symmetric clients were refused beside it.
 

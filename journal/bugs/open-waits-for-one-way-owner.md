@@ -1,6 +1,6 @@
 # A new connection waited over 10 s for an owner that dropped large packets
 
-**Found by** a tester, as a lead. A developer reproduced it on real processes.
+**Found by** an independent test, as a suspicion. It was then reproduced on real processes.
 
 **Symptom.** A bridge's link dropped packets of over 700 bytes. New connections moved to another bridge after up to 11.9 s in one run and 16.3 s in another, against the promised 10.
 

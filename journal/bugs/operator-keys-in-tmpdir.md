@@ -1,6 +1,6 @@
 # A killed command could leave the operator's keys in TMPDIR
 
-**Found by** an independent tester of privacy, who showed it for the client's link.
+**Found by** an independent test of privacy, which showed it for the client's link.
 
 **Symptom.** A kill between the write and the rename of a key file left a copy in `$TMPDIR`.
 

@@ -1,6 +1,6 @@
 # A slow player's origin could write only at long intervals
 
-**Found by** an independent tester of applications. It is the rest of [an earlier bug](kernel-buffers-stall-slow-streams.md).
+**Found by** an independent test of applications. It is the rest of [an earlier bug](kernel-buffers-stall-slow-streams.md).
 
 **Symptom.** Stock nginx, whose send timeout is 60 s, cut up to 1 of 8 downloads that were read at 64 kbit/s.
 

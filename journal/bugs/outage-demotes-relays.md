@@ -1,6 +1,6 @@
 # A block between clients and relays locked everyone out for five minutes
 
-**Found by** two independent testers of the cluster.
+**Found by** two independent tests of the cluster.
 
 **Symptom.** After 40 s without packets between clients and relays, every stream broke, and offers got `no_relay` beside free slots for five minutes. Users who were never blocked lost those relays too.
 

@@ -1,6 +1,6 @@
 # Open: an outage during the owner's pause costs a client its slot
 
-**Found by** an independent tester of the core, in a random fault plan.
+**Found by** an independent test of the core, in a random fault plan.
 
 **Symptom.** Eight users held all eight slots and four waited. One bridge paused for 12 s, and from its sixth second the users were offline for 15 s.
 Every chat on that bridge was reset at the end of the resume window. Either fault alone broke none.

@@ -1,6 +1,6 @@
 # A paced guess can collide with an ordinary check
 
-**Found by** an independent tester of [port prediction](missed-port-prediction.md): with relays behind `port-collision` routers, 2 of 220 clients stayed unserved.
+**Found by** an independent test of [port prediction](missed-port-prediction.md): with relays behind `port-collision` routers, 2 of 220 clients stayed unserved.
 
 **Cause.** The ordinary checks of a paced attempt start at once and reach the relay's router. If the relay guesses one of their ports before a right one,
 the router changes the source port of that guess and of all later ones. The attempt then fails after its full 50 s. This is inferred from the figures below and from captures of predictions.

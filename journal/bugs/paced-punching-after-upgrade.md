@@ -1,6 +1,6 @@
 # An upgrade switched on paced punching against `port_prediction = false`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Clients made paced attempts with a directory that 0.2.0 had signed.
 

@@ -1,6 +1,6 @@
 # Partly open: behind a NAT with random ports, an outage of 40 s can break connections
 
-**Found by** an independent tester of the session layer.
+**Found by** an independent test of the session layer.
 
 **Symptom.** Ten such clients lost their link for 45 s, with 4 slots on open relays and 96 on others. Two or three lost their chats. After 20 s none
 did.
@@ -35,9 +35,9 @@ client 30 s later, and dropped its checks. Chromium deletes the pair after 30 s,
 - Rotating the open slots: clients would give up their only working path.
 
 **The first version, 7a919a7, was taken out.** A paced client that vanished held its slots for about 70 s instead of 30 s. In a full pool, one that had only changed its address waited
-that long for its own slots: an independent tester broke 26 of 30 chats, against 4 before.
+that long for its own slots: an independent test broke 26 of 30 chats, against 4 before.
 
-**Eviction,** which that tester proposed, repairs this. A full relay advertises one slot while a paced carrier is stalled. It declines the offer for that slot, and 4 s later ends the
+**Eviction,** which that test's report proposed, repairs this. A full relay advertises one slot while a paced carrier is stalled. It declines the offer for that slot, and 4 s later ends the
 carriers that have not recovered. Evicting at once broke 3 of 8 chats, through the returning clients' own resumes. Two parts of the proposal were changed:
 
 - It took 20 s without a datagram for a stall, which an idle client reaches without an outage. Unanswered ICE checks decide instead.
@@ -58,7 +58,7 @@ RFC 7675: about 40 more from a native relay, and 250 from Chromium.
 
 **Still open** where no carrier outlasts the outage: the client's address changes, its NAT forgets the mapping, other clients' offers evict its carriers, or its relays leave,
 are of 0.2.0 or run in Firefox, which closes the channel after about 30 s. A Chromium relay reports a stall sooner than a native one, so with users waiting
-an independent tester's client lost its slot, and its chat, to a pause of 24 s.
+an independent test's client lost its slot, and its chat, to a pause of 24 s.
 
 Eviction now needs [a second offer](needless-eviction.md).
 

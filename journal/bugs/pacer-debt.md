@@ -1,6 +1,6 @@
 # Transfers hung for minutes after a fault during a call
 
-**Found by** an independent tester of the core, who checked recorded histories against the promises.
+**Found by** an independent test of the core, which checked recorded histories against the promises.
 
 **How it showed.** A link carried a voice call and was policed to 64 kbit/s for 50 s. A new upload of 30 kB, started 10 s after the fault, took
 87 s or more instead of 0.4 s. Twenty UDP flows on a narrow uplink stopped all uploads, also after the flows had ended.

@@ -1,6 +1,6 @@
 # A page avoided an older bridge for longer than a session lives
 
-**Found by** an independent tester of the relays.
+**Found by** an independent test of the relays.
 
 **Symptom.** With a bridge that does not answer `HEAD /v1/carrier`, 8 s of refused WebSockets reset a chat whose only relay was a page.
 

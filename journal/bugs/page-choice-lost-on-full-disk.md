@@ -1,6 +1,6 @@
 # On a full disk the volunteer page said that "off" was remembered
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** If the disk stayed full until the browser exited, the relay started again at the next visit, in both browsers.
 

@@ -1,6 +1,6 @@
 # A page's day kept the UTC offset with which it loaded
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** After a change of the offset, the page showed "Daily data limit reached" beside "Relayed today: 0 MB".
 

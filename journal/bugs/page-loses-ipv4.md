@@ -1,6 +1,6 @@
 # A dual-stack page stopped serving IPv4 clients
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** After one gathering without an IPv4 candidate, the page told the broker that it was IPv6-only, for good, and showed "Ready to help".
 Three seconds of loss caused it, and so did a client that was nearer than the STUN server, or a draw of three IPv6 servers.

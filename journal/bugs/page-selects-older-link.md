@@ -1,6 +1,6 @@
 # The page made an older link the default when it switched operator
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** With an operator's fresh link saved and another operator in use, pasting the first one's old link used the fresh link, but only until the next start.
 

@@ -1,6 +1,6 @@
 # A page that was switched off relayed again after a crash
 
-**Found by** an independent tester of the volunteer page.
+**Found by** an independent test of the volunteer page.
 
 **Symptom.** Chromium was killed 20 s after the switch was turned off. At the next start the page relayed without a click, and had forgotten most of the day's count.
 

@@ -1,6 +1,6 @@
 # The terminal refused a wrapped link that a URL followed
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** "link must start with pathfrost://".
 

@@ -1,6 +1,6 @@
 # A bridge's pause broke streams whose match could not be replaced
 
-**Found by** an independent tester of the fixes for [void tokens](void-token-keeps-dead-match.md) and [old relays](old-relay-keeps-dead-match.md), which caused it.
+**Found by** an independent test of the fixes for [void tokens](void-token-keeps-dead-match.md) and [old relays](old-relay-keeps-dead-match.md), which caused it.
 
 **Symptom.** Four chats filled a relay that could not redial, and their bridge paused for 8 to 20 s. All broke if the clients' front was blocked, if a revocation
 had voided their tickets while new users waited, or if other resumes waited.
@@ -16,7 +16,7 @@ Since [tokens are renewed](void-token-keeps-old-process.md), a match can redial 
 
 **Open.** If the relay is of 0.2.0 or the token was not renewed, an earlier resume still takes the released slot. With a relay of 0.2.0, void tickets and a pause of 40 s, 1 of 4 chats breaks, as before these fixes; by reading,
 the live relay is taken for dead once its path has timed out. Not tried: a refusal that says whether the brokers have lost the owner too.
-The client also acts on a refusal that is up to 5 s old, so a front that is blocked just then broke 12 of 12 chats. A tester's patch for that broke none, but
+The client also acts on a refusal that is up to 5 s old, so a front that is blocked just then broke 12 of 12 chats. A trial patch for that broke none, but
 made a lost ingress stall chats with void tickets for 53-58 s, and was not taken.
 
 **Test.** `TestMatchWithAVoidTokenIsReleasedOnlyAfterABrokerRefusal`, `TestClientWithVoidTicketsKeepsItsSlotUntilLateInTheResumeWindow`.

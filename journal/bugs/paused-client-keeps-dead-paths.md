@@ -1,6 +1,6 @@
 # A paused client kept its dead paths and relays
 
-**Found by** an independent tester of request histories, and the outage matrix.
+**Found by** an independent test of request histories, and the outage matrix.
 
 **Symptom.** A client that was paused for 38-42 s while its relays left sent no offer for 25 s, and its session broke. With that fixed, a pause of 55
 s still broke 2 of 10 clients: they waited 6 s before their first offer.

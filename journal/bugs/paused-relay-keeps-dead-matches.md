@@ -1,6 +1,6 @@
 # After a pause, a native relay kept abandoned matches for 25 s
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** In a full pool, a relay was paused for 45 s. Its clients had ended their matches, but it offered those slots only 25 s after it woke. 10 of its 12 users lost their streams, in three runs.
 

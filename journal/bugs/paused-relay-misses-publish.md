@@ -1,6 +1,6 @@
 # A relay that paused during a STUN outage never learned of the new server
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** The only STUN server failed, and relays became `udp_blocked`. Five minutes after the operator had published another, none of three polled.
 

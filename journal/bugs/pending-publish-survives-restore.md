@@ -1,6 +1,6 @@
 # A refused copy's unfinished publish survived a restore
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** The newest `operator/` was copied over an old one that had an unfinished publish. The next publish, of unedited files, exited 0
 and revoked two healthy bridges.

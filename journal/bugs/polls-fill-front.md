@@ -1,6 +1,6 @@
 # Held polls took all requests or connections of a front
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** An idle front with more relays than `max_requests` refused every resume, and a stream broke. At `max_connections`, no client could connect.
 

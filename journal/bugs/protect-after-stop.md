@@ -1,6 +1,6 @@
 # `Protect` was called, and DNS queries were sent, after `Stop`
 
-**Found by** an independent tester of the library.
+**Found by** an independent test of the library.
 
 **Symptom.** With a silent name server, `Protect` was called up to 3.5 s after `Stop` had returned, and 15 goroutines were left.
 

@@ -1,6 +1,6 @@
 # After the upgrade, `publish` refused a deployment whose `geoip_file` was a flag
 
-**Found by** an independent tester of upgrades.
+**Found by** an independent test of upgrades.
 
 **Symptom.** `deployment.toml` had `excluded_countries`, and the brokers ran with `--geoip-file`. 0.2.0 published it. The new `publish` refused every change,
 even a revocation, and said that the running brokers could not start.

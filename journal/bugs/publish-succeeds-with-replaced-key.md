@@ -1,6 +1,6 @@
 # `publish` reported a revocation that every member refused
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With a replaced signing key it printed "revoked" and exited 0, because a revoked node had saved the manifest.
 

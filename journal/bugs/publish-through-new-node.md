@@ -1,6 +1,6 @@
 # A publish that reached only a new node never spread
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** It exited 0, and the bridge that it revoked stayed a member.
 

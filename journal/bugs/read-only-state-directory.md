@@ -1,6 +1,6 @@
 # A fresh link stopped a client whose state directory was read-only
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** The client exited with the error of the save, although it ran with the saved link.
 

@@ -1,6 +1,6 @@
 # Idle clients kept the slots of a relay that was matched before its measurement
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** Four idle clients resumed on a restarted relay at its first poll. A new user then waited 37 s, until they were stopped (3 of 3 runs).
 

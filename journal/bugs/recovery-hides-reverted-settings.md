@@ -1,6 +1,6 @@
 # Recovery from a backup listed a removed front again and lifted restrictions without saying so
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After a backup, a publish removed a seized front and set `deny_list`. With the backup and a new signing key, `publish` and `--dry-run`
 named only the new key. The seized front then got client requests again, and the denied destination connected (3 of 3 runs).

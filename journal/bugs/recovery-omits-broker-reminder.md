@@ -1,6 +1,6 @@
 # A broker that a key recovery revoked could stay in the fronts' lists
 
-**Found by** an independent tester of the operator's tools, in the code.
+**Found by** an independent test of the operator's tools, in the code.
 
 **Symptom.** An old copy with a new signing key revokes the brokers that were added since. `publish` named no edit of the fronts, and `check`
 passed while such a broker was off. Switched on, it would see users' addresses.

@@ -1,6 +1,6 @@
 # Every third refusal took 10 s while another front was blocked
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** With the second of two fronts blocked, 6 of 36 refusals reached the client after 10 s. The brokers had sent them in 0.03 ms.
 

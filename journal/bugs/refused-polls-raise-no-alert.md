@@ -1,6 +1,6 @@
 # A broker that refused relays for lack of descriptors raised no alert
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** With 100 descriptors and 125 relays, a broker refused about 2 polls a second. No alert was pending after 7 minutes, and `status` showed no refusal.
 

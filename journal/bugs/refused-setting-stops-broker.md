@@ -1,6 +1,6 @@
 # A refused setting stopped each broker at its next start
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After `excluded_countries = ["UK"]` the brokers kept running with their previous settings, and none could start again. Any
 sender of a publication was also shown the error.

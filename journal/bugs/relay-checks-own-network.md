@@ -1,6 +1,6 @@
 # A client could aim a relay's checks at the volunteer's network
 
-**Found by** an independent tester of relays.
+**Found by** an independent test of relays.
 
 **Symptom.** A device in the volunteer's global IPv6 /64 got 300 to 550 packets when a client offered its address. Ports below 1,024 of any host were open to the same.
 

@@ -1,6 +1,6 @@
 # Brokers sent relays to a bridge that had no certificate yet
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** A new bridge that was still waiting for its ACME certificate got its share of matches, and those relays could not connect to it.
 

@@ -1,6 +1,6 @@
 # The loss of one front stranded every relay
 
-**Found by** an independent tester of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** With the example's `relay_url`, both fronts sent relays to one host. After its loss no relay polled again, whatever was published. If it was seized and dropped from the file, the new directory still sent every relay to it.
 

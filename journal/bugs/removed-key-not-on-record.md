@@ -1,6 +1,6 @@
 # A key removed in the first publish after 0.1.0 stayed in force
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Removing `allow_destinations` published nothing, and exited 0.
 

@@ -1,6 +1,6 @@
 # A running client restored a removed link as the default
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** After `links --use B` and `links --remove A`, A's next directory made A the default again.
 

@@ -1,6 +1,6 @@
 # A removed operator's servers stayed on disk
 
-**Found by** an independent tester of privacy.
+**Found by** an independent test of privacy.
 
 **Symptom.** `directory.bin`, `addresses.txt`, `last-front` and `stun-servers.txt` still named them.
 

@@ -1,6 +1,6 @@
 # A removed `origin.secret` stayed valid
 
-**Found by** an independent tester of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** After the documented change, the old secret still reached the brokers until some later restart.
 

@@ -1,6 +1,6 @@
 # A client kept the address proof of a removed probe
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After a probe was replaced, relays declined every offer of a client behind a symmetric NAT for five minutes. One relay loss then reset its connections beside free relays, in 3 of 3 runs.
 

@@ -1,6 +1,6 @@
 # Repeated pauses broke sessions whose paths worked
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A bridge that ran for 0.3 s of every 3 s ended all sessions with a round trip of 430 ms after 65 s: 16 of 16 streams.
 
@@ -9,11 +9,11 @@
 **Fix.** An acknowledged CONFIRM restarts the window from its send time, which input that waited through a pause cannot falsify. It does not while larger packets are missing.
 
 **Open.** Such an endpoint still sends no stream data until a confirmation completes between two pauses.
-`TestDownloadContinuesBetweenPausesLessThanARoundTripApart` is expected to fail. If connectivity is lost meanwhile, a client can report it late: after up to 67.6 s in a tester's runs.
+`TestDownloadContinuesBetweenPausesLessThanARoundTripApart` is expected to fail. If connectivity is lost meanwhile, a client can report it late: after up to 67.6 s in an independent test's runs.
 
 **Rejected.** We tried sending on an older confirmation. With one of up to 25 s, sessions broke 42 s after their last byte, against P1. With one of up to 4.5 s, stalls fell from 642 to 31
 of 2,560 simulated sessions, and breaks within 60 s of a cut from 197 to 157. But breaks on working paths rose from 4 to 5, and those within 58 s of the last byte from 159 to 193.
-That variant was not tested with old peers or by an independent tester, and was left out.
+That variant was not tested with old peers or by an independent test, and was left out.
 
 **Wrong guess.** That only acknowledgements of voided frames matter. One that is read before the pause is noticed still looks current, and is voided afterwards.
 

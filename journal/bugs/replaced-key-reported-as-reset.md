@@ -1,6 +1,6 @@
 # `status` with a replaced signing key sometimes reported a reset
 
-**Found by** a developer, from the lead of an independent tester of the operator's tools.
+**Found by** following up an independent test of the operator's tools.
 
 **Symptom.** `status` from a backup that predates a key replacement fails, as it must. Of 300 rows, 292 said that the node does not accept the signing key, and 8 `connection reset by peer`.
 

@@ -1,6 +1,6 @@
 # A destination that wrote and reset at once was reported as unreachable
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** A server accepted, wrote a refusal such as a 503, and reset. About one application in twelve got "host unreachable" (502, or SOCKS5 reply 4) and none of the bytes.
 With data sent behind the proxy request, another third got the success reply and a reset, without the bytes.

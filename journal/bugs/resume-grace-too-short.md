@@ -1,6 +1,6 @@
 # Partly open: an outage of just under a minute can break sessions
 
-**Found by** the outage matrix of an independent tester of the session layer.
+**Found by** the outage matrix of an independent test of the session layer.
 
 **Symptom.** With a round trip of 340 ms and 2% loss, an outage or pause of 59.9 s broke 2 of 14 sessions, and one of 59 s sometimes did.
 

@@ -1,6 +1,6 @@
 # A signing key with a used serial revoked nothing
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After a restore, a second `delegate --serial 2` was published, and the first key of that serial still worked.
 

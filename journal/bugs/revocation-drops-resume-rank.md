@@ -1,6 +1,6 @@
 # A revocation took the rank from the resumes that it caused
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** In a full pool, removing a bridge ended the matches that used it as their ingress. Waiting users took the slots, and 27 of 28 chats on a healthy bridge broke.
 

@@ -1,6 +1,6 @@
 # A revoked broker kept its relays for up to 20 s
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** After a broker's revocation, the relays whose polls it held were out of the pool until those ended.
 

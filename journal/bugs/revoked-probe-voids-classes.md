@@ -1,6 +1,6 @@
 # Relays lost their class after their probe was revoked
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After a publish that removed a probe and changed the broker key, no relay counted as open, so a user behind a symmetric NAT lost connections.
 

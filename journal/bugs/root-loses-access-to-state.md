@@ -1,6 +1,6 @@
 # Root with only `CAP_CHOWN` could not read the state that it had saved
 
-**Found by** an independent tester.
+**Found by** an independent test.
 
 **Symptom.** The state directory belonged to a user, and root had access through its group. After the first run, the client exited with "permission denied" for `link.txt`.
 

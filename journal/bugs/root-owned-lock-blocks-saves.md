@@ -1,6 +1,6 @@
 # After one run as root, the user could save no link
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** Once root had used a user's state directory, as `sudo -E pathfrost client --tun` does, each of the user's saves failed with "lock links.lock: permission denied".
 

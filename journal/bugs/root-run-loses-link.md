@@ -1,6 +1,6 @@
 # After a run as root the user had no link, and the next link overwrote it
 
-**Found by** an independent tester of the client's program.
+**Found by** an independent test of the client's program.
 
 **Symptom.** After `sudo -E pathfrost client FRESH_LINK`, the user's page said that there was no link. Another operator's link then replaced the fresh one, which was saved nowhere else.
 
@@ -11,7 +11,7 @@ While `link.txt` exists and cannot be read, no link is changed, and the error na
 
 **Cost.** A user whose `link.txt` already belongs to root must change its owner before another link can be saved.
 
-**Faults of the first fix,** which its tester found. A system call filter killed root at a needless `fchown` in its own directory. With umask 077 the locks still belonged to root.
+**Faults of the first fix,** which its independent test found. A system call filter killed root at a needless `fchown` in its own directory. With umask 077 the locks still belonged to root.
 Syncing the hint about STUN servers delayed an offer, so that file is replaced without a sync. That deleted the FIFO with which
 `TestStalledStateFileDelaysOneGathering` stalled the write, so the test now blocks the write itself.
 

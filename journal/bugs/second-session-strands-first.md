@@ -1,6 +1,6 @@
 # A new connection during a partial partition broke the older session
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** An owner lost its routes to the other bridge and to the client's two relays, while ten free relays still reached it. A new connection started a second session.
 The client then sent no offer, and the older session's streams were reset after 62 s.

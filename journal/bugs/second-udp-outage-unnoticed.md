@@ -1,6 +1,6 @@
 # A relay did not notice its second loss of UDP
 
-**Found by** an independent tester of the relay.
+**Found by** an independent test of the relay.
 
 **Symptom.** The only relay, a Chromium page, lost UDP for 45 s, and 25 s later for 52 s. One to three of four chats broke in 4 of 4 runs.
 

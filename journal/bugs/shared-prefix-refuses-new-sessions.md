@@ -1,6 +1,6 @@
 # New sessions of a crowded prefix are refused beside free slots
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** Once the users of one /24 or /48 fill a sixteenth of a relay class, their new sessions are refused although other slots are free.
 

@@ -1,6 +1,6 @@
 # Other requests of a prefix used up its rate for new offers
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** With resumes and new offers each at 80% of `prefix_request_rate`, a sixth of the new offers were refused.
 

@@ -1,6 +1,6 @@
 # Resumes behind a carrier's NAT were refused while the pool was free
 
-**Found by** an independent tester of brokers and fronts.
+**Found by** an independent test of brokers and fronts.
 
 **Symptom.** With 1,800 users in one /24, 91 of 100 resumes got no relay in 60 s beside 15,500 free slots. Spares of a prefix also used up its matches by port prediction, and up to 103 of 120 resumes were refused.
 

@@ -1,6 +1,6 @@
 # Stopping a process discarded a direction that had arrived in full
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** After SIGTERM to the client, or at the end of a bridge's drain, a slow reader got 110 kB of 1 MB and a reset, although every byte and the FIN were acknowledged.
 

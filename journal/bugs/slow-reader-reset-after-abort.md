@@ -1,6 +1,6 @@
 # A reader below 400 B/s was reset after its sender's abort
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** A reader that took 200 bytes every second got 130 kB of 1 MB, and a reset after six minutes.
 

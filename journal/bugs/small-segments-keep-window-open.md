@@ -1,6 +1,6 @@
 # Small segments never closed the exit's receive window
 
-**Found by** an independent tester of the fix for [dropped segments](locked-buffer-drops-segments.md), which caused it.
+**Found by** an independent test of the fix for [dropped segments](locked-buffer-drops-segments.md), which caused it.
 
 **Symptom.** Fifty paused players, whose origin sent 320 bytes 50 times a second, made the exit's sockets hold 210 MB after 100 s and 1,044 MB after 380 s.
 

@@ -1,6 +1,6 @@
 # A socket was closed with acknowledged bytes in its send queue
 
-**Found by** independent testers of the bridge and of the core.
+**Found by** independent tests of the bridge and of the core.
 
 **Symptom.** A destination that half-closed and read slowly got 135 of 250 kB. A drain exited with status 0 while 1 MB was still queued.
 

@@ -1,6 +1,6 @@
 # A dial that began during throttling outlasted the resume window
 
-**Found by** the outage matrix of an independent tester of the session layer, as part of [an earlier bug](resume-grace-too-short.md).
+**Found by** the outage matrix of an independent test of the session layer, as part of [an earlier bug](resume-grace-too-short.md).
 
 **Symptom.** A link was cut for 30 s and then policed to 1 kbit/s, for 56-59 s in all. Although it recovered within the window, 14 of 48 downloads broke, and 13 of 48 in a repeat.
 

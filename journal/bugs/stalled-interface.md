@@ -1,6 +1,6 @@
 # A stalled interface blocked the whole client
 
-**Found by** an independent tester of the Go API.
+**Found by** an independent test of the Go API.
 
 **Symptom.** When an interface stopped sending during an upload and kept its queue, the client did not move to a working network. The stream broke
 unreported, and deadlines, `Status` and Ctrl-C hung.

@@ -1,6 +1,6 @@
 # A stalled disk at the client's start blocked the browser's proxy port
 
-**Found by** an independent tester of the operator's tools, with `strace` delaying each `fsync` by 15 s.
+**Found by** an independent test of the operator's tools, with `strace` delaying each `fsync` by 15 s.
 
 **Symptom.** The main port carried streams, while the browser's port accepted connections and answered none. Ctrl-C waited for the whole save.
 
@@ -11,6 +11,6 @@ The page opens in the browser when its first save succeeds.
 
 **Cost.** A save that takes over 1 s logs a warning. An exit during the stall can leave the file, as a crash does; its readers verify it.
 
-**Test.** `TestStalledSaveBlocksNeitherTheStartNorTheExit` covers the function that both saves use. The tester's case passes on real processes.
+**Test.** `TestStalledSaveBlocksNeitherTheStartNorTheExit` covers the function that both saves use. The test's case passes on real processes.
 
 **Limit.** The first start with a link still waits for the disk, probably to save that link: 34 s with each `fsync` delayed by 8 s, as in 0.3.1. No connection exists by then.

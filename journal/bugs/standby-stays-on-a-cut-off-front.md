@@ -1,6 +1,6 @@
 # The standby stays on a front that is cut off from the owner
 
-**Found by** an independent tester of the standby, at dab9325. It is fixed.
+**Found by** an independent test of the standby, at dab9325. It is fixed.
 
 **Symptom.** UDP was blocked for a client, and one of three fronts was cut off from the session's owner for 10 to 40 s. Three chats and a UDP flow stalled for 27 s,
 although the other two fronts reached that owner. No stream broke. It was seen in one run, and depends on the front that the client draws.

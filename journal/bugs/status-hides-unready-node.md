@@ -1,6 +1,6 @@
 # `status` called a bridge without a certificate "draining"
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** No user could connect, and `status` exited 0. `/readyz` said "starting or draining".
 

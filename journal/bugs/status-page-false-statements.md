@@ -1,6 +1,6 @@
 # The status page said false things
 
-**Found by** an independent tester, in Chromium.
+**Found by** an independent test, in Chromium.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The status page showed states that were not true
 
-**Found by** independent testers of the page.
+**Found by** independent tests of the page.
 
 **Symptom.** "Ready" in an outage, "Connected" for a frozen program, a stale diagnosis, a lost language and untranslated advice.
 

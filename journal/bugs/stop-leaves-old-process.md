@@ -1,6 +1,6 @@
 # Stopping an emptied bridge left its old process running
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** After an upgrade, an old process forwarded for a relay that cannot redial. SIGTERM ended the newest process at once, and the old one still ran 60 s later.
 

@@ -1,6 +1,6 @@
 # Ctrl-C on a pipeline ended a role in the middle of its stop
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** `pathfrost client --tun | tee log` left the network blocked after 3 of 5 stops.
 

@@ -1,6 +1,6 @@
 # A new front with a listed URL got no directory
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `publish` said that nothing had changed. After a full disk, a new front was listed without a `config.toml`.
 

@@ -1,6 +1,6 @@
 # The documented installation of a successor started the revoked node
 
-**Found by** an independent tester of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** `mv` put the new directory inside the old one. Removing `/var/lib/pathfrost/bridge` removed only a link, and left the keys.
 

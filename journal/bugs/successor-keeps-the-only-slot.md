@@ -1,6 +1,6 @@
 # A second session kept the client's only slot
 
-**Found by** an independent tester of the cluster.
+**Found by** an independent test of the cluster.
 
 **Symptom.** In a full pool, one request during a partition between ingress and owner started a second session on the ingress. The older chat broke
 after 62 s.

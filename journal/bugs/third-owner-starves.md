@@ -1,6 +1,6 @@
 # Of three sessions that shared one relay, the newest never got its turn
 
-**Found by** a tester, as a lead. A developer reproduced it on real processes.
+**Found by** an independent test, as a suspicion. It was then reproduced on real processes.
 
 **Symptom.** Four clients filled a relay, and each had chats on three bridges. The bridges then lost their links to each other. Each client's chat on its third bridge broke (4 of 4).
 

@@ -1,6 +1,6 @@
 # With a tiny `IdleTimeout`, dials on an open Client returned `net.ErrClosed`
 
-**Found by** an independent tester of the library.
+**Found by** an independent test of the library.
 
 **Symptom.** With `IdleTimeout: 1`, 9 of 10 dials failed.
 

@@ -1,6 +1,6 @@
 # Fragments of two datagrams were joined
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** In bursts that overflowed the device's queue, 50 of 109,818 datagrams of 2,900 bytes reached the destination with the head of one and the tail of another.
 

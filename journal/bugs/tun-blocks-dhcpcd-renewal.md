@@ -1,6 +1,6 @@
 # With `--tun`, dhcpcd could not renew its lease
 
-**Found by** an independent tester of [the fix for the device's address](tun-device-address-as-source.md), which caused it.
+**Found by** an independent test of [the fix for the device's address](tun-device-address-as-source.md), which caused it.
 
 **Symptom.** None of dhcpcd's renewals reached the server. Before that fix they did, but from the device's address.
 

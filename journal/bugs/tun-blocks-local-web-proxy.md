@@ -1,6 +1,6 @@
 # Open: `--tun` cannot use a web proxy on its own host
 
-**Found by** an independent tester of `--tun`.
+**Found by** an independent test of `--tun`.
 
 **Symptom.** With direct HTTPS blocked and `HTTPS_PROXY` on loopback, the client had not connected after 60 s in 3 of 3 runs. It connects without `--tun`, or with a proxy on another host.
 

@@ -1,6 +1,6 @@
 # Streams of closed sockets stayed open behind TUN
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** After 1,030 requests to a server that neither replied nor closed, no TCP or DNS worked, even 15 minutes later.
 

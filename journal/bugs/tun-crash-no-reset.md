@@ -1,6 +1,6 @@
 # Connections got no reset after a crash of --tun
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** Sends succeeded, and reads blocked, for 15 minutes.
 

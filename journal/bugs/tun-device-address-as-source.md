@@ -1,6 +1,6 @@
 # The client's own packets left from the device's address
 
-**Found by** an independent tester of the client.
+**Found by** an independent test of the client.
 
 **Symptom.** With `--tun`, STUN, ICE and TCP packets appeared on the physical link from `fd70:6672:6f73::1` or `172.29.254.1`, which identifies Pathfrost.
 On dual-stack Wi-Fi it happened in 9 of 10 reconnections.

@@ -1,6 +1,6 @@
 # A DNS query through TUN got no response if the exit's name server was silent
 
-**Found by** an independent tester, as a lead. It then showed on real processes.
+**Found by** an independent test, as a suspicion. It then showed on real processes.
 
 **Symptom.** `dig` timed out over UDP, and got an end of file over TCP, instead of SERVFAIL.
 

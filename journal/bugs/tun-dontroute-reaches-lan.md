@@ -1,6 +1,6 @@
 # With the routing rules alone, a socket with `SO_DONTROUTE` reached the local network
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** After a crash and a flush of the firewall, an unprivileged program with that option got a page from the router. The firewall blocked it.
 

@@ -1,6 +1,6 @@
 # Ctrl-C during the start of --tun left the firewall
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** An interrupt in the first 140 ms sometimes left the network blocked.
 

@@ -1,6 +1,6 @@
 # A missing ARP reply reveals the device's address
 
-**Found by** a developer, while testing the fix of [ARP replies](tun-answers-arp.md).
+**Found** while testing the fix of [ARP replies](tun-answers-arp.md).
 
 **Symptom.** A neighbour asks for the host's real address, with `172.29.254.1` as the sender. A host with `--tun` answers 0 of 3 requests, also after a crash. Without `--tun` it answers all.
 

@@ -1,6 +1,6 @@
 # --tun did not connect behind a forwarder on loopback
 
-**Found by** an independent tester of the TUN device, and CI.
+**Found by** an independent test of the TUN device, and CI.
 
 **Symptom.** The client's lookups of its fronts got no answer.
 

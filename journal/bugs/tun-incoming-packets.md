@@ -1,6 +1,6 @@
 # Packets from outside reached applications under --tun
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** An application's UDP socket received 30 of 30 datagrams sent to the host's own addresses. Its reply to a remote host came from the exit, which links the two addresses.
 

@@ -1,6 +1,6 @@
 # One query for DNSSEC keys sent all names to the provider's server
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** After one DS query, every program's query with the DO bit went through the tunnel to the configured server, which gave false answers.
 

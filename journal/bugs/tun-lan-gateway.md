@@ -1,6 +1,6 @@
 # Other devices could use the tunnel
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** With forwarding on, a neighbour that took the host as its gateway downloaded through the user's session.
 

@@ -1,6 +1,6 @@
 # A forwarder could not reach a link-local upstream under --tun
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** With dnsmasq on loopback and `server=fe80::1%eth0`, no name resolved, and the client connected only if the IPv4 router also answered DNS. Nothing leaked.
 

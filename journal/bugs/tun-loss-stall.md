@@ -1,6 +1,6 @@
 # Behind the TUN device, a short loss stalled a download for minutes
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** On a host with `tcp_timestamps=0`, a firewall that dropped input for 0.3 s stalled 5 of 16 downloads, some for over 210 s.
 
@@ -8,7 +8,7 @@
 
 **Fix.** RACK is off. Slow start resends the window after one timeout.
 
-A second tester showed that this alone made sustained loss inside the host stall downloads for 30 s or more, because the timeout still doubled. It now stays between 50 and 500 ms,
+A second test showed that this alone made sustained loss inside the host stall downloads for 30 s or more, because the timeout still doubled. It now stays between 50 and 500 ms,
 with enough retries for 30 minutes. We had first rejected a lower maximum in the wrong belief that gVisor also ends a connection after that time.
 
 Transfers of up to 1.5 MB that took over 45 s or were silent for 30 s, of 80 at 10% loss in each direction, at load averages of 80 to 220 on 32 cores:

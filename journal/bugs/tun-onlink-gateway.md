@@ -1,6 +1,6 @@
 # A host with --tun did not answer the ARP requests of an onlink gateway
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** With a /32 address, an `onlink` gateway and `rp_filter=1`, nothing arrived once the gateway's neighbour entry had expired.
 

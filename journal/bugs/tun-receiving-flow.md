@@ -1,6 +1,6 @@
 # A UDP flow that only received was ended before idle ones
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** A subscribed stream stopped after 300 other sockets had each sent one datagram.
 

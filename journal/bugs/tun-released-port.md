@@ -1,6 +1,6 @@
 # A port that the client had released bypassed the tunnel
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** An application that bound such a port and sent to the same server went out directly, and learned the user's public address.
 

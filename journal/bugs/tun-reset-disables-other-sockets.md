@@ -1,6 +1,6 @@
 # Opening the network could disable sockets that were not bound
 
-**Found by** an independent tester of [the fix for bound sockets](tun-reset-discloses-destinations.md), which caused it.
+**Found by** an independent test of [the fix for bound sockets](tun-reset-discloses-destinations.md), which caused it.
 
 **Symptom.** `reset-tun` without root failed, but disabled the user's connected IPv6 UDP sockets. A client that started while another was still stopping lost such sockets too.
 

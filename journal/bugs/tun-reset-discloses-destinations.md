@@ -1,6 +1,6 @@
 # Opening the network disclosed tunneled IPv6 destinations
 
-**Found by** an independent tester of `--tun` (TCP), and a code review (UDP).
+**Found by** an independent test of `--tun` (TCP), and a code review (UDP).
 
 **Symptom.** After a crash, `reset-tun` sent a cleartext reset from `fd70:6672:6f73::1` to each tunneled IPv6 destination: 5 of 5 connections in each of 4 runs.
 Connected UDP sockets went on sending from that address, which identifies Pathfrost.
@@ -24,7 +24,7 @@ and reads their addresses, and keeps the rule if it cannot. Keeping the rule on 
 The search is tested on a newer kernel (`TestBoundSocketIsFoundWithoutTheKernelsList`). No older kernel was run, nor one without `CONFIG_INET_DIAG_DESTROY`.
 
 **Cost.** A connected IPv6 UDP socket gets an error at the stop. The abort disconnects it, so a program that names the destination in each send goes on from the host's address,
-as one with an unconnected socket does. An independent tester found that the first fix did this to IPv4 sockets too, which could send nothing before. Those are now left alone.
+as one with an unconnected socket does. An independent test found that the first fix did this to IPv4 sockets too, which could send nothing before. Those are now left alone.
 A bound UDP socket gets `EPIPE` for good, also after a new start. Where the rule stays, the stop takes 2 s longer, and the rule is a trace on the host until a reboot or a later `reset-tun`.
 
 **Test.** `TestStopKeepsAnIPv4FlowOffTheHostsAddress`, `TestResetTUNSendsNothingToAnIPv6Destination` and `TestBoundSocketSendsNothingAfterResetTUN`.

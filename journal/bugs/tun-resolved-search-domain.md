@@ -1,6 +1,6 @@
 # With systemd-resolved, names below the network's search domain failed or were forged
 
-**Found by** an independent tester of the client.
+**Found by** an independent test of the client.
 
 **Symptom.** Under `--tun`, a name below the domain of the DHCP lease failed after 20 s. One that was resolved before the start kept the local network's forged answer.
 

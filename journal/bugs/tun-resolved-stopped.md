@@ -1,6 +1,6 @@
 # `--tun` did not start after systemd-resolved had been stopped
 
-**Found by** an independent tester of the client.
+**Found by** an independent test of the client.
 
 **Symptom.** Each start ended with an error of `resolvectl`, and left the network blocked.
 

@@ -1,6 +1,6 @@
 # A slow reader that wrote lost the end of a response behind TUN
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** The last 70 to 120 kB were missing, and the application read EOF.
 

@@ -1,6 +1,6 @@
 # A route that was added under --tun lost its gateway
 
-**Found by** an independent tester of the clients.
+**Found by** an independent test of the clients.
 
 **Symptom.** After 2 s without a carrier the DHCP client added the default route again, and the host had no network, even after Ctrl-C.
 

@@ -1,6 +1,6 @@
 # Ctrl-C hung while connections were opening
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** 13 of 25 stops had not ended after 11 s. `mobile` has the same code.
 

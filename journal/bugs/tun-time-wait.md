@@ -1,6 +1,6 @@
 # A connect hung when the kernel reused a source port
 
-**Found by** an independent tester of the TUN device.
+**Found by** an independent test of the TUN device.
 
 **Symptom.** 15 of 1,000 connects took 3 to 70 s if the server closed first.
 

@@ -1,6 +1,6 @@
 # `--tun` cut a zone transfer after its first message
 
-**Found by** an independent tester of the client.
+**Found by** an independent test of the client.
 
 **Symptom.** `dig AXFR` for a zone in three messages printed 10 of 30 records, and then a clean EOF.
 

@@ -1,6 +1,6 @@
 # Two simultaneous starts left two clients
 
-**Found by** an independent tester of the proxy.
+**Found by** an independent test of the proxy.
 
 **Symptom.** Both kept running in half of the trials.
 

@@ -1,6 +1,6 @@
 # A relay with a long round trip stayed `udp_blocked`
 
-**Found by** an independent tester of relays.
+**Found by** an independent test of relays.
 
 **Symptom.** After one failed STUN round, a relay with a round trip of 700 ms never left `udp_blocked`.
 

@@ -1,6 +1,6 @@
 # UDP at `session_max_mbit` exceeded the limit and left uploads in debt
 
-**Found by** an independent tester of [the fix for small writes](upload-limit-delays-messages.md), which made an older fault worse.
+**Found by** an independent test of [the fix for small writes](upload-limit-delays-messages.md), which made an older fault worse.
 
 **Symptom.** Beside UDP at the full rate, a session sent 1.22 times its limit. After four minutes of that, an upload of 30 kB waited 52 s.
 

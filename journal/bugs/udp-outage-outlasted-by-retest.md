@@ -1,6 +1,6 @@
 # A page stayed paused after a UDP outage until its clients' sessions had ended
 
-**Found by** an independent tester of the core.
+**Found by** an independent test of the core.
 
 **Symptom.** The only relay, a Chromium page, lost UDP for 52 s. It stayed in `udp_blocked` for 13-15 s more, and all four chats were reset (3 of 3 runs).
 

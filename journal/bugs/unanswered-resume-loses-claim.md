@@ -1,6 +1,6 @@
 # A new session could take the slot of a resume after a dead or slow relay
 
-**Found by** an independent tester, as a lead. After all relays of a full pool were killed, a new client was matched 0.45 s after a resume's refusal.
+**Found by** an independent test, as a suspicion. After all relays of a full pool were killed, a new client was matched 0.45 s after a resume's refusal.
 
 **Cause,** as reproduced on simulated brokers. An assignment takes a client off the waitlist, and only a refusal as `no_relay` put it back. While a resume waited for a
 relay that had vanished, and after its refusal as `no_answer`, no slot was kept for it.

@@ -1,6 +1,6 @@
 # The unit gave up after five failed starts
 
-**Found by** an independent tester of deployments.
+**Found by** an independent test of deployments.
 
 **Symptom.** A broker whose address appeared 10 s late stayed stopped. Also, after `dpkg -r` the units kept running.
 

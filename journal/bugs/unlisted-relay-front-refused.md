@@ -1,6 +1,6 @@
 # The operator's commands refused a relay front that is not listed
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** `status`, `check` and `publish` refused a `deployment.toml` of 0.2.0 whose `relay_url` names a front that is kept out of the
 directory.

@@ -1,6 +1,6 @@
 # Nothing watched a socket after its FIN or while its stream was full
 
-**Found by** independent testers of the session, the proxy and the bridge.
+**Found by** independent tests of the session, the proxy and the bridge.
 
 **Symptom.** An abort after a half-close never reached the other end, nor did a vanished host. After 1,024 closed connections to a hung server the client refused every new one.
 

@@ -1,6 +1,6 @@
 # The upgrade steps asked for a setting before the program that knows it
 
-**Found by** an independent tester of the upgrade.
+**Found by** an independent test of the upgrade.
 
 **Symptom.** `publish` of 0.2.0 refused `paced_punching = false`. The steps upgraded the operator's machine last, after the clients that use paced punching were distributed.
 

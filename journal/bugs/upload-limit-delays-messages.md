@@ -1,6 +1,6 @@
 # With `session_max_mbit`, requests and messages waited behind a session's uploads
 
-**Found by** a developer who followed a report of new streams that waited 16 s behind bulk data.
+**Found by** following up a report of new streams that waited 16 s behind bulk data.
 
 **Symptom.** With `session_max_mbit = 1`, a chat message took 6.6 s beside 50 uploads and 16.4 s beside 125. A new stream's first request passes the same queue.
 

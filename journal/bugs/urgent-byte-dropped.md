@@ -1,6 +1,6 @@
 # A TCP urgent byte vanished before a clean EOF
 
-**Found by** an independent tester of applications.
+**Found by** an independent test of applications.
 
 **Symptom.** A byte sent with `MSG_OOB` was missing in both directions, so FTP's ABOR got no reply.
 

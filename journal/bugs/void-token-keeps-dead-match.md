@@ -1,6 +1,6 @@
 # After a revocation, a silent ingress broke the streams of a healthy bridge
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Symptom.** Four users filled a relay whose WebSockets went to one bridge, while another owned their chats. After an unrelated bridge was revoked, the
 ingress lost power. All chats were reset after 60 s, and new connections failed (4 of 4 runs). Without the revocation, or with a free slot, none broke.
