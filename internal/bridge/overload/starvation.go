@@ -5,9 +5,9 @@ import "time"
 const (
 	// maxLateDuration ends a starvation after two seconds of timely probes at most.
 	maxLateDuration = 3 * MinStallDuration
-	// A late probe counts deprivedWeight times if the process had under 1/deprivedCoreDivisor of a
+	// A late probe counts lowCPUWeight times if the process had under 1/lowCPUCoreDivisor of a
 	// core meanwhile. No work of its own explains that, and under a CPU quota many probes are timely.
-	deprivedWeight, deprivedCoreDivisor = 6, 4
+	lowCPUWeight, lowCPUCoreDivisor = 6, 4
 )
 
 // StarvationDetector tells a lasting shortage of CPU from a burst of work. Holding new work back
@@ -21,8 +21,8 @@ func (d *StarvationDetector) AddProbe(elapsed, cpuTime time.Duration, isLate boo
 	change := elapsed
 	if !isLate {
 		change = -elapsed
-	} else if cpuTime < elapsed/deprivedCoreDivisor {
-		change *= deprivedWeight
+	} else if cpuTime < elapsed/lowCPUCoreDivisor {
+		change *= lowCPUWeight
 	}
 	d.lateDuration = min(max(d.lateDuration+change, 0), maxLateDuration)
 }
