@@ -112,6 +112,11 @@ func (r *Report) AddDistribution(prefix, unit string, samples []float64) {
 		return
 	}
 	slices.Sort(samples)
+	sum := 0.0
+	for _, sample := range samples {
+		sum += sample
+	}
+	r.Set(prefix+".mean_"+unit, sum/float64(len(samples)))
 	for name, fraction := range map[string]float64{"min": 0, "p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1} {
 		r.Set(prefix+"."+name+"_"+unit, GetPercentile(samples, fraction))
 	}

@@ -118,8 +118,11 @@ func (s *pathfrostSystem) prepare() (err error) {
 		var entries []deployment.Settings
 		for index, n := range s.listNodes(string(role)) {
 			entries = append(entries, s.describeServer(n))
-			if cellSize := s.scenario.Servers.CellSize; role == scenario.Broker && cellSize > 0 && index >= cellSize {
-				entries[index]["cell"] = index / cellSize
+			if cell := s.scenario.Servers.GetCell(index); role == scenario.Broker && cell > 0 {
+				entries[index]["cell"] = cell
+			}
+			if n.cohort.Region != "" && !s.scenario.Servers.OmitsRegions {
+				entries[index]["region"] = n.cohort.Region
 			}
 		}
 		if len(entries) > 0 {

@@ -38,15 +38,15 @@ type position struct {
 // isSelected reports whether an event's target names the position.
 func (p *position) isSelected(target string) bool {
 	site, isSite := strings.CutPrefix(target, scenario.SitePrefix)
-	return target == string(p.role) || target == p.cohort.Name || target == p.name || (isSite && site == p.site)
+	return target == string(p.role) || target == p.cohort.Name || target == p.name || (isSite && site == p.site) || target == scenario.RegionPrefix+p.cohort.Region
 }
 
 func (p *position) isDirect() bool { return p.clientCohort != nil && p.clientCohort.Direct }
 
 func (l *lab) planServers() (servers []*node) {
 	for _, role := range scenario.ListRoles() {
-		cohort := &scenario.Cohort{Name: string(role), Link: l.scenario.Servers.Link}
 		for index := range l.system.getServerCount(role) {
+			cohort := &scenario.Cohort{Name: string(role), Link: l.scenario.Servers.Link, Region: l.scenario.Servers.GetRegion(role, index)}
 			servers = append(servers, l.addNode(&position{
 				name: scenario.GetNodeName(cohort.Name, index), role: role, cohort: cohort, hasIPv6: role == scenario.Probe && l.hasIPv6(),
 			}))

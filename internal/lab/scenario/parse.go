@@ -192,6 +192,7 @@ func (s *Scenario) validate() error {
 	for index, cohort := range s.Clients {
 		v.checkCohort(fmt.Sprintf("clients.%d", index), Client, cohort.Cohort)
 	}
+	v.checkRegions(s)
 	for index, event := range s.Timeline {
 		v.checkEvent(fmt.Sprintf("timeline.%d", index), event)
 	}
