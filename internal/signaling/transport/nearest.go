@@ -32,3 +32,14 @@ func (t *Transport) moveToFront(entry directory.Front) {
 		other.retireConnections()
 	}
 }
+
+// sortByRegion returns fronts with the first one of a region moved to the start. That is the region of the front
+// which draw selects. A client's front decides the region of its relays, so clients must not all start in one.
+func sortByRegion(fronts []directory.Front, draw uint32) []directory.Front {
+	if len(fronts) == 0 {
+		return nil
+	}
+	region := fronts[draw%uint32(len(fronts))].RegionNumber
+	index := slices.IndexFunc(fronts, func(entry directory.Front) bool { return entry.RegionNumber == region })
+	return slices.Concat(fronts[index:index+1], fronts[:index], fronts[index+1:])
+}

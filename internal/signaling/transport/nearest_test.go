@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,4 +31,25 @@ func TestRelayMovesToItsNearestFrontWithoutLosingAHeldPoll(t *testing.T) {
 			t.Errorf("the fronts got %d and %d requests, and %d connections are open; expected 1, 3 and 1", distant.requestCount.Load(), nearest.requestCount.Load(), transport.countConnections())
 		}
 	})
+}
+
+func TestClientsStartAtTheFirstFrontOfEachRegion(t *testing.T) {
+	for _, test := range []struct {
+		regions  []uint8
+		expected []string
+	}{{[]uint8{0, 0, 0, 0}, []string{"a.example"}}, {[]uint8{1, 2, 2, 3}, []string{"a.example", "b.example", "d.example"}}} {
+		synctest.Test(t, func(t *testing.T) {
+			network, firstFronts := newTestNetwork(t, time.Now()), map[string]bool{}
+			for index, region := range test.regions {
+				network.addFront(string(rune('a'+index))+".example", "h2")
+				network.directory.Fronts[index].RegionNumber = region
+			}
+			for range 100 {
+				firstFronts[network.newTransport(NewClient, "").CurrentFront()] = true
+			}
+			if actual := slices.Sorted(maps.Keys(firstFronts)); !slices.Equal(actual, test.expected) {
+				t.Errorf("with regions %v, clients start at %v, expected %v", test.regions, actual, test.expected)
+			}
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"net/url"
@@ -119,8 +120,10 @@ type Transport struct {
 	resolver          *resolver.Resolver
 	// canDialNames means that DialContext is the application's, and resolves names itself.
 	canDialNames bool
-	failureLogs  rate.Sometimes
-	roundTrip    roundTripEstimate
+	// regionDraw is random.
+	regionDraw  uint32
+	failureLogs rate.Sometimes
+	roundTrip   roundTripEstimate
 	// moveCount counts the calls of startMove.
 	moveCount                               atomic.Uint64
 	isFindingFront, isSurplusCheckScheduled atomic.Bool
@@ -176,7 +179,8 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		options.FindProxy = readProxySettings(systemproxy.GetURL())
 	}
 	t := &Transport{
-		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
+		regionDraw: rand.Uint32(),
+		store:      store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
 		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave}, helloSaver: statefile.Saver{Guard: options.GuardSave},
 	}
 	if options.DialContext == nil {
@@ -367,12 +371,12 @@ func (t *Transport) startMove(refusing *front) {
 	t.fronts = slices.Insert(t.fronts, 0, next)
 }
 
-// adoptDirectory takes the directory's order, except that the last success stays
+// adoptDirectory takes the order of sortByRegion, except that the last success stays
 // first. Fronts that remain keep their connections.
 func (t *Transport) adoptDirectory(current *directory.Directory) {
 	previous := t.fronts
 	t.fronts, t.knownDirectory = nil, current
-	for _, entry := range current.Fronts {
+	for _, entry := range sortByRegion(current.Fronts, t.regionDraw) {
 		route := t.getRoute(entry)
 		hasRoute := func(f *front) bool { return f.route == route }
 		if route.baseURL == "" || slices.ContainsFunc(t.fronts, hasRoute) {
