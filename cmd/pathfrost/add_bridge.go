@@ -39,24 +39,14 @@ func newAddBridgeCommand() *cobra.Command {
 	flags.StringVar(&options.metricsListen, "metrics-listen", "", "private host:port for its metrics")
 	flags.StringVar(&options.host.Destination, "ssh", "", "[user@]host for ssh; the user is root or may run sudo without a password")
 	flags.StringVar(&options.host.ReplacedName, "replace", "", "revoke this `bridge` at once, and remove it from the host if it is there")
-	flags.BoolVar(&options.publish.isConfirmed, "yes", false, "do not ask on a terminal before revoking a bridge")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("url"), command.MarkFlagRequired("link-address"), command.MarkFlagRequired("ssh")))
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	options.publish.attachTo(command, func(opened *deployment.Deployment, arguments []string) error {
 		options.bridge.Name, options.host.Name, options.host.Output = arguments[1], arguments[1], command.ErrOrStderr()
-		unlock, err := deployment.Lock(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer func() { _ = unlock() }()
-		opened, err := deployment.Open(arguments[0])
-		if err != nil {
-			return err
-		}
 		if err := publishBridge(command, opened, options); err != nil {
 			return err
 		}
 		return installBridge(command, opened, options.host)
-	}
+	})
 	return command
 }
 

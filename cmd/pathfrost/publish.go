@@ -32,12 +32,26 @@ func newPublishCommand() *cobra.Command {
 	}
 	var options publishOptions
 	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "show the changes, and write and send nothing")
-	command.Flags().BoolVar(&options.isConfirmed, "yes", false, "do not ask on a terminal before revoking a node or reverting another copy's changes")
-	command.Flags().BoolVar(&options.isEditedOnHosts, "edited-on-hosts", false, "the edits that publishing cannot apply are made in the nodes' config.toml files")
-	command.Flags().StringSliceVar(&options.readmittedNames, "readmit", nil, "with a new signing key, keep these `nodes` or fronts although another copy of operator/ removed them")
-	command.Flags().StringSliceVar(&options.skippedNames, "skip-unreachable", nil, "publish without the votes of these lost `nodes`, which discards any change that only they have")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !options.isDryRun {
+	options.attachTo(command, func(opened *deployment.Deployment, _ []string) error {
+		plan, err := preparePlan(command, opened, options)
+		if err != nil || options.isDryRun {
+			return err
+		}
+		outcome, err := opened.PublishPlan(command.Context(), plan)
+		return errors.Join(append(printOutcome(command, opened, outcome), err)...)
+	})
+	return command
+}
+
+// attachTo gives command the flags of every publishing command, and has it call run with the
+// deployment in its first argument. That is locked, except in a dry run.
+func (o *publishOptions) attachTo(command *cobra.Command, run func(opened *deployment.Deployment, arguments []string) error) {
+	command.Flags().BoolVar(&o.isConfirmed, "yes", false, "do not ask on a terminal before revoking a node or reverting another copy's changes")
+	command.Flags().BoolVar(&o.isEditedOnHosts, "edited-on-hosts", false, "the edits that publishing cannot apply are made in the nodes' config.toml files")
+	command.Flags().StringSliceVar(&o.readmittedNames, "readmit", nil, "with a new signing key, keep these `nodes` or fronts although another copy of operator/ removed them")
+	command.Flags().StringSliceVar(&o.skippedNames, "skip-unreachable", nil, "publish without the votes of these lost `nodes`, which discards any change that only they have")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if !o.isDryRun {
 			unlock, err := deployment.Lock(arguments[0])
 			if err != nil {
 				return err
@@ -48,14 +62,8 @@ func newPublishCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		plan, err := preparePlan(command, opened, options)
-		if err != nil || options.isDryRun {
-			return err
-		}
-		outcome, err := opened.PublishPlan(command.Context(), plan)
-		return errors.Join(append(printOutcome(command, opened, outcome), err)...)
+		return run(opened, arguments)
 	}
-	return command
 }
 
 // preparePlan shows the plan, and returns it once the nodes and the operator agree. It writes nothing.

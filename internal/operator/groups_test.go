@@ -45,8 +45,13 @@ func TestStatusOfManyNodesSumsThemUpByRegionAndCell(t *testing.T) {
 			readings[index].totals = append(readings[index].totals, &model.Sample{Metric: model.Metric{model.MetricNameLabel: name}, Value: value})
 		}
 	}
-	failures[3], failures[7] = errors.New("refused"), errors.New("refused")
 	var output strings.Builder
+	require.NoError(t, summarizeReadings(nodes, readings, failures, 0).WriteText(&output))
+	if expectShortOutput(t, output.String(), "All 256 nodes are ready."); strings.Contains(output.String(), "UPTIME") {
+		t.Errorf("expected no table of nodes in:\n%s", output.String())
+	}
+	output.Reset()
+	failures[3], failures[7] = errors.New("refused"), errors.New("refused")
 	require.NoError(t, summarizeReadings(nodes, readings, failures, 0).WriteText(&output))
 	expectShortOutput(t, output.String(), "east cell 0 3 of 3 300 relays", "west cell 1 2 of 3 200 relays", "east bridges 125 of 125 1250 sessions, 0 streams, 40% full",
 		"west bridges 124 of 125 1240 sessions", "broker-3 unreachable", "bridge-1 unreachable")

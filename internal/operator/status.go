@@ -39,18 +39,28 @@ func (s *Status) checkOpenBridges() error {
 	return nil
 }
 
-// WriteText writes the status as tables. Of more than maxListedNodes nodes it lists those that are not ready.
-func (s *Status) WriteText(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	s.writeGroups(table)
+// writeNodes lists, of more than maxListedNodes nodes, those that are not ready.
+func (s *Status) writeNodes(table io.Writer) {
+	listed := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return node.State == stateReady && len(s.Nodes) > maxListedNodes })
+	if len(listed) == 0 {
+		fmt.Fprintf(table, "All %d nodes are ready.\n", len(s.Nodes))
+		return
+	}
 	fmt.Fprintln(table, "NODE\tSTATE\tUPTIME\tVERSION\tLOAD")
-	for _, node := range s.Nodes {
+	for _, node := range listed {
 		if node.State == stateUnreachable {
 			fmt.Fprintf(table, "%s\t%s\t-\t-\t%s\n", node.Name, node.State, node.Error)
-		} else if node.State != stateReady || len(s.Nodes) <= maxListedNodes {
+		} else {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, time.Duration(node.UptimeSeconds)*time.Second, node.Version, cmp.Or(node.Error, node.formatLoad()))
 		}
 	}
+}
+
+// WriteText writes the status as tables.
+func (s *Status) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	s.writeGroups(table)
+	s.writeNodes(table)
 	if len(s.RequiredUpdates) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(s.RequiredUpdates, "\n"))
 	}
