@@ -63,7 +63,18 @@ The repetition stays: before it, one lost packet of the link test cost 4 s, sinc
 
 About 4.5 s of a launch is the wait for the fronts. In `regression/dns-signaling.yaml`, on links of 80 ms, a launch took 6.5 s. A resume over DNS, with the last gateway dead, stalled for 4.2 s (one run, 67% CPU).
 
+## Budgets at the brokers
+
+At first all requests over DNS were one prefix, and so were the later requests of their sessions. That allowed a cell 300 resumes a second, 12 matches by port prediction and 15 reclaimed spares.
+With every front blocked, 400,000 users need about 1,000 resumes a second, 300 of them with guesses (calculated).
+
+| Option | Verdict |
+|---|---|
+| The resolver's prefix | A national resolver is again one prefix, and a censor can use every resolver |
+| An address proof in each offer | A round trip and a longer upload for every client, and none without UDP |
+| No limits but the gateway's | Sessions outlive their request, so anyone could collect enough of them to overload the brokers |
+| **32 keys in rotation for rates, and one for disclosure and reports** | Chosen. It gives an anonymous attacker the rates of 32 prefixes, and no further relay |
+
 ## Left out
 
-- All users over DNS share one prefix's budgets at a broker. A resolver's address would split them, but a censor can use every resolver.
 - The route is not saved, so each launch first gives the fronts their time.

@@ -44,7 +44,8 @@ func (b *Broker) handleSessionRequest(ctx context.Context, origin brokerlink.Ori
 
 // handleGatewayRequest is a brokerlink.Handler. It ignores the origin, so that a seized gateway can charge nobody else.
 func (b *Broker) handleGatewayRequest(ctx context.Context, _ brokerlink.Origin, body []byte) (status int, reply []byte) {
-	return b.handleLinkRequest(ctx, requester{source: source{clientKey: admission.GatewayPrefixKey, isPublic: true}, country: unknownCountry}, body)
+	key := admission.GetGatewayKey(b.gatewayRequestCount.Add(1))
+	return b.handleLinkRequest(ctx, requester{source: source{clientKey: key, isPublic: true}, country: unknownCountry}, body)
 }
 
 func (b *Broker) handleLinkRequest(ctx context.Context, from requester, body []byte) (status int, reply []byte) {

@@ -284,11 +284,12 @@ func TestOnlyASessionWithBrokerAccessCarriesRequests(t *testing.T) {
 	expectCanPost(signaling.Request{}, false)
 }
 
-func TestRequestsOverDNSHaveOneBudgetOfTheirOwn(t *testing.T) {
+func TestRequestsOverDNSHaveBudgetsOfTheirOwn(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(settings *Config) { settings.PrefixRequestRate = 1 }}, func(c *testCluster) {
 		node := c.getNode(0)
+		const expectedOverDNS = admission.GatewayKeyCount * admission.PrefixBurstSeconds
 		countAccepted := func(handle brokerlink.Handler) (count int) {
-			for index := range 2 * admission.PrefixBurstSeconds {
+			for index := range 2 * expectedOverDNS {
 				body, _ := signaling.NewDirectoryRequest(c.deployment.NewStore())
 				if _, reply := handle(c.ctx, brokerlink.Origin{Session: uint64(index + 1)}, body); !signaling.IsRefusalReply(reply) {
 					count++
@@ -296,8 +297,8 @@ func TestRequestsOverDNSHaveOneBudgetOfTheirOwn(t *testing.T) {
 			}
 			return count
 		}
-		if overDNS, inSessions := countAccepted(node.handleGatewayRequest), countAccepted(node.handleSessionRequest); overDNS != admission.PrefixBurstSeconds || inSessions != overDNS {
-			t.Errorf("%d requests over DNS and then %d of unknown sessions were accepted, expected %d each", overDNS, inSessions, admission.PrefixBurstSeconds)
+		if overDNS, inSessions := countAccepted(node.handleGatewayRequest), countAccepted(node.handleSessionRequest); overDNS != expectedOverDNS || inSessions != admission.PrefixBurstSeconds {
+			t.Errorf("%d requests over DNS and then %d of unknown sessions were accepted, expected %d and %d", overDNS, inSessions, expectedOverDNS, admission.PrefixBurstSeconds)
 		}
 	})
 }

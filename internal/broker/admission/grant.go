@@ -72,9 +72,10 @@ func (c *Controller) GrantOffer(j *Job, kind signaling.Kind, nodeCount int, now 
 	if j.PrefixKey == 0 {
 		return g
 	}
-	g.IsDisclosureLimited = !c.prefixDisclosures.HasToken(j.PrefixKey, now) || (g.SessionKey != 0 && !c.sessionDisclosures.HasToken(g.SessionKey, now))
+	trustKey := GetTrustKey(j.PrefixKey)
+	g.IsDisclosureLimited = !c.prefixDisclosures.HasToken(trustKey, now) || (g.SessionKey != 0 && !c.sessionDisclosures.HasToken(g.SessionKey, now))
 	if !g.IsDisclosureLimited {
-		g.chargedPrefix = j.PrefixKey
+		g.chargedPrefix = trustKey
 		c.chargeDisclosure(g, 1, now)
 	}
 	return g

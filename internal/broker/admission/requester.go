@@ -4,9 +4,27 @@ package admission
 // that these share one budget. The key of a real prefix is odd.
 const UnknownPrefixKey = 2
 
-// GatewayPrefixKey is that of every request over DNS, whose source only a resolver knows. These have
-// one budget of their own, so that they can exhaust no other requester's.
-const GatewayPrefixKey = 4
+// Only a resolver knows the source of a request over DNS, so each is charged to one of GatewayKeyCount
+// keys, and its session with it. Together these have the rates that 400,000 users need, and can exhaust
+// no other requester's. A key is gatewayKeyBase plus a multiple of gatewayKeyStride.
+const (
+	GatewayKeyCount                  = 32
+	gatewayKeyBase, gatewayKeyStride = 4, 8
+)
+
+// GetGatewayKey returns the Requester.PrefixKey for a request over DNS. Callers pass consecutive numbers.
+func GetGatewayKey(requestNumber uint64) uint64 {
+	return gatewayKeyBase + requestNumber%GatewayKeyCount*gatewayKeyStride
+}
+
+// GetTrustKey returns one key for all results of GetGatewayKey, and any other prefixKey unchanged. Anyone can
+// get each of those keys, so for disclosure and for reports on relays they count as one prefix.
+func GetTrustKey(prefixKey uint64) uint64 {
+	if prefixKey%gatewayKeyStride == gatewayKeyBase {
+		return gatewayKeyBase
+	}
+	return prefixKey
+}
 
 // Requester is whom a request is charged to: an address prefix, a session, or nobody known.
 // A session is charged together with the prefix that its matches came from, so that further
