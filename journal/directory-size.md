@@ -28,6 +28,9 @@ A digest of the revoked keys in both documents would spare the first case. It wa
 
 The summary has no fronts. Forty are 4.5 kB, and any fixed four would draw every newcomer.
 
+An owner at first skipped a directory that exceeded one control message, at about 700 bridges. A client whose fronts were blocked then never learned new ones.
+A larger message would end the session of a client of 0.3.2, so the directory now goes in parts, which that client ignores.
+
 ## Links
 
 Each front is in one link, by stride, because neighbors in `deployment.toml` often share a provider. Leaving out a `Host` that equals the URL's would save 30% of each front.

@@ -29,6 +29,7 @@ const (
 	typeBrokerRequest
 	typeBrokerCancel
 	typeBrokerReply
+	typeDirectoryPart
 )
 
 // Message is one of the message types of this package.
@@ -50,12 +51,6 @@ type TicketRequest struct{}
 
 // Tickets gives the client fresh resume tickets, which replace all that it holds.
 type Tickets struct{ Tickets [][]byte }
-
-// MaxDirectorySize is the largest Directory.Signed: 64 KiB, less the type and the length.
-const MaxDirectorySize = 64<<10 - 3
-
-// Directory gives the client a signed directory newer than the one in its Hello.
-type Directory struct{ Signed []byte }
 
 // Draining tells the client to open new streams in another session. A later Draining
 // replaces an earlier one.
@@ -99,11 +94,6 @@ func (TicketRequest) addTo(builder *cryptobyte.Builder) { builder.AddUint8(typeT
 func (m Tickets) addTo(builder *cryptobyte.Builder) {
 	builder.AddUint8(typeTickets)
 	directory.AddList(builder, m.Tickets, func(builder *cryptobyte.Builder, ticket []byte) { directory.AddStrings(builder, string(ticket)) })
-}
-
-func (m Directory) addTo(builder *cryptobyte.Builder) {
-	builder.AddUint8(typeDirectory)
-	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.Signed) })
 }
 
 func (m Draining) addTo(builder *cryptobyte.Builder) {
@@ -165,6 +155,8 @@ func Parse(encoded []byte) (Message, error) {
 		var signed cryptobyte.String
 		isComplete = input.ReadUint16LengthPrefixed(&signed)
 		message = Directory{signed}
+	case typeDirectoryPart:
+		message, isComplete = readDirectoryPart(&input)
 	case typeDraining:
 		var seconds uint32
 		isComplete = input.ReadUint32(&seconds)

@@ -11,6 +11,8 @@ var sampleMessages = []Message{
 	Hello{DirectoryVersion: 1<<40 + 7, Class: 3},
 	Tickets{[][]byte{{1, 2, 3}, {4}}},
 	Directory{[]byte("signed")},
+	DirectoryPart{Bytes: []byte("sig"), IsFirst: true},
+	DirectoryPart{Bytes: []byte("ned"), IsLast: true},
 	Draining{Remaining: 90 * time.Second},
 	Draining{Remaining: time.Hour, IsUpgrade: true},
 	Draining{Remaining: time.Hour, IsExitDown: true},
