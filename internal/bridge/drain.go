@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
 const (
@@ -114,9 +113,9 @@ func (i *carrierIngress) moveCarriers(ctx context.Context, mustStop func() bool)
 		if index > 0 && !pause(min(carrierMoveDuration/time.Duration(len(carriers)), maxCarrierMoveInterval)) {
 			return
 		}
-		carrier.WriteHopSignal(open.conn, carrier.SignalRedial)
+		open.requestRedial()
 	}
-	// A relay whose token has become void cannot redial. Closing its carrier would end the
+	// A relay may fail to redial. Closing its carrier would end the
 	// match, and in a full pool the client might get no other.
 	redialDeadline := time.Now().Add(redialTimeout)
 	waitUntil(ctx, func() bool {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -110,4 +111,41 @@ func TestRenewalOfAVoidTokenIsRepeated(t *testing.T) {
 	waitForRenewedToken(t, hop)
 	ingress.ingress.renewTokens(time.Now().Add(maxRenewalInterval / 10))
 	c.dialAdmittedHop("bridge-1", waitForRenewedToken(t, hop))
+}
+
+// waitForRedialSignal returns the last token that precedes the signal.
+func waitForRedialSignal(t *testing.T, hop carrier.Conn) (renewed []byte) {
+	t.Helper()
+	defer time.AfterFunc(waitTimeout, func() { _ = hop.Close() }).Stop()
+	for signals := carrier.HopSignal(0); signals&carrier.SignalRedial == 0; {
+		datagrams, err := hop.ReadDatagrams()
+		require.NoError(t, err)
+		datagrams, received := carrier.ExtractRenewedToken(datagrams)
+		if received != nil {
+			renewed = received
+		}
+		_, signals = carrier.ExtractHopSignals(datagrams)
+	}
+	return renewed
+}
+
+func TestMatchWithAVoidTokenLeavesAnOldProcess(t *testing.T) {
+	c := startUpgradableCluster(t, 1, nil)
+	hop := c.dialAdmittedHop("bridge-1", c.issueSignedToken("broker-1", time.Now()))
+	c.Publish(t, "broker-1")
+	for range 2 {
+		old := c.upgradeNode("bridge-1")
+		handoverToken := waitForRedialSignal(t, hop)
+		next := c.dialAdmittedHop("bridge-1", handoverToken)
+		require.NoError(t, hop.Close())
+		c.waitForExit(old)
+		hop = next
+		if _, err := token.NewKeys(c.Secrets.BridgeSecret).VerifyMatchToken(handoverToken, time.Now().Add(handoverTokenLifetime+time.Second)); !errors.Is(err, token.ErrExpired) {
+			t.Fatalf("after %v the token gives error %v, expected %v", handoverTokenLifetime, err, token.ErrExpired)
+		}
+	}
+	c.nodes["bridge-1"].ingress.renewTokens(time.Now().Add(2 * maxRenewalInterval))
+	if _, renewed := pingBridge(hop); renewed != nil {
+		t.Error("the handover token was renewed")
+	}
 }

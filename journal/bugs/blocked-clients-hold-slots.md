@@ -11,8 +11,9 @@ They have a resume's rank, so a user who has just lost a relay has no priority o
 **Fixed with the standby.** A client that is connected, also by the standby alone, makes one attempt at a time while slots are scarce. After two failures it asks for
 [a TCP relay](../carrier-choice.md), and beside one its attempts back off to 15 min. `TestBlockedClientOnTheStandbyHoldsOneSlotWhileSlotsAreScarce` covers the first rule.
 
-**Open without it.** Two designs were considered, and neither was built. With one attempt at a time, each dead relay would stall its user for 8 s instead of 1 s.
-Cancelling an overdue attempt before the next would also cancel those that have only lost a packet, and in a full pool their slot then goes to another user.
+**Fixed without it.** While slots are scarce, an attempt ends once a later one has a slot, unless its relay has sent a packet since that one was requested. Each grant thus frees a slot for the next
+user in line. Two designs were rejected on paper. With one attempt at a time, each dead relay would stall its user for 8 s instead of 1 s.
+Cancelling an overdue attempt before the next is granted would leave a client that has only lost a packet with no slot.
 
-**Test.** `TestBlockedClientHoldsOneSlotWhileSlotsAreScarce` is expected to fail. It shows the likely cause and not the stall:
-one simulated client, whose relays are all silent while STUN answers, holds four slots at a resume's rank.
+**Test.** `TestBlockedClientHoldsOneSlotWhileSlotsAreScarce` shows the likely cause and not the stall: one simulated client, whose relays are all silent while STUN answers, held four slots and now holds one.
+`TestSlowAttemptIsNotReplacedWhileSlotsAreScarce` covers a link that has become eight times as slow.

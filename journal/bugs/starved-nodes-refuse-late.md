@@ -6,7 +6,9 @@
 
 **Cause.** A process cannot refuse a request that it has not read. The front leaves a stalled broker only while another is responsive.
 
-**Fix.** None. The front could give up after 3.5 s, but when all brokers look stalled the delay is often its own, and the clients would repeat offers
-that the brokers still get. [front-overload.md](../front-overload.md) has what such repeats cost.
+**Fix.** Once a broker has answered no PING for 2 s, the front fails its clients' requests and writes no further one to it. That timer excludes the front's own scheduling delay.
+A plain deadline of 3.5 s was rejected: clients would repeat offers that the brokers still get, and [front-overload.md](../front-overload.md) has what such repeats cost.
 
-**Test.** `TestClientGetsATimelyResultWhileNoBrokerIsScheduled`, expected to fail, pauses a front's only broker. No test shows the front's own case, which needs real CPU load.
+**Limit.** A broker that answers PINGs and little else still refuses late, and so does a front whose cores are full. P6 states that.
+
+**Test.** `TestClientGetsATimelyResultWhileNoBrokerIsScheduled` pauses a front's only broker.

@@ -17,7 +17,8 @@ Every broker and bridge can seal a token, so brokers now sign theirs, and a void
 A seized bridge can keep a genuine token that it has seen, as that token's relay can, by holding a carrier open during the revocation.
 A bridge that has missed the new manifest refuses a renewed token, as it does that of any new match.
 
-**Open.** The tokens of a revoked broker cannot be told from those that it forged, so they stay void, as do those of a broker of 0.2.0.
+**A revoked broker's tokens** cannot be told from those that it forged, so they are not renewed. With its request to redial, an old process sends such a relay a token that lasts a minute.
+Its holder already has a carrier, and keeps one. Every renewal now checks the signature, so that the new process does not extend that token.
 
-**Test.** `TestMatchCanRedialAfterEachRevocation`, `TestTokenThatARevokedNodeCouldForgeIsNotRenewed`, `TestRedialPresentsTheRenewedToken`.
-`TestMatchWithAVoidTokenLeavesAnOldProcess` is expected to fail.
+**Test.** `TestMatchCanRedialAfterEachRevocation`, `TestTokenThatARevokedNodeCouldForgeIsNotRenewed`, `TestRedialPresentsTheRenewedToken`,
+`TestMatchWithAVoidTokenLeavesAnOldProcess`.

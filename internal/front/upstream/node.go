@@ -21,6 +21,9 @@ const (
 	// stallTimeout beyond the last round trip without a PING reply makes a node
 	// stalled: it gets no new requests while another node is responsive.
 	stallTimeout = 400 * time.Millisecond
+	// clientTimeout beyond the last round trip without a PING reply fails the clients' requests to a node,
+	// even if no other is responsive. They then have their result within P6's 3.5 s, and form no backlog.
+	clientTimeout = 2 * time.Second
 	// downTimeout without a PING reply makes a node down, and closes its
 	// connections, if another node is responsive.
 	downTimeout = 3 * time.Second
@@ -38,20 +41,26 @@ const (
 
 var errNodeFull = errors.New("every connection to the broker node is full")
 
-// responsivePeriod is a context that ends when the node stalls or goes down.
+// responsivePeriod is a context that ends when a PING reply is late.
 type responsivePeriod struct {
 	context.Context
 	end context.CancelFunc
 }
 
+func newResponsivePeriod() *responsivePeriod {
+	ctx, end := context.WithCancel(context.Background())
+	return &responsivePeriod{ctx, end}
+}
+
 // node is one broker node. A connection of its own carries the health checks, so
 // that they do not queue behind requests.
 type node struct {
-	address   string
-	logger    *slog.Logger
-	period    atomic.Pointer[responsivePeriod]
-	isDown    atomic.Bool
-	nextIndex atomic.Uint64
+	address string
+	logger  *slog.Logger
+	// period ends after stallTimeout or when the node goes down, and clientPeriod after clientTimeout.
+	period, clientPeriod atomic.Pointer[responsivePeriod]
+	isDown               atomic.Bool
+	nextIndex            atomic.Uint64
 	// hasPassedCheck is false from the start or a downtime until the first health check is answered.
 	// The node is then neither responsive nor stalled.
 	hasPassedCheck atomic.Bool
@@ -70,7 +79,8 @@ type node struct {
 func newNode(address string, logger *slog.Logger, hasResponsivePeer func() bool) *node {
 	n := &node{address: address, logger: logger, hasResponsivePeer: hasResponsivePeer}
 	n.connections.Store(new([]*connection))
-	n.startResponsivePeriod()
+	n.period.Store(newResponsivePeriod())
+	n.clientPeriod.Store(newResponsivePeriod())
 	n.period.Load().end()
 	return n
 }
@@ -82,11 +92,6 @@ func (n *node) isStalled() bool { return n.hasPassedCheck.Load() && !n.isRespons
 func (n *node) isUsable() bool { return !n.isDown.Load() }
 
 func (n *node) getResponsivePeriod() context.Context { return n.period.Load().Context }
-
-func (n *node) startResponsivePeriod() {
-	ctx, end := context.WithCancel(context.Background())
-	n.period.Store(&responsivePeriod{ctx, end})
-}
 
 // monitorHealth keeps the node's state current until ctx ends.
 func (n *node) monitorHealth(ctx context.Context) {
@@ -114,6 +119,7 @@ func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
 	for {
 		startTime := time.Now()
 		stopStallTimeout := startTimeout(stallTimeout+roundTrip, n.period.Load().end)
+		stopClientTimeout := startTimeout(clientTimeout+roundTrip, n.clientPeriod.Load().end)
 		err := n.sendPing(ctx, conn)
 		if err != nil && !errors.Is(err, context.Canceled) {
 			// A server closes a connection that carries no request at its idle
@@ -125,12 +131,16 @@ func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
 			}
 		}
 		stopStallTimeout()
+		stopClientTimeout()
 		if err != nil {
 			return
 		}
 		roundTrip = time.Since(startTime)
+		if n.clientPeriod.Load().Err() != nil {
+			n.clientPeriod.Store(newResponsivePeriod())
+		}
 		if !n.isResponsive() {
-			n.startResponsivePeriod()
+			n.period.Store(newResponsivePeriod())
 			n.hasPassedCheck.Store(true)
 		}
 		if backoff.Sleep(ctx, healthInterval) != nil {

@@ -48,7 +48,7 @@ func selectCells(balancer *Balancer, path string, prefix byte, isTried ...bool) 
 	for index := range members {
 		// A stall on a busy machine must not change the result.
 		members[index].node = &node{}
-		members[index].startResponsivePeriod()
+		members[index].period.Store(newResponsivePeriod())
 	}
 	for host := range byte(16) {
 		index := balancer.selectNode(members, append(isTried, make([]bool, len(members))...), &Request{Path: path, ClientAddress: netip.AddrFrom4([4]byte{11, 0, prefix, host / 2})})

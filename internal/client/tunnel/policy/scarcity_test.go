@@ -1,11 +1,10 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 // countSlotsOfBlockedClient returns the most slots that the failing attempts of s hold at once while slots are scarce.
@@ -36,11 +35,16 @@ func TestBlockedClientOnTheStandbyHoldsOneSlotWhileSlotsAreScarce(t *testing.T) 
 }
 
 func TestBlockedClientHoldsOneSlotWhileSlotsAreScarce(t *testing.T) {
-	maxSlotCount := countSlotsOfBlockedClient(startConnected(t, 4))
-	knownbug.ExpectFailure(t, "blocked-clients-hold-slots", func() error {
-		if maxSlotCount > 1 {
-			return fmt.Errorf("failing resume attempts hold %d slots at once, expected 1", maxSlotCount)
-		}
-		return nil
-	})
+	s := startConnected(t, 4)
+	s.expectCount("slots", countSlotsOfBlockedClient(s), 1, 1)
+}
+
+func TestSlowAttemptIsNotReplacedWhileSlotsAreScarce(t *testing.T) {
+	s := startConnected(t, 1)
+	s.notice.IsScarce = true
+	s.decide()
+	s.roundTrip *= 8
+	s.getFirstMatch().isSilent = true
+	s.runUntil("the relay is found silent", 10*time.Second, func() bool { return !s.isConnected() })
+	s.runUntil("an attempt connects", 12*s.roundTrip, s.isConnected)
 }

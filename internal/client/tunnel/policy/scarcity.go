@@ -1,0 +1,26 @@
+package policy
+
+import (
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+)
+
+// releaseReplacedAttempts keeps a client whose attempts all fail at one slot while slots are scarce. An attempt
+// ends only once its successor has a slot, and only if its relay sent nothing while that was requested. The
+// rule ends halfway through the resume window, in case the link is slower than it appears.
+func (p *Policy) releaseReplacedAttempts() {
+	if !p.current.notice.IsScarce || p.getResumeTimeLeft() < minResumeTimeLeft {
+		return
+	}
+	pending := p.listPending()
+	for _, m := range pending {
+		isReplacedBy := func(later *match) bool {
+			return later.isGranted() && later.request.CarrierKind == m.request.CarrierKind && later.requestTime.After(getLaterTime(m.answerTime, m.lastReceiveTime))
+		}
+		if m.state == matchConnecting && slices.ContainsFunc(pending, isReplacedBy) {
+			p.failMatch(m, &rendezvous.Failure{Stage: rendezvous.StageHolePunching})
+			p.closeMatch(m)
+		}
+	}
+}
