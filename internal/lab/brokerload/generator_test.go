@@ -82,7 +82,7 @@ func TestGeneratorDetectsEachBrokenPromise(t *testing.T) {
 				r := &relay{generator: g, protocol: testCase.broker, address: makeAddress(firstRelayPrefix, 1), answerDelay: testCase.broker.answerDelay}
 				r.ctx, r.disconnect = context.WithCancel(ctx)
 				g.executor.call(func() {
-					g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, func(offerResult) {})
+					g.startOffer(&session{protocol: testCase.broker, class: nat.Open, waitIndex: -1}, signaling.Offer{ID: signaling.OfferID{1}}, nat.MethodNone, func(offerResult) {})
 				})
 				go r.run()
 				time.Sleep(time.Minute)

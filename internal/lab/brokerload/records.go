@@ -196,6 +196,7 @@ func (g *generator) summarizeOffers(phase Phase) {
 			continue
 		}
 		counts["offers"]++
+		counts["offers."+offer.kind.String()]++
 		switch offer.outcome {
 		case history.Matched:
 			g.result.getHistogram(prefix + "match_latency").addSample(offer.end - offer.start)

@@ -46,6 +46,8 @@ type Scenario struct {
 	Servers     Servers `yaml:"servers"`
 	Deployment  struct {
 		BirthdayPunching bool `yaml:"birthday_punching"`
+		// PacedPunching is the product's default. Without it, clients behind random ports hold no paced spare.
+		PacedPunching bool `yaml:"paced_punching"`
 	} `yaml:"deployment"`
 	Relays   Relays  `yaml:"-"`
 	Clients  Clients `yaml:"-"`

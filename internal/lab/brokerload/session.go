@@ -70,6 +70,8 @@ type session struct {
 	class, statedClass       nat.Class
 	guessMethod              nat.Method
 	ignoresHints, needsSpare bool
+	// pacing is nil unless the client uses paced punching.
+	pacing *pacing
 	// isDetached marks a client whose relay may be in another generator. It stops
 	// at its first match, whose slot the relay frees after holdTime.
 	isDetached bool
@@ -103,8 +105,12 @@ type sessionMatch struct {
 	hasPath                       bool
 	pathState                     policy.PathState
 	isConnecting, isOpen, isEnded bool
-	// withdraw is set while a refused offer stays open.
+	// withdraw is set while a refused offer stays open, and during a paced attempt.
 	withdraw func()
+}
+
+func (m *sessionMatch) isLive() bool {
+	return m.matched != nil && m.matched.hasSlot && m.matched.endTime == 0
 }
 
 func (m *sessionMatch) withdrawOffer() {
@@ -151,6 +157,9 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	} else if g.scenario.Deployment.BirthdayPunching {
 		s.guessMethod = nat.MethodBirthday
 	}
+	if router.GetClientClass() == nat.Symmetric && g.scenario.Deployment.PacedPunching && !s.isDetached {
+		s.pacing = &pacing{}
+	}
 	if !isBenchmark {
 		s.holdTime = time.Second + scenario.DrawDuration(settings.Lifetime, g.random.Rand, g.random.drawLifetime(defaultMeanSessionLifetime))
 	}
@@ -166,14 +175,17 @@ func (g *generator) newSession(isBenchmark bool) *session {
 }
 
 func (s *session) needsOpenRelay() bool {
-	return s.class == nat.Symmetric && s.guessMethod == nat.MethodNone
+	return s.class == nat.Symmetric && s.guessMethod == nat.MethodNone && s.pacing == nil
 }
 
 // startSession starts a client that retries until it is served.
 func (g *generator) startSession() {
 	s, config := g.newSession(false), policy.Config{MaxMatches: 1, IdleTimeout: time.Hour, Seed: g.random.Uint64()}
 	if s.needsSpare {
-		config.MaxMatches = 2
+		config.MaxMatches++
+	}
+	if s.pacing != nil {
+		config.MaxMatches++ // A real client keeps this spare beside its standby.
 	}
 	s.policy = policy.New(config)
 	g.startWait(s)
@@ -318,11 +330,22 @@ func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
 		g.endMatch(s, m, &rendezvous.Failure{Stage: rendezvous.StageBroker, Cause: &signaling.RefusedError{RetryAfter: time.Hour}})
 		return
 	}
+	g.sendRequest(s, m, action)
+}
+
+func (g *generator) sendRequest(s *session, m *sessionMatch, action policy.RequestMatch) {
+	if m.isEnded {
+		return
+	}
+	if action.IsPaced && s.pacing.attempt != nil {
+		s.pacing.queuedRequests = append(s.pacing.queuedRequests, func() { g.sendRequest(s, m, action) })
+		return
+	}
 	offer := signaling.Offer{
 		ID: signaling.NewOfferID(), Kind: action.Kind, Class: s.statedClass, OwnerHint: action.OwnerHint,
 		AvoidDomains: action.AvoidDomains, IsExtraSpare: action.IsExtraSpare, AvoidsOpenRelay: action.AvoidsOpenRelay,
 	}
-	g.startOffer(s, offer, func(result offerResult) {
+	g.startOffer(s, offer, s.selectGuesses(action.Request), func(result offerResult) {
 		m.withdraw = result.withdraw
 		switch {
 		case m.isEnded:
@@ -333,6 +356,9 @@ func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
 			g.endMatch(s, m, g.convertFailure(s, result.err))
 		case s.isDetached:
 			g.endSession(s)
+		case result.answer.Method == nat.MethodPaced:
+			m.answer, m.matched = result.answer, result.matched
+			g.connectPaced(s, m, result.call)
 		default:
 			g.connectMatch(s, m, result)
 		}
@@ -354,15 +380,14 @@ func (g *generator) convertFailure(s *session, err error) *rendezvous.Failure {
 // connectMatch opens the carrier after the method's setup time, if the pair really can connect.
 func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult) {
 	m.answer, m.matched = result.answer, result.matched
-	isLive := func() bool { return m.matched != nil && m.matched.hasSlot && m.matched.endTime == 0 }
 	var model connection
-	if isLive() {
+	if m.isLive() {
 		model = getConnection(s.selectMethod(m.matched.relay.class, m.answer.Method))
 	} else {
 		g.counts.deadAnswers++
 	}
 	allowance := getConnection(m.answer.Method).allowance
-	g.handleEvent(s, policy.MatchGranted{Match: m.id, Grant: rendezvous.Grant{Domain: m.answer.Domain, HasMapping: true, RelayClass: m.answer.RelayClass, ExtraSetupTime: allowance}})
+	g.handleEvent(s, policy.MatchGranted{Match: m.id, Grant: rendezvous.Grant{Domain: m.answer.Domain, HasMapping: true, RelayClass: m.answer.RelayClass, ExtraSetupTime: allowance, NeedsPacing: s.pacing != nil}})
 	fail := func() {
 		if !m.isEnded {
 			s.protocol.ReportOutcome(m.answer, signaling.ResultNoConnection)
@@ -384,15 +409,19 @@ func (g *generator) connectMatch(s *session, m *sessionMatch, result offerResult
 	m.isConnecting = true
 	g.runAfter(model.duration, func() {
 		m.isConnecting = false
-		if !isLive() {
+		if !m.isLive() {
 			g.runAfter(connectTimeout-model.duration, fail)
 		} else if !m.isEnded {
-			m.isOpen, m.matched.session, m.matched.isConnected = true, s, true
-			g.sendUpdate(m.matched, matchUpdate{Kind: updateConnected})
-			g.handleEvent(s, policy.CarrierOpened{Match: m.id})
-			g.runPolicy(s)
+			g.openCarrier(s, m)
 		}
 	})
+}
+
+func (g *generator) openCarrier(s *session, m *sessionMatch) {
+	m.isOpen, m.matched.session, m.matched.isConnected = true, s, true
+	g.sendUpdate(m.matched, matchUpdate{Kind: updateConnected})
+	g.handleEvent(s, policy.CarrierOpened{Match: m.id})
+	g.runPolicy(s)
 }
 
 func (g *generator) openPath(s *session, m *sessionMatch) {
@@ -424,6 +453,7 @@ func (g *generator) endMatch(s *session, m *sessionMatch, failure *rendezvous.Fa
 	}
 	m.isEnded, s.matches = true, slices.DeleteFunc(s.matches, func(other *sessionMatch) bool { return other == m })
 	m.withdrawOffer()
+	g.endPacedAttempt(s, m)
 	if m.isOpen && !m.matched.isAbandoned {
 		g.releaseSlot(m.matched)
 	}
