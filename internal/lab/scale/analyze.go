@@ -73,7 +73,7 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 	if fault, exists := h.findBridgeLoss(); exists {
 		lastLoss = h.Start.Add(fault.at - stallMargin)
 		for _, u := range users {
-			losesOwner[u.name] = h.isOwnedBy(u, fault)
+			losesOwner[u.name] = h.losesOwner(u)
 		}
 	}
 	incidents := map[string][]incident{}
@@ -312,7 +312,7 @@ func (h *host) findBreakCause(u *user, stream *history.Stream) string {
 func (h *host) addStreamFigures(u *user, streams []*history.Stream, incidents map[string][]incident) {
 	fault, hasFault := h.findBridgeLoss()
 	group := "other_owner"
-	if hasFault && h.isOwnedBy(u, fault) {
+	if h.losesOwner(u) {
 		group = "lost_owner"
 	}
 	// A user who left before connecting again says nothing about how long it takes.

@@ -57,12 +57,19 @@ func (h *host) listFaults() (faults []fault, err error) {
 	return faults, nil
 }
 
-// findBridgeLoss returns the first fault in which a bridge stops without draining.
+// isBridgeLoss reports whether a bridge stops without draining.
+func (f fault) isBridgeLoss() bool { return f.role == scenario.Bridge && f.action != scenario.Close }
+
+// findBridgeLoss returns the first loss of a bridge.
 func (h *host) findBridgeLoss() (fault, bool) {
-	for _, f := range h.faults {
-		if f.role == scenario.Bridge && f.action != scenario.Close {
-			return f, true
-		}
+	index := slices.IndexFunc(h.faults, fault.isBridgeLoss)
+	if index < 0 {
+		return fault{}, false
 	}
-	return fault{}, false
+	return h.faults[index], true
+}
+
+// losesOwner reports whether the user had a session on one of the lost bridges.
+func (h *host) losesOwner(u *user) bool {
+	return slices.ContainsFunc(h.faults, func(f fault) bool { return f.isBridgeLoss() && h.isOwnedBy(u, f) })
 }

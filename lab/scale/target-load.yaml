@@ -1,0 +1,49 @@
+# The target's population and traffic, for `pathfrost-lab scale`: steady churn; then a third of the relays vanish
+# at once; then a third of the bridges stop. The mix of symmetric routers is an assumption.
+seed: 1
+duration: 260s
+servers: {brokers: 3, bridges: 60}
+relays:
+  - name: volunteers
+    count: 250000
+    nat: {addr: 1.75%, port: 98.25%}
+    capacity: {4: 70%, 2: 20%, 1: 10%}
+    link: {delay: 0ms..10ms, up: log(1Mbit..30Mbit), down: 50Mbit, loss: 0.1%, queue: 50ms..300ms}
+    start: 0s..40s
+    site_count: 50
+    lifetime: half-life(5m)
+    loss: {close: 55%, blackhole: 45%}
+    replace_after: 0s
+clients:
+  - name: fixed
+    count: 60000
+    nat: {addr: 10%, port: 80%, sym-sequential: 3.3%, sym-block: 3.3%, sym-random: 3.4%}
+    link: {delay: 5ms..25ms, up: 5Mbit, down: 30Mbit}
+    start: 20s..75s
+    # The mean is 100 kbit/s; 2.5% of the users ask for half of it.
+    traffic: &traffic
+      - {weight: 120, kind: chat, interval: 5s}
+      - {weight: 50, kind: download, size: 1GB, rate: 64kbit, interval: 200ms}
+      - {weight: 25, kind: download, size: 1GB, rate: 272kbit, interval: 200ms}
+      - {weight: 5, kind: download, size: 1GB, rate: 2000kbit, interval: 50ms}
+  - name: mobile
+    count: 340000
+    nat: {port: 60%, sym-sequential: 13.3%, sym-block: 13.3%, sym-random: 13.4%}
+    link: {delay: 60ms..160ms, jitter: 10ms..50ms, down: log(1Mbit..10Mbit), up: log(300kbit..2Mbit), loss: 0.5%..3%, burst: 20ms..50ms, queue: 200ms..1200ms}
+    start: 20s..75s
+    traffic: *traffic
+phases:
+  - {name: ramp, start: 0s}
+  - {name: steady, start: 90s}
+  - {name: third_lost, start: 140s}
+  - {name: recovery, start: 144s}
+  - {name: bridge_loss, start: 175s}
+  - {name: after, start: 195s}
+timeline:
+  - {at: 140s, action: blackhole, target: volunteers, share: 33%, no_replacement: true}
+  - {at: 175s, action: freeze, target: bridge, share: 33%}
+expect:
+  steady.network.added_delay.p99_s: {max: 0.05}
+  streams.broken.other_owner: {max: 0}
+  third_lost.stall.p99_s: {max: 1.8}
+  new_connection.lost_owner.p99_s: {max: 2}
