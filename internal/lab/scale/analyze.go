@@ -45,6 +45,10 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 			}
 		}
 	}
+	for index := range streams.Streams {
+		u := userByName[streams.Streams[index].Client]
+		u.streams = append(u.streams, &streams.Streams[index])
+	}
 	recordsByHost, err := h.fetchRelayRecords(ctx, offers)
 	if err != nil {
 		return err
@@ -107,16 +111,11 @@ func (h *host) analyzeUsers(ctx context.Context, users []*user, streams history.
 			}
 		}
 	}
-	streamsByUser := map[string][]*history.Stream{}
-	for index := range streams.Streams {
-		stream := &streams.Streams[index]
-		streamsByUser[stream.Client] = append(streamsByUser[stream.Client], stream)
-	}
 	for _, u := range users {
 		h.countClass("clients", u.network.nat.GetClass(), &u.log)
 		h.addEventFigures(u)
 		h.addStandbyShares(u)
-		h.addStreamFigures(u, streamsByUser[u.name], incidents)
+		h.addStreamFigures(u, incidents)
 	}
 	h.logWorstIncidents(incidents)
 	return nil
@@ -309,7 +308,7 @@ func (h *host) findBreakCause(u *user, stream *history.Stream) string {
 	return "other_owner"
 }
 
-func (h *host) addStreamFigures(u *user, streams []*history.Stream, incidents map[string][]incident) {
+func (h *host) addStreamFigures(u *user, incidents map[string][]incident) {
 	fault, hasFault := h.findBridgeLoss()
 	group := "other_owner"
 	if h.losesOwner(u) {
@@ -325,7 +324,7 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream, incidents ma
 	}
 	firstOpen := math.Inf(1)
 	bytesByPhase := map[string]int64{}
-	for _, stream := range streams {
+	for _, stream := range u.streams {
 		if !stream.Opened.IsZero() {
 			firstOpen = min(firstOpen, stream.Opened.Sub(u.started).Seconds())
 		}
@@ -347,6 +346,7 @@ func (h *host) addStreamFigures(u *user, streams []*history.Stream, incidents ma
 	if !u.left.IsZero() {
 		h.addShare(h.findPhaseAt(u.left)+".clients.left_unserved_share", math.IsInf(firstOpen, 1))
 	}
+	incidents["first_connection"] = append(incidents["first_connection"], incident{u, u.started, firstOpen})
 	h.addSample("first_connection."+u.cohort.Name, "s", firstOpen)
 	h.addSample("first_connection.by_class."+u.network.nat.GetClass().String(), "s", firstOpen)
 	h.addSample("first_connection.by_nat."+u.network.nat.String(), "s", firstOpen)

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/app"
+	"pathfrost.org/pathfrost/internal/lab/history"
 	"pathfrost.org/pathfrost/internal/lab/scenario"
 	"pathfrost.org/pathfrost/internal/lab/traffic"
 	"pathfrost.org/pathfrost/internal/lab/workload"
@@ -33,6 +34,8 @@ type user struct {
 	cohort  scenario.ClientCohort
 	network *peerNetwork
 	log     eventLog
+	// streams are set when the run has ended.
+	streams []*history.Stream
 	// left is zero if the user stayed until the end.
 	started, left time.Time
 	// connectionTime is from a bridge fault until a new connection worked; zero if none did.

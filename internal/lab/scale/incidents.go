@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,8 @@ const (
 	loggedIncidentCount = 5
 	// incidentLeadTime covers the matches that a user lost before an incident.
 	incidentLeadTime = 40 * time.Second
+	// payloadSeconds is how many seconds of payload are logged before an incident's start, and after it.
+	payloadSeconds = 10
 )
 
 // incident is a period in which a user's traffic waited.
@@ -43,5 +46,18 @@ func (h *host) logIncident(message string, i incident) {
 		}
 	}
 	slog.Info(message, "seconds", fmt.Sprintf("%.2f", i.seconds), "client", i.user.name, "nat", i.user.network.nat.String(),
-		"start", i.start.Sub(h.Start).Round(time.Millisecond), "timeline", strings.Join(timeline, "; "))
+		"start", i.start.Sub(h.Start).Round(time.Millisecond), "payload_bytes_by_second", i.listPayloadBytes(), "timeline", strings.Join(timeline, "; "))
+}
+
+// listPayloadBytes returns the bytes delivered in each second before the incident's start, and after it.
+func (i incident) listPayloadBytes() (byteCounts [2][payloadSeconds]int64) {
+	for _, stream := range i.user.streams {
+		for _, delivery := range slices.Concat(stream.Up.Deliveries, stream.Down.Deliveries) {
+			if offset := delivery.Time.Sub(i.start).Seconds(); math.Abs(offset) < payloadSeconds {
+				second := int(offset + payloadSeconds)
+				byteCounts[second/payloadSeconds][second%payloadSeconds] += delivery.ByteCount
+			}
+		}
+	}
+	return byteCounts
 }
