@@ -1,6 +1,6 @@
 # A client gives up the paths to an owner with a round trip of 8 s
 
-**Found by** an independent test. **Open.**
+**Found by** an independent test. **Fixed.**
 
 **Symptom.** One bridge's link gets 4 s of delay each way, 500 ms of jitter and 3% loss, while relays churn. In 6 of 10 runs, one chat of six breaks or hangs, 38 to 51 s after its last byte.
 The standby does not prevent that. No byte is wrong, and new connections use another bridge. Without the loss and jitter, 3 of 3 runs passed. `lab/scenarios/bench/client/very-slow-bridge.yaml` shows it.
@@ -16,7 +16,32 @@ The standby does not prevent that. No byte is wrong, and new connections use ano
 | 26 | The client closes it, 6 s later, which is less than one round trip |
 | 60 | The session breaks |
 
-**Likely cause.** The first guess was TCP's retransmission timeout at that round trip. The log points at the policy instead. A relay's dial needs three round trips, or 24 s, and each match is
-replaced after 10 s. The path that did attach was closed before it could deliver. The policy's timeouts for the old session seem to use a round trip from before the delay rose, or that of the newer session.
+**Cause.** With 3% loss, TCP to that bridge delivers in bursts that are 10 to 45 s apart. A new path needs two such round trips, so only a path
+that exists already is of use, and the standby is the one that no relay's redial replaces. Four rules threw it away or kept data off it:
 
-**To try.** Keep a path to a session's owner until another has delivered for that session, and take the time of its attachment as a sample of the round trip. Add an owner with this delay to the policy's simulation first. No fix has been tried.
+1. On a front's report of a silent owner, the client closed the standby to open one at another front, even with a single front.
+2. Both ends of the session closed a path after 25 s of suspicion, even their only one.
+3. The long replies made the uplink seem throttled, so the client closed the standby once a relay's path had worked for 5 s.
+4. The session takes no round trip sample of 6 s or more. Each path was therefore suspect again 0.5 to 1 s after a burst, and took no data until the next.
+   The policy saw the old round trip too, and sent new connections back to that owner.
+
+The servers had [their own part](slow-node-link-stalls-at-each-loss.md).
+
+**Wrong guess.** The first reading of the log blamed the relays' dials, which get 10 s and need 24. A relay reaches that owner through another bridge's
+standing link anyway, and a dial that succeeded would only replace one slow connection by a new one.
+
+**Fix.** The client tries a second standby beside the first, only at another front, and keeps whichever delivers first. A fallback path, or one whose last
+reply took 6 s or more, is closed only after 60 s. Such a slow path takes data while it is suspect, and the policy sees its reply delay. A standby stays for 2 min
+after a report of silence.
+
+| Build, at 43-55% CPU | Runs that fail | Broken chats | Longest wait of a chat | Slowest first byte of a new connection |
+|---|---|---|---|---|
+| Before | 4 of 6 | 8 | 84 s | 31 s |
+| Without rule 1 | 3 of 6 | 4 | 83 s | |
+| The servers' fix alone | | 4 in 4 runs | | 40 s |
+| The servers' fix, without rules 1 to 3 | 1 of 10, a hang | 0 | 83 s | |
+| And without rule 4 | 0 of 10 | 0 | 50 s | 6.4 s |
+
+In two of the last ten runs no session had that owner.
+
+**Not tried:** samples above 6 s in the round trip itself. Every timeout of the session derives from it, and a paused process gives the same samples.

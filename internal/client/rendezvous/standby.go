@@ -11,6 +11,7 @@ import (
 type StandbyConn interface {
 	carrier.Conn
 	IsBridgeSilent() bool
+	GetFront() standby.Front
 	CheckFront()
 	IsFrontLate() bool
 }

@@ -224,3 +224,39 @@ func TestSessionAfterAnIdlePeriodGetsTheLastOwner(t *testing.T) {
 		})
 	}
 }
+
+// startOnCutOffStandby returns a stream whose only path is a standby, at a front that reports a silent owner.
+func (n *testNetwork) startOnCutOffStandby() (*session.Stream, *testCarrier) {
+	n.isFull.Store(true)
+	stream := n.openStream("bridge-1", 3*roundTrip)
+	n.runChat(stream, 2*time.Second)
+	first := n.listOpen(&n.standbys)[0]
+	first.isCutOff.Store(true)
+	return stream, first
+}
+
+func TestStandbyOfAVerySlowOwnerKeepsItsStream(t *testing.T) {
+	runWithNetwork(t, true, func(n *testNetwork) {
+		stream, first := n.startOnCutOffStandby()
+		n.hasStandby.Store(false) // No other could attach in time.
+		n.bridges[0].burstInterval.Store(int64(28 * time.Second))
+		for range 5 {
+			n.expectEcho(stream, session.ResumeWindow)
+		}
+		if first.hasEnded.Load() {
+			n.t.Fatal("the first standby has ended")
+		}
+	})
+}
+
+func TestSecondStandbyReplacesTheFirstOnceItDelivers(t *testing.T) {
+	runWithNetwork(t, true, func(n *testNetwork) {
+		stream, first := n.startOnCutOffStandby()
+		first.isSilent.Store(true)
+		n.expectEcho(stream, 2*time.Second)
+		n.runChat(stream, 2*time.Second)
+		if open := n.listOpen(&n.standbys); len(open) != 1 || open[0] == first {
+			n.t.Fatalf("%d standbys are open, expected only the second", len(open))
+		}
+	})
+}

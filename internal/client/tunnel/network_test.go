@@ -58,6 +58,8 @@ type testBridge struct {
 	name     string
 	server   *path.Server[*session.Session]
 	isFrozen atomic.Bool
+	// With a burstInterval, which is a time.Duration, the bridge's datagrams arrive only at its multiples.
+	burstInterval atomic.Int64
 	// sessionCount counts the sessions that have not ended.
 	sessionCount atomic.Int32
 }
@@ -159,13 +161,15 @@ func (testMatch) ReportFailure(*rendezvous.Failure) {}
 // testCarrier is the client's end of a carrier to one bridge, which forwards nothing.
 type testCarrier struct {
 	*carriertest.PipeEnd
-	bridge             *testBridge
-	isSilent, hasEnded atomic.Bool
+	bridge *testBridge
+	// isCutOff means that this standby's front reports a silent bridge.
+	isSilent, isCutOff, hasEnded atomic.Bool
 }
 
-func (*testCarrier) CheckFront()            {}
-func (*testCarrier) IsFrontLate() bool      { return false }
-func (c *testCarrier) IsBridgeSilent() bool { return c.bridge.isFrozen.Load() }
+func (*testCarrier) GetFront() standby.Front { return nil }
+func (*testCarrier) CheckFront()             {}
+func (*testCarrier) IsFrontLate() bool       { return false }
+func (c *testCarrier) IsBridgeSilent() bool  { return c.bridge.isFrozen.Load() || c.isCutOff.Load() }
 
 func (n *testNetwork) connect(bridge *testBridge, list *[]*testCarrier, traits session.PathTraits) *testCarrier {
 	clientEnd, bridgeEnd := carriertest.NewPipe()
@@ -206,7 +210,11 @@ func (h testHost) WriteDatagrams(datagrams [][]byte) error {
 	for _, datagram := range datagrams {
 		copies = append(copies, bytes.Clone(datagram))
 	}
-	time.AfterFunc(roundTrip, func() { _ = h.conn.WriteDatagrams(copies) })
+	delay := roundTrip
+	if interval := h.bridge.burstInterval.Load(); interval > 0 {
+		delay += time.Duration(interval - time.Now().UnixNano()%interval)
+	}
+	time.AfterFunc(delay, func() { _ = h.conn.WriteDatagrams(copies) })
 	return nil
 }
 

@@ -31,9 +31,13 @@ type clientStandby struct {
 	conn rendezvous.StandbyConn
 }
 
+// startStandby keeps the session's oldest standby, if it has one, and replaces any other.
 func (m *Manager) startStandby(action policy.OpenStandby) {
 	s, request := m.sessions[action.Session], standby.Request{AvoidedBridges: action.AvoidedOwners, OnChange: m.wake}
 	request.HasRelay = s.hasPromptRelay
+	if s.closeStandbys(1); len(s.standbys) > 0 {
+		request.AvoidedFront = s.standbys[0].conn.GetFront()
+	}
 	identity := s.identity
 	if identity != nil {
 		request.Owner, request.AvoidedBridges = identity.Owner, nil
@@ -43,13 +47,13 @@ func (m *Manager) startStandby(action policy.OpenStandby) {
 	// The carrier outlasts the path, so that it delivers the path's last datagram.
 	conn, err := m.config.Standby.OpenStandby(context.Background(), request)
 	if err != nil {
-		m.handleEvent(newStandbyEnded(action.Session, err))
+		m.reportStandbyEnd(s, err)
 		m.wake()
 		return
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	started := &clientStandby{clientPath: clientPath{cancel: cancel, logger: m.config.Logger.With("is_standby", true)}, conn: conn}
-	s.standby = started
+	s.standbys = append(s.standbys, started)
 	m.workers.Go(func() {
 		defer cancel()
 		mux := path.NewMux(conn)
@@ -59,8 +63,8 @@ func (m *Manager) startStandby(action policy.OpenStandby) {
 		err := m.runPath(ctx, &started.clientPath, s, func() (*session.Path, error) { return m.joinSession(ctx, opening, s, identity, mux) })
 		m.update(func() {
 			if !started.isClosed {
-				s.standby = nil
-				m.handleEvent(newStandbyEnded(action.Session, err))
+				s.standbys = slices.DeleteFunc(s.standbys, func(other *clientStandby) bool { return other == started })
+				m.reportStandbyEnd(s, err)
 			}
 		})
 	})
@@ -71,32 +75,46 @@ func (s *clientSession) hasPromptRelay() bool {
 	return slices.ContainsFunc(s.Stats().Paths, func(stats session.PathStats) bool { return !stats.IsFallback && stats.IsHealthy() && !stats.Late })
 }
 
-func (s *clientSession) closeStandby() {
-	if s.standby != nil {
-		s.standby.close()
-		s.standby = nil
+// closeStandbys keeps the oldest keptCount.
+func (s *clientSession) closeStandbys(keptCount int) {
+	for len(s.standbys) > keptCount {
+		s.standbys[keptCount].close()
+		s.standbys = slices.Delete(s.standbys, keptCount, keptCount+1)
 	}
 }
 
-func newStandbyEnded(id policy.SessionID, err error) policy.StandbyEnded {
-	event := policy.StandbyEnded{Session: id, IsBridgeUnreachable: errors.Is(err, standby.ErrBridgeUnreachable)}
+// reportStandbyEnd tells the policy only of the end of the last standby.
+func (m *Manager) reportStandbyEnd(s *clientSession, err error) {
+	if len(s.standbys) > 0 {
+		return
+	}
+	event := policy.StandbyEnded{Session: s.notice.Session, IsBridgeUnreachable: errors.Is(err, standby.ErrBridgeUnreachable)}
 	if refusal, isRefused := errors.AsType[*standby.RefusedError](err); isRefused {
 		event.RetryAfter = refusal.RetryAfter
 	} else if errors.Is(err, standby.ErrUnavailable) {
 		event.RetryAfter = unavailableStandbyDelay
 	}
-	return event
+	m.handleEvent(event)
 }
 
-func (s *clientSession) observeStandby(stats session.Stats) (observed policy.StandbyObservation) {
-	if s.standby == nil {
-		return observed
+// observeStandbys describes the oldest standby that delivers, or else the oldest. The first one that
+// delivers makes the other needless.
+func (s *clientSession) observeStandbys(stats session.Stats) (oldest policy.StandbyObservation) {
+	for index, candidate := range s.standbys {
+		observed := policy.StandbyObservation{IsBridgeSilent: candidate.conn.IsBridgeSilent(), IsFrontLate: candidate.conn.IsFrontLate()}
+		if candidate.joined != nil {
+			observed.State = candidate.observe(0, stats).State
+		}
+		if observed.State == policy.PathResponsive && !observed.IsBridgeSilent {
+			s.standbys[0], s.standbys[index] = candidate, s.standbys[0]
+			s.closeStandbys(1)
+			return observed
+		}
+		if index == 0 {
+			oldest = observed
+		}
 	}
-	if s.standby.joined != nil {
-		observed.State = s.standby.observe(0, stats).State
-	}
-	observed.IsBridgeSilent, observed.IsFrontLate = s.standby.conn.IsBridgeSilent(), s.standby.conn.IsFrontLate()
-	return observed
+	return oldest
 }
 
 // byteCounts are frame bytes in both directions.

@@ -82,6 +82,9 @@ func (h *standbyHistory) recordError(owner string, err error) {
 // not block. A newer directory is in the store before the datagrams that follow it are read.
 func (t *Transport) OpenStandby(ctx context.Context, request standby.Request) *standby.Conn {
 	keys, selector := linkkeys.DeriveKeys(t.store.GetRootKey()), &standbySelector{transport: t, request: request}
+	if avoided, isSet := request.AvoidedFront.(*standbyFront); isSet {
+		selector.tried = []*front{avoided.front}
+	}
 	return standby.Open(ctx, request, standby.Config{
 		AccessKey: keys.Access, SelectFront: selector.selectFront,
 		GetDirectoryVersion: func() uint64 { return t.store.Current().Version },

@@ -139,3 +139,13 @@ func TestStandbyAsksAnotherFrontAfterAReportOfSilence(t *testing.T) {
 		expectCount(t, "connections to the second front", &second.dialCount, 1)
 	})
 }
+
+func TestSecondStandbyAvoidsTheFrontOfTheFirst(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, _, second *testFront) {
+		kept := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		if err := echoDatagram(transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", AvoidedFront: kept.GetFront()})); err != nil {
+			t.Fatalf("an echo on the second standby has error %v", err)
+		}
+		expectCount(t, "connections to the second front", &second.dialCount, 1)
+	})
+}

@@ -76,6 +76,8 @@ type ClosePath struct{ PathID }
 
 // OpenStandby adds a path through a front. If the session has no owner yet, it first creates the
 // session as OpenPath does. The driver reports StandbyEnded, except after CloseStandby and CloseSession.
+// A session that has a standby keeps it, and tries another front beside it. The driver observes the two as one,
+// and closes one as soon as the other delivers.
 type OpenStandby struct {
 	Session       SessionID
 	AvoidedOwners []string

@@ -21,7 +21,7 @@ const (
 func (s *session) getRoundTrip() time.Duration {
 	shortest := time.Duration(math.MaxInt64)
 	for _, a := range filterItems(s.paths, (*path).isHealthy) {
-		shortest = min(shortest, a.observed.SmoothedRoundTrip)
+		shortest = min(shortest, max(a.observed.SmoothedRoundTrip, a.observed.SlowReplyDelay))
 	}
 	return shortest
 }

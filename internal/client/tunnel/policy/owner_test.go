@@ -5,11 +5,16 @@ import (
 	"time"
 )
 
-func (s *simulation) getExtraRoundTrip(model *sessionModel) time.Duration {
-	if owner := s.bridges[model.owner]; owner != nil {
-		return owner.extraRoundTrip
+// getRoundTrips models a session that takes no sample of 6 s or more.
+func (s *simulation) getRoundTrips(model *sessionModel) (smoothed, slowReplyDelay time.Duration) {
+	switch owner := s.bridges[model.owner]; {
+	case owner == nil:
+		return s.roundTrip, 0
+	case owner.extraRoundTrip >= 6*time.Second:
+		return s.roundTrip, s.roundTrip + owner.extraRoundTrip
+	default:
+		return s.roundTrip + owner.extraRoundTrip, 0
 	}
-	return 0
 }
 
 func TestNewStreamsReturnOnlyToAnOwnerThatIsFastAgain(t *testing.T) {
@@ -24,7 +29,7 @@ func TestNewStreamsReturnOnlyToAnOwnerThatIsFastAgain(t *testing.T) {
 	for _, step := range []struct {
 		extraRoundTrip, duration time.Duration
 		expectsFirst             bool
-	}{{0, recoveryTimeout - time.Second, false}, {4 * time.Second, 20 * time.Second, false}, {0, 2 * time.Second, true}} {
+	}{{0, recoveryTimeout - time.Second, false}, {4 * time.Second, 20 * time.Second, false}, {8 * time.Second, 20 * time.Second, false}, {0, 2 * time.Second, true}} {
 		owner.isSilent, owner.extraRoundTrip, s.hasChanged = false, step.extraRoundTrip, true
 		s.runFor(step.duration)
 		if isFirst := s.getCurrent() == first; isFirst != step.expectsFirst {
@@ -39,4 +44,35 @@ func TestOverloadNoticeKeepsNoStreamAtAnOwnerThatTheRelaysHaveLeft(t *testing.T)
 	s.runFor(2 * time.Second)
 	s.openStream()
 	s.runUntil("the stream opens", time.Second, s.hasOpenedStreams)
+}
+
+// isBetweenBursts is also true until standby has had the two round trips of its handshake.
+func (s *simulation) isBetweenBursts(owner *bridgeModel, standby *standbyModel) bool {
+	if owner.burstInterval == 0 {
+		return false
+	}
+	isAttaching := standby.State == PathOpening && s.now.Sub(standby.openTime) < 2*owner.burstInterval
+	return isAttaching || time.Duration(s.now.UnixNano())%owner.burstInterval > time.Second
+}
+
+func TestStandbyToAVerySlowOwnerIsKept(t *testing.T) {
+	for _, burstInterval := range []time.Duration{8 * time.Second, 24 * time.Second} {
+		s := startWithStandby(t, 4)
+		s.getOwner().burstInterval = burstInterval
+		s.loseRelays()
+		s.runFor(3 * resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
+}
+
+func TestOwnerThatSeemsToThrottleTheUplinkKeepsItsStandby(t *testing.T) {
+	s := startWithStandby(t, 4)
+	first := s.getCurrent().standby
+	s.getOwner().burstInterval = 8 * time.Second
+	s.runFor(2 * time.Second)
+	s.front.isUplinkThrottled = true
+	s.runFor(resumeWindow)
+	if s.getCurrent().standby != first {
+		t.Fatal("the standby was closed beside a relay, although its front reports a silent owner")
+	}
 }

@@ -65,8 +65,8 @@ func (p *Policy) updateSilences() {
 		}
 		p.scheduleAfter(busyInterval) // No event announces a relay's acknowledgement.
 	}
-	if isWorking := slices.ContainsFunc(p.matches, (*match).isHealthy); isWorking != p.hasHealthyMatch {
-		p.hasHealthyMatch, p.healthChangeTime = isWorking, p.now
+	if hasHealthyMatch := slices.ContainsFunc(p.matches, (*match).isHealthy); hasHealthyMatch != p.hasHealthyMatch {
+		p.hasHealthyMatch, p.healthChangeTime = hasHealthyMatch, p.now
 	}
 	var roundTrip, smoothedRoundTrip time.Duration
 	for _, s := range p.sessions {

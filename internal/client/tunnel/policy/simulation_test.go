@@ -36,6 +36,8 @@ type bridgeModel struct {
 	isIsolated, isDroppingPackets bool
 	upgradeCount                  int
 	extraRoundTrip                time.Duration
+	// With a burstInterval, the node's TCP connections deliver only once in that time.
+	burstInterval time.Duration
 }
 
 type matchModel struct {
@@ -517,7 +519,9 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	}
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
-			observed.Paths = append(observed.Paths, PathObservation{a.Match, a.state, s.roundTrip, s.roundTrip + s.getExtraRoundTrip(model), uint64(a.byteCount), a.rate, s.getPathRate(a) < s.linkRate/2})
+			observation := PathObservation{Match: a.Match, State: a.state, RoundTrip: s.roundTrip, ByteCount: uint64(a.byteCount), BacklogRate: a.rate, IsBottleneck: s.getPathRate(a) < s.linkRate/2}
+			observation.SmoothedRoundTrip, observation.SlowReplyDelay = s.getRoundTrips(model)
+			observed.Paths = append(observed.Paths, observation)
 		}
 	}
 	s.handle(notice)

@@ -18,7 +18,7 @@ const (
 	standbyOpenTimeout = 2 * time.Second
 	// The checks of a front are minCheckInterval apart, and up to a quarter more.
 	minCheckInterval = time.Second
-	// A standby that has moved to another front stays for minFrontChangeDelay, doubling with each further move.
+	// A second standby gets minFrontChangeDelay to deliver, doubling with each further one.
 	minFrontChangeDelay = time.Second
 	// A standby that lasts for stableStandbyAge clears the count of failures.
 	stableStandbyAge = 30 * time.Second
@@ -79,12 +79,13 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	}
 	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter())-p.now.Sub(ended.openTime))
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
+	s.observed.Standby = StandbyObservation{}
 	s.setSilenceReport(event.IsBridgeUnreachable)
 }
 
 func (p *Policy) closeStandby(s *session) {
 	if s.standby.state != pathWaiting {
-		s.standby = standby{}
+		s.standby, s.observed.Standby = standby{}, StandbyObservation{}
 		p.addAction(CloseStandby{s.id})
 	}
 }
@@ -95,7 +96,9 @@ func (p *Policy) needsStandby(s *session) bool {
 		return s == p.primary && p.hasPassed(s.standbyCreateTime)
 	}
 	isAffordable := !p.config.IsMetered && !s.observed.IsThrottled
-	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (isAffordable && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
+	// A slow owner makes the uplink seem throttled, and could not attach another standby in time.
+	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (isAffordable && !p.hasElapsed(s.activeTime, standbyIdleTimeout)) ||
+		!p.hasElapsed(s.silenceReportTime, standbyIdleTimeout)
 }
 
 // getStandbyRetryTime ignores a failure from before the loss of the relays, since a front
@@ -107,11 +110,11 @@ func (s *session) getStandbyRetryTime() time.Time {
 	return s.standby.failureTime.Add(clampToResumeWindow(s.standby.retryDelay, s.getResumeTimeLeft()))
 }
 
-// needsOtherFront reports whether a front's report of a silent owner is all the evidence that s has, so that the
-// fault may be on that front's own link. Such a standby is kept for its backoff, in case the owner returns.
+// needsOtherFront reports whether the fault may be at the standby's front: its report of a silent owner is all
+// the evidence that s has, or half of the resume window has passed.
 func (p *Policy) needsOtherFront(s *session) bool {
-	return s.observed.Standby.IsBridgeSilent && s.isAwaitingRelay() && !slices.ContainsFunc(p.matches, (*match).isRelayLive) &&
-		p.hasElapsed(s.standby.openTime, s.standby.retryDelay)
+	isUnconfirmed := s.observed.Standby.IsBridgeSilent && !slices.ContainsFunc(p.matches, (*match).isRelayLive)
+	return s.isAwaitingRelay() && (isUnconfirmed || s.observed.ResumeTimeLeft <= minResumeTimeLeft) && p.hasElapsed(s.standby.openTime, s.standby.retryDelay)
 }
 
 func (p *Policy) updateStandbys() {
@@ -124,7 +127,6 @@ func (p *Policy) updateStandbys() {
 				p.openStandby(s)
 			}
 		case p.needsOtherFront(s):
-			p.addAction(CloseStandby{s.id})
 			s.standby.retryDelay = getBackoffDelay(minFrontChangeDelay, maxSignalingDelay, s.standby.failureCount, p.drawJitter())
 			s.standby.failureCount++
 			p.openStandby(s)
@@ -133,7 +135,7 @@ func (p *Policy) updateStandbys() {
 }
 
 func (p *Policy) openStandby(s *session) {
-	s.standby.state, s.standby.openTime, s.observed.Standby = PathOpening, p.now, StandbyObservation{}
+	s.standby.state, s.standby.openTime = max(s.standby.state, PathOpening), p.now
 	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners)})
 }
 

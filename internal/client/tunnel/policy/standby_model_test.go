@@ -33,7 +33,7 @@ type standbyModel struct {
 	OpenStandby
 	StandbyObservation
 	// changeTime is when isWorking last changed, and frontTime when the client last reached a front.
-	changeTime, frontTime time.Time
+	openTime, changeTime, frontTime time.Time
 	// checkTime is that of the unanswered check, or zero.
 	checkTime             time.Time
 	isCreating, isWorking bool
@@ -57,15 +57,16 @@ func startWithStandby(t *testing.T, maxMatches int) *simulation {
 
 func (s *simulation) openStandby(action OpenStandby) {
 	model := s.sessions[action.Session]
-	if model.standby != nil {
-		s.t.Fatalf("session %d has a standby already", action.Session)
+	if model.standby != nil && !model.standby.isCutOff {
+		s.front.openCount++ // The second standby has the fault of the first, which stays.
+		return
 	}
 	if !s.front.hasStandby {
 		s.handle(StandbyEnded{Session: action.Session, RetryAfter: time.Minute})
 		return
 	}
 	s.front.openCount++
-	model.standby = &standbyModel{OpenStandby: action, changeTime: s.now, frontTime: s.now, isCreating: model.owner == ""}
+	model.standby = &standbyModel{OpenStandby: action, openTime: s.now, changeTime: s.now, frontTime: s.now, isCreating: model.owner == ""}
 	model.standby.State = PathOpening
 }
 
@@ -81,7 +82,7 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	}
 	previous, isUsed := standby.StandbyObservation, s.countHealthyPaths(id) == 0
 	reachesFront, owner := !s.isFrontBlocked && !s.isLinkDown(), s.bridges[model.owner]
-	isOwnerSilent := owner != nil && (owner.isSilent || standby.isCutOff || model.owner == s.front.unreachableBridge)
+	isOwnerSilent := owner != nil && (owner.isSilent || s.isBetweenBursts(owner, standby) || standby.isCutOff || model.owner == s.front.unreachableBridge)
 	if isWorking := reachesFront && !isOwnerSilent && (owner == nil || !owner.isDroppingPackets); isWorking != standby.isWorking {
 		standby.isWorking, standby.changeTime = isWorking, s.now
 	}
@@ -92,7 +93,7 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	}
 	standby.IsFrontLate = s.now.Sub(cmp.Or(standby.checkTime, s.now)) > lateCheckDelay
 	switch isAnswered := standby.isWorking && duration >= s.roundTrip; {
-	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > 25*time.Second):
+	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > resumeWindow):
 		s.endStandby(model, StandbyEnded{Session: id})
 	case isAnswered && standby.State == PathOpening && s.front.refusalHint > 0:
 		s.endStandby(model, StandbyEnded{Session: id, RetryAfter: s.front.refusalHint})

@@ -22,6 +22,8 @@ type Request struct {
 	PreferredBridge string
 	// AvoidedBridges should not own a new session. The last MaxAvoidedBridges count.
 	AvoidedBridges []string
+	// AvoidedFront, if set, is the result of another Conn's GetFront. This one does not use that front.
+	AvoidedFront Front
 	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget
 	// refuses or ends such a carrier first. It is called without locks, for each request.
 	HasRelay func() bool
@@ -72,6 +74,7 @@ type Conn struct {
 	// mutex guards the fields below.
 	mutex  sync.Mutex
 	output Queue
+	front  Front
 	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
 	openingDatagrams map[string]bool
 	check            frontCheck
@@ -100,6 +103,9 @@ func (c *Conn) tryFronts() error {
 		} else if err != nil {
 			return err
 		}
+		c.mutex.Lock()
+		c.front = front
+		c.mutex.Unlock()
 		current := newExchange(c, front, firstDatagrams)
 		err = current.run()
 		front.ReportError(err)
@@ -178,6 +184,13 @@ func (c *Conn) Err() error { return c.received.Err() }
 // IsBridgeSilent reports whether the front says that the bridge has stopped responding. The Conn
 // stays open, and works again if the bridge does.
 func (c *Conn) IsBridgeSilent() bool { return c.isBridgeSilent.Load() }
+
+// GetFront returns the front that was selected last, or nil.
+func (c *Conn) GetFront() Front {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.front
+}
 
 // GetRoundTrip returns the round trip to the front, or 0 before one is selected.
 func (c *Conn) GetRoundTrip() time.Duration { return time.Duration(c.roundTrip.Load()) }
