@@ -56,7 +56,7 @@ func TestOwnerReportsAndReclaimsSlots(t *testing.T) {
 	for _, reclaim := range []feedback.Reclaim{{Kind: feedback.ReclaimSpare, Group: restricted}, {Kind: feedback.ReclaimSpare, Group: restricted}, {Kind: feedback.ReclaimByMove, Group: open}} {
 		directives <- feedback.Directive{Reclaim: reclaim}
 	}
-	if notice := awaitMessage[control.Scarcity](onOpenRelay); notice != (control.Scarcity{LeavesOpenRelays: true}) {
+	if notice := awaitMessage[control.Scarcity](onOpenRelay); notice != (control.Scarcity{MustReleaseOpenRelays: true}) {
 		t.Errorf("the session on the open relay got %+v, expected to be asked to move", notice)
 	}
 	require.WaitUntil(t, waitTimeout, "the spare is closed", func() bool { return len(withSpare.Stats().Paths) == 1 })

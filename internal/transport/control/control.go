@@ -72,8 +72,8 @@ type Serving struct{}
 // session starts with IsScarce false.
 type Scarcity struct {
 	IsScarce bool
-	// LeavesOpenRelays asks the client to move off open relays, which another class needs.
-	LeavesOpenRelays bool
+	// MustReleaseOpenRelays asks the client to move off open relays, which another class needs.
+	MustReleaseOpenRelays bool
 	// LacksBrokerLink means that no broker can ask the owner to take a spare back.
 	LacksBrokerLink bool
 }
@@ -105,7 +105,7 @@ func (m Draining) addTo(builder *cryptobyte.Builder) {
 func (Serving) addTo(builder *cryptobyte.Builder) { builder.AddUint8(typeServing) }
 
 func (m Scarcity) addTo(builder *cryptobyte.Builder) {
-	builder.AddBytes([]byte{typeScarcity, packFlags(m.IsScarce, m.LeavesOpenRelays, m.LacksBrokerLink)})
+	builder.AddBytes([]byte{typeScarcity, packFlags(m.IsScarce, m.MustReleaseOpenRelays, m.LacksBrokerLink)})
 }
 
 func (m Overload) addTo(builder *cryptobyte.Builder) {

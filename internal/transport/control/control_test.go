@@ -19,7 +19,7 @@ var sampleMessages = []Message{
 	Serving{},
 	TicketRequest{},
 	Scarcity{IsScarce: true},
-	Scarcity{LeavesOpenRelays: true},
+	Scarcity{MustReleaseOpenRelays: true},
 	Scarcity{LacksBrokerLink: true},
 	Overload{true},
 	BrokerAccess{},

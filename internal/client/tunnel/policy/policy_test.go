@@ -126,7 +126,7 @@ func TestOpenRelayIsLeftWithoutAnInterruption(t *testing.T) {
 	s.prepareRelay = func(m *matchModel) { m.isOpenRelay = !m.AvoidsOpenRelay }
 	s.openStream()
 	s.runUntil("it connects", 2*time.Second, s.isConnected)
-	s.notice.LeavesOpenRelays = true
+	s.notice.MustReleaseOpenRelays = true
 	s.runUntil("it has moved", 3*time.Second, func() bool { return !s.isConnected() || !s.getFirstMatch().isOpenRelay })
 	s.waitForMatches(1, 0)
 }
@@ -306,7 +306,7 @@ func (s *simulation) injectFault() {
 	case kind == 6:
 		s.slotCount = s.random.IntN(4)
 	case kind == 7:
-		s.notice = OwnerNotified{IsScarce: s.random.IntN(2) == 0, LeavesOpenRelays: s.random.IntN(2) == 0}
+		s.notice = OwnerNotified{IsScarce: s.random.IntN(2) == 0, MustReleaseOpenRelays: s.random.IntN(2) == 0}
 	case kind == 8:
 		s.closeStreams()
 	case kind == 9:

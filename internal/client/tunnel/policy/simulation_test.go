@@ -496,7 +496,7 @@ func (s *simulation) advanceTransfer() {
 func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	notice := OwnerNotified{Session: id}
 	if model.owner != "" {
-		notice.IsScarce, notice.LeavesOpenRelays, notice.LacksBrokerLink = s.notice.IsScarce, s.notice.LeavesOpenRelays, s.notice.LacksBrokerLink
+		notice.IsScarce, notice.MustReleaseOpenRelays, notice.LacksBrokerLink = s.notice.IsScarce, s.notice.MustReleaseOpenRelays, s.notice.LacksBrokerLink
 		notice.HasTickets, notice.IsDraining, notice.IsOverloaded = true, s.bridges[model.owner].isDraining, s.bridges[model.owner].isOverloaded
 		if !notice.IsDraining && model.upgradeCount < s.bridges[model.owner].upgradeCount {
 			notice.IsDraining, notice.IsUpgrade = true, true
