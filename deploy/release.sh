@@ -12,6 +12,7 @@ build_package() {
   install -D -m 755 "$binary" "$root/usr/bin/pathfrost"
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/*
   install -D -m 644 -t "$root/usr/lib/sysctl.d" deploy/sysctl/*
+  install -D -m 644 -t "$root/usr/lib/modules-load.d" deploy/modules-load/*
   install -D -m 644 LICENSE "$root/usr/share/doc/pathfrost/copyright"
   cp -r README.md CHANGELOG.md docs "$root/usr/share/doc/pathfrost/"
   mkdir -p "$root/usr/share/pathfrost" "$root/DEBIAN"

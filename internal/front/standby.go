@@ -71,12 +71,14 @@ func (h *handler) dispatchStandby(request *httpserver.Request, respond func(http
 	if len(request.Body) > signaling.MaxRequestSize || !source.IsValid() {
 		return nil, false
 	}
-	waiting, err := h.standby.StartRequest(request.Body, source, func(reply []byte) {
-		if reply == nil {
+	waiting, err := h.standby.StartRequest(request.Body, source, func(reply standbyserver.Reply) {
+		if reply.Body == nil {
 			respond(httpserver.Response{Status: http.StatusServiceUnavailable}) // The peer has gone, so this is neither sent nor counted.
-		} else {
-			respond(h.makeResponse(routeStandby, http.StatusOK, reply))
+			return
 		}
+		response := h.makeResponse(routeStandby, http.StatusOK, reply.Body)
+		response.NeedsTailProbe = reply.NeedsTailProbe
+		respond(response)
 	})
 	if errors.Is(err, standbyserver.ErrStarting) {
 		respond(h.makeFailure(routeStandby, http.StatusServiceUnavailable))

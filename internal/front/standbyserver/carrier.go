@@ -60,7 +60,7 @@ type clientCarrier struct {
 	// ending is nil while the carrier is open.
 	ending *ending
 
-	openTime, lastExpiryTime, lastDataTime time.Time
+	openTime, lastExpiryTime, lastDataTime, tailProbeTime time.Time
 	// outputTime is since when output has datagrams. dueTime is zero, or when some response is owed.
 	outputTime, dueTime time.Time
 }

@@ -94,12 +94,13 @@ func (b *testBridge) closeLinks() {
 // testFront is a Server with the bridges a and b, on a virtual clock.
 type testFront struct {
 	*Server
-	t           *testing.T
-	ctx         context.Context
-	bridgeA     *testBridge
-	bridgeB     *testBridge
-	stop        func()
-	clientCount int
+	t              *testing.T
+	ctx            context.Context
+	bridgeA        *testBridge
+	bridgeB        *testBridge
+	stop           func()
+	clientCount    int
+	tailProbeCount atomic.Int64
 }
 
 func newTestFront(t *testing.T, adjustments ...func(*Options, *testFront)) *testFront {
@@ -192,7 +193,12 @@ func (f *testFront) openEstablished(adjustments ...func(*testClient)) (*testClie
 func (f *testFront) HandleRequest(ctx context.Context, body []byte, source netip.Addr) ([]byte, error) {
 	replies := make(chan []byte, 1)
 	body = bytes.Clone(body)
-	waiting, err := f.StartRequest(body, source, func(reply []byte) { replies <- reply })
+	waiting, err := f.StartRequest(body, source, func(reply Reply) {
+		if reply.NeedsTailProbe {
+			f.tailProbeCount.Add(1)
+		}
+		replies <- reply.Body
+	})
 	if clear(body); err != nil { // The HTTP server reuses its buffer.
 		return nil, err
 	}

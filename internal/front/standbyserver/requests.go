@@ -16,6 +16,8 @@ const (
 	requestOverhead = 500
 	// pingOverhead is charged for a ping, its reply and the acknowledgement of that.
 	pingOverhead = 240
+	// One response in each tailProbeInterval gets a tail probe. The reply to an idle session's probe is below minTailProbeSize.
+	tailProbeInterval, minTailProbeSize = time.Second, 64
 	// coalescingDelay lets a burst of datagrams share a response.
 	coalescingDelay = 2 * time.Millisecond
 	// maxPacingRoundTrip bounds the client's estimate, by which responses are spaced.
@@ -123,7 +125,9 @@ func (c *clientCarrier) sendResponses() {
 			wakeTime = getEarlierTime(wakeTime, responseTime)
 			break
 		}
-		oldest := c.respondToOldest(c.buildResponse(allowance, now))
+		response := c.buildResponse(allowance, now)
+		c.addTailProbe(getPayloadSize(response), now)
+		oldest := c.respondToOldest(response)
 		if getPayloadSize(*oldest.response) > 0 {
 			oldest.expiryTime, c.answered = now.Add(repeatTimeout), append(c.answered, oldest)
 		}
@@ -135,6 +139,15 @@ func (c *clientCarrier) sendResponses() {
 		wakeTime = getEarlierTime(wakeTime, c.answered[len(c.answered)-1].expiryTime)
 	}
 	c.setTimer(wakeTime.Sub(now))
+}
+
+// addTailProbe marks the oldest held request, whose response has payloadSize. The first responses after the loss of a relay
+// can use up the held requests, so that no packet follows by which TCP could notice their loss.
+func (c *clientCarrier) addTailProbe(payloadSize int, now time.Time) {
+	if payloadSize < minTailProbeSize || now.Sub(c.tailProbeTime) < tailProbeInterval || !c.server.options.AcceptsPings {
+		return
+	}
+	c.tailProbeTime, c.held[0].copies[0].needsTailProbe = now, c.tryCharge(pingOverhead, c.server.metrics.sentBytes)
 }
 
 // getResponseTime spaces small responses by more as fewer requests are held, so that one is left

@@ -162,8 +162,8 @@ func (s *Server) endCarriers(cause ending) {
 }
 
 // StartRequest does not block, and does not keep body. source is the client's address. Without an error it calls respond
-// once, after up to the request's hold duration, with the response or after WaitingRequest.Cancel with nil.
-func (s *Server) StartRequest(body []byte, source netip.Addr, respond func(reply []byte)) (*WaitingRequest, error) {
+// once, after up to the request's hold duration or after WaitingRequest.Cancel.
+func (s *Server) StartRequest(body []byte, source netip.Addr, respond func(Reply)) (*WaitingRequest, error) {
 	request, err := standby.ParseRequest(body)
 	grant := s.grant.Load()
 	switch {

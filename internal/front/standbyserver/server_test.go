@@ -393,6 +393,20 @@ func TestPrecautionAtADirectFrontSendsOnlyItsProbes(t *testing.T) {
 	}, func(options *Options, _ *testFront) { options.AcceptsPings = true })
 }
 
+func TestDataButNoIdleProbeIsFollowedByATailProbe(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, owner := f.openEstablished()
+		sendPackets(client, 3, 40, 30*time.Second)
+		if count := f.tailProbeCount.Load(); count != 0 {
+			t.Errorf("an idle carrier got %d tail probes, expected 0", count)
+		}
+		sendPackets(owner, 125, 1000, 20*time.Millisecond)
+		if count := f.tailProbeCount.Load(); count != 3 {
+			t.Errorf("2.5 s of data got %d tail probes, expected 3", count)
+		}
+	}, func(options *Options, _ *testFront) { options.AcceptsPings = true })
+}
+
 func TestStandbyOutlastsItsBrokers(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -7,11 +7,20 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
+// Reply is the result of a request. It is the zero value after WaitingRequest.Cancel.
+type Reply struct {
+	Body []byte
+	// NeedsTailProbe is that of httpserver.Response.
+	NeedsTailProbe bool
+}
+
 // WaitingRequest is one copy of a request, until its response.
 type WaitingRequest struct {
 	server      *Server
 	arrivalTime time.Time
-	respond     func(reply []byte)
+	respond     func(Reply)
+	// needsTailProbe is set before the response is queued.
+	needsTailProbe bool
 	// Server.mutex guards carrier and held, which are nil unless the copy is held.
 	carrier *clientCarrier
 	held    *heldRequest
@@ -34,7 +43,7 @@ func (w *WaitingRequest) Cancel() {
 	}
 	w.server.mutex.Unlock()
 	if held != nil {
-		w.respond(nil)
+		w.respond(Reply{})
 	}
 }
 
@@ -51,6 +60,6 @@ func (s *Server) unlockAndRespond() {
 	s.mutex.Unlock()
 	for _, request := range answered {
 		request.response.HoldDuration, request.response.AcceptsPings = time.Since(request.arrivalTime), s.options.AcceptsPings
-		request.respond(request.response.Marshal())
+		request.respond(Reply{request.response.Marshal(), request.needsTailProbe})
 	}
 }

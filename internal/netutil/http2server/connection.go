@@ -154,6 +154,15 @@ func (c *Connection) Shutdown() {
 	}
 }
 
+// SendPing does not wait for the reply, which is ignored.
+func (c *Connection) SendPing() {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	if c.phase < phaseLingering {
+		c.queueFrame(http2.FramePing, 0, 0, encodeWords(0, 0))
+	}
+}
+
 // fail ends the connection with a GOAWAY.
 func (c *Connection) fail(code http2.ErrCode) {
 	c.mutex.Lock()

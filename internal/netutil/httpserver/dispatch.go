@@ -16,8 +16,12 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
-// dispatchedCost covers what a Dispatcher keeps of a request beside its body.
-const dispatchedCost = 4 << 10
+const (
+	// dispatchedCost covers what a Dispatcher keeps of a request beside its body.
+	dispatchedCost = 4 << 10
+	// tailProbeDelay outlasts a burst of loss on a mobile link.
+	tailProbeDelay = 80 * time.Millisecond
+)
 
 // Dispatcher sees each POST before the server's handler, and must not block. A request that it takes holds no
 // goroutine and no http.Request on HTTP/2. It must then call respond exactly once, from any goroutine, with no lock held.
@@ -79,6 +83,9 @@ type Response struct {
 	Body   []byte
 	// IsLast closes the connection once its other requests have ended.
 	IsLast bool
+	// NeedsTailProbe sends an HTTP/2 PING after tailProbeDelay. If the response was lost, the acknowledgement of that shows
+	// it after one round trip. TCP's own probe would start after two.
+	NeedsTailProbe bool
 }
 
 // Write sends the response from a handler.
@@ -140,6 +147,9 @@ func (p *http2Peer) dispatchRequest(received http2server.Request, stream *http2s
 	canceler, isTaken := dispatch(request, func(response Response) {
 		length := hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(response.Body))}
 		stream.Finish(&http2server.Header{Status: response.Status, Fields: append(slices.Clip(response.Fields), length, getDateField())}, response.Body)
+		if response.NeedsTailProbe {
+			time.AfterFunc(tailProbeDelay, p.connection.SendPing)
+		}
 		if p.account.Add(-cost); response.IsLast {
 			p.connection.Shutdown()
 		}

@@ -83,6 +83,8 @@ type Options struct {
 	Dispatch Dispatcher
 	// OpenListener opens each TCP listener. Nil means listenWithRareKeepAlives.
 	OpenListener func(network, address string) (net.Listener, error)
+	// TuneListener, when set, is called with each TCP listener.
+	TuneListener func(*net.TCPListener)
 	// WrapListener, when set, wraps each TCP listener, below TLS. Its connections must be
 	// *batch.Conn values or have a NetConn method.
 	WrapListener func(net.Listener) net.Listener
@@ -212,7 +214,11 @@ func (s *Server) openListener(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, isTCP := listener.(*net.TCPListener); isTCP && !s.options.IsHTTP1Only {
+	tcpListener, isTCP := listener.(*net.TCPListener)
+	if isTCP && s.options.TuneListener != nil {
+		s.options.TuneListener(tcpListener)
+	}
+	if isTCP && !s.options.IsHTTP1Only {
 		if s.loop == nil {
 			if s.loop, err = eventloop.New(); err != nil {
 				return nil, errors.Join(err, listener.Close())
