@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/cputime"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
@@ -45,7 +46,7 @@ func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
 		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
 			return false
 		}
-		if l.gate.AdmitConnection(time.Now(), readCPUTime(), int(l.node.owner.pathlessCount.Load())) {
+		if l.gate.AdmitConnection(time.Now(), cputime.Read(), int(l.node.owner.pathlessCount.Load())) {
 			return true
 		}
 		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {

@@ -7,6 +7,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/cputime"
 )
 
 const (
@@ -34,7 +35,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	probe := n.loop.NewTask(func() { probed <- struct{}{} })
 	var totalDelay time.Duration
 	for intervalStart, probeCount := time.Now(), 1; ; probeCount++ {
-		wakeTime, startCPUTime := time.Now().Add(probeInterval), readCPUTime()
+		wakeTime, startCPUTime := time.Now().Add(probeInterval), cputime.Read()
 		n.starvationTime.Store(new(wakeTime.Add(m.starvation.GetAllowedDelay())))
 		if backoff.Sleep(ctx, probeInterval) != nil {
 			return
@@ -50,7 +51,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 		totalDelay += now.Sub(wakeTime)
 		isDue := now.Sub(intervalStart) >= maintenanceInterval
 		isLate := n.isStarved(now.Sub(wakeTime))
-		m.starvation.AddProbe(probeInterval+now.Sub(wakeTime), readCPUTime()-startCPUTime, isLate)
+		m.starvation.AddProbe(probeInterval+now.Sub(wakeTime), cputime.Read()-startCPUTime, isLate)
 		if isLate {
 			m.delayedAt = now
 		}

@@ -3,7 +3,6 @@ package bridge
 import (
 	"math"
 	"net"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,11 +23,4 @@ func setPacingRate(socket net.Conn, bytesPerSecond int) {
 	batch.ControlSocket(socket, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
 	})
-}
-
-// readCPUTime returns the user and system time of this process.
-func readCPUTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // Every kernel has this clock.
-	return time.Duration(now.Nano())
 }

@@ -2,16 +2,10 @@
 
 package bridge
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 // These have an effect only on Linux.
 
 func setReceiveLowWater(net.Conn, int) {}
 
 func setPacingRate(net.Conn, int) {}
-
-// readCPUTime counts one whole core.
-func readCPUTime() time.Duration { return time.Duration(time.Now().UnixNano()) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/cputime"
 	"pathfrost.org/pathfrost/internal/transport/path"
 )
 
@@ -47,8 +48,8 @@ func (q *taskQueue) run(ctx context.Context, isShortOfCPU func() bool) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(runtime.GOMAXPROCS(0)/4, 1) {
-		workers.Go(func() { runTasks(ctx, q.searches, func() bool { return false }, readCPUTime) })
-		workers.Go(func() { runTasks(ctx, q.handshakes, isShortOfCPU, readCPUTime) })
+		workers.Go(func() { runTasks(ctx, q.searches, func() bool { return false }, cputime.Read) })
+		workers.Go(func() { runTasks(ctx, q.handshakes, isShortOfCPU, cputime.Read) })
 	}
 }
 

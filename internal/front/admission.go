@@ -1,11 +1,9 @@
 package front
 
 import (
-	"context"
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,13 +13,6 @@ import (
 )
 
 const (
-	// delayProbeInterval is the pause between measurements of the scheduling delay.
-	// While that is under idleDelay, each costs wake-ups of its own, and idleProbeInterval applies.
-	delayProbeInterval           = 10 * time.Millisecond
-	idleDelay, idleProbeInterval = 2 * time.Millisecond, 50 * time.Millisecond
-	// delayDecayPercent of the previous delay is the least that the next counts as.
-	// One short measurement would otherwise admit all that waits in socket buffers.
-	delayDecayPercent = 90
 	// Whatever the delay, each core admits this much of each workClass. The burst
 	// covers a collector cycle, and the rate keeps a front on a busy host serving.
 	minAdmissionsPerSecond = 50
@@ -104,7 +95,7 @@ func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) 
 		a.refusals[class] = refusals.WithLabelValues(class.String())
 	}
 	registry.MustRegister(refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "pathfrost_front_scheduling_delay_seconds", Help: "How long runnable work waits for a core.",
+		Name: "pathfrost_front_scheduling_delay_seconds", Help: "How long runnable work waits for a core, less what is tolerated of a busy host.",
 	}, func() float64 { return a.getDelay().Seconds() }))
 	return a
 }
@@ -125,35 +116,5 @@ func (a *admission) recordRefusal(class workClass) time.Duration {
 		return signaling.HintRange{Min: minHintBound, Max: minHintBound}.GetRetryHint(0, rand.Float64())
 	default:
 		return signaling.HintRange{Min: relayHintBound, Max: relayHintBound}.GetRetryHint(0, rand.Float64())
-	}
-}
-
-// delayProbe measures how long a runnable goroutine waits for a core.
-type delayProbe struct {
-	startTime time.Time
-	lastDelay atomic.Int64
-	// dueTime, since startTime, is when the measurement in progress ends on an idle core.
-	dueTime atomic.Int64
-}
-
-// getDelay includes the measurement in progress, which overload delays too.
-func (p *delayProbe) getDelay() time.Duration {
-	return max(time.Duration(p.lastDelay.Load()), time.Since(p.startTime)-time.Duration(p.dueTime.Load()))
-}
-
-// measureDelays includes the wait in the server's event loop, which a saturated loop keeps out of the run queue.
-func (p *delayProbe) measureDelays(ctx context.Context, waitForTurn func(timeout time.Duration)) {
-	for ctx.Err() == nil {
-		interval := delayProbeInterval
-		if time.Duration(p.lastDelay.Load()) < idleDelay {
-			interval = idleProbeInterval
-		}
-		dueTime := time.Since(p.startTime) + interval
-		p.dueTime.Store(int64(dueTime))
-		time.Sleep(interval)
-		// A timer's goroutine runs ahead of the queue; after Gosched it is at the end.
-		runtime.Gosched()
-		waitForTurn(2 * classPoll.getMaxDelay())
-		p.lastDelay.Store(max(int64(time.Since(p.startTime)-dueTime), p.lastDelay.Load()*delayDecayPercent/100))
 	}
 }

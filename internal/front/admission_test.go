@@ -198,6 +198,23 @@ func TestProbeDetectsRunQueue(t *testing.T) {
 	}
 }
 
+func TestDelayCountsInFullOnlyWhileTheFrontUsesItsCores(t *testing.T) {
+	const hostDelay = 150 * time.Millisecond
+	faketime.RunTest(t, func(t *testing.T) {
+		probe := &delayProbe{startTime: time.Now()}
+		probe.lastDelay.Store(int64(hostDelay))
+		for utilization, expected := range map[float64]time.Duration{0.1: 0, lowUtilization: 0, highUtilization: hostDelay, 1: hostDelay} {
+			if probe.tolerance.Store(int64(getTolerance(utilization))); probe.getDelay() != expected {
+				t.Errorf("at a utilization of %g the delay is %v, expected %v", utilization, probe.getDelay(), expected)
+			}
+		}
+		probe.tolerance.Store(int64(getTolerance(0)))
+		if time.Sleep(time.Second); probe.getDelay() <= classRegistration.getMaxDelay() {
+			t.Errorf("a front that has not run for 1 s has a delay of %v, expected it to shed", probe.getDelay())
+		}
+	})
+}
+
 func TestCollectorRunsLessOftenWhileCPUTimeIsShort(t *testing.T) {
 	faketime.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*gcPercentInterval)
