@@ -46,8 +46,35 @@ The front cannot tell this from the traffic: a quiet chat that lives on the stan
 A CDN's origin therefore has 100 GB by default. Charging each request as 14 kB, its price in bytes, would have made a busy carrier use its whole rate for headers.
 
 **Wrong guess: a held standby costs only its polls.** A client that watches its front also sends a ping for each second with traffic. So a response now states a *check interval*, which grows
-to 10 s as the precautions' volume runs low. Even so, 1 TB suits about 2,000 concurrent users (*calculated*). The default stays, because it is the operator's money, and
-[the guide](../docs/operations/front.md#the-standby) gives the setting for more.
+to 10 s as the precautions' volume runs low. Even so, 1 TB suited only about 2,000 concurrent users (*calculated*). The default stays, because it is the operator's money.
+
+## Eight times the users from the same volume
+The default volume held standbys for 2,000 users, and the target has 11,000 to 17,000 on a front. The others were refused, kept a spare, and had the old tail of 4 to 5 s when both relays vanished.
+
+A capture showed what a held standby needs. Its probe every 30 s took 304 bytes in and 275 out, and a ping 143 in and 91 out. The hop to the bridge adds about 110 each way for a probe.
+But most of the volume is the traffic after each loss of a relay. Here 50 mobile users (60% chat, 25% at 64 kbit/s, 15% at 240 kbit/s) had relays with a half-life of 5 minutes.
+Each row is one run of 127 s after the start, at 41% host CPU, with the new charges.
+
+| The user holds | Charged bytes a second | Slots | Standby's share of bytes | Stall p50; maximum (samples) |
+|---|---|---|---|---|
+| A standby, with a ping every 10 s at most | 116 | 1.03 | 0.9% | 0.68; 1.05 s (8) |
+| **A standby and a spare** | 16 | 1.96 | 0.02% | 0.08; 1.00 s (9) |
+
+**Wrong guess: the spare and the standby are alternatives.** A refused user held two slots anyway. Letting it keep the standby too costs a seventh, needs no pings, and has [the shortest stall](standby-policy.md) in a site loss.
+
+| Change | Its own gain |
+|---|---|
+| A short volume asks for spares before it refuses | 116 to 16 bytes a second |
+| The front states a rate, so the busiest users keep spares first | At 8,000 users, 1.4 slots each. A random choice would need 1.7 (*calculated*) |
+| Headers are charged like data: as what the front sends, which is half of what passes | A probe costs 420 bytes instead of 590, and a ping 120 instead of 240. Data was always charged so, and sets the most that a month can cost |
+| A direct front's response has no header fields | 80 bytes less, which makes it 345 |
+| Precautions may use 40% of the volume instead of 25%, and yield to sessions without a relay | 13,400 users on the day's average instead of 8,400 |
+
+| Not built | Reason |
+|---|---|
+| A probe every 60 s | It would double the capacity again, but a dead front would be noticed after a minute, also where the volume is ample |
+| A dynamic HPACK table for responses | It saves no more than omitting the fields, and costs memory for each connection |
+| One held request instead of two behind a CDN | The second response after a loss would wait a round trip |
 
 ## A lost bridge
 A front admits 100 new sessions a second after a burst of 500. When a third of the bridges are lost, 3,300 of its 10,000 users need one at once, which would take 28 s.
@@ -96,3 +123,13 @@ The test of this case changed with the rule. It has 20 busy carriers instead of 
 |---|---|
 | Ending precautions while CPU time is short | An idle one now costs less than the offer for the spare that would replace it, and those offers would come at the worst moment |
 | Fewer heartbeats | The empty front's 0.15 cores include them. They cost a wake-up only while the front is otherwise idle, and halving them doubles the time to find a silent bridge |
+
+### A host that is late
+On many machines, one front's host lost 42% of its time to other guests. Waking an idle core then took 17 ms at p90 and 45 ms at p99. The front used 0.35 of its four cores, yet refused 6,204 standbys for overload.
+
+| Option | Verdict |
+|---|---|
+| The least or the median of recent delays | Shedding empties the queue too, so a real overload would be admitted in waves |
+| The CPU time used during a delay | A small quota and a late host give the same ratio |
+| The host's steal and idle time | It misses quotas and pinned processes |
+| **Ignore up to 250 ms while the front uses under 30% of its cores, and nothing from 60%** | Refusals cannot free more than the front uses. A front with a small quota sheds that much later |

@@ -29,14 +29,13 @@ const freeStandbyRequestRate = 250
 
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()
-	isBehindProxy := settings.OriginSecretFile != "" || len(settings.TrustedProxies) > 0
-	if isBehindProxy {
+	if h.isBehindProxy {
 		// A proxy may need a connection for each request.
 		_, maxRequests = server.CountConnections()
 	}
 	budget.MaxCarriers = max(min(budget.MaxCarriers, int(float64(maxRequests)*standbyRequestShare)/standbyserver.MaxWaitingRequests), 1)
 	return standbyserver.New(standbyserver.Options{
-		Config: budget, Loop: server.GetLoop(), StateDirectory: settings.StateDirectory, AcceptsPings: !isBehindProxy,
+		Config: budget, Loop: server.GetLoop(), StateDirectory: settings.StateDirectory, AcceptsPings: !h.isBehindProxy,
 		FreeRequestRate: float64(freeStandbyRequestRate * runtime.GOMAXPROCS(0)),
 		FetchGrant:      h.fetchGrant, GetSchedulingDelay: h.admission.getDelay, GetNewcomerDelay: h.queue.GetNewcomerDelay, Registry: roleTelemetry.Registry, Logger: roleTelemetry.Logger,
 		DialBridge: func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error) {
@@ -77,7 +76,7 @@ func (h *handler) dispatchStandby(request *httpserver.Request, respond func(http
 			return
 		}
 		response := h.makeResponse(routeStandby, http.StatusOK, reply.Body)
-		response.NeedsTailProbe = reply.NeedsTailProbe
+		response.NeedsTailProbe, response.IsBare = reply.NeedsTailProbe, !h.isBehindProxy
 		respond(response)
 	})
 	if errors.Is(err, standbyserver.ErrStarting) {

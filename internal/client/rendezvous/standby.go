@@ -14,6 +14,7 @@ type StandbyConn interface {
 	GetFront() standby.Front
 	CheckFront()
 	IsFrontLate() bool
+	NeedsSpare(rate float64) bool
 }
 
 // OpenStandby does not block. It returns standby.ErrUnavailable if the operator has turned the

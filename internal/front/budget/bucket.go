@@ -24,6 +24,8 @@ func (b *bucket) refill(now time.Time) float64 {
 	return b.tokens
 }
 
+func (b *bucket) getSpentShare(now time.Time) float64 { return 1 - b.refill(now)/b.capacity }
+
 func (b *bucket) isFull(now time.Time) bool { return b.refill(now) == b.capacity }
 
 // claim is a demand for tokens.

@@ -67,8 +67,10 @@ type Budget struct {
 	newSessions, claims bucket
 	// precautions has the volume for flows that wait while a relay works.
 	precautions bucket
-	prefixes    map[PrefixKey]*prefix
-	sweepTime   time.Time
+	// pace counts all volume, and refuses none.
+	pace      bucket
+	prefixes  map[PrefixKey]*prefix
+	sweepTime time.Time
 	// debtors are the flows with a debt, closed ones included.
 	debtors                  []*Flow
 	flowCount, unprovenCount int
@@ -84,7 +86,8 @@ func New(limits Limits, usage Usage, now time.Time) *Budget {
 		claims: newBucket(claimRate, claimBurst, now),
 	}
 	b.newcomers = b.newVolumeBucket(newcomerVolumeDivisor, now)
-	b.precautions = b.newVolumeBucket(precautionVolumeDivisor, now)
+	b.precautions = b.newVolumeBucket(100.0/precautionPercent, now)
+	b.pace = b.newVolumeBucket(100.0/pacePercent, now)
 	b.updateMonth(now)
 	return b
 }
@@ -134,6 +137,7 @@ func (b *Budget) Advance(now time.Time) {
 	b.sweepPrefixes(now)
 	tokens := b.front.refill(now)
 	b.newcomers.refill(now)
+	b.pace.refill(now)
 	b.repayClass(false, tokens/newcomerRateDivisor, now)
 	b.repayClass(true, b.front.tokens, now)
 	b.repayClass(false, b.front.tokens, now)

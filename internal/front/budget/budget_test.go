@@ -295,7 +295,7 @@ func TestPrecautionsLeaveVolumeAndFlowsToOtherSessions(t *testing.T) {
 			}
 		}
 	}
-	if dailyBytes := 1e9 / precautionVolumeDivisor; byteCount > (dayCount+1)*dailyBytes || byteCount < (dayCount-1)*dailyBytes {
+	if dailyBytes := 1e9 * precautionPercent / 100; byteCount > (dayCount+1)*dailyBytes || byteCount < (dayCount-1)*dailyBytes {
 		t.Errorf("precautions have used %.0f bytes in %d days, expected %.0f a day", byteCount, dayCount, dailyBytes)
 	}
 

@@ -65,6 +65,7 @@ func (f *Flow) TryCharge(byteCount int) bool {
 	}
 	f.debt += float64(byteCount)
 	b.usage.ByteCount += int64(byteCount)
+	b.pace.tokens = max(b.pace.tokens-float64(byteCount), 0)
 	if !f.isDebtor {
 		f.isDebtor, b.debtors = true, append(b.debtors, f)
 	}

@@ -1,27 +1,53 @@
 package budget
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// A precaution is a flow whose session has a working relay. It only polls, but thousands of them would
-// spend the volume that sessions without a relay need.
+// A precaution is a flow whose session has a working relay. One that stands in for a spare costs pings, and the traffic after
+// each loss of a relay. One beside a spare costs little but a probe in 30 s. As the volume runs short, the front first
+// slows the pings, then asks for spares, and only then refuses precautions. journal/standby-budget.md has the measurements.
 
-// precautionVolumeDivisor gives precautions a quarter of the monthly volume.
-const precautionVolumeDivisor = 4
+const (
+	// precautionPercent of the monthly volume is for the precautions' own requests and pings.
+	precautionPercent = 40
+	// pacePercent of it is the most that all flows together can use month after month, short of the reserve.
+	pacePercent = 70
+	// maxCheckInterval makes a busy client's pings cost about as much as its probes, instead of 11 times that.
+	maxCheckInterval = 10 * time.Second
+	// The check interval grows until a shortage of spareShortage. The rate above which a session should keep
+	// a spare then falls from maxSpareRate, which is above the clients' own, to minSpareRate at fullSpareShortage.
+	spareShortage, fullSpareShortage = 0.15, 0.45
+	maxSpareRate, minSpareRate       = 125_000, 50
+	// No precaution is admitted beyond these shortages of the precautions' volume and of the pace.
+	maxPrecautionShortage, maxPaceShortage = 0.8, 0.9
+)
 
-// maxCheckInterval makes a busy client's pings cost about as much as its polls, instead of 13 times that.
-const maxCheckInterval = 10 * time.Second
+// Advice is what a front asks of the clients that hold precautions. The zero value asks nothing.
+type Advice struct {
+	// CheckInterval is the least time between their checks of the front.
+	CheckInterval time.Duration
+	// With NeedsSpare, a session whose rate is at least SpareRate, in bytes per second, should keep a spare.
+	NeedsSpare bool
+	SpareRate  float64
+}
 
-// GetCheckInterval returns how far apart the clients must keep their checks of the front. It grows from 0
-// to maxCheckInterval while the precautions' bucket falls from full to where no further one is admitted.
-func (b *Budget) GetCheckInterval(now time.Time) time.Duration {
-	spentShare := 1 - b.precautions.refill(now)/b.precautions.capacity
-	return time.Duration(min(2*spentShare, 1) * float64(maxCheckInterval))
+// GetAdvice follows buckets that hold a day's volume, so it changes over hours.
+func (b *Budget) GetAdvice(now time.Time) Advice {
+	shortage := max(b.precautions.getSpentShare(now), b.pace.getSpentShare(now))
+	advice := Advice{CheckInterval: time.Duration(min(shortage/spareShortage, 1) * float64(maxCheckInterval)), NeedsSpare: shortage > spareShortage}
+	if advice.NeedsSpare && shortage < fullSpareShortage {
+		advice.SpareRate = maxSpareRate * math.Pow(float64(minSpareRate)/maxSpareRate, (shortage-spareShortage)/(fullSpareShortage-spareShortage))
+	}
+	return advice
 }
 
 // HasRoomForPrecaution reports whether another may be admitted. It turns false well before
 // KeepPrecaution does, so that new ones do not displace those that exist.
 func (b *Budget) HasRoomForPrecaution(now time.Time) bool {
-	return b.GetStage() == StageOpen && b.flowCount <= b.limits.MaxFlows/2 && b.precautions.refill(now) > b.precautions.capacity/2
+	hasVolume := b.precautions.getSpentShare(now) < maxPrecautionShortage && b.pace.getSpentShare(now) < maxPaceShortage
+	return hasVolume && b.GetStage() == StageOpen && b.flowCount <= b.limits.MaxFlows/2
 }
 
 // KeepPrecaution counts byteCount, which the caller charges to the flow too, and reports whether that flow may stay.

@@ -51,8 +51,8 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// GetMaxRequestCount returns how many requests the monthly volume allows, if none has data.
-func (c Config) GetMaxRequestCount() float64 { return c.MonthlyGB * bytesPerGigabyte / requestOverhead }
+// GetMaxRequestCount returns how many requests of a proxy or CDN the monthly volume allows, if none has data.
+func (c Config) GetMaxRequestCount() float64 { return c.MonthlyGB * bytesPerGigabyte / proxyOverhead }
 
 func (c Config) getLimits() budget.Limits {
 	return budget.Limits{

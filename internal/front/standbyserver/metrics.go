@@ -1,6 +1,9 @@
 package standbyserver
 
 import (
+	"math"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -58,6 +61,14 @@ func (s *Server) registerMetrics() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return s.throttle.spacing.Seconds()
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "spare_rate_bytes", Help: "Bytes a second from which users keep a spare relay, to save the volume; +Inf while that suffices."}, func() float64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if advice := s.budget.GetAdvice(time.Now()); advice.NeedsSpare {
+			return advice.SpareRate
+		}
+		return math.Inf(1)
 	})
 	byteCounts := factory.NewCounterVec(prometheus.CounterOpts{Name: "bytes_total", Help: "Standby bytes with their headers, by direction."}, []string{"direction"})
 	s.metrics = serverMetrics{

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	// requestOverhead is charged for the HTTP, TLS, TCP and IP headers of a request and its response.
-	requestOverhead = 500
-	// pingOverhead is charged for a ping, its reply and the acknowledgement of that.
-	pingOverhead = 240
+	// The volume bounds what a front sends, to clients and to bridges. It receives about as much again. So directOverhead
+	// is half of the HTTP, TLS, TCP and IP headers of a request and its response on both hops, and pingOverhead half of a ping's.
+	directOverhead, pingOverhead = 250, 120
+	// proxyOverhead has whole HTTP headers, and bounds the requests for which a CDN charges.
+	proxyOverhead = 500
 	// One response in each tailProbeInterval gets a tail probe. The reply to an idle session's probe is below minTailProbeSize.
 	tailProbeInterval, minTailProbeSize = time.Second, 64
 	// coalescingDelay lets a burst of datagrams share a response.
@@ -51,7 +52,7 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 	if c.roundTrip = min(request.RoundTrip, maxPacingRoundTrip); expiryTime.After(c.lastExpiryTime) {
 		c.lastExpiryTime = expiryTime
 	}
-	size := requestOverhead + bodySize + pingOverhead*int(request.PingCount)
+	size := c.server.getRequestOverhead() + bodySize + pingOverhead*int(request.PingCount)
 	isCharged := c.ending == nil && c.tryCharge(size, metrics.receivedBytes)
 	held := c.findOriginal(request.Number)
 	if held == nil {
@@ -78,6 +79,13 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 	default:
 		c.sendResponses()
 	}
+}
+
+func (s *Server) getRequestOverhead() int {
+	if s.options.AcceptsPings {
+		return directOverhead
+	}
+	return proxyOverhead
 }
 
 // findOriginal returns the held or recently answered request with number, or nil.
@@ -190,7 +198,10 @@ func getEarlierTime(first, second time.Time) time.Time {
 
 func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
 	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount, Spacing: c.server.throttle.spacing}
-	response.CheckInterval = max(checkSpacingFactor*response.Spacing, c.server.budget.GetCheckInterval(now))
+	advice := c.server.budget.GetAdvice(now)
+	response.CheckInterval = max(checkSpacingFactor*response.Spacing, advice.CheckInterval)
+	// The factor of 0.5 to 1.5 keeps the users of one audio rate from asking for spares at the same moment.
+	response.NeedsSpare, response.SpareRate = advice.NeedsSpare, uint32(advice.SpareRate*(0.5+float64(c.id[0])/256))
 	if allowance == 0 {
 		return response
 	}

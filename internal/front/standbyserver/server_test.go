@@ -331,6 +331,22 @@ func TestShortBudgetEndsOnlyTheCarriersOfSessionsWithARelay(t *testing.T) {
 	}, func(options *Options, _ *testFront) { options.MonthlyGB = 0.001 })
 }
 
+func TestShortVolumeAsksTheBusierPrecautionsForASpare(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		precaution := f.openClient(standby.Request{Owner: "b", HasRelay: func() bool { return true }})
+		sendPackets(precaution, 1, 40, time.Second)
+		if precaution.NeedsSpare(1e9) {
+			t.Error("a front with its whole volume asks for a spare")
+		}
+		_, owner := f.openEstablished()
+		sendPackets(owner, 16_000, 1100, 5*time.Millisecond) // This is over a quarter of the least burst of volume.
+		sendPackets(precaution, 1, 40, time.Second)
+		if !precaution.NeedsSpare(30_000) || precaution.NeedsSpare(100) || precaution.Err() != nil {
+			t.Errorf("a video and a chat need a spare: %t and %t, with error %v; expected only the video, and no error", precaution.NeedsSpare(30_000), precaution.NeedsSpare(100), precaution.Err())
+		}
+	}, func(options *Options, _ *testFront) { options.MonthlyGB = 1 })
+}
+
 func TestFrontShortOfCPUSpacesBusyCarriersAndTakesOnlyThoseWithoutARelay(t *testing.T) {
 	// Each request takes CPU time, and the front is short of it beyond maxRequestRate.
 	const maxRequestRate, carrierCount = 100, 20

@@ -83,6 +83,8 @@ type Response struct {
 	Body   []byte
 	// IsLast closes the connection once its other requests have ended.
 	IsLast bool
+	// IsBare leaves an HTTP/2 response only its status, which saves about 80 bytes. No cache may be on its way.
+	IsBare bool
 	// NeedsTailProbe sends an HTTP/2 PING after tailProbeDelay. If the response was lost, the acknowledgement of that shows
 	// it after one round trip. TCP's own probe would start after two.
 	NeedsTailProbe bool
@@ -145,8 +147,11 @@ func (p *http2Peer) dispatchRequest(received http2server.Request, stream *http2s
 	cost := int64(dispatchedCost + len(received.Body))
 	p.account.Add(cost)
 	canceler, isTaken := dispatch(request, func(response Response) {
-		length := hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(response.Body))}
-		stream.Finish(&http2server.Header{Status: response.Status, Fields: append(slices.Clip(response.Fields), length, getDateField())}, response.Body)
+		header := &http2server.Header{Status: response.Status}
+		if !response.IsBare {
+			header.Fields = append(slices.Clip(response.Fields), hpack.HeaderField{Name: "content-length", Value: strconv.Itoa(len(response.Body))}, getDateField())
+		}
+		stream.Finish(header, response.Body)
 		if response.NeedsTailProbe {
 			time.AfterFunc(tailProbeDelay, p.connection.SendPing)
 		}

@@ -165,7 +165,7 @@ func (p *Policy) lacksStandby(s *session) bool {
 // updateBulkTime ignores the backlog that the loss of a relay leaves behind.
 func (p *Policy) updateBulkTime() {
 	for _, s := range p.sessions {
-		if s.observed.Rate < bulkRate {
+		if s.observed.Rate < bulkRate && !s.observed.Standby.NeedsSpare {
 			s.lightTime = p.now
 		}
 		if p.now.Sub(s.lightTime) >= bulkDuration || min(s.observed.BacklogDuration, p.now.Sub(s.relayLossTime)-catchUpDuration) >= bulkBacklog {

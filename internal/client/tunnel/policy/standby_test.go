@@ -107,6 +107,20 @@ func TestBulkTransferKeepsASpareBesideTheStandby(t *testing.T) {
 	}
 }
 
+func TestFrontThatIsShortOfVolumeGetsASpareBesideItsStandby(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.getCurrent().rate = bulkRate / 2
+	s.getCurrent().standby.NeedsSpare = true
+	s.waitForMatches(2, bulkDuration+3*time.Second)
+	checkCount := s.front.checkCount
+	s.runFor(time.Minute)
+	s.waitForMatches(2, 0)
+	s.expectCount("standbys", s.front.openCount, 1, 1)
+	s.expectCount("checks", s.front.checkCount, checkCount, checkCount)
+	s.getCurrent().standby.NeedsSpare = false
+	s.waitForMatches(1, spareIdleTimeout+4*time.Second)
+}
+
 func TestIdleSessionHoldsNoStandbyAndWakesWithoutARequest(t *testing.T) {
 	s := startWithStandby(t, 4)
 	s.closeStreams()

@@ -78,6 +78,9 @@ type Conn struct {
 	// openingDatagrams holds the first ones written, and is nil once a front has accepted the carrier.
 	openingDatagrams map[string]bool
 	check            frontCheck
+	// These are from the last response.
+	needsSpare bool
+	spareRate  uint32
 }
 
 // Open returns at once. The first datagrams travel with the first request, and the Conn tries one
@@ -190,6 +193,13 @@ func (c *Conn) GetFront() Front {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.front
+}
+
+// NeedsSpare reports whether the front, to save its volume, asks a session with rate in bytes per second to keep a spare relay.
+func (c *Conn) NeedsSpare(rate float64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.needsSpare && rate >= float64(c.spareRate)
 }
 
 // GetRoundTrip returns the round trip to the front, or 0 before one is selected.

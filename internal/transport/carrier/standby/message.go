@@ -46,8 +46,9 @@ const (
 	flagHasRelay       = 8
 	flagAllowsLongHold = 16
 
-	// flagAcceptsPings is that of a response.
+	// These are the flags of a response.
 	flagAcceptsPings = 1
+	flagNeedsSpare   = 2
 )
 
 // CarrierID is random, and is a secret of the client and the front.
@@ -128,6 +129,9 @@ type ResponseMessage struct {
 	Spacing time.Duration
 	// CheckInterval is the least time between the client's checks of the front, while that is short of CPU time or volume.
 	CheckInterval time.Duration
+	// NeedsSpare asks a session to keep a spare relay while its rate is at least SpareRate, in bytes per second.
+	NeedsSpare bool
+	SpareRate  uint32
 	// SealedDirectory is in the first response to a new session whose directory is outdated.
 	SealedDirectory []byte
 	Datagrams       [][]byte
@@ -205,12 +209,13 @@ func (m ResponseMessage) Marshal() []byte {
 	builder.AddUint8(version)
 	builder.AddBytes(m.CarrierTag[:])
 	builder.AddUint8(uint8(m.Status))
-	builder.AddUint8(encodeFlag(m.AcceptsPings, flagAcceptsPings))
+	builder.AddUint8(encodeFlag(m.AcceptsPings, flagAcceptsPings) | encodeFlag(m.NeedsSpare, flagNeedsSpare))
 	builder.AddUint32(m.SilenceChangeCount)
 	addDuration(&builder, m.HoldDuration)
 	addDuration(&builder, m.RetryAfter)
 	addDuration(&builder, m.Spacing)
 	addDuration(&builder, m.CheckInterval)
+	builder.AddUint32(m.SpareRate)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(m.SealedDirectory) })
 	return appendDatagrams(builder.BytesOrPanic(), m.Datagrams)
 }
@@ -220,12 +225,12 @@ func ParseResponse(body []byte) (m ResponseMessage, err error) {
 	var flags uint8
 	input := cryptobyte.String(body)
 	hasState := readVersion(&input) && input.CopyBytes(m.CarrierTag[:]) && input.ReadUint8((*uint8)(&m.Status)) && input.ReadUint8(&flags)
-	m.AcceptsPings = flags&flagAcceptsPings != 0
+	m.AcceptsPings, m.NeedsSpare = flags&flagAcceptsPings != 0, flags&flagNeedsSpare != 0
 	hasDurations := hasState && input.ReadUint32(&m.SilenceChangeCount)
 	for _, field := range [...]*time.Duration{&m.HoldDuration, &m.RetryAfter, &m.Spacing, &m.CheckInterval} {
 		hasDurations = hasDurations && readDuration(&input, field)
 	}
-	if !hasDurations || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
+	if !hasDurations || !input.ReadUint32(&m.SpareRate) || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&m.SealedDirectory)) {
 		return ResponseMessage{}, fmt.Errorf("%w: expected a standby response of version %d", carrier.ErrProtocol, version)
 	}
 	m.Datagrams, err = parseDatagrams(input)

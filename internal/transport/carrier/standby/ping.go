@@ -98,6 +98,7 @@ func (c *Conn) recordResponse(front Front, response ResponseMessage) {
 	c.setFrontLate(false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.needsSpare, c.spareRate = response.NeedsSpare, response.SpareRate
 	check := &c.check
 	if check.responded != nil {
 		close(check.responded)
