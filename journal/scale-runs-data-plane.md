@@ -9,3 +9,5 @@ A real client and its relay cost the test about 100 times what they cost a bridg
 3. Do TCP carriers and the standby hold a UDP cut for 30% of thousands of users?
 
 The smallest cluster for the first is a sixtieth of the target: 6,667 users and 4,167 relays. It also shows what the hosts can carry, which sizes the larger run.
+
+That cluster showed that a host's tunnel carries about 2,000 users' traffic. The second question thus needs 12 bridges for 20,000 users, which is four times the size that ran there.
