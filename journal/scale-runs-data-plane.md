@@ -11,3 +11,32 @@ A real client and its relay cost the test about 100 times what they cost a bridg
 The smallest cluster for the first is a sixtieth of the target: 6,667 users and 4,167 relays. It also shows what the hosts can carry, which sizes the larger run.
 
 That cluster showed that a host's tunnel carries about 2,000 users' traffic. The second question thus needs 12 bridges for 20,000 users, which is four times the size that ran there.
+
+## The hosts
+
+They are virtual machines on shared hardware. Their network is a tunnel in user space that can use one core of each host, and a process may open 20,000 descriptors.
+Round trips before each peer's own link were 130 ms from clients to relays, 40 ms from relays to servers, and 110 ms from clients to servers.
+
+Some hosts lost half of their CPU time to other machines, and one such host spoils every tail. From the second cluster on, a fifth more hosts were started than needed,
+all ran an 8 s load, and those that lost most were left idle. The added delay's p99 in steady churn was then 42 ms at four times the size, against 89 ms.
+
+## First runs
+
+| Run | Commit | Result |
+|---|---|---|
+| One bridge, 6,667 users | efdc28a0 | **Invalid.** The bridge's tunnel was at 85% of its core with 440 Mbit/s, and its host lost 29% of its time. The network added 4.2 s at p99. With 14,946 of 20,000 descriptors open, the bridge refused sessions beyond 6,430 users. It used 2.1 cores. No stream broke and no promise was violated |
+| Three bridges, 5,000 users, 2 fronts | efdc28a0 | Added delay 89 ms. A third of the relays: p99 0.73 s on fixed lines, 2.9 s on mobile links. A bridge: new connection p99 4.9 s, and 3.4 s for users of the others. No violation |
+| `udp-cut`, 5,000 users | efdc28a0 | Added delay 18 ms. Stall p50 0.54 s and p99 1.17 s of 1,414. No stream broke in 70 s. 98% of the users had a relay at the end |
+| 15 bridges, 20,000 users, 3 fronts in use | b29cff33 | Added delay 42 ms in steady churn, and 1.75 s after the loss. A third of the relays: p50 2.0 s, p99 13.9 s. A third of the bridges: p99 10.3 s. Six offers waited 10.1 to 15.9 s, against P6. No stream of a healthy bridge broke |
+
+The first question cannot be answered on these hosts: 670 Mbit/s in each direction is beyond one tunnel. The load generator on one machine answers it instead.
+
+**The last run overloaded its fronts by accident.** The harness drew fronts from one link, which holds only some of them since links became short. So three of six fronts had 6,667 users each.
+That is near the target's share, so the result counts. The front hosts went from 60% to 93% CPU, of which the tunnel took a quarter, and stayed overloaded for over 20 s:
+
+- Each front spaced all standby requests by 1 s, and refused 22,000 carriers.
+- Clients closed a slow standby 2 to 3 s after the loss and opened another, which cost a handshake or was refused.
+- Clients with a healthy relay asked for a spare as soon as their front was slow. That made 25,000 offers in 35 s, against 50 a second before.
+
+The two smaller runs showed the same mechanisms mildly. A front whose host lost 42% of its time refused 6,204 carriers, although it used a tenth of its cores itself.
+The users of an overloaded bridge sent 420 offers for spares a second, all refused.

@@ -34,7 +34,9 @@ clients:
     traffic: *traffic
 phases:
   - {name: ramp, start: 0s}
-  - {name: steady, start: 90s}
+  - {name: steady, start: 85s}
+  # A stall that begins here can extend into the mass loss.
+  - {name: before_loss, start: 132s}
   - {name: third_lost, start: 140s}
   - {name: recovery, start: 144s}
   - {name: bridge_loss, start: 175s}

@@ -97,7 +97,7 @@ func (h *host) runClients(ctx context.Context, hostIndex int) error {
 
 func (h *host) listFrontAddresses() map[netip.AddrPort]bool {
 	addresses := map[netip.AddrPort]bool{}
-	for _, front := range h.deployment.GetLink().Bootstrap.Fronts {
+	for _, front := range h.deployment.Manifest.Directory.Fronts {
 		address, _ := netip.ParseAddrPort(strings.TrimPrefix(front.URL, "https://")) // Prepare wrote the URL.
 		addresses[address] = true
 	}

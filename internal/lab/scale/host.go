@@ -95,10 +95,10 @@ func (h *host) newRandom(name string) *rand.Rand {
 // drawLink returns a link with one front and one STUN server first, which spreads
 // the peers over them as DNS would.
 func (h *host) drawLink(random *rand.Rand) string {
-	link := h.deployment.GetLink()
-	index := random.IntN(len(link.Bootstrap.Fronts))
-	link.Bootstrap.Fronts = link.Bootstrap.Fronts[index : index+1]
-	servers := link.Bootstrap.STUNServers
+	link, fronts := h.deployment.GetLink(), h.deployment.Manifest.Directory.Fronts
+	index := random.IntN(len(fronts))
+	link.Bootstrap.Fronts = fronts[index : index+1]
+	servers := h.deployment.Manifest.Directory.STUNServers
 	index = random.IntN(len(servers))
 	link.Bootstrap.STUNServers = slices.Concat(servers[index:], servers[:index])
 	return link.String()
