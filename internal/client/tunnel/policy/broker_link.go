@@ -15,42 +15,48 @@ import (
 // clients to ask then serve a waiting session, and the others keep their spares.
 const minScarcityCheckDelay = 5 * time.Second
 
-// ownerPartition is the result of the last check.
+// ownerPartition is the result of the last check since the current owner lost its links to all brokers, or the zero value.
 type ownerPartition struct {
-	scarcity      signaling.Scarcity
+	isScarce      [nat.ClassCount]bool
 	nextCheckTime time.Time
 	// holdsScarceSlot means that the client had a spare, and that sessions waited for one of its slots.
 	holdsScarceSlot, releasesSpare bool
 }
 
+// hasResult reports whether a broker has answered a check.
+func (o *ownerPartition) hasResult() bool { return !o.nextCheckTime.IsZero() }
+
 func (p *Policy) recordScarcity(scarcity signaling.Scarcity) {
-	heldScarceSlot := p.partition != nil && p.partition.holdsScarceSlot
-	current := &ownerPartition{scarcity: scarcity, nextCheckTime: p.now.Add(time.Duration((1 + 2*p.drawJitter()) * float64(minScarcityCheckDelay)))}
-	p.partition = current
+	o, heldScarceSlot := &p.partition, p.partition.holdsScarceSlot
+	o.isScarce, o.nextCheckTime = scarcity.IsScarce, p.now.Add(time.Duration((1+2*p.drawJitter())*float64(minScarcityCheckDelay)))
+	o.isScarce[nat.Unknown] = slices.Contains(o.isScarce[:], true) // A relay that was matched before its measurement counts in every class.
 	// A client without a spare may request one, since the brokers refuse it a scarce slot.
-	current.holdsScarceSlot = p.hasSpare() && slices.ContainsFunc(p.matches, p.isSlotScarce)
+	o.holdsScarceSlot = p.hasSpare() && slices.ContainsFunc(p.listGranted(), p.isSlotScarce)
 	if p.needsPacing {
 		// The replacement may take longer than the resume window, so other clients get one interval to release theirs.
-		current.releasesSpare = current.holdsScarceSlot && heldScarceSlot
+		o.releasesSpare = o.holdsScarceSlot && heldScarceSlot
 	} else {
-		current.releasesSpare = current.holdsScarceSlot || !scarcity.IsComplete
+		o.releasesSpare = o.holdsScarceSlot || !scarcity.IsComplete
 	}
 }
 
-func (p *Policy) hasSpare() bool { return len(filterItems(p.matches, (*match).isGranted)) > 1 }
+func (p *Policy) listGranted() []*match { return filterItems(p.matches, (*match).isGranted) }
 
-func (p *Policy) mayHoldSpare() bool { return p.partition == nil || !p.partition.releasesSpare }
+func (p *Policy) hasSpare() bool { return len(p.listGranted()) > 1 }
 
-// isSlotScarce counts a relay that was matched before its measurement in every class.
-func (p *Policy) isSlotScarce(m *match) bool {
-	if p.partition == nil || !m.isGranted() {
-		return false
+func (p *Policy) isSlotScarce(m *match) bool { return p.partition.isScarce[m.grant.RelayClass] }
+
+// checkBrokers asks before the client releases its last relay, which it could not replace without them, and
+// while the answer could change the number of matches.
+func (p *Policy) checkBrokers() {
+	isDue := p.isUnusedFor(p.config.IdleTimeout, p.config.IdleTimeout)
+	if !p.current.notice.LacksBrokerLink {
+		p.partition = ownerPartition{}
+	} else if p.hasSpare() || p.partition.releasesSpare {
+		isDue = isDue || p.hasPassed(p.partition.nextCheckTime)
 	}
-	isScarce := p.partition.scarcity.IsScarce[:]
-	return isScarce[m.grant.RelayClass] || (m.grant.RelayClass == nat.Unknown && slices.Contains(isScarce, true))
-}
-
-// isScarcityCheckDue is false while no result could change the number of matches.
-func (p *Policy) isScarcityCheckDue() bool {
-	return p.lacksBrokerLink() && (p.partition == nil || ((p.hasSpare() || !p.mayHoldSpare()) && p.hasPassed(p.partition.nextCheckTime)))
+	if isDue && !p.isAwaitingBrokers {
+		p.isAwaitingBrokers = true
+		p.addAction(AwaitBrokers{})
+	}
 }

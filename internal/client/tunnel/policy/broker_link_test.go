@@ -6,6 +6,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 func TestSparesAreReleasedWhileOnlyTheOwnerLacksTheBrokers(t *testing.T) {
@@ -93,11 +94,13 @@ func TestSlotOfUnknownClassIsScarceWithAnyClass(t *testing.T) {
 		return &match{answerTime: time.Unix(1, 0), grant: rendezvous.Grant{RelayClass: class}}
 	}
 	for class := range nat.Class(nat.ClassCount) {
-		p := &Policy{partition: new(ownerPartition)}
+		p := New(Config{})
 		if p.isSlotScarce(newMatch(nat.Unknown)) {
 			t.Fatal("a slot is scarce although no class is")
 		}
-		p.partition.scarcity.IsScarce[class] = true
+		var scarcity signaling.Scarcity
+		scarcity.IsScarce[class] = true
+		p.recordScarcity(scarcity)
 		isUnknownScarce, isOpenScarce := p.isSlotScarce(newMatch(nat.Unknown)), p.isSlotScarce(newMatch(nat.Open))
 		if !isUnknownScarce || isOpenScarce != (class == nat.Open) {
 			t.Errorf("with class %s scarce, isSlotScarce is %t for an unknown relay and %t for an open one", class, isUnknownScarce, isOpenScarce)

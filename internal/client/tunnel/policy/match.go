@@ -15,8 +15,6 @@ const (
 	cutMatchAge, cutMatchBytes = 30 * time.Second, 64 << 10
 	// A relay's dial of a bridge and the first path take dialRoundTripCount round trips.
 	dialRoundTripCount = 5
-	// A client without resume priority keeps its last slot until lastReleaseTimeLeft remains of the resume window.
-	lastReleaseTimeLeft = 10 * time.Second
 )
 
 type matchState int
@@ -79,6 +77,9 @@ func (m *match) isPacing() bool {
 	return m.state < matchOpen && (m.request.IsPaced || m.grant.IsPaced)
 }
 
+func (p *Policy) listOpen() []*match    { return filterItems(p.matches, (*match).takesPaths) }
+func (p *Policy) listHealthy() []*match { return filterItems(p.matches, (*match).isHealthy) }
+
 func (p *Policy) findMatch(id MatchID) *match {
 	return findItem(p.matches, func(m *match) bool { return m.id == id })
 }
@@ -129,13 +130,7 @@ func (p *Policy) getReleaseTime(m *match) time.Time {
 // the slot of m, whose token is void.
 func (p *Policy) needsSlotForReplacement(m *match) bool {
 	urgent, timeLeft := p.getUrgentRetry(m.request.CarrierKind), p.getResumeTimeLeft()
-	if p.isConnected() || urgent.lastFailure == nil {
-		return false
-	}
-	if urgent.lastFailure.LacksPriority && timeLeft > lastReleaseTimeLeft {
-		return false // A waiting user would get the slot, and the bridge may only be paused.
-	}
-	return urgent.lastFailure.IndicatesFullPool() && p.hasPassed(urgent.getTime(timeLeft))
+	return !p.isConnected() && timeLeft < urgent.slotReleaseTimeLeft && p.hasPassed(urgent.getTime(timeLeft))
 }
 
 // abandonMatch closes m, which counts as a failure if it has connected and never worked, or was cut.

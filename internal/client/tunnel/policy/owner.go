@@ -2,7 +2,6 @@ package policy
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -17,6 +16,66 @@ const (
 	recoveryTimeout = 3 * time.Second
 )
 
+// OwnerState says whether new streams belong in another session, and why.
+type OwnerState int
+
+// An owner announces the exported states.
+const (
+	OwnerServing OwnerState = iota
+	OwnerDraining
+	// OwnerUpgrading means that the node stays, and that its new process may own the next session.
+	OwnerUpgrading
+	// OwnerExitDown means that the node reaches no canary, which may end.
+	OwnerExitDown
+	ownerUnreachable
+)
+
+// ownerRule says what to do about a primary session whose owner is in one state.
+type ownerRule struct {
+	needsSuccessor func(*Policy, *session) bool
+	// avoidsNode asks for another owner. A successor starts only while the client has fewer than maxSessions.
+	avoidsNode  bool
+	maxSessions int
+}
+
+// getOwnerRule waits for a new stream after an upgrade, which all sessions of a node hear of at once,
+// and while the exit is down, which may end or hold for every node.
+func (s *session) getOwnerRule() ownerRule {
+	state, leaveAtOnce := s.notice.State, ownerRule{func(*Policy, *session) bool { return true }, true, maxSessions}
+	if s.isOwnerUnreachable {
+		state = ownerUnreachable
+	}
+	return [...]ownerRule{
+		OwnerServing:     {func(p *Policy, s *session) bool { return p.hasNewStream && p.isConfinedToStandby(s) }, true, maxSessions},
+		OwnerDraining:    leaveAtOnce,
+		OwnerUpgrading:   {func(p *Policy, s *session) bool { return p.hasNewStream || !s.hasStreams() }, false, maxSessions},
+		OwnerExitDown:    {func(p *Policy, _ *session) bool { return p.hasNewStream }, true, maxExitDownSessions},
+		ownerUnreachable: leaveAtOnce,
+	}[state]
+}
+
+// relayEvidence is what the relays that are connected to other nodes show of an owner, from the weakest.
+type relayEvidence int
+
+const (
+	evidenceNone relayEvidence = iota
+	// evidenceForwardingFailed: such a node does not pass the session's packets.
+	evidenceForwardingFailed
+	// evidenceRelayLeft: a relay has left the owner, and has not worked since.
+	evidenceRelayLeft
+)
+
+func (p *Policy) getRelayEvidence(s *session) (evidence relayEvidence) {
+	for _, m := range filterItems(p.matches, s.isForwardedBy) {
+		if m.previousBridge == s.owner {
+			return evidenceRelayLeft
+		} else if p.hasRouteFailed(s, m) {
+			evidence = evidenceForwardingFailed
+		}
+	}
+	return evidence
+}
+
 // getRoundTrip returns that of the fastest healthy path over a relay, or the largest duration.
 func (s *session) getRoundTrip() time.Duration {
 	shortest := time.Duration(math.MaxInt64)
@@ -26,20 +85,15 @@ func (s *session) getRoundTrip() time.Duration {
 	return shortest
 }
 
-func (s *session) isAvailable() bool { return s.hasHealthyPath && !s.notice.IsDraining }
+func (s *session) isAvailable() bool { return s.hasHealthyPath && s.notice.State == OwnerServing }
 
 // canTakeStreams reports whether s may become the primary session. New streams do not return to a slow
 // owner, whose own notice takes several of its round trips.
 func (p *Policy) canTakeStreams(s *session) bool {
-	if !s.isAvailable() {
-		return false
+	if s == p.primary || !p.primary.isAvailable() {
+		return s.isAvailable()
 	}
-	if p.primary == nil || s == p.primary || !p.primary.isAvailable() {
-		return true
-	}
-	roundTrip := s.getRoundTrip()
-	isSlow := roundTrip >= max(minSlowRoundTrip, slowRoundTripFactor*p.primary.getRoundTrip())
-	return !isSlow && p.hasElapsed(s.relayLossTime, recoveryTimeout)
+	return s.isAvailable() && s.getRoundTrip() < max(minSlowRoundTrip, slowRoundTripFactor*p.primary.getRoundTrip()) && p.hasElapsed(s.relayLossTime, recoveryTimeout)
 }
 
 // isOwnerLost reports whether the owner of s seems lost, while another node can be reached.
@@ -59,41 +113,20 @@ func (p *Policy) isOwnerLost(s *session) bool {
 	case s.paths.hasState(PathResponsive) || s.standby.state == PathResponsive:
 		return false
 	}
-	return p.hasRelayLeft(s) || p.hasForwardingFailed(s)
+	return p.getRelayEvidence(s) != evidenceNone
 }
 
 // isOwnerOnlyLate reports whether the silence of s is probably an overload. A node with a slow link
 // announces one too, but relays then leave it for a node that answers.
 func (p *Policy) isOwnerOnlyLate(s *session) bool {
-	if p.hasRelayLeft(s) {
+	if p.getRelayEvidence(s) == evidenceRelayLeft {
 		return !p.hasElapsed(p.silences.bridgeRecoveryTime, slowBridgeTTL)
 	}
 	return p.isBridgeSlow()
 }
 
-// hasRelayLeft reports whether a relay has left the owner of s for another node, and has not worked since.
-func (p *Policy) hasRelayLeft(s *session) bool {
-	return slices.ContainsFunc(p.matches, func(m *match) bool { return m.isForwardedTo(s) && m.previousBridge == s.owner })
-}
-
-func (p *Policy) hasForwardingFailed(s *session) bool {
-	return slices.ContainsFunc(p.matches, func(m *match) bool { return m.isForwardedTo(s) && p.hasRouteFailed(s, m) })
-}
-
 // isConfinedToStandby reports whether only the standby reaches the owner of s, although relays reach other nodes.
 func (p *Policy) isConfinedToStandby(s *session) bool {
-	return s.isConnected && ((p.hasRelayLeft(s) && p.hasElapsed(s.relayTime, liveRelaySilence)) || (p.hasForwardingFailed(s) && p.hasElapsed(s.relayTime, minBridgeSilence)))
-}
-
-// needsSuccessor waits for a new stream after an upgrade, which all sessions of a node hear of at once,
-// and while the exit is down, which may end or hold for every node.
-func (p *Policy) needsSuccessor(s *session) bool {
-	switch {
-	case s.isOwnerUnreachable:
-		return true
-	case p.hasNewStream:
-		return s.notice.IsDraining || p.isConfinedToStandby(s)
-	}
-	canWait := s.notice.IsExitDown || (s.notice.IsUpgrade && s.hasStreams())
-	return s.notice.IsDraining && !canWait
+	timeouts := [...]time.Duration{evidenceNone: math.MaxInt64, evidenceForwardingFailed: minBridgeSilence, evidenceRelayLeft: liveRelaySilence}
+	return s.isConnected && p.now.Sub(s.relayTime) >= timeouts[p.getRelayEvidence(s)]
 }

@@ -136,7 +136,7 @@ func (p *Policy) isPathDue(a *path) bool {
 // because each one that is answered makes a session at some bridge.
 func (p *Policy) openPaths() {
 	for _, s := range p.sessions {
-		for _, m := range filterItems(p.matches, (*match).takesPaths) {
+		for _, m := range p.listOpen() {
 			next := p.findPath(PathID{s.id, m.id})
 			if next == nil {
 				next = &path{session: s, match: m}

@@ -27,6 +27,8 @@ func (m *match) isForwardedTo(s *session) bool {
 	return m.hop.Status == carrier.HopConnected && m.hasReachedBridge() && s.owner != "" && m.hop.Bridge != s.owner
 }
 
+func (s *session) isForwardedBy(m *match) bool { return m.isForwardedTo(s) }
+
 // changeHop attaches the sessions again if the relay has replaced its WebSocket.
 func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 	if hop.Generation != m.hop.Generation {
@@ -47,17 +49,20 @@ func (p *Policy) requestRedials() {
 	if p.isOverloaded() {
 		interval = max(interval, clampToResumeWindow(overloadedSilence, p.getResumeTimeLeft()))
 	}
-	for _, m := range filterItems(p.matches, func(m *match) bool {
-		return m.takesPaths() && m.hasStableHop()
-	}) {
-		var request carrier.RedialRequest
-		target := p.chooseRedialTarget(m)
-		if target != nil && m.isForwardedTo(target) {
-			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
-		} else if request = p.getLeaveRequest(m); !request.AvoidsBridge {
-			continue
+	if owner := cmp.Or(p.primary.owner, p.routedOwner); owner != p.routedOwner {
+		p.routedOwner = owner
+		// Each ingress was chosen without that owner. After the loss of one, a redial would delay the streams that have waited.
+		isAfterLoss := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerUnreachable })
+		for _, m := range p.matches {
+			m.needsDirectRoute = !isAfterLoss
 		}
-		if p.hasElapsed(m.redialTime, interval) {
+	}
+	for _, m := range filterItems(p.listOpen(), (*match).hasStableHop) {
+		target, request := p.chooseRedialTarget(m), p.getLeaveRequest(m)
+		if m.isForwardedTo(target) {
+			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
+		}
+		if request.Bridge != "" && p.hasElapsed(m.redialTime, interval) {
 			m.hop.IsRedialing, m.redialTime, p.redialTime = true, p.now, p.now
 			if !request.AvoidsBridge {
 				target.redialTime, m.needsDirectRoute = p.now, false
@@ -71,7 +76,7 @@ func (p *Policy) requestRedials() {
 // waits, or the zero value. Only one relay is asked, since a busy node is late for all of its clients.
 func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	s := p.primary
-	hasOtherLeft := slices.ContainsFunc(filterItems(p.matches, (*match).isRelayLive), func(other *match) bool { return other.isForwardedTo(s) })
+	hasOtherLeft := slices.ContainsFunc(filterItems(p.matches, (*match).isRelayLive), s.isForwardedBy)
 	isOnLostOwner := slices.ContainsFunc(p.sessions, func(lost *session) bool { return lost.isOwnerUnreachable && lost.owner == m.hop.Bridge })
 	switch {
 	case isOnLostOwner && !s.hasHealthyPath && !s.isOwnerUnreachable:
@@ -88,12 +93,13 @@ func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	return carrier.RedialRequest{}
 }
 
-// chooseRedialTarget returns the session whose owner m should reach directly, or nil. Working
+// chooseRedialTarget returns the session whose owner m should reach directly, or noSession. Working
 // matches move one at a time, so that another carries the traffic meanwhile.
 func (p *Policy) chooseRedialTarget(m *match) *session {
-	waiting, resuming := p.getWaitingSession(), p.chooseResumingSession(m)
-	isOtherMoving := slices.ContainsFunc(p.matches, func(other *match) bool {
-		return other.takesPaths() && (other.hop.IsRedialing || (other.previousBridge != "" && other.fault == faultNone))
+	waiting := p.getWaitingSession()
+	resuming, nextMatch := p.chooseResumeRedial()
+	isOtherMoving := slices.ContainsFunc(p.listOpen(), func(other *match) bool {
+		return other.hop.IsRedialing || (other.previousBridge != "" && other.fault == faultNone)
 	})
 	switch target := p.findResumeTarget(m); {
 	case m.previousBridge == waiting.owner && !p.hasElapsed(m.hopTime, longResumeDelay): // The relay has just found it silent.
@@ -103,34 +109,29 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 	case target != nil && m.canMoveFor(target):
 		return target // The redial of another relay may take as long as this attempt has.
 	case isOtherMoving:
-	case resuming != nil && p.isNextToRedial(m, resuming):
+	case m == nextMatch:
 		return resuming
 	case m.needsDirectRoute && p.primary.hasHealthyPath:
 		return p.primary
 	}
-	return nil
+	return &p.noSession
 }
 
-// chooseResumingSession returns a session that may have the relay of m dial its owner, or nil. It is the one
-// whose owner was dialed least recently, so that neither an older session nor a lost owner starves another.
-func (p *Policy) chooseResumingSession(m *match) *session {
-	candidates := filterItems(p.sessions, func(s *session) bool {
-		return s.isAwaitingRelay() && m.isForwardedTo(s) && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) && m.canMoveFor(s)
-	})
-	if len(candidates) == 0 {
-		return nil
+// chooseResumeRedial returns a session that awaits a relay and a working match that may dial its owner, or nil. Each is the
+// one that was in a redial least recently, so that neither an older session nor a lost owner starves another.
+func (p *Policy) chooseResumeRedial() (*session, *match) {
+	waiting := filterItems(p.sessions, (*session).isAwaitingRelay)
+	slices.SortStableFunc(waiting, func(a, b *session) int { return a.redialTime.Compare(b.redialTime) })
+	for _, s := range waiting {
+		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.isForwardedTo(s) && m.canMoveFor(s) })
+		if len(candidates) > 0 && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) {
+			return s, slices.MinFunc(candidates, func(a, b *match) int { return a.redialTime.Compare(b.redialTime) })
+		}
 	}
-	return slices.MinFunc(candidates, func(a, b *session) int { return a.redialTime.Compare(b.redialTime) })
+	return nil, nil
 }
 
 // canMoveFor reports whether the resuming session s may take the relay of m from the other sessions.
 func (m *match) canMoveFor(s *session) bool {
 	return s.observed.ResumeTimeLeft <= minResumeTimeLeft || !slices.ContainsFunc(m.paths, func(a *path) bool { return a.session.hasStreams() && a.isOnlyHealthyPath() })
-}
-
-// isNextToRedial reports whether no relay that could dial the owner of s was asked less recently than that of m.
-func (p *Policy) isNextToRedial(m *match, s *session) bool {
-	return !slices.ContainsFunc(p.matches, func(other *match) bool {
-		return other.isHealthy() && other.isForwardedTo(s) && other.canMoveFor(s) && other.redialTime.Before(m.redialTime)
-	})
 }

@@ -31,13 +31,13 @@ func (p *Policy) isResumeOverdue(s *session) bool {
 	return s.isAwaitingRelay() && p.hasElapsed(s.relayTime, timeout) && !p.hasElapsed(s.relayTime, maxBridgeSilence)
 }
 
-// isResumeAttemptFor reports whether m was requested for the overdue resume of s, and may still reach its owner.
+// isResumeAttemptFor reports whether m was requested for the resume of s, which is overdue, and may still reach its owner.
 func (p *Policy) isResumeAttemptFor(m *match, s *session) bool {
-	return m.request.Kind == signaling.KindResume && m.request.OwnerHint == s.owner && m.requestTime.After(s.relayTime) && p.isResumeOverdue(s) &&
+	return m.request.Kind == signaling.KindResume && m.request.OwnerHint == s.owner && m.requestTime.After(s.relayTime) &&
 		(m.state < matchOpen || !p.hasElapsed(m.openTime, p.scaleTimeout(minBridgeSilence, 8)))
 }
 
 // findResumeTarget returns the session for which m is a resume attempt, or nil.
 func (p *Policy) findResumeTarget(m *match) *session {
-	return findItem(p.sessions, func(s *session) bool { return p.isResumeAttemptFor(m, s) })
+	return findItem(filterItems(p.sessions, p.isResumeOverdue), func(s *session) bool { return p.isResumeAttemptFor(m, s) })
 }

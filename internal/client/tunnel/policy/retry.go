@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
@@ -17,6 +18,9 @@ const (
 	immediateRetryCount = 16
 	// resumeAttemptCount attempts fit in whatever remains of the resume window.
 	resumeAttemptCount = 8
+	// A client without resume priority keeps its last slot until lastReleaseTimeLeft remains of the resume window.
+	// A waiting user would get it, and the bridge may only be paused.
+	lastReleaseTimeLeft = 10 * time.Second
 )
 
 // retry paces one kind of request. It outlives sessions, because a network that failed one
@@ -25,6 +29,10 @@ type retry struct {
 	lastFailure *rendezvous.Failure
 	failureTime time.Time
 	delay       time.Duration
+	// hasHint means that the brokers have named the delay. isBridgeFailure means that a carrier opened and delivered nothing.
+	hasHint, isBridgeFailure bool
+	// With less than slotReleaseTimeLeft of the resume window, the next request may need the slot of a useless match.
+	slotReleaseTimeLeft time.Duration
 	// matchFailureCount counts the matches that carried no data.
 	signalingFailureCount, matchFailureCount int
 }
@@ -60,6 +68,7 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r, isUrgent := p.getRetry(m.request), m.request.Kind != signaling.KindSpare
 	p.lacksBrokers = failure.IndicatesNoBroker()
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
+	r.hasHint, r.isBridgeFailure, r.slotReleaseTimeLeft = r.delay > 0, failure.Stage == rendezvous.StageBridge, getSlotReleaseTimeLeft(failure)
 	switch {
 	case isUrgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0:
 		// needsReplacement paces these. If they counted, the backoff after the resume window would start at its limit.
@@ -82,6 +91,16 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	}
 }
 
+func getSlotReleaseTimeLeft(failure *rendezvous.Failure) time.Duration {
+	switch {
+	case !failure.IndicatesFullPool():
+		return 0
+	case failure.LacksPriority:
+		return lastReleaseTimeLeft
+	}
+	return math.MaxInt64
+}
+
 // getMaxSpareDelay is long for a retest that STUN cannot replace. udpBlock paces the others.
 func (p *Policy) getMaxSpareDelay(m *match) time.Duration {
 	if p.isRetest(m) && m.grant.HasMapping {
@@ -100,7 +119,7 @@ func (p *Policy) drawRemainingDelay(startTime time.Time, limit time.Duration, fa
 // getTime returns when the next request may start. resumeTimeLeft is positive
 // if streams break unless a session reconnects within it.
 func (r *retry) getTime(resumeTimeLeft time.Duration) time.Time {
-	if resumeTimeLeft > 0 && r.lastFailure != nil && r.lastFailure.Stage == rendezvous.StageBridge {
+	if resumeTimeLeft > 0 && r.isBridgeFailure {
 		return r.failureTime // needsReplacement paces these.
 	}
 	return r.failureTime.Add(clampToResumeWindow(r.delay, resumeTimeLeft))

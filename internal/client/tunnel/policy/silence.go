@@ -41,7 +41,7 @@ func (p *Policy) isSilent(m *match) bool {
 
 // isOverloaded ignores the notice of an older session while the primary one works.
 func (p *Policy) isOverloaded() bool {
-	return slices.ContainsFunc(p.sessions, func(s *session) bool { return s.notice.IsOverloaded && (s == p.primary || !p.isPrimaryWorking()) })
+	return slices.ContainsFunc(p.sessions, func(s *session) bool { return s.notice.IsOverloaded && (s == p.primary || !p.primary.isConnected) })
 }
 
 // isBridgeSlow reports whether silence probably means overload rather than a failure.
@@ -51,7 +51,7 @@ func (p *Policy) isBridgeSlow() bool {
 
 // updateSilences derives the state of matches and sessions from that of their paths.
 func (p *Policy) updateSilences() {
-	for _, m := range filterItems(p.matches, (*match).takesPaths) {
+	for _, m := range p.listOpen() {
 		isUsable := slices.ContainsFunc(m.paths, (*path).isHealthy)
 		switch {
 		case isUsable && !p.isFlowInterrupted(m):

@@ -497,12 +497,15 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	notice := OwnerNotified{Session: id}
 	if model.owner != "" {
 		notice.IsScarce, notice.MustReleaseOpenRelays, notice.LacksBrokerLink = s.notice.IsScarce, s.notice.MustReleaseOpenRelays, s.notice.LacksBrokerLink
-		notice.HasTickets, notice.IsDraining, notice.IsOverloaded = true, s.bridges[model.owner].isDraining, s.bridges[model.owner].isOverloaded
-		if !notice.IsDraining && model.upgradeCount < s.bridges[model.owner].upgradeCount {
-			notice.IsDraining, notice.IsUpgrade = true, true
-		}
-		if !notice.IsDraining && s.bridges[model.owner].isExitDown {
-			notice.IsDraining, notice.IsExitDown = true, true
+		owner := s.bridges[model.owner]
+		notice.HasTickets, notice.IsOverloaded = true, owner.isOverloaded
+		switch {
+		case owner.isDraining:
+			notice.State = OwnerDraining
+		case model.upgradeCount < owner.upgradeCount:
+			notice.State = OwnerUpgrading
+		case owner.isExitDown:
+			notice.State = OwnerExitDown
 		}
 	}
 	observed := SessionObserved{

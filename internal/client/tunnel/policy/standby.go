@@ -56,14 +56,22 @@ func (s *session) isReportedSilent() bool {
 }
 
 // observeStandby keeps the report of an earlier standby until the owner has answered this one.
-func (s *session) observeStandby(observed StandbyObservation) {
+func (p *Policy) observeStandby(s *session, observed StandbyObservation) {
 	if s.standby.state == pathWaiting {
 		return
 	}
 	s.standby.state = max(observed.State, PathOpening)
-	if observed.IsBridgeSilent || observed.State > PathOpening {
-		s.setSilenceReport(observed.IsBridgeSilent)
+	if observed.IsBridgeSilent {
+		s.setSilenceReport(true)
+		// A slow owner makes the uplink seem throttled, and could not attach another standby in time.
+		s.holdStandby(p.now.Add(standbyIdleTimeout))
+	} else if observed.State > PathOpening {
+		s.setSilenceReport(false)
 	}
+}
+
+func (s *session) holdStandby(endTime time.Time) {
+	s.standbyEndTime = getLaterTime(s.standbyEndTime, endTime)
 }
 
 func (p *Policy) endStandby(s *session, event StandbyEnded) {
@@ -95,10 +103,8 @@ func (p *Policy) needsStandby(s *session) bool {
 	if s.owner == "" {
 		return s == p.primary && p.hasPassed(s.standbyCreateTime)
 	}
-	isAffordable := !p.config.IsMetered && !s.observed.IsThrottled
-	// A slow owner makes the uplink seem throttled, and could not attach another standby in time.
-	return !p.hasElapsed(s.relayLossTime, standbyLinger) || (isAffordable && !p.hasElapsed(s.activeTime, standbyIdleTimeout)) ||
-		!p.hasElapsed(s.silenceReportTime, standbyIdleTimeout)
+	s.holdStandby(s.relayLossTime.Add(standbyLinger))
+	return !p.hasPassed(s.standbyEndTime) || (!p.config.IsMetered && !s.observed.IsThrottled && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
 }
 
 // getStandbyRetryTime ignores a failure from before the loss of the relays, since a front
@@ -143,7 +149,7 @@ func (p *Policy) openStandby(s *session) {
 // It follows the session's data, for which a phone's radio is awake already.
 func (p *Policy) checkStandby() {
 	s := p.current
-	if s.standby.state == PathResponsive && len(filterItems(p.matches, (*match).isHealthy)) == 1 && p.config.MaxMatches > 1 &&
+	if s.standby.state == PathResponsive && len(p.listHealthy()) == 1 && p.config.MaxMatches > 1 &&
 		s.activeTime.After(p.checkTime) && p.hasPassed(p.nextCheckTime) {
 		p.checkTime, p.nextCheckTime = p.now, p.now.Add(time.Duration((1+p.drawJitter()/4)*float64(minCheckInterval)))
 		p.addAction(CheckStandby{s.id})

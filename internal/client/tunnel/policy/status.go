@@ -54,11 +54,11 @@ func (s Status) IsOnRelay() bool { return s.State == StateConnected && !s.IsOnSt
 
 // GetStatus returns the status as of the last Decide.
 func (p *Policy) GetStatus() Status {
-	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(filterItems(p.matches, (*match).isHealthy))}
+	status := Status{State: StateIdle, SessionCount: len(p.sessions), MatchCount: len(p.listHealthy())}
 	for _, s := range p.sessions {
 		status.StreamCount += s.observed.StreamCount
 	}
-	if p.current == nil {
+	if p.current == &p.noSession {
 		if p.isClosed {
 			status.State = StateClosed
 		}
@@ -68,7 +68,7 @@ func (p *Policy) GetStatus() Status {
 	if p.current.notice.IsOverloaded {
 		status.Bridge = BridgeOverloaded
 	}
-	if connected := cmp.Or(p.findFallback(), p.current); connected.isConnected {
+	if connected := cmp.Or(p.fallback, p.current); connected.isConnected {
 		if !connected.hasHealthyPath {
 			status.IsOnStandby, status.Failure = true, p.getLastFailure()
 		}

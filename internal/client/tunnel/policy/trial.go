@@ -70,7 +70,7 @@ func (c *trialCause) observe(now time.Time, backlog time.Duration, isPresent boo
 
 // updateTransfer returns how many matches the client should have, which is at least minCount.
 func (p *Policy) updateTransfer(minCount int) int {
-	t, working := &p.transfer, p.listByRate()
+	t, working := &p.transfer, sortByRate(p.listHealthy())
 	observed := p.getBusiestSession().observed
 	if observed.BacklogDuration > 0 {
 		p.scheduleAfter(busyInterval)
@@ -121,7 +121,7 @@ func (p *Policy) getBusiestSession() *session {
 }
 
 func (p *Policy) mayTryMatches() bool {
-	return !p.current.notice.IsScarce && p.partition == nil && p.canFurtherMatchHelp()
+	return !p.current.notice.IsScarce && !p.partition.hasResult() && p.canFurtherMatchHelp()
 }
 
 func (p *Policy) canFurtherMatchHelp() bool {
@@ -132,12 +132,10 @@ func (p *Policy) isAttachingLate(m *match) bool {
 	return m.state == matchOpen && p.hasElapsed(m.openTime, p.scaleTimeout(minSlowSilence, 4))
 }
 
-// listByRate returns the working matches, the fastest first. Without a transfer that is the oldest,
-// whose relay tends to stay longest.
-func (p *Policy) listByRate() []*match {
-	working := filterItems(p.matches, (*match).isHealthy)
-	slices.SortStableFunc(working, func(a, b *match) int { return cmp.Compare(b.paths.sumRates(), a.paths.sumRates()) })
-	return working
+// sortByRate puts the fastest first. Without a transfer that is the oldest, whose relay tends to stay longest.
+func sortByRate(matches []*match) []*match {
+	slices.SortStableFunc(matches, func(a, b *match) int { return cmp.Compare(b.paths.sumRates(), a.paths.sumRates()) })
+	return matches
 }
 
 // isSlow reports whether a censor may have throttled m, or its relay is too narrow to be a spare.
