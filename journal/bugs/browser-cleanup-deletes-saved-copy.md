@@ -29,7 +29,12 @@ Three rules on the file alone came first, and each left a case: its birth time, 
   and saved images would no longer be opened by Firefox itself. That risks more than this bug does.
 
 **Cost.** A file for another program must be saved first, and so stays on the disk. A download that finishes while no Pathfrost process watches stays, but a browser without a client has no network.
-A file with the name of an incomplete download, such as `vacation.mp4.part`, is kept if others can read it, since Firefox creates its own with mode 0600. A private one cannot be told from Firefox's.
 
-**Test.** `TestSavedCopyWithOnlyTheModeOfADownloadIsKept`, `TestDownloadIsDeletedUnlessItHasTheModeOfASavedFile`, `TestClientRecordsTheDownloadsOfABrowserThatOutlivesItsParent`, and
+**Incomplete downloads.** These were first deleted by name and mode alone, so a user's private `vacation.mp4.part` was lost. They now need a record too.
+`strace` of Firefox 153 shows that it creates and deletes an empty `NAME` in `tmp` just before each `NAME.part`, in 3 of 3 downloads. The watcher records only a `.part` file that follows this pair, or is renamed from a recorded one.
+Asking which process has the file open was rejected: Firefox closed a small download after 11 ms, and left it in `tmp`.
+macOS reports no file that lives so briefly. There every such name that appears under a watcher is recorded, since leaving each unaccepted download on the disk would be worse.
+If a later Firefox drops the empty file, its downloads stay, and `TestCrashedBrowserLeavesNoTraceOfAnyWindow` fails.
+
+**Test.** `TestOnlyFirefoxsIncompleteDownloadsAreDeleted`, `TestSavedCopyWithOnlyTheModeOfADownloadIsKept`, `TestDownloadIsDeletedUnlessItHasTheModeOfASavedFile`, `TestClientRecordsTheDownloadsOfABrowserThatOutlivesItsParent`, and
 `TestCrashedBrowserLeavesNoTraceOfAnyWindow` with Debian's Firefox.

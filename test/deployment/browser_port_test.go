@@ -30,7 +30,8 @@ func TestBrowserThatOutlivesTheClientUsesNoOtherProgram(t *testing.T) {
 
 	// The mock browser holds no lock on the profile, so the client takes this for an exited browser's download.
 	const downloadPath = ".config/pathfrost/client/browser/firefox-1080/tmp/download.part"
-	user.runScript(t, "umask 077; echo content > "+downloadPath)
+	const recordPath = ".config/pathfrost/client/browser/firefox-1080/download-records/$(printf download.part | sha256sum | cut -c -64)"
+	user.runScript(t, "umask 077; echo content > "+downloadPath+"; touch "+recordPath)
 	user.startClient(t, "")
 	user.waitForSuccess(t, "test ! -e "+downloadPath)
 	user.waitForSuccess(t, "curl -sSf --socks5-hostname 127.0.0.1:"+port+" https://"+originName)

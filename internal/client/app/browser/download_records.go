@@ -23,14 +23,23 @@ func getRecordPath(info fs.FileInfo) string {
 	return filepath.Join(recordDirectoryName, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %d %d", info.Name(), info.Size(), info.ModTime().UnixNano()))))
 }
 
+// getPartRecordPath identifies an incomplete download by its name alone, since it grows until Firefox ends.
+func getPartRecordPath(name string) string {
+	return filepath.Join(recordDirectoryName, fmt.Sprintf("%x", sha256.Sum256([]byte(name))))
+}
+
+func hasRecord(profile *os.Root, recordPath string) bool {
+	_, err := profile.Stat(recordPath)
+	return err == nil
+}
+
 // isFirefoxTemporaryFile reports whether Firefox made the file for a download that the user has not saved. A
 // download that Firefox only opens is first empty, then private, and finally read-only. A saved one gets defaultMode.
 func isFirefoxTemporaryFile(profile *os.Root, info fs.FileInfo, defaultMode fs.FileMode) bool {
 	if firefoxPartPattern.MatchString(info.Name()) {
-		return !hasSharedMode(info)
+		return hasRecord(profile, getPartRecordPath(info.Name())) && !hasSharedMode(info)
 	}
-	_, err := profile.Stat(getRecordPath(info))
-	return err == nil && (info.Size() == 0 || info.Mode() != defaultMode)
+	return hasRecord(profile, getRecordPath(info)) && (info.Size() == 0 || info.Mode() != defaultMode)
 }
 
 // hasSharedMode reports whether other users have access to the file, which Firefox gives to no unsaved download.

@@ -34,8 +34,11 @@ type downloadWatcher struct {
 	flushName string
 	done      chan struct{}
 
-	// pairsRenames is false where a Create event does not name a renamed file's earlier path.
-	pairsRenames bool
+	// hasExactEvents is false where events come from listings of the directory. They then
+	// miss a file that is deleted at once, and do not name a renamed file's earlier path.
+	hasExactEvents bool
+	// emptyPath is that of the last created file, unless it was written to. removedPath is that of the last such file to be deleted.
+	emptyPath, removedPath string
 	// parts has the incomplete downloads by path. A value is nil if the file was gone before it was examined.
 	parts map[string]fs.FileInfo
 	// finishing has the size of each download that was renamed within maxFinishDelay, by path.
@@ -57,7 +60,7 @@ func watchDownloads(profileDirectory string) (*downloadWatcher, error) {
 	}
 	w := &downloadWatcher{
 		profile: profile, flushName: ".flush-" + rand.Text(), done: make(chan struct{}),
-		pairsRenames: runtime.GOOS == "linux" || runtime.GOOS == "windows", parts: map[string]fs.FileInfo{}, finishing: map[string]finishingDownload{},
+		hasExactEvents: runtime.GOOS == "linux" || runtime.GOOS == "windows", parts: map[string]fs.FileInfo{}, finishing: map[string]finishingDownload{},
 	}
 	if w.events, err = fsnotify.NewWatcher(); err != nil {
 		_ = profile.Close()
@@ -67,7 +70,7 @@ func watchDownloads(profileDirectory string) (*downloadWatcher, error) {
 	// A download that is in progress has no Create event.
 	entries, _ := fs.ReadDir(profile.FS(), temporaryDirectoryName)
 	for _, entry := range entries {
-		if firefoxPartPattern.MatchString(entry.Name()) {
+		if hasRecord(profile, getPartRecordPath(entry.Name())) {
 			w.parts[filepath.Join(profileDirectory, temporaryDirectoryName, entry.Name())], _ = entry.Info()
 		}
 	}
@@ -111,12 +114,13 @@ func (w *downloadWatcher) stop() {
 func (w *downloadWatcher) handleEvent(event fsnotify.Event) {
 	name := filepath.Base(event.Name)
 	info, err := w.profile.Lstat(filepath.Join(temporaryDirectoryName, name))
+	isDownloadStart := w.detectDownloadStart(event)
 	switch isCreated := event.Has(fsnotify.Create); {
 	case firefoxPartPattern.MatchString(name):
-		if isCreated {
-			w.takeRenamedPart(event, info)
+		if isCreated && (w.takeRenamedPart(event, info) != "" || isDownloadStart) {
 			w.parts[event.Name], w.lastStartTime = info, time.Now()
-		} else if event.Has(fsnotify.Remove) && w.pairsRenames {
+			_ = w.profile.WriteFile(getPartRecordPath(name), nil, 0o600) // Without a record, the download stays.
+		} else if event.Has(fsnotify.Remove) && w.hasExactEvents {
 			delete(w.parts, event.Name)
 		}
 		return
@@ -140,12 +144,29 @@ func (w *downloadWatcher) handleEvent(event fsnotify.Event) {
 	w.forgetSavedFile(event.Name, info)
 }
 
+// detectDownloadStart reports whether event may create a download. Just before NAME.part, Firefox creates and deletes an
+// empty file NAME, to learn whether that name is executable. A copy of an incomplete download has no such predecessor.
+func (w *downloadWatcher) detectDownloadStart(event fsnotify.Event) bool {
+	switch {
+	case event.Has(fsnotify.Create):
+		isStart := event.Name == w.removedPath+".part"
+		w.emptyPath, w.removedPath = event.Name, ""
+		return isStart || !w.hasExactEvents
+	case event.Name != w.emptyPath:
+	case event.Has(fsnotify.Remove):
+		w.removedPath = event.Name
+	case event.Has(fsnotify.Write):
+		w.emptyPath = ""
+	}
+	return false
+}
+
 // takeRenamedPart removes from parts, and returns, the path from which the created file was renamed, or "". info may be nil.
 func (w *downloadWatcher) takeRenamedPart(created fsnotify.Event, info fs.FileInfo) string {
 	for path, partInfo := range w.parts {
 		// Only the text of an event has the earlier path. Where it never does, file systems reuse no inode number.
 		isRenamed := strings.HasSuffix(created.String(), "← "+strconv.Quote(path))
-		if !w.pairsRenames && info != nil && partInfo != nil {
+		if !w.hasExactEvents && info != nil && partInfo != nil {
 			isRenamed = os.SameFile(info, partInfo)
 		}
 		if isRenamed {

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -25,13 +26,18 @@ const partName = "uA1W-Rzu.webp.part"
 // isKeptAfterFirefoxExits calls writeFile while a mock Firefox runs with umask, for a path in its temporary directory.
 func isKeptAfterFirefoxExits(t *testing.T, umask int, writeFile func(path string)) bool {
 	t.Helper()
+	return isNamedFileKeptAfterFirefoxExits(t, umask, "vacation.webp", writeFile)
+}
+
+func isNamedFileKeptAfterFirefoxExits(t *testing.T, umask int, name string, writeFile func(path string)) bool {
+	t.Helper()
 	executableDirectory := t.TempDir()
 	t.Setenv("PATH", executableDirectory)
 	require.NoError(t, os.Symlink("/bin/true", filepath.Join(executableDirectory, Firefox)))
 	defer syscall.Umask(syscall.Umask(umask))
 	process, err := Start(Options{Name: Firefox, StateDirectory: t.TempDir(), Proxy: Proxy{netip.MustParseAddrPort("127.0.0.1:0"), 1080}})
 	require.NoError(t, err)
-	path := filepath.Join(process.profileDirectory, temporaryDirectoryName, "vacation.webp")
+	path := filepath.Join(process.profileDirectory, temporaryDirectoryName, name)
 	writeFile(path)
 	require.NoError(t, process.Wait())
 	entries, err := os.ReadDir(filepath.Dir(path))
@@ -45,8 +51,14 @@ func isKeptAfterFirefoxExits(t *testing.T, umask int, writeFile func(path string
 
 // startDownload and finishDownload make the changes that Firefox 153 makes.
 func startDownload(t *testing.T, path string) {
-	createFile(t, filepath.Join(filepath.Dir(path), partName), "a", 0o600)
+	createPart(t, filepath.Join(filepath.Dir(path), partName))
 	createFile(t, path, "", 0o600)
+}
+
+func createPart(t *testing.T, path string) {
+	createFile(t, strings.TrimSuffix(path, ".part"), "", 0o600)
+	require.NoError(t, os.Remove(strings.TrimSuffix(path, ".part")))
+	createFile(t, path, "a", 0o600)
 }
 
 func finishDownload(t *testing.T, path string, mode fs.FileMode) {
@@ -106,7 +118,7 @@ func TestSavedCopyWithOnlyTheModeOfADownloadIsKept(t *testing.T) {
 			},
 			"a file after a download that was saved elsewhere": func(path string) {
 				partPath := filepath.Join(filepath.Dir(path), partName)
-				createFile(t, partPath, "a", 0o600)
+				createPart(t, partPath)
 				require.NoError(t, os.Rename(partPath, filepath.Join(t.TempDir(), partName)))
 				createFile(t, path, "a", mode)
 			},
@@ -127,6 +139,40 @@ func TestSavedCopyWithOnlyTheModeOfADownloadIsKept(t *testing.T) {
 		} {
 			if !isKeptAfterFirefoxExits(t, 0o022, writeFile) {
 				t.Errorf("the cleanup deleted %s with mode %s", description, mode)
+			}
+		}
+	}
+}
+
+func TestOnlyFirefoxsIncompleteDownloadsAreDeleted(t *testing.T) {
+	for _, testCase := range []struct {
+		description string
+		isKept      bool
+		writeFile   func(path string)
+	}{
+		{"a download", false, func(path string) { createPart(t, path) }},
+		{"a download that got a name", false, func(path string) {
+			partPath := filepath.Join(filepath.Dir(path), partName)
+			createPart(t, partPath)
+			require.NoError(t, os.Rename(partPath, path))
+		}},
+		{"a new file", true, func(path string) { createFile(t, path, "a", 0o600) }},
+		{"a moved file", true, func(path string) {
+			original := filepath.Join(t.TempDir(), filepath.Base(path))
+			createPart(t, original)
+			require.NoError(t, os.Rename(original, path))
+		}},
+		{"a copy that replaces a file", true, func(path string) {
+			createFile(t, strings.TrimSuffix(path, ".part"), "a", 0o600)
+			require.NoError(t, os.Remove(strings.TrimSuffix(path, ".part")))
+			createFile(t, path, "a", 0o600)
+		}},
+	} {
+		for _, umask := range []int{0o022, 0o077} {
+			for _, name := range []string{"abcdefgh.part", "vacation.mp4.part", "image.dWSTSe8n.webp.part"} {
+				if isNamedFileKeptAfterFirefoxExits(t, umask, name, testCase.writeFile) != testCase.isKept {
+					t.Errorf("%s named %s with umask %o: expected isKept %t", testCase.description, name, umask, testCase.isKept)
+				}
 			}
 		}
 	}

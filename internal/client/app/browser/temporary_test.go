@@ -27,6 +27,11 @@ func createFile(t *testing.T, path, content string, mode fs.FileMode) {
 	require.NoError(t, os.WriteFile(path, []byte(content), mode))
 }
 
+// recordPart does what a watcher does for Firefox's incomplete download at path.
+func recordPart(t *testing.T, path string) {
+	createFile(t, filepath.Join(filepath.Dir(path), "..", getPartRecordPath(filepath.Base(path))), "", 0o600)
+}
+
 func expectExistence(t *testing.T, description, path string, isExpected bool) {
 	t.Helper()
 	if _, err := os.Stat(path); (err == nil) != isExpected {
@@ -50,6 +55,7 @@ func TestStartAndWaitDeleteOnlyUnsavedDownloads(t *testing.T) {
 		{Firefox, "uA1W-Rzu.bin.part", "a", 0o600, 0o077, false},
 		{Firefox, "image.uA1W-Rzu.webp.part", "a", 0o600, 0o077, false},
 		{Firefox, "uA1W-Rzu.bin.part", "a", 0o600, 0o022, false},
+		{Firefox, "abcdefgh.part", "a", 0o600, 0o022, true},
 		{Firefox, "notes.part", "a", 0o600, 0o022, true},
 		{Firefox, "vacation.mp4.part", "a", 0o644, 0o022, true},
 		{Firefox, "empty.txt", "", 0o600, 0o022, true},
@@ -69,11 +75,17 @@ func TestStartAndWaitDeleteOnlyUnsavedDownloads(t *testing.T) {
 		process, err := Start(options)
 		require.NoError(t, err)
 		path := filepath.Join(process.profileDirectory, temporaryDirectoryName, testCase.fileName)
-		createFile(t, path, testCase.content, testCase.mode)
+		writeFile := func() {
+			createFile(t, path, testCase.content, testCase.mode)
+			if !testCase.isSaved {
+				recordPart(t, path)
+			}
+		}
+		writeFile()
 		require.NoError(t, process.Wait())
 		expectExistence(t, "after Wait", path, testCase.isSaved)
 
-		createFile(t, path, testCase.content, testCase.mode)
+		writeFile()
 		process, err = Start(options)
 		require.NoError(t, err)
 		expectExistence(t, "after Start", path, testCase.isSaved)
@@ -94,6 +106,7 @@ func TestCleanupDeletesDownloadsOnlyAfterTheBrowserHasExited(t *testing.T) {
 			downloadPath := filepath.Join(profileDirectory, temporaryDirectoryName, testCase.downloadName)
 			lockPath := filepath.Join(profileDirectory, testCase.lockName)
 			createFile(t, downloadPath, "a", 0o600)
+			recordPart(t, downloadPath)
 			createFile(t, lockPath, "", 0o600)
 			lockFile, err := os.OpenFile(lockPath, os.O_WRONLY, 0)
 			require.NoError(t, err)
@@ -108,6 +121,7 @@ func TestCleanupDeletesDownloadsOnlyAfterTheBrowserHasExited(t *testing.T) {
 			// Unlike a browser's F_SETLK, this lock is also visible to the process that holds it.
 			require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
 			createFile(t, downloadPath, "a", 0o600)
+			recordPart(t, downloadPath)
 			time.Sleep(cleanupInterval)
 			synctest.Wait()
 			expectExistence(t, "while the browser runs", downloadPath, true)
@@ -118,6 +132,7 @@ func TestCleanupDeletesDownloadsOnlyAfterTheBrowserHasExited(t *testing.T) {
 			expectExistence(t, "after the browser's exit", downloadPath, false)
 
 			createFile(t, downloadPath, "a", 0o600)
+			recordPart(t, downloadPath)
 			cancel()
 			cleanup.Wait()
 			expectExistence(t, "after the client's exit", downloadPath, false)
