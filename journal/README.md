@@ -38,6 +38,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 |---|---|
 | [The data channel as a datagram pipe](datagram-carrier.md) | Current |
 | [Carrier setup under loss and long round trips](carrier-setup.md) | Current |
+| [A backup connection for Firefox relays](firefox-backup.md) | Current |
 | [A small ICE agent under pion's DTLS and SCTP](ice-agent.md) | Current |
 | [A TCP carrier to open relays](tcp-carrier.md) | Current |
 | [Skipping gaps at a browser](browser-gaps.md) | Current |

@@ -24,38 +24,47 @@ type hop struct {
 	opened          chan struct{}
 	closed          context.Context
 	endContext      context.CancelCauseFunc
+	setChannel      func(channel js.Value)
 	removeListeners func()
 	closeOnce       sync.Once
 	// message holds the message being received, and is as long as the size limit.
 	message []byte
 }
 
-// newHop calls handleMessage with each binary message, which is valid during the call,
-// and handleText with each string message.
-func newHop(channel js.Value, maxMessageSize int, handleMessage func(message []byte) error, handleText func(text string) error) *hop {
+// newHop calls handleMessage with each binary message, which is valid during the call, and handleText
+// with each string message. When channel closes, the hop ends unless replaceChannel reports that it has called setChannel.
+func newHop(channel js.Value, maxMessageSize int, handleMessage func(message []byte) error, handleText func(text string) error, replaceChannel func() bool) *hop {
 	h := &hop{
-		ReceiveQueue: carrier.NewReceiveQueue(), channel: channel, send: channel.Get("send").Call("bind", channel),
-		uint8Array: js.Global().Get("Uint8Array"), opened: make(chan struct{}), message: make([]byte, maxMessageSize+1),
+		ReceiveQueue: carrier.NewReceiveQueue(), uint8Array: js.Global().Get("Uint8Array"), opened: make(chan struct{}),
+		message: make([]byte, maxMessageSize+1), removeListeners: func() {},
 	}
 	h.closed, h.endContext = context.WithCancelCause(context.Background())
-	channel.Set("binaryType", "arraybuffer")
 	setOpened := sync.OnceFunc(func() { close(h.opened) })
-	h.removeListeners = joinRemovals(
-		addListener(channel, "open", func(js.Value) { setOpened() }),
-		addListener(channel, "close", func(js.Value) { h.setClosed(io.EOF) }),
-		addListener(channel, "message", func(event js.Value) {
-			data := event.Get("data")
-			message, err := h.copyMessage(data)
-			if err == nil && data.Type() == js.TypeString {
-				err = handleText(string(message))
-			} else if err == nil {
-				err = handleMessage(message)
-			}
-			if err != nil {
-				h.setClosed(err)
-			}
-		}),
-	)
+	handleClose := func(js.Value) {
+		if !replaceChannel() {
+			h.setClosed(io.EOF)
+		}
+	}
+	handleEvent := func(event js.Value) {
+		data := event.Get("data")
+		message, err := h.copyMessage(data)
+		if err == nil && data.Type() == js.TypeString {
+			err = handleText(string(message))
+		} else if err == nil {
+			err = handleMessage(message)
+		}
+		if err != nil {
+			h.setClosed(err)
+		}
+	}
+	h.setChannel = func(channel js.Value) {
+		h.removeListeners()
+		h.channel, h.send = channel, channel.Get("send").Call("bind", channel)
+		channel.Set("binaryType", "arraybuffer")
+		h.removeListeners = joinRemovals(
+			addListener(channel, "open", func(js.Value) { setOpened() }), addListener(channel, "close", handleClose), addListener(channel, "message", handleEvent))
+	}
+	h.setChannel(channel)
 	return h
 }
 
@@ -131,7 +140,7 @@ func newWebSocket(socket js.Value) *webSocket {
 		datagrams, err = carrier.ParseBatch(datagrams[:0], batch)
 		w.Push(datagrams...)
 		return err
-	}, func(string) error { return fmt.Errorf("%w: text message", carrier.ErrProtocol) })
+	}, func(string) error { return fmt.Errorf("%w: text message", carrier.ErrProtocol) }, func() bool { return false })
 	return w
 }
 
@@ -167,7 +176,7 @@ type dataChannel struct {
 	explainedBytes atomic.Int64
 }
 
-func newDataChannel(channel js.Value) *dataChannel {
+func newDataChannel(channel js.Value, replaceChannel func() bool) *dataChannel {
 	d := new(dataChannel)
 	d.Control = carrier.NewControl(func(text string) {
 		d.countMessage(len(text))
@@ -177,7 +186,7 @@ func newDataChannel(channel js.Value) *dataChannel {
 		d.countMessage(len(datagram))
 		d.Push(datagram)
 		return nil
-	}, d.HandleText)
+	}, d.HandleText, replaceChannel)
 	context.AfterFunc(d.closed, d.StopRepeating)
 	d.fullArray = d.uint8Array.New(carrier.MaxDatagramSize)
 	return d
@@ -190,7 +199,8 @@ func (d *dataChannel) countMessage(size int) {
 func (d *dataChannel) WriteDatagrams(datagrams [][]byte) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.runSends(func() {
+	// A channel that is not open throws. A backup's may still open, and the close event reports any other.
+	_ = d.runSends(func() {
 		space := d.getSendSpace()
 		for _, datagram := range datagrams {
 			space -= len(datagram)
@@ -206,4 +216,5 @@ func (d *dataChannel) WriteDatagrams(datagrams [][]byte) error {
 			d.send.Invoke(array)
 		}
 	})
+	return d.Err()
 }

@@ -26,15 +26,20 @@ var errExcessOverhead = fmt.Errorf("%w: the connection's traffic far exceeds its
 // limitOverhead ends a connection with traffic that the core never sees, and so cannot count towards
 // the volunteer's limits: the browser echoes SCTP heartbeats, and drops messages on other streams.
 func (p *peer) limitOverhead() {
-	var wireBytes int64
+	// earlierBytes are those of the connections before counted.
+	var wireBytes, earlierBytes int64
+	counted := p.connection
 	for idleBytes := int64(burstBytes); backoff.Sleep(p.hop.closed, overheadCheckInterval) == nil; idleBytes += idleBytesPerCheck {
 		// wireBytes is one interval old, so its messages have been delivered.
 		if wireBytes > idleBytes+p.hop.explainedBytes.Load() {
 			p.hop.setClosed(errExcessOverhead)
 			return
 		}
-		if report, err := awaitCall(p.hop.closed, p.connection, "getStats"); err == nil {
-			wireBytes = sumWireBytes(report)
+		if p.connection != counted {
+			counted, earlierBytes = p.connection, wireBytes
+		}
+		if report, err := awaitCall(counted.lifetime, counted.value, "getStats"); err == nil {
+			wireBytes = earlierBytes + sumWireBytes(report)
 		}
 	}
 }

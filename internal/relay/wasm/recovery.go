@@ -4,8 +4,7 @@ package wasm
 
 import (
 	"context"
-	"net/netip"
-	"syscall/js"
+	"errors"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
@@ -17,65 +16,96 @@ const (
 	failureDelay = 15 * time.Second
 	// After recheckDelay of silence it has deleted the candidate pair, and accepts its address again.
 	recheckDelay = 33 * time.Second
+	// Firefox fails a connection 5 s after its last candidate if no pair is left, so a backup gets one every backupCheckInterval.
+	backupCheckInterval = 3 * time.Second
+	// backupStartDelay lets the backup's remote description precede its first candidate.
+	backupStartDelay = 100 * time.Millisecond
+	// backupDelay keeps a backup's gathering out of a match's first round trips.
+	backupDelay = 2 * time.Second
 )
+
+var errICEFailed = errors.New("peer connection failed")
 
 // handleStateChange ends the hop of a closed connection, or of one that has failed to connect.
 func (p *peer) handleStateChange() {
-	switch state := p.connection.Get("connectionState").String(); {
+	switch state := p.connection.value.Get("connectionState").String(); {
 	case state == "connected":
-		p.hasConnected = true
-		if p.cancelRecovery != nil {
-			p.cancelRecovery()
-			p.cancelRecovery = nil
-		}
-		if address := p.getSelectedAddress(); address.IsValid() {
-			p.clientAddress = address
-		}
+		p.handleConnection()
 	case state == "closed" || (state == "failed" && !p.hasConnected):
 		p.hop.setClosed(errICEFailed)
-	case state == "failed" && p.cancelRecovery == nil:
-		ctx, cancel := context.WithCancel(p.hop.closed)
-		p.cancelRecovery = cancel
-		go p.awaitRecovery(ctx)
+	case state == "failed" && !p.replaceExpiredConnection():
+		p.startRecovery(recheckDelay-failureDelay, carrier.SilenceTimeout, carrier.SilenceTimeout-failureDelay)
 	}
+}
+
+func (p *peer) handleConnection() {
+	p.hasConnected = true
+	if p.cancelRecovery != nil {
+		p.cancelRecovery()
+		p.cancelRecovery = nil
+	}
+	if address := p.connection.getSelectedAddress(); address.IsValid() {
+		p.clientAddress = address
+	}
+	if p.connection.isFirefox && !p.connection.hasBackup {
+		p.connection.hasBackup = true
+		go p.prepareBackup()
+	}
+}
+
+// prepareBackup opens a second connection and tells the client, which cannot learn of one during an outage.
+func (p *peer) prepareBackup() {
+	if backoff.Sleep(p.hop.closed, backupDelay) != nil {
+		return
+	}
+	// Without a backup the carrier ends with the first connection.
+	if backup, err := p.platform.openConnection(p.hop.closed, p.offer, forBackup, p.handleStateChange); err == nil {
+		context.AfterFunc(p.hop.closed, backup.close)
+		p.backup = backup
+		p.hop.AnnounceBackup(&backup.descriptor)
+	}
+}
+
+// replaceExpiredConnection reports whether the connection has lost consent and a backup now replaces it.
+func (p *peer) replaceExpiredConnection() bool {
+	if p.backup == nil || p.connection.isReachable() {
+		return false
+	}
+	expired := p.connection
+	p.connection, p.backup = p.backup, nil
+	p.hop.setChannel(p.connection.channel)
+	expired.close()
+	// An event's handler must not block.
+	go func() {
+		if err := p.connection.setRemoteDescription(p.connection.lifetime, p.offer, "answer", carrier.SDPBackupAnswer); err != nil {
+			p.hop.setClosed(err)
+		}
+		p.hop.AnnounceBackup(nil)
+	}()
+	p.startRecovery(backupStartDelay, backupCheckInterval, carrier.BackupTimeout)
+	return true
 }
 
 // IsStalled implements relay.Answer.
 func (p *peer) IsStalled() bool { return p.cancelRecovery != nil }
 
-// awaitRecovery ends the hop after carrier.SilenceTimeout of silence, unless ctx ends first. It
-// restarts the checks once, so that the volunteer's router keeps admitting the client's packets.
-func (p *peer) awaitRecovery(ctx context.Context) {
-	if backoff.Sleep(ctx, recheckDelay-failureDelay) != nil {
+// startRecovery ends the hop after timeout, unless the connection has returned by then. It restarts the checks after
+// firstDelay and at each interval, so that the volunteer's router keeps admitting the client's packets.
+func (p *peer) startRecovery(firstDelay, interval, timeout time.Duration) {
+	if p.IsStalled() {
 		return
 	}
-	// Without an address the client's checks arrived first, so the router admits them anyway.
-	if p.clientAddress.IsValid() {
-		p.SendGuess(p.clientAddress)
-	}
-	if backoff.Sleep(ctx, carrier.SilenceTimeout-recheckDelay) == nil {
-		p.hop.setClosed(errICEFailed)
-	}
-}
-
-// getSelectedAddress returns the remote address of the selected candidate pair, or the zero
-// value if the browser does not show it. It shows only addresses that the page has added.
-func (p *peer) getSelectedAddress() netip.AddrPort {
-	transport := getNestedProperty(p.connection, "sctp", "transport", "iceTransport")
-	if getNestedProperty(transport, "getSelectedCandidatePair").Type() != js.TypeFunction {
-		return netip.AddrPort{}
-	}
-	candidate, _ := carrier.ParseCandidate(getNestedProperty(transport.Call("getSelectedCandidatePair"), "remote", "candidate").String())
-	return candidate.Address
-}
-
-// getNestedProperty returns undefined if any object along names is missing.
-func getNestedProperty(value js.Value, names ...string) js.Value {
-	for _, name := range names {
-		if value.Type() != js.TypeObject {
-			return js.Undefined()
+	ctx, cancel := context.WithTimeout(p.hop.closed, timeout)
+	p.cancelRecovery = cancel
+	go func() {
+		for delay := firstDelay; backoff.Sleep(ctx, delay) == nil; delay = interval {
+			// Without an address the client's checks arrived first, so the router admits them anyway.
+			if p.clientAddress.IsValid() {
+				p.SendGuess(p.clientAddress)
+			}
 		}
-		value = value.Get(name)
-	}
-	return value
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			p.hop.setClosed(errICEFailed)
+		}
+	}()
 }

@@ -77,14 +77,18 @@ func (c *Control) RedialRequests() <-chan RedialRequest { return c.requests }
 func (c *Control) ReportHop(state HopState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	report := hopReport{state, c.report.requestNumber}
+	report := hopReport{state, c.report.requestNumber, c.report.backup}
 	if len(c.requests) == 0 {
 		report.requestNumber = c.receivedNumber
 	}
 	if report != c.report || c.sentNumber == 0 {
-		c.report, c.sentNumber = report, c.sentNumber+1
-		c.sendReliably(formatReport(c.sentNumber, report))
+		c.sendReport(report)
 	}
+}
+
+func (c *Control) sendReport(report hopReport) {
+	c.report, c.sentNumber = report, c.sentNumber+1
+	c.sendReliably(formatReport(c.sentNumber, report))
 }
 
 // HandleText takes a string message of the peer. Its error wraps ErrProtocol.

@@ -52,7 +52,7 @@ type RedialRequest struct {
 const (
 	// ExitMessage is how a relay announces its exit.
 	ExitMessage = "exit"
-	// kindReport has number, request number, generation, status, flags and name.
+	// kindReport has number, request number, generation, status, flags, name and, if the relay has one, its Backup.
 	kindReport = "hop"
 	// kindAcknowledgement has the number of a report.
 	kindAcknowledgement = "ack"
@@ -74,6 +74,8 @@ type (
 		HopState
 		// requestNumber is that of the newest request that HopState reflects.
 		requestNumber uint32
+		// backup is the result of formatBackup, or empty.
+		backup string
 	}
 )
 
@@ -90,7 +92,11 @@ func formatAcknowledgement(number uint32) string {
 
 func formatReport(number uint32, report hopReport) string {
 	flags := encodeFlag(report.IsRedialing, flagIsRedialing) | encodeFlag(report.IsTokenRefused, flagIsTokenRefused)
-	return fmt.Sprintf("%s %d %d %d %d %d %s", kindReport, number, report.requestNumber, report.Generation, report.Status, flags, cmp.Or(report.Bridge, emptyName))
+	text := fmt.Sprintf("%s %d %d %d %d %d %s", kindReport, number, report.requestNumber, report.Generation, report.Status, flags, cmp.Or(report.Bridge, emptyName))
+	if report.backup != "" {
+		text += " " + report.backup
+	}
+	return text
 }
 
 func formatRequest(number uint32, request RedialRequest) string {
@@ -115,7 +121,7 @@ func parseControlMessage(text string) (number uint32, message any, err error) {
 		number = reader.readNumber()
 		requestNumber, generation, status, flags := reader.readNumber(), reader.readNumber(), reader.readNumber(), reader.readNumber()
 		state := HopState{generation, reader.readName(), HopStatus(min(status, uint32(HopDisconnected))), flags&flagIsRedialing != 0, flags&flagIsTokenRefused != 0}
-		message = hopReport{state, requestNumber}
+		message = hopReport{state, requestNumber, reader.readName()}
 	}
 	if reader.hasFailed {
 		return 0, nil, fmt.Errorf("%w: %s message lacks a decimal number of at most 32 bits", ErrProtocol, kind)

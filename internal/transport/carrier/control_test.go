@@ -86,7 +86,7 @@ func TestControlLimitsMessageRate(t *testing.T) {
 }
 
 func FuzzParseControlMessage(f *testing.F) {
-	for _, text := range []string{ExitMessage, "ack 1", "redial 2 1 3 bridge-1", "hop 3 2 1 2 1 -"} {
+	for _, text := range []string{ExitMessage, "ack 1", "redial 2 1 3 bridge-1", "hop 3 2 1 2 1 -", "hop 1 0 0 0 0 a " + formatBackup(newBackupAnswer())} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -95,7 +95,9 @@ func FuzzParseControlMessage(f *testing.F) {
 		case RedialRequest:
 			text = formatRequest(number, message)
 		case hopReport:
-			text = formatReport(number, message) + " " + message.Status.String()
+			text = formatReport(number, message)
+			_, _ = parseBackup(message.backup)
+			_ = message.Status.String()
 		}
 		if secondNumber, second, _ := parseControlMessage(text); secondNumber != number || second != message {
 			t.Fatalf("message %d %+v became %d %+v", number, message, secondNumber, second)

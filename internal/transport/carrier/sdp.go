@@ -19,15 +19,14 @@ const (
 	SDPOffer SDPType = iota
 	// SDPAnswer describes the answerer, which is the DTLS client.
 	SDPAnswer
+	// SDPBackupAnswer describes the offerer to a Backup, which has made an offer itself and is still the DTLS client.
+	SDPBackupAnswer
 )
 
 // FormatSDP returns d, which must be valid, as a browser's remote description.
 // A browser answers an SDPOffer as the DTLS client.
 func FormatSDP(d nat.Descriptor, sdpType SDPType) string {
-	setup := "actpass"
-	if sdpType == SDPAnswer {
-		setup = "active"
-	}
+	setup := [...]string{SDPOffer: "actpass", SDPAnswer: "active", SDPBackupAnswer: "passive"}[sdpType]
 	lines := []string{
 		"v=0", "o=- 1 2 IN IP4 127.0.0.1", "s=-", "t=0 0", "a=group:BUNDLE 0",
 		"m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "c=IN IP4 0.0.0.0", "a=mid:0",

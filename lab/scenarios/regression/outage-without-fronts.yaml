@@ -6,9 +6,9 @@ deployment: {standby: false}
 config:
   client: {max_matches: 1}
 relays:
-  - {count: 2, capacity: 1, nat: port, implementation: {native: 1, chromium: 1}, link: {delay: 20ms}}
+  - {count: 3, capacity: 1, nat: port, implementation: {native: 1, chromium: 1, firefox: 1}, link: {delay: 20ms}}
 clients:
-  - {count: 2, nat: port, link: {delay: 40ms}, traffic: [{kind: chat, interval: 500ms}]}
+  - {count: 3, nat: port, link: {delay: 40ms}, traffic: [{kind: chat, interval: 500ms}]}
 timeline:
   - {at: 8s, action: censor, target: front}
   - {at: 10s, action: blackhole, target: client, for: 52s}

@@ -8,7 +8,7 @@ import (
 // ReadFrom implements net.PacketConn. The address is a placeholder, so that no
 // error of a higher layer can contain the peer's.
 func (a *Agent) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	size, _, err := a.incoming.Read(buffer, nil)
+	size, _, err := a.incoming.Load().Read(buffer, nil)
 	return size, a.LocalAddr(), err
 }
 
@@ -35,7 +35,7 @@ func (a *Agent) SetDeadline(deadline time.Time) error { return a.SetReadDeadline
 
 // SetReadDeadline implements net.PacketConn.
 func (a *Agent) SetReadDeadline(deadline time.Time) error {
-	return a.incoming.SetReadDeadline(deadline)
+	return a.incoming.Load().SetReadDeadline(deadline)
 }
 
 // SetWriteDeadline implements net.PacketConn. Writes do not wait for the peer.

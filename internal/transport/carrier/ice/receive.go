@@ -55,7 +55,7 @@ func (a *Agent) SetDataHandler(takePacket func(packet []byte) bool) {
 }
 
 // EnqueuePacket passes packet to ReadFrom. It drops the packet if the queue is full, as a network would.
-func (a *Agent) EnqueuePacket(packet []byte) { _, _ = a.incoming.Write(packet, nil) }
+func (a *Agent) EnqueuePacket(packet []byte) { _, _ = a.incoming.Load().Write(packet, nil) }
 
 func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, message *stun.Message) {
 	localUfrag, peerUfrag, isCheck := ParseUsername(message)
@@ -69,6 +69,9 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 		return
 	}
 	r.peerUfrag = peerUfrag
+	if !a.hasPeerExpired() { // After a pause of this process, a queued check is answered too late.
+		a.lastAnswerTime = time.Now()
+	}
 	socket.Send(BuildResponse(message, source, a.credentials.Password).Raw, source)
 	if !isStarted {
 		return

@@ -32,12 +32,13 @@ type channel struct {
 	*carrier.ReceiveQueue
 	*carrier.Control
 	agent       *ice.Agent
-	transport   net.Conn
 	closeOnce   sync.Once
 	isThrottled *atomic.Bool
 
 	// mutex guards the fields below, and is held while a packet is sent.
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// The reader's goroutine replaces transport and association when it switches to the relay's backup.
+	transport   net.Conn
 	association *sctp.Association
 	// texts are the string messages of the packet being read.
 	texts []string
@@ -47,16 +48,26 @@ type channel struct {
 }
 
 func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel, error) {
+	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, isThrottled: cmp.Or(p.isThrottled, new(atomic.Bool))}
+	c.Control = carrier.NewControl(func(text string) {
+		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
+	})
+	buffer := make([]byte, stunsocket.MaxPacketSize)
+	if err := c.openAssociation(ctx, p, remote, buffer); err != nil {
+		return nil, err
+	}
+	go c.receivePackets(p, buffer)
+	return c, nil
+}
+
+// openAssociation runs the handshakes of DTLS and SCTP with remote.
+func (c *channel) openAssociation(ctx context.Context, p *peer, remote nat.Descriptor, buffer []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, carrier.MaxSetupTimeout)
 	defer cancel()
 	transport, err := p.handshakeDTLS(ctx, remote)
 	if err != nil {
-		return nil, fmt.Errorf("DTLS: %w", err)
+		return fmt.Errorf("DTLS: %w", err)
 	}
-	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, transport: transport, isThrottled: cmp.Or(p.isThrottled, new(atomic.Bool))}
-	c.Control = carrier.NewControl(func(text string) {
-		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
-	})
 	config := sctp.Config{
 		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip, IsThrottled: c.isThrottled.Load,
 		SendPacket:      func(packet []byte) { _, _ = transport.Write(packet) }, // The reader reports a failure.
@@ -68,21 +79,20 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 	} else if remote.MasksHelloTime {
 		config.Peer = sctp.NativeRelay
 	}
-	c.association = sctp.New(config, time.Now())
+	err = c.update(func(now time.Time) { c.transport, c.association = transport, sctp.New(config, now) })
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
-	buffer := make([]byte, stunsocket.MaxPacketSize)
-	for err = c.update(func(time.Time) {}); err == nil && !c.isEstablished(); {
+	for err == nil && !c.isEstablished() {
 		err = c.receivePacket(buffer)
 	}
 	if err != nil {
 		_ = c.Close()
-		return nil, fmt.Errorf("SCTP: %w", errors.Join(context.Cause(ctx), err))
+		_ = transport.Close() // An earlier Close has missed it.
+		return fmt.Errorf("SCTP: %w", errors.Join(context.Cause(ctx), err))
 	}
 	if p.isOfferer {
 		c.openRecordsInline(transport)
 	}
-	go c.receivePackets(buffer, p.sctpPolicy)
-	return c, nil
+	return nil
 }
 
 // openRecordsInline handles application records on the socket's goroutine. Pion goes on reading all others.
@@ -113,17 +123,20 @@ func (c *channel) isEstablished() bool {
 	return c.association.IsEstablished()
 }
 
-func (c *channel) receivePackets(buffer []byte, policy *SCTPPolicy) {
-	err := c.receivePacket(buffer)
+func (c *channel) receivePackets(p *peer, buffer []byte) {
+	var err error
 	for err == nil {
-		err = c.receivePacket(buffer)
+		if err = c.receivePacket(buffer); err != nil && c.agent.HasLostPeer() {
+			_ = c.transport.Close() // This ends its reads, and the relay has closed its end.
+			err = c.openAssociation(context.Background(), p, c.agent.SwitchToBackup(), buffer)
+		}
 	}
 	c.End(err)
 	_ = c.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.association.HidesLoss() {
-		policy.recordEnd(errors.Is(c.Err(), sctp.ErrRejected))
+		p.sctpPolicy.recordEnd(errors.Is(c.Err(), sctp.ErrRejected))
 	}
 }
 
@@ -149,6 +162,7 @@ func (c *channel) handlePacket(packet []byte) (err error) {
 	// Control sends under its own mutex, so it is not called under this one.
 	for ; err == nil && len(texts) > 0; texts = texts[1:] {
 		err = c.HandleText(texts[0])
+		c.agent.SetBackup(c.GetBackup())
 	}
 	return cmp.Or(endErr, err)
 }
@@ -207,12 +221,13 @@ func (c *channel) Close() error {
 		c.StopRepeating()
 		c.mutex.Lock()
 		c.association.Abort()
+		transport := c.transport
 		if c.timer != nil {
 			c.timer.Stop()
 		}
 		c.mutex.Unlock()
 		// The errors say only that a layer was already closed.
-		_ = c.transport.Close()
+		_ = transport.Close()
 		_ = c.agent.Close()
 	})
 	return nil

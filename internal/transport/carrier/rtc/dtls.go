@@ -15,6 +15,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
 )
 
 // getFlightInterval returns the first DTLS retransmission timeout, which then doubles. On a long
@@ -34,6 +35,11 @@ func (p *peer) getFlightInterval() time.Duration {
 
 // replayWindow tolerates the reordering of a path with jitter at 100 Mbit/s.
 const replayWindow = 1024
+
+// borrowedAgent is an ice.Agent that outlives its DTLS connection, since a relay's backup needs another.
+type borrowedAgent struct{ *ice.Agent }
+
+func (borrowedAgent) Close() error { return nil }
 
 // staleHello is a plaintext record, numbered within replayWindow, with an empty ClientHello. Pion
 // has no call that repeats its last flight, and does so when it reads an old handshake message.
@@ -90,7 +96,7 @@ func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor)
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	var transport net.PacketConn = &flightLimiter{PacketConn: p.agent, getMinInterval: p.agent.GetQueueDelay}
+	var transport net.PacketConn = &flightLimiter{PacketConn: borrowedAgent{p.agent}, getMinInterval: p.agent.GetQueueDelay}
 	if answer.MasksHelloTime {
 		transport = newHelloMask(transport, answer.Password)
 	}
