@@ -99,9 +99,9 @@ cross-compile:
 	GOOS=android GOARCH=arm64 $(GO) build -ldflags=-checklinkname=0 -o /dev/null ./client/... ./mobile ./cmd/pathfrost
 	GOOS=darwin GOARCH=arm64 $(GO) vet ./mobile
 
-# LINK, if set, is written into the volunteer site.
+# LINK, if set, is written into the volunteer site and the extensions, which then also need PAGE_HOSTS.
 release: generate
-	deploy/release.sh $(VERSION) $(DIST) "$$LINK"
+	deploy/release.sh $(VERSION) $(DIST) "$$LINK" "$$PAGE_HOSTS"
 
 clean:
 	rm -rf bin dist reports

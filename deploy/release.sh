@@ -1,8 +1,12 @@
 #!/usr/bin/env bash
 # Builds the release files into OUTPUT_DIRECTORY. Run it through `make release`.
-# Usage: deploy/release.sh VERSION OUTPUT_DIRECTORY [LINK]
+# Usage: deploy/release.sh VERSION OUTPUT_DIRECTORY [LINK PAGE_HOSTS]
 set -euo pipefail
-version=$1 output_directory=$2 link=${3:-}
+version=$1 output_directory=$2 link=${3:-} page_hosts=${4:-}
+if [ -n "$link" ] && [ -z "$page_hosts" ]; then
+  echo "With LINK, set PAGE_HOSTS to the host names of your volunteer pages, joined by commas." >&2
+  exit 2
+fi
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 mkdir -p "$output_directory"
@@ -55,7 +59,7 @@ done
 go run ./cmd/pathfrost web --export "$work_directory/pathfrost-site" ${link:+"$link"}
 tar -czf "$output_directory/pathfrost-site-$version.tar.gz" -C "$work_directory" pathfrost-site
 if [ -n "$link" ]; then # A store signs an extension with its link inside, and accepts only a numeric version.
-  go run ./cmd/pathfrost web --export-extensions "$work_directory" --extension-version "${version%%[!0-9.]*}" "$link"
+  go run ./cmd/pathfrost web --export-extensions "$work_directory" --extension-version "${version%%[!0-9.]*}" --extension-page-hosts "$page_hosts" "$link"
   for browser in chromium firefox; do
     mv "$work_directory/pathfrost-$browser-"*.zip "$output_directory/pathfrost-$browser-$version.zip"
   done

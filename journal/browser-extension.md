@@ -39,7 +39,7 @@ The test records every request at proxies in front of the front, the bridges and
 
 `ExtensionService::OnExtensionHostRenderProcessGone` terminates a whole Chromium extension when its offscreen document's process dies, and restarts only policy-installed and component extensions.
 No alarm can help, so the prototype's alarm and its permission are gone. A manifest `sandbox` page does get a process of its own (58 MB of anonymous memory, beside the extension's 34 MB).
-No event reports that process's death, so the parent pings the frame every 3 s and replaces it after 5 unanswered pings. It counts pings instead of time, so that waking from sleep replaces nothing.
+No event reports that process's death, so the parent pings the frame and replaces it after 5 unanswered pings. The table below is for a ping every 3 s, which left no margin on a busy host. It is now 2 s. It counts pings instead of time, so that waking from sleep replaces nothing.
 
 | Fault | Time until a client's download completed |
 |---|---|
@@ -49,6 +49,16 @@ No event reports that process's death, so the parent pings the frame every 3 s a
 | SIGSTOP of the whole browser for 35 s, as a model of sleep | 0.4 s (Chromium) and 0.8 s (Firefox) after SIGCONT; one run each |
 
 The remaining Chromium case is a limit. That process runs no WebAssembly and handles no peer's data, but the system can still kill it when memory is short.
+A second reading of Chromium's source looked for any way back:
+
+| Idea | Why not |
+|---|---|
+| Keep only the service worker in the extension's process, and make the offscreen document a sandboxed page | `ExtensionHost::PrimaryMainFrameRenderProcessGone` fires for whichever process holds the document. The fatal process would only have another name |
+| Let something reload the extension | `ReloadIfTerminated` does that when a frame of the extension is created. No code of the extension survives to create one |
+| Run the relay in a pinned tab or a minimized window | A tab's crash does not terminate the extension, but then a tab is open |
+| Hold a hidden web page with `identity.launchWebAuthFlow` | It would run remote code through a sign-in API, which a store would refuse |
+
+Only an installation by enterprise policy is restarted by the browser. That was not tested.
 
 ## A volunteer page beside the extension
 
@@ -61,7 +71,14 @@ The archive has none of the site's pages and the popup creates no `Runner`, so t
 | The page asks for a web-accessible file | Needs Firefox's UUID, and lets sites detect volunteers |
 | The broker refuses a second relay at one address | It cannot tell one browser from two behind one router |
 
-None was built. The popup and the manual say to use only one of the two.
+The first version therefore only told volunteers to use one of the two. Now the extension blocks one request of the page, by a `declarativeNetRequest` rule, which needs no host permission in either browser.
+
+- The page requests its own icon with the fragment `#pathfrost-extension` every 2 s. Both browsers match rules against the fragment, but the cache and the server never see it. A failure counts only if the plain icon loads and the marked one then fails again.
+- The rule names the operator's hosts as initiators, so the export needs them. Without that, any site could make the request and detect a volunteer.
+- The page yields, since the extension outlasts it. The extension waits 4 s after it enables the rule. The browser keeps the rule across restarts, and drops it with a crashed or removed extension, so an open page then takes over.
+- The cost is the install warning "Block content on any page". The `tabs` permission would also do, but it shows the extension every address that the volunteer visits.
+
+A frame of the page's origin inside the extension was rejected by reading: both browsers partition its locks and storage.
 
 ## Not tested
 

@@ -17,7 +17,7 @@ type CoreState =
   | "draining"
   | "stopped";
 
-type PageState = CoreState | "off" | "offline" | "metered" | "unsupported" | "unconfigured" | "failed";
+type PageState = CoreState | "off" | "offline" | "metered" | "extension" | "unsupported" | "unconfigured" | "failed";
 
 /** A value of 0 for bitsPerSecond or dailyBytes means no limit. */
 interface Limits {

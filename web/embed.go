@@ -8,3 +8,8 @@ import "embed"
 //
 //go:embed site all:extension
 var Files embed.FS
+
+// Parts defines the templates that the HTML files in Files use.
+//
+//go:embed parts.html
+var Parts string

@@ -16,6 +16,9 @@ interface IconState {
   title: string;
 }
 
+/** From Chromium's offscreen document to the service worker. */
+type WorkerMessage = IconState | { isMarkerEnabled: boolean };
+
 interface ToolbarAction {
   setTitle(details: { title: string }): void;
   setBadgeText(details: { text: string }): void;
@@ -31,14 +34,19 @@ declare const chrome: {
   action: ToolbarAction;
   /** Firefox only. */
   browserAction?: ToolbarAction;
+  /** Absent in an offscreen document. Firefox's chrome object takes only callbacks. */
+  declarativeNetRequest?: {
+    getEnabledRulesets(callback: (rulesetIds: string[]) => void): void;
+    updateEnabledRulesets(options: Record<string, string[]>, callback: (result?: unknown) => void): void;
+  };
   offscreen: { createDocument(parameters: { url: string; reasons: string[]; justification: string }): Promise<void> };
   runtime: {
     getContexts(filter: { contextTypes: string[] }): Promise<unknown[]>;
     openOptionsPage(): void;
     reload(): void;
-    sendMessage(icon: IconState): Promise<void>;
+    sendMessage(message: WorkerMessage): Promise<boolean>;
     onInstalled: ExtensionEvent<{ reason: string }>;
-    onMessage: ExtensionEvent<IconState>;
+    onMessage: { addListener(listener: (message: WorkerMessage, sender: unknown, reply: (hasChanged: boolean) => void) => boolean): void };
     onStartup: ExtensionEvent;
     onUpdateAvailable: ExtensionEvent;
   };

@@ -21,12 +21,18 @@ import (
 )
 
 const (
+	rulesPath = "extension/rules.json"
+	// markerSuffix ends the URL that web/site/exclusive-runner.js requests.
+	markerSuffix    = "/icon.svg#pathfrost-extension"
 	popupPath       = "extension/popup.html"
 	extensionPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; object-src 'none'; connect-src 'self' https: wss: http: ws:"
 )
 
 // extensionVersionPattern matches versions that both stores accept.
 var extensionVersionPattern = regexp.MustCompile(`^(0|[1-9]\d{0,3})(\.(0|[1-9]\d{0,3})){0,3}$`)
+
+// pageHostPattern matches what both browsers accept as the initiator of a request.
+var pageHostPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
 type jsonObject = map[string]any
 
@@ -37,13 +43,17 @@ func GetAddonID(link *directory.Link) string {
 }
 
 // ExportExtensions writes pathfrost-chromium-VERSION.zip and pathfrost-firefox-VERSION.zip to outputDirectory.
-func ExportExtensions(outputDirectory, linkText, version string, allowPrivateCandidates bool) error {
+// The volunteer pages at pageHosts do not relay beside the extension.
+func ExportExtensions(outputDirectory, linkText, version string, pageHosts []string, allowPrivateCandidates bool) error {
 	link, err := directory.ParseLink(linkText)
 	if err != nil {
 		return fmt.Errorf("link: %w", err)
 	}
 	files, err := loadExtensionFiles(linkText, allowPrivateCandidates)
 	if err != nil {
+		return err
+	}
+	if files[rulesPath], err = json.MarshalIndent(newRules(pageHosts), "", "  "); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
@@ -75,10 +85,17 @@ func loadExtensionFiles(linkText string, allowPrivateCandidates bool) (map[strin
 	return files, fs.WalkDir(assets.Files, "extension", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			// Browsers read _locales only at the root.
-			files[strings.Replace(path, "extension/_locales/", "_locales/", 1)], err = fs.ReadFile(assets.Files, path)
+			files[strings.Replace(path, "extension/_locales/", "_locales/", 1)], err = readAsset(assets.Files, path)
 		}
 		return err
 	})
+}
+
+// newRules returns the one request that the extension blocks while it is on, which is how a page learns of that.
+// Blocking needs no host permission. Without initiatorDomains any site could detect a volunteer.
+func newRules(pageHosts []string) []jsonObject {
+	condition := jsonObject{"urlFilter": markerSuffix + "|", "initiatorDomains": pageHosts, "resourceTypes": []string{"xmlhttprequest"}}
+	return []jsonObject{{"id": 1, "action": jsonObject{"type": "block"}, "condition": condition}}
 }
 
 // newManifests returns each browser's manifest. Firefox gets version 2, since it ends a version 3 background page after 30 s.
@@ -94,7 +111,7 @@ func newManifests(version, addonID string) map[string]jsonObject {
 	manifests := map[string]jsonObject{
 		"chromium": {
 			"manifest_version": 3, "minimum_chrome_version": "119", "action": action,
-			"permissions":              []string{"offscreen"},
+			"permissions":              []string{"offscreen", "declarativeNetRequest"},
 			"background":               jsonObject{"service_worker": "extension/service-worker.js", "type": "module"},
 			"sandbox":                  jsonObject{"pages": []string{"extension/frame.html"}},
 			"web_accessible_resources": []jsonObject{{"resources": frameResources, "matches": []string{}}},
@@ -102,6 +119,7 @@ func newManifests(version, addonID string) map[string]jsonObject {
 		},
 		"firefox": {
 			"manifest_version": 2, "browser_action": action,
+			"permissions":              []string{"declarativeNetRequest"},
 			"background":               jsonObject{"page": "extension/background.html", "persistent": true},
 			"web_accessible_resources": frameResources,
 			"content_security_policy":  extensionPolicy,
@@ -113,7 +131,8 @@ func newManifests(version, addonID string) map[string]jsonObject {
 	for _, manifest := range manifests {
 		maps.Copy(manifest, jsonObject{
 			"name": "Pathfrost", "description": "__MSG_description__", "default_locale": "en", "version": version, "icons": icons,
-			"options_ui": jsonObject{"page": popupPath, "open_in_tab": true},
+			"declarative_net_request": jsonObject{"rule_resources": []jsonObject{{"id": "marker", "enabled": false, "path": rulesPath}}},
+			"options_ui":              jsonObject{"page": popupPath, "open_in_tab": true},
 		})
 	}
 	return manifests

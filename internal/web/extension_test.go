@@ -16,8 +16,8 @@ import (
 
 func TestExtensionArchivesAreCompleteAndHaveNoHostPermission(t *testing.T) {
 	link, outputDirectory := clustertest.New(t, clustertest.Options{}).GetLink(), t.TempDir()
-	require.NoError(t, ExportExtensions(outputDirectory, link.String(), "1.2.3", false))
-	for browserName, expectedPermissions := range map[string]string{"chromium": "offscreen", "firefox": ""} {
+	require.NoError(t, ExportExtensions(outputDirectory, link.String(), "1.2.3", []string{"volunteer.example.org"}, false))
+	for browserName, expectedPermissions := range map[string]string{"chromium": "offscreen,declarativeNetRequest", "firefox": "declarativeNetRequest"} {
 		archive, err := zip.OpenReader(filepath.Join(outputDirectory, "pathfrost-"+browserName+"-1.2.3.zip"))
 		require.NoError(t, err)
 		defer archive.Close()
@@ -37,6 +37,9 @@ func TestExtensionArchivesAreCompleteAndHaveNoHostPermission(t *testing.T) {
 		}
 		for _, path := range regexp.MustCompile(`extension/[\w/.-]+`).FindAllString(string(content), -1) {
 			readFile(path)
+		}
+		if popup := string(readFile(popupPath)); strings.Contains(popup, "{{") || !strings.Contains(popup, `id="switch"`) {
+			t.Errorf("%s: the popup lacks the shared markup: %s", browserName, popup)
 		}
 		if pages, _ := fs.Glob(archive, "site/*.html"); len(pages) > 0 {
 			t.Errorf("%s: the pages %v would start a second relay", browserName, pages)
@@ -62,12 +65,19 @@ func TestAddonIDDependsOnlyOnTheRootKey(t *testing.T) {
 }
 
 func TestExtensionExportNeedsALinkAndANumericVersion(t *testing.T) {
-	settings := Config{Listen: "127.0.0.1:8080", Export: "site", ExportExtensions: "dist", ExtensionVersion: "1.0"}
+	settings := Config{Listen: "127.0.0.1:8080", Export: "site", ExportExtensions: "dist", ExtensionVersion: "1.0", ExtensionPageHosts: []string{"a.example"}}
 	if err := settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), "link:") {
 		t.Errorf("error = %v, expected one about link", err)
 	}
 	settings.Link = clustertest.New(t, clustertest.Options{}).GetLink().String()
 	require.NoError(t, settings.Validate())
+	for _, hosts := range [][]string{nil, {""}, {"a.example", "https://b.example"}, {"a.example:443"}, {"*.example"}} {
+		invalid := settings
+		invalid.ExtensionPageHosts = hosts
+		if err := invalid.Validate(); err == nil || !strings.HasPrefix(err.Error(), "extension_page_hosts:") {
+			t.Errorf("hosts %q: error = %v, expected one about extension_page_hosts", hosts, err)
+		}
+	}
 	for _, settings.ExtensionVersion = range []string{"", "v1", "1.02", "1.0-rc1", "1.2.3.4.5", "../1"} {
 		if err := settings.Validate(); err == nil || !strings.HasPrefix(err.Error(), "extension_version:") {
 			t.Errorf("version %q: error = %v, expected one about extension_version", settings.ExtensionVersion, err)

@@ -23,6 +23,7 @@ type Config struct {
 	Export                 string               `toml:"export" help:"write the page as static files to this directory and exit"`
 	ExportExtensions       string               `toml:"export_extensions" help:"write the Chromium and Firefox extensions as archives to this directory and exit"`
 	ExtensionVersion       string               `toml:"extension_version" help:"version of the exported extensions, such as 1.0.2; a store needs a higher one for each upload"`
+	ExtensionPageHosts     []string             `toml:"extension_page_hosts" help:"host names of your volunteer pages, which then do not relay beside the exported extensions"`
 	AllowPrivateCandidates bool                 `toml:"allow_private_candidates" help:"let the page connect to clients at private and loopback addresses; for demos only"`
 }
 
@@ -37,13 +38,31 @@ func (c Config) Validate() error {
 	if _, err := directory.ParseLink(c.Link); err != nil && c.Link != "" {
 		return fmt.Errorf("link: %w", err)
 	}
-	if c.ExportExtensions != "" && !extensionVersionPattern.MatchString(c.ExtensionVersion) {
-		return fmt.Errorf("extension_version: %q is not 1 to 4 numbers below 10000 joined by dots, such as 1.0.2", c.ExtensionVersion)
+	if err := c.validateExtensions(); err != nil {
+		return err
 	}
 	if err := config.ValidateHostPort("listen", c.Listen); err != nil {
 		return err
 	}
 	return c.getServerOptions().Validate()
+}
+
+func (c Config) validateExtensions() error {
+	if c.ExportExtensions == "" {
+		return nil
+	}
+	if !extensionVersionPattern.MatchString(c.ExtensionVersion) {
+		return fmt.Errorf("extension_version: %q is not 1 to 4 numbers below 10000 joined by dots, such as 1.0.2", c.ExtensionVersion)
+	}
+	if len(c.ExtensionPageHosts) == 0 {
+		return errors.New("extension_page_hosts: pass the host name of your volunteer page, such as volunteer.example.org, so that it does not relay beside the extension")
+	}
+	for _, host := range c.ExtensionPageHosts {
+		if !pageHostPattern.MatchString(host) {
+			return fmt.Errorf("extension_page_hosts: %q is not a host name in lower-case ASCII without a scheme or port, such as volunteer.example.org", host)
+		}
+	}
+	return nil
 }
 
 func (c Config) getServerOptions() httpserver.Options {
@@ -60,7 +79,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 		return err
 	}
 	if settings.ExportExtensions != "" {
-		if err := ExportExtensions(settings.ExportExtensions, settings.Link, settings.ExtensionVersion, settings.AllowPrivateCandidates); err != nil {
+		if err := ExportExtensions(settings.ExportExtensions, settings.Link, settings.ExtensionVersion, settings.ExtensionPageHosts, settings.AllowPrivateCandidates); err != nil {
 			return fmt.Errorf("export_extensions: %w", err)
 		}
 		roleTelemetry.Logger.Info("exported the extensions; upload each archive to its browser's store", "directory", settings.ExportExtensions)

@@ -18,6 +18,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"text/template"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -73,10 +74,28 @@ func loadSite(files fs.FS, linkText string, allowPrivateCandidates bool) (Site, 
 	site := Site{"deployment.json": deployment}
 	return site, fs.WalkDir(files, "site", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			site[strings.TrimPrefix(path, "site/")], err = fs.ReadFile(files, path)
+			site[strings.TrimPrefix(path, "site/")], err = readAsset(files, path)
 		}
 		return err
 	})
+}
+
+// readAsset returns the file at path, with the shared markup inserted if it is HTML.
+func readAsset(files fs.FS, path string) ([]byte, error) {
+	content, err := fs.ReadFile(files, path)
+	if err != nil || filepath.Ext(path) != ".html" {
+		return content, err
+	}
+	page, err := template.New(path).Parse(string(content))
+	if err == nil {
+		_, err = page.New("parts").Parse(assets.Parts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var output bytes.Buffer
+	err = page.Execute(&output, nil)
+	return output.Bytes(), err
 }
 
 // Export writes the site under outputDirectory, replacing files of the same name. The URLs of

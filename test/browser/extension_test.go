@@ -77,7 +77,8 @@ func (e *extensionTestbed) listRequests() []string {
 // launchVersion exports the extension with the given version, and starts the browser with it.
 func (e *extensionTestbed) launchVersion(version string) *volunteer {
 	outputDirectory, link := e.t.TempDir(), e.deployment.GetLink()
-	if output, err := exec.Command(binaryPath, "web", link.String(), "--export-extensions", outputDirectory, "--extension-version", version).CombinedOutput(); err != nil {
+	if output, err := exec.Command(binaryPath, "web", link.String(), "--export-extensions", outputDirectory, "--extension-version", version,
+		"--extension-page-hosts", e.servers.GetAddress().String()).CombinedOutput(); err != nil {
 		e.t.Fatalf("export: %v: %s", err, output)
 	}
 	archivePath := filepath.Join(outputDirectory, fmt.Sprintf("pathfrost-%s-%s.zip", e.options.Name, version))
@@ -159,6 +160,42 @@ func TestExtensionRelaysOnlyWithConsentAndSendsNoIdentifier(t *testing.T) {
 		if !strings.Contains(strings.Join(e.listRequests(), ""), "Upgrade: websocket") {
 			t.Error("no WebSocket request was recorded")
 		}
+	})
+}
+
+func TestPageDoesNotRelayBesideTheExtension(t *testing.T) {
+	runInBothBrowsers(t, func(t *testing.T, browserName string) {
+		e := startExtensionTestbed(t, browserName)
+		v := e.launchVersion("1.0")
+		popup, first := e.openPopup(v), v.openPage(e.pageURL+"?debug")
+		first.optIn(noLimits)
+		connected := e.connectClient(e.addHomeHost(network.PortRestricted))
+		defer connected.Close()
+
+		popup.waitForState("off")
+		popup.clickSwitch()
+		popup.waitForState(relay.StateWaiting, relay.StateRelaying)
+		if state := evaluate[string](first, "document.body.dataset.state"); state != "extension" {
+			t.Errorf("the extension has started while the page is in the state %s", state)
+		}
+		require.NoError(t, first.Close(newWaitContext(t)))
+		second := v.openPage(e.pageURL + "embed.html?debug")
+		second.waitForState("extension")
+		popup.waitForState(relay.StateRelaying)
+		if count := v.countEvents("match_started"); count != 1 {
+			t.Errorf("the pages took %d matches, expected only the one before the extension's start", count)
+		}
+
+		visited := v.openPage(e.serveHandler(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "<p id=loaded>") }))
+		visited.waitUntil("window.loaded")
+		for _, base := range []string{"/", e.pageURL} {
+			if !evaluate[bool](visited, fmt.Sprintf(`fetch("%sicon.svg#pathfrost-extension", {mode: "no-cors"}).then(() => true, () => false)`, base)) {
+				t.Errorf("another site detected the extension by a request below %s", base)
+			}
+		}
+
+		popup.clickSwitch()
+		second.waitForState(relay.StateRelaying)
 	})
 }
 

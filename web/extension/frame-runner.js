@@ -1,14 +1,21 @@
 // Supervises the sandboxed frame that runs the relay, and supplies its storage and timers.
 
+import { CHECK_INTERVAL_MS } from "../site/exclusive-runner.js";
 import { createIdleStatus } from "../site/runner.js";
 import { readText, writeText, writeTotals } from "../site/storage.js";
+import { setMarker } from "./marker.js";
 
 /** No event reports the death of a frame's process. Pings are counted, not timed, so that sleep replaces no frame. */
-const PING_INTERVAL_MS = 3000;
+const PING_INTERVAL_MS = 2000;
 const MAX_UNANSWERED_PING_COUNT = 5;
+/** The time for an open volunteer page to see the marker and stop. */
+const PAGE_STOP_DELAY_MS = 2 * CHECK_INTERVAL_MS;
 
 export class FrameRunner {
-  /** @type {HTMLIFrameElement | undefined} set from start to stop */
+  #isStarted = false;
+  /** The latest change of the marker. Each waits for the one before. */
+  #markerChange = Promise.resolve();
+  /** @type {HTMLIFrameElement | undefined} set from the marker's change to stop */
   #frame;
   /** @type {MessagePort | undefined} set once the frame has loaded */
   #port;
@@ -29,7 +36,29 @@ export class FrameRunner {
 
   /** If already started, applies the saved limits. */
   start() {
-    if (this.#frame) return this.#sendValues(["settings"]);
+    if (this.#isStarted) return this.#sendValues(["settings"]);
+    this.#isStarted = true;
+    this.#onStatus(createIdleStatus("starting"));
+    this.#applyMarker();
+  }
+
+  stop() {
+    this.#isStarted = false;
+    this.#removeFrame();
+    this.#applyMarker();
+  }
+
+  /** Makes the marker follow #isStarted, and adds the frame only under the marker. */
+  #applyMarker() {
+    this.#markerChange = this.#markerChange.then(async () => {
+      const isEnabled = this.#isStarted;
+      const hasChanged = await setMarker(isEnabled).catch(console.error);
+      if (isEnabled && hasChanged) await new Promise((resolve) => setTimeout(resolve, PAGE_STOP_DELAY_MS));
+      if (isEnabled && this.#isStarted && !this.#frame) this.#addFrame();
+    });
+  }
+
+  #addFrame() {
     this.#frame = document.createElement("iframe");
     this.#frame.sandbox.add("allow-scripts");
     this.#frame.src = "frame.html";
@@ -40,7 +69,7 @@ export class FrameRunner {
   }
 
   /** Removing the frame closes its connections, even if its script hangs. */
-  stop() {
+  #removeFrame() {
     clearInterval(this.#pingTimer);
     this.#frame?.remove();
     if (this.#port) this.#port.onmessage = null;
@@ -85,7 +114,7 @@ export class FrameRunner {
 
   #checkFrame() {
     if (this.#unansweredPingCount++ < MAX_UNANSWERED_PING_COUNT) return this.#sendCommand({ name: "ping" });
-    this.stop();
-    this.start();
+    this.#removeFrame();
+    this.#addFrame();
   }
 }

@@ -1,6 +1,7 @@
-// Chromium only. Creates the offscreen document, which outlives this worker, and draws the icon for it.
+// Chromium only. Creates the offscreen document, which outlives this worker, and draws the icon and sets the marker for it.
 
 import { drawIcon, openPopupAfterInstall } from "./action.js";
+import { setMarker } from "./marker.js";
 
 async function createMissingDocument() {
   const contexts = await chrome.runtime.getContexts({ contextTypes: ["OFFSCREEN_DOCUMENT"] });
@@ -12,6 +13,10 @@ async function createMissingDocument() {
 chrome.runtime.onStartup.addListener(() => {});
 // An update otherwise waits until the extension is idle, which the offscreen document prevents.
 chrome.runtime.onUpdateAvailable.addListener(() => chrome.runtime.reload());
-chrome.runtime.onMessage.addListener((icon) => drawIcon(chrome.action, icon));
+chrome.runtime.onMessage.addListener((message, _, reply) => {
+  if ("isMarkerEnabled" in message) return Boolean(setMarker(message.isMarkerEnabled).then(reply)); // true keeps reply valid.
+  drawIcon(chrome.action, message);
+  return false;
+});
 openPopupAfterInstall();
 createMissingDocument();

@@ -1,8 +1,8 @@
 // Joins the view to the runner.
 
 import { controlRunner } from "./control.js";
+import { ExclusiveRunner } from "./exclusive-runner.js";
 import { loadLocale } from "./locale.js";
-import { Runner } from "./runner.js";
 import { readSettings, restoreValues, updateSettings, watchSaveFailure } from "./storage.js";
 import { View } from "./view.js";
 
@@ -14,7 +14,7 @@ const view = new View(await loadLocale(preferredTags), (changes) => {
   if (changes.language) changeLanguage(changes.language);
   else applySettings();
 });
-const runner = new Runner((status, isOtherTab) => view.drawStatus(status, isOtherTab));
+const runner = new ExclusiveRunner((status, isOtherTab) => view.drawStatus(status, isOtherTab));
 
 /** @param {string} language */
 async function changeLanguage(language) {

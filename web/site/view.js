@@ -31,7 +31,7 @@ const LIMIT_CHOICES = {
 };
 
 /** @type {Partial<Record<PageState, string>>} the colour of a state; any other is a warning */
-const SEVERITIES = { off: "idle", outside_hours: "idle", stopped: "idle", draining: "idle", starting: "ready", waiting: "ready", relaying: "active" };
+const SEVERITIES = { off: "idle", extension: "idle", outside_hours: "idle", stopped: "idle", draining: "idle", starting: "ready", waiting: "ready", relaying: "active" };
 
 /** @type {PageState[]} the states that being offline explains or makes untrue */
 const NETWORK_STATES = ["starting", "waiting", "relaying", "broker_unreachable", "bridge_unreachable", "udp_blocked", "failed"];

@@ -8,7 +8,7 @@ export default {
     "No. The extension has no access to your files, your tabs or the sites that you visit, and it does not connect anyone to your home network. You cannot read the traffic that you pass on either.",
   risk: "Do not share from a country that censors the internet, or from a network whose rules forbid it. Turn the switch off before you travel to one.",
   states: {
-    off: { title: "Off", detail: "Turn on the switch to share. A Pathfrost web page has its own switch: use only one of the two." },
+    off: { title: "Off", detail: "Turn on the switch to share. The Pathfrost web page then waits, so you never share twice." },
     broker_unreachable: { title: "Cannot reach Pathfrost", detail: "The service may be down, or a firewall may be in the way. The extension keeps trying." },
     udp_blocked: { title: "Your network blocks direct connections", detail: "A firewall, a VPN or a browser setting blocks WebRTC. The extension checks again regularly." },
     outdated: { title: "This extension needs an update", detail: "Pathfrost now uses a newer version. Update the extension." },

@@ -70,6 +70,7 @@ export default {
     prefix_full: { title: "Enough volunteers on your network", detail: "Pathfrost limits how many volunteers it uses from one network. This page checks again regularly." },
     outside_hours: { title: "Outside your hours", detail: "Sharing resumes at the time that you chose." },
     daily_limit: { title: "Daily data limit reached", detail: "Thank you. Sharing resumes tomorrow, or when you raise the limit." },
+    extension: { title: "The extension is on", detail: "This page waits while the Pathfrost extension is on." },
     metered: { title: "Paused to save your data", detail: "You are on mobile data or in data saver mode. Sharing resumes when that changes." },
     unsupported: { title: "This browser cannot share", detail: "Sharing needs WebRTC, WebAssembly and a page served over HTTPS. Try a current Firefox or Chrome." },
     unconfigured: { title: "This page is not set up yet", detail: "Its operator has to put the Pathfrost link in the file deployment.json." },
