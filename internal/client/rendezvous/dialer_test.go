@@ -94,6 +94,16 @@ func TestConsecutiveResumesWaitForNoGathering(t *testing.T) {
 	})
 }
 
+func TestThrottledClientPreparesNoOffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := startTestbed(t, 300*time.Millisecond)
+		b.rtcConfig.IsThrottled.Store(true)
+		if b.PrepareOffer(t.Context()); b.preparedOffer.Load() != nil {
+			t.Error("an offer was gathered in advance on a throttled uplink")
+		}
+	})
+}
+
 // connectAfterSTUNOutage gathers an offer while every packet is dropped. From the answer on, STUN
 // servers are unreachable for outageDuration, and DTLS packets are dropped for handshakeDelay.
 func (b testbed) connectAfterSTUNOutage(t *testing.T, isRelayReachable bool, outageDuration, handshakeDelay time.Duration) (time.Duration, error) {

@@ -36,6 +36,8 @@ type Control struct {
 	sentNumber, receivedNumber  uint32
 	// report is the newest one that a relay has sent or a client has received.
 	report hopReport
+	// acknowledgementTime spaces the replies to a repeated report. A relay repeats it before the first reply has left a narrow uplink.
+	acknowledgementTime time.Time
 	// unacknowledged is empty unless repeatTimer has to send it.
 	unacknowledged string
 	repeatInterval time.Duration
@@ -110,7 +112,10 @@ func (c *Control) HandleText(text string) error {
 			replaceValue(c.requests, message)
 		}
 	case hopReport:
-		c.sendText(formatAcknowledgement(number))
+		if number > c.receivedNumber || time.Since(c.acknowledgementTime) >= maxRepeatInterval {
+			c.acknowledgementTime = time.Now()
+			c.sendText(formatAcknowledgement(number))
+		}
 		if number > c.receivedNumber {
 			c.receivedNumber, c.report = number, message
 			c.handleAcknowledgement(message.requestNumber)

@@ -104,3 +104,20 @@ func FuzzParseControlMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestRepeatedReportGetsFewAcknowledgements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		count := 0
+		client := NewControl(func(string) { count++ })
+		for _, step := range []struct {
+			delay         time.Duration
+			text          string
+			expectedCount int
+		}{{0, "hop 1 0 0 0 0 a", 1}, {time.Second, "hop 1 0 0 0 0 a", 1}, {0, "hop 2 0 0 0 0 a", 2}, {maxRepeatInterval, "hop 2 0 0 0 0 a", 3}} {
+			time.Sleep(step.delay)
+			if err := client.HandleText(step.text); err != nil || count != step.expectedCount {
+				t.Fatalf("%+v: %d acknowledgements and the error %v", step, count, err)
+			}
+		}
+	})
+}

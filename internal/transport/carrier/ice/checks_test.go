@@ -32,10 +32,11 @@ type scriptedPeer struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// lossCounts is how many more checks to each address get no response.
-	lossCounts  map[netip.AddrPort]int
-	checkCount  int
-	dataAddress netip.AddrPort
-	dataCount   int
+	lossCounts    map[netip.AddrPort]int
+	checkCount    int
+	responseCount int
+	dataAddress   netip.AddrPort
+	dataCount     int
 }
 
 type datagram struct {
@@ -102,6 +103,8 @@ func (p *scriptedPeer) WriteTo(packet []byte, destination net.Addr) (int, error)
 		if p.lossCounts[address] < 0 {
 			p.incoming <- datagram{BuildResponse(message, address, p.credentials.Password).Raw, address}
 		}
+	} else {
+		p.responseCount++
 	}
 	return len(packet), nil
 }
@@ -270,4 +273,22 @@ func TestIdleAnswererSendsKeepalivesOnlyToASilentPeer(t *testing.T) {
 			t.Errorf("IsStalled is false %v later", stallTimeout)
 		}
 	})
+}
+
+// Chromium sends a check every 60 ms until it has a response.
+func TestOffererAnswersFewChecksWhileItsOwnAreQueued(t *testing.T) {
+	for lossCount, expectedCount := range map[int]int{0: 50, allChecks: 11} {
+		synctest.Test(t, func(t *testing.T) {
+			peer := startScriptedPeer(t, true, lossCount)
+			for range 50 {
+				peer.sendCheck(0)
+				time.Sleep(60 * time.Millisecond)
+			}
+			peer.mutex.Lock()
+			defer peer.mutex.Unlock()
+			if peer.responseCount != expectedCount {
+				t.Errorf("with %d checks lost, %d of 50 were answered, expected %d", lossCount, peer.responseCount, expectedCount)
+			}
+		})
+	}
 }

@@ -65,10 +65,14 @@ func (a *Agent) handleCheck(socket *stunsocket.Socket, source netip.AddrPort, me
 		return
 	}
 	r := a.findOrAddRoute(socket, source)
-	if r == nil || !a.responseLimiter.Allow() {
+	// A browser checks 16 times a second until it has a response. A further one behind a queued response is wasted.
+	if r == nil || time.Since(r.responseTime) < min(a.estimateQueueDelay(), throttledQueueDelay) || !a.responseLimiter.Allow() {
 		return
 	}
 	r.peerUfrag = peerUfrag
+	if a.config.IsControlling {
+		r.responseTime = time.Now()
+	}
 	if !a.hasPeerExpired() { // After a pause of this process, a queued check is answered too late.
 		a.lastAnswerTime = time.Now()
 	}

@@ -69,7 +69,7 @@ func (c *channel) openAssociation(ctx context.Context, p *peer, remote nat.Descr
 		return fmt.Errorf("DTLS: %w", err)
 	}
 	config := sctp.Config{
-		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip, IsThrottled: c.isThrottled.Load,
+		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip, IsThrottled: c.isThrottled.Load, GetQueueDelay: p.agent.GetQueueDelay,
 		SendPacket:      func(packet []byte) { _, _ = transport.Write(packet) }, // The reader reports a failure.
 		DeliverDatagram: func(datagram []byte) { c.Push(datagram) },
 		DeliverText:     func(text string) { c.texts = append(c.texts, text) },

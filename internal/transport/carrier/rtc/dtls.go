@@ -33,6 +33,12 @@ func (p *peer) getFlightInterval() time.Duration {
 	return max((p.agent.GetRoundTrip()+margin)/3, minInterval)
 }
 
+// getMinFlightInterval is 0 without a queue. With one, a flight takes several times as long as the check that measured it.
+func (p *peer) getMinFlightInterval() time.Duration {
+	const flightDelayFactor, maxInterval = 4, 4 * time.Second
+	return min(flightDelayFactor*p.agent.GetQueueDelay(), maxInterval)
+}
+
 // replayWindow tolerates the reordering of a path with jitter at 100 Mbit/s.
 const replayWindow = 1024
 
@@ -78,7 +84,7 @@ func (p *peer) handshakeDTLS(ctx context.Context, remote nat.Descriptor) (conn *
 		_ = conn.Close() // err is the cause.
 		return nil, err
 	}
-	if p.isOfferer && !remote.MasksHelloTime {
+	if p.isOfferer && !remote.MasksHelloTime && p.agent.GetQueueDelay() == 0 {
 		// Chromium asks for a lost Finished only after two round trips.
 		time.AfterFunc(p.getFlightInterval(), func() { p.agent.EnqueuePacket([]byte(staleHello)) })
 	}
@@ -96,7 +102,7 @@ func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor)
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	var transport net.PacketConn = &flightLimiter{PacketConn: borrowedAgent{p.agent}, getMinInterval: p.agent.GetQueueDelay}
+	var transport net.PacketConn = &flightLimiter{PacketConn: borrowedAgent{p.agent}, getMinInterval: p.getMinFlightInterval}
 	if answer.MasksHelloTime {
 		transport = newHelloMask(transport, answer.Password)
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	GetRoundTrip    func() time.Duration
 	// IsThrottled, if set, reports whether the uplink has room for only a few SACKs a second.
 	IsThrottled func() bool
+	// GetQueueDelay, if set, returns how long packets seem to wait on the uplink.
+	GetQueueDelay func() time.Duration
 }
 
 // Association is one end of a data channel.
@@ -99,7 +101,7 @@ func (a *Association) GetLastReceiveTime() time.Time { return a.lastReceiveTime 
 
 // WriteDatagrams sends datagrams, with the control chunks that are waiting.
 func (a *Association) WriteDatagrams(now time.Time, datagrams [][]byte) {
-	if a.handshake != nil && a.handshake.cookie != nil {
+	if a.handshake != nil && a.handshake.cookie != nil && a.getQueueDelay() == 0 {
 		// If the last COOKIE ECHO was lost, the browser would discard this packet.
 		a.writer.addChunk(chunkCookieEcho, 0, a.handshake.cookie, nil)
 	}
@@ -109,6 +111,13 @@ func (a *Association) WriteDatagrams(now time.Time, datagrams [][]byte) {
 		a.writeMessage(protocolBinary, datagram)
 	}
 	a.writer.flush()
+}
+
+func (a *Association) getQueueDelay() time.Duration {
+	if a.config.GetQueueDelay == nil {
+		return 0
+	}
+	return a.config.GetQueueDelay()
 }
 
 // WriteText sends a string message.

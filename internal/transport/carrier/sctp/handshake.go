@@ -68,7 +68,7 @@ func (a *Association) requestRestart(now time.Time) {
 func (a *Association) sendHandshake(now time.Time) {
 	h := a.handshake
 	interval := max(a.config.GetRoundTrip()*3/5, minHandshakeInterval) << min(h.sendCount/2, 8)
-	h.sendCount, h.sendTime, h.deadline = h.sendCount+1, now, now.Add(min(interval, maxHandshakeInterval))
+	h.sendCount, h.sendTime, h.deadline = h.sendCount+1, now, now.Add(min(interval, maxHandshakeInterval)+a.getQueueDelay())
 	a.writer.flush()
 	if h.cookie != nil {
 		a.writer.addChunk(chunkCookieEcho, 0, h.cookie, nil)

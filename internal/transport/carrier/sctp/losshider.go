@@ -138,6 +138,12 @@ func (h *lossHider) addThrottledData(now time.Time, number tsn, isFragment bool)
 // skipTo follows a timeout, since no gap was reported. On a long path a restart waits
 // for a backlog: an idle browser would get no opening SACK, and time out again.
 func (h *lossHider) skipTo(now time.Time, cumulative tsn) {
+	if h.isThrottled != nil && h.isThrottled() {
+		// The SACK was only queued. A restart would reset the timeout that has just adapted to that.
+		h.addData(now, cumulative, 0, false)
+		h.hasTimedOut, h.deadline = true, getEarlier(h.deadline, now.Add(throttledSACKDelay))
+		return
+	}
 	h.needsRestart = h.needsRestart || h.burstLength >= tailPacketCount || h.getRoundTrip() < initialTimeout-burstSACKDelay*2
 	h.addData(now, cumulative, 0, h.burstLength >= tailPacketCount)
 	h.hasTimedOut, h.deadline = true, now

@@ -29,3 +29,30 @@ func TestThrottledUplinkGetsFewSACKs(t *testing.T) {
 		t.Errorf("SACKs per second: %d before, %d while throttled and %d after; expected 9 to 16, and otherwise at least 500", usualCount, throttledCount, laterCount)
 	}
 }
+
+func TestTimeoutOnAThrottledUplinkCausesOneDelayedSACKAndNoRestart(t *testing.T) {
+	f := newFixture(t, dcSCTPCookiePrefix, false)
+	f.acknowledger.(*lossHider).isThrottled = func() bool { return true }
+	for offset := range 3 {
+		_ = f.receiveChunk(chunkForwardTSN, 0, encodeWords(uint32(peerTSN+tsn(offset))))
+	}
+	f.expectAcknowledged()
+	f.advanceTime(throttledSACKDelay)
+	f.expectAcknowledged(2)
+	if count := f.GetRestartCount(); count != 0 {
+		t.Errorf("the association restarted %d times, expected 0", count)
+	}
+}
+
+func TestQueuedHandshakeIsNotRepeated(t *testing.T) {
+	const queueDelay = 2 * time.Second
+	f := newFixture(t, dcSCTPCookiePrefix, false)
+	f.config.GetQueueDelay = func() time.Duration { return queueDelay }
+	f.requestRestart(f.now)
+	if f.advanceTime(queueDelay); len(f.takeBodies(chunkInit)) != 1 {
+		t.Errorf("INIT was repeated within the queue's delay of %v", queueDelay)
+	}
+	if f.advanceTime(maxHandshakeInterval); len(f.takeBodies(chunkInit)) != 1 {
+		t.Error("INIT was not repeated once after the queue's delay")
+	}
+}
