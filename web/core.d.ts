@@ -59,6 +59,8 @@ interface RelayOptions {
   usage: Usage;
   /** The core keeps its open peer connections and WebSockets here. */
   connections: Set<{ close(): void }>;
+  /** Makes the browser leave its HTTP connections, if it needs that and can. It returns whether it does. */
+  resetConnections(): boolean;
   savedDirectory: string;
   saveDirectory(encoded: string): void;
   onChange(): void;

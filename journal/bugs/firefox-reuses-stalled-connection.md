@@ -41,7 +41,12 @@ It then measured when an idle Firefox relay was back after an outage, with one r
 | Two fronts at different addresses | 1.7 s | 3.0 s | 4.0 s |
 | One front, with HTTP/2 turned off in Firefox | 1.5 s | 0.1 s | 0.4 s |
 
-**Open.** None of the changes to the page alone helps, and a second front does. A front chooses the HTTP version before it sees a path, so HTTP/1.1 for relays needs a name or port of
-its own, or else applies to clients too. Polling over a WebSocket needs a new protocol in pages, fronts and the nginx configuration. Both were judged riskier than the delay.
+Two changes to fronts were rejected. HTTP/1.1 for relays needs a name or port of its own, since a front chooses the version before it sees a path. Polling over a WebSocket needs a new protocol in pages, fronts and nginx.
 
-**Test.** `TestFirefoxReplacesAStalledFrontConnection` is expected to fail. It shows the reuse of the connection, and does not wait for streams to break.
+**Fix.** A third attempt read Firefox's connection manager. Besides a change of network, only the forced reload of a document marks its active connections as not reusable (`OnMsgDoShiftReloadConnectionCleanup`).
+Firefox still honours `location.reload(true)`, also in a frame. The page therefore keeps its icon in a hidden frame, and reloads that at the first request without a response after one with.
+The reload needs no network to have this effect. It also closes the idle connections of the volunteer's other tabs, as Shift+Reload does, which is why it happens once for each outage.
+
+**Limit.** The extension has no HTTP document of its own origin to reload. With one front it still polls again up to 30 s late, and with two it does not. Its [carriers](../firefox-backup.md) outlast the outage either way.
+
+**Test.** `TestFirefoxReplacesAStalledFrontConnection`.

@@ -15,7 +15,6 @@ import (
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -90,10 +89,7 @@ func TestFirefoxReplacesAStalledFrontConnection(t *testing.T) {
 		require.WaitUntil(t, waitTimeout, "the next request at the front", func() bool { return front.requestCount.Load() > index })
 		evaluate[any](p, "abortRequests()")
 	}
-	knownbug.ExpectFailure(t, "firefox-reuses-stalled-connection", func() error {
-		if !front.hasOtherConnection.Load() {
-			return fmt.Errorf("%d consecutive requests used the stalled connection, expected a new connection", requestCount)
-		}
-		return nil
-	})
+	if !front.hasOtherConnection.Load() {
+		t.Errorf("%d consecutive requests used the stalled connection, expected a new connection", requestCount)
+	}
 }

@@ -1,5 +1,6 @@
 // Runs the core in exactly one of a site's tabs, and reports its status to all.
 
+import { ConnectionResetter } from "./connection-reset.js";
 import { Core } from "./core.js";
 import { downloadCore, DownloadError } from "./loader.js";
 import { canRemember, readSettings, readText, readTotals, scope, site, writeText, writeTotals } from "./storage.js";
@@ -60,6 +61,7 @@ export class Runner {
   /** @type {PageState} what shows until the core runs: after a failure, that failure */
   #pendingState = "starting";
   #timer = 0;
+  #resetter = new ConnectionResetter();
   #restartDelayMs = MIN_RESTART_DELAY_MS;
   #onStatus;
 
@@ -105,6 +107,7 @@ export class Runner {
     const relay = this.#relay;
     this.#relay = undefined;
     this.#isLeader = false;
+    this.#resetter.stop();
     this.#cancellation?.abort();
     this.#cancellation = undefined;
     const status = relay?.stop();
@@ -134,12 +137,14 @@ export class Runner {
     if (!deployment.link) return this.#onStatus(createIdleStatus("unconfigured"), false);
     const { usage, servedCount } = readTotals();
     this.#earlierServedCount = servedCount;
+    this.#resetter.start();
     const relay = startPathfrostRelay({
       ...deployment,
       site,
       limits: readSettings(),
       usage,
       connections: core.connections,
+      resetConnections: () => this.#resetter.resetConnections(),
       savedDirectory: readText("directory"),
       saveDirectory: (encoded) => writeText("directory", encoded),
       // The microtask runs once the core has returned, so the core is never re-entered.

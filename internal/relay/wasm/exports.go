@@ -45,6 +45,7 @@ func startRelay(options js.Value) (object, error) {
 		return nil
 	})
 	browser := newPlatform(store, options.Get("connections"))
+	browser.resetConnections = func() bool { return options.Call("resetConnections").Truthy() }
 	config := relay.Config{
 		Store: store, Transport: browser, Platform: browser,
 		Site:                   options.Get("site").String(),

@@ -21,8 +21,12 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
-// frontTimeout covers a held poll and a slow connection setup.
-const frontTimeout = signaling.MaxPollHold + 8*time.Second
+const (
+	// frontTimeout covers a held poll and a slow connection setup.
+	frontTimeout = signaling.MaxPollHold + 8*time.Second
+	// resetDelay lets a reset reach the browser's network process before the next request does.
+	resetDelay = 500 * time.Millisecond
+)
 
 // platform implements relay.Platform and signaling.Transport.
 type platform struct {
@@ -35,6 +39,9 @@ type platform struct {
 	// connections is the page's Set of open peer connections and WebSockets.
 	connections js.Value
 	dialGate    dialgate.Gate
+	// resetConnections is that of RelayOptions. hasReset is set from its call until a front replies.
+	resetConnections func() bool
+	hasReset         atomic.Bool
 }
 
 func newPlatform(store *directory.Store, connections js.Value) *platform {
@@ -89,6 +96,7 @@ func (p *platform) postToFronts(ctx context.Context, path string, body []byte, v
 		frontContext, cancel := context.WithTimeout(ctx, frontTimeout)
 		reply, err := postRequest(frontContext, getRelayURL(fronts[index])+path, body, signaling.MaxReplySize)
 		cancel()
+		p.leaveStalledConnection(ctx, err)
 		if err == nil {
 			err = validate(reply)
 		}
@@ -102,6 +110,16 @@ func (p *platform) postToFronts(ctx context.Context, path string, body []byte, v
 		failures = append(failures, fmt.Errorf("front %d: %w", index, err))
 	}
 	return errors.Join(failures...)
+}
+
+// leaveStalledConnection takes the result of a request to a front. Only the first one without a
+// response causes a reset, since that affects the volunteer's other tabs.
+func (p *platform) leaveStalledConnection(ctx context.Context, err error) {
+	if _, hasStatus := errors.AsType[relay.StatusError](err); err == nil || hasStatus {
+		p.hasReset.Store(false)
+	} else if !errors.Is(ctx.Err(), context.Canceled) && !p.hasReset.Swap(true) && p.resetConnections() {
+		time.Sleep(resetDelay)
+	}
 }
 
 // sendRequest returns a response with status 200. It sends no Content-Type, so that the browser
