@@ -137,7 +137,17 @@ func TestDoctorNamesTheFailingStageAndIsSafeToShare(t *testing.T) {
 		"no relay":     newCase(func(*testing.T, *service, *host, *host) {}, "no volunteer relay", "the broker stage failed"),
 		"UDP blocked": withRelay(func(_ *service, user, _ *host) {
 			user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})
-		}, "FAILED STUN", "Pathfrost needs UDP"),
+		}, "FAILED STUN", "Most relays need UDP"),
+		"only the standby works": func(t *testing.T) {
+			s := newService(t, 1, 1)
+			s.hasStandby = true
+			front := s.addFront(t, "front-2", certificateSetting) // nginx alone has no standby.
+			s.startServers(t)
+			s.startNode(t, front)
+			front.waitForListener(t, 443)
+			report, _ := s.addHomeHost(t, "user").tryScript(t, "pathfrost doctor "+s.readLink(t))
+			expectText(t, report, "no volunteer relay", "ok standby", "takes the standby")
+		},
 		"UDP blocked, with a TCP relay": newCase(func(t *testing.T, s *service, user, _ *host) {
 			s.startRelay(t, s.addHost(t, network.HostConfig{Name: "open-relay"}), "")
 			user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})

@@ -23,6 +23,7 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/overdns"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -72,12 +73,17 @@ func Run(ctx context.Context, config Config, output io.Writer) error {
 		return nil
 	}
 	d.printLine("\nProblem: %v.\nWhat to try: %s", failure, failure.GetAdvice())
+	if d.hasStandby {
+		d.printLine("Meanwhile your traffic takes the standby, which is slower.")
+	}
 	return &StageError{Stage: failure.Stage, Problem: failure.GetProblem()}
 }
 
 type doctor struct {
 	store  *directory.Store
 	output io.Writer
+	// hasStandby is set if no relay works and the standby does.
+	hasStandby bool
 }
 
 func (d *doctor) printLine(format string, arguments ...any) {
@@ -102,13 +108,36 @@ func (d *doctor) runChecks(ctx context.Context, config Config) *rendezvous.Failu
 	for index, report := range reports {
 		d.printCheck(report.IsWorking, fmt.Sprintf("front %d of %d", index+1, len(reports)), report.Detail)
 	}
-	brokers := d.selectTransport(ctx, fronts, slices.ContainsFunc(reports, func(report transport.FrontReport) bool { return report.IsWorking }))
+	hasWorkingFront := slices.ContainsFunc(reports, func(report transport.FrontReport) bool { return report.IsWorking })
+	brokers := d.selectTransport(ctx, fronts, hasWorkingFront)
 	class := d.checkSTUN(ctx, fronts, config.Network)
 	dialer := rendezvous.NewDialer(rendezvous.Config{
 		Store: d.store, Logger: slog.New(slog.DiscardHandler), Class: class, AllowPrivate: config.AllowPrivateCandidates, Transport: brokers,
 		StateDirectory: config.StateDirectory, IsReadOnly: true, Network: config.Network, DialContext: config.DialContext, Resolver: config.Resolver,
 	})
 	defer dialer.Close()
+	failure := d.checkRelays(ctx, dialer)
+	if failure != nil && hasWorkingFront && !d.store.Current().Switches.DisableStandby {
+		d.checkStandby(ctx, fronts)
+	}
+	return failure
+}
+
+// checkStandby shows whether a client without a relay is connected all the same.
+func (d *doctor) checkStandby(ctx context.Context, fronts *transport.Transport) {
+	mux := path.NewMux(fronts.OpenStandby(context.WithoutCancel(ctx), standby.Request{}))
+	defer mux.Close()
+	mux.SetPathTraits(session.PathTraits{IsFallback: true, IsReliable: true})
+	d.hasStandby = d.checkPath(ctx, mux, fronts.GetRoundTrip()) == nil
+	if d.hasStandby {
+		d.printCheck(true, "standby", "traffic passes through a front")
+	} else {
+		d.printCheck(false, "standby", "no front passes traffic")
+	}
+}
+
+// checkRelays tries UDP, and then TCP where a client would.
+func (d *doctor) checkRelays(ctx context.Context, dialer *rendezvous.Dialer) *rendezvous.Failure {
 	failure := d.checkUDPRelays(ctx, dialer)
 	if failure == nil || ctx.Err() != nil || failure.IndicatesNoBroker() || failure.Stage == rendezvous.StageBroker && !failure.IndicatesBlockedUDP() {
 		return failure
@@ -193,18 +222,22 @@ func (d *doctor) checkMatch(ctx context.Context, match *rendezvous.Match) *rende
 	mux := path.NewMux(conn)
 	defer mux.Close()
 	d.printCheck(true, rendezvous.StageHolePunching, "a data channel to the relay is open")
-
-	ctx, cancel := context.WithTimeout(ctx, carrier.GetSetupTimeout(conn.GetRoundTrip()))
-	defer cancel()
-	_, channel, err := mux.Create(ctx, d.store.Current, nil)
-	if err == nil {
-		err = waitUntilVerified(ctx, channel)
-	}
-	if err != nil {
+	if err := d.checkPath(ctx, mux, conn.GetRoundTrip()); err != nil {
 		return &rendezvous.Failure{Stage: rendezvous.StageBridge, Cause: err}
 	}
 	d.printCheck(true, rendezvous.StageBridge, "full-size packets pass in both directions")
 	return nil
+}
+
+// checkPath creates a session over mux.
+func (d *doctor) checkPath(ctx context.Context, mux *path.Mux, roundTrip time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, carrier.GetSetupTimeout(roundTrip))
+	defer cancel()
+	_, channel, err := mux.Create(ctx, d.store.Current, nil)
+	if err != nil {
+		return err
+	}
+	return waitUntilVerified(ctx, channel)
 }
 
 // waitUntilVerified runs a session over channel until its full-size probes have passed.

@@ -113,7 +113,7 @@ func (f *Failure) GetAdvice() string {
 
 const (
 	adviceWait         = "Leave the client running: it keeps trying."
-	adviceAllowUDP     = "Pathfrost needs UDP, or one of the few relays that accept TCP. Allow UDP in your firewall, or try another network."
+	adviceAllowUDP     = "Most relays need UDP, and few accept TCP. Allow UDP in your firewall, or try another network."
 	adviceOtherNetwork = "Try another network, such as mobile data instead of Wi-Fi."
 )
 
