@@ -49,6 +49,8 @@ type Status struct {
 	// IsOnStandby is true in StateConnected while no relay works, and traffic passes through one of the
 	// operator's fronts at a limited rate. The Client keeps looking for a relay.
 	IsOnStandby bool
+	// IsOverTCP is true in StateConnected while every relay is reached over TCP, because UDP is blocked or slow.
+	IsOverTCP bool
 	// DNSSignaling is "encrypted" or "plain" while no front can be reached and the Client has found its relays
 	// through DNS queries, and else empty. The user's provider can see plain queries.
 	DNSSignaling DNSSignaling
@@ -86,7 +88,7 @@ func (c *Client) Status() Status {
 	current, changed := c.manager.GetStatus()
 	usage := c.dialer.GetUsage()
 	status := Status{
-		State: current.State, IsOnStandby: current.IsOnStandby, NATClass: c.dialer.GetClass().String(),
+		State: current.State, IsOnStandby: current.IsOnStandby, IsOverTCP: current.IsOverTCP, NATClass: c.dialer.GetClass().String(),
 		RelayCount: current.MatchCount, PathCount: current.MatchCount,
 		SessionCount: current.SessionCount, ConnectionCount: current.StreamCount,
 		BytesSent: usage.BytesSent.Load(), BytesReceived: usage.BytesReceived.Load(),
@@ -115,6 +117,8 @@ func describeStatus(status policy.Status) (Problem, string) {
 		return rendezvous.ProblemOverloaded, "Connected, but the bridge is overloaded: traffic is slow, and other relays would not help."
 	case status.IsOnStandby:
 		return "", "Connected through the operator's standby, which is slower. Looking for a volunteer relay."
+	case status.IsOverTCP:
+		return "", "Connected. UDP is blocked or slow, so the relay is reached over TCP."
 	case status.Bridge == policy.BridgeOverloaded:
 		return rendezvous.ProblemOverloaded, "Not connected: the bridge is overloaded and answers late. Leave the client running: it keeps its relays."
 	case status.Bridge == policy.BridgeSilent:

@@ -70,6 +70,8 @@ type Status struct {
 	State string
 	// IsOnStandby means that the client is connected through a front, at a limited rate, until a relay works.
 	IsOnStandby bool
+	// IsOverTCP means that UDP is blocked or slow, and the client reaches its relays over TCP.
+	IsOverTCP bool
 	// DNSSignaling is that of client.Status: "encrypted", "plain" or empty.
 	DNSSignaling string
 	// Message says in English what the client is doing, what failed and what to try.
@@ -90,7 +92,7 @@ type Status struct {
 func convertStatus(status client.Status) *Status {
 	return &Status{
 		State: string(status.State), IsOnStandby: status.IsOnStandby, Message: status.Message, FailedStage: string(status.FailedStage), IsUDPBlocked: status.IsUDPBlocked,
-		DNSSignaling: string(status.DNSSignaling), Problem: string(status.Problem), ExpectedWaitSeconds: int(status.ExpectedWait.Seconds()),
+		IsOverTCP: status.IsOverTCP, DNSSignaling: string(status.DNSSignaling), Problem: string(status.Problem), ExpectedWaitSeconds: int(status.ExpectedWait.Seconds()),
 		RelayCount: status.RelayCount, BytesSent: status.BytesSent, BytesReceived: status.BytesReceived,
 	}
 }

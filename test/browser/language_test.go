@@ -4,12 +4,15 @@ package browser
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/browser"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/relay"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestLanguageChangesInPlaceAndTheURLWins(t *testing.T) {
@@ -18,13 +21,10 @@ func TestLanguageChangesInPlaceAndTheURLWins(t *testing.T) {
 	v, p := b.startVolunteer(browser.Chromium, b.addHomeHost(network.PortRestricted), noLimits)
 	evaluate[any](p, `document.getElementById("language").focus()`)
 	for _, step := range []struct {
-		key       string
-		keyCode   int
+		key       browser.Key
 		direction string
-	}{{"ArrowDown", 40, "rtl"}, {"ArrowUp", 38, "ltr"}} {
-		for _, eventType := range []string{"rawKeyDown", "keyUp"} {
-			p.callDevTools("Input.dispatchKeyEvent", browser.Parameters{"type": eventType, "key": step.key, "windowsVirtualKeyCode": step.keyCode}, nil)
-		}
+	}{{browser.KeyArrowDown, "rtl"}, {browser.KeyArrowUp, "ltr"}} {
+		require.NoError(t, p.PressKey(newWaitContext(t), step.key))
 		p.waitUntil(fmt.Sprintf(`document.dir === %q && document.activeElement.id === "language"`, step.direction))
 	}
 	p.expectText("state-title", "Ready to help")
@@ -46,6 +46,34 @@ func TestLanguageChangesInPlaceAndTheURLWins(t *testing.T) {
 	p.load(b.pageURL + "?lang=fa")
 	p.expectText("state-title", "Ready to help")
 	p.waitUntil(`document.dir === "ltr"`)
+}
+
+func TestHoursWorkByKeyboardAt320PixelsInEachLanguage(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	p := b.startBrowser(browser.Chromium, b.addHomeHost(network.PortRestricted)).openPage(b.pageURL)
+	p.callDevTools("Emulation.setDeviceMetricsOverride", browser.Parameters{"width": 320, "height": 640, "deviceScaleFactor": 1, "mobile": false}, nil)
+	// The local time is then between 12:00 and 14:00 until the test ends.
+	p.callDevTools("Emulation.setTimezoneOverride", browser.Parameters{"timezoneId": fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hour()-12)}, nil)
+	pressKeys := func(selector string, key browser.Key, count int) {
+		require.NoError(t, p.OperateByKeyboard(newWaitContext(t), selector, slices.Repeat([]browser.Key{key}, count)...))
+	}
+	p.waitForState("off")
+	pressKeys("#switch", browser.KeySpace, 1)
+	p.waitForState(relay.StateWaiting)
+	pressKeys("#startHour", browser.KeyArrowDown, 20)
+	pressKeys("#endHour", browser.KeyArrowUp, 17)
+	p.waitForState(relay.StateOutsideHours)
+	for _, language := range []string{"en", "fa", "ru"} {
+		p.waitUntil(fmt.Sprintf("document.documentElement.lang === %q", language))
+		if !evaluate[bool](p, `document.documentElement.scrollWidth <= 320 && !document.body.innerText.includes("undefined") && startHour.value === "20" && endHour.value === "7"`) {
+			t.Errorf("%s: the page overflows, lacks a string or does not show 20 to 7:\n%s", language, evaluate[string](p, "document.body.innerText"))
+		}
+		p.saveScreenshot("hours-" + language)
+		pressKeys("#language", browser.KeyArrowDown, 1)
+	}
+	pressKeys("#startHour", browser.KeyArrowUp, 10)
+	p.waitForState(relay.StateWaiting)
 }
 
 func TestPhoneIsToldToKeepThePageInFront(t *testing.T) {

@@ -105,8 +105,11 @@ func TestStatusPageSetsDirectRoutesExceptForTheProtectedBrowser(t *testing.T) {
 	const curl = "curl -sS https://" + bankName + " -x socks5h://"
 	s.expectRoute(t, user, curl+"127.0.0.1:1080", false)
 
+	page.pressKeys("#direct-routes-section summary", browser.KeyEnter)
 	saveList := func(text, expectedResult string) {
-		page.run(`$("direct-routes-section").open = true; $("direct-routes").value = %q; $("save-direct-routes").click()`, text)
+		page.pressKeys("#direct-routes")
+		require.NoError(t, page.ReplaceText(page.ctx, text))
+		page.pressKeys("#save-direct-routes", browser.KeyEnter)
 		page.waitForText("save-direct-routes-result", expectedResult)
 	}
 	// The comment exceeds the size of the page's other requests.

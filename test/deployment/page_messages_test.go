@@ -10,6 +10,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/lab/browser"
+	"pathfrost.org/pathfrost/internal/lab/censor"
+	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -147,4 +149,17 @@ func TestStatusPageNamesOneCauseWhileOnlyTheBridgesAreDown(t *testing.T) {
 	if texts := page.run(`return [...texts].join("\n")`); strings.Contains(texts, "\n") {
 		t.Errorf("the page showed several causes:\n%s", texts)
 	}
+}
+
+func TestStatusPageSaysThatTheRelayIsOverTCP(t *testing.T) {
+	t.Parallel()
+	s := newService(t, 1, 1)
+	s.startServers(t)
+	s.startRelay(t, s.addHost(t, network.HostConfig{Name: "open-relay"}), "")
+	user := s.addHomeHost(t, "user")
+	user.addCensorRule(censor.Rule{Protocol: network.UDP, Match: isNotDNS})
+	page := openStatusPage(t, user, browser.Chromium, "")
+	page.pasteLink(s.readLink(t))
+	page.waitForText("state", "Connected")
+	page.expectInEachLanguage("explanation", "از راه TCP", "по TCP", "over TCP")
 }

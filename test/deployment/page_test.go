@@ -66,6 +66,11 @@ func (p statusPage) waitForText(id, expected string) {
 	p.waitUntil(fmt.Sprintf("document.getElementById(%q).checkVisibility() && document.getElementById(%[1]q).innerText.includes(%q)", id, expected))
 }
 
+func (p statusPage) pressKeys(selector string, keys ...browser.Key) {
+	p.t.Helper()
+	require.NoError(p.t, p.OperateByKeyboard(p.ctx, selector, keys...))
+}
+
 func (p statusPage) pasteLink(link string) {
 	p.t.Helper()
 	p.waitUntil(`!document.getElementById("use-link").ariaDisabled`)

@@ -134,10 +134,14 @@ func TestStatusPageSharesWithAPhoneUntilTheNetworkChanges(t *testing.T) {
 	page.waitForText("state", "Connected")
 	user.runScript(t, "! ss -ltnu | grep -v 127.0.0.1 | grep LISTEN")
 
-	page.run(`$("phones").click()`)
+	page.pressKeys("#phones", browser.KeySpace)
 	page.waitForText("phone-devices-title", "No device")
-	page.run(`$("phone-network").value = %q; $("phone-network").dispatchEvent(new Event("change")); document.querySelector("#phone-details details").open = true`, computerAddress)
+	page.pressKeys("#phone-network", browser.KeyArrowDown)
 	page.waitForText("phone-key", computerAddress)
+	page.pressKeys("#copy-phone-key", browser.KeyEnter)
+	page.waitUntil(`document.getElementById("copy-phone-key-result").checkVisibility()`)
+	page.pressKeys("#phone-details summary", browser.KeyEnter)
+	page.waitForText("phone-proxy-address", computerAddress)
 	accessKey := page.run(`return $("phone-key").textContent`)
 	require.WaitUntil(t, waitTimeout, "the QR code holds the key", func() bool {
 		writeFile(t, user.getPath("code.txt"), page.run(`return $("phone-key-code").src.split(",")[1] ?? ""`))
@@ -156,7 +160,7 @@ func TestStatusPageSharesWithAPhoneUntilTheNetworkChanges(t *testing.T) {
 		page.saveScreenshot("phones-" + test[0])
 	}
 
-	page.run(`$("phone-password").click()`)
+	page.pressKeys("#phone-password", browser.KeySpace)
 	page.waitForText("phone-password-result", "is changed")
 	page.waitForText("phone-devices-title", "No device")
 	phone.runScript(t, "! "+shadowsocksCurl+"--max-time 2 https://"+originName)
@@ -167,6 +171,6 @@ func TestStatusPageSharesWithAPhoneUntilTheNetworkChanges(t *testing.T) {
 	user.runScript(t, "ip link set wlan0 up; ! ss -ltnu | grep "+computerAddress)
 	user.waitForSuccess(t, "ip link show wlan0 | grep -q 'state UP'")
 	page.waitUntil(`!document.getElementById("phones").checked`)
-	page.run(`$("phones").click()`)
+	page.pressKeys("#phones", browser.KeySpace)
 	page.waitForText("phone-key", accessKey[:strings.Index(accessKey, "@")])
 }

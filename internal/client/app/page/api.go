@@ -60,6 +60,7 @@ type statusResponse struct {
 	// State is a client.State, or "noLink".
 	State               string              `json:"state"`
 	IsOnStandby         bool                `json:"isOnStandby"`
+	IsOverTCP           bool                `json:"isOverTCP"`
 	DNSSignaling        client.DNSSignaling `json:"dnsSignaling"`
 	Problem             client.Problem      `json:"problem"`
 	ExpectedWaitSeconds float64             `json:"expectedWaitSeconds"`
@@ -107,7 +108,7 @@ func (s *Server) getStatus(*http.Request) any {
 		response.State, response.Problem, response.ExpectedWaitSeconds = string(status.State), status.Problem, status.ExpectedWait.Seconds()
 		response.LinkName, response.RelayCount = formatLinkName(getLink(running)), status.RelayCount
 		response.IsOnStandby, response.IsLinkUnsaved = status.IsOnStandby, s.controller.IsLinkUnsaved()
-		response.DNSSignaling = status.DNSSignaling
+		response.DNSSignaling, response.IsOverTCP = status.DNSSignaling, status.IsOverTCP
 		response.BytesSent, response.BytesReceived = status.BytesSent, status.BytesReceived
 	}
 	return response

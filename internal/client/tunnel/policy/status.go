@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 )
@@ -41,6 +42,8 @@ type Status struct {
 	Bridge BridgeState
 	// IsOnStandby means that the client is connected, but through a front and no relay.
 	IsOnStandby bool
+	// IsOverTCP means that the client is connected through relays, and reaches all of them over TCP.
+	IsOverTCP bool
 	// Current takes new streams. It is 0 while the client is idle or closed.
 	Current SessionID
 	// Failure is the last failed attempt while the client is not on a relay, or nil.
@@ -71,6 +74,8 @@ func (p *Policy) GetStatus() Status {
 	if connected := cmp.Or(p.fallback, p.current); connected.isConnected {
 		if !connected.hasHealthyPath {
 			status.IsOnStandby, status.Failure = true, p.getLastFailure()
+		} else {
+			status.IsOverTCP = !slices.ContainsFunc(p.matches, func(m *match) bool { return m.isHealthy() && !m.isTCP() })
 		}
 		return status
 	}

@@ -20,6 +20,7 @@
  * @property {number} [expectedWaitSeconds]
  * @property {string} [linkName]
  * @property {boolean} [isOnStandby]
+ * @property {boolean} [isOverTCP]
  * @property {keyof Strings["dnsSignaling"] | ""} [dnsSignaling]
  * @property {boolean} [isLinkUnsaved]
  * @property {number} [relayCount]

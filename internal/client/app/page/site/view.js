@@ -120,7 +120,8 @@ export function drawPage({ status, language, samples, diagnosis, results }) {
   document.title = `Pathfrost: ${title}`;
   setText("state", title);
   const explanation = problem || (status.isOnStandby && state === "connected" ? strings.onStandby : detail);
-  setText("explanation", status.dnsSignaling ? `${explanation} ${strings.dnsSignaling[status.dnsSignaling]}` : explanation);
+  const notes = [status.isOverTCP && strings.overTCP, status.dnsSignaling && strings.dnsSignaling[status.dnsSignaling]];
+  setText("explanation", [explanation, ...notes].filter(Boolean).join(" "));
   setText("link-label", state === "noLink" ? strings.firstLink : strings.newLink);
   setText("link-name", status.linkName ?? "");
   setText("received", formatBytes(status.bytesReceived));
