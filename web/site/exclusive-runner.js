@@ -2,7 +2,7 @@
 // storage or lock, so the extension blocks one request of the page instead.
 
 import { createIdleStatus, Runner } from "./runner.js";
-import { clearTimeout, setTimeout } from "./timers.js";
+import { sleep } from "./timers.js";
 
 /** The extension waits longer than this before it starts. */
 export const CHECK_INTERVAL_MS = 2000;
@@ -27,7 +27,6 @@ export class ExclusiveRunner {
   /** @type {AbortController | undefined} set from start to stop */
   #cancellation;
   #isExtensionOn = false;
-  #timer = 0;
 
   /** @param {(status: Status, isOtherTab: boolean) => void} onStatus */
   constructor(onStatus) {
@@ -37,14 +36,13 @@ export class ExclusiveRunner {
 
   start() {
     if (!this.#isExtensionOn) this.#runner.start();
-    if (!this.#cancellation) this.#checkExtension((this.#cancellation = new AbortController()).signal);
+    if (!this.#cancellation) this.#watchExtension((this.#cancellation = new AbortController()).signal);
   }
 
   stop() {
     this.#cancellation?.abort();
     this.#cancellation = undefined;
     this.#isExtensionOn = false;
-    clearTimeout(this.#timer);
     this.#runner.stop();
   }
 
@@ -53,16 +51,19 @@ export class ExclusiveRunner {
   }
 
   /** @param {AbortSignal} signal */
-  async #checkExtension(signal) {
-    const isOn = (await detectExtension()) ?? this.#isExtensionOn;
-    if (signal.aborted) return;
-    if (isOn && !this.#isExtensionOn) {
-      this.#runner.stop();
-      this.#onStatus(createIdleStatus("extension"), false);
-    } else if (!isOn && this.#isExtensionOn) {
-      this.#runner.start();
+  async #watchExtension(signal) {
+    while (!signal.aborted) {
+      const isOn = await detectExtension();
+      if (!signal.aborted && isOn === !this.#isExtensionOn) this.#setExtensionOn(isOn);
+      await sleep(CHECK_INTERVAL_MS);
     }
+  }
+
+  /** @param {boolean} isOn */
+  #setExtensionOn(isOn) {
     this.#isExtensionOn = isOn;
-    this.#timer = setTimeout(() => this.#checkExtension(signal), CHECK_INTERVAL_MS);
+    if (!isOn) return this.#runner.start();
+    this.#runner.stop();
+    this.#onStatus(createIdleStatus("extension"), false);
   }
 }

@@ -53,3 +53,10 @@ export function setTimeout(callback, delayMs) {
 export function clearTimeout(id) {
   if (callbacks.delete(id)) worker?.postMessage({ id });
 }
+
+/**
+ * Uses the worker only once that runs, so that its script stays the last file that the page loads.
+ * @param {number} delayMs
+ * @returns {Promise<void>}
+ */
+export const sleep = (delayMs) => new Promise((resolve) => (worker ? setTimeout : window.setTimeout)(resolve, delayMs));
