@@ -17,4 +17,6 @@ A link ended after 25 s. A dial had 5 s for TCP's handshake, so that link never 
 
 Host CPU was 39% after, with peaks of 86% before. The stalls that remain are in the first seconds, before the kernel has measured the new round trip. The other breaks were the client's.
 
-**Test.** `TestLinkWithALongRoundTripOutlastsTheRepairOfALoss`.
+An independent test then slowed *every* bridge, to 4 s with 5% loss, and a chat broke. A front that heard no bridge for 2 s took itself for cut off, and ended all carriers. That limit is now four round trips too.
+
+**Test.** `TestLinkWithALongRoundTripOutlastsTheRepairOfALoss`, `TestFrontWhoseBridgesAreAllSlowKeepsItsCarriersThroughALoss`.

@@ -43,7 +43,10 @@ type bridgeLink struct {
 
 func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridgeLink {
 	link := &bridgeLink{server: s, node: node, carriers: map[*clientCarrier]struct{}{}}
-	link.forwarder = forward.New(forward.Options{Loop: s.options.Loop, Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc})
+	link.forwarder = forward.New(forward.Options{
+		Loop: s.options.Loop, Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc,
+		GetRoundTrip: s.options.GetLinkRoundTrip,
+	})
 	ctx, link.stop = context.WithCancel(ctx)
 	s.workers.Go(func() {
 		defer link.forwarder.Close()

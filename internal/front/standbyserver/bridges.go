@@ -1,6 +1,7 @@
 package standbyserver
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -15,7 +16,8 @@ import (
 
 const (
 	// A front that has heard none of several bridges for isolationTimeout sends its clients to other fronts.
-	isolationTimeout = 2 * time.Second
+	// If even the nearest bridge is slow, it waits isolationRoundTrips, in which TCP repairs two losses.
+	isolationTimeout, isolationRoundTrips = 2 * time.Second, 4
 	// A client that cannot be served for a passing reason returns after minRetryDelay. The delay grows
 	// with the front's isolation, up to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = time.Second, 40 * time.Second
@@ -64,9 +66,22 @@ func (s *Server) observeBridges() {
 			}
 		}
 	}
-	if s.isolationDuration == isolationTimeout && len(s.bridges) > 1 {
+	if s.isolationDuration == isolationTimeout {
+		s.isolationLimit = max(isolationTimeout, isolationRoundTrips*s.getShortestRoundTrip()).Truncate(budget.TickInterval)
+	}
+	if s.isolationDuration >= isolationTimeout && s.isolationDuration == s.isolationLimit && len(s.bridges) > 1 {
 		s.endCarriers(s.getIsolationEnding())
 	}
+}
+
+// getShortestRoundTrip needs s.mutex. It ignores bridges without a link, and returns 0 if there is no other.
+func (s *Server) getShortestRoundTrip() (shortest time.Duration) {
+	for name, link := range s.bridges {
+		if roundTrip := link.forwarder.GetRoundTrip(name); roundTrip > 0 {
+			shortest = min(cmp.Or(shortest, roundTrip), roundTrip)
+		}
+	}
+	return shortest
 }
 
 func (s *Server) canBlameBridge(link *bridgeLink) bool {

@@ -43,7 +43,7 @@ var (
 	ErrStarting = errors.New("the front has no grant yet")
 )
 
-// Options configures a Server. All but Loop and StateDirectory are required.
+// Options configures a Server. All but Loop, StateDirectory and GetLinkRoundTrip are required.
 type Options struct {
 	// AcceptsPings is false behind a proxy or a CDN, which would receive them.
 	AcceptsPings bool
@@ -56,6 +56,8 @@ type Options struct {
 	FetchGrant func(ctx context.Context, body []byte) ([]byte, error)
 	// DialBridge is cluster.DialNodeWithTimeout.
 	DialBridge func(ctx context.Context, certificate tls.Certificate, node cluster.Node, protocol string) (net.Conn, error)
+	// GetLinkRoundTrip is forward.Options.GetRoundTrip.
+	GetLinkRoundTrip func(net.Conn) time.Duration
 	// HasCapacity reports whether signaling leaves CPU time and memory for another carrier.
 	HasCapacity        func(isNewcomer bool) bool
 	GetSchedulingDelay func() time.Duration
@@ -93,10 +95,11 @@ type Server struct {
 	blocked               map[*clientCarrier]struct{}
 	openCount, queuedSize int
 	// answered holds the requests that unlockAndRespond must answer.
-	answered          []answeredRequest
-	throttle          throttle
-	isolationDuration time.Duration
-	isStopped         bool
+	answered []answeredRequest
+	throttle throttle
+	// isolationDuration is since the front has heard a bridge. The carriers end when it reaches isolationLimit.
+	isolationDuration, isolationLimit time.Duration
+	isStopped                         bool
 }
 
 // New needs a valid Config. The caller must call Run.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -201,6 +202,19 @@ func TestFrontThatHearsNoBridgeBlamesNone(t *testing.T) {
 			t.Error("the bridge was reported as silent")
 		}
 		f.openClient(standby.Request{}).requireRefusal(time.Second)
+	})
+}
+
+func TestFrontWhoseBridgesAreAllSlowKeepsItsCarriersThroughALoss(t *testing.T) {
+	const roundTrip = 4 * time.Second
+	runWithFront(t, func(_ *testing.T, f *testFront) {
+		client, _ := f.openEstablished()
+		f.bridgeA.isFrozen.Store(true)
+		f.bridgeB.isFrozen.Store(true)
+		client.requireError(3*roundTrip, nil)
+		client.requireRefusal(roundTrip + time.Second)
+	}, func(options *Options, _ *testFront) {
+		options.GetLinkRoundTrip = func(net.Conn) time.Duration { return roundTrip }
 	})
 }
 

@@ -158,6 +158,16 @@ func (f *Forwarder) IsPeerExitDown(nodeName string) bool {
 	return chosen != nil && chosen.isPeerExitDown.Load()
 }
 
+// GetRoundTrip returns the longest of the links to the named node, or 0 without one. It costs a system call for each.
+func (f *Forwarder) GetRoundTrip(nodeName string) (roundTrip time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, open := range f.getPeer(nodeName).links {
+		roundTrip = max(roundTrip, open.getRoundTrip())
+	}
+	return roundTrip
+}
+
 // KeepLink dials the named node unless a link exists, and does not block. Called regularly, it
 // gives a route to a node that has become too slow for a dial within dialWait.
 func (f *Forwarder) KeepLink(nodeName string) {

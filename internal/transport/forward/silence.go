@@ -29,7 +29,7 @@ func (l *link) checkSilence() {
 	if silence < stallTimeout {
 		return
 	}
-	roundTrip := min(l.options.GetRoundTrip(l.conn), maxRoundTrip)
+	roundTrip := l.getRoundTrip()
 	switch {
 	case silence >= max(silenceTimeout, silenceRoundTrips*roundTrip):
 		l.writer.fail(os.ErrDeadlineExceeded)
@@ -42,6 +42,8 @@ func (l *link) checkSilence() {
 func (l *link) suitsNewSessions() bool {
 	return l.peerTakesSessions.Load() && time.Duration(l.silentCheckCount.Load())*silenceCheckInterval <= stallTimeout
 }
+
+func (l *link) getRoundTrip() time.Duration { return min(l.options.GetRoundTrip(l.conn), maxRoundTrip) }
 
 func readRoundTrip(conn net.Conn) time.Duration {
 	counters, _ := tcpinfo.ReadCounters(conn)
