@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,7 +30,7 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-var standbyCarrierCount = flag.Int("standby-carriers", 4000, "carriers in BenchmarkStandbyCost")
+var standbyCarrierCount = flag.Int("standby-carriers", 4000, "carriers in BenchmarkStandbyCost and BenchmarkMassLoss")
 
 const (
 	standbyBridgeCount       = 60
@@ -42,13 +41,6 @@ const (
 	busyClientDivisor = 16
 )
 
-// echoChannel answers each packet with one of the same size, as an owner acknowledges it.
-type echoChannel struct{ *forward.Channel }
-
-func (c echoChannel) ReceiveDatagrams(datagrams [][]byte) { _ = c.WriteDatagrams(datagrams) }
-
-func (echoChannel) HandleClose([]byte) {}
-
 func serveEchoBridge(ctx context.Context, b *testing.B, stateDirectory, address string, workers *sync.WaitGroup) {
 	member, err := cluster.OpenOffline(stateDirectory, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
@@ -58,7 +50,7 @@ func serveEchoBridge(ctx context.Context, b *testing.B, stateDirectory, address 
 		TakesSessions: func() bool { return true }, CountDrop: func() {}, StatusInterval: standby.HeartbeatInterval,
 		AcceptChannel: func(channel *forward.Channel, _ []byte) forward.Receiver {
 			carrier.WriteHopSignal(channel, carrier.SignalEstablished)
-			return echoChannel{channel}
+			return ownerChannel{channel}
 		},
 	})
 	workers.Go(func() {
@@ -102,55 +94,75 @@ func (l *standbyLoad) runClient(ctx context.Context, store *directory.Store, own
 	}
 }
 
-// BenchmarkStandbyCost measures a front's process with 60 bridges, as carriers open and become busier.
-func BenchmarkStandbyCost(b *testing.B) {
+// standbyFront is a front's process, with a broker and 60 mock bridges. ctx ends with the benchmark, which waits for workers.
+type standbyFront struct {
+	ctx     context.Context
+	workers sync.WaitGroup
+	spec    deployment.Spec
+	store   *directory.Store
+	front   procfs.Proc
+}
+
+func startStandbyFront(b *testing.B) *standbyFront {
 	var ports deployment.PortAllocator
-	spec := deployment.NewLoopbackSpec(1, standbyBridgeCount, &ports)
-	generated, err := deployment.Generate(spec, b.TempDir())
+	s := &standbyFront{ctx: b.Context(), spec: deployment.NewLoopbackSpec(1, standbyBridgeCount, &ports)}
+	generated, err := deployment.Generate(s.spec, b.TempDir())
 	require.NoError(b, err)
 	require.NoError(b, ports.Release())
-	ctx, cancel := context.WithCancel(b.Context())
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer cancel()
-	for _, bridge := range spec.Bridges {
-		serveEchoBridge(ctx, b, filepath.Dir(generated.GetConfigPath(bridge.Name)), bridge.LinkAddress, &workers)
+	for _, bridge := range s.spec.Bridges {
+		serveEchoBridge(s.ctx, b, filepath.Dir(generated.GetConfigPath(bridge.Name)), bridge.LinkAddress, &s.workers)
 	}
 	processes := &launcher.Cluster{Binary: *costBinary, LogDirectory: b.TempDir()}
-	startServer(b, processes, launcher.NewNode("broker", "broker-1", generated.GetConfigPath("broker-1")), strings.TrimPrefix(spec.Brokers[0].URL, "http://"))
-	child := startServer(b, processes, launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1")), strings.TrimPrefix(spec.Fronts[0].URL, "https://"))
-	front, err := procfs.NewProc(child.PID)
+	startServer(b, processes, launcher.NewNode("broker", "broker-1", generated.GetConfigPath("broker-1")), strings.TrimPrefix(s.spec.Brokers[0].URL, "http://"))
+	child := startServer(b, processes, launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1")), strings.TrimPrefix(s.spec.Fronts[0].URL, "https://"))
+	b.Cleanup(s.workers.Wait)
+	s.front, err = procfs.NewProc(child.PID)
 	require.NoError(b, err)
-	load, store := &standbyLoad{}, directory.NewStore(generated.GetLink(), nil, nil)
-	signalingClient := transport.NewClient(store, transport.Options{})
+	s.store = directory.NewStore(generated.GetLink(), nil, nil)
+	b.ReportMetric(0, "ns/op")
+	return s
+}
+
+func (s *standbyFront) getOwner(index int) string {
+	return s.spec.Bridges[index%standbyBridgeCount].Name
+}
+
+// measureCost also times the signaling of one client.
+func (s *standbyFront) measureCost(b *testing.B, name string, duration time.Duration) {
+	signalingClient := transport.NewClient(s.store, transport.Options{})
 	defer signalingClient.Close()
+	require.NoError(b, signalingClient.Preconnect(s.ctx, time.Time{}))
+	first, err := s.front.Stat()
+	require.NoError(b, err)
+	var delays []time.Duration
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+		body, _ := signaling.NewDirectoryRequest(s.store)
+		startTime := time.Now()
+		_, err := signalingClient.Post(s.ctx, signaling.Request{Path: signaling.ClientPath, Body: body, Validate: func([]byte) error { return nil }})
+		require.NoError(b, err)
+		delays = append(delays, time.Since(startTime))
+	}
+	reportPercentile(b, delays, 90, name+"-signaling-p90-ms")
+	last, err := s.front.Stat()
+	require.NoError(b, err)
+	b.ReportMetric((last.CPUTime()-first.CPUTime())/duration.Seconds(), name+"-cores")
+	b.ReportMetric(float64(last.ResidentMemory())/(1<<20), name+"-MiB")
+}
+
+// BenchmarkStandbyCost measures a front's process with 60 bridges, as carriers open and become busier.
+func BenchmarkStandbyCost(b *testing.B) {
+	setup, load := startStandbyFront(b), &standbyLoad{}
 	measurePhase := func(name string) {
 		time.Sleep(5 * time.Second)
-		first, err := front.Stat()
-		require.NoError(b, err)
 		firstEchoCount := load.echoCount.Load()
-		var delays []time.Duration
-		for endTime := time.Now().Add(standbyMeasuringDuration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
-			body, _ := signaling.NewDirectoryRequest(store)
-			startTime := time.Now()
-			_, err := signalingClient.Post(ctx, signaling.Request{Path: signaling.ClientPath, Body: body, Validate: func([]byte) error { return nil }})
-			require.NoError(b, err)
-			delays = append(delays, time.Since(startTime))
-		}
-		slices.Sort(delays)
-		b.ReportMetric(delays[len(delays)*9/10].Seconds()*1000, name+"-signaling-p90-ms")
-		last, err := front.Stat()
-		require.NoError(b, err)
-		b.ReportMetric((last.CPUTime()-first.CPUTime())/standbyMeasuringDuration.Seconds(), name+"-cores")
-		b.ReportMetric(float64(last.ResidentMemory())/(1<<20), name+"-MiB")
+		setup.measureCost(b, name, standbyMeasuringDuration)
 		b.ReportMetric(float64(load.echoCount.Load()-firstEchoCount)/standbyMeasuringDuration.Seconds(), name+"-responses/s")
 	}
-	b.ReportMetric(0, "ns/op")
 	measurePhase("1-empty")
 	load.messageInterval.Store(int64(standbyProbeInterval))
 	for index := range *standbyCarrierCount {
-		workers.Go(func() {
-			load.runClient(ctx, store, spec.Bridges[index%standbyBridgeCount].Name, index%busyClientDivisor == 0)
+		setup.workers.Go(func() {
+			load.runClient(setup.ctx, setup.store, setup.getOwner(index), index%busyClientDivisor == 0)
 		})
 		time.Sleep(4 * time.Millisecond)
 	}
