@@ -8,21 +8,24 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/lab/network"
+	"pathfrost.org/pathfrost/internal/lab/process"
+	"pathfrost.org/pathfrost/internal/relay"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-// serverDelay is that of the bridge and the plain proxy, and relayDelay that of each relay.
-const serverDelay, relayDelay = 2 * time.Millisecond, 10 * time.Millisecond
+// serverDelay is that of the bridge and of each reference's server, and relayDelay that of each relay.
+const serverDelay, relayDelay, originDelay = 2 * time.Millisecond, 10 * time.Millisecond, 48 * time.Millisecond
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -34,6 +37,8 @@ type connector struct {
 	// listenPacket and resolver are nil if the connector has no UDP, or no lookups of its own.
 	listenPacket func(ctx context.Context) (net.PacketConn, error)
 	resolver     *net.Resolver
+	// process runs on the user's host. It is nil for the plain proxy and the Go API.
+	process *process.Process
 }
 
 func (h *host) newResolver() *net.Resolver {
@@ -56,17 +61,26 @@ func (h *host) openSocket(context.Context) (net.PacketConn, error) {
 	return h.ListenPacket("udp", ":0")
 }
 
-// startBenchService has an origin at originDelay, and relays that limit nothing.
-func startBenchService(b *testing.B, originDelay time.Duration) *service {
+// startBenchService has an origin 100 ms beyond the bridge, and relayCount relays of -relays that limit no rate.
+func startBenchService(b *testing.B, relayCount int) *service {
 	s := newService(b, 1, 1)
 	b.Setenv("SSL_CERT_FILE", s.getPath("roots.crt"))
+	s.hasStandby = true
 	s.origin.SetLink(network.Link{Delay: originDelay})
 	s.bridges[0].SetLink(network.Link{Delay: serverDelay})
+	s.addBrowserURLs(s.bridges[0])
 	s.startServers(b)
-	for index := range 6 {
-		relay := s.addHomeHost(b, fmt.Sprint("relay-", index))
-		relay.SetLink(network.Link{Delay: relayDelay})
-		s.startRelay(b, relay, "--max-mbit 0 --site "+relay.name)
+	s.front.startScript(b, fmt.Sprintf("exec pathfrost front --plain-listen 127.0.0.1:8081 --trusted-proxies 127.0.0.1/32 --broker-host %s --state-directory state --brokers http://%s:8080",
+		brokerHostHeader, s.brokers[0].GetAddress()))
+	startRelay := func(volunteer *host) { s.startRelay(b, volunteer, "--capacity 2 --max-mbit 0 --site "+volunteer.name) }
+	if *benchRelays == "browser" {
+		site := s.startSite(b)
+		startRelay = func(volunteer *host) { volunteer.startBrowserRelay(b, site, relay.Limits{Capacity: 2}) }
+	}
+	for index := range relayCount {
+		volunteer := s.addHomeHost(b, fmt.Sprint("relay-", index))
+		volunteer.SetLink(network.Link{Delay: relayDelay})
+		startRelay(volunteer)
 	}
 	return s
 }
@@ -74,51 +88,53 @@ func startBenchService(b *testing.B, originDelay time.Duration) *service {
 // startConnector gives the connector of that name a user of its own, behind link.
 func (s *service) startConnector(b *testing.B, name, hostName string, link network.Link) connector {
 	user := s.addHomeHost(b, hostName)
+	if isReference(name) {
+		link.Delay += 2 * relayDelay
+	}
 	user.SetLink(link)
 	c := connector{name: name, dial: user.DialContext}
+	socksURL := &url.URL{Scheme: "socks5h", Host: "127.0.0.1:1080"}
 	switch name {
 	case "plain":
-		link.Delay += 2 * relayDelay
-		user.SetLink(link)
-		c.proxyURL, c.listenPacket, c.resolver = s.startPlainProxy(b, hostName), user.openSocket, user.newResolver()
+		c.proxyURL, c.listenPacket, c.resolver = s.startPlainProxy(b, user), user.openSocket, user.newResolver()
+	case "ssh":
+		c.process, c.proxyURL = s.startSSHProxy(b, user), socksURL
+	case "wireguard":
+		c.process = s.startWireGuard(b, user)
+		c.dial, c.listenPacket, c.resolver = user.dialName, user.openSocket, user.newResolver()
 	case "socks":
-		user.startClient(b, s.readLink(b))
-		c.proxyURL, c.listenPacket = &url.URL{Scheme: "socks5h", Host: "127.0.0.1:1080"}, user.associateUDP
+		c.process, c.proxyURL, c.listenPacket = user.startClient(b, s.readLink(b)), socksURL, user.associateUDP
 	case "http":
-		user.startClient(b, s.readLink(b))
-		c.proxyURL = &url.URL{Scheme: "http", Host: "127.0.0.1:1080"}
+		c.process, c.proxyURL = user.startClient(b, s.readLink(b)), &url.URL{Scheme: "http", Host: socksURL.Host}
 	case "tun", "optimistic":
-		user.startTUN(b, fmt.Sprintf("--optimistic-connect=%t %s", name == "optimistic", s.readLink(b)))
+		c.process = user.startTUN(b, map[string]string{"optimistic": "--optimistic-connect "}[name]+s.readLink(b))
 		c.dial, c.listenPacket, c.resolver = user.dialName, user.openSocket, user.newResolver()
 	case "api":
 		running, err := client.New(client.Config{Link: s.readLink(b), Network: hostNetwork{user}, DialFront: user.dialName, Resolver: user.newResolver()})
 		require.NoError(b, err)
 		b.Cleanup(func() { _ = running.Close() })
 		c.dial, c.listenPacket = running.DialContext, running.ListenPacket
+		c.resolver = newAPIResolver(running)
+	default:
+		b.Fatalf("-connectors has the unknown name %q", name)
 	}
 	return c
 }
 
-// startPlainProxy serves HTTP CONNECT beside the bridge, with the kernel's default buffers.
-func (s *service) startPlainProxy(b *testing.B, userName string) *url.URL {
-	proxy := s.addHost(b, network.HostConfig{Name: userName + "-proxy", Link: network.Link{Delay: serverDelay}})
-	proxy.serveHTTP(b, ":8080", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		origin, err := proxy.dialName(request.Context(), "tcp", request.Host)
-		if err != nil {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer origin.Close()
-		application, _, _ := http.NewResponseController(writer).Hijack()
-		defer application.Close()
-		_, _ = io.WriteString(application, "HTTP/1.1 200 OK\r\n\r\n")
+// newAPIResolver passes each query to ExchangeDNS, over a pipe with the framing of DNS over TCP.
+func newAPIResolver(running *client.Client) *net.Resolver {
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		resolverEnd, serverEnd := net.Pipe()
 		go func() {
-			_, _ = io.Copy(origin, application)
-			_ = origin.Close()
+			defer serverEnd.Close()
+			conn := dns.Conn{Conn: serverEnd}
+			// After a failed read or exchange, the resolver reports the empty response.
+			query, _ := conn.ReadMsgHeader(nil)
+			response, _ := running.ExchangeDNS(context.WithoutCancel(ctx), "tcp", query)
+			_, _ = conn.Write(response)
 		}()
-		_, _ = io.Copy(application, origin)
-	}))
-	return &url.URL{Scheme: "http", Host: netip.AddrPortFrom(proxy.GetAddress(), 8080).String()}
+		return resolverEnd, nil
+	}}
 }
 
 // hostNetwork implements client.Network.

@@ -30,9 +30,12 @@ const minParallelTestCount = 4
 // packageRoot is the directory into which TestMain extracts the package.
 var packageRoot string
 
+var binaryPath = flag.String("binary", "", "absolute path of a pathfrost executable that benchmarks run in place of the package")
+
 func TestMain(m *testing.M) {
 	// The tests mostly wait, so even two cores run this many at once. -parallel overrides it.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(minParallelTestCount, runtime.GOMAXPROCS(0))))
+	flag.Parse()
 	var err error
 	var remove func()
 	if packageRoot, remove, err = processdir.Create("pathfrost-package"); err == nil {
@@ -47,6 +50,9 @@ func TestMain(m *testing.M) {
 
 func installPackage() error {
 	command := exec.Command("sh", "-c", `deploy/release.sh 0.0.0 "$0/dist" && dpkg -x "$0"/dist/*.deb "$0"`, packageRoot)
+	if *binaryPath != "" {
+		command = exec.Command("sh", "-c", `install -D "$1" "$0/usr/bin/pathfrost" && install -D -t "$0/usr/share/pathfrost/nginx" deploy/nginx/*`, packageRoot, *binaryPath)
+	}
 	command.Dir, command.Env = "../..", append(os.Environ(), "PLATFORMS=linux/arm linux/"+runtime.GOARCH, "ROUTER_PLATFORMS=linux/arm linux/mips")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build and extract the package (run `make build` first): %w\n%s", err, output)

@@ -116,7 +116,11 @@ func (s *service) formatSpec() string {
 	for _, name := range slices.Sorted(maps.Keys(s.entries)) {
 		entries = append(entries, s.entries[name])
 	}
-	return fmt.Sprintf("test_network = true\nstandby = %t\ntrusted_fronts = [%s]\n%s", s.hasStandby, strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
+	settings := "test_network = true\n"
+	if !s.hasStandby {
+		settings += "standby = false\n"
+	}
+	return fmt.Sprintf("%strusted_fronts = [%s]\n%s", settings, strings.Join(trustedFronts, ", "), strings.Join(entries, "\n"))
 }
 
 func (s *service) runInit(t testing.TB) {

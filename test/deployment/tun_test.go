@@ -171,7 +171,7 @@ const sshOptions = "-F none -i $SHARED/ssh -o StrictHostKeyChecking=no -o UserKn
 
 // startSSHServer accepts the key in sshOptions.
 func (h *host) startSSHServer(t testing.TB) {
-	h.runScript(t, "ssh-keygen -q -t ed25519 -N '' -f $SHARED/ssh")
+	h.runScript(t, "test -e $SHARED/ssh || ssh-keygen -q -t ed25519 -N '' -f $SHARED/ssh")
 	h.startScript(t, `mount -t tmpfs -o mode=755 none /run; mkdir /run/sshd
 		exec $(command -v sshd) -D -e -f /dev/null -h $SHARED/ssh -o AuthorizedKeysFile=$SHARED/ssh.pub -o StrictModes=no -o UsePAM=yes`)
 	h.waitForListener(t, 22)

@@ -10,10 +10,8 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -32,32 +30,26 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-var (
-	benchConnectors = flag.String("connectors", "plain,socks,http,tun,optimistic,api", "connectors to compare; the first is the reference")
-	benchWorkloads  = flag.String("workloads", "first_byte,lookup,call,1MB,5MB,upload,page,video", "workloads of BenchmarkConnectors")
-	benchLinks      = flag.String("links", "fixed,dsl,3g,satellite", "user links of BenchmarkConnectors")
-	benchRunCount   = flag.Int("workload-runs", 3, "runs of each workload")
-)
-
-const echoPort = 7777
+const echoPort, maxContentSize = 7777, 50_000_000
 
 // workloadRunner runs workloads through one connector, and checks every byte.
 type workloadRunner struct {
 	connector
 	service *service
+	link    network.Link
 	content []byte
 }
 
 // serveContent adds /content/SIZE, which is a prefix of the result, /upload, and a UDP echo.
 func (s *service) serveContent(b *testing.B) []byte {
-	content := make([]byte, 5_000_000)
+	content := make([]byte, maxContentSize)
 	_, _ = rand.Read(content)
 	s.originRoutes.HandleFunc("/content/{size}", func(writer http.ResponseWriter, request *http.Request) {
 		size, _ := strconv.Atoi(request.PathValue("size"))
 		_, _ = writer.Write(content[:size])
 	})
 	s.originRoutes.HandleFunc("/upload", func(writer http.ResponseWriter, request *http.Request) {
-		if body, _ := io.ReadAll(request.Body); !bytes.Equal(body, content[:request.ContentLength]) {
+		if compareContent(request.Body, content[:request.ContentLength]) != nil {
 			http.Error(writer, "the upload differs", http.StatusBadRequest)
 		}
 	})
@@ -73,6 +65,22 @@ func (s *service) serveContent(b *testing.B) []byte {
 	return content
 }
 
+// compareContent reads body to its end, and returns an error unless it equals expected.
+func compareContent(body io.Reader, expected []byte) error {
+	for buffer := make([]byte, 32<<10); ; {
+		size, err := body.Read(buffer)
+		remainder, isPrefix := bytes.CutPrefix(expected, buffer[:size])
+		switch expected = remainder; {
+		case !isPrefix:
+			return fmt.Errorf("the body differs %d bytes before its expected end", len(expected))
+		case errors.Is(err, io.EOF) && len(expected) == 0:
+			return nil
+		case err != nil:
+			return fmt.Errorf("%d bytes before the body's expected end: %w", len(expected), err)
+		}
+	}
+}
+
 // addNewName returns a name of the origin that no cache has.
 func (r workloadRunner) addNewName() string {
 	name := "n" + strings.ToLower(rand.Text()) + destinationDomain
@@ -83,28 +91,25 @@ func (r workloadRunner) addNewName() string {
 // httpSession is one application's HTTP/2 connection.
 type httpSession struct {
 	*http.Transport
-	name    string
-	content []byte
+	scheme, name string
+	content      []byte
 }
 
 func (r workloadRunner) newSession() httpSession {
 	roots := x509.NewCertPool()
 	certificate, _ := os.ReadFile(r.service.getPath("roots.crt")) // Without it every request fails.
 	roots.AppendCertsFromPEM(certificate)
-	return httpSession{&http.Transport{DialContext: r.dial, Proxy: http.ProxyURL(r.proxyURL), ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{RootCAs: roots}}, r.addNewName(), r.content}
+	return httpSession{&http.Transport{DialContext: r.dial, Proxy: http.ProxyURL(r.proxyURL), ForceAttemptHTTP2: true, TLSClientConfig: &tls.Config{RootCAs: roots}}, "https", r.addNewName(), r.content}
 }
 
 func (s httpSession) sendRequest(ctx context.Context, method, path string, body, expected []byte) error {
-	request, _ := http.NewRequestWithContext(ctx, method, "https://"+s.name+path, bytes.NewReader(body))
+	request, _ := http.NewRequestWithContext(ctx, method, s.scheme+"://"+s.name+path, bytes.NewReader(body))
 	response, err := s.RoundTrip(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if received, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(received, expected) {
-		return errors.Join(err, fmt.Errorf("%s returned %d bytes, expected %d particular ones", path, len(received), len(expected)))
-	}
-	return nil
+	return compareContent(response.Body, expected)
 }
 
 func (s httpSession) fetchContent(ctx context.Context, size int) error {
@@ -121,9 +126,9 @@ func (s httpSession) loadPage(ctx context.Context) error {
 	return errors.Join(err, objects.Wait())
 }
 
-// playVideo returns the mean time of three segments of 1 MB, each after a pause, that follow a first.
-func (s httpSession) playVideo(ctx context.Context) (total time.Duration, err error) {
-	const segmentCount, segmentSize = 3, 1_000_000
+// playVideo returns the mean time of three segments, each after a pause, that follow a first.
+func (s httpSession) playVideo(ctx context.Context, segmentSize int) (total time.Duration, err error) {
+	const segmentCount = 3
 	err = s.fetchContent(ctx, segmentSize)
 	for range segmentCount {
 		time.Sleep(2 * time.Second)
@@ -163,98 +168,85 @@ func (r workloadRunner) makeCall(ctx context.Context) (time.Duration, error) {
 	return roundTrips[datagramCount*9/10], nil
 }
 
-// runWorkload returns 0 if the connector lacks the workload.
-func (r workloadRunner) runWorkload(ctx context.Context, workload string) (_ time.Duration, err error) {
-	session, startTime := r.newSession(), time.Now()
+// getTransferSize returns what a direction of bytesPerSecond carries in the given time, up to maxContentSize.
+func getTransferSize(bytesPerSecond float64, duration time.Duration) int {
+	return min(maxContentSize, int(bytesPerSecond*duration.Seconds()))
+}
+
+// runBesideDownload runs workload from the third second of an endless download.
+func (r workloadRunner) runBesideDownload(ctx context.Context, workload string) (time.Duration, error) {
+	session := r.newSession()
 	defer session.CloseIdleConnections()
-	switch size := map[string]int{"first_byte": 1, "1MB": 1_000_000, "5MB": 5_000_000}[workload]; {
-	case size > 0:
-		err = session.fetchContent(ctx, size)
-	case workload == "upload":
-		err = session.sendRequest(ctx, http.MethodPost, "/upload", r.content[:1_000_000], nil)
-	case workload == "page":
+	downloadContext, stopDownload := context.WithCancel(ctx)
+	defer stopDownload()
+	var download errgroup.Group
+	download.Go(func() (err error) {
+		for err == nil {
+			err = session.fetchContent(downloadContext, maxContentSize)
+		}
+		return err
+	})
+	time.Sleep(3 * time.Second)
+	elapsed, err := r.runWorkload(ctx, workload)
+	stopDownload()
+	if downloadErr := download.Wait(); !errors.Is(downloadErr, context.Canceled) {
+		return 0, downloadErr
+	}
+	return elapsed, err
+}
+
+// hasWorkload is false for datagrams and lookups through a connector that has none.
+func (r workloadRunner) hasWorkload(workload string) bool {
+	switch strings.TrimPrefix(workload, "loaded_") {
+	case "call":
+		return r.listenPacket != nil
+	case "lookup":
+		return r.resolver != nil
+	}
+	return true
+}
+
+// runWorkload uses a new name and new connections. A large input takes 5 s at the link's rate.
+func (r workloadRunner) runWorkload(ctx context.Context, workload string) (_ time.Duration, err error) {
+	const smallSize, largeDuration = 100_000, 5 * time.Second
+	if foreground, isLoaded := strings.CutPrefix(workload, "loaded_"); isLoaded {
+		return r.runBesideDownload(ctx, foreground)
+	}
+	session := r.newSession()
+	defer session.CloseIdleConnections()
+	startTime := time.Now()
+	switch workload {
+	case "first_byte":
+		err = session.fetchContent(ctx, 1)
+	case "plain_http":
+		session.scheme = "http"
+		err = session.fetchContent(ctx, 1)
+	case "small_download":
+		err = session.fetchContent(ctx, smallSize)
+	case "large_download":
+		err = session.fetchContent(ctx, getTransferSize(r.link.Down, largeDuration))
+	case "small_upload":
+		err = session.sendRequest(ctx, http.MethodPost, "/upload", r.content[:smallSize], nil)
+	case "large_upload":
+		err = session.sendRequest(ctx, http.MethodPost, "/upload", r.content[:getTransferSize(r.link.Up, largeDuration)], nil)
+	case "page":
 		err = session.loadPage(ctx)
-	case workload == "video":
-		return session.playVideo(ctx)
-	case workload == "call" && r.listenPacket != nil:
+	case "video":
+		return session.playVideo(ctx, min(1_000_000, getTransferSize(r.link.Down, time.Second)))
+	case "call":
 		return r.makeCall(ctx)
-	case workload == "lookup" && r.resolver != nil:
+	case "lookup":
 		_, err = r.resolver.LookupIP(ctx, "ip", session.name)
 	default:
-		return 0, nil
+		err = fmt.Errorf("-workloads has the unknown name %q", workload)
 	}
 	return time.Since(startTime), err
-}
-
-// measureWorkload returns the sorted times of the runs.
-func (r workloadRunner) measureWorkload(b *testing.B, workload string) (times []time.Duration) {
-	for range *benchRunCount {
-		elapsed, err := r.runWorkload(b.Context(), workload)
-		if err != nil {
-			b.Errorf("%s, %s: %v", r.name, workload, err)
-		}
-		times = append(times, elapsed)
-		time.Sleep(time.Second)
-	}
-	slices.Sort(times)
-	return times
-}
-
-func listBenchLinks() map[string]network.Link {
-	const queue = 150 * time.Millisecond
-	return map[string]network.Link{
-		"fixed":     {Delay: 25 * time.Millisecond, Down: 50 * network.Mbit, Up: 20 * network.Mbit, Queue: queue},
-		"dsl":       {Delay: 18 * time.Millisecond, Down: 11 * network.Mbit, Up: 0.9 * network.Mbit, Queue: 2 * queue, Loss: 0.001},
-		"3g":        {Delay: 70 * time.Millisecond, Jitter: 25 * time.Millisecond, Down: 4 * network.Mbit, Up: 1.5 * network.Mbit, Queue: 3 * queue, Loss: 0.005},
-		"satellite": {Delay: 290 * time.Millisecond, Down: 22 * network.Mbit, Up: 3 * network.Mbit, Queue: 3 * queue, Loss: 0.002},
-	}
-}
-
-// BenchmarkConnectors times each workload through each connector, from an origin 100 ms beyond the exit. It prints the
-// median in seconds for the reference, and for the others the median and the worst run over that. Run it with -benchtime 1x.
-func BenchmarkConnectors(b *testing.B) {
-	s := startBenchService(b, 48*time.Millisecond)
-	content := s.serveContent(b)
-	for linkName := range strings.SplitSeq(*benchLinks, ",") {
-		link, isKnown := listBenchLinks()[linkName]
-		if !isKnown {
-			b.Fatalf("link %q is not one of %v", linkName, slices.Sorted(maps.Keys(listBenchLinks())))
-		}
-		b.Run(linkName, func(b *testing.B) {
-			var runners []workloadRunner
-			for name := range strings.SplitSeq(*benchConnectors, ",") {
-				runners = append(runners, workloadRunner{s.startConnector(b, name, linkName+"-"+name, link), s, content})
-			}
-			time.Sleep(15 * time.Second) // The clients move from the standby to relays.
-			for workload := range strings.SplitSeq(*benchWorkloads, ",") {
-				fmt.Printf("%-9s %-10s%s\n", linkName, workload, compareConnectors(b, runners, workload))
-			}
-		})
-	}
-}
-
-// compareConnectors runs them at the same time, so that the host's load affects all alike.
-func compareConnectors(b *testing.B, runners []workloadRunner, workload string) (row string) {
-	times := make([][]time.Duration, len(runners))
-	var running sync.WaitGroup
-	for index, runner := range runners {
-		running.Go(func() { times[index] = runner.measureWorkload(b, workload) })
-	}
-	running.Wait()
-	reference := times[0][*benchRunCount/2].Seconds()
-	row = fmt.Sprintf(" %s %.2f s", runners[0].name, reference)
-	for index, runner := range runners[1:] {
-		if sorted := times[index+1]; sorted[0] > 0 {
-			row += fmt.Sprintf(", %s %.2f (%.2f)", runner.name, sorted[*benchRunCount/2].Seconds()/reference, sorted[*benchRunCount-1].Seconds()/reference)
-		}
-	}
-	return row
 }
 
 // BenchmarkSlowReaders counts the readers that an origin with nginx's send timeout cuts within 150 s.
 func BenchmarkSlowReaders(b *testing.B) {
 	const sendTimeout, duration = time.Minute, 150 * time.Second
-	s := startBenchService(b, 48*time.Millisecond)
+	s := startBenchService(b, 6)
 	var cutCounts sync.Map
 	s.originRoutes.HandleFunc("/file/{connector}", func(writer http.ResponseWriter, request *http.Request) {
 		var err error
