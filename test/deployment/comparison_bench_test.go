@@ -98,7 +98,7 @@ func (c *comparison) printRows() {
 }
 
 // BenchmarkConnectors times each workload through each connector on each link, and prints the worst ratio first.
-// Every pair of a connector and a link has a user of its own. Run it with -benchtime 1x.
+// Every pair of a connector and a link has a user of its own. Run it with -benchtime 1x, and with -v for each run's seconds.
 func BenchmarkConnectors(b *testing.B) {
 	linkNames, connectorNames := strings.Split(*benchLinks, ","), strings.Split(*benchConnectors, ",")
 	s := startBenchService(b, 1+len(linkNames)*len(slices.DeleteFunc(slices.Clone(connectorNames), isReference)))
@@ -141,6 +141,7 @@ func (r workloadRunner) measureWorkloads(b *testing.B, linkName string, rateBudg
 			b.Errorf("%s, %s, %s: %v", linkName, r.name, workload, err)
 			return
 		}
+		b.Logf("%s %s %s %.3f", linkName, workload, r.name, elapsed.Seconds())
 		result.addTime(comparisonKey{linkName, workload}, r.name, elapsed)
 		time.Sleep(time.Second + r.link.Queue) // The link's queue drains.
 	}
