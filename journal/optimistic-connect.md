@@ -9,7 +9,7 @@ An application sends its hello only after a success. So the dial's round trip ca
 | Confirm every port at once | Not built. A scanner or a client with fallback addresses would be misled, and protocols whose server speaks first gain nothing |
 | Send any first bytes with the open | Not built. An unanswered open moves to another bridge, and would repeat a POST |
 | **Send one TLS record, for port 443** | Built. It is the default only for the protected browser, which shows an error page either way |
-| Dial a name's port 443 while it is looked up | Not built. It is truthful, but connects to every name that a page merely prefetches, and not to the address that the application picks |
+| **Dial a name's port 443 after its lookup** | Built later, and on: see [Preconnects](#preconnects) |
 | **Cache the exit's answers** | Built, and on. It is truthful, and saves nothing at a name's first lookup |
 | **Placeholder addresses** | Built, behind `optimistic_connect`: a missing name then seems to exist |
 

@@ -82,7 +82,12 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, exitQueryTimeout)
 	defer cancel()
-	response, _ := s.tunnel.ExchangeDNS(ctx, network, query)
+	var response []byte
+	if isValid && s.admitPreconnect(message.Question[0]) {
+		response = s.exchangeAndPreconnect(ctx, network, query)
+	} else {
+		response, _ = s.tunnel.ExchangeDNS(ctx, network, query)
+	}
 	s.cacheResponse(query, response)
 	return response
 }

@@ -61,6 +61,7 @@ type Tunnel interface {
 	ListenPacket(ctx context.Context) (net.PacketConn, error)
 	ListenPacketEarly(ctx context.Context, sendEarly func(pending net.PacketConn)) (net.PacketConn, error)
 	ExchangeDNS(ctx context.Context, network string, query []byte) ([]byte, error)
+	ExchangeDNSAndDial(ctx context.Context, network string, query []byte) (response []byte, finishDial func(context.Context) (net.Conn, error), err error)
 }
 
 // Options says how a device's traffic leaves.
@@ -90,6 +91,7 @@ type server struct {
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
 	answers          *lru.Cache[string, cachedAnswer]
 	placeholders     *placeholderTable
+	preconnects      preconnectTable
 	// tunneledNames has the hashes, with nameSeed, of the unlisted names whose addresses were last asked for.
 	tunneledNames *lru.Cache[uint64, struct{}]
 	nameSeed      maphash.Seed

@@ -6,6 +6,9 @@
 //
 // If a label contains a dot, the destination is "dns/TYPE,SUBSTITUTE/NAME". SUBSTITUTE
 // is the decimal value of the byte that NAME has in the place of each such dot.
+//
+// With the destination "dial/dns/TYPE/NAME" the message has a two-byte length, and the exit then dials DialPort
+// of its first address. After a success it writes a zero byte, and the stream is that connection. Otherwise it closes.
 package lookup
 
 import (

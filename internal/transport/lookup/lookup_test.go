@@ -62,6 +62,10 @@ func FuzzExchange(f *testing.F) {
 		if _, isLookup := ParseDestination(query.GetDestination()); !isLookup {
 			t.Fatalf("the exit does not recognize %q", query.GetDestination())
 		}
+		if _, isLookup := ParseDialDestination(query.GetDialDestination()); !isLookup {
+			t.Fatalf("the exit does not recognize %q", query.GetDialDestination())
+		}
+		_, _ = query.ReadFramedResponse(bytes.NewReader(encodedAnswer), true)
 		if response, err := query.ReadResponse(bytes.NewReader(encodedAnswer), true); err == nil && (len(response) > query.getSizeLimit(true) || !bytes.Equal(response[:2], encodedQuery[:2])) {
 			t.Fatalf("response %x has another ID or is too large", response)
 		}
