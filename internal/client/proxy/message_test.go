@@ -200,7 +200,7 @@ func startScriptedConnection(t *testing.T, request string, stream Stream, dial D
 	in := newInput(strings.NewReader(request))
 	first, err := readHTTPRequest(in)
 	require.NoError(t, err)
-	c := startHTTPConnection(first, stream, in, 0, dial)
+	c := startHTTPConnection(first, stream, in, 0, Tunnel{Dial: dial}.dialRequest)
 	t.Cleanup(func() { c.Reset(session.CodeAborted) })
 	return c
 }
