@@ -4,7 +4,6 @@ package deployment_test
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/netip"
@@ -33,24 +32,11 @@ func (s *service) startPlainProxy(b *testing.B, user *host) *url.URL {
 	server := s.addReferenceServer(b, user)
 	forwarder := &httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, Transport: &http.Transport{DialContext: server.dialName}}
 	server.serveHTTP(b, ":8080", http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodConnect {
+		if request.Method == http.MethodConnect {
+			newConnectHandler(server.dialName)(writer, request)
+		} else {
 			forwarder.ServeHTTP(writer, request)
-			return
 		}
-		origin, err := server.dialName(request.Context(), "tcp", request.Host)
-		if err != nil {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		defer origin.Close()
-		application, _, _ := http.NewResponseController(writer).Hijack()
-		defer application.Close()
-		_, _ = io.WriteString(application, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() {
-			_, _ = io.Copy(origin, application)
-			_ = origin.Close()
-		}()
-		_, _ = io.Copy(application, origin)
 	}))
 	return &url.URL{Scheme: "http", Host: netip.AddrPortFrom(server.GetAddress(), 8080).String()}
 }

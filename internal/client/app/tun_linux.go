@@ -11,6 +11,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/tun"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
 )
 
 // prepareTUN makes the client's own sockets bypass the device.
@@ -31,6 +32,9 @@ func prepareTUN(config *client.Config, isOptimistic bool) (serveFunc, *net.Diale
 // serveTUN opens the network only after SIGINT. SIGTERM also comes from a restart or a
 // shutdown, while the user's applications keep sending.
 func serveTUN(ctx context.Context, running *client.Client, options tun.Options, bypass tun.Bypass, logger *slog.Logger, onReady func()) error {
+	if transport.HasLoopbackProxy() && options.Routes.GetList().CountEntries() == 0 {
+		logger.Warn("With --tun, a web proxy on this computer needs a direct route to its own server. List that address with --direct-destinations-file.")
+	}
 	err := tun.ServeHost(ctx, running, options, bypass, logger, func() {
 		exception := ""
 		if options.Routes.GetList().CountEntries() > 0 {

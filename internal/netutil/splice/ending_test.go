@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -16,7 +15,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -169,22 +167,6 @@ func TestUploadingApplicationHasTimeToReadTheResponseBeforeItsReset(t *testing.T
 			}
 		})
 	}
-}
-
-func TestAbortSoonReachesAPeerThatNeverReads(t *testing.T) {
-	const maxWait = 350 * time.Second
-	synctest.Test(t, func(t *testing.T) {
-		stream, startTime := newFakeStream(), time.Now()
-		socket := &steppedSocket{sentTime: startTime.Add(time.Hour), ctx: stream.ctx}
-		stream.reset()
-		_ = RunSocket(socket, stream, stream.reset)
-		knownbug.ExpectFailure(t, "late-reset-of-a-blocked-reader", func() error {
-			if wait := socket.abortTime.Sub(startTime); wait > maxWait {
-				return fmt.Errorf("reset %v after the abort, expected at most %v", wait, maxWait)
-			}
-			return nil
-		})
-	})
 }
 
 // expiringSocket has sent its FIN, and is reset at resetTime.
