@@ -11,6 +11,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 // runRegions has brokers 1 and 2 and bridge 1 in one region, and broker 3 and bridges 2 and 3 in another. Each broker is a cell.
@@ -71,4 +72,29 @@ func TestSessionGetsRelaysOfItsOwnersRegionFirst(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSessionWhoseRelaysKeepFailingLeavesItsOwnersRegion(t *testing.T) {
+	runRegions(t, func(c *testCluster) {
+		distant := c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: 0})
+		var blocked []*testRelay
+		for range 16 {
+			blocked = append(blocked, c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 4, node: 2}))
+		}
+		client := c.newClient(nat.PortRestricted, 0)
+		for range 24 {
+			client.issueTickets(1)
+			offer := client.makeOffer(signaling.KindResume)
+			offer.OwnerHint = "bridge-2"
+			answer, err := client.SendOffer(c.ctx, offer)
+			require.NoError(c.t, err)
+			if distant.connect(answer.Match) {
+				return
+			}
+			client.ReportUnansweredChecks(answer)
+			findRelay(blocked, answer).release(answer.Match)
+			time.Sleep(4 * oneWayDelay)
+		}
+		c.t.Fatal("every relay was in the owner's region")
+	})
 }

@@ -6,6 +6,9 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/cell"
 )
 
+// regionFailureLimit failures in a row are seldom those of single relays.
+const regionFailureLimit = 2
+
 // regionTable keeps a session's relays in the region of its owner. A relay polls a cell of the region
 // that is nearest to it, so a cell's region stands for that of its relays.
 type regionTable struct {
@@ -43,9 +46,13 @@ func makeDisjoint(sets ...cell.Set) (disjoint []cell.Set) {
 	return disjoint
 }
 
-// getScopes returns the cells in which to claim a slot for a carrier to bridge, the preferred ones first.
-func (e *Engine) getScopes(bridge string) []cell.Set {
-	if scopes := e.regions.scopesByRegion[e.cluster.Regions[bridge]]; scopes != nil {
+// getScopes returns the cells in which to claim a slot for o, the preferred ones first. A client that keeps
+// failing starts in a cell that its offer's ID selects, since a censor may block the owner's region.
+func (e *Engine) getScopes(o *activeOffer) []cell.Set {
+	if o.Request.ConsecutiveFailureCount >= regionFailureLimit && len(e.regions.scopesByRegion) > 0 {
+		return makeDisjoint(cell.NewSet(e.cells.all.Select(uint64(o.Request.ID.GetTag()))), e.cells.all)
+	}
+	if scopes := e.regions.scopesByRegion[e.cluster.Regions[o.bridge]]; scopes != nil {
 		return scopes
 	}
 	return e.regions.ownScopes

@@ -48,6 +48,11 @@ func (s Spec) listFrontRegions() (regions []string) {
 	return regions
 }
 
+// getRegionNumber returns 0 for a region without a front.
+func (s Spec) getRegionNumber(region string) uint8 {
+	return uint8(slices.Index(s.listFrontRegions(), region) + 1)
+}
+
 func (s server) validatePlacement() error {
 	switch {
 	case s.Cell != 0 && s.role != cluster.RoleBroker:

@@ -2,10 +2,12 @@ package deployment
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -67,5 +69,17 @@ func TestInvalidPlacementIsNamed(t *testing.T) {
 		spec := newSpec(t)
 		edit(&spec)
 		expectError(t, spec.Validate(), expected)
+	}
+}
+
+func TestDirectoryGivesABridgeTheRegionNumberOfItsFronts(t *testing.T) {
+	spec := newSpec(t)
+	spec.Fronts[0].Region, spec.Bridges[0].Region, spec.Bridges[1].Region = "west", "east", "west"
+	d, err := Generate(spec, filepath.Join(t.TempDir(), "deployment"))
+	require.NoError(t, err)
+	parsed, err := directory.Parse(d.GetLink().RootKey, d.Manifest.Directory.Signed)
+	require.NoError(t, err)
+	if actual := [...]uint8{parsed.Fronts[0].RegionNumber, parsed.Bridges[0].RegionNumber, parsed.Bridges[1].RegionNumber}; actual != [...]uint8{1, 0, 1} {
+		t.Errorf("the front and the bridges have regions %v, expected [1 0 1]", actual)
 	}
 }

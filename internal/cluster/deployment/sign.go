@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -74,7 +73,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 	for _, front := range d.Spec.Fronts {
 		public.Fronts = append(public.Fronts, directory.Front{
 			URL: trimURL(front.URL), Host: front.getHost(), RelayURL: trimURL(cmp.Or(front.RelayURL, front.URL)), BrowserURL: trimURL(front.BrowserURL),
-			RegionNumber: uint8(slices.Index(d.Spec.listFrontRegions(), front.Region) + 1),
+			RegionNumber: d.Spec.getRegionNumber(front.Region),
 			ServerName:   front.ServerName, IsBehindCDN: front.OriginURL != "",
 		})
 	}
@@ -84,6 +83,7 @@ func (d *Deployment) buildDirectory(nodes []cluster.Node, authority *tls.Certifi
 		endpoint := directory.Endpoint{Name: server.Name, URL: trimURL(server.URL), BrowserURL: trimURL(server.BrowserURL), PublicKey: node.PublicKey}
 		switch server.role {
 		case cluster.RoleBridge:
+			endpoint.RegionNumber = d.Spec.getRegionNumber(server.Region)
 			public.Bridges = append(public.Bridges, endpoint)
 		case cluster.RoleProbe:
 			public.Probes = append(public.Probes, endpoint)

@@ -120,6 +120,8 @@ type Endpoint struct {
 	// BrowserURL, when set, replaces URL for relays in web pages.
 	BrowserURL string
 	PublicKey  ed25519.PublicKey
+	// RegionNumber is that of the fronts in a bridge's region, or 0.
+	RegionNumber uint8
 }
 
 // FindBridge returns the bridge with the given name.

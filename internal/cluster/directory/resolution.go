@@ -31,10 +31,12 @@ func (d *Directory) FindAddresses(hostName string) []netip.Addr {
 // secondsPerDay is the unit of an encoded IssueDate.
 const secondsPerDay = 24 * 60 * 60
 
-// addOptionalFields encodes Hosts, DoHServers, ProofServers, IssueDate, the fronts' options and GatewayZones, which end both a directory
-// and a link. It omits them if all are empty.
+// addOptionalFields encodes Hosts, DoHServers, ProofServers, IssueDate, the fronts' options, GatewayZones and the bridges'
+// regions, which end both a directory and a link. It omits them if all are empty.
 func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
-	hasFrontOptions := len(d.GatewayZones) > 0 || slices.ContainsFunc(d.Fronts, Front.hasOptions)
+	hasBridgeRegions := slices.ContainsFunc(d.Bridges, func(bridge Endpoint) bool { return bridge.RegionNumber != 0 })
+	hasZones := hasBridgeRegions || len(d.GatewayZones) > 0
+	hasFrontOptions := hasZones || slices.ContainsFunc(d.Fronts, Front.hasOptions)
 	hasDate := hasFrontOptions || !d.IssueDate.IsZero()
 	if len(d.Hosts)+len(d.DoHServers)+len(d.ProofServers) == 0 && !hasDate {
 		return
@@ -51,8 +53,20 @@ func (d *Directory) addOptionalFields(builder *cryptobyte.Builder) {
 	if hasFrontOptions {
 		d.addFrontOptions(builder)
 	}
-	if len(d.GatewayZones) > 0 {
+	if hasZones {
 		addStringList(builder, d.GatewayZones)
+	}
+	for index := 0; hasBridgeRegions && index < len(d.Bridges); index++ {
+		builder.AddUint8(d.Bridges[index].RegionNumber)
+	}
+}
+
+// readBridgeRegions leaves the numbers at 0 unless input has all of them.
+func (d *Directory) readBridgeRegions(input *cryptobyte.String) {
+	var numbers []byte
+	input.ReadBytes(&numbers, len(d.Bridges))
+	for index, number := range numbers {
+		d.Bridges[index].RegionNumber = number & MaxRegionNumber
 	}
 }
 
@@ -64,7 +78,9 @@ func (d *Directory) readOptionalFields(input *cryptobyte.String) bool {
 	if day := uint16(0); input.ReadUint16(&day) && day != 0 {
 		d.IssueDate = time.Unix(int64(day)*secondsPerDay, 0).UTC()
 	}
-	return isComplete && (input.Empty() || d.readFrontOptions(input)) && (input.Empty() || readStringList(input, &d.GatewayZones))
+	isComplete = isComplete && (input.Empty() || d.readFrontOptions(input)) && (input.Empty() || readStringList(input, &d.GatewayZones))
+	d.readBridgeRegions(input)
+	return isComplete
 }
 
 func readAddress(input *cryptobyte.String, address *netip.Addr) (isValid bool) {

@@ -43,3 +43,24 @@ func sortByRegion(fronts []directory.Front, draw uint32) []directory.Front {
 	index := slices.IndexFunc(fronts, func(entry directory.Front) bool { return entry.RegionNumber == region })
 	return slices.Concat(fronts[index:index+1], fronts[:index], fronts[index+1:])
 }
+
+// sortAwayFromBridge returns fronts with those in the named bridge's region last. A session's relays
+// are in the region of its owner, so a standby there would be lost with them.
+func (t *Transport) sortAwayFromBridge(fronts []*front, bridgeName string) []*front {
+	current := t.store.Current()
+	bridge, _ := current.FindBridge(bridgeName)
+	if bridge.RegionNumber == 0 {
+		return fronts
+	}
+	var distant, near []*front
+	for _, target := range fronts {
+		if slices.ContainsFunc(current.Fronts, func(entry directory.Front) bool {
+			return entry.RegionNumber == bridge.RegionNumber && t.getRoute(entry) == target.route
+		}) {
+			near = append(near, target)
+		} else {
+			distant = append(distant, target)
+		}
+	}
+	return append(distant, near...)
+}

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -49,6 +51,24 @@ func TestClientsStartAtTheFirstFrontOfEachRegion(t *testing.T) {
 			}
 			if actual := slices.Sorted(maps.Keys(firstFronts)); !slices.Equal(actual, test.expected) {
 				t.Errorf("with regions %v, clients start at %v, expected %v", test.regions, actual, test.expected)
+			}
+		})
+	}
+}
+
+func TestHeldStandbyAvoidsTheOwnersRegionWhileAnotherFrontWorks(t *testing.T) {
+	for _, isDistantBlocked := range []bool{false, true} {
+		runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, near, distant *testFront) {
+			_ = requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil).Close()
+			current := transport.store.Current()
+			current.Fronts[0].RegionNumber, current.Fronts[1].RegionNumber = 1, 2
+			current.Bridges = []directory.Endpoint{{Name: "bridge-1", RegionNumber: 1}}
+			if isDistantBlocked {
+				distant.dialDelay.Store(int64(time.Minute))
+			}
+			require.NoError(t, echoDatagram(transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", HasRelay: func() bool { return true }})))
+			if usesDistant := distant.requestCount.Load() > 0; usesDistant == isDistantBlocked {
+				t.Errorf("with isDistantBlocked %v, the near front got %d requests and the distant one %d", isDistantBlocked, near.requestCount.Load(), distant.requestCount.Load())
 			}
 		})
 	}

@@ -163,6 +163,9 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 			candidates, failureTimes[target] = append(candidates, target), failureTime
 		}
 	}
+	if isPrecaution {
+		candidates = s.transport.sortAwayFromBridge(candidates, s.request.Owner)
+	}
 	slices.SortStableFunc(candidates, func(a, b *front) int { return failureTimes[a].Compare(failureTimes[b]) })
 	switch {
 	case hasFailure:
