@@ -68,7 +68,7 @@ func newKeyring(view *cluster.View) *keyring {
 	}
 	nodes := matching.Cluster{
 		GuessPolicy: nat.GetGuessPolicy(view.Directory), Matches: matching.MatchCodec{Block: deriveBlock(view.BrokerSecret, "match ID")}, DirectoryVersion: view.Directory.Version,
-		Cells: map[string]cell.Number{}, Regions: map[string]string{},
+		Cells: map[string]cell.Number{}, Regions: map[string]string{}, RegionsByNumber: map[uint8]string{},
 	}
 	for _, node := range view.Nodes {
 		nodes.Regions[node.Name] = node.Region
@@ -82,6 +82,9 @@ func newKeyring(view *cluster.View) *keyring {
 	}
 	for _, bridge := range view.Directory.Bridges {
 		nodes.Bridges = append(nodes.Bridges, bridge.Name)
+		if bridge.RegionNumber != 0 {
+			nodes.RegionsByNumber[bridge.RegionNumber] = nodes.Regions[bridge.Name]
+		}
 	}
 	return &keyring{
 		view: view, cluster: nodes, cellSize: cellSize, sourceSecrets: [][32]byte{view.BrokerSecret},

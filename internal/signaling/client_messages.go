@@ -38,6 +38,8 @@ type Offer struct {
 	// ProofSecret shows that the address proof in Descriptor is this client's own. It
 	// never reaches a relay.
 	ProofSecret nat.ProofSecret
+	// StandbyRegion is the directory.Front.RegionNumber of the client's standby. Relays there come last.
+	StandbyRegion uint8
 	// IsReachable, if set, reports whether hole punching for this offer has succeeded.
 	// A match that is then overdue says nothing of NAT classes. It is not sent.
 	IsReachable func() bool
@@ -142,7 +144,7 @@ func (r *OfferRequest) AppendTo(output []byte) []byte {
 		return append(binary.BigEndian.AppendUint32(append(output, uint8(count.Stage)), count.Front), count.Successes, count.Failures)
 	})
 	output = AppendBool(append(r.QueriedMatch.AppendTo(AppendDuration(output, r.Age)), r.ConsecutiveFailureCount), r.AcceptsSummary)
-	return AppendBool(output, r.AvoidsTCPRelay)
+	return append(AppendBool(output, r.AvoidsTCPRelay), r.StandbyRegion)
 }
 
 // ParseOfferRequest decodes a request. The result does not alias plaintext.
@@ -164,7 +166,7 @@ func ParseOfferRequest(plaintext []byte) (*OfferRequest, error) {
 	})
 	d.BeginOptionalFields()
 	r.Age, r.QueriedMatch, r.ConsecutiveFailureCount = d.ReadDuration(), d.ReadMatchID(), d.ReadUint8()
-	r.AcceptsSummary, r.AvoidsTCPRelay = d.ReadBool(), d.ReadBool()
+	r.AcceptsSummary, r.AvoidsTCPRelay, r.StandbyRegion = d.ReadBool(), d.ReadBool(), d.ReadUint8()
 	if !d.IsValid() {
 		return nil, errors.New("offer request is truncated or has a field out of range")
 	}

@@ -48,8 +48,8 @@ func fuzzMessage[M any](f *testing.F, optionalSize int, sample *M, encode func(*
 }
 
 func FuzzParseOfferRequest(f *testing.F) {
-	fuzzMessage(f, 23, &OfferRequest{
-		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsExtraSpare: true, AvoidDomains: []FailureDomain{{2, 3}}}, 4,
+	fuzzMessage(f, 24, &OfferRequest{
+		Offer{ID: OfferID{1}, Kind: KindSpare, Class: nat.Symmetric, Descriptor: newTestDescriptor(), OwnerHint: "bridge-1", IsExtraSpare: true, AvoidDomains: []FailureDomain{{2, 3}}, StandbyRegion: 14}, 4,
 		[nat.ClassCount]ClassHistory{nat.Open: {5, true}}, []uint32{6}, []Outcome{{MatchID{7}, ResultNoData}}, []StageCount{{StageFront, 8, 9, 10}}, []byte{11}, time.Second, MatchID{12}, 13, true, true,
 	}, (*OfferRequest).AppendTo, ParseOfferRequest)
 }

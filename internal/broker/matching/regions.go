@@ -1,42 +1,37 @@
 package matching
 
 import (
+	"cmp"
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster/cell"
 )
 
-// regionFailureLimit failures in a row are seldom those of single relays.
+// After regionFailureLimit failures in a row a client leaves its owner's region, which a censor may block.
+// After twice as many it gets any region. Fewer failures are usually those of single relays.
 const regionFailureLimit = 2
 
 // regionTable keeps a session's relays in the region of its owner. A relay polls a cell of the region
 // that is nearest to it, so a cell's region stands for that of its relays.
 type regionTable struct {
-	// scopesByRegion has, for each other region with a cell, the cells in which to claim a slot, the preferred ones first.
-	scopesByRegion map[string][]cell.Set
-	ownScopes      []cell.Set
+	cellsByRegion map[string]cell.Set
+	ownCells      cell.Set
 	// nearBridges are those of this node's region, and those of a region without a cell.
 	nearBridges []string
 }
 
 func newRegionTable(cluster Cluster, cells *cellTable, ownName string) regionTable {
-	ownRegion, ownCell := cluster.Regions[ownName], cell.NewSet(cells.own)
-	cellsByRegion := map[string]cell.Set{}
+	t := regionTable{cellsByRegion: map[string]cell.Set{}}
 	for number := range cells.all.All() {
-		cellsByRegion[cluster.Regions[cells.nodes[number][0].Name]] |= cell.NewSet(number)
+		t.cellsByRegion[cluster.Regions[cells.nodes[number][0].Name]] |= cell.NewSet(number)
 	}
-	t := regionTable{scopesByRegion: map[string][]cell.Set{}, ownScopes: makeDisjoint(ownCell, cellsByRegion[ownRegion], cells.all)}
-	for region, regionCells := range cellsByRegion {
-		if region != ownRegion {
-			t.scopesByRegion[region] = makeDisjoint(regionCells, ownCell, cells.all)
-		}
-	}
-	t.nearBridges = slices.DeleteFunc(slices.Clone(cluster.Bridges), func(name string) bool { return t.scopesByRegion[cluster.Regions[name]] != nil })
+	t.ownCells = t.cellsByRegion[cluster.Regions[ownName]]
+	t.nearBridges = slices.DeleteFunc(slices.Clone(cluster.Bridges), func(name string) bool { return t.cellsByRegion[cluster.Regions[name]]&^t.ownCells != 0 })
 	return t
 }
 
-// makeDisjoint removes from each set the cells of the earlier ones, and omits those that are then empty.
-func makeDisjoint(sets ...cell.Set) (disjoint []cell.Set) {
+// appendDisjoint appends each of sets without the cells of the earlier ones, unless it is then empty.
+func appendDisjoint(disjoint []cell.Set, sets ...cell.Set) []cell.Set {
 	var seen cell.Set
 	for _, set := range sets {
 		if set&^seen != 0 {
@@ -46,14 +41,18 @@ func makeDisjoint(sets ...cell.Set) (disjoint []cell.Set) {
 	return disjoint
 }
 
-// getScopes returns the cells in which to claim a slot for o, the preferred ones first. A client that keeps
-// failing starts in a cell that its offer's ID selects, since a censor may block the owner's region.
-func (e *Engine) getScopes(o *activeOffer) []cell.Set {
-	if o.Request.ConsecutiveFailureCount >= regionFailureLimit && len(e.regions.scopesByRegion) > 0 {
-		return makeDisjoint(cell.NewSet(e.cells.all.Select(uint64(o.Request.ID.GetTag()))), e.cells.all)
+// appendScopes appends the cells in which to claim a slot for o, the preferred ones first. The region of
+// the client's standby is last, so that the loss of one region leaves it a path.
+func (e *Engine) appendScopes(scopes []cell.Set, o *activeOffer) []cell.Set {
+	t, all, ownCell := &e.regions, e.cells.all, cell.NewSet(e.cells.own)
+	preferred, allowed := cmp.Or(t.cellsByRegion[e.cluster.Regions[o.bridge]], t.ownCells), all
+	if region, isKnown := e.cluster.RegionsByNumber[o.Request.StandbyRegion]; isKnown {
+		allowed &^= t.cellsByRegion[region]
 	}
-	if scopes := e.regions.scopesByRegion[e.cluster.Regions[o.bridge]]; scopes != nil {
-		return scopes
+	if count := o.Request.ConsecutiveFailureCount; count >= regionFailureLimit && preferred != all {
+		if preferred = cmp.Or(allowed&^preferred, all&^preferred); count >= 2*regionFailureLimit {
+			preferred = cell.NewSet(all.Select(uint64(o.Request.ID.GetTag())))
+		}
 	}
-	return e.regions.ownScopes
+	return appendDisjoint(scopes, preferred&ownCell, preferred, allowed&ownCell, allowed, all)
 }

@@ -20,6 +20,7 @@ type offerCall struct {
 
 // sendOffer returns the match that newMatch makes of the answer to message.
 func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message signaling.Offer, newMatch func(signaling.Answer) *Match) (*Match, *Failure) {
+	message.StandbyRegion = d.fronts.GetStandbyRegion()
 	call := &offerCall{OfferCall: d.signaling.NewOfferCall(message), dialer: d, offer: offer, newMatch: newMatch}
 	call.logger = d.config.Logger.With("offer", call.GetID().String())
 	call.logger.Debug("offer_sent", "kind", message.Kind.String(), "class", message.Class.String(), "is_tcp", message.Descriptor.IsTCP())

@@ -47,20 +47,27 @@ func sortByRegion(fronts []directory.Front, draw uint32) []directory.Front {
 // sortAwayFromBridge returns fronts with those in the named bridge's region last. A session's relays
 // are in the region of its owner, so a standby there would be lost with them.
 func (t *Transport) sortAwayFromBridge(fronts []*front, bridgeName string) []*front {
-	current := t.store.Current()
-	bridge, _ := current.FindBridge(bridgeName)
-	if bridge.RegionNumber == 0 {
-		return fronts
-	}
+	bridge, _ := t.store.Current().FindBridge(bridgeName)
 	var distant, near []*front
 	for _, target := range fronts {
-		if slices.ContainsFunc(current.Fronts, func(entry directory.Front) bool {
-			return entry.RegionNumber == bridge.RegionNumber && t.getRoute(entry) == target.route
-		}) {
+		if bridge.RegionNumber != 0 && t.getRegion(target) == bridge.RegionNumber {
 			near = append(near, target)
 		} else {
 			distant = append(distant, target)
 		}
 	}
 	return append(distant, near...)
+}
+
+// GetStandbyRegion returns the value of signaling.Offer.StandbyRegion, which is 0 before the first standby.
+func (t *Transport) GetStandbyRegion() uint8 { return t.getRegion(t.standbyFront.Load()) }
+
+// getRegion returns the directory.Front.RegionNumber of target, or 0 if that is nil or no longer listed.
+func (t *Transport) getRegion(target *front) uint8 {
+	for _, entry := range t.store.Current().Fronts {
+		if target != nil && t.getRoute(entry) == target.route {
+			return entry.RegionNumber
+		}
+	}
+	return 0
 }

@@ -67,7 +67,7 @@ func TestHeldStandbyAvoidsTheOwnersRegionWhileAnotherFrontWorks(t *testing.T) {
 				distant.dialDelay.Store(int64(time.Minute))
 			}
 			require.NoError(t, echoDatagram(transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", HasRelay: func() bool { return true }})))
-			if usesDistant := distant.requestCount.Load() > 0; usesDistant == isDistantBlocked {
+			if usesDistant := distant.requestCount.Load() > 0; usesDistant == isDistantBlocked || usesDistant != (transport.GetStandbyRegion() == 2) {
 				t.Errorf("with isDistantBlocked %v, the near front got %d requests and the distant one %d", isDistantBlocked, near.requestCount.Load(), distant.requestCount.Load())
 			}
 		})

@@ -123,6 +123,7 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	}
 	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
 	s.tried = append(s.tried, selected)
+	s.transport.standbyFront.Store(selected)
 	return &standbyFront{front: selected, owner: s.request.Owner}, nil
 }
 

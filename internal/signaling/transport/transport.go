@@ -124,6 +124,8 @@ type Transport struct {
 	regionDraw  uint32
 	failureLogs rate.Sometimes
 	roundTrip   roundTripEstimate
+	// standbyFront is the last one that a standby has selected.
+	standbyFront atomic.Pointer[front]
 	// moveCount counts the calls of startMove.
 	moveCount                               atomic.Uint64
 	isFindingFront, isSurplusCheckScheduled atomic.Bool

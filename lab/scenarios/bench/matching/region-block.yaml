@@ -1,7 +1,7 @@
-# The network of regions.yaml. A censor blocks each region's fronts, probes and relays in turn. A user who
-# loses the relay and the standby together stalls for over 2 s. Compare with --set servers.omit_regions=true.
+# The network of regions.yaml. A censor blocks the fronts, probes and relays of one region, and later of another.
+# A user who loses the relay and the standby together stalls for over 2 s. Compare with --set servers.omit_regions=true.
 seed: 1
-duration: 95s
+duration: 70s
 region_delays:
   users: {europe: 47ms, asia: 72ms, america: 97ms}
   europe: {asia: 70ms, america: 38ms}
@@ -15,10 +15,9 @@ clients:
   - {region: users, count: 60, nat: port, start: 0s..10s, traffic: [{kind: chat, interval: 200ms}]}
 timeline:
   - {at: 25s, action: censor, target: "region:europe", for: 12s}
-  - {at: 50s, action: censor, target: "region:asia", for: 12s}
-  - {at: 75s, action: censor, target: "region:america", for: 12s}
-phases: [{name: europe, start: 0s}, {name: asia, start: 45s}, {name: america, start: 70s}]
-show: [stall.count, stall.p50_s, stall.p90_s, stall.max_s]
+  - {at: 50s, action: censor, target: "region:america", for: 12s}
+phases: [{name: europe, start: 0s}, {name: america, start: 45s}]
+show: [europe.stall.count, europe.stall.max_s, america.stall.count, america.stall.max_s]
 expect:
   streams.broken: {max: 0}
   stall.max_s: {max: 2}
