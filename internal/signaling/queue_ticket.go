@@ -67,6 +67,11 @@ func (k *QueueKey) computeMAC(body []byte) []byte {
 	return computeHMAC(k[:], body)[:queueTicketSize-queueTicketBodySize]
 }
 
+// GetQueueTicketID returns the QueueTicket.ID of a result of IssueTicket.
+func GetQueueTicketID(encoded []byte) uint64 {
+	return binary.BigEndian.Uint64(encoded[queueTicketBodySize-8:]) | 1
+}
+
 // FindTicket returns the first valid ticket in the claim of e. Its arrival time is not after now.
 func (k *QueueKey) FindTicket(e *Envelope, now time.Time) (_ QueueTicket, found bool) {
 	if !e.IsDeferrable() {
@@ -76,7 +81,7 @@ func (k *QueueKey) FindTicket(e *Envelope, now time.Time) (_ QueueTicket, found 
 		encoded := e.Claim[len(deferrableMarker)+index*queueTicketSize:][:queueTicketSize]
 		arrivalTime := time.UnixMilli(min(int64(binary.BigEndian.Uint64(encoded)>>16), now.UnixMilli()))
 		if now.Sub(arrivalTime) < queueTicketLifetime && hmac.Equal(encoded[queueTicketBodySize:], k.computeMAC(encoded[:queueTicketBodySize])) {
-			return QueueTicket{binary.BigEndian.Uint64(encoded[queueTicketBodySize-8:]) | 1, arrivalTime}, true
+			return QueueTicket{GetQueueTicketID(encoded), arrivalTime}, true
 		}
 	}
 	return QueueTicket{}, false

@@ -75,3 +75,28 @@ func (a *arrivalCounts) expireClients(nowSecond int64) {
 		a.totalCount += a.buckets[index].count
 	}
 }
+
+// ticketTableBits makes a ticketTable 2 MB.
+const ticketTableBits = 18
+
+// ticketTable remembers until when a ticket is counted, so that a client which returns before its hint has ended
+// counts once. A ticket that loses its entry to another is counted again. The zero value is ready.
+type ticketTable struct {
+	// entries is nil until a surge.
+	entries []ticketEntry
+}
+
+type ticketEntry struct{ fingerprint, dueSecond uint32 }
+
+// addTicket reports false if id, whose low 48 bits are random, is still counted at nowSecond.
+func (t *ticketTable) addTicket(id uint64, nowSecond, dueSecond int64) bool {
+	if t.entries == nil {
+		t.entries = make([]ticketEntry, 1<<ticketTableBits)
+	}
+	entry, fingerprint := &t.entries[id>>1%(1<<ticketTableBits)], uint32(id>>(ticketTableBits+1))
+	if entry.fingerprint == fingerprint && int64(entry.dueSecond) > nowSecond {
+		return false
+	}
+	*entry = ticketEntry{fingerprint, uint32(dueSecond)}
+	return true
+}

@@ -56,6 +56,7 @@ type Queue struct {
 	// clusterScale is the deferred clients of all fronts for each one of this front.
 	clusterScale    float64
 	arrivals        arrivalCounts
+	countedTickets  ticketTable
 	prefixCounts    [prefixTableSize]uint16
 	prefixResetTime time.Time
 	random          *rand.Rand
@@ -103,15 +104,16 @@ func (q *Queue) DeferOffer(envelope *signaling.Envelope, source netip.Addr) []by
 	if status == nil || !envelope.IsDeferrable() || status.WaiterCount <= status.HorizonCount/minWaiterDivisor {
 		return nil
 	}
-	arrivalTime, newTicket := findOrIssueTicket(&status.Key, envelope, now)
+	ticket, newTicket := findOrIssueTicket(&status.Key, envelope, now)
+	arrivalTime := ticket.ArrivalTime
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	refusal := q.getRefusal(arrivalTime, now, signaling.GetMaxDeferral(now.Sub(arrivalTime)))
 	if refusal.Reason == signaling.ReasonNone {
 		return nil
 	}
-	if q.allowPrefix(source, now) {
-		q.arrivals.addClient(arrivalTime.Unix(), now.Add(refusal.RetryAfter).Unix())
+	if dueSecond := now.Add(refusal.RetryAfter).Unix(); q.countedTickets.addTicket(ticket.ID, now.Unix(), dueSecond) && q.allowPrefix(source, now) {
+		q.arrivals.addClient(arrivalTime.Unix(), dueSecond)
 	}
 	return envelope.MakeDeferral(refusal, newTicket)
 }
@@ -141,11 +143,12 @@ func (q *Queue) getStatus() *queuestatus.Status {
 }
 
 // findOrIssueTicket returns a nil newTicket if envelope has a valid one.
-func findOrIssueTicket(key *signaling.QueueKey, envelope *signaling.Envelope, now time.Time) (arrivalTime time.Time, newTicket []byte) {
+func findOrIssueTicket(key *signaling.QueueKey, envelope *signaling.Envelope, now time.Time) (_ signaling.QueueTicket, newTicket []byte) {
 	if ticket, found := key.FindTicket(envelope, now); found {
-		return ticket.ArrivalTime, nil
+		return ticket, nil
 	}
-	return now, key.IssueTicket(now)
+	newTicket = key.IssueTicket(now)
+	return signaling.QueueTicket{ID: signaling.GetQueueTicketID(newTicket), ArrivalTime: now}, newTicket
 }
 
 // getRefusal needs the mutex. It returns the zero value for a client that is near its turn.

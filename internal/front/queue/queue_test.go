@@ -276,3 +276,18 @@ func TestOnePrefixAddsLittleToTheQueueAndCountsExpire(t *testing.T) {
 		}
 	})
 }
+
+func TestClientThatIgnoresItsHintLengthensNobodysWait(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		cluster.addOldClients(100 * horizonCount)
+		client := cluster.newClient(0)
+		for range 50 {
+			_ = client.sendOffer(t.Context(), signaling.KindNew)
+			time.Sleep(time.Second)
+		}
+		if count := cluster.fronts[0].CountDeferred(); count != 1 {
+			t.Errorf("%d clients count, expected 1", count)
+		}
+	})
+}

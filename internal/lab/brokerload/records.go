@@ -51,6 +51,8 @@ type offerRecord struct {
 	kind              signaling.Kind
 	class             nat.Class
 	isFlood, isHedged bool
+	// ignoresHint marks the repeated offer of a client that ignores hints.
+	ignoresHint bool
 }
 
 // describeClient says enough of an offer that may break a promise to find the cause.
@@ -196,6 +198,9 @@ func (g *generator) summarizeOffers(phase Phase) {
 			continue
 		}
 		counts["offers"]++
+		if !offer.ignoresHint {
+			counts["timely_offers"]++
+		}
 		counts["offers."+offer.kind.String()]++
 		switch offer.outcome {
 		case history.Matched:

@@ -134,6 +134,7 @@ func (r *Result) computeFigures(scenario *Scenario) map[string]float64 {
 		addRatio("broker_cpu_us_per_match", "broker_cores", "matches_per_s", 1e6)
 		addRatio("broker_kib_per_held_poll", "broker_rss_growth_mib", "held_polls", 1024)
 		addRatio("offers_per_arrival", "offers_per_s", "arrivals_per_s", 1)
+		addRatio("timely_offers_per_arrival", "timely_offers_per_s", "arrivals_per_s", 1)
 		addRatio("carried_data_share", "matches_carried", "matches_taken", 1)
 		addRatio("spare_held_share", "sessions_with_spare", "sessions_due_a_spare", 1)
 		if scenario.hasFlood() {

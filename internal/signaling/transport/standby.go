@@ -35,8 +35,8 @@ type standbyHistory struct {
 }
 
 type standbyRefusal struct {
-	endTime       time.Time
-	isUnavailable bool
+	startTime, endTime time.Time
+	isUnavailable      bool
 }
 
 func (h *standbyHistory) getRefusal(owner string) *standbyRefusal {
@@ -68,9 +68,9 @@ func (h *standbyHistory) recordError(owner string, err error) {
 	case isRefused && refused.IsOnlyWithRelay:
 		h.precautionRefusal = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
 	case isRefused:
-		*h.getRefusal(owner) = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
+		*h.getRefusal(owner) = standbyRefusal{startTime: time.Now(), endTime: time.Now().Add(refused.RetryAfter)}
 	case errors.Is(err, standby.ErrUnavailable):
-		*h.getRefusal(owner) = standbyRefusal{time.Now().Add(standbyPenaltyDuration), true}
+		*h.getRefusal(owner) = standbyRefusal{startTime: time.Now(), endTime: time.Now().Add(standbyPenaltyDuration), isUnavailable: true}
 	case errors.Is(err, standby.ErrBridgeUnreachable) && owner != "":
 		h.failureTime, h.failedOwner = time.Now(), owner
 	case errors.Is(err, standby.ErrFrontFailed):
@@ -151,9 +151,16 @@ func (s *standbySelector) limitDials(candidates []*front, err error) ([]*front, 
 
 // listCandidates returns the untried fronts that have not refused, and the error that applies without one.
 func (s *standbySelector) listCandidates() (candidates []*front, err error) {
+	fronts := s.transport.getFronts()
+	if isNewcomer := s.request.Owner == "" && len(s.request.AvoidedBridges) == 0; isNewcomer {
+		if delay := getSurgeDelay(fronts); delay > 0 {
+			return nil, &standby.RefusedError{RetryAfter: delay}
+		}
+		sortBySurgeRefusal(fronts)
+	}
 	var retryTimes []time.Time
 	failureTimes, hasFailure, isPrecaution := map[*front]time.Time{}, false, s.request.IsPrecaution()
-	for _, target := range s.transport.getFronts() {
+	for _, target := range fronts {
 		switch refusal, failureTime := target.standby.getPenalties(s.request.Owner, isPrecaution); {
 		case refusal.isUnavailable:
 		case !refusal.endTime.IsZero():
