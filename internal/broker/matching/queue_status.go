@@ -45,7 +45,7 @@ type frontQueues struct {
 // turnover estimates the admissions that a group can sustain. Free slots and spares can be
 // given only once, so the admissions of a surge's first seconds do not predict the later ones.
 type turnover struct {
-	// admissionCount is the waitlist's decaying count. availableCount is the free slots and spares.
+	// admissionCount is the waitlist's decaying count. availableCount is the free slots and spares, less the reserve for resumes.
 	admissionCount float64
 	availableCount int
 	// rate is per second.
@@ -86,7 +86,7 @@ func (e *Engine) GetQueueStatus(report queuestatus.Report, wallTime int64) queue
 	q.addReport(report, e.now)
 	var group signaling.RelayGroup
 	for other := range allGroups.All() {
-		availableCount := max(total[other].countUsableSlots(signaling.RankNew)+e.bridges.countSpares(other), 0)
+		availableCount := max(total[other].countUsableSlots(signaling.RankNew)+e.bridges.countSpares(other)-total[other].countReservedSlots(signaling.RankNew, 0), 0)
 		q.groups[other].addSample(e.waitlist.countAdmissions(signaling.RankNew, other, e.now), availableCount, e.now.Sub(q.updatedAt))
 		if total[other].capacity > total[group].capacity {
 			group = other

@@ -50,7 +50,7 @@ func (e *Engine) appendScopes(scopes []cell.Set, o *activeOffer) []cell.Set {
 		allowed &^= t.cellsByRegion[region]
 	}
 	if count := o.Request.ConsecutiveFailureCount; count >= regionFailureLimit && preferred != all {
-		if preferred = cmp.Or(allowed&^preferred, all&^preferred); count >= 2*regionFailureLimit {
+		if preferred, allowed = cmp.Or(allowed&^preferred, all&^preferred), all&^preferred; count >= 2*regionFailureLimit {
 			preferred = cell.NewSet(all.Select(uint64(o.Request.ID.GetTag())))
 		}
 	}

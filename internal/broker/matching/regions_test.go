@@ -20,8 +20,8 @@ func TestRelaysInTheStandbysRegionComeLast(t *testing.T) {
 	}{
 		{0, 0, []cell.Set{east, west, south}},
 		{1, 0, []cell.Set{east, south, west}},
-		{1, regionFailureLimit, []cell.Set{south, east, west}},
-		{3, regionFailureLimit, []cell.Set{west, east, south}},
+		{1, regionFailureLimit, []cell.Set{south, west, east}},
+		{3, regionFailureLimit, []cell.Set{west, south, east}},
 		{255, regionFailureLimit, []cell.Set{west, south, east}},
 	} {
 		request := &signaling.OfferRequest{Offer: signaling.Offer{StandbyRegion: test.standbyRegion}, ConsecutiveFailureCount: test.failureCount}
