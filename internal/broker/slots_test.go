@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"slices"
@@ -474,5 +475,30 @@ func TestUnprovenOpenRelayTakesOneSymmetricClientAtATime(t *testing.T) {
 		if findRelay(relays, client.requireMatch(signaling.KindNew)) != findRelay(relays, answer) {
 			c.t.Error("the next client did not get the one relay that has proved open")
 		}
+	})
+}
+
+func TestClientThatMissesItsNewTicketKeepsItsPositionForAFewMatchesOnly(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+		first, second := c.newClient(nat.Open, anyNode), c.newClient(nat.Open, anyNode)
+		first.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+		for matchCount := range 4 {
+			time.Sleep(100 * time.Millisecond)
+			second.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
+			relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode})
+			ctx, cancel := context.WithCancel(c.ctx)
+			first.transport.isReplyLost = func() bool {
+				cancel()
+				return true
+			}
+			_, _ = first.SendOffer(ctx, first.makeOffer(signaling.KindNew))
+			if isAssigned := len(relay.listOffers()) > 0; isAssigned != (matchCount < 3) {
+				c.t.Fatalf("after %d lost replies, the first client was assigned a relay: %v", matchCount, isAssigned)
+			}
+			for _, offer := range relay.listOffers() {
+				relay.connect(offer.Match)
+			}
+		}
+		second.requireMatch(signaling.KindNew)
 	})
 }
