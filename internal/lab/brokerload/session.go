@@ -325,8 +325,8 @@ func (g *generator) executeAction(s *session, action policy.Action) {
 func (g *generator) requestMatch(s *session, action policy.RequestMatch) {
 	m := &sessionMatch{id: action.Match}
 	s.matches = append(s.matches, m)
-	if action.CarrierKind == rendezvous.CarrierTCP {
-		// The simulated relays accept no TCP.
+	// The simulated relays accept no TCP. Without needsSpare, a client's standby replaces every spare but a paced one.
+	if action.CarrierKind == rendezvous.CarrierTCP || action.Kind == signaling.KindSpare && s.pacing != nil && !s.needsSpare && !action.IsPaced {
 		g.endMatch(s, m, &rendezvous.Failure{Stage: rendezvous.StageBroker, Cause: &signaling.RefusedError{RetryAfter: time.Hour}})
 		return
 	}

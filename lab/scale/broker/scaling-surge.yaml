@@ -23,5 +23,6 @@ phases:
   - {name: whole, start: 25s, end: 65s}
 expect:
   surge.offers_per_arrival: {max: 1.3}
+  surge.timely_offers_per_arrival: {max: 1.3}
   surge.observed_refusal_latency.p99_ms: {max: 100}
   surge.missed_windows: {max: 0}

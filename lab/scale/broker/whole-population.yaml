@@ -8,7 +8,7 @@ ramp: 45s
 generators: 20
 session_generators: 12
 servers: {brokers: 12, cell_size: 3, fronts: 8, bridges: 60}
-deployment: {birthday_punching: true}
+deployment: {birthday_punching: true, paced_punching: true}
 relays:
   - count: 250000
     nat: {addr: 1.75%, port: 88.25%, sym-random: 10%}
@@ -31,5 +31,6 @@ expect:
   broken_sessions: {max: 0}
   loss.resume_time.p99_ms: {max: 4000}
   surge.offers_per_arrival: {max: 1.3}
+  surge.timely_offers_per_arrival: {max: 1.3}
   surge.observed_refusal_latency.p99_ms: {max: 100}
   surge.missed_windows: {max: 0}
