@@ -29,3 +29,14 @@ func TestPathThatDeliversInRareBurstsTakesDataBetweenThem(t *testing.T) {
 		t.Errorf("SlowReplyDelay is %v, expected at least %v", stats.SlowReplyDelay, 2*transitDelay)
 	}
 }
+
+func TestNewPathIsKeptWhileThePeersPacketsArrive(t *testing.T) {
+	s := newConnectedSimulator(1, relayLink)
+	s.startChat(time.Second)
+	s.losePath(s.paths[0], false)
+	s.runFor(time.Second)
+	slow := s.addPath(linkProfile{delay: 13500 * time.Millisecond})
+	s.runFor(45 * time.Second)
+	requireError(t, "the client's path", slow.up.senderPath.err, nil)
+	requireError(t, "the server's path", slow.down.senderPath.err, nil)
+}

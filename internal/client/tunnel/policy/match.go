@@ -86,7 +86,7 @@ func (p *Policy) findMatch(id MatchID) *match {
 
 // shouldReleaseMatch reports whether to release the slot of m before a replacement works.
 func (p *Policy) shouldReleaseMatch(m *match) bool {
-	liveCount := len(filterItems(p.matches, (*match).isRelayLive))
+	live := filterItems(p.matches, (*match).isRelayLive)
 	switch {
 	case m.fault == faultNone:
 		return false
@@ -97,9 +97,9 @@ func (p *Policy) shouldReleaseMatch(m *match) bool {
 	case !m.isRelayLive():
 		return p.isDispensable(m) && p.hasPassed(p.getReleaseTime(m))
 	case m.state == matchVerified:
-		return p.hasHealthyMatch && liveCount > maxPendingMatches
-	case !p.hasHealthyMatch && liveCount == 1:
-		return false // The last live relay stays.
+		return p.hasHealthyMatch && len(live) > maxPendingMatches
+	case !p.hasHealthyMatch && m == findItem(live, (*match).isPending):
+		return false // The oldest attempt stays, since a bridge that has become slow would answer no later one in time.
 	}
 	return p.needsReplacement(m) && (p.hasElapsed(m.silentTime, p.scaleTimeout(deadRelayTimeout, 6)) || len(p.listPending()) >= maxPendingMatches)
 }

@@ -76,3 +76,11 @@ func TestOwnerThatSeemsToThrottleTheUplinkKeepsItsStandby(t *testing.T) {
 		t.Fatal("the standby was closed beside a relay, although its front reports a silent owner")
 	}
 }
+
+func TestOldestDialIsKeptWhenEveryBridgeBecomesSlow(t *testing.T) {
+	s := startConnected(t, 1)
+	s.cutBridgeRoutes(0)
+	s.dialDelay, s.attachDelay = 12*time.Second, 20*time.Second
+	s.runFor(time.Second)
+	s.runUntil("it reconnects", minBridgeSilence+s.attachDelay+3*time.Second, s.isConnected)
+}
