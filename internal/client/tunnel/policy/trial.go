@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // A trial gives a transfer more matches and measures them beside the old ones. Afterwards the
@@ -24,11 +27,41 @@ const (
 	throttledShare = 0.25
 	// minSpareShare of a transfer's rate should survive the loss of its fastest match.
 	minSpareShare = 0.375
+	// A relay that does not limit its path is taken to have headroomFactor times that path's rate.
+	headroomFactor = 2
+	// After a loss, the client adds relays while they give less than minRecoveredShare of the earlier rate.
+	minRecoveredShare = 0.5
 	// Many relays are slower than a quarter of minFastRate, in bytes per second.
 	minFastRate = 250_000
 	// Further matches stay for transferEndDelay after the relays were last the limit, which spans the
 	// pause between two transfers. Within a transfer it doubles whenever more matches were needed.
 	transferEndDelay = 2500 * time.Millisecond
+)
+
+// trialKind is the cause of a trial.
+type trialKind int
+
+const (
+	trialNone trialKind = iota
+	// trialRelayLimit: every relay limits its path.
+	trialRelayLimit
+	// trialSlowMatch: a match is far slower than its part of the client's best rate.
+	trialSlowMatch
+	// trialLostRelay: a fast transfer has lost its last relay.
+	trialLostRelay
+	trialKindCount
+)
+
+// trialResult is what one measurement of a trial shows.
+type trialResult int
+
+const (
+	resultNoGain trialResult = iota
+	// resultPending needs another measurement.
+	resultPending
+	// After resultReplaced the client keeps as many matches as before, and after resultGrown all of them.
+	resultReplaced
+	resultGrown
 )
 
 // transfer is a period in which a session has more to send than its paths take.
@@ -39,8 +72,9 @@ type transfer struct {
 	// rate is the session's, when a match last worked.
 	rate float64
 
-	// cause is nil between trials. previousCount and baseline are the matches and the rate before the trial.
-	cause         *trialCause
+	// previousCount and baseline are the matches and the rate before the trial, which began at trialTime.
+	trial         trialKind
+	trialTime     time.Time
 	previousCount int
 	baseline      float64
 	// trialShare is the share of the rate that the trial's matches had at its last measurement.
@@ -83,34 +117,28 @@ func (p *Policy) updateTransfer(minCount int) int {
 	t.rate = observed.Rate
 	t.targetCount, p.bestRate = max(t.targetCount, minCount), max(p.bestRate, observed.Rate)
 	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.healthChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
-	// Two fresh relays that both wait for the bridge share a limit, which further ones cannot lift.
-	if t.cause != nil && len(filterItems(p.matches, p.isAttachingLate)) >= 2 {
-		p.lateTrialTime = p.now
-	}
-	// A transfer gets its spare before any trial.
-	mayAdd := p.mayTryMatches() && !p.canStandbyReplaceSpare()
 	// A path without its spare cannot tell its relay from the client's link.
-	areRelaysLimit := p.relayLimit.observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
-	slow := filterItems(working, func(m *match) bool { return p.isSlow(m, observed.Rate) })
-	hasSlowMatch := p.slowMatch.observe(p.now, observed.BacklogDuration, len(slow) > 0) && hasRates
-	holdDuration := getBackoffDelay(transferEndDelay, maxTrialDelay, t.growthCount, 0)
-	if areRelaysLimit || t.cause != nil {
+	areRelaysLimit := p.causes[trialRelayLimit].observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
+	slowCount := len(filterItems(working, p.isSlow))
+	hasSlowMatch := p.causes[trialSlowMatch].observe(p.now, observed.BacklogDuration, slowCount > 0) && hasRates
+	if areRelaysLimit || t.trial != trialNone {
 		t.relayLimitTime = p.now
 	}
-	switch {
-	case t.cause != nil:
-		p.updateTrial(observed, working, slow, hasRates)
+	// A transfer gets its spare before any trial.
+	switch mayAdd := p.mayTryMatches() && !p.canStandbyReplaceSpare(); {
+	case t.trial != trialNone:
+		p.updateTrial(observed, working, hasRates)
 	case mayAdd && areRelaysLimit && t.targetCount < p.config.MaxMatches:
-		p.startTrial(&p.relayLimit, p.config.MaxMatches) // One after another would take longer than most transfers.
-	case t.targetCount > minCount && !observed.NeedsCapacity && (hasSlowMatch || p.hasElapsed(t.relayLimitTime, holdDuration)):
+		p.startTrial(trialRelayLimit, p.config.MaxMatches) // One after another would take longer than most transfers.
+	case t.targetCount > minCount && !observed.NeedsCapacity && (hasSlowMatch || p.hasElapsed(t.relayLimitTime, getBackoffDelay(transferEndDelay, maxTrialDelay, t.growthCount, 0))):
 		t.targetCount, t.relayLimitTime = t.targetCount-1, p.now
 	case !mayAdd || !hasSlowMatch:
-	case len(slow) > 1 && (observed.NeedsCapacity || p.slowMatch.doublingCount == 0):
-		p.startTrial(&p.slowMatch, t.targetCount+2)
+	case observed.NeedsCapacity || p.causes[trialSlowMatch].doublingCount == 0:
+		p.startTrial(trialSlowMatch, t.targetCount+min(slowCount, 2))
 	default:
-		p.startTrial(&p.slowMatch, t.targetCount+1)
+		p.startTrial(trialSlowMatch, t.targetCount+1)
 	}
-	if len(working) <= t.previousCount {
+	if len(working) <= t.previousCount && t.trial == trialRelayLimit {
 		t.baseline = observed.Rate // A new transfer gains speed until the trial's matches work.
 	}
 	return t.targetCount
@@ -134,53 +162,94 @@ func (p *Policy) isAttachingLate(m *match) bool {
 
 // sortByRate puts the fastest first. Without a transfer that is the oldest, whose relay tends to stay longest.
 func sortByRate(matches []*match) []*match {
-	slices.SortStableFunc(matches, func(a, b *match) int { return cmp.Compare(b.paths.sumRates(), a.paths.sumRates()) })
+	slices.SortStableFunc(matches, func(a, b *match) int { return cmp.Compare(b.estimateCapacity(), a.estimateCapacity()) })
 	return matches
 }
 
-// isSlow reports whether a censor may have throttled m, or its relay is too narrow to be a spare.
-func (p *Policy) isSlow(m *match, totalRate float64) bool {
-	rate, count := m.paths.sumRates(), float64(p.transfer.targetCount)
-	return rate*count < throttledShare*p.bestRate || (count > 1 && m.isBottleneck() && rate*(count-1) < minSpareShare*totalRate)
+// estimateCapacity allows for a backlog being spread evenly, so that a wide relay may have the same rate as a narrow one.
+func (m *match) estimateCapacity() float64 {
+	if m.isBottleneck() {
+		return m.paths.sumRates()
+	}
+	return headroomFactor * m.paths.sumRates()
 }
 
-func (p *Policy) startTrial(cause *trialCause, count int) {
+// isSlow reports whether a censor may have throttled m, or its relay is too narrow to be a spare.
+func (p *Policy) isSlow(m *match) bool {
+	rate, count := m.paths.sumRates(), float64(p.transfer.targetCount)
+	return rate*count < throttledShare*p.bestRate || (count > 1 && m.isBottleneck() && rate*(count-1) < minSpareShare*p.transfer.rate)
+}
+
+func (p *Policy) startTrial(kind trialKind, count int) {
 	t := &p.transfer
-	t.cause, t.previousCount, t.targetCount, t.trialShare, cause.trialTime = cause, t.targetCount, count, 0, p.now
+	t.trial, t.trialTime, p.causes[kind].trialTime = kind, p.now, p.now
+	t.previousCount, t.targetCount, t.baseline, t.trialShare = t.targetCount, count, t.rate, 0
 }
 
 // updateTrial ends the trial once its result is known, or cannot be measured any more.
-func (p *Policy) updateTrial(observed SessionObserved, working, slow []*match, hasRates bool) {
-	t, cause := &p.transfer, p.transfer.cause
-	mustEnd := observed.BacklogDuration == 0 || p.hasElapsed(cause.trialTime, p.scaleTimeout(trialTimeout, 24))
-	if !hasRates && !mustEnd {
+func (p *Policy) updateTrial(observed SessionObserved, working []*match, hasRates bool) {
+	t, cause := &p.transfer, &p.causes[p.transfer.trial]
+	// Two fresh relays that both wait for the bridge share a limit, which further ones cannot lift.
+	if len(filterItems(p.matches, p.isAttachingLate)) >= 2 {
+		p.lateTrialTime = p.now
+	}
+	result := resultNoGain
+	switch hasTimedOut := p.hasElapsed(t.trialTime, p.scaleTimeout(trialTimeout, 24)); {
+	case observed.BacklogDuration == 0 && p.hasElapsed(p.healthChangeTime, rampUpDuration): // A stall hides the backlog.
+	case hasTimedOut:
+		if result = p.measureTrial(observed, working); result == resultPending {
+			result = resultNoGain
+		}
+	case hasRates:
+		result = p.measureTrial(observed, working)
+	default:
 		return
 	}
-	added := filterItems(working, func(m *match) bool { return m.openTime.After(cause.trialTime) })
-	trialShare := sumMatchRates(added) / max(sumMatchRates(working), 1)
-	hasGrown := cause == &p.relayLimit && (observed.Rate >= minTrialGain*t.baseline || (observed.NeedsCapacity && len(working) == t.targetCount))
-	// The end of a fade raises the rate too, but leaves no match slow.
-	needsReplacement := cause == &p.slowMatch && len(slow) > 0
-	hasReplaced := needsReplacement && slices.ContainsFunc(added, func(m *match) bool { return !slices.Contains(slow, m) })
-	switch {
-	case cause == &p.lostRelay:
-	case observed.BacklogDuration > 0 && (hasGrown || hasReplaced):
+	switch result {
+	case resultPending:
+		t.changeTime = p.now
+		return
+	case resultGrown:
+		cause.doublingCount, t.growthCount, t.previousCount = 0, t.growthCount+1, t.targetCount
+	case resultReplaced:
 		cause.doublingCount = 0
-	case needsReplacement && !mustEnd && trialShare > minTrialGain*t.trialShare:
-		// Loss on a throttled match bounds the whole session, so the added ones can need several ramp-ups.
-		t.trialShare, t.changeTime = trialShare, p.now
-		return
-	case observed.NeedsCapacity: // Another slow relay is only bad luck.
+	case resultNoGain:
 		cause.doublingCount, cause.startBacklog = cause.doublingCount+1, observed.BacklogDuration
-	default: // The client's link is the limit, and may have become slower.
-		cause.doublingCount, cause.startBacklog, p.bestRate = cause.doublingCount+2, observed.BacklogDuration, p.bestRate/2
+		if !observed.NeedsCapacity { // Another slow relay is only bad luck. Otherwise the limit is the client's link, or a censor's on UDP.
+			p.udpThrottle.collapseRate = throttledShare * p.bestRate
+			cause.doublingCount, p.bestRate = cause.doublingCount+1, p.bestRate/2
+		}
 	}
-	t.cause = nil
-	if hasGrown {
-		t.growthCount++
-	} else {
-		t.targetCount = t.previousCount
+	t.trial, t.targetCount = trialNone, t.previousCount
+}
+
+// measureTrial may add a match to the trial.
+func (p *Policy) measureTrial(observed SessionObserved, working []*match) trialResult {
+	t := &p.transfer
+	added := filterItems(working, func(m *match) bool { return m.openTime.After(t.trialTime) })
+	previousShare := t.trialShare
+	t.trialShare = sumMatchRates(added) / max(sumMatchRates(working), 1)
+	switch t.trial {
+	case trialRelayLimit:
+		if observed.Rate >= minTrialGain*t.baseline || (observed.NeedsCapacity && len(working) == t.targetCount) {
+			return resultGrown
+		}
+	case trialLostRelay:
+		if observed.NeedsCapacity && observed.Rate < minRecoveredShare*t.baseline && t.targetCount < maxPendingMatches {
+			t.targetCount, t.trialTime = t.targetCount+1, p.now
+			return resultPending
+		}
+		return resultReplaced
+	default:
+		switch {
+		case !slices.ContainsFunc(working, p.isSlow): // The end of a fade raises the rate too, but leaves no match slow.
+		case len(filterItems(added, p.isSlow)) < len(added):
+			return resultReplaced
+		case t.trialShare > minTrialGain*previousShare:
+			return resultPending // Loss on a throttled match bounds the whole session, so the added ones can need several ramp-ups.
+		}
 	}
+	return resultNoGain
 }
 
 func sumMatchRates(matches []*match) (rate float64) {
@@ -194,12 +263,11 @@ func sumMatchRates(matches []*match) (rate float64) {
 // faster. The first may be narrow, which a trial would show only after its ramp-up and another rendezvous.
 func (p *Policy) requestSecondReplacement() {
 	t := &p.transfer
-	if t.rate < minFastRate || p.config.IsMetered || !p.mayTryMatches() || p.hasElapsed(p.healthChangeTime, trialTimeout/2) ||
-		!slices.ContainsFunc(p.listPending(), (*match).isGranted) {
+	if t.rate < minFastRate || p.config.IsMetered || !p.mayTryMatches() || p.hasElapsed(p.healthChangeTime, trialTimeout/2) || len(p.listPending()) != 1 {
 		return
 	}
-	if t.targetCount < 2 {
-		p.startTrial(&p.lostRelay, 2)
+	if t.relayLimitTime = p.now; t.targetCount < 2 {
+		p.startTrial(trialLostRelay, 2)
 	}
-	p.requestSpares(2, 2)
+	p.startMatch(p.getWaitingSession(), rendezvous.Request{CarrierKind: p.getPreferredKind(), Kind: signaling.KindSpare})
 }

@@ -178,3 +178,22 @@ func TestFadeCostsAFastTransferNoMatch(t *testing.T) {
 		t.Fatalf("the matches are %v, expected %v", s.listMatchIDs(), matchIDs)
 	}
 }
+
+func TestFastTransferAddsReplacementsUntilOneIsWide(t *testing.T) {
+	s := startWithStandby(t, 1)
+	s.linkRate = 2 * minFastRate
+	s.startTransfer()
+	s.runFor(10 * time.Second)
+	s.prepareRelay = func(m *matchModel) {
+		if s.grantCount < 3 {
+			m.rate = minFastRate / 5
+		}
+	}
+	s.getFirstMatch().isClosed = true
+	s.runFor(3 * tickDuration)
+	s.expectCount("requests at the loss", len(s.requests)-1, 2, 2)
+	s.runUntil("the relays can carry it", 5*time.Second, func() bool { return s.getRelayRate() >= s.linkRate })
+	s.runFor(time.Minute)
+	s.waitForMatches(1, 0)
+	s.expectCount("granted matches", s.grantCount, 4, 4)
+}

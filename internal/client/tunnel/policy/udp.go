@@ -24,12 +24,14 @@ const (
 	// maxTCPRetryDelay bounds the backoff between refused requests for TCP.
 	maxTCPRetryDelay = 8 * time.Second
 
-	// A backlog that moves at less than bulkRate for slowUDPDuration may be throttled. UDP is then avoided
-	// for udpTrialDuration, which covers a rendezvous and a ramp-up, and longer if the rate grows by minUDPTrialGain.
-	slowUDPDuration, udpTrialDuration = 3 * time.Second, 8 * time.Second
-	minUDPTrialGain                   = 2
-	// Each failed trial doubles the delay of the next, and each successful one the time for which UDP is avoided.
-	minUDPTrialDelay, maxUDPTrialDelay = time.Minute, time.Hour
+	// A backlog that moves at less than bulkRate, or has collapsed, for slowUDPDuration may be throttled. A trial has
+	// udpTrialDuration to find another carrier, which then has udpRampUpDuration to raise the rate by minUDPTrialGain.
+	slowUDPDuration, udpTrialDuration, udpRampUpDuration = 3 * time.Second, 8 * time.Second, 4 * time.Second
+	minUDPTrialGain                                      = 2
+	// Trials are minUDPTrialDelay apart. Each costs a narrow link some seconds, so while the rate stays as low as in a
+	// failed one they are narrowLinkDelay apart, doubling up to maxUDPTrialDelay.
+	minUDPTrialDelay, narrowLinkDelay, maxUDPTrialDelay = time.Minute, 5 * time.Minute, time.Hour
+	// Each successful trial doubles the time for which UDP is avoided.
 	minAvoidDuration, maxAvoidDuration = time.Minute, 16 * time.Minute
 )
 
@@ -61,9 +63,12 @@ type udpThrottle struct {
 	state   udpState
 	endTime time.Time
 	// fastTime is when UDP was last not too slow, and demandTime when the traffic last needed more than baseline.
-	fastTime, demandTime, nextTrialTime time.Time
-	// baseline is the rate before the last trial.
-	baseline                   float64
+	fastTime, demandTime time.Time
+	// The next trial may start at nextTrialTime, or at earliestTrialTime once the link has been faster.
+	nextTrialTime, earliestTrialTime time.Time
+	// baseline is the rate before the last trial. A rate below collapseRate is far below the client's best,
+	// and fresh relays have not raised it.
+	baseline, collapseRate     float64
 	failureCount, successCount int
 }
 
@@ -83,6 +88,8 @@ func (p *Policy) getPreferredKind() rendezvous.CarrierKind {
 // listUrgentKinds returns the kinds to request while no match works.
 func (p *Policy) listUrgentKinds() []rendezvous.CarrierKind {
 	switch {
+	case p.hasLeftUDP && p.udpState == udpOnTrial:
+		return nil // The client has suspended relays, and no claim to the rank of a resume.
 	case p.hasLeftUDP:
 		return []rendezvous.CarrierKind{rendezvous.CarrierTCP}
 	case p.udpState == udpPreferred:
@@ -101,15 +108,14 @@ func (p *Policy) updateUDPState() {
 	if worksOverUDP {
 		p.udpBlock = udpBlock{worksWithoutSTUN: p.udpBlock.worksWithoutSTUN}
 	}
-	p.hasLeftUDP = false
 	switch {
 	case !p.hasPassed(p.udpThrottle.endTime):
 		p.updateUDPTrial()
 		p.udpState = p.udpThrottle.state
 	case worksOverUDP:
-		p.udpState = p.startDueUDPTrial()
+		p.udpState, p.hasLeftUDP = p.startDueUDPTrial(), false
 	default:
-		p.udpState, p.udpThrottle.fastTime = p.assessUDPBlock(), p.now
+		p.udpState, p.udpThrottle.fastTime, p.hasLeftUDP = p.assessUDPBlock(), p.now, false
 	}
 	for _, m := range filterItems(p.matches, (*match).isUDP) {
 		p.updateSuspension(m)
@@ -158,15 +164,19 @@ func (p *Policy) isUnanswered(m *match) bool {
 // its slot, or only load a slow bridge.
 func (p *Policy) startDueUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
-	if observed.Rate >= bulkRate || !p.mayTryMatches() {
-		t.fastTime = p.now
+	if observed.Rate >= max(bulkRate, t.collapseRate) || !p.mayTryMatches() {
+		t.fastTime, t.collapseRate = p.now, 0
+	}
+	if observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
+		t.nextTrialTime = t.earliestTrialTime
 	}
 	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || p.now.Before(t.nextTrialTime) {
 		return udpPreferred
 	}
 	t.state, t.endTime = udpOnTrial, p.now.Add(p.scaleTimeout(udpTrialDuration, 24))
-	t.fastTime, t.baseline = p.now, max(observed.Rate, minSteadyRate)
-	t.nextTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
+	t.fastTime, t.baseline, t.collapseRate = p.now, max(observed.Rate, minSteadyRate), 0
+	t.earliestTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
+	t.nextTrialTime = p.now.Add(getBackoffDelay(narrowLinkDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
 	t.failureCount++
 	return udpOnTrial
 }
@@ -178,29 +188,34 @@ func (p *Policy) updateUDPTrial() {
 	if observed.BacklogDuration > 0 || observed.Rate > t.baseline {
 		t.demandTime = p.now
 	}
+	hadLeftUDP := p.hasLeftUDP
 	p.hasLeftUDP = p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
 	switch {
 	case t.state == udpAvoided:
-	case p.hasLeftUDP && observed.Rate >= minUDPTrialGain*t.baseline:
+	case !p.hasLeftUDP:
+		if hadLeftUDP || observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
+			t.endTime = p.now // The other carrier has failed, or UDP has recovered before the client could leave it.
+		}
+	case !hadLeftUDP:
+		t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
+	case observed.Rate >= minUDPTrialGain*t.baseline:
 		t.state, t.endTime = udpAvoided, p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
-		t.nextTrialTime, t.failureCount, t.successCount = time.Time{}, 0, t.successCount+1
-	case observed.Rate >= minUDPTrialGain*bulkRate:
-		t.endTime = p.now // UDP has recovered before the client could leave it.
+		t.nextTrialTime, t.earliestTrialTime, t.failureCount, t.successCount = time.Time{}, time.Time{}, 0, t.successCount+1
 	}
 }
 
-// canStandbyReplaceUDP reports whether a transfer runs, no TCP relay was to be had, and every session has a standby.
+// canStandbyReplaceUDP reports whether a slow transfer runs, no TCP relay was to be had, and every session has a standby.
 func (p *Policy) canStandbyReplaceUDP() bool {
-	tcp := &p.retries[rendezvous.CarrierTCP]
-	isRefused := getLaterTime(tcp.first.failureTime, tcp.urgent.failureTime).After(p.udpThrottle.fastTime)
+	t, tcp := &p.udpThrottle, &p.retries[rendezvous.CarrierTCP]
+	isRefused := getLaterTime(tcp.first.failureTime, tcp.urgent.failureTime).After(t.fastTime)
 	lacksStandby := slices.ContainsFunc(p.sessions, func(s *session) bool { return !s.standby.state.isHealthy() })
-	return isRefused && !lacksStandby && p.hasTriedFreshMatch() && !p.hasElapsed(p.udpThrottle.demandTime, standbyLinger)
+	return isRefused && !lacksStandby && t.baseline <= bulkRate && p.hasTriedFreshMatch() && !p.hasElapsed(t.demandTime, standbyLinger)
 }
 
 // hasTriedFreshMatch lets a trial of further relays go before the standby, since only the old flows may be throttled.
 func (p *Policy) hasTriedFreshMatch() bool {
-	return p.transfer.cause == nil || slices.ContainsFunc(p.matches, func(m *match) bool {
-		return m.openTime.After(p.transfer.cause.trialTime) && p.hasElapsed(m.openTime, p.scaleTimeout(rampUpDuration, 6))
+	return p.transfer.trial == trialNone || slices.ContainsFunc(p.matches, func(m *match) bool {
+		return m.openTime.After(p.transfer.trialTime) && p.hasElapsed(m.openTime, p.scaleTimeout(rampUpDuration, 6))
 	})
 }
 

@@ -242,3 +242,23 @@ func TestRecoveredRelayClearsTheEvidenceAgainstUDP(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.expectCount("requests for TCP", len(s.tcpRequests), 0, 0)
 }
+
+func TestNarrowLinkHasOneShortTrialWithoutUDPInTwoMinutes(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.linkRate, s.front.useDuration = policedRate, 0
+	s.startTransfer()
+	s.runFor(2 * time.Minute)
+	s.expectCount("seconds on the standby", int(s.front.useDuration/time.Second), 1, 5)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 1, 1)
+}
+
+func TestFastTransferLeavesUDPThatIsThrottledToAMegabit(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.linkRate = 10, 1e6
+	s.startTransfer()
+	s.runFor(30 * time.Second)
+	s.udpRate = 125_000
+	s.runUntil("it is on TCP", 20*time.Second, s.isOnTCPAlone)
+	s.runFor(20 * time.Second)
+	s.expectCount("kB a second", int(s.getCurrent().rate/1000), 500, 1000)
+}
