@@ -45,3 +45,14 @@ after a report of silence.
 In two of the last ten runs no session had that owner.
 
 **Not tried:** samples above 6 s in the round trip itself. Every timeout of the session derives from it, and a paused process gives the same samples.
+
+**Two variations still failed** in an independent test, once each.
+
+| Variation | Cause | Fix |
+|---|---|---|
+| Both of two bridges at a round trip of 4 s with 5% loss: a break | The front ended its carriers, and the client released 35 relays within 6 s each, before their dials of 12 s could end | The oldest attempt whose relay is live stays until another works |
+| The original, with a download of 40 kB/s on the same link: a hang of 96 s | The owner closed each new path after 25 s, just before its first acknowledgement | A path whose packets still arrive gets 45 s |
+
+Two and three runs then passed at 56% CPU, with waits of up to 66 s.
+
+**Still open with `standby = false`:** 4 of 6 runs break. A relay has one WebSocket, and leaves the slow bridge within a second, so no existing path survives.
