@@ -103,7 +103,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 
 | Decision | State |
 |---|---|
-| [What a front's connections cost](front-memory.md) | Replaced by the next |
+| [What a front's connections cost](front-memory.md) | Replaced by [front-event-loop](front-event-loop.md) |
 | [The front on an event loop](front-event-loop.md) | Current |
 | [Shedding load in the front](front-overload.md) | Current |
 | [What real CDNs require](real-cdns.md) | Current |
