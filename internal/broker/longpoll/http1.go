@@ -9,22 +9,30 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
+
+// socket is the platform's part of an HTTP/1.1 connection. The connection's mutex
+// is held during each call.
+type socket interface {
+	// send does not block or keep data. With isLast it then ends the connection.
+	send(data []byte, isLast bool)
+	// abort ends the connection. The socket's reader then calls handleClose.
+	abort()
+}
 
 // http1Connection has at most one request outstanding, and no buffer between requests.
 type http1Connection struct {
 	server *server
 	peer   netip.Addr
-	socket *eventloop.Conn
+	socket socket
 	// partialInput is the start of a request. Only the socket's reader uses it.
 	partialInput []byte
 	account      *memorybudget.Account
 	// inputCost and responseCost are what account was last charged for each direction.
 	inputCost, responseCost atomic.Int64
 
-	// mutex guards the fields below, and the socket's writes.
+	// mutex guards the fields below, and the socket.
 	mutex sync.Mutex
 	// isWaiting is true from a complete request to its response.
 	isWaiting, isLast, isClosed bool
@@ -47,7 +55,7 @@ func (c *http1Connection) handleInput(data []byte) {
 	switch {
 	case c.isLast: // The rest of a request that was refused.
 	case c.isWaiting:
-		c.abort()
+		c.socket.abort()
 	case isIncomplete && isFirstPart:
 		c.partialInput, c.deadline = append([]byte(nil), data...), time.Now().Add(readTimeout)
 	case isIncomplete:
@@ -81,6 +89,14 @@ func (c *http1Connection) updateCost(cost *atomic.Int64, byteCount int) {
 	c.account.Add(int64(byteCount) - cost.Swap(int64(byteCount)))
 }
 
+func (c *http1Connection) abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.socket.abort()
+	}
+}
+
 // handleClose is called once by the socket's reader, before it closes the socket.
 func (c *http1Connection) handleClose() {
 	c.mutex.Lock()
@@ -100,7 +116,7 @@ func (c *http1Connection) abortIfExpired(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed && now.After(c.deadline) {
-		c.abort()
+		c.socket.abort()
 	}
 }
 
@@ -125,6 +141,6 @@ func (c *http1Connection) Respond(status int, body []byte) {
 	*buffer = append(append(response, "\r\n\r\n"...), body...)
 	c.isWaiting, c.canceler = false, nil
 	if !c.isClosed {
-		c.sendLocked(*buffer)
+		c.socket.send(*buffer, c.isLast)
 	}
 }

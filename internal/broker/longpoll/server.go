@@ -20,7 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/internal/netutil/openfiles"
@@ -113,11 +112,10 @@ type Options struct {
 
 type server struct {
 	Options
-	loop            *eventloop.Loop
+	driver          *driver
 	connectionCount atomic.Int64
 	// http1Connections holds each open *http1Connection as a key.
 	http1Connections sync.Map
-	http1Readers     sync.WaitGroup
 	// responseBuffers holds *[]byte.
 	responseBuffers sync.Pool
 }
@@ -138,15 +136,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		options.MemoryBudget = memorybudget.New(memorybudget.GetHostBudget())
 	}
 	s := &server{Options: options, responseBuffers: sync.Pool{New: func() any { return new([]byte) }}}
-	if s.loop, err = eventloop.New(); err != nil {
-		return err
-	}
-	defer s.loop.Close()
-	defer s.closeHTTP1Connections()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	connectionContext, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
+	if s.driver, err = startDriver(connectionContext, &workers); err != nil {
+		return err
+	}
 	workers.Go(func() { s.expireConnections(connectionContext) })
 	for {
 		conn, err := listener.Accept()
@@ -180,7 +176,7 @@ func (s *server) serveConnection(ctx context.Context, conn net.Conn) {
 		size, err = io.ReadAtLeast(conn, input, len(http2Method))
 	}
 	if err == nil && !bytes.HasPrefix(input, []byte(http2Method)) {
-		s.adoptHTTP1(conn, input[:size])
+		s.driver.adopt(s, conn, input[:size])
 		return
 	}
 	if err == nil {
@@ -194,11 +190,10 @@ func getPeerAddress(conn net.Conn) netip.Addr {
 	return conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
 }
 
-func (s *server) closeHTTP1Connections() {
-	for c := range s.http1Connections.Range {
-		c.(*http1Connection).abort()
-	}
-	s.http1Readers.Wait()
+func (s *server) initConnection(c *http1Connection, conn net.Conn, socket socket) {
+	c.server, c.peer, c.socket, c.deadline = s, getPeerAddress(conn), socket, time.Now().Add(readTimeout)
+	c.account = s.MemoryBudget.OpenAccount(c.abort)
+	s.http1Connections.Store(c, nil)
 }
 
 // expireConnections applies the HTTP/1.1 timeouts until ctx ends. One sweep is

@@ -8,7 +8,7 @@ import (
 )
 
 // maxBacklogSize is a few messages. Only a writer that ignores HasBacklog reaches it, such
-// as one that answers the pings of a peer that does not read. A single write may exceed it.
+// as one that answers the pings of a peer that does not read.
 const maxBacklogSize = 128 << 10
 
 // ErrWouldBlock is the result of a read that found no input. It is a temporary net.Error,
@@ -108,7 +108,8 @@ func (c *Conn) writeOrQueue(data []byte) error {
 		}
 		data, c.backlog = data[size:], backlogPool.Get().(*[]byte)
 		go c.writeBacklog()
-	} else if len(*c.backlog)+len(data) > maxBacklogSize {
+	}
+	if len(*c.backlog)+len(data) > maxBacklogSize {
 		return errBacklogFull
 	}
 	*c.backlog = append(*c.backlog, data...)
