@@ -24,6 +24,8 @@ const (
 	// lossProbeCount PINGs, half a round trip apart, cover a request, a relay's answer and the reply.
 	lossProbeCount       = 6
 	minLossProbeInterval = 100 * time.Millisecond
+	// minAcknowledgementTimeout covers those probes on a short link, and TCP's first retransmission.
+	minAcknowledgementTimeout = 400 * time.Millisecond
 )
 
 // message is the request of one Post or Preconnect.
@@ -42,6 +44,8 @@ const (
 	eventReused eventKind = iota
 	// eventStalled: the TCP connection for an urgent request is overdue.
 	eventStalled
+	// eventUnacknowledged: the front's kernel acknowledges nothing of an urgent request on an existing connection.
+	eventUnacknowledged
 	// eventConfirmed: a handshake or a PING showed that the front is reachable.
 	eventConfirmed
 	// eventFinished: the attempt has a reply or an error.
@@ -68,7 +72,9 @@ type attempt struct {
 	isRedial bool
 	// reusedConnection is set while a redial could still help.
 	reusedConnection *connection
-	isConfirmed      bool
+	// unacknowledgedConnection is set by eventUnacknowledged.
+	unacknowledgedConnection *connection
+	isConfirmed              bool
 }
 
 // runAttempt sends request to the front of current, or only connects for a Preconnect. It returns
@@ -108,6 +114,7 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 		go t.watchConnection(ctx, conn, isConfirmed, report)
 		if request.IsUrgent {
 			go t.sendLossProbes(ctx, conn)
+			go t.watchAcknowledgements(ctx, conn, report)
 		}
 	}
 	reply, frontError := fetchReply(conn, httpRequest.WithContext(ctx), signaling.MaxReplySize)
@@ -135,6 +142,19 @@ func (t *Transport) sendLossProbes(ctx context.Context, conn *connection) {
 			return
 		}
 		go func() { _ = conn.http2.Ping(ctx) }() // watchConnection detects a dead connection.
+	}
+}
+
+// watchAcknowledgements tells a blocked front from a busy one, whose kernel acknowledges at once, long before its
+// PING is late. The request and two loss probes have then all gone unacknowledged. Only Linux shows that.
+func (t *Transport) watchAcknowledgements(ctx context.Context, conn *connection, report func(event)) {
+	counters, _ := t.readCounters(conn.socket)
+	timeout := max(minAcknowledgementTimeout, 2*max(t.GetRoundTrip(), counters.RoundTrip), t.roundTrip.getLateAnswerDelay())
+	if backoff.Sleep(ctx, timeout) != nil {
+		return
+	}
+	if counters, _ = t.readCounters(conn.socket); min(counters.AckSilence, counters.Silence) >= timeout {
+		report(event{kind: eventUnacknowledged, connection: conn})
 	}
 }
 

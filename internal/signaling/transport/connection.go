@@ -38,6 +38,8 @@ type connection struct {
 	// isPingLate keeps new requests off an HTTP/2 connection whose PING is late. It
 	// is retired only once another exists, since an overloaded front may refuse that.
 	isPingLate atomic.Bool
+	// isFrontAbandoned means that the connection was closed because its front was silent while another answered.
+	isFrontAbandoned atomic.Bool
 	// replyTime is that of the last valid reply, or nil.
 	replyTime atomic.Pointer[time.Time]
 	// lastUseTime is when the connection was opened or last sent a request.

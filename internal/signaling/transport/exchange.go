@@ -197,6 +197,12 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		if isNewest && !current.isProbe {
 			e.nextStart.Reset(e.transport.roundTrip.getPingDelay())
 		}
+	case eventUnacknowledged:
+		if isNewest && !current.isConfirmed {
+			current.unacknowledgedConnection = received.connection
+			e.startHedge(ctx)
+			e.handleEvent(ctx, event{attempt: e.running[len(e.running)-1], kind: eventStalled})
+		}
 	case eventStalled:
 		if isNewest && !slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed }) {
 			for range parallelDialCount {
@@ -263,6 +269,11 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 			return false
 		}
 		other.cancel()
+		if silent := other.unacknowledgedConnection; silent != nil {
+			// A standby on it then moves too, without waiting for its own timeout.
+			silent.isFrontAbandoned.Store(other.front != confirmedFront)
+			silent.close()
+		}
 		if other.front != confirmedFront {
 			e.queue = append(e.queue, &attempt{front: other.front, isRedial: true})
 		}

@@ -174,6 +174,12 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 	if isPrecaution {
 		candidates = s.transport.sortAwayFromBridge(candidates, s.request.Owner)
 	}
+	if s.request.Owner != "" && !isPrecaution {
+		// A session without a relay cannot wait for the dial of a front that may be blocked.
+		if index := slices.IndexFunc(candidates, (*front).hasConnection); index > 0 {
+			candidates = slices.Concat(candidates[index:index+1], candidates[:index], candidates[index+1:])
+		}
+	}
 	slices.SortStableFunc(candidates, func(a, b *front) int { return failureTimes[a].Compare(failureTimes[b]) })
 	switch {
 	case hasFailure:
@@ -211,6 +217,9 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	reply, frontError := fetchReply(conn, request.WithContext(ctx), signaling.MaxReplySize)
 	if frontError == nil {
 		return reply, nil
+	}
+	if conn.isFrontAbandoned.Load() {
+		return nil, standby.ErrFrontFailed
 	}
 	if status, hasStatus := errors.AsType[StatusError](frontError); hasStatus && !status.isTemporary() {
 		return nil, standby.ErrUnavailable

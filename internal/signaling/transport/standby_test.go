@@ -4,12 +4,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
@@ -148,4 +151,24 @@ func TestSecondStandbyAvoidsTheFrontOfTheFirst(t *testing.T) {
 		}
 		expectCount(t, "connections to the second front", &second.dialCount, 1)
 	})
+}
+
+func TestUrgentRequestAndStandbyLeaveOnlyAFrontThatAcknowledgesNothing(t *testing.T) {
+	for ackSilence, expectedDialCount := range map[time.Duration]int64{0: 0, time.Minute: 1} {
+		runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+			transport.readCounters = func(net.Conn) (tcpinfo.Counters, bool) {
+				return tcpinfo.Counters{Silence: time.Minute, AckSilence: ackSilence}, true
+			}
+			conn := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+			first.epoch.Add(1)
+			first.dialDelay.Store(int64(time.Minute))
+			second.setHandler(echoBody)
+			go func() { _ = postNonceWith(t.Context(), transport, signaling.Request{IsUrgent: true}) }()
+			time.Sleep(minAcknowledgementTimeout + 10*time.Millisecond)
+			expectCount(t, "connections to the second front", &second.dialCount, expectedDialCount)
+			if hasMoved := errors.Is(conn.Err(), standby.ErrFrontFailed); hasMoved != (expectedDialCount > 0) {
+				t.Errorf("with AckSilence %v the standby has error %v", ackSilence, conn.Err())
+			}
+		})
+	}
 }

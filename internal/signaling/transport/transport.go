@@ -29,6 +29,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/resolver"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/statefile"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/systemproxy"
 )
@@ -124,6 +125,8 @@ type Transport struct {
 	regionDraw  uint32
 	failureLogs rate.Sometimes
 	roundTrip   roundTripEstimate
+	// readCounters is tcpinfo.ReadCounters.
+	readCounters func(net.Conn) (tcpinfo.Counters, bool)
 	// standbyFront is the last one that a standby has selected.
 	standbyFront atomic.Pointer[front]
 	// moveCount counts the calls of startMove.
@@ -181,8 +184,8 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		options.FindProxy = readProxySettings(systemproxy.GetURL())
 	}
 	t := &Transport{
-		regionDraw: rand.Uint32(),
-		store:      store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
+		regionDraw: rand.Uint32(), readCounters: tcpinfo.ReadCounters,
+		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
 		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave}, helloSaver: statefile.Saver{Guard: options.GuardSave},
 	}
 	if options.DialContext == nil {

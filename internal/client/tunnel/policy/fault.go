@@ -71,6 +71,9 @@ func (f faultLocation) getRule() faultRule {
 
 func (m *match) isRelayLive() bool { return m.fault.getRule().isRelayLive }
 
+// mayReachBridges is false once the relay of m acknowledges nothing.
+func (m *match) mayReachBridges() bool { return m.fault == faultNone || m.isRelayLive() }
+
 func (m *match) isVerifiedAndLive() bool { return m.state == matchVerified && m.isRelayLive() }
 
 // locateFaults first finds which relays are live, since the silence of one is evidence about the others.

@@ -13,6 +13,8 @@ const (
 	// minRetryDelay doubles up to maxSignalingDelay after failures that cost no slot, and up to
 	// maxMatchDelay after matches that carried no data.
 	minRetryDelay, maxSignalingDelay, maxMatchDelay = 250 * time.Millisecond, 15 * time.Second, time.Minute
+	// A spare that the client can do without, or that the brokers refuse for its owner, backs off from their hint up to maxRefusedSpareDelay.
+	maxRefusedSpareDelay = 2 * time.Minute
 	// A client without a path retries immediateRetryCount failed matches without delay. If a
 	// censor blocks 70% of relays, one reconnection in 300 needs more.
 	immediateRetryCount = 16
@@ -81,14 +83,25 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 		}
 	case failure.Stage == rendezvous.StageSTUN || (failure.IndicatesBlockedUDP() && !p.udpBlock.worksWithoutSTUN):
 		r.delay = max(r.delay, stunRetryDelay) // A relay would probably be of no use.
-	case m.isTCP():
-		// A deployment may have no such relay at all, and its users then stay on the standby for hours.
-		r.delay = max(r.delay, p.drawRemainingDelay(m.requestTime, maxTCPRetryDelay, r.signalingFailureCount))
-		r.signalingFailureCount++
-	case r.delay == 0:
-		r.delay = p.drawRemainingDelay(m.requestTime, maxSignalingDelay, r.signalingFailureCount)
-		r.signalingFailureCount++
+	default:
+		if limit := p.getMaxRefusalDelay(m, r); limit > 0 {
+			r.delay = max(r.delay, p.drawRemainingDelay(m.requestTime, max(r.delay, minRetryDelay), limit, r.signalingFailureCount))
+			r.signalingFailureCount++
+		}
 	}
+}
+
+// getMaxRefusalDelay returns the limit of the backoff after the request m got no match, or 0 if the brokers' hint suffices.
+func (p *Policy) getMaxRefusalDelay(m *match, r *retry) time.Duration {
+	switch {
+	case m.isTCP():
+		return maxTCPRetryDelay // A deployment may have no such relay at all, and its users then stay on the standby for hours.
+	case !r.hasHint:
+		return maxSignalingDelay
+	case m.request.Kind == signaling.KindSpare && (p.current.standby.state > PathOpening || p.isOverloaded()):
+		return maxRefusedSpareDelay // A slow front or bridge makes all of its users ask at once.
+	}
+	return 0
 }
 
 func getSlotReleaseTimeLeft(failure *rendezvous.Failure) time.Duration {
@@ -111,9 +124,9 @@ func (p *Policy) getMaxSpareDelay(m *match) time.Duration {
 
 // drawRemainingDelay counts the backoff from the start of the failed attempt. Only an attempt in
 // progress notices the end of an outage, and one that has timed out has waited already.
-func (p *Policy) drawRemainingDelay(startTime time.Time, limit time.Duration, failureCount int) time.Duration {
+func (p *Policy) drawRemainingDelay(startTime time.Time, initial, limit time.Duration, failureCount int) time.Duration {
 	jitter := p.drawJitter()
-	return max(getBackoffDelay(minRetryDelay, limit, failureCount, jitter)-p.now.Sub(startTime), getBackoffDelay(minRetryDelay, limit, 0, jitter))
+	return max(getBackoffDelay(initial, limit, failureCount, jitter)-p.now.Sub(startTime), getBackoffDelay(minRetryDelay, limit, 0, jitter))
 }
 
 // getTime returns when the next request may start. resumeTimeLeft is positive

@@ -119,7 +119,7 @@ func (s *session) getStandbyRetryTime() time.Time {
 // needsOtherFront reports whether the fault may be at the standby's front: its report of a silent owner is all
 // the evidence that s has, or half of the resume window has passed.
 func (p *Policy) needsOtherFront(s *session) bool {
-	isUnconfirmed := s.observed.Standby.IsBridgeSilent && !slices.ContainsFunc(p.matches, (*match).isRelayLive)
+	isUnconfirmed := s.observed.Standby.IsBridgeSilent && !slices.ContainsFunc(p.listOpen(), (*match).mayReachBridges)
 	return s.isAwaitingRelay() && (isUnconfirmed || s.observed.ResumeTimeLeft <= minResumeTimeLeft) && p.hasElapsed(s.standby.openTime, s.standby.retryDelay)
 }
 

@@ -411,3 +411,26 @@ func TestSparseTrafficBesideAStandbyPreparesNoOffer(t *testing.T) {
 	s.runFor(time.Minute)
 	s.expectCount("prepared offers", s.preparedCount, 4, 5)
 }
+
+func TestRefusedSpareBacksOffBesideAStandbyAndUnderOverload(t *testing.T) {
+	withStandby, overloaded := startWithStandby(t, 4), startConnected(t, 4)
+	withStandby.getCurrent().rate, withStandby.slotCount = 2*bulkRate, 0
+	overloaded.getOwner().isOverloaded, overloaded.slotCount, overloaded.getFirstMatch().isClosed = true, -1, true
+	for _, s := range []*simulation{withStandby, overloaded} {
+		s.requests = nil
+		s.runFor(5 * time.Minute)
+		s.expectCount("requests", len(s.requests), 6, 13)
+		s.slotCount = 1
+		s.waitForMatches(2, maxRefusedSpareDelay+2*time.Second)
+	}
+}
+
+func TestSilenceReportOpensNoSecondStandbyWhileARelayCanConfirmIt(t *testing.T) {
+	s := startWithStandby(t, 4)
+	lost := s.getCurrent()
+	s.handle(SessionObserved{Session: s.getStatus().Current, StreamCount: 1, ResumeTimeLeft: resumeWindow, Standby: StandbyObservation{State: PathResponsive, IsBridgeSilent: true}})
+	lost.standby.IsBridgeSilent, lost.relayByteCount = true, 0
+	s.openStream()
+	s.expectCount("sessions", len(s.sessions), 2, 2)
+	s.expectCount("standbys, of which one is the new session's", s.front.openCount, 2, 2)
+}

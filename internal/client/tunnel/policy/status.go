@@ -2,7 +2,6 @@ package policy
 
 import (
 	"cmp"
-	"slices"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 )
@@ -75,7 +74,7 @@ func (p *Policy) GetStatus() Status {
 		if !connected.hasHealthyPath {
 			status.IsOnStandby, status.Failure = true, p.getLastFailure()
 		} else {
-			status.IsOverTCP = !slices.ContainsFunc(p.matches, func(m *match) bool { return m.isHealthy() && !m.isTCP() })
+			status.IsOverTCP = p.hasHealthy((*match).isTCP) && !p.hasHealthy((*match).isUDP)
 		}
 		return status
 	}

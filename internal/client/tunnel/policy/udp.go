@@ -164,13 +164,15 @@ func (p *Policy) isUnanswered(m *match) bool {
 // its slot, or only load a slow bridge.
 func (p *Policy) startDueUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
-	if observed.Rate >= max(bulkRate, t.collapseRate) || !p.mayTryMatches() {
+	// The rate's meter takes seconds to fall, so the time counts from the start of a collapse.
+	slowRate := max(bulkRate, t.collapseRate)
+	if observed.Rate >= max(slowRate, throttledShare*p.bestRate) || !p.mayTryMatches() {
 		t.fastTime, t.collapseRate = p.now, 0
 	}
 	if observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
 		t.nextTrialTime = t.earliestTrialTime
 	}
-	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || p.now.Before(t.nextTrialTime) {
+	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || observed.Rate >= slowRate || p.now.Before(t.nextTrialTime) {
 		return udpPreferred
 	}
 	t.state, t.endTime = udpOnTrial, p.now.Add(p.scaleTimeout(udpTrialDuration, 24))

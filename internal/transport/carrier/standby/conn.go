@@ -39,7 +39,7 @@ func (r Request) IsPrecaution() bool { return r.HasRelay != nil && r.HasRelay() 
 // Front is the route to one front.
 type Front interface {
 	// Post returns the body of the response. It is called concurrently. Its error is
-	// ErrUnavailable if the response shows that the front has no standby.
+	// ErrUnavailable if the response shows that the front has no standby, and ErrFrontFailed if no repetition can help.
 	Post(ctx context.Context, body []byte) ([]byte, error)
 	// GetRoundTrip returns an estimate, or 0.
 	GetRoundTrip() time.Duration

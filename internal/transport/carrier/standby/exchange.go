@@ -277,6 +277,8 @@ func (e *exchange) handleResult(ended result) error {
 func (e *exchange) handleFailure(ended result) error {
 	if errors.Is(ended.err, ErrUnavailable) && !e.isAccepted {
 		return ErrUnavailable
+	} else if errors.Is(ended.err, ErrFrontFailed) {
+		return ended.err
 	}
 	e.repeats = append(e.repeats, ended.request)
 	if ended.failureCount != e.failureCount {
