@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -85,7 +86,10 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 		wait.onStalled = func() { report(event{kind: eventStalled}) }
 	}
 	if request.isPreconnect {
-		_, _, err := target.getConnection(ctx, wait, (*connection).isAvailable)
+		conn, isFresh, err := target.getConnection(ctx, wait, (*connection).isAvailable)
+		if err == nil && request.IsUrgent {
+			err = t.confirmConnection(ctx, conn, isFresh, report)
+		}
 		return event{kind: eventFinished, err: err}
 	}
 	httpRequest, err := target.newRequest(request.Path, request.Body)
@@ -119,6 +123,22 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 	}
 	reply, frontError := fetchReply(conn, httpRequest.WithContext(ctx), signaling.MaxReplySize)
 	return event{kind: eventFinished, connection: conn, reply: reply, err: frontError}
+}
+
+// confirmConnection pings a connection that existed already. It leaves the few PINGs that a CDN allows to the request.
+func (t *Transport) confirmConnection(ctx context.Context, conn *connection, isFresh bool, report func(event)) *FrontError {
+	if !isFresh && conn.http2 != nil && conn.pingLimiter == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		report(event{kind: eventReused, connection: conn})
+		go t.sendLossProbes(ctx, conn)
+		go t.watchAcknowledgements(ctx, conn, report)
+		if !conn.checkLiveness(t.lifetime, &t.roundTrip) {
+			return newFrontError(StageRequest, net.ErrClosed)
+		}
+	}
+	report(event{kind: eventConfirmed})
+	return nil
 }
 
 // watchConnection checks conn until ctx ends. A PING in flight outlives ctx, so

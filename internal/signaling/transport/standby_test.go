@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"io"
@@ -154,21 +155,30 @@ func TestSecondStandbyAvoidsTheFrontOfTheFirst(t *testing.T) {
 }
 
 func TestUrgentRequestAndStandbyLeaveOnlyAFrontThatAcknowledgesNothing(t *testing.T) {
-	for ackSilence, expectedDialCount := range map[time.Duration]int64{0: 0, time.Minute: 1} {
-		runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
-			transport.readCounters = func(net.Conn) (tcpinfo.Counters, bool) {
-				return tcpinfo.Counters{Silence: time.Minute, AckSilence: ackSilence}, true
-			}
-			conn := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
-			first.epoch.Add(1)
-			first.dialDelay.Store(int64(time.Minute))
-			second.setHandler(echoBody)
-			go func() { _ = postNonceWith(t.Context(), transport, signaling.Request{IsUrgent: true}) }()
-			time.Sleep(minAcknowledgementTimeout + 10*time.Millisecond)
-			expectCount(t, "connections to the second front", &second.dialCount, expectedDialCount)
-			if hasMoved := errors.Is(conn.Err(), standby.ErrFrontFailed); hasMoved != (expectedDialCount > 0) {
-				t.Errorf("with AckSilence %v the standby has error %v", ackSilence, conn.Err())
-			}
-		})
+	for name, send := range map[string]func(context.Context, *Transport) error{
+		"post": func(ctx context.Context, transport *Transport) error {
+			return postNonceWith(ctx, transport, signaling.Request{IsUrgent: true})
+		},
+		"preconnect": func(ctx context.Context, transport *Transport) error {
+			return transport.PreconnectUrgently(ctx, time.Time{})
+		},
+	} {
+		for ackSilence, expectedDialCount := range map[time.Duration]int64{0: 0, time.Minute: 1} {
+			runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+				transport.readCounters = func(net.Conn) (tcpinfo.Counters, bool) {
+					return tcpinfo.Counters{Silence: time.Minute, AckSilence: ackSilence}, true
+				}
+				conn := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+				first.epoch.Add(1)
+				first.dialDelay.Store(int64(time.Minute))
+				second.setHandler(echoBody)
+				go func() { _ = send(t.Context(), transport) }()
+				time.Sleep(minAcknowledgementTimeout + 10*time.Millisecond)
+				expectCount(t, name+": connections to the second front", &second.dialCount, expectedDialCount)
+				if hasMoved := errors.Is(conn.Err(), standby.ErrFrontFailed); hasMoved != (expectedDialCount > 0) {
+					t.Errorf("%s: with AckSilence %v the standby has error %v", name, ackSilence, conn.Err())
+				}
+			})
+		}
 	}
 }

@@ -257,6 +257,11 @@ func (t *Transport) Preconnect(ctx context.Context, resumeDeadline time.Time) er
 	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: resumeDeadline}, isPreconnect: true})
 }
 
+// PreconnectUrgently is Preconnect for a stalled user. It also checks an existing connection, and leaves a silent front.
+func (t *Transport) PreconnectUrgently(ctx context.Context, resumeDeadline time.Time) error {
+	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: resumeDeadline, IsUrgent: true}, isPreconnect: true})
+}
+
 // ResetConnections closes every connection; requests in progress are sent again
 // on new ones. Call it when they are probably dead.
 func (t *Transport) ResetConnections() {
