@@ -63,7 +63,7 @@ type udpThrottle struct {
 	state   udpState
 	endTime time.Time
 	// fastTime is when UDP was last not too slow, and demandTime when the traffic last needed more than baseline.
-	fastTime, demandTime time.Time
+	fastTime, demandTime, backlogTime time.Time
 	// The next trial may start at nextTrialTime, or at earliestTrialTime once the link has been faster.
 	nextTrialTime, earliestTrialTime time.Time
 	// baseline is the rate before the last trial. A rate below collapseRate is far below the client's best,
@@ -175,6 +175,9 @@ func (p *Policy) startDueUDPTrial() udpState {
 	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || observed.Rate >= slowRate || p.now.Before(t.nextTrialTime) {
 		return udpPreferred
 	}
+	if p.now.Sub(t.endTime) > narrowLinkDelay {
+		t.successCount = 0
+	}
 	t.state, t.endTime = udpOnTrial, p.now.Add(p.scaleTimeout(udpTrialDuration, 24))
 	t.fastTime, t.baseline, t.collapseRate = p.now, max(observed.Rate, minSteadyRate), 0
 	t.earliestTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
@@ -187,13 +190,18 @@ func (p *Policy) startDueUDPTrial() udpState {
 // throttled path the session's congestion control holds a faster one back.
 func (p *Policy) updateUDPTrial() {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
-	if observed.BacklogDuration > 0 || observed.Rate > t.baseline {
+	if observed.BacklogDuration > 0 {
+		t.backlogTime, t.demandTime = p.now, p.now
+	} else if observed.Rate > t.baseline {
 		t.demandTime = p.now
 	}
 	hadLeftUDP := p.hasLeftUDP
 	p.hasLeftUDP = p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
 	switch {
 	case t.state == udpAvoided:
+		if t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger) {
+			t.endTime = p.now // A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
+		}
 	case !p.hasLeftUDP:
 		if hadLeftUDP || observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
 			t.endTime = p.now // The other carrier has failed, or UDP has recovered before the client could leave it.

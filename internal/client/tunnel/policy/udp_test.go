@@ -262,3 +262,15 @@ func TestFastTransferLeavesUDPThatIsThrottledToAMegabit(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.expectCount("kB a second", int(s.getCurrent().rate/1000), 500, 1000)
 }
+
+func TestPacedFlowStaysOffUDPOnlyAfterItsSecondTrial(t *testing.T) {
+	s := startWithStandby(t, 4)
+	for _, expectsStandby := range []bool{false, true} {
+		s.udpRate = policedRate / 2
+		s.startTransfer()
+		s.runUntil("it has caught up", 15*time.Second, func() bool { return s.policy.udpState == udpAvoided })
+		s.backlogTime, s.getCurrent().rate = time.Time{}, policedRate
+		s.runFor(standbyLinger + 3*time.Second)
+		s.expectOnStandby(expectsStandby)
+	}
+}
