@@ -61,7 +61,7 @@ func newConnection(ctx context.Context, socket, stream net.Conn, protocol string
 	result := &connection{socket: socket}
 	result.lastUseTime.Store(new(time.Now()))
 	if protocol == http2.NextProtoTLS {
-		result.http2, err = (&http2.Transport{IdleConnTimeout: idleTimeout, MaxHeaderListSize: maxResponseHeaderBytes}).NewClientConn(stream)
+		result.http2, err = (&http2.Transport{IdleConnTimeout: idleTimeout, MaxHeaderListSize: maxResponseHeaderBytes}).NewClientConn(&frameJoiner{Conn: stream})
 	} else {
 		// The scheme http stops net/http from adding its own TLS to stream. The address is not dialed.
 		result.http1, err = (&http.Transport{
