@@ -133,3 +133,19 @@ On many machines, one front's host lost 42% of its time to other guests. Waking 
 | The CPU time used during a delay | A small quota and a late host give the same ratio |
 | The host's steal and idle time | It misses quotas and pinned processes |
 | **Ignore up to 250 ms while the front uses under 30% of its cores, and nothing from 60%** | Refusals cannot free more than the front uses. A front with a small quota sheds that much later |
+
+### A mass loss at 6,667 users a front
+On many machines, a third of 20,000 users' relays vanished, and three fronts of four cores had all the users. The stall's p99 was 14 s. Each front used 1.1 to 1.5 cores, on a host whose packet rate was the limit.
+The spacing stayed at 1 s for over 20 s, and delayed chats like downloads. Clients whose standby had ended were refused a new precaution, 11,600 times at one front, and asked for spares instead.
+
+A capture showed that a user with 64 kbit/s already made only one request for each chunk. But Go's client wrote its header, its body and each window update in a packet of their own, and the front acknowledged each.
+`BenchmarkMassLoss` has the target's traffic mix. These are single runs, with the front on one core of a host that was about 60% busy.
+
+| Change | Carriers | Before | After |
+|---|---|---|---|
+| One packet for each request, no packet for a window update, and at most 1,000 checks a second | 2,000 | 25,600 packets a second in the loss, 6,500 before it | 17,300; 5,100 |
+| The carriers' timers on the event loop, responses without regrowth, and a lazier collector from 30% utilization | 1,200 | 0.56 cores in the loss, a quarter of it collection | 0.40 |
+| The spacing lets four messages pass at once | Virtual clock | A chat's second packet waited up to 1 s each way | No wait |
+| A precaution is no longer refused for lack of CPU time, and 1,200 requests a second and core are free, not 250 | | Not measured alone | |
+
+The first `Spacer` kept the time at which its burst would be free again. When the spacing fell, a carrier then waited up to four of the old spacings. It now keeps a count.

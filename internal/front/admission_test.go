@@ -220,10 +220,8 @@ func TestCollectorRunsLessOftenWhileCPUTimeIsShort(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*gcPercentInterval)
 		defer cancel()
 		startTime, percents := time.Now(), []int{100}
-		getDelay := func() time.Duration {
-			return time.Duration(int(time.Since(startTime)/(3*gcPercentInterval))%2) * time.Second
-		}
-		adaptGCPercent(ctx, getDelay, func(percent int) (previous int) {
+		isBusy := func() bool { return int(time.Since(startTime)/(3*gcPercentInterval))%2 == 1 }
+		adaptGCPercent(ctx, isBusy, func(percent int) (previous int) {
 			percents = append(percents, percent)
 			return percents[len(percents)-2]
 		})

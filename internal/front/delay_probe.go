@@ -41,6 +41,11 @@ func (p *delayProbe) getDelay() time.Duration {
 	return max(delay-time.Duration(p.tolerance.Load()), 0)
 }
 
+// isBusy reports whether the front is above lowUtilization, or halfway to refusing offers.
+func (p *delayProbe) isBusy() bool {
+	return time.Duration(p.tolerance.Load()) < maxTolerance || p.getDelay() > classOffer.getMaxDelay()/2
+}
+
 // measureDelays includes the wait in the server's event loop, which a saturated loop keeps out of the run queue.
 func (p *delayProbe) measureDelays(ctx context.Context, waitForTurn func(timeout time.Duration)) {
 	for sampleTime, cpuTime := time.Now(), cputime.Read(); ctx.Err() == nil; {

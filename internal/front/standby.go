@@ -24,8 +24,8 @@ import (
 // standbyRequestShare is the part of a front's requests that standby carriers hold at worst. Idle ones hold a quarter of that.
 const standbyRequestShare = 2.0 / 3
 
-// freeStandbyRequestRate, per second and core, takes about a twentieth of the core.
-const freeStandbyRequestRate = 250
+// freeStandbyRequestRate, per second and core, takes about a sixth of the core.
+const freeStandbyRequestRate = 1200
 
 func (h *handler) newStandbyServer(settings Config, server *httpserver.Server, roleTelemetry *telemetry.Telemetry) (*standbyserver.Server, error) {
 	budget, maxRequests := settings.GetStandbyBudget(), server.GetMaxStreams()

@@ -14,8 +14,8 @@ const (
 	precautionPercent = 40
 	// pacePercent of it is the most that all flows together can use month after month, short of the reserve.
 	pacePercent = 70
-	// maxCheckInterval makes a busy client's pings cost about as much as its probes, instead of 11 times that.
-	maxCheckInterval = 10 * time.Second
+	// MaxCheckInterval makes a busy client's pings cost about as much as its probes, instead of 11 times that.
+	MaxCheckInterval = 10 * time.Second
 	// The check interval grows until a shortage of spareShortage. The rate above which a session should keep
 	// a spare then falls from maxSpareRate, which is above the clients' own, to minSpareRate at fullSpareShortage.
 	spareShortage, fullSpareShortage = 0.15, 0.45
@@ -36,7 +36,7 @@ type Advice struct {
 // GetAdvice follows buckets that hold a day's volume, so it changes over hours.
 func (b *Budget) GetAdvice(now time.Time) Advice {
 	shortage := max(b.precautions.getSpentShare(now), b.pace.getSpentShare(now))
-	advice := Advice{CheckInterval: time.Duration(min(shortage/spareShortage, 1) * float64(maxCheckInterval)), NeedsSpare: shortage > spareShortage}
+	advice := Advice{CheckInterval: time.Duration(min(shortage/spareShortage, 1) * float64(MaxCheckInterval)), NeedsSpare: shortage > spareShortage}
 	if advice.NeedsSpare && shortage < fullSpareShortage {
 		advice.SpareRate = maxSpareRate * math.Pow(float64(minSpareRate)/maxSpareRate, (shortage-spareShortage)/(fullSpareShortage-spareShortage))
 	}

@@ -47,7 +47,7 @@ type clientCarrier struct {
 	// source is zero unless isNewSession.
 	source standby.SourceHash
 	flow   *budget.Flow
-	timer  *time.Timer
+	timer  timer
 	// link and channel are nil while the bridge is dialed, and input then keeps the client's datagrams.
 	link          *bridgeLink
 	channel       *forward.Channel
@@ -55,6 +55,7 @@ type clientCarrier struct {
 	// held is in order of arrival. answered has the recent requests whose responses had datagrams.
 	held, answered     []*heldRequest
 	roundTrip          time.Duration
+	spacer             standby.Spacer
 	sealedDirectory    []byte
 	silenceChangeCount uint32
 	// ending is nil while the carrier is open.
@@ -167,12 +168,15 @@ func (c *clientCarrier) popOutput(maxSize int) [][]byte {
 	return datagrams
 }
 
-// setTimer makes a new timer, because the runtime scans all timers when one that was reset comes due.
-func (c *clientCarrier) setTimer(delay time.Duration) {
-	if c.timer != nil {
-		c.timer.Stop()
+// timer is an eventloop.Task or a time.Timer.
+type timer interface{ Reset(time.Duration) bool }
+
+// newTimer prefers the loop, which starts no goroutine for each expiry.
+func (s *Server) newTimer(handleExpiry func()) timer {
+	if s.options.Loop != nil {
+		return s.options.Loop.NewTask(handleExpiry)
 	}
-	c.timer = time.AfterFunc(delay, c.handleTimer)
+	return time.AfterFunc(proofTimeout, handleExpiry)
 }
 
 func (c *clientCarrier) handleTimer() {
@@ -195,7 +199,7 @@ func (c *clientCarrier) end(cause ending) {
 		}
 		c.flow.Close()
 		c.popOutput(2 * standby.MaxQueueSize)
-		c.setTimer(endedLifetime)
+		c.timer.Reset(endedLifetime)
 		if s.openCount--; len(s.carriers)-s.openCount > maxEndedCount {
 			delete(s.carriers, c.id)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/front/budget"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
@@ -15,6 +15,8 @@ const (
 	// The volume bounds what a front sends, to clients and to bridges. It receives about as much again. So directOverhead
 	// is half of the HTTP, TLS, TCP and IP headers of a request and its response on both hops, and pingOverhead half of a ping's.
 	directOverhead, pingOverhead = 250, 120
+	// maxCheckRate bounds the checks of all clients in a second, each of which costs about as much CPU time as a request.
+	maxCheckRate = 1000
 	// proxyOverhead has whole HTTP headers, and bounds the requests for which a CDN charges.
 	proxyOverhead = 500
 	// One response in each tailProbeInterval gets a tail probe. The reply to an idle session's probe is below minTailProbeSize.
@@ -94,7 +96,7 @@ func (c *clientCarrier) findOriginal(number uint32) *heldRequest {
 	if index := slices.IndexFunc(c.held, isOriginal); index >= 0 {
 		return c.held[index]
 	}
-	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(getPayloadSize(*c.answered[index].response), c.server.metrics.sentBytes) {
+	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(c.answered[index].response.GetPayloadSize(), c.server.metrics.sentBytes) {
 		return c.answered[index]
 	}
 	return nil
@@ -106,14 +108,6 @@ func (c *clientCarrier) tryCharge(byteCount int, counter prometheus.Counter) boo
 		counter.Add(float64(byteCount))
 	}
 	return isCharged
-}
-
-func getPayloadSize(response standby.ResponseMessage) int {
-	size := len(response.SealedDirectory)
-	for _, datagram := range response.Datagrams {
-		size += carrier.BatchOverhead + len(datagram)
-	}
-	return size
 }
 
 // sendResponses answers the requests whose time has come, oldest first, and sets the timer.
@@ -134,9 +128,9 @@ func (c *clientCarrier) sendResponses() {
 			break
 		}
 		response := c.buildResponse(allowance, now)
-		c.addTailProbe(getPayloadSize(response), now)
+		c.addTailProbe(response.GetPayloadSize(), now)
 		oldest := c.respondToOldest(response)
-		if getPayloadSize(*oldest.response) > 0 {
+		if response.GetPayloadSize() > 0 {
 			oldest.expiryTime, c.answered = now.Add(repeatTimeout), append(c.answered, oldest)
 		}
 	}
@@ -146,7 +140,7 @@ func (c *clientCarrier) sendResponses() {
 	if len(c.answered) > 0 {
 		wakeTime = getEarlierTime(wakeTime, c.answered[len(c.answered)-1].expiryTime)
 	}
-	c.setTimer(wakeTime.Sub(now))
+	c.timer.Reset(wakeTime.Sub(now))
 }
 
 // addTailProbe marks the oldest held request, whose response has payloadSize. The first responses after the loss of a relay
@@ -178,15 +172,18 @@ func (c *clientCarrier) getResponseTime(allowance int) time.Time {
 		c.server.blocked[c] = struct{}{}
 		return responseTime
 	}
-	gap := c.server.throttle.spacing
+	dataTime := getLaterTime(c.outputTime.Add(coalescingDelay), c.spacer.GetSendTime(c.server.throttle.spacing))
 	if c.output.GetSize() < standby.MaxResponseBatchSize {
-		gap = max(gap, c.roundTrip/time.Duration(heldCount*heldCount+1))
-	}
-	dataTime := c.outputTime.Add(coalescingDelay)
-	if pacedTime := c.lastDataTime.Add(gap); pacedTime.After(dataTime) {
-		dataTime = pacedTime
+		dataTime = getLaterTime(dataTime, c.lastDataTime.Add(c.roundTrip/time.Duration(heldCount*heldCount+1)))
 	}
 	return getEarlierTime(responseTime, dataTime)
+}
+
+func getLaterTime(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
 }
 
 func getEarlierTime(first, second time.Time) time.Time {
@@ -199,7 +196,7 @@ func getEarlierTime(first, second time.Time) time.Time {
 func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.ResponseMessage {
 	response := standby.ResponseMessage{CarrierTag: c.id.GetTag(), SilenceChangeCount: c.silenceChangeCount, Spacing: c.server.throttle.spacing}
 	advice := c.server.budget.GetAdvice(now)
-	response.CheckInterval = max(checkSpacingFactor*response.Spacing, advice.CheckInterval)
+	response.CheckInterval = max(checkSpacingFactor*response.Spacing, advice.CheckInterval, min(time.Duration(c.server.openCount)*time.Second/maxCheckRate, budget.MaxCheckInterval))
 	// The factor of 0.5 to 1.5 keeps the users of one audio rate from asking for spares at the same moment.
 	response.NeedsSpare, response.SpareRate = advice.NeedsSpare, uint32(advice.SpareRate*(0.5+float64(c.id[0])/256))
 	if allowance == 0 {
@@ -208,8 +205,9 @@ func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.Resp
 	response.SealedDirectory, c.sealedDirectory = c.sealedDirectory, nil
 	if response.Datagrams = c.popOutput(allowance); response.Datagrams != nil {
 		c.lastDataTime = now
+		c.spacer.AddMessage(response.Spacing, now)
 	}
-	if size := getPayloadSize(response); size > 0 {
+	if size := response.GetPayloadSize(); size > 0 {
 		c.tryCharge(size, c.server.metrics.sentBytes)
 	}
 	return response

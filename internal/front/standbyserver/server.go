@@ -48,7 +48,7 @@ type Options struct {
 	// AcceptsPings is false behind a proxy or a CDN, which would receive them.
 	AcceptsPings bool
 	Config
-	// Loop, if set, serves the links to the bridges.
+	// Loop, if set, serves the links to the bridges and the timers.
 	Loop *eventloop.Loop
 	// StateDirectory keeps the month's usage.
 	StateDirectory string
@@ -200,7 +200,7 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 		return nil, ending{status: standby.StatusUnavailable}
 	case opening == nil, s.isStopped:
 		return nil, ending{status: standby.StatusUnknownCarrier}
-	case request.HasRelay && (s.throttle.isShortOfCPU() || !s.budget.HasRoomForPrecaution(time.Now())):
+	case request.HasRelay && !s.budget.HasRoomForPrecaution(time.Now()):
 		return nil, s.refusePrecaution()
 	}
 	flow, refusal := s.admitFlow(opening, source)
@@ -214,6 +214,7 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 	if opened.isNewSession && opening.DirectoryVersion < grant.DirectoryVersion {
 		opened.sealedDirectory = grant.SealedDirectory
 	}
+	opened.timer = s.newTimer(opened.handleTimer)
 	s.carriers[opened.id] = opened
 	s.openCount++
 	go s.connectCarrier(opened, s.listCandidates(opening, source))

@@ -361,7 +361,7 @@ func TestShortVolumeAsksTheBusierPrecautionsForASpare(t *testing.T) {
 	}, func(options *Options, _ *testFront) { options.MonthlyGB = 1 })
 }
 
-func TestFrontShortOfCPUSpacesBusyCarriersAndTakesOnlyThoseWithoutARelay(t *testing.T) {
+func TestFrontShortOfCPUSpacesBusyCarriersAndRefusesOnlyNewcomers(t *testing.T) {
 	// Each request takes CPU time, and the front is short of it beyond maxRequestRate.
 	const maxRequestRate, carrierCount = 100, 20
 	runWithFront(t, func(t *testing.T, f *testFront) {
@@ -386,7 +386,7 @@ func TestFrontShortOfCPUSpacesBusyCarriersAndTakesOnlyThoseWithoutARelay(t *test
 			t.Errorf("busy carriers send %d requests a second, expected about %d", rate, maxRequestRate)
 		}
 		f.openClient(standby.Request{}).requireRefusal(time.Second)
-		f.openClient(standby.Request{Owner: "b", HasRelay: func() bool { return true }}).requireRefusal(time.Second)
+		f.openClient(standby.Request{Owner: "b", HasRelay: func() bool { return true }}).requireError(time.Second, nil)
 		f.openClient(standby.Request{Owner: "b"}).requireError(time.Second, nil)
 		time.Sleep(20 * time.Second)
 		for _, client := range busy {
@@ -397,6 +397,21 @@ func TestFrontShortOfCPUSpacesBusyCarriersAndTakesOnlyThoseWithoutARelay(t *test
 		options.GetSchedulingDelay = func() time.Duration {
 			return time.Duration(float64(maxSchedulingDelay) * f.throttle.requestRate / maxRequestRate)
 		}
+	})
+}
+
+func TestLongestSpacingDoesNotDelayAChat(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		chat, _ := f.openEstablished()
+		time.Sleep(15 * time.Second)
+		for range 3 {
+			sendPackets(chat, 3, 300, 100*time.Millisecond) // These are a message, its copy and a probe.
+			time.Sleep(5 * time.Second)
+		}
+		requireDelays(t, chat.getDelays(), 9, clientRoundTrip+clientRoundTrip/4)
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+	}, func(options *Options, _ *testFront) {
+		options.GetSchedulingDelay, options.FreeRequestRate = func() time.Duration { return time.Second }, -1
 	})
 }
 

@@ -14,7 +14,7 @@ const (
 	// standby.MaxSpacing in 1.6 s, or falls by 1/spacingDecayDivisor, which halves it in 0.7 s.
 	minSpacing                                = 20 * time.Millisecond
 	spacingGrowthDivisor, spacingDecayDivisor = 20, 50
-	// From shortageSpacing on, the front takes only the carriers of sessions that have lost their relays.
+	// From shortageSpacing on, the front refuses newcomers. A precaution costs it less than the offer for a spare would.
 	shortageSpacing = 100 * time.Millisecond
 	// A client checks the front once in checkSpacingFactor times the spacing.
 	checkSpacingFactor = 15
@@ -23,8 +23,8 @@ const (
 )
 
 // throttle leaves the standby only the CPU time that signaling does not need. A request costs about the
-// same whatever its size, so the throttle spaces the requests and responses of each carrier. The first
-// message after a pause is not delayed. The zero value is ready.
+// same whatever its size, so the throttle spaces the requests and responses of each carrier. A sparse
+// session is not delayed. The zero value is ready.
 type throttle struct {
 	// spacing is 0 while the front has CPU time to spare.
 	spacing time.Duration

@@ -12,7 +12,8 @@ import (
 )
 
 // maxPooledSize keeps the buffer of one large batch from being charged to every later user of outputPool.
-const maxPooledSize = 8 << 10
+// It holds a full response of the standby.
+const maxPooledSize = 20 << 10
 
 // zeroTableSizeUpdate is HPACK's dynamic table size update to 0.
 const zeroTableSizeUpdate = 0x20

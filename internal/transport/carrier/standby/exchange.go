@@ -54,6 +54,7 @@ type exchange struct {
 	lastNumber              uint32
 	requestCount, pollCount int
 	roundTrip, spacing      time.Duration
+	spacer                  Spacer
 	// isDirect means that no proxy limits how long the front holds a request.
 	isDirect     bool
 	failureCount int
@@ -166,11 +167,11 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 	if needsRequest {
 		return sendTime, true
 	}
-	gap := e.spacing
 	if outputSize <= MaxRequestBatchSize-carrier.MaxDatagramSize {
-		gap = max(gap, e.roundTrip*time.Duration(e.requestCount*e.requestCount)/(2*maxRequestCount*maxRequestCount))
+		gap := e.roundTrip * time.Duration(e.requestCount*e.requestCount) / (2 * maxRequestCount * maxRequestCount)
+		sendTime = getLaterTime(sendTime, e.lastSendTime.Add(gap))
 	}
-	return getLaterTime(sendTime, e.lastSendTime.Add(gap)), true
+	return getLaterTime(sendTime, e.spacer.GetSendTime(e.spacing)), true
 }
 
 func getLaterTime(first, second time.Time) time.Time {
@@ -214,6 +215,9 @@ func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now 
 	e.requestCount++
 	e.lastSendTime, e.burstEndTime = now, getLaterTime(e.burstEndTime, now).Add(minRequestInterval)
 	e.earliestSendTime = e.burstEndTime.Add(-requestBurst * minRequestInterval)
+	if request.Datagrams != nil {
+		e.spacer.AddMessage(e.spacing, now)
+	}
 	if request.NeedsResponse && e.dueTime.IsZero() {
 		e.dueTime = now
 	}

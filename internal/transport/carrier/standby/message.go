@@ -38,7 +38,8 @@ const (
 	// MaxHeldRequests is how many requests of one carrier a front holds.
 	MaxHeldRequests = 6
 
-	version = 1
+	version            = 1
+	responseHeaderSize = 33
 
 	flagOpening        = 1
 	flagClosing        = 2
@@ -125,7 +126,7 @@ type ResponseMessage struct {
 	SilenceChangeCount uint32
 	// HoldDuration is how long the front held the request.
 	HoldDuration, RetryAfter time.Duration
-	// Spacing is the least time between requests with datagrams, while the front is short of CPU time.
+	// Spacing is the mean time between requests with datagrams (see Spacer), while the front is short of CPU time.
 	Spacing time.Duration
 	// CheckInterval is the least time between the client's checks of the front, while that is short of CPU time or volume.
 	CheckInterval time.Duration
@@ -203,9 +204,18 @@ func (o *Opening) readFields(input *cryptobyte.String) bool {
 	return true
 }
 
+// GetPayloadSize returns the size of the directory and of the batch.
+func (m ResponseMessage) GetPayloadSize() int {
+	size := len(m.SealedDirectory)
+	for _, datagram := range m.Datagrams {
+		size += carrier.BatchOverhead + len(datagram)
+	}
+	return size
+}
+
 // Marshal needs a SealedDirectory of at most 65,535 bytes.
 func (m ResponseMessage) Marshal() []byte {
-	var builder cryptobyte.Builder
+	builder := *cryptobyte.NewBuilder(make([]byte, 0, responseHeaderSize+m.GetPayloadSize()))
 	builder.AddUint8(version)
 	builder.AddBytes(m.CarrierTag[:])
 	builder.AddUint8(uint8(m.Status))
