@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
@@ -114,9 +115,9 @@ func (m *Monitor) ServeLink(conn net.Conn) {
 			}
 		})
 	}()
-	for ticks := time.Tick(tickInterval); ; {
+	for {
 		select {
-		case <-ticks:
+		case <-time.After(backoff.GetAlignedDelay(tickInterval)):
 		case <-ended:
 			return
 		}

@@ -104,7 +104,7 @@ func (m *Monitor) runReference(ctx context.Context, r *reference, conn net.Conn)
 		defer cancel()
 		readFlags(conn, func(flags byte) { m.recordReport(r, flags&flagIsGood != 0) })
 	})
-	for m.probeLimiter.Wait(ctx) == nil && backoff.Sleep(ctx, m.getProbeInterval()) == nil {
+	for m.probeLimiter.Wait(ctx) == nil && backoff.Sleep(ctx, backoff.GetAlignedDelay(m.getProbeInterval())) == nil {
 		if _, err := conn.Write([]byte{m.measurement.Load().getDoubtFlags()}); err != nil {
 			cancel()
 		}

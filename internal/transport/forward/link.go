@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
@@ -157,28 +158,23 @@ func (l *link) hasEnded() bool {
 // superviseReader sends this node's status and checks the peer's silence, until the reader has ended.
 func (l *link) superviseReader(ended <-chan error) error {
 	interval := cmp.Or(l.options.StatusInterval, statusInterval)
-	statusTimer, silenceTicks := time.NewTimer(getAlignedDelay(interval)), time.Tick(silenceCheckInterval)
+	statusTimer, silenceTimer := time.NewTimer(backoff.GetAlignedDelay(interval)), time.NewTimer(backoff.GetAlignedDelay(silenceCheckInterval))
 	l.sendStatus()
 	for replaced := l.options.Replaced; ; {
 		select {
 		case <-statusTimer.C:
-			statusTimer.Reset(getAlignedDelay(interval))
+			statusTimer.Reset(backoff.GetAlignedDelay(interval))
 			l.sendStatus()
 		case <-replaced:
 			replaced = nil
 			l.sendStatus()
-		case <-silenceTicks:
+		case <-silenceTimer.C:
+			silenceTimer.Reset(backoff.GetAlignedDelay(silenceCheckInterval))
 			l.checkSilence()
 		case err := <-ended:
 			return err
 		}
 	}
-}
-
-// getAlignedDelay returns the time until the wall clock's next multiple of interval. All links
-// then send their statuses in one wake-up, and a node receives those of near peers in few.
-func getAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 func (l *link) sendStatus() {
