@@ -1,6 +1,9 @@
 package session
 
-import "pathfrost.org/pathfrost/internal/transport/wire"
+import (
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+	"pathfrost.org/pathfrost/internal/transport/wire"
+)
 
 // frameState is the progress of a handshake frame that this endpoint sends.
 type frameState uint8
@@ -29,6 +32,8 @@ type handshake struct {
 	hello, confirm frameState
 	confirmFrom    wire.PacketNumber
 	peer           peerState
+	// confirmSentAt is when the last acknowledged confirm frame was sent, even if a pause has voided it, or zero.
+	confirmSentAt monotime.Time
 }
 
 // peerState is the progress of the peer's handshake frames.
