@@ -29,6 +29,7 @@ type channelRoute struct {
 	router *channelRouter
 	header channelheader.Header
 	output channelOutput
+	hop    relayHop
 	// isForwarded is true if another node sent the channel. It then stays on this node, so
 	// routing cannot loop.
 	isForwarded bool
@@ -175,7 +176,7 @@ func (r *channelRoute) openLinkChannel(links *forward.Forwarder, target string, 
 
 func (r *channelRoute) ownLocally() {
 	r.countLocalRoute()
-	r.setOwner(r.router.localOwner.newOwnedChannel(r.header, r.output, false))
+	r.setOwner(r.router.localOwner.newOwnedChannel(r.header, r.output, r.hop, false))
 }
 
 func (r *channelRoute) countLocalRoute() {

@@ -68,10 +68,11 @@ type ownedChannel struct {
 	// isCandidate is true if another generation may own the channel, and counts its result.
 	isCandidate bool
 	isStandby   bool
+	relayHop
 }
 
-func (o *sessionOwner) newOwnedChannel(header channelheader.Header, output channelOutput, isCandidate bool) *ownedChannel {
-	channel := &ownedChannel{channelOutput: output, owner: o, match: header.Match, isCandidate: isCandidate, isStandby: header.IsStandby}
+func (o *sessionOwner) newOwnedChannel(header channelheader.Header, output channelOutput, hop relayHop, isCandidate bool) *ownedChannel {
+	channel := &ownedChannel{channelOutput: output, owner: o, match: header.Match, isCandidate: isCandidate, isStandby: header.IsStandby, relayHop: hop}
 	channel.ServerChannel = o.pathServer.NewChannel(header.Channel, channel)
 	channel.SetPathTraits(getPathTraits(header))
 	return channel

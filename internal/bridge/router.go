@@ -47,7 +47,7 @@ func (r *channelRouter) acceptForwardedChannel(channel *forward.Channel, header 
 // acceptGenerationChannel never passes the channel on. A process that was replaced in the
 // meantime creates its session, and tells it to move.
 func (r *channelRouter) acceptGenerationChannel(channel *forward.Channel, header channelheader.Header) forward.Receiver {
-	return r.localOwner.newOwnedChannel(header, channel, true)
+	return r.localOwner.newOwnedChannel(header, channel, relayHop{}, true)
 }
 
 // hasAlternativeExit counts a node that gives no status, since relays may reach one that this node cannot.

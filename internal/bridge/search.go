@@ -53,7 +53,7 @@ func (r *channelRoute) searchGenerations(attachSignal []byte) {
 		}()
 	}
 	local := search.candidates[len(others)]
-	local.setOwner(router.localOwner.newOwnedChannel(r.header, local.output, true))
+	local.setOwner(router.localOwner.newOwnedChannel(r.header, local.output, r.hop, true))
 }
 
 func (s *generationSearch) ReceiveDatagrams(datagrams [][]byte) {

@@ -13,6 +13,8 @@ const maxTimeoutFactor = 4
 type Counters struct {
 	// RoundTrip is smoothed, and QueueDelay is its excess over the least round trip.
 	RoundTrip, QueueDelay time.Duration
+	// RoundTripDeviation is the mean deviation of its samples.
+	RoundTripDeviation time.Duration
 	// SegmentCount counts the sent data segments, those of RetransmitCount included.
 	SegmentCount, RetransmitCount, DeliveredCount uint32
 	// Silence is the time since the peer last sent data, and AckSilence since its last acknowledgement.

@@ -21,7 +21,7 @@ func ReadCounters(conn net.Conn) (counters Counters, isKnown bool) {
 			RoundTrip: roundTrip, QueueDelay: roundTrip - time.Duration(info.Min_rtt)*time.Microsecond,
 			SegmentCount: info.Data_segs_out, RetransmitCount: info.Total_retrans, DeliveredCount: info.Delivered,
 			Silence: time.Duration(info.Last_data_recv) * time.Millisecond, AckSilence: time.Duration(info.Last_ack_recv) * time.Millisecond,
-			SentBytes: info.Bytes_sent,
+			SentBytes: info.Bytes_sent, RoundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond,
 		}, true
 	})
 	return counters, isKnown

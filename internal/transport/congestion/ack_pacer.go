@@ -82,7 +82,10 @@ func (p *AckPacer) AssumeThrottled() {
 // AddQueue records the queue that an acknowledgement has met. It follows path.AddReverseDelay.
 func (p *AckPacer) AddQueue(path *PathLimit) {
 	hiddenQueue := max(path.delay.baseRTT-maxRouteRTT, 0)
-	p.sample.queue = min(p.sample.queue, path.delay.reverse.previous-path.delay.reverse.getBase()+hiddenQueue)
+	// A queue that the other direction meets too is the relay's, where fewer acknowledgements would gain nothing.
+	// It may have doubled between a packet and its acknowledgement.
+	queue := max(path.delay.reverse.getLatest()-2*path.delay.forward.getLatest(), 0)
+	p.sample.queue = min(p.sample.queue, queue+hiddenQueue)
 }
 
 // AddOutcome records this endpoint's packets that have been acknowledged or lost.

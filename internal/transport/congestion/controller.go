@@ -32,6 +32,10 @@ const (
 	drainInterval = 10 * time.Second
 	drainGain     = 0.75
 
+	// A path that takes over starts with takeoverShare of what the others leave. That is at most maxTakeoverWindow,
+	// or maxTakeoverRate bytes per second if that is more, which a front and nearly every relay can carry.
+	takeoverShare, maxTakeoverWindow, maxTakeoverRate = 0.5, 100 * PacketSize, 250e3
+
 	// A burst lasts a share of the RTT, within bounds. Longer bursts cost fewer system
 	// calls, and overflow shorter queues.
 	burstDivisor       = 14
@@ -54,6 +58,8 @@ type Delivery struct {
 	// SentAt and State are those of the newest.
 	SentAt monotime.Time
 	State  SendState
+	// AckInterval is how long the newest asked the peer to hold its acknowledgement, or zero.
+	AckInterval time.Duration
 }
 
 // CarrierKind groups the paths that one policer can limit without limiting the others.
@@ -131,9 +137,6 @@ func (c *Controller) SetPrimaryPath(path *PathLimit) {
 // GetPeakRate returns the most bytes per second that have been delivered lately.
 func (c *Controller) GetPeakRate() float64 { return c.peakRate }
 
-// GetBDP returns the bytes in flight that GetPeakRate needs.
-func (c *Controller) GetBDP() int { return int(c.getBDP()) }
-
 // IsLossLimited reports whether heavy loss bounds the rate of the primary path's kind.
 func (c *Controller) IsLossLimited() bool {
 	return c.carriers[c.primaryKind].bound.isLimiting(c.peakRate)
@@ -168,6 +171,13 @@ func (c *Controller) OnPathAdded(now monotime.Time, path *PathLimit) {
 	// A policer of single flows has not yet slowed the path.
 	c.carriers[path.kind].bound.lift(now, c.peakRate)
 	path.lossShare = c.randomLossShare
+}
+
+// PrepareTakeover lets path, which is idle, start with its part of the session's recent window.
+// Other paths have windows of carriedBytes.
+func (c *Controller) PrepareTakeover(path *PathLimit, carriedBytes int) {
+	limit := max(maxTakeoverWindow, maxTakeoverRate*c.emptyRTT.Seconds())
+	path.setTakeoverWindow(min(takeoverShare*(c.getBDP()-float64(carriedBytes)), limit), c.emptyRTT)
 }
 
 // Departure describes a packet that is being sent.
@@ -216,14 +226,14 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 	c.crossTrafficQueue = min(c.crossTrafficQueue, queue)
 	isLinkQueued := c.isStanding(queue)
 	// Packet pairs that TCP releases together say nothing of the link.
-	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued && !path.delay.isOrdered)
+	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued && path.kind == CarrierDatagram)
 	queue -= c.getForeignQueue(queue, path)
 
 	roundCount := peakRoundCount
 	if needsLowLatency {
 		roundCount = shortPeakRoundCount
 	}
-	isRoundEnd := c.addDelivery(now, &delivery, delivery.State.session, path.delay.getEmptyRTT(delivery.MeanRTT, queue), roundCount)
+	isRoundEnd := c.addDelivery(now, &delivery, delivery.State.session, path.delay.getEmptyRTT(&delivery, queue), roundCount)
 	// A burst shows a short queue while the mean rate is still far below the capacity.
 	isBurst := c.headroom >= unlimitedHeadroom && queue < c.emptyRTT/2 && c.peakRate < fullCapacityShare*path.GetCapacity()
 	if delivery.State.isBacklogged && c.isStanding(queue) && !isBurst {
@@ -245,6 +255,10 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 		if c.linkShare.isContended() {
 			c.headroom = min(c.headroom, contendedHeadroom)
 		}
+	}
+	if c.primaryKind == CarrierFallback && path.kind != CarrierFallback {
+		// The backlog is the fallback path's, and a handshake shows no rate.
+		bound.ignoredUntil = now
 	}
 	bound.isUplinkShared = path.isUplinkShared() && !others.hasPath()
 	bound.recordDelivery(now, &delivery)

@@ -117,3 +117,19 @@ func TestHeavyLossWithoutAQueueBoundsTheRate(t *testing.T) {
 		t.Errorf("the bound after 40 clean samples is %.0f, expected at least 1e6", bound.rate)
 	}
 }
+
+func TestHandshakeBesideAFallbackDoesNotBoundTheRate(t *testing.T) {
+	controller := New(2 * oneWayDelay)
+	fallback, relay := NewPathLimit(CarrierFallback, minWindow, 2*oneWayDelay), NewPathLimit(CarrierDatagram, minWindow, 2*oneWayDelay)
+	controller.SetPrimaryPath(&fallback)
+	for now := monotime.Time(time.Second); now < monotime.Time(5*time.Second); now = now.Add(time.Second) {
+		for index := range time.Duration(4) {
+			controller.OnLost(now, &relay, PacketSize, now.Add(-200*index*millisecond), NewBaseline())
+		}
+		state := SendState{isBacklogged: true, session: counts{bytesInFlight: PacketSize}, path: counts{bytesInFlight: PacketSize}}
+		controller.OnDelivered(now, &relay, Delivery{Size: PacketSize, MeanRTT: 2 * oneWayDelay, SentAt: now, State: state}, NewBaseline())
+	}
+	if rate := controller.carriers[CarrierDatagram].bound.rate; rate < maxCapacity {
+		t.Errorf("the relays' bound is %.0f bytes per second, expected none", rate)
+	}
+}

@@ -76,9 +76,9 @@ func (d *pathDelay) getRelayQueue(others Baseline, isLossy bool) time.Duration {
 	return max(min(queue, d.reverse.getQueue())-reverseNoise, queue-others.peakQueue-noise)
 }
 
-// getEmptyRTT returns rtt without queue, and without the part of a pause beyond maxPause.
-func (d *pathDelay) getEmptyRTT(rtt, queue time.Duration) time.Duration {
-	longest := d.baseRTT + d.forward.getQueue() + d.reverse.getQueue() + maxPause
+// getEmptyRTT returns the round trip of delivery without queue, and without the part of a pause beyond maxPause.
+func (d *pathDelay) getEmptyRTT(delivery *Delivery, queue time.Duration) time.Duration {
+	rtt, longest := delivery.MeanRTT, d.baseRTT+d.forward.getQueue()+d.reverse.getQueue()+delivery.AckInterval+maxPause
 	return max(min(rtt, longest)-max(queue, 0), min(d.baseRTT, rtt))
 }
 

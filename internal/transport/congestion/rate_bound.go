@@ -80,7 +80,7 @@ func (b *rateBound) isLimiting(peakRate float64) bool { return b.rate < 2*peakRa
 
 // lift doubles the bound with each sample until heavy loss returns.
 func (b *rateBound) lift(now monotime.Time, peakRate float64) {
-	*b = rateBound{rate: b.rate, growth: 1, randomShare: b.randomShare, hadHeavyLoss: b.isLimiting(peakRate), ignoredUntil: now}
+	*b = rateBound{rate: b.rate, growth: 1, cleanRate: b.cleanRate, randomShare: b.randomShare, hadHeavyLoss: b.isLimiting(peakRate), ignoredUntil: now}
 }
 
 func (b *rateBound) recordLoss(size int, sentAt monotime.Time) {

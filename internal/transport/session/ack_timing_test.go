@@ -137,3 +137,14 @@ func TestFallbackCarriesLittleOnAThrottledUplink(t *testing.T) {
 		t.Errorf("in 5 s the fallback path carried %d bytes, and %d were read", size, d.readSize-readSize)
 	}
 }
+
+func TestQueueAtTheRelayDoesNotLimitAcknowledgements(t *testing.T) {
+	access := linkProfile{delay: 50 * millisecond}
+	s := newAccessSimulator(1, access, access, linkProfile{delay: 10 * millisecond, rate: 5 * megabit, queue: time.Second}, 1)
+	s.startDownload(1<<40, 0)
+	s.runFor(5 * time.Second)
+	s.startCubicFlow(s.paths[0].relayUplink, s.newLink(linkProfile{delay: 30 * millisecond}))
+	if s.runUntil(s.now.Add(20*time.Second), func() bool { return s.server.getThrottleMargin() > 0 }) {
+		t.Errorf("acknowledgements are limited at %v", s.now)
+	}
+}

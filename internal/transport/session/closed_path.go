@@ -15,7 +15,7 @@ func (e *engine) setClosedPath(path *pathState) (sentFrom monotime.Time) {
 		return monotime.LongAgo
 	}
 	e.closedRequeueAt = e.now.Add(path.rtt.Smoothed + path.rtt.GetMargin(0))
-	return e.now.Add(-path.rtt.Min / 2)
+	return e.now.Add(-e.getHeldDuration(path))
 }
 
 // requeueClosedPath queues what setClosedPath has deferred, unless it has been acknowledged.

@@ -23,7 +23,7 @@ const (
 // A path that awaits its confirmation does so only if no fallback path has one.
 func (e *engine) getFallbackTime(path *pathState, hasConfirmedFallback bool) monotime.Time {
 	switch {
-	case path.IsFallback, path.health == healthSuspect, hasConfirmedFallback && !path.isConfirmed():
+	case path.IsFallback, path.health == healthSuspect, path.isHopSilent, hasConfirmedFallback && !path.isConfirmed():
 		return monotime.LongAgo
 	case path.health == healthLate:
 		// An overloaded owner or a throttled link would delay a fallback path as much.

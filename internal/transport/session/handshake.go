@@ -109,6 +109,7 @@ func (p *pathState) repeatHandshake() {
 func (e *engine) advanceHandshake(path *pathState) {
 	if path.isVerified() && path.hello != frameAnswered {
 		path.hello, e.events.hasStateChange = frameAnswered, true
+		path.readHopState()
 		if e.isClient {
 			path.requestConfirmation()
 		}

@@ -1,0 +1,99 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// newTakeoverSimulator has a lossless link of 8 Mbit/s with a round trip of 400 ms, a standby and one wide relay.
+func newTakeoverSimulator() (*simulator, *simulatedRelay) {
+	s := newSimulator(1, Limits{})
+	s.downlink.linkProfile = linkProfile{delay: 180 * millisecond, rate: 8 * megabit, queue: 300 * millisecond}
+	s.uplink.linkProfile = s.downlink.linkProfile
+	s.addStandby(budgetedFront)
+	relay := s.addRelay(takeoverRelay)
+	s.runFor(2 * time.Second)
+	return s, relay
+}
+
+var takeoverRelay = linkProfile{delay: 20 * millisecond, rate: 20 * megabit, queue: 200 * millisecond}
+
+func TestSilentHopMovesDataWithoutTheMargins(t *testing.T) {
+	for _, rate := range []float64{audioRate, 0} {
+		s, relay := newTakeoverSimulator()
+		d := s.startDownload(1<<30, rate)
+		s.runFor(10 * time.Second)
+		d.longestGap = 0
+		relay.vanish()
+		s.runFor(3 * time.Second)
+		if d.longestGap > 300*millisecond {
+			t.Errorf("rate %v: the longest gap is %v, expected at most 300 ms", rate, d.longestGap)
+		}
+	}
+}
+
+func TestLiveHopKeepsDataOffTheFallbackInABurstOfLoss(t *testing.T) {
+	s, _ := newTakeoverSimulator()
+	s.startDownload(1<<30, audioRate)
+	s.runFor(10 * time.Second)
+	size := s.getFallbackBytes()
+	s.downlink.lossShare = 1
+	s.runFor(150 * millisecond)
+	s.downlink.lossShare = 0
+	s.runFor(3 * time.Second)
+	if size = s.getFallbackBytes() - size; size > 0 {
+		t.Errorf("the fallback path carried %d bytes, expected none", size)
+	}
+}
+
+func TestOverloadedBridgeIgnoresASilentHop(t *testing.T) {
+	s, relay := newTakeoverSimulator()
+	s.client.isBridgeOverloaded, s.server.isBridgeOverloaded = true, true
+	s.startDownload(1<<30, audioRate)
+	s.runFor(10 * time.Second)
+	size := s.getFallbackBytes()
+	relay.vanish()
+	s.runFor(2 * time.Second)
+	if size = s.getFallbackBytes() - size; size > 0 {
+		t.Errorf("the fallback path carried %d bytes, expected none", size)
+	}
+}
+
+func TestReplacementsCarryATransferInTheirFirstRoundTrip(t *testing.T) {
+	s, relay := newTakeoverSimulator()
+	s.startDownload(1<<30, 0)
+	s.runFor(10 * time.Second)
+	relay.vanish()
+	s.runFor(1500 * millisecond)
+	replacements := []*simulatedRelay{s.addRelay(takeoverRelay), s.addRelay(takeoverRelay)}
+	s.runFor(600 * millisecond)
+	for index, replacement := range replacements {
+		if size := replacement.down.senderPath.sentBytes; size < 80e3 {
+			t.Errorf("replacement %d has been sent %d bytes after 0.6 s, expected at least 80,000", index, size)
+		}
+	}
+}
+
+func TestReplacementThatDeliversNothingLosesNoData(t *testing.T) {
+	s, relay := newTakeoverSimulator()
+	d := s.startDownload(1<<30, 0)
+	s.runFor(10 * time.Second)
+	relay.vanish()
+	s.runFor(1500 * millisecond)
+	d.longestGap = 0
+	s.addRelay(takeoverRelay).down.remainingPackets = 0
+	s.runFor(5 * time.Second)
+	if gap := max(d.longestGap, s.now.Sub(d.latestAt)); gap > time.Second {
+		t.Errorf("the longest gap is %v, expected at most 1 s", gap)
+	}
+}
+
+func TestDownloadKeepsItsRateAcrossRelayLossesOnAThrottledUplink(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		if stalls := measureThrottledTakeovers(seed, 3); slices.Max(stalls) > 5*time.Second {
+			t.Errorf("seed %d: the stalls are %v, expected at most 5 s", seed, stalls)
+		}
+	}
+}
