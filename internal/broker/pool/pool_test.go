@@ -203,3 +203,23 @@ func TestFailuresMakeARelayALastResortUntilTheyExpire(t *testing.T) {
 	pl.AddPoll(held, timing.Instant(failureTTL+1))
 	expectTier(t, held, nat.Open, GradeNormal)
 }
+
+func TestSparePrefersAnIdleRelayToAProvenOne(t *testing.T) {
+	const relayCount, drawCount = 40, 1000
+	pl, idleCount := newTestPool(), 0
+	for index := range uint32(relayCount) {
+		poll := newPoll(RelayID(index), index, nat.Open)
+		poll.FreeSlots -= int(index % 2)
+		pl.AddPoll(poll, 0)
+		poll.hasConnected[nat.Open] = index%2 == 1
+	}
+	for range drawCount {
+		query := Query{Tier: makeTier(nat.Open, GradeNormal), ClientClass: nat.Open, PrefersIdleRelay: true}
+		if pl.drawPoll(&query, 0).Relay%2 == 0 {
+			idleCount++
+		}
+	}
+	if idleCount < drawCount*3/4 {
+		t.Errorf("%d of %d spares got an idle relay, expected at least three quarters", idleCount, drawCount)
+	}
+}

@@ -53,6 +53,8 @@ type Query struct {
 	ClientClass nat.Class
 	// PrefersNewPoll is for a user who is stalled, and should not wait for a vanished relay.
 	PrefersNewPoll bool
+	// PrefersIdleRelay is for a spare, which needs bandwidth and can afford a relay without a record.
+	PrefersIdleRelay bool
 	// IsPaced requires Poll.AcceptsPaced.
 	IsPaced      bool
 	Strictness   Strictness
@@ -108,8 +110,8 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 	start, scanLength, bestScore := pl.random.IntN(len(buckets)), 0, -1
 	remainingCount, redrawCount, meanMatches := choiceCount, 0, pl.getMeanMatches(now)
 	// In a group that is over half full every relay is needed, so load counts before record.
-	isOverHalfFull := 2*counts.FreeSlots[q.Tier.Grade] < counts.Capacity
-	isExploring := !q.PrefersNewPoll && !isOverHalfFull && pl.random.IntN(explorationDivisor) == 0
+	ranksByLoad := q.PrefersIdleRelay || 2*counts.FreeSlots[q.Tier.Grade] < counts.Capacity
+	isExploring := !q.PrefersNewPoll && !ranksByLoad && pl.random.IntN(explorationDivisor) == 0
 	for offset := 0; offset < len(buckets) && scanLength < maxScanLength && remainingCount > 0; offset++ {
 		drawn := buckets[(start+offset)%len(buckets)]
 		scanLength++
@@ -131,7 +133,7 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 			switch isLastSlot := candidate.FreeSlots == 1 && candidate.Capacity > 1; {
 			case !isLastSlot && isExploring:
 				return candidate
-			case !isLastSlot && isOverHalfFull:
+			case !isLastSlot && ranksByLoad:
 				score += spreadScore * candidate.FreeSlots
 			case !isLastSlot:
 				score += spreadScore
