@@ -123,8 +123,8 @@ func TestHandshakeBesideAFallbackDoesNotBoundTheRate(t *testing.T) {
 	fallback, relay := NewPathLimit(CarrierFallback, minWindow, 2*oneWayDelay), NewPathLimit(CarrierDatagram, minWindow, 2*oneWayDelay)
 	controller.SetPrimaryPath(&fallback)
 	for now := monotime.Time(time.Second); now < monotime.Time(5*time.Second); now = now.Add(time.Second) {
-		for index := range time.Duration(4) {
-			controller.OnLost(now, &relay, PacketSize, now.Add(-200*index*millisecond), NewBaseline())
+		for age := time.Duration(0); age < 800*millisecond; age += 200 * millisecond {
+			controller.OnLost(now, &relay, PacketSize, now.Add(-age), NewBaseline())
 		}
 		state := SendState{isBacklogged: true, session: counts{bytesInFlight: PacketSize}, path: counts{bytesInFlight: PacketSize}}
 		controller.OnDelivered(now, &relay, Delivery{Size: PacketSize, MeanRTT: 2 * oneWayDelay, SentAt: now, State: state}, NewBaseline())

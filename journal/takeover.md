@@ -1,0 +1,77 @@
+# Taking over after a relay loss
+
+## The problem
+
+With a standby, the p99 stall was 5.1-9.6 s in `standby/bulk` (target 4), 1.41-1.59 s in `site-loss` (1.5) and 1.05-1.21 s in `no-spare` (1.2).
+A build that logged each session's windows, rates and path states every 100 ms showed what limited the worst samples.
+
+| Cause | Evidence |
+|---|---|
+| Data moved 0.4-0.55 s after the loss | The margin and the holdoff must outlast a burst of loss on the client's link |
+| The standby's first round trip delivered nothing new | The resend began half a round trip back. The relay is 20 ms from the bridge, so 100 kB of that had arrived |
+| The standby carried 120-150 kB/s of its 250 | A TCP retransmission delays both directions. That passed for a volunteer's queue, and the window stayed at 60 kB for the rest of the session |
+| A replacement idled for a round trip | Data waited for its confirmation, although the standby kept the session confirmed |
+| The second replacement needed 3 s to reach its rate | It started with 12 packets |
+| One stall of 54 s | A new relay's handshake lost four probes. That bounded all UDP paths to 29 kB/s of 600, with a growth of 1% a sample |
+| One gap of 1.9 s | A queue at the relay passed for a throttled uplink, which limits the standby to 3 KiB an acknowledgement |
+| An upload kept a queue of 0.9 s on the standby | Packet pairs over TCP made it look like another flow's |
+| Every other stall over 6 s | The download was left on a narrow relay, or on one that it shared while half of the pool was idle |
+| Light flows, 1.7-2.1 s | TCP lost the standby's first responses, and nothing followed them. The front now sends a PING after such a tail |
+
+`site-loss` had not regressed. Its p99 is the third worst of 300 samples, and each of those is a TCP loss on the standby.
+
+## The floor
+
+With a round trip of 0.4 s, the bridge can know of a silent loss after the hop's round trip and a delayed acknowledgement: 0.1-0.13 s. Resent data takes as long as the lost data would have,
+so that is the gap. A light flow's stall is then the control's, about 1.1 s at p99, because the formula takes the worst of 10 s on a lossy link.
+
+A download at rate R has a deficit of R/4 times the gap. The standby's 230 kB/s repays it only if R is under 900 kB/s, and slowly near that. A relay's first byte arrives after the client
+has noticed (0.35 s), an offer (1.3 round trips), ICE and DTLS (2) and the attach (1): 2.1 s. The fastest downloads of the scenario therefore cannot do better than about 2.5 s,
+and one loss in the handshake or on the standby adds 0.5 s each.
+
+## Changes in the session
+
+`BenchmarkTakeover` drops the packets that have not passed the relay; the older simulations drop only what is sent later, which hid the second cause. It has 450 losses of downloads on mobile links.
+
+| Download stall, s | p50 | p90 | p99 |
+|---|---|---|---|
+| Before | 1.04 | 2.37 | 3.56 |
+| **All changes** | 0.83 | 1.74 | 2.58 |
+| Without the check of the hop | 0.99 | 1.93 | 2.83 |
+| Without the resend from the hop's round trip | 0.89 | 1.89 | 2.98 |
+| Without data before the confirmation | 0.85 | 2.14 | 3.05 |
+| With a takeover window only for the first relay after a standby, as before | 0.85 | 1.72 | 2.57 |
+| With the whole missing window instead of half | 0.96 | 1.80 | 2.59 |
+| That, with twice the limit | 1.13 | 2.22 | 2.87 |
+
+Uploads went from 1.10, 1.48 and 2.41 s to 1.02, 1.44 and 1.99. Audio stayed at its control of 0.53, 0.7 and 0.9-1.2 s. A p99 here moves by 0.3 s with any change.
+
+The general takeover window gains nothing in this simulation, whose first relay is never shared. It stays because it replaces a special case, and serves a second replacement and a spare that has never carried data.
+The simulated TCP hop has no congestion window, so the standby's false yielding does not show either. In the lab its window went from 56-90 kB to 110-180 kB.
+
+**The hop.** A relay's host acknowledges TCP segments without crossing the client's link, so its silence needs no holdoff. The check is one `getsockopt`, and runs only once a reply is 30 ms overdue.
+A frozen tab, a censor and a channel that another bridge forwards give no such sign, and keep the old timing.
+
+**Wrong guess: add the forward queue to the hop's round trip.** A download's queue is mostly behind the relay, so 120 kB were resent that had arrived, and the gap was 0.56 s instead of 0.28.
+
+**Tried and dropped: ignoring heavy loss that spans under 120 ms.** Mobile downloads were bounded for 2.0% of the time instead of 6.7%, and their worst hundredth rose from 0.68 to 0.73 of the link.
+But an overflow at a relay's short queue is such a burst too: a volunteer's upload kept 0.54 of 1 Mbit/s instead of 0.57. Only a handshake beside the standby is ignored now.
+
+## A throttled uplink
+
+At 10 kbit/s a download stalled for 35-40 s after it moved to its spare. The window counted at most 250 ms of a pause, while acknowledgements were up to 1 s apart, so the spare stayed at 90 kB/s.
+
+| Simulated stall at 10 kbit/s, s | p50 | p90 | p99 |
+|---|---|---|---|
+| Before | 3.96 | 7.93 | 17.7 |
+| The changes above | 4.08 | 5.21 | 20.1 |
+| And the window covers the requested delay | 3.44 | 4.53 | 4.91 |
+| **And pacing stays at 90% of the capacity** | 2.88 | 3.94 | 4.57 |
+| And the window is that rate's at once | 2.93 | 5.48 | 6.19 |
+| That as a floor, with the higher of two capacity estimates | 2.47 | 4.36 | 6.17 |
+
+The pacing limit came from the lab. One acknowledgement a second covers 1,000 packets in at most 32 ranges, so an overflow of 10% made 24-38% count as lost.
+Two paths on one link each measure half of its capacity, which is why the last two rows did not help.
+
+**What remains is the link.** The rendezvous for the next spare fills it for 4-5 s, in which few acknowledgements pass, so a download on a fresh spare took up to 11 s to recover in the lab.
+If both relays are lost at once, the client needs 7-10 s to be sure on such a link, and then a TLS handshake with a front and a rendezvous: gaps of 11-32 s. The formula then counts a minute or more.
