@@ -41,7 +41,10 @@ func (h *host) logIncident(message string, i incident) {
 	var timeline []string
 	for _, event := range i.user.log.listEvents() {
 		if offset := event.Time.Sub(i.start); event.TotalBytes == 0 && offset > -incidentLeadTime && offset.Seconds() < i.seconds+1 {
-			text := fmt.Sprintf("%.2f %s %.4s %.4s %s %s %s %s", offset.Seconds(), event.Message, event.Offer, event.Match, event.Kind, event.Owner, event.Stage, event.Reason)
+			text := fmt.Sprintf("%.2f %s %.4s %.4s %s %s %s %s %s", offset.Seconds(), event.Message, event.Offer, event.Match, event.Kind, event.Class, event.Owner, event.Stage, event.Reason)
+			if event.IsTCP {
+				text += " tcp"
+			}
 			timeline = append(timeline, strings.Join(strings.Fields(text), " "))
 		}
 	}
