@@ -130,6 +130,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Operating 250 bridges](many-bridges.md) | Current |
 | [Who takes a spare back](spare-eviction.md) | Current |
 | [Broker throughput and memory](broker-throughput.md) | Current |
+| [The broker keeps its own epoll loop](broker-event-loop.md) | Current |
 | [The tail of a site loss at full size](site-loss-tail.md) | Current |
 | [Offer homes and failover](offer-homes.md) | Replaced by [offer-failover](offer-failover.md) |
 | [An answered offer survives by construction](offer-failover.md) | Replaced by [offers-without-coordinators](offers-without-coordinators.md) |
@@ -182,6 +183,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 |---|---|
 | [Baseline](baseline.md) | Current |
 | [The lab's network](lab-network.md) | Current |
+| [One link model and one origin for the lab's tools](lab-tools.md) | Current |
 | [Measuring the stall per relay loss](stall-measurement.md) | Current |
 | [One scenario vocabulary, and a runner for every file](scenario-formats.md) | Current |
 | [Load-testing the broker](broker-load-generator.md) | Current |

@@ -23,7 +23,7 @@ const (
 
 // driver reads HTTP/1.1 connections from one epoll loop per core. A goroutine per
 // connection would cost a stack that every collector cycle scans, a cold buffer,
-// and a second read per request.
+// and a second read per request. netutil/eventloop would cost 1.7 KiB more for each; see journal/broker-event-loop.md.
 type driver struct{ loops []*eventLoop }
 
 type eventLoop struct {
