@@ -64,13 +64,14 @@ func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel
 func (c *channel) openAssociation(ctx context.Context, p *peer, remote nat.Descriptor, buffer []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, carrier.MaxSetupTimeout)
 	defer cancel()
-	transport, err := p.handshakeDTLS(ctx, remote)
+	sealer := new(recordSealer)
+	transport, err := p.handshakeDTLS(ctx, remote, sealer)
 	if err != nil {
 		return fmt.Errorf("DTLS: %w", err)
 	}
 	config := sctp.Config{
 		IsConformant: p.sctpPolicy.isConformant(), GetRoundTrip: p.agent.GetRoundTrip, IsThrottled: c.isThrottled.Load, GetQueueDelay: p.agent.GetQueueDelay,
-		SendPacket:      func(packet []byte) { _, _ = transport.Write(packet) }, // The reader reports a failure.
+		SendPacket:      sealer.takeOverWrites(transport, p.isOfferer),
 		DeliverDatagram: func(datagram []byte) { c.Push(datagram) },
 		DeliverText:     func(text string) { c.texts = append(c.texts, text) },
 	}

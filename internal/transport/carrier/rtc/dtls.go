@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
-	"net"
 	"time"
 
 	"github.com/pion/dtls/v3"
@@ -53,7 +52,8 @@ const staleHello = "\x16\xfe\xfd" + "\x00\x00\x00\x00\x00\x00\x02\x00" + "\x00\x
 
 var errFingerprint = errors.New("the peer's certificate does not match its descriptor's fingerprint")
 
-func (p *peer) handshakeDTLS(ctx context.Context, remote nat.Descriptor) (conn *dtls.Conn, err error) {
+// handshakeDTLS makes sealer, which is new, the transport of conn.
+func (p *peer) handshakeDTLS(ctx context.Context, remote nat.Descriptor, sealer *recordSealer) (conn *dtls.Conn, err error) {
 	options := []dtls.Option{
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}),
 		dtls.WithCertificates(p.certificate),
@@ -73,9 +73,9 @@ func (p *peer) handshakeDTLS(ctx context.Context, remote nat.Descriptor) (conn *
 		}),
 	}
 	if p.isOfferer {
-		conn, err = p.newDTLSServer(options, remote)
+		conn, err = p.newDTLSServer(options, remote, sealer)
 	} else {
-		conn, err = p.newDTLSClient(options)
+		conn, err = p.newDTLSClient(options, sealer)
 	}
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func (p *peer) handshakeDTLS(ctx context.Context, remote nat.Descriptor) (conn *
 	return conn, nil
 }
 
-func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor) (*dtls.Conn, error) {
+func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor, sealer *recordSealer) (*dtls.Conn, error) {
 	options := []dtls.ServerOption{
 		// ICE has proved the peer's address, so a cookie exchange adds nothing.
 		dtls.WithInsecureSkipVerifyHello(true),
@@ -102,14 +102,14 @@ func (p *peer) newDTLSServer(commonOptions []dtls.Option, answer nat.Descriptor)
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	var transport net.PacketConn = &flightLimiter{PacketConn: borrowedAgent{p.agent}, getMinInterval: p.getMinFlightInterval}
+	sealer.PacketConn = &flightLimiter{PacketConn: borrowedAgent{p.agent}, getMinInterval: p.getMinFlightInterval}
 	if answer.MasksHelloTime {
-		transport = newHelloMask(transport, answer.Password)
+		sealer.PacketConn = newHelloMask(sealer.PacketConn, answer.Password)
 	}
-	return dtls.ServerWithOptions(transport, transport.LocalAddr(), options...)
+	return dtls.ServerWithOptions(sealer, sealer.LocalAddr(), options...)
 }
 
-func (p *peer) newDTLSClient(commonOptions []dtls.Option) (*dtls.Conn, error) {
+func (p *peer) newDTLSClient(commonOptions []dtls.Option, sealer *recordSealer) (*dtls.Conn, error) {
 	hook, err := newClientHelloHook()
 	if err != nil {
 		return nil, err
@@ -118,5 +118,6 @@ func (p *peer) newDTLSClient(commonOptions []dtls.Option) (*dtls.Conn, error) {
 	for _, option := range commonOptions {
 		options = append(options, option)
 	}
-	return dtls.ClientWithOptions(newHelloMask(&helloSplitter{PacketConn: p.agent}, p.local.Password), p.agent.LocalAddr(), options...)
+	sealer.PacketConn = newHelloMask(&helloSplitter{PacketConn: p.agent}, p.local.Password)
+	return dtls.ClientWithOptions(sealer, sealer.LocalAddr(), options...)
 }

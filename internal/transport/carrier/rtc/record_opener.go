@@ -28,6 +28,16 @@ type recordOpener struct {
 
 // newRecordOpener takes the server's end of a finished handshake. It fails for any suite but AES-128-GCM.
 func newRecordOpener(conn *dtls.Conn) (*recordOpener, error) {
+	keys, err := deriveKeys(conn, true)
+	if err != nil {
+		return nil, err
+	}
+	cipher, err := ciphersuite.NewGCM(keys.ServerWriteKey, keys.ServerWriteIV, keys.ClientWriteKey, keys.ClientWriteIV)
+	return &recordOpener{cipher: cipher, detector: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber)}, err
+}
+
+// deriveKeys takes either end of a finished handshake. It fails for any suite but AES-128-GCM.
+func deriveKeys(conn *dtls.Conn, isServer bool) (*prf.EncryptionKeys, error) {
 	state, _ := conn.ConnectionState()
 	if state.CipherSuiteID != dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256 {
 		return nil, fmt.Errorf("cipher suite is %v, expected AES-128-GCM", state.CipherSuiteID)
@@ -45,12 +55,11 @@ func newRecordOpener(conn *dtls.Conn) (*recordOpener, error) {
 		return nil, errors.Join(errors.New("the DTLS state has no master secret"), err)
 	}
 	const macSize, keySize, ivSize = 0, 16, 4
-	keys, err := prf.GenerateEncryptionKeys(secrets.MasterSecret, secrets.RemoteRandom[:], secrets.LocalRandom[:], macSize, keySize, ivSize, sha256.New)
-	if err != nil {
-		return nil, err
+	clientRandom, serverRandom := secrets.LocalRandom, secrets.RemoteRandom
+	if isServer {
+		clientRandom, serverRandom = serverRandom, clientRandom
 	}
-	cipher, err := ciphersuite.NewGCM(keys.ServerWriteKey, keys.ServerWriteIV, keys.ClientWriteKey, keys.ClientWriteIV)
-	return &recordOpener{cipher: cipher, detector: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber)}, err
+	return prf.GenerateEncryptionKeys(secrets.MasterSecret, clientRandom[:], serverRandom[:], macSize, keySize, ivSize, sha256.New)
 }
 
 // openRecord reports false unless packet is exactly one application record. The plaintext is valid until
