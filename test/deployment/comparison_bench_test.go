@@ -30,7 +30,7 @@ var (
 )
 
 // relayConnectDelay lets the clients move from the standby to relays.
-const relayConnectDelay = 10 * time.Second
+const relayConnectDelay = 8 * time.Second
 
 func listBenchLinks() map[string]network.Link {
 	const queue, millisecond = 150 * time.Millisecond, time.Millisecond

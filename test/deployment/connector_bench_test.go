@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -77,11 +78,13 @@ func startBenchService(b *testing.B, relayCount int) *service {
 		site := s.startSite(b)
 		startRelay = func(volunteer *host) { volunteer.startBrowserRelay(b, site, relay.Limits{Capacity: 2}) }
 	}
+	var starting sync.WaitGroup
 	for index := range relayCount {
 		volunteer := s.addHomeHost(b, fmt.Sprint("relay-", index))
 		volunteer.SetLink(network.Link{Delay: relayDelay})
-		startRelay(volunteer)
+		starting.Go(func() { startRelay(volunteer) })
 	}
+	starting.Wait()
 	return s
 }
 
