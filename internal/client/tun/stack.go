@@ -130,6 +130,7 @@ func serveDevice(ctx context.Context, device wireguardtun.Device, tunnel Tunnel,
 	defer cancel()
 	s := newServer(ctx, tunnel, options, buffers, lookups)
 	link := &deviceLink{Endpoint: channel.New(0, MTU, ""), device: device, inspector: s.inspector}
+	link.enableOffload()
 	if err := s.createStack(link, tcpip.NewStdClock()); err != nil {
 		return errors.Join(fmt.Errorf("create the user-space network stack: %s", err), device.Close())
 	}
@@ -263,7 +264,12 @@ func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Er
 		for _, part := range packet.AsSlices() {
 			encoded = append(encoded, part...)
 		}
-		_, _ = l.device.Write([][]byte{encoded}, headroom) // A failure is a lost packet.
+		// A failure is a lost packet.
+		if packet.GSOOptions.NeedsCsum {
+			_ = l.writeOffloaded(packet, encoded)
+		} else {
+			_, _ = l.device.Write([][]byte{encoded}, headroom)
+		}
 		view.Release()
 	}
 	return packets.Len(), nil
