@@ -18,14 +18,19 @@ const (
 // SpoolBudget bounds the spools of a node. It is safe for concurrent use.
 type SpoolBudget struct {
 	limitBytes    int64
+	overcommit    int64
 	usedBytes     atomic.Int64
 	handleRefusal func()
 }
 
 // NewSpoolBudget returns a budget of limitBytes. It calls handleRefusal for each period in which a spool lacks memory.
 func NewSpoolBudget(limitBytes int64, handleRefusal func()) *SpoolBudget {
-	return &SpoolBudget{limitBytes: limitBytes, handleRefusal: handleRefusal}
+	return &SpoolBudget{limitBytes: limitBytes, overcommit: 1, handleRefusal: handleRefusal}
 }
+
+// SetOvercommit makes each reservation take only 1/factor of its size, so that factor times as many downloads start
+// at full speed. Above 1, full spools can cut a slow reader that direct TCP serves. It must precede NewShare.
+func (b *SpoolBudget) SetOvercommit(factor int) { b.overcommit = int64(factor) }
 
 // UsedBytes returns the memory that spools hold or have reserved.
 func (b *SpoolBudget) UsedBytes() int64 { return b.usedBytes.Load() }
@@ -68,7 +73,7 @@ func (a *SpoolAccount) setSizes(reservedBytes, heldBytes int64) spoolTotals {
 // reserveBytes reports whether the reservation is now at least size. Otherwise it is unchanged.
 func (a *SpoolAccount) reserveBytes(size int64) bool {
 	previous, nodeLimit := a.reservedBytes, a.share.budget.limitBytes
-	if size <= previous {
+	if size /= a.share.budget.overcommit; size <= previous {
 		return true
 	}
 	totals := a.setSizes(size, a.heldBytes)
@@ -81,7 +86,7 @@ func (a *SpoolAccount) reserveBytes(size int64) bool {
 
 // limitReservation lowers the reservation to at most size.
 func (a *SpoolAccount) limitReservation(size int64) {
-	if size < a.reservedBytes {
+	if size /= a.share.budget.overcommit; size < a.reservedBytes {
 		a.setSizes(size, a.heldBytes)
 	}
 }
