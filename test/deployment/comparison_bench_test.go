@@ -21,12 +21,13 @@ import (
 )
 
 var (
-	benchConnectors = flag.String("connectors", "plain,ssh,wireguard,socks,http,tun,api", "connectors to compare; optimistic is tun with optimistic_connect")
-	benchWorkloads  = flag.String("workloads", "first_byte,plain_http,lookup,call,small_download,small_upload,page,video,large_download,large_upload,loaded_first_byte,loaded_call", "workloads of BenchmarkConnectors")
-	benchLinks      = flag.String("links", "fixed,dsl,3g,satellite,wifi,lte,policed", "user links of BenchmarkConnectors")
-	benchRelays     = flag.String("relays", "native", "native or browser")
-	benchRunCount   = flag.Int("workload-runs", 3, "runs of each workload")
-	benchMaxMbit    = flag.Int64("max-mbit", 400, "sum of the rates of the links that are in use at one time; about 20 for each core")
+	benchConnectors      = flag.String("connectors", "plain,ssh,wireguard,socks,http,tun,api", "connectors to compare; optimistic is tun with optimistic_connect")
+	benchWorkloads       = flag.String("workloads", "first_byte,plain_http,lookup,call,small_download,small_upload,page,video,large_download,large_upload,loaded_first_byte,loaded_call", "workloads of BenchmarkConnectors; there are also 1MB and 5MB")
+	benchLinks           = flag.String("links", "fixed,dsl,3g,satellite,wifi,lte,policed", "user links of BenchmarkConnectors")
+	benchRelays          = flag.String("relays", "native", "native or browser")
+	benchOriginRoundTrip = flag.Duration("origin-round-trip", 100*time.Millisecond, "between the bridge and the origin")
+	benchRunCount        = flag.Int("workload-runs", 3, "runs of each workload")
+	benchMaxMbit         = flag.Int64("max-mbit", 400, "sum of the rates of the links that are in use at one time; about 20 for each core")
 )
 
 // relayConnectDelay lets the clients move from the standby to relays.

@@ -26,7 +26,7 @@ import (
 )
 
 // serverDelay is that of the bridge and of each reference's server, and relayDelay that of each relay.
-const serverDelay, relayDelay, originDelay = 2 * time.Millisecond, 10 * time.Millisecond, 48 * time.Millisecond
+const serverDelay, relayDelay = 2 * time.Millisecond, 10 * time.Millisecond
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -62,12 +62,12 @@ func (h *host) openSocket(context.Context) (net.PacketConn, error) {
 	return h.ListenPacket("udp", ":0")
 }
 
-// startBenchService has an origin 100 ms beyond the bridge, and relayCount relays of -relays that limit no rate.
+// startBenchService has relayCount relays of -relays that limit no rate.
 func startBenchService(b *testing.B, relayCount int) *service {
 	s := newService(b, 1, 1)
 	b.Setenv("SSL_CERT_FILE", s.getPath("roots.crt"))
 	s.hasStandby = true
-	s.origin.SetLink(network.Link{Delay: originDelay})
+	s.origin.SetLink(network.Link{Delay: *benchOriginRoundTrip/2 - serverDelay})
 	s.bridges[0].SetLink(network.Link{Delay: serverDelay})
 	s.addBrowserURLs(s.bridges[0])
 	s.startServers(b)

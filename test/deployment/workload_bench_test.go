@@ -223,6 +223,10 @@ func (r workloadRunner) runWorkload(ctx context.Context, workload string) (_ tim
 		err = session.fetchContent(ctx, 1)
 	case "small_download":
 		err = session.fetchContent(ctx, smallSize)
+	case "1MB":
+		err = session.fetchContent(ctx, 1_000_000)
+	case "5MB":
+		err = session.fetchContent(ctx, 5_000_000)
 	case "large_download":
 		err = session.fetchContent(ctx, getTransferSize(r.link.Down, largeDuration))
 	case "small_upload":
