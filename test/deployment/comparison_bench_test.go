@@ -128,10 +128,11 @@ func BenchmarkConnectors(b *testing.B) {
 	b.ReportMetric(percent, "host_cpu_percent")
 }
 
-// measureWorkloads holds the link's rate in rateBudget during each run.
+// measureWorkloads starts with a connector that has been used. It holds the link's rate in rateBudget during each run.
 func (r workloadRunner) measureWorkloads(b *testing.B, linkName string, rateBudget *semaphore.Weighted, result *comparison) {
 	mbit := min(*benchMaxMbit, int64(r.link.Down/network.Mbit))
 	workloads := slices.DeleteFunc(strings.Split(*benchWorkloads, ","), func(workload string) bool { return !r.hasWorkload(workload) })
+	_, _ = r.runWorkload(b.Context(), "first_byte") // This one is not timed. The next reports a failure.
 	for _, workload := range slices.Repeat(workloads, *benchRunCount) {
 		if rateBudget.Acquire(b.Context(), mbit) != nil {
 			return
