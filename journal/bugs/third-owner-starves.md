@@ -10,6 +10,6 @@
 
 **Rejected.** Choosing the session with the least time left. One whose owner has crashed would take every dial until it ends.
 
-**Open.** A match has one WebSocket, so each of two or more sessions still stalls for 29 to 39 s between its turns. One WebSocket per owner would need a new protocol, and was not tried.
+**Open.** A match has one WebSocket, so each of two or more sessions still stalls between its turns: at first for 29 to 39 s, and under 20 s in the simulation since a session takes the relay after 15 s instead of 30. One WebSocket per owner would need a new protocol, and was not tried.
 
 **Test.** `TestPartitionedOwnersShareOneSlot`. The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestSessionsThatShareOneSlotDoNotStall` passes with it. Without the standby the case remains.

@@ -14,9 +14,9 @@ import (
 // redialInterval separates the requests to one relay, which makes no more than that.
 const redialInterval = 4 * time.Second
 
-// minResumeTimeLeft is when a session takes the relay that other streams depend on. Sessions whose
-// owners cannot reach each other then alternate, each within its resume window.
-const minResumeTimeLeft = 30 * time.Second
+// After relayTurnDuration without a path, a session takes the relay that other streams depend on. A further relay has
+// been tried by then. Sessions whose owners cannot reach each other alternate from then on.
+const relayTurnDuration = minBridgeSilence + longResumeDelay
 
 func (m *match) hasStableHop() bool {
 	return m.hop.Status == carrier.HopConnected && !m.hop.IsRedialing
@@ -106,7 +106,7 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 	case p.hasRouteFailed(waiting, m):
 		return waiting
 	case !m.isHealthy():
-	case target != nil && m.canMoveFor(target):
+	case target != nil && p.canMoveFor(m, target):
 		return target // The redial of another relay may take as long as this attempt has.
 	case isOtherMoving:
 	case m == nextMatch:
@@ -123,7 +123,7 @@ func (p *Policy) chooseResumeRedial() (*session, *match) {
 	waiting := filterItems(p.sessions, (*session).isAwaitingRelay)
 	slices.SortStableFunc(waiting, func(a, b *session) int { return a.redialTime.Compare(b.redialTime) })
 	for _, s := range waiting {
-		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.isForwardedTo(s) && m.canMoveFor(s) })
+		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.isForwardedTo(s) && p.canMoveFor(m, s) })
 		if len(candidates) > 0 && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) {
 			return s, slices.MinFunc(candidates, func(a, b *match) int { return a.redialTime.Compare(b.redialTime) })
 		}
@@ -132,6 +132,6 @@ func (p *Policy) chooseResumeRedial() (*session, *match) {
 }
 
 // canMoveFor reports whether the resuming session s may take the relay of m from the other sessions.
-func (m *match) canMoveFor(s *session) bool {
-	return s.observed.ResumeTimeLeft <= minResumeTimeLeft || !slices.ContainsFunc(m.paths, func(a *path) bool { return a.session.hasStreams() && a.isOnlyHealthyPath() })
+func (p *Policy) canMoveFor(m *match, s *session) bool {
+	return p.hasElapsed(s.workingTime, relayTurnDuration) || !slices.ContainsFunc(m.paths, func(a *path) bool { return a.session.hasStreams() && a.isOnlyHealthyPath() })
 }

@@ -190,3 +190,15 @@ func TestNewRelayGetsTimeToDialASlowBridge(t *testing.T) {
 	s.runFor(time.Second)
 	s.runUntil("it reconnects", s.attachDelay+time.Second, s.isConnected)
 }
+
+func TestSessionsThatShareOneSlotWithoutAStandbyTakeShortTurns(t *testing.T) {
+	s := startWithIsolatedOwners(t, 2)
+	for range 3 * resumeWindow / tickDuration {
+		s.advance()
+		for _, model := range s.sessions {
+			if stall := s.now.Sub(model.healthyTime); stall > 20*time.Second {
+				t.Fatalf("a session has had no path for %v", stall)
+			}
+		}
+	}
+}

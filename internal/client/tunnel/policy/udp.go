@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,10 +43,37 @@ const (
 	udpPreferred udpState = iota
 	// udpSuspect: no match over UDP works, and the evidence points to a block.
 	udpSuspect
-	// udpOnTrial and udpAvoided: something else may be faster, or has proved to be.
+	// udpOnTrial: something else may be faster. In udpSuspended a TCP relay or the standby delivers, and is measured.
 	udpOnTrial
+	udpSuspended
+	// udpAvoided: something else has proved to be faster. In udpLeft it delivers.
 	udpAvoided
+	udpLeft
 )
+
+// udpRule says which matches a client requests and keeps in one udpState.
+type udpRule struct {
+	preferredKind rendezvous.CarrierKind
+	// urgentKinds are requested while no match works.
+	urgentKinds []rendezvous.CarrierKind
+	// maxPreferred bounds the matches of preferredKind that it requests.
+	maxPreferred int
+	// updateMatch is called for each match over UDP.
+	updateMatch func(*Policy, *match)
+}
+
+func (s udpState) getRule() udpRule {
+	const udp, tcp = rendezvous.CarrierWebRTC, rendezvous.CarrierTCP
+	both := []rendezvous.CarrierKind{tcp, udp}
+	return [...]udpRule{
+		udpPreferred: {udp, both[1:], math.MaxInt, (*Policy).resumeMatch},
+		udpSuspect:   {udp, both, 1, (*Policy).resumeMatch}, // One attempt at a time shows whether UDP has returned.
+		udpOnTrial:   {tcp, both, 1, (*Policy).resumeMatch},
+		udpSuspended: {tcp, nil, 1, (*Policy).suspendMatch}, // The client has relays, and no claim to the rank of a resume.
+		udpAvoided:   {tcp, both, math.MaxInt, (*Policy).resumeMatch},
+		udpLeft:      {tcp, both[:1], math.MaxInt, (*Policy).closeMatch},
+	}[s]
+}
 
 // udpBlock is the evidence, since a match over UDP last worked, that the network drops it.
 type udpBlock struct {
@@ -59,8 +87,7 @@ type udpBlock struct {
 
 // udpThrottle is what the trials without UDP have shown.
 type udpThrottle struct {
-	// state is udpOnTrial or udpAvoided, until endTime.
-	state   udpState
+	// The states from udpOnTrial on last until endTime.
 	endTime time.Time
 	// fastTime is when UDP was last not too slow, and demandTime when the traffic last needed more than baseline.
 	fastTime, demandTime, backlogTime time.Time
@@ -81,22 +108,7 @@ func (p *Policy) hasHealthy(isKind func(*match) bool) bool {
 	return slices.ContainsFunc(filterItems(p.matches, isKind), (*match).isHealthy)
 }
 
-func (p *Policy) getPreferredKind() rendezvous.CarrierKind {
-	return [...]rendezvous.CarrierKind{udpOnTrial: rendezvous.CarrierTCP, udpAvoided: rendezvous.CarrierTCP}[p.udpState]
-}
-
-// listUrgentKinds returns the kinds to request while no match works.
-func (p *Policy) listUrgentKinds() []rendezvous.CarrierKind {
-	switch {
-	case p.hasLeftUDP && p.udpState == udpOnTrial:
-		return nil // The client has suspended relays, and no claim to the rank of a resume.
-	case p.hasLeftUDP:
-		return []rendezvous.CarrierKind{rendezvous.CarrierTCP}
-	case p.udpState == udpPreferred:
-		return []rendezvous.CarrierKind{rendezvous.CarrierWebRTC}
-	}
-	return []rendezvous.CarrierKind{rendezvous.CarrierTCP, rendezvous.CarrierWebRTC}
-}
+func (p *Policy) getPreferredKind() rendezvous.CarrierKind { return p.udpState.getRule().preferredKind }
 
 // isRetest reports whether the attempt m only shows if UDP has returned, since a TCP relay carries the traffic.
 func (p *Policy) isRetest(m *match) bool {
@@ -110,15 +122,14 @@ func (p *Policy) updateUDPState() {
 	}
 	switch {
 	case !p.hasPassed(p.udpThrottle.endTime):
-		p.updateUDPTrial()
-		p.udpState = p.udpThrottle.state
+		p.udpState = p.advanceUDPTrial()
 	case worksOverUDP:
-		p.udpState, p.hasLeftUDP = p.startDueUDPTrial(), false
+		p.udpState = p.startDueUDPTrial()
 	default:
-		p.udpState, p.udpThrottle.fastTime, p.hasLeftUDP = p.assessUDPBlock(), p.now, false
+		p.udpState, p.udpThrottle.fastTime = p.assessUDPBlock(), p.now
 	}
 	for _, m := range filterItems(p.matches, (*match).isUDP) {
-		p.updateSuspension(m)
+		p.udpState.getRule().updateMatch(p, m)
 	}
 }
 
@@ -178,7 +189,7 @@ func (p *Policy) startDueUDPTrial() udpState {
 	if p.now.Sub(t.endTime) > narrowLinkDelay {
 		t.successCount = 0
 	}
-	t.state, t.endTime = udpOnTrial, p.now.Add(p.scaleTimeout(udpTrialDuration, 24))
+	t.endTime = p.now.Add(p.scaleTimeout(udpTrialDuration, 24))
 	t.fastTime, t.baseline, t.collapseRate = p.now, max(observed.Rate, minSteadyRate), 0
 	t.earliestTrialTime = p.now.Add(getBackoffDelay(minUDPTrialDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
 	t.nextTrialTime = p.now.Add(getBackoffDelay(narrowLinkDelay, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
@@ -186,32 +197,43 @@ func (p *Policy) startDueUDPTrial() udpState {
 	return udpOnTrial
 }
 
-// updateUDPTrial compares a slow transfer with and without UDP, one after the other: beside a
-// throttled path the session's congestion control holds a faster one back.
-func (p *Policy) updateUDPTrial() {
+// advanceUDPTrial returns the next state. It compares a slow transfer with and without UDP, one after the
+// other: beside a throttled path the session's congestion control holds a faster one back.
+func (p *Policy) advanceUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
 	if observed.BacklogDuration > 0 {
 		t.backlogTime, t.demandTime = p.now, p.now
 	} else if observed.Rate > t.baseline {
 		t.demandTime = p.now
 	}
-	hadLeftUDP := p.hasLeftUDP
-	p.hasLeftUDP = p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
-	switch {
-	case t.state == udpAvoided:
-		if t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger) {
-			t.endTime = p.now // A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
+	hasAlternative := p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
+	switch p.udpState {
+	case udpOnTrial:
+		if hasAlternative {
+			t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
+			return udpSuspended
+		} else if observed.Rate < minUDPTrialGain*max(t.baseline, bulkRate) {
+			return udpOnTrial // Otherwise UDP has recovered before the client could leave it.
 		}
-	case !p.hasLeftUDP:
-		if hadLeftUDP || observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
-			t.endTime = p.now // The other carrier has failed, or UDP has recovered before the client could leave it.
+	case udpSuspended:
+		if !hasAlternative {
+			break
+		} else if observed.Rate < minUDPTrialGain*t.baseline {
+			return udpSuspended
 		}
-	case !hadLeftUDP:
-		t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
-	case observed.Rate >= minUDPTrialGain*t.baseline:
-		t.state, t.endTime = udpAvoided, p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
+		t.endTime = p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
 		t.nextTrialTime, t.earliestTrialTime, t.failureCount, t.successCount = time.Time{}, time.Time{}, 0, t.successCount+1
+		return udpLeft
+	default:
+		if t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger) {
+			break // A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
+		} else if hasAlternative {
+			return udpLeft
+		}
+		return udpAvoided
 	}
+	t.endTime = p.now
+	return udpPreferred
 }
 
 // canStandbyReplaceUDP reports whether a slow transfer runs, no TCP relay was to be had, and every session has a standby.
@@ -229,19 +251,20 @@ func (p *Policy) hasTriedFreshMatch() bool {
 	})
 }
 
-// updateSuspension ends the paths over m at once, since the session prefers even a retiring one to its
+// suspendMatch ends the paths over m at once, since the session prefers even a retiring one to its
 // standby. The slot is kept until the trial has succeeded, so that a failed one costs no rendezvous.
-func (p *Policy) updateSuspension(m *match) {
-	switch {
-	case !p.hasLeftUDP:
-		if m.state == matchSuspended {
-			m.state, m.silentTime = matchVerified, p.now.Add(p.getReplyTimeout())
-		}
-	case p.udpState == udpAvoided || m.state < matchVerified:
+func (p *Policy) suspendMatch(m *match) {
+	if m.state < matchVerified {
 		p.closeMatch(m)
-	default:
-		m.state, m.silentTime, m.fault = max(m.state, matchSuspended), time.Time{}, faultNone
-		p.closePaths(m)
-		p.transfer = transfer{} // Its measurements were those of UDP.
+		return
+	}
+	m.state, m.silentTime, m.fault = max(m.state, matchSuspended), time.Time{}, faultNone
+	p.closePaths(m)
+	p.transfer = transfer{} // Its measurements were those of UDP.
+}
+
+func (p *Policy) resumeMatch(m *match) {
+	if m.state == matchSuspended {
+		m.state, m.silentTime = matchVerified, p.now.Add(p.getReplyTimeout())
 	}
 }

@@ -268,9 +268,25 @@ func TestPacedFlowStaysOffUDPOnlyAfterItsSecondTrial(t *testing.T) {
 	for _, expectsStandby := range []bool{false, true} {
 		s.udpRate = policedRate / 2
 		s.startTransfer()
-		s.runUntil("it has caught up", 15*time.Second, func() bool { return s.policy.udpState == udpAvoided })
+		s.runUntil("it has caught up", 15*time.Second, func() bool { return s.policy.udpState == udpLeft })
 		s.backlogTime, s.getCurrent().rate = time.Time{}, policedRate
 		s.runFor(standbyLinger + 3*time.Second)
 		s.expectOnStandby(expectsStandby)
+	}
+}
+
+func TestThrottledUDPServesAgainWhileTheTCPRelayIsLost(t *testing.T) {
+	for _, lossState := range []udpState{udpSuspended, udpLeft} {
+		s := startConnected(t, 1)
+		s.tcpSlotCount, s.udpRate = 1, policedRate
+		s.startTransfer()
+		s.runUntil("it has left UDP", 15*time.Second, func() bool { return s.policy.udpState == lossState })
+		s.runFor(tickDuration)
+		s.tcpSlotCount = -1
+		for _, m := range s.matches {
+			m.isClosed = m.isClosed || m.isTCP()
+		}
+		s.runFor(2 * tickDuration)
+		s.runUntil("it is on UDP", 2*time.Second, s.isOnUDPAlone)
 	}
 }
