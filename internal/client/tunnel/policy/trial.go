@@ -29,8 +29,9 @@ const (
 	minSpareShare = 0.375
 	// A relay that does not limit its path is taken to have headroomFactor times that path's rate.
 	headroomFactor = 2
-	// After a loss, the client adds relays while they give less than minRecoveredShare of the earlier rate.
-	minRecoveredShare = 0.5
+	// After a loss, the client adds relays while the widest has less than minRecoveredShare of the earlier rate.
+	// A narrower one would fall below a quarter as soon as another user shares it.
+	minRecoveredShare = 0.6
 	// Many relays are slower than a quarter of minFastRate, in bytes per second.
 	minFastRate = 250_000
 	// Further matches stay for transferEndDelay after the relays were last the limit, which spans the
@@ -235,7 +236,8 @@ func (p *Policy) measureTrial(observed SessionObserved, working []*match) trialR
 			return resultGrown
 		}
 	case trialLostRelay:
-		if observed.NeedsCapacity && observed.Rate < minRecoveredShare*t.baseline && t.targetCount < maxPendingMatches {
+		// working has the widest first, and only that one stays.
+		if len(working) > 0 && working[0].estimateCapacity() < minRecoveredShare*t.baseline && t.targetCount < maxPendingMatches {
 			t.targetCount, t.trialTime = t.targetCount+1, p.now
 			return resultPending
 		}

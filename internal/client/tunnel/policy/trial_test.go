@@ -179,6 +179,23 @@ func TestFadeCostsAFastTransferNoMatch(t *testing.T) {
 	}
 }
 
+func TestTwoReplacementsThatFillTheLinkOnlyTogetherAreNotEnough(t *testing.T) {
+	s := startWithStandby(t, 1)
+	s.linkRate = 2 * minFastRate
+	s.startTransfer()
+	s.runFor(10 * time.Second)
+	s.prepareRelay = func(m *matchModel) {
+		if s.grantCount < 3 {
+			m.rate = 0.45 * s.linkRate
+		}
+	}
+	s.getFirstMatch().isClosed = true
+	s.runFor(time.Minute)
+	if rate := s.getRelayRate(); len(s.matches) != 1 || rate < s.linkRate {
+		t.Errorf("%d relays can carry %.0f bytes/s, expected one with at least %.0f", len(s.matches), rate, s.linkRate)
+	}
+}
+
 func TestFastTransferAddsReplacementsUntilOneIsWide(t *testing.T) {
 	s := startWithStandby(t, 1)
 	s.linkRate = 2 * minFastRate
