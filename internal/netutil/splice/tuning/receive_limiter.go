@@ -80,7 +80,13 @@ func (l *ReceiveLimiter) SyscallConn() (syscall.RawConn, error) {
 	if err != nil || !l.isEnabled {
 		return rawSocket, err
 	}
-	return lockingRawConn{rawSocket, func(descriptor uintptr) { lockReceiveBuffer(descriptor, l.restoredSize) }}, nil
+	locking := &lockingRawConn{RawConn: rawSocket}
+	locking.readLocked = func(descriptor uintptr) bool {
+		lockReceiveBuffer(descriptor, l.restoredSize)
+		defer unlockReceiveBuffer(descriptor)
+		return locking.read(descriptor)
+	}
+	return locking, nil
 }
 
 // RecordRead counts a read of size bytes for the stream, and grows the window if that limits the stream.
@@ -179,13 +185,11 @@ func (l *ReceiveLimiter) growWindow(window int) {
 // are inside the window, and their sender backs off exponentially.
 type lockingRawConn struct {
 	syscall.RawConn
-	lockBuffer func(descriptor uintptr)
+	// readLocked wraps read, which is the argument of the current Read. A closure would allocate each time.
+	read, readLocked func(descriptor uintptr) bool
 }
 
-func (c lockingRawConn) Read(read func(descriptor uintptr) bool) error {
-	// Control fails only on a closed socket, as Read then does.
-	_ = c.Control(c.lockBuffer)
-	err := c.RawConn.Read(read)
-	_ = c.Control(unlockReceiveBuffer)
-	return err
+func (c *lockingRawConn) Read(read func(descriptor uintptr) bool) error {
+	c.read = read
+	return c.RawConn.Read(c.readLocked)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -39,14 +40,17 @@ func limitReceiveBuffer(socket *net.TCPConn, minSize int) (size int) {
 // lockReceiveBuffer forbids the kernel to resize the buffer. A size of 0 keeps the current one.
 func lockReceiveBuffer(descriptor uintptr, size int) {
 	if size > 0 {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, size/2) // The kernel doubles it.
+		setSocketOption(descriptor, unix.SO_RCVBUF, int32(size/2)) // The kernel doubles it.
 	} else {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BUF_LOCK, unix.SOCK_RCVBUF_LOCK)
+		setSocketOption(descriptor, unix.SO_BUF_LOCK, unix.SOCK_RCVBUF_LOCK)
 	}
 }
 
-func unlockReceiveBuffer(descriptor uintptr) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+func unlockReceiveBuffer(descriptor uintptr) { setSocketOption(descriptor, unix.SO_BUF_LOCK, 0) }
+
+// setSocketOption runs twice for each read, so it is a raw call, for the reason in package rawconn. limitReceiveBuffer has tested the option.
+func setSocketOption(descriptor, option uintptr, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
 
 // growReceiveWindow enlarges an unlocked buffer by a low-water mark, which unlike SO_RCVBUF may exceed rmem_max.
