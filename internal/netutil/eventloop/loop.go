@@ -34,6 +34,9 @@ type Loop struct {
 	// startTime is the origin of all times in the loop and its tasks.
 	startTime      time.Time
 	maxWorkerCount int
+	// A receive from workerStarts gives an extra worker its next run. closed ends those that wait.
+	workerStarts, closed chan struct{}
+	closeOnce            sync.Once
 
 	// No callback runs under any of the mutexes. Workers take the last two for nearly every task,
 	// so neither is held for long: workers that have to sleep for one form a convoy.
@@ -59,7 +62,7 @@ type Loop struct {
 
 // New starts a loop. The caller calls Close.
 func New() (*Loop, error) {
-	l := &Loop{startTime: time.Now(), maxWorkerCount: runtime.GOMAXPROCS(0), alarmTime: never}
+	l := &Loop{startTime: time.Now(), maxWorkerCount: runtime.GOMAXPROCS(0), alarmTime: never, workerStarts: make(chan struct{}), closed: make(chan struct{})}
 	if err := l.poller.start(l.serveEvents); err != nil {
 		return nil, err
 	}
@@ -73,6 +76,7 @@ func (l *Loop) Close() {
 	l.timerMutex.Lock()
 	defer l.timerMutex.Unlock()
 	l.poller.stop()
+	l.closeOnce.Do(func() { close(l.closed) })
 }
 
 func (l *Loop) getTime() time.Duration { return time.Since(l.startTime) }
@@ -96,8 +100,20 @@ func (l *Loop) serveEvents() {
 	}
 }
 
-// runExtraWorker ends when no task is ready. workerCount already includes it.
+// runExtraWorker waits between its runs, since a new goroutine would have to grow its stack each time.
 func (l *Loop) runExtraWorker() {
+	for {
+		l.runReadyTasks()
+		select {
+		case <-l.workerStarts:
+		case <-l.closed:
+			return
+		}
+	}
+}
+
+// runReadyTasks ends when no task is ready. workerCount already includes its caller.
+func (l *Loop) runReadyTasks() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.runTimeSlice() {
@@ -149,7 +165,11 @@ func (l *Loop) addWorkerIfLate(now time.Duration) {
 	}
 	l.workerCount++
 	l.workerStartTime = now
-	go l.runExtraWorker()
+	select {
+	case l.workerStarts <- struct{}{}:
+	default:
+		go l.runExtraWorker()
+	}
 }
 
 // pollEvents needs pollMutex. Its caller runs the tasks that become ready.
