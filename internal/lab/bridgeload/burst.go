@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// redialSpread is the time over which the relays of a lost bridge dial another.
+	// redialSpread is the time over which the users of a lost bridge arrive.
 	redialSpread = 250 * time.Millisecond
 	// A carrier or a session that the bridge refuses is tried again after retryDelay, for up to retryTimeout.
 	retryDelay, retryTimeout = 500 * time.Millisecond, time.Minute
@@ -22,7 +22,7 @@ const (
 
 // BurstResult describes the loss of another bridge. Its latencies are above the propagation delay.
 type BurstResult struct {
-	// Open is a new stream of an established user. Arrival includes a carrier and a session.
+	// Open is a new stream of an established user. Arrival includes a session.
 	Open, Arrival Latency
 	Delays
 	// CPUSeconds is what all bridges used above their steady rate.
@@ -30,6 +30,7 @@ type BurstResult struct {
 }
 
 // runBurst makes each of users open a stream in the same instant, while arrivals connect and open theirs.
+// An arrival creates its session over a standing link, as on the standby. Its relays then dial.
 func (g *generator) runBurst(ctx context.Context, users, arrivals []*user, steadyCores float64) (BurstResult, error) {
 	before, beforeErr := g.cluster.sampleUsage(ctx)
 	g.takeDelays()
@@ -43,10 +44,14 @@ func (g *generator) runBurst(ctx context.Context, users, arrivals []*user, stead
 		group.Go(func() error {
 			dialTime := startTime.Add(rand.N(redialSpread))
 			time.Sleep(time.Until(dialTime))
-			if err := g.addPathsWithRetries(ctx, u); err != nil {
-				return err
+			err := g.addPathWithRetries(ctx, u, 0, true)
+			if err == nil {
+				group.Go(func() error { return g.timeShortStream(ctx, u.session, dialTime, u.newRecorder(&arrived, 4)) })
 			}
-			return g.timeShortStream(ctx, u.session, dialTime, u.newRecorder(&arrived, 4))
+			for pathIndex := 0; err == nil && pathIndex < len(u.links); pathIndex++ {
+				err = g.addPathWithRetries(ctx, u, pathIndex, false)
+			}
+			return err
 		})
 	}
 	err := errors.Join(beforeErr, group.Wait(), backoff.Sleep(ctx, surgeTailDuration))
@@ -58,16 +63,13 @@ func (g *generator) runBurst(ctx context.Context, users, arrivals []*user, stead
 	return result, errors.Join(err, afterErr)
 }
 
-func (g *generator) addPathsWithRetries(ctx context.Context, u *user) error {
-	deadline := time.Now().Add(retryTimeout)
-	for pathIndex := 0; pathIndex < len(u.links); {
-		if err := g.addPath(ctx, u, pathIndex); err == nil {
-			pathIndex++
-		} else if time.Now().After(deadline) || backoff.Sleep(ctx, retryDelay) != nil {
+func (g *generator) addPathWithRetries(ctx context.Context, u *user, pathIndex int, isLinked bool) error {
+	for deadline := time.Now().Add(retryTimeout); ; {
+		err := g.addPath(ctx, u, pathIndex, isLinked)
+		if err == nil || time.Now().After(deadline) || backoff.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // timeShortStream records the time from startTime until a stream is open, and then ends the stream.
