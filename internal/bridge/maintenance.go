@@ -51,7 +51,9 @@ func (n *node) runMaintenance(ctx context.Context) {
 		totalDelay += now.Sub(wakeTime)
 		isDue := now.Sub(intervalStart) >= maintenanceInterval
 		isLate := n.isStarved(now.Sub(wakeTime))
-		m.starvation.AddProbe(probeInterval+now.Sub(wakeTime), cputime.Read()-startCPUTime, isLate)
+		elapsed, cpuTime := probeInterval+now.Sub(wakeTime), cputime.Read()-startCPUTime
+		m.starvation.AddProbe(elapsed, cpuTime, isLate)
+		n.usesOverOneCore.Store(cpuTime > elapsed)
 		if isLate {
 			m.delayedAt = now
 		}
@@ -143,6 +145,10 @@ func (n *nodeState) isShortOfCPU() bool {
 	starvationTime := n.starvationTime.Load()
 	return starvationTime != nil && n.isStarved(time.Since(*starvationTime))
 }
+
+// throttlesHandshakes is false for a node whose own work fills several cores, as when the users of a lost bridge
+// arrive. Their handshakes are a tenth of that work, and the number of workers bounds their share.
+func (n *nodeState) throttlesHandshakes() bool { return n.isShortOfCPU() && !n.usesOverOneCore.Load() }
 
 // getFairShare returns each session's limit in bytes per second, or 0 unless the node is overloaded.
 func (o *sessionOwner) getFairShare() float64 { return float64(o.fairShare.Load()) }

@@ -40,6 +40,8 @@ type nodeState struct {
 	isStarved       func(schedulingDelay time.Duration) bool
 	// starvationTime is when the node is short of CPU, unless maintenance postpones it.
 	starvationTime atomic.Pointer[time.Time]
+	// usesOverOneCore is from the last probe.
+	usesOverOneCore atomic.Bool
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
 	// ctx ends after the drain.

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// taskQueueSize is a few tenths of a second of work for one core.
-	taskQueueSize = 1024
-	// A starved node uses throttledCPUTime between two handshakes of a worker, which leaves nine
+	// taskQueueSize holds a full node's share of the users of a lost third of the bridges, which is 1.5 s of work for one core.
+	taskQueueSize = standbySessionBurst
+	// A starved node with under a core uses throttledCPUTime between two handshakes of a worker, which leaves nine
 	// tenths of its CPU time to the sessions that exist. The wait ends after maxThrottleDuration.
 	throttledCPUTime    = 4 * time.Millisecond
 	maxThrottleDuration = time.Second
@@ -44,12 +44,12 @@ func (q *taskQueue) addTask(task path.Task, run func()) path.Status {
 }
 
 // run serves each queue with a quarter of the cores at most, until ctx ends.
-func (q *taskQueue) run(ctx context.Context, isShortOfCPU func() bool) {
+func (q *taskQueue) run(ctx context.Context, isThrottled func() bool) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range max(runtime.GOMAXPROCS(0)/4, 1) {
 		workers.Go(func() { runTasks(ctx, q.searches, func() bool { return false }, cputime.Read) })
-		workers.Go(func() { runTasks(ctx, q.handshakes, isShortOfCPU, cputime.Read) })
+		workers.Go(func() { runTasks(ctx, q.handshakes, isThrottled, cputime.Read) })
 	}
 }
 

@@ -52,3 +52,15 @@ func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
 		t.Errorf("a handshake has status %v and a search %v", handshake, search)
 	}
 }
+
+func TestOnlyAStarvedNodeWithUnderACoreThrottlesHandshakes(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		for _, usesOverOneCore := range []bool{false, true} {
+			state := &nodeState{isStarved: func(time.Duration) bool { return isStarved }}
+			state.starvationTime.Store(new(time.Now()))
+			if state.usesOverOneCore.Store(usesOverOneCore); state.throttlesHandshakes() != (isStarved && !usesOverOneCore) {
+				t.Errorf("with isStarved %t and usesOverOneCore %t, throttlesHandshakes is %t", isStarved, usesOverOneCore, state.throttlesHandshakes())
+			}
+		}
+	}
+}
