@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ const (
 type Task struct {
 	loop *Loop
 	run  func()
+	lines atomic.Pointer[[]uintptr]
+	Count int
 
 	// The loop's mutexes guard the fields below.
 	state     taskState
