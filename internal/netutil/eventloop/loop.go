@@ -136,10 +136,6 @@ func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 		l.firstReady, task.next, task.state = task.next, nil, taskRunning
 		l.addWorkerIfLate(now)
 		l.mutex.Unlock()
-		if lines := task.lines.Load(); lines != nil {
-			prefetchLines(*lines)
-		}
-		task.Count++
 		task.run()
 		now = l.getTime()
 		l.mutex.Lock()

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"container/heap"
-	"sync/atomic"
 	"time"
 )
 
@@ -22,8 +21,6 @@ const (
 type Task struct {
 	loop *Loop
 	run  func()
-	lines atomic.Pointer[[]uintptr]
-	Count int
 
 	// The loop's mutexes guard the fields below.
 	state     taskState
