@@ -122,4 +122,33 @@ Three seeds of both benchmarks ran beside 0.3.2, at 36-50% CPU. No stream broke 
 Each remaining miss began with two rendezvous at once, a spare and a resume. One takes 4 s of the link; two took 15-20 s, and often both failed.
 
 Through Chromium relays, two runs of two clients at 10 kbit/s gave a chat p99 of 15.8 and 8.1 s, the second with one rendezvous at a time. In it one offer waited 10.3 s.
-SCTP's setup and its own acknowledgements keep that link two thirds full, so **this case is still not solved.**
+SCTP's setup and its own acknowledgements keep that link two thirds full.
+
+## A browser's setup at 10 kbit/s
+
+`throttled-uplink-browser` has four clients on Chromium relays. Captures showed that a relay's path attached 19 to 23 s after launch, and that the queue from then had not drained when the chat began.
+
+| What a setup sent | Bytes | Change |
+|---|---|---|
+| A response to each of Chromium's 16 checks a second | 1,500 | One for each queue delay. A check of our own that is unanswered after 500 ms counts towards that delay |
+| The DTLS flight and its Finished, three times each | 1,600 | Repeats wait for four queue delays |
+| An `ack` for each repetition of the relay's `hop` | 500 | One, and then one every 3.2 s |
+| SCTP's cookie before every datagram, and a restart after each timeout of the browser | 90 each; 280 each | Neither behind a queue |
+| An offer and a front connection in advance, because the queue made a path late. Its STUN requests timed out and started a classification | 4,000 | Not while throttled |
+| The attach signal, up to 11 times | 3,600 | A path whose ICE round trip exceeds 1 s starts from a guess of 2 s |
+
+| Build, at 41-56% CPU | Chat p99 of each run, s | Slowest download, Mbit/s |
+|---|---|---|
+| Before | 8.0, 10.6, 10.2; healthy paths closed in two runs | 0.24 |
+| The first four rows | 5.5 | 0.27 |
+| And the fifth | 4.2, 4.4, 9.2, 5.4 | 0.27 |
+| **All six** | 5.2, 4.2, 3.4 | 0.25 |
+| The first five, and a SACK every 600 ms instead of 300 | 5.9, 4.4 | 0.20 |
+| The same every 900 ms | 6.3, 13.2 | 0.15 |
+| All six, and six optimistic SACKs when the window is full | 5.6, 4.2, 3.9, with a p50 of 1.2 instead of 0.6 | |
+| All six, and a restart at most every 3 s | 2.6, 3.4, 5.9, with a p50 of 1.1 and a third of the rate | |
+
+The last two rows ran six networks on three cores, which may explain their p50. No offer waited for 10 s in any row.
+
+Wrong guess: that SACKs were the cause. Rarer ones freed a quarter of the link, but replies then waited longer in the browser's own queue.
+What remains is the spare, which the client requests when the chat begins. Its 5 kB take 4 s of the link.

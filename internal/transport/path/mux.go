@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -46,6 +47,14 @@ func (m *Mux) isReliable() bool {
 	m.deliveryMutex.Lock()
 	defer m.deliveryMutex.Unlock()
 	return m.traits.IsReliable
+}
+
+// getRelayRoundTrip returns 0 for a carrier without a relay.
+func (m *Mux) getRelayRoundTrip() time.Duration {
+	if conn, hasRelay := m.conn.(carrier.ClientConn); hasRelay {
+		return conn.GetRoundTrip()
+	}
+	return 0
 }
 
 // Done is closed when the carrier and all of its channels have ended.

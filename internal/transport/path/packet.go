@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -175,8 +176,9 @@ func newProtection(channel uint8, id pathID, sendSecret, receiveSecret secret) *
 	}
 }
 
-func (p *protection) addPath(target *session.Session, writer session.PacketWriter, traits session.PathTraits) (*session.Path, error) {
+func (p *protection) addPath(target *session.Session, writer session.PacketWriter, traits session.PathTraits, firstHopRTT time.Duration) (*session.Path, error) {
 	return target.AddPath(writer, session.PathOptions{
 		ID: uint64(p.id), MinPacketSize: carrier.MinDatagramSize - Overhead, MaxPacketSize: carrier.MaxDatagramSize - Overhead, PathTraits: traits,
+		FirstHopRTT: firstHopRTT,
 	})
 }
