@@ -84,7 +84,19 @@ retransmit, which raises the jitter, and the noise derived from it hid the queue
 | 3; 15 ms | 0.39-0.94, six runs | 0.76 |
 | 2; 25 ms | 0.51, 0.70 | 0.75 |
 
-The chosen row costs the downloads above nothing: 0.89, 0.89 and 0.83 of direct TCP afterwards. The volunteer's share is bimodal, for a reason that was not found.
+The chosen row costs the downloads above nothing: 0.89, 0.89 and 0.83 of direct TCP afterwards. The volunteer's share was still bimodal.
+
+Traces of each round trip showed why. The low runs had a second path through the same relay, which joined after the upload had begun. Its base delay included the queue, so its startup overflowed the uplink.
+Each overflow stopped the TCP hop for a moment, and the least delay of an interval then showed no queue, for up to 20 s. An ordered path now also tracks the delay that three samples in five have in both directions.
+Random loss on the access link delays fewer acknowledgements than that.
+
+That exposed the opposite fault: users got as little as 0.2 Mbit/s. BBR spaces packet pairs at 2.9 times the path's own rate, so a reserved 36% of the measured capacity only kept whatever rate the path had. An ordered path reserves 44%.
+
+| Eight seeds each, at 30-55% CPU | Volunteer's share | User's Mbit/s |
+|---|---|---|
+| Before, two rounds | 0.63-0.90, five of 16 under 0.7 | 0.44-1.55 |
+| The quantile | 0.85-0.91 | 0.39-0.62 |
+| **And the reserve** | 0.83-0.86 | 0.59-0.73 |
 
 ## Not built
 

@@ -17,6 +17,8 @@ const (
 	// The pacing gain is probingGain plus growthGain times the estimate's growth, up to maxOrderedGain.
 	// Behind a standing queue it is drainingGain plus that growth.
 	probingGain, growthGain, maxOrderedGain, drainingGain = 1.1, 2, 2.5, 0.95
+	// A retransmission can hide the growth of one sample, so growth falls by at most growthDecay in a round trip.
+	growthDecay = 0.8
 )
 
 // retransmissionTolerance says how much delay an ordered path attributes to retransmissions, in units of its jitter.
@@ -62,7 +64,7 @@ func (o *orderedRate) endRoundTrip(now monotime.Time, deliveredBytes uint32, isB
 		return
 	}
 	sample := float64(deliveredBytes-oldest.deliveredBytes) / now.Sub(oldest.at).Seconds()
-	o.growth = min(max(sample/max(o.getEstimate(), 1)-1, 0), 1)
+	o.growth = min(max(sample/max(o.getEstimate(), 1)-1, growthDecay*o.growth), 1)
 	copy(o.samples[1:], o.samples[:])
 	o.samples[0] = float32(sample)
 }

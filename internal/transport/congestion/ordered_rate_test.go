@@ -60,3 +60,38 @@ func TestOrderedPathTellsTheRelaysQueueFromRetransmissions(t *testing.T) {
 		}
 	}
 }
+
+// The path's own overflow stops the relay's TCP hop, and the queue is then empty for a moment.
+func TestOrderedPathSeesARelayQueueThatOftenEmpties(t *testing.T) {
+	const baseDelay, relayQueue, ackInterval = 85 * time.Millisecond, 70 * time.Millisecond, 30 * time.Millisecond
+	for queuedCount, isExpected := range map[int]bool{3: false, 7: true} {
+		path := NewPathLimit(CarrierReliable, 12*PacketSize, 2*baseDelay)
+		delay, now := &path.delay, monotime.Time(0)
+		delay.jitter = 130 * time.Millisecond
+		for index := range 160 {
+			sample := baseDelay
+			if index%8 >= 8-queuedCount {
+				sample += relayQueue
+			}
+			now = now.Add(ackInterval)
+			delay.addForwardSample(now, sample)
+			delay.addReverseSample(now, sample)
+		}
+		if shown := delay.getRelayQueue(NewBaseline(), false); (shown > maxRelayQueue) != isExpected {
+			t.Errorf("with %d of 8 samples queued, the relay's queue shows as %s", queuedCount, shown)
+		}
+	}
+}
+
+func TestOrderedRateKeepsGrowingThroughOneRetransmission(t *testing.T) {
+	var rate orderedRate
+	var now monotime.Time
+	deliveredBytes := uint32(0)
+	for _, byteCount := range []uint32{10e3, 20e3, 40e3, 80e3, 0} {
+		now, deliveredBytes = now.Add(100*time.Millisecond), deliveredBytes+byteCount
+		rate.endRoundTrip(now, deliveredBytes, true)
+	}
+	if gain := rate.getPacingRate(0, false) / rate.getEstimate(); gain < 2 {
+		t.Errorf("the gain after one round trip without delivery is %.2f, expected at least 2", gain)
+	}
+}

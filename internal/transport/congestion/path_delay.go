@@ -26,6 +26,8 @@ const (
 	// queue spans orderedReverseFactor times the jitter, which outlasts a retransmission.
 	minOrderedNoise      = 15 * time.Millisecond
 	orderedReverseFactor = 2
+	// sharedQueue moves by these steps, and so settles where three samples in five exceed it.
+	sharedQueueRise, sharedQueueFall = 2 * time.Millisecond, 3 * time.Millisecond
 	// A delay that rises at once and then stays within routeTolerance for routeRoundCount
 	// round trips is a longer route. Another flow's queue rises and falls.
 	routeTolerance  = 2 * time.Millisecond
@@ -44,7 +46,10 @@ type pathDelay struct {
 	// medianStep is the median change between two reverse delays. Unlike jitter, it does not rise when
 	// a full uplink makes the relay's TCP hop retransmit.
 	medianStep time.Duration
-	ackCount   int
+	// sharedQueue is the delay that most packets of an ordered path have in both directions. An overflow at the relay
+	// stops its TCP hop for a moment in each round trip, and the least delay then shows no queue.
+	sharedQueue time.Duration
+	ackCount    int
 	// The forward queue has been constantQueue since constantAt, and was last short at shortAt.
 	constantQueue       time.Duration
 	constantAt, shortAt monotime.Time
@@ -70,7 +75,9 @@ func (d *pathDelay) getRelayQueue(others Baseline, isLossy bool) time.Duration {
 	if d.isOrdered {
 		// Its loss does not show, and an overflow at the relay raises the jitter above that queue.
 		reverseNoise = min(noise, max(medianNoiseFactor*d.medianStep, minOrderedNoise))
-	} else if isLossy {
+		return max(min(queue, d.reverse.getQueue())-reverseNoise, d.sharedQueue-minOrderedNoise)
+	}
+	if isLossy {
 		reverseNoise = min(noise, max(medianNoiseFactor*d.medianStep, minNoise))
 	}
 	return max(min(queue, d.reverse.getQueue())-reverseNoise, queue-others.peakQueue-noise)
@@ -101,6 +108,11 @@ func (d *pathDelay) addReverseSample(now monotime.Time, delay time.Duration) {
 		interval *= orderedReverseFactor
 	}
 	d.reverse.addSample(now, delay, max(d.baseRTT/2, interval))
+	if min(d.forward.previous-d.forward.getBase(), delay-d.reverse.getBase()) > d.sharedQueue {
+		d.sharedQueue += sharedQueueRise
+	} else {
+		d.sharedQueue = max(d.sharedQueue-sharedQueueFall, 0)
+	}
 	if d.ackCount < firstAckCount {
 		d.ackCount, d.jitter = d.ackCount+1, max(d.jitter, min(d.reverse.step, maxJitterAllowance))
 	}
