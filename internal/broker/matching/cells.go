@@ -1,8 +1,6 @@
 package matching
 
 import (
-	"time"
-
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/broker/pool"
 	"pathfrost.org/pathfrost/internal/cluster/cell"
@@ -15,13 +13,13 @@ import (
 //	outcome                         the relay's cell
 //	first post of an answer         the own cell, the relay's and the offer's
 //	repost of an answer             the same, and all others with the next summary
-//	slot counts, waitlistSummary    all other cells, every summaryInterval
+//	slot counts, waitlistSummary    all other cells, every summaryTicks
 //
 // Every node thus sees one pool and one queue, and may claim a slot in any cell. Reposts reach every
 // node, so that a client finds its answer in whichever cell its next request arrives.
 
-// summaryInterval leaves membership.PeerTimeout room for a round trip of 500 ms.
-const summaryInterval = 200 * time.Millisecond
+// summaryTicks is 200 ms, which leaves membership.PeerTimeout room for a round trip of 500 ms.
+const summaryTicks = 4
 
 // cellTable assigns the members to cells.
 type cellTable struct {
@@ -36,8 +34,6 @@ type cellTable struct {
 	remotePeers []remotePeer
 	// deferredAnswers are the reposts since the last summary.
 	deferredAnswers []deferredAnswer
-	// summaryTime is the start of the summaryInterval that has had its summary.
-	summaryTime time.Time
 	// summarizedResumeGroups are those for which resumes waited at the last summary.
 	summarizedResumeGroups signaling.GroupSet
 	// isSummaryEmpty means that the last summary had no waiter and no recent admission.
@@ -124,15 +120,14 @@ func (e *Engine) distributeAnswer(answer Answer, isRepost bool) {
 
 // sendSummaries runs at each tick. A summary is early if resumes have begun to wait for a
 // group, so that other cells leave them the slots that bridges take back.
-func (e *Engine) sendSummaries(intervalStart time.Time) {
+func (e *Engine) sendSummaries() {
 	if len(e.cells.remotePeers) == 0 {
 		return
 	}
 	t, resumeGroups := &e.cells, e.waitlist.trees[signaling.RankResume].counts.listGroups()
-	if intervalStart.Equal(t.summaryTime) && resumeGroups&^t.summarizedResumeGroups == 0 {
+	if e.tickCount%summaryTicks != 0 && resumeGroups&^t.summarizedResumeGroups == 0 {
 		return
 	}
-	t.summaryTime = intervalStart
 	remoteCells := t.all &^ cell.NewSet(t.own)
 	for _, deferred := range t.deferredAnswers {
 		e.sendToCells(remoteCells&^deferred.sentCells, answerMessage{deferred.Answer})
