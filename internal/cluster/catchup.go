@@ -14,6 +14,8 @@ const (
 	catchUpTimeout = 20 * time.Second
 	// catchUpDelayPerNode lengthens the interval between attempts, each of which dials every node.
 	catchUpDelayPerNode = 200 * time.Millisecond
+	// One attempt in fullCatchUpPeriod dials every node, in case a peer that has caught up cannot dial this one.
+	fullCatchUpPeriod = 8
 )
 
 // syncAllPeers calls handleResult for each of nodes but this one, concurrently. vote is nil unless the peer gave one.
@@ -51,7 +53,8 @@ func (m *Member) IsCaughtUp() bool {
 
 // CatchUp copies the manifests and reservations of all peers. IsCaughtUp becomes true if those that answer
 // are a quorum, and the voters have not changed meanwhile. It then tells the peers that are not caught up.
-func (m *Member) CatchUp(ctx context.Context, caller Caller) {
+// It returns the peers that gave no answer.
+func (m *Member) CatchUp(ctx context.Context, caller Caller) (silentPeers []Node) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	view := m.View()
@@ -59,6 +62,7 @@ func (m *Member) CatchUp(ctx context.Context, caller Caller) {
 	var unverifiedPeers []Node
 	m.syncAllPeers(ctx, caller, view.Nodes, func(node Node, vote *Vote, err error) {
 		if vote == nil || err != nil {
+			silentPeers = append(silentPeers, node)
 			return
 		}
 		if answerCount++; !slices.Contains(vote.CaughtUpSets, voterSetID) {
@@ -70,6 +74,21 @@ func (m *Member) CatchUp(ctx context.Context, caller Caller) {
 	if m.finishCatchUp(voterSetID, answerCount, 1+len(unverifiedPeers)) {
 		m.syncAllPeers(ctx, caller, unverifiedPeers, func(Node, *Vote, error) {})
 	}
+	return silentPeers
+}
+
+// areAllSilent reports whether there are peers, and none of them answers.
+func (m *Member) areAllSilent(ctx context.Context, peers []Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	areSilent := len(peers) > 0
+	m.syncAllPeers(ctx, m.callPeer, peers, func(_ Node, vote *Vote, err error) {
+		if vote != nil && err == nil {
+			areSilent = false
+			cancel()
+		}
+	})
+	return areSilent
 }
 
 func (m *Member) adoptReservation(signed []byte) {
@@ -99,16 +118,22 @@ func (m *Member) requestCatchUp() {
 	}
 }
 
-// repeatCatchUp calls CatchUp whenever IsCaughtUp is false, until ctx ends.
+// repeatCatchUp calls CatchUp whenever IsCaughtUp is false, until ctx ends. While the same peers stay silent
+// it mostly dials only those: one of the others that catches up tells this node itself.
 func (m *Member) repeatCatchUp(ctx context.Context) {
-	for ctx.Err() == nil {
+	var silentPeers []Node
+	for lastView, attemptCount := m.View(), 0; ctx.Err() == nil; attemptCount++ {
 		view := m.View()
-		if !m.IsCaughtUp() && !m.IsRevoked() {
-			m.CatchUp(ctx, m.callPeer)
+		if view != lastView || attemptCount%fullCatchUpPeriod == 0 {
+			lastView, silentPeers = view, nil
+		}
+		if !m.IsCaughtUp() && !m.IsRevoked() && !m.areAllSilent(ctx, silentPeers) {
+			silentPeers = m.CatchUp(ctx, m.callPeer)
 		}
 		select {
 		case <-ctx.Done():
 		case <-m.catchUpRequests:
+			silentPeers = nil
 		case <-time.After(fetchInterval + time.Duration(len(view.Nodes))*catchUpDelayPerNode):
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -202,4 +203,25 @@ func TestRefusedSettingsDoNotStopARestart(t *testing.T) {
 	if restarted.WatchSettings(newApply(&applied, "country")) == nil {
 		t.Error("the node starts although neither the current nor the last settings can be applied")
 	}
+}
+
+func TestNodesCatchUpOnceASilentMajorityAnswers(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	c := clustertest.New(t, clustertest.Options{Brokers: 2})
+	// broker-2 answers but never dials, and closes its first connections.
+	early, late := c.Nodes["broker-1"], c.Nodes["broker-2"]
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	servers.Go(func() { _ = early.Member.Serve(t.Context(), early.Listener, nil) })
+	for range 6 {
+		conn, err := late.Listener.Accept()
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+	}
+	if early.Member.IsCaughtUp() {
+		t.Fatal("broker-1 has caught up without an answer")
+	}
+	servers.Go(func() { _ = late.Member.ServeLinks(t.Context(), late.Listener, nil) })
+	require.WaitUntil(t, time.Minute, "broker-1 has caught up", early.Member.IsCaughtUp)
 }
