@@ -19,7 +19,7 @@ import (
 )
 
 // maxProcessCount bounds each role, so that a mistyped count cannot exhaust the machine.
-const maxProcessCount = 200
+const maxProcessCount = 250
 
 // Options are the flags of `pathfrost demo`.
 type Options struct {
