@@ -18,8 +18,8 @@ import (
 // Every node thus sees one pool and one queue, and may claim a slot in any cell. Reposts reach every
 // node, so that a client finds its answer in whichever cell its next request arrives.
 
-// summaryTicks is 200 ms, which leaves membership.PeerTimeout room for a round trip of 500 ms.
-const summaryTicks = 4
+// summaryTicks is 250 ms, a third of membership.PeerTimeout.
+const summaryTicks = 2
 
 // cellTable assigns the members to cells.
 type cellTable struct {

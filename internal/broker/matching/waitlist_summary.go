@@ -16,7 +16,7 @@ const (
 	// summaryTTL is how long the waiters of a silent cell count.
 	summaryTTL = membership.PeerTimeout
 	// summaryReplacementAge is the age from which any node of a cell replaces another's summary.
-	summaryReplacementAge = (summaryTicks + 2) * membership.HeartbeatInterval
+	summaryReplacementAge = (summaryTicks + 1) * membership.HeartbeatInterval
 	// admissionCountScale keeps rounding out of the rate that turnover derives from two counts.
 	admissionCountScale = 16
 	// maxQueueCount is one for each rank, group and value of choice.isFallback.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// HeartbeatInterval bounds the age of what a node knows of a peer.
-	HeartbeatInterval = 50 * time.Millisecond
+	HeartbeatInterval = 125 * time.Millisecond
 	// PeerTimeout is how long a live peer may take to echo a newer heartbeat. It allows
 	// a round trip between continents.
 	PeerTimeout = 750 * time.Millisecond
