@@ -207,30 +207,26 @@ func (p *Policy) advanceUDPTrial() udpState {
 		t.demandTime = p.now
 	}
 	hasAlternative := p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
-	switch p.udpState {
-	case udpOnTrial:
-		if hasAlternative {
-			t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
-			return udpSuspended
-		} else if observed.Rate < minUDPTrialGain*max(t.baseline, bulkRate) {
-			return udpOnTrial // Otherwise UDP has recovered before the client could leave it.
-		}
-	case udpSuspended:
-		if !hasAlternative {
-			break
-		} else if observed.Rate < minUDPTrialGain*t.baseline {
-			return udpSuspended
-		}
+	switch state := p.udpState; {
+	case state >= udpAvoided && t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger):
+		// A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
+	case state >= udpAvoided && hasAlternative:
+		return udpLeft
+	case state >= udpAvoided:
+		return udpAvoided
+	case state == udpSuspended && !hasAlternative:
+	case state == udpSuspended && observed.Rate >= minUDPTrialGain*t.baseline:
 		t.endTime = p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
 		t.nextTrialTime, t.earliestTrialTime, t.failureCount, t.successCount = time.Time{}, time.Time{}, 0, t.successCount+1
 		return udpLeft
-	default:
-		if t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger) {
-			break // A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
-		} else if hasAlternative {
-			return udpLeft
-		}
-		return udpAvoided
+	case observed.BacklogDuration == 0:
+		// The transfer has ended, so the trial shows nothing of the link.
+		t.nextTrialTime = p.now.Add(getBackoffDelay(slowUDPDuration, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
+	case state == udpOnTrial && hasAlternative:
+		t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
+		return udpSuspended
+	case observed.Rate < minUDPTrialGain*max(t.baseline, bulkRate):
+		return state // Otherwise UDP has recovered before the client could leave it.
 	}
 	t.endTime = p.now
 	return udpPreferred

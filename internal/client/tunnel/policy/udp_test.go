@@ -290,3 +290,14 @@ func TestThrottledUDPServesAgainWhileTheTCPRelayIsLost(t *testing.T) {
 		s.runUntil("it is on UDP", 2*time.Second, s.isOnUDPAlone)
 	}
 }
+
+func TestTrialWhoseTransferEndsIsRepeatedWithTheNext(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.udpRate = 10, policedRate
+	s.startTransfer()
+	s.runUntil("it has left UDP", 15*time.Second, func() bool { return s.policy.udpState == udpSuspended })
+	s.backlogTime, s.getCurrent().rate = time.Time{}, 0
+	s.runFor(5 * time.Second)
+	s.startTransfer()
+	s.runUntil("the rate has risen", slowUDPDuration+3*time.Second, func() bool { return s.getCurrent().rate > 4*policedRate })
+}
