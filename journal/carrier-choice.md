@@ -56,11 +56,43 @@ In `udp-cut` the standby and signaling lose their front with the relay. The next
 | The fronts blocked 13 s earlier, two seeds at 39-43% CPU | 0.7; 0.95 and 0.99 s |
 | The standby off: the first row's version; the third row's, at 78% CPU | 10.2; 12.8 s. 8.0; 10.7 s |
 
-The target of 5 s is missed. In one trace with a round trip of 0.4 s, the client took 3.1 s from its offer to an answer through the open front: four round trips for a PING,
+In one trace with a round trip of 0.4 s, the client took 3.1 s from its offer to an answer through the open front: four round trips for a PING,
 1.5 for the SYN, and three for TLS and the offer. The standby's own timeout ended 0.3 s later, and its attach and first data took 1.4 s. A shorter wait for the PING would cost slow fronts handshakes, and was not tried.
 
 A busy front's kernel still answers a SYN, so this adds no handshake under overload. Dialing all fronts whenever the standby is late would be a second faster,
 and was not built: after a site loss every front is late, and each client would add three handshakes. If a censor blocks by server name, the SYN is answered and the old stagger applies.
+
+### The kernel's acknowledgements
+The least is about 2.9 s at that round trip: 0.7 s to notice, two round trips to judge the front, two for TCP and TLS, and 1.5 to attach and deliver.
+The largest waste was the 5.5 round trips of PING and SYN. Both only asked whether the front's kernel answers, which `TCP_INFO` shows for the request itself.
+
+| Step, 18 users on three cores at 47-50% CPU | Stall p50 | p99 |
+|---|---|---|
+| An offer without any acknowledgement for two round trips dials four fronts, and the standby follows to the one that answers | 2.7, 2.8 s | 5.7, 6.6 s |
+| **The front is also checked while the offer waits for STUN** | 2.2 s | 3.3 s |
+
+**Wrong guess:** that the tail of the first row was the policy's wait after a fade. Its offers left exactly 2.0 s after the path was suspect, which is STUN's timeout:
+a chat prepares no offer. Other systems than Linux and Android keep the old timing, as do clients behind a proxy.
+
+### What a trial costs, and what it gets wrong
+| Problem | Cause | Change | Result |
+|---|---|---|---|
+| `narrow-download-policer` got 74-80% of direct TCP, against 90% without trials | Two trials in 72 s. Each cost about 6 s, because the standby stalls behind that policer and the client went back and forth | A trial ends when its carrier fails, or 4 s after it left UDP. The next waits up to 5 min, unless the link has been faster | 80, 84% at 56% CPU; 83, 85, 86% at 40%; 85, 87% at 30% |
+| The standby carried 2.9% of the bytes in a run of `steady` with 65 users | One paced flow caught up on the standby after a burst of loss, which doubled its rate. It stayed for 50 s, and had four fifths of those bytes | The first success lasts only while there is a backlog | The other 64 users had 0.6% |
+| After the first change, a user of pages stayed on throttled UDP: 35 s a page | The page ended during the trial, which counted as failed | Such a trial is repeated after seconds | 4.1 s a page |
+| Throttling to 1 Mbit/s went unnoticed | The threshold of 500 kbit/s | A fall to a quarter that fresh relays do not end starts a trial too | Two users moved after stalls of 17 and 25 s |
+| A trial asked for TCP with the rank of a resume, twice a second | Suspended relays counted as none | No request while the trial measures | One request for each trial |
+
+### The stall when throttling begins
+It is still 14-15 s. The formula adds a third to a gap of 9 to 11 s: 2 s until the rate's meter shows a collapse, 2.5 s of waiting, 1.4 to 2.2 s for the TCP relay, and 2.5 to 4 s of ramp-up on it.
+
+| Wait before the trial | Stall p50; longest | TCP matches that four users take in a fade of 4 s | Their rate |
+|---|---|---|---|
+| 3 s from below 500 kbit/s | 14.5; 17.2 s (56% CPU) | | |
+| **3 s from the start of the collapse** | 13.9; 15.1 s (40%) | 2, and none moves | 2.9 Mbit/s |
+| 1 s from it | 10.9; 12.1 s (42%), and one download did not finish | 12, and three move | 2.7 Mbit/s |
+
+Each is one run. A fade is far more common than the start of a censor's limit, and TCP slots are scarce, so the wait stays.
 
 ## A fast transfer's replacement
 In `standby/bulk` the longest stalls (9.3, 9.3 and 8.9 s) had gaps of only 1 s. The replacement was narrow or shared, and gave under a quarter of the old rate.
@@ -88,11 +120,4 @@ The target of 4 s is still missed. What remains is the ramp-up on the standby an
 The earlier 7 s and 3-4.5% of `steady` did not recur, and were probably those runs' load. A launch is five round trips, none of which the policy waits for.
 
 ## Size of the policy
-| Version | `&&` and `\|\|` | Lines with `if` or `case` | Lines |
-|---|---|---|---|
-| 0.3.2 | 328 | 192 | 2,179 |
-| With the standby | 316 | 248 | 2,708 |
-| With this design | **360** | **278** | 3,021 |
-
-The aim of fewer conditions than 0.3.2 is missed. Deriving one state of UDP in each decision removed nine conditions, and showed stale evidence that the scattered predicates had kept.
-No older rule could go: each still serves a deployment without the standby or without TCP relays.
+This design took the policy from 316 `&&` and `||` to 360. [fault-location.md](fault-location.md#a-second-pass) has the reduction that followed.

@@ -40,6 +40,25 @@ Totals of 300 random fault schedules of 3 minutes, with up to four matches and n
 The faults include bridges that stay silent for minutes, so streams break in every version, several at a time. With one match the broken
 streams were 77 and 107 before, and 90 and 115 after. The draws diverge between versions, and intermediate ones ranged from 77 to 123.
 
+## A second pass
+With the choice of carrier and the fix for very slow owners, the package had 366 operators and 281 lines with `if` or `case`.
+
+| Change | Operators saved |
+|---|---|
+| An idle client has a null session, and the fallback session is derived once. An owner's three flags are one enumeration with a table of rules | 18 in `session.go` |
+| The relays' evidence against an owner is one classification | 8 in `owner.go` |
+| Events reach their match, session or path through one lookup each. One rule, a change of owner, replaces three that asked for a direct route | 9 in `events.go` |
+| Surplus matches are cut from one ordered list | 10 in `request.go` |
+| The session and the relay of a redial are chosen together | 7 in `redial.go` |
+| The result of a check of the brokers is a value, which may be zero | 6 in `broker_link.go` |
+| A trial has a kind and a result | 7 in `trial.go` |
+| The choice of carrier is one enumeration with a table | 2, and 4 branches |
+
+The new rules of [carrier-choice.md](carrier-choice.md) were added at the same time, so the totals are **308 operators, against 328 in 5081176, and 287 branches, against 192**.
+The second aim is missed. The tests cover 99% of the statements, so no branch is dead. Each special case that the standby makes needless still serves a deployment without it, which must not get worse.
+
+**Wrong guess:** that the redial to a new owner should wait 2 s, until the first requests have passed. It then interrupted a relay that already carried the traffic, and six simulations failed.
+
 ## What the tunnel's first tests found
 - After an outage of 57 s, the first carrier to recover made the others count as lost by the owner, since their paths had ended too. They were closed
   after 0.4 s. The timeout now grows with the outage, up to 6 s.

@@ -79,6 +79,12 @@ The third row also slowed the failover of uploads from a blocked front. The slow
 With churn, the chat's p99 was 2.2, 7.8 and 10.1 s on three seeds. Each miss began with two rendezvous at once, which took 15-20 s where one takes 4.
 With one at a time on such a link it was 2.0, 1.8 and 3.0 s.
 
+## Load that the clients added
+On many machines, 20,000 users sent 25,000 offers for spares in the 35 s after a mass loss, of which 14,400 were refused. With an overloaded owner, 6,667 users sent 420 a second for minutes.
+Each followed the brokers' hint. A refused spare now backs off to 2 min if the client has a standby or an overloaded owner: at most 13 offers in five minutes of the simulation.
+
+Each user of a lost bridge also dialed a second front at the first report of silence, because its relay had not been found live yet. It now waits until no relay can confirm the report.
+
 ## Other results
 | Benchmark | 5081176 | Now | Target |
 |---|---|---|---|
