@@ -47,7 +47,8 @@ const (
 type faultRule struct {
 	// isRelayLive means that the relay acknowledges packets, so its slot is worth keeping.
 	isRelayLive bool
-	// A replacement is requested after timeout, and after at least roundTripCount round trips.
+	// hasTimedOut reports whether to request a replacement. It waits for timeout, and for at least roundTripCount round trips.
+	hasTimedOut    func(*Policy, *match) bool
 	timeout        time.Duration
 	roundTripCount int
 	// Each further relay that delivers nothing makes the bridge more likely. While no match works, the timeout
@@ -57,13 +58,14 @@ type faultRule struct {
 }
 
 func (f faultLocation) getRule() faultRule {
-	bridgeRule := faultRule{isRelayLive: true, timeout: minBridgeSilence, roundTripCount: 8, outageShare: 1, maxTimeout: maxBridgeSilence}
+	live, silent := (*Policy).hasLiveRelayTimedOut, (*Policy).hasSilentRelayTimedOut
+	bridgeRule := faultRule{isRelayLive: true, hasTimedOut: live, timeout: minBridgeSilence, roundTripCount: 8, outageShare: 1, maxTimeout: maxBridgeSilence}
 	return [...]faultRule{
-		faultNone:       {},
-		faultAccessLink: {},
-		faultRelay:      {roundTripCount: 2}, // A burst of loss that hides one more probe is over by then.
-		faultForwarding: {isRelayLive: true, timeout: liveRelaySilence, roundTripCount: 4, outageShare: 0.25, maxTimeout: minBridgeSilence},
-		faultToken:      {isRelayLive: true},
+		faultNone:       {hasTimedOut: func(*Policy, *match) bool { return false }},
+		faultAccessLink: {hasTimedOut: silent},
+		faultRelay:      {hasTimedOut: silent, roundTripCount: 2}, // A burst of loss that hides one more probe is over by then.
+		faultForwarding: {isRelayLive: true, hasTimedOut: live, timeout: liveRelaySilence, roundTripCount: 4, outageShare: 0.25, maxTimeout: minBridgeSilence},
+		faultToken:      {isRelayLive: true, hasTimedOut: func(*Policy, *match) bool { return true }},
 		faultIngress:    bridgeRule,
 		faultOwner:      bridgeRule,
 	}[f]
@@ -139,15 +141,10 @@ func (p *Policy) hasDialedInTime(m *match) bool {
 func (p *Policy) isResumeUrgent() bool { return !p.hasHealthyMatch && p.getResumeTimeLeft() > 0 }
 
 // needsReplacement reports whether the fault of m has outlasted its timeout. m may still recover.
-func (p *Policy) needsReplacement(m *match) bool {
-	rule := m.fault.getRule()
+func (p *Policy) needsReplacement(m *match) bool { return m.fault.getRule().hasTimedOut(p, m) }
+
+func (p *Policy) hasSilentRelayTimedOut(m *match) bool {
 	switch {
-	case m.fault == faultNone:
-		return false
-	case m.fault == faultToken:
-		return true
-	case rule.isRelayLive:
-		return p.hasLiveRelayTimedOut(m)
 	case m.state == matchOpen:
 		return p.isOverdue(m)
 	case m.fault == faultAccessLink:
