@@ -223,3 +223,26 @@ func TestSparePrefersAnIdleRelayToAProvenOne(t *testing.T) {
 		t.Errorf("%d of %d spares got an idle relay, expected at least three quarters", idleCount, drawCount)
 	}
 }
+
+func TestResumePrefersAnOlderPollToARelayWithTwoMatches(t *testing.T) {
+	const relayCount, drawCount = 40, 1000
+	now := timing.Instant(0).Add(10 * time.Second)
+	pl, idleCount := newTestPool(), 0
+	for index := range uint32(relayCount) {
+		poll := newPoll(RelayID(index), index, nat.Open)
+		if index%2 == 1 {
+			poll.FreeSlots, poll.SentAt = poll.FreeSlots-2, now
+		}
+		pl.AddPoll(poll, now)
+		poll.hasConnected[nat.Open] = true
+	}
+	for range drawCount {
+		query := Query{Tier: makeTier(nat.Open, GradeNormal), ClientClass: nat.Open, PrefersNewPoll: true}
+		if pl.drawPoll(&query, now).Relay%2 == 0 {
+			idleCount++
+		}
+	}
+	if idleCount < drawCount*3/4 {
+		t.Errorf("%d of %d resumes got an idle relay, expected at least three quarters", idleCount, drawCount)
+	}
+}

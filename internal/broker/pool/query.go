@@ -92,6 +92,15 @@ func (p *Poll) getScore(client nat.Class) int {
 	return p.FreeSlots + p.quality
 }
 
+// getRoomLevel is 2 while the relay has at most one match, and 1 otherwise. A resume would otherwise fill
+// the relay that has just been matched, whose poll is the newest, and share its uplink three ways.
+func (p *Poll) getRoomLevel() int {
+	if p.Capacity-p.FreeSlots <= 1 {
+		return 2
+	}
+	return 1
+}
+
 // isUnproven reports whether the relay has a match in progress and none that worked,
 // or for a symmetric client, none that showed it to be open. Further clients would
 // fail with it before the first one's outcome is known.
@@ -136,7 +145,7 @@ func (pl *Pool) drawPoll(q *Query, now timing.Instant) (best *Poll) {
 			case !isLastSlot && ranksByLoad:
 				score += spreadScore * candidate.FreeSlots
 			case !isLastSlot:
-				score += spreadScore
+				score += spreadScore * candidate.getRoomLevel()
 			case redrawCount < maxRedrawCount && bestScore < spreadScore:
 				remainingCount, redrawCount = remainingCount+1, redrawCount+1
 			}
