@@ -62,6 +62,8 @@ func startBrokeredSite(t *testing.T, edits ...func(*Config)) *brokeredSite {
 	}
 	site.delay = site.startDelayedFront(t, func(listening *Front) { site.front = listening })
 	require.WaitUntil(t, 30*time.Second, "the front has the pass key", func() bool { return site.front.handler.priorities.passKey.Load() != nil })
+	// A health check from before the broker started can mark it as down after the key has arrived.
+	require.WaitUntil(t, 30*time.Second, "the broker has passed a health check", func() bool { return site.front.handler.balancer.CountResponsiveNodes() == 1 })
 	return site
 }
 

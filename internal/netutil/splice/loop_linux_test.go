@@ -51,6 +51,8 @@ func TestSpoolPassesOnTheEndingOfItsSocket(t *testing.T) {
 			require.WaitUntil(t, time.Minute, "the spool holds a block", func() bool { return budget.UsedBytes() > 0 })
 			switch ending {
 			case "reset":
+				// An abort discards the bytes that the origin's own kernel still holds.
+				require.WaitUntil(t, time.Minute, "every byte is acknowledged", func() bool { return countQueuedBytes(origin) == 0 })
 				require.NoError(t, abortPeer(origin, nil))
 			case "denial":
 				require.NoError(t, socket.Close())
