@@ -1,9 +1,20 @@
 package session
 
-import "pathfrost.org/pathfrost/internal/transport/monotime"
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
 
 // A transfer that has lost its path knows the rate of the client's link, so the next path does not search for
 // it from the initial window. journal/takeover.md has the measurements.
+
+const (
+	// A path that carries its share of a transfer rarely pauses for stopReportDelay, and for the time of stopReportBytes.
+	stopReportDelay, stopReportBytes = 80 * time.Millisecond, 12 << 10
+	// That holds from stopReportStart into the transfer.
+	stopReportStart = 2 * time.Second
+)
 
 // hasTransfer reports whether data has lately waited for the paths.
 func (e *engine) hasTransfer() bool { return e.bulk.isActive || e.backlogAt != monotime.Never }
@@ -38,4 +49,19 @@ func (e *engine) canShare(path, best *pathState) bool {
 		return false
 	}
 	return path.getRank() == best.getRank() || (best.IsFallback && e.isEarlyReplacement(path))
+}
+
+// reportStoppedPaths runs when data arrives. It tells the sender of a transfer what has arrived on each path that
+// has been silent meanwhile, once. A gap from before the silence would otherwise hold up the reader until a probe.
+func (e *engine) reportStoppedPaths() {
+	// A startup pauses in each round trip, and so does a sender that has had to limit acknowledgements.
+	if !e.bulk.isActive || e.now.Sub(e.bulk.startedAt) < stopReportStart || e.hasHadAckLimit {
+		return
+	}
+	for _, path := range e.paths {
+		silence := e.now.Sub(path.dataReceivedAt)
+		if silence > stopReportDelay && path.stopReportedAt <= path.dataReceivedAt && path.receiveMeter.GetRate(e.now)*silence.Seconds() > stopReportBytes {
+			path.needsCrossPathAck, path.stopReportedAt = true, e.now
+		}
+	}
 }

@@ -97,3 +97,18 @@ func TestDownloadKeepsItsRateAcrossRelayLossesOnAThrottledUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiverReportsAStoppedPathOfATransferOnAnother(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newCleanSimulator(seed)
+		s.startDownload(1<<30, 0)
+		s.runFor(3*time.Second + s.drawDuration(time.Second))
+		lostAt, path := s.now, s.paths[0].down.senderPath
+		firstLostNumber := path.nextNumber
+		s.paths[0].dropSilently()
+		s.runUntil(lostAt.Add(time.Second), func() bool { return path.history.GetOldest().Number >= firstLostNumber })
+		if delay := s.now.Sub(lostAt); delay > 310*millisecond {
+			t.Errorf("seed %d: the packets that arrived were acknowledged %v after the loss, expected at most 310 ms", seed, delay)
+		}
+	}
+}
