@@ -178,12 +178,14 @@ func TestPageDoesNotRelayBesideTheExtension(t *testing.T) {
 		if state := evaluate[string](first, "document.body.dataset.state"); state != "extension" {
 			t.Errorf("the extension has started while the page is in the state %s", state)
 		}
+		// The client may have asked for a spare before the page stopped.
+		expectedCount := v.countEvents("match_started")
 		require.NoError(t, first.Close(newWaitContext(t)))
 		second := v.openPage(e.pageURL + "embed.html?debug")
 		second.waitForState("extension")
 		popup.waitForState(relay.StateRelaying)
-		if count := v.countEvents("match_started"); count != 1 {
-			t.Errorf("the pages took %d matches, expected only the one before the extension's start", count)
+		if count := v.countEvents("match_started"); count != expectedCount {
+			t.Errorf("the pages took %d matches, expected only the %d before the extension's start", count, expectedCount)
 		}
 
 		visited := v.openPage(e.serveHandler(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "<p id=loaded>") }))
