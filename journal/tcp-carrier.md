@@ -88,7 +88,8 @@ The chosen row costs the downloads above nothing: 0.89, 0.89 and 0.83 of direct 
 
 Traces of each round trip showed why. The low runs had a second path through the same relay, which joined after the upload had begun. Its base delay included the queue, so its startup overflowed the uplink.
 Each overflow stopped the TCP hop for a moment, and the least delay of an interval then showed no queue, for up to 20 s. An ordered path now also tracks the delay that three samples in five have in both directions.
-Random loss on the access link delays fewer acknowledgements than that.
+*Wrong guess:* that random loss on the access link delays fewer acknowledgements than that. On the simulated mobile link it does not, and a download fell from 0.72 to 0.25 of the link.
+Retransmissions delay the two directions by unrelated times, so a sample now raises the estimate only if they agree within 15 ms.
 
 That exposed the opposite fault: users got as little as 0.2 Mbit/s. BBR spaces packet pairs at 2.9 times the path's own rate, so a reserved 36% of the measured capacity only kept whatever rate the path had. An ordered path reserves 44%.
 
@@ -96,7 +97,17 @@ That exposed the opposite fault: users got as little as 0.2 Mbit/s. BBR spaces p
 |---|---|---|
 | Before, two rounds | 0.63-0.90, five of 16 under 0.7 | 0.44-1.55 |
 | The quantile | 0.85-0.91 | 0.39-0.62 |
-| **And the reserve** | 0.83-0.86 | 0.59-0.73 |
+| And the reserve | 0.83-0.86 | 0.59-0.73 |
+| Unequal samples ignored | 0.69-0.85 | 0.62-1.31 |
+| **Unequal samples lower the estimate by 1 ms** | 0.82-0.87 | 0.53-0.78 |
+
+| Simulated mobile link: mean share, one and three paths | Loss in bursts | Random loss |
+|---|---|---|
+| No quantile | 0.78, 0.78 | 0.69, 0.74 |
+| The quantile of all samples | 0.48, 0.61 | 0.25, 0.46 |
+| Unequal samples ignored | 0.78, 0.78 | 0.63, 0.74 |
+| **They lower it** | 0.78, 0.78 | 0.69, 0.74 |
+| The same within 25 ms | 0.78, 0.78, but one seed 0.25 | 0.65, 0.74 |
 
 ## Not built
 

@@ -83,6 +83,18 @@ func TestOrderedPathSeesARelayQueueThatOftenEmpties(t *testing.T) {
 	}
 }
 
+// On a lossy access link most packets wait for a retransmission in both directions, but for unrelated times.
+func TestUnequalDelaysAreNoSharedQueue(t *testing.T) {
+	var delay pathDelay
+	for index := range 200 {
+		const step = 30 * time.Millisecond
+		delay.updateSharedQueue(time.Duration(index%7)*step, time.Duration(index%11)*step)
+		if delay.sharedQueue > minOrderedNoise {
+			t.Fatalf("sharedQueue is %s after sample %d", delay.sharedQueue, index)
+		}
+	}
+}
+
 func TestOrderedRateKeepsGrowingThroughOneRetransmission(t *testing.T) {
 	var rate orderedRate
 	var now monotime.Time

@@ -27,7 +27,8 @@ const (
 	minOrderedNoise      = 15 * time.Millisecond
 	orderedReverseFactor = 2
 	// sharedQueue moves by these steps, and so settles where three samples in five exceed it.
-	sharedQueueRise, sharedQueueFall = 2 * time.Millisecond, 3 * time.Millisecond
+	// It falls by unequalQueueFall if the directions differ by minOrderedNoise, as retransmissions make them do.
+	sharedQueueRise, sharedQueueFall, unequalQueueFall = 2 * time.Millisecond, 3 * time.Millisecond, time.Millisecond
 	// A delay that rises at once and then stays within routeTolerance for routeRoundCount
 	// round trips is a longer route. Another flow's queue rises and falls.
 	routeTolerance  = 2 * time.Millisecond
@@ -108,16 +109,22 @@ func (d *pathDelay) addReverseSample(now monotime.Time, delay time.Duration) {
 		interval *= orderedReverseFactor
 	}
 	d.reverse.addSample(now, delay, max(d.baseRTT/2, interval))
-	if min(d.forward.previous-d.forward.getBase(), delay-d.reverse.getBase()) > d.sharedQueue {
-		d.sharedQueue += sharedQueueRise
-	} else {
-		d.sharedQueue = max(d.sharedQueue-sharedQueueFall, 0)
-	}
+	d.updateSharedQueue(d.forward.previous-d.forward.getBase(), delay-d.reverse.getBase())
 	if d.ackCount < firstAckCount {
 		d.ackCount, d.jitter = d.ackCount+1, max(d.jitter, min(d.reverse.step, maxJitterAllowance))
 	}
 	// The offset between the clocks cancels in the sum.
 	d.baseRTT = max(d.forward.getBase()+d.reverse.getBase(), time.Millisecond)
+}
+
+func (d *pathDelay) updateSharedQueue(forwardQueue, reverseQueue time.Duration) {
+	change := sharedQueueRise
+	if min(forwardQueue, reverseQueue) <= d.sharedQueue {
+		change = -sharedQueueFall
+	} else if (forwardQueue - reverseQueue).Abs() >= minOrderedNoise {
+		change = -unequalQueueFall
+	}
+	d.sharedQueue = max(d.sharedQueue+change, 0)
 }
 
 func (d *pathDelay) endRoundTrip() {
