@@ -92,3 +92,36 @@ The loop's locks matter only when eight cores are saturated, which takes about 3
 | Up to four tasks for each lock (not kept) | 10.7, 10.7, 10.7 | 2.89, 2.85, 2.90 | 1.54, 1.52, 1.54 |
 
 Eight cores thus give seven times the rate of one. A loop for each core gained 9 to 26% in a prototype. It would tie each session's sockets to one loop, and was not built.
+
+## A third attempt
+A trace of 400 users gave the messages for each user-second: 2.65 with downloads' data, 2.2 acknowledgements of those, and 1.4 for chats. One exchange of a chat takes twelve: the data and a copy each way, two acknowledgements and three probes with their replies.
+Those find a lost relay, so they stay. The profile was as flat as before. About 45 objects lie between a carrier's socket and its session, and most functions' time is the first touch of one.
+
+Each row is one simultaneous run on a host that was 34 to 61% busy with other work, which raises all figures by a third or more. They are cores for 10,000 users.
+
+| Change | Users | Before | After |
+|---|---|---|---|
+| The two `setsockopt` around a destination's read are raw calls, inside the read's lock | 700 | 5.19 | 4.64 |
+| The loop's extra workers wait between runs, and keep their stacks | 700 | 4.64 | 4.42 |
+| Prefetching every line of those objects before a task runs (d69f53ae, removed by db5daf87) | 3,000; 800 | 3.75; 4.83 | 3.41; 4.60 |
+| The same for the first four lines of each | 3,000 | 3.59 | 3.18 |
+
+**Wrong guess: the cost of those `setsockopt` was the calls.** They were 2% of the profile. But an ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs.
+
+**Prefetching works, and was not kept.** It turns a chain of cache misses into one batch. But the largest objects, the ciphers and the descriptor, are private to the standard library.
+The prototype found them by reflection, without their locks, and told them from shared objects by a list of names. It also took 0.04 GiB more.
+
+### An idle bridge
+With 12 bridges, an idle one took 3.0% of a core and 1,200 context switches a second. Its 64 health probes a second, the reports and each link's check of silence all woke it apart.
+They now fall on multiples of the wall clock, and accepted links use raw calls: 1.6% and 220 (one run each).
+
+### A lost third, by the standby's route
+`bridge-load` now creates an arrival's session over a standing link, and then dials its relay. On two cores, 1,500 arrived while 3,000 others each opened a stream.
+The node then counted as starved, and allowed one handshake for each 4 ms of its CPU time. A handshake takes 0.4 ms, and all were a tenth of the burst's 7 CPU-seconds. That throttle now applies only below one core.
+
+| New user, s (host 37-52% busy) | p50 | p99 |
+|---|---|---|
+| With the throttle | 4.4, 3.3 | 5.2, 5.5 |
+| Without | 2.8 | 4.4 |
+
+The rest is the burst's own work, on the one core that the steady load leaves.

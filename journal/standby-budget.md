@@ -149,3 +149,10 @@ A capture showed that a user with 64 kbit/s already made only one request for ea
 | A precaution is no longer refused for lack of CPU time, and 1,200 requests a second and core are free, not 250 | | Not measured alone | |
 
 The first `Spacer` kept the time at which its burst would be free again. When the spacing fell, a carrier then waited up to four of the old spacings. It now keeps a count.
+
+## The first responses after a loss
+Traces of the stall showed two faults of TCP at the front. Every earlier figure was measured on a host whose default is BBR, but Debian's is CUBIC, which allows about 25 kB/s at 2% loss and 0.4 s (*calculated*).
+The front now selects BBR for its own listener. Changing the host's default was rejected, since volunteers install the same package.
+
+The worst samples of `site-loss`, 1.7 to 2.1 s, had lost the last packets of the first responses. Both held requests were used, so nothing followed, and TCP probed only after two round trips.
+A PING 80 ms later lets its acknowledgement show the loss after one. An unknown frame type would need no reply, but Go's client logs it. Its gain was not measured alone.
