@@ -156,3 +156,9 @@ The front now selects BBR for its own listener. Changing the host's default was 
 
 The worst samples of `site-loss`, 1.7 to 2.1 s, had lost the last packets of the first responses. Both held requests were used, so nothing followed, and TCP probed only after two round trips.
 A PING 80 ms later lets its acknowledgement show the loss after one. An unknown frame type would need no reply, but Go's client logs it. Its gain was not measured alone.
+
+## The default rate
+With those changes, one front with 6,667 real users had a p99 of 4.1 s in the same loss, and used 1.3 cores. The tail was downloads: a third of the users asked for 200 Mbit/s, and the default rate was 100.
+The volume bounds the cost, so the rate only has to protect the link, and to keep a lasting demand from using up the month in hours. It is now 400 Mbit/s, and falls to the old 100 after about 21 GB beyond the pace.
+
+After the loss of a third of the bridges, that front took 1.0 cores for a minute instead of 0.45, for sessions that repeated their packets to a silent bridge. Those carriers now get a spacing of 1 s.

@@ -19,6 +19,8 @@ const (
 	// A flow's quantum is its part of burstDuration at the front's rate, within these bounds. The least holds two datagrams.
 	minQuantum, maxQuantum = 2400, 32 << 10
 	burstDuration          = 250 * time.Millisecond
+	// Once the flows are nearly a day ahead of the pace, they get the rate at which the monthly volume lasts a day, and at least 1/lastingRateDivisor.
+	lastingRateDivisor = 4
 	// While established flows could use the whole rate, newcomers get 1/newcomerRateDivisor of it.
 	newcomerRateDivisor = 8
 	// In a month, newcomers together may use 1/newcomerVolumeDivisor of the volume, and one prefix
@@ -67,7 +69,7 @@ type Budget struct {
 	newSessions, claims bucket
 	// precautions has the volume for flows that wait while a relay works.
 	precautions bucket
-	// pace counts all volume, and refuses none.
+	// pace counts all volume.
 	pace      bucket
 	prefixes  map[PrefixKey]*prefix
 	sweepTime time.Time
@@ -118,6 +120,14 @@ func (b *Budget) GetStage() Stage {
 	return StageOpen
 }
 
+// getRate lets a mass loss have the whole rate, but keeps a lasting demand from using up the month within hours.
+func (b *Budget) getRate(now time.Time) float64 {
+	if b.pace.getSpentShare(now) < maxPaceShortage {
+		return b.limits.Rate
+	}
+	return min(max(float64(b.limits.MonthlyBytes)/(24*time.Hour).Seconds(), b.limits.Rate/lastingRateDivisor), b.limits.Rate)
+}
+
 func (b *Budget) getFlowRate() float64 {
 	if b.GetStage() == StageOpen {
 		return b.limits.FlowRate
@@ -127,7 +137,7 @@ func (b *Budget) getFlowRate() float64 {
 
 // getQuantum shrinks as more flows are in debt, so that a mass loss does not become one burst.
 func (b *Budget) getQuantum() float64 {
-	rate := min(b.limits.Rate/float64(len(b.debtors)+1), b.getFlowRate())
+	rate := min(b.front.rate/float64(len(b.debtors)+1), b.getFlowRate())
 	return min(max(rate*burstDuration.Seconds(), minQuantum), maxQuantum)
 }
 
@@ -135,9 +145,9 @@ func (b *Budget) getQuantum() float64 {
 func (b *Budget) Advance(now time.Time) {
 	b.updateMonth(now)
 	b.sweepPrefixes(now)
+	b.front.rate = b.getRate(now)
 	tokens := b.front.refill(now)
 	b.newcomers.refill(now)
-	b.pace.refill(now)
 	b.repayClass(false, tokens/newcomerRateDivisor, now)
 	b.repayClass(true, b.front.tokens, now)
 	b.repayClass(false, b.front.tokens, now)

@@ -62,3 +62,17 @@ func TestSessionsWithoutARelayDisplacePrecautions(t *testing.T) {
 		t.Error("a precaution is admitted after a whole day's volume")
 	}
 }
+
+func TestLastingDemandGetsAQuarterOfTheRate(t *testing.T) {
+	const rate = 5e7
+	s := newSimulation(t, Limits{Rate: rate, FlowRate: 1e6, MonthlyBytes: 3e10, MaxFlows: 4000}, 0)
+	senders := s.addSenders(100, SharedPrefix, 1e6, true)
+	s.run(10 * time.Second)
+	s.requireRate("a burst", senders, 10*time.Second, rate)
+	s.run(10 * time.Second)
+	for _, current := range senders {
+		current.sentBytes = 0
+	}
+	s.run(10 * time.Second)
+	s.requireRate("a lasting demand", senders, 10*time.Second, rate/lastingRateDivisor)
+}

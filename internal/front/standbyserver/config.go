@@ -23,9 +23,9 @@ type Config struct {
 	MaxCarriers int     `toml:"max_carriers" help:"open standby carriers; lowered to fit memory and max_connections"`
 }
 
-// DefaultConfig returns a rate that leaves most of a 1 Gbit/s link to signaling.
+// DefaultConfig returns a rate that carries a third of 10,000 users, and leaves most of a 1 Gbit/s link to signaling.
 func DefaultConfig() Config {
-	return Config{MaxMbit: 100, SessionMbit: 2, MonthlyGB: automaticVolume, MaxCarriers: 50_000}
+	return Config{MaxMbit: 400, SessionMbit: 2, MonthlyGB: automaticVolume, MaxCarriers: 50_000}
 }
 
 // ResolveVolume returns c with a MonthlyGB that is not automatic.

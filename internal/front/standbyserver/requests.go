@@ -199,13 +199,16 @@ func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.Resp
 	response.CheckInterval = max(checkSpacingFactor*response.Spacing, advice.CheckInterval, min(time.Duration(c.server.openCount)*time.Second/maxCheckRate, budget.MaxCheckInterval))
 	// The factor of 0.5 to 1.5 keeps the users of one audio rate from asking for spares at the same moment.
 	response.NeedsSpare, response.SpareRate = advice.NeedsSpare, uint32(advice.SpareRate*(0.5+float64(c.id[0])/256))
+	if c.silenceChangeCount%2 == 1 {
+		response.Spacing = standby.MaxSpacing // The sessions of a lost bridge would repeat their packets for a minute.
+	}
 	if allowance == 0 {
 		return response
 	}
 	response.SealedDirectory, c.sealedDirectory = c.sealedDirectory, nil
 	if response.Datagrams = c.popOutput(allowance); response.Datagrams != nil {
 		c.lastDataTime = now
-		c.spacer.AddMessage(response.Spacing, now)
+		c.spacer.AddMessage(c.server.throttle.spacing, now)
 	}
 	if size := response.GetPayloadSize(); size > 0 {
 		c.tryCharge(size, c.server.metrics.sentBytes)

@@ -150,6 +150,19 @@ func TestSilentBridgeIsReportedUntilItResumes(t *testing.T) {
 	})
 }
 
+func TestClientOfASilentBridgeSpacesItsRequests(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client, _ := f.openEstablished()
+		f.bridgeA.isFrozen.Store(true)
+		sendPackets(client, 50, 100, 100*time.Millisecond)
+		client.requestCount.Store(0)
+		sendPackets(client, 100, 100, 100*time.Millisecond)
+		if count := client.requestCount.Load(); count > 12 {
+			t.Errorf("100 packets in 10 s took %d requests, expected at most 12", count)
+		}
+	})
+}
+
 func TestDistantOrSlowBridgeIsNotSilent(t *testing.T) {
 	runWithFront(t, func(t *testing.T, f *testFront) {
 		var changeCount atomic.Int64
