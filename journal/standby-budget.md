@@ -162,3 +162,12 @@ With those changes, one front with 6,667 real users had a p99 of 4.1 s in the sa
 The volume bounds the cost, so the rate only has to protect the link, and to keep a lasting demand from using up the month in hours. It is now 400 Mbit/s, and falls to the old 100 after about 21 GB beyond the pace.
 
 After the loss of a third of the bridges, that front took 1.0 cores for a minute instead of 0.45, for sessions that repeated their packets to a silent bridge. Those carriers now get a spacing of 1 s.
+
+**Wrong guess: the front's drops cause the long waits beyond the rate.** Twelve mobile users with 272 or 2,000 kbit/s shared 2 Mbit/s after losing their relays. A queue that drops later only delayed the repair.
+These are the longest waits of the heavy downloads in two seeds; the second had 6 to 8% of its packets late.
+
+| Queue | Median user, s | Worst, s |
+|---|---|---|
+| **64 KiB, and drops after 400 ms** | 1.0, 3.0 | 3.6, 5.7 |
+| 64 KiB, and drops after 3 s | 1.6, 5.7 | 3.5, 6.9 |
+| 256 KiB, and drops after 8 s | 1.9, 5.9 | 4.5, 9.9 |
