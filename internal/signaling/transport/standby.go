@@ -19,6 +19,9 @@ import (
 // whose standby has failed comes after the others.
 const standbyPenaltyDuration = time.Minute
 
+// maxUncheckedIdleDuration covers a connection that signaling has just opened.
+const maxUncheckedIdleDuration = 2 * time.Second
+
 // furtherFrontDelay is the longest hint for a session without a relay, while a front remains that it has not asked.
 const furtherFrontDelay = 5 * time.Second
 
@@ -106,6 +109,8 @@ type standbySelector struct {
 	request   standby.Request
 	tried     []*front
 	hasDialed bool
+	// hasFailedFront means that a standby has recently failed at one of the last candidates.
+	hasFailedFront bool
 }
 
 func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error) {
@@ -113,10 +118,16 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	if len(candidates) == 0 {
 		return nil, err
 	}
-	if !candidates[0].hasConnection() {
+	isUrgent, isUsable := s.request.Owner != "" && !s.request.IsPrecaution(), (*connection).isAvailable
+	if isUrgent && s.hasFailedFront {
+		// The censor that has blocked one front may have blocked that of an idle connection too.
+		isUsable = func(c *connection) bool {
+			return c.isAvailable() && time.Since(*c.lastUseTime.Load()) < maxUncheckedIdleDuration
+		}
+	}
+	if !candidates[0].hasConnectionThat(isUsable) {
 		s.hasDialed = true
 		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
-		isUrgent := s.request.Owner != "" && !s.request.IsPrecaution()
 		if err := s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true}); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
 		}
@@ -169,6 +180,7 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 			hasFailure = true
 		default:
 			candidates, failureTimes[target] = append(candidates, target), failureTime
+			s.hasFailedFront = s.hasFailedFront || !failureTime.IsZero()
 		}
 	}
 	if isPrecaution {

@@ -182,3 +182,20 @@ func TestUrgentRequestAndStandbyLeaveOnlyAFrontThatAcknowledgesNothing(t *testin
 		}
 	}
 }
+
+func TestStandbyChecksAnIdleConnectionAfterItsFrontHasFailed(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		conn := requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		idle := transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", AvoidedFront: conn.GetFront()})
+		if err := errors.Join(echoDatagram(idle), idle.Close()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(maxUncheckedIdleDuration)
+		first.epoch.Add(1)
+		second.epoch.Add(1)
+		if err := echoDatagram(conn); !errors.Is(err, standby.ErrFrontFailed) {
+			t.Fatalf("the error is %v, expected %v", err, standby.ErrFrontFailed)
+		}
+		requireStandbyResult(t, transport, "bridge-1", minPingDelay+10*time.Millisecond, nil)
+	})
+}
