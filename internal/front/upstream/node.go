@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/rawconn"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -173,7 +174,7 @@ func (n *node) dialConnection(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := newConnection(socket, n.address)
+	conn := newConnection(rawconn.Wrap(socket), n.address)
 	if err := conn.ping(ctx); err != nil {
 		conn.close()
 		return nil, err
