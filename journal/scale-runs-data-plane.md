@@ -40,3 +40,7 @@ That is near the target's share, so the result counts. The front hosts went from
 
 The two smaller runs showed the same mechanisms mildly. A front whose host lost 42% of its time refused 6,204 carriers, although it used a tenth of its cores itself.
 The users of an overloaded bridge sent 420 offers for spares a second, all refused.
+
+## One front in a mass loss
+
+The question after the fixes of the front and the client: does one front with 6,667 users now hold the loss of a third of the relays? That needs a third of the last cluster.
