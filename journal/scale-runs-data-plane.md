@@ -44,3 +44,15 @@ The users of an overloaded bridge sent 420 offers for spares a second, all refus
 ## One front in a mass loss
 
 The question after the fixes of the front and the client: does one front with 6,667 users now hold the loss of a third of the relays? That needs a third of the last cluster.
+
+| | b29cff33, three fronts | 5d3d9509, one front |
+|---|---|---|
+| Stall when a third of the relays vanish: p50; p99 | 2.0; 13.9 s | 0.58; 4.1 s |
+| New connection after a third of the bridges stop, p99: their users; others | 10.3; 3.1 s | 4.2; 2.3 s |
+| Offers without a reply in 10 s | 6 | 0 |
+| Offers for spares in the 35 s after the loss, for each user | 1.3 | 0.14 |
+| A front's cores for 10,000 users in steady churn | 1.24 | 0.69 |
+| A front host's CPU in the loss | 93% | 74% |
+| Added delay after the loss, p99 | 1.75 s | 0.05 s |
+
+The changes were not measured apart at this size. The remaining tail is downloads of 272 kbit/s and more: a third of these users ask for 200 Mbit/s, and the front's default rate was 100.
