@@ -40,3 +40,8 @@ The check of answers did not tell a foreign offer ID from an assignment that had
 That is a likely cause and was not isolated. A real client uses its standby meanwhile, which this generator does not model.
 
 **Offers for each arrival** count resumes and spares too. Of 34,000 offers a second in the surge, fronts deferred 22,000 to 24,000, and brokers refused about 7,000.
+
+## The question after the changes to resumes and deferral
+
+At half the size on one machine, with no real fronts, resumes now take 1.2 s. Do they meet 4 s at full size through real fronts, and does the ratio of four cells to one hold with fewer heartbeats?
+Brokers and fronts get eight cores, because the tunnel takes one and hosts with four had reached 91%.
