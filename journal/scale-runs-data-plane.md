@@ -56,3 +56,7 @@ The question after the fixes of the front and the client: does one front with 6,
 | Added delay after the loss, p99 | 1.75 s | 0.05 s |
 
 The changes were not measured apart at this size. The remaining tail is downloads of 272 kbit/s and more: a third of these users ask for 200 Mbit/s, and the front's default rate was 100.
+
+## The final runs
+
+One cluster answers the second question at 20,000 users. Its four quarters then run side by side: three alternate this version with 0.3.2, and the fourth repeats the UDP cut.
