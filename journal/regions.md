@@ -12,8 +12,7 @@ A model has users 100, 150 and 200 ms from three regions that hold 45%, 15% and 
 | **Relays in the owner's region** | 172 | 172; 225 |
 | One near relay and a near owner | 210 | 125; 125 |
 
-The pool is 87% full, so a preference for relays near the users only redistributes them. These figures are the model's. The lab has no delays between pairs of hosts, so its tests show
-only that each choice is made.
+The pool is 87% full, so a preference for relays near the users only redistributes them. These figures are the model's.
 
 ## A relay's region
 
@@ -40,3 +39,36 @@ If the owner's region is lost whole, the session is lost by any design. The case
 Its price is that offers always cross a region, where two thirds would anyway. If all users come through one of three regions, the other two carry 150% of their share, which is what they are sized for.
 
 Spares stay in the owner's region. A spare from elsewhere becomes the first relay at the next loss, and the broker cannot tell that from an offer, so soon all of a session's relays would be distant.
+
+## On real processes
+
+`bench/matching/regions.yaml` has the model's distances, 60 users and 40 relays. Its access links add about 8 ms to the model's figures. The host was at 31 to 57% CPU.
+
+| Version | Mean chat round trip, ms |
+|---|---|
+| Servers without `region` | 260 (seed 1, earlier); 312, 283, 259 |
+| With regions, as designed above | 222 |
+| **Clients draw the region of their first front** | 191 (seed 1, earlier); 187, 189, 196 |
+
+The model had assumed that users come through all regions alike. But every user of a link took its first front, which was in the nearest region, so all of them were sent to the two others.
+
+`region-block.yaml` has a censor block whole regions, one after another. A user who keeps the standby stalls for 0.6 s, and one who loses both paths for 2.5 to 3.2 s. Each row is one run, at 42 to 58% CPU.
+
+| Version | Longest stall in the first block | In the second | In a third |
+|---|---|---|---|
+| As designed above | 0.6 s | 2.9 s | 3.2 s |
+| A held standby avoids the owner's region; failing clients get any cell | 0.6 s | 0.6 s | 2.9 s |
+| Offers name the standby's region, with 18, 6 and 16 relays in the regions | 0.6 s | 2.8 s | |
+| **The same with 16 in each, and the blocked region last** | 0.6 s | 0.6 s | |
+| That network without `region` | 2.8 s, for 18 of 18 | 0.6 s | |
+
+The runs showed three faults of the design.
+
+- **A client that changes its front** had an even chance to land in its owner's region. So the first option of the table above was needed after all, and the directory now has the bridges' regions.
+- **While the owner's region was blocked, brokers kept handing out its relays.** In a large pool the client would never have got another. After two failures it now leaves that region.
+- **A relay from elsewhere could be in the standby's region.** The offer now names that region.
+
+Two cases remain, and the second and third rows show them. If the other fronts have failed within the last minute, the standby opens in the owner's region and stays there. If only the standby's region has a free slot, the client takes it.
+The final scenario has neither: it has two blocks, and room in each region. A third of the matches in these runs carry no data, since each loss in a blocked region costs two or three attempts.
+
+When one region was lost whole, servers included, only the 19 users whose owner was there stalled (one run, 11% of packets late).

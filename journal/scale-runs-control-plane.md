@@ -37,7 +37,17 @@ but the client's policy releases matches at times that nobody knows in advance. 
 The check of answers did not tell a foreign offer ID from an assignment that had not arrived yet. With a lag of 1.3 s the second is likely, and the count fell from 12 to 0 once answers waited for it. That is evidence, not proof.
 
 **The resume's tail** belongs to symmetric clients: 10.3 s at p99 in the loss and 9.9 s in the surge, against 4.0 and 0.5 s for the others. The model lets 8% of their paced attempts fail, and tries each for up to 16 s.
-That is a likely cause and was not isolated. A real client uses its standby meanwhile, which this generator does not model.
+A real client uses its standby meanwhile, which this generator does not model.
+
+That tail was the model's fault. The scenario turns on birthday punching, and those were the attempts that failed: 8% of a tenth of all resumes is nearly the whole hundredth that p99 leaves out.
+A real client behind random ports leaves its open relay once it has a paced one, and keeps a paced spare. The generator's clients did neither, so the open relays were always full.
+It now models that (`paced.go`). Nothing in the broker changed for it.
+
+Hedging each birthday attempt at once would also have cut the tail. It was not built: it doubles the most conspicuous burst of a method that is off by default.
+
+At half the size, on one machine with eight brokers of two cores and no real fronts, resumes in the loss then took 1.2 s at p99, and 2.8 s behind symmetric NATs (one run, 36% CPU on average and 84% at the peak).
+No resume was shed there. In the run on many machines 24,000 were, on hosts at up to 91%, and that made the 4.0 s of the other clients.
+A profile of the burst has no single cost to remove: the key exchange is 16%, the token's signature 8%, system calls 18% and peer links 11%.
 
 **Offers for each arrival** count resumes and spares too. Of 34,000 offers a second in the surge, fronts deferred 22,000 to 24,000, and brokers refused about 7,000.
 
