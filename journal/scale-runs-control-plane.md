@@ -55,3 +55,17 @@ A profile of the burst has no single cost to remove: the key exchange is 16%, th
 
 At half the size on one machine, with no real fronts, resumes now take 1.2 s. Do they meet 4 s at full size through real fronts, and does the ratio of four cells to one hold with fewer heartbeats?
 Brokers and fronts get eight cores, because the tunnel takes one and hosts with four had reached 91%.
+
+| | Before, two runs | Final, one run |
+|---|---|---|
+| Resume in the loss, p99; behind symmetric NATs; behind port-restricted ones | 5.4 to 5.7 s; 10.3 s; 4.0 s in the second run | 1.9 s; 3.4 s; 1.3 s |
+| Resumes shed | 24,008 in the second run | 0 |
+| Offers for each arrival; without the repeats of clients that ignore hints | 1.67 to 1.69 | 1.54; 1.21 |
+| New sessions that brokers refused in the surge | 758,648 in the second run | 129,500 |
+| Brokers' cores: steady; surge | 5.8 to 6.3; 8.5 to 8.6 | 9.8; 7.1 |
+
+The generator, the cores and the product all changed, so the gain in the first row cannot be divided among them.
+The steady load costs more, since it now has several hundred paced attempts a second, whose relays repost for 20 s each. Twice the cores may add to that.
+
+Four cells reached 66,463, 73,783 and 71,974 matches a second, and one cell 18,572, 20,725 and 23,476, in alternating runs. The ratios are 3.58, 3.56 and 3.07.
+Both sizes were slower than before: the hypervisor took 2 to 69% of the hosts' busy time.
