@@ -13,6 +13,7 @@ import (
 //	outcome                         the relay's cell
 //	first post of an answer         the own cell, the relay's and the offer's
 //	repost of an answer             the same, and all others with the next summary
+//	the same, if the node has it    every cell, with the next summary
 //	slot counts, waitlistSummary    all other cells, every summaryTicks
 //
 // Every node thus sees one pool and one queue, and may claim a slot in any cell. Reposts reach every
@@ -112,8 +113,12 @@ func (e *Engine) broadcastMessage(message Message) { e.sendToCells(cell.NewSet(e
 func (e *Engine) distributeAnswer(answer Answer, isRepost bool) {
 	relayCell, offerCell := e.getMatchCells(answer.Match)
 	cells := cell.NewSet(e.cells.own, relayCell, offerCell)
+	isForAllCells := isRepost && answer.Encoded != nil
+	if isForAllCells && e.findAnswer(answer.Offer, answer.Match) != nil {
+		cells = 0 // An earlier post has reached these cells, unless a node or a link has failed.
+	}
 	e.sendToCells(cells, answerMessage{answer})
-	if isRepost && answer.Encoded != nil && e.cells.all&^cells != 0 {
+	if isForAllCells && e.cells.all&^cells != 0 {
 		e.cells.deferredAnswers = append(e.cells.deferredAnswers, deferredAnswer{answer, cells})
 	}
 }
@@ -121,22 +126,22 @@ func (e *Engine) distributeAnswer(answer Answer, isRepost bool) {
 // sendSummaries runs at each tick. A summary is early if resumes have begun to wait for a
 // group, so that other cells leave them the slots that bridges take back.
 func (e *Engine) sendSummaries() {
-	if len(e.cells.remotePeers) == 0 {
-		return
-	}
 	t, resumeGroups := &e.cells, e.waitlist.trees[signaling.RankResume].counts.listGroups()
 	if e.tickCount%summaryTicks != 0 && resumeGroups&^t.summarizedResumeGroups == 0 {
 		return
 	}
-	remoteCells := t.all &^ cell.NewSet(t.own)
 	for _, deferred := range t.deferredAnswers {
-		e.sendToCells(remoteCells&^deferred.sentCells, answerMessage{deferred.Answer})
+		e.sendToCells(t.all&^deferred.sentCells, answerMessage{deferred.Answer})
+	}
+	t.deferredAnswers, t.summarizedResumeGroups = truncate(t.deferredAnswers), resumeGroups
+	if len(t.remotePeers) == 0 {
+		return
 	}
 	summary := e.waitlist.summarize(e.now)
 	if !summary.isEmpty() || !t.isSummaryEmpty {
-		e.sendToCells(remoteCells, summary)
+		e.sendToCells(t.all&^cell.NewSet(t.own), summary)
 	}
-	t.deferredAnswers, t.summarizedResumeGroups, t.isSummaryEmpty, t.hasDuePeer = truncate(t.deferredAnswers), resumeGroups, summary.isEmpty(), true
+	t.isSummaryEmpty, t.hasDuePeer = summary.isEmpty(), true
 	for index := range t.remotePeers {
 		t.remotePeers[index].isDue = true
 	}

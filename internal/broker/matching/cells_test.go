@@ -130,3 +130,30 @@ func TestSummaryOfARestartedNodeDoesNotHideItsCellsWaiters(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedPostsReachEveryNodeWithTheNextSummary(t *testing.T) {
+	for _, cellCount := range []int{1, 4} {
+		engine, output := newCellEngine(0, cellCount), &Output{}
+		answer := Answer{signaling.NewOfferID(), engine.cluster.Matches.EncodeMatchID(MatchRecord{}, engine.takeMatchSequence(0)), []byte{1}}
+		countCopies := func() (count int) {
+			output.Reset()
+			engine.Flush(output)
+			for _, addressed := range output.Messages {
+				if _, isAnswer := addressed.Message.(answerMessage); isAnswer {
+					count++
+				}
+			}
+			return count
+		}
+		for postIndex := range 3 {
+			engine.SubmitPoll(&Poll{}, &PollRequest{Answers: []Answer{answer}})
+			immediateCount := countCopies()
+			for range summaryTicks {
+				engine.SetTime(engine.now.Add(membership.HeartbeatInterval))
+			}
+			if totalCount := immediateCount + countCopies(); (immediateCount > 0) != (postIndex == 0) || totalCount != len(engine.statuses)-1 {
+				t.Errorf("%d cells, post %d: %d copies at once and %d in all, expected one for each of %d peers", cellCount, postIndex, immediateCount, totalCount, len(engine.statuses)-1)
+			}
+		}
+	}
+}
