@@ -23,7 +23,7 @@ client whose address changed could not find its answer.
 so the slot that is kept for a waiter is kept in the wrong one. P7 would also need fronts and brokers to agree on which cells are up, and nginx cannot read the tag. Not built.
 
 **C. One pool and one queue, from summaries** (chosen). Events stay in the cells that they concern. All other cells get slot counts and a summary of the waitlist
-five times a second. The search is unchanged, except that it prefers its own cell among equally good relays. Reserves, ranks, scarcity and reclaims needed no
+several times a second. The search is unchanged, except that it prefers its own cell among equally good relays. Reserves, ranks, scarcity and reclaims needed no
 division by the number of cells, and [bridges did not change](spare-eviction.md).
 
 ## Decisions within C
@@ -61,4 +61,21 @@ With the same load, on 8 of 32 vCPUs. The host's load differs between the rows, 
 **Fewer writes.** Outcomes and renewed waiters go with the next heartbeat, and a bridge gets a directive for every second report. Their gain was not measured separately.
 
 **What remains** is mostly per node. Twelve brokers write 1,440 times a second and three write 580 times, and heartbeats and summaries account for the difference.
-Longer intervals would lower the ratio, but they would also delay the detection of a failed node and make slot counts older. They were not tried.
+
+## Later attempts
+
+Pairs ran side by side on 8 of 32 vCPUs each, at 42% CPU, once each unless two figures are given.
+
+| | 3 brokers, cores | 12 in four cells | Ratio |
+|---|---|---|---|
+| As above | 0.95 | 1.35 | 1.42 |
+| All nodes tick at the same wall-clock times (commit "Tick at the same wall-clock times on every broker", reverted) | 0.91, 0.91 | 1.35, 1.40 | 1.48, 1.54 |
+| That, with heartbeats every 100 ms in a cell | 0.95 | 1.33 | 1.39 |
+
+The aligned ticks were meant to let one wake-up handle several heartbeats, and gained nothing.
+
+The difference of two profiles, at a sixth of the load, then showed where the further 0.27 cores went. Peer links were about half, bridges' reports an eighth, and the manifest's catch-up a sixth.
+The simulated bridges accept no links, so brokers never reached a majority, and each repeated a handshake with every other. A real deployment does that only in a large outage. A node now dials only the silent peers meanwhile.
+
+**Wrong guess: reposts.** At this load they are 150 a second, and under 1% of the CPU time (calculated). They matter once clients use paced punching, whose answers are reposted for 20 s.
+Each repost woke every node of up to three cells. A node that already has the answer now sends it with its next summary. With 8,000 users, 15% of them behind random ports, six brokers went from 0.68 and 0.67 cores to 0.55 and 0.54 (side by side, at 50 to 59% CPU).

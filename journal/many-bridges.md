@@ -12,5 +12,5 @@ The local copy of the keys is deleted after the installation.
 **Each node tests its links to the brokers and to 32 other nodes.** A closed port or a wrong address affects all of a node's links, so a sample finds it.
 The sample can miss a firewall rule between two particular hosts.
 
-**Not measured.** `check` and `status` have no valid timing against 250 running bridges. An idle bridge used about 4% of a core, so that takes a machine with 16 free cores.
+**Timing.** 250 bridges that start at once on one machine make about 190,000 handshakes (calculated), since each copies the manifests and votes of all others. Eight cores were still full after two minutes, and `status` reached only five nodes.
 With 40 bridges on three cores, which they used to about 70%, `status` took 4 s and `check` 22 s. The test of `add-bridge` replaces `ssh`, `sudo` and `systemctl` with scripts.
