@@ -46,6 +46,39 @@ The first version silently did fall back, because pion's header parser leaves th
 Each packet still wakes the thread that waits in `epoll`, even while the reader pauses, and that thread wakes the monitor: together about 40%. UDP has no low-water mark.
 Only a socket outside Go's poller avoids that. It would be code for Linux alone, with a thread for each socket, and was not built.
 
+## Uploads and TUN
+
+`BenchmarkConnectorCPU` then measured each interface in both directions: 50 MB over HTTP/2 on a link of 100 Mbit/s, where downloads reached 65-68 Mbit/s and uploads 42.
+It ran on three cores of a host with a load average of 120 to 300, which adds about a third. Each pair of builds alternated twice.
+
+| ms per MB | Download | Upload |
+|---|---|---|
+| `ssh -D`; wireguard-go | 8.8; 55.6 | 3.8; 63.6 |
+| SOCKS or HTTP, before | 30-33 | 77-83 |
+| **SOCKS, with records sealed outside pion** | 32 | 54-56 |
+| TUN, before | 47 | 98 |
+| TUN, with records sealed outside pion | 48-55 | 78-79 |
+| **TUN, also with segmentation offload** | 41-43 | 82-84 |
+
+Pion's writer starts a goroutine for each record, as its reader does. A record's sequence number is its GCM nonce, and pion still writes alerts and repeats its Finished.
+Separate ranges of numbers for the two writers would show on the wire, and the peer's replay window would drop the lower one. The sealer therefore lies below pion, and encrypts those few records again with its own counter.
+A native relay uses it too, for everything that it sends to a client. That gain was not measured.
+
+The TUN stack wrote each segment with a system call and a checksum. A Linux device takes up to 32 KiB with a virtio header: a download now averages 15 kB a write.
+Phones' devices take no such header, and gain nothing. The rise of 4 ms for uploads is unexplained, and may be noise.
+
+An upload through SOCKS now divides as follows.
+
+| Part | Share |
+|---|---|
+| `sendto` for each packet, with the lab's routing | 25% |
+| The runtime's monitor thread | 20% |
+| The scheduler, woken by acknowledgements and the pacer | 19% |
+| Session, SCTP and both encryptions | 15% |
+
+Behind TUN, reading the device and the stack's acknowledgements add about 25 ms. The device's library splits each large segment before the stack joins them again.
+UDP segmentation offload, and passing those segments whole, were not built.
+
 ## On a quiet host
 
 Three alternating runs on 32 idle cores gave 52.0, 52.2 and 54.3 ms per MB for 0.3.2, and 22.3, 19.8 and 23.6 with both changes.

@@ -59,7 +59,7 @@ Streams that were admitted together could still fill the memory, and a bridge wi
 | **Reserve only while the window exceeds the safe one** | Chosen |
 
 The safe window is a third of what the application has read. A reservation is the spool of the slowest reader that the safe window would serve, so it shrinks with each level, and is 0 from the fourth.
-Most last under a second. A bridge without free memory loses speed and cuts nobody. How often a full-size bridge runs out of reservations was not measured.
+Most last under a second. A bridge without free memory loses speed and cuts nobody.
 
 The level's time constant had to rise from 1 s to 4 s. With 1 s, a safe window cannot carry the next level's bytes at a round trip above 125 ms, and the stream would stay there.
 
@@ -84,6 +84,37 @@ With the default memory, 0 of 24 readers and 0 of the guard's 8 were cut. In sin
 
 Three alternating runs at 37% host CPU then gave 1.11-1.12 for 1 MB and 0.93-0.95 for 5 MB, over a plain proxy's time, where 5081176 took 2.29-2.36 and 4.0.
 Video segments got 0.68, 0.95 and 0.95 of its rate, against 0.15 each time. The first ran beside a build on its three cores. Three further runs gave 0.94, 0.94 and 1.61, which was probably a disturbed reference.
+
+## A full bridge runs out of reservations
+
+"Most last under a second" was a wrong guess. These are the integrals of `spool_bytes` over one HTTPS response on a connection that then stays open, in MB·s, from single runs:
+
+| User's link; origin's round trip | 10 kB | 30 kB | 100 kB | 300 kB | 1 MB |
+|---|---|---|---|---|---|
+| 30 Mbit/s; 20 ms | 0 | 0 | 42 | 105 | 13 |
+| 30 Mbit/s; 100 ms | 0 | 17 | 20 | 59 | 117 |
+| 4 Mbit/s; 20 ms | 0 | 0 | 48 | 53 | 18 |
+| 4 Mbit/s; 100 ms | 0 | 17 | 50 | 86 | 24 |
+
+The default 604 MB of reservations thus cover about 12 such connections a second. With 6,700 users that is one for each every nine minutes, so most connections get the safe window.
+That is an estimate: no full bridge ran with web traffic. Three alternating runs of a bridge that lacks the memory gave, over a plain proxy's time at 100 ms:
+
+| `memory_limit_mib` | 1 MB | 5 MB |
+|---|---|---|
+| 96, which allows no reservation | 2.20-2.22 | 1.94-2.04 |
+| 160 | 1.75-1.88 | 1.69-1.82 |
+| 5081176, with either | 2.29-2.31 | 4.00-4.19 |
+
+| Option | Result |
+|---|---|
+| Three eighths of the memory; or an idle check after one round trip | Not built. Each gains a factor of three at most, and about thirty are needed |
+| A safe window of 31 KiB | Not built. At 22 KiB one origin already waited 59 s between writes |
+| Finer reader levels | Not built. It would gain about a fifth, and changes the wire |
+| Reserve only a fraction | Built, as `spool_overcommit`. It is off, because full spools then cut readers that direct TCP serves |
+| Reserve a fraction, and let the client hold the spool when the exit's is full | Not built. It keeps the rule and scales with the users. It needs a frame from the exit, and a fallback for phones with little memory |
+
+With 96 MiB, whose spools of 12 MiB fill, the guard lost none of its 8 readers. Of 24 others, in 200 s, direct TCP cut 13 and the tunnel 7, all after a prefetch of 1 MB or more.
+DIRECT_NOTE
 
 ## Changes to the study's prototype
 
