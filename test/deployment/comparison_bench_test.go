@@ -145,7 +145,7 @@ func (r workloadRunner) measureWorkloads(b *testing.B, linkName string, rateBudg
 		}
 		b.Logf("%s %s %s %.3f", linkName, workload, r.name, elapsed.Seconds())
 		result.addTime(comparisonKey{linkName, workload}, r.name, elapsed)
-		time.Sleep(time.Second + r.link.Queue) // The link's queue drains.
+		time.Sleep(time.Second/2 + r.link.Queue) // The link's queue drains.
 	}
 }
 
