@@ -276,6 +276,9 @@ func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Er
 }
 
 func (l *deviceLink) readPackets() error {
+	if l.SupportedGSOKind == stack.HostGSOSupported {
+		return l.readOffloaded()
+	}
 	buffers, sizes := make([][]byte, l.device.BatchSize()), make([]int, l.device.BatchSize())
 	for index := range buffers {
 		buffers[index] = make([]byte, headroom+MTU)
