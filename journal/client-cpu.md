@@ -58,14 +58,16 @@ It ran on three cores of a host with a load average of 120 to 300, which adds ab
 | **SOCKS, with records sealed outside pion** | 32 | 54-56 |
 | TUN, before | 47 | 98 |
 | TUN, with records sealed outside pion | 48-55 | 78-79 |
-| **TUN, also with segmentation offload** | 41-43 | 82-84 |
+| TUN, also writing large segments | 41-43 | 82-84 |
+| **TUN, also reading them whole** (three later runs, in which SOCKS took 29-33 and 52-53) | 36-40 | 66-72 |
 
 Pion's writer starts a goroutine for each record, as its reader does. A record's sequence number is its GCM nonce, and pion still writes alerts and repeats its Finished.
 Separate ranges of numbers for the two writers would show on the wire, and the peer's replay window would drop the lower one. The sealer therefore lies below pion, and encrypts those few records again with its own counter.
 A native relay uses it too, for everything that it sends to a client. That gain was not measured.
 
 The TUN stack wrote each segment with a system call and a checksum. A Linux device takes up to 32 KiB with a virtio header: a download now averages 15 kB a write.
-Phones' devices take no such header, and gain nothing. The rise of 4 ms for uploads is unexplained, and may be noise.
+Phones' devices take no such header, and gain nothing.
+The device's library split each large segment of an upload, and the stack joined the parts again. The client now reads the device itself.
 
 An upload through SOCKS now divides as follows.
 
@@ -76,8 +78,7 @@ An upload through SOCKS now divides as follows.
 | The scheduler, woken by acknowledgements and the pacer | 19% |
 | Session, SCTP and both encryptions | 15% |
 
-Behind TUN, reading the device and the stack's acknowledgements add about 25 ms. The device's library splits each large segment before the stack joins them again.
-UDP segmentation offload, and passing those segments whole, were not built.
+UDP segmentation offload would save part of the first row. It must pass through SCTP, DTLS and ICE, and was not built.
 
 ## On a quiet host
 

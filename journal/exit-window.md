@@ -114,7 +114,17 @@ That is an estimate: no full bridge ran with web traffic. Three alternating runs
 | Reserve a fraction, and let the client hold the spool when the exit's is full | Not built. It keeps the rule and scales with the users. It needs a frame from the exit, and a fallback for phones with little memory |
 
 With 96 MiB, whose spools of 12 MiB fill, the guard lost none of its 8 readers. Of 24 others, in 200 s, direct TCP cut 13 and the tunnel 7, all after a prefetch of 1 MB or more.
-DIRECT_NOTE
+In three runs direct TCP cut 13, 14 and 14. It cut each of the tunnel's seven readers in at least two of them.
+Whether it serves such a reader varies with the moment at which CUBIC leaves slow start.
+
+Without a reservation, small objects are slower than in 5081176, whose window started at 45 KiB. These are medians of five fetches in one run each, in seconds:
+
+| `memory_limit_mib = 96` | 100 kB | 300 kB | 1 MB |
+|---|---|---|---|
+| Plain proxy | 0.95 | 1.11 | 1.29 |
+| 5081176 | 0.96 | 1.42 | 3.00 |
+| Now | 1.08 | 1.78 | 2.78 |
+| Now, with `spool_overcommit = 32` | 0.98 | 1.23 | 1.47 |
 
 ## Changes to the study's prototype
 

@@ -53,9 +53,9 @@ func (s *service) startSSHProxy(b *testing.B, user *host) *process.Process {
 // startWireGuard routes all of user's traffic through a server with NAT. It needs Debian's wireguard-go and wireguard-tools.
 func (s *service) startWireGuard(b *testing.B, user *host) *process.Process {
 	server := s.addReferenceServer(b, user)
-	_, serverKey := server.startWireGuardDevice(b, "10.77.0.1/24")
-	started, userKey := user.startWireGuardDevice(b, "10.77.0.2/24")
-	server.runScript(b, mountOwnRun+fmt.Sprintf(`wg set wg0 peer %s allowed-ips 10.77.0.2/32; echo 1 > /proc/sys/net/ipv4/ip_forward
+	_, serverKey := server.startWireGuardDevice(b, "172.30.0.1/24")
+	started, userKey := user.startWireGuardDevice(b, "172.30.0.2/24")
+	server.runScript(b, mountOwnRun+fmt.Sprintf(`wg set wg0 peer %s allowed-ips 172.30.0.2/32; echo 1 > /proc/sys/net/ipv4/ip_forward
 		nft 'add table ip wg; add chain ip wg out { type nat hook postrouting priority 100; }; add rule ip wg out iifname wg0 masquerade'`, userKey))
 	user.runScript(b, mountOwnRun+fmt.Sprintf(`wg set wg0 peer %s endpoint %s:51820 allowed-ips 0.0.0.0/0 persistent-keepalive 25
 		ip route add %[2]s $(ip route show default | cut -d' ' -f2-); ip route add 0.0.0.0/1 dev wg0; ip route add 128.0.0.0/1 dev wg0`, serverKey, server.GetAddress()))
