@@ -18,9 +18,6 @@ const (
 	idleDelay     = 2 * time.Second
 	// maxRequestCount in flight, less those that the front holds, carry 1.8 Mbit/s at a round trip of 0.3 s.
 	maxRequestCount = 16
-	// TCP repeats a lost segment after a round trip if a later one arrives, and otherwise after two or more. A user waits for
-	// each request of the first followUpDuration, so another follows it after a quarter of a round trip, which outlasts most bursts of loss.
-	followUpDuration, minFollowUpDelay = 2 * time.Second, 50 * time.Millisecond
 	// coalescingDelay lets consecutive writes, or a poll and an acknowledgement, share a request.
 	coalescingDelay = time.Millisecond
 	// A front has failed if it leaves a response due for minResponseTimeout and timeoutRoundTripCount
@@ -63,8 +60,6 @@ type exchange struct {
 	failureCount int
 	// readyTime is since when a request is needed, and dueTime since when a response is. Each may be zero.
 	readyTime, dueTime time.Time
-	// Until followUpEndTime, a request with datagrams is followed by another by followUpTime, which is otherwise zero.
-	followUpTime, followUpEndTime time.Time
 	// earliestSendTime delays requests after an error, and after requestBurst.
 	earliestSendTime, lastSendTime, lastDataTime time.Time
 	burstEndTime                                 time.Time
@@ -87,7 +82,7 @@ func newExchange(conn *Conn, front Front, firstDatagrams [][]byte) *exchange {
 	}
 	if !conn.request.IsPrecaution() {
 		// A handshake or a resume takes several responses within a round trip.
-		e.pollCount, e.followUpEndTime = MaxHeldRequests-1, time.Now().Add(followUpDuration)
+		e.pollCount = MaxHeldRequests - 1
 	}
 	rand.Read(e.id[:])
 	e.proof = conn.config.AccessKey.GetProof(e.id)
@@ -162,11 +157,8 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 	}
 	outputSize := e.conn.getOutputSize()
 	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0 || e.conn.needsCheckRequest()
-	if e.requestCount >= maxRequestCount {
+	if e.requestCount >= maxRequestCount || !needsRequest && outputSize == 0 {
 		return sendTime, false
-	} else if !needsRequest && outputSize == 0 {
-		e.readyTime = time.Time{}
-		return getLaterTime(e.followUpTime, e.earliestSendTime), !e.followUpTime.IsZero()
 	}
 	if e.readyTime.IsZero() {
 		e.readyTime = now
@@ -223,11 +215,8 @@ func (e *exchange) sendRequest(ctx context.Context, request RequestMessage, now 
 	e.requestCount++
 	e.lastSendTime, e.burstEndTime = now, getLaterTime(e.burstEndTime, now).Add(minRequestInterval)
 	e.earliestSendTime = e.burstEndTime.Add(-requestBurst * minRequestInterval)
-	if e.followUpTime = (time.Time{}); request.Datagrams != nil {
+	if request.Datagrams != nil {
 		e.spacer.AddMessage(e.spacing, now)
-		if now.Before(e.followUpEndTime) && e.spacing == 0 {
-			e.followUpTime = now.Add(max(e.roundTrip/4, minFollowUpDelay))
-		}
 	}
 	if request.NeedsResponse && e.dueTime.IsZero() {
 		e.dueTime = now
