@@ -43,3 +43,8 @@ The price is that a lost packet shows only with the next one. These are simulate
 
 The p99 gets worse only with a spare, so audio is batched only for a session without one. That is the default for a light user, and for `--metered`.
 A call is not affected, because any byte from the client ends the batching.
+
+## The floor of an idle chat
+
+A later run gave 0.32 MB an hour, and 0.26 with `--metered`. The messages (15 bytes a second), the probe that bounds the report of a break (23) and the two consent checks (18) are 0.20 MB an hour,
+so 0.15 cannot be reached without giving one of them up. A held standby adds 0.07. Probing it every 60 s would save nothing, because its two polls must be renewed every 70 s anyway.

@@ -83,6 +83,9 @@ Direct BBR reached 6.9-16.1, 3.3-14.4 and 2.4-9.8 Mbit/s. Two runs on three busy
 The competitor's startup overflows the queue, one such loss counts as the relay's, and that path's window then grows by a few percent in each round trip of 0.65 s. Further paths rescued the second run.
 A path that joins behind a foreign queue also takes it for its route, so the older paths seem congested at their relays. Neither is fixed.
 
+A second attempt could not repeat the 13%. In 96 simulations with one or two paths, with and without a path that joins later, the least share was 43%. Two further lab runs gave the worse client 57% and 53%.
+Nothing was changed without a case to measure it on.
+
 The volunteers' benchmarks kept 0.74 and 0.96 at a 25 ms queue over UDP, and 0.67 at 1 Mbit/s. `narrow-download-policer` gave 0.89 of direct TCP with relays over UDP only, against 0.90 before.
 
 ## One bound for each kind of carrier

@@ -57,6 +57,35 @@ A frozen tab, a censor and a channel that another bridge forwards give no such s
 **Tried and dropped: ignoring heavy loss that spans under 120 ms.** Mobile downloads were bounded for 2.0% of the time instead of 6.7%, and their worst hundredth rose from 0.68 to 0.73 of the link.
 But an overflow at a relay's short queue is such a burst too: a volunteer's upload kept 0.54 of 1 Mbit/s instead of 0.57. Only a handshake beside the standby is ignored now.
 
+## With a spare
+
+A packet that the link lost just before the relay vanished holds up the reader until the client acknowledges that path on another. It did so with its probe, which it does not send while
+a window update is in flight, so the report took 0.4-0.6 s on a clean link. It now reports once the path has been silent for 80 ms, which takes 0.3 s.
+
+| p90 of a full download's stall, in s | 600-1,200 seeds | The 100 of `TestLossOfARelayWithASpareStallsBriefly` | Cost |
+|---|---|---|---|
+| Before | 0.97 | 0.95 | |
+| After 100; 80; 60 ms | 0.95; 0.92; 0.93 | 0.99; 0.93; 1.08 | At 80 ms a narrow upload fell from 0.84 to 0.78 of its link |
+| 80 ms, and the time of 12 KiB | 0.90 | 0.88 | A long path's startup took 2.5 times as long, since such a report gives no samples |
+| That, and the sender ignores it while the path is on time | 0.93-0.96 | 0.84-0.90 | |
+| **Instead, no report in a transfer's first 2 s, or on a throttled link** | 0.90 | 0.88 | None measured |
+
+A p90 of 100 seeds moves by 0.06 s with any change. The rest is random loss at half of the rate, as in the control.
+
+## The replacement relay
+
+These are runs of `standby/bulk` on a quiet host. Its p99 is the worst or second worst of about 90 samples.
+
+| Build | p99 by seed, s | The outliers |
+|---|---|---|
+| Before | 7.9, 5.1, 9.6 | |
+| The changes in the session | 19.8, 3.6, 5.0 | A relay of 2-3 Mbit/s, shared, and a trial that kept only it |
+| Both offers at once; a spare takes the least loaded relay; the trial goes on until one relay has 60% of the old rate | 5.6, 3.3, 14.7, 4.4, 3.8 | Relays of 2 Mbit/s with three users |
+| A relay with two matches comes after the others | BULKFINAL | BULKWHY |
+
+A resume prefers the newest poll, since its relay is the likeliest to be alive. That is the relay which has just been matched, so resumes packed onto a few relays while half of the pool was idle.
+Idle relays first for every resume was not built: in this scenario a third of their polls are dead, and each costs 0.3 s. The changes of this table were not measured apart.
+
 ## A throttled uplink
 
 At 10 kbit/s a download stalled for 35-40 s after it moved to its spare. The window counted at most 250 ms of a pause, while acknowledgements were up to 1 s apart, so the spare stayed at 90 kB/s.
@@ -75,3 +104,9 @@ Two paths on one link each measure half of its capacity, which is why the last t
 
 **What remains is the link.** The rendezvous for the next spare fills it for 4-5 s, in which few acknowledgements pass, so a download on a fresh spare took up to 11 s to recover in the lab.
 If both relays are lost at once, the client needs 7-10 s to be sure on such a link, and then a TLS handshake with a front and a rendezvous: gaps of 11-32 s. The formula then counts a minute or more.
+
+## Bytes per payload byte
+
+`good-download` has a floor of 1.131: 1.104 for headers, 0.018 for the relay's TCP acknowledgements and 0.009 for the session's. Nearly all of the rest is resent data.
+A bridge that uses BBR pauses each relay's connection for 200 ms every 10 s, to measure its round trip. The path is then late, and its window moves to the others.
+That was left alone: CUBIC would limit a distant relay at 0.1% loss, and data that waits 200 ms should move.
