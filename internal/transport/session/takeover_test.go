@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
 )
 
 // newTakeoverSimulator has a lossless link of 8 Mbit/s with a round trip of 400 ms, a standby and one wide relay.
@@ -90,6 +92,7 @@ func TestReplacementThatDeliversNothingLosesNoData(t *testing.T) {
 }
 
 func TestDownloadKeepsItsRateAcrossRelayLossesOnAThrottledUplink(t *testing.T) {
+	fulltier.Require(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		if stalls := measureThrottledTakeovers(seed, 3); slices.Max(stalls) > 5*time.Second {
