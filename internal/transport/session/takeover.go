@@ -58,8 +58,13 @@ func (e *engine) reportStoppedPaths() {
 	if !e.bulk.isActive || e.now.Sub(e.bulk.startedAt) < stopReportStart || e.hasHadAckLimit {
 		return
 	}
+	if e.now.Sub(e.bulk.arrivedAt) > stopReportDelay {
+		// The client's link has paused, which silences every path.
+		e.bulk.resumedAt = e.now
+	}
+	e.bulk.arrivedAt = e.now
 	for _, path := range e.paths {
-		silence := e.now.Sub(path.dataReceivedAt)
+		silence := e.now.Sub(max(path.dataReceivedAt, e.bulk.resumedAt))
 		if silence > stopReportDelay && path.stopReportedAt <= path.dataReceivedAt && path.receiveMeter.GetRate(e.now)*silence.Seconds() > stopReportBytes {
 			path.needsCrossPathAck, path.stopReportedAt = true, e.now
 		}
