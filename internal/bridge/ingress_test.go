@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +82,46 @@ func TestRelayThatWasCutOffMayRedial(t *testing.T) {
 		if signal := readHopSignal(hop); signal != test.expected {
 			t.Errorf("%+v: the relay got signal %d", test, signal)
 		}
+	}
+}
+
+// signalRecorder notes the hop signals that arrive on a carrier, and can cut its client off.
+type signalRecorder struct {
+	carrier.Conn
+	signals atomic.Uint32
+	isCut   atomic.Bool
+}
+
+func (r *signalRecorder) WriteDatagrams(datagrams [][]byte) error {
+	if r.isCut.Load() {
+		return nil
+	}
+	return r.Conn.WriteDatagrams(datagrams)
+}
+
+func (r *signalRecorder) ReadDatagrams() ([][]byte, error) {
+	datagrams, err := r.Conn.ReadDatagrams()
+	datagrams, signals := carrier.ExtractHopSignals(datagrams)
+	r.signals.Or(uint32(signals))
+	return datagrams, err
+}
+
+func TestRelayLearnsThatTheOwnerClosedItsLastPath(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	client := c.newClient()
+	client.addPath("bridge-1")
+	owned := c.nodes["bridge-1"].owner.sessions.listSessions()[0].session
+	for _, ingress := range []string{"bridge-1", "bridge-2"} {
+		hop := &signalRecorder{Conn: c.dialHop(ingress, c.issueToken())}
+		_, err := client.connect(path.NewMux(hop))
+		require.NoError(t, err)
+		require.WaitUntil(t, waitTimeout, "the owner has two paths", func() bool { return len(owned.Stats().Paths) == 2 })
+		if signals := hop.signals.Load(); signals != 0 {
+			t.Fatalf("%s: a carrier in use got the signals %d", ingress, signals)
+		}
+		hop.isCut.Store(true)
+		owned.Stats().Paths[1].Path.Fail(path.ErrChannelClosed)
+		require.WaitUntil(t, waitTimeout, "SignalUnused at the relay", func() bool { return hop.signals.Load() == uint32(carrier.SignalUnused) })
 	}
 }
 

@@ -30,9 +30,9 @@ func (m *match) watchStalls() {
 	}
 }
 
-// isStalled needs relay.mutex.
+// isStalled needs relay.mutex. An owner closes a silent path soon only if its session has another, so an unused carrier need not wait for ICE.
 func (m *match) isStalled() bool {
-	return m.isConnected() && m.ctx.Err() == nil && m.connectedAnswer.IsStalled()
+	return m.isConnected() && m.ctx.Err() == nil && (m.isUnused.Load() || m.connectedAnswer.IsStalled())
 }
 
 // countAdvertisedSlots counts all stalled carriers as one slot, and as none during an eviction,

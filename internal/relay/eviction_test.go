@@ -118,3 +118,25 @@ func TestOfferThatIsNotRepeatedEvictsNoCarrier(t *testing.T) {
 		}
 	})
 }
+
+func TestCarrierWhoseLastPathTheOwnerClosedCanBeEvictedUntilItsClientSends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{Limits: Limits{Capacity: 1}})
+		client, bridge := f.connectClient()
+		carrier.WriteHopSignal(bridge, carrier.SignalUnused)
+		f.advanceTime(2 * stallCheckInterval)
+		f.sendDeclinedOffer()
+		require.NoError(t, client.WriteDatagrams([][]byte{[]byte("attach")}))
+		f.advanceTime(2 * carrier.EvictionGrace)
+		f.expectAdvertisedSlots(0)
+
+		carrier.WriteHopSignal(bridge, carrier.SignalUnused)
+		f.advanceTime(2 * stallCheckInterval)
+		f.sendDeclinedOffer()
+		f.advanceTime(carrier.EvictionGrace)
+		f.connectClient()
+		if !slices.Equal(f.endReasons, []string{"evicted"}) {
+			t.Fatalf("the end reasons are %v, expected one eviction", f.endReasons)
+		}
+	})
+}

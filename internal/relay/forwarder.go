@@ -81,6 +81,7 @@ func (f *forwarder) advanceHop(ctx context.Context, bridge *bridgeHop) error {
 	if listed, _ := f.match.relay.config.Store.Current().FindBridge(endpoint.Name); !listed.PublicKey.Equal(endpoint.PublicKey) {
 		return endBridgeRevoked
 	}
+	f.match.isUnused.Store(bridge.current.Load().getStatus().isUnused)
 	state := bridge.getState()
 	f.match.setHopStatus(state.Status)
 	f.client.ReportHop(state)

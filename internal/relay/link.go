@@ -57,6 +57,8 @@ type linkStatus struct {
 	hasReachedOwner bool
 	// needsRedial means that the bridge has sent carrier.SignalRedial.
 	needsRedial bool
+	// isUnused means that the bridge has sent carrier.SignalUnused, and the client nothing since.
+	isUnused bool
 	// err is why the WebSocket has ended.
 	err error
 }
@@ -121,6 +123,7 @@ func (l *bridgeLink) recordReceive(now time.Time, datagrams [][]byte, signals ca
 		l.status.err = endBridgeEnded
 	}
 	l.status.needsRedial = l.status.needsRedial || signals&carrier.SignalRedial != 0
+	l.status.isUnused = l.status.isUnused || signals&carrier.SignalUnused != 0
 	// A later reply measures an outage, after which TCP may resume in only one direction.
 	if !l.pingTime.IsZero() && !l.status.hasTimedOut {
 		l.setRoundTrip(now, now.Sub(l.pingTime))
@@ -142,6 +145,7 @@ func (l *bridgeLink) setRoundTrip(now time.Time, sample time.Duration) {
 // WriteDatagrams implements carrier.Conn.
 func (l *bridgeLink) WriteDatagrams(datagrams [][]byte) error {
 	l.update(func(now time.Time) {
+		l.status.isUnused = false
 		if l.requestTime.IsZero() {
 			l.requestTime = now
 		} else if l.repeatTime.IsZero() && now.Sub(l.requestTime) >= replyDelay {

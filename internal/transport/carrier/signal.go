@@ -18,6 +18,8 @@ const (
 	SignalRedial
 	// SignalEstablished tells a front that the session on a standby carrier has had a relay.
 	SignalEstablished
+	// SignalUnused tells a relay that the owner has closed the carrier's last path. Until the client sends again, an offer may evict the match.
+	SignalUnused
 
 	hopSignalPrefix = 0x7f
 )
