@@ -33,7 +33,8 @@ no STUN mapping, took 30 of the first 33 slots handed out and held them for up t
 That still let the first offers of a launch take every free slot: seven clients on nine slots needed up to 24 to 28 s. Refusing such offers at the broker would lock out released clients, and
 networks that block STUN and unusual TCP ports but pass other UDP. So the client marks the offer, until TCP has failed it. The same launches then took 3.8 to 3.9 s.
 
-Still open: a match whose UDP is cut holds its slot for about 30 s, until the relay may evict it.
+A match whose UDP was cut kept its slot until the relay's ICE checks had failed for long enough. The bridge now tells the relay when the owner closes the carrier's last path, and the relay treats the carrier as stalled.
+A full relay advertised the slot 7 s after the cut instead of 22 s (one run, four users who moved to TCP relays). Users left with only the standby gain nothing, because their path stays open for 25 s.
 
 ## The rate
 
@@ -66,6 +67,9 @@ Six downloads for each cell, in three alternating runs at 15 to 17% CPU, with th
 |---|---|---|---|
 | Alone, before and after | 0.88, 0.88 | 0.79, 0.86 | 0.69, 0.84 |
 | Beside chat, before and after | 0.89, 0.87 | 0.75, 0.81 | 0.74, 0.71 |
+
+One retransmission could hide a round trip's growth, which ended the fast rise of the pacing rate. The growth now decays by a factor in each round trip. Mean seconds for five downloads at 3% loss on three cores, two runs each:
+21.9 and 21.5 without decay, 20.3 and 19.3 at 0.7, and 19.2 and 21.0 at 0.85. It is 0.8.
 
 The simulator's TCP has no congestion control and resends after a fixed timeout. It shows a gain while the rate rises (0.42 to 0.57 of the link in the first 15 s at 3%) and none later (0.66 and 0.63).
 

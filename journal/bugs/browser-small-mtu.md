@@ -8,5 +8,6 @@ filter added after it, 400 small datagrams a second passed, and a third of 1,600
 **Cause.** A browser fills its DTLS flights, and its SCTP packets whenever data waits, to its own fixed size.
 
 **Fix.** None. A page cannot set either size. Such a client needs a native relay, and the broker does not know that.
+The browser's ClientHello alone has 1,228 bytes. With the client as DTLS client the browser would send none, but its SCTP would still bundle waiting datagrams into full packets. That was not built.
 
 **Test.** `TestBrowserRelayDeliversOverASmallMTU` (tag `lab`) is expected to fail.
