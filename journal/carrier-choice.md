@@ -70,6 +70,11 @@ The largest waste was the 5.5 round trips of PING and SYN. Both only asked wheth
 |---|---|---|
 | An offer without any acknowledgement for two round trips dials four fronts, and the standby follows to the one that answers | 2.7, 2.8 s | 5.7, 6.6 s |
 | **The front is also checked while the offer waits for STUN** | 2.2 s | 3.3 s |
+| The same, with all 60 users: seeds 1 and 3, and seed 2 of `udp-cut-long` (54-56%) | 2.2, 2.9, 2.8 s | 7.1, 9.7, 4.2 s |
+| **A standby checks an idle connection before it moves there**: seeds 1 to 3 (48-55%) | 2.7, 2.7, 2.8 s | 5.2, 4.3, 5.8 s |
+
+The p99 is the slowest of 18, and still misses 5 s on two seeds. The user with 7.1 s got its standby 5 s after it had left the first front. That fits an old connection to another blocked front, but the log does not name fronts.
+The slowest now send their first offer about 3 s after the cut, probably because of the wait after a fade. That wait keeps a fading link from dialing four fronts, and a shorter one was not tried.
 
 **Wrong guess:** that the tail of the first row was the policy's wait after a fade. Its offers left exactly 2.0 s after the path was suspect, which is STUN's timeout:
 a chat prepares no offer. Other systems than Linux and Android keep the old timing, as do clients behind a proxy.
@@ -78,7 +83,7 @@ a chat prepares no offer. Other systems than Linux and Android keep the old timi
 | Problem | Cause | Change | Result |
 |---|---|---|---|
 | `narrow-download-policer` got 74-80% of direct TCP, against 90% without trials | Two trials in 72 s. Each cost about 6 s, because the standby stalls behind that policer and the client went back and forth | A trial ends when its carrier fails, or 4 s after it left UDP. The next waits up to 5 min, unless the link has been faster | 80, 84% at 56% CPU; 83, 85, 86% at 40%; 85, 87% at 30% |
-| The standby carried 2.9% of the bytes in a run of `steady` with 65 users | One paced flow caught up on the standby after a burst of loss, which doubled its rate. It stayed for 50 s, and had four fifths of those bytes | The first success lasts only while there is a backlog | The other 64 users had 0.6% |
+| The standby carried 2.9% of the bytes in a run of `steady` with 65 users | One paced flow caught up on the standby after a burst of loss, which doubled its rate. It stayed for 50 s, and had four fifths of those bytes | The first success lasts only while there is a backlog | The other 64 users had 0.6%. A full run at 52% CPU then made no trial, and had 1.2%, much of it within the same 7 s |
 | After the first change, a user of pages stayed on throttled UDP: 35 s a page | The page ended during the trial, which counted as failed | Such a trial is repeated after seconds | 4.1 s a page |
 | Throttling to 1 Mbit/s went unnoticed | The threshold of 500 kbit/s | A fall to a quarter that fresh relays do not end starts a trial too | Two users moved after stalls of 17 and 25 s |
 | A trial asked for TCP with the rank of a resume, twice a second | Suspended relays counted as none | No request while the trial measures | One request for each trial |

@@ -53,8 +53,9 @@ With the choice of carrier and the fix for very slow owners, the package had 366
 | The result of a check of the brokers is a value, which may be zero | 6 in `broker_link.go` |
 | A trial has a kind and a result | 7 in `trial.go` |
 | The choice of carrier is one enumeration with a table | 2, and 4 branches |
+| The rule of a fault names the function that times it out | 3 branches |
 
-The new rules of [carrier-choice.md](carrier-choice.md) were added at the same time, so the totals are **308 operators, against 328 in 5081176, and 287 branches, against 192**.
+The new rules of [carrier-choice.md](carrier-choice.md) were added at the same time, so the totals are **308 operators, against 328 in 5081176, and 284 branches, against 192**.
 The second aim is missed. The tests cover 99% of the statements, so no branch is dead. Each special case that the standby makes needless still serves a deployment without it, which must not get worse.
 
 **Wrong guess:** that the redial to a new owner should wait 2 s, until the first requests have passed. It then interrupted a relay that already carried the traffic, and six simulations failed.

@@ -96,3 +96,20 @@ Each user of a lost bridge also dialed a second front at the first report of sil
 The bold targets are missed. A launch takes five round trips: TCP, TLS, the session's handshake, the open and the request.
 After a freeze the slowest users had lost the front's report or their hello on TCP, which repeats it 0.5-1 s later. The relay now leaves the lost owner when
 the successor starts, which gives the handshake a second route; before that, one run gave 2.55 s. That is within the spread of the runs.
+
+### A second attempt at the freeze
+| Step after the freeze | Least | Median in a trace of 32 users |
+|---|---|---|
+| The front's report | 0.3 s and half a round trip | 0.75 s for both |
+| The successor's handshake | One round trip | |
+| The open, and then the request | One round trip each | About 0.35 s each |
+
+That is 1 s after a dial at 0.5 s, and the policy waits in no step. The p90 of all 90 users is 1.5 s, and the slowest have lost a TCP segment. A follow-up request a quarter of a round trip after
+each of a new standby's first requests should let TCP repeat it sooner. It made no measurable difference, and is 29e6a2c8, which was reverted.
+
+| Three seeds on five cores, host at 25-56% CPU | Slowest first byte | p90 |
+|---|---|---|
+| Without it | 2.18, 2.09, 2.08 s | 1.58, 1.50, 1.47 s |
+| With it | 2.23, 2.32, 1.92 s | 1.62, 1.56, 1.47 s |
+
+Only the round trip of the open can go, here and at a launch. `optimistic_connect` removes it, and changes how programs report a missing site.
