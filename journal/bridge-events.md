@@ -111,6 +111,11 @@ Each row is one simultaneous run on a host that was 34 to 61% busy with other wo
 **Prefetching works, and was not kept.** It turns a chain of cache misses into one batch. But the largest objects, the ciphers and the descriptor, are private to the standard library.
 The prototype found them by reflection, without their locks, and told them from shared objects by a list of names. It also took 0.04 GiB more.
 
+Letting a task wait 3 ms instead of 1 for a second worker, with longer time slices, took 2.62, 2.50 and 2.46 cores against 2.76, 2.54 and 2.67 (5,000 users, simultaneous, host CPU 55-59%).
+It raised a chat's median from 3.3 to 6.1 ms, and was not kept.
+
+**The target of 1.8 cores is still missed.** The two kept changes save wake-ups, which a fuller bridge has fewer of. At 5,000 users they are within the spread of 0.3.2, and at 6,700 about 8% below it, on a less busy host.
+
 ### An idle bridge
 With 12 bridges, an idle one took 3.0% of a core and 1,200 context switches a second. Its 64 health probes a second, the reports and each link's check of silence all woke it apart.
 They now fall on multiples of the wall clock, and accepted links use raw calls: 1.6% and 220 (one run each).
@@ -124,4 +129,4 @@ The node then counted as starved, and allowed one handshake for each 4 ms of its
 | With the throttle | 4.4, 3.3 | 5.2, 5.5 |
 | Without | 2.8 | 4.4 |
 
-The rest is the burst's own work, on the one core that the steady load leaves.
+The rest is the burst's own work, on the one core that the steady load leaves. With the target's traffic, three alternating runs had a p99 of 3.1, 3.1 and 3.6 s, against 4.8, 2.5 and 3.3 s for 0.3.2 on a less busy host. That shows no clear gain.

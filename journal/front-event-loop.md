@@ -56,3 +56,9 @@ the generator, and the builds alternated at 36-48% host CPU.
 | The same at 5,000 a second | 314, 281, 305 | 293, 305, 284 |
 
 It saves CPU time only at low rates, where a broker has enough, and costs 40% more memory. The saturated rate was not measured.
+
+## Raw calls towards the brokers
+A later profile had 14% in the runtime's monitor thread, which every ordinary system call on a link to a broker woke. Those links now use package `rawconn`.
+In simultaneous runs on three shared cores, the front took 0.190 cores instead of 0.198 with 4,000 users, and 0.159 instead of 0.181 with 3,000. The first pair's ramp overloaded the generator and its mock brokers, and requests failed in both.
+
+Just before that, on a host at 45% CPU, a front took 0.36 to 0.39 cores for 10,000 users, against 0.64 to 0.67 for 0.3.2. **The target of 0.3 is still missed.** What is left is waking threads (20%), the collector (12%) and TCP.

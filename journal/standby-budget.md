@@ -143,7 +143,7 @@ A capture showed that a user with 64 kbit/s already made only one request for ea
 
 | Change | Carriers | Before | After |
 |---|---|---|---|
-| One packet for each request, no packet for a window update, and at most 1,000 checks a second | 2,000 | 25,600 packets a second in the loss, 6,500 before it | 17,300; 5,100 |
+| One packet for each request, no packet for a window update, and at most 1,000 checks a second | 1,200 | 19,200 packets a second in the loss, 3,400 before it; 0.49 cores | 13,300; 2,700; 0.49 cores |
 | The carriers' timers on the event loop, responses without regrowth, and a lazier collector from 30% utilization | 1,200 | 0.56 cores in the loss, a quarter of it collection | 0.40 |
 | The spacing lets four messages pass at once | Virtual clock | A chat's second packet waited up to 1 s each way | No wait |
 | A precaution is no longer refused for lack of CPU time, and 1,200 requests a second and core are free, not 250 | | Not measured alone | |
