@@ -191,5 +191,6 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Running the operator's load on many machines](many-machines.md) | Current |
 | [The promise check](promise-check.md) | Current |
 | [Test reliability](test-reliability.md) | Current |
+| [The time that the tests take](test-time.md) | Current |
 | [Code review](review.md) | Current |
 | [Review of the code that faces untrusted peers](exposure-review.md) | Current |
