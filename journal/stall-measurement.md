@@ -54,3 +54,13 @@ loss counted as a stall in progress and took the whole outage. A control interva
 
 One run of the first release on `mobile-churn` (seed 1, 164 samples, host CPU 43%) gave p90 2.7 s and p99 9.7 s, beside a
 control of 1.5 s and 4.1 s. A run has too few samples for a p99, so `bench` pools those of its seeds.
+
+## `mobile-churn` by version
+These runs were on different hosts and days, so they show no more than a direction. The two long stalls of the last row were not traced.
+
+| Build | Stall p50, s | p90 | p99 | p99 with a spare | Host CPU |
+|---|---|---|---|---|---|
+| 0.1.0 | 0.73, 0.72, 0.77 | 2.6, 2.5, 2.8 | 4.3, 4.9, 5.6 | 4.3, 4.9, 5.6 | 57-72% |
+| Before the standby | 0.57, 0.61, 0.62 | 1.0, 0.85, 1.07 | 2.5, 2.8, 2.1 | 2.0, 2.8, 2.1 | 46-61% |
+| 0.3.2, with 55% of the packets late | 0.80 | 1.25 | 1.9 | 1.7 | 65% |
+| 13fe5f28 | 0.72, 0.64 | 1.19, 0.98 | 1.5, 10.3 | 4.9, 10.3 | 50-58% |
