@@ -9,6 +9,22 @@ One more round trip could go in two ways. Neither was built.
 - A ClientHello inside the answer works only for native relays, and leaves a handshake without one on the wire.
 - With the client as DTLS client, the gain needs False Start. Pion has none, and records written beside it would risk reusing a nonce.
 
+## From the offer to a session
+Medians in ms of 12 setups each, at 43-47% CPU. The round trips are 240 ms between client and relay, 220 ms between client and front, and 60 ms between the relay and the servers.
+
+| Step | Minimum | Native | Chromium | Firefox |
+|---|---|---|---|---|
+| The offer reaches the relay, through the front and the broker | 180 | 186 | 190 | 191 |
+| The relay answers, after one STUN transaction | 60 | 64 | 80 | 82 |
+| The answer reaches the client | 180 | 187 | 191 | 191 |
+| ICE, DTLS and SCTP, until the relay has a channel: 2.5 round trips | 600 | 609 | 659 | 642 |
+| The bridge's reply reaches the client | 180 | 186 | 198 | 199 |
+| All | 1,200 | 1,232 | 1,326 | 1,307 |
+
+The relay dials the bridge beside these steps, and has finished before the client's first packet needs it. Only the STUN transaction, 5% of the whole, could go without a visible change. Neither way was built:
+- Gathering before each poll makes every idle relay send STUN three times a minute.
+- Reusing an earlier mapping's port fails once the router has changed it.
+
 ## The browser's SCTP round trip
 | Option | Result |
 |---|---|

@@ -16,6 +16,8 @@ QEMU's own memory hides the guest's (55 MB in all), so a native 32-bit x86 build
 | 32-bit | 17.7 MB | 24.3 MB | 9.2 MB |
 | 64-bit | 20.5 MB | 29.4 MB | 12.5 MB |
 
+A later 32-bit build, with the TCP carrier, peaked at 22.1 MB in one such run. Its files have 14.9 and 17.0 MB.
+
 **Android.** `GOOS=android` needs Android's dynamic linker, and cgo on 32-bit ARM, so it can be neither built for both nor run here. The static Linux program lacked only the CA directories, which it now names when `ANDROID_ROOT` is set.
 The test runs it in a root without `/etc`, and checks in QEMU's trace that it opens no netlink socket. The first version of the test had a link without addresses and no DoH server, and failed:
 without `resolv.conf`, Go asks 127.0.0.1. Android's seccomp filter forbids `faccessat2` on older versions, which Go calls before it starts a program. `pathfrost client` starts none there, but the status page's browser would.

@@ -70,6 +70,8 @@ Six downloads for each cell, in three alternating runs at 15 to 17% CPU, with th
 
 One retransmission could hide a round trip's growth, which ended the fast rise of the pacing rate. The growth now decays by a factor in each round trip. Mean seconds for five downloads at 3% loss on three cores, two runs each:
 21.9 and 21.5 without decay, 20.3 and 19.3 at 0.7, and 19.2 and 21.0 at 0.85. It is 0.8.
+On idle cores the gain did not hold: three runs had 0.83, 0.82 and 0.81 of direct TCP with it, and 0.81, 0.84 and 0.81 without, so the target of 0.85 is still missed. It stays because the worst simulated seed with random loss
+gets 0.54 of the link instead of 0.29. The simulated means are 0.69 and 0.74 for one and three paths, against 0.72 and 0.63.
 
 The simulator's TCP has no congestion control and resends after a fixed timeout. It shows a gain while the rate rises (0.42 to 0.57 of the link in the first 15 s at 3%) and none later (0.66 and 0.63).
 
