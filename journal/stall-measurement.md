@@ -56,7 +56,7 @@ One run of the first release on `mobile-churn` (seed 1, 164 samples, host CPU 43
 control of 1.5 s and 4.1 s. A run has too few samples for a p99, so `bench` pools those of its seeds.
 
 ## `mobile-churn` by version
-These runs were on different hosts and days, so they show no more than a direction. The two long stalls of the last row were not traced.
+These runs were on different hosts and days, so they show no more than a direction. The two long stalls of the last row are downloads at a reduced rate, and were not traced further.
 
 | Build | Stall p50, s | p90 | p99 | p99 with a spare | Host CPU |
 |---|---|---|---|---|---|
