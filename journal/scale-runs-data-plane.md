@@ -60,3 +60,22 @@ The changes were not measured apart at this size. The remaining tail is download
 ## The final runs
 
 One cluster answers the second question at 20,000 users. Its four quarters then run side by side: three alternate this version with 0.3.2, and the fourth repeats the UDP cut.
+
+That plan was cut short. The hosts were much busier this time: a third of those for clients lost over 30% of their time in the 8 s load, and the ranking did not hold under the real one.
+So after the large run only the best half of the hosts ran, as two quarters side by side, once. All three runs are of 901aed9d or 0.3.2, with a front's default rate at 400 Mbit/s.
+
+| | 20,000 users | 5,000 users | 5,000 users, 0.3.2 |
+|---|---|---|---|
+| Added delay in steady churn, p99 | **111 ms** | 39 ms | **136 ms** |
+| Control, p99 | 5.7 s | 1.28 s | 3.8 s |
+| Stall in steady churn: p50; p99 | 0.42; 9.8 s | 0.33; 1.41 s | 0.33; 5.6 s |
+| A third of the relays: p50; p99 | 0.55; 9.6 s | 0.55; 1.67 s | 0.96; 14.8 s |
+| A third of the bridges: p50; p99 | 3.6; 6.4 s | 3.7; 5.5 s | 6.5; 10.1 s |
+| First connection on mobile links, p50 | 1.78 s | 1.78 s | 2.96 s |
+| Matches per user | 1.15 | 1.13 | 2.0 |
+| Violations | 91 of P6, all on one client host that lost 66% of its time | 0 | 0 |
+
+Only the middle run is valid. A bridge host and a client host of 0.3.2 lost half of their time, so its tails are no fair comparison. The medians do not grow with the size; whether the tails do is still open.
+
+**A bridge's loss took longer than in the run with one front** (p99 5.5 s against 4.2, and 3.1 against 2.3 for the other users). The survivors had 2,500 users each instead of 1,670, and both reported overload for 6 to 9 s.
+Their hosts were at 77 to 79% CPU. Whether the hosts or the bridge's own limit on new sessions cause that was not isolated.
