@@ -214,3 +214,24 @@ ac4d4752 against 5081176 in the same way, at 20 to 33% CPU. The hypervisor delay
 | | New | 1.21, 1.21, 1.05 | 118, 104, 135 | 1.01, 0.99, 1.01 | 0.59, 0.61, 0.61 |
 
 The 49 to 53 s of 0.3.2 in `bulk` above were mostly the disturbed host. Runs of `bulk` that were cut to 68 s gave 4.3 to 4.6 s on half as many samples, and one other full run 11.6 s.
+
+## After the changes to the takeover
+
+Three scenarios ran side by side. [The takeover](takeover.md) describes the changes. Cells are the stall's p99 and, in parentheses, the control's.
+
+| Scenario | Build | By seed, s | CPU, % |
+|---|---|---|---|
+| `site-loss` | 3d8ddcad | 1.36 (1.28), 1.32 (1.13), 1.29 (1.17) | 64, 48, 33 |
+| | 55b38fa3, Off; CDN | 4.63 (1.37), 4.07 (1.22); 1.37 (1.19), 1.30 (1.14) | 30-49 |
+| `third-lost` | 3d8ddcad | 1.28 (1.21), 1.11 (1.26), 1.38 (1.13) | 42, 40, 34 |
+| | 5081176 | 5.31 (1.17), 5.55 (1.18), 6.27 (1.05) | 49, 36, 43 |
+| | 55b38fa3, Off; CDN | 8.26 (1.35); 1.26 (1.14) | 37 |
+| `no-spare` | 3d8ddcad | 1.11 (1.06), 0.87 (1.02), 1.04 (1.02) | 60, 45, 32 |
+| | 55b38fa3, Off; CDN | 4.29 (1.00); 1.51 (1.06) | 29 |
+| `bulk` | 3d8ddcad | 5.15 (1.36), 4.08 (3.23), 3.61 (1.65), 2.90 (1.12) | 64, 41, 46, 39 |
+| | 55b38fa3 | 5.64 (6.74), 3.31 (1.38), 14.7 (1.46), 4.43 (1.70), 3.80 (1.42) | 29-48 |
+| | 55b38fa3, Off; CDN | 11.0 (3.07); 3.81 (1.77) | 42 |
+| `steady`, seeds 2 and 3 | 3d8ddcad | 1.29 (1.18), 1.51 (1.14) | 42, 40 |
+
+These builds had a trace of the engine, which was on only in `bulk` with all defaults. With only the changes in the session, `site-loss` gave 1.27 and 1.24 s, `no-spare` 1.12 s, and `steady` 1.21 s against a control of 1.25.
+One run of `bulk` on that build gave 32 s while the hypervisor withheld half of the CPU time.

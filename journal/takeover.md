@@ -81,7 +81,7 @@ These are runs of `standby/bulk` on a quiet host. Its p99 is the worst or second
 | Before | 7.9, 5.1, 9.6 | |
 | The changes in the session | 19.8, 3.6, 5.0 | A relay of 2-3 Mbit/s, shared, and a trial that kept only it |
 | Both offers at once; a spare takes the least loaded relay; the trial goes on until one relay has 60% of the old rate | 5.6, 3.3, 14.7, 4.4, 3.8 | Relays of 2 Mbit/s with three users |
-| A relay with two matches comes after the others | BULKFINAL | BULKWHY |
+| A relay with two matches comes after the others | 5.2, 4.1, 3.6, 2.9 | An upload of 30 kB/s with a gap of 3.4 s, on a delayed host; a download of 166 kB/s whose new relay slowed |
 
 A resume prefers the newest poll, since its relay is the likeliest to be alive. That is the relay which has just been matched, so resumes packed onto a few relays while half of the pool was idle.
 Idle relays first for every resume was not built: in this scenario a third of their polls are dead, and each costs 0.3 s. The changes of this table were not measured apart.
@@ -110,3 +110,8 @@ If both relays are lost at once, the client needs 7-10 s to be sure on such a li
 `good-download` has a floor of 1.131: 1.104 for headers, 0.018 for the relay's TCP acknowledgements and 0.009 for the session's. Nearly all of the rest is resent data.
 A bridge that uses BBR pauses each relay's connection for 200 ms every 10 s, to measure its round trip. The path is then late, and its window moves to the others.
 That was left alone: CUBIC would limit a distant relay at 0.1% loss, and data that waits 200 ms should move.
+
+## Afterwards
+
+Reports of a stopped path cost a pausing link 2% of its rate in simulation (0.84 against 0.86), so a pause of all paths now causes none.
+Three lab runs of `throttled-uplink-churn` had longest stalls of 9.4, 13.5 and 15.1 s. Earlier builds of this work had 31-85 s in three runs, in each of which a client lost both relays at once.
