@@ -68,6 +68,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
 | [Direct routes](direct-routes.md) | Current |
 | [Round trips of a new HTTPS connection](optimistic-connect.md) | Current |
+| [Every interface beside a plain proxy, ssh and WireGuard](connector-comparison.md) | Current |
 | [Two layers that each block](tun-layers.md) | Current |
 | [Browsers that send nothing around the proxy](browser-leaks.md) | Current |
 | [Chromium's time zone on Windows](chromium-time-zone.md) | Current |
