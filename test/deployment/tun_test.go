@@ -169,11 +169,11 @@ func TestTUNTakesTheWholeHostAndNeverLeaks(t *testing.T) {
 
 const sshOptions = "-F none -i $SHARED/ssh -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null "
 
-// startSSHServer accepts the key in sshOptions.
+// startSSHServer accepts the key in sshOptions. A session that outlives the network ends by its keepalives.
 func (h *host) startSSHServer(t testing.TB) {
 	h.runScript(t, "test -e $SHARED/ssh || ssh-keygen -q -t ed25519 -N '' -f $SHARED/ssh")
 	h.startScript(t, `mount -t tmpfs -o mode=755 none /run; mkdir /run/sshd
-		exec $(command -v sshd) -D -e -f /dev/null -h $SHARED/ssh -o AuthorizedKeysFile=$SHARED/ssh.pub -o StrictModes=no -o UsePAM=yes`)
+		exec $(command -v sshd) -D -e -f /dev/null -h $SHARED/ssh -o AuthorizedKeysFile=$SHARED/ssh.pub -o StrictModes=no -o UsePAM=yes -o ClientAliveInterval=30`)
 	h.waitForListener(t, 22)
 }
 

@@ -53,7 +53,7 @@ type Options struct {
 	Namespace *network.Namespace
 	// Extension, if set, is installed in the profile, in place of an earlier version.
 	Extension *Extension
-	// OnConsole receives each console message and uncaught exception of any tab.
+	// OnConsole receives each console message and uncaught exception of any tab. It may be nil.
 	OnConsole func(text string)
 }
 
@@ -93,6 +93,9 @@ func Launch(ctx context.Context, options Options) (*Browser, error) {
 	selected, isKnown := map[string]driver{Chromium: chromiumDriver{}, Firefox: firefoxDriver{}}[options.Name]
 	if !isKnown {
 		return nil, fmt.Errorf("browser %q is neither %s nor %s", options.Name, Chromium, Firefox)
+	}
+	if options.OnConsole == nil {
+		options.OnConsole = func(string) {}
 	}
 	arguments, err := selected.prepareCommand(options.ProfileDirectory, options.Extension)
 	if err != nil {
