@@ -114,4 +114,6 @@ That was left alone: CUBIC would limit a distant relay at 0.1% loss, and data th
 ## Afterwards
 
 Reports of a stopped path cost a pausing link 2% of its rate in simulation (0.84 against 0.86), so a pause of all paths now causes none.
-Three lab runs of `throttled-uplink-churn` had longest stalls of 9.4, 13.5 and 15.1 s. Earlier builds of this work had 31-85 s in three runs, in each of which a client lost both relays at once.
+Three lab runs of `throttled-uplink-churn` had longest stalls of 9.4, 13.5 and 15.1 s. Earlier builds of this work had 61, 85 and 31 s. In the first two that client lost both relays at once; the third had a gap of 11 s that was not traced.
+Runs of `stall-spare`, `stall-single`, `stall-bulk`, `heavy-loss` and `shared-link` shared three cores, had 9-43% of their packets late and missed every target. `shared-link` alone then gave 40, 41 and 49% beside BBR.
+`heavy-loss` alone gave 0.75, 0.53 and 0.80 of BBR at 88% CPU, so it needs a quiet run. The simulated cases with heavy loss did not change.
