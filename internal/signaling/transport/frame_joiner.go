@@ -22,6 +22,9 @@ type frameJoiner struct {
 }
 
 func (j *frameJoiner) Write(data []byte) (int, error) {
+	if isFrame(data, http2.FramePing, 0) {
+		return j.Conn.Write(data) // It can come between a header and its body, which stay in one record.
+	}
 	kept, canWait := data, isFrame(data, http2.FrameHeaders, http2.FlagHeadersEndHeaders) // Its body or a reset must follow.
 	if connectionUpdate, isUpdate := findConnectionUpdate(data); isUpdate {
 		kept, canWait = connectionUpdate, true
