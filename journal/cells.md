@@ -71,8 +71,9 @@ Pairs ran side by side on 8 of 32 vCPUs each, at 42% CPU, once each unless two f
 | As above | 0.95 | 1.35 | 1.42 |
 | All nodes tick at the same wall-clock times (commit "Tick at the same wall-clock times on every broker", reverted) | 0.91, 0.91 | 1.35, 1.40 | 1.48, 1.54 |
 | That, with heartbeats every 100 ms in a cell | 0.95 | 1.33 | 1.39 |
+| Unaligned ticks, heartbeats every 125 ms, and the catch-up and reposts below (46% CPU) | 1.02, 1.00 | 1.44, 1.45 | 1.41, 1.45 |
 
-The aligned ticks were meant to let one wake-up handle several heartbeats, and gained nothing.
+The aligned ticks were meant to let one wake-up handle several heartbeats, and gained nothing. The last row shows no gain at this load either, though it ran in another sandbox than the first.
 
 The difference of two profiles, at a sixth of the load, then showed where the further 0.27 cores went. Peer links were about half, bridges' reports an eighth, and the manifest's catch-up a sixth.
 The simulated bridges accept no links, so brokers never reached a majority, and each repeated a handshake with every other. A real deployment does that only in a large outage. A node now dials only the silent peers meanwhile.

@@ -13,4 +13,6 @@ The local copy of the keys is deleted after the installation.
 The sample can miss a firewall rule between two particular hosts.
 
 **Timing.** 250 bridges that start at once on one machine make about 190,000 handshakes (calculated), since each copies the manifests and votes of all others. Eight cores were still full after two minutes, and `status` reached only five nodes.
-With 40 bridges on three cores, which they used to about 70%, `status` took 4 s and `check` 22 s. The test of `add-bridge` replaces `ssh`, `sudo` and `systemctl` with scripts.
+With 40 bridges on three cores, which they used to about 70%, `status` took 4 s and `check` 22 s.
+On 32 vCPUs, 250 bridges were up in 17 s and [both commands passed once](../docs/performance/broker.md#250-bridges). The machine then went from 53% to 94% CPU, and only 146 bridges were ready. Whether `check` started that overload, and whether it ends, was not examined.
+The test of `add-bridge` replaces `ssh`, `sudo` and `systemctl` with scripts.
