@@ -112,7 +112,8 @@ func TestDrainingOwnerKeepsOldConnectionsOnly(t *testing.T) {
 	var drain sync.WaitGroup
 	cluster.WaitForIdleBridges()
 	drain.Go(cluster.GetStopFunc(owner))
-	c.waitForStatus("a second session starts", func(status client.Status) bool { return status.SessionCount == 2 })
+	// A stream waits only 2 s for the successor, which a pause of this process can exceed. The policy's simulation checks that wait.
+	clienttest.WaitUntil(t, "a second session is created", func() bool { return len(c.findEvents("session_created")) == 2 })
 	fresh := c.dialEcho()
 	if c.getOwner() == owner {
 		t.Fatalf("the second session is on the draining %s", owner)

@@ -56,3 +56,6 @@ In two of the last ten runs no session had that owner.
 Two and three runs then passed at 56% CPU, with waits of up to 66 s.
 
 **Still open with `standby = false`:** 4 of 6 runs break. A relay has one WebSocket, and leaves the slow bridge within a second, so no existing path survives.
+
+**Still open.** An independent test made every bridge slow: a round trip of 4 to 6 s, 300 ms of jitter and 3 to 5% loss. In nine runs of such variations no chat broke, and the longest wait of one was 57 s.
+With every bridge slow, one new connection in each run waited 57 to 74 s for its first byte. An open is refused after 75 s. The cause was not examined.
