@@ -112,8 +112,7 @@ func TestDrainingOwnerKeepsOldConnectionsOnly(t *testing.T) {
 	var drain sync.WaitGroup
 	cluster.WaitForIdleBridges()
 	drain.Go(cluster.GetStopFunc(owner))
-	// A stream waits only 2 s for the successor, which a pause of this process can exceed. The policy's simulation checks that wait.
-	clienttest.WaitUntil(t, "a second session is created", func() bool { return len(c.findEvents("session_created")) == 2 })
+	c.waitForSuccessor()
 	fresh := c.dialEcho()
 	if c.getOwner() == owner {
 		t.Fatalf("the second session is on the draining %s", owner)
@@ -143,6 +142,9 @@ func TestDrainNeedsNoFreeSlot(t *testing.T) {
 			c.waitForStatus("a second session starts", func(status client.Status) bool { return status.SessionCount == 2 })
 			checkEcho(t, c.dialEcho(), 100_000)
 			checkEcho(t, old, 100_000)
+			if bridgeCount > 1 {
+				c.waitForSuccessor()
+			}
 			if hasMoved := c.getOwner() != owner; hasMoved != (bridgeCount > 1) {
 				t.Fatalf("the newest session is on %s, and %s drains", c.getOwner(), owner)
 			}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -136,6 +137,24 @@ func (c *testClient) findEvents(message string) []map[string]string {
 func (c *testClient) waitForStatus(description string, condition func(client.Status) bool) {
 	c.t.Helper()
 	clienttest.WaitUntil(c.t, description, func() bool { return condition(c.Status()) })
+}
+
+// waitForSuccessor returns once a path has attached after the second session's creation. A stream waits
+// only 2 s for that, which a pause of this process can exceed. The policy's simulation checks that wait.
+func (c *testClient) waitForSuccessor() {
+	c.t.Helper()
+	clienttest.WaitUntil(c.t, "a second session has a path", func() bool {
+		c.FlushLog()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		createdCount := 0
+		return slices.ContainsFunc(c.events, func(event map[string]string) bool {
+			if event["msg"] == "session_created" {
+				createdCount++
+			}
+			return createdCount >= 2 && event["msg"] == "path_attached"
+		})
+	})
 }
 
 func (c *testClient) dialEcho() net.Conn {

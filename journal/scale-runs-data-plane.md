@@ -26,7 +26,7 @@ all ran an 8 s load, and those that lost most were left idle. The added delay's 
 |---|---|---|
 | One bridge, 6,667 users | efdc28a0 | **Invalid.** The bridge's tunnel was at 85% of its core with 440 Mbit/s, and its host lost 29% of its time. The network added 4.2 s at p99. With 14,946 of 20,000 descriptors open, the bridge refused sessions beyond 6,430 users. It used 2.1 cores. No stream broke and no promise was violated |
 | Three bridges, 5,000 users, 2 fronts | efdc28a0 | Added delay 89 ms. A third of the relays: p99 0.73 s on fixed lines, 2.9 s on mobile links. A bridge: new connection p99 4.9 s, and 3.4 s for users of the others. No violation |
-| `udp-cut`, 5,000 users | efdc28a0 | Added delay 18 ms. Stall p50 0.54 s and p99 1.17 s of 1,414. No stream broke in 70 s. 98% of the users had a relay at the end |
+| `udp-cut`, 5,000 users | efdc28a0 | Added delay 17 ms. Stall p50 0.54 s and p99 1.17 s of 1,414. No stream broke in 70 s. 98% of the users had a relay at the end |
 | 15 bridges, 20,000 users, 3 fronts in use | b29cff33 | Added delay 42 ms in steady churn, and 1.75 s after the loss. A third of the relays: p50 2.0 s, p99 13.9 s. A third of the bridges: p99 10.3 s. Six offers waited 10.1 to 15.9 s, against P6. No stream of a healthy bridge broke |
 
 The first question cannot be answered on these hosts: 670 Mbit/s in each direction is beyond one tunnel. The load generator on one machine answers it instead.
