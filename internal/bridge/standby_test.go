@@ -28,13 +28,14 @@ import (
 )
 
 // newFrontLinks returns a front's links, which present what issueCredential returns for its key.
+// They are local, so that a dial does not time out while parallel tests occupy the process.
 func (c *testCluster) newFrontLinks(issueCredential func(frontKey ed25519.PublicKey) cluster.FrontCredential) *forward.Forwarder {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(c.t, err)
 	certificate, err := cluster.NewCertificate(privateKey)
 	require.NoError(c.t, err)
 	manifest, credential := c.Manifest, issueCredential(publicKey)
-	links := forward.New(forward.Options{LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: func() {}, Dial: func(ctx context.Context, name string) (net.Conn, error) {
+	links := forward.New(forward.Options{IsLocal: true, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: func() {}, Dial: func(ctx context.Context, name string) (net.Conn, error) {
 		node, _ := manifest.FindNode(name)
 		conn, err := cluster.DialNode(ctx, certificate, node, cluster.FrontProtocol)
 		if err == nil {
