@@ -26,10 +26,11 @@ test: generate
 
 # Go 1.26 shares one race context between the threads that run a synctest bubble's timers,
 # which can crash the detector. Packages that use synctest therefore get one thread, and
-# run as four processes, which divide the tests by their first letter.
+# run as four processes, which divide the tests by their first letter. More than eight tests on
+# one thread delay each other beyond the product's timeouts.
 list_packages = $$($(GO) list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./client/... ./mobile/... ./internal/... | grep $(1) testing/synctest | cut -d' ' -f1)
 run_on_one_thread = printf '%s\n' '-run=^Test[A-D]' '-run=^Test[E-M]' '-run=^TestN' '-skip=^Test[A-N]' | \
-	xargs -P 4 -I {} $(GO) test -race -cpu 1 -p 4 {} $(TEST_FLAGS)
+	xargs -P 4 -I {} $(GO) test -race -cpu 1 -parallel 8 -p 4 {} $(TEST_FLAGS)
 # These take minutes on one thread, so they run beside all the others.
 SIMULATION_PACKAGES = ./internal/broker ./internal/cluster/deployment ./internal/transport/session
 
