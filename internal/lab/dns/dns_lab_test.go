@@ -51,3 +51,23 @@ func TestProgramsResolveNames(t *testing.T) {
 	}
 	checkAnswer(plain, "front.test", "198.18.9.9")
 }
+
+func TestHostWithoutUDPResolvesNamesOverTCP(t *testing.T) {
+	internet := network.New(1)
+	t.Cleanup(internet.Close)
+	resolver, err := NewResolver(internet)
+	require.NoError(t, err)
+	resolver.SetRecord("front.test", netip.MustParseAddr("198.18.9.9"))
+	host, err := internet.AddHost(network.HostConfig{Routers: []network.RouterType{network.UDPBlocked}})
+	require.NoError(t, err)
+	require.NoError(t, resolver.Attach(host))
+	for option, expected := range map[string]string{"+tcp": "198.18.9.9", "+notcp": ""} {
+		output, err := host.Command(t.Context(), "dig", "+short", "+tries=1", "+timeout=3", option, "front.test").Output()
+		if err != nil {
+			output = nil
+		}
+		if actual := strings.TrimSpace(string(output)); actual != expected {
+			t.Errorf("dig %s printed %q with the error %v, expected %q", option, actual, err, expected)
+		}
+	}
+}

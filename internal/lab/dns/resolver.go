@@ -8,7 +8,6 @@ package dns
 
 import (
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -23,7 +22,6 @@ import (
 const (
 	dnsPort          = 53
 	recordTTLSeconds = 60
-	maxMessageSize   = 1500
 	// maxForwardedNameLength is the longest name that passed in Iran in 2026.
 	maxForwardedNameLength = 101
 )
@@ -43,7 +41,7 @@ type Poison struct {
 	Delay time.Duration
 }
 
-// Resolver answers A and AAAA queries over UDP. It is safe for concurrent use.
+// Resolver answers A and AAAA queries over UDP and TCP. It is safe for concurrent use.
 type Resolver struct {
 	// address and dns64Address are the two services of the resolver's host.
 	address, dns64Address netip.AddrPort
@@ -73,9 +71,7 @@ func NewResolver(internet *network.Network) (*Resolver, error) {
 	// Hosts discover the NAT64 prefix from this name (RFC 7050).
 	r.SetRecord("ipv4only.arpa", netip.MustParseAddr("192.0.0.170"), netip.MustParseAddr("192.0.0.171"))
 	for _, address := range []netip.AddrPort{r.address, r.dns64Address} {
-		err := serveQueries(host, address, func(query []byte, source netip.Addr) []byte {
-			return r.answerQuery(query, source, address == r.dns64Address)
-		})
+		err := serveQueries(host, address, func(q query) []byte { return r.answerQuery(q, address == r.dns64Address) })
 		if err != nil {
 			return nil, err
 		}
@@ -153,20 +149,20 @@ func (r *Resolver) findAddresses(source netip.Addr, name string) (addresses []ne
 }
 
 // answerQuery returns nil if there is no reply.
-func (r *Resolver) answerQuery(query []byte, source netip.Addr, isDNS64 bool) []byte {
+func (r *Resolver) answerQuery(q query, isDNS64 bool) []byte {
 	var message dns.Msg
-	if message.Unpack(query) != nil || len(message.Question) != 1 {
+	if message.Unpack(q.message) != nil || len(message.Question) != 1 {
 		return nil
 	}
 	question := message.Question[0]
 	name := strings.TrimSuffix(strings.ToLower(question.Name), ".")
-	addresses, poison := r.findAddresses(source, name)
+	addresses, poison := r.findAddresses(q.source, name)
 	if poison.IsDropped {
 		return nil
 	}
 	time.Sleep(poison.Delay)
 	if recursor := r.findRecursor(name); recursor.IsValid() && (poison.Match == nil || poison.Delay > 0) && len(name) <= maxForwardedNameLength {
-		return forwardQuery(r.host, netip.AddrPortFrom(recursor, dnsPort), query)
+		return forwardQuery(r.host, netip.AddrPortFrom(recursor, dnsPort), q)
 	}
 	reply := new(dns.Msg).SetReply(&message)
 	reply.RecursionAvailable, reply.Answer = true, makeRecords(question, addresses, isDNS64)
@@ -193,32 +189,4 @@ func makeRecords(question dns.Question, addresses []netip.Addr, isDNS64 bool) (r
 		}
 	}
 	return records
-}
-
-// serveQueries calls answer for each datagram, concurrently, until host closes.
-func serveQueries(host *network.Host, address netip.AddrPort, answer func(query []byte, source netip.Addr) []byte) error {
-	listener, err := host.ListenPacket("udp", address.String())
-	if err != nil {
-		return err
-	}
-	socket := listener.(*net.UDPConn)
-	go func() {
-		<-host.Done()
-		_ = socket.Close()
-	}()
-	go func() {
-		for {
-			query := make([]byte, maxMessageSize)
-			size, source, err := socket.ReadFromUDPAddrPort(query)
-			if err != nil {
-				return
-			}
-			go func() {
-				if reply := answer(query[:size], source.Addr()); reply != nil {
-					_, _ = socket.WriteToUDPAddrPort(reply, source)
-				}
-			}()
-		}
-	}()
-	return nil
 }

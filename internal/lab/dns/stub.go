@@ -1,7 +1,6 @@
 package dns
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -9,16 +8,12 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/lab/network"
 )
-
-// forwardTimeout is the default timeout of resolv.conf, after which the program asks again.
-const forwardTimeout = 5 * time.Second
 
 // Attach makes r the system resolver of host. A host behind NAT64 gets DNS64.
 func (r *Resolver) Attach(host *network.Host) error {
@@ -29,7 +24,7 @@ func (r *Resolver) Attach(host *network.Host) error {
 	for _, address := range listNameServers() {
 		err := host.Do(func() error { return addLoopbackAddress(address) })
 		if err == nil {
-			err = serveQueries(host, netip.AddrPortFrom(address, dnsPort), func(query []byte, _ netip.Addr) []byte { return forwardQuery(host, upstream, query) })
+			err = serveQueries(host, netip.AddrPortFrom(address, dnsPort), func(q query) []byte { return forwardQuery(host, upstream, q) })
 		}
 		if err != nil {
 			return fmt.Errorf("serve DNS at %s: %w", address, err)
@@ -65,21 +60,4 @@ func addLoopbackAddress(address netip.Addr) error {
 		return nil
 	}
 	return err
-}
-
-// forwardQuery returns nil if upstream does not reply.
-func forwardQuery(host *network.Host, upstream netip.AddrPort, query []byte) []byte {
-	conn, err := host.DialContext(context.Background(), "udp", upstream.String())
-	if err != nil {
-		return nil
-	}
-	defer conn.Close()
-	_ = conn.SetDeadline(time.Now().Add(forwardTimeout))
-	_, _ = conn.Write(query) // After a failed write the read fails too.
-	reply := make([]byte, maxMessageSize)
-	size, err := conn.Read(reply)
-	if err != nil {
-		return nil
-	}
-	return reply[:size]
 }
