@@ -24,6 +24,7 @@ A navigation has no event that follows the release, so the override is also repe
 |---|---|
 | The pipe on all systems, as one mechanism | Rejected. It would add those gaps where `TZ` has none, and end the browser with its parent |
 | The pipe on Windows only (chosen) | A page that reads the zone as it loads gets UTC. One that waits for a gap does not, so the warning stays |
+| The switch `--time-zone-for-testing=UTC` | No effect: a page on Linux still read Tehran's offset |
 | Nothing | Every page gets the real zone |
 
 The Windows handles follow Chromium's `--remote-debugging-io-pipes`. They compile, but nothing was run on Windows.

@@ -9,4 +9,4 @@
 **Fix.** [An override over a debugging pipe](../chromium-time-zone.md), which leaves short gaps. Firefox is selected whenever it is installed, and the page and `pathfrost browser` warn otherwise. Refusing Chrome and Edge was rejected:
 a user who has only Edge would enter the proxy in the ordinary window, which reveals the real address too.
 
-**Test.** `TestChromiumThatIgnoresTZShowsUTCInEveryTarget`, on Linux.
+**Test.** `TestChromiumThatIgnoresTZShowsUTCInEveryTarget`, on Linux. `TestChromiumThatIgnoresTZShowsUTCWhileATabLeaves` shows the gaps there, and is expected to fail.

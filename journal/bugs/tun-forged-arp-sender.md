@@ -20,4 +20,4 @@ A program could send the missing reply itself, but not after a crash, when the a
 Two more designs were considered, and not built. A rule before the `local` table could hide the address from ARP's lookup, but rule 0 of the whole host would have to move, and stay moved after a crash.
 A network namespace for the physical interface takes that interface from NetworkManager. Every design in which applications have a local address in the link's namespace leaves one sender unanswered, or one answer wrong.
 
-**Test.** `TestTUNAnswersARPFromEverySenderButItsOwnAddress`.
+**Test.** `TestTUNAnswersARPFromEverySender` is expected to fail.

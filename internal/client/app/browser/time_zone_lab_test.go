@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -37,10 +38,20 @@ var timeZonePages = map[string]string{
 	"/remaining": `<script>opener.postMessage(0); const timer = setInterval(async () => {
 		if ((await fetch("/has-navigated")).ok && ++count > 10 && new Date().getTimezoneOffset() == 0) clearInterval(timer), fetch("/result?remaining=0");
 	}, 100); let count = 0;</script>`,
+	// Each tab polls while its opener leaves, and then becomes the next opener, so a missed gap is followed by another.
+	"/poller": `<script>onmessage = () => location = "//e.localhost/report?left"; opener?.postMessage(0);
+		setTimeout(() => open("/poller"), 1500);
+		const timer = setInterval(() => {
+			const offset = new Date().getTimezoneOffset();
+			if (offset != 0) clearInterval(timer), fetch("/result?gap=" + offset);
+		}, 10);</script>`,
 }
 
-func TestChromiumThatIgnoresTZShowsUTCInEveryTarget(t *testing.T) {
-	var offsets sync.Map
+const reportTimeout = 90 * time.Second
+
+// startTimeZonePage opens url in a Chromium in Tehran. It returns the offsets that pages report, by name.
+func startTimeZonePage(t *testing.T, ignoresTZ bool, url string) (offsets *sync.Map) {
+	offsets = &sync.Map{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if name, offset, _ := strings.Cut(request.URL.RawQuery, "="); request.URL.Path == "/result" {
 			offsets.Store(name, offset)
@@ -51,29 +62,50 @@ func TestChromiumThatIgnoresTZShowsUTCInEveryTarget(t *testing.T) {
 		}
 		fmt.Fprint(writer, timeZonePages[request.URL.Path])
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	// Chromium's child processes can still write when it has exited, which would fail the removal of a t.TempDir.
 	directory, err := os.MkdirTemp("", "chromium")
 	require.NoError(t, err)
-	defer os.RemoveAll(directory)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	createFile(t, filepath.Join(directory, Chromium), fmt.Sprintf(chromiumInTehran, directory, server.Listener.Addr()), 0o700)
 	t.Setenv("PATH", directory)
-	expectOffsets := func(ignoresTZ bool, url, expected string, names ...string) {
-		options := Options{Name: Chromium, StateDirectory: filepath.Join(directory, fmt.Sprint(ignoresTZ)), Proxy: Proxy{netip.MustParseAddrPort("127.0.0.1:0"), 1080}, URL: url}
-		process, err := startProcess(options, ignoresTZ)
-		require.NoError(t, err)
-		defer func() { _, _ = process.Process.Signal(syscall.SIGTERM), process.Wait() }()
-		for _, name := range names {
-			require.WaitUntil(t, 90*time.Second, name+" has reported", func() bool {
-				_, isReported := offsets.Load(name)
-				return isReported
-			})
-			if offset, _ := offsets.Load(name); offset != expected {
-				t.Errorf("%s reports %s, expected %s", name, offset, expected)
-			}
+	options := Options{Name: Chromium, StateDirectory: filepath.Join(directory, "state"), Proxy: Proxy{netip.MustParseAddrPort("127.0.0.1:0"), 1080}, URL: url}
+	process, err := startProcess(options, ignoresTZ)
+	require.NoError(t, err)
+	t.Cleanup(func() { _, _ = process.Process.Signal(syscall.SIGTERM), process.Wait() })
+	return offsets
+}
+
+func expectOffsets(t *testing.T, offsets *sync.Map, expected string, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		require.WaitUntil(t, reportTimeout, name+" has reported", func() bool {
+			_, isReported := offsets.Load(name)
+			return isReported
+		})
+		if offset, _ := offsets.Load(name); offset != expected {
+			t.Errorf("%s reports %s, expected %s", name, offset, expected)
 		}
 	}
-	expectOffsets(false, "http://a.localhost/report?control", "-210", "control")
-	expectOffsets(true, "http://a.localhost/", "0",
+}
+
+func TestChromiumThatIgnoresTZShowsUTCInEveryTarget(t *testing.T) {
+	t.Run("control", func(t *testing.T) {
+		expectOffsets(t, startTimeZonePage(t, false, "http://a.localhost/report?control"), "-210", "control")
+	})
+	expectOffsets(t, startTimeZonePage(t, true, "http://a.localhost/"), "0",
 		"first", "webdriver", "frame", "sandbox", "worker", "shared-worker", "service-worker", "tab", "navigated", "remaining")
+}
+
+func TestChromiumThatIgnoresTZShowsUTCWhileATabLeaves(t *testing.T) {
+	offsets := startTimeZonePage(t, true, "http://a.localhost/poller")
+	expectOffsets(t, offsets, "0", "left")
+	knownbug.ExpectFailure(t, "browser-time-zone-on-windows", func() error {
+		for deadline := time.Now().Add(reportTimeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+			if offset, isReported := offsets.Load("gap"); isReported {
+				return fmt.Errorf("a tab read the offset %s after its opener had left, expected 0", offset)
+			}
+		}
+		return nil
+	})
 }
