@@ -253,3 +253,11 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		}
 	}
 }
+
+// The front beside nginx has no directory from `pathfrost init`.
+func TestFrontCreatesItsStateDirectory(t *testing.T) {
+	site := newTestSite(t)
+	site.settings.StateDirectory = filepath.Join(t.TempDir(), "pathfrost", "front")
+	defer site.startFront(t)()
+	require.NoError(t, os.WriteFile(filepath.Join(site.settings.StateDirectory, "standby-usage.txt"), nil, 0o600))
+}
