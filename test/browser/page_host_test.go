@@ -100,3 +100,31 @@ func TestSandboxedWidgetOpensItsExplanation(t *testing.T) {
 		frame.waitUntil(`document.body.innerText.includes("What does it reveal about me?")`)
 	})
 }
+
+// After an operator replaces the site, a browser can run the cached scripts of 0.3.2 with the new core.
+func TestCoreRunsUnderTheScriptsOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	b := startTestbed(t, network.Link{}, nil)
+	p := b.startBrowser(browser.Chromium, b.addHomeHost(network.PortRestricted)).openPage(b.pageURL)
+	p.waitForState("off")
+	evaluate[any](p, `(() => {
+		let startRelay;
+		const startWithOldOptions = ({ resetConnections, limits: { startHour, endHour, ...limits }, ...options }) => {
+			window.startCount = (window.startCount ?? 0) + 1;
+			return startRelay({ ...options, limits });
+		};
+		Object.defineProperty(window, "startPathfrostRelay", { get: () => startWithOldOptions, set: (value) => (startRelay = value) });
+		// A request without a response makes the core call resetConnections.
+		const originalFetch = fetch;
+		window.fetch = (url, options) => {
+			if (options?.method !== "POST" || window.hasFailedRequest) return originalFetch(url, options);
+			window.hasFailedRequest = true;
+			return Promise.reject(new TypeError("no response"));
+		};
+	})()`)
+	p.optIn(noLimits)
+	p.waitForState(relay.StateWaiting)
+	if !evaluate[bool](p, "window.hasFailedRequest && window.startCount === 1") {
+		t.Error("expected one failed request, and one start of the core")
+	}
+}

@@ -34,6 +34,7 @@ func updateLocalZone() {
 	time.Local = time.FixedZone("Local", -60*js.Global().Get("Date").New().Call("getTimezoneOffset").Int())
 }
 
+// startRelay must accept the options of earlier releases: a browser can run their scripts from its cache, and always fetches this core.
 func startRelay(options js.Value) (object, error) {
 	link, err := directory.ParseLink(options.Get("link").String())
 	if err != nil {
@@ -45,7 +46,9 @@ func startRelay(options js.Value) (object, error) {
 		return nil
 	})
 	browser := newPlatform(store, options.Get("connections"))
-	browser.resetConnections = func() bool { return options.Call("resetConnections").Truthy() }
+	browser.resetConnections = func() bool {
+		return options.Get("resetConnections").Truthy() && options.Call("resetConnections").Truthy()
+	}
 	config := relay.Config{
 		Store: store, Transport: browser, Platform: browser,
 		Site:                   options.Get("site").String(),
@@ -99,20 +102,25 @@ func newHandle(core *relay.Relay) object {
 	return handle
 }
 
+// readOptionalInt returns 0 for a missing field.
+func readOptionalInt(source js.Value, name string) int {
+	if value := source.Get(name); value.Truthy() {
+		return value.Int()
+	}
+	return 0
+}
+
 func readLimits(limits js.Value) relay.Limits {
 	return relay.Limits{
 		Capacity:      limits.Get("capacity").Int(),
 		BitsPerSecond: int64(limits.Get("bitsPerSecond").Float()),
 		DailyBytes:    int64(limits.Get("dailyBytes").Float()),
-		Hours:         relay.Hours{Start: limits.Get("startHour").Int(), End: limits.Get("endHour").Int()},
+		Hours:         relay.Hours{Start: readOptionalInt(limits, "startHour"), End: readOptionalInt(limits, "endHour")},
 	}
 }
 
 func readUsage(saved js.Value) relay.Usage {
-	usage := relay.Usage{Day: saved.Get("day").Int(), Bytes: int64(saved.Get("bytes").Float())}
-	if returnDay := saved.Get("returnDay"); returnDay.Truthy() {
-		usage.ReturnDay = returnDay.Int()
-	}
+	usage := relay.Usage{Day: saved.Get("day").Int(), ReturnDay: readOptionalInt(saved, "returnDay"), Bytes: int64(saved.Get("bytes").Float())}
 	// A missing or truncated value leaves Guesses empty.
 	guesses, _ := base64.StdEncoding.DecodeString(saved.Get("guesses").String())
 	if len(guesses) >= 8+2*len(usage.Guesses.Counts) {
