@@ -99,6 +99,9 @@ func listEntries(public *directory.Directory, nodes []cluster.Node, omittedNames
 	}
 	for _, front := range public.Fronts {
 		addEntry("front", front.URL, front.ServerName, "with host", front.Host, "and for relays", front.RelayURL, front.BrowserURL)
+		if front.IsBehindCDN {
+			addEntry("CDN flag of front", front.URL)
+		}
 		if front.RegionNumber != 0 {
 			addEntry("region number", fmt.Sprint(front.RegionNumber), "of front", front.URL)
 		}
