@@ -193,5 +193,6 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The promise check](promise-check.md) | Current |
 | [Test reliability](test-reliability.md) | Current |
 | [The time that the tests take](test-time.md) | Current |
+| [The code beside its specifications, and the upgrade to 0.4.0](sources-and-upgrade.md) | Current |
 | [Code review](review.md) | Current |
 | [Review of the code that faces untrusted peers](exposure-review.md) | Current |

@@ -82,6 +82,6 @@ A frame of the page's origin inside the extension was rejected by reading: both 
 
 ## Not tested
 
-Store review, signing and an update delivered by a store (the test replaces the archive between two starts), the toolbar's popup window (the test opens its page in a tab), real system sleep, and throughput.
+Store review, signing and an update delivered by a store (the test replaces the archive between two starts), the toolbar's popup window (the test opens its page in a tab; [one run](sources-and-upgrade.md) opened it), real system sleep, and throughput.
 The manifest declares `data_collection_permissions: none`, since the extension sends nothing about its user; peers and servers do see its address, as the consent text says.
 Mozilla's addons-linter 10.14 reports no error and three warnings: the minimum version on Android, Chromium's unused service worker, and the dynamic import in `modules.js`.

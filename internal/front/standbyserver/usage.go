@@ -19,7 +19,7 @@ const (
 	// usageFileName, in the state directory, has the month and its byte count in usageFormat.
 	usageFileName = "standby-usage.txt"
 	usageFormat   = "%d-%02d %d\n"
-	// saveInterval bounds the bytes that a crash forgets: 63 MB at the default rate.
+	// saveInterval bounds the bytes that a crash forgets: 250 MB at the default rate.
 	saveInterval = 5 * time.Second
 )
 
