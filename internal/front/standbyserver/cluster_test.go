@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -39,9 +40,11 @@ func newStandbyClient(t *testing.T, cluster *clienttest.Cluster) *standbyClient 
 	c.fronts = transport.NewClient(c.store, transport.Options{})
 	t.Cleanup(func() {
 		_ = c.Close()
-		select {
-		case <-c.path.Done():
-		case <-time.After(time.Second):
+		if c.path != nil {
+			select {
+			case <-c.path.Done():
+			case <-time.After(time.Second):
+			}
 		}
 		_ = c.fronts.Close()
 	})
@@ -79,7 +82,15 @@ func (c *standbyClient) tryConnect() (err error) {
 // connect repeats tryConnect while the front starts.
 func (c *standbyClient) connect() {
 	c.t.Helper()
-	clienttest.WaitUntil(c.t, "a standby path works", func() bool { return c.tryConnect() == nil })
+	var loggedError string
+	clienttest.WaitUntil(c.t, "a standby path works", func() bool {
+		err := c.tryConnect()
+		if text := fmt.Sprint(err, "; carrier: ", c.conn.Err()); err != nil && text != loggedError {
+			c.t.Log(text)
+			loggedError = text
+		}
+		return err == nil
+	})
 }
 
 func (c *standbyClient) openStream(destination string) *session.Stream {

@@ -98,6 +98,7 @@ func (a *Account) Add(byteCount int64) {
 	}
 	for _, evicted := range a.resize(byteCount) {
 		evicted.evict()
+		evicted.evict = nil // The timer would keep the connection's memory, which the budget counts as free.
 		time.AfterFunc(evictionTimeout, evicted.Close)
 	}
 }

@@ -1,8 +1,12 @@
 package memorybudget
 
 import (
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
+
+	"pathfrost.org/pathfrost/test/testutil/faketime"
 )
 
 func TestEvictionOrder(t *testing.T) {
@@ -37,4 +41,20 @@ func TestEvictionOrder(t *testing.T) {
 	if usage := budget.GetUsage(); usage.UsedBytes != 100*ordinarySize || usage.EvictionCount != 5 {
 		t.Errorf("usage is %+v, expected the proxy's %d bytes and 5 evictions", usage, 100*ordinarySize)
 	}
+}
+
+// The clock stands still, so evictionTimeout does not pass.
+func TestEvictedConnectionCanBeCollectedAtOnce(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		buffer := new([1024]byte)
+		reference := weak.Make(buffer)
+		account := New(1).OpenAccount(func() { clear(buffer[:]) })
+		account.Add(int64(len(buffer)))
+		account.Close()
+		runtime.GC()
+		if reference.Value() != nil {
+			t.Error("the buffer of an evicted and closed connection is still reachable")
+		}
+		runtime.KeepAlive(account)
+	})
 }
