@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -79,15 +78,15 @@ func (c *standbyClient) tryConnect() (err error) {
 	return c.path.Err()
 }
 
-// connect repeats tryConnect while the front starts.
+// connect repeats tryConnect while the front starts or is short of CPU time. Each attempt
+// prepares a TLS handshake in the front's own process, so rapid ones would prolong that shortage.
 func (c *standbyClient) connect() {
 	c.t.Helper()
-	var loggedError string
 	clienttest.WaitUntil(c.t, "a standby path works", func() bool {
 		err := c.tryConnect()
-		if text := fmt.Sprint(err, "; carrier: ", c.conn.Err()); err != nil && text != loggedError {
-			c.t.Log(text)
-			loggedError = text
+		if err != nil {
+			c.t.Log(err)
+			time.Sleep(time.Second)
 		}
 		return err == nil
 	})
@@ -121,9 +120,11 @@ func requireEcho(t *testing.T, stream *session.Stream, byteCount int) {
 	}
 }
 
+// The tests in this file are not parallel. Under the race detector the package has one thread, and a
+// front that shares it with the simulations refuses new sessions as overloaded.
+
 func TestSessionStartsFromALinkAndOutlivesItsFront(t *testing.T) {
 	fulltier.Require(t)
-	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 2)
 	client := newStandbyClient(t, cluster)
 	stream := client.openStream(cluster.EchoAddress)
@@ -138,7 +139,6 @@ func TestSessionStartsFromALinkAndOutlivesItsFront(t *testing.T) {
 
 func TestRevocationEndsOnlyThePathsToTheRevokedBridge(t *testing.T) {
 	fulltier.Require(t)
-	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 2)
 	revoked, kept := newStandbyClient(t, cluster), newStandbyClient(t, cluster)
 	for kept.identity.Owner == revoked.identity.Owner {
@@ -157,7 +157,6 @@ func TestRevocationEndsOnlyThePathsToTheRevokedBridge(t *testing.T) {
 
 func TestPublishedSwitchTurnsTheStandbyOff(t *testing.T) {
 	fulltier.Require(t)
-	t.Parallel()
 	cluster := clienttest.StartWithStandby(t, 1)
 	client := newStandbyClient(t, cluster)
 	cluster.Spec.Standby = new(false)

@@ -44,23 +44,50 @@ func TestFirstDatagramsAndTheDirectoryTakeOneRoundTrip(t *testing.T) {
 	})
 }
 
+// Polls expire at random times, and the first packets wait longer while one is being replaced.
+// So each case starts the audio at a known phase of the polls.
 func TestIdleCarrierIsCheapAndNoDatagramWaitsARoundTrip(t *testing.T) {
-	runWithFront(t, func(t *testing.T, f *testFront) {
-		client, owner := f.openEstablished()
-		client.requireError(5*time.Minute, nil)
-		if count := client.requestCount.Load(); count > 70 {
-			t.Errorf("an idle carrier has sent %d requests in 5 minutes", count)
-		}
-		client.requestCount.Store(0)
-		sendPackets(owner, 500, 200, 20*time.Millisecond)
-		time.Sleep(time.Second)
-		delays := client.getDelays()
-		requireDelays(t, delays, 500, clientRoundTrip+10*time.Millisecond)
-		requireDelays(t, delays[100:], 400, clientRoundTrip*3/4)
-		if count := client.requestCount.Load(); count > 200 {
-			t.Errorf("10 s of audio have taken %d requests", count)
-		}
-	})
+	const minHoldDuration = 9 * time.Second
+	for name, testCase := range map[string]struct {
+		heldCount int
+		maxDelay  time.Duration
+	}{
+		"two polls held":    {2, clientRoundTrip + 10*time.Millisecond},
+		"one being renewed": {1, clientRoundTrip + clientRoundTrip/2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFront(t, func(t *testing.T, f *testFront) {
+				var heldCount, freshCount atomic.Int64
+				client, owner := f.openEstablished(func(c *testClient) {
+					c.proxy = func(ctx context.Context, body []byte, pass postFunc) ([]byte, error) {
+						heldCount.Add(1)
+						defer heldCount.Add(-1)
+						freshCount.Add(1)
+						endFreshness := sync.OnceFunc(func() { freshCount.Add(-1) })
+						defer endFreshness()
+						defer time.AfterFunc(minHoldDuration-time.Second, endFreshness).Stop()
+						return pass(ctx, body)
+					}
+				})
+				client.requireError(5*time.Minute, nil)
+				if count := client.requestCount.Load(); count > 70 {
+					t.Errorf("an idle carrier has sent %d requests in 5 minutes", count)
+				}
+				require.WaitUntil(t, time.Hour, "no held poll is about to expire", func() bool {
+					return heldCount.Load() == int64(testCase.heldCount) && freshCount.Load() == int64(testCase.heldCount)
+				})
+				client.requestCount.Store(0)
+				sendPackets(owner, 500, 200, 20*time.Millisecond)
+				time.Sleep(time.Second)
+				delays := client.getDelays()
+				requireDelays(t, delays, 500, testCase.maxDelay)
+				requireDelays(t, delays[100:], 400, clientRoundTrip*3/4)
+				if count := client.requestCount.Load(); count > 200 {
+					t.Errorf("10 s of audio have taken %d requests", count)
+				}
+			})
+		})
+	}
 }
 
 func TestProxyThatCutsRepeatsAndReordersLosesNoDatagram(t *testing.T) {
