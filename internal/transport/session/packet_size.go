@@ -80,9 +80,11 @@ func (p *pathState) getSerializationDelay() time.Duration {
 
 // allowsPadding reports whether a packet may repeat the proof of path's unprovenSize. On a narrow link
 // the earlier proofs are still in the queue, and further ones would keep it full. On a throttled one,
-// the reply to a small probe must first show that they were lost.
+// the reply to a small probe must first show that they were lost. A link that was fast may have
+// become narrow, if its replies are slow or none has come for maxRecentAge.
 func (e *engine) allowsPadding(path *pathState) bool {
-	if path.unprovenSize < minLargeSize || e.controller.GetPeakRate() >= sizeProbeRate {
+	mayHaveQueue := path.getReplyDelay() >= maxInheritedRTT || (path.health == healthSuspect && !e.isRecentlyConfirmed() && !path.isLossProven)
+	if path.unprovenSize < minLargeSize || (e.controller.GetPeakRate() >= sizeProbeRate && !mayHaveQueue) {
 		return true
 	}
 	return path.history.GetBytesInFlight() < path.unprovenSize || (e.paddingPacer.GetSendTime(e.now) <= e.now && !e.isThrottled())
