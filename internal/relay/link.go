@@ -37,6 +37,7 @@ type bridgeLink struct {
 	// mutex guards the fields below.
 	mutex     sync.Mutex
 	status    linkStatus
+	channels  channelTable
 	roundTrip time.Duration
 	// remeasureTime is when to ping because roundTrip may reflect a passing delay, or zero.
 	remeasureTime time.Time
@@ -55,6 +56,8 @@ type linkStatus struct {
 	hasDelivered bool
 	// hasReachedOwner means that a datagram of minOwnerDatagramSize has arrived since resetDelivery.
 	hasReachedOwner bool
+	// hasPaths means that an owner has answered a channel, which neither end has closed.
+	hasPaths bool
 	// needsRedial means that the bridge has sent carrier.SignalRedial.
 	needsRedial bool
 	// isUnused means that the bridge has sent carrier.SignalUnused, and the client nothing since.
@@ -131,7 +134,28 @@ func (l *bridgeLink) recordReceive(now time.Time, datagrams [][]byte, signals ca
 	l.status.isAccepted, l.status.isSilent, l.status.hasDelivered = true, false, l.status.hasDelivered || len(datagrams) > 0
 	l.status.hasReachedOwner = l.status.hasReachedOwner || slices.ContainsFunc(datagrams, func(datagram []byte) bool { return len(datagram) >= minOwnerDatagramSize })
 	l.status.hasTimedOut = false
+	l.recordChannels(datagrams, channelAnswered)
 	l.receiveTime, l.requestTime, l.repeatTime, l.pingTime = now, time.Time{}, time.Time{}, time.Time{}
+}
+
+// recordChannels needs mutex.
+func (l *bridgeLink) recordChannels(datagrams [][]byte, packetState channelState) {
+	l.channels.recordDatagrams(datagrams, packetState)
+	l.status.hasPaths = l.channels.answeredCount > 0
+}
+
+// splitDatagrams returns the datagrams of the channels that an owner has answered over l, and the others.
+func (l *bridgeLink) splitDatagrams(datagrams [][]byte) (own, others [][]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, datagram := range datagrams {
+		if l.channels.isAnswered(datagram) {
+			own = append(own, datagram)
+		} else {
+			others = append(others, datagram)
+		}
+	}
+	return own, others
 }
 
 func (l *bridgeLink) setRoundTrip(now time.Time, sample time.Duration) {
@@ -146,6 +170,7 @@ func (l *bridgeLink) setRoundTrip(now time.Time, sample time.Duration) {
 func (l *bridgeLink) WriteDatagrams(datagrams [][]byte) error {
 	l.update(func(now time.Time) {
 		l.status.isUnused = false
+		l.recordChannels(datagrams, channelUnanswered)
 		if l.requestTime.IsZero() {
 			l.requestTime = now
 		} else if l.repeatTime.IsZero() && now.Sub(l.requestTime) >= replyDelay {

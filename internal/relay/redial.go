@@ -23,13 +23,13 @@ const (
 	redialSpread = 250 * time.Millisecond
 	// maxUnusedLinks WebSockets in a row that deliver nothing end the match.
 	maxUnusedLinks = 5
-	// retentionTimeout is how long a silent WebSocket stays open beside a replacement that reaches no
-	// owner. A client asks to return well within this time.
+	// retentionTimeout is how long a replaced WebSocket stays open without a datagram from the client.
+	// A client probes its paths, and asks to return, well within this time.
 	retentionTimeout = 30 * time.Second
 )
 
-// bridgeHop is a match's hop to the bridges: one WebSocket at a time, which it replaces if
-// the client can follow. Only WriteDatagrams is safe for concurrent use.
+// bridgeHop is a match's hop to the bridges: one WebSocket for new channels, which it replaces if
+// the client can follow, and at most one retained for earlier channels. Only WriteDatagrams is safe for concurrent use.
 type bridgeHop struct {
 	match *match
 	// readLink forwards the datagrams of a link until it fails.
@@ -37,6 +37,8 @@ type bridgeHop struct {
 	// changed has a value when advance must run.
 	changed chan struct{}
 	current atomic.Pointer[bridgeLink]
+	// retained is nil unless previous is still open.
+	retained atomic.Pointer[retainedLink]
 	// token is that of the offer until a bridge renews it.
 	token atomic.Pointer[[]byte]
 	// offerTokenBridges has the names of the bridges that have refused token since the last redial.
@@ -44,17 +46,22 @@ type bridgeHop struct {
 	// workers has the links' readers and the attempts.
 	workers sync.WaitGroup
 
-	// previous is the link that current has replaced, or nil.
-	previous *bridgeLink
-	// retentionTimer closes previous, if that was retained.
-	retentionTimer *time.Timer
-	attempt        *redialAttempt
-	generation     uint32
+	// previous is a link that has been replaced, or nil.
+	previous   *bridgeLink
+	attempt    *redialAttempt
+	generation uint32
 	// failureCount counts attempts since the hop was last connected, and unusedLinkCount
 	// the replaced links since one delivered a datagram.
 	failureCount, unusedLinkCount int
 	// isTokenRefused means that a bridge has refused the token since the hop was last connected.
 	isTokenRefused bool
+}
+
+// retainedLink is a replaced link whose bridge may only be slow. A new path to that bridge would
+// need two round trips, and the paths over this link need none.
+type retainedLink struct {
+	*bridgeLink
+	closeTimer *time.Timer
 }
 
 // redialAttempt opens a link beside the current one.
@@ -113,6 +120,16 @@ func (h *bridgeHop) startLink(dialed *bridgeDial) *bridgeLink {
 
 // WriteDatagrams drops datagrams while the hop has no WebSocket.
 func (h *bridgeHop) WriteDatagrams(datagrams [][]byte) error {
+	if retained := h.retained.Load(); retained != nil {
+		var own [][]byte
+		if own, datagrams = retained.splitDatagrams(datagrams); len(own) > 0 {
+			retained.closeTimer.Reset(retentionTimeout)
+			_ = retained.WriteDatagrams(own) // Its reader records the error.
+		}
+		if len(datagrams) == 0 {
+			return nil
+		}
+	}
 	return h.current.Load().WriteDatagrams(datagrams)
 }
 
@@ -147,7 +164,7 @@ func (h *bridgeHop) advance(ctx context.Context) error {
 	if status.hasDelivered {
 		h.unusedLinkCount = 0
 	}
-	if status.hasReachedOwner {
+	if status.hasReachedOwner && !h.hasRetainedPaths() {
 		h.stopRetention(nil) // A congested bridge would go on sending what it has queued there.
 	}
 	if h.attempt != nil {
@@ -208,16 +225,27 @@ func (h *bridgeHop) canReturn(request *carrier.RedialRequest) bool {
 }
 
 // replaceLink makes next the current link. It retains a silent one to another bridge, which may only be
-// slow, and may be the only route to its sessions.
+// slow, and may be the only route to its sessions. Of two such links, the older stays while it has paths.
 func (h *bridgeHop) replaceLink(next *bridgeLink) {
-	h.stopRetention(next)
-	replaced := h.current.Swap(next)
-	closeReplaced := func() { replaced.closeWithError(endBridgeClosed) }
-	if h.previous = replaced; replaced.getStatus().isSilent && replaced.endpoint.Name != next.endpoint.Name {
-		h.retentionTimer = time.AfterFunc(retentionTimeout, closeReplaced)
-	} else {
-		closeReplaced()
+	replaced := h.current.Load()
+	status, closeReplaced := replaced.getStatus(), func() { replaced.closeWithError(endBridgeClosed) }
+	if h.previous == next || !h.hasRetainedPaths() {
+		h.stopRetention(next)
+		h.previous = replaced
 	}
+	isSilent := status.isSilent || (status.hasPaths && !status.hasDelivered)
+	if h.previous == replaced && isSilent && replaced.endpoint.Name != next.endpoint.Name {
+		retained := &retainedLink{bridgeLink: replaced}
+		retained.closeTimer = time.AfterFunc(retentionTimeout, func() {
+			if h.retained.CompareAndSwap(retained, nil) { // Otherwise the link is closed, or current again.
+				closeReplaced()
+			}
+		})
+		h.retained.Store(retained)
+	} else {
+		defer closeReplaced()
+	}
+	h.current.Store(next)
 	h.offerTokenBridges.Clear()
 	h.attempt, h.generation, h.unusedLinkCount = nil, h.generation+1, h.unusedLinkCount+1
 	h.match.relay.config.OnEvent("bridge_redialed", "match", h.match.offer.Match.String(), "bridge", next.endpoint.Name)
@@ -225,9 +253,17 @@ func (h *bridgeHop) replaceLink(next *bridgeLink) {
 
 // stopRetention closes the retained link, unless that is kept.
 func (h *bridgeHop) stopRetention(kept *bridgeLink) {
-	if h.retentionTimer != nil && h.retentionTimer.Stop() && h.previous != kept {
-		h.previous.closeWithError(endBridgeClosed)
+	if retained := h.retained.Swap(nil); retained != nil && retained.bridgeLink != kept {
+		retained.closeWithError(endBridgeClosed)
 	}
+}
+
+func (h *bridgeHop) hasRetainedPaths() bool {
+	if h.retained.Load() == nil {
+		return false
+	}
+	status := h.previous.getStatus()
+	return status.hasPaths && status.err == nil
 }
 
 // chooseRedialTargets only looks names up in the signed directory, so no client can

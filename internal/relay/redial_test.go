@@ -8,6 +8,8 @@ import (
 
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
+	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 // redialingClient is a client that reads the hop states.
@@ -43,9 +45,18 @@ func (c *redialingClient) expectNewLink(generation uint32, name string) *carrier
 	c.expectState(carrier.HopState{Generation: generation, Bridge: name})
 	bridge := c.f.dials[len(c.f.dials)-1].conn
 	carriertest.ExpectDatagrams(c.f.t, bridge, []byte("token"))
-	expectForwarding(c.f.t, c, bridge)
-	expectForwarding(c.f.t, bridge, c)
+	packet := newPacket(uint8(generation)) // A client opens new channels after each replacement.
+	expectDelivery(c.f.t, c, bridge, packet)
+	expectDelivery(c.f.t, bridge, c, packet)
 	return bridge
+}
+
+func newPacket(channel uint8) []byte { return append([]byte{channel}, make([]byte, 99)...) }
+
+func expectDelivery(t testing.TB, sender, receiver carrier.Conn, datagram []byte) {
+	t.Helper()
+	require.NoError(t, sender.WriteDatagrams([][]byte{datagram}))
+	carriertest.ExpectDatagrams(t, receiver, datagram)
 }
 
 func TestClosedWebSocketIsReplacedAtAnotherBridge(t *testing.T) {
@@ -256,6 +267,60 @@ func TestRetainedWebSocketClosesOnceItsReplacementReachesAnOwner(t *testing.T) {
 			if isClosed := first.WriteDatagrams(newDatagrams(1, 1)) != nil; isClosed != (size == carrier.MinDatagramSize) {
 				t.Fatalf("isClosed is %t after a datagram of %d bytes", isClosed, size)
 			}
+		}
+	})
+}
+
+// leaveBridgeWithAPath returns the bridges' ends of the WebSocket with channel 0, and of its replacement, which has reached an owner.
+func (f *fixture) leaveBridgeWithAPath() (client *redialingClient, first, second *carriertest.PipeEnd) {
+	client, first = f.connectRedialingClient()
+	expectDelivery(f.t, first, client, newPacket(0))
+	client.RequestRedial(carrier.RedialRequest{Bridge: "bridge-1", AvoidsBridge: true, RequiresSilence: true})
+	f.advanceTime(redialSpread)
+	second = client.expectNewLink(1, "bridge-2")
+	expectDelivery(f.t, second, client, append(newPacket(1), make([]byte, minOwnerDatagramSize)...))
+	return client, first, second
+}
+
+func TestPathStaysOnItsWebSocketUntilEitherEndClosesIt(t *testing.T) {
+	for _, isClosedByClient := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, Config{})
+			client, first, second := f.leaveBridgeWithAPath()
+			for range 3 {
+				f.advanceTime(retentionTimeout / 2)
+				require.NoError(t, client.WriteDatagrams([][]byte{newPacket(1), newPacket(0)}))
+				carriertest.ExpectDatagrams(t, first, newPacket(0))
+				carriertest.ExpectDatagrams(t, second, newPacket(1))
+				expectDelivery(t, first, client, newPacket(0))
+			}
+			if closeSignal := path.MarshalClose(0, path.StatusClosed); isClosedByClient {
+				expectDelivery(t, client, first, closeSignal)
+			} else {
+				expectDelivery(t, first, client, closeSignal)
+			}
+			synctest.Wait()
+			if first.WriteDatagrams(newDatagrams(1, 1)) == nil {
+				t.Fatal("the first WebSocket is open without a path")
+			}
+		})
+	}
+}
+
+func TestWebSocketWithAPathOutlastsFurtherRedialsUntilItIsUnused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		client, first, second := f.leaveBridgeWithAPath()
+		client.RequestRedial(carrier.RedialRequest{Generation: 1, Bridge: "bridge-1", RequiresSilence: true})
+		f.advanceTime(redialSpread)
+		client.expectNewLink(2, "bridge-1")
+		expectDelivery(t, client, first, newPacket(0))
+		if second.WriteDatagrams(newDatagrams(1, 1)) == nil {
+			t.Fatal("a third WebSocket is open")
+		}
+		f.advanceTime(retentionTimeout)
+		if first.WriteDatagrams(newDatagrams(1, 1)) == nil {
+			t.Fatal("the first WebSocket is open after retentionTimeout without a datagram from the client")
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -246,6 +247,55 @@ func TestStandbyOfAVerySlowOwnerKeepsItsStream(t *testing.T) {
 		if first.hasEnded.Load() {
 			n.t.Fatal("the first standby has ended")
 		}
+	})
+}
+
+// leaveOwner makes the relays report a redial to the second bridge, once the first has been silent for a second.
+func (n *testNetwork) leaveOwner(stream *session.Stream, startSilence func()) {
+	report := func(state carrier.HopState) {
+		for _, relay := range n.listOpen(&n.relays) {
+			relay.bridgeEnd.ReportHop(state)
+		}
+	}
+	n.runChat(stream, 3*time.Second)
+	report(carrier.HopState{Bridge: n.bridges[0].name})
+	startSilence()
+	_, err := io.WriteString(stream, "late")
+	require.NoError(n.t, err)
+	time.Sleep(time.Second)
+	report(carrier.HopState{Generation: 1, Bridge: n.bridges[1].name})
+}
+
+func TestPathToAVerySlowOwnerOutlastsTheRedialOfItsRelay(t *testing.T) {
+	runWithNetwork(t, false, func(n *testNetwork) {
+		stream := n.openStream(n.bridges[0].name, 5*time.Second)
+		n.leaveOwner(stream, func() {
+			n.isFull.Store(true)
+			n.bridges[0].burstInterval.Store(int64(20 * time.Second))
+			for _, relay := range n.listOpen(&n.relays) {
+				relay.refusesChannels.Store(true)
+			}
+		})
+		n.expectText(stream, "late", session.ResumeWindow)
+		for range 6 {
+			n.expectEcho(stream, session.ResumeWindow)
+		}
+	})
+}
+
+func TestRetainedPathClosesOnceItsReplacementIsPrompt(t *testing.T) {
+	runWithNetwork(t, false, func(n *testNetwork) {
+		stream := n.openStream(n.bridges[0].name, 5*time.Second)
+		n.leaveOwner(stream, func() { n.bridges[0].isFrozen.Store(true) })
+		time.Sleep(time.Second)
+		n.bridges[0].isFrozen.Store(false)
+		n.expectText(stream, "late", 2*time.Second)
+		n.runChat(stream, 3*time.Second)
+		n.manager.update(func() {
+			if count := len(n.manager.current.Stats().Paths); count != 2 {
+				t.Errorf("the session has %d paths, expected one for each of its 2 relays", count)
+			}
+		})
 	})
 }
 

@@ -164,6 +164,9 @@ type testCarrier struct {
 	bridge *testBridge
 	// isCutOff means that this standby's front reports a silent bridge.
 	isSilent, isCutOff, hasEnded atomic.Bool
+	// bridgeEnd reports the relay's hop. With refusesChannels, no further channel reaches the bridge.
+	bridgeEnd       *carriertest.PipeEnd
+	refusesChannels atomic.Bool
 }
 
 func (*testCarrier) GetFront() standby.Front { return nil }
@@ -174,7 +177,7 @@ func (c *testCarrier) IsBridgeSilent() bool  { return c.bridge.isFrozen.Load() |
 
 func (n *testNetwork) connect(bridge *testBridge, list *[]*testCarrier, traits session.PathTraits) *testCarrier {
 	clientEnd, bridgeEnd := carriertest.NewPipe()
-	created := &testCarrier{PipeEnd: clientEnd, bridge: bridge}
+	created := &testCarrier{PipeEnd: clientEnd, bridge: bridge, bridgeEnd: bridgeEnd}
 	shouldDeliver := func([]byte) bool { return !created.isSilent.Load() && !n.isLinkDown.Load() && !bridge.isFrozen.Load() }
 	clientEnd.SetFilter(shouldDeliver)
 	bridgeEnd.SetFilter(shouldDeliver)
@@ -183,6 +186,9 @@ func (n *testNetwork) connect(bridge *testBridge, list *[]*testCarrier, traits s
 		for datagrams, err := bridgeEnd.ReadDatagrams(); err == nil; datagrams, err = bridgeEnd.ReadDatagrams() {
 			for number, run := range path.GroupByChannel(datagrams) {
 				if channels[number] == nil {
+					if created.refusesChannels.Load() {
+						continue
+					}
 					channels[number] = bridge.server.NewChannel(number, testHost{bridge, bridgeEnd})
 					channels[number].SetPathTraits(traits)
 				}

@@ -104,7 +104,7 @@ func (s *clientSession) observeStandbys(stats session.Stats) (oldest policy.Stan
 		observed := policy.StandbyObservation{IsBridgeSilent: candidate.conn.IsBridgeSilent(), IsFrontLate: candidate.conn.IsFrontLate()}
 		observed.NeedsSpare = candidate.conn.NeedsSpare(stats.SendRate + stats.ReceiveRate)
 		if candidate.joined != nil {
-			observed.State = candidate.observe(0, stats).State
+			observed.State = candidate.observe(stats).State
 		}
 		if observed.State == policy.PathResponsive && !observed.IsBridgeSilent {
 			s.standbys[0], s.standbys[index] = candidate, s.standbys[0]

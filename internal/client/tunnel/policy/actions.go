@@ -54,10 +54,11 @@ type ReportMatch struct {
 	Failure *rendezvous.Failure
 }
 
-// PathID names the one path that a session has over a match.
+// PathID names the path that a session has over a match, or the second one that RetainPath has left.
 type PathID struct {
-	Session SessionID
-	Match   MatchID
+	Session    SessionID
+	Match      MatchID
+	IsRetained bool
 }
 
 // OpenPath adds a path. If the session has no owner yet, it first creates the
@@ -70,6 +71,9 @@ type OpenPath struct {
 
 // RetirePath ends a path once its traffic has moved to the session's other paths.
 type RetirePath struct{ PathID }
+
+// RetainPath sets IsRetained in the ID of a path that stays on its relay's earlier WebSocket.
+type RetainPath struct{ PathID }
 
 // ClosePath ends a path, or its handshake, at once.
 type ClosePath struct{ PathID }
@@ -103,4 +107,5 @@ func (CloseMatch) isAction()    {}
 func (ReportMatch) isAction()   {}
 func (OpenPath) isAction()      {}
 func (RetirePath) isAction()    {}
+func (RetainPath) isAction()    {}
 func (ClosePath) isAction()     {}

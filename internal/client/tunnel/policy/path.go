@@ -42,14 +42,28 @@ type path struct {
 	observed            PathObservation
 	openTime, retryTime time.Time
 	failureCount        int
+	isRetained          bool
 }
 
-func (a *path) getID() PathID   { return PathID{a.session.id, a.match.id} }
+func (a *path) getID() PathID   { return PathID{a.session.id, a.match.id, a.isRetained} }
 func (a *path) isHealthy() bool { return a.state.isHealthy() }
 
-// isOnlyHealthyPath reports whether a is the only healthy path of its session.
+// isOnlyHealthyPath reports whether a is healthy, and its session has no such path over another match.
 func (a *path) isOnlyHealthyPath() bool {
-	return a.isHealthy() && len(filterItems(a.session.paths, (*path).isHealthy)) == 1
+	return a.isHealthy() && !slices.ContainsFunc(filterItems(a.session.paths, (*path).isHealthy), func(other *path) bool { return other.match != a.match })
+}
+
+// isPrompt reports whether a delivers, and not only in bursts that are many seconds apart.
+func (a *path) isPrompt() bool { return a.state == PathResponsive && a.observed.SlowReplyDelay == 0 }
+
+// findPath returns the path of s over m that is not retained, or nil.
+func (m *match) findPath(s *session) *path {
+	return findItem(m.paths, func(a *path) bool { return a.getID() == PathID{Session: s.id, Match: m.id} })
+}
+
+// findRetainedPath returns nil if m has none. It has at most one, for which maxSessions leaves a channel.
+func (m *match) findRetainedPath() *path {
+	return findItem(m.paths, func(a *path) bool { return a.isRetained })
 }
 
 // pathList is the paths of one match or one session.
@@ -73,7 +87,7 @@ func (l pathList) sumRates() (rate float64) {
 
 func (p *Policy) findPath(id PathID) *path {
 	if m := p.findMatch(id.Match); m != nil {
-		return findItem(m.paths, func(a *path) bool { return a.session.id == id.Session })
+		return findItem(m.paths, func(a *path) bool { return a.getID() == id })
 	}
 	return nil
 }
@@ -137,10 +151,13 @@ func (p *Policy) isPathDue(a *path) bool {
 func (p *Policy) openPaths() {
 	for _, s := range p.sessions {
 		for _, m := range p.listOpen() {
-			next := p.findPath(PathID{s.id, m.id})
+			next := m.findPath(s)
 			if next == nil {
 				next = &path{session: s, match: m}
 				s.paths, m.paths = append(s.paths, next), append(m.paths, next)
+			}
+			if retained := m.findRetainedPath(); retained != nil && retained.session == s && next.isPrompt() {
+				p.closePath(retained)
 			}
 			if p.isPathDue(next) {
 				next.state, next.openTime = PathOpening, p.now
@@ -171,7 +188,7 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 	s, m, wasVerified := ended.session, ended.match, ended.state > PathOpening
 	ended.state = pathWaiting
 	// A verified path is refused when a bridge process on its route exits, and the next may take another route.
-	if !m.takesPaths() || (wasVerified && event.Refusal != nil) {
+	if !m.takesPaths() || ended.isRetained || (wasVerified && event.Refusal != nil) {
 		removePaths(ended)
 		return
 	}

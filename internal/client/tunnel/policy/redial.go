@@ -33,14 +33,28 @@ func (s *session) isForwardedBy(m *match) bool { return m.isForwardedTo(s) }
 func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 	if hop.Generation != m.hop.Generation {
 		m.previousBridge = m.hop.Bridge
-		p.closePaths(m)
+		for _, a := range filterItems(m.paths, func(a *path) bool { return !a.isRetained }) {
+			p.leavePath(a)
+		}
 	}
 	m.hop, m.hopTime = hop, p.now
 }
 
+// leavePath closes a path whose relay has left its ingress, unless that is a silent owner. It may only
+// be slow, and a new path would then need longer than the next reply on this one.
+func (p *Policy) leavePath(a *path) {
+	s, m := a.session, a.match
+	if a.state <= PathOpening || a.isPrompt() || s.owner != m.previousBridge || m.findRetainedPath() != nil {
+		p.closePath(a)
+		return
+	}
+	p.addAction(RetainPath{a.getID()})
+	a.isRetained = true
+}
+
 // hasRouteFailed reports whether the path of s over the live relay of m has ended, or has had time to be answered.
 func (p *Policy) hasRouteFailed(s *session, m *match) bool {
-	a := p.findPath(PathID{s.id, m.id})
+	a := m.findPath(s)
 	return a != nil && m.isRelayLive() && (a.failureCount > 0 || p.hasElapsed(getLaterTime(m.silentTime, a.openTime), p.getReplyTimeout()))
 }
 
@@ -86,7 +100,7 @@ func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	case m.isVerifiedAndLive() && !hasOtherLeft && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)):
 		// The relay would have reported a silent node by now. One that sends but does not receive looks live to it.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true}
-	case p.findPath(PathID{s.id, m.id}).state == PathLate:
+	case m.findPath(s).state == PathLate:
 		// This is a second before the relay would notice a loss. The reply of a live node cancels the redial.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true, RequiresSilence: true}
 	}

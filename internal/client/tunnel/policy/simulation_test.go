@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -232,7 +233,9 @@ func (s *simulation) advance() {
 }
 
 func (s *simulation) listPathIDs() []PathID {
-	return slices.SortedFunc(maps.Keys(s.paths), func(a, b PathID) int { return int(a.Session-b.Session)<<20 + int(a.Match-b.Match) })
+	return slices.SortedFunc(maps.Keys(s.paths), func(a, b PathID) int {
+		return cmp.Or(int(a.Session-b.Session), int(a.Match-b.Match), int(s.paths[a].generation)-int(s.paths[b].generation))
+	})
 }
 
 func (s *simulation) countHealthyPaths(id SessionID) (count int) {
@@ -523,6 +526,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
 			observation := PathObservation{Match: a.Match, State: a.state, RoundTrip: s.roundTrip, ByteCount: uint64(a.byteCount), BacklogRate: a.rate, IsBottleneck: s.getPathRate(a) < s.linkRate/2}
+			observation.IsRetained = a.IsRetained
 			observation.SmoothedRoundTrip, observation.SlowReplyDelay = s.getRoundTrips(model)
 			observed.Paths = append(observed.Paths, observation)
 		}
@@ -606,6 +610,12 @@ func (s *simulation) execute(action Action) {
 		s.checkStandby(s.sessions[action.Session].standby)
 	case CloseStandby:
 		s.sessions[action.Session].standby = nil
+	case RetainPath: // The model's relays are those of 0.3.2, which pass nothing on such a path.
+		if a := s.paths[action.PathID]; a != nil {
+			delete(s.paths, a.PathID)
+			a.IsRetained = true
+			s.paths[a.PathID] = a
+		}
 	case ClosePath:
 		delete(s.paths, action.PathID)
 	}
