@@ -23,7 +23,7 @@ func (p *Policy) requestResumeMatches() {
 }
 
 func (p *Policy) isResumeOverdue(s *session) bool {
-	timeout := p.scaleTimeout(minBridgeSilence, 8)
+	timeout := max(p.scaleTimeout(minBridgeSilence, 8), s.getOwnerTimeout())
 	if s.notice.IsOverloaded {
 		timeout = overloadedSilence
 	}
