@@ -85,11 +85,6 @@ func (s *session) getRoundTrip() time.Duration {
 	return shortest
 }
 
-// getOwnerTimeout returns how long the owner of s may be silent before other routes are tried. TCP takes up to four round trips to repair a loss.
-func (s *session) getOwnerTimeout() time.Duration {
-	return min(max(4*s.replyDelay, minBridgeSilence), overloadedSilence)
-}
-
 func (s *session) isAvailable() bool { return s.hasHealthyPath && s.notice.State == OwnerServing }
 
 // canTakeStreams reports whether s may become the primary session. New streams do not return to a slow

@@ -138,7 +138,7 @@ func (p *Policy) chooseResumeRedial() (*session, *match) {
 	slices.SortStableFunc(waiting, func(a, b *session) int { return a.redialTime.Compare(b.redialTime) })
 	for _, s := range waiting {
 		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.isForwardedTo(s) && p.canMoveFor(m, s) })
-		if len(candidates) > 0 && (s.refusal != nil || p.hasElapsed(s.relayTime, s.getOwnerTimeout())) {
+		if len(candidates) > 0 && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) {
 			return s, slices.MinFunc(candidates, func(a, b *match) int { return a.redialTime.Compare(b.redialTime) })
 		}
 	}

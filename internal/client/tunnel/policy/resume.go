@@ -23,7 +23,7 @@ func (p *Policy) requestResumeMatches() {
 }
 
 func (p *Policy) isResumeOverdue(s *session) bool {
-	timeout := max(p.scaleTimeout(minBridgeSilence, 8), s.getOwnerTimeout())
+	timeout := p.scaleTimeout(minBridgeSilence, 8)
 	if s.notice.IsOverloaded {
 		timeout = overloadedSilence
 	}

@@ -72,7 +72,7 @@ func (p *Policy) updateSilences() {
 	for _, s := range p.sessions {
 		p.updateSessionState(s)
 		for _, usable := range filterItems(s.paths, (*path).isHealthy) {
-			roundTrip, smoothedRoundTrip = max(roundTrip, usable.observed.RoundTrip), max(smoothedRoundTrip, usable.observed.SmoothedRoundTrip, usable.observed.SlowReplyDelay)
+			roundTrip, smoothedRoundTrip = max(roundTrip, usable.observed.RoundTrip), max(smoothedRoundTrip, usable.observed.SmoothedRoundTrip)
 		}
 	}
 	p.roundTrip, p.smoothedRoundTrip = cmp.Or(roundTrip, p.roundTrip), cmp.Or(smoothedRoundTrip, p.smoothedRoundTrip)
