@@ -77,9 +77,12 @@ func (f *forwarder) advanceHop(ctx context.Context, bridge *bridgeHop) error {
 		return err
 	}
 	// A revocation also invalidates the token, so no other node would take the match.
-	endpoint := bridge.current.Load().endpoint
-	if listed, _ := f.match.relay.config.Store.Current().FindBridge(endpoint.Name); !listed.PublicKey.Equal(endpoint.PublicKey) {
+	listed := f.match.relay.config.Store.Current()
+	if bridge.current.Load().isRevoked(listed) {
 		return endBridgeRevoked
+	}
+	if retained := bridge.retained.Load(); retained != nil && retained.isRevoked(listed) {
+		bridge.stopRetention(nil)
 	}
 	f.match.isUnused.Store(bridge.current.Load().getStatus().isUnused)
 	state := bridge.getState()

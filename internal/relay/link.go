@@ -81,6 +81,11 @@ func (l *bridgeLink) getStatus() linkStatus {
 	return l.status
 }
 
+func (l *bridgeLink) isRevoked(listed *directory.Directory) bool {
+	endpoint, _ := listed.FindBridge(l.endpoint.Name)
+	return !endpoint.PublicKey.Equal(l.endpoint.PublicKey)
+}
+
 func (l *bridgeLink) getRoundTrip() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -57,8 +57,7 @@ type bridgeHop struct {
 	isTokenRefused bool
 }
 
-// retainedLink is a replaced link whose bridge may only be slow. A new path to that bridge would
-// need two round trips, and the paths over this link need none.
+// retainedLink is a replaced link. Its bridge may only be slow, or out of reach of the other bridges.
 type retainedLink struct {
 	*bridgeLink
 	closeTimer *time.Timer
@@ -224,8 +223,8 @@ func (h *bridgeHop) canReturn(request *carrier.RedialRequest) bool {
 	return isRequested && status.err == nil && !status.isSilent
 }
 
-// replaceLink makes next the current link. It retains a silent one to another bridge, which may only be
-// slow, and may be the only route to its sessions. Of two such links, the older stays while it has paths.
+// replaceLink makes next the current link. It retains one to another bridge that is silent or has paths,
+// since that may be the only route to its sessions. Of two such links, the older stays while it has paths.
 func (h *bridgeHop) replaceLink(next *bridgeLink) {
 	replaced := h.current.Load()
 	status, closeReplaced := replaced.getStatus(), func() { replaced.closeWithError(endBridgeClosed) }
@@ -233,8 +232,7 @@ func (h *bridgeHop) replaceLink(next *bridgeLink) {
 		h.stopRetention(next)
 		h.previous = replaced
 	}
-	isSilent := status.isSilent || (status.hasPaths && !status.hasDelivered)
-	if h.previous == replaced && isSilent && replaced.endpoint.Name != next.endpoint.Name {
+	if h.previous == replaced && (status.isSilent || status.hasPaths) && replaced.endpoint.Name != next.endpoint.Name {
 		retained := &retainedLink{bridgeLink: replaced}
 		retained.closeTimer = time.AfterFunc(retentionTimeout, func() {
 			if h.retained.CompareAndSwap(retained, nil) { // Otherwise the link is closed, or current again.

@@ -129,7 +129,10 @@ func TestRequestedRedialMakesBeforeItBreaks(t *testing.T) {
 			expectForwarding(t, first, client)
 			expectForwarding(t, client, first)
 			f.advanceTime(redialSpread + time.Millisecond)
-			client.expectNewLink(1, "bridge-2")
+			second := client.expectNewLink(1, "bridge-2")
+			expectDelivery(t, client, first, path.MarshalClose(0, path.StatusClosed))
+			expectDelivery(t, second, client, make([]byte, minOwnerDatagramSize))
+			synctest.Wait()
 			if first.WriteDatagrams(newDatagrams(1, 1)) == nil {
 				t.Fatal("the first WebSocket is still open")
 			}
@@ -305,6 +308,20 @@ func TestPathStaysOnItsWebSocketUntilEitherEndClosesIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetainedWebSocketToARevokedBridgeCloses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		_, first, _ := f.leaveBridgeWithAPath()
+		f.cluster.Sign(t, "bridge-1")
+		_, err := f.relay.config.Store.Update(f.cluster.Manifest.Directory.Signed)
+		require.NoError(t, err)
+		synctest.Wait()
+		if first.WriteDatagrams(newDatagrams(1, 1)) == nil {
+			t.Fatal("the WebSocket to the revoked bridge is open")
+		}
+	})
 }
 
 func TestWebSocketWithAPathOutlastsFurtherRedialsUntilItIsUnused(t *testing.T) {

@@ -40,11 +40,12 @@ func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 	m.hop, m.hopTime = hop, p.now
 }
 
-// leavePath closes a path whose relay has left its ingress, unless that is a silent owner. It may only
-// be slow, and a new path would then need longer than the next reply on this one.
+// leavePath closes a path whose relay has left its ingress, unless that is the owner, which is silent or had to
+// yield the relay to another session. A new path to a slow or isolated owner might never work.
 func (p *Policy) leavePath(a *path) {
 	s, m := a.session, a.match
-	if a.state <= PathOpening || a.isPrompt() || s.owner != m.previousBridge || m.findRetainedPath() != nil {
+	isNeeded := !a.isPrompt() || slices.ContainsFunc(p.sessions, (*session).isAwaitingRelay)
+	if a.state <= PathOpening || !isNeeded || s.owner != m.previousBridge || m.findRetainedPath() != nil {
 		p.closePath(a)
 		return
 	}

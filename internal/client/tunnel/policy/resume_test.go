@@ -161,6 +161,29 @@ func TestPartitionedOwnersShareOneSlot(t *testing.T) {
 	}
 }
 
+func TestTwoPartitionedOwnersShareOneSlotWithoutTurns(t *testing.T) {
+	s := startWithIsolatedOwners(t, 2)
+	s.retainsWebSockets = true
+	s.runFor(relayTurnDuration + time.Second)
+	for range 3 * resumeWindow / tickDuration {
+		s.advance()
+		for _, model := range s.sessions {
+			if stall := s.now.Sub(model.healthyTime); stall > 0 {
+				t.Fatalf("a session has had no path for %v", stall)
+			}
+		}
+	}
+}
+
+func TestMoreThanTwoPartitionedOwnersTakeTurnsBesideARetainedPath(t *testing.T) {
+	for _, ownerCount := range []int{3, 5} {
+		s := startWithIsolatedOwners(t, ownerCount)
+		s.retainsWebSockets = true
+		s.runFor(5 * resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
+}
+
 func TestOnlyARequestDuringAnOutageHasAResumeDeadline(t *testing.T) {
 	s := startConnected(t, 4)
 	requestCount, expected := len(s.requests), s.now.Add(resumeWindow)

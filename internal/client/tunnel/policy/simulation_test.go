@@ -68,8 +68,10 @@ func (m *matchModel) isTCP() bool { return m.CarrierKind == rendezvous.CarrierTC
 type pathModel struct {
 	OpenPath
 	// changeTime is when isWorking last changed.
-	changeTime                                    time.Time
-	generation                                    uint32
+	changeTime time.Time
+	generation uint32
+	// ingress is that of the WebSocket on which the path was opened.
+	ingress                                       string
 	isCreating, isWorking, isVerified, isRetiring bool
 	state                                         PathState
 	rate, byteCount                               float64
@@ -115,6 +117,8 @@ type simulation struct {
 	tcpSlotCount                                int
 	udpRate                                     float64
 	needsPacing, hasVoidTickets, isFrontBlocked bool
+	// Without retainsWebSockets, relays are those of 0.3.2, which pass nothing on a retained path.
+	retainsWebSockets bool
 	// isScarcityIncomplete models brokers that are partitioned.
 	isScarcityIncomplete bool
 	// prepareRelay adjusts each granted relay.
@@ -417,8 +421,12 @@ func (s *simulation) advancePath(a *pathModel) {
 		endPath(PathEnded{})
 		return
 	}
-	ingress, owner := s.bridges[m.ingress], s.bridges[model.owner]
-	reachesIngress := !m.isSilent && !s.isLosingPackets(m) && !m.isOneWay && s.canReach(m, m.ingress) && !ingress.isDroppingPackets && a.generation == m.hop.Generation
+	ingressName, hasWebSocket := m.ingress, a.generation == m.hop.Generation
+	if a.IsRetained && s.retainsWebSockets {
+		ingressName, hasWebSocket = a.ingress, true
+	}
+	ingress, owner := s.bridges[ingressName], s.bridges[model.owner]
+	reachesIngress := !m.isSilent && !s.isLosingPackets(m) && !m.isOneWay && s.canReach(m, ingressName) && !ingress.isDroppingPackets && hasWebSocket
 	isWorking := reachesIngress && (owner == nil || owner == ingress || (!owner.isSilent && !owner.isIsolated && !ingress.isIsolated))
 	if isWorking != a.isWorking {
 		a.isWorking, a.changeTime = isWorking, s.now
@@ -598,7 +606,7 @@ func (s *simulation) execute(action Action) {
 			s.t.Fatalf("%+v needs an open match, a session and no path", action)
 		}
 		s.paths[action.PathID] = &pathModel{
-			OpenPath: action, state: PathOpening, changeTime: s.now, generation: s.matches[action.Match].hop.Generation, isCreating: s.sessions[action.Session].owner == "",
+			OpenPath: action, state: PathOpening, changeTime: s.now, generation: s.matches[action.Match].hop.Generation, ingress: s.matches[action.Match].ingress, isCreating: s.sessions[action.Session].owner == "",
 		}
 	case RetirePath:
 		if a := s.paths[action.PathID]; a != nil {
@@ -610,7 +618,7 @@ func (s *simulation) execute(action Action) {
 		s.checkStandby(s.sessions[action.Session].standby)
 	case CloseStandby:
 		s.sessions[action.Session].standby = nil
-	case RetainPath: // The model's relays are those of 0.3.2, which pass nothing on such a path.
+	case RetainPath:
 		if a := s.paths[action.PathID]; a != nil {
 			delete(s.paths, a.PathID)
 			a.IsRetained = true
