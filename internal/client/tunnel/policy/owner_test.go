@@ -77,6 +77,14 @@ func TestOwnerThatSeemsToThrottleTheUplinkKeepsItsStandby(t *testing.T) {
 	}
 }
 
+func TestRelayWithARetainedPathToASlowOwnerIsNotAskedToReturn(t *testing.T) {
+	s := startConnected(t, 1)
+	owner := s.getOwner()
+	s.retainsWebSockets, s.slotCount, owner.extraRoundTrip, owner.isSilent = true, 0, 8*time.Second, true
+	s.runFor(20 * time.Second)
+	s.expectCount("redials", s.redialCount, 0, 0)
+}
+
 func TestOldestDialIsKeptWhenEveryBridgeBecomesSlow(t *testing.T) {
 	s := startConnected(t, 1)
 	s.cutBridgeRoutes(0)

@@ -27,6 +27,13 @@ func (m *match) isForwardedTo(s *session) bool {
 	return m.hop.Status == carrier.HopConnected && m.hasReachedBridge() && s.owner != "" && m.hop.Bridge != s.owner
 }
 
+// lacksDirectRoute is false while a slow owner answers on a retained path. A redial would gain
+// nothing, and put the other sessions behind that owner's link.
+func (m *match) lacksDirectRoute(s *session) bool {
+	retained := cmp.Or(m.findRetainedPath(), &path{})
+	return m.isForwardedTo(s) && (retained.session != s || retained.observed.SlowReplyDelay == 0)
+}
+
 func (s *session) isForwardedBy(m *match) bool { return m.isForwardedTo(s) }
 
 // changeHop attaches the sessions again if the relay has replaced its WebSocket.
@@ -74,7 +81,7 @@ func (p *Policy) requestRedials() {
 	}
 	for _, m := range filterItems(p.listOpen(), (*match).hasStableHop) {
 		target, request := p.chooseRedialTarget(m), p.getLeaveRequest(m)
-		if m.isForwardedTo(target) {
+		if m.lacksDirectRoute(target) {
 			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
 		}
 		if request.Bridge != "" && p.hasElapsed(m.redialTime, interval) {
@@ -138,7 +145,7 @@ func (p *Policy) chooseResumeRedial() (*session, *match) {
 	waiting := filterItems(p.sessions, (*session).isAwaitingRelay)
 	slices.SortStableFunc(waiting, func(a, b *session) int { return a.redialTime.Compare(b.redialTime) })
 	for _, s := range waiting {
-		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.isForwardedTo(s) && p.canMoveFor(m, s) })
+		candidates := filterItems(p.listHealthy(), func(m *match) bool { return m.lacksDirectRoute(s) && p.canMoveFor(m, s) })
 		if len(candidates) > 0 && (s.refusal != nil || p.hasElapsed(s.relayTime, minBridgeSilence)) {
 			return s, slices.MinFunc(candidates, func(a, b *match) int { return a.redialTime.Compare(b.redialTime) })
 		}
