@@ -15,7 +15,7 @@ bridges caused 280,000 offers at full size, and a 2 s outage in a full pool brok
 - **A round trip that has doubled is measured again after 10 s.** Pings are rare, so at first one slow dial or late pong left a timeout of up to 5 s for the rest of the match.
 - **A redial for silence is dropped if the old WebSocket answers first.** In a delay spike the old one needs one round trip and a dial four.
 - **One WebSocket at a time carries data.** Keeping old channels on the old one would save a round trip in a drain, but the relay would have to
-  read channel numbers. Not built.
+  read channel numbers. It does since [a very slow owner](bugs/very-slow-owner-loses-its-paths.md#without-the-standby) needed that; a drain still opens new channels.
 - **The limit belongs to the slot.** A limit for each match gives a client a new burst with every match. One for the whole relay lets one client
   delay the others. A failed redial does not count towards the relay's pause, or a client could pause it by naming a dead node.
 - **The owner counts matches, not paths.** After a silent ingress the older path may still look healthy. Counted as a spare, it would have

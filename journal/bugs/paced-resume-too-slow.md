@@ -1,4 +1,4 @@
-# Partly open: behind a NAT with random ports, an outage of 40 s can break connections
+# Behind a NAT with random ports, an outage of 40 s can break connections
 
 **Found by** an independent test of the session layer.
 
@@ -64,4 +64,7 @@ Eviction now needs [a second offer](needless-eviction.md).
 
 **Tests.** `TestPacedMatchesOutlastAnOutage`, `TestPacedCarrierOutlastsAnOutageOfAMinute`, `TestStalledCarrierStaysUntilAnOfferNeedsItsSlot`,
 `TestCarrierThatRecoversWithinTheGraceIsNotEvicted`, `TestOnlyThreeDeclinesInARowDemoteAProvenRelay`, and the scenarios `nat-paced-outage` and `nat-paced-address-change`.
-The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestPacedClientResumesAfterALongOutageWithoutAnOpenRelay` passes with it. Without the standby the case remains.
+The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestPacedClientResumesAfterALongOutageWithoutAnOpenRelay` passes with it.
+
+**Without the standby it is a limit.** The session must end after 60 s, the outage takes over 30 of them, and the only relays left need about 30 s of guesses.
+The rejected options above each change one of the three. A relay over TCP must be open too, and a carrier that outlasts the outage is already kept.

@@ -20,4 +20,10 @@ The client also acts on a refusal that is up to 5 s old, so a front that is bloc
 made a lost ingress stall chats with void tickets for 53-58 s, and was not taken.
 
 **Test.** `TestMatchWithAVoidTokenIsReleasedOnlyAfterABrokerRefusal`, `TestClientWithVoidTicketsKeepsItsSlotUntilLateInTheResumeWindow`.
-The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestMatchThatCannotRedialOutlastsAPauseInAFullPool` passes with it. Without the standby the case remains.
+The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestMatchThatCannotRedialOutlastsAPauseInAFullPool` passes with it.
+
+**Without the standby it is a limit.** Only an earlier resume can take the released slot, so two sessions need that one slot, and one of them breaks under any rule.
+The client cannot tell a pause from a lost bridge. Two further rules were worked out and not built:
+
+- Always holding the slot until 10 s remain saves this session in a pause, and breaks the earlier one instead. If the bridge is lost, every such session stalls for 50 s instead of 8.
+- Releasing only when no resume is ahead needs the position in the refusal. It has the same effect on the earlier session, which also waits for a slot that is useless to its holder if the bridge is lost.

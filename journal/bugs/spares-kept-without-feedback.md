@@ -24,3 +24,7 @@ If the broker is of 0.2.0 or misses a peer, the client acts as in the first atte
 
 **Test.** `TestSpareFollowsScarcityWithoutABrokerLink`, `TestPacedSpareIsTakenBackWithoutABrokerLink`, `TestSpareStaysWithoutABrokerLinkWhileSlotsAreFree`,
 `TestClientLearnsForWhichRelaysSessionsWait` and `TestEveryGenerationAnnouncesAMissingBrokerLink`. While the brokers are partitioned too, the standby replaces the spare: `TestStandbyReplacesTheSpareWhileTheBrokersAreAlsoPartitioned`.
+
+**Without the standby that is a limit.** The client sees the same answers whether or not a session waits for its spare on the other side of the partition.
+If it keeps the spare, that session breaks, as in the symptom. If it releases it, its own breaks only after two further faults: its relay leaves, and no broker finds it another for 60 s.
+Asking every broker would end the doubt, but a front reaches only its side. The spare is therefore released.

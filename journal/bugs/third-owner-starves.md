@@ -10,6 +10,9 @@
 
 **Rejected.** Choosing the session with the least time left. One whose owner has crashed would take every dial until it ends.
 
-**Open.** A match has one WebSocket, so each of two or more sessions still stalls between its turns: at first for 29 to 39 s, and under 20 s in the simulation since a session takes the relay after 15 s instead of 30. One WebSocket per owner would need a new protocol, and was not tried.
+**Turns.** A match had one WebSocket, so each of two or more sessions stalled between its turns: at first for 29 to 39 s, and under 20 s in the simulation since a session takes the relay after 15 s instead of 30.
 
-**Test.** `TestPartitionedOwnersShareOneSlot`. The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestSessionsThatShareOneSlotDoNotStall` passes with it. Without the standby the case remains.
+**Wrong guess:** that a second WebSocket needs a new protocol. The relay reads the channel numbers, and keeps answered channels on the WebSocket that it has replaced.
+In the simulation two sessions then have no stall after the first 15 s. With three or more owners that reach no other bridge, all but one still take turns: a WebSocket for each would let one client hold seven at a volunteer.
+
+**Test.** `TestPartitionedOwnersShareOneSlot`, `TestTwoPartitionedOwnersShareOneSlotWithoutTurns`. The standby now carries the session in this case ([standby-policy.md](../standby-policy.md)), and `TestSessionsThatShareOneSlotDoNotStall` passes with it.

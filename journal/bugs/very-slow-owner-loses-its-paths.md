@@ -1,6 +1,6 @@
 # A client gives up the paths to an owner with a round trip of 8 s
 
-**Found by** an independent test. **Fixed.**
+**Found by** an independent test. **Fixed,** but for [one case](#without-the-standby) without the standby.
 
 **Symptom.** One bridge's link gets 4 s of delay each way, 500 ms of jitter and 3% loss, while relays churn. In 6 of 10 runs, one chat of six breaks or hangs, 38 to 51 s after its last byte.
 The standby does not prevent that. No byte is wrong, and new connections use another bridge. Without the loss and jitter, 3 of 3 runs passed. `lab/scenarios/bench/client/very-slow-bridge.yaml` shows it.
@@ -55,7 +55,62 @@ In two of the last ten runs no session had that owner.
 
 Two and three runs then passed at 56% CPU, with waits of up to 66 s.
 
-**Still open with `standby = false`:** 4 of 6 runs break. A relay has one WebSocket, and leaves the slow bridge within a second, so no existing path survives.
+## Without the standby
 
-**Still open.** An independent test made every bridge slow: a round trip of 4 to 6 s, 300 ms of jitter and 3 to 5% loss. In nine runs of such variations no chat broke, and the longest wait of one was 57 s.
-With every bridge slow, one new connection in each run waited 57 to 74 s for its first byte. An open is refused after 75 s. The cause was not examined.
+**Symptom.** With `standby = false`, 4 of 12 runs still broke one to three chats.
+
+**Causes,** from traces of the policy, of every packet, and of the kernel's TCP state:
+
+1. **The session's own probes filled the hop.** At this round trip and loss, a TCP connection carries 0.7 to 2 kB/s. A session that had once been fast repeated its full-size probe every second,
+   and a new path's hello twelve times in its first two seconds. One client sent 75 kB in 15 s for a chat of 200 B/s, and 27 kB waited in one bridge's socket. Replies then took 22 s.
+2. A slow path was late after its old round trip of 0.2 s, and so was probed all the time.
+3. The relay retained the slow bridge's WebSocket, but sent nothing on it, and the client closed its path.
+4. While one slow path worked, the session closed each new one after 6 s of suspicion, before its first reply. No path was ready when the relay left.
+
+**Fix.** Probes that may still be in a queue are not repeated at full size. A slow path's next reply is due after its last reply's delay.
+A relay keeps each answered channel on its WebSocket, and the client keeps that path until the replacement is prompt. While the last reply on any path was slow, every path gets 60 s.
+
+| Build, each with the rows above it; host at 41-55% CPU | Runs that break a chat | Longest wait of a chat in each run |
+|---|---|---|
+| Before | 4 of 12 | 29-74 s |
+| Fewer full-size probes (1) | 2 of 5 | 42-81 s |
+| A slow path's own reply time (2) | 2 of 6 | 43-66 s |
+| The retained path (3) | 2 of 10 | 31-72 s |
+| 60 s for every path (4) | 0 of 12 | 24-64 s |
+| The relay retains every WebSocket with paths | 0 of 12 | 24-58 s |
+| No redial to an owner that answers on a retained path | 1 of 12 | 23-66 s |
+
+In the last row but one, a new connection waited 18 s: the client had sent both relays back to the slow owner, and its successor's paths with them. Otherwise the slowest took 4.6 to 5.4 s, as before.
+
+**Still open.** In the last row's failure the client's only relay left 7 s after the first slow reply. Two links between bridges then stalled for 30 s, delivered the new paths' hellos, and stalled for over 20 s again.
+No stall lasted 60 s, but the window restarts only when a new path's second round trip confirms it. A longer wait at the client alone would not help, since the owner ends the session too.
+The owner cannot wait longer on packets that arrive in one direction, or it would miss its deadline for a cut downlink. A datagram link between bridges would remove the stalls, and was not built.
+`TestVerifiedPathKeepsItsSessionThroughTwoLongStalls` is expected to fail.
+
+**Wrong guess:** that the lost path was the whole cause. With causes 1 to 3 fixed, 2 of 10 runs still failed, because churn takes the retained path too.
+**A first limit on probes** applied to every suspect path. Where only large packets were dropped, small ones then kept the client's window open for 111 s, which two simulations caught. A loss that is proven now lifts the limit.
+**Rejected:** "Trial: wait four slow round trips before trying other routes to an owner". No chat broke in 12 runs, as without it, and the waits were up to 77 s.
+
+## Every bridge slow
+
+**Symptom.** At a round trip of 5.5 s with 4% loss (`every-bridge-slow.yaml`), the slowest first byte of a run took 48 to 84 s. In two of six runs an open was refused after 75 s.
+
+**Cause.** Most of it is TCP's. A hop that sends 50 segments in a round trip nearly always has one to repair, so each direction waits a further round trip. An exchange takes three, and a first byte two exchanges.
+Plain TCP over the same link, with no Pathfrost, shows it:
+
+| Three seeds each | Median exchange | p99 |
+|---|---|---|
+| Plain TCP, 2 messages a second | 6.4-7.0 s | 18-27 s |
+| Plain TCP, 10 messages a second | 14.7-16.5 s | 35-48 s |
+| Pathfrost before | 18.5-21.2 s | 34-55 s |
+| Pathfrost after | 17.9-21.1 s | 38-50 s |
+
+A link between servers carries many sessions, so it cannot send few segments, and a browser relay has only TCP. The rest of the tail was causes 1, 2 and 4 above.
+With those fixed, the slowest open of nine runs took 50 s, and no chat broke. The slowest first byte is still 50 to 74 s.
+
+| Tried | Result in six runs |
+|---|---|
+| "Trial: start a slow session's new path as suspect", so that it takes no data from paths that work | The same median, and two opens refused. Reverted |
+| The front does not end its carriers when it hears no bridge for 2 s | Slowest open 48 s, slowest first byte 48-77 s. Not taken: a front that is really cut off would keep its clients |
+
+**Tests.** `TestPathToAVerySlowOwnerOutlastsTheRedialOfItsRelay`, `TestPathStaysOnItsWebSocketUntilEitherEndClosesIt`, and those in the session's `slow_path_test.go`.
