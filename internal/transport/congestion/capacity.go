@@ -13,6 +13,9 @@ const (
 	pairSpan = 32
 	// maxCapacity, in bytes per second, is beyond what arrival times resolve.
 	maxCapacity = 1e9
+	// A packet whose delay exceeds the previous one's by minPause has waited for a pause of the link.
+	// Another flow's burst is shorter.
+	minPause = 50 * time.Millisecond
 )
 
 // capacityEstimator measures a path's narrowest link by how far apart it delivers two packets
@@ -22,11 +25,17 @@ type capacityEstimator struct {
 	secondsPerByte, recentSecondsPerByte float64
 	pairCount                            int
 	lastSentAt, lastReceivedAt           monotime.Time
+	// pauses sums the link's pauses, in microseconds. Pairs miss them, because an acknowledgement
+	// has the times of only its last packets.
+	pauses Meter
 }
 
-func (e *capacityEstimator) addArrival(packet Arrival, window float64) {
+func (e *capacityEstimator) addArrival(now monotime.Time, packet Arrival, window float64) {
+	gap := min(max(packet.ReceivedAt.Sub(e.lastReceivedAt), 0), time.Second)
+	if gap-minPause > packet.SentAt.Sub(e.lastSentAt) {
+		e.pauses.Add(now, int(gap.Microseconds()))
+	}
 	if packet.State.isConsecutive && packet.SentAt == e.lastSentAt && packet.Size > PacketSize/2 {
-		gap := min(max(packet.ReceivedAt.Sub(e.lastReceivedAt), 0), time.Second)
 		e.pairCount = min(e.pairCount+1, pairSpan+int(window)/PacketSize)
 		sample := gap.Seconds() / float64(packet.Size)
 		e.secondsPerByte += (sample - e.secondsPerByte) / float64(e.pairCount)
@@ -41,4 +50,9 @@ func (e *capacityEstimator) getRate(pairCount int) float64 {
 		return 0
 	}
 	return 1 / max(e.secondsPerByte, 1/maxCapacity)
+}
+
+// getPauseShare returns the share of the last second in which the link has paused.
+func (e *capacityEstimator) getPauseShare(now monotime.Time) float64 {
+	return e.pauses.GetRate(now) / float64(time.Second.Microseconds())
 }

@@ -226,7 +226,7 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 	c.crossTrafficQueue = min(c.crossTrafficQueue, queue)
 	isLinkQueued := c.isStanding(queue)
 	// Packet pairs that TCP releases together say nothing of the link.
-	c.linkShare.addDelivery(&delivery, c.rate, &path.capacity, isLinkQueued && path.kind == CarrierDatagram)
+	c.linkShare.addDelivery(now, &delivery, c.rate, &path.capacity, isLinkQueued && path.kind == CarrierDatagram)
 	queue -= c.getForeignQueue(queue, path)
 
 	roundCount := peakRoundCount

@@ -76,7 +76,7 @@ func TestCapacityComesOnlyFromPacketsSentTogether(t *testing.T) {
 			t.Error("the rate is known before the last pair")
 		}
 		receivedAt := sentAt.Add(time.Duration(index%2) * 4 * millisecond)
-		estimator.addArrival(Arrival{Size: 1000, SentAt: sentAt, ReceivedAt: receivedAt, State: SendState{isConsecutive: true}}, minWindow)
+		estimator.addArrival(0, Arrival{Size: 1000, SentAt: sentAt, ReceivedAt: receivedAt, State: SendState{isConsecutive: true}}, minWindow)
 	}
 	requireNear(t, "the capacity", estimator.getRate(precisePairCount), 250e3, 0.001)
 }

@@ -1,6 +1,10 @@
 package congestion
 
-import "time"
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
 
 // journal/lossy-and-shared-links.md has the measurements.
 const (
@@ -18,13 +22,14 @@ const (
 //
 // Behind a standing queue, two packets that were sent together arrive closer than the others only
 // if another flow's packets separate those. The rate over the capacity is then the share.
+// A pause of the link serves no other flow, and so counts as the session's.
 type linkShare float64
 
-func (s *linkShare) addDelivery(delivery *Delivery, rate float64, capacity *capacityEstimator, isLinkQueued bool) {
+func (s *linkShare) addDelivery(now monotime.Time, delivery *Delivery, rate float64, capacity *capacityEstimator, isLinkQueued bool) {
 	share := 1.0
 	if capacity.pairCount >= precisePairCount && isLinkQueued && delivery.State.isBacklogged {
 		// The longer mean would lag behind a link that fades.
-		share = min(rate*capacity.recentSecondsPerByte, maxShareSample)
+		share = min(rate*capacity.recentSecondsPerByte+capacity.getPauseShare(now), maxShareSample)
 	}
 	weight := min(float64(delivery.Size)/float64(delivery.State.session.bytesInFlight), 1) / linkShareRoundCount
 	*s += linkShare(weight * (share - float64(*s)))
