@@ -33,6 +33,33 @@ func TestDownloadFillsNarrowPolicedAndPausingLinks(t *testing.T) {
 	}
 }
 
+// At this rate an acknowledgement covers more packets than it has times for, so no packet pair spans a pause.
+func TestPausesOfAFastLinkAreNotTakenForAnotherFlow(t *testing.T) {
+	t.Parallel()
+	access := linkProfile{delay: 50 * millisecond, rate: 50 * megabit, queue: 200 * millisecond, radioPause: 130 * millisecond, radioPeriod: 166 * millisecond}
+	var results transferResults
+	for seed := range uint64(2) {
+		s := newAccessSimulator(seed, access, access, linkProfile{jitter: millisecond}, 1)
+		results.measureTransfer(s, s.downlink, false, 15*time.Second)
+	}
+	if slices.Min(results.shares) < 0.8 || slices.Max(results.overheads) > 1.15 {
+		t.Errorf("%v; expected a share of 0.8 and at most 1.15 bytes per byte", &results)
+	}
+}
+
+func TestPathThatWaitsBehindOthersOnANarrowLinkIsNotLate(t *testing.T) {
+	t.Parallel()
+	access := linkProfile{delay: 40 * millisecond, rate: 0.128 * megabit, queue: time.Second}
+	var results transferResults
+	for seed := range uint64(5) {
+		s := newAccessSimulator(seed, access, access, wideRelay, 4)
+		results.measureTransfer(s, s.downlink, false, 40*time.Second)
+	}
+	if getPercentile(results.shares, 50) < 0.8 {
+		t.Errorf("%v; expected a median share of 0.8", &results)
+	}
+}
+
 func TestUploadOnFourPathsDoesNotOverrunANarrowLink(t *testing.T) {
 	t.Parallel()
 	var results transferResults

@@ -35,11 +35,11 @@ func (e *engine) requeuePackets(path *pathState, sentFrom monotime.Time) {
 }
 
 // handleForeignAck runs after an acknowledgement of path has arrived on another. The peer sends one when
-// the flow has stopped, so a packet that is overdue and still missing needs no further margin.
+// the flow has stopped, so a packet that is overdue and still missing needs no margin for lost replies.
 func (e *engine) handleForeignAck(path *pathState) {
 	if path == e.closedPath {
 		e.requeueClosedPath()
-	} else if path.health == healthResponsive && e.getOldestAge(path) > path.rtt.Smoothed {
+	} else if path.health == healthResponsive && e.getOldestAge(path) > path.rtt.Smoothed+e.getSerializationMargin() {
 		e.markLate(path)
 	}
 }
