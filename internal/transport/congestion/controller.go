@@ -173,6 +173,14 @@ func (c *Controller) OnPathAdded(now monotime.Time, path *PathLimit) {
 	path.lossShare = c.randomLossShare
 }
 
+// RestartFallback forgets the losses of path, a fallback path that comes into use again. The front's budget has
+// recovered since, and a loss sample that spanned the idle time would show almost no rate.
+func (c *Controller) RestartFallback(now monotime.Time, path *PathLimit) {
+	c.carriers[path.kind].bound = rateBound{rate: math.Inf(1), ignoredUntil: now, sampleAt: now}
+	path.relayWindow, path.growth, path.lossShare, path.lossAt = maxWindow, 1, 0, monotime.LongAgo
+	path.updateWindow()
+}
+
 // PrepareTakeover lets path, which is idle, start with its part of the session's recent window.
 // Other paths have windows of carriedBytes.
 func (c *Controller) PrepareTakeover(path *PathLimit, carriedBytes int) {

@@ -64,7 +64,9 @@ func (e *engine) updateFallback() monotime.Time {
 			continue
 		}
 		if isUnused := e.now < useAt; isUnused != path.isUnused {
-			path.isUnused = isUnused
+			if path.isUnused = isUnused; !isUnused {
+				e.controller.RestartFallback(e.now, &path.limit)
+			}
 			e.events.hasStateChange = e.events.hasStateChange || e.isClient
 		}
 		if path.isUnused {

@@ -115,3 +115,22 @@ func TestReceiverReportsAStoppedPathOfATransferOnAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestFallbackForgetsTheLossesOfItsLastUse(t *testing.T) {
+	s, relay := newTakeoverSimulator()
+	front := s.paths[0].relayUplink
+	d := s.startDownload(1<<30, 0)
+	s.runFor(10 * time.Second)
+	relay.vanish()
+	front.lossShare = 0.6
+	s.runFor(4 * time.Second)
+	relay = s.addRelay(takeoverRelay)
+	s.runFor(10 * time.Second)
+	front.lossShare = 0
+	relay.vanish()
+	readSize := d.readSize
+	s.runFor(2 * time.Second)
+	if size := d.readSize - readSize; float64(size) < budgetedFront.rate {
+		t.Errorf("%d bytes were read in 2 s, expected at least half of the front's rate of %.0f", size, budgetedFront.rate)
+	}
+}
