@@ -255,21 +255,27 @@ func TestClaimOfClientThatLeftExpires(t *testing.T) {
 	})
 }
 
-func TestWaitTicketKeepsPositionForAFewMatchesOnly(t *testing.T) {
+// runWithTwoWaiters calls sendOffer for the first waiter with each of four new relays. The second must then get a match.
+func runWithTwoWaiters(t *testing.T, sendOffer func(c *testCluster, first *testClient, relay *testRelay, matchCount int)) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		first, second := c.newClient(nat.Open, anyNode), c.newClient(nat.Open, anyNode)
 		first.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
 		for matchCount := range 4 {
 			time.Sleep(100 * time.Millisecond)
 			second.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
-			relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode})
-			answer, err := first.send(signaling.KindNew)
-			if (err == nil) != (matchCount < 3) {
-				c.t.Fatalf("after %d matches that carried no data, the first client got %v", matchCount, err)
-			}
-			relay.connect(answer.Match)
+			sendOffer(c, first, c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode}), matchCount)
 		}
 		second.requireMatch(signaling.KindNew)
+	})
+}
+
+func TestWaitTicketKeepsPositionForAFewMatchesOnly(t *testing.T) {
+	runWithTwoWaiters(t, func(c *testCluster, first *testClient, relay *testRelay, matchCount int) {
+		answer, err := first.send(signaling.KindNew)
+		if (err == nil) != (matchCount < 3) {
+			c.t.Fatalf("after %d matches that carried no data, the first client got %v", matchCount, err)
+		}
+		relay.connect(answer.Match)
 	})
 }
 
@@ -479,26 +485,18 @@ func TestUnprovenOpenRelayTakesOneSymmetricClientAtATime(t *testing.T) {
 }
 
 func TestClientThatMissesItsNewTicketKeepsItsPositionForAFewMatchesOnly(t *testing.T) {
-	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
-		first, second := c.newClient(nat.Open, anyNode), c.newClient(nat.Open, anyNode)
-		first.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
-		for matchCount := range 4 {
-			time.Sleep(100 * time.Millisecond)
-			second.requireRefusal(signaling.KindNew, signaling.ReasonNoRelay)
-			relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, node: anyNode})
-			ctx, cancel := context.WithCancel(c.ctx)
-			first.transport.isReplyLost = func() bool {
-				cancel()
-				return true
-			}
-			_, _ = first.SendOffer(ctx, first.makeOffer(signaling.KindNew))
-			if isAssigned := len(relay.listOffers()) > 0; isAssigned != (matchCount < 3) {
-				c.t.Fatalf("after %d lost replies, the first client was assigned a relay: %v", matchCount, isAssigned)
-			}
-			for _, offer := range relay.listOffers() {
-				relay.connect(offer.Match)
-			}
+	runWithTwoWaiters(t, func(c *testCluster, first *testClient, relay *testRelay, matchCount int) {
+		ctx, cancel := context.WithCancel(c.ctx)
+		first.transport.isReplyLost = func() bool {
+			cancel()
+			return true
 		}
-		second.requireMatch(signaling.KindNew)
+		_, _ = first.SendOffer(ctx, first.makeOffer(signaling.KindNew))
+		if isAssigned := len(relay.listOffers()) > 0; isAssigned != (matchCount < 3) {
+			c.t.Fatalf("after %d lost replies, the first client was assigned a relay: %v", matchCount, isAssigned)
+		}
+		for _, offer := range relay.listOffers() {
+			relay.connect(offer.Match)
+		}
 	})
 }

@@ -64,19 +64,25 @@ func TestRecoveryRefusesARemovedFrontURL(t *testing.T) {
 	}
 }
 
+// recoverAtAHigherVersion signs two versions with one bridge in other, and then replaces its signing key.
+func recoverAtAHigherVersion(t *testing.T, other *Deployment, rootDirectory string) *Deployment {
+	other.Spec.Bridges = other.Spec.Bridges[:1]
+	_, err := other.Sign()
+	require.NoError(t, err)
+	_, err = other.Sign()
+	require.NoError(t, err)
+	other = replaceSigningKey(t, other, rootDirectory, 2)
+	other.Spec.Bridges = other.Spec.Bridges[:1]
+	return other
+}
+
 func TestRecoveryComparesALowerVersionOfAnotherCopy(t *testing.T) {
 	t.Parallel()
 	d, member := generateServedDeployment(t)
 	other := copyOperatorDirectory(t, d)
 	d.Spec.Bridges[2].Name, d.Spec.BirthdayPunching = "bridge-9", true
 	publishTo(t, d, member)
-	other.Spec.Bridges = other.Spec.Bridges[:1]
-	_, err := other.Sign()
-	require.NoError(t, err)
-	_, err = other.Sign()
-	require.NoError(t, err)
-	other = replaceSigningKey(t, other, d.Path, 2)
-	other.Spec.Bridges = other.Spec.Bridges[:1]
+	other = recoverAtAHigherVersion(t, other, d.Path)
 	plan, err := checkNodes(t.Context(), other)
 	require.NoError(t, err)
 	expectLines(t, "revoked nodes", plan.Revoked, "bridge-2", "bridge-9")
@@ -89,13 +95,7 @@ func TestRecoveryWithoutAHistoryComparesALowerVersion(t *testing.T) {
 	other := copyOperatorDirectory(t, d)
 	d.Spec.Bridges[2].Name = "bridge-9"
 	publishTo(t, d, member)
-	other.Spec.Bridges = other.Spec.Bridges[:1]
-	_, err := other.Sign()
-	require.NoError(t, err)
-	_, err = other.Sign()
-	require.NoError(t, err)
-	other = replaceSigningKey(t, other, d.Path, 2)
-	other.Spec.Bridges = other.Spec.Bridges[:1]
+	other = recoverAtAHigherVersion(t, other, d.Path)
 	plan, err := makePlan(other)
 	require.NoError(t, err)
 	other.Manifest.History, d.Manifest.History = nil, nil

@@ -11,12 +11,17 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-func TestProgramsResolveNames(t *testing.T) {
+func startResolver(t *testing.T) (*network.Network, *Resolver) {
 	internet := network.New(1)
 	t.Cleanup(internet.Close)
 	resolver, err := NewResolver(internet)
 	require.NoError(t, err)
 	resolver.SetRecord("front.test", netip.MustParseAddr("198.18.9.9"))
+	return internet, resolver
+}
+
+func TestProgramsResolveNames(t *testing.T) {
+	internet, resolver := startResolver(t)
 	addHost := func(hasNAT64 bool) *network.Host {
 		host, err := internet.AddHost(network.HostConfig{Routers: []network.RouterType{network.PortRestricted}, NAT64: hasNAT64})
 		require.NoError(t, err)
@@ -53,11 +58,7 @@ func TestProgramsResolveNames(t *testing.T) {
 }
 
 func TestHostWithoutUDPResolvesNamesOverTCP(t *testing.T) {
-	internet := network.New(1)
-	t.Cleanup(internet.Close)
-	resolver, err := NewResolver(internet)
-	require.NoError(t, err)
-	resolver.SetRecord("front.test", netip.MustParseAddr("198.18.9.9"))
+	internet, resolver := startResolver(t)
 	host, err := internet.AddHost(network.HostConfig{Routers: []network.RouterType{network.UDPBlocked}})
 	require.NoError(t, err)
 	require.NoError(t, resolver.Attach(host))
