@@ -22,6 +22,12 @@ func (p *Policy) requestResumeMatches() {
 	}
 }
 
+// needsOwnRelay reports whether the owner of s may be out of reach of the other bridges. If a front finds it silent too,
+// it has probably crashed, and the spares of all its sessions would load the other bridges while they create the successors.
+func (p *Policy) needsOwnRelay(s *session) bool {
+	return s.isAwaitingRelay() && !s.isReportedSilent() && p.hasElapsed(s.relayTime, longResumeDelay)
+}
+
 func (p *Policy) isResumeOverdue(s *session) bool {
 	timeout := p.scaleTimeout(minBridgeSilence, 8)
 	if s.notice.IsOverloaded {

@@ -65,6 +65,23 @@ func TestOlderSessionGetsARelayThatReachesItsOwner(t *testing.T) {
 	}
 }
 
+func TestOwnerThatAFrontFindsSilentGetsNoSpare(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.getOwner().isSilent, s.requests = true, nil
+	s.runFor(time.Second)
+	s.openStream()
+	s.runFor(minBridgeSilence - 2*time.Second)
+	s.expectCount("requests", len(s.requests), 0, 0)
+}
+
+func TestOwnerThatOnlyNewRelaysReachKeepsItsStreamsBesideAStandby(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.front.unreachableBridge = s.getCurrent().owner
+	s.partitionOwner()
+	s.runFor(3 * resumeWindow)
+	s.expectCount("broken streams", s.brokenCount, 0, 0)
+}
+
 func TestPacedClientResumesItsOlderSession(t *testing.T) {
 	s := startPaced(t, 0)
 	s.waitForMatches(pacedMatchCount, pacedMatchCount*(pacedDelay+2*time.Second))
