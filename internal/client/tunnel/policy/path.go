@@ -56,18 +56,16 @@ func (a *path) isOnlyHealthyPath() bool {
 // isPrompt reports whether a delivers, and not only in bursts that are many seconds apart.
 func (a *path) isPrompt() bool { return a.state == PathResponsive && a.observed.SlowReplyDelay == 0 }
 
-// findPath returns the path of s over m that is not retained, or nil.
-func (m *match) findPath(s *session) *path {
-	return findItem(m.paths, func(a *path) bool { return a.getID() == PathID{Session: s.id, Match: m.id} })
-}
+func (m *match) findPath(s *session) *path { return m.paths.findPath(PathID{s.id, m.id, false}) }
 
-// findRetainedPath returns nil if m has none. It has at most one, for which maxSessions leaves a channel.
-func (m *match) findRetainedPath() *path {
-	return findItem(m.paths, func(a *path) bool { return a.isRetained })
-}
+func (m *match) findRetainedPath(s *session) *path { return m.paths.findPath(PathID{s.id, m.id, true}) }
 
 // pathList is the paths of one match or one session.
 type pathList []*path
+
+func (l pathList) findPath(id PathID) *path {
+	return findItem(l, func(a *path) bool { return a.getID() == id })
+}
 
 func (l pathList) hasState(state PathState) bool {
 	return slices.ContainsFunc(l, func(a *path) bool { return a.state == state })
@@ -87,7 +85,7 @@ func (l pathList) sumRates() (rate float64) {
 
 func (p *Policy) findPath(id PathID) *path {
 	if m := p.findMatch(id.Match); m != nil {
-		return findItem(m.paths, func(a *path) bool { return a.getID() == id })
+		return m.paths.findPath(id)
 	}
 	return nil
 }
@@ -156,8 +154,8 @@ func (p *Policy) openPaths() {
 				next = &path{session: s, match: m}
 				s.paths, m.paths = append(s.paths, next), append(m.paths, next)
 			}
-			if retained := m.findRetainedPath(); retained != nil && retained.session == s && next.isPrompt() {
-				p.closePath(retained)
+			if next.isPrompt() {
+				updateItem(m.findRetainedPath(s), p.closePath)
 			}
 			if p.isPathDue(next) {
 				next.state, next.openTime = PathOpening, p.now

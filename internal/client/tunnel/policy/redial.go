@@ -30,8 +30,7 @@ func (m *match) isForwardedTo(s *session) bool {
 // lacksDirectRoute is false while a slow owner answers on a retained path. A redial would gain
 // nothing, and put the other sessions behind that owner's link.
 func (m *match) lacksDirectRoute(s *session) bool {
-	retained := cmp.Or(m.findRetainedPath(), &path{})
-	return m.isForwardedTo(s) && (retained.session != s || retained.observed.SlowReplyDelay == 0)
+	return m.isForwardedTo(s) && cmp.Or(m.findRetainedPath(s), &path{}).observed.SlowReplyDelay == 0
 }
 
 func (s *session) isForwardedBy(m *match) bool { return m.isForwardedTo(s) }
@@ -51,8 +50,10 @@ func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 // yield the relay to another session. A new path to a slow or isolated owner might never work.
 func (p *Policy) leavePath(a *path) {
 	s, m := a.session, a.match
+	// maxSessions leaves a channel for only one retained path.
+	hasRetained := slices.ContainsFunc(m.paths, func(other *path) bool { return other.isRetained })
 	isNeeded := !a.isPrompt() || slices.ContainsFunc(p.sessions, (*session).isAwaitingRelay)
-	if a.state <= PathOpening || !isNeeded || s.owner != m.previousBridge || m.findRetainedPath() != nil {
+	if a.state <= PathOpening || !isNeeded || s.owner != m.previousBridge || hasRetained {
 		p.closePath(a)
 		return
 	}

@@ -1,6 +1,10 @@
 package policy
 
-import "pathfrost.org/pathfrost/internal/signaling"
+import (
+	"time"
+
+	"pathfrost.org/pathfrost/internal/signaling"
+)
 
 // A match that works for one session may not reach the owner of another. That owner has either
 // crashed or is reachable through other relays, and only a match with another relay shows which.
@@ -22,10 +26,14 @@ func (p *Policy) requestResumeMatches() {
 	}
 }
 
+func (p *Policy) hasAwaitedRelay(s *session, duration time.Duration) bool {
+	return s.isAwaitingRelay() && p.hasElapsed(s.relayTime, duration)
+}
+
 // needsOwnRelay reports whether the owner of s may be out of reach of the other bridges. If a front finds it silent too,
 // it has probably crashed, and the spares of all its sessions would load the other bridges while they create the successors.
 func (p *Policy) needsOwnRelay(s *session) bool {
-	return s.isAwaitingRelay() && !s.isReportedSilent() && p.hasElapsed(s.relayTime, longResumeDelay)
+	return !s.isReportedSilent() && p.hasAwaitedRelay(s, longResumeDelay)
 }
 
 func (p *Policy) isResumeOverdue(s *session) bool {
@@ -34,7 +42,7 @@ func (p *Policy) isResumeOverdue(s *session) bool {
 		timeout = overloadedSilence
 	}
 	// The standby can keep a session waiting without end, and each attempt discloses a relay.
-	return s.isAwaitingRelay() && p.hasElapsed(s.relayTime, timeout) && !p.hasElapsed(s.relayTime, maxBridgeSilence)
+	return p.hasAwaitedRelay(s, timeout) && !p.hasElapsed(s.relayTime, maxBridgeSilence)
 }
 
 // isResumeAttemptFor reports whether m was requested for the resume of s, which is overdue, and may still reach its owner.
