@@ -267,7 +267,7 @@ func TestRetainedWebSocketClosesOnceItsReplacementReachesAnOwner(t *testing.T) {
 		for _, size := range []int{minOwnerDatagramSize - 1, carrier.MinDatagramSize} {
 			_ = f.dials[1].conn.WriteDatagrams(newDatagrams(1, size))
 			synctest.Wait()
-			if isClosed := first.WriteDatagrams(newDatagrams(1, 1)) != nil; isClosed != (size == carrier.MinDatagramSize) {
+			if isClosed := first.Err() != nil; isClosed != (size == carrier.MinDatagramSize) {
 				t.Fatalf("isClosed is %t after a datagram of %d bytes", isClosed, size)
 			}
 		}
