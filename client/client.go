@@ -22,6 +22,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/netutil/logqueue"
+	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/insession"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -34,6 +35,8 @@ const (
 	dialTimeout = session.ResumeWindow + 15*time.Second
 	// defaultBufferBytes holds a dozen downloads that paused at 100 Mbit/s and 300 ms.
 	defaultBufferBytes = 128 << 20
+	// defaultSpoolBytes lets the six connections of a page start at once. It takes at most 1/spoolMemoryDivisor of the host's budget.
+	defaultSpoolBytes, spoolMemoryDivisor = 256 << 20, 4
 )
 
 // Config configures a Client. Only Link is required.
@@ -59,6 +62,10 @@ type Config struct {
 	// HasStrictBufferLimit lowers those 64 KiB to 8 KiB, for a process with a hard memory limit.
 	// While blocked connections fill BufferBytes, the others move 4 KiB per round trip.
 	HasStrictBufferLimit bool
+	// SpoolBytes is further memory for slow readers, which is allocated only while the bridge's own is full.
+	// A busy bridge starts a download at full speed only if it can count on up to 45 MB of it. The default is
+	// 256 MiB or an eighth of the host's memory, whichever is less, and 0 with HasStrictBufferLimit.
+	SpoolBytes int
 	// NATClass overrides the measured class until hole punching fails: "open", "port-restricted" or "symmetric".
 	NATClass string
 	// AllowPrivateCandidates permits relays at private and loopback addresses. It
@@ -125,8 +132,8 @@ func New(config Config) (*Client, error) {
 	if config.IdleTimeout < 0 {
 		return nil, fmt.Errorf("IdleTimeout is %v, expected a positive duration", config.IdleTimeout)
 	}
-	if config.BufferBytes < 0 {
-		return nil, fmt.Errorf("BufferBytes is %d, expected a positive size", config.BufferBytes)
+	if config.BufferBytes < 0 || config.SpoolBytes < 0 {
+		return nil, fmt.Errorf("BufferBytes is %d and SpoolBytes is %d, expected positive sizes", config.BufferBytes, config.SpoolBytes)
 	}
 	class, err := nat.ParseClass(config.NATClass)
 	if err != nil {
@@ -248,8 +255,10 @@ func (c *Client) Close() error {
 
 func newBufferPool(config Config) *session.BufferPool {
 	limitBytes := cmp.Or(config.BufferBytes, defaultBufferBytes)
-	if config.HasStrictBufferLimit {
-		return session.NewStrictBufferPool(limitBytes)
+	pool, spoolBytes := session.NewStrictBufferPool(limitBytes), 0
+	if !config.HasStrictBufferLimit {
+		pool, spoolBytes = session.NewBufferPool(limitBytes), int(min(defaultSpoolBytes, memorybudget.GetHostBudget()/spoolMemoryDivisor))
 	}
-	return session.NewBufferPool(limitBytes)
+	pool.AddSpoolBytes(cmp.Or(config.SpoolBytes, spoolBytes))
+	return pool
 }

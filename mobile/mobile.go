@@ -52,6 +52,9 @@ type Config struct {
 	// OptimisticConnect saves two round trips of each HTTPS connection. It is off because a missing host then
 	// looks like a reset to other applications. See journal/optimistic-connect.md.
 	OptimisticConnect bool
+	// SpoolMiB is client.Config.SpoolBytes. With 45 or more, a busy bridge starts downloads up to twice as fast. It is 0
+	// because an iOS network extension has no such memory. Set 128 on Android. See journal/exit-window.md.
+	SpoolMiB int
 }
 
 // Application is what the platform's code implements. Its methods are called on any thread.
@@ -129,13 +132,16 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	if err != nil {
 		return nil, fmt.Errorf("descriptor %d is not a TUN device: %w", config.Descriptor, err)
 	}
-	clientConfig := client.Config{Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered, BufferBytes: bufferBytes, HasStrictBufferLimit: true}
+	clientConfig := client.Config{
+		Link: config.Link, StateDirectory: config.StateDirectory, Metered: config.Metered,
+		BufferBytes: bufferBytes, HasStrictBufferLimit: true, SpoolBytes: config.SpoolMiB << 20,
+	}
 	bypass.Configure(&clientConfig)
 	t.doctorConfig = doctor.Config{StateDirectory: config.StateDirectory, Network: clientConfig.Network, DialContext: clientConfig.DialFront, Resolver: clientConfig.Resolver}
 	if t.client, err = client.New(clientConfig); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
-	debug.SetMemoryLimit(memoryLimit)
+	debug.SetMemoryLimit(memoryLimit + int64(clientConfig.SpoolBytes))
 	debug.SetGCPercent(gcPercent)
 
 	options := tun.Options{Routes: t.routes, IsOptimistic: config.OptimisticConnect}

@@ -39,9 +39,6 @@ type Config struct {
 	SessionStreams    int             `toml:"session_streams" help:"concurrent streams in one session"`
 	SessionDialRate   int             `toml:"session_dial_rate" help:"new streams per second in one session"`
 	SessionMemoryMiB  int             `toml:"session_memory_mib" help:"buffers of one session in each direction, beyond 64 KiB per stream"`
-	// At 32, about 400 downloads a second start at full speed, and not 12. It is 1 because full spools can then cut a
-	// slow reader that direct TCP serves. Raise it while spool_refusals_total stays 0. See journal/exit-window.md.
-	SpoolOvercommit int `toml:"spool_overcommit" help:"above 1, more downloads from distant origins start at full speed, and full spools can cut slow readers"`
 }
 
 // SharedSettings can change while a process runs. The newest generation's apply to the old
@@ -68,7 +65,6 @@ func DefaultConfig() Config {
 		SessionStreams:    1024,
 		SessionDialRate:   200,
 		SessionMemoryMiB:  32,
-		SpoolOvercommit:   1,
 	}
 }
 
@@ -83,7 +79,6 @@ func (c Config) Validate() error {
 	}{
 		{"max_sessions", c.MaxSessions, 1}, {"memory_limit_mib", c.MemoryLimitMiB, 64}, {"session_streams", c.SessionStreams, 1},
 		{"session_dial_rate", c.SessionDialRate, 1}, {"session_memory_mib", c.SessionMemoryMiB, 1}, {"max_old_processes", c.MaxOldProcesses, 1},
-		{"spool_overcommit", c.SpoolOvercommit, 1},
 	} {
 		if limit.value < limit.minimum {
 			return fmt.Errorf("%s: %d is below the minimum of %d", limit.key, limit.value, limit.minimum)

@@ -30,6 +30,8 @@ const (
 	typeBrokerCancel
 	typeBrokerReply
 	typeDirectoryPart
+	typeSpoolOffer
+	typeSpoolRequest
 )
 
 // Message is one of the message types of this package.
@@ -181,6 +183,10 @@ func Parse(encoded []byte) (Message, error) {
 		message, isComplete = readBrokerCancel(&input)
 	case typeBrokerReply:
 		message, isComplete = readBrokerReply(&input)
+	case typeSpoolOffer:
+		message, isComplete = readSpoolOffer(&input)
+	case typeSpoolRequest:
+		message, isComplete = readSpoolRequest(&input)
 	default:
 		return nil, fmt.Errorf("%w %d", ErrUnknownType, encoded[0])
 	}

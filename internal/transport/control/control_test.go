@@ -22,6 +22,8 @@ var sampleMessages = []Message{
 	Scarcity{MustReleaseOpenRelays: true},
 	Scarcity{LacksBrokerLink: true},
 	Overload{true},
+	SpoolOffer{FreeMiB: 256},
+	SpoolRequest{Stream: 1 << 40, Size: 96 << 10},
 	BrokerAccess{},
 	BrokerRequest{ID: 1 << 31, Body: []byte("sealed")},
 	BrokerCancel{ID: 2},

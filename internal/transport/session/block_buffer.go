@@ -31,6 +31,8 @@ type blockBuffer struct {
 	hasReserve bool
 	// isBusyReserve is set while that block counts in busyReserveCount.
 	isBusyReserve bool
+	// spoolBlockCount positions at the start of the buffer take the pool's spool memory.
+	spoolBlockCount int
 }
 
 // writeAt stores data at offset, which must not have been discarded. It returns less than
@@ -84,7 +86,7 @@ func (b *blockBuffer) appendRange(output []byte, start, end wire.Offset) []byte 
 // longer be written.
 func (b *blockBuffer) retainRange(start, end wire.Offset) {
 	for b.blocks.Len() > 0 && (start == end || b.firstBlock < start/blockSize) {
-		b.chargePool(b.budget.pool.uncountedBlockCount, -blockSize)
+		b.chargePool(b.countUnpooledBlocks(), -blockSize)
 		b.freeBlock(b.blocks.Pop())
 		b.firstBlock++
 	}
@@ -95,9 +97,13 @@ func (b *blockBuffer) retainRange(start, end wire.Offset) {
 	}
 }
 
+func (b *blockBuffer) countUnpooledBlocks() int {
+	return b.budget.pool.uncountedBlockCount + b.spoolBlockCount
+}
+
 // chargePool adds size to the pool's use, if the block at index counts against it.
 func (b *blockBuffer) chargePool(index int, size int64) {
-	if index >= b.budget.pool.uncountedBlockCount && index < b.blocks.Len() && *b.blocks.At(index) != nil {
+	if index >= b.countUnpooledBlocks() && index < b.blocks.Len() && *b.blocks.At(index) != nil {
 		b.budget.pool.usedBytes.Add(size)
 	}
 }

@@ -22,6 +22,8 @@ type BufferPool struct {
 	// uncountedBlockCount positions at the start of each buffer are outside the pool.
 	uncountedBlockCount int
 	usedBytes           atomic.Int64
+	// freeSpoolBytes is separate memory, for what Session.GrantSpool admits.
+	freeSpoolBytes atomic.Int64
 }
 
 // NewBufferPool returns a pool of limitBytes. Zero selects the default of Limits.SessionBufferBytes.
@@ -32,6 +34,17 @@ func NewBufferPool(limitBytes int) *BufferPool {
 // NewStrictBufferPool returns a strict pool of limitBytes. Once it is full, a stream moves smallCopyBufferSize per round trip.
 func NewStrictBufferPool(limitBytes int) *BufferPool {
 	return &BufferPool{growthLimitBytes: int64(limitBytes - limitBytes/initialReserveDivisor), limitBytes: int64(limitBytes), uncountedBlockCount: 1}
+}
+
+// AddSpoolBytes gives Session.GrantSpool size bytes beyond the pool's limit.
+func (p *BufferPool) AddSpoolBytes(size int) { p.freeSpoolBytes.Add(int64(size)) }
+
+// GetFreeSpoolBytes returns how many of those are unused. A nil pool has none.
+func (p *BufferPool) GetFreeSpoolBytes() int64 {
+	if p == nil {
+		return 0
+	}
+	return max(p.freeSpoolBytes.Load(), 0)
 }
 
 func (p *BufferPool) isStrict() bool { return p.limitBytes > 0 }

@@ -63,7 +63,7 @@ func (e *engine) storeData(stream *streamState, frame *wire.Frame, payload []byt
 	if !isInOrder && e.gapCount >= maxGapCount {
 		return false
 	}
-	if stream != e.control && !e.budget.pool.admitsData(stream.readOffset, frame.GetEnd()) {
+	if stream != e.control && !e.budget.pool.admitsData(stream.readOffset+wire.Offset(stream.receiveBuffer.spoolBlockCount*blockSize), frame.GetEnd()) {
 		return false
 	}
 	if e.budget.node != nil {
@@ -137,4 +137,5 @@ func (e *engine) consumeData(stream *streamState, end wire.Offset) {
 	if !stream.isRemoved() && !stream.isReadClosed() {
 		e.returnCredit(stream, start)
 	}
+	stream.releaseSpool()
 }

@@ -37,7 +37,7 @@ const (
 // burst of reads. The socket must be read through SyscallConn, without blocking. It is not safe for concurrent use.
 //
 // Up to safeWindow, a reader that direct TCP serves needs no spool. The window exceeds that only
-// after the spool of the slowest such reader has been reserved.
+// after the spool of the slowest such reader has been reserved, at the client or else at the node.
 type ReceiveLimiter struct {
 	*net.TCPConn
 	getRoundTrip  func(*net.TCPConn) time.Duration
@@ -124,7 +124,7 @@ func (l *ReceiveLimiter) followReader(ratePeriod time.Duration) {
 	}
 	level, capacity := l.getPeerReader()
 	if level == 0 {
-		l.admitBurst(window)
+		l.admitBurst(window, capacity)
 		return
 	}
 	l.raiseSafeWindow((getLevelBytes(level) - InitialReaderWindow) / safeWindowDivisor)
@@ -132,7 +132,7 @@ func (l *ReceiveLimiter) followReader(ratePeriod time.Duration) {
 	if capacity > 0 {
 		window = min(window, max(burstWindow, int(capacityGain*capacity*l.windowDuration.Seconds())))
 	}
-	for window >= nextStep && !l.account.reserveBytes(l.getReservationBytes(window)) {
+	for window >= nextStep && !l.reserveSpool(window, capacity) {
 		window = max(window/2, l.safeWindow)
 	}
 	if window >= nextStep {
@@ -141,11 +141,16 @@ func (l *ReceiveLimiter) followReader(ratePeriod time.Duration) {
 }
 
 // admitBurst grows the window to burstWindow if rampWindow reaches that. CheckIdleOrigin undoes it.
-func (l *ReceiveLimiter) admitBurst(rampWindow int) {
-	if l.window == minWindow && rampWindow >= burstWindow && l.account.reserveBytes(l.getReservationBytes(burstWindow)) {
+func (l *ReceiveLimiter) admitBurst(rampWindow int, capacity float64) {
+	if l.window == minWindow && rampWindow >= burstWindow && l.reserveSpool(burstWindow, capacity) {
 		l.growWindow(burstWindow)
 		l.restoredSize = max(burstBufferSize, l.initialSize)
 	}
+}
+
+func (l *ReceiveLimiter) reserveSpool(window int, capacity float64) bool {
+	size := l.getReservationBytes(window)
+	return l.account.reserveAtPeer(size, capacity) || l.account.reserveBytes(size)
 }
 
 func (l *ReceiveLimiter) getReservationBytes(window int) int64 {
@@ -171,7 +176,7 @@ func (l *ReceiveLimiter) CheckIdleOrigin(now time.Time) {
 }
 
 // HasReservation reports whether CheckIdleOrigin has anything to free.
-func (l *ReceiveLimiter) HasReservation() bool { return l.account.reservedBytes > 0 }
+func (l *ReceiveLimiter) HasReservation() bool { return l.account.hasReservation() }
 
 func (l *ReceiveLimiter) growWindow(window int) {
 	if window > l.window {

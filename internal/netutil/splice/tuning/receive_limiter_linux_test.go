@@ -225,19 +225,3 @@ func fillUnreadSocket(t *testing.T, segmentSize int) error {
 	}
 	return nil
 }
-
-func TestOvercommitAdmitsMoreStreamsWithinTheLimit(t *testing.T) {
-	const limitBytes, streamCount = 64 << 20, 20
-	for factor, expected := range map[int]int{1: 1, 32: streamCount} {
-		budget, grownCount := NewSpoolBudget(limitBytes, nil), 0
-		budget.SetOvercommit(factor)
-		for range streamCount {
-			if rampWindow(t, 1, 0, budget).window == levelGain*getLevelBytes(1) {
-				grownCount++
-			}
-		}
-		if grownCount != expected || budget.UsedBytes() > limitBytes {
-			t.Errorf("factor %d: %d windows grew and %d bytes are reserved, expected %d and at most %d", factor, grownCount, budget.UsedBytes(), expected, limitBytes)
-		}
-	}
-}

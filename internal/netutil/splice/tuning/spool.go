@@ -44,8 +44,11 @@ func getSpoolBytes(window, takenBytes int) int64 {
 // Spool reads a socket ahead of a slow stream, at the lowest rate that keeps the origin writing.
 // It is not safe for concurrent use.
 type Spool struct {
-	account    *SpoolAccount
-	readSocket func([]byte) (int, error)
+	account          *SpoolAccount
+	readSocket       func([]byte) (int, error)
+	requestPeerSpool func(size int) bool
+	// pendingBytes were requested of the peer, and the stream has not taken them yet.
+	pendingBytes int
 	// blocks have a capacity of spoolBlockSize, and offset bytes of the first have been read.
 	blocks [][]byte
 	offset int
@@ -60,8 +63,9 @@ type Spool struct {
 }
 
 // NewSpool returns an empty spool. readSocket must not block, and returns eventloop.ErrWouldBlock instead.
-func NewSpool(account *SpoolAccount, readSocket func([]byte) (int, error)) *Spool {
-	return &Spool{account: account, readSocket: readSocket}
+// requestPeerSpool asks the client to make room for size more bytes, and reports whether the request was sent.
+func NewSpool(account *SpoolAccount, readSocket func([]byte) (int, error), requestPeerSpool func(size int) bool) *Spool {
+	return &Spool{account: account, readSocket: readSocket, requestPeerSpool: requestPeerSpool}
 }
 
 // IsEmpty reports whether the next Read would read the socket.
@@ -85,8 +89,14 @@ func (s *Spool) Read(buffer []byte) (size int, err error) {
 	return size, err
 }
 
-// RecordProgress counts size bytes that the stream has taken.
+// RecordProgress counts size bytes that the stream has taken. Those that the peer has spooled are not the reader's progress.
 func (s *Spool) RecordProgress(size int) {
+	movedSize := min(size, s.pendingBytes)
+	s.pendingBytes -= movedSize
+	s.addTakenBytes(size - movedSize)
+}
+
+func (s *Spool) addTakenBytes(size int) {
 	current := &s.takenBytes[s.periodCount%len(s.takenBytes)]
 	*current = min(*current+int32(size), maxWakeBytes)
 }
@@ -100,9 +110,9 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 	if !now.Before(s.periodEnd) {
 		s.startPeriod(now, window)
 	}
+	hasSpace := true
 	for s.dueBytes > 0 && s.err == nil {
-		if !s.ensureSpace(window > minWindow) {
-			s.dueBytes = 0
+		if hasSpace = s.ensureSpace(window > minWindow); !hasSpace {
 			break
 		}
 		block := &s.blocks[len(s.blocks)-1]
@@ -112,15 +122,25 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 		}
 		*block, s.dueBytes, s.err = (*block)[:len(*block)+size], s.dueBytes-size, err
 	}
+	if size := s.account.vacateTransit(s.pendingBytes); size > 0 && s.requestPeerSpool(size) {
+		s.pendingBytes += size
+	}
+	if !hasSpace && s.pendingBytes == 0 {
+		s.dueBytes = 0
+		s.account.share.budget.handleRefusal()
+	}
 	return s.periodEnd
 }
 
 func (s *Spool) startPeriod(now time.Time, window int) {
+	if s.dueBytes > 0 && s.pendingBytes > 0 {
+		s.account.share.budget.handleRefusal() // The peer's link was too slow.
+	}
 	s.dueBytes = 0
 	switch takenBytes := s.countTakenBytes(); {
 	case !s.WasRecentlyBlocked(now):
 		// The stream had room for a whole period, so its reader has not paused.
-		s.RecordProgress(minProgressBytes)
+		s.addTakenBytes(minProgressBytes)
 	case takenBytes < minProgressBytes:
 		s.account.limitReservation(0)
 	default:

@@ -18,19 +18,14 @@ const (
 // SpoolBudget bounds the spools of a node. It is safe for concurrent use.
 type SpoolBudget struct {
 	limitBytes    int64
-	overcommit    int64
 	usedBytes     atomic.Int64
 	handleRefusal func()
 }
 
 // NewSpoolBudget returns a budget of limitBytes. It calls handleRefusal for each period in which a spool lacks memory.
 func NewSpoolBudget(limitBytes int64, handleRefusal func()) *SpoolBudget {
-	return &SpoolBudget{limitBytes: limitBytes, overcommit: 1, handleRefusal: handleRefusal}
+	return &SpoolBudget{limitBytes: limitBytes, handleRefusal: handleRefusal}
 }
-
-// SetOvercommit makes each reservation take only 1/factor of its size, so that factor times as many downloads start
-// at full speed. Above 1, full spools can cut a slow reader that direct TCP serves. It must precede NewShare.
-func (b *SpoolBudget) SetOvercommit(factor int) { b.overcommit = int64(factor) }
 
 // UsedBytes returns the memory that spools hold or have reserved.
 func (b *SpoolBudget) UsedBytes() int64 { return b.usedBytes.Load() }
@@ -46,6 +41,8 @@ type SpoolShare struct {
 	budget *SpoolBudget
 	// unreservedBytes is what the spools hold beyond their reservations.
 	reservedBytes, unreservedBytes atomic.Int64
+	// peerReservedBytes is the part of peerFreeBytes that peerReservationCount streams may still request.
+	peerFreeBytes, peerReservedBytes, peerReservationCount atomic.Int64
 }
 
 // NewAccount returns the account of one stream.
@@ -56,6 +53,7 @@ func (s *SpoolShare) NewAccount() *SpoolAccount { return &SpoolAccount{share: s}
 type SpoolAccount struct {
 	share                    *SpoolShare
 	reservedBytes, heldBytes int64
+	peerReservation
 }
 
 // spoolTotals are the counters of a SpoolShare and its SpoolBudget after a change.
@@ -70,30 +68,34 @@ func (a *SpoolAccount) setSizes(reservedBytes, heldBytes int64) spoolTotals {
 	}
 }
 
-// reserveBytes reports whether the reservation is now at least size. Otherwise it is unchanged.
+// reserveBytes reports whether the node has now reserved at least size. Otherwise nothing has changed.
 func (a *SpoolAccount) reserveBytes(size int64) bool {
 	previous, nodeLimit := a.reservedBytes, a.share.budget.limitBytes
-	if size /= a.share.budget.overcommit; size <= previous {
+	if size <= previous {
 		return true
 	}
 	totals := a.setSizes(size, a.heldBytes)
 	if totals.reservedBytes <= maxSessionReservedBytes && totals.nodeBytes <= nodeLimit-nodeLimit/unreservedDivisor {
+		a.limitPeerReservation(0)
 		return true
 	}
 	a.setSizes(previous, a.heldBytes)
 	return false
 }
 
+func (a *SpoolAccount) hasReservation() bool { return a.reservedBytes > 0 || a.peerBytes > 0 }
+
 // limitReservation lowers the reservation to at most size.
 func (a *SpoolAccount) limitReservation(size int64) {
-	if size /= a.share.budget.overcommit; size < a.reservedBytes {
+	if size < a.reservedBytes {
 		a.setSizes(size, a.heldBytes)
 	}
+	a.limitPeerReservation(size)
 }
 
 func subtractSmoothing(limitBytes int64) int64 { return limitBytes - limitBytes/smoothingDivisor }
 
-// acquireBlock always succeeds within the reservation.
+// acquireBlock always succeeds within the node's reservation, and within the transit memory of the peer's.
 func (a *SpoolAccount) acquireBlock(hasWindowGrown bool) bool {
 	totals, nodeLimit := a.setSizes(a.reservedBytes, a.heldBytes+spoolBlockSize), a.share.budget.limitBytes
 	if a.heldBytes <= a.reservedBytes {
@@ -109,9 +111,14 @@ func (a *SpoolAccount) acquireBlock(hasWindowGrown bool) bool {
 	if totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit {
 		return true
 	}
-	a.releaseBlock()
-	a.share.budget.handleRefusal()
-	return false
+	a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize)
+	return a.acquireTransitBlock()
 }
 
-func (a *SpoolAccount) releaseBlock() { a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize) }
+func (a *SpoolAccount) releaseBlock() {
+	if a.usedTransitBytes > 0 {
+		a.usedTransitBytes -= spoolBlockSize
+	} else {
+		a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize)
+	}
+}

@@ -40,7 +40,7 @@ func newSimulatedDownload(t *testing.T, account *SpoolAccount, window int) *simu
 		t: t, source: rand.NewChaCha8([32]byte{}), expected: rand.NewChaCha8([32]byte{}), now: time.Now(), wakeTime: time.Now(),
 		window: window, bufferSize: min(bbrBufferWindows*window, maxSendBuffer),
 	}
-	d.spool = NewSpool(account, d.readSocket)
+	d.spool = NewSpool(account, d.readSocket, d.requestPeerSpool)
 	return d
 }
 
@@ -201,7 +201,7 @@ func TestDiscardedSpoolEndsInAnErrorAlthoughItHeldTheFIN(t *testing.T) {
 			size = 1
 		}
 		return size, err
-	}), time.Now()
+	}, nil), time.Now()
 	for len(results) > 0 {
 		now = spool.Fill(now, maxWakeBytes)
 	}
