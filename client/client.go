@@ -253,11 +253,14 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// getHostBudget stops the world and reads /proc, so the clients of a process share its result.
+var getHostBudget = sync.OnceValue(memorybudget.GetHostBudget)
+
 func newBufferPool(config Config) *session.BufferPool {
 	limitBytes := cmp.Or(config.BufferBytes, defaultBufferBytes)
 	pool, spoolBytes := session.NewStrictBufferPool(limitBytes), 0
 	if !config.HasStrictBufferLimit {
-		pool, spoolBytes = session.NewBufferPool(limitBytes), int(min(defaultSpoolBytes, memorybudget.GetHostBudget()/spoolMemoryDivisor))
+		pool, spoolBytes = session.NewBufferPool(limitBytes), int(min(defaultSpoolBytes, getHostBudget()/spoolMemoryDivisor))
 	}
 	pool.AddSpoolBytes(cmp.Or(config.SpoolBytes, spoolBytes))
 	return pool

@@ -26,6 +26,7 @@ var (
 	benchLinks           = flag.String("links", "fixed,dsl,3g,satellite,wifi,lte,policed", "user links of BenchmarkConnectors")
 	benchRelays          = flag.String("relays", "native", "native or browser")
 	benchOriginRoundTrip = flag.Duration("origin-round-trip", 100*time.Millisecond, "between the bridge and the origin")
+	benchBridgeMemoryMiB = flag.Int("bridge-memory-mib", 0, "memory_limit_mib of the bridge, or 0 for the default; 96 has no room to reserve a spool, like a full bridge")
 	benchRunCount        = flag.Int("workload-runs", 3, "runs of each workload")
 	benchMaxMbit         = flag.Int64("max-mbit", 400, "sum of the rates of the links that are in use at one time; about 20 for each core")
 )

@@ -70,6 +70,9 @@ func startBenchService(b *testing.B, relayCount int) *service {
 	s.origin.SetLink(network.Link{Delay: *benchOriginRoundTrip/2 - serverDelay})
 	s.bridges[0].SetLink(network.Link{Delay: serverDelay})
 	s.addBrowserURLs(s.bridges[0])
+	if *benchBridgeMemoryMiB > 0 {
+		s.entries[s.bridges[0].name] += fmt.Sprintln("settings.memory_limit_mib =", *benchBridgeMemoryMiB)
+	}
 	s.startServers(b)
 	s.front.startScript(b, fmt.Sprintf("exec pathfrost front --plain-listen 127.0.0.1:8081 --trusted-proxies 127.0.0.1/32 --broker-host %s --state-directory state --brokers http://%s:8080",
 		brokerHostHeader, s.brokers[0].GetAddress()))

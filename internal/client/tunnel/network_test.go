@@ -62,6 +62,9 @@ type testBridge struct {
 	burstInterval atomic.Int64
 	// sessionCount counts the sessions that have not ended.
 	sessionCount atomic.Int32
+	lastSession  atomic.Pointer[session.Session]
+	// spoolOffer is the last control.SpoolOffer.
+	spoolOffer atomic.Value
 }
 
 // runWithNetwork runs test in a synctest bubble, which fails if the Manager leaves a goroutine behind.
@@ -236,7 +239,13 @@ func (h testHost) CreateSession(removeKeys func()) (*session.Session, path.Statu
 		_ = stream.Accept()
 		_, _ = io.WriteString(stream, h.bridge.name)
 		_, _ = io.Copy(struct{ io.Writer }{stream}, struct{ io.Reader }{stream})
+	}, HandleControl: func(encoded []byte) {
+		message, _ := control.Parse(encoded)
+		if offer, isOffer := message.(control.SpoolOffer); isOffer {
+			h.bridge.spoolOffer.Store(offer)
+		}
 	}})
+	h.bridge.lastSession.Store(created)
 	_ = created.SendControl(control.Marshal(control.Tickets{Tickets: [][]byte{[]byte("ticket")}}))
 	h.bridge.sessionCount.Add(1)
 	go func() {

@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/batch"
 	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -134,9 +135,13 @@ func TestReceiveBufferGrowsOnlyForAFastStream(t *testing.T) {
 
 // rampWindow returns a limiter after an origin at 100 ms has filled its window for ten round trips, up to 1 MB.
 func rampWindow(t *testing.T, level int, capacity float64, budget *SpoolBudget) *ReceiveLimiter {
+	return rampWindowInShare(t, level, capacity, budget.NewShare())
+}
+
+func rampWindowInShare(t *testing.T, level int, capacity float64, share *SpoolShare) *ReceiveLimiter {
 	const roundTrip = 100 * time.Millisecond
 	_, socket := connectOrigin(t)
-	limiter, now := NewReceiveLimiter(socket, func() (int, float64) { return level, capacity }, budget.NewShare().NewAccount()), time.Now()
+	limiter, now := NewReceiveLimiter(socket, func() (int, float64) { return level, capacity }, share.NewAccount()), time.Now()
 	limiter.getRoundTrip = func(*net.TCPConn) time.Duration { return roundTrip - readLatency }
 	for index := 0; index < 10 && limiter.burst.byteCount < 1_000_000; index++ {
 		now = now.Add(roundTrip)
@@ -177,6 +182,35 @@ func TestStreamsThatStartTogetherDoNotOvercommitTheSpools(t *testing.T) {
 	if neededBytes == 0 || neededBytes > limitBytes || neededBytes != budget.UsedBytes() {
 		t.Errorf("the windows can need %d bytes and %d are reserved, expected the same, from 1 to %d", neededBytes, budget.UsedBytes(), limitBytes)
 	}
+}
+
+func TestClientsMemoryStartsMoreStreamsThanTheNodeCouldReserveFor(t *testing.T) {
+	const limitBytes, sessionCount = 16 << 20, 100
+	budget := NewSpoolBudget(limitBytes, nil)
+	var limiters []*ReceiveLimiter
+	for index := range sessionCount {
+		limiter := rampWindowInShare(t, 1, testCapacity, newPeerShare(budget))
+		if expected := levelGain * getLevelBytes(1); limiter.window != expected || budget.UsedBytes() > limitBytes {
+			t.Fatalf("session %d has a window of %d, and the node uses %d bytes, expected %d and at most %d", index, limiter.window, budget.UsedBytes(), expected, limitBytes)
+		}
+		limiters = append(limiters, limiter)
+	}
+	for _, limiter := range limiters {
+		limiter.CheckIdleOrigin(limiter.busyTime.Add(IdleCheckInterval))
+	}
+	if budget.UsedBytes() != 0 {
+		t.Errorf("idle origins keep %d bytes, expected 0", budget.UsedBytes())
+	}
+}
+
+// Release 0.3.2 gave every stream burstWindow.
+func TestWindowReachesBurstSizeWithNoSpoolMemoryAtEitherEnd(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-start-without-spool-memory", func() error {
+		if window := rampWindow(t, 0, testCapacity, NewSpoolBudget(0, nil)).window; window < burstWindow {
+			return fmt.Errorf("the window has %d bytes, expected at least %d", window, burstWindow)
+		}
+		return nil
+	})
 }
 
 func TestIdleOriginFreesItsReservation(t *testing.T) {

@@ -55,6 +55,11 @@ func (d *simulatedDownload) readSocket(buffer []byte) (int, error) {
 	return size, nil
 }
 
+func (d *simulatedDownload) requestPeerSpool(size int) bool {
+	d.dueBytes += size
+	return true
+}
+
 // runFor lets the stream take bytesPerSecond for duration, or until the file ends.
 func (d *simulatedDownload) runFor(duration time.Duration, bytesPerSecond int) {
 	const stepBytes = 32 << 10

@@ -1,0 +1,98 @@
+package tuning
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	testPeerBytes = 256 << 20
+	// testCapacity is 50 Mbit/s.
+	testCapacity = 6_250_000
+)
+
+func newPeerShare(budget *SpoolBudget) *SpoolShare {
+	share := budget.NewShare()
+	share.SetPeerFreeBytes(testPeerBytes)
+	return share
+}
+
+func fillBudget(budget *SpoolBudget) {
+	for range 3 {
+		for account := budget.NewShare().NewAccount(); account.acquireBlock(true); {
+		}
+	}
+}
+
+func TestPeerServesAReaderBesideFullSpoolsWithinItsReservation(t *testing.T) {
+	const limitBytes = 16 << 20
+	for _, window := range []int{burstWindow, 200_000, 4 << 20} {
+		budget, refusalCount := newTestBudget(limitBytes)
+		fillBudget(budget)
+		initialBytes, account, size := budget.UsedBytes(), newPeerShare(budget).NewAccount(), getSpoolBytes(window, minWakeBytes)
+		if !account.reserveAtPeer(size, testCapacity) {
+			t.Fatalf("window %d: the reservation at the peer failed", window)
+		}
+		// Other streams have reserved the rest of the peer's memory.
+		account.share.SetPeerFreeBytes(0)
+		download := newSimulatedDownload(t, account, window)
+		download.runFor(4*time.Hour, 4000-4000/peerShrinkDivisor)
+		download.requireWholeFile()
+		if download.longestBlock >= nginxSendTimeout || *refusalCount > 0 || account.movedBytes == 0 {
+			t.Errorf("window %d: the origin was blocked for %v, with %d refusals and %d bytes moved, expected under %v, none and some",
+				window, download.longestBlock, *refusalCount, account.movedBytes, nginxSendTimeout)
+		}
+		download.spool.Discard(download.err)
+		if share := account.share; budget.UsedBytes() != initialBytes || share.peerReservedBytes.Load() != 0 || share.peerReservationCount.Load() != 0 {
+			t.Errorf("window %d: the node uses %d bytes and the peer has %d reserved for %d streams, expected %d and none",
+				window, budget.UsedBytes(), share.peerReservedBytes.Load(), share.peerReservationCount.Load(), initialBytes)
+		}
+	}
+}
+
+func TestSpoolStaysAtTheNodeWhileThatHasMemory(t *testing.T) {
+	budget, _ := newTestBudget(256 << 20)
+	account := newPeerShare(budget).NewAccount()
+	account.reserveAtPeer(maxFileBytes, testCapacity)
+	download := newSimulatedDownload(t, account, 4<<20)
+	download.runFor(4*time.Hour, 4000)
+	if download.requireWholeFile(); account.movedBytes != 0 {
+		t.Errorf("%d bytes moved to the peer, expected 0", account.movedBytes)
+	}
+}
+
+func TestPeerSpoolOfAPausedReaderStopsGrowing(t *testing.T) {
+	budget, _ := newTestBudget(16 << 20)
+	fillBudget(budget)
+	account := newPeerShare(budget).NewAccount()
+	account.reserveAtPeer(maxFileBytes, testCapacity)
+	download := newSimulatedDownload(t, account, 4<<20)
+	download.runFor(time.Hour, 0)
+	if limit := 2 << 20; download.sentBytes > limit || account.hasReservation() {
+		t.Errorf("the origin has sent %d bytes, and the stream has a reservation: %v; expected at most %d and none", download.sentBytes, account.hasReservation(), limit)
+	}
+}
+
+func TestPeerReservationsNeedMemoryCapacityAndTransit(t *testing.T) {
+	for name, test := range map[string]struct {
+		budgetBytes int64
+		capacity    float64
+		expected    int
+	}{
+		"the peer's memory": {1 << 30, testCapacity, testPeerBytes / maxFileBytes},
+		"a narrow link":     {1 << 30, float64(2 * maxSpoolRate), 2},
+		"an unknown link":   {1 << 30, 0, 0},
+		"transit memory":    {4 * transitBytes, testCapacity, 3},
+	} {
+		budget, _ := newTestBudget(test.budgetBytes)
+		share, count := newPeerShare(budget), 0
+		for range 20 {
+			if share.NewAccount().reserveAtPeer(maxFileBytes, test.capacity) {
+				count++
+			}
+		}
+		if count != test.expected || budget.UsedBytes() != int64(count)*transitBytes {
+			t.Errorf("%s: %d reservations take %d bytes of the node, expected %d with %d each", name, count, budget.UsedBytes(), test.expected, transitBytes)
+		}
+	}
+}
