@@ -99,6 +99,8 @@ func (s *fakeLoopStream) SetReadyHandlers(handleReadable, handleWritable func())
 
 func (*fakeLoopStream) GetPeerReader() (level int, capacity float64) { return 0, 0 }
 
+func (*fakeLoopStream) CountDeliveredBytes() int64 { return 0 }
+
 func (s *fakeLoopStream) TryRead(buffer []byte) (int, error) {
 	data, err := s.read.tryCall(s.Read, buffer)
 	return copy(buffer, data), err

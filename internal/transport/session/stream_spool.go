@@ -5,6 +5,13 @@ import "pathfrost.org/pathfrost/internal/transport/wire"
 // GetID returns the number that names the stream at both endpoints.
 func (s *Stream) GetID() uint64 { return uint64(s.state.id) }
 
+// CountDeliveredBytes returns how much of this direction, with its header, the peer has acknowledged in order.
+func (s *Stream) CountDeliveredBytes() int64 {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	return int64(s.state.acknowledged.Prefix)
+}
+
 // GrantSpool lets the peer send size more bytes on the stream streamID, however many are unread. They take
 // the spool memory of Config.Pool. It does nothing if that is full, or if the stream receives no more.
 func (s *Session) GrantSpool(streamID uint64, size int) {

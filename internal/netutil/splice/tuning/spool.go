@@ -21,7 +21,10 @@ const (
 	// exceeds what a SendLimiter reads ahead of a paused application, whose origin times out over direct TCP too.
 	progressPeriodCount = 12
 	minProgressBytes    = 140_000
-	spoolBlockSize      = 32 << 10
+	// A slow reader's progress comes in steps, and so falls below that at times. The origin gets graceBytes more,
+	// and the reservation lasts for another progressPeriodCount periods.
+	graceBytes     = 256 << 10
+	spoolBlockSize = 32 << 10
 	// maxFileBytes is the largest response that a reservation covers.
 	maxFileBytes = 50_000_000
 	// After settledPeriodCount periods the buffers towards the application are full, so the stream's rate is the
@@ -47,8 +50,8 @@ type Spool struct {
 	account          *SpoolAccount
 	readSocket       func([]byte) (int, error)
 	requestPeerSpool func(size int) bool
-	// pendingBytes were requested of the peer, and the stream has not taken them yet.
-	pendingBytes int
+	// Of the bytes requested of the peer, the stream has yet to take pendingBytes and to deliver undeliveredBytes.
+	pendingBytes, undeliveredBytes int
 	// blocks have a capacity of spoolBlockSize, and offset bytes of the first have been read.
 	blocks [][]byte
 	offset int
@@ -57,9 +60,11 @@ type Spool struct {
 	// periodBytes were read in the period that ends at periodEnd. dueBytes is the shortfall of the one before.
 	periodEnd             time.Time
 	periodBytes, dueBytes int
-	// takenBytes has what the stream took in each recent period, in a ring whose current index follows periodCount.
+	// takenBytes has what the stream delivered in each recent period, in a ring whose current index follows periodCount.
 	takenBytes  [progressPeriodCount + 1]int32
 	periodCount int
+	// pausedPeriodCount consecutive periods have started without minProgressBytes.
+	pausedPeriodCount int
 }
 
 // NewSpool returns an empty spool. readSocket must not block, and returns eventloop.ErrWouldBlock instead.
@@ -89,16 +94,20 @@ func (s *Spool) Read(buffer []byte) (size int, err error) {
 	return size, err
 }
 
-// RecordProgress counts size bytes that the stream has taken. Those that the peer has spooled are not the reader's progress.
+// RecordWrite counts size bytes that the stream has taken.
+func (s *Spool) RecordWrite(size int) { s.pendingBytes -= min(size, s.pendingBytes) }
+
+// RecordProgress counts size bytes that the peer has acknowledged. Those that it has spooled are not the reader's progress.
 func (s *Spool) RecordProgress(size int) {
-	movedSize := min(size, s.pendingBytes)
-	s.pendingBytes -= movedSize
+	movedSize := min(size, s.undeliveredBytes)
+	s.undeliveredBytes -= movedSize
+	s.pendingBytes = min(s.pendingBytes, s.undeliveredBytes)
 	s.addTakenBytes(size - movedSize)
 }
 
 func (s *Spool) addTakenBytes(size int) {
 	current := &s.takenBytes[s.periodCount%len(s.takenBytes)]
-	*current = min(*current+int32(size), maxWakeBytes)
+	*current = min(*current+int32(min(size, maxWakeBytes)), maxWakeBytes)
 }
 
 // WasRecentlyBlocked reports whether Fill has run in this period or the one before.
@@ -112,7 +121,7 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 	}
 	hasSpace := true
 	for s.dueBytes > 0 && s.err == nil {
-		if hasSpace = s.ensureSpace(window > minWindow); !hasSpace {
+		if hasSpace = s.ensureSpace(window >= burstWindow); !hasSpace {
 			break
 		}
 		block := &s.blocks[len(s.blocks)-1]
@@ -123,7 +132,7 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 		*block, s.dueBytes, s.err = (*block)[:len(*block)+size], s.dueBytes-size, err
 	}
 	if size := s.account.vacateTransit(s.pendingBytes); size > 0 && s.requestPeerSpool(size) {
-		s.pendingBytes += size
+		s.pendingBytes, s.undeliveredBytes = s.pendingBytes+size, s.undeliveredBytes+size
 	}
 	if !hasSpace && s.pendingBytes == 0 {
 		s.dueBytes = 0
@@ -136,15 +145,20 @@ func (s *Spool) startPeriod(now time.Time, window int) {
 	if s.dueBytes > 0 && s.pendingBytes > 0 {
 		s.account.share.budget.handleRefusal() // The peer's link was too slow.
 	}
-	s.dueBytes = 0
+	periodTarget, pausedPeriodCount := getWakeBytes(window)/wakePeriodCount, s.pausedPeriodCount+1
+	s.dueBytes, s.pausedPeriodCount = 0, 0
 	switch takenBytes := s.countTakenBytes(); {
 	case !s.WasRecentlyBlocked(now):
 		// The stream had room for a whole period, so its reader has not paused.
 		s.addTakenBytes(minProgressBytes)
 	case takenBytes < minProgressBytes:
-		s.account.limitReservation(0)
+		if s.pausedPeriodCount = pausedPeriodCount; pausedPeriodCount <= graceBytes/periodTarget {
+			s.dueBytes = periodTarget - s.periodBytes
+		} else if pausedPeriodCount > progressPeriodCount {
+			s.account.limitReservation(0)
+		}
 	default:
-		s.dueBytes = getWakeBytes(window)/wakePeriodCount - s.periodBytes
+		s.dueBytes = periodTarget - s.periodBytes
 		if s.periodCount >= settledPeriodCount {
 			s.account.limitReservation(getSpoolBytes(window, takenBytes*wakePeriodCount/progressPeriodCount/slowdownDivisor))
 		}

@@ -9,10 +9,10 @@ const (
 	unreservedDivisor = 4
 	// maxShareBytes bounds what a session's spools hold beyond their reservations.
 	maxShareBytes = 128 << 20
-	// The last 1/smoothingDivisor of a share is for streams whose windows have not grown. That of the
-	// budget also needs a session below minShareBytes, which evens out the reads of several streams.
-	smoothingDivisor = 8
-	minShareBytes    = 1 << 20
+	// The last 1/smoothingDivisor of a share and of the budget is for streams whose windows have not grown.
+	// A session takes at most maxSmoothingBytes of the latter, which evens out the reads of several streams.
+	smoothingDivisor  = 8
+	maxSmoothingBytes = 1 << 20
 )
 
 // SpoolBudget bounds the spools of a node. It is safe for concurrent use.
@@ -40,7 +40,7 @@ func (b *SpoolBudget) NewShare() *SpoolShare { return &SpoolShare{budget: b} }
 type SpoolShare struct {
 	budget *SpoolBudget
 	// unreservedBytes is what the spools hold beyond their reservations.
-	reservedBytes, unreservedBytes atomic.Int64
+	reservedBytes, unreservedBytes, smoothingBytes atomic.Int64
 	// peerReservedBytes is the part of peerFreeBytes that peerReservationCount streams may still request.
 	peerFreeBytes, peerReservedBytes, peerReservationCount atomic.Int64
 }
@@ -53,6 +53,8 @@ func (s *SpoolShare) NewAccount() *SpoolAccount { return &SpoolAccount{share: s}
 type SpoolAccount struct {
 	share                    *SpoolShare
 	reservedBytes, heldBytes int64
+	// smoothingBytes is the part of heldBytes that came from the end of the budget.
+	smoothingBytes int64
 	peerReservation
 }
 
@@ -105,10 +107,11 @@ func (a *SpoolAccount) acquireBlock(hasWindowGrown bool) bool {
 	if hasWindowGrown {
 		shareLimit = subtractSmoothing(shareLimit)
 	}
-	if hasWindowGrown || totals.unreservedBytes > minShareBytes {
-		nodeLimit = subtractSmoothing(nodeLimit)
+	if totals.unreservedBytes <= shareLimit && totals.nodeBytes <= subtractSmoothing(nodeLimit) {
+		return true
 	}
-	if totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit {
+	if !hasWindowGrown && totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit && a.share.smoothingBytes.Load() < maxSmoothingBytes {
+		a.addSmoothingBytes(spoolBlockSize)
 		return true
 	}
 	a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize)
@@ -120,5 +123,11 @@ func (a *SpoolAccount) releaseBlock() {
 		a.usedTransitBytes -= spoolBlockSize
 	} else {
 		a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize)
+		a.addSmoothingBytes(-min(a.smoothingBytes, spoolBlockSize))
 	}
+}
+
+func (a *SpoolAccount) addSmoothingBytes(deltaBytes int64) {
+	a.smoothingBytes += deltaBytes
+	a.share.smoothingBytes.Add(deltaBytes)
 }

@@ -215,3 +215,38 @@ func TestDiscardedSpoolEndsInAnErrorAlthoughItHeldTheFIN(t *testing.T) {
 		t.Errorf("Read returned %d and %v with %d bytes in use, expected only net.ErrClosed", size, err, budget.UsedBytes())
 	}
 }
+
+// An application's kernel reopens its window in steps, between which the proxy reads ahead more slowly than minProgressBytes.
+func TestReaderWithUnevenProgressIsServed(t *testing.T) {
+	for _, window := range []int{minWindow, burstWindow} {
+		budget, _ := newTestBudget(256 << 20)
+		account := budget.NewShare().NewAccount()
+		account.reserveBytes(getSpoolBytes(window, minWakeBytes))
+		download := newSimulatedDownload(t, account, window)
+		for range 10 {
+			download.runFor(20*time.Second, 12_000)
+			download.runFor(80*time.Second, 1500)
+		}
+		if download.longestBlock >= nginxSendTimeout || account.hasReservation() != (window > minWindow) {
+			t.Errorf("window %d: the origin was blocked for %v, and the reservation is %d, expected under %v and one above minWindow",
+				window, download.longestBlock, account.reservedBytes, nginxSendTimeout)
+		}
+	}
+}
+
+func TestSessionWithALargeSpoolGetsSmoothingMemoryOfAFullBudget(t *testing.T) {
+	budget, _ := newTestBudget(64 << 20)
+	share := budget.NewShare()
+	for account := share.NewAccount(); account.acquireBlock(true); {
+	}
+	fillBudget(budget)
+	account := share.NewAccount()
+	for range 2 {
+		for account.acquireBlock(false) {
+		}
+		if account.heldBytes != maxSmoothingBytes {
+			t.Errorf("the stream holds %d bytes, expected %d", account.heldBytes, maxSmoothingBytes)
+		}
+		account.releaseBlock()
+	}
+}
