@@ -53,7 +53,7 @@ func (s *SpoolShare) NewAccount() *SpoolAccount { return &SpoolAccount{share: s}
 type SpoolAccount struct {
 	share                    *SpoolShare
 	reservedBytes, heldBytes int64
-	// smoothingBytes is the part of heldBytes that came from the end of the budget.
+	// smoothingBytes is the part of the spool that came from the end of the budget.
 	smoothingBytes int64
 	peerReservation
 }
@@ -123,8 +123,8 @@ func (a *SpoolAccount) releaseBlock() {
 		a.usedTransitBytes -= spoolBlockSize
 	} else {
 		a.setSizes(a.reservedBytes, a.heldBytes-spoolBlockSize)
-		a.addSmoothingBytes(-min(a.smoothingBytes, spoolBlockSize))
 	}
+	a.addSmoothingBytes(-min(a.smoothingBytes, spoolBlockSize))
 }
 
 func (a *SpoolAccount) addSmoothingBytes(deltaBytes int64) {

@@ -8,6 +8,8 @@ const (
 	transitBytes = 4 * spoolBlockSize
 	// Transit memory leaves 1/transitMarginDivisor of the budget to the streams whose windows have not grown.
 	transitMarginDivisor = 2 * smoothingDivisor
+	// A stream without a reservation leaves 3/borrowMarginDivisor, so that new ones can still reserve.
+	borrowMarginDivisor = 2 * transitMarginDivisor
 	// maxSpoolRate is the bytes per second that the peer's link must carry for each reservation.
 	maxSpoolRate = maxWakeBytes / int64(wakePeriodCount*spoolPeriod/time.Second)
 	// A session withholds the credit for 1/peerShrinkDivisor of the reads from a large buffer, which the spool must then move too.
@@ -86,8 +88,25 @@ func (a *SpoolAccount) limitPeerReservation(size int64) {
 	}
 }
 
+// borrowTransit lets a stream without a reservation use the peer's memory that no other has reserved.
+// Its transit memory comes from its own blocks first.
+func (a *SpoolAccount) borrowTransit() bool {
+	budget, ownBytes := a.share.budget, min(a.heldBytes, transitBytes)
+	if a.reservedBytes > 0 || !a.setPeerSizes(a.movedBytes+transitBytes, a.movedBytes) {
+		a.setPeerSizes(0, a.movedBytes)
+		return false
+	}
+	a.share.peerReservationCount.Add(1)
+	nodeBytes := budget.usedBytes.Add(transitBytes) - ownBytes
+	a.setSizes(0, a.heldBytes-ownBytes)
+	if a.usedTransitBytes = ownBytes; ownBytes < transitBytes && nodeBytes > budget.limitBytes-budget.limitBytes/borrowMarginDivisor*3 {
+		a.limitPeerReservation(0)
+	}
+	return a.peerBytes > 0
+}
+
 func (a *SpoolAccount) acquireTransitBlock() bool {
-	if a.peerBytes == 0 || a.usedTransitBytes == transitBytes {
+	if a.peerBytes == 0 && !a.borrowTransit() || a.usedTransitBytes == transitBytes {
 		return false
 	}
 	a.usedTransitBytes += spoolBlockSize

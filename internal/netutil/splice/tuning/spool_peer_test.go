@@ -96,3 +96,33 @@ func TestPeerReservationsNeedMemoryCapacityAndTransit(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerServesAReaderWithoutAReservationFromItsFreeMemory(t *testing.T) {
+	const limitBytes = 16 << 20
+	for _, isInitiallyFull := range []bool{false, true} {
+		budget, refusalCount := newTestBudget(limitBytes)
+		if isInitiallyFull {
+			fillBudget(budget)
+		}
+		initialBytes, share := budget.UsedBytes(), newPeerShare(budget)
+		download := newSimulatedDownload(t, share.NewAccount(), 4<<20)
+		download.runFor(4*time.Hour, 4000)
+		download.requireWholeFile()
+		download.spool.Discard(download.err)
+		if download.longestBlock >= nginxSendTimeout || *refusalCount > 0 || budget.UsedBytes() != initialBytes || share.peerReservedBytes.Load() != 0 {
+			t.Errorf("isInitiallyFull %v: the origin was blocked for %v, with %d refusals; the node uses %d bytes and the peer has %d reserved; expected under %v, none, %d and 0",
+				isInitiallyFull, download.longestBlock, *refusalCount, budget.UsedBytes(), share.peerReservedBytes.Load(), nginxSendTimeout, initialBytes)
+		}
+	}
+}
+
+func TestStreamsWithoutAReservationLeaveTransitMemoryForNewOnes(t *testing.T) {
+	budget, _ := newTestBudget(16 << 20)
+	for range 100 {
+		for account := newPeerShare(budget).NewAccount(); account.acquireBlock(true); {
+		}
+	}
+	if !newPeerShare(budget).NewAccount().reserveAtPeer(maxFileBytes, testCapacity) {
+		t.Errorf("a reservation at the peer failed with %d of %d bytes in use", budget.UsedBytes(), budget.limitBytes)
+	}
+}
