@@ -11,7 +11,7 @@ It has three new links, inputs that scale with the link, and calls and requests 
 | Finding | Ratio to the best reference | Outcome |
 |---|---|---|
 | The client's CPU for an upload | 20 to 26, against `ssh -D` | [14 to 19](client-cpu.md#uploads-and-tun). Pion's writer and the TUN device's library were replaced |
-| A bridge without spool reservations | 2.2 | [Open, with a switch](exit-window.md#a-full-bridge-runs-out-of-reservations) |
+| A bridge without spool reservations | 2.2 | [1.12, with the client's memory](exit-window.md#the-clients-memory) |
 | Video and a large download on the fixed link, among 28 users | 1.64; 1.48 | Probably the same cause, which was not confirmed. Alone they take 1.07 and 1.11 |
 | A call or a request in the first seconds of a download, at 50 Mbit/s | 1.56; 1.41 | Open. The session's start probably leaves a longer queue than BBR's. On slower links both are at 0.55 to 1.08 |
 | Video through a browser on the satellite link | About 2 | Open. It was found last, in two runs on three cores |

@@ -110,8 +110,8 @@ That is an estimate: no full bridge ran with web traffic. Three alternating runs
 | Three eighths of the memory; or an idle check after one round trip | Not built. Each gains a factor of three at most, and about thirty are needed |
 | A safe window of 31 KiB | Not built. At 22 KiB one origin already waited 59 s between writes |
 | Finer reader levels | Not built. It would gain about a fifth, and changes the wire |
-| Reserve only a fraction | Built, as `spool_overcommit`. It is off, because full spools then cut readers that direct TCP serves |
-| Reserve a fraction, and let the client hold the spool when the exit's is full | Not built. It keeps the rule and scales with the users. It needs a frame from the exit, and a fallback for phones with little memory |
+| Reserve only a fraction | Built as `spool_overcommit`, and off, because full spools then cut readers that direct TCP serves. The next row replaced it |
+| Reserve a fraction, and let the client hold the spool when the exit's is full | [Chosen](#the-clients-memory) |
 
 With 96 MiB, whose spools of 12 MiB fill, the guard lost none of its 8 readers. Of 24 others, in 200 s, direct TCP cut 13 and the tunnel 7, all after a prefetch of 1 MB or more.
 In three runs direct TCP cut 13, 14 and 14. It cut each of the tunnel's seven readers in at least two of them.
@@ -125,6 +125,55 @@ Without a reservation, small objects are slower than in 5081176, whose window st
 | 5081176 | 0.96 | 1.42 | 3.00 |
 | Now | 1.08 | 1.78 | 2.78 |
 | Now, with `spool_overcommit = 32` | 0.98 | 1.23 | 1.47 |
+
+## The client's memory
+
+A reservation is nearly always returned unused, so it only has to be somewhere. The client now offers 256 MiB in a control message, and the exit reserves against that.
+The bridge reserves only 128 KiB of transit memory, 1/340 of before. When its spool memory is full it asks the client to raise the stream's limit.
+
+| Option | Why not |
+|---|---|
+| The client always holds the spool | Simpler, but a player of 64 kbit/s that stops early would have cost its user up to four times the data, on an idle bridge too |
+| The exit sends beyond the window, with no request | A lowered limit means a pause, so the flow control would need a second limit |
+| The request in the spare flags of WINDOW | Only the newest WINDOW is resent, so requests could be lost |
+| Move the whole spool when the memory is full | A burst of 44 MB, during which other streams take the freed blocks and the origin waits |
+| **Move only what has entered the transit memory** | Chosen. The rate on the user's link is the spool's, at most 32 kB/s |
+
+None of the losing options was built. A reader that is slow because its link is gains nothing from the client's memory, so a reservation there also needs a measured capacity.
+
+These are times over a plain proxy's, from an origin 100 ms away. Each is the range of three alternating runs of five fetches, on three cores at load averages of 60 to 130 on the host's 32.
+
+| Version; `memory_limit_mib` | 100 kB | 300 kB | 1 MB | 5 MB |
+|---|---|---|---|---|
+| 5081176; 96, one run | 1.02 | 1.27 | 2.30 | 4.02 |
+| The parent; 96 | 1.12 | 1.61 | 2.13-2.18 | 1.92-1.94 |
+| **The client's memory; 96** | 1.01-1.02 | 1.09-1.10 | 1.11-1.12 | 0.88-0.90 |
+| The same; the default | 1.01 | 1.10 | 1.11-1.12 | 0.89-0.98 |
+
+### Readers that were cut all along
+
+Earlier runs of slow readers lasted 130 to 270 s. With 300 s and many readers of 4 kB/s, the first build of this design cut some that direct TCP serves, and so did its parent: 1 of 20 at 2 Mbit/s with the default memory, and 2 of 20 with full spools.
+Our first guess was the new requests. A trace of each spool's periods showed five causes, of which only the third was new.
+
+| Cause | Fix |
+|---|---|
+| The application's kernel reopens its window in steps of up to 140 kB. A minute then shows 97 to 137 kB, which counted as a pause. The spool stopped, and the reservation was lost for good | The origin gets 256 KiB more, and the reservation lasts a second minute |
+| Progress was counted as writes to the stream. Both its backlog and the client's buffer return 7/8 of the credit while they shrink, so 4 kB/s showed as 2.9 | Count acknowledged bytes |
+| The backlog also withheld an eighth of the moved bytes, which was subtracted from the reader's progress | The same |
+| The safe window does need a little spool at 4 kB/s, to even out the steps. A session with over 1 MiB of other spools got none from a full budget | That 1 MiB now counts only such blocks |
+| Reads of 64 KiB make the kernel enlarge its window, which can reach level 2 and so a safe window of 85 KiB | A stream without a reservation also uses the client's free memory |
+
+Each run has stock nginx with BBR and CUBIC, near and far, for 270 to 330 s. Nearly all have `memory_limit_mib = 96`, whose spools fill in under a minute.
+
+| Build | Slow from the start: cut | After a prefetch: cut |
+|---|---|---|
+| Direct TCP | 1 of 24 | 14 of 20 |
+| The parent; two of its three runs had the default memory | 3 of 48 | 3 of 8 |
+| The client's memory alone | 5 of 80 | 10 of 32 |
+| With the first four fixes | 1 of 96 | 12 of 20 |
+| **With all five** | 0 of 72 | 4 of 40 |
+
+The rows have different mixes of readers, so the last column is no ranking. The last four had prefetched 128 kB or 1 MB. The one that we traced had no reservation, and its client's other streams had reserved the memory.
 
 ## Changes to the study's prototype
 
