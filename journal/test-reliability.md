@@ -164,3 +164,30 @@ On two shared cores it failed 44 of 10,000 times, and none once the origin asks 
 ## A repeated local port
 `TestPacedMappingsFollowTheBudgetAndMeetAGuess` failed 8 of 100 times. It guesses the 400th mapping of a sequential router. The virtual network draws local ports from a range of 1,000,
 and a socket that drew the port of the one just closed reused its mapping, so there was no 400th. The test's sockets now have distinct ports; its assertions are the same.
+
+## A search for chance failures
+Three of four full CI runs had failed, each on another test. Three searches ran on four cores:
+
+| Search | Runs | Found |
+|---|---|---|
+| `make test` beside `make test-race`, with at least ten busy processes | 1 | `TestStreamsEndAsOverDirectTCP` timed out. It needs 69 CPU seconds under the race detector, and did not get them in 4 minutes. Left as it is |
+| Whole packages, nine at a time, each stopped for up to 0.4 s every 2 s | 2,440, mostly of small packages | The first two rows below |
+| 1,135 tests of the packages that use virtual time, each alone and with an equal share of CPU time | 672,000; median 244 a test | The last three rows |
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `TestMemoryStaysWithinBudget` | 1 of 8 | The product: an eviction's timer kept the connection's buffers reachable for 100 ms after the budget had counted them as free | The account drops its reference. `TestEvictedConnectionCanBeCollectedAtOnce` |
+| The standby's three tests with real servers, under the race detector | 10 of 10 runs, with ten copies | The front refused new sessions as overloaded. It shared its one thread with the simulations, and with the test's own retry every 10 ms | One retry a second: 3 of 10. Not parallel either: 0 of 10 |
+| `TestIdleCarrierIsCheapAndNoDatagramWaitsARoundTrip`, seen in those runs | 10 of 600, on a virtual clock | Its audio began while one of two polls was being renewed, so the second packet waited for that one | It starts at a known phase, and has a case for each: 0 of 2,500 |
+| `TestLastResponseLetsOtherHTTP2RequestsFinish` | 1 of 1,503 | net/http dialed a second connection before it had pooled the first. Every repeated failure had two dials | One connection: 0 of 12,000 |
+| `TestBlockedFallbackServersDoNotHoldUpARetry` | Always, when run alone and twice | Package `net` made a global channel inside the first bubble | `TestMain` makes the first lookup |
+| `TestOnlyThreeDeclinesInARowDemoteAProvenRelay` | 2 of about 6,700 | Not found. A collision of two clients' 16-bit tags would explain 1 in 22,000. The guess that an offer missed the relay's poll showed in none of 4,500 runs | None |
+
+Suspects that were not flaky:
+
+- `TestSilentConnectionsDoNotKeepRelaysOut` and `TestSteadyFlowCanSpeedUpWithSmallCopyBuffers` passed 184 of 184 runs, and `TestKnownRelayReconnectsInOverload` 418 of 418, beside the first search.
+- `TestAcknowledgementsLeaveRoomOnAThrottledUplink` had a load of 0.899975 against a limit of 0.9, but the same in 8 of 8 runs. Only a change to the session can fail it.
+- `TestDrainNeedsNoFreeSlot/another_bridge` took 20 s longer in 2 of 52 runs, and passed. In a logged run the client stopped 48 ms after it had asked its only relay to redial, and no CLOSE was answered.
+  The redial had dropped the paths, and a stopping client attaches none, so the bridge waited as for a killed client.
+
+Repeating tests on the host's loopback used up its ports within a minute. Such a loop needs a network namespace of its own.

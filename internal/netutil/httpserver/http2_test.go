@@ -219,6 +219,8 @@ func TestLastResponseLetsOtherHTTP2RequestsFinish(t *testing.T) {
 		return nil, true
 	}}, nil, slog.New(slog.DiscardHandler))
 	client, results := newCleartextClient(t, true, 0), make(chan string)
+	// The transport may add a connection to its pool after the first request, and would then dial a second one.
+	client.Transport.(*http.Transport).MaxConnsPerHost = 1
 	post := func(path string) string {
 		request, _ := http.NewRequest(http.MethodPost, "http://"+server.PlainAddr().String()+path, nil)
 		return describeResponse(client, request)
