@@ -75,7 +75,7 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 	b.unprovenCount++
 	source.flowCount++
 	source.unprovenCount++
-	return &Flow{budget: b, prefix: source, isNewSession: isNewSession, bucket: newBucket(b.limits.FlowRate, maxQuantum, now)}, RefusalNone
+	return &Flow{budget: b, prefix: source, isNewSession: isNewSession, isReplacement: isReplacement, bucket: newBucket(b.limits.FlowRate, maxQuantum, now)}, RefusalNone
 }
 
 // checkNewSession admits a new session only from what the existing ones leave.

@@ -15,7 +15,7 @@ type Flow struct {
 	debt                                  float64
 	unprovenBytes                         int
 	isNewSession, isProven, isEstablished bool
-	isDebtor, isClosed                    bool
+	isReplacement, isDebtor, isClosed     bool
 	nextReplacementTime                   time.Time
 }
 

@@ -37,6 +37,9 @@ func (p *prefix) addReplacement(now time.Time) {
 	p.replacementExpiryTime = now.Add(replacementLifetime)
 }
 
+// IsReplacement reports whether the flow was admitted as a replacement. Unlike other methods, it needs no lock.
+func (f *Flow) IsReplacement() bool { return f.isReplacement }
+
 // HasReplacement reports whether the next new session of the prefix counts as a replacement.
 func (b *Budget) HasReplacement(key PrefixKey, now time.Time) bool {
 	source := b.prefixes[key]

@@ -129,9 +129,10 @@ func (s *Server) listCandidates(opening *standby.Opening, source netip.Addr) []*
 }
 
 // openChannel blocks while a candidate without a link is dialed. It returns nil if none takes the channel.
-func openChannel(candidates []*bridgeLink, opened *clientCarrier) (*bridgeLink, *forward.Channel) {
+// With skipsBusyBridges it omits those that ask for no new sessions.
+func openChannel(candidates []*bridgeLink, opened *clientCarrier, skipsBusyBridges bool) (*bridgeLink, *forward.Channel) {
 	for _, link := range candidates {
-		if channel, err := link.forwarder.Open(link.node.Name, standby.MarshalChannelHeader(opened.isNewSession, opened.source), opened.isNewSession, opened); err == nil {
+		if channel, err := link.forwarder.Open(link.node.Name, standby.MarshalChannelHeader(opened.isNewSession, opened.source), skipsBusyBridges, opened); err == nil {
 			return link, channel
 		}
 	}

@@ -34,8 +34,8 @@ const clientRoundTrip = 300 * time.Millisecond
 type testBridge struct {
 	channels chan *forward.Channel
 	// writeDelay precedes each write, and handshakeDuration each link.
-	writeDelay, handshakeDuration    atomic.Int64
-	isFrozen, isKilled, lacksStandby atomic.Bool
+	writeDelay, handshakeDuration                  atomic.Int64
+	isFrozen, isKilled, lacksStandby, isOverloaded atomic.Bool
 
 	mutex sync.Mutex
 	conns []net.Conn
@@ -73,7 +73,7 @@ func (b *testBridge) acceptLink(ctx context.Context) (net.Conn, error) {
 	go func() {
 		_, _ = io.ReadFull(bridgeEnd, new(cluster.FrontCredential)[:])
 		forward.New(forward.Options{
-			TakesSessions: func() bool { return true }, CountDrop: func() {}, StatusInterval: standby.HeartbeatInterval,
+			TakesSessions: func() bool { return !b.isOverloaded.Load() }, CountDrop: func() {}, StatusInterval: standby.HeartbeatInterval,
 			AcceptChannel: func(channel *forward.Channel, _ []byte) forward.Receiver {
 				b.channels <- channel
 				return echoReceiver{channel}

@@ -259,7 +259,11 @@ func (s *Server) refuseFlow(label string, limit budget.Refusal, isNewcomer bool)
 }
 
 func (s *Server) connectCarrier(opened *clientCarrier, candidates []*bridgeLink) {
-	link, channel := openChannel(candidates, opened)
+	link, channel := openChannel(candidates, opened, opened.isNewSession)
+	if channel == nil && opened.flow.IsReplacement() {
+		// The users of a lost bridge can overload all others at once. Their relays would bring them there too, at a higher cost.
+		link, channel = openChannel(candidates, opened, false)
+	}
 	s.mutex.Lock()
 	defer s.unlockAndRespond()
 	if channel != nil {

@@ -585,3 +585,16 @@ func TestUserOfALostBridgeNeedsNoHeldStandbyForAReplacement(t *testing.T) {
 		options.HasCapacity = func(isNewcomer bool) bool { return !isNewcomer }
 	})
 }
+
+func TestOverloadedBridgeTakesOnlyTheUsersOfALostOne(t *testing.T) {
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		f.bridgeA.isFrozen.Store(true)
+		f.bridgeB.isOverloaded.Store(true)
+		time.Sleep(time.Second)
+		f.openClient(standby.Request{}).requireRefusal(time.Second)
+		f.openClient(standby.Request{AvoidedBridges: []string{"a"}}).requireError(time.Second, nil)
+		if count := len(f.bridgeB.channels); count != 1 {
+			t.Errorf("bridge b has %d channels, expected 1", count)
+		}
+	})
+}
