@@ -181,6 +181,20 @@ func TestHedgeDelayFollowsSlowAnswers(t *testing.T) {
 	})
 }
 
+func TestOfferWaitsForTheNextPollOfADistantRelay(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		for range 30 {
+			relay := c.startRelay(relayOptions{class: nat.Open, capacity: 1, answerDelay: 1300 * time.Millisecond})
+			relay.connect(c.newClient(nat.Open, 0).requireMatch(signaling.KindNew).Match)
+		}
+		c.startRelay(relayOptions{class: nat.Open, capacity: 2, answerDelay: 1300 * time.Millisecond})
+		first, second := c.newClient(nat.Open, 0), c.newClient(nat.Open, 0)
+		go func() { _, _ = first.send(signaling.KindResume) }()
+		time.Sleep(100 * time.Millisecond)
+		second.requireMatch(signaling.KindResume)
+	})
+}
+
 // The node dies with everything that it sent to its peers, and the repeat is shed.
 func TestShedRepeatOfUnannouncedOfferGetsItsAnswer(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
