@@ -14,8 +14,6 @@ import (
 const (
 	// maxTurnWait lets 500 connections a second pass an event loop that is behind.
 	maxTurnWait = 2 * time.Millisecond
-	// maxHandshakeWait lets 50 connections a second pass the sessions' handshakes that are queued.
-	maxHandshakeWait = 20 * time.Millisecond
 	// gateRetryInterval is how often a waiting connection is offered again.
 	gateRetryInterval = 50 * time.Millisecond
 	// A connection that has waited maxGateWait is closed: its relay would give up before
@@ -35,24 +33,15 @@ type gatedListener struct {
 func (l *gatedListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
+		if err != nil || l.waitForAdmission(conn) {
+			return conn, err
 		}
-		// A relay cancels its redial when its bridge answers after all, so a node that is behind has many of these.
-		if counters, _ := tcpinfo.ReadCounters(conn); counters.IsClosedByPeer {
-			l.node.metrics.countRefusal(refusalNoToken)
-		} else if l.waitForAdmission(conn) {
-			return conn, nil
-		} else {
-			l.node.metrics.countRefusal(refusalOverloaded)
-		}
+		l.node.metrics.countRefusal(refusalOverloaded)
 		_ = conn.Close()
 	}
 }
 
 func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
-	// A user whose handshake is queued has no session, and that of a relay usually has the standby.
-	l.node.owner.tasks.waitForHandshakes(maxHandshakeWait)
 	for l.node.isShortOfCPU() {
 		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
 			return false

@@ -57,9 +57,6 @@ func (n *node) runMaintenance(ctx context.Context) {
 		if isLate {
 			m.delayedAt = now
 		}
-		if n.isShortOfCPU() && n.usesOverOneCore.Load() {
-			m.controller.AddStall(now)
-		}
 		// A pause of this host looks like a congested link for a while.
 		if hops, isReady := m.hops.sampleHops(now, isDue); isReady && now.Sub(m.delayedAt) >= maintenanceInterval {
 			m.controller.AddLinkSample(now, hops)

@@ -43,19 +43,6 @@ func (q *taskQueue) addTask(task path.Task, run func()) path.Status {
 	}
 }
 
-// waitForHandshakes returns once the handshakes that are queued now have started, or after timeout.
-func (q *taskQueue) waitForHandshakes(timeout time.Duration) {
-	if len(q.handshakes) == 0 {
-		return
-	}
-	started := make(chan struct{})
-	q.addTask(path.TaskHandshake, func() { close(started) })
-	select {
-	case <-started:
-	case <-time.After(timeout):
-	}
-}
-
 // run serves each queue with a quarter of the cores at most, until ctx ends.
 func (q *taskQueue) run(ctx context.Context, isThrottled func() bool) {
 	var workers sync.WaitGroup
