@@ -86,6 +86,9 @@ func (c *ingressCarrier) paceCarrier(limit overload.Limit) {
 			return // An idle carrier's rate need not be current.
 		}
 		pacingRate = int(pacingFactor*limit.Share) + pacingAllowance
+		if limit.HasBacklog {
+			pacingRate /= 2 // Linux lets a connection that has waited for its window send at twice its rate.
+		}
 	}
 	if c.pacingRate != pacingRate {
 		c.pacingRate = pacingRate

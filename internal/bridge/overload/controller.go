@@ -67,6 +67,8 @@ type Limit struct {
 	Share float64
 	// IsLink is true if the link has been congested during this overload.
 	IsLink bool
+	// HasBacklog is true while the bytes that were queued before the overload drain.
+	HasBacklog bool
 }
 
 // Controller holds a node's output just below its capacity, in max-min fair shares:
@@ -124,7 +126,7 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 	isConfirmed := c.shortfallCount >= entrySampleCount || now.Sub(c.clearAt) >= episodeGap
 	switch {
 	case isConfirmed && (!c.limit.IsLink || slices.Max(c.measured[:]) < c.limit.Share/headroomFactor && !c.isCompeting(now)):
-		c.limit, c.ceiling = Limit{entryFactor * measured, true}, measured
+		c.limit, c.ceiling = Limit{entryFactor * measured, true, true}, measured
 		c.episodeAt, c.cutAt, c.isCeilingConfirmed = now, now, false
 		c.randomLoss.recordCut(now, link.deliveredRate)
 	case !c.limit.IsLink:
@@ -166,6 +168,7 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	if !isStarved {
 		c.starvedCount = 0
 	}
+	c.limit.HasBacklog = c.limit.HasBacklog && now.Sub(c.congestedAt) < time.Second && now.Sub(c.episodeAt) < backlogDuration
 	share := c.limit.Share
 	if share == 0 && c.starvedCount < entrySampleCount {
 		return
