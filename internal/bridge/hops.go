@@ -20,6 +20,8 @@ const (
 	// per second, which leaves room for framing and probes.
 	pacingFactor    = 1.25
 	pacingAllowance = 1000
+	// maxBackloggedCarriers is how many carriers of one session hold a backlog.
+	maxBackloggedCarriers = 2
 )
 
 // hopSampler follows the TCP connections of a few busy carriers. The zero value has none.
@@ -77,18 +79,24 @@ func (s *hopSampler) sampleHops(now time.Time, isFinal bool) (hops []overload.Ho
 	return hops, true
 }
 
-// paceCarrier holds the carrier to limit in the kernel. A limit on sessions alone
+// computePacingRate returns a carrier's cap in bytes per second, or 0 for none. A session queues its
+// backlog on its spare relay too, so its carriers divide the rate while that drains.
+func computePacingRate(limit overload.Limit, carrierCount, sessionCount int) int {
+	if !limit.IsLink {
+		return 0
+	}
+	pacingRate := pacingFactor*limit.Share + pacingAllowance
+	if limit.HasBacklog {
+		pacingRate /= min(max(float64(carrierCount)/float64(max(sessionCount, 1)), 1), maxBackloggedCarriers)
+	}
+	return int(pacingRate)
+}
+
+// paceCarrier holds the carrier to pacingRate in the kernel. A limit on sessions alone
 // would not reach bytes that are already queued, retransmissions or forwarded channels.
-func (c *ingressCarrier) paceCarrier(limit overload.Limit) {
-	pacingRate := 0
-	if limit.IsLink {
-		if c.pacingRate > 0 && c.offeredRate < minSampledRate {
-			return // An idle carrier's rate need not be current.
-		}
-		pacingRate = int(pacingFactor*limit.Share) + pacingAllowance
-		if limit.HasBacklog {
-			pacingRate /= 2 // Linux lets a connection that has waited for its window send at twice its rate.
-		}
+func (c *ingressCarrier) paceCarrier(pacingRate int) {
+	if pacingRate > 0 && c.pacingRate > 0 && c.offeredRate < minSampledRate {
+		return // An idle carrier's rate need not be current.
 	}
 	if c.pacingRate != pacingRate {
 		c.pacingRate = pacingRate

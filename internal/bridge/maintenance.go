@@ -119,8 +119,10 @@ func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
 	wasOverloaded := m.owner.isOverloaded()
 	m.owner.fairShare.Store(int64(limit.Share))
 	if limit.IsLink || m.applied.IsLink {
-		for _, open := range m.ingress.carriers.listCarriers() {
-			open.paceCarrier(limit)
+		carriers := m.ingress.carriers.listCarriers()
+		pacingRate := computePacingRate(limit, len(carriers), m.owner.sessions.countSessions())
+		for _, open := range carriers {
+			open.paceCarrier(pacingRate)
 		}
 	}
 	for _, owned := range m.owner.sessions.listSessions() {
