@@ -41,6 +41,8 @@ func (r *channelRouter) newStandbyHandler() func(net.Conn) {
 	return forward.New(forward.Options{
 		Loop: r.loop, AcceptChannel: ingress.acceptChannel, TakesSessions: r.localOwner.prefersSessions, CountDrop: r.metrics.forwardDrops.Inc,
 		Replaced: r.replaced.Done(), StatusInterval: standby.HeartbeatInterval,
+		// A front takes late heartbeats for this node's failure, and each message of a new session would wait twice for all carriers.
+		HasPriority: true,
 	}).ServeLink
 }
 

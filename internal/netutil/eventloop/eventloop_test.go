@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -251,5 +252,26 @@ func TestWaitForTurnFollowsReadyTasksUntilItsTimeout(t *testing.T) {
 	loop.WaitForTurn(time.Minute)
 	if !hasRun.Load() {
 		t.Error("WaitForTurn returned before a task that was ready")
+	}
+}
+
+func TestPriorityTaskRunsFirstButRepeatsLast(t *testing.T) {
+	loop := &Loop{}
+	var order []string
+	var prioritized *Task
+	prioritized = loop.NewPriorityTask(func() {
+		if order = append(order, "priority"); len(order) == 1 {
+			prioritized.Schedule()
+		}
+	})
+	loop.NewTask(func() { order = append(order, "first") }).Schedule()
+	loop.NewTask(func() { order = append(order, "second") }).Schedule()
+	prioritized.Schedule()
+	// The loop has no poller and starts no worker, so this goroutine runs every task.
+	loop.pollMutex.Lock()
+	defer loop.pollMutex.Unlock()
+	loop.runReadyTasks()
+	if expected := []string{"priority", "first", "second", "priority"}; !slices.Equal(order, expected) {
+		t.Errorf("the tasks ran in the order %v, expected %v", order, expected)
 	}
 }

@@ -149,7 +149,7 @@ func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 		isRepeated := task.state == taskRepeating
 		task.state = taskIdle
 		if isRepeated {
-			task.enqueue(now)
+			task.appendToReady(now)
 		}
 	}
 	return false

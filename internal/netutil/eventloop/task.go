@@ -21,6 +21,8 @@ const (
 type Task struct {
 	loop *Loop
 	run  func()
+	// hasPriority is true for the result of NewPriorityTask.
+	hasPriority bool
 
 	// The loop's mutexes guard the fields below.
 	state     taskState
@@ -33,7 +35,13 @@ type Task struct {
 // NewTask returns an idle task. run must not block.
 func (l *Loop) NewTask(run func()) *Task { return &Task{loop: l, run: run, heapIndex: -1} }
 
-// Schedule runs the task after those that are ready now.
+// NewPriorityTask returns a task that runs before those that are ready. If it is scheduled while
+// it runs, it waits behind them like any other.
+func (l *Loop) NewPriorityTask(run func()) *Task {
+	return &Task{loop: l, run: run, hasPriority: true, heapIndex: -1}
+}
+
+// Schedule runs the task after those that are ready now, unless it has priority.
 func (t *Task) Schedule() {
 	now := t.loop.getTime()
 	t.loop.mutex.Lock()
@@ -56,16 +64,26 @@ func (l *Loop) WaitForTurn(timeout time.Duration) {
 func (t *Task) enqueue(now time.Duration) {
 	switch l := t.loop; t.state {
 	case taskIdle:
-		if l.firstReady == nil {
-			l.firstReady = t
+		if first := l.firstReady; t.hasPriority && first != nil {
+			// The first task's readyTime tells how far behind the loop is.
+			l.firstReady, t.next, t.state, t.readyTime = t, first, taskReady, first.readyTime
 		} else {
-			l.lastReady.next = t
+			t.appendToReady(now)
 		}
-		l.lastReady, t.state, t.readyTime = t, taskReady, now
 	case taskRunning:
 		t.state = taskRepeating
 	case taskReady, taskRepeating:
 	}
+}
+
+func (t *Task) appendToReady(now time.Duration) {
+	l := t.loop
+	if l.firstReady == nil {
+		l.firstReady = t
+	} else {
+		l.lastReady.next = t
+	}
+	l.lastReady, t.state, t.readyTime = t, taskReady, now
 }
 
 // Reset schedules the task after delay, as time.Timer.Reset does.

@@ -43,6 +43,8 @@ type Options struct {
 	// Loop reads and writes the links, which must then be a batch.Conn over an eventloop.Conn,
 	// or TLS over that. Without it they are served by goroutines.
 	Loop *eventloop.Loop
+	// HasPriority serves the links before the Loop's other tasks.
+	HasPriority bool
 	// Dial opens an authenticated connection to the named node.
 	Dial func(ctx context.Context, nodeName string) (net.Conn, error)
 	// AcceptChannel returns the Receiver of a channel that a peer opened, or nil to

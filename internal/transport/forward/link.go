@@ -107,9 +107,16 @@ func newLink(conn net.Conn, options *Options, isAccepted bool) *link {
 		l.writer.scheduleWrite = func() { go l.writer.writeQueues() }
 	} else {
 		l.writer.socket = batch.FindConn(conn).Conn.(*eventloop.Conn)
-		l.writer.scheduleWrite = options.Loop.NewTask(l.writer.writeQueues).Schedule
+		l.writer.scheduleWrite = l.newTask(l.writer.writeQueues).Schedule
 	}
 	return l
+}
+
+func (l *link) newTask(run func()) *eventloop.Task {
+	if l.options.HasPriority {
+		return l.options.Loop.NewPriorityTask(run)
+	}
+	return l.options.Loop.NewTask(run)
 }
 
 // startReader returns the channel that receives the error at which the reader ends.
@@ -128,7 +135,7 @@ func (l *link) startReader() <-chan error {
 		go readAvailable()
 	} else {
 		l.writer.socket.SetExtraReadCount(maxCallsPerTurn)
-		l.writer.socket.Attach(l.options.Loop.NewTask(readAvailable))
+		l.writer.socket.Attach(l.newTask(readAvailable))
 	}
 	return ended
 }
