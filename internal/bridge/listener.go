@@ -33,10 +33,16 @@ type gatedListener struct {
 func (l *gatedListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || l.waitForAdmission(conn) {
-			return conn, err
+		if err != nil {
+			return nil, err
 		}
-		l.node.metrics.countRefusal(refusalOverloaded)
+		// Relays cancel their redials when their bridge answers after all. A node that is behind has many such hellos queued.
+		if counters, _ := tcpinfo.ReadCounters(conn); !counters.IsClosedByPeer {
+			if l.waitForAdmission(conn) {
+				return conn, nil
+			}
+			l.node.metrics.countRefusal(refusalOverloaded)
+		}
 		_ = conn.Close()
 	}
 }

@@ -20,6 +20,8 @@ type Counters struct {
 	// Silence is the time since the peer last sent data, and AckSilence since its last acknowledgement.
 	Silence, AckSilence time.Duration
 	SentBytes           uint64
+	// IsClosedByPeer is true after a FIN or a reset, also while input is unread.
+	IsClosedByPeer bool
 }
 
 // ScaleTimeout returns roundTripCount round trips of conn, within minimum and four times that.
