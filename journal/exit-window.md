@@ -174,6 +174,7 @@ Each run has stock nginx with BBR and CUBIC, near and far, for 270 to 330 s. Nea
 | **With all five** | 0 of 72 | 4 of 40 |
 
 The rows have different mixes of readers, so the last column is no ranking. The last four had prefetched 128 kB or 1 MB. The one that we traced had no reservation, and its client's other streams had reserved the memory.
+In a further run direct TCP cut 21 of 24 such readers. It served those of a near CUBIC origin after 1 MB, with waits of 44 to 59 s, and one of our four was of that kind.
 
 ## Changes to the study's prototype
 
