@@ -60,7 +60,18 @@ Relays narrower than the link spread the pairs, and the share then looks higher 
 **The price is loss.** BBR version 1 keeps a queue shorter than a round trip overflowing. Beside it the session loses 10-30% of its packets in the lab, and up to 45% in the simulator.
 The relay then still sends less than for a download that has the link to itself. Giving up at high loss returned to the old share and still lost over a quarter, so it was not kept.
 
-The first estimate used the capacity's long mean, which lags when a link fades: after a fall to a tenth, a queue of 138 ms stayed for over 10 s. It now uses the last eight pairs.
+The first estimate used the capacity's long mean, which lags when a link fades: after a fall to a tenth, a queue of 138 ms stayed for over 10 s. It then used the last eight pairs, and now the last quarter of a window if that is more.
+
+At 50 Mbit/s eight pairs span 1.5 ms, and the last packets of an acknowledgement come from one receive batch, with one arrival time. A session alone on its link estimated a share of 0.4 to 0.5, and filled the queue.
+The simulator has no such batches, so only a trace of real processes showed it. These are three alternating runs at 38 to 60% host CPU, and two for the request and the download:
+
+| | Eight pairs | A quarter of the window |
+|---|---|---|
+| A call's p90 beside a download at 50 Mbit/s; 0.20 s without it | 0.35-0.36 s | 0.23-0.25 s |
+| A new request beside it | 0.89-1.00 s | 0.70-0.71 s |
+| That download alone | 7.1 s | 6.9-7.3 s |
+| `shared-link`, rate over BBR's: queues of 50; 150; 500 ms | 0.70-1.04; 0.65-0.71; 0.91-1.18 | 0.76-1.03; 0.69-0.98; 0.91-0.95 |
+| `link-pauses`: half; most | 0.98-0.99; 0.96-0.98 | 0.97-0.98; 0.92-0.97 |
 
 A floor of half the capacity times the round trip, as each path keeps behind a volunteer's queue, was not built. Many users of one bottleneck would each claim half of their own link, whatever the loss.
 

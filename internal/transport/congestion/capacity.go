@@ -11,6 +11,9 @@ const (
 	minPairCount, precisePairCount = 2, 8
 	// The mean spans one window of packets, and pairSpan more.
 	pairSpan = 32
+	// The recent mean spans 1/recentWindowDivisor of a window. A receiver gives a batch of packets
+	// one arrival time, and on a fast link precisePairCount pairs can all be in it.
+	recentWindowDivisor = 4
 	// maxCapacity, in bytes per second, is beyond what arrival times resolve.
 	maxCapacity = 1e9
 	// A packet whose delay exceeds the previous one's by minPause has waited for a pause of the link.
@@ -21,7 +24,7 @@ const (
 // capacityEstimator measures a path's narrowest link by how far apart it delivers two packets
 // that were sent together. Other traffic on that link hardly changes the result.
 type capacityEstimator struct {
-	// recentSecondsPerByte is the mean of about the last precisePairCount pairs.
+	// recentSecondsPerByte is the mean of the last pairs, and of at least precisePairCount.
 	secondsPerByte, recentSecondsPerByte float64
 	pairCount                            int
 	lastSentAt, lastReceivedAt           monotime.Time
@@ -39,7 +42,7 @@ func (e *capacityEstimator) addArrival(now monotime.Time, packet Arrival, window
 		e.pairCount = min(e.pairCount+1, pairSpan+int(window)/PacketSize)
 		sample := gap.Seconds() / float64(packet.Size)
 		e.secondsPerByte += (sample - e.secondsPerByte) / float64(e.pairCount)
-		e.recentSecondsPerByte += (sample - e.recentSecondsPerByte) / float64(min(e.pairCount, precisePairCount))
+		e.recentSecondsPerByte += (sample - e.recentSecondsPerByte) / float64(min(e.pairCount, max(precisePairCount, int(window)/PacketSize/recentWindowDivisor)))
 	}
 	e.lastSentAt, e.lastReceivedAt = packet.SentAt, packet.ReceivedAt
 }

@@ -80,3 +80,13 @@ func TestCapacityComesOnlyFromPacketsSentTogether(t *testing.T) {
 	}
 	requireNear(t, "the capacity", estimator.getRate(precisePairCount), 250e3, 0.001)
 }
+
+func TestRecentCapacityIsRightAtTheEndOfAReceiveBatch(t *testing.T) {
+	const batchSize, packetTime, window = 16, 200 * time.Microsecond, 500 * PacketSize
+	var estimator capacityEstimator
+	for index := range 100 * batchSize {
+		receivedAt := monotime.Time(time.Duration(index/batchSize*batchSize) * packetTime)
+		estimator.addArrival(receivedAt, Arrival{Size: PacketSize, ReceivedAt: receivedAt, State: SendState{isConsecutive: true}}, window)
+	}
+	requireNear(t, "the recent time per packet", estimator.recentSecondsPerByte*PacketSize, packetTime.Seconds(), 0.1)
+}
