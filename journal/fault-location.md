@@ -60,6 +60,34 @@ The second aim is missed. The tests cover 99% of the statements, so no branch is
 
 **Wrong guess:** that the redial to a new owner should wait 2 s, until the first requests have passed. It then interrupted a relay that already carried the traffic, and six simulations failed.
 
+### A third pass
+The retained path added 10 operators and 2 branches, and the rule below 1 operator. One lookup for the three kinds of item, one for a path, and one function for a session's wait for a relay then removed 4 and 2.
+The totals are **315 operators and 284 branches**. A reading of every file found no other logic twice. Moving conditions into tables or helper expressions would lower the count and not the number of cases.
+
+## The spare for a frozen owner
+After 5 s without a relay path, a session asked for a spare, in case only relays reach its owner. On many machines, a frozen bridge with 1,668 users was followed by 3,970 offers for spares within 20 s,
+while the other bridges were overloaded. Not all were these. The client now asks for none while a front finds the owner silent too. The redial after 4 s and the resume attempts after 10 s remain.
+
+| `bridge-freeze` at half size, seeds 1 to 3, alternating, host at 41-57% CPU | Matches | Slowest first byte |
+|---|---|---|
+| Before this and the retained path | 72, 74, 81 | 1.92, 1.69, 1.99 s |
+| After | 60, 58, 59 | 1.83, 1.73, 1.67 s |
+
+The difference in time is within the noise. In the traces the successor starts 0.1 s after the dial, and then takes three round trips, with no wait in the policy.
+
+## The tail of `third-lost` without the standby
+An earlier series had a median 0.05 to 0.12 s above 5081176's on three seeds. A second one, alternating on a quiet host, did not repeat that.
+
+| Seeds 1 to 3, about 325 samples each | p50 | p90 | p99 |
+|---|---|---|---|
+| 5081176 | 0.65, 0.66, 0.74 s | 3.56, 3.67, 3.87 s | 5.7, 5.3, 6.5 s |
+| 0.4.0 | 0.71, 0.86, 0.59 s | 3.39, 4.06, 3.50 s | 7.8, 5.3, 6.7 s |
+
+The p99 is set by two users, since each who loses both relays gives two samples. In traces of the three worst users of two smaller runs, the request left within a second of the loss.
+The answer then took 1 to 2 s and the relay's handshake 0.9 to 2.4 s, at a round trip of 0.4 s with packet loss.
+
+**Wrong guess:** that the owner is slow to use a new path, since one user's data came 2.7 s after it. In 85 further losses of both relays, data followed the client's CONFIRM after 0.37 s at the median and 1.0 s at most.
+
 ## What the tunnel's first tests found
 - After an outage of 57 s, the first carrier to recover made the others count as lost by the owner, since their paths had ended too. They were closed
   after 0.4 s. The timeout now grows with the outage, up to 6 s.
