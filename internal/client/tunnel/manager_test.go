@@ -189,6 +189,27 @@ func TestHelloReachesTheOwnerOnceAfterItsOpenHasMoved(t *testing.T) {
 	})
 }
 
+func TestOpenNeverReturnsToASessionThatMayHaveDialedIt(t *testing.T) {
+	runWithNetwork(t, true, func(n *testNetwork) {
+		first, second := n.bridges[0], n.bridges[1]
+		n.runChat(n.openStream(first.name, 5*time.Second), 2*time.Second)
+		for _, bridge := range n.bridges {
+			bridge.dialDuration.Store(int64(30 * time.Second))
+		}
+		go func() {
+			for _, frozen := range []*testBridge{nil, first, nil, second, nil} {
+				first.isFrozen.Store(frozen == first)
+				second.isFrozen.Store(frozen == second)
+				time.Sleep(8 * time.Second)
+			}
+		}()
+		n.openStream(second.name, time.Minute)
+		if firstCount, secondCount := first.dialCount.Load()-1, second.dialCount.Load(); firstCount != 1 || secondCount != 1 {
+			t.Errorf("the owners dialed %d and %d times, expected once each", firstCount, secondCount)
+		}
+	})
+}
+
 func TestIdleClientReleasesEverythingAndWakesOnTheStandby(t *testing.T) {
 	runWithNetwork(t, true, func(n *testNetwork) {
 		n.openStream("bridge-1", 3*roundTrip).Reset(session.CodeAborted)

@@ -60,6 +60,9 @@ type testBridge struct {
 	isFrozen atomic.Bool
 	// With a burstInterval, which is a time.Duration, the bridge's datagrams arrive only at its multiples.
 	burstInterval atomic.Int64
+	// dialCount counts the streams, each of which is accepted after dialDuration, a time.Duration.
+	dialCount    atomic.Int32
+	dialDuration atomic.Int64
 	// sessionCount counts the sessions that have not ended.
 	sessionCount atomic.Int32
 	lastSession  atomic.Pointer[session.Session]
@@ -236,6 +239,8 @@ func (testHost) Schedule(_ path.Task, run func()) path.Status {
 func (h testHost) CreateSession(removeKeys func()) (*session.Session, path.Status) {
 	created := session.New(session.Config{HandleStream: func(stream *session.Stream) {
 		defer stream.Close()
+		h.bridge.dialCount.Add(1)
+		time.Sleep(time.Duration(h.bridge.dialDuration.Load()))
 		_ = stream.Accept()
 		_, _ = io.WriteString(stream, h.bridge.name)
 		_, _ = io.Copy(struct{ io.Writer }{stream}, struct{ io.Reader }{stream})
