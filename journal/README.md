@@ -127,6 +127,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Poll freshness without wall clocks](poll-freshness.md) | Current |
 | [Slow refusals in a surge](admission-queue.md) | Current |
 | [Cells](cells.md) | Current |
+| [Cells that are far apart](distant-cells.md) | Current |
 | [Regions](regions.md) | Current |
 | [Operating 250 bridges](many-bridges.md) | Current |
 | [Who takes a spare back](spare-eviction.md) | Current |
@@ -159,6 +160,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Bridge CPU and memory](bridge-cpu.md) | Current |
 | [The bridge's event loop](bridge-event-loop.md) | Current |
 | [Fewer events per user, and bursts of carriers](bridge-events.md) | Current |
+| [Where the time goes when a bridge is lost](bridge-loss-burst.md) | Current |
 | [What the exit knows about names and replies](exit-answers.md) | Current |
 | [The exit's cache, addresses and canaries](exit-cache-and-canaries.md) | Current |
 

@@ -89,3 +89,29 @@ call and an acknowledgement for every packet.
 
 After the admission change of [bridge-events.md](bridge-events.md), `starved-bridge` broke three streams once, on a host at 94% CPU. Three simultaneous pairs at 25 to 38% broke none,
 with 117, 153 and 132 matches against 136, 246 and 197 before.
+
+## A congested link with the standby
+After [the faster takeover](takeover.md), the longest wait in `congested-bridge` rose from 2.1-3.7 s to 4.4-5.3 s. A build that logged the kernel's counters every 100 ms showed the sequence:
+
+1. For 0.3 s the congestion looks like the loss of many relays. Sessions now resend on the standby after 0.13 s, before the limit exists. Its share of the bytes rose from 0.03% to 0.8-1.3%.
+2. The first share was about 1,600 B/s, a sixth of the fair one, probably because the sample of the relays' hops misses what the standby takes.
+3. Each carrier was paced at half of that, to allow for a copy on a spare relay. With the standby there is no spare, and one segment then took a second.
+4. So 19 of 50 relays found the bridge silent and redialed. What their old sockets held was resent at the share.
+
+The takeover stays, since a relay's loss is far more common. These runs were 28 s long, with the fault at 14 s, on seeds 1 to 3. They shared four cores, at 33-62% host CPU.
+
+| Option | Longest wait, s | The median download's, s | Chat p99, s |
+|---|---|---|---|
+| Before | 4.4, 5.2, 5.3 | 2.4, 2.4, 2.2 | 1.4, 0.8, 1.2 |
+| No halving (commit "Try pacing a backlog at the full share", reverted) | 3.6, 4.5, 4.7 | 1.6, 1.7, 1.7 | 1.3, 1.3, 1.1 |
+| 1.6 times the rate | 5.1, 4.4, 5.5 | 1.9, 1.7, 1.8 | 2.5, 1.7, 3.2 |
+| A first share of 70% | 3.5, 7.1, 5.5 | 1.8, 2.3, 2.2 | 1.0, 4.7, 5.2 |
+| That, and no halving | 6.2, 7.0, 5.7 | 1.7, 1.9, 1.7 | 4.5, 4.9, 2.6 |
+| Without the standby: before | 5.4, 7.2, 4.9 | 2.3, 2.6, 2.3 | 1.3, 1.0, 0.8 |
+| Without the standby: no halving | 5.8, 8.3, 6.2 | 2.3, 2.4, 2.6 | 1.3, 1.5, 1.7 |
+| Its parent, alternating with the next row | 4.7, 3.5, 5.0 | 2.4, 2.2, 2.2 | 1.2, 1.1, 1.1 |
+| **The rate is divided by the carriers for each session, from 1 to 2** | 4.1, 3.4, 3.5 | 2.1, 1.9, 1.8 | 3.4, 1.0, 1.0 |
+
+The run with 3.4 s for chat had 2% of its packets late. Without the standby every session has two carriers, so that case is as before, and can miss the limit of 5 s.
+
+**Wrong guess: the link is idle during the backlog.** The relays' sockets sent only 200 of its 500 kB/s, but a higher share made chats wait for 5 s.

@@ -71,4 +71,6 @@ The runs showed three faults of the design.
 Two cases remain, and the second and third rows show them. If the other fronts have failed within the last minute, the standby opens in the owner's region and stays there. If only the standby's region has a free slot, the client takes it.
 The final scenario has neither: it has two blocks, and room in each region. A third of the matches in these runs carry no data, since each loss in a blocked region costs two or three attempts.
 
+The scenario of the first three rows is `region-block-scarce.yaml`. An independent run on three seeds failed its limit each time, with longest stalls of 2.2, 2.6 and 2.1 s. The median by block was 0.5, 0.6 and 1.5 s.
+
 When one region was lost whole, servers included, only the 19 users whose owner was there stalled (one run, 11% of packets late).
