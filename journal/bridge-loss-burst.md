@@ -24,7 +24,7 @@ The other 2 to 2.5 s are the survivors' queue for CPU time. Both reported a star
 The slowest users had their session after 3.2 to 4.4 s. The slowest of the others had lost their path to a healthy bridge, whose pongs were so late that their relays redialed.
 
 To reproduce it, 310 real clients ran on loopback while a cgroup held each survivor to 5.6% of a core. The bridge counted its CPU time 40 times, so that it did not seem starved by its host.
-The medians were then 3.3 to 7.0 s and 1.8 to 3.2 s, around those of the many machines. The handshakes' queue was empty after 1.2 s, and the rest was the event loop's run queue. The profile was flat: handshakes 26%, the loop 37%.
+The medians were then 3.3 to 7.8 s and 1.8 to 4.8 s, around those of the many machines. The handshakes' queue was empty after 1.2 s, and the rest was the event loop's run queue. The profile was flat: handshakes 26%, the loop 37%.
 
 Three things were wrong:
 
@@ -55,7 +55,7 @@ That reproduction runs near saturation on a shared host, so its spread hides any
 
 Links between bridges keep their turn. They carry whole downloads, which a front's budget does not limit.
 
-**Wrong guess: the throttle of handshakes.** It allows 250 a second for each core, which matched the wait of 3 s. But it applies only below one core, and the reproduction was as slow without it.
+**Wrong guess: the throttle of handshakes.** It allows 250 a second for each core, which matched the wait of 3 s. But it applies only below one core, and the reproduction is that slow without it.
 
 ## Left
 About 5 s after the freeze, each replaced session asks for matches of its own, in case its owner returns. Their carriers all land on the survivors. That prolongs the overload, after most new connections have opened.

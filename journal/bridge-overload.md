@@ -91,7 +91,7 @@ After the admission change of [bridge-events.md](bridge-events.md), `starved-bri
 with 117, 153 and 132 matches against 136, 246 and 197 before.
 
 ## A congested link with the standby
-After [the faster takeover](takeover.md), the longest wait in `congested-bridge` rose from 2.1-3.7 s to 4.4-5.3 s. A build that logged the kernel's counters every 100 ms showed the sequence:
+After [the faster takeover](takeover.md), the longest wait in `congested-bridge` rose from 3.7 and 2.1 s (efdc28a0, with 6-8% of packets late) to 4.4-5.3 s. A build that logged the kernel's counters every 100 ms showed the sequence:
 
 1. For 0.3 s the congestion looks like the loss of many relays. Sessions now resend on the standby after 0.13 s, before the limit exists. Its share of the bytes rose from 0.03% to 0.8-1.3%.
 2. The first share was about 1,600 B/s, a sixth of the fair one, probably because the sample of the relays' hops misses what the standby takes.

@@ -1,7 +1,7 @@
 # Cells that are far apart
 
 ## Problem
-One recorded run had three cells, 460 ms of round trip between the servers, and faults. A resume took 27 s, and some offers were refused although a relay had answered. Its logs were not kept.
+One recorded run had three cells, 460 ms of round trip between the servers, and faults. A resume took 27 s, and some offers were refused although a relay had answered. Its logs were not available.
 
 ## Runs
 `bench/matching/distant-cells.yaml` has that distance between any two servers, ten relays with a half-life of 15 s, no standby, and a fault of a broker or a front every 4 s.
