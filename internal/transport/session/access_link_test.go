@@ -47,6 +47,19 @@ func TestPausesOfAFastLinkAreNotTakenForAnotherFlow(t *testing.T) {
 	}
 }
 
+func TestPausesOfALossyLinkAreNotTakenForARelaysQueue(t *testing.T) {
+	t.Parallel()
+	access := linkProfile{delay: 45 * millisecond, rate: 50 * megabit, queue: 200 * millisecond, radioPause: 130 * millisecond, radioPeriod: 166 * millisecond, lossShare: 0.02}
+	var results transferResults
+	for seed := range uint64(3) {
+		s := newAccessSimulator(seed, access, access, linkProfile{delay: 4 * millisecond, jitter: millisecond}, 3)
+		results.measureTransfer(s, s.downlink, false, 15*time.Second)
+	}
+	if slices.Min(results.shares) < 0.7 {
+		t.Errorf("%v; expected a share of 0.7", &results)
+	}
+}
+
 func TestPathThatWaitsBehindOthersOnANarrowLinkIsNotLate(t *testing.T) {
 	t.Parallel()
 	access := linkProfile{delay: 40 * millisecond, rate: 0.128 * megabit, queue: time.Second}
