@@ -173,6 +173,7 @@ func (p *Policy) isUnanswered(m *match) bool {
 
 // startDueUDPTrial returns the state of UDP that works. It starts no trial that could cost the client
 // its slot, or only load a slow bridge.
+// Nor does it while the relays are the limit: a path over TCP yields less to the volunteer.
 func (p *Policy) startDueUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
 	// The rate's meter takes seconds to fall, so the time counts from the start of a collapse.
@@ -183,7 +184,7 @@ func (p *Policy) startDueUDPTrial() udpState {
 	if observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
 		t.nextTrialTime = t.earliestTrialTime
 	}
-	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || observed.Rate >= slowRate || p.now.Before(t.nextTrialTime) {
+	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || observed.Rate >= slowRate || observed.NeedsCapacity || p.now.Before(t.nextTrialTime) {
 		return udpPreferred
 	}
 	if p.now.Sub(t.endTime) > narrowLinkDelay {

@@ -186,6 +186,17 @@ func TestThrottledUDPIsKeptWithoutAnAlternative(t *testing.T) {
 	s.expectCount("granted matches", s.grantCount, 2, 2)
 }
 
+func TestRelaysThatLimitATransferStartNoTrialWithoutUDP(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.tcpSlotCount, s.prepareRelay = 10, func(m *matchModel) { m.rate = bulkRate / 8 }
+	s.openStream()
+	s.startTransfer()
+	for range time.Minute / tickDuration {
+		s.advance()
+		s.expectCount("TCP matches", s.countTCPMatches(), 0, 0)
+	}
+}
+
 func TestNarrowLinkMakesFewTrialsWithoutUDP(t *testing.T) {
 	for _, tcpSlotCount := range []int{0, 10} {
 		s := startWithStandby(t, 4)
