@@ -24,7 +24,7 @@ const (
 	MaxRequestBatchSize = 7800
 	// MaxResponseBatchSize keeps a response within one TLS record, so that a signaling reply on
 	// the same connection waits for little.
-	MaxResponseBatchSize = 30 << 10
+	MaxResponseBatchSize = 15 << 10
 	// MaxAvoidedBridges bounds Opening.AvoidedBridges.
 	MaxAvoidedBridges = 4
 	// MaxHoldDuration is below the 15 s for which the least tolerant CDN waits for a response.
