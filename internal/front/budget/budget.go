@@ -19,8 +19,6 @@ const (
 	// A flow's quantum is its part of burstDuration at the front's rate, within these bounds. The least holds two datagrams.
 	minQuantum, maxQuantum = 2400, 32 << 10
 	burstDuration          = 250 * time.Millisecond
-	// A flow saves its unused rate for up to flowBurstDuration, which carries a fast download until it has a new relay.
-	flowBurstDuration = 4 * time.Second
 	// Once the flows are nearly a day ahead of the pace, they get the rate at which the monthly volume lasts a day, and at least 1/lastingRateDivisor.
 	lastingRateDivisor = 4
 	// While established flows could use the whole rate, newcomers get 1/newcomerRateDivisor of it.
@@ -171,6 +169,7 @@ func (b *Budget) Advance(now time.Time) {
 // repayClass divides tokens among the prefixes of the class's debtors, and then within each.
 func (b *Budget) repayClass(isEstablished bool, tokens float64, now time.Time) {
 	var claims []claim[*prefix]
+	flowRate := b.getFlowRate()
 	for _, flow := range b.debtors {
 		if flow.isEstablished != isEstablished {
 			continue
@@ -178,7 +177,8 @@ func (b *Budget) repayClass(isEstablished bool, tokens float64, now time.Time) {
 		if len(flow.prefix.claims) == 0 {
 			claims = append(claims, claim[*prefix]{claimant: flow.prefix})
 		}
-		flow.prefix.claims = append(flow.prefix.claims, claim[*Flow]{flow, min(flow.debt, flow.refillBucket(now))})
+		flow.bucket.rate, flow.bucket.capacity = flowRate, flowRate*burstDuration.Seconds()
+		flow.prefix.claims = append(flow.prefix.claims, claim[*Flow]{flow, min(flow.debt, flow.bucket.refill(now))})
 	}
 	for index := range claims {
 		claims[index].demand = claims[index].claimant.getDemand(now)

@@ -49,20 +49,6 @@ func (f *Flow) GetAllowance() int {
 	return 0
 }
 
-// GetBurstSize returns how many bytes the flow has saved, or 0 unless the front could pass them at once.
-func (f *Flow) GetBurstSize(now time.Time) int {
-	if b := f.budget; !f.isEstablished || now.Sub(b.contentionTime) < contentionMemory {
-		return 0
-	}
-	return int(min(f.refillBucket(now), f.prefix.volume.refill(now)))
-}
-
-func (f *Flow) refillBucket(now time.Time) float64 {
-	rate := f.budget.getFlowRate()
-	f.bucket.rate, f.bucket.capacity = rate, rate*flowBurstDuration.Seconds()
-	return f.bucket.refill(now)
-}
-
 // TryCharge counts byteCount and returns true, unless the flow is so far in debt that the bytes must
 // be dropped. It succeeds after a positive GetAllowance, and leaves room for a download's acknowledgements.
 func (f *Flow) TryCharge(byteCount int) bool {

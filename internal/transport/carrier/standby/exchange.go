@@ -16,7 +16,7 @@ const (
 	// flight, and one more for each response with more than probes or acknowledgements, until idleDelay passes without one.
 	idlePollCount = 2
 	idleDelay     = 2 * time.Second
-	// maxRequestCount in flight, less those that the front holds, carry an upload of 1.8 Mbit/s at a round trip of 0.3 s.
+	// maxRequestCount in flight, less those that the front holds, carry 1.8 Mbit/s at a round trip of 0.3 s.
 	maxRequestCount = 16
 	// coalescingDelay lets consecutive writes, or a poll and an acknowledgement, share a request.
 	coalescingDelay = time.Millisecond
@@ -153,7 +153,7 @@ func (e *exchange) sendRequests(ctx context.Context) time.Duration {
 // within a round trip.
 func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool) {
 	if now.Sub(e.lastDataTime) > idleDelay {
-		e.pollCount = max(idlePollCount, int(e.conn.takeoverPollCount.Load()))
+		e.pollCount = idlePollCount
 	}
 	outputSize := e.conn.getOutputSize()
 	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0 || e.conn.needsCheckRequest()

@@ -23,9 +23,6 @@ const (
 // Queue holds the datagrams that wait for a request or a response. The zero value is empty. It is
 // not safe for concurrent use.
 type Queue struct {
-	// BurstSize bytes are taken whatever their delay and the limit of Push.
-	BurstSize int
-
 	entries []queueEntry
 	size    int
 }
@@ -43,7 +40,7 @@ func (q *Queue) Push(datagram []byte, maxSize int, now time.Time) bool {
 		maxSize = MinQueueSize
 	}
 	size := q.size + carrier.BatchOverhead + len(datagram)
-	if size > max(maxSize, q.BurstSize) {
+	if size > maxSize {
 		return false
 	}
 	q.entries, q.size = append(q.entries, queueEntry{bytes.Clone(datagram), now}), size
