@@ -138,8 +138,7 @@ func (e *engine) resendEarly() monotime.Time {
 func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime.Time {
 	if hasStopped {
 		// Only as many as can leave now, so that little is sent twice if the path recovers.
-		firstNumber, reportAt := e.getResendBound(path)
-		for packet := path.findResendable(firstNumber); packet != nil; packet = path.findResendable(firstNumber) {
+		for packet := path.findResendable(); packet != nil; packet = path.findResendable() {
 			isUrgent := packet.Content.risk == riskMessage
 			if sendAt := e.getRateLimitTime(isUrgent); sendAt > e.now {
 				return sendAt
@@ -151,7 +150,7 @@ func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime
 			}
 			e.resendPacket(target, packet, false)
 		}
-		return reportAt
+		return monotime.Never
 	}
 	if !e.allowsCopies() {
 		return monotime.Never
@@ -174,16 +173,6 @@ func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime
 		}
 	}
 	return max(nextAt, e.now.Add(time.Millisecond))
-}
-
-// getResendBound returns the first packet of path to resend, and until when the earlier ones wait for the peer's report
-// of them. They wait only behind new data of a transfer, since their copies would fill the other path for a round trip.
-func (e *engine) getResendBound(path *pathState) (firstNumber wire.PacketNumber, reportAt monotime.Time) {
-	reportAt = path.lateAt.Add(fallbackHoldoff + path.rtt.Smoothed + path.rtt.GetMargin(maxLateMargin))
-	if !e.bulk.isActive || e.sendableBytes == 0 || e.now >= reportAt {
-		return 0, monotime.Never
-	}
-	return path.heldNumber, reportAt
 }
 
 // admitCopy reports whether congestion control and the budget let target carry a copy of packet.
@@ -241,11 +230,11 @@ func (e *engine) resendPacket(target *pathState, packet *sentPacket, isCopy bool
 }
 
 // findResendable returns the first packet from resendFrom on, and then from the oldest,
-// whose frames have not been requeued. Below firstNumber it takes only messages.
-func (p *pathState) findResendable(firstNumber wire.PacketNumber) *sentPacket {
+// whose frames have not been requeued.
+func (p *pathState) findResendable() *sentPacket {
 	for _, first := range [...]wire.PacketNumber{p.resendFrom, 0} {
 		for packet := range p.history.Since(first) {
-			if packet.Content.isResendable() && (packet.Number >= firstNumber || packet.Content.risk == riskMessage) {
+			if packet.Content.isResendable() {
 				p.resendFrom = packet.Number
 				return packet
 			}

@@ -134,15 +134,3 @@ func TestFallbackForgetsTheLossesOfItsLastUse(t *testing.T) {
 		t.Errorf("%d bytes were read in 2 s, expected at least half of the front's rate of %.0f", size, budgetedFront.rate)
 	}
 }
-
-func TestTakeoverSendsNewDataBeforePacketsThatHaveArrived(t *testing.T) {
-	s, relay := newTakeoverSimulator()
-	s.startDownload(1<<30, 0)
-	s.runFor(10 * time.Second)
-	resentBytes, flightBytes := s.server.counters.ReinjectedBytes, relay.down.senderPath.history.GetBytesInFlight()
-	relay.vanish()
-	s.runFor(2 * time.Second)
-	if size := int(s.server.counters.ReinjectedBytes - resentBytes); size > flightBytes/4 {
-		t.Errorf("%d bytes of a flight of %d were resent, expected at most a quarter", size, flightBytes)
-	}
-}
