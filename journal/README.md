@@ -21,6 +21,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The client's CPU for a download](client-cpu.md) | Current |
 | [The data that an idle chat and audio cost](idle-and-audio-cost.md) | Current |
 | [Lossy and shared links](lossy-and-shared-links.md) | Current |
+| [Pausing and narrow links: regressions against 0.3.2](pausing-and-narrow-links.md) | Current |
 | [Receive windows](receive-windows.md) | Current |
 | [The exit's receive window](exit-window.md) | Current |
 | [Two resume windows that must agree](resume-window.md) | Current |

@@ -117,3 +117,50 @@ Reports of a stopped path cost a pausing link 2% of its rate in simulation (0.84
 Three lab runs of `throttled-uplink-churn` had longest stalls of 9.4, 13.5 and 15.1 s. Earlier builds of this work had 61, 85 and 31 s. In the first two that client lost both relays at once; the third had a gap of 11 s that was not traced.
 Runs of `stall-spare`, `stall-single`, `stall-bulk`, `heavy-loss` and `shared-link` shared three cores, had 9-43% of their packets late and missed every target. `shared-link` alone then gave 40, 41 and 49% beside BBR.
 `heavy-loss` alone gave 0.75, 0.53 and 0.80 of BBR at 88% CPU, so it needs a quiet run. The simulated cases with heavy loss did not change.
+
+## The standby as the limit
+
+`standby/bulk` still missed its 4 s. Traces of both endpoints showed that the standby delivered far less in order than its 250 kB/s.
+
+| Cause | Evidence | State |
+|---|---|---|
+| A loss sample spanned the idle time between two uses | The standby was bounded to 4-7 kB/s, and the stall was the whole rendezvous: 2.6-4.4 s. An old cut also left its window at 67 kB | Fixed: each use starts without those limits |
+| Two held requests carry 15-30 kB in the first round trip | The front's queue of 64 KiB dropped 5-10%, and each drop held up the reader for two round trips | Tried |
+| 250 kB/s is a quarter of the fastest downloads | They repay their deficit only on a new relay | Tried |
+| Until the client's report arrives, packets that have passed the relay are resent too | 520 kB on the standby gave the reader 183 kB | Tried |
+
+These runs had 18 downloads, one upload and 38 relays, on four cores at 37-55% CPU. Each has 52-76 samples of downloads, and its mean moves by about 0.1 s.
+*Polls* are up to six held requests, *queue* is up to 256 KiB at the front, and *burst* lets a carrier save its rate for 4 s.
+
+| Build | Seeds | Mean stall, s | p90 | Longest |
+|---|---|---|---|---|
+| Before | 1, 2 | 1.80, 1.26 | 3.7, 2.2 | 6.7, 3.0 |
+| Queue and burst | 2 | 1.17 | 2.0 | 3.9 |
+| And polls | 2 | 0.96 | 1.7 | 2.7 |
+| And 12 held requests of 28, which would cost a front 40% of its carriers | 2 | 0.86 | 1.3 | 1.6 |
+| Instead, responses of 30 KiB | 2 | 1.10 | 2.0 | 3.6 |
+| That, and the fix | 1, 2, 3 | 1.19, 0.98, 1.10 | 2.0, 1.9, 2.4 | 4.9, 2.6, 3.2 |
+| That, new data first, and a window gain of 1.25 | 1, 3 | 1.12, 1.03 | 1.6, 2.1 | 7.5, 2.4 |
+| Only the fix and new data first | 1, 3 | 1.54, 1.42 | 2.8, 2.3 | 6.6, 4.4 |
+| The candidate: polls, queue, burst, the fix and new data first | 1, 3 | 1.01, 1.04 | 1.6, 1.6 | 4.3, 4.0 |
+
+**Wrong guess: larger responses are as good as more requests.** Their packets arrive together, so the capacity seemed unlimited, the window doubled, and 0.7 s of data queued ahead of the new relay's.
+
+In `BenchmarkTakeover`, new data first took a download from 0.83, 1.74 and 2.58 s to 0.75, 1.43 and 2.41 s. Where a path is cut beside the client, the older packets are lost too, and the median of `s/bulk` rose from 0.12 to 0.22 s.
+
+**The candidate was reverted, because it did not improve the p99.** With the fix it lowers the p90 of downloads from 2.8 to 1.6 s, but as many samples exceed 4 s: 5 of 296, against 3 of 232.
+That leaves out one run with overloaded bridges, which is the last case below.
+
+| The whole scenario on 32 cores, seeds 1-3 | p50, s | Longest, s |
+|---|---|---|
+| With the fix | 1.20, 1.04, 1.12 | 4.5, 3.3, 3.7 |
+| The candidate | 1.07, 0.87, 0.97 | 3.6, 3.4, **13.1** |
+
+A fourth pair on a loaded host had 5.0 and 12.2 s. Neither long stall has logs, so the candidate is not cleared of them. Three traced runs of seed 3 had 5.5, 4.9 and 11.3 s, and their traces point to other causes:
+
+- After a pause of the host, the client's uplink seemed throttled, which limits the standby to 30 kB/s for many seconds.
+- Another user's replacement took the same relay, and the policy's trial for a slow match needed 4 s.
+- Both bridges reported overload, which keeps data off the standby, and two relays vanished within 4 s. The client's report of the first never arrived, so its whole flight was resent.
+
+The commits are "Send a transfer's new data before packets that have passed a lost relay", "Let the standby carry a fast download until it has a new relay"
+and "Try standby responses of 30 KiB with a fixed window gain". The next step for the p99 is the narrow or shared replacement, and then these again with the logs of every run.
