@@ -44,4 +44,8 @@ and the bridges' old processes applied a revocation and a new deny list. A new `
 | The steps never exported the volunteer site | | Added |
 | `publish` said "reorder the fronts" for one front behind a CDN | It did not describe the directory's new flag | It does |
 
+On the release's final code the first run again completed 347 of 347 streams. So did 8 of 8 with a new client and an old bridge, and 8 of 8 with the reverse: readers of 4 to 160 kB/s, a pause of 75 s, fast downloads and two killed relays.
+The second run reset both of its chats once. Its script had started them before it revoked one of three bridges. In three runs that logged the owners, exactly as many chats were reset as that bridge owned.
+With the revocation first, three of three runs passed.
+
 **Wrong guess.** `status` seemed to ask for good that a revoked node be updated. Such a line expires after a minute.
