@@ -57,7 +57,7 @@ The question after the fixes of the front and the client: does one front with 6,
 
 The changes were not measured apart at this size. The remaining tail is downloads of 272 kbit/s and more: a third of these users ask for 200 Mbit/s, and the front's default rate was 100.
 
-## The final runs
+## Runs on busy hosts
 
 One cluster answers the second question at 20,000 users. Its four quarters then run side by side: three alternate this version with 0.3.2, and the fourth repeats the UDP cut.
 
@@ -79,3 +79,32 @@ Only the middle run is valid. A bridge host and a client host of 0.3.2 lost half
 
 **A bridge's loss took longer than in the run with one front** (p99 5.5 s against 4.2, and 3.1 against 2.3 for the other users). The survivors had 2,500 users each instead of 1,670, and both reported overload for 6 to 9 s.
 Their hosts were at 77 to 79% CPU. Whether the hosts or the bridge's own limit on new sessions cause that was not isolated.
+
+## The final runs
+
+The question was still whether the tails grow with the size. Two clusters each ran 20,000 users, and then their four quarters side by side.
+
+| Run | Commit | Added delay p99, ms: steady; relays; bridges | Steady p99 (control) | A third of the relays, p99 | Frozen bridges' users: p50; p99 | Other users: p50; p99 | Violations |
+|---|---|---|---|---|---|---|---|
+| 20,000 | d1a880b2 | 68; 124; 571 | 3.33 (1.27) | 2.60 | 4.0; 10.9 | 2.6; 7.9 | 789 |
+| 5,000 | d1a880b2 | 22; 71; 46 | 1.53 (1.22) | 2.57 | 4.2; 6.3 | 2.5; 5.2 | 0 |
+| 5,000 | 0.3.2 | 39; 34; 123 | 2.43 (1.25) | 8.50 | 5.0; 9.2 | 2.2; 9.8 | 0 |
+| 5,000 | 0.3.2 | 36; 35; 44 | 1.65 (1.20) | 8.70 | 4.3; 6.1 | 2.0; 6.9 | 0 |
+| 20,000 | 421b2afb | 53; 68; 284 | 1.58 (1.24) | 1.97 | 4.6; 9.4 | 3.0; 6.7 | 0 |
+| 5,000 | 421b2afb | 44; 36; 88 | 1.73 (1.23) | 2.34 | 13.1; 21.1 | 1.9; 3.4 | 0 |
+| 5,000 | 0.3.2 | 88; 33; 59 | 3.44 (3.14) | 8.45 | 4.7; 7.5 | 2.0; 8.5 | 0 |
+| 5,000 | 421b2afb | 77; 44; 79 | 1.32 (1.27) | 2.05 | 4.6; 7.3 | 3.0; 6.5 | 0 |
+| 5,000 | 421b2afb | 60; 62; 64 | 1.50 (1.23) | 2.21 | 4.0; 7.3 | 3.0; 7.0 | 0 |
+
+Times are in seconds. The first cluster's quarters started 24 s late, which shortened their ramp. Its fourth quarter ran `udp-cut`: p99 1.29 s of 1,414 samples, no stream broken, 89 ms added.
+
+**The first run's violations** are 788 offers without a reply in 10 s, and one stream of a frozen bridge without an error after 81 s. The report lists 100 of the offers. 98 of those, and the stream, were on
+one client host, which lost 39% of its time. The network delayed packets to and from client hosts by up to 14 s then, and two fronts and a broker lost 40 to 45% of their time.
+
+**The stall's tail does not grow with the size.** Most of the worst samples that were read are users who ask for 1.5 to 2 Mbit/s on mobile links, which the standby does not carry at that rate.
+
+**The bridge's loss did not improve.** Between the two commits, fronts stopped refusing replacements at overloaded bridges, and bridges served the fronts' links first and skipped the handshakes of cancelled redials.
+On one machine that cut the time to arrive. Here the p99 went from 6.3 s in one run to 7.3 s in two, and that of the other users from 5.2 s to 6.5 and 7.0 s.
+The later runs had more added delay, so these runs do not show whether the changes cost anything. The survivors used 1.3 of their 4 cores in the first cluster, on hosts that their tunnels brought to 84%.
+
+**The run with 21 s** found a bug. Its bridge announced a congested link 3 s before it froze, so its clients took the silence for an overload.
