@@ -188,6 +188,6 @@ Suspects that were not flaky:
 - `TestSilentConnectionsDoNotKeepRelaysOut` and `TestSteadyFlowCanSpeedUpWithSmallCopyBuffers` passed 184 of 184 runs, and `TestKnownRelayReconnectsInOverload` 418 of 418, beside the first search.
 - `TestAcknowledgementsLeaveRoomOnAThrottledUplink` had a load of 0.899975 against a limit of 0.9, but the same in 8 of 8 runs. Only a change to the session can fail it.
 - `TestDrainNeedsNoFreeSlot/another_bridge` took 20 s longer in 2 of 52 runs, and passed. In a logged run the client stopped 48 ms after it had asked its only relay to redial, and no CLOSE was answered.
-  The redial had dropped the paths, and a stopping client attaches none, so the bridge waited as for a killed client.
+  The redial had dropped the paths, and a stopping client attaches none, so the bridge waited as for a killed client. Since relays retain the old WebSocket, none of 150 runs has waited.
 
 Repeating tests on the host's loopback used up its ports within a minute. Such a loop needs a network namespace of its own.
