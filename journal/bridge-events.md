@@ -130,3 +130,7 @@ The node then counted as starved, and allowed one handshake for each 4 ms of its
 | Without | 2.8 | 4.4 |
 
 The rest is the burst's own work, on the one core that the steady load leaves. With the target's traffic, three alternating runs had a p99 of 3.1, 3.1 and 3.6 s, against 4.8, 2.5 and 3.3 s for 0.3.2 on a less busy host. That shows no clear gain.
+
+## At half size, on the final code
+With 2,500 users on two threads that shared four cores with the generator, a bridge took 2.12, 2.24 and 2.23 cores for 10,000 users, alternating with 2.52, 2.60 and 2.48 for 0.3.2. Which change gained that was not isolated.
+A profile of a burst was as flat as before, so no further attempt was made.

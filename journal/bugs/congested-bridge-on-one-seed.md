@@ -1,4 +1,4 @@
-# Open: behind a congested bridge, one seed has waits of 15 to 21 s
+# Behind a congested bridge, one seed has waits of 15 to 21 s
 
 **Found by** the runs that followed the fix for [a very slow owner](very-slow-owner-loses-its-paths.md). No stream breaks.
 
@@ -10,8 +10,7 @@
 | | 3 | 15.5 s | 6.0 s | | | 49% |
 | 3e5d4685 | 3 | 20.7 s | 4.5 s | 210 | 1.2% | 29% |
 
-**The cause is not established.** It may be a regression, since the older build passed its one run of that seed. [Earlier runs](../slow-and-lossy-bridges.md) also ranged from 3 to 11 s.
-The failing run had far more traffic on the standby. Between the builds, a standby came to be kept for 60 s of suspicion, a slow path to take data while suspect,
-and a node link to keep its channels through a stall.
+**The waits of 15 to 21 s did not reproduce** in later runs of that seed, on more cores. Their cause is not established. The failing run had far more traffic on the standby.
 
-**To try.** Repeat the older build on that seed, and then take out each of those three rules in turn.
+Those later runs had waits of up to 5.5 s, with as much standby traffic. [That regression is explained and fixed](../bridge-overload.md#a-congested-link-with-the-standby).
+Four full runs then had longest waits of 4.3, 3.1, 3.6 and 4.2 s. The last two were on seed 3.
