@@ -119,6 +119,8 @@ type simulation struct {
 	needsPacing, hasVoidTickets, isFrontBlocked bool
 	// Without retainsWebSockets, relays are those of 0.3.2, which pass nothing on a retained path.
 	retainsWebSockets bool
+	// With keepsVerifiedPaths, an ingress whose link to the owner stalls refuses only new paths.
+	keepsVerifiedPaths bool
 	// isScarcityIncomplete models brokers that are partitioned.
 	isScarcityIncomplete bool
 	// prepareRelay adjusts each granted relay.
@@ -435,7 +437,7 @@ func (s *simulation) advancePath(a *pathModel) {
 	switch {
 	case a.isRetiring && hasOtherPath && a.state == PathRetiring:
 		endPath(PathEnded{IsRetired: true})
-	case !a.isWorking && reachesIngress && duration > 4*time.Second+s.roundTrip:
+	case !a.isWorking && reachesIngress && duration > 4*time.Second+s.roundTrip && (!a.isVerified || !s.keepsVerifiedPaths):
 		endPath(PathEnded{Refusal: &rendezvous.Failure{Stage: rendezvous.StageBridge}})
 	case !a.isWorking && duration > 25*time.Second:
 		endPath(PathEnded{})
