@@ -47,6 +47,7 @@ Behind that policer with four paths, three runs closed 3 paths again; 0.3.2 clos
 
 The rest of the difference in the lab is [the trial without UDP](carrier-choice.md#what-a-trial-costs-and-what-it-gets-wrong), which moves the download to the standby for 4 s. With the standby off the unchanged build had 0.876 instead of 0.862.
 The trial stays, since it is the only way to find throttled UDP. Skipping it when the standby's round trip shows the same queue would help a shaped link but not a policed one, and was not built.
+`narrow-upload` was measured last, and [is still worse than in 0.3.2](bugs/narrow-links-slower-than-before.md).
 
 ## A trial took a volunteer's uplink
 
