@@ -57,5 +57,11 @@ Links between bridges keep their turn. They carry whole downloads, which a front
 
 **Wrong guess: the throttle of handshakes.** It allows 250 a second for each core, which matched the wait of 3 s. But it applies only below one core, and the reproduction is that slow without it.
 
+## Result
+**The many machines show no gain.** With these changes, on other hosts, two runs gave the frozen bridge's users a p50 of 4.6 and 4.0 s and a p99 of 7.3 s, against 4.2 and 6.3 s before. All others had a p99 of 6.5 and 7.0 s, against 5.2 s.
+The builds did not alternate, and the hosts vary, so a loss is neither shown nor excluded. [The scale page](../docs/performance/scale.md) has a third run, in which the bridge had announced an overload before it froze.
+
+In `standby/bridge-freeze` the servers are idle. Its slowest first byte was 1.80, 3.35 and 1.89 s, alternating with 3.02, 3.37 and 3.01 s for 0.3.2, at 28-55% CPU. The p90 was 1.4 s against 2.5 s. The limit of 1.8 s is missed.
+
 ## Left
 About 5 s after the freeze, each replaced session asks for matches of its own, in case its owner returns. Their carriers all land on the survivors. That prolongs the overload, after most new connections have opened.
