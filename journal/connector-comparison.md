@@ -13,7 +13,8 @@ It has three new links, inputs that scale with the link, and calls and requests 
 | The client's CPU for an upload | 20 to 26, against `ssh -D` | [14 to 19](client-cpu.md#uploads-and-tun). Pion's writer and the TUN device's library were replaced |
 | A bridge without spool reservations | 2.2 | [1.12, with the client's memory](exit-window.md#the-clients-memory) |
 | Video and a large download on the fixed link, among 28 users | 1.64; 1.48 | Probably the same cause, which was not confirmed. Alone they take 1.07 and 1.11 |
-| A call or a request in the first seconds of a download, at 50 Mbit/s | 1.56; 1.41 | [Fixed](lossy-and-shared-links.md): the session took its own queue for another flow's. We had wrongly blamed its start |
+| A call or a request in the first seconds of a download, at 50 Mbit/s | 1.56; 1.41 | [1.17 and 0.89](lossy-and-shared-links.md): the session took its own queue for another flow's. We had wrongly blamed its start. The Go API's call still took 1.47, and one through SOCKS 1.69, which we did not trace |
+| A call beside a download through a browser: DSL; video on the fixed link | 2.40; 2.00 | Open. 5081176 took 2.13 and 6.95. Up to 13 browsers shared three cores, so the cause may be the host |
 | Video through a browser on the satellite link | About 2 | Open. It was found last, in two runs on three cores |
 | Plain HTTP behind TUN | 1.22 to 1.44 | [Left](optimistic-connect.md#preconnects): it equals WireGuard |
 | A page and a first byte behind TUN | Up to 1.38 and 1.21 | [Up to 1.26 and 0.94](optimistic-connect.md#preconnects) |
