@@ -235,3 +235,115 @@ Three scenarios ran side by side. [The takeover](takeover.md) describes the chan
 
 These builds had a trace of the engine, which was on only in `bulk` with all defaults. With only the changes in the session, `site-loss` gave 1.27 and 1.24 s, `no-spare` 1.12 s, and `steady` 1.21 s against a control of 1.25.
 One run of `bulk` on that build gave 32 s while the hypervisor withheld half of the CPU time.
+
+## The last builds of 0.4.0
+
+I packed too many labs into the run of the final code, 421b2afb: six, where four or five had been clean. The mean CPU stayed near 70%, but the controls rose to 2-6 s.
+The repeat with four labs met a hypervisor that withheld a quarter of the CPU. So the final code has no undisturbed run, and the manual says so.
+Its rows of New are those of 3d8ddcad above, seed 2 of 10fd2edf, and `bulk` of 76e27551. `mobile-churn`, the TCP download, the browser page's figures and `steady` on 0.3.2 were not repeated.
+
+Each line has the stall's p50, p99 and samples, the control's p99, slots, the standby's share and that after start-up, and launch p50. Then follow the stall's p90 or, for `bulk`,
+the gap's p99 and the median rates. After the bar are late packets in percent, broken streams, violations and CPU. "old" is 5081176, and "s" the seed.
+
+d1a880b2 with the standby off, alternating with 5081176:
+
+```
+bulk off  s1: 2.94 20.08 89 1.39 1.04 0 0 3.23 5.02 3.38 0.72 | 0.02 0 0 47.2
+bulk off  s2: 2.6 5.81 81 1.31 1.02 0 0 2.86 4.27 1.83 0.65 | 0.02 0 0 44.48
+bulk off  s3: 2.75 6.99 103 3.41 1.03 0 0 3.04 3.3 2.61 0.55 | 0.02 0 0 44.37
+bulk old  s1: 3.39 11.87 94 3.55 1.01 - - 3.22 7.48 2.53 0.77 | 0.02 0 0 58.42
+bulk old  s2: 2.74 7.71 84 1.48 1 - - 2.88 5.04 1.75 0.64 | 0.02 0 0 57.77
+bulk old  s3: 2.88 11.07 105 6.68 1 - - 3.5 5.75 2.38 0.53 | 0.03 0 0 57.3
+no-spare off  s1: 2.04 3.84 137 0.96 1 0 0 3.03 | 0.04 0 0 45.44
+no-spare off  s2: 1.9 3.31 115 1.11 1 0 0 3 | 0.07 0 0 42.37
+no-spare off  s3: 2.05 3.92 144 1.03 0.99 0 0 2.99 | 0.05 0 0 42.61
+no-spare old  s1: 2.12 4.89 149 0.82 0.99 - - 3.11 | 0 0 0 56.46
+no-spare old  s2: 2.04 5.3 112 0.9 1 - - 3.02 | 0.04 0 0 55.87
+no-spare old  s3: 2.04 3.72 133 0.99 1 - - 2.94 | 0.03 0 0 54.7
+site-loss off  s1: 0.61 5.53 284 1.17 1.94 0 0 3.19 2.53 | 0.01 0 0 47.85
+site-loss off  s2: 0.52 5.64 312 1.19 1.94 0 0 3.18 2.67 | 0.02 0 0 44.72
+site-loss off  s3: 0.36 4.34 301 1.07 1.94 0 0 3.01 2.56 | 0 0 0 45.02
+site-loss old  s1: 0.57 4.82 301 1.35 1.93 - - 3.29 2.88 | 0 0 0 59.45
+site-loss old  s2: 0.55 5.23 281 1.38 1.94 - - 3.23 2.83 | 0.01 0 0 58.76
+site-loss old  s3: 0.5 5.42 316 1.23 1.93 - - 3.13 3.13 | 0.03 0 0 57.61
+third-lost off  s1: 0.71 7.83 322 1.12 1.92 0 0 3.22 3.39 | 0 0 0 47.92
+third-lost off  s2: 0.86 5.25 334 1.18 1.92 0 0 3.17 4.06 | 0.01 0 0 44.73
+third-lost off  s3: 0.59 6.74 347 1.25 1.92 0 0 3.03 3.5 | 0 0 0 45.07
+third-lost old  s1: 0.65 5.65 321 1.22 1.92 - - 3.26 3.56 | 0.01 0 0 59.47
+third-lost old  s2: 0.66 5.31 330 1.13 1.92 - - 3.17 3.67 | 0 0 0 58.77
+third-lost old  s3: 0.74 6.52 306 1.25 1.93 - - 3.11 3.87 | 0.02 0 0 57.61
+```
+
+A build with the takeover of downloads that was later reverted:
+
+```
+bulk cdn  s1: 1.12 2.95 111 2.33 1.05 4.33 3.93 2.19 1.63 3.06 0.8 | 0.04 0 0 56.35
+bulk cdn  s2: 0.92 2.58 72 1.48 1.01 3.47 3.19 2.22 1.56 2.11 0.66 | 0.08 0 0 49.6
+bulk cdn  s3: 1.02 3.36 108 1.62 1.02 5.9 5.56 1.81 1.29 2.81 0.61 | 0.06 0 0 49.82
+bulk off  s1: 2.79 6.2 104 1.79 1.03 0 0 3.34 3.99 2.72 0.67 | 0.01 0 0 66.64
+bulk off  s2: 2.78 7.05 82 1.9 1.02 0 0 2.92 3.46 2.09 0.54 | 0.02 0 0 60.24
+bulk off  s3: 2.92 9.22 96 1.75 1.04 0 0 3.25 7 2.87 0.56 | 0.03 0 0 60.9
+no-spare cdn  s1: 0.63 1.23 126 0.98 0.99 6.48 5.16 1.95 | 0.01 0 0 53.44
+no-spare cdn  s2: 0.58 1.1 103 1.04 0.99 5.31 4.17 1.81 | 0.07 0 0 46.72
+no-spare cdn  s3: 0.57 1.09 127 1.08 0.99 6.19 4.88 1.76 | 0.01 0 0 47.86
+no-spare off  s1: 2.07 6.42 135 0.95 1 0 0 3.19 | 0.03 0 0 64.4
+no-spare off  s2: 1.88 2.64 104 1 1 0 0 3 | 0.08 0 0 58.48
+no-spare off  s3: 1.98 3.01 114 1.01 1 0 0 2.99 | 0.03 0 0 57.54
+site-loss cdn  s1: 0.67 1.77 265 1.15 0.98 8.36 7.7 1.9 1 | 0.04 0 0 55.73
+site-loss cdn  s2: 0.65 1.39 256 1.14 0.98 7.89 7.12 1.87 1 | 0.03 0 0 48.97
+site-loss cdn  s3: 0.67 1.22 238 1.21 0.98 7.27 6.57 1.83 1.01 | 0.02 0 0 50.35
+site-loss off  s1: 0.49 5.35 280 1.31 1.94 0 0 3.32 2.79 | 0.02 0 0 67.63
+site-loss off  s2: 0.49 3.66 297 1.13 1.94 0 0 3.21 2.3 | 0.02 0 0 61.1
+site-loss off  s3: 0.53 4.5 315 1.4 1.94 0 0 3.19 2.51 | 0.03 0 0 61.12
+third-lost cdn  s1: 0.59 1.2 207 1.2 0.98 6.61 5.35 1.91 1 | 0.01 0 0 55.71
+third-lost cdn  s2: 0.59 1.23 222 1.24 0.98 6.48 5.47 1.87 0.98 | 0.05 0 0 48.97
+third-lost cdn  s3: 0.59 1.23 192 1.15 0.98 5.82 4.85 1.87 0.98 | 0.02 0 0 50.34
+third-lost off  s1: 0.87 6.08 305 1.26 1.92 0 0 3.24 4.1 | 0.01 0 0 67.63
+third-lost off  s2: 0.81 5.35 328 1.33 1.93 0 0 3.14 3.95 | 0.02 0 0 61.08
+third-lost off  s3: 0.57 5.61 327 1.19 1.93 0 0 3.14 3.94 | 0.01 0 0 61.12
+udp-cut-long new  s1: 2.28 3.26 18 1.11 1.34 3.65 2.42 1.84 | 0.16 0 0 54.45
+udp-cut-long new  s2: 2.61 5.82 18 1.18 1.32 4.6 3.57 1.88 | 0.15 0 0 47.67
+udp-cut-long new  s3: 2.33 4.6 18 1.51 1.35 4.54 3.71 1.72 | 0.09 0 0 48.72
+udp-cut-long off  s1: 5.97 7.94 29 1.06 2.35 0 0 3.24 | 0.01 0 0 64.39
+udp-cut-long off  s2: 6.54 9.8 29 1.1 2.37 0 0 3.17 | 0.1 0 0 58.78
+udp-cut-long off  s3: 6.44 9.92 26 1.28 2.37 0 0 3.04 | 0.11 0 0 59.32
+udp-cut-long old  s1: inf inf 32 1.32 2.08 - - 3.19 | 0.02 18 0 64.41
+udp-cut-long old  s2: inf inf 30 1.19 2.1 - - 3.08 | 0.1 18 0 58.55
+udp-cut-long old  s3: inf inf 26 1.26 2.08 - - 3.09 | 0.12 18 0 59.43
+```
+
+10fd2edf ("base") against that takeover ("trial"), then 76e27551 against it in `bulk` alone. In seeds 1 and 3 of the first series the hypervisor withheld 11-37% of the CPU; their p99 was 0.9 to 75 s, and at 28% and 37% both versions had offers without a reply in 10 s.
+
+```
+site-loss base s2: 0.67 1.69 276 1.19 0.98 7.53 6.67 1.89 1.01 | 0.12 0 0 67
+site-loss trial s2: 0.67 1.41 265 1.15 0.98 7.49 6.8 1.89 1 | 0.21 0 0 59
+third-lost base s2: 0.65 1.23 200 1.25 0.99 6.1 5.11 1.88 0.98 | 0.11 0 0 67
+third-lost trial s2: 0.59 1.19 207 1.14 0.98 6 4.65 1.89 0.98 | 0.3 0 0 59
+third-lost old s5: 0.73 5.71 342 1.21 1.92 - - 3.13 3.57 | 0.1 0 0 67
+third-lost off s5: 0.82 5.45 334 1.15 1.93 0 0 3.13 3.56 | 0.14 0 0 59
+no-spare base s2: 0.58 0.96 113 0.98 0.99 5.31 4.47 2.05 | 0.17 0 0 65
+no-spare trial s2: 0.57 1.05 111 1.04 0.99 5.81 4.74 1.89 | 0.22 0 0 55
+bulk base s2: 1.09 5.02 85 3.18 0.99 5.15 4.68 2.55 2.67 2.2 0.56 | 0.35 0 0 68
+bulk trial s2: 0.89 12.21 78 6.25 0.96 7.4 6.89 3.88 9.91 2.24 0.61 | 0.72 0 0 62
+
+bulk base s1: 1.2 4.49 89 7.23 1.05 4.41 4.11 2.16 2.84 2.83 0.83 | 0.05 0 0 48
+bulk base s2: 1.04 3.27 92 1.9 1.02 4.28 3.77 1.87 2.1 1.88 0.65 | 0.05 0 0 48
+bulk base s3: 1.12 3.69 109 1.48 1.03 4.19 3.9 1.83 1.64 2.81 0.6 | 0.06 0 0 48
+bulk trial s1: 1.07 3.55 97 1.68 1.04 3.67 3.28 1.98 2.34 3.44 0.85 | 0.01 0 0 43
+bulk trial s2: 0.87 3.42 82 1.52 1.01 4.11 3.67 1.87 2.49 2.24 0.65 | 0 0 0 43
+bulk trial s3: 0.97 13.08 93 1.23 1 5.4 5.24 1.96 3.04 2.5 0.61 | 0 0 0 43
+```
+
+421b2afb alternating with 5081176, and then its repeat. Cells are p99 (samples, control's p99, standby's share in percent) by seed.
+
+| Scenario | 5081176, five labs | 421b2afb, six labs | 421b2afb, CPU withheld |
+|---|---|---|---|
+| `site-loss` | 4.43 (293, 1.29), 4.35 (296, 1.35), 5.43 (323, 2.78) | 6.38 (282, 4.43, 9.7), 2.01 (287, 2.00, 10.3), 4.33 (280, 3.33, 11.0) | 14.8 (260, 6.86, 7.7), 1.96 (262, 1.68, 9.3), 1.58 (263, 1.19, 8.0) |
+| `third-lost` | 6.09 (312, 1.37), 5.78 (331, 1.26), 9.56 (308, 3.63) | 1.69 (205, 2.22, 8.5), 1.97 (210, 2.16, 7.6), 4.76 (208, 3.38, 7.3) | 20.3 (214, 9.59, 7.2), 1.56 (208, 1.38, 7.4), 1.26 (190, 1.19, 6.0) |
+| `no-spare` | 4.38 (130, 0.91), 4.09 (128, 1.14), 5.72 (130, 2.79) | 3.66 (139, 2.25, 9.3), 3.11 (105, 2.13, 7.3), 4.38 (143, 3.57, 9.7) | 7.71 (133, 4.50, 9.9), 2.04 (115, 1.22, 7.3), 1.01 (139, 1.05, 7.2) |
+| `bulk` | 15.4 (100, 8.15), 12.6 (82, 5.17), 30.2 (92, 4.12) | 15.4 (91, 2.92, 6.0), 18.5 (77, 3.35, 4.6), 18.8 (98, 5.88, 6.0) | 48.1 (103, 17.4, 6.4), 5.52 (76, 2.51, 5.2), 4.71 (100, 1.84, 4.8) |
+| `steady` | | 1.04 (17, 2.63, 4.2), 3.09 (33, 2.00, 4.2), 4.31 (24, 4.36, 4.6) | |
+| `udp-cut` | 38.8 (28, 1.94), 39.5 (31, 1.45), 39.4 (28, 1.26) | 5.55 (18, 1.25, 6.2), 18.6 (22, 1.93, 6.4), 21.1 (18, 1.54, 6.0) | |
+
+On a quiet host, an earlier build gave 4.3, 5.2 and 5.8 s in `udp-cut`. On four cores, `bridge-freeze` of the final code gave 1.80, 3.35 and 1.89 s against 3.02, 3.37 and 3.01 s.
+Three disturbed runs of `launch-without-udp` had a p90 of 2.9, 8.9 and 3.4 s. The matching page's runs are of d1a880b2 and 666af266, apart from `random-nat-churn`.
