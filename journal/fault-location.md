@@ -83,7 +83,7 @@ An earlier series had a median 0.05 to 0.12 s above 5081176's on three seeds. A 
 | 5081176 | 0.65, 0.66, 0.74 s | 3.56, 3.67, 3.87 s | 5.7, 5.3, 6.5 s |
 | 0.4.0 | 0.71, 0.86, 0.59 s | 3.39, 4.06, 3.50 s | 7.8, 5.3, 6.7 s |
 
-The p99 is set by two users, since each who loses both relays gives two samples. In traces of the three worst users of two smaller runs, the request left within a second of the loss.
+One further seed gave a p50 of 0.82 against 0.73 s, and a p99 of 5.45 against 5.71 s. The p99 is set by two users, since each who loses both relays gives two samples. In traces of the three worst users of two smaller runs, the request left within a second of the loss.
 The answer then took 1 to 2 s and the relay's handshake 0.9 to 2.4 s, at a round trip of 0.4 s with packet loss.
 
 **Wrong guess:** that the owner is slow to use a new path, since one user's data came 2.7 s after it. In 85 further losses of both relays, data followed the client's CONFIRM after 0.37 s at the median and 1.0 s at most.

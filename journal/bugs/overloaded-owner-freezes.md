@@ -13,7 +13,7 @@ The promise is 10 s. No data was lost.
 The slowest clients asked for a redial at 6 s, and had their successors at 19.5 to 19.9 s. A frozen owner cannot withdraw its notice.
 5081176 has the same wait, and no exception for a relay that has left.
 
-**Not tried.** The wait keeps all users of a busy bridge from creating sessions at once ([site-loss-tail.md](../site-loss-tail.md)), so a shorter one needs a run at that scale.
+**Not tried.** The wait keeps all users of a busy bridge from creating sessions at once, so a shorter one needs a run at that scale.
 A front's report of a silent owner could end it, if an overloaded bridge's heartbeats reliably stay on time. Counting the 10 s from the owner's last packet would save the first 6 s.
 
 **Test.** `TestNewStreamLeavesAnOverloadedOwnerThatFreezes` is expected to fail. The simulation has only the second wait: the stream opens after 10.5 s, and after 1.1 s without the notice.

@@ -106,11 +106,14 @@ Plain TCP over the same link, with no Pathfrost, shows it:
 | Pathfrost after | 17.9-21.1 s | 38-50 s |
 
 A link between servers carries many sessions, so it cannot send few segments, and a browser relay has only TCP. The rest of the tail was causes 1, 2 and 4 above.
-With those fixed, the slowest open of nine runs took 50 s, and no chat broke. The slowest first byte is still 50 to 74 s.
+With those fixed, the slowest open in the traces of nine runs took 50 s, and no chat broke. Six of them had the rejected trial above, and one of those six counted a stream as not opened, which was not explained.
+The slowest first byte is still 48 to 76 s.
 
 | Tried | Result in six runs |
 |---|---|
 | "Trial: start a slow session's new path as suspect", so that it takes no data from paths that work | The same median, and two opens refused. Reverted |
 | The front does not end its carriers when it hears no bridge for 2 s | Slowest open 48 s, slowest first byte 48-77 s. Not taken: a front that is really cut off would keep its clients |
+
+**Checked afterwards:** in `bridge-congestion`, seed 1 closes 9 healthy paths against 3 before these changes, with a chat p99 of 41 s against 44 s, in one run each at 58 and 27% CPU. Seed 2 closes none in either.
 
 **Tests.** `TestPathToAVerySlowOwnerOutlastsTheRedialOfItsRelay`, `TestPathStaysOnItsWebSocketUntilEitherEndClosesIt`, and those in the session's `slow_path_test.go`.
