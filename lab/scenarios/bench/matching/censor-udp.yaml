@@ -1,8 +1,9 @@
-# All UDP is blocked, and no relay accepts TCP. The client must say so, back off and leave the relays free.
+# All UDP is blocked, no relay accepts TCP, and there is no standby. The client must say so, back off and leave the relays free.
 seed: 1
 duration: 60s
 servers:
   link: {delay: 5ms}
+deployment: {standby: false}
 relays:
   - count: 8
     nat: {addr: 1, port: 3}
