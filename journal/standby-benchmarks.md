@@ -347,3 +347,19 @@ bulk trial s3: 0.97 13.08 93 1.23 1 5.4 5.24 1.96 3.04 2.5 0.61 | 0 0 0 43
 
 On a quiet host, an earlier build gave 4.3, 5.2 and 5.8 s in `udp-cut`. On four cores, `bridge-freeze` of the final code gave 1.80, 3.35 and 1.89 s against 3.02, 3.37 and 3.01 s.
 Three disturbed runs of `launch-without-udp` had a p90 of 2.9, 8.9 and 3.4 s. The matching page's runs are of d1a880b2 and 666af266, apart from `random-nat-churn`.
+
+### 421b2afb on quiet hosts
+
+The disturbed runs could not exclude a regression, so the same commit ran again, three labs at once, with under 1% of the CPU withheld and under 0.5% of the packets late. No stream or promise broke.
+The first three rows ran on one host at 32-36% CPU, and the others on another at 14-18%. A further round on the second host was ended early, and its results were not read.
+
+| Scenario | p99 (samples, control's p99, standby's share after start-up in percent), by seed | Earlier builds, p99 |
+|---|---|---|
+| `site-loss` | 1.47 (258, 1.23, 6.8), 1.25 (266, 1.37, 7.5), 1.18 (255, 1.22, 7.3) | 1.29-1.69 |
+| `third-lost` | 1.27 (211, 1.22, 5.4), 1.09 (204, 1.20, 4.8), 1.19 (213, 1.14, 5.1) | 1.11-1.38 |
+| `bulk` | 3.32 (109, 1.35, 3.8), 6.87 (80, 1.77, 3.1), 4.32 (92, 1.67, 3.6) | 2.9-5.2 |
+| `no-spare` | 1.35 (152, 0.98, 6.3), 1.00 (109, 1.02, 4.5), 1.13 (152, 1.02, 6.3) | 0.87-1.11 |
+| `steady` | 1.18 (18, 1.27, 0.74), 1.26 (43, 1.12, 1.24), 1.64 (28, 1.24, 1.20) | 1.29-1.51 |
+| `udp-cut` | 4.28 (18, 1.26, 3.2), 4.63 (18, 1.12, 4.3), 4.36 (18, 1.41, 5.0) | 4.3-5.8 |
+
+`bulk` and `no-spare` each have one run above the earlier range. Their p99 is one of the two worst samples, so three runs do not show whether that is a change.
