@@ -225,3 +225,37 @@ func TestDiscardedInputIsPaced(t *testing.T) {
 		}
 	})
 }
+
+// bufferedStream has taken all writes, and its far end acknowledges one byte a second until stopTime.
+type bufferedStream struct {
+	*fakeStream
+	stopTime, drainedTime time.Time
+}
+
+func (s *bufferedStream) CountDeliveredBytes() int64 {
+	return min(time.Now().Unix(), s.stopTime.Unix())
+}
+
+func (s *bufferedStream) Drain(ctx context.Context) error {
+	return backoff.Sleep(ctx, time.Until(s.drainedTime))
+}
+
+func TestAcknowledgementsOfTheStreamCountAsProgress(t *testing.T) {
+	const drainDuration = 5 * stallTimeout
+	for name, test := range map[string]struct {
+		readDuration, expectedWait time.Duration
+		isResetExpected            bool
+	}{
+		"slow reader":    {drainDuration, drainDuration, false},
+		"stopped reader": {2 * stallTimeout, 3 * stallTimeout, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime, isReset := time.Now(), false
+			stream := &bufferedStream{newFakeStream(), startTime.Add(test.readDuration), startTime.Add(drainDuration)}
+			_ = RunSocket(&expiringSocket{resetTime: startTime.Add(time.Minute)}, stream, func() { isReset = true })
+			if wait := time.Since(startTime); isReset != test.isResetExpected || (wait-test.expectedWait).Abs() > stallTimeout/stallCheckCount {
+				t.Errorf("%s: isReset is %v after %v, expected %v after %v", name, isReset, wait, test.isResetExpected, test.expectedWait)
+			}
+		})
+	}
+}
