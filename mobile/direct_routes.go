@@ -11,8 +11,7 @@ import (
 
 // FindBadDirectRoute returns the number of the first line of text that is no valid entry, from 1, or 0.
 func FindBadDirectRoute(text string) int {
-	_, err := direct.ParseList(text)
-	if lineErr, isBadLine := errors.AsType[*direct.LineError](err); isBadLine {
+	if lineErr, isBadLine := errors.AsType[*direct.LineError](direct.CheckList(text)); isBadLine {
 		return lineErr.LineNumber
 	}
 	return 0

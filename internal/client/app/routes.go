@@ -37,6 +37,9 @@ func loadDirectRoutes(config Config, dialer *net.Dialer, logger *slog.Logger) (*
 	if err := file.Load(); err != nil {
 		return file, fmt.Errorf("direct routes: %w", err)
 	}
+	if err := file.Router.GetList().CheckCutLines(); err != nil {
+		logger.Warn("A direct route covers only its first address.", "error", err)
+	}
 	if count := file.Router.GetList().CountEntries(); count > 0 {
 		logger.Warn("Direct routes bypass Pathfrost. Any site can use one to learn your address, except in the protected browser.", "entries", count)
 	}

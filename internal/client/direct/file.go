@@ -71,10 +71,13 @@ func (f *ListFile) Load() error {
 	return nil
 }
 
-// SaveText replaces the list, unless ParseList fails. The list then applies even if it cannot be saved.
+// SaveText replaces the list, unless CheckList fails. The list then applies even if it cannot be saved.
 func (f *ListFile) SaveText(text string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if err := CheckList(text); err != nil {
+		return err
+	}
 	if err := f.applyText(text); err != nil || f.Path == "" {
 		return err
 	}

@@ -22,16 +22,24 @@ const (
 	maxNameLength = 253
 	// maxQuotedLength bounds the part of a line that its error repeats.
 	maxQuotedLength = 80
+	// No network has a prefix shorter than these. With host bits, such a prefix has lost its last digits.
+	minIPv4PrefixBits, minIPv6PrefixBits = 8, 16
 )
 
 var (
 	commentPattern = regexp.MustCompile(`#.*|(^|\s)(;|//|!).*`)
+	// credentialsPattern matches a URL up to the end of its user and password, which an error must not repeat.
+	credentialsPattern = regexp.MustCompile(`^(\w+://)?.*@`)
 	// namePattern requires the last label to start with a letter, which excludes every spelling of an IP address.
 	namePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9-]{0,62}$`)
 	// nameProfile admits underscores and the hyphens that real host names have.
 	nameProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
 
 	errNoDestination = errors.New(`expected one domain, IP address or address range, or "local"`)
+	errCutPrefix     = errors.New("the prefix length is too short for this address: the line may be cut")
+
+	// mappedRange is ::ffff:0:0/96, which public lists of reserved ranges have. It does not mean all of IPv4.
+	mappedRange = addressRange{netip.MustParseAddr("::ffff:0.0.0.0"), netip.MustParseAddr("::ffff:255.255.255.255")}
 )
 
 // ErrTooLarge reports a text above MaxListBytes.
@@ -59,6 +67,7 @@ type List struct {
 	ranges                           []addressRange
 	hasLocalNetwork, hasPublicRanges bool
 	entryCount                       int
+	cutLineErr                       error
 }
 
 // ParseList takes texts with one entry on each line. Its error is a *LineError or ErrTooLarge.
@@ -73,8 +82,10 @@ func ParseList(texts ...string) (*List, error) {
 			lineNumber++
 			if entry := extractEntry(line); entry == "" {
 				continue
-			} else if err := list.addEntry(entry); err != nil {
-				return nil, &LineError{lineNumber, entry, err}
+			} else if err := list.addEntry(entry); errors.Is(err, errCutPrefix) {
+				list.cutLineErr = cmp.Or[error](list.cutLineErr, &LineError{lineNumber, entry, err})
+			} else if err != nil {
+				return nil, &LineError{lineNumber, credentialsPattern.ReplaceAllString(entry, "$1"), err}
 			}
 			list.entryCount++
 		}
@@ -82,6 +93,15 @@ func ParseList(texts ...string) (*List, error) {
 	slices.Sort(list.domains)
 	list.ranges = mergeRanges(list.ranges)
 	return list, nil
+}
+
+// CheckList returns the error of ParseList or of List.CheckCutLines, for a text that the user is editing.
+func CheckList(text string) error {
+	list, err := ParseList(text)
+	if err != nil {
+		return err
+	}
+	return list.CheckCutLines()
 }
 
 // extractEntry removes a comment, and the spaces, direction marks, quotes and separators around the entry.
@@ -94,7 +114,11 @@ func extractEntry(line string) string {
 	return strings.TrimRight(trimEntry(commentPattern.ReplaceAllString(trimEntry(line), "")), ";")
 }
 
+// addEntry takes only the address of a cut prefix, and returns errCutPrefix.
 func (l *List) addEntry(entry string) error {
+	if prefix, err := netip.ParsePrefix(entry); err == nil && isCutPrefix(prefix) {
+		return cmp.Or(l.addEntry(prefix.Addr().String()), errCutPrefix)
+	}
 	if site, err := url.Parse(entry); err == nil && site.Host != "" {
 		if site.RequestURI() != "/" || site.Port() != "" || site.User != nil {
 			return errors.New("a direct route covers a whole host: write only its name")
@@ -122,6 +146,16 @@ func (l *List) addEntry(entry string) error {
 	return nil
 }
 
+func isCutPrefix(prefix netip.Prefix) bool {
+	minBits := minIPv6PrefixBits
+	if prefix.Addr().Is4() {
+		minBits = minIPv4PrefixBits
+	} else if prefix.Addr().Is4In6() {
+		minBits = prefix.Addr().BitLen() - 32
+	}
+	return prefix.Bits() < minBits && prefix != prefix.Masked()
+}
+
 // parseRange takes an address, a prefix, or two addresses with a hyphen between them.
 func parseRange(entry string) (_ addressRange, isValid bool) {
 	if prefix, err := netip.ParsePrefix(entry); err == nil {
@@ -141,8 +175,11 @@ func parseRange(entry string) (_ addressRange, isValid bool) {
 	return newRange(first, last)
 }
 
+// newRange leaves mappedRange in IPv6, where it matches nothing, because destinations are unmapped.
 func newRange(first, last netip.Addr) (_ addressRange, isValid bool) {
-	first, last = first.Unmap().WithZone(""), last.Unmap().WithZone("")
+	if first, last = first.WithZone(""), last.WithZone(""); (addressRange{first, last}) != mappedRange {
+		first, last = first.Unmap(), last.Unmap()
+	}
 	return addressRange{first, last}, first.IsValid() && first.BitLen() == last.BitLen() && !last.Less(first)
 }
 
@@ -164,6 +201,10 @@ func normalizeName(name string) (_ string, isValid bool) {
 	name = strings.TrimSuffix(name, ".")
 	return name, err == nil && len(name) <= maxNameLength && namePattern.MatchString(name)
 }
+
+// CheckCutLines returns a *LineError for the first prefix that has lost digits, such as 192.0.2.0/2. ParseList
+// accepts it as one address, so that a saved list opens.
+func (l *List) CheckCutLines() error { return l.cutLineErr }
 
 // CountEntries returns the number of lines that had an entry.
 func (l *List) CountEntries() int { return l.entryCount }

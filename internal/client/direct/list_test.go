@@ -46,6 +46,35 @@ func TestListCoversOnlyItsEntries(t *testing.T) {
 	expectRoutes(t, newTestRouter(t, "Local"), false, "printer.local:1", "127.0.0.1:1", "192.0.2.1:1")
 }
 
+func TestMappedPrefixCoversNoIPv4Address(t *testing.T) {
+	for _, entry := range []string{"::ffff:0:0/96", "::FFFF:0.0.0.0/96", "::ffff:192.0.2.1/96", "::ffff:0:0-::ffff:ffff:ffff", "::/0", "::/8"} {
+		expectRoutes(t, newTestRouter(t, entry), false, "1.0.0.1:1", "198.51.100.1:1", "[::ffff:198.51.100.1]:1")
+	}
+	expectRoutes(t, newTestRouter(t, "::ffff:192.0.2.0/120\n::ffff:203.0.113.1"), true, "192.0.2.9:1", "203.0.113.1:1")
+}
+
+func TestCutPrefixCoversOneAddressAndCannotBeSaved(t *testing.T) {
+	file := &ListFile{Router: NewRouter(&net.Dialer{}), Path: filepath.Join(t.TempDir(), FileName)}
+	for _, entry := range []string{"192.0.2.0/1", "192.0.2.0/2", "2001:db8::/3", "2001:db8::/12", "::ffff:192.0.2.0/1"} {
+		text := "bank.example\n" + entry
+		require.NoError(t, errors.Join(os.WriteFile(file.Path, []byte(text), 0o600), file.Load()))
+		expectRoutes(t, file.Router, true, "bank.example:1", net.JoinHostPort(strings.Split(entry, "/")[0], "1"))
+		expectRoutes(t, file.Router, false, "192.0.2.1:1", "198.51.100.1:1", "[2001:db9::1]:1")
+		if lineErr, isBadLine := errors.AsType[*LineError](file.SaveText(text)); !isBadLine || lineErr.LineNumber != 2 {
+			t.Errorf("saving %q gave %v, expected an error for line 2", entry, lineErr)
+		}
+	}
+	require.NoError(t, file.SaveText("224.0.0.0/3\nfc00::/7\n10.1.2.3/8\n0.0.0.0/0"))
+}
+
+func TestBadLineOmitsCredentials(t *testing.T) {
+	for _, entry := range []string{"https://user:secret@bank.example/", "user:secret@bank.example", "https://user:a@secret@bank.example"} {
+		if err := CheckList(entry); err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), "bank.example") {
+			t.Errorf("%q gave %v, expected an error with the host and without the password", entry, err)
+		}
+	}
+}
+
 func TestBadLineIsReportedWithItsNumber(t *testing.T) {
 	for _, entry := range []string{
 		"name", "Sites in Iran", "a.example,b.example", "a.example;b.example", "0.0.0.0 ads.example", "*", "*.", ".", "a..example", "a.*.example", "192.0.2.256", "192.0.2",
@@ -81,6 +110,7 @@ func TestListFileKeepsItsListAfterABadLine(t *testing.T) {
 
 func FuzzListContainsItsEntries(f *testing.F) {
 	f.Add(sampleList)
+	f.Add("::ffff:0:0/96\n192.0.2.0/2")
 	f.Fuzz(func(t *testing.T, text string) {
 		list, err := ParseList(text)
 		if err != nil {
