@@ -7,10 +7,9 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
-)
 
-// probeZone is signed with opt-out, so a resolver cannot deny a new name in it from its cache.
-const probeZone = ".com"
+	"pathfrost.org/pathfrost/internal/cluster/resolver"
+)
 
 // UsesNameServers reports whether any lookup has gone to the name servers.
 func (e *Exit) UsesNameServers() bool { return e.hasQueried.Load() }
@@ -18,6 +17,6 @@ func (e *Exit) UsesNameServers() bool { return e.hasQueried.Load() }
 // ProbeNameServers reports whether the name servers can deny a random name before ctx ends.
 // No user chooses that name. Users can use up sockets, so a lack of them is no failure.
 func (e *Exit) ProbeNameServers(ctx context.Context) bool {
-	err := e.resolveType(ctx, strings.ToLower(rand.Text())+probeZone, dns.TypeA).err
+	err := e.resolveType(ctx, strings.ToLower(rand.Text())+resolver.ProbeZone, dns.TypeA).err
 	return err == nil || isNotFound(err) || errors.Is(err, ErrResourceLimit)
 }

@@ -6,7 +6,11 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 )
+
+// ProbeZone is signed with opt-out, so a resolver cannot deny a new name in it from its cache.
+const ProbeZone = ".com"
 
 // Client asks one NameServer. It is safe for concurrent use. The error of a lookup is ErrNoSuchHost
 // if the name has no such record. No error has a name or an address.
@@ -33,7 +37,7 @@ func (r *Resolver) OpenClient(ctx context.Context, server NameServer) (Client, e
 		return r.config.DialFallback(ctx, network, cmp.Or(server.Address, systemAddress))
 	}}
 	lookupRooted := func(ctx context.Context, network, host string) ([]netip.Addr, error) {
-		return plain.LookupNetIP(ctx, network, host+".") // The host's search domains are not for a public server.
+		return plain.LookupNetIP(ctx, network, strings.TrimSuffix(host, ".")+".") // The host's search domains are not for a public server.
 	}
 	return plainClient{lookupHost: lookupRooted, lookupText: plain.LookupTXT}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
@@ -118,6 +119,22 @@ func TestPlainDNSIsTheLastResort(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOutageBehindACachingRouterCausesNoPlainDNS(t *testing.T) {
+	runNetwork(t, func(n *testNetwork) {
+		startTime, transport := time.Now(), n.newTransport()
+		n.blockedSources = []resolver.Source{resolver.SourcePublicDoH, resolver.SourcePublicTCP}
+		// The first request has a slow front, so that its link test fills the cache.
+		for _, outage := range []time.Duration{0, 7 * time.Second} {
+			n.linkUpTime = time.Now().Add(outage)
+			_, err := signaling.NewSelector(testFront{reachDelay: outage + 2*time.Second}, func() time.Duration { return 0 }, transport).Post(n.t.Context(), n.newRequest())
+			if delay := n.getFirstQueryDelay(resolver.SourceSystem, startTime); err != nil || delay != 0 {
+				t.Errorf("outage of %v: a plain query after %v and error %v, expected neither", outage, delay, err)
+			}
+			synctest.Wait()
+		}
+	})
 }
 
 // testSession takes requests until lossTime, and never replies.

@@ -45,7 +45,9 @@ type testNetwork struct {
 	// sentQueries has the names that were asked for, without their attempt.
 	sentQueries  map[string]bool
 	serverByZone map[string]*nameServer
-	postCount    int
+	// cachedNames are answered by the user's router, which is the system's name server, also while the link is down.
+	cachedNames map[string]bool
+	postCount   int
 	// firstQueryTimes has when each source first carried a name below a zone.
 	firstQueryTimes map[resolver.Source]time.Time
 }
@@ -53,7 +55,7 @@ type testNetwork struct {
 func runNetwork(t *testing.T, run func(n *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &testNetwork{
-			t: t, zones: []string{testZone}, replySize: 1300, sentQueries: map[string]bool{},
+			t: t, zones: []string{testZone}, replySize: 1300, sentQueries: map[string]bool{}, cachedNames: map[string]bool{},
 			serverByZone: map[string]*nameServer{}, firstQueryTimes: map[resolver.Source]time.Time{},
 		}
 		n.startGateway(testZone, DefaultConfig().RequestRate)
@@ -144,8 +146,18 @@ func (r testResolver) crossLink(ctx context.Context, delay time.Duration, isLost
 	return backoff.Sleep(ctx, delay)
 }
 
-func (r testResolver) LookupAddresses(ctx context.Context, _ string) ([]netip.Addr, error) {
-	return nil, r.crossLink(ctx, roundTrip, false)
+func (r testResolver) LookupAddresses(ctx context.Context, host string) ([]netip.Addr, error) {
+	r.mutex.Lock()
+	isCached := r.source == resolver.SourceSystem && r.cachedNames[host]
+	r.mutex.Unlock()
+	if isCached {
+		return nil, nil
+	}
+	err := r.crossLink(ctx, roundTrip, false)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cachedNames[host] = r.cachedNames[host] || err == nil
+	return nil, err
 }
 
 func (testResolver) Close() {}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,9 +29,9 @@ const (
 	connectedDelay = 3 * time.Second
 	// plainStagger separates plain name servers, and also zones.
 	plainStagger = 1500 * time.Millisecond
-	// linkTestName is asked for by many systems (RFC 7050), so it shows nothing.
-	linkTestName = "ipv4only.arpa"
-	// linkTestStagger separates the plain servers' lookups of it, and is the first timeout of each.
+	// The name of a link test has a label of random letters, whose length is in this range.
+	minLinkTestLength, maxLinkTestLength = 10, 16
+	// linkTestStagger separates the plain servers' lookups of that name, and is the first timeout of each.
 	linkTestStagger = time.Second
 	// openTimeout bounds the search for a route.
 	openTimeout = 15 * time.Second
@@ -207,8 +208,9 @@ func (s *search) openPlain(ctx context.Context) (*transfer, error) {
 
 // waitForLastResort returns nil once the link is known to work, and the fronts and DNS over HTTPS have had their time on it.
 func (s *search) waitForLastResort(ctx context.Context) error {
+	name := newLinkTestName()
 	if _, err := raceAttempts(ctx, len(s.plain), linkTestStagger, func(ctx context.Context, index int) (any, error) {
-		return nil, s.testLink(ctx, s.plain[index])
+		return nil, s.testLink(ctx, s.plain[index], name)
 	}); err != nil {
 		return fmt.Errorf("every name server %w", resolver.ErrNoAnswer)
 	}
@@ -223,7 +225,17 @@ func (s *search) waitForLastResort(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (s *search) testLink(ctx context.Context, server resolver.NameServer) error {
+// newLinkTestName returns a name that no cache on this side of the link has. It is rooted,
+// because a home router answers for its own search domain.
+func newLinkTestName() string {
+	label := make([]byte, minLinkTestLength+rand.IntN(maxLinkTestLength-minLinkTestLength+1))
+	for index := range label {
+		label[index] = 'a' + rand.N[byte]('z'-'a'+1)
+	}
+	return string(label) + resolver.ProbeZone + "."
+}
+
+func (s *search) testLink(ctx context.Context, server resolver.NameServer, name string) error {
 	client, err := s.servers.OpenClient(ctx, server)
 	if err != nil {
 		return err
@@ -232,7 +244,7 @@ func (s *search) testLink(ctx context.Context, server resolver.NameServer) error
 	// A lookup must end before its repetition, because net.Resolver merges concurrent ones.
 	for timeout := linkTestStagger; ; timeout *= 2 {
 		lookupContext, cancel := context.WithTimeout(ctx, timeout)
-		_, err := client.LookupAddresses(lookupContext, linkTestName)
+		_, err := client.LookupAddresses(lookupContext, name)
 		isOverdue := lookupContext.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil || errors.Is(err, resolver.ErrNoSuchHost) {
 			return nil
