@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/idna"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
 // lineSeparators end a line in an editor, as "\n" does.
@@ -189,12 +190,6 @@ func normalizeDomain(name string) (domain string, isValid bool) {
 // normalizeName removes the final dot of a DNS name, and lowers only its ASCII letters, as name servers do.
 func normalizeName(name string) (domain string, isValid bool) {
 	const maxDomainLength = 253
-	lowered := []byte(strings.TrimSuffix(name, "."))
-	for index, character := range lowered {
-		if 'A' <= character && character <= 'Z' {
-			lowered[index] += 'a' - 'A'
-		}
-	}
-	domain = string(lowered)
+	domain = lookup.FoldCase(strings.TrimSuffix(name, "."))
 	return domain, len(domain) <= maxDomainLength && !slices.Contains(strings.Split(domain, "."), "")
 }

@@ -210,16 +210,19 @@ func (l *List) CheckCutLines() error { return l.cutLineErr }
 func (l *List) CountEntries() int { return l.entryCount }
 
 // containsName reports whether name, or a domain above it, is listed.
-func (l *List) containsName(name string) bool {
+func (l *List) containsName(name string) bool { return l.FindDomain(name) != "" }
+
+// FindDomain returns the longest entry that covers name, in lower-case ASCII, or "".
+func (l *List) FindDomain(name string) string {
 	if len(l.domains) == 0 {
-		return false
+		return ""
 	}
 	for domain, hasLabel := normalizeName(name); hasLabel; _, domain, hasLabel = strings.Cut(domain, ".") {
 		if _, isListed := slices.BinarySearch(l.domains, domain); isListed {
-			return true
+			return domain
 		}
 	}
-	return false
+	return ""
 }
 
 func (l *List) containsAddress(address netip.Addr) bool {

@@ -3,10 +3,10 @@ package tun
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -39,7 +39,7 @@ const (
 
 // validatedDomain is a registrable domain for whose DNSSEC keys server has been asked.
 type validatedDomain struct {
-	server netip.Addr
+	server udp.Address
 	name   string
 }
 
@@ -63,7 +63,11 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 		response, _ := message.Pack()
 		return response
 	}
-	isForwarded := isValid && s.needsOriginalServer(message, destination.Addr())
+	if isValid {
+		s.recordTunneledName(getHostName(message.Question[0]))
+	}
+	nameServer, isReachable := s.findNameServer(destination)
+	isForwarded := isValid && isReachable && s.needsOriginalServer(message, nameServer)
 	if isValid && !isForwarded {
 		if response := s.answerLocally(network, message, query); response != nil {
 			return response
@@ -78,7 +82,7 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	if isForwarded {
 		ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
 		defer cancel()
-		return forwardQuery(ctx, s.dialThroughTunnel, network, destination, query)
+		return forwardQuery(ctx, s.dialThroughTunnel, network, nameServer, query)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, exitQueryTimeout)
 	defer cancel()
@@ -92,15 +96,19 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 	return response
 }
 
+// findNameServer returns the server that an application means by destination, and whether an exit can reach it.
+func (s *server) findNameServer(destination netip.AddrPort) (_ udp.Address, isReachable bool) {
+	nameServer, isKnown := s.placeholders.translateDestination(destination)
+	return nameServer, isKnown && (nameServer.Name != "" || netpolicy.IsPublic(nameServer.IP))
+}
+
 // needsOriginalServer reports whether query comes from a resolver that iterates or validates.
 // Such a resolver rejects the exit's answers, which have neither referrals nor signatures.
-func (s *server) needsOriginalServer(query *dns.Msg, destination netip.Addr) bool {
+func (s *server) needsOriginalServer(query *dns.Msg, destination udp.Address) bool {
 	// A server thus learns no domain but those whose keys it was asked for. A public suffix has no name here.
 	domain := validatedDomain{server: destination}
-	domain.name, _ = publicsuffix.EffectiveTLDPlusOne(strings.ToLower(strings.TrimSuffix(query.Question[0].Name, ".")))
+	domain.name, _ = publicsuffix.EffectiveTLDPlusOne(getHostName(query.Question[0]))
 	switch recordType := query.Question[0].Qtype; {
-	case !netpolicy.IsPublic(destination):
-		return false
 	case !query.RecursionDesired:
 		return true
 	case recordType == dns.TypeDS || recordType == dns.TypeDNSKEY: // Only a validator asks for these.
@@ -135,14 +143,18 @@ func (s *server) dialThroughTunnel(ctx context.Context, network, address string)
 	if network == "tcp" {
 		return s.tunnel.DialContext(ctx, network, address)
 	}
+	destination, err := udp.ParseAddress(address)
+	if err != nil {
+		return nil, err
+	}
 	conn, err := s.tunnel.ListenPacket(ctx)
-	return connectedFlow{conn, udp.FromAddrPort(netip.MustParseAddrPort(address))}, err
+	return connectedFlow{conn, destination}, err
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // forwardQuery returns the response of destination to the unchanged query, or nil.
-func forwardQuery(ctx context.Context, dial dialFunc, network string, destination netip.AddrPort, query []byte) []byte {
+func forwardQuery(ctx context.Context, dial dialFunc, network string, destination fmt.Stringer, query []byte) []byte {
 	conn, err := dial(ctx, network, destination.String())
 	if err != nil {
 		return nil
@@ -193,12 +205,13 @@ func (s *server) serveDNSConnection(local net.Conn, destination netip.AddrPort) 
 	var mutex sync.Mutex
 	pendingCount := 0
 	ownSlot := make(chan struct{}, 1)
+	nameServer, isReachable := s.findNameServer(destination)
 	_ = local.SetReadDeadline(time.Now().Add(queryTimeout))
 	for query := readDNSMessage(local); query != nil; query = readDNSMessage(local) {
-		if deviceConn, isFromDevice := local.(*localConn); isFromDevice && isZoneTransfer(query) && netpolicy.IsPublic(destination.Addr()) {
+		if deviceConn, isFromDevice := local.(*localConn); isFromDevice && isZoneTransfer(query) && isReachable {
 			if exchanges.Wait() == nil {
 				cancelClose()
-				s.transferZone(deviceConn, destination, query)
+				s.transferZone(deviceConn, nameServer, query)
 			}
 			return
 		}
@@ -237,7 +250,7 @@ func isZoneTransfer(query []byte) bool {
 }
 
 // transferZone connects local to destination, whose response to query has any number of messages.
-func (s *server) transferZone(local *localConn, destination netip.AddrPort, query []byte) {
+func (s *server) transferZone(local *localConn, destination udp.Address, query []byte) {
 	ctx, cancel := context.WithTimeout(s.ctx, queryTimeout)
 	defer cancel()
 	remote, err := s.tunnel.DialContext(ctx, "tcp", destination.String())

@@ -16,6 +16,7 @@ import (
 	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/transport/udp"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -186,7 +187,7 @@ func TestKeyQueryDisclosesNoOtherDomain(t *testing.T) {
 		{"www.example.co.uk.", dns.TypeA, true}, {"other.co.uk.", dns.TypeA, false}, {"example.org.", dns.TypeA, false},
 	} {
 		query := new(dns.Msg).SetQuestion(test.name, test.recordType).SetEdns0(1232, true)
-		if actual := device.needsOriginalServer(query, netip.MustParseAddr("9.9.9.9")); actual != test.expected {
+		if actual := device.needsOriginalServer(query, udp.Address{IP: netip.MustParseAddr("9.9.9.9")}); actual != test.expected {
 			t.Errorf("the query for %s goes to its own server: %t", test.name, actual)
 		}
 	}

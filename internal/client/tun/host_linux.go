@@ -71,6 +71,7 @@ func ServeHost(ctx context.Context, tunnel Tunnel, options Options, bypass Bypas
 	watcher.Go(func() { maintainSettings(ctx, settings, changes, logger) })
 	close(bypass.lookups.deviceReady)
 	onReady()
+	options.listSearchDomains = listSearchDomains
 	if err := serveDevice(ctx, device, tunnel, options, getHostBufferSizes(), bypass.lookups, redirected); err != nil {
 		return explainBlock(err)
 	}

@@ -2,7 +2,6 @@ package tun
 
 import (
 	"bytes"
-	"hash/maphash"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/miekg/dns"
 
 	"pathfrost.org/pathfrost/internal/transport/lookup"
-	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
 const (
@@ -32,8 +30,8 @@ var hostNamePattern = regexp.MustCompile(`^([a-z0-9][a-z0-9_-]*\.)*[a-z][a-z0-9-
 // cachedAnswer is an answer of the exit. Many hosts have no cache of their own.
 type cachedAnswer struct {
 	lookup.Answer
-	// expiry has no monotonic clock, which stops while some systems sleep.
-	expiry time.Time
+	// The earlier of the two applies: the monotonic clock stops while some systems sleep, and the wall clock can step back.
+	expiry, wallExpiry time.Time
 }
 
 // answerLocally returns nil if query, which is message, needs the exit.
@@ -44,9 +42,9 @@ func (s *server) answerLocally(network string, message *dns.Msg, query []byte) [
 	}
 	answer, isAnswered := s.answerWithPlaceholder(message.Question[0])
 	if !isAnswered {
-		cached, _ := s.answers.Get(strings.ToLower(parsed.GetDestination()))
+		cached, _ := s.answers.Get(lookup.FoldCase(parsed.GetDestination()))
 		answer = cached.Answer
-		if answer.TTL = min(answer.TTL, time.Until(cached.expiry)); answer.TTL <= 0 {
+		if answer.TTL = min(time.Until(cached.expiry), time.Until(cached.wallExpiry)); answer.TTL <= 0 {
 			return nil
 		}
 	}
@@ -54,9 +52,14 @@ func (s *server) answerLocally(network string, message *dns.Msg, query []byte) [
 	return response
 }
 
+// getHostName returns the name of question, with its escapes, in lower case and without its final dot.
+func getHostName(question dns.Question) string {
+	return lookup.FoldCase(strings.TrimSuffix(question.Name, "."))
+}
+
 // answerWithPlaceholder gives a name one IPv4 address, and no other record that has an address.
 func (s *server) answerWithPlaceholder(question dns.Question) (_ lookup.Answer, isAnswered bool) {
-	name := strings.ToLower(strings.TrimSuffix(question.Name, "."))
+	name := getHostName(question)
 	hasAddresses := slices.Contains([]uint16{dns.TypeA, dns.TypeAAAA, dns.TypeHTTPS}, question.Qtype)
 	if !hasAddresses || !s.needsPlaceholder(name) {
 		return lookup.Answer{}, false
@@ -69,26 +72,12 @@ func (s *server) answerWithPlaceholder(question dns.Question) (_ lookup.Answer, 
 }
 
 func (s *server) needsPlaceholder(name string) bool {
-	if s.options.Routes.IsDirect(udp.Address{Name: name}) {
-		return !s.extendsTunneledName(name)
-	}
-	if strings.Contains(name, ".") {
-		s.tunneledNames.Add(maphash.String(s.nameSeed, name), struct{}{})
+	if listedDomain := s.options.Routes.GetList().FindDomain(name); listedDomain != "" {
+		return !s.extendsTunneledName(name) && !s.mayEndInSearchDomain(name, listedDomain)
 	}
 	// A listed range needs a name's real address. Resolvers try names of the local network that do not exist.
 	isLocalName := !strings.Contains(name, ".") || strings.HasSuffix(name, ".local") || strings.HasSuffix(name, ".arpa")
-	return s.options.IsOptimistic && !s.options.Routes.HasPublicRanges() && !isLocalName && hostNamePattern.MatchString(name)
-}
-
-// extendsTunneledName reports whether name is a recent unlisted name followed by a domain. After a failed lookup,
-// resolvers append the network's search domain. If that is listed, a direct lookup would reveal the unlisted name.
-func (s *server) extendsTunneledName(name string) bool {
-	for index, character := range name {
-		if character == '.' && s.tunneledNames.Contains(maphash.String(s.nameSeed, name[:index])) {
-			return true
-		}
-	}
-	return false
+	return s.options.IsOptimistic && !s.options.Routes.HasPublicRanges() && !isLocalName && hostNamePattern.MatchString(name) && !s.mayEndInSearchDomain(name, "")
 }
 
 // cacheResponse takes the exit's response to query.
@@ -104,5 +93,6 @@ func (s *server) cacheResponse(query, response []byte) {
 		return
 	}
 	answer := lookup.Answer{Code: message.Rcode, Records: message.Answer, TTL: min(time.Duration(records[0].Header().Ttl)*time.Second, maxCacheTTL)}
-	s.answers.Add(strings.ToLower(parsed.GetDestination()), cachedAnswer{answer, time.Now().Round(0).Add(answer.TTL)})
+	expiry := time.Now().Add(answer.TTL)
+	s.answers.Add(lookup.FoldCase(parsed.GetDestination()), cachedAnswer{answer, expiry, expiry.Round(0)})
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,6 +102,91 @@ func TestListedSearchDomainMakesNoUnlistedNameDirect(t *testing.T) {
 				t.Errorf("isOptimistic %v: %s has the address %v, expected a placeholder: %v", isOptimistic, name, address, isExpected)
 			}
 		}
+	}
+}
+
+func TestNameBelowASearchDomainNeedsItsOwnEntry(t *testing.T) {
+	domains := parseSearchDomains("nameserver 192.0.2.1\n# search bank.ir\ndomain home.lan\nsearch\tISP.ir. other.test\n")
+	for _, test := range []struct {
+		list, name string
+		isExpected bool
+	}{
+		{".ir", "blocked.test.isp.ir.", false}, {".ir", "blocked.isp.ir.", false}, {"isp.ir", "blocked.test.isp.ir.", false}, {".lan", "blocked.home.lan.", false},
+		{".ir", "isp.ir.", true}, {".ir", "www.bank.ir.", true}, {".ir", "www.myisp.ir.", true},
+		{".ir\nisp.ir", "www.isp.ir.", true}, {"my.isp.ir", "www.my.isp.ir.", true}, {"home.lan", "nas.home.lan.", true},
+		{"", "blocked.test.other.test.", false},
+	} {
+		list, err := direct.ParseList(test.list)
+		require.NoError(t, err)
+		for _, isOptimistic := range []bool{false, true} {
+			device := newSingleSlotServer(t, newExitTunnel(), nil)
+			device.options.Routes.SetList(list)
+			device.options.IsOptimistic, device.options.listSearchDomains = isOptimistic, func() ([]string, error) { return domains, nil }
+			if _, address := lookUpName(t, device, test.name); isPlaceholder(address) != test.isExpected {
+				t.Errorf("%+v, isOptimistic %v: the address is %v", test, isOptimistic, address)
+			}
+			device.options.listSearchDomains = func() ([]string, error) { return nil, syscall.EMFILE }
+			if _, address := lookUpName(t, device, test.name); isPlaceholder(address) {
+				t.Errorf("%+v: a placeholder while the search domains are unknown", test)
+			}
+		}
+	}
+}
+
+func TestCacheFoldsOnlyASCIILetters(t *testing.T) {
+	for _, names := range [][2]string{{`\228\238\236.test.`, `\236\232\240.test.`}, {"ban\u212a.test.", "bank.test."}, {"\u00dc.test.", "\u00fc.test."}} {
+		exit := newExitTunnel()
+		device := newSingleSlotServer(t, exit, nil)
+		for _, name := range slices.Repeat(names[:], 2) {
+			lookUpName(t, device, name)
+		}
+		if exit.lookupCount != len(names) {
+			t.Errorf("%q caused %d lookups, expected one for each name", names, exit.lookupCount)
+		}
+	}
+}
+
+func TestCachedAnswerExpiresByEitherClock(t *testing.T) {
+	for name, stepClock := range map[string]func(*cachedAnswer){
+		"the wall clock steps back":     func(cached *cachedAnswer) { cached.wallExpiry = cached.wallExpiry.Add(time.Hour) },
+		"the monotonic clock is paused": func(cached *cachedAnswer) { cached.expiry = cached.expiry.Add(time.Hour) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			exit := newExitTunnel()
+			device := newSingleSlotServer(t, exit, nil)
+			lookUpName(t, device, "a.test.")
+			key, cached, _ := device.answers.GetOldest()
+			stepClock(&cached)
+			device.answers.Add(key, cached)
+			time.Sleep(exit.answer.TTL)
+			if lookUpName(t, device, "a.test."); exit.lookupCount != 2 {
+				t.Errorf("%s: %d lookups, expected another after the TTL", name, exit.lookupCount)
+			}
+		})
+	}
+}
+
+// dialRecordingTunnel refuses each dial.
+type dialRecordingTunnel struct {
+	*exitTunnel
+	addresses []string
+}
+
+func (t *dialRecordingTunnel) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	t.addresses = append(t.addresses, address)
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestIterativeQueryReachesTheServerBehindAPlaceholder(t *testing.T) {
+	tunnel := &dialRecordingTunnel{exitTunnel: newExitTunnel()}
+	device := newSingleSlotServer(t, tunnel, nil)
+	device.options.IsOptimistic = true
+	_, placeholder := lookUpName(t, device, "ns1.zone.test.")
+	query, err := (&dns.Msg{Question: []dns.Question{{Name: "zone.test.", Qtype: dns.TypeSOA, Qclass: dns.ClassINET}}}).Pack()
+	require.NoError(t, err)
+	device.exchangeDNS("tcp", netip.AddrPortFrom(placeholder, dnsPort), query)
+	if !slices.Equal(tunnel.addresses, []string{"ns1.zone.test:53"}) || tunnel.lookupCount != 0 {
+		t.Errorf("dialed %v and asked the exit %d times, expected only a dial of the named server", tunnel.addresses, tunnel.lookupCount)
 	}
 }
 

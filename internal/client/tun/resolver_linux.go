@@ -1,6 +1,8 @@
 package tun
 
 import (
+	"errors"
+	"io/fs"
 	"net"
 	"net/netip"
 	"os"
@@ -13,6 +15,25 @@ import (
 
 // resolvedConfigPath exists once systemd-resolved has run, and lists the servers behind its stub.
 const resolvedConfigPath, resolvedStub = "/run/systemd/resolve/resolv.conf", "127.0.0.53:53"
+
+// networkManagerConfigPath lists the servers behind NetworkManager's forwarder.
+const networkManagerConfigPath = "/run/NetworkManager/no-stub-resolv.conf"
+
+// listSearchDomains reads the files for each call, as the C library does. It includes the host name's domain, which is that library's default.
+func listSearchDomains() (domains []string, _ error) {
+	for _, path := range []string{"/etc/resolv.conf", resolvedConfigPath, networkManagerConfigPath} {
+		content, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		domains = append(domains, parseSearchDomains(string(content))...)
+	}
+	hostName, err := os.Hostname()
+	if _, domain, hasDomain := strings.Cut(strings.ToLower(hostName), "."); hasDomain {
+		domains = append(domains, domain)
+	}
+	return domains, err
+}
 
 // listNameServers returns the servers for the client's own lookups when the configured one
 // is on loopback: that one, those that the host's network managers list, and the routers.
@@ -27,7 +48,7 @@ func listNameServers(configured netip.AddrPort) (servers []netip.AddrPort) {
 	if configured.String() != resolvedStub {
 		servers = append(servers, configured)
 	}
-	for _, path := range []string{resolvedConfigPath, "/run/NetworkManager/no-stub-resolv.conf"} {
+	for _, path := range []string{resolvedConfigPath, networkManagerConfigPath} {
 		content, _ := os.ReadFile(path) // Most hosts lack one of them.
 		for line := range strings.Lines(string(content)) {
 			if server, isServer := strings.CutPrefix(strings.TrimSpace(line), "nameserver "); isServer {

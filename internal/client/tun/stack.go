@@ -72,6 +72,9 @@ type Options struct {
 	// IsOptimistic saves two round trips, and tells applications of a failure only by a later reset. Every
 	// name gets a placeholder at once, and a handshake with proxy.HTTPSPort completes before the dial.
 	IsOptimistic bool
+
+	// listSearchDomains is nil unless the device takes a Linux host.
+	listSearchDomains func() ([]string, error)
 }
 
 // server is the user-space stack of one device.

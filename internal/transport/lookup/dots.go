@@ -85,3 +85,14 @@ func (s DotSubstitute) SwapDots(record dns.RR) {
 		record.Target = joinLabels(s.swapInLabels(splitLabels(record.Target)))
 	}
 }
+
+// FoldCase lowers only the ASCII letters of name, as name servers do. Every other byte stays.
+func FoldCase(name string) string {
+	lowered := []byte(name)
+	for index, character := range lowered {
+		if 'A' <= character && character <= 'Z' {
+			lowered[index] += 'a' - 'A'
+		}
+	}
+	return string(lowered)
+}
