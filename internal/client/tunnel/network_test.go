@@ -22,6 +22,7 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/insession"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -46,6 +47,8 @@ type testNetwork struct {
 	// isFull refuses every match, and isLinkDown drops every packet.
 	isFull, isLinkDown, hasStandby atomic.Bool
 	endedWaitCount                 atomic.Int32
+	// fronts, if set, opens the standbys.
+	fronts atomic.Pointer[transport.Transport]
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
@@ -129,7 +132,10 @@ func (n *testNetwork) RequestMatch(ctx context.Context, request rendezvous.Reque
 	return testMatch{grant, n, n.selectBridge(request.OwnerHint, nil)}, nil
 }
 
-func (n *testNetwork) OpenStandby(_ context.Context, request standby.Request) (rendezvous.StandbyConn, error) {
+func (n *testNetwork) OpenStandby(ctx context.Context, request standby.Request) (rendezvous.StandbyConn, error) {
+	if fronts := n.fronts.Load(); fronts != nil {
+		return fronts.OpenStandby(ctx, request), nil
+	}
 	if !n.hasStandby.Load() {
 		return nil, standby.ErrUnavailable
 	}

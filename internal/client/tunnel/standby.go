@@ -33,7 +33,7 @@ type clientStandby struct {
 
 // startStandby keeps the session's oldest standby, if it has one, and replaces any other.
 func (m *Manager) startStandby(action policy.OpenStandby) {
-	s, request := m.sessions[action.Session], standby.Request{AvoidedBridges: action.AvoidedOwners, OnChange: m.wake}
+	s, request := m.sessions[action.Session], standby.Request{AvoidedBridges: action.AvoidedOwners, RefusalCutoff: action.RefusalCutoff, OnChange: m.wake}
 	request.HasRelay = s.hasPromptRelay
 	if s.closeStandbys(1); len(s.standbys) > 0 {
 		request.AvoidedFront = s.standbys[0].conn.GetFront()
@@ -89,6 +89,7 @@ func (m *Manager) reportStandbyEnd(s *clientSession, err error) {
 		return
 	}
 	event := policy.StandbyEnded{Session: s.notice.Session, IsBridgeUnreachable: errors.Is(err, standby.ErrBridgeUnreachable)}
+	event.HasFrontFailed = errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost)
 	if refusal, isRefused := errors.AsType[*standby.RefusedError](err); isRefused {
 		event.RetryAfter = refusal.RetryAfter
 	} else if errors.Is(err, standby.ErrUnavailable) {

@@ -27,8 +27,15 @@ var ErrHandshakeRefused = errors.New("the front is overloaded")
 // handshakeBackoff keeps retries and failover from multiplying the handshakes of
 // an overloaded front. The zero value allows a dial.
 type handshakeBackoff struct {
-	refusalCount            int
-	retryTime, nextPassTime time.Time
+	refusalCount                         int
+	refusalTime, retryTime, nextPassTime time.Time
+}
+
+// limitToDeadline allows one further dial just before resumeDeadline, which may be zero.
+func (b *handshakeBackoff) limitToDeadline(resumeDeadline time.Time) {
+	if lastTime := resumeDeadline.Add(-lastParallelDialLeadTime); b.refusalTime.Before(lastTime) && lastTime.Before(b.retryTime) {
+		b.retryTime = lastTime
+	}
 }
 
 // isRefusalAlert recognizes the alert of a server that declines a valid ClientHello.
@@ -56,7 +63,8 @@ func (f *front) dialWithBackoff(ctx context.Context) (*connection, *FrontError) 
 			state = handshakeBackoff{}
 			return conn, err
 		}
-		state.retryTime = time.Now().Add(backoff.Exponential{Initial: minHandshakeBackoff, Limit: maxHandshakeBackoff}.GetDelay(state.refusalCount))
+		state.refusalTime = time.Now()
+		state.retryTime = state.refusalTime.Add(backoff.Exponential{Initial: minHandshakeBackoff, Limit: maxHandshakeBackoff}.GetDelay(state.refusalCount))
 		state.refusalCount++
 	}
 	if time.Now().After(state.nextPassTime) {

@@ -37,6 +37,23 @@ func TestRefusedHandshakesBackOffHoweverOftenCallerRetries(t *testing.T) {
 	}
 }
 
+func TestHandshakeBackoffEndsBeforeTheResumeDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, time.Now())
+		front := network.addFront("a.front.example", "h2")
+		front.isRefusing.Store(true)
+		transport := network.newTransport(NewClient, "")
+		for front.dialCount.Load() < 6 { // The backoff is then at least 15 s.
+			_ = postNonce(t.Context(), transport)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			_ = postNonceWith(t.Context(), transport, signaling.Request{ResumeDeadline: deadline})
+		}
+		expectCount(t, "handshakes", &front.dialCount, 7)
+	})
+}
+
 func TestLatePingKeepsConnectionThatCannotBeReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, time.Now())

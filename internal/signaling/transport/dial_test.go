@@ -21,6 +21,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport/fronttest"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -179,7 +180,7 @@ func TestHelloOmitsTrustAnchorsIfTheyShortenTheChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, time.Now())
 		front := network.addFront(frontName, "h2")
-		untrusted := newCertificate(t, time.Now())
+		untrusted := fronttest.NewCertificate(t, time.Now())
 		front.anchoredCertificate.Store(&untrusted)
 		expectSuccessAfter(t, network.newTransport(NewClient, ""), 0)
 		expectCount(t, "connections", &front.dialCount, 2)

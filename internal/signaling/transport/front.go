@@ -75,6 +75,7 @@ func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*co
 			return f.connections[index], isFresh, nil
 		}
 		if f.pendingDial == nil {
+			f.backoff.limitToDeadline(wait.resumeDeadline)
 			f.pendingDial = &pendingDial{done: make(chan struct{})}
 			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
 			f.pendingDial.stalled, f.pendingDial.markStalled = context.WithCancel(context.Background())

@@ -2,11 +2,8 @@ package transport
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io"
 	"log/slog"
@@ -16,7 +13,6 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -25,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/transport/fronttest"
 )
 
 const (
@@ -102,20 +99,8 @@ func delayEcho(delay time.Duration) http.HandlerFunc {
 	}
 }
 
-// newCertificate returns a self-signed certificate for *.front.example that is
-// valid for 90 days from notBefore.
-func newCertificate(t *testing.T, notBefore time.Time) tls.Certificate {
-	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	template := &x509.Certificate{DNSNames: []string{"*.front.example"}, NotBefore: notBefore, NotAfter: notBefore.AddDate(0, 0, 90)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
-}
-
 func newTestNetwork(t *testing.T, notBefore time.Time) *testNetwork {
-	n := &testNetwork{t: t, certificate: newCertificate(t, notBefore), fronts: map[string]*testFront{}, records: map[string]netip.Addr{}}
+	n := &testNetwork{t: t, certificate: fronttest.NewCertificate(t, notBefore), fronts: map[string]*testFront{}, records: map[string]netip.Addr{}}
 	n.directory.WebRoot, n.directory.IsTestNetwork = n.certificate.Certificate[0], true
 	return n
 }
@@ -170,8 +155,8 @@ func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, er
 	serverEnd, serverWire := net.Pipe()
 	epoch := front.epoch.Load()
 	isAlive := func() bool { return front.epoch.Load() == epoch }
-	go forwardBytes(serverWire, clientWire, n.roundTrip/2, isAlive)
-	go forwardBytes(clientWire, serverWire, n.roundTrip/2, func() bool {
+	go fronttest.ForwardBytes(serverWire, clientWire, n.roundTrip/2, isAlive)
+	go fronttest.ForwardBytes(clientWire, serverWire, n.roundTrip/2, func() bool {
 		time.Sleep(time.Until(time.Unix(0, front.resumeTime.Load())))
 		return isAlive()
 	})
@@ -180,37 +165,6 @@ func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, er
 		return clientEnd, nil
 	case <-front.closed:
 		return nil, errors.Join(net.ErrClosed, clientEnd.Close(), serverEnd.Close())
-	}
-}
-
-// forwardBytes buffers like a socket, so that no write blocks while it holds a mutex.
-func forwardBytes(destination, source net.Conn, delay time.Duration, isAlive func() bool) {
-	type timedChunk struct {
-		data        []byte
-		arrivalTime time.Time
-	}
-	chunks := make(chan timedChunk, 1024)
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		for chunk := range chunks {
-			time.Sleep(time.Until(chunk.arrivalTime))
-			_, _ = destination.Write(chunk.data)
-		}
-	})
-	for {
-		chunk := make([]byte, 4096)
-		size, err := source.Read(chunk)
-		if err != nil {
-			break
-		}
-		if isAlive() {
-			chunks <- timedChunk{chunk[:size], time.Now().Add(delay)}
-		}
-	}
-	close(chunks)
-	writer.Wait()
-	if isAlive() {
-		_ = destination.Close()
 	}
 }
 

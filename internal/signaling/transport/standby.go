@@ -15,7 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
 
-// standbyPenaltyDuration is how long a front without a standby is not asked again, and how long one
+// standbyPenaltyDuration is the hint of a front that says that it has no standby, and how long one
 // whose standby has failed comes after the others.
 const standbyPenaltyDuration = time.Minute
 
@@ -50,15 +50,15 @@ func (h *standbyHistory) getRefusal(owner string) *standbyRefusal {
 }
 
 // getPenalties returns the zero value for a refusal that has ended, and for a failure that no longer counts.
-func (h *standbyHistory) getPenalties(owner string, isPrecaution bool) (refusal standbyRefusal, failureTime time.Time) {
+func (h *standbyHistory) getPenalties(request standby.Request, isPrecaution bool) (refusal standbyRefusal, failureTime time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if last := *h.getRefusal(owner); time.Now().Before(last.endTime) {
+	if last := *h.getRefusal(request.Owner); time.Now().Before(last.endTime) && last.startTime.After(request.RefusalCutoff) {
 		refusal = last
 	} else if isPrecaution && time.Now().Before(h.precautionRefusal.endTime) {
 		refusal = h.precautionRefusal
 	}
-	if time.Since(h.failureTime) < standbyPenaltyDuration && slices.Contains([]string{"", owner}, h.failedOwner) {
+	if time.Since(h.failureTime) < standbyPenaltyDuration && slices.Contains([]string{"", request.Owner}, h.failedOwner) {
 		failureTime = h.failureTime
 	}
 	return refusal, failureTime
@@ -109,8 +109,8 @@ type standbySelector struct {
 	request   standby.Request
 	tried     []*front
 	hasDialed bool
-	// hasFailedFront means that a standby has recently failed at one of the last candidates.
-	hasFailedFront bool
+	// failureTimes has those of the last candidates at which a standby has recently failed.
+	failureTimes map[*front]time.Time
 }
 
 func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error) {
@@ -119,14 +119,14 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 		return nil, err
 	}
 	isUrgent, isUsable := s.request.Owner != "" && !s.request.IsPrecaution(), (*connection).isAvailable
-	if isUrgent && s.hasFailedFront {
+	if isUrgent && len(s.failureTimes) > 0 {
 		// The censor that has blocked one front may have blocked that of an idle connection too.
 		isUsable = func(c *connection) bool {
 			return c.isAvailable() && time.Since(*c.lastUseTime.Load()) < maxUncheckedIdleDuration
 		}
 	}
 	if !candidates[0].hasConnectionThat(isUsable) {
-		s.hasDialed = true
+		s.hasDialed = s.hasDialed || !candidates[0].isConnected()
 		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
 		if err := s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true}); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
@@ -140,15 +140,17 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 
 // limitDials takes the results of listCandidates. Once maxConnectedFronts are connected, those come first, and a
 // Conn dials one further front, or none as a precaution. Otherwise each refusal by an overloaded front would cost all others a handshake.
+// A connected front that has failed does not delay that dial, since its next failure may end the Conn.
 func (s *standbySelector) limitDials(candidates []*front, err error) ([]*front, error) {
 	if len(candidates) == 0 || len(listConnectedFronts(s.transport.getFronts())) < maxConnectedFronts {
 		return candidates, err
 	}
 	isPrecaution := s.request.IsPrecaution()
-	if connected := slices.DeleteFunc(slices.Clone(candidates), func(f *front) bool { return !f.hasConnection() }); len(connected) > 0 {
-		return connected, err
-	} else if !s.hasDialed && !isPrecaution {
+	connected, mayDial := slices.DeleteFunc(slices.Clone(candidates), func(f *front) bool { return !f.hasConnection() }), !s.hasDialed && !isPrecaution
+	if mayDial && (len(connected) == 0 || !s.failureTimes[connected[0]].IsZero()) {
 		return candidates, err
+	} else if len(connected) > 0 {
+		return connected, err
 	}
 	refused, isRefused := errors.AsType[*standby.RefusedError](err)
 	if !isRefused {
@@ -170,17 +172,19 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 		sortBySurgeRefusal(fronts)
 	}
 	var retryTimes []time.Time
-	failureTimes, hasFailure, isPrecaution := map[*front]time.Time{}, false, s.request.IsPrecaution()
+	s.failureTimes = map[*front]time.Time{}
+	hasFailure, isPrecaution := false, s.request.IsPrecaution()
 	for _, target := range fronts {
-		switch refusal, failureTime := target.standby.getPenalties(s.request.Owner, isPrecaution); {
+		switch refusal, failureTime := target.standby.getPenalties(s.request, isPrecaution); {
 		case refusal.isUnavailable:
 		case !refusal.endTime.IsZero():
 			retryTimes = append(retryTimes, refusal.endTime)
 		case slices.Contains(s.tried, target):
 			hasFailure = true
+		case failureTime.IsZero():
+			candidates = append(candidates, target)
 		default:
-			candidates, failureTimes[target] = append(candidates, target), failureTime
-			s.hasFailedFront = s.hasFailedFront || !failureTime.IsZero()
+			candidates, s.failureTimes[target] = append(candidates, target), failureTime
 		}
 	}
 	if isPrecaution {
@@ -192,7 +196,7 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 			candidates = slices.Concat(candidates[index:index+1], candidates[:index], candidates[index+1:])
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *front) int { return failureTimes[a].Compare(failureTimes[b]) })
+	slices.SortStableFunc(candidates, func(a, b *front) int { return s.failureTimes[a].Compare(s.failureTimes[b]) })
 	switch {
 	case hasFailure:
 		return candidates, standby.ErrFrontFailed
@@ -209,6 +213,8 @@ type standbyFront struct {
 	front          *front
 	owner          string
 	lastConnection atomic.Pointer[connection]
+	// hasErrorStatus means that the last request to end got a response with another status than 200.
+	hasErrorStatus atomic.Bool
 }
 
 func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
@@ -227,6 +233,7 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	s.lastConnection.Store(conn)
 	reply, frontError := fetchReply(conn, request.WithContext(ctx), signaling.MaxReplySize)
+	s.hasErrorStatus.Store(frontError != nil && frontError.Stage == StageStatus)
 	if frontError == nil {
 		return reply, nil
 	}
@@ -234,7 +241,7 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, standby.ErrFrontFailed
 	}
 	if status, hasStatus := errors.AsType[StatusError](frontError); hasStatus && !status.isTemporary() {
-		return nil, standby.ErrUnavailable
+		return nil, standby.ErrForeignResponse
 	}
 	return nil, frontError
 }
@@ -254,8 +261,8 @@ func (s *standbyFront) GetRoundTrip() time.Duration { return s.front.transport.G
 func (s *standbyFront) ReportError(err error) {
 	s.front.standby.recordError(s.owner, err)
 	conn, t := s.lastConnection.Load(), s.front.transport
-	isSilent := errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost)
-	if isSilent && conn != nil && conn.http2 != nil {
+	isSilent := errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost) && !errors.Is(err, standby.ErrForeignResponse)
+	if isSilent && !s.hasErrorStatus.Load() && conn != nil && conn.http2 != nil {
 		conn.isPingLate.Store(true)
 		go conn.checkLiveness(t.lifetime, &t.roundTrip)
 	}

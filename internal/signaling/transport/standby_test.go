@@ -88,7 +88,7 @@ func TestStandbySkipsABlockedFrontAndOneWithoutHTTP2(t *testing.T) {
 
 func TestStandbyRemembersRefusalsAndFrontsWithoutOne(t *testing.T) {
 	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
-		first.setHandler(http.NotFound)
+		first.setHandler(serveStandby(standby.StatusUnavailable))
 		second.setHandler(serveStandby(standby.StatusRefused))
 		for _, expectedDelay := range []time.Duration{10 * time.Second, 6 * time.Second} {
 			err := echoDatagram(transport.OpenStandby(t.Context(), standby.Request{}))
@@ -103,6 +103,20 @@ func TestStandbyRemembersRefusalsAndFrontsWithoutOne(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		requireStandbyResult(t, transport, "", 10*time.Millisecond, standby.ErrUnavailable)
 		requireStandbyResult(t, transport, "", 0, standby.ErrUnavailable)
+	})
+}
+
+func TestErrorPagePutsAFrontLastAndDoesNotBanIt(t *testing.T) {
+	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+		first.setHandler(http.NotFound)
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		requestCount := first.requestCount.Load()
+		requireStandbyResult(t, transport, "bridge-1", 10*time.Millisecond, nil)
+		expectCount(t, "requests to the front with the error page", &first.requestCount, requestCount)
+		first.setHandler(serveStandby(standby.StatusOpen))
+		second.setHandler(http.NotFound)
+		requireStandbyResult(t, transport, "", 10*time.Millisecond, nil)
+		expectCount(t, "connections to the first front", &first.dialCount, 1)
 	})
 }
 

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
@@ -85,6 +87,8 @@ type ClosePath struct{ PathID }
 type OpenStandby struct {
 	Session       SessionID
 	AvoidedOwners []string
+	// RefusalCutoff is that of standby.Request.
+	RefusalCutoff time.Time
 }
 
 // CheckStandby asks for a reply from the standby's front. StandbyObservation.IsFrontLate shows a failure.

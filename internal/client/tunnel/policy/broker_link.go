@@ -49,7 +49,7 @@ func (p *Policy) isSlotScarce(m *match) bool { return p.partition.isScarce[m.gra
 // checkBrokers asks before the client releases its last relay, which it could not replace without them, and
 // while the answer could change the number of matches.
 func (p *Policy) checkBrokers() {
-	isDue := p.isUnusedFor(p.config.IdleTimeout, p.config.IdleTimeout)
+	isDue := p.isReleaseDue()
 	if !p.current.notice.LacksBrokerLink {
 		p.partition = ownerPartition{}
 	} else if p.hasSpare() || p.partition.releasesSpare {

@@ -212,7 +212,7 @@ func (s *simulation) advance() {
 		s.advancePath(s.paths[id])
 	}
 	s.advanceTransfer()
-	if s.isAwaitingBrokers && !s.areBrokersDown {
+	if s.isAwaitingBrokers && !s.areBrokersDown && !s.isFrontBlocked {
 		s.isAwaitingBrokers = false
 		isScarce := [nat.ClassCount]bool{nat.PortRestricted: s.slotCount < 0, nat.Open: s.openSlotCount < 0}
 		s.handle(BrokersAnswered{signaling.Scarcity{IsScarce: isScarce, IsComplete: !s.isScarcityIncomplete}})

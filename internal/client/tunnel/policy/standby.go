@@ -20,6 +20,8 @@ const (
 	minCheckInterval = time.Second
 	// A second standby gets minFrontChangeDelay to deliver, doubling with each further one.
 	minFrontChangeDelay = time.Second
+	// Whatever a front's hint, resumeStandbyCount attempts fit in what remains of the resume window, at least minResumeStandbyDelay apart.
+	resumeStandbyCount, minResumeStandbyDelay = 4, time.Second
 	// A standby that lasts for stableStandbyAge clears the count of failures.
 	stableStandbyAge = 30 * time.Second
 	// A transfer is too heavy for the standby once it has had a backlog for bulkBacklog, or has
@@ -67,6 +69,7 @@ func (p *Policy) observeStandby(s *session, observed StandbyObservation) {
 		s.holdStandby(p.now.Add(standbyIdleTimeout))
 	} else if observed.State > PathOpening {
 		s.setSilenceReport(false)
+		p.lacksFronts = false
 	}
 }
 
@@ -79,6 +82,9 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	if ended.state > PathOpening && p.now.Sub(ended.openTime) >= stableStandbyAge {
 		ended.failureCount = 0
 	}
+	if ended.state > PathOpening && !s.hasHealthyPath {
+		event.RetryAfter = 0 // It concerns one front, and the others have not been asked.
+	}
 	maxDelay := maxSignalingDelay
 	if s.hasHealthyPath {
 		maxDelay = maxMatchDelay
@@ -89,6 +95,7 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
 	s.observed.Standby = StandbyObservation{}
 	s.setSilenceReport(event.IsBridgeUnreachable)
+	p.lacksFronts = event.HasFrontFailed
 }
 
 func (p *Policy) closeStandby(s *session) {
@@ -107,13 +114,30 @@ func (p *Policy) needsStandby(s *session) bool {
 	return !p.hasPassed(s.standbyEndTime) || (!p.config.IsMetered && !s.observed.IsThrottled && !p.hasElapsed(s.activeTime, standbyIdleTimeout))
 }
 
-// getStandbyRetryTime ignores a failure from before the loss of the relays, since a front
-// keeps a reserve for sessions that have lost theirs.
-func (s *session) getStandbyRetryTime() time.Time {
-	if !s.hasHealthyPath && s.standby.failureTime.Before(s.relayTime) {
-		return s.relayTime
+// getRefusalCutoff returns the time up to which no refusal or failure of a standby delays the next, or zero. One from before
+// the loss of the relays does not, since a front keeps a reserve for sessions that have lost theirs.
+func (p *Policy) getRefusalCutoff(s *session) time.Time {
+	switch {
+	case s.hasHealthyPath:
+		return time.Time{}
+	case s.isAwaitingResume():
+		return getLaterTime(s.relayTime, p.now.Add(-s.getMaxStandbyDelay()))
 	}
-	return s.standby.failureTime.Add(clampToResumeWindow(s.standby.retryDelay, s.getResumeTimeLeft()))
+	return s.relayTime
+}
+
+// getMaxStandbyDelay applies while s awaits its resume.
+func (s *session) getMaxStandbyDelay() time.Duration {
+	return max(s.observed.ResumeTimeLeft/resumeStandbyCount, minResumeStandbyDelay)
+}
+
+// isStandbyDue applies while s has no standby.
+func (p *Policy) isStandbyDue(s *session) bool {
+	delay := s.standby.retryDelay
+	if s.isAwaitingResume() {
+		delay = min(delay, s.getMaxStandbyDelay())
+	}
+	return s.standby.failureTime.Before(p.getRefusalCutoff(s)) || p.hasElapsed(s.standby.failureTime, delay)
 }
 
 // needsOtherFront reports whether the fault may be at the standby's front: its report of a silent owner is all
@@ -129,7 +153,7 @@ func (p *Policy) updateStandbys() {
 		case !p.needsStandby(s):
 			p.closeStandby(s)
 		case s.standby.state == pathWaiting:
-			if p.hasPassed(s.getStandbyRetryTime()) {
+			if p.isStandbyDue(s) {
 				p.openStandby(s)
 			}
 		case p.needsOtherFront(s):
@@ -142,7 +166,7 @@ func (p *Policy) updateStandbys() {
 
 func (p *Policy) openStandby(s *session) {
 	s.standby.state, s.standby.openTime = max(s.standby.state, PathOpening), p.now
-	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners)})
+	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners), RefusalCutoff: p.getRefusalCutoff(s)})
 }
 
 // checkStandby finds a blocked front while the only relay can still carry the request for a spare.

@@ -94,7 +94,7 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	standby.IsFrontLate = s.now.Sub(cmp.Or(standby.checkTime, s.now)) > lateCheckDelay
 	switch isAnswered := standby.isWorking && duration >= s.roundTrip; {
 	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > resumeWindow):
-		s.endStandby(model, StandbyEnded{Session: id})
+		s.endStandby(model, StandbyEnded{Session: id, HasFrontFailed: !reachesFront})
 	case isAnswered && standby.State == PathOpening && s.front.refusalHint > 0:
 		s.endStandby(model, StandbyEnded{Session: id, RetryAfter: s.front.refusalHint})
 	case isAnswered && standby.isCreating:

@@ -24,6 +24,8 @@ type Request struct {
 	AvoidedBridges []string
 	// AvoidedFront, if set, is the result of another Conn's GetFront. This one does not use that front.
 	AvoidedFront Front
+	// RefusalCutoff ends the hints of all refusals up to that time, so that their fronts are asked again.
+	RefusalCutoff time.Time
 	// HasRelay, if set, reports whether a relay carries the session now. A front with little budget
 	// refuses or ends such a carrier first. It is called without locks, for each request.
 	HasRelay func() bool
@@ -39,7 +41,8 @@ func (r Request) IsPrecaution() bool { return r.HasRelay != nil && r.HasRelay() 
 // Front is the route to one front.
 type Front interface {
 	// Post returns the body of the response. It is called concurrently. Its error is
-	// ErrUnavailable if the response shows that the front has no standby, and ErrFrontFailed if no repetition can help.
+	// ErrUnavailable if the front's connections cannot carry a standby, ErrForeignResponse after a status of 4xx
+	// other than 429, and otherwise ErrFrontFailed if no repetition can help.
 	Post(ctx context.Context, body []byte) ([]byte, error)
 	// GetRoundTrip returns an estimate, or 0.
 	GetRoundTrip() time.Duration

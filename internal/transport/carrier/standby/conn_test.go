@@ -60,8 +60,8 @@ func TestFirstDatagramsGoToTheFirstFrontThatAccepts(t *testing.T) {
 				t.Fatalf("received %q with error %v, expected %d hellos", datagrams, err, expectedCount)
 			}
 		}
-		if err := <-blockPage.reported; !errors.Is(err, ErrUnavailable) || !errors.Is(<-cache.reported, ErrUnavailable) {
-			t.Errorf("a block page or a cached response was not reported as %v", ErrUnavailable)
+		if err := <-blockPage.reported; !errors.Is(err, ErrForeignResponse) || !errors.Is(<-cache.reported, ErrForeignResponse) {
+			t.Errorf("a block page or a cached response was not reported as %v", ErrForeignResponse)
 		}
 		if refused, isRefused := errors.AsType[*RefusedError](<-refusing.reported); !isRefused || refused.RetryAfter != minRetryAfter {
 			t.Errorf("a refusal without a hint was reported as %v", refused)

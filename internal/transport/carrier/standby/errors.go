@@ -18,6 +18,8 @@ var (
 	ErrFrontFailed = errors.New("the standby's front does not respond")
 	// ErrCarrierLost is an ErrFrontFailed from a front that responds, as after its restart.
 	ErrCarrierLost = fmt.Errorf("%w for this carrier", ErrFrontFailed)
+	// ErrForeignResponse is an ErrFrontFailed from a server that sends an error page or a cached response, as a proxy does during a reload.
+	ErrForeignResponse = fmt.Errorf("%w in the standby protocol", ErrFrontFailed)
 )
 
 // These keep a front from making its clients reopen in a loop, or stay away for long.

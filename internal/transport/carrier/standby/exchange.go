@@ -239,7 +239,7 @@ func (e *exchange) postRequest(ctx context.Context, request RequestMessage) (Res
 	}
 	response, err := ParseResponse(body)
 	if err != nil || response.CarrierTag != request.CarrierID.GetTag() {
-		return ResponseMessage{}, ErrUnavailable
+		return ResponseMessage{}, ErrForeignResponse
 	}
 	return response, nil
 }
@@ -279,9 +279,8 @@ func (e *exchange) handleResult(ended result) error {
 // handleFailure counts the requests that one event has cut as one failure. A repetition recovers
 // the datagrams of both directions. It needs a response, which tells a cut request from a dead front.
 func (e *exchange) handleFailure(ended result) error {
-	if errors.Is(ended.err, ErrUnavailable) && !e.isAccepted {
-		return ErrUnavailable
-	} else if errors.Is(ended.err, ErrFrontFailed) {
+	isRejected := errors.Is(ended.err, ErrUnavailable) || errors.Is(ended.err, ErrForeignResponse)
+	if isRejected && !e.isAccepted || !isRejected && errors.Is(ended.err, ErrFrontFailed) {
 		return ended.err
 	}
 	e.repeats = append(e.repeats, ended.request)
