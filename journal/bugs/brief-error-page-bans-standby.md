@@ -9,6 +9,8 @@ A 503 or 429 for the same time cost 3 s.
 
 **Fix.** Such a response is `ErrForeignResponse`, a failure like any other: the front comes last, and the policy's backoff decides on the next attempt. An error status also no longer makes the connection suspect, which cost a handshake for about every fifth attempt during a 502.
 
+That alone left a stall of 12.7 s if a second front was blocked, because the attempt waited for that dial. While another front could be asked again, a session without a relay now waits 2 s for a dial, which then goes on by itself.
+
 **Rejected.** A ban that grows with the age of the fault: it would be a second backoff, in the layer that should have none.
 
 **Cost.** A front that answers 404 for good is asked at the policy's backoff (15 s for a new session, a minute beside a relay), and only if no other front takes the carrier.

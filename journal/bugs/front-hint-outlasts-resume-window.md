@@ -28,4 +28,4 @@ The same mistake was in two more places:
 **Cost.** A session that is about to break asks a spent front 13 times in its last minute, where it asked twice. It makes no further handshake.
 
 **Tests.** `TestHintOfAFrontDoesNotOutlastTheResumeWindow`, `TestLossOfTheLastRelayEndsTheHintOfAFront`, `TestHandshakeBackoffEndsBeforeTheResumeDeadline`.
-`TestRandomFaultsOfFrontsBreakNoStream` runs the real policy, driver, session and transport against up to five fronts with seven kinds of fault. One front recovers within 55 s. It checks that the stream survives, and bounds each front's carriers and handshakes.
+`TestRandomFaultsOfFrontsBreakNoStream` runs the real policy, driver, session and transport against up to five fronts with eight kinds of fault. One front recovers within 55 s. It checks that the stream survives, and bounds each front's carriers and handshakes.

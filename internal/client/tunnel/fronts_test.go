@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/signaling/transport/fronttest"
@@ -35,6 +36,8 @@ const (
 	faultSpent
 	faultUnavailable
 	faultBridgeUnreachable
+	// faultBlocked answers no dial, and closes the open connections.
+	faultBlocked
 	frontFaultCount
 )
 
@@ -50,6 +53,7 @@ type testFront struct {
 	mutex     sync.Mutex
 	fault     frontFault
 	faultTime time.Time
+	wires     []net.Conn
 	// carriers has nil for those that were refused.
 	carriers map[standby.CarrierID]*frontCarrier
 }
@@ -80,8 +84,8 @@ func (n *testNetwork) startFronts(frontCount int) (fronts []*testFront, stop fun
 	}
 	client := transport.NewClient(directory.NewStore(&directory.Link{RootKey: make([]byte, ed25519.PublicKeySize), Bootstrap: listed}, nil, nil), transport.Options{
 		AllowPrivate: true, FindProxy: func(*url.URL) (*url.URL, error) { return nil, nil },
-		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			return frontsByAddress[address].connect()
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return frontsByAddress[address].connect(ctx)
 		},
 	})
 	n.fronts.Store(client)
@@ -94,7 +98,12 @@ func (n *testNetwork) startFronts(frontCount int) (fronts []*testFront, stop fun
 	}
 }
 
-func (f *testFront) connect() (net.Conn, error) {
+func (f *testFront) connect(ctx context.Context) (net.Conn, error) {
+	for delay := time.Second; f.isBlocked(); delay *= 2 { // TCP repeats a SYN at these intervals.
+		if err := backoff.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
 	f.dialCount.Add(1)
 	time.Sleep(roundTrip)
 	clientEnd, clientWire := net.Pipe()
@@ -104,9 +113,18 @@ func (f *testFront) connect() (net.Conn, error) {
 	case <-f.closed:
 		return nil, syscall.ECONNREFUSED
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.wires = append(f.wires, clientWire, serverWire)
 	go fronttest.ForwardBytes(serverWire, clientWire, roundTrip/2, func() bool { return true })
 	go fronttest.ForwardBytes(clientWire, serverWire, roundTrip/2, func() bool { return true })
 	return clientEnd, nil
+}
+
+func (f *testFront) isBlocked() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.fault == faultBlocked
 }
 
 func (f *testFront) Accept() (net.Conn, error) {
@@ -132,6 +150,11 @@ func (f *testFront) setFault(fault frontFault) {
 		}
 	}
 	clear(f.carriers)
+	if fault == faultBlocked {
+		for _, wire := range f.wires {
+			_ = wire.Close()
+		}
+	}
 }
 
 // findOrOpenCarrier returns nil during a fault, and for an unknown carrier.

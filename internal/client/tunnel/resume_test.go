@@ -44,6 +44,7 @@ func runFrontOutage(t *testing.T, faults []frontFault, recoveredIndex int, durat
 func TestBriefErrorPageCostsFewSeconds(t *testing.T) {
 	for _, fault := range []frontFault{faultForbidden, faultBlockPage} {
 		runFrontOutage(t, []frontFault{fault}, 0, 3*time.Second, 4*time.Second)
+		runFrontOutage(t, []frontFault{fault, faultBlocked}, 0, 3*time.Second, 4*time.Second)
 	}
 }
 
@@ -66,9 +67,7 @@ func TestLossOfTheLastRelayEndsTheHintOfAFront(t *testing.T) {
 		fronts[0].setFault(faultSpent)
 		n.manager.RetryNow()
 		stream := n.openStream("bridge-1", 2*time.Second)
-		for fronts[0].openingCount.Load() < 2 { // The first may have been that of a new session.
-			n.runChat(stream, time.Second)
-		}
+		n.runChat(stream, 5*time.Second)
 		fronts[0].setFault(faultNone)
 		n.isFull.Store(true)
 		n.silenceRelays()

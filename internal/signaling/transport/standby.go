@@ -127,8 +127,7 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	}
 	if !candidates[0].hasConnectionThat(isUsable) {
 		s.hasDialed = s.hasDialed || !candidates[0].isConnected()
-		// This dials the fronts in turn, so that a blocked one costs no more than for signaling.
-		if err := s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true}); err != nil {
+		if err := s.connectToAny(ctx, candidates, isUrgent); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
 		}
 	}
@@ -136,6 +135,17 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	s.tried = append(s.tried, selected)
 	s.transport.standbyFront.Store(selected)
 	return &standbyFront{front: selected, owner: s.request.Owner}, nil
+}
+
+// connectToAny dials candidates in turn, so that a blocked one costs no more than for signaling. If they are all blocked,
+// the fronts that have refused or failed must not wait for their timeout. The dials outlive the call.
+func (s *standbySelector) connectToAny(ctx context.Context, candidates []*front, isUrgent bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if isUrgent && len(candidates) < len(s.transport.getFronts()) {
+		defer time.AfterFunc(2*s.transport.roundTrip.getConnectStagger(), cancel).Stop() // A deadline would demote them.
+	}
+	return s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true})
 }
 
 // limitDials takes the results of listCandidates. Once maxConnectedFronts are connected, those come first, and a

@@ -120,13 +120,16 @@ func (p *Policy) getRefusalCutoff(s *session) time.Time {
 	switch {
 	case s.hasHealthyPath:
 		return time.Time{}
-	case s.isAwaitingResume():
+	case s.dependsOnStandby():
 		return getLaterTime(s.relayTime, p.now.Add(-s.getMaxStandbyDelay()))
 	}
 	return s.relayTime
 }
 
-// getMaxStandbyDelay applies while s awaits its resume.
+// dependsOnStandby is isAwaitingResume, and also holds if the first path was lost between a stream's start and its own verification.
+func (s *session) dependsOnStandby() bool { return s.owner != "" && s.hasStreams() && !s.isConnected }
+
+// getMaxStandbyDelay applies while s depends on its standby.
 func (s *session) getMaxStandbyDelay() time.Duration {
 	return max(s.observed.ResumeTimeLeft/resumeStandbyCount, minResumeStandbyDelay)
 }
@@ -134,7 +137,7 @@ func (s *session) getMaxStandbyDelay() time.Duration {
 // isStandbyDue applies while s has no standby.
 func (p *Policy) isStandbyDue(s *session) bool {
 	delay := s.standby.retryDelay
-	if s.isAwaitingResume() {
+	if s.dependsOnStandby() {
 		delay = min(delay, s.getMaxStandbyDelay())
 	}
 	return s.standby.failureTime.Before(p.getRefusalCutoff(s)) || p.hasElapsed(s.standby.failureTime, delay)
