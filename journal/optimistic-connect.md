@@ -54,7 +54,7 @@ The proxy's first request waited for the dial: two round trips, as with `ssh -D`
 |---|---|
 | Always send it, and repeat it | Not built. It breaks the promise that no byte arrives twice |
 | Always send it, and never move that open | Not built. A request during the loss of a bridge would fail, and now it succeeds |
-| **Send `GET` and `HEAD` under `optimistic_connect` and in the protected browser** | Built. Browsers repeat these themselves after a reset |
+| **Send `GET` and `HEAD` under `optimistic_connect` and in the protected browser** | Built, since browsers repeat these themselves after a reset. [Removed](bugs/optimistic-get-executed-twice.md) after one was executed twice |
 
 ## The first datagrams of a flow
 

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,7 @@ var earlySuccesses = map[string]string{
 	"length":     "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok",
 	"chunked":    "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n",
 	"continued":  "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n",
+	"redirect":   "HTTP/1.1 303 See Other\r\nContent-Length: 2\r\n\r\nok",
 	"HTTP/1.0":   "HTTP/1.0 200 OK\r\nConnection: keep-alive\r\nContent-Length: 2\r\n\r\nok",
 }
 
@@ -32,7 +34,9 @@ var earlySuccesses = map[string]string{
 type earlyUpload struct {
 	*httpConnection
 	// responses yields the final response when the application has all of it.
-	responses  chan *http.Response
+	responses chan *http.Response
+	// failures yields the error that prevents that.
+	failures   chan error
 	failStream context.CancelFunc
 	writeDelay time.Duration
 
@@ -48,7 +52,7 @@ func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 // startEarlyUpload has no dial function, so a request for another host panics.
 func startEarlyUpload(t *testing.T, fields string, bodySize int, response string) *earlyUpload {
 	ctx, cancel := context.WithCancel(t.Context())
-	upload := &earlyUpload{responses: make(chan *http.Response, 1), failStream: cancel}
+	upload := &earlyUpload{responses: make(chan *http.Response, 1), failures: make(chan error, 1), failStream: cancel}
 	stream := newBufferedStream(t).scriptedStream
 	stream.ctx, stream.read = ctx, io.MultiReader(strings.NewReader(response), &scriptedStream{read: stream.read}).Read
 	stream.Writer = writerFunc(func(data []byte) (int, error) {
@@ -64,11 +68,14 @@ func startEarlyUpload(t *testing.T, fields string, bodySize int, response string
 	go func() {
 		for reader := bufio.NewReader(upload); ; {
 			response, err := http.ReadResponse(reader, nil)
-			if err != nil {
-				return
+			if err == nil {
+				_, err = io.Copy(io.Discard, response.Body)
+				_ = response.Body.Close()
 			}
-			_, err = io.Copy(io.Discard, response.Body)
-			if _ = response.Body.Close(); err == nil && response.StatusCode >= http.StatusOK {
+			if err != nil {
+				upload.failures <- err
+				return
+			} else if response.StatusCode >= http.StatusOK {
 				upload.responses <- response
 				return
 			}
@@ -112,61 +119,78 @@ func runWithEarlySuccesses(t *testing.T, test func(t *testing.T, response string
 	}
 }
 
-// curl drops its upload, and reports success, once it has a complete response that closes the connection.
+func (u *earlyUpload) requireFailure(t *testing.T, expected error) {
+	t.Helper()
+	select {
+	case <-u.responses:
+		t.Fatal("the application has a complete response to a cut upload")
+	case err := <-u.failures:
+		if !errors.Is(err, expected) {
+			t.Fatalf("the response ended in %v, expected %v", err, expected)
+		}
+	}
+}
+
+// Applications drop their upload, and report success, once they have a complete response that closes the connection.
 func TestEarlySuccessEndsAfterASlowUpload(t *testing.T) {
-	for fields, pause := range map[string]time.Duration{
-		"":                                 uploadIdleTimeout - 1,
-		"Connection: close\r\n":            uploadIdleTimeout - 1,
-		"Expect: 100-continue\r\n":         uploadIdleTimeout - 1,
-		"User-Agent: curl/8.5.0\r\n":       time.Hour,
-		"Proxy-Connection: Keep-Alive\r\n": time.Hour,
-	} {
+	for _, fields := range []string{"", "Connection: close\r\n", "Expect: 100-continue\r\n"} {
 		runWithEarlySuccesses(t, func(t *testing.T, response string) {
 			upload := startEarlyUpload(t, fields, 3*len(capturedRequest), response)
 			for range 3 {
-				time.Sleep(pause)
+				time.Sleep(uploadStallTimeout - 1)
 				upload.requireResponseCount(t, 0)
 				upload.sendText(t, capturedRequest)
 			}
 			upload.requireResponseCount(t, 1)
 			upload.requireOriginBody(t, strings.Repeat(capturedRequest, 3))
+			if (<-upload.responses).Close {
+				t.Error("the proxy added a close")
+			}
 		})
 	}
 }
 
-func TestBlockedUploadIsNotIdle(t *testing.T) {
-	runWithEarlySuccesses(t, func(t *testing.T, response string) {
-		upload := startEarlyUpload(t, "", 2, response)
-		upload.writeDelay = 10 * uploadIdleTimeout
-		upload.sendText(t, "a")
-		time.Sleep(11*uploadIdleTimeout - 1)
-		upload.requireResponseCount(t, 0)
-		upload.sendText(t, "b")
-		<-upload.responses
-		upload.requireOriginBody(t, "ab")
-	})
+// A complete response would let the application abandon its body, and send another host's request in its place.
+func TestEarlySuccessFailsWhenTheUploadStalls(t *testing.T) {
+	for _, writeDelay := range []time.Duration{0, 2 * uploadStallTimeout} {
+		runWithEarlySuccesses(t, func(t *testing.T, response string) {
+			upload := startEarlyUpload(t, "", 2, response)
+			upload.writeDelay = writeDelay
+			upload.sendText(t, "x")
+			upload.requireFailure(t, errUploadStalled)
+			time.Sleep(writeDelay)
+		})
+	}
 }
 
-// The application may then abandon its body or finish it. The close keeps its next request off this connection.
-func TestApplicationThatAwaitsAnEarlySuccessGetsItWithAClose(t *testing.T) {
+func TestEarlySuccessFailsWhenTheStreamFails(t *testing.T) {
 	runWithEarlySuccesses(t, func(t *testing.T, response string) {
-		upload := startEarlyUpload(t, "", 1+len(capturedRequest), response)
-		upload.sendText(t, "x")
-		time.Sleep(uploadIdleTimeout)
-		upload.requireResponseCount(t, 1)
-		if !(<-upload.responses).Close {
-			t.Error("the response lets the application reuse a connection whose body is incomplete")
-		}
-		upload.sendText(t, capturedRequest+"POST http://other/ HTTP/1.1\r\nCookie: secret\r\n\r\n")
-		upload.requireOriginBody(t, "x"+capturedRequest)
-	})
-}
-
-func TestEarlySuccessEndsWhenTheStreamFails(t *testing.T) {
-	runWithEarlySuccesses(t, func(t *testing.T, response string) {
-		upload := startEarlyUpload(t, "User-Agent: curl/8.5.0\r\n", 1, response)
+		upload := startEarlyUpload(t, "", 1, response)
 		upload.failStream()
-		upload.requireResponseCount(t, 1)
+		upload.requireFailure(t, errUploadFailed)
+	})
+}
+
+func TestEarlySuccessFailsAtAFINInsideTheBody(t *testing.T) {
+	runWithEarlySuccesses(t, func(t *testing.T, response string) {
+		upload := startEarlyUpload(t, "", 1, response)
+		_ = upload.CloseWrite()
+		upload.requireFailure(t, errUploadFailed)
+	})
+}
+
+func TestRequestAfterAnEarlySuccessWithoutCloseIsForwarded(t *testing.T) {
+	runWithEarlySuccesses(t, func(t *testing.T, response string) {
+		upload := startEarlyUpload(t, "Connection: close\r\n", 1, response)
+		next := newBufferedStream(t)
+		upload.dial = func(context.Context, string) (Stream, error) { return next, nil }
+		upload.sendText(t, "x"+plainRequest)
+		time.Sleep(time.Second)
+		upload.requireOriginBody(t, "x")
+		require.NoError(t, next.Drain(t.Context()))
+		if !strings.HasPrefix(next.delivered, "GET / ") {
+			t.Errorf("a new stream received %q, expected the next request", next.delivered)
+		}
 	})
 }
 
@@ -196,7 +220,7 @@ func TestFullDuplexRequestIsNotDelayed(t *testing.T) {
 				}
 			}
 			head := "HTTP/1.1 200 OK\r\n" + framing + "\r\n"
-			echoPart(head+"\r\n", head+"Connection: close\r\n\r\n")
+			echoPart(head+"\r\n", head+"\r\n")
 			for _, part := range parts {
 				_, err := io.WriteString(c, part)
 				require.NoError(t, err)

@@ -26,9 +26,6 @@ const (
 // HelloDialFunc is a DialFunc that writes hello, which may be empty, without waiting for the dial.
 type HelloDialFunc func(ctx context.Context, destination string, hello []byte) (Stream, error)
 
-// requestDialFunc is a DialFunc for the destination of parsed.
-type requestDialFunc func(ctx context.Context, parsed *request) (Stream, error)
-
 // getHelloSize returns the size of the TLS handshake record that starts with prefix. It is 0 for
 // other data, and above MaxHelloSize.
 func getHelloSize(prefix []byte) int {
@@ -55,17 +52,6 @@ func (t Tunnel) DialWithPayload(ctx context.Context, destination string, payload
 	return stream, err
 }
 
-// dialRequest dials the destination of parsed. If t has DialWithHello, a repeatable plain HTTP request goes with the dial.
-func (t Tunnel) dialRequest(ctx context.Context, parsed *request) (Stream, error) {
-	if head := parsed.head; t.DialWithHello != nil && head != nil && head.isRepeatable() {
-		if text := head.formatForwarded(); len(text) <= MaxHelloSize {
-			head.wasSentWithDial = true
-			return t.DialWithHello(ctx, parsed.destination, text)
-		}
-	}
-	return t.Dial(ctx, parsed.destination)
-}
-
 // ReadHello consumes and returns the first TLS record of conn from reader, which buffers conn. It consumes nothing
 // if that is late, incomplete or above MaxHelloSize, or is no handshake. Only a handshake may be sent before the dial
 // has succeeded: a dial that moves to another bridge repeats it, which TLS tolerates and other protocols may not.
@@ -89,11 +75,11 @@ func ReadHello(conn net.Conn, reader *bufio.Reader) ([]byte, error) {
 
 // confirmBeforeDial sends the success reply of parsed, and returns a dial that carries the application's hello.
 // It leaves parsed without any reply, so that a failed dial is a reset.
-func confirmBeforeDial(socket *net.TCPConn, in *input, parsed *request, dial HelloDialFunc) (requestDialFunc, error) {
+func confirmBeforeDial(socket *net.TCPConn, in *input, parsed *request, dial HelloDialFunc) (DialFunc, error) {
 	if _, err := socket.Write(parsed.successReply); err != nil {
 		return nil, err
 	}
 	parsed.successReply, parsed.replyPrefix, parsed.formatFailure = nil, nil, nil
 	hello, err := ReadHello(socket, in.Reader)
-	return func(ctx context.Context, _ *request) (Stream, error) { return dial(ctx, parsed.destination, hello) }, err
+	return func(ctx context.Context, destination string) (Stream, error) { return dial(ctx, destination, hello) }, err
 }

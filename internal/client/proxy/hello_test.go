@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
-	"net/http"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -77,38 +75,22 @@ func TestFailedDialResetsOnlyAConnectionThatWasConfirmed(t *testing.T) {
 	}
 }
 
-func TestOnlyARepeatableRequestGoesWithItsDial(t *testing.T) {
-	origin := startOrigin(t, func(socket *net.TCPConn) {
-		for reader := bufio.NewReader(socket); ; {
-			request, err := http.ReadRequest(reader)
-			if err != nil {
-				return
-			}
-			_, _ = io.Copy(io.Discard, request.Body)
-			_, _ = io.WriteString(socket, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n"+request.URL.Path)
-		}
+// A dial that moves to another session repeats its hello.
+func TestPlainHTTPRequestNeverGoesWithItsDial(t *testing.T) {
+	origin, inputs := startRecordingOrigin(t, emptyResponse)
+	address := startProxyWithTunnel(t, Tunnel{
+		Dial: func(context.Context, string) (Stream, error) {
+			socket, err := net.DialTCP("tcp", nil, origin.(*net.TCPAddr))
+			return socketStream{socket}, err
+		},
+		DialWithHello: func(_ context.Context, _ string, hello []byte) (Stream, error) {
+			return nil, fmt.Errorf("the dial carried %q", hello)
+		},
 	})
-	helloLines := make(chan string, 10)
-	dial := func(_ context.Context, _ string, hello []byte) (Stream, error) {
-		line, _, _ := strings.Cut(string(hello), "\r\n")
-		helloLines <- line
-		socket, err := net.DialTCP("tcp", nil, origin.(*net.TCPAddr))
-		if err == nil {
-			_, err = socket.Write(hello)
-		}
-		return socketStream{socket}, err
+	if received, err := exchangeBytes(t, address, "GET http://h:443/ HTTP/1.1\r\n\r\n"); err != nil || received != emptyResponse {
+		t.Fatalf("received %q, error %v, expected the origin's response", received, err)
 	}
-	address := startProxyWithTunnel(t, Tunnel{DialWithHello: dial, Dial: func(ctx context.Context, destination string) (Stream, error) { return dial(ctx, destination, nil) }})
-	received, err := exchangeBytes(t, address, "GET http://a.test/1 HTTP/1.1\r\n\r\nGET http://a.test/2 HTTP/1.1\r\n\r\n"+
-		"POST http://b.test/3 HTTP/1.1\r\nContent-Length: 0\r\n\r\nGET http://c.test/4 HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"+
-		"GET http://d.test/5 HTTP/1.1\r\nCookie: "+strings.Repeat("x", MaxHelloSize)+"\r\n\r\nGET http://e.test/6 HTTP/1.1\r\n\r\n")
-	require.NoError(t, err)
-	if paths := regexp.MustCompile(`\n/\d`).FindAllString(received, -1); strings.Join(paths, "") != "\n/1\n/2\n/3\n/4\n/5\n/6" {
-		t.Errorf("the responses are for %q, expected one for each request", paths)
-	}
-	for index, expected := range []string{"GET /1 HTTP/1.1", "", "", "", "GET /6 HTTP/1.1"} {
-		if line := <-helloLines; line != expected {
-			t.Errorf("dial %d carried %q, expected %q", index, line, expected)
-		}
+	if input := <-inputs; strings.Count(input, "GET") != 1 {
+		t.Errorf("the origin received %q, expected one request", input)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -115,7 +116,6 @@ func TestResponseReachesTheApplication(t *testing.T) {
 		"proxy challenge": {"HTTP/1.1 407 A\r\nProxy-Authenticate: Basic\r\nContent-Length: 0\r\n\r\n", "HTTP/1.1 407 A\r\nContent-Length: 0\r\n\r\n"},
 		"SHOUTcast":       {"ICY 200 OK\r\nicy-br: 64\r\n\r\naudio", "HTTP/1.0 200 OK\r\nicy-br: 64\r\nConnection: close\r\n\r\naudio"},
 		"not HTTP":        {"SSH-2.0\r\n", "HTTP/1.1 502"},
-		"cut head":        {status + "A: 1", "HTTP/1.1 502"},
 	} {
 		if received, err := exchangeBytes(t, startProxyToResponse(t, test.response), plainRequest); err != nil || !strings.HasPrefix(received, test.expectedPrefix) {
 			t.Errorf("%s: received %q, error %v, expected %q", name, received, err, test.expectedPrefix)
@@ -200,7 +200,7 @@ func startScriptedConnection(t *testing.T, request string, stream Stream, dial D
 	in := newInput(strings.NewReader(request))
 	first, err := readHTTPRequest(in)
 	require.NoError(t, err)
-	c := startHTTPConnection(first, stream, in, 0, Tunnel{Dial: dial}.dialRequest)
+	c := startHTTPConnection(first, stream, in, 0, dial)
 	t.Cleanup(func() { c.Reset(session.CodeAborted) })
 	return c
 }
@@ -262,4 +262,30 @@ func TestWebPageGetsNoResponseToAnOversizedHead(t *testing.T) {
 	if received, _ := exchangeBytes(t, address, "GET /"+strings.Repeat("a", maxHeadSize)+" HTTP/1.1\r\n\r\n"); received != "" {
 		t.Errorf("received %q, expected no response", received)
 	}
+}
+
+func TestCutResponseHeadEndsInStatus502AndAReset(t *testing.T) {
+	received, err := exchangeBytes(t, startProxyToResponse(t, "HTTP/1.1 200 OK\r\nA: 1"), plainRequest)
+	if received != lostResponseReply || !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("received %q and error %v, expected status 502 and ECONNRESET", received, err)
+	}
+}
+
+func TestUpgradeAfterAChunkedBodyCarriesMoreThanAHead(t *testing.T) {
+	const fields = "Connection: upgrade\r\nUpgrade: test\r\n"
+	origin, inputs := startRecordingOrigin(t, "HTTP/1.1 101 Switching\r\n"+fields+"\r\n")
+	address, _ := startProxyToOrigin(t, origin)
+	payload := strings.Repeat("x", 4*maxHeadSize)
+	_, err := exchangeBytes(t, address, "POST http://h/ HTTP/1.1\r\n"+fields+"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"+payload)
+	if input := <-inputs; err != nil || !strings.HasSuffix(input, payload) {
+		t.Errorf("the origin received %d bytes, error %v, expected over %d", len(input), err, len(payload))
+	}
+}
+
+func TestBodyThatTheOriginAskedForIsForwardedAfterARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := startEarlyUpload(t, "Expect: 100-continue\r\n", 4, continueResponse+"HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n")
+		upload.sendText(t, "body")
+		upload.requireOriginBody(t, "body")
+	})
 }

@@ -15,6 +15,11 @@ import (
 // just after a response, which is also when such an origin closes.
 const idleCloseDelay = time.Second
 
+// lostResponseReply follows errResponseLost. Its bytes keep the application from repeating the request. It has
+// no length and ends in a reset, so that it is also an error for a program that ignores the status.
+const lostResponseReply = "HTTP/1.1 502 Bad Gateway\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n" +
+	"the connection to the origin failed during the request, which may have been executed\n"
+
 // closedWhileIdle is the pendingCount of an origin that closed with no request unanswered.
 const closedWhileIdle = -1
 
@@ -23,6 +28,8 @@ const closedWhileIdle = -1
 type originConnection struct {
 	stream Stream
 	output *io.PipeWriter
+	// isRedialed is set if stream is new, but the application's connection is not.
+	isRedialed bool
 	// watchStream is that of the httpConnection.
 	watchStream func(Stream)
 	// done is closed when run has returned.
@@ -39,9 +46,9 @@ type originConnection struct {
 	isEnded atomic.Bool
 }
 
-func (c *httpConnection) newOrigin(stream Stream) *originConnection {
+func (c *httpConnection) newOrigin(stream Stream, isRedialed bool) *originConnection {
 	o := &originConnection{
-		stream: stream, output: c.responseWriter, watchStream: c.watchStream, isReadClosed: &c.isReadClosed,
+		stream: stream, output: c.responseWriter, isRedialed: isRedialed, watchStream: c.watchStream, isReadClosed: &c.isReadClosed,
 		pending: make(chan *exchange, maxPipelinedRequests), done: make(chan struct{}), requestsDone: c.requestsDone,
 	}
 	// Only run can tell whether the origin was idle at a failure, but it blocks if the application does not read.
@@ -55,9 +62,13 @@ func (c *httpConnection) newOrigin(stream Stream) *originConnection {
 
 // waitForNextRequest gives the application idleCloseDelay to cause a release, if it still can.
 func (o *originConnection) waitForNextRequest() {
-	if o.isEnded.Load() {
-		return
+	if !o.isEnded.Load() {
+		o.waitForApplication()
 	}
+}
+
+// waitForApplication returns after idleCloseDelay, or when the application's input has ended.
+func (o *originConnection) waitForApplication() {
 	select {
 	case <-time.After(idleCloseDelay):
 	case <-o.requestsDone:
@@ -140,15 +151,24 @@ func (o *originConnection) run() {
 			err = current.copyLastBody()
 		}
 	}
+	if errors.Is(err, errUploadStalled) {
+		o.stream.Reset(session.CodeAborted) // A blocked write would delay the application's reset.
+	}
+	if errors.Is(err, errResponseLost) {
+		_, _ = io.WriteString(o.output, lostResponseReply)
+		o.waitForApplication() // On Windows a reset discards unread bytes.
+	}
 	_ = o.output.CloseWithError(err)
 }
 
 // forwardResponses returns at the end of the stream, or after the head of the
 // connection's last response, whose exchange it returns.
 func (o *originConnection) forwardResponses(responses *input) (*exchange, error) {
-	for {
+	for isFirst := true; ; isFirst = false {
 		responses.source.N = maxHeadSize
-		if err := skipEmptyLines(responses.Reader); errors.Is(err, io.EOF) {
+		if err := skipEmptyLines(responses.Reader); err != nil && isFirst && o.isRedialed {
+			return <-o.pending, errors.Join(errResponseLost, err)
+		} else if errors.Is(err, io.EOF) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

@@ -54,7 +54,7 @@ type DialFunc func(ctx context.Context, destination string) (Stream, error)
 type Tunnel struct {
 	Dial DialFunc
 	// DialWithHello, if set, replaces Dial for SOCKS and CONNECT requests to HTTPSPort. They are confirmed at
-	// once, which saves a round trip, and a failed dial resets them. It also carries a plain HTTP GET or HEAD.
+	// once, which saves a round trip, and a failed dial resets them.
 	DialWithHello HelloDialFunc
 	// ListenPacket opens a UDP flow, which takes udp.Address values. Its errors are those of Dial.
 	ListenPacket func(ctx context.Context) (net.PacketConn, error)
@@ -175,7 +175,7 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, read func(*input,
 		return
 	}
 
-	dial := tunnel.dialRequest
+	dial := tunnel.Dial
 	if tunnel.DialWithHello != nil && parsed.head == nil && strings.HasSuffix(parsed.destination, ":"+strconv.Itoa(HTTPSPort)) {
 		if dial, err = confirmBeforeDial(socket, in, parsed, tunnel.DialWithHello); err != nil {
 			return
@@ -183,7 +183,7 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, read func(*input,
 	}
 	var stream Stream
 	sentCount, err := dialWhileConnected(ctx, socket, in, parsed, func(ctx context.Context) (abort func(), err error) {
-		stream, err = dial(ctx, parsed)
+		stream, err = dial(ctx, parsed.destination)
 		return func() { stream.Reset(session.CodeAborted) }, err
 	})
 	if err != nil {
@@ -193,7 +193,7 @@ func serveConnection(ctx context.Context, socket *net.TCPConn, read func(*input,
 		return
 	}
 	if parsed.head != nil {
-		stream = startHTTPConnection(parsed, stream, in, sentCount, tunnel.dialRequest)
+		stream = startHTTPConnection(parsed, stream, in, sentCount, tunnel.Dial)
 	} else {
 		err = startTunnel(socket, stream, parsed.successReply[sentCount:], in)
 	}
