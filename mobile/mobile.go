@@ -149,6 +149,7 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	t.workers.Go(func() {
 		var reporter sync.WaitGroup
 		reporter.Go(func() { t.reportChanges(t.ctx, application) })
+		reporter.Go(func() { t.routes.Run(t.ctx) })
 		err := tun.Serve(t.ctx, device, t.client, options)
 		t.stop()
 		reporter.Wait()

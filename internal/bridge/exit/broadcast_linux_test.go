@@ -4,6 +4,7 @@ import (
 	"net"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -14,8 +15,8 @@ func TestFlowSendsNoBroadcast(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	f, unicastPeer := startFlow(t, newLoopbackExit(), true), listenUDP(t)
-	if outcome := f.send(listener.LocalAddr().String(), "request"); outcome != OutcomeUnreachable {
-		t.Errorf("the outcome of a broadcast is %s, expected %s", outcome, OutcomeUnreachable)
+	if outcome := f.send(listener.LocalAddr().String(), "request"); outcome != egress.OutcomeUnreachable {
+		t.Errorf("the outcome of a broadcast is %s, expected %s", outcome, egress.OutcomeUnreachable)
 	}
 	f.exchange(unicastPeer, unicastPeer.LocalAddr().String())
 }

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
@@ -22,7 +23,7 @@ const (
 	// canaryTimeout covers two SYN retransmissions. A check fails after canaryAttempts of them.
 	canaryTimeout  = 4 * time.Second
 	canaryAttempts = 2
-	// maxCanaries keeps the last one within canaryTimeout, at one per attemptDelay.
+	// maxCanaries keeps the last one within canaryTimeout, at one per egress.AttemptDelay.
 	maxCanaries = 8
 )
 
@@ -109,7 +110,7 @@ func (e *Exit) dialAnyCanary(ctx context.Context, from *source, canaries []strin
 	var dials sync.WaitGroup
 	for index, canary := range canaries {
 		dials.Go(func() {
-			results[index] = backoff.Sleep(ctx, time.Duration(index)*attemptDelay)
+			results[index] = backoff.Sleep(ctx, time.Duration(index)*egress.AttemptDelay)
 			if results[index] == nil {
 				results[index] = e.dialCanary(ctx, from, canary)
 			}
@@ -122,7 +123,7 @@ func (e *Exit) dialAnyCanary(ctx context.Context, from *source, canaries []strin
 	if slices.Contains(results, nil) {
 		return nil
 	}
-	if slices.ContainsFunc(results, isResourceError) {
+	if slices.ContainsFunc(results, egress.IsResourceError) {
 		return ErrResourceLimit
 	}
 	if slices.ContainsFunc(results, func(err error) bool { return !errors.Is(err, errNoSourceAddress) }) {
@@ -138,19 +139,19 @@ func (e *Exit) dialCanary(ctx context.Context, from *source, canary string) erro
 	if err != nil {
 		return err
 	}
-	list := targetList{port: address.Port, isUsable: func(target netip.AddrPort) bool { return from.canReach(target.Addr()) }}
+	list := egress.TargetList{Port: address.Port, IsUsable: func(target netip.AddrPort) bool { return from.canReach(target.Addr()) }}
 	if address.Name == "" {
-		list.addAddresses([]netip.Addr{address.IP})
+		list.AddAddresses([]netip.Addr{address.IP})
 	} else {
 		domain, _ := normalizeDomain(address.Name)
-		if _, err := list.addDomain(ctx, domain, e.resolveType, e.canRouteTo); err != nil {
+		if _, err := list.AddDomain(ctx, domain, e.resolveType, e.canRouteTo); err != nil {
 			return err
 		}
 	}
-	if len(list.targets) == 0 {
+	if len(list.Targets) == 0 {
 		return errNoSourceAddress
 	}
-	socket, _, err := raceTargets(ctx, list, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+	socket, _, err := egress.RaceTargets(ctx, list, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
 		socket, err := e.connect(ctx, from.address, target)
 		// The kernel reports the same error for an address or an IP version that the host lacks.
 		if errors.Is(err, syscall.EADDRNOTAVAIL) && e.canRouteFrom(from, target.Addr()) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 func TestDialUsesTheSlowerAnswer(t *testing.T) {
@@ -27,7 +29,7 @@ func TestDialUsesTheSlowerAnswer(t *testing.T) {
 		{"IPv4 is denied", []string{"10.0.0.1", workingIPv6}, dns.TypeAAAA, nil, answerDelay},
 		{"IPv4 is unreachable", []string{"198.18.0.2", workingIPv6}, dns.TypeAAAA, syscall.EHOSTUNREACH, answerDelay},
 		{"IPv4 times out", []string{"198.18.0.2", workingIPv6}, dns.TypeAAAA, nil, answerDelay},
-		{"two IPv4 addresses time out", []string{"198.18.0.2", "198.18.0.3", workingIPv6}, dns.TypeAAAA, nil, resolutionDelay + attemptTimeout},
+		{"two IPv4 addresses time out", []string{"198.18.0.2", "198.18.0.3", workingIPv6}, dns.TypeAAAA, nil, egress.ResolutionDelay + egress.AttemptTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			exit := New(Config{IsTestNetwork: true, Connect: func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
@@ -39,11 +41,11 @@ func TestDialUsesTheSlowerAnswer(t *testing.T) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}})
-			exit.names.resolve = func(_ context.Context, _ string, recordType uint16) resolution {
+			exit.names.resolve = func(_ context.Context, _ string, recordType uint16) egress.Resolution {
 				if recordType == test.slowType {
 					time.Sleep(answerDelay)
 				}
-				return resolution{addresses: filterAddresses(parseAddresses(test.addresses...), recordType)}
+				return egress.Resolution{Addresses: egress.FilterAddresses(parseAddresses(test.addresses...), recordType)}
 			}
 			startTime := time.Now()
 			if _, err := exit.Dial(t.Context(), 0, "site.test:80"); err != nil || time.Since(startTime) > test.maxDuration {

@@ -6,13 +6,11 @@ package exit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"hash/maphash"
 	"net"
 	"net/netip"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 // dialTimeout bounds resolving and connecting together. It covers four SYN
@@ -28,15 +27,9 @@ const dialTimeout = 20 * time.Second
 
 // The errors of Exit.Dial.
 var (
-	ErrDenied       = errors.New("the exit policy denies the destination")
-	ErrNameNotFound = errors.New("the destination's name does not resolve")
-	ErrRefused      = errors.New("the destination refused the connection")
-	ErrUnreachable  = errors.New("the destination is unreachable")
-	ErrTimeout      = errors.New("the destination did not answer in time")
-	// ErrPortsExhausted means that the exit needs more addresses for this destination.
-	ErrPortsExhausted = errors.New("no exit address has a free source port for the destination")
-	// ErrResourceLimit means that the host is short of descriptors, memory or UDP ports.
-	ErrResourceLimit = errors.New("the exit cannot open another socket")
+	ErrDenied, ErrNameNotFound, ErrRefused = egress.ErrDenied, egress.ErrNameNotFound, egress.ErrRefused
+	ErrUnreachable, ErrTimeout             = egress.ErrUnreachable, egress.ErrTimeout
+	ErrPortsExhausted, ErrResourceLimit    = egress.ErrPortsExhausted, egress.ErrResourceLimit
 )
 
 // Config configures an Exit. The zero value dials public addresses directly.
@@ -65,7 +58,7 @@ type Config struct {
 type Exit struct {
 	config      Config
 	policy      atomic.Pointer[policy]
-	nameServers nameServers
+	nameServers egress.NameServers
 	names       *nameCache
 	ports       *portBudget
 	// answeredDomains holds the name that each address last answered, so that the deny list
@@ -118,7 +111,7 @@ func New(config Config) *Exit {
 	exit := &Exit{
 		config: config, sources: newSources(config.SourceAddresses), seed: maphash.MakeSeed(), floodGuard: newFloodGuard(), connections: map[*Connection]struct{}{},
 	}
-	exit.nameServers.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	exit.nameServers.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		exit.hasQueried.Store(true)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
@@ -169,16 +162,16 @@ func (e *Exit) Dial(ctx context.Context, session SessionKey, destination string)
 	if err != nil {
 		return nil, err
 	}
-	if !e.policy.Load().allowsTCPPort(resolved.port) {
+	if !e.policy.Load().allowsTCPPort(resolved.Port) {
 		return nil, ErrDenied
 	}
-	socket, target, err := raceTargets(ctx, resolved.targetList, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+	socket, target, err := egress.RaceTargets(ctx, resolved.TargetList, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
 		return e.connectFromPool(ctx, session, target)
 	})
 	if err != nil {
-		return nil, classifyError(cmp.Or(context.Cause(ctx), err))
+		return nil, egress.ClassifyError(cmp.Or(context.Cause(ctx), err))
 	}
-	connection := &Connection{Socket: socket, exit: e, domain: resolved.domain, target: target, handleDenial: func() {}}
+	connection := &Connection{Socket: socket, exit: e, domain: resolved.Domain, target: target, handleDenial: func() {}}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// The policy may have changed during the dial.
@@ -190,69 +183,36 @@ func (e *Exit) Dial(ctx context.Context, session SessionKey, destination string)
 	return connection, nil
 }
 
-// resolvedDestination holds the addresses of a destination that the policy allows.
-type resolvedDestination struct {
-	targetList
-	domain string
-	expiry time.Time
-}
-
 // resolveTargets returns at least one target, or one of this package's errors.
-func (e *Exit) resolveTargets(ctx context.Context, session SessionKey, destination string) (resolvedDestination, error) {
+func (e *Exit) resolveTargets(ctx context.Context, session SessionKey, destination string) (egress.Destination, error) {
 	host, portText, splitErr := net.SplitHostPort(destination)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if splitErr != nil || portErr != nil {
-		return resolvedDestination{}, ErrNameNotFound
+		return egress.Destination{}, ErrNameNotFound
 	}
-	var resolved resolvedDestination
+	var resolved egress.Destination
 	literal, literalErr := netip.ParseAddr(host)
 	if literalErr == nil {
-		resolved.domain, _ = e.answeredDomains.Get(sessionAddress{session, literal.Unmap()})
+		resolved.Domain, _ = e.answeredDomains.Get(sessionAddress{session, literal.Unmap()})
 	} else {
 		var isValid bool
-		if resolved.domain, isValid = normalizeDomain(host); !isValid {
-			return resolvedDestination{}, ErrNameNotFound
+		if resolved.Domain, isValid = normalizeDomain(host); !isValid {
+			return egress.Destination{}, ErrNameNotFound
 		}
 	}
-	if !e.policy.Load().allowsName(resolved.domain, uint16(port)) {
-		return resolvedDestination{}, ErrDenied
+	if !e.policy.Load().allowsName(resolved.Domain, uint16(port)) {
+		return egress.Destination{}, ErrDenied
 	}
-	resolved.port = uint16(port)
-	resolved.isUsable = func(target netip.AddrPort) bool { return e.policy.Load().allowsAddress(target) }
+	resolved.Port = uint16(port)
+	resolved.IsUsable = func(target netip.AddrPort) bool { return e.policy.Load().allowsAddress(target) }
 	var err error
 	if literalErr == nil {
-		resolved.addAddresses([]netip.Addr{literal})
-	} else if resolved.expiry, err = resolved.addDomain(ctx, resolved.domain, e.getCachedResolver(session), e.canRouteTo); err != nil {
-		return resolvedDestination{}, classifyError(err)
+		resolved.AddAddresses([]netip.Addr{literal})
+	} else if resolved.Expiry, err = resolved.AddDomain(ctx, resolved.Domain, e.getCachedResolver(session), e.canRouteTo); err != nil {
+		return egress.Destination{}, egress.ClassifyError(err)
 	}
-	if len(resolved.targets) == 0 {
-		return resolvedDestination{}, ErrDenied
+	if len(resolved.Targets) == 0 {
+		return egress.Destination{}, ErrDenied
 	}
 	return resolved, nil
-}
-
-// classifyError discards the text of err, which names the destination.
-func classifyError(err error) error {
-	var netError net.Error
-	var dnsError *net.DNSError
-	switch {
-	case errors.Is(err, ErrPortsExhausted):
-		return ErrPortsExhausted
-	case isResourceError(err):
-		return ErrResourceLimit
-	case errors.As(err, &netError) && netError.Timeout():
-		return ErrTimeout
-	case errors.As(err, &dnsError):
-		return ErrNameNotFound
-	case errors.Is(err, errUpstreamUnreachable):
-		return ErrUnreachable
-	// The SOCKS5 library reports reply codes only as text, and Windows has its own errno.
-	case strings.Contains(err.Error(), "refused"):
-		return ErrRefused
-	case strings.Contains(err.Error(), "not allowed by ruleset"):
-		return ErrDenied
-	case strings.Contains(err.Error(), "TTL expired"):
-		return ErrTimeout
-	}
-	return ErrUnreachable
 }

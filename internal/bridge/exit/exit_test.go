@@ -14,6 +14,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 var loopbackPrefixes = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
@@ -212,12 +215,12 @@ func TestSilentAddressDoesNotDelayTheNext(t *testing.T) {
 	for index := range 4 {
 		targets[index] = netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index+1))
 	}
-	socket, target, err := raceTargets(t.Context(), targetList{targets: targets}, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
+	socket, target, err := egress.RaceTargets(t.Context(), egress.TargetList{Targets: targets}, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
 		if target != working {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		return dialResetting(ctx, netip.Addr{}, target.String())
+		return egress.DialTarget(ctx, netip.Addr{}, target, splice.PrepareDialer)
 	})
 	if err != nil || target != working {
 		t.Fatalf("target %v, error %v", target, err)
@@ -293,7 +296,7 @@ func FuzzResolveTargets(f *testing.F) {
 	f.Add("mixed.test:443")
 	f.Fuzz(func(t *testing.T, destination string) {
 		resolved, _ := (&fakeNetwork{}).newExit(t, nil, "").resolveTargets(t.Context(), 0, destination)
-		for _, target := range resolved.targets {
+		for _, target := range resolved.Targets {
 			if address := target.Addr().Unmap(); !address.IsGlobalUnicast() || address.IsPrivate() || target.Port() == 25 {
 				t.Errorf("%q allows %v", destination, target)
 			}
@@ -320,7 +323,7 @@ func TestPrivatePortsAreDeniedOnUnlistedAddresses(t *testing.T) {
 func TestLackOfDescriptorsIsReportedAsLimit(t *testing.T) {
 	exit := New(Config{IsTestNetwork: true, Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, syscall.EMFILE }})
 	// Connecting a UDP socket fails with EAGAIN if no port is free.
-	exit.nameServers.dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EAGAIN }
+	exit.nameServers.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EAGAIN }
 	for _, destination := range []string{"198.18.0.1:80", "public.test:80"} {
 		if _, err := exit.Dial(t.Context(), 0, destination); !errors.Is(err, ErrResourceLimit) {
 			t.Errorf("%s: error is %v, expected ErrResourceLimit", destination, err)

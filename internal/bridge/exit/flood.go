@@ -10,12 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 const (
-	// consentTimeout is how long a reply shows that a destination accepts datagrams,
-	// as in RFC 7675. Until then only congestion control limits them.
-	consentTimeout = 30 * time.Second
 	// Without consent, each started unansweredUnitSize bytes of a datagram cost one unit.
 	// A session's allowance covers many handshakes at once, and the exit's allowance
 	// those of thousands of sessions with one popular site.
@@ -49,32 +47,13 @@ type floodGuard struct {
 	// mutex guards the fields below.
 	mutex    sync.Mutex
 	limiters *simplelru.LRU[floodKey, *rate.Limiter]
-	consents *simplelru.LRU[consentKey, *consent]
+	consents *simplelru.LRU[consentKey, *egress.Consent]
 }
 
+// consentKey shares a consent among the flows of one session, since an application may open a socket for each request.
 type consentKey struct {
 	session SessionKey
 	target  netip.AddrPort
-}
-
-// consent records a destination's last reply to any flow of one session, since an
-// application may open a socket for each request.
-type consent struct {
-	// mutex guards replyTime.
-	mutex     sync.Mutex
-	replyTime time.Time
-}
-
-func (c *consent) renew(now time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.replyTime = now
-}
-
-func (c *consent) isValid(now time.Time) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return now.Sub(c.replyTime) < consentTimeout
 }
 
 type floodKey struct {
@@ -96,16 +75,16 @@ const (
 func newFloodGuard() *floodGuard {
 	// NewLRU fails only for a size below 1.
 	limiters, _ := simplelru.NewLRU[floodKey, *rate.Limiter](maxFloodEntries, nil)
-	consents, _ := simplelru.NewLRU[consentKey, *consent](maxFloodEntries, nil)
+	consents, _ := simplelru.NewLRU[consentKey, *egress.Consent](maxFloodEntries, nil)
 	return &floodGuard{limiters: limiters, consents: consents}
 }
 
-func (g *floodGuard) getConsent(session SessionKey, target netip.AddrPort) *consent {
+func (g *floodGuard) getConsent(session SessionKey, target netip.AddrPort) *egress.Consent {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	shared, found := g.consents.Get(consentKey{session, target})
 	if !found {
-		shared = &consent{}
+		shared = &egress.Consent{}
 		g.consents.Add(consentKey{session, target}, shared)
 	}
 	return shared

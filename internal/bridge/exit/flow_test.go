@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -45,7 +46,7 @@ func startFlow(t *testing.T, exit *Exit, allowNewPeer bool) *testFlow {
 	done := make(chan error)
 	go func() {
 		done <- exit.ServeFlow(t.Context(), f, FlowConfig{HeldBytes: semaphore.NewWeighted(MaxSessionHeldBytes), AcquireDescriptors: func(int) (func(), bool) { return func() {}, true }, AllowUpload: func(int) bool { return true }, AllowNewPeer: func() bool { return allowNewPeer }, Count: func(outcome Outcome) {
-			if outcome == OutcomeReceived || outcome == OutcomeUnsolicited {
+			if outcome == egress.OutcomeReceived || outcome == egress.OutcomeUnsolicited {
 				f.received <- outcome
 			} else {
 				f.sent <- outcome
@@ -74,12 +75,12 @@ func (f *testFlow) send(destination, payload string) Outcome {
 // exchange sends a datagram to peer by destination, and returns the flow's address.
 func (f *testFlow) exchange(peer net.PacketConn, destination string) net.Addr {
 	f.t.Helper()
-	if outcome := f.send(destination, "request"); outcome != OutcomeSent {
+	if outcome := f.send(destination, "request"); outcome != egress.OutcomeSent {
 		f.t.Fatalf("%s: outcome %s", destination, outcome)
 	}
 	_, source, err := peer.ReadFrom(make([]byte, 16))
 	require.NoError(f.t, err)
-	if outcome := f.reply(peer, source); outcome != OutcomeReceived {
+	if outcome := f.reply(peer, source); outcome != egress.OutcomeReceived {
 		f.t.Fatalf("%s: the reply's outcome is %s", destination, outcome)
 	}
 	if address, payload, err := udp.ParseDatagram(<-f.toClient); err != nil || address.String() != destination || string(payload) != "reply" {
@@ -115,12 +116,12 @@ func TestFlowHasOnePortAndAcceptsOnlyItsPeers(t *testing.T) {
 	if other := f.exchange(second, "named.test:"+port); other.String() != source.String() {
 		t.Errorf("two destinations saw %v and %v", source, other)
 	}
-	if outcome := f.reply(unsolicitedPeer, source); outcome != OutcomeUnsolicited {
+	if outcome := f.reply(unsolicitedPeer, source); outcome != egress.OutcomeUnsolicited {
 		t.Errorf("an unsolicited peer's datagram was %s", outcome)
 	}
 	list, _ := ParseDenyList("named.test")
 	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
-	if sent, received := f.send("named.test:"+port, ""), f.reply(second, source); sent != OutcomeDenied || received != OutcomeUnsolicited || len(f.toClient) > 0 {
+	if sent, received := f.send("named.test:"+port, ""), f.reply(second, source); sent != egress.OutcomeDenied || received != egress.OutcomeUnsolicited || len(f.toClient) > 0 {
 		t.Errorf("after a new deny list, the outcomes are %s and %s", sent, received)
 	}
 }
@@ -130,15 +131,15 @@ func TestFlowAppliesThePolicy(t *testing.T) {
 	peer := listenUDP(t).LocalAddr().String()
 	withUpstream := New(Config{AllowedPrefixes: loopbackPrefixes, Upstream: &url.URL{Scheme: "socks5", Host: peer}})
 	for _, exit := range []*Exit{New(Config{}), withUpstream} {
-		if outcome := startFlow(t, exit, true).send(peer, ""); outcome != OutcomeDenied {
+		if outcome := startFlow(t, exit, true).send(peer, ""); outcome != egress.OutcomeDenied {
 			t.Errorf("outcome %s, expected a denial", outcome)
 		}
 	}
-	if outcome := startFlow(t, newLoopbackExit(), false).send(peer, ""); outcome != OutcomeLimit {
+	if outcome := startFlow(t, newLoopbackExit(), false).send(peer, ""); outcome != egress.OutcomeLimit {
 		t.Errorf("beyond the session's dial rate the outcome is %s", outcome)
 	}
 	// The limit would apply next, so a failure of this test sends nothing either.
-	if outcome := startFlow(t, newLoopbackExit(), false).send("127.0.0.1:19", ""); outcome != OutcomeDenied {
+	if outcome := startFlow(t, newLoopbackExit(), false).send("127.0.0.1:19", ""); outcome != egress.OutcomeDenied {
 		t.Errorf("for an amplification port the outcome is %s", outcome)
 	}
 	if isAmplifying(ntpPort, []byte{0x23}) || !isAmplifying(ntpPort, []byte{0x17}) || isAmplifying(53, nil) {
@@ -151,10 +152,10 @@ func TestOnlyUnansweredDatagramsAreLimited(t *testing.T) {
 	f.exchange(answering, answering.LocalAddr().String())
 	startTime, sentCount := time.Now(), 0
 	for range 1000 {
-		if f.send(silent.LocalAddr().String(), "") == OutcomeSent {
+		if f.send(silent.LocalAddr().String(), "") == egress.OutcomeSent {
 			sentCount++
 		}
-		if outcome := f.send(answering.LocalAddr().String(), ""); outcome != OutcomeSent {
+		if outcome := f.send(answering.LocalAddr().String(), ""); outcome != egress.OutcomeSent {
 			t.Fatalf("a datagram to a peer that replied was %s", outcome)
 		}
 	}
@@ -168,7 +169,7 @@ func TestReplyGivesConsentToEveryFlowOfItsSession(t *testing.T) {
 	for range 3 * sessionUnansweredBurst {
 		startFlow(t, exit, true).exchange(answering, answering.LocalAddr().String())
 	}
-	if exit.floodGuard.getConsent(1, answering.LocalAddr().(*net.UDPAddr).AddrPort()).isValid(time.Now()) {
+	if exit.floodGuard.getConsent(1, answering.LocalAddr().(*net.UDPAddr).AddrPort()).IsValid(time.Now()) {
 		t.Error("a session that got no reply has consent")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
@@ -27,11 +28,11 @@ func (e *Exit) Lookup(ctx context.Context, session SessionKey, question lookup.Q
 	domain, isValid := normalizeName(question.Name)
 	zone := domain[strings.LastIndexByte(domain, '.')+1:]
 	servers, names, policyDomain := e.nameServers, e.names, domain
-	if servers.dotSubstitute = question.DotSubstitute; servers.dotSubstitute != 0 {
+	if servers.DotSubstitute = question.DotSubstitute; servers.DotSubstitute != 0 {
 		// In e.names, domain is the key of another name.
-		names = newNameCache(servers.resolveType, e.ports)
+		names = newNameCache(servers.ResolveType, e.ports)
 		// A name server may take a dot inside a label for a separator, so the policy does too. No top-level domain has one.
-		substitute := string([]byte{byte(servers.dotSubstitute)})
+		substitute := string([]byte{byte(servers.DotSubstitute)})
 		policyDomain, isValid = strings.ReplaceAll(domain, substitute, "."), isValid && !strings.Contains(zone, substitute)
 	}
 	if !isValid || zone == domain || zone == "local" || zone == "internal" || zone == "arpa" || e.policy.Load().denyList.containsDomain(policyDomain) {
@@ -45,40 +46,40 @@ func (e *Exit) Lookup(ctx context.Context, session SessionKey, question lookup.Q
 	case dns.TypeMX, dns.TypeSRV, dns.TypeTXT:
 		releasePort, isAdmitted := e.ports.acquirePort(portHolder{session: session, isLookup: true})
 		if !isAdmitted {
-			return newAnswer(recordSet{err: ErrResourceLimit})
+			return newAnswer(egress.RecordSet{Err: ErrResourceLimit})
 		}
 		defer releasePort()
-		return newAnswer(servers.queryRecords(ctx, domain, question.Type))
+		return newAnswer(servers.QueryRecords(ctx, domain, question.Type))
 	default:
 		// The response code of another question shows whether the name exists.
 		result := names.getResolution(ctx, session, nameKey{domain, dns.TypeA})
-		return newAnswer(recordSet{err: result.err, ttl: time.Until(result.expiry)})
+		return newAnswer(egress.RecordSet{Err: result.Err, TTL: time.Until(result.Expiry)})
 	}
 }
 
 // selectAddresses returns the addresses of result that session may use, and records that they belong to domain.
-func (e *Exit) selectAddresses(session SessionKey, domain string, result resolution) recordSet {
-	answer := recordSet{err: result.err, ttl: time.Until(result.expiry)}
-	for _, address := range result.addresses {
+func (e *Exit) selectAddresses(session SessionKey, domain string, result egress.Resolution) egress.RecordSet {
+	answer := egress.RecordSet{Err: result.Err, TTL: time.Until(result.Expiry)}
+	for _, address := range result.Addresses {
 		if !e.policy.Load().allowsAddress(netip.AddrPortFrom(address.Unmap(), 0)) || !e.canRouteTo(address.Unmap()) {
 			continue
 		}
 		e.answeredDomains.Add(sessionAddress{session, address.Unmap()}, domain)
 		if address.Is4() {
-			answer.records = append(answer.records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: address.AsSlice()})
+			answer.Records = append(answer.Records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: address.AsSlice()})
 		} else {
-			answer.records = append(answer.records, &dns.AAAA{Hdr: dns.RR_Header{Rrtype: dns.TypeAAAA}, AAAA: address.AsSlice()})
+			answer.Records = append(answer.Records, &dns.AAAA{Hdr: dns.RR_Header{Rrtype: dns.TypeAAAA}, AAAA: address.AsSlice()})
 		}
 	}
 	return answer
 }
 
-func newAnswer(result recordSet) lookup.Answer {
+func newAnswer(result egress.RecordSet) lookup.Answer {
 	switch {
-	case result.err == nil:
-		return lookup.Answer{Records: result.records, TTL: result.ttl}
-	case isNotFound(result.err):
-		return lookup.Answer{Code: dns.RcodeNameError, TTL: result.ttl}
+	case result.Err == nil:
+		return lookup.Answer{Records: result.Records, TTL: result.TTL}
+	case egress.IsNotFound(result.Err):
+		return lookup.Answer{Code: dns.RcodeNameError, TTL: result.TTL}
 	}
 	return lookup.Answer{Code: dns.RcodeServerFailure}
 }

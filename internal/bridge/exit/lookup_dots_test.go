@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -19,7 +20,7 @@ func TestDotInALabelReachesTheNameServerAndTheApplication(t *testing.T) {
 	// The record repeats its owner without compression, and its target ends with a pointer to the question.
 	const question, record = name + "\x00\x21\x00\x01", name + "\x00\x21\x00\x01\x00\x00\x00\x2e\x00\x0d" + "\x00\x01\x00\x2e\x2e\x01" + target + "\xc0\x0c"
 	exit := newResolvingExit()
-	exit.nameServers.dial = func(context.Context, string, string) (net.Conn, error) {
+	exit.nameServers.Dial = func(context.Context, string, string) (net.Conn, error) {
 		client, server := net.Pipe()
 		go func() {
 			defer server.Close()
@@ -42,11 +43,11 @@ func TestDotInALabelReachesTheNameServerAndTheApplication(t *testing.T) {
 
 func TestDotInALabelBypassesNoPolicyAndSharesNoCacheEntry(t *testing.T) {
 	server, exit := &fakeNameServer{}, newResolvingExit()
-	exit.nameServers.dial = server.dial
+	exit.nameServers.Dial = server.dial
 	list, _ := ParseDenyList("denied.test")
 	exit.SetRules(exit.config.AllowedPrefixes, nil, list)
 	exit.Lookup(t.Context(), 0, lookup.Question{Name: "minute.a-b.test.", Type: dns.TypeA})
-	exit.nameServers.dial = func(context.Context, string, string) (net.Conn, error) { return nil, errNotDialed }
+	exit.nameServers.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ENETUNREACH }
 	for name, expected := range map[string]int{
 		"minute.a-b.test.": dns.RcodeServerFailure,
 		"a-b.denied.test.": dns.RcodeNameError, "www-denied.test.": dns.RcodeNameError,

@@ -11,13 +11,14 @@ import (
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestEmptyAnswersKeepTheirMeaning(t *testing.T) {
 	exit := New(Config{IsTestNetwork: true, Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, io.EOF }})
-	exit.nameServers.dial = new(fakeNameServer).dial
+	exit.nameServers.Dial = new(fakeNameServer).dial
 	for _, test := range []struct {
 		name       string
 		recordType uint16
@@ -74,7 +75,7 @@ func TestDeniedDomainCoversTheAddressThatItsLookupGave(t *testing.T) {
 	if _, err := exit.Dial(t.Context(), session, listener.Addr().String()); !errors.Is(err, ErrDenied) {
 		t.Errorf("a new connection to the cached address: error %v, expected a denial", err)
 	}
-	if outcome := flow.send(peer.LocalAddr().String(), ""); outcome != OutcomeDenied {
+	if outcome := flow.send(peer.LocalAddr().String(), ""); outcome != egress.OutcomeDenied {
 		t.Errorf("a datagram to the cached address was %s, expected a denial", outcome)
 	}
 }

@@ -2,15 +2,16 @@ package exit
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"testing"
 )
 
 func TestNameProbeIgnoresTheFailuresOfUsersNames(t *testing.T) {
-	for probeErr, expected := range map[error]bool{errNoSuchName: true, ErrResourceLimit: true, errNameServerFailed: false, errNameServerTimeout: false} {
+	for probeErr, expected := range map[error]bool{&net.DNSError{IsNotFound: true}: true, ErrResourceLimit: true, &net.DNSError{}: false, &net.DNSError{IsTimeout: true}: false} {
 		exit := New(Config{Resolve: func(_ context.Context, domain string) ([]netip.Addr, error) {
 			if domain == "broken.test" {
-				return nil, errNameServerFailed
+				return nil, &net.DNSError{}
 			}
 			return nil, probeErr
 		}})

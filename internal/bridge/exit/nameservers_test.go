@@ -15,6 +15,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -22,7 +23,7 @@ import (
 // newResolvingExit asks a fakeNameServer, and gets every connection refused.
 func newResolvingExit() *Exit {
 	exit := New(Config{IsTestNetwork: true, Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, syscall.ECONNREFUSED }})
-	exit.nameServers.dial = new(fakeNameServer).dial
+	exit.nameServers.Dial = new(fakeNameServer).dial
 	return exit
 }
 
@@ -51,18 +52,6 @@ func TestLookupPassesRecordsUnchanged(t *testing.T) {
 		}
 		if actual.Rcode != expected.code || !slices.Equal(records, expected.records) {
 			t.Errorf("%v: code %v with records %v, expected %v with %v", question, actual.Rcode, records, expected.code, expected.records)
-		}
-	}
-}
-
-func TestResolverConfigGivesServersOptionsAndDefaults(t *testing.T) {
-	for text, expected := range map[string]string{
-		"": "[127.0.0.1 ::1] 5 2 udp", "# options use-vc\nnameserver name.test\nnameserver fe80::1%eth0\n": "[fe80::1%eth0] 5 2 udp",
-		strings.Repeat("nameserver 192.0.2.1\n", 4) + "options timeout:1 attempts:3 use-vc\n": "[192.0.2.1 192.0.2.1 192.0.2.1] 1 3 tcp",
-	} {
-		config, network := parseResolverConfig([]byte(text))
-		if actual := fmt.Sprintf("%v %d %d %s", config.Servers, config.Timeout, config.Attempts, network); actual != expected {
-			t.Errorf("%q gives %s, expected %s", text, actual, expected)
 		}
 	}
 }
@@ -106,7 +95,7 @@ func TestUnansweredAAAADoesNotDelayA(t *testing.T) {
 
 func TestFailureOfOneTypeIsNotCached(t *testing.T) {
 	server, exit := &fakeNameServer{}, newResolvingExit()
-	exit.nameServers.dial = server.dial
+	exit.nameServers.Dial = server.dial
 	for range 2 {
 		answer := exit.Lookup(t.Context(), 0, lookup.Question{Name: "partial.test.", Type: dns.TypeAAAA})
 		if answer.Code != dns.RcodeServerFailure || server.queryCount.Swap(0) == 0 {
@@ -125,7 +114,7 @@ func TestLookupEndsWithItsLastWaiter(t *testing.T) {
 			go func() { _, _ = exit.Dial(ctx, 0, "silent.test:80") }()
 		}
 		time.Sleep(50 * time.Millisecond)
-		for _, expectedCount := range []int{lookupSocketCount, lookupSocketCount, 0} {
+		for _, expectedCount := range []int{egress.LookupSocketCount, egress.LookupSocketCount, 0} {
 			exit.ports.mutex.Lock()
 			if exit.ports.usedCount != expectedCount {
 				t.Errorf("%d queries are open, expected %d", exit.ports.usedCount, expectedCount)
@@ -175,31 +164,13 @@ func TestForgedResponseIsIgnoredAndTruncatedOneRepeatedOverTCP(t *testing.T) {
 			_, _ = socket.WriteTo(encoded, peer)
 		}
 	}()
-	result := nameServers{dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	result := egress.NameServers{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if network == "tcp" {
 			return server.dial(ctx, network, address)
 		}
 		return net.Dial("udp", socket.LocalAddr().String())
-	}}.queryRecords(t.Context(), "many.test", dns.TypeA)
-	if result.err != nil || len(result.records) != 100 {
-		t.Errorf("%d records and error %v, expected 100", len(result.records), result.err)
+	}}.QueryRecords(t.Context(), "many.test", dns.TypeA)
+	if result.Err != nil || len(result.Records) != 100 {
+		t.Errorf("%d records and error %v, expected 100", len(result.Records), result.Err)
 	}
-}
-
-func FuzzParseResponse(f *testing.F) {
-	// An A record for "a." with a TTL of 60 s.
-	f.Add([]byte("\x00\x01\x81\x80\x00\x01\x00\x01\x00\x00\x00\x00\x01a\x00\x00\x01\x00\x01\xc0\x0c\x00\x01\x00\x01\x00\x00\x00\x3c\x00\x04\xc0\x00\x02\x01"))
-	query := new(dns.Msg).SetQuestion("a.", dns.TypeA)
-	query.Id = 1
-	f.Fuzz(func(t *testing.T, response []byte) {
-		result := parseResponse(response, query)
-		if result.ttl < 0 || result.ttl > maxCacheTTL || result.err != nil && len(result.records) > 0 {
-			t.Errorf("%d records with TTL %v and error %v", len(result.records), result.ttl, result.err)
-		}
-		for _, record := range result.records {
-			if _, isA := record.(*dns.A); !isA {
-				t.Errorf("record %#v answers a question of type A", record)
-			}
-		}
-	})
 }

@@ -1,12 +1,9 @@
 package exit
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
-	"syscall"
 )
 
 const (
@@ -77,10 +74,4 @@ func (b *portBudget) acquirePort(holder portHolder) (release func(), isAdmitted 
 // AcquireFlowPort reserves the source port of one flow. If isAdmitted, release must follow ServeFlow.
 func (e *Exit) AcquireFlowPort(session SessionKey) (release func(), isAdmitted bool) {
 	return e.ports.acquirePort(portHolder{session: session})
-}
-
-// isResourceError reports whether this host lacked a descriptor, a UDP port or memory for a socket.
-func isResourceError(err error) bool {
-	return slices.ContainsFunc([]error{ErrResourceLimit, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EAGAIN, syscall.EADDRINUSE},
-		func(target error) bool { return errors.Is(err, target) })
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -90,17 +90,17 @@ func (s *fakeNameServer) dial(context.Context, string, string) (net.Conn, error)
 
 // The resolver's own semaphore must be created outside a synctest bubble.
 func initializeResolver(t *testing.T) {
-	require.NoError(t, nameServers{dial: new(fakeNameServer).dial}.resolveType(t.Context(), "minute.test", dns.TypeA).err)
+	require.NoError(t, egress.NameServers{Dial: new(fakeNameServer).dial}.ResolveType(t.Context(), "minute.test", dns.TypeA).Err)
 }
 
 func TestCacheRespectsTTLs(t *testing.T) {
 	initializeResolver(t)
 	for label, ttl := range map[string]time.Duration{
-		"minute": time.Minute, "day": maxCacheTTL, "missing": 30 * time.Second, "partial": time.Minute, "zero": 0, "failing": 0,
+		"minute": time.Minute, "day": egress.MaxCacheTTL, "missing": 30 * time.Second, "partial": time.Minute, "zero": 0, "failing": 0,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server := &fakeNameServer{}
-			cache := newNameCache(nameServers{dial: server.dial}.resolveType, newPortBudget(dynamicPortCount))
+			cache := newNameCache(egress.NameServers{Dial: server.dial}.ResolveType, newPortBudget(dynamicPortCount))
 			countQueries := func(streamCount int) int64 {
 				var streams sync.WaitGroup
 				for range streamCount {
@@ -122,27 +122,6 @@ func TestCacheRespectsTTLs(t *testing.T) {
 	}
 }
 
-func TestMergedAddressesExpireWithTheShorterTTL(t *testing.T) {
-	now := time.Now()
-	for _, test := range []struct {
-		addresses                     []string
-		ipv4TTL, ipv6TTL, expectedTTL time.Duration
-	}{
-		{[]string{"198.18.0.1", "2001:db8::1"}, time.Minute, time.Hour, time.Minute},
-		{[]string{"198.18.0.1", "2001:db8::1"}, time.Hour, time.Minute, time.Minute},
-		{[]string{"198.18.0.1"}, time.Hour, time.Minute, time.Hour},
-		{[]string{"2001:db8::1"}, time.Minute, time.Hour, time.Hour},
-	} {
-		merged, _ := resolveAddresses(t.Context(), "site.test", func(_ context.Context, _ string, recordType uint16) resolution {
-			ttl := map[uint16]time.Duration{dns.TypeA: test.ipv4TTL, dns.TypeAAAA: test.ipv6TTL}[recordType]
-			return resolution{addresses: filterAddresses(parseAddresses(test.addresses...), recordType), expiry: now.Add(ttl)}
-		}, func(netip.Addr) bool { return false })
-		if ttl := merged.expiry.Sub(now); ttl != test.expectedTTL || !slices.Equal(merged.addresses, parseAddresses(test.addresses...)) {
-			t.Errorf("%+v: addresses %v with TTL %v", test, merged.addresses, ttl)
-		}
-	}
-}
-
 func TestTTLIsReadFromUDP(t *testing.T) {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -154,17 +133,17 @@ func TestTTLIsReadFromUDP(t *testing.T) {
 		}
 	}()
 	startTime := time.Now()
-	result := nameServers{dial: func(context.Context, string, string) (net.Conn, error) {
+	result := egress.NameServers{Dial: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("udp", socket.LocalAddr().String())
-	}}.resolveType(t.Context(), "minute.test", dns.TypeA)
-	if result.err != nil || result.expiry.Before(startTime.Add(time.Minute)) || time.Until(result.expiry) > time.Minute {
+	}}.ResolveType(t.Context(), "minute.test", dns.TypeA)
+	if result.Err != nil || result.Expiry.Before(startTime.Add(time.Minute)) || time.Until(result.Expiry) > time.Minute {
 		t.Fatalf("result %+v, expected a TTL of a minute", result)
 	}
 }
 
 func TestCacheIsBounded(t *testing.T) {
-	cache := newNameCache(func(context.Context, string, uint16) resolution {
-		return resolution{expiry: time.Now().Add(time.Hour)}
+	cache := newNameCache(func(context.Context, string, uint16) egress.Resolution {
+		return egress.Resolution{Expiry: time.Now().Add(time.Hour)}
 	}, newPortBudget(dynamicPortCount))
 	for index := range maxCachedNames + 10 {
 		cache.getResolution(t.Context(), 0, nameKey{domain: fmt.Sprint(index)})
@@ -176,7 +155,7 @@ func TestCacheIsBounded(t *testing.T) {
 
 func TestLookupShowsOnlyWhatThePolicyAllows(t *testing.T) {
 	exit := New(Config{IsTestNetwork: true, Connect: func(context.Context, netip.AddrPort) (*net.TCPConn, error) { return nil, io.EOF }})
-	exit.nameServers.dial = new(fakeNameServer).dial
+	exit.nameServers.Dial = new(fakeNameServer).dial
 	list, _ := ParseDenyList("blocked.test")
 	exit.SetRules(exit.config.AllowedPrefixes, exit.config.DeniedPorts, list)
 	for _, test := range []struct {

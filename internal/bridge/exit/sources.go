@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 // SessionKey tells sessions apart. It selects a session's exit address.
@@ -83,6 +85,5 @@ func (e *Exit) canRouteFrom(from *source, destination netip.Addr) bool {
 	if !from.canReach(destination) {
 		return false
 	}
-	socket, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(from.address, 0)), net.UDPAddrFromAddrPort(netip.AddrPortFrom(destination, 1)))
-	return err == nil && socket.Close() == nil || isResourceError(err)
+	return egress.CanRoute(from.address, destination, nil)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
 func TestDialTimeoutIsExactWithoutAPause(t *testing.T) {
@@ -14,7 +16,7 @@ func TestDialTimeoutIsExactWithoutAPause(t *testing.T) {
 		ctx, cancel := withDialTimeout(t.Context())
 		defer cancel()
 		<-ctx.Done()
-		if time.Since(start) != dialTimeout || !errors.Is(classifyError(context.Cause(ctx)), ErrTimeout) {
+		if time.Since(start) != dialTimeout || !errors.Is(egress.ClassifyError(context.Cause(ctx)), ErrTimeout) {
 			t.Fatalf("the context ended after %v with %v, expected a timeout after %v", time.Since(start), context.Cause(ctx), dialTimeout)
 		}
 	})

@@ -55,6 +55,7 @@ func (i instance) computeProof(nonce string) string {
 func serveRecordedProxy(ctx context.Context, config Config, listener *net.TCPListener, running Tunnel, routes *direct.Router, logger *slog.Logger) {
 	var browserProxy sync.WaitGroup
 	defer browserProxy.Wait()
+	browserProxy.Go(func() { routes.Run(ctx) })
 	if config.StateDirectory != "" {
 		browserProxy.Go(func() { browser.WatchDownloads(ctx, config.StateDirectory, logger) })
 		browserProxy.Go(func() { browser.RunCleanup(ctx, config.StateDirectory, logger) })

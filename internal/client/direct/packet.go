@@ -5,21 +5,18 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
-	"sync"
+	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
-	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
 const (
-	// maxQueuedDatagrams holds what an application sends during a lookup.
-	maxQueuedDatagrams = 64
 	// maxPeers bounds the destinations that a flow remembers.
 	maxPeers = 256
+	// maxExtraSockets bounds the sockets of all flows for lookups, and for further names of one address.
+	maxExtraSockets = 1024
 )
 
 type datagram struct {
@@ -27,39 +24,28 @@ type datagram struct {
 	payload []byte
 }
 
-// packetConn behaves as a flow of the tunnel: a write never blocks, and only its destinations can reply.
+// packetConn behaves as a flow of the tunnel: a write never blocks, and only its destinations can reply. It has no deadlines.
 type packetConn struct {
-	net.PacketConn
-	router *Router
-	queue  chan datagram
-	// peers has the application's form of each address that was written to, and resolved the reverse for names.
-	peers    *lru.Cache[netip.AddrPort, udp.Address]
-	resolved *lru.Cache[string, netip.Addr]
-	stop     context.CancelFunc
-	writer   sync.WaitGroup
+	router   *Router
+	flow     *egress.Flow
+	received chan datagram
+	// ctx ends with the error of further reads.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
 // ListenPacket opens a UDP flow that drops datagrams unless IsDirect. Its addresses are udp.Address values.
-func (r *Router) ListenPacket(ctx context.Context) (net.PacketConn, error) {
-	socket, err := (&net.ListenConfig{Control: r.dialer.Control}).ListenPacket(ctx, "udp", "")
-	if err != nil {
-		return nil, &session.OpenError{Code: session.CodeLimit}
-	}
-	c := &packetConn{PacketConn: socket, router: r, queue: make(chan datagram, maxQueuedDatagrams)}
-	c.peers, _ = lru.New[netip.AddrPort, udp.Address](maxPeers) // Both fail only for a size below 1.
-	c.resolved, _ = lru.New[string, netip.Addr](maxPeers)
-	ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
-	c.writer.Go(func() {
-		for {
-			select {
-			case next := <-c.queue:
-				c.sendDatagram(ctx, next)
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	return c, nil
+// Its reads fail once the list no longer covers one of its destinations.
+func (r *Router) ListenPacket(context.Context) (net.PacketConn, error) { return r.openFlow(), nil }
+
+func (r *Router) openFlow() *packetConn {
+	c := &packetConn{router: r, received: make(chan datagram)}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.flow = egress.NewFlow(c.ctx, flowHost{c}, maxPeers, r.heldBytes)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.flows[c] = struct{}{}
+	return c
 }
 
 func (c *packetConn) WriteTo(payload []byte, destination net.Addr) (int, error) {
@@ -67,61 +53,78 @@ func (c *packetConn) WriteTo(payload []byte, destination net.Addr) (int, error) 
 	if err != nil {
 		return 0, err
 	}
-	select {
-	case c.queue <- datagram{address, slices.Clone(payload)}:
-	default:
-	}
+	c.flow.SendDatagram(address, payload)
 	return len(payload), nil
 }
 
-func (c *packetConn) sendDatagram(ctx context.Context, next datagram) {
-	if !c.router.IsDirect(next.address) {
-		return
-	}
-	peer := netip.AddrPortFrom(next.address.IP, next.address.Port)
-	if next.address.Name != "" {
-		peer = netip.AddrPortFrom(c.resolveName(ctx, normalizeAddress(next.address).Name), next.address.Port)
-	}
-	if peer.IsValid() {
-		c.peers.Add(peer, next.address)
-		_, _ = c.PacketConn.WriteTo(next.payload, net.UDPAddrFromAddrPort(peer)) // A failure is a lost datagram.
-	}
-}
-
-// resolveName prefers IPv4, since a datagram cannot show that IPv6 has no route. It returns the zero value after a failure.
-func (c *packetConn) resolveName(ctx context.Context, name string) netip.Addr {
-	if address, isKnown := c.resolved.Get(name); isKnown {
-		return address
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	addresses, err := c.router.dialer.Resolver.LookupNetIP(ctx, "ip", name)
-	addresses = slices.DeleteFunc(addresses, func(found netip.Addr) bool { return !c.router.isAllowedAddress(found) })
-	if err != nil || len(addresses) == 0 {
-		return netip.Addr{}
-	}
-	address := addresses[max(slices.IndexFunc(addresses, func(found netip.Addr) bool { return found.Unmap().Is4() }), 0)].Unmap()
-	c.resolved.Add(name, address)
-	return address
-}
-
 func (c *packetConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	for {
-		size, source, err := c.PacketConn.ReadFrom(buffer)
-		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
-			return 0, nil, err
-		} else if err != nil || size == len(buffer) {
-			continue // The datagram may be truncated, which Windows reports as an error.
-		}
-		sender, _ := udp.FromNetAddr(source)
-		if address, isPeer := c.peers.Get(netip.AddrPortFrom(sender.IP, sender.Port)); isPeer {
-			return size, address, nil
-		}
+	select {
+	case next := <-c.received:
+		return copy(buffer, next.payload), next.address, nil
+	case <-c.ctx.Done():
+		return 0, nil, context.Cause(c.ctx)
+	}
+}
+
+// deliverDatagram waits for ReadFrom.
+func (c *packetConn) deliverDatagram(source udp.Address, payload []byte) error {
+	select {
+	case c.received <- datagram{source, slices.Clone(payload)}:
+		return nil
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
 	}
 }
 
 func (c *packetConn) Close() error {
-	c.stop()
-	defer c.writer.Wait()
-	return c.PacketConn.Close()
+	c.cancel(net.ErrClosed)
+	c.flow.Close()
+	c.router.mutex.Lock()
+	defer c.router.mutex.Unlock()
+	delete(c.router.flows, c)
+	return nil
 }
+
+func (*packetConn) LocalAddr() net.Addr              { return udp.Address{} }
+func (*packetConn) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
+func (*packetConn) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
+func (*packetConn) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }
+
+// flowHost implements egress.FlowHost. It limits no rate, since the datagrams are the user's own.
+type flowHost struct{ *packetConn }
+
+func (h flowHost) Resolve(ctx context.Context, address udp.Address) (egress.Destination, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return h.router.resolveTargets(ctx, address)
+}
+
+func (h flowHost) CanRouteTo(address netip.Addr) bool { return h.router.canRouteTo(address) }
+
+func (h flowHost) GetRules() egress.Rules { return h.router.rules.Load() }
+
+func (h flowHost) AcquireLookupSockets() (release func(), isAdmitted bool) {
+	return h.acquireSockets(egress.LookupSocketCount)
+}
+
+func (h flowHost) acquireSockets(count int64) (release func(), isAdmitted bool) {
+	if !h.router.extraSockets.TryAcquire(count) {
+		return func() {}, false
+	}
+	return func() { h.router.extraSockets.Release(count) }, true
+}
+
+func (h flowHost) AcquireExtraSocket() (release func(), isAdmitted bool) { return h.acquireSockets(1) }
+
+func (h flowHost) OpenSocket(ctx context.Context, destination netip.Addr) (*net.UDPConn, error) {
+	return egress.ListenUDP(ctx, netip.Addr{}, destination, h.router.control)
+}
+
+func (h flowHost) DeliverDatagram(source udp.Address, payload []byte) error {
+	return h.deliverDatagram(source, payload)
+}
+
+func (flowHost) GetConsent(netip.AddrPort) *egress.Consent           { return &egress.Consent{} }
+func (flowHost) AllowNewPeer() bool                                  { return true }
+func (flowHost) AllowDatagram(time.Time, netip.Addr, int, bool) bool { return true }
+func (flowHost) CountOutcome(egress.Outcome)                         {}

@@ -2,8 +2,8 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"net"
-	"slices"
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/client/proxy"
@@ -38,72 +38,52 @@ func (r *Router) RouteProxy(tunnel proxy.Tunnel) proxy.Tunnel {
 		if err != nil || r.GetList().CountEntries() == 0 {
 			return flow, err
 		}
-		socket, err := r.ListenPacket(ctx)
-		if err != nil {
-			_ = flow.Close()
-			return nil, err
-		}
-		return newRoutedFlow(r, flow, socket), nil
+		return newRoutedFlow(r.openFlow(), flow), nil
 	}
 	return routed
 }
 
-// routedFlow joins a flow of the tunnel and a direct one. It has no deadlines.
+// routedFlow joins a direct flow and one of the tunnel. It ends with either.
 type routedFlow struct {
-	net.PacketConn
-	router   *Router
-	socket   net.PacketConn
-	received chan datagram
-	// ctx ends with the error of either flow.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	readers sync.WaitGroup
+	*packetConn
+	tunnelFlow net.PacketConn
+	reader     sync.WaitGroup
 }
 
-func newRoutedFlow(router *Router, flow, socket net.PacketConn) *routedFlow {
-	f := &routedFlow{PacketConn: flow, router: router, socket: socket, received: make(chan datagram)}
-	f.ctx, f.cancel = context.WithCancelCause(context.Background())
-	for _, source := range []net.PacketConn{flow, socket} {
-		f.readers.Go(func() { f.cancel(f.forwardDatagrams(source)) })
-	}
+func newRoutedFlow(directFlow *packetConn, tunnelFlow net.PacketConn) *routedFlow {
+	f := &routedFlow{packetConn: directFlow, tunnelFlow: tunnelFlow}
+	f.reader.Go(func() { f.cancel(f.forwardDatagrams()) })
 	return f
 }
 
-func (f *routedFlow) forwardDatagrams(source net.PacketConn) error {
+func (f *routedFlow) forwardDatagrams() error {
 	buffer := make([]byte, udp.MaxDatagramSize)
 	for {
-		size, sender, err := source.ReadFrom(buffer)
+		size, sender, err := f.tunnelFlow.ReadFrom(buffer)
 		if err != nil {
 			return err
 		}
-		address, _ := udp.FromNetAddr(sender) // Both flows return valid addresses.
-		select {
-		case f.received <- datagram{address, slices.Clone(buffer[:size])}:
-		case <-f.ctx.Done():
-			return nil
+		address, _ := udp.FromNetAddr(sender) // A flow returns valid addresses.
+		if err := f.deliverDatagram(address, buffer[:size]); err != nil {
+			return err
 		}
-	}
-}
-
-func (f *routedFlow) ReadFrom(buffer []byte) (int, net.Addr, error) {
-	select {
-	case next := <-f.received:
-		return copy(buffer, next.payload), next.address, nil
-	case <-f.ctx.Done():
-		return 0, nil, context.Cause(f.ctx)
 	}
 }
 
 func (f *routedFlow) WriteTo(payload []byte, destination net.Addr) (int, error) {
-	if address, err := udp.FromNetAddr(destination); err == nil && f.router.IsDirect(address) {
-		return f.socket.WriteTo(payload, address)
+	switch address, err := udp.FromNetAddr(destination); {
+	case err != nil:
+		return 0, err
+	case f.router.IsDirect(address):
+		return f.packetConn.WriteTo(payload, address)
+	case f.flow.HasPeer(address):
+		return len(payload), nil // It has seen the user's address, and would link the exit's to it.
+	default:
+		return f.tunnelFlow.WriteTo(payload, address)
 	}
-	return f.PacketConn.WriteTo(payload, destination)
 }
 
 func (f *routedFlow) Close() error {
-	f.cancel(net.ErrClosed)
-	defer f.readers.Wait()
-	_ = f.socket.Close()
-	return f.PacketConn.Close()
+	defer f.reader.Wait()
+	return errors.Join(f.packetConn.Close(), f.tunnelFlow.Close())
 }

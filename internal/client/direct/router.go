@@ -1,7 +1,8 @@
 // Package direct connects to the destinations that the user has listed, without the tunnel.
 //
 // A domain matches only a destination that is given by name, and a range only one that is given
-// by address. No name is therefore looked up to decide its route.
+// by address. No name is therefore looked up to decide its route. Lookups, dials, UDP flows
+// and endings are those of the exit, from packages egress and splice.
 package direct
 
 import (
@@ -9,16 +10,17 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/client/proxy"
+	"golang.org/x/sync/semaphore"
+
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
-	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
@@ -26,66 +28,118 @@ import (
 const (
 	// DNS and DNS over TLS never go direct: their queries would name unlisted hosts.
 	dnsPort, dnsOverTLSPort = 53, 853
-	// maxStreams is a session's stream limit.
-	maxStreams  = 1024
-	dialTimeout = 30 * time.Second
 	// subnetsTTL is how long the interfaces' subnets are cached.
 	subnetsTTL = 2 * time.Second
 )
 
-var errLocalAddress = errors.New("a listed name resolves to a local address that is not listed")
-
 // Router is safe for concurrent use. Its errors never name a destination.
 type Router struct {
-	dialer  net.Dialer
-	list    atomic.Pointer[List]
-	subnets atomic.Pointer[localSubnets]
+	control egress.ControlFunc
+	resolve egress.ResolveFunc
+	// listOwnAddresses is net.InterfaceAddrs.
+	listOwnAddresses func() ([]net.Addr, error)
+	rules            atomic.Pointer[rules]
+	subnets          atomic.Pointer[localSubnets]
+	// heldBytes and extraSockets bound what all UDP flows hold.
+	heldBytes, extraSockets *semaphore.Weighted
+	// shutdown ends with the context of Run.
+	shutdown      context.Context
+	startShutdown context.CancelFunc
+	splices       sync.WaitGroup
 
-	// mutex guards streams, and orders SetList with its additions.
-	mutex   sync.Mutex
-	streams map[*stream]udp.Address
+	// mutex guards the fields below, and orders their additions with SetList and the shutdown.
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	flows       map[*packetConn]struct{}
 }
 
 // NewRouter returns a Router with an empty list. The Control and Resolver of dialer apply to TCP and UDP.
 func NewRouter(dialer *net.Dialer) *Router {
-	r := &Router{dialer: *dialer, streams: map[*stream]udp.Address{}}
-	r.dialer.Timeout = dialTimeout
-	r.list.Store(&List{})
+	r := &Router{
+		control: dialer.Control, resolve: newResolveFunc(dialer.Resolver), listOwnAddresses: net.InterfaceAddrs,
+		heldBytes: semaphore.NewWeighted(egress.MaxHeldBytes), extraSockets: semaphore.NewWeighted(maxExtraSockets),
+		connections: map[*connection]struct{}{}, flows: map[*packetConn]struct{}{},
+	}
+	r.shutdown, r.startShutdown = context.WithCancel(context.Background())
+	r.rules.Store(&rules{r, &List{}})
 	return r
 }
 
-// GetList returns the current list.
-func (r *Router) GetList() *List { return r.list.Load() }
+// Run waits until ctx ends, and then ends the connections as splice.Run does at a shutdown.
+// The process must not exit before it returns, or their queued bytes are lost.
+func (r *Router) Run(ctx context.Context) {
+	<-ctx.Done()
+	r.mutex.Lock()
+	r.startShutdown()
+	r.mutex.Unlock()
+	r.splices.Wait()
+}
 
-// SetList replaces the list, and resets the connections that it no longer covers.
+// GetList returns the current list.
+func (r *Router) GetList() *List { return r.rules.Load().list }
+
+// SetList replaces the list, and ends the connections and UDP flows that it no longer covers.
 func (r *Router) SetList(list *List) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.list.Store(list)
-	for open, destination := range r.streams {
-		if !r.IsDirect(destination) {
-			open.Reset(session.CodeDenied)
+	current := &rules{r, list}
+	r.rules.Store(current)
+	for open := range r.connections {
+		if !current.AllowsPeer(open.destination, "", open.target) {
+			open.abort()
+		}
+	}
+	for open := range r.flows {
+		if open.flow.HasDeniedPeer() {
+			open.cancel(&session.ResetError{Code: session.CodeDenied})
 		}
 	}
 }
 
 // IsDirect reports whether destination bypasses the tunnel. Port 0 stands for any port that can.
-func (r *Router) IsDirect(destination udp.Address) bool {
-	list, address := r.list.Load(), destination.IP
-	switch {
+func (r *Router) IsDirect(destination udp.Address) bool { return r.rules.Load().isDirect(destination) }
+
+// HasPublicRanges reports whether the address of a name on the Internet can be direct.
+func (r *Router) HasPublicRanges() bool { return r.GetList().hasPublicRanges }
+
+// rules implements egress.Rules for one list.
+type rules struct {
+	router *Router
+	list   *List
+}
+
+func (r *rules) isDirect(destination udp.Address) bool {
+	switch address := destination.IP; {
 	case destination.Port == dnsPort || destination.Port == dnsOverTLSPort:
 		return false
 	case destination.Name != "":
-		return list.containsName(destination.Name)
+		return r.list.containsName(destination.Name)
 	case address.IsMulticast() || address.IsUnspecified():
 		return false
 	default:
-		return list.containsAddress(address) || list.hasLocalNetwork && r.isOnLocalNetwork(address)
+		return r.list.containsAddress(address) || r.list.hasLocalNetwork && r.router.isOnLocalNetwork(address)
 	}
 }
 
-// HasPublicRanges reports whether the address of a name on the Internet can be direct.
-func (r *Router) HasPublicRanges() bool { return r.list.Load().hasPublicRanges }
+func (r *rules) AllowsPeer(destination udp.Address, _ string, target netip.AddrPort) bool {
+	return r.isDirect(destination) && r.isAllowedAddress(target.Addr())
+}
+
+// isAllowedAddress reports whether a listed name may resolve to address. Whoever controls its DNS
+// could otherwise reach this host and its network, unseen by a browser's own protection.
+func (r *rules) isAllowedAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	if r.isDirect(udp.Address{IP: address}) {
+		return true
+	}
+	// Android always denies the permission. After any other error the address may be the host's.
+	ownAddresses, err := r.router.listOwnAddresses()
+	return (err == nil || errors.Is(err, os.ErrPermission)) && netpolicy.IsPublic(address) && !slices.ContainsFunc(ownAddresses, func(own net.Addr) bool {
+		// A home network has public addresses only in IPv6.
+		prefix, _ := netip.ParsePrefix(own.String())
+		return prefix.Addr() == address || address.Is6() && prefix.Contains(address)
+	})
+}
 
 // localSubnets is a cached result of sharing.ListNetworks.
 type localSubnets struct {
@@ -105,84 +159,3 @@ func (r *Router) isOnLocalNetwork(address netip.Addr) bool {
 	}
 	return slices.ContainsFunc(subnets.networks, func(network sharing.Network) bool { return network.Prefix.Contains(address) })
 }
-
-// Dial connects to a destination for which IsDirect is true. Its errors are *session.OpenError.
-func (r *Router) Dial(ctx context.Context, destination udp.Address) (proxy.Stream, error) {
-	if !r.IsDirect(destination) {
-		return nil, &session.OpenError{Code: session.CodeDenied}
-	}
-	dialer := r.dialer
-	dialer.Control = r.controlDial
-	conn, err := dialer.DialContext(ctx, "tcp", normalizeAddress(destination).String())
-	if err != nil {
-		return nil, &session.OpenError{Code: classifyDialError(err)}
-	}
-	opened := &stream{splice.NewSocketStream(conn.(*net.TCPConn))}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.streams) >= maxStreams || !r.IsDirect(destination) {
-		opened.Reset(session.CodeLimit)
-		return nil, &session.OpenError{Code: session.CodeLimit}
-	}
-	r.streams[opened] = destination
-	context.AfterFunc(opened.Context(), func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.streams, opened)
-	})
-	return opened, nil
-}
-
-// controlDial runs for each address of a dial, after the lookup.
-func (r *Router) controlDial(network, address string, socket syscall.RawConn) error {
-	if peer, err := netip.ParseAddrPort(address); err != nil || !r.isAllowedAddress(peer.Addr()) {
-		return errLocalAddress
-	} else if r.dialer.Control == nil {
-		return nil
-	}
-	return r.dialer.Control(network, address, socket)
-}
-
-// isAllowedAddress reports whether a listed name may resolve to address. Whoever controls its DNS
-// could otherwise reach this host and its network, unseen by a browser's own protection.
-func (r *Router) isAllowedAddress(address netip.Addr) bool {
-	address = address.Unmap().WithZone("")
-	if r.IsDirect(udp.Address{IP: address}) {
-		return true
-	}
-	ownAddresses, _ := net.InterfaceAddrs() // Android refuses this.
-	return netpolicy.IsPublic(address) && !slices.ContainsFunc(ownAddresses, func(own net.Addr) bool {
-		// A home network has public addresses only in IPv6.
-		prefix, _ := netip.ParsePrefix(own.String())
-		return prefix.Addr() == address || address.Is6() && prefix.Contains(address)
-	})
-}
-
-// normalizeAddress makes the name that is looked up the one that was matched.
-func normalizeAddress(destination udp.Address) udp.Address {
-	if destination.Name != "" {
-		destination.Name, _ = normalizeName(destination.Name)
-	}
-	return destination
-}
-
-func classifyDialError(err error) session.Code {
-	lookupErr, isLookup := errors.AsType[*net.DNSError](err)
-	switch networkErr, isNetwork := errors.AsType[net.Error](err); {
-	case errors.Is(err, errLocalAddress):
-		return session.CodeDenied
-	case isLookup && lookupErr.IsNotFound:
-		return session.CodeNameNotFound
-	case errors.Is(err, syscall.ECONNREFUSED):
-		return session.CodeRefused
-	case isNetwork && networkErr.Timeout():
-		return session.CodeTimeout
-	default:
-		return session.CodeHostUnreachable
-	}
-}
-
-// stream implements proxy.Stream.
-type stream struct{ *splice.SocketStream }
-
-func (s *stream) Reset(code session.Code) { s.Abort(&session.ResetError{Code: code}) }

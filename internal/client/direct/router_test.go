@@ -10,12 +10,14 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
 	"go.uber.org/goleak"
 
 	"pathfrost.org/pathfrost/internal/client/proxy"
@@ -34,13 +36,24 @@ func listenLoopback(t *testing.T) *net.TCPListener {
 	return listener
 }
 
-// requestConnect returns an application's connection to a proxy whose tunnel is down, and the status line.
-func requestConnect(t *testing.T, router *Router, destination string) (application *net.TCPConn, statusLine string) {
-	listener := listenLoopback(t)
+// serveProxy serves a proxy whose tunnel is down, until ctx ends.
+func serveProxy(ctx context.Context, t *testing.T, router *Router, listener *net.TCPListener) (waitForStop func()) {
 	tunnel := proxy.Tunnel{Dial: func(context.Context, string) (proxy.Stream, error) { return nil, errors.New("the tunnel is down") }}
 	var server sync.WaitGroup
-	server.Go(func() { proxy.Serve(t.Context(), listener, router.RouteProxy(tunnel), slog.New(slog.DiscardHandler)) })
+	server.Go(func() { proxy.Serve(ctx, listener, router.RouteProxy(tunnel), slog.New(slog.DiscardHandler)) })
+	server.Go(func() { router.Run(ctx) })
 	t.Cleanup(server.Wait)
+	return server.Wait
+}
+
+// requestConnect returns an application's connection to a new proxy, and the status line.
+func requestConnect(t *testing.T, router *Router, destination string) (application *net.TCPConn, statusLine string) {
+	listener := listenLoopback(t)
+	serveProxy(t.Context(), t, router, listener)
+	return connectThrough(t, listener, destination)
+}
+
+func connectThrough(t *testing.T, listener net.Listener, destination string) (application *net.TCPConn, statusLine string) {
 	application, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = application.Close() })
@@ -114,16 +127,15 @@ func TestListedNameReachesThisHostOnlyIfItsAddressIsListed(t *testing.T) {
 		router := newTestRouter(t, list)
 		application, statusLine := requestConnect(t, router, destination)
 		require.NoError(t, errors.Join(application.SetLinger(0), application.Close()))
-		flow, err := router.ListenPacket(t.Context())
-		require.NoError(t, err)
-		address := flow.(*packetConn).resolveName(t.Context(), "localhost")
+		flow := router.openFlow()
+		resolved, err := flowHost{flow}.Resolve(t.Context(), udp.Address{Name: "localhost", Port: 1})
 		require.NoError(t, flow.Close())
-		if !strings.Contains(statusLine, expectedStatus) || address.IsValid() != (expectedStatus == "200") {
-			t.Errorf("list %q: the reply is %q and UDP goes to %v, expected status %s for both", list, statusLine, address, expectedStatus)
+		if !strings.Contains(statusLine, expectedStatus) || (err == nil) != (expectedStatus == "200") {
+			t.Errorf("list %q: the reply is %q and UDP goes to %v, expected status %s for both", list, statusLine, resolved.Targets, expectedStatus)
 		}
 	}
 	for _, text := range []string{"0.0.0.0", "::ffff:127.0.0.1", "169.254.0.1", "192.168.1.1", "fe80::1%lo", "240.0.0.1"} {
-		if newTestRouter(t, ".localhost").isAllowedAddress(netip.MustParseAddr(text)) {
+		if newTestRouter(t, ".localhost").rules.Load().isAllowedAddress(netip.MustParseAddr(text)) {
 			t.Errorf("a name may resolve to %s, expected a refusal", text)
 		}
 	}
@@ -167,5 +179,88 @@ func TestAssociationSendsOnlyListedDatagramsDirectly(t *testing.T) {
 	_, _ = destination.WriteTo([]byte("reply"), source)
 	if source := expectDatagram(flow, "reply"); source != listed {
 		t.Errorf("the reply is from %v, expected %v", source, listed)
+	}
+}
+
+func TestUnknownOwnAddressesRefuseAName(t *testing.T) {
+	router := newTestRouter(t, "bank.example")
+	for listErr, isExpected := range map[error]bool{nil: true, syscall.EACCES: true, syscall.EMFILE: false} {
+		router.listOwnAddresses = func() ([]net.Addr, error) { return nil, os.NewSyscallError("netlinkrib", listErr) }
+		if router.rules.Load().isAllowedAddress(netip.MustParseAddr("192.0.2.1")) != isExpected {
+			t.Errorf("after error %v a name may resolve to a public address: %v, expected %v", listErr, !isExpected, isExpected)
+		}
+	}
+}
+
+func setList(t *testing.T, router *Router, text string) {
+	list, err := ParseList(text)
+	require.NoError(t, err)
+	router.SetList(list)
+}
+
+func TestRemovedAddressEndsTheConnectionsOfAName(t *testing.T) {
+	router, listener := newTestRouter(t, ".localhost\n127.0.0.1"), listenLoopback(t)
+	application, _ := requestConnect(t, router, fmt.Sprint("localhost:", listener.Addr().(*net.TCPAddr).Port))
+	setList(t, router, ".localhost")
+	if _, err := io.ReadAll(application); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("reading ended with %v, expected a reset", err)
+	}
+}
+
+// recordingFlow counts what is sent into the tunnel.
+type recordingFlow struct {
+	net.PacketConn
+	writeCount int
+}
+
+func (f *recordingFlow) WriteTo(payload []byte, _ net.Addr) (int, error) {
+	f.writeCount++
+	return len(payload), nil
+}
+
+func TestRemovedRouteEndsItsAssociation(t *testing.T) {
+	for _, nextList := range []string{".localhost", "127.0.0.1"} {
+		router, destination, tunnelFlow := newTestRouter(t, ".localhost\n127.0.0.1"), listenUDP(t), &recordingFlow{PacketConn: listenUDP(t)}
+		flow := newRoutedFlow(router.openFlow(), tunnelFlow)
+		listed, buffer := udp.Address{Name: "localhost", Port: uint16(destination.LocalAddr().(*net.UDPAddr).Port)}, make([]byte, 100)
+		_, _ = flow.WriteTo([]byte("request"), listed)
+		_, source, err := destination.ReadFrom(buffer)
+		require.NoError(t, err)
+		for _, step := range []struct {
+			list   string
+			isOpen bool
+		}{{".localhost\n127.0.0.0/8", true}, {nextList, false}} {
+			setList(t, router, step.list)
+			_, _ = destination.WriteTo([]byte("reply"), source)
+			if _, _, err := flow.ReadFrom(buffer); (err == nil) != step.isOpen {
+				t.Errorf("list %q: a read returned %v, expected an open flow: %v", step.list, err, step.isOpen)
+			}
+		}
+		if _, _ = flow.WriteTo([]byte("request"), listed); tunnelFlow.writeCount != 0 {
+			t.Errorf("list %q: the flow went on through the tunnel", nextList)
+		}
+		require.NoError(t, flow.Close())
+	}
+}
+
+func TestDirectLookupAsksOnlyForTheRootedName(t *testing.T) {
+	names := make(chan string, 100)
+	router := NewRouter(&net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		client, server := net.Pipe()
+		go func() {
+			defer server.Close()
+			if query, err := (&dns.Conn{Conn: server}).ReadMsg(); err == nil {
+				names <- query.Question[0].Name
+				_ = (&dns.Conn{Conn: server}).WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeNameError))
+			}
+		}()
+		return client, nil
+	}}})
+	setList(t, router, "bank.example")
+	if _, err := router.Dial(t.Context(), udp.Address{Name: "Missing-.bank.example", Port: 80}); err == nil || len(names) != 2 {
+		t.Fatalf("error %v after %d queries, expected a failure after one for each IP version", err, len(names))
+	}
+	if first, second := <-names, <-names; first != "missing-.bank.example." || second != first {
+		t.Errorf("the queries are for %q and %q, expected the rooted name", first, second)
 	}
 }

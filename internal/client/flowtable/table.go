@@ -18,8 +18,8 @@ const (
 	// MaxFlows leaves most of a session's streams to connections. The flow that has been
 	// idle for longest makes room for a new one.
 	MaxFlows = 256
-	// idleTimeout is the least that RFC 4787 allows a NAT.
-	idleTimeout = 2 * time.Minute
+	// IdleTimeout is the least that RFC 4787 allows a NAT.
+	IdleTimeout = 2 * time.Minute
 	// maxQueuedDatagrams holds what an application sends while its flow opens.
 	maxQueuedDatagrams = 32
 	// reopenDelay limits the attempts for a socket whose flow the exit refuses.
@@ -79,7 +79,7 @@ func (t *Table) SendDatagram(application netip.AddrPort, destination udp.Address
 	f, found := t.flows.Get(application)
 	if !found {
 		ctx, stop := context.WithCancel(t.ctx)
-		f = &flow{stop: stop, idleTimer: time.AfterFunc(idleTimeout, stop)}
+		f = &flow{stop: stop, idleTimer: time.AfterFunc(IdleTimeout, stop)}
 		t.flows.Add(application, f)
 		t.options.StartHandler(func() {
 			t.serveFlow(ctx, f, application)
@@ -89,7 +89,7 @@ func (t *Table) SendDatagram(application netip.AddrPort, destination udp.Address
 			}
 		})
 	}
-	f.idleTimer.Reset(idleTimeout)
+	f.idleTimer.Reset(IdleTimeout)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.conn != nil {
@@ -127,7 +127,7 @@ func (t *Table) serveFlow(ctx context.Context, f *flow, application netip.AddrPo
 		if err != nil {
 			return
 		}
-		f.idleTimer.Reset(idleTimeout)
+		f.idleTimer.Reset(IdleTimeout)
 		t.flows.Get(application) // This makes it the most recently used.
 		t.options.Deliver(source, application, buffer[:size])
 	}

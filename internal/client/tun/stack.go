@@ -100,7 +100,9 @@ type server struct {
 	nameSeed      maphash.Seed
 	// directFlows work while the tunnel does not.
 	flows, directFlows *flowtable.Table
-	inspector          *segmentInspector
+	// directPeers has the time of each one's last direct datagram.
+	directPeers *lru.Cache[directPeer, time.Time]
+	inspector   *segmentInspector
 
 	// mutex guards isStopped, and orders additions to handlers before the wait for them.
 	mutex     sync.Mutex
@@ -116,6 +118,7 @@ func newServer(ctx context.Context, tunnel Tunnel, options Options, buffers buff
 	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Each fails only for a size below 1.
 	s.tunneledNames, _ = lru.New[uint64, struct{}](maxTunneledNames)
+	s.directPeers, _ = lru.New[directPeer, time.Time](maxDirectPeers)
 	s.answers, _ = lru.New[string, cachedAnswer](maxCachedAnswers)
 	s.flows, s.directFlows = s.newFlowTable(tunnel.ListenPacketEarly), s.newFlowTable(flowtable.IgnoreEarly(options.Routes.ListenPacket))
 	return s

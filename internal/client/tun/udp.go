@@ -5,6 +5,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -12,9 +13,19 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
+	"pathfrost.org/pathfrost/internal/client/flowtable"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
+
+// maxDirectPeers is several destinations for each direct flow.
+const maxDirectPeers = 4 * flowtable.MaxFlows
+
+// directPeer is an application's socket and one of its destinations.
+type directPeer struct {
+	application netip.AddrPort
+	destination udp.Address
+}
 
 // handleUDP runs on the goroutine that reads the device, so it does not block.
 func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuffer) (isHandled bool) {
@@ -32,20 +43,30 @@ func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 	return true
 }
 
-// sendDatagram reports false, for an ICMP error, if no exit would take the destination.
+// sendDatagram reports false, for an ICMP error, if no exit would take the destination or its direct route has ended.
 func (s *server) sendDatagram(application, destination netip.AddrPort, payload []byte) bool {
 	target, isKnown := s.placeholders.translateDestination(destination)
 	switch {
 	case !isKnown:
 		return false
 	case s.options.Routes.IsDirect(target):
+		s.directPeers.Add(directPeer{application, target}, time.Now())
 		s.directFlows.SendDatagram(application, target, payload)
+	case s.wasDirect(directPeer{application, target}):
+		return false
 	case target.Name != "" || netpolicy.IsPublic(target.IP):
 		s.flows.SendDatagram(application, target, payload)
 	default:
 		return false
 	}
 	return true
+}
+
+// wasDirect reports whether the flow of peer was direct until its route was removed. Through
+// the tunnel it would link the exit's address to the user's.
+func (s *server) wasDirect(peer directPeer) bool {
+	sendTime, isKnown := s.directPeers.Peek(peer)
+	return isKnown && time.Since(sendTime) < flowtable.IdleTimeout
 }
 
 func (s *server) deliverDatagram(source net.Addr, application netip.AddrPort, payload []byte) {

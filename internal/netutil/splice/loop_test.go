@@ -18,10 +18,10 @@ import (
 // driver starts a splice, and sends its result.
 type driver func(t *testing.T, socket *net.TCPConn, stream *fakeStream, result chan<- error)
 
-// runWithEachDriver runs test against Run and against Start.
+// runWithEachDriver runs test against Run, against Start, and through a direct route.
 func runWithEachDriver(t *testing.T, test func(*testing.T, driver)) {
 	t.Parallel()
-	for name, start := range map[string]driver{"goroutines": startOnGoroutines, "event loop": startOnLoop} {
+	for name, start := range map[string]driver{"goroutines": startOnGoroutines, "event loop": startOnLoop, "direct route": startThroughPipe} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, start)

@@ -1,6 +1,6 @@
 //go:build unix
 
-package exit
+package egress
 
 import (
 	"syscall"

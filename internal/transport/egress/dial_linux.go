@@ -1,4 +1,4 @@
-package exit
+package egress
 
 import (
 	"cmp"
@@ -10,16 +10,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"pathfrost.org/pathfrost/internal/netutil/splice"
 )
 
-// dialTarget returns a socket that resets when it is closed. source may be zero.
+// DialTarget connects a socket that control has prepared. source may be zero.
 //
 // It succeeds whenever the handshake does. net.Dialer fails if a reset arrives before its
 // goroutine runs again, and discards the bytes that the destination had sent.
-func dialTarget(ctx context.Context, source netip.Addr, target netip.AddrPort) (*net.TCPConn, error) {
-	file, err := startHandshake(source, target)
+func DialTarget(ctx context.Context, source netip.Addr, target netip.AddrPort, control ControlFunc) (*net.TCPConn, error) {
+	file, err := startHandshake(source, target, control)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +25,7 @@ func dialTarget(ctx context.Context, source netip.Addr, target netip.AddrPort) (
 	return finishHandshake(ctx, file)
 }
 
-func startHandshake(source netip.Addr, target netip.AddrPort) (*os.File, error) {
+func startHandshake(source netip.Addr, target netip.AddrPort, control ControlFunc) (*os.File, error) {
 	family, address := toSocketAddress(target)
 	descriptor, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -36,7 +34,7 @@ func startHandshake(source netip.Addr, target netip.AddrPort) (*os.File, error) 
 	file := os.NewFile(uintptr(descriptor), "tcp")
 	rawSocket, err := file.SyscallConn()
 	if err == nil {
-		err = splice.PrepareDialer("", "", rawSocket)
+		err = control("tcp", target.String(), rawSocket)
 	}
 	if err == nil && source.IsValid() {
 		err = bindSource(descriptor, source)

@@ -1,7 +1,8 @@
-package exit
+package egress
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -38,24 +39,24 @@ var (
 	errNotDialed         = errors.New("the resolver gets no connection")
 )
 
-// recordSet is the answer to one question. err is nil for a name without records of that type.
-type recordSet struct {
-	records []dns.RR
-	err     error
-	ttl     time.Duration
+// RecordSet is the answer to one question. Err is nil for a name without records of that type.
+type RecordSet struct {
+	Records []dns.RR
+	Err     error
+	TTL     time.Duration
 }
 
-// nameServers asks the system's name servers.
-type nameServers struct {
-	dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// dotSubstitute applies to each domain, and to the names in the records.
-	dotSubstitute lookup.DotSubstitute
+// NameServers asks the system's name servers.
+type NameServers struct {
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// DotSubstitute applies to each domain, and to the names in the records.
+	DotSubstitute lookup.DotSubstitute
 }
 
 // readResolverConfig reads the file for each query, so that a change applies at once. A missing file means the local host.
 func readResolverConfig() (config *dns.ClientConfig, network string, _ error) {
 	text, err := os.ReadFile(resolverConfigPath)
-	if isResourceError(err) {
+	if IsResourceError(err) {
 		return nil, "", err
 	}
 	config, network = parseResolverConfig(text)
@@ -83,71 +84,74 @@ func parseResolverConfig(text []byte) (config *dns.ClientConfig, network string)
 }
 
 // askInTurn returns the first conclusive result, or the last.
-func (s nameServers) askInTurn(ctx context.Context, query *dns.Msg) (result recordSet) {
+func (s NameServers) askInTurn(ctx context.Context, query *dns.Msg) (result RecordSet) {
 	config, network, err := readResolverConfig()
 	if err != nil {
-		return recordSet{err: err}
+		return RecordSet{Err: err}
 	}
 	for _, server := range slices.Repeat(config.Servers, config.Attempts) {
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(config.Timeout)*time.Second)
 		address := net.JoinHostPort(server, config.Port)
-		if result = s.exchangeQuery(attemptContext, network, address, query); errors.Is(result.err, errTruncated) {
+		if result = s.exchangeQuery(attemptContext, network, address, query); errors.Is(result.Err, errTruncated) {
 			result = s.exchangeQuery(attemptContext, "tcp", address, query)
 		}
-		if cancel(); result.err == nil || isNotFound(result.err) || ctx.Err() != nil {
+		if cancel(); result.Err == nil || IsNotFound(result.Err) || ctx.Err() != nil {
 			break
 		}
 	}
 	return result
 }
 
-// queryRecords takes a result of normalizeName. Go's resolver is not used, because it refuses
+// QueryRecords takes a name in lower case, without its final dot. Go's resolver is not used, because it refuses
 // some valid names, alters records, and returns no TTL or response code.
-func (s nameServers) queryRecords(ctx context.Context, domain string, recordType uint16) recordSet {
-	name := s.dotSubstitute.EscapeName(domain)
+func (s NameServers) QueryRecords(ctx context.Context, domain string, recordType uint16) RecordSet {
+	name := s.DotSubstitute.EscapeName(domain)
 	// RFC 7686 forbids a query for an onion service.
 	if name == "" || strings.HasSuffix(name, ".onion.") {
-		return recordSet{err: errNoSuchName}
+		return RecordSet{Err: errNoSuchName}
 	}
 	result := s.askInTurn(ctx, new(dns.Msg).SetQuestion(name, recordType).SetEdns0(maxUDPResponseSize, false))
-	for _, record := range result.records {
-		s.dotSubstitute.SwapDots(record)
+	for _, record := range result.Records {
+		s.DotSubstitute.SwapDots(record)
 	}
-	switch netError, isNetError := errors.AsType[net.Error](result.err); {
-	case result.err == nil, isNotFound(result.err):
-	case isResourceError(result.err):
-		result.err = ErrResourceLimit
+	switch netError, isNetError := errors.AsType[net.Error](result.Err); {
+	case result.Err == nil, IsNotFound(result.Err):
+	case IsResourceError(result.Err):
+		result.Err = ErrResourceLimit
 	case isNetError && netError.Timeout():
-		result.err = errNameServerTimeout
+		result.Err = errNameServerTimeout
 	default:
-		result.err = errNameServerFailed
+		result.Err = errNameServerFailed
 	}
 	return result
 }
 
 // exchangeQuery sends query to one name server, with a new ID and from a new socket.
-func (s nameServers) exchangeQuery(ctx context.Context, network, address string, query *dns.Msg) recordSet {
-	socket, err := s.dial(ctx, network, address)
+func (s NameServers) exchangeQuery(ctx context.Context, network, address string, query *dns.Msg) RecordSet {
+	socket, err := s.Dial(ctx, network, address)
 	if err != nil {
-		return recordSet{err: err}
+		return RecordSet{Err: err}
 	}
 	conn := &dns.Conn{Conn: socket, UDPSize: maxUDPResponseSize}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	// The connection of a client behind its own device takes only the deadline that it has before its first read.
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetDeadline(deadline)
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	query.Id = dns.Id()
 	for err = conn.WriteMsg(query); err == nil || errors.Is(err, dns.ErrShortRead); {
 		var response []byte
 		if response, err = conn.ReadMsgHeader(nil); err == nil {
-			if result := parseResponse(response, query); !errors.Is(result.err, errUnrelatedResponse) {
+			if result := parseResponse(response, query); !errors.Is(result.Err, errUnrelatedResponse) {
 				return result
 			}
 		}
 	}
-	return recordSet{err: err}
+	return RecordSet{Err: cmp.Or(ctx.Err(), err)}
 }
 
 // parseResponse returns the records of the query's type, with the smallest TTL of all answers.
-func parseResponse(encoded []byte, query *dns.Msg) recordSet {
+func parseResponse(encoded []byte, query *dns.Msg) RecordSet {
 	var response dns.Msg
 	err := response.Unpack(encoded) // After an error in a record, the header and the question are valid.
 	expected := query.Question[0]
@@ -157,29 +161,29 @@ func parseResponse(encoded []byte, query *dns.Msg) recordSet {
 	isReferral := response.Rcode == dns.RcodeSuccess && len(response.Answer) == 0 && !response.Authoritative && !response.RecursionAvailable
 	switch {
 	case !response.Response || response.Id != query.Id || !slices.ContainsFunc(response.Question, isExpected):
-		return recordSet{err: errUnrelatedResponse}
+		return RecordSet{Err: errUnrelatedResponse}
 	case response.Truncated:
-		return recordSet{err: errTruncated}
+		return RecordSet{Err: errTruncated}
 	case err != nil, isReferral, response.Rcode != dns.RcodeSuccess && response.Rcode != dns.RcodeNameError:
-		return recordSet{err: errNameServerFailed}
+		return RecordSet{Err: errNameServerFailed}
 	}
-	result := recordSet{ttl: maxCacheTTL}
+	result := RecordSet{TTL: MaxCacheTTL}
 	if response.Rcode == dns.RcodeNameError {
-		result.err = errNoSuchName
+		result.Err = errNoSuchName
 	}
 	for _, answer := range response.Answer {
 		header := answer.Header()
-		result.ttl = min(result.ttl, time.Duration(header.Ttl)*time.Second)
-		if result.err == nil && header.Rrtype == expected.Qtype && header.Class == expected.Qclass && header.Rdlength > 0 {
-			result.records = append(result.records, answer)
+		result.TTL = min(result.TTL, time.Duration(header.Ttl)*time.Second)
+		if result.Err == nil && header.Rrtype == expected.Qtype && header.Class == expected.Qclass && header.Rdlength > 0 {
+			result.Records = append(result.Records, answer)
 		}
 	}
-	if len(result.records) == 0 {
+	if len(result.Records) == 0 {
 		ttl, hasTTL := findNegativeTTL(response.Ns)
-		if !hasTTL && result.err == nil {
+		if !hasTTL && result.Err == nil {
 			ttl = defaultNoDataTTL
 		}
-		result.ttl = min(result.ttl, ttl)
+		result.TTL = min(result.TTL, ttl)
 	}
 	return result
 }
@@ -194,34 +198,29 @@ func findNegativeTTL(authorities []dns.RR) (_ time.Duration, hasTTL bool) {
 	return 0, false
 }
 
-// resolveType returns the addresses of recordType, A or AAAA, from the hosts file or the name servers.
-func (s nameServers) resolveType(ctx context.Context, domain string, recordType uint16) resolution {
+// ResolveType returns the addresses of recordType, A or AAAA, from the hosts file or the name servers.
+func (s NameServers) ResolveType(ctx context.Context, domain string, recordType uint16) Resolution {
 	hostsFile := net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errNotDialed }}
 	hostName := domain
 	if strings.Contains(domain, ".") {
 		hostName += "." // A rooted name is not taken for an address.
 	}
 	if addresses, err := hostsFile.LookupNetIP(ctx, "ip", hostName); err == nil {
-		return resolution{addresses: filterAddresses(addresses, recordType)}
+		return Resolution{Addresses: FilterAddresses(addresses, recordType)}
 	}
 	startTime := time.Now()
-	answer := s.queryRecords(ctx, domain, recordType)
-	result := resolution{err: answer.err, expiry: startTime.Add(answer.ttl)}
-	result.addresses = resolver.ListAddresses(answer.records)
+	answer := s.QueryRecords(ctx, domain, recordType)
+	result := Resolution{Err: answer.Err, Expiry: startTime.Add(answer.TTL)}
+	result.Addresses = resolver.ListAddresses(answer.Records)
 	return result
 }
 
-// filterAddresses returns the addresses that belong in records of recordType.
-func filterAddresses(addresses []netip.Addr, recordType uint16) (kept []netip.Addr) {
+// FilterAddresses returns the addresses that belong in records of recordType.
+func FilterAddresses(addresses []netip.Addr, recordType uint16) (kept []netip.Addr) {
 	for _, address := range addresses {
 		if address = address.Unmap(); address.Is4() == (recordType == dns.TypeA) {
 			kept = append(kept, address)
 		}
 	}
 	return kept
-}
-
-func isNotFound(err error) bool {
-	dnsError, isDNSError := errors.AsType[*net.DNSError](err)
-	return isDNSError && dnsError.IsNotFound
 }

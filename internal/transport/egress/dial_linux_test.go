@@ -1,4 +1,4 @@
-package exit
+package egress
 
 import (
 	"context"
@@ -41,7 +41,7 @@ func writeGreetingAndReset(listener *net.TCPListener) error {
 func TestDialKeepsTheBytesBeforeAnImmediateReset(t *testing.T) {
 	t.Parallel()
 	listener, target := listenOnLoopback(t)
-	file, err := startHandshake(netip.Addr{}, target)
+	file, err := startHandshake(netip.Addr{}, target, splice.PrepareDialer)
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, writeGreetingAndReset(listener))
@@ -62,10 +62,10 @@ func TestDialKeepsTheBytesBeforeAnImmediateReset(t *testing.T) {
 func TestDialedSocketHasTheOptionsOfADialer(t *testing.T) {
 	t.Parallel()
 	_, target := listenOnLoopback(t)
-	actual, err := dialTarget(t.Context(), netip.Addr{}, target)
+	actual, err := DialTarget(t.Context(), netip.Addr{}, target, splice.PrepareDialer)
 	require.NoError(t, err)
 	defer actual.Close()
-	expected, err := dialResetting(t.Context(), netip.Addr{}, target.String())
+	expected, err := DialAddress(t.Context(), netip.Addr{}, target.String(), splice.PrepareDialer)
 	require.NoError(t, err)
 	defer expected.Close()
 	getOption := func(socket *net.TCPConn, option [2]int) (value int) {
@@ -97,7 +97,7 @@ func TestPendingHandshakeEndsWithItsContext(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if _, err := dialTarget(ctx, netip.Addr{}, target); !os.IsTimeout(err) {
+	if _, err := DialTarget(ctx, netip.Addr{}, target, splice.PrepareDialer); !os.IsTimeout(err) {
 		t.Errorf("error is %v, expected a timeout", err)
 	}
 }

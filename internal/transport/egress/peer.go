@@ -1,8 +1,7 @@
-package exit
+package egress
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"net/netip"
 	"slices"
@@ -12,17 +11,17 @@ import (
 )
 
 const (
-	// A name is resolved again after its TTL, but not within minPeerLifetime, which covers a
+	// A name is resolved again after its TTL, but not within MinPeerLifetime, which covers a
 	// handshake. A destination that failed is tried again after peerRetryDelay.
-	minPeerLifetime = 5 * time.Second
+	MinPeerLifetime = 5 * time.Second
 	peerRetryDelay  = time.Second
 	// Datagrams wait for their name for maxHoldDuration. Each counts heldOverhead beyond its size
-	// toward maxPeerHeldBytes, and toward MaxSessionHeldBytes.
+	// toward maxPeerHeldBytes, and toward MaxHeldBytes.
 	maxHoldDuration  = 5 * time.Second
 	heldOverhead     = 64
 	maxPeerHeldBytes = 64 << 10
-	// MaxSessionHeldBytes is the size of FlowConfig.HeldBytes.
-	MaxSessionHeldBytes = 512 << 10
+	// MaxHeldBytes is the size of the semaphore that one user's flows share.
+	MaxHeldBytes = 512 << 10
 )
 
 // peer is a destination that a flow has sent to. The flow's mutex guards all fields but address.
@@ -32,11 +31,11 @@ type peer struct {
 	domain  string
 	// route and consent are valid unless there is a failure.
 	route   replyRoute
-	consent *consent
+	consent *Consent
 	failure Outcome
 	expiry  time.Time
-	// allowedBy is the last policy that allowed the peer.
-	allowedBy       *policy
+	// allowedBy is the last value that allowed the peer.
+	allowedBy       Rules
 	isAwaitingReply bool
 
 	isResolving bool
@@ -56,8 +55,8 @@ type heldDatagram struct {
 	arrivalTime time.Time
 }
 
-func (p *peer) isAllowedBy(current *policy) bool {
-	if p.allowedBy != current && current.allowsName(p.domain, p.route.target.Port()) && current.allowsAddress(p.route.target) {
+func (p *peer) isAllowedBy(current Rules) bool {
+	if p.allowedBy != current && current.AllowsPeer(p.address, p.domain, p.route.target) {
 		p.allowedBy = current
 	}
 	return p.allowedBy == current
@@ -65,22 +64,22 @@ func (p *peer) isAllowedBy(current *policy) bool {
 
 // needsResolution is false for a host that replies, since a move would end its connections.
 func (p *peer) needsResolution(now time.Time) bool {
-	return !p.isResolving && !now.Before(p.expiry) && (p.failure != "" || p.address.Name != "" && !p.consent.isValid(now))
+	return !p.isResolving && !now.Before(p.expiry) && (p.failure != "" || p.address.Name != "" && !p.consent.IsValid(now))
 }
 
 // resolvePeer needs the mutex. It resolves a name on another goroutine, so that other peers do not wait.
-func (f *flow) resolvePeer(ctx context.Context, p *peer) {
+func (f *Flow) resolvePeer(p *peer) {
 	if p.address.Name == "" {
 		// A denied address takes nothing from the session's dial rate.
-		if resolved, err := f.exit.resolveTargets(ctx, f.Session, p.address.String()); err != nil || f.AllowNewPeer() {
+		if resolved, err := f.host.Resolve(f.ctx, p.address); err != nil || f.host.AllowNewPeer() {
 			f.setTarget(p, resolved, err)
 		} else {
 			p.failure = OutcomeLimit
 		}
 		return
 	}
-	releaseDescriptors, isAdmitted := f.AcquireDescriptors(lookupSocketCount)
-	if !isAdmitted || !f.AllowNewPeer() {
+	releaseDescriptors, isAdmitted := f.host.AcquireLookupSockets()
+	if !isAdmitted || !f.host.AllowNewPeer() {
 		releaseDescriptors()
 		p.failure = OutcomeLimit
 		return
@@ -88,9 +87,7 @@ func (f *flow) resolvePeer(ctx context.Context, p *peer) {
 	p.isResolving = true
 	f.workers.Go(func() {
 		defer releaseDescriptors()
-		lookupContext, cancel := withDialTimeout(ctx)
-		defer cancel()
-		resolved, err := f.exit.resolveTargets(lookupContext, f.Session, p.address.String())
+		resolved, err := f.host.Resolve(f.ctx, p.address)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if current, _ := f.peers.Peek(p.address); current == p {
@@ -98,16 +95,16 @@ func (f *flow) resolvePeer(ctx context.Context, p *peer) {
 		} else {
 			p.failure = OutcomeLimit
 		}
-		f.sendHeldDatagrams(ctx, p)
+		f.sendHeldDatagrams(p)
 	})
 }
 
-// setTarget needs the mutex, and takes the results of resolveTargets. A peer keeps its target while the name has it.
-func (f *flow) setTarget(p *peer, resolved resolvedDestination, err error) {
+// setTarget needs the mutex, and takes the results of FlowHost.Resolve. A peer keeps its target while the name has it.
+func (f *Flow) setTarget(p *peer, resolved Destination, err error) {
 	now := time.Now()
-	index := slices.Index(resolved.targets, p.route.target)
+	index := slices.Index(resolved.Targets, p.route.target)
 	if index < 0 {
-		index = slices.IndexFunc(resolved.targets, func(target netip.AddrPort) bool { return f.exit.canRouteTo(target.Addr()) })
+		index = slices.IndexFunc(resolved.Targets, func(target netip.AddrPort) bool { return f.host.CanRouteTo(target.Addr()) })
 	}
 	switch {
 	case errors.Is(err, ErrDenied):
@@ -123,16 +120,16 @@ func (f *flow) setTarget(p *peer, resolved resolvedDestination, err error) {
 		p.expiry = now.Add(peerRetryDelay)
 		return
 	}
-	p.domain, p.allowedBy, p.expiry = resolved.domain, nil, now.Add(max(resolved.expiry.Sub(now), minPeerLifetime))
-	if target := resolved.targets[index]; target != p.route.target {
+	p.domain, p.allowedBy, p.expiry = resolved.Domain, nil, now.Add(max(resolved.Expiry.Sub(now), MinPeerLifetime))
+	if target := resolved.Targets[index]; target != p.route.target {
 		f.releaseRoute(p)
-		p.route, p.consent = replyRoute{target: target}, f.exit.floodGuard.getConsent(f.Session, target)
+		p.route, p.consent = replyRoute{target: target}, f.host.GetConsent(target)
 	}
 }
 
 // claimRoute needs the mutex, and makes p the label of the replies on its route. A name shares the route,
 // and so the source port, of its literal address while they are used in turn. After that, the name moves.
-func (f *flow) claimRoute(p *peer) {
+func (f *Flow) claimRoute(p *peer) {
 	sender := f.findSender(p.route)
 	if sender == p {
 		return
@@ -157,7 +154,7 @@ func (f *flow) claimRoute(p *peer) {
 }
 
 // releaseRoute needs the mutex.
-func (f *flow) releaseRoute(p *peer) {
+func (f *Flow) releaseRoute(p *peer) {
 	if others := slices.DeleteFunc(f.peersByRoute[p.route], func(other *peer) bool { return other == p }); len(others) > 0 {
 		f.peersByRoute[p.route] = others
 	} else {
@@ -166,7 +163,7 @@ func (f *flow) releaseRoute(p *peer) {
 }
 
 // findSender needs the mutex. It returns the last peer to claim route, or nil.
-func (f *flow) findSender(route replyRoute) *peer {
+func (f *Flow) findSender(route replyRoute) *peer {
 	if peers := f.peersByRoute[route]; len(peers) > 0 {
 		return peers[len(peers)-1]
 	}
@@ -174,9 +171,9 @@ func (f *flow) findSender(route replyRoute) *peer {
 }
 
 // holdDatagram needs the mutex, and reports whether the limits left room for payload.
-func (f *flow) holdDatagram(p *peer, payload []byte) bool {
+func (f *Flow) holdDatagram(p *peer, payload []byte) bool {
 	size := len(payload) + heldOverhead
-	if p.heldBytes+size > maxPeerHeldBytes || !f.HeldBytes.TryAcquire(int64(size)) {
+	if p.heldBytes+size > maxPeerHeldBytes || !f.heldBytes.TryAcquire(int64(size)) {
 		return false
 	}
 	p.held, p.heldBytes = append(p.held, heldDatagram{bytes.Clone(payload), time.Now()}), p.heldBytes+size
@@ -184,16 +181,16 @@ func (f *flow) holdDatagram(p *peer, payload []byte) bool {
 }
 
 // sendHeldDatagrams needs the mutex, and ends the lookup of p.
-func (f *flow) sendHeldDatagrams(ctx context.Context, p *peer) {
+func (f *Flow) sendHeldDatagrams(p *peer) {
 	for _, held := range p.held {
 		switch {
-		case ctx.Err() != nil: // The flow has ended.
+		case f.ctx.Err() != nil: // The flow has ended.
 		case time.Since(held.arrivalTime) > maxHoldDuration:
-			f.Count(OutcomeUnreachable)
+			f.host.CountOutcome(OutcomeUnreachable)
 		default:
-			f.Count(f.sendToPeer(ctx, p, held.payload))
+			f.host.CountOutcome(f.sendToPeer(p, held.payload))
 		}
 	}
-	f.HeldBytes.Release(int64(p.heldBytes))
+	f.heldBytes.Release(int64(p.heldBytes))
 	p.isResolving, p.held, p.heldBytes = false, nil, 0
 }
