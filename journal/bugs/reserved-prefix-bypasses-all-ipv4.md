@@ -10,9 +10,13 @@ but the direct routes was tunneled. The line is in IANA's registry, and so in li
 **Fix.** The whole mapped block stays an IPv6 range, and matches nothing. A prefix with host bits that is shorter than /8, or /16 in IPv6, covers only its address.
 The page refuses to save it, and a start logs its line. The error for a bad line also omits a URL's user and password.
 
+An independent tester of the operator's tools then found the same mistake in the deny list, where that line reset every IPv4 stream on every bridge. The list of trusted proxies had it too.
+Both now use `netpolicy.UnmapPrefix`.
+
 **Options.** Unmapping no range would change saved lists with `::ffff:10.0.0.0/104`. Refusing host bits would refuse `192.168.1.77/24`, which people copy from
 their interface, and a saved list must still open. A cut line without host bits, such as `192.0.0.0/2`, looks the same as an intended one.
 
-**Test.** `TestMappedPrefixCoversNoIPv4Address`, `TestCutPrefixCoversOneAddressAndCannotBeSaved`, `TestBadLineOmitsCredentials`.
+**Test.** `TestMappedPrefixCoversNoIPv4Address`, `TestCutPrefixCoversOneAddressAndCannotBeSaved`, `TestBadLineOmitsCredentials`,
+`TestMappedBlockDeniesNoIPv4Address`, `TestMappedBlockTrustsNoIPv4Address`.
 
 **Cost.** A saved `10.1.2.3/0` no longer covers everything.

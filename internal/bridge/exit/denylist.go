@@ -144,10 +144,7 @@ func (l *DenyList) addPortRange(text string) error {
 }
 
 func (l *DenyList) addPrefix(prefix netip.Prefix) {
-	const mappedPrefixLength = 96
-	if prefix.Addr().Is4In6() && prefix.Bits() >= mappedPrefixLength {
-		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mappedPrefixLength)
-	}
+	prefix = netpolicy.UnmapPrefix(prefix)
 	l.prefixes[prefix.Masked()] = struct{}{}
 	if !slices.Contains(l.prefixLengths, prefix.Bits()) {
 		l.prefixLengths = append(l.prefixLengths, prefix.Bits())

@@ -59,3 +59,11 @@ func TestDenyListReportsAnIgnoredEntryAndKeepsTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestMappedBlockDeniesNoIPv4Address(t *testing.T) {
+	list, err := ParseDenyList("::ffff:0:0/96\n::ffff:192.0.2.0/120")
+	require.NoError(t, err)
+	if list.containsAddress(netip.MustParseAddr("198.51.100.1")) || !list.containsAddress(netip.MustParseAddr("192.0.2.1")) {
+		t.Error("expected a denial only of 192.0.2.0/24")
+	}
+}

@@ -28,10 +28,7 @@ func ParseTrustedProxies(key string, values []string) (TrustedProxies, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %q is neither an IP address nor a CIDR prefix", key, value)
 		}
-		if mappedBits := prefix.Bits() - 96; prefix.Addr().Is4In6() && mappedBits >= 0 {
-			prefix = netip.PrefixFrom(prefix.Addr().Unmap(), mappedBits) // Addresses are compared in unmapped form.
-		}
-		proxies = append(proxies, prefix)
+		proxies = append(proxies, netpolicy.UnmapPrefix(prefix)) // Addresses are compared in unmapped form.
 	}
 	return proxies, nil
 }

@@ -2,8 +2,11 @@ package httpserver
 
 import (
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
+
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func resolveAddress(t testing.TB, peer string, forwardedFor ...string) string {
@@ -55,5 +58,13 @@ func TestOnlyWidePublicRangesAreShared(t *testing.T) {
 		if err := proxies.CheckIsExclusive("key"); (err == nil) != isExclusive {
 			t.Errorf("%s: error is %v", text, err)
 		}
+	}
+}
+
+func TestMappedBlockTrustsNoIPv4Address(t *testing.T) {
+	proxies, err := ParseTrustedProxies("trusted_proxies", []string{"::ffff:0:0/96", "::ffff:192.0.2.0/120"})
+	require.NoError(t, err)
+	if proxies[0].Contains(netip.MustParseAddr("198.51.100.1")) || !proxies[1].Contains(netip.MustParseAddr("192.0.2.1")) {
+		t.Errorf("the prefixes are %v, expected only 192.0.2.0/24 of IPv4", proxies)
 	}
 }

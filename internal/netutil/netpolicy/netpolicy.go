@@ -78,3 +78,13 @@ func GetPrefix(address netip.Addr) netip.Prefix {
 	}
 	return netip.PrefixFrom(address, 48).Masked()
 }
+
+// UnmapPrefix returns the IPv4 form of a prefix inside ::ffff:0:0/96, and any other unchanged. That block
+// itself is in public lists of reserved ranges, where it does not mean all of IPv4.
+func UnmapPrefix(prefix netip.Prefix) netip.Prefix {
+	const mappedPrefixBits = 96
+	if prefix.Addr().Is4In6() && prefix.Bits() > mappedPrefixBits {
+		return netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mappedPrefixBits)
+	}
+	return prefix
+}
