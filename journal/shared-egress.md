@@ -17,4 +17,5 @@ only that knows the name servers there.
 
 The splice's tests of endings run through the pipe as a third driver, and the exit's tests of names run on a direct flow too.
 
-**Cost.** COST
+**Cost.** A copy and a handoff for each 32 KiB, and one more goroutine pair for each connection. On two busy cores that also ran curl and the origin, old and new alternately:
+1 GiB came at 183, 289 and 272 MB/s before, and at 237, 234 and 241 MB/s after. The median of 200 requests by name took 3.5, 5.4 and 3.0 ms before, and 5.2, 5.0 and 6.0 ms after.
