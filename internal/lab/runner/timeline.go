@@ -146,6 +146,9 @@ func (l *lab) addArrivals(cohortName string, count int) {
 func (l *lab) changeLink(n *node, f fault) (undo func()) {
 	previous := n.host.GetLink()
 	changed := f.Link.Draw(f.random, previous)
+	if f.ExceptOrigin {
+		changed.LosslessPeer = l.originHost.GetAddress()
+	}
 	endFault := func() {}
 	if changed.Loss >= 1 {
 		l.markImpaired(n, f)

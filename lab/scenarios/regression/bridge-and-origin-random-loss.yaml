@@ -1,0 +1,21 @@
+# As bridge-random-loss.yaml, but the origin's connections lose packets too. Its TCP then pauses a download for any time, also without a tunnel.
+seed: 8109
+duration: 70s
+servers: {link: {delay: 5ms}}
+deployment: {standby: false}
+relays: [{count: 8, nat: port, site_count: 3, link: {delay: 10ms..30ms, up: 10Mbit}}]
+clients:
+  - count: 6
+    nat: port
+    link: {delay: 20ms..100ms, down: 10Mbit}
+    traffic:
+      - {kind: chat, interval: 500ms}
+      - {kind: download, size: 50MB, rate: 50kB/s}
+      - {name: request, kind: download, size: 5kB, repeat: true, pause: 1s}
+      - {kind: web, start: 15s, repeat: true, pause: 10s}
+timeline:
+  - {at: 10s, action: link, target: bridge-1, link: {loss: 10%}}
+expect:
+  streams.broken: {max: 0}
+  streams.not_opened: {max: 0}
+  traffic.web.completed: {min: 6}
