@@ -2,8 +2,10 @@ package bridge
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/bridge/exit"
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -43,4 +45,16 @@ func TestBridgeReportsAPublishedSettingThatItRefuses(t *testing.T) {
 	if err := cluster.NewCaller(node.Member.Certificate()).Publish(t.Context(), node.Node, c.Manifest); !errors.Is(err, cluster.ErrNotApplied) {
 		t.Errorf("error is %v, expected ErrNotApplied", err)
 	}
+}
+
+func TestSettingsBesideARevocationAreInForceWhenTheNodeConfirms(t *testing.T) {
+	c := startCluster(t, 2, nil)
+	c.newClient().addPath("bridge-1")
+	// A long list makes the revocation record take effect well before the manifest.
+	c.SetSettings(cluster.RoleBridge, "deny_list = ["+strings.Repeat(`"198.18.0.2", `, 5000)+`"198.18.0.1"]`)
+	c.Publish(t, "bridge-2")
+	if count := len(c.nodes["bridge-1"].settings.Load().DenyList); count != 5001 {
+		t.Fatalf("the deny list in force has %d entries, expected 5001", count)
+	}
+	requireDialError(t, c.nodes["bridge-1"].node, exit.ErrDenied, "198.18.0.1:80")
 }

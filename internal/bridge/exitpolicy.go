@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/exit"
@@ -19,6 +19,9 @@ const denyListInterval = time.Second
 // exitPolicyWatcher keeps the published settings and the deny list current.
 type exitPolicyWatcher struct {
 	node *node
+
+	// mutex guards the fields below. Its holder must not wait for the cluster.Member, which calls applyView.
+	mutex sync.Mutex
 	// local is the node's configuration with the newest generation's SharedSettings.
 	local Config
 	// lastRead is nil until the file is read.
@@ -28,13 +31,13 @@ type exitPolicyWatcher struct {
 	// isFileInvalid describes lastRead, and hasIgnoredEntry the list in force.
 	isFileInvalid, hasIgnoredEntry bool
 	// acceptedView is the last view with valid settings.
-	acceptedView atomic.Pointer[cluster.View]
+	acceptedView *cluster.View
 }
 
 // denyListRead is the result of reading the file. No metadata of a file changes with every such result.
 type denyListRead struct{ text, errorText string }
 
-func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}) {
+func (w *exitPolicyWatcher) run(ctx context.Context) {
 	denyListTicker := time.NewTicker(denyListInterval)
 	defer denyListTicker.Stop()
 	for {
@@ -43,17 +46,8 @@ func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}
 			if err := w.reloadDenyList(); err != nil {
 				w.node.logger.Error("the previous deny list stays in force", "error", err)
 			}
-		case <-viewChanged:
-			viewChanged = w.node.member.Changed()
-			if err := w.reloadSettings(); err != nil {
-				w.node.logger.Error("the previous settings stay in force", "error", err)
-			}
-		case w.local.SharedSettings = <-w.node.sharedSettings:
-			w.lastRead = nil
-			if w.local.DenyListFile == "" {
-				w.denyListText, w.isFileInvalid = "", false
-			}
-			if err := w.reloadSettings(); err != nil {
+		case shared := <-w.node.sharedSettings:
+			if err := w.applySharedSettings(shared); err != nil {
 				w.node.logger.Error("the newest process's settings are not in force in this one", "error", err)
 			}
 		case <-ctx.Done():
@@ -62,30 +56,39 @@ func (w *exitPolicyWatcher) run(ctx context.Context, viewChanged <-chan struct{}
 	}
 }
 
-// acceptSettings is for Member.WatchSettings, which reports its error to the operator.
-func (w *exitPolicyWatcher) acceptSettings(view *cluster.View) error {
-	settings, err := cluster.ApplySettings(view, w.node.config)
-	if err != nil {
-		return err
-	}
-	if err := settings.Validate(); err != nil {
+// applyView is for Member.WatchSettings, which reports its result to the operator. The settings
+// of view are in force when it returns nil.
+func (w *exitPolicyWatcher) applyView(view *cluster.View) error {
+	w.node.router.closedNodes.Store(new(view.ListClosedBridges()))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.applySettings(view); err != nil {
 		return fmt.Errorf("settings in the manifest: %w", err)
 	}
-	w.acceptedView.Store(view)
+	w.acceptedView = view
 	return nil
 }
 
-// reloadSettings applies the last valid keys that a manifest has set.
-func (w *exitPolicyWatcher) reloadSettings() error {
-	w.node.router.closedNodes.Store(new(w.node.member.View().ListClosedBridges()))
-	settings, err := cluster.ApplySettings(w.acceptedView.Load(), w.local)
+func (w *exitPolicyWatcher) applySharedSettings(shared SharedSettings) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.local.SharedSettings, w.lastRead = shared, nil
+	if w.local.DenyListFile == "" {
+		w.denyListText, w.isFileInvalid = "", false
+	}
+	return w.applySettings(w.acceptedView)
+}
+
+// applySettings needs the mutex, and changes nothing if it fails.
+func (w *exitPolicyWatcher) applySettings(view *cluster.View) error {
+	settings, err := cluster.ApplySettings(view, w.local)
 	if err = cmp.Or(err, settings.Validate()); err != nil {
 		return err
 	}
 	return w.applyRules(&settings, w.denyListText)
 }
 
-// applyRules changes nothing if it fails.
+// applyRules needs the mutex, and changes nothing if it fails.
 func (w *exitPolicyWatcher) applyRules(settings *Config, denyListText string) error {
 	// The file comes first, so that an error has its line number.
 	list, err := exit.ParseDenyList(denyListText + "\n" + strings.Join(settings.DenyList, "\n"))
@@ -114,12 +117,15 @@ func (w *exitPolicyWatcher) updateInvalidGauge() {
 }
 
 // reloadDenyList applies the file if its content has changed, and reports each bad version once.
+// It reads the file without the mutex, so that a slow disk delays no publish. Only run changes the file's name.
 func (w *exitPolicyWatcher) reloadDenyList() error {
 	n, fileName := w.node, w.local.DenyListFile
 	if fileName == "" {
 		return nil
 	}
 	text, err := config.ReadText(fileName)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	current := denyListRead{text, fmt.Sprint(err)}
 	if w.lastRead != nil && *w.lastRead == current {
 		return nil

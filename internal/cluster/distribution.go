@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// fetchInterval is how often a node asks one random peer. A publication that
 	// reached one of 25 nodes reaches all in about six intervals.
 	fetchInterval = 2 * time.Second
+	// maxConcurrentPolls lets the polls keep their interval while each dial takes its whole handshakeTimeout.
+	maxConcurrentPolls = 3
 )
 
 // pollPeers keeps the manifest and the revocations current, and the node able to vote, until ctx ends.
@@ -28,6 +32,9 @@ func (m *Member) pollPeers(ctx context.Context) {
 	var catchUp sync.WaitGroup
 	defer catchUp.Wait()
 	catchUp.Go(func() { m.repeatCatchUp(ctx) })
+	var polls errgroup.Group
+	defer func() { _ = polls.Wait() }() // No poll returns an error.
+	polls.SetLimit(maxConcurrentPolls)
 	ticker := time.NewTicker(fetchInterval)
 	defer ticker.Stop()
 	for {
@@ -38,10 +45,11 @@ func (m *Member) pollPeers(ctx context.Context) {
 		}
 		_ = m.saveState() // It logs a failure.
 		nodes := m.View().Nodes
-		fetchContext, cancel := context.WithTimeout(ctx, fetchInterval)
-		// An unreachable peer is no error: the next interval asks another.
-		m.syncAllPeers(fetchContext, m.callPeer, []Node{nodes[rand.IntN(len(nodes))]}, func(Node, *Vote, error) {})
-		cancel()
+		polls.TryGo(func() error {
+			// An unreachable peer is no error: the next interval asks another.
+			m.syncAllPeers(ctx, m.callPeer, []Node{nodes[rand.IntN(len(nodes))]}, func(Node, *Vote, error) {})
+			return nil
+		})
 	}
 }
 

@@ -64,14 +64,12 @@ const unusedCondition = "\xff\xff\xff\xff\xff\xff\xff\xff" + "\x00\x00" + "\x00\
 
 // addHistory repeats the revoked keys in a record, so that no node has the manifest without it.
 // Without revoked keys it omits the record, unless isFollowed by further fields.
-func addHistory(builder *cryptobyte.Builder, signer directory.Signer, history History, isFollowed bool) {
+func addHistory(builder *cryptobyte.Builder, signer directory.Signer, history History) {
 	builder.AddUint32(history.Epochs.Broker)
 	builder.AddUint32(history.Epochs.Bridge)
 	directory.AddList(builder, history.RevokedKeys, func(builder *cryptobyte.Builder, key Key) { builder.AddBytes(key[:]) })
-	if len(history.RevokedKeys) > 0 || isFollowed {
-		builder.AddBytes([]byte(unusedCondition))
-		builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(SignRevocations(signer, history.RevokedKeys)) })
-	}
+	builder.AddBytes([]byte(unusedCondition))
+	builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(SignRevocations(signer, history.RevokedKeys)) })
 }
 
 // readHistory accepts a manifest that ends before the history or its record.

@@ -75,7 +75,7 @@ type Manifest struct {
 	Signed []byte
 	// History is nil in a manifest of a release before 0.3.0.
 	History *History
-	// SignedBrokerTable is the input of ParseBrokerTable. It is empty unless a node has a Placement.
+	// SignedBrokerTable is the input of ParseBrokerTable. A stored manifest may lack it.
 	SignedBrokerTable []byte
 	// SignedSummary is empty unless Directory exceeds directory.MaxUnsummarizedSize.
 	SignedSummary []byte
@@ -139,13 +139,9 @@ func SignManifest(signer directory.Signer, sequence uint32, public directory.Dir
 	})
 	addSettings(&builder, nodes)
 	builder.AddUint16LengthPrefixed(func(builder *cryptobyte.Builder) { builder.AddBytes(signMemberList(signer, sequence, nodes)) })
-	hasSummary := len(signedDirectory) > directory.MaxUnsummarizedSize
-	needsPlacements := hasSummary || hasPlacements(nodes)
-	addHistory(&builder, signer, history, needsPlacements)
-	if needsPlacements {
-		addPlacements(&builder, signer, sequence, nodes)
-	}
-	if hasSummary {
+	addHistory(&builder, signer, history)
+	addPlacements(&builder, signer, sequence, nodes)
+	if len(signedDirectory) > directory.MaxUnsummarizedSize {
 		addSummary(&builder, signer, sequence, &public)
 	}
 	payload, err := builder.Bytes()

@@ -159,7 +159,7 @@ func (m *Member) adoptView(view *View, breaksTie bool) error {
 // replaceView closes the links of the nodes that view lacks, and applies its settings. It needs the mutex.
 func (m *Member) replaceView(view *View) {
 	previous := m.view.Swap(view)
-	defer close(previous.changed) // Its readers expect the settings to be applied.
+	defer close(previous.changed)
 	for link := range m.links {
 		if _, isMember := view.findPeer(link.Peer.PublicKey); !isMember {
 			_ = link.NetConn().Close()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -29,6 +28,7 @@ type Placement struct {
 type BrokerTable struct {
 	// Version is that of the manifest.
 	Version uint64
+	// Brokers is empty if each front's configuration decides.
 	Brokers []Placement
 }
 
@@ -57,16 +57,13 @@ func readPlacement(input *cryptobyte.String, placement *Placement) bool {
 	return input.ReadUint8((*uint8)(&placement.Cell)) && placement.Cell < cell.MaxCount && directory.ReadStrings(input, &placement.Region, &placement.BrokerURL)
 }
 
-func hasPlacements(nodes []Node) bool {
-	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Placement != Placement{} })
-}
-
-// addPlacements encodes each node's Placement, and then those of the brokers as a document of its own.
+// addPlacements encodes each node's Placement, and then those of the brokers as a document of its own. It signs
+// an empty table too, since fronts may hold one that this copy of the operator directory has never seen.
 func addPlacements(builder *cryptobyte.Builder, signer directory.Signer, sequence uint32, nodes []Node) {
 	var brokers []Placement
 	for _, node := range nodes {
 		addPlacement(builder, node.Placement)
-		if node.Role == RoleBroker {
+		if node.Role == RoleBroker && node.BrokerURL != "" {
 			brokers = append(brokers, node.Placement)
 		}
 	}
@@ -77,9 +74,7 @@ func addPlacements(builder *cryptobyte.Builder, signer directory.Signer, sequenc
 		builder.SetError(fmt.Errorf("broker table: %w", err))
 	}
 	builder.AddUint24LengthPrefixed(func(builder *cryptobyte.Builder) {
-		if hasPlacements(nodes) {
-			builder.AddBytes(signer.Sign(brokerTableContext, sequence, payload))
-		}
+		builder.AddBytes(signer.Sign(brokerTableContext, sequence, payload))
 	})
 }
 

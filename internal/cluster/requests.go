@@ -58,37 +58,42 @@ func (m *Member) HandleRequest(peerKey ed25519.PublicKey, protocol string, reque
 	return nil
 }
 
-// serveRequest closes conn, on which the caller has set a deadline.
+// serveRequest closes conn, on which the caller has set a deadline. Only the progress of a member extends
+// that, or of a signing key that the root key has delegated to.
 func (m *Member) serveRequest(conn *tls.Conn) {
 	defer conn.Close()
-	// Reading to the half-close keeps the later Close from resetting the link.
 	state := conn.ConnectionState()
-	if request, err := m.readRequest(conn, getPeerKey(state)); err == nil {
-		_, _ = conn.Write(m.HandleRequest(getPeerKey(state), state.NegotiatedProtocol, request))
+	peerKey := getPeerKey(state)
+	var link io.ReadWriter = conn
+	var request []byte
+	var err error
+	_, isTrusted := m.View().findPeer(peerKey)
+	if !isTrusted {
+		if request, err = io.ReadAll(io.LimitReader(conn, maxStrangerRequestSize)); err != nil {
+			return
+		}
+		isTrusted = directory.IsDelegatedTo(m.identity.RootKey[:], request, peerKey)
 	}
+	if isTrusted {
+		// Reading to the half-close keeps the later Close from resetting the link.
+		link = startTransfer(conn)
+		rest, err := io.ReadAll(io.LimitReader(link, int64(maxMessageSize-len(request))))
+		if request = append(request, rest...); err != nil {
+			return
+		}
+	}
+	_, _ = link.Write(m.HandleRequest(peerKey, state.NegotiatedProtocol, request))
 }
 
-// readRequest truncates a request at the limit for peerKey.
-func (m *Member) readRequest(conn io.Reader, peerKey ed25519.PublicKey) ([]byte, error) {
-	request, err := io.ReadAll(io.LimitReader(conn, maxStrangerRequestSize))
-	if err != nil || len(request) < maxStrangerRequestSize {
-		return request, err
-	}
-	if _, isMember := m.View().findPeer(peerKey); !isMember && !directory.IsDelegatedTo(m.identity.RootKey[:], request, peerKey) {
-		return request, nil
-	}
-	rest, err := io.ReadAll(io.LimitReader(conn, maxMessageSize-maxStrangerRequestSize))
-	return append(request, rest...), err
-}
-
-// exchange writes request, half-closes, and reads the reply until ctx ends.
+// exchange writes request, half-closes, and reads the reply, until ctx ends or the transfer is too slow.
 func exchange(ctx context.Context, conn *tls.Conn, request []byte, maxReplySize int64) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	if _, err := conn.Write(request); err != nil {
+	link := startTransfer(conn)
+	if _, err := link.Write(request); err != nil {
 		return nil, err
 	}
 	if err := conn.CloseWrite(); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(conn, maxReplySize))
+	return io.ReadAll(io.LimitReader(link, maxReplySize))
 }

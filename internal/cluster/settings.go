@@ -11,7 +11,7 @@ import (
 )
 
 // ListPublishedKeys returns the configuration keys of a role that the manifest
-// can replace. The role must apply them at start and after each Member.Changed.
+// can replace. The role applies them through Member.WatchSettings.
 func ListPublishedKeys(role Role) []string {
 	switch role {
 	case RoleBroker:
@@ -52,8 +52,9 @@ func ApplySettings[C any](view *View, local C) (C, error) {
 var ErrNotApplied = errors.New("the node keeps its previous settings")
 
 // WatchSettings calls apply with the current view, and from then on within each Update
-// that changes it. The operator's commands report an error of apply. apply must not call
-// Update or open a link. If it refuses the current settings, it gets the last ones that it
+// that changes it. The settings must be in force when apply returns nil, since the operator's commands
+// report its result. apply must not call Update or open a link.
+// If it refuses the current settings, it gets the last ones that it
 // accepted, as if the process had not restarted; the result is an error if that fails too.
 func (m *Member) WatchSettings(apply func(*View) error) error {
 	lastApplied, err := m.readAppliedSettings()

@@ -1,18 +1,13 @@
-# Open: one download can pause for over 20 s on a bridge with 10% loss
+# A scenario failed for the backoff of the origin's own TCP
 
-**Symptom.** `regression/bridge-random-loss.yaml` allows a download 20 s without a byte. It failed once in CI with 24.2 s. No stream broke.
+**Found by** CI. An independent tester of flow control found the cause.
 
-| Build | Runs at 51-74% CPU | Over 20 s | Median of the runs' longest waits, at 51-54% CPU | Longest |
-|---|---|---|---|---|
-| 3214eee2 | 53 | 1 | 3.6 s | 49.6 s |
-| 421b2afb | 97 | 0 | 4.0 s | 15.6 s |
+**Symptom.** `regression/bridge-random-loss.yaml` allows a download 20 s without a byte. It failed in about 1 of 75 runs, with 24 and 50 s. No stream broke, and the chats and requests of the same session went on.
 
-**What the run with 49.6 s shows.** One download of six paused. The longest wait of any chat was 1.2 s, and of any request 2.7 s, so its session worked.
-Overload control had ended 19 s into the run.
+**Wrong guesses.** Late changes to pacing and probes: an earlier build has the same tail. The exit's small window: plain sockets pause as often.
 
-**Wrong guess.** The late changes to pacing and probes were suspected, but the earlier build has the same tail.
+**Cause.** The scenario's loss of 10% also hit the connection between origin and exit. In every inspected pause the origin's `tcpi_backoff` was 4 or 5, and the waits lie on the series 0.8, 1.6, 3.3, 7, 14 s.
+Plain sockets on the bridge's host paused for over 6 s in 5 of 40 downloads, and tunneled ones in 6 of 40. With the loss on every other hop, the longest wait of 30 downloads in 150 s was 0.6 s.
 
-**Unconfirmed guess.** The origin's connection crosses the lossy link too, and its TCP doubles its timeout after each lost repeat. The waits of 3.3, 13, 24 and 50 s are near such a series.
-The exit's small window may make those timeouts more frequent. A capture at the exit, beside direct TCP on that link, would tell.
-
-**Test.** The scenario is unchanged, and fails in about 1 of 75 runs.
+**Fix.** The test was wrong: no proxy can shorten that pause. The scenario now spares the origin's packets (`except_origin`), and keeps its seed, workload and limits. Its longest wait was 1.6 to 2.7 s in six runs.
+`bridge-and-origin-random-loss.yaml` keeps the former fault, with every limit but that on the pause.

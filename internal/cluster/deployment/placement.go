@@ -77,7 +77,8 @@ func (p *Plan) planPlacement(spec Spec, server server) cluster.Placement {
 
 func (p *Plan) hasBrokerTable(spec Spec) bool {
 	isPlaced := func(node Node) bool { return node.Cell != 0 || node.Region != "" }
-	return len(p.previous.SignedBrokerTable) > 0 || slices.ContainsFunc(spec.Brokers, isPlaced) || slices.ContainsFunc(spec.Bridges, isPlaced)
+	hasURL := func(node cluster.Node) bool { return node.BrokerURL != "" }
+	return slices.ContainsFunc(p.previous.Nodes, hasURL) || slices.ContainsFunc(spec.Brokers, isPlaced) || slices.ContainsFunc(spec.Bridges, isPlaced)
 }
 
 // describePlacement returns the entries of listEntries for the Placement of node.

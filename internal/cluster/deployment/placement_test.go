@@ -21,8 +21,8 @@ func applyChanges(t *testing.T, d *Deployment) *Plan {
 
 func TestCellIsAddedAndRemovedWithoutAnEditOfAFront(t *testing.T) {
 	d := generateDeployment(t)
-	if len(d.Manifest.SignedBrokerTable) > 0 {
-		t.Error("a deployment with one cell has a broker table")
+	if table, err := cluster.ParseBrokerTable(d.RootKey, d.Manifest.SignedBrokerTable); err != nil || len(table.Brokers) > 0 {
+		t.Errorf("a deployment with one cell has the broker table %+v (%v), expected an empty one", table, err)
 	}
 	original := slices.Clone(d.Spec.Brokers)
 	added := Node{Name: "broker-3", URL: "http://10.0.0.3:8080/", LinkAddress: "10.0.0.3:7000", Cell: 5, Region: "east"}

@@ -23,7 +23,7 @@ const (
 	initialWindowSize      = 65535
 	maxFrameSize           = 16 << 10
 	initialHeaderTableSize = 4096
-	// receiveWindowSize never stalls a node. A stream's window covers a whole reply.
+	// receiveWindowSize never stalls a node. It is also each stream's window, whose reply receiveBody limits.
 	receiveWindowSize = 1 << 30
 	// lastStreamID retires a connection before its 31-bit stream IDs run out.
 	lastStreamID = 1 << 30
@@ -85,7 +85,7 @@ func newConnection(socket net.Conn, authority string) *connection {
 	}
 	c.framer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	c.output.WriteString(http2.ClientPreface)
-	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush})
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}, http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowSize})
 	_ = c.framer.WriteWindowUpdate(0, receiveWindowSize)
 	go c.readFrames()
 	go c.writeFrames()

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -18,10 +20,8 @@ import (
 )
 
 const (
-	// tableInterval bounds how long a front lacks a published change of the brokers.
+	// tableInterval bounds how long a front lacks a published change of the brokers. It is also the timeout of a request for the table.
 	tableInterval = 2 * time.Second
-	// tableRequestTimeout keeps one slow node from delaying the requests to the others.
-	tableRequestTimeout = time.Second
 	// rootKeyWitnessCount configured nodes must name one root key before a front trusts it, so
 	// that a single seized broker cannot replace the others.
 	rootKeyWitnessCount = 2
@@ -36,57 +36,112 @@ type tableFollower struct {
 	*Balancer
 	region  string
 	version uint64
+	// configuredAddresses are the members while the table is empty.
+	configuredAddresses []string
 	// filePath is empty without a state directory. A file with another configurationHash is ignored.
 	filePath          string
 	configurationHash []byte
 	// rootKey is nil until enough nodes have named one. Until then witnesses has the key that each has named.
 	rootKey   *cluster.Key
-	witnesses map[*node]cluster.Key
+	witnesses map[string]cluster.Key
 }
 
 // FollowBrokerTable replaces the nodes with those of the operator's signed table, in a deployment
 // that has one, until ctx ends. region is the front's. With a stateDirectory, a restart does not need
 // the configured nodes. It must return before Close.
+//
+// It also asks the configured nodes that are not in the table. Otherwise a table of unreachable
+// brokers, or of a thief's, could never be replaced.
 func (b *Balancer) FollowBrokerTable(ctx context.Context, region, stateDirectory string) {
-	f := &tableFollower{Balancer: b, region: region, witnesses: map[*node]cluster.Key{}}
+	f := &tableFollower{Balancer: b, region: region, configuredAddresses: b.listAddresses(), witnesses: map[string]cluster.Key{}}
 	if stateDirectory != "" {
 		f.loadTable(filepath.Join(stateDirectory, tableFileName))
 	}
-	for delay := healthInterval; backoff.Sleep(ctx, delay) == nil; delay = min(2*delay, tableInterval) {
-		for _, source := range b.listMembers() {
-			if source.isResponsive() {
-				f.fetchTable(ctx, source.node)
-			}
+	startTime := time.Now()
+	for delay := healthInterval; backoff.Sleep(ctx, delay-time.Since(startTime)) == nil; delay = min(2*delay, tableInterval) {
+		startTime = time.Now()
+		f.fetchTables(ctx)
+	}
+}
+
+func (b *Balancer) listAddresses() (addresses []string) {
+	for _, m := range b.listMembers() {
+		addresses = append(addresses, m.address)
+	}
+	return addresses
+}
+
+// fetchTables asks all sources at once.
+func (f *tableFollower) fetchTables(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tableInterval)
+	defer cancel()
+	request := Request{Path: signaling.ClientPath, Body: frontgrant.MarshalTableRequest(f.version)}
+	members, memberAddresses := f.listMembers(), f.listAddresses()
+	var mutex sync.Mutex
+	handleResponse := func(address string, response *Response, err error) {
+		if err == nil && response.StatusCode == http.StatusOK {
+			mutex.Lock()
+			defer mutex.Unlock()
+			f.adoptReply(address, response.Body)
+		}
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, source := range members {
+		if source.isResponsive() {
+			requests.Go(func() {
+				response, _, err := f.sendToNode(ctx, source.node, request, &attempt{startTime: time.Now()}, false)
+				handleResponse(source.address, response, err)
+			})
+		}
+	}
+	for _, address := range f.configuredAddresses {
+		if !slices.Contains(memberAddresses, address) {
+			requests.Go(func() {
+				response, err := sendOnNewConnection(ctx, address, request)
+				handleResponse(address, response, err)
+			})
 		}
 	}
 }
 
-func (f *tableFollower) fetchTable(ctx context.Context, source *node) {
-	ctx, cancel := context.WithTimeout(ctx, tableRequestTimeout)
-	defer cancel()
-	response, _, err := f.sendToNode(ctx, source, Request{Path: signaling.ClientPath, Body: frontgrant.MarshalTableRequest(f.version)}, &attempt{startTime: time.Now()}, false)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return
+// sendOnNewConnection reaches a node that is no member, and keeps no connection to it.
+func sendOnNewConnection(ctx context.Context, address string, request Request) (*Response, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	rootKey, table, err := frontgrant.ParseTableReply(response.Body)
-	if err != nil || !f.isTrustedKey(source, rootKey) || table.Version <= f.version {
+	conn := newConnection(socket, address)
+	defer conn.close()
+	defer context.AfterFunc(ctx, conn.close)()
+	started := conn.startStream(request)
+	if started == nil {
+		return nil, errConnectionClosed
+	}
+	<-started.done
+	return &started.response, started.err
+}
+
+func (f *tableFollower) adoptReply(sourceAddress string, reply []byte) {
+	rootKey, table, err := frontgrant.ParseTableReply(reply)
+	if err != nil || !f.isTrustedKey(sourceAddress, rootKey) || table.Version <= f.version {
 		return
 	}
 	f.version = table.Version
 	if err := f.replaceMembers(table); err != nil {
 		f.logger.Error("the published broker table is invalid", "error", err)
 	} else if f.filePath != "" {
-		if err := atomicfile.WriteState(f.filePath, slices.Concat(f.configurationHash, response.Body)); err != nil {
+		if err := atomicfile.WriteState(f.filePath, slices.Concat(f.configurationHash, reply)); err != nil {
 			f.logger.Warn("cannot save the broker table", "error", err)
 		}
 	}
 }
 
-// loadTable adopts the table and the root key in filePath. The members must still be the configured nodes.
+// loadTable adopts the table and the root key in filePath.
 func (f *tableFollower) loadTable(filePath string) {
 	digest := sha256.New()
-	for _, m := range f.listMembers() {
-		digest.Write([]byte(m.address + "\n"))
+	for _, address := range f.configuredAddresses {
+		digest.Write([]byte(address + "\n"))
 	}
 	f.filePath, f.configurationHash = filePath, digest.Sum(nil)
 	content, _ := os.ReadFile(filePath)
@@ -96,19 +151,19 @@ func (f *tableFollower) loadTable(filePath string) {
 	}
 }
 
-// isTrustedKey records that source has named rootKey.
-func (f *tableFollower) isTrustedKey(source *node, rootKey cluster.Key) bool {
+// isTrustedKey records that the node at sourceAddress has named rootKey.
+func (f *tableFollower) isTrustedKey(sourceAddress string, rootKey cluster.Key) bool {
 	if f.rootKey != nil {
 		return *f.rootKey == rootKey
 	}
-	f.witnesses[source] = rootKey
+	f.witnesses[sourceAddress] = rootKey
 	count := 0
 	for _, named := range f.witnesses {
 		if named == rootKey {
 			count++
 		}
 	}
-	if count >= min(rootKeyWitnessCount, len(f.listMembers())) {
+	if count >= min(rootKeyWitnessCount, len(f.configuredAddresses)) {
 		f.rootKey = &rootKey
 	}
 	return f.rootKey != nil
@@ -116,11 +171,7 @@ func (f *tableFollower) isTrustedKey(source *node, rootKey cluster.Key) bool {
 
 // replaceMembers keeps the connections of the nodes whose address is in table.
 func (f *tableFollower) replaceMembers(table cluster.BrokerTable) error {
-	var urls []string
-	for _, broker := range table.Brokers {
-		urls = append(urls, broker.BrokerURL)
-	}
-	addresses, err := ParseURLs(urls)
+	addresses, placements, err := f.resolveTable(table)
 	if err != nil {
 		return err
 	}
@@ -131,7 +182,7 @@ func (f *tableFollower) replaceMembers(table cluster.BrokerTable) error {
 		} else {
 			next[index] = f.startMember(address, index)
 		}
-		broker := table.Brokers[index]
+		broker := placements[index]
 		next[index].cell, next[index].region, next[index].isNear = broker.Cell, broker.Region, broker.Region == f.region
 	}
 	f.members.Store(&next)
@@ -142,4 +193,17 @@ func (f *tableFollower) replaceMembers(table cluster.BrokerTable) error {
 	}
 	f.logger.Info("adopted the published broker table", "broker_count", len(next))
 	return nil
+}
+
+// resolveTable returns the address and the placement of each member.
+func (f *tableFollower) resolveTable(table cluster.BrokerTable) (addresses []string, _ []cluster.Placement, err error) {
+	if len(table.Brokers) == 0 {
+		return f.configuredAddresses, make([]cluster.Placement, len(f.configuredAddresses)), nil
+	}
+	var urls []string
+	for _, broker := range table.Brokers {
+		urls = append(urls, broker.BrokerURL)
+	}
+	addresses, err = ParseURLs(urls)
+	return addresses, table.Brokers, err
 }

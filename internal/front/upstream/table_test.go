@@ -127,7 +127,7 @@ func TestRestartedFrontUsesTheSavedTableUnlessItsBrokersWereEdited(t *testing.T)
 	nodes[0].tableReply.Store(new([]byte))
 	waitForMembers(t, startFront(nodes[0]), nodes...)
 
-	edited := &tableFollower{Balancer: balancer}
+	edited := &tableFollower{Balancer: balancer, configuredAddresses: balancer.listAddresses()}
 	if edited.loadTable(filepath.Join(stateDirectory, tableFileName)); edited.rootKey != nil {
 		t.Error("a front with other brokers in its configuration trusts the saved root key")
 	}
@@ -160,4 +160,50 @@ func TestOneBrokerCanNeitherReplaceNorRollBackTheTable(t *testing.T) {
 	waitForMembers(t, balancer, nodes...)
 	expectIgnored(forged)
 	expectIgnored(outdated)
+}
+
+func TestConfiguredBrokersReplaceATableThatOmitsThem(t *testing.T) {
+	fulltier.Require(t)
+	for name, areTableNodesDown := range map[string]bool{"responsive": false, "unreachable": true} {
+		t.Run(name, func(t *testing.T) {
+			balancer, configured := startCluster(t, 2)
+			listed := make([]*fakeNode, 4)
+			for index := range listed {
+				listed[index] = &fakeNode{address: "127.0.0.1:0"}
+				listed[index].start(t)
+			}
+			operator := clustertest.New(t, clustertest.Options{Brokers: 4})
+			publishReply := func(reply *[]byte) {
+				for _, node := range configured {
+					node.tableReply.Store(reply)
+				}
+			}
+			publishReply(signTable(t, operator, listed...))
+			followTable(t, balancer, "", t.TempDir())
+			waitForMembers(t, balancer, listed...)
+			for _, node := range listed {
+				node.isPaused.Store(areTableNodesDown)
+			}
+			// A copy of the operator directory that never had cells publishes.
+			operator.SetPlacements(func(cluster.Role, int) cluster.Placement { return cluster.Placement{} })
+			operator.Sign(t)
+			publishReply(new(frontgrant.MarshalTableReply(&cluster.View{Manifest: operator.Manifest}, operator.RootKey, 0)))
+			require.WaitUntil(t, testTimeout, "the balancer has the configured nodes", func() bool {
+				return slices.EqualFunc(balancer.listMembers(), configured, func(m member, n *fakeNode) bool { return m.address == n.address && m.isResponsive() })
+			})
+			expectEcho(t, balancer, signaling.RelayPath)
+		})
+	}
+}
+
+func TestLargestReplyPassesTheStreamWindow(t *testing.T) {
+	balancer, nodes := startCluster(t, 1)
+	nodes[0].tableReply.Store(new(make([]byte, signaling.MaxReplySize)))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	response, err := balancer.Send(ctx, Request{Path: signaling.RelayPath, Body: frontgrant.MarshalTableRequest(0)})
+	require.NoError(t, err)
+	if len(response.Body) != signaling.MaxReplySize {
+		t.Errorf("the reply has %d bytes, expected %d", len(response.Body), signaling.MaxReplySize)
+	}
 }

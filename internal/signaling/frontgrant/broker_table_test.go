@@ -8,7 +8,9 @@ import (
 )
 
 func FuzzParseTableReply(f *testing.F) {
-	c := clustertest.New(f, clustertest.Options{Brokers: 1, GetPlacement: func(cluster.Role, int) cluster.Placement { return cluster.Placement{Cell: 1} }})
+	c := clustertest.New(f, clustertest.Options{Brokers: 1, GetPlacement: func(cluster.Role, int) cluster.Placement {
+		return cluster.Placement{Cell: 1, BrokerURL: "http://broker.invalid:8080"}
+	}})
 	view, version := c.Nodes["broker-1"].Member.View(), c.Manifest.Directory.Version
 	if reply := MarshalTableReply(view, c.RootKey, version); len(reply) > 0 {
 		f.Errorf("a front that has the current table gets %d bytes", len(reply))
