@@ -415,11 +415,30 @@ func TestCarriersGoToLiveBridgesThatTakeSessions(t *testing.T) {
 	})
 }
 
-func TestOverloadedBridgeGetsOnlyResumes(t *testing.T) {
+func TestNewSessionsAreAdmittedAtALowRateWhileEveryBridgeIsOverloaded(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		c.startRelays(20, relayOptions{class: nat.Open, capacity: 4})
+		c.startBridge("bridge-1", feedback.Load{IsOverloaded: true})
+		admittedCount := 0
+		for range 50 {
+			client := c.newClient(nat.Open, 0)
+			if _, err := client.SendOffer(c.ctx, client.makeOffer(signaling.KindNew)); err == nil {
+				admittedCount++
+			} else {
+				requireRefusal(c.t, err, signaling.ReasonBridgeOverloaded)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		if admittedCount < 13 || admittedCount > 16 {
+			c.t.Errorf("%d of 50 new sessions were admitted in 10 s, expected a burst of 4 and one a second", admittedCount)
+		}
+	})
+}
+
+func TestOverloadedBridgeGetsOnlyResumesBesideAnother(t *testing.T) {
 	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
 		relays := c.startRelays(10, relayOptions{class: nat.Open, capacity: 4})
 		c.startBridge("bridge-1", feedback.Load{IsOverloaded: true})
-		c.newClient(nat.Open, 0).requireRefusal(signaling.KindNew, signaling.ReasonBridgeOverloaded)
 		c.startBridge("bridge-2", feedback.Load{SessionCount: 1000})
 		client := c.newClient(nat.Open, 0)
 		client.issueTickets(4)

@@ -61,7 +61,7 @@ type Load struct {
 	// stopping or full.
 	IsDraining bool
 	// IsOverloaded means that the bridge's CPU or link is its sessions' bottleneck. It gets
-	// no new sessions, and further matches for its sessions are held back.
+	// new sessions only if all bridges are overloaded, and further matches for its sessions are held back.
 	IsOverloaded bool
 }
 
