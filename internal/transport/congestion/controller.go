@@ -194,11 +194,13 @@ type Departure struct {
 	Size, SessionBytesInFlight, PathBytesInFlight int
 	// IsChunk is set if at most MaxChunkSize bytes wait, in a session that no transfer fills.
 	IsChunk bool
+	// TimerDelay is how late the host runs timers. A burst lasts at least that long, or the pacers would limit the rate.
+	TimerDelay time.Duration
 }
 
 // OnSent records a packet on path. Its result belongs in the packet's Delivery.
 func (c *Controller) OnSent(now monotime.Time, path *PathLimit, packet Departure) SendState {
-	window, burst := c.GetWindow(), min(max(c.emptyRTT/burstDivisor, minBurst), maxBurst)
+	window, burst := c.GetWindow(), max(min(max(c.emptyRTT/burstDivisor, minBurst), maxBurst), packet.TimerDelay)
 	state := SendState{
 		session:       counts{c.deliveredBytes, uint32(packet.SessionBytesInFlight)},
 		path:          counts{path.deliveredBytes, uint32(packet.PathBytesInFlight)},

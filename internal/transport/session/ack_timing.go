@@ -17,6 +17,8 @@ const (
 	chunkAckDivisor = 8
 	// maxUnthrottledRTT exceeds the round trip over a geostationary satellite and a relay.
 	maxUnthrottledRTT = 1500 * time.Millisecond
+	// overloadedReplyDelay is what a client assumes for the Config.GetInputDelay of an overloaded bridge.
+	overloadedReplyDelay = 500 * time.Millisecond
 )
 
 // scheduleAck decides when to acknowledge the packet of size bytes that has just arrived on path.
@@ -77,7 +79,11 @@ func (p *pathState) seemsThrottled() bool {
 }
 
 // getThrottleMargin returns how much later replies come, and how much rarer probes must be, while
-// acknowledgements are limited in either direction. Otherwise it is zero.
+// acknowledgements are limited in either direction or the bridge is behind. Otherwise it is zero.
 func (e *engine) getThrottleMargin() time.Duration {
-	return 2 * (e.requestedAckDelay + e.ackPacer.GetInterval())
+	delay := e.requestedAckDelay + e.ackPacer.GetInterval() + e.inputDelay
+	if e.isClient && e.isBridgeOverloaded {
+		delay += overloadedReplyDelay
+	}
+	return 2 * delay
 }
