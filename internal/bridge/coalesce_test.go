@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/test/testutil/faketime"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -114,4 +115,20 @@ func TestCoalescedFlowDeliversItsTail(t *testing.T) {
 	_ = stream.SetDeadline(time.Now().Add(waitTimeout))
 	_, err := io.ReadFull(stream, make([]byte, segmentCount*segmentSize+1))
 	require.NoError(t, err)
+}
+
+func TestLongResponseIsReadAsBulkUntilTheClientSends(t *testing.T) {
+	var coalescer readCoalescer
+	requireClass := func(expected eventloop.Class) {
+		t.Helper()
+		if class := coalescer.GetReadClass(); class != expected {
+			t.Errorf("the class is %d, expected %d", class, expected)
+		}
+	}
+	coalescer.RecordRead(minBulkSize - 1)
+	requireClass(eventloop.ClassInteractive)
+	coalescer.RecordRead(100)
+	requireClass(eventloop.ClassBulk)
+	coalescer.recordClientBytes()
+	requireClass(eventloop.ClassInteractive)
 }

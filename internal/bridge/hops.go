@@ -68,6 +68,7 @@ func (s *hopSampler) sampleHops(now time.Time, isFinal bool) (hops []overload.Ho
 		totalCount += segmentCount
 		hops = append(hops, overload.Hop{
 			QueueDelay:  overload.EstimateRecentDelay(before.QueueDelay, after.QueueDelay, int(deliveredCount)),
+			AckSilence:  after.AckSilence,
 			LossShare:   float64(after.RetransmitCount-before.RetransmitCount) / float64(max(segmentCount, 1)),
 			OfferedRate: sampled.offeredRate, DeliveredRate: segmentSize * float64(deliveredCount) / now.Sub(s.sampledAt).Seconds(),
 		})

@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -41,7 +42,7 @@ func TestConnectionThatItsRelayHasClosedGetsNoHandshake(t *testing.T) {
 	loop, err := eventloop.New()
 	require.NoError(t, err)
 	defer loop.Close()
-	gated := &gatedListener{Listener: queued, node: &node{nodeState: &nodeState{loop: loop}}}
+	gated := &gatedListener{Listener: queued, node: &node{nodeState: &nodeState{loop: loop, isStarved: overload.IsStarved}}}
 	if conn, err := gated.Accept(); err != nil || conn != open {
 		t.Errorf("Accept returned the connection from %v and the error %v, expected the one from %v", conn.RemoteAddr(), err, open.RemoteAddr())
 	}

@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
@@ -23,43 +22,34 @@ type maintainer struct {
 	controller overload.Controller
 	applied    overload.Limit
 	hops       hopSampler
-	starvation overload.StarvationDetector
 	// delayedAt is the end of the last late probe.
 	delayedAt time.Time
 }
 
 func (n *node) runMaintenance(ctx context.Context) {
 	m := &maintainer{node: n}
-	// The scheduling delay runs from the expiry of a timer through the run queues of the runtime and of the event loop.
-	probed := make(chan struct{}, 1)
-	probe := n.loop.NewTask(func() { probed <- struct{}{} })
-	var totalDelay time.Duration
-	for intervalStart, probeCount := time.Now(), 1; ; probeCount++ {
+	for intervalStart, probeCount, lateCount := time.Now(), 1, 0; ; probeCount++ {
 		wakeTime, startCPUTime := time.Now().Add(probeInterval), cputime.Read()
-		n.starvationTime.Store(new(wakeTime.Add(m.starvation.GetAllowedDelay())))
 		if backoff.Sleep(ctx, probeInterval) != nil {
 			return
 		}
-		if now := time.Now(); now.Sub(wakeTime) >= overload.MinStallDuration && n.isStarved(now.Sub(wakeTime)) {
-			m.controller.AddStall(now)
-			m.applyLimit(now, m.controller.GetLimit())
-		}
-		runtime.Gosched()
-		probe.Schedule()
-		<-probed
+		// A probe never waits in the event loop's queue, so the overload is declared while that grows.
 		now := time.Now()
-		totalDelay += now.Sub(wakeTime)
-		isDue := now.Sub(intervalStart) >= maintenanceInterval
-		isLate := n.isStarved(now.Sub(wakeTime))
-		elapsed, cpuTime := probeInterval+now.Sub(wakeTime), cputime.Read()-startCPUTime
-		m.starvation.AddProbe(elapsed, cpuTime, isLate)
-		n.usesOverOneCore.Store(cpuTime > elapsed)
-		if isLate {
+		timerDelay, isDue := now.Sub(wakeTime), now.Sub(intervalStart) >= maintenanceInterval
+		if n.isShortOfCPU() || timerDelay >= overload.MinStallDuration && n.isStarved(timerDelay) {
+			m.controller.AddStall(now)
+		}
+		n.usesOverOneCore.Store(cputime.Read()-startCPUTime > probeInterval+timerDelay)
+		if n.isStarved(n.loop.GetMaxDelay()) {
+			lateCount++
+		}
+		if n.isStarved(max(timerDelay, n.loop.GetTransportDelay())) {
 			m.delayedAt = now
 		}
+		referenceDelays := n.owner.health.SampleQueueDelays()
 		// A pause of this host looks like a congested link for a while.
 		if hops, isReady := m.hops.sampleHops(now, isDue); isReady && now.Sub(m.delayedAt) >= maintenanceInterval {
-			m.controller.AddLinkSample(now, hops)
+			m.controller.AddLinkSample(now, hops, referenceDelays)
 		}
 		if isDue {
 			n.enforceRevocation()
@@ -68,8 +58,8 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.adaptCollector()
 			n.ingress.matches.expireEntries(now)
 			n.owner.isEveryExitDown.Store(n.owner.isExitDown() && !n.router.hasAlternativeExit())
-			m.controller.AddNodeSample(now, n.isStarved(totalDelay/time.Duration(probeCount)), n.owner.maintainSessions(now))
-			intervalStart, probeCount, totalDelay = now, 0, 0
+			m.controller.AddNodeSample(now, overload.IsBacklogged(lateCount, probeCount), n.owner.maintainSessions(now))
+			intervalStart, probeCount, lateCount = now, 0, 0
 		}
 		if limit := m.controller.GetLimit(); limit != m.applied || isDue {
 			m.applyLimit(now, limit)
@@ -142,10 +132,10 @@ func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
 	m.applied = limit
 }
 
-// isShortOfCPU does not wait for maintenance, which a starved process runs late.
+// isShortOfCPU reports whether the sessions' input waits so long that clients are about to suspect their paths. Holding
+// new work back any sooner would leave cores idle.
 func (n *nodeState) isShortOfCPU() bool {
-	starvationTime := n.starvationTime.Load()
-	return starvationTime != nil && n.isStarved(time.Since(*starvationTime))
+	return n.isStarved(n.loop.GetTransportDelay() - overload.MaxInputDelay)
 }
 
 // throttlesHandshakes is false for a node whose own work fills several cores, as when the users of a lost bridge

@@ -38,8 +38,6 @@ type nodeState struct {
 	markReplaced    context.CancelFunc
 	capacity        *capacity
 	isStarved       func(schedulingDelay time.Duration) bool
-	// starvationTime is when the node is short of CPU, unless maintenance postpones it.
-	starvationTime atomic.Pointer[time.Time]
 	// usesOverOneCore is from the last probe.
 	usesOverOneCore atomic.Bool
 	// drainDeadline is nil until the node drains.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/test/testutil/faketime"
 )
@@ -56,8 +57,7 @@ func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
 func TestOnlyAStarvedNodeWithUnderACoreThrottlesHandshakes(t *testing.T) {
 	for _, isStarved := range []bool{false, true} {
 		for _, usesOverOneCore := range []bool{false, true} {
-			state := &nodeState{isStarved: func(time.Duration) bool { return isStarved }}
-			state.starvationTime.Store(new(time.Now()))
+			state := &nodeState{loop: new(eventloop.Loop), isStarved: func(time.Duration) bool { return isStarved }}
 			if state.usesOverOneCore.Store(usesOverOneCore); state.throttlesHandshakes() != (isStarved && !usesOverOneCore) {
 				t.Errorf("with isStarved %t and usesOverOneCore %t, throttlesHandshakes is %t", isStarved, usesOverOneCore, state.throttlesHandshakes())
 			}

@@ -66,7 +66,7 @@ func NewMonitor(options Options) *Monitor {
 	return m
 }
 
-// Run measures until ctx ends. A cluster's only bridge sends nothing.
+// Run measures until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()

@@ -61,6 +61,7 @@ func (l *testLink) Write(data []byte) (int, error) {
 	} else {
 		l.counters.DeliveredCount++
 		l.counters.RoundTrip += (20*time.Millisecond + 2*(from.delay+to.delay) - l.counters.RoundTrip) / 8
+		l.counters.QueueDelay = max(l.counters.RoundTrip-20*time.Millisecond, 0)
 	}
 	n.mutex.Unlock()
 	return l.Conn.Write(data)
@@ -183,7 +184,7 @@ func TestSharedLossImpairsNoBridgeByChance(t *testing.T) {
 
 func TestMeasurementTrafficIsBounded(t *testing.T) {
 	const seconds = 100
-	for bridgeCount, limits := range map[int][2]int{1: {0, 0}, 2: {2 * (probeBurst + sustainedProbeRate*(seconds+10)), 2 * 4 * (seconds + 10)}} {
+	for bridgeCount, limits := range map[int][2]int{1: {probeBurst + sustainedProbeRate*(seconds+10), 0}, 2: {2 * (probeBurst + sustainedProbeRate*(seconds+10)), 2 * 4 * (seconds + 10)}} {
 		synctest.Test(t, func(t *testing.T) {
 			n := startNetwork(t, 1, bridgeCount)
 			n.applyFault(hostFault{lossShare: 0.2, hasNameError: true}, seconds*time.Second, "bridge-1", "bridge-2")
@@ -194,4 +195,18 @@ func TestMeasurementTrafficIsBounded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyBridgeSeesTheQueueOfItsLinkOnItsReferences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, 1, 1)
+		monitor := n.monitors["bridge-1"]
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond, 0} {
+			monitor.SampleQueueDelays()
+			n.applyFault(hostFault{delay: delay}, 200*time.Millisecond, "bridge-1")
+			if delays := monitor.SampleQueueDelays(); len(delays) != 2 || slices.Min(delays) < delay || slices.Max(delays) > 4*delay+time.Millisecond {
+				t.Errorf("with %v each way the queue delays are %v", delay, delays)
+			}
+		}
+	})
 }

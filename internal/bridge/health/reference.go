@@ -52,6 +52,7 @@ type reference struct {
 	roundTrip        time.Duration
 	lossShare        float64
 	stalledTickCount int
+	queue            queueSample
 	// isPeerGood is the last report. goodReportCount counts the good ones in a row while this bridge is bad.
 	isPeerGood      bool
 	goodReportCount int
@@ -73,14 +74,14 @@ func (m *Monitor) keepReference(ctx context.Context, role cluster.Role) {
 	}
 }
 
-// reserveReference returns nil if every node of role is in use, or no bridge could take this one's sessions.
+// reserveReference returns nil if every node of role is in use.
 func (m *Monitor) reserveReference(role cluster.Role) (cluster.Node, *reference) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	unused := slices.DeleteFunc(m.options.ListPeers(role), func(node cluster.Node) bool {
 		return slices.ContainsFunc(m.references, func(used *reference) bool { return used.name == node.Name })
 	})
-	if len(unused) == 0 || !m.hasPeerBridge() {
+	if len(unused) == 0 {
 		return cluster.Node{}, nil
 	}
 	node := unused[rand.N(len(unused))]

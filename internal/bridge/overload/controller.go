@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// entrySampleCount bad samples in a row start an overload, so one pause does not.
+	// entrySampleCount bad samples in a row start an overload or lower the share, so a pause does not.
 	entrySampleCount = 2
 	// An overload ends after exitDelay without a bad sample or a flow near the share.
 	exitDelay = 5 * time.Second
@@ -77,7 +77,7 @@ type Limit struct {
 type Controller struct {
 	limit Limit
 	// The counts are of consecutive samples.
-	shortfallCount, starvedCount, probedCount int
+	congestedCount, shortfallCount, starvedCount, probedCount int
 	// ceiling is the share at the start of the last episode.
 	ceiling                                              float64
 	episodeAt, clearAt, congestedAt, cutAt, lastNeededAt time.Time
@@ -94,10 +94,10 @@ type Controller struct {
 // GetLimit returns the current decision.
 func (c *Controller) GetLimit() Limit { return c.limit }
 
-// AddLinkSample takes one Hop for each of some busy relays, several times a second. It
-// must act within a few round trips: TCP's timeouts double for as long as loss is heavy.
-func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
-	link := summarizeHops(hops)
+// AddLinkSample takes one Hop for each of some busy relays, and the queue delays of idle connections to
+// other nodes, several times a second. It must act within a few round trips: TCP's timeouts double for as long as loss is heavy.
+func (c *Controller) AddLinkSample(now time.Time, hops []Hop, referenceDelays []time.Duration) {
+	link := summarizeHops(hops, referenceDelays)
 	if c.randomLoss.addSample(now, link) {
 		c.endOverload()
 	}
@@ -115,9 +115,10 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 	c.measured[0] = computeShare(demands, link.deliveredRate)
 	measured := slices.Max(c.measured[:entrySampleCount])
 	if !link.isCongested(c.randomLoss.lossShare) {
-		c.clearAt, c.shortfallCount = now, 0
+		c.clearAt, c.congestedCount, c.shortfallCount = now, 0, 0
 		return
 	}
+	c.congestedCount++
 	c.shortfallCount++
 	if link.deliveredRate >= cutFactor*link.offeredRate {
 		c.shortfallCount = 0
@@ -125,6 +126,8 @@ func (c *Controller) AddLinkSample(now time.Time, hops []Hop) {
 	// After a pause of the host, delays look long but the link delivers all that is offered.
 	isConfirmed := c.shortfallCount >= entrySampleCount || now.Sub(c.clearAt) >= episodeGap
 	switch {
+	case c.congestedCount < entrySampleCount:
+		return
 	case isConfirmed && (!c.limit.IsLink || slices.Max(c.measured[:]) < c.limit.Share/headroomFactor && !c.isCompeting(now)):
 		c.limit, c.ceiling = Limit{entryFactor * measured, true, true}, measured
 		c.episodeAt, c.cutAt, c.isCeilingConfirmed = now, now, false
@@ -155,7 +158,7 @@ func (c *Controller) isCompeting(now time.Time) bool {
 	return now.Sub(c.congestedAt) < episodeGap && now.Sub(c.episodeAt)%cutPeriod >= cutDuration
 }
 
-// AddNodeSample takes the result of IsStarved and the node's sessions, about once a second.
+// AddNodeSample takes the result of IsBacklogged and the node's sessions, about once a second.
 func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) {
 	maxRate, backloggedSum, backloggedCount := c.maxHopRate, 0.0, 0.0
 	for _, flow := range flows {
@@ -203,8 +206,8 @@ func (c *Controller) AddNodeSample(now time.Time, isStarved bool, flows []Flow) 
 	}
 }
 
-// AddStall starts an overload at once, after the node has not run for MinStallDuration.
-// Its clients are about to replace their relays.
+// AddStall starts an overload at once, after the node has not run for MinStallDuration or while its input waits for
+// over MaxInputDelay. Its clients are about to replace their relays.
 func (c *Controller) AddStall(now time.Time) {
 	c.lastNeededAt = now
 	if c.limit.Share == 0 {

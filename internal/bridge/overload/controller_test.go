@@ -58,12 +58,12 @@ func (s *simulation) run(duration time.Duration) outcome {
 			result.rates[session] += hop.DeliveredRate / float64(stepCount)
 		}
 		result.use += delivered / s.capacity / float64(stepCount)
-		if summarizeHops(hops).isCongested(0) {
+		if summarizeHops(hops, nil).isCongested(0) {
 			result.congestedShare += 1 / float64(stepCount)
 		}
 		s.now = s.now.Add(step)
 		if !s.isStarved {
-			s.controller.AddLinkSample(s.now, hops)
+			s.controller.AddLinkSample(s.now, hops, nil)
 		}
 		if index%10 == 9 {
 			s.controller.AddNodeSample(s.now, s.isStarved, flows)
@@ -152,7 +152,7 @@ func TestOneBadSampleIsNoOverload(t *testing.T) {
 	var controller Controller
 	for index := range 20 {
 		now := time.Unix(int64(index), 0)
-		controller.AddLinkSample(now, slices.Repeat([]Hop{{LossShare: float64(index % 2), OfferedRate: 2e6, DeliveredRate: 1e6}}, 10))
+		controller.AddLinkSample(now, slices.Repeat([]Hop{{LossShare: float64(index % 2), OfferedRate: 2e6, DeliveredRate: 1e6}}, 10), nil)
 		controller.AddNodeSample(now, index%2 == 0, []Flow{{1e6, true}})
 		if controller.GetLimit() != (Limit{}) {
 			t.Fatalf("the limit is %+v after sample %d", controller.GetLimit(), index)
@@ -176,7 +176,7 @@ func TestGateAdmitsConnectionsInProportionToCPUTimeAndPathlessSessions(t *testin
 	for _, test := range []struct {
 		coreCount                    float64
 		pathlessCount, expectedCount int
-	}{{0.015, 0, 35}, {0.015, 60, 235}, {1, 0, 1676}} {
+	}{{0.015, 0, 22}, {0.015, 60, 47}, {1, 0, 843}, {1, 60, 1043}} {
 		coreCount, expectedCount := test.coreCount, connectionBurst+test.expectedCount
 		var gate ConnectionGate
 		admittedCount := 0
@@ -222,7 +222,7 @@ func TestLinkIsBlamedOnlyForWhatMostRelaysSee(t *testing.T) {
 		"a long queue":        {slices.Concat(clean, slices.Repeat(delayed, 5)), true},
 		"a short, full queue": {slices.Concat(clean, clean, slices.Repeat(lossy, 5)), true},
 	} {
-		if summarizeHops(test.hops).isCongested(0) != test.isCongested {
+		if summarizeHops(test.hops, nil).isCongested(0) != test.isCongested {
 			t.Errorf("%s: expected %v", name, test.isCongested)
 		}
 	}
@@ -243,5 +243,56 @@ func TestShareRecoversSoonAfterAPauseOfTheLink(t *testing.T) {
 	}
 	if seconds > 11 {
 		t.Errorf("sessions regained their rate after %d s, expected at most 11 s", seconds)
+	}
+}
+
+func TestQueuesOfRelaysAreNoCongestionOfTheLink(t *testing.T) {
+	const timely, delayed = 5 * time.Millisecond, 500 * time.Millisecond
+	hops := slices.Repeat([]Hop{{QueueDelay: delayed, OfferedRate: 1e5, DeliveredRate: 1e5}}, 6)
+	for _, test := range []struct {
+		referenceDelays []time.Duration
+		isCongested     bool
+	}{{[]time.Duration{timely, timely}, false}, {[]time.Duration{timely, delayed, timely}, false}, {[]time.Duration{delayed, delayed}, true}, {nil, true}} {
+		var controller Controller
+		for index := range 50 {
+			controller.AddLinkSample(time.Unix(0, 0).Add(time.Duration(index)*step), hops, test.referenceDelays)
+		}
+		if limit := controller.GetLimit(); limit.IsLink != test.isCongested {
+			t.Errorf("with the reference delays %v the limit is %+v", test.referenceDelays, limit)
+		}
+	}
+}
+
+// The samples are those of a link in the lab that holds its packets for 0.5 s in every 3 s.
+func TestRepeatedPausesOfTheLinkNeitherStartNorProlongAnOverload(t *testing.T) {
+	const rate = 68e3
+	for _, startsCongested := range []bool{false, true} {
+		var controller Controller
+		now := time.Unix(0, 0)
+		addSamples := func(count int, hop Hop) {
+			for hop.OfferedRate = rate; count > 0; count-- {
+				now = now.Add(step)
+				if controller.AddLinkSample(now, slices.Repeat([]Hop{hop}, 14), nil); now.Nanosecond() == 0 {
+					controller.AddNodeSample(now, false, []Flow{{Rate: rate}})
+				}
+			}
+		}
+		if startsCongested {
+			addSamples(10, Hop{QueueDelay: time.Second, DeliveredRate: rate / 2})
+		}
+		for period := range 10 {
+			addSamples(27, Hop{DeliveredRate: rate})
+			addSamples(1, Hop{AckSilence: 300 * time.Millisecond, LossShare: 0.35, DeliveredRate: rate / 10})
+			addSamples(1, Hop{QueueDelay: 150 * time.Millisecond, DeliveredRate: 0.6 * rate})
+			if limit := controller.GetLimit(); limit != (Limit{}) && (!startsCongested || period >= 4) {
+				t.Fatalf("startsCongested %t: the limit is %+v after pause %d", startsCongested, limit, period)
+			}
+		}
+	}
+}
+
+func TestPausesOfAnIdleNodeAreNoBacklog(t *testing.T) {
+	if IsBacklogged(3, 7) || !IsBacklogged(6, 7) {
+		t.Errorf("3 late probes of 7 give %t and 6 give %t, expected false and true", IsBacklogged(3, 7), IsBacklogged(6, 7))
 	}
 }

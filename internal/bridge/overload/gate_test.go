@@ -15,8 +15,8 @@ func TestGateLeavesAStarvedNodeMostOfItsCPUTime(t *testing.T) {
 			admittedCount++
 		}
 	}
-	// The burst, 20 for the CPU time, 4 for the elapsed time and 1 for the session without a path.
-	if expected := connectionBurst + 25; admittedCount != expected {
+	// The burst, 10 for the CPU time, 4 for the elapsed time and 1 for the session without a path.
+	if expected := connectionBurst + 15; admittedCount != expected {
 		t.Errorf("%d connections were admitted in %v, expected %d", admittedCount, duration, expected)
 	}
 }

@@ -255,12 +255,12 @@ func TestWaitForTurnFollowsReadyTasksUntilItsTimeout(t *testing.T) {
 	}
 }
 
-func TestPriorityTaskRunsFirstButRepeatsLast(t *testing.T) {
-	loop := &Loop{}
+func TestPriorityTaskRunsFirstButCannotStarveOthers(t *testing.T) {
+	loop := &Loop{startTime: time.Now()}
 	var order []string
 	var prioritized *Task
 	prioritized = loop.NewPriorityTask(func() {
-		if order = append(order, "priority"); len(order) == 1 {
+		if order = append(order, "priority"); !slices.Contains(order, "second") {
 			prioritized.Schedule()
 		}
 	})
@@ -271,7 +271,7 @@ func TestPriorityTaskRunsFirstButRepeatsLast(t *testing.T) {
 	loop.pollMutex.Lock()
 	defer loop.pollMutex.Unlock()
 	loop.runReadyTasks()
-	if expected := []string{"priority", "first", "second", "priority"}; !slices.Equal(order, expected) {
-		t.Errorf("the tasks ran in the order %v, expected %v", order, expected)
+	if order[0] != "priority" || slices.Index(order, "first") > slices.Index(order, "second") {
+		t.Errorf("the tasks ran in the order %v, expected the priority task first and the others in their order", slices.Compact(order))
 	}
 }

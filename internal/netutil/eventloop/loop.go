@@ -11,6 +11,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,11 +25,13 @@ const (
 	timeSlice = time.Millisecond
 	// maxEventCount bounds the events that are collected under one lock.
 	maxEventCount = 32
+	// maxDelayStep exceeds the gaps in the work of a process that shares its core with many others.
+	maxDelayStep = 250 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
 
-// Loop runs tasks in the order in which they became ready. One goroutine runs them while
+// Loop runs the tasks of each Class in the order in which they became ready. One goroutine runs them while
 // it keeps up, and up to GOMAXPROCS otherwise. It is safe for concurrent use.
 type Loop struct {
 	// startTime is the origin of all times in the loop and its tasks.
@@ -37,6 +40,8 @@ type Loop struct {
 	// A receive from workerStarts gives an extra worker its next run. closed ends those that wait.
 	workerStarts, closed chan struct{}
 	closeOnce            sync.Once
+	// transportDelay is a time.Duration, as of delayTime.
+	transportDelay atomic.Int64
 
 	// No callback runs under any of the mutexes. Workers take the last two for nearly every task,
 	// so neither is held for long: workers that have to sleep for one form a convoy.
@@ -53,11 +58,10 @@ type Loop struct {
 	pollRate   pollRate
 
 	// mutex guards the fields below, and the other fields of every Task.
-	mutex sync.Mutex
-	// firstReady and lastReady are the ends of the list of ready tasks.
-	firstReady, lastReady     *Task
-	workerCount               int
-	pollTime, workerStartTime time.Duration
+	mutex                                sync.Mutex
+	ready                                readyQueues
+	workerCount                          int
+	pollTime, workerStartTime, delayTime time.Duration
 }
 
 // New starts a loop. The caller calls Close.
@@ -124,21 +128,23 @@ func (l *Loop) runReadyTasks() {
 	l.workerCount--
 }
 
-// runTimeSlice runs at least the tasks that are ready now, so that in an overloaded process
-// a task has as many turns as a goroutine. It releases the mutex around each.
+// runTimeSlice runs at least the tasks of ClassTransport that are ready now, so that in an overloaded process
+// such a task has as many turns as a goroutine. It releases the mutex around each.
 func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 	now := l.getTime()
-	for startTime := now; l.firstReady != nil; {
-		task := l.firstReady
-		if task.readyTime > startTime && now-startTime >= timeSlice {
+	for startTime := now; l.ready.getReadyTime() != never; {
+		if l.ready.queues[ClassTransport].getReadyTime() > startTime && now-startTime >= timeSlice {
 			return true
 		}
-		l.firstReady, task.next, task.state = task.next, nil, taskRunning
+		task, class := l.ready.popTask()
+		l.updateTransportDelay(now)
 		l.addWorkerIfLate(now)
 		l.mutex.Unlock()
 		task.run()
-		now = l.getTime()
+		duration := l.getTime() - now
+		now += duration
 		l.mutex.Lock()
+		l.ready.chargeClass(class, duration)
 		if now-l.pollTime >= pollInterval && l.pollMutex.TryLock() {
 			l.pollTime = now
 			l.mutex.Unlock()
@@ -149,18 +155,36 @@ func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 		isRepeated := task.state == taskRepeating
 		task.state = taskIdle
 		if isRepeated {
-			task.appendToReady(now)
+			l.ready.pushTask(task, now)
 		}
 	}
 	return false
 }
 
+// updateTransportDelay counts a pause between two tasks as maxDelayStep at most.
+func (l *Loop) updateTransportDelay(now time.Duration) {
+	delay := max(now-l.ready.queues[ClassTransport].getReadyTime(), 0)
+	l.transportDelay.Store(int64(min(delay, l.GetTransportDelay()+min(max(now-l.delayTime, 0), maxDelayStep))))
+	l.delayTime = now
+}
+
+// GetTransportDelay returns how far behind ClassTransport is, and so how old unread input may be. A pause of the process does not count.
+func (l *Loop) GetTransportDelay() time.Duration { return time.Duration(l.transportDelay.Load()) }
+
+// GetMaxDelay returns how long the oldest ready task of any class has waited.
+func (l *Loop) GetMaxDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(l.getTime()-l.ready.getReadyTime(), 0)
+}
+
 // addWorkerIfLate also covers workers that are stuck in a task, since they do not poll.
 func (l *Loop) addWorkerIfLate(now time.Duration) {
-	if l.firstReady == nil || l.workerCount >= l.maxWorkerCount {
+	readyTime := l.ready.getReadyTime()
+	if readyTime == never || l.workerCount >= l.maxWorkerCount {
 		return
 	}
-	if l.workerCount > 0 && now-max(min(l.firstReady.readyTime, l.pollTime), l.workerStartTime) < maxQueueDelay {
+	if l.workerCount > 0 && now-max(min(readyTime, l.pollTime), l.workerStartTime) < maxQueueDelay {
 		return
 	}
 	l.workerCount++

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,10 +20,9 @@ const (
 // runs at least once after each event. Its methods never block or call it, and are safe
 // for concurrent use.
 type Task struct {
-	loop *Loop
-	run  func()
-	// hasPriority is true for the result of NewPriorityTask.
-	hasPriority bool
+	loop  *Loop
+	run   func()
+	class atomic.Uint32
 
 	// The loop's mutexes guard the fields below.
 	state     taskState
@@ -35,13 +35,18 @@ type Task struct {
 // NewTask returns an idle task. run must not block.
 func (l *Loop) NewTask(run func()) *Task { return &Task{loop: l, run: run, heapIndex: -1} }
 
-// NewPriorityTask returns a task that runs before those that are ready. If it is scheduled while
-// it runs, it waits behind them like any other.
+// NewPriorityTask returns a task that runs before those that are ready, as long as such tasks
+// together are within their share of the time.
 func (l *Loop) NewPriorityTask(run func()) *Task {
-	return &Task{loop: l, run: run, hasPriority: true, heapIndex: -1}
+	task := l.NewTask(run)
+	task.SetClass(classPriority)
+	return task
 }
 
-// Schedule runs the task after those that are ready now, unless it has priority.
+// SetClass applies from the next time that the task becomes ready.
+func (t *Task) SetClass(class Class) { t.class.Store(uint32(class)) }
+
+// Schedule runs the task after those of its class that are ready now.
 func (t *Task) Schedule() {
 	now := t.loop.getTime()
 	t.loop.mutex.Lock()
@@ -50,7 +55,7 @@ func (t *Task) Schedule() {
 	t.loop.addWorkerIfLate(now)
 }
 
-// WaitForTurn returns once the tasks that are ready now have started, or after timeout. A goroutine
+// WaitForTurn returns once the tasks of ClassTransport that are ready now have started, or after timeout. A goroutine
 // calls it before work that is less urgent than theirs.
 func (l *Loop) WaitForTurn(timeout time.Duration) {
 	started := make(chan struct{})
@@ -62,28 +67,13 @@ func (l *Loop) WaitForTurn(timeout time.Duration) {
 }
 
 func (t *Task) enqueue(now time.Duration) {
-	switch l := t.loop; t.state {
+	switch t.state {
 	case taskIdle:
-		if first := l.firstReady; t.hasPriority && first != nil {
-			// The first task's readyTime tells how far behind the loop is.
-			l.firstReady, t.next, t.state, t.readyTime = t, first, taskReady, first.readyTime
-		} else {
-			t.appendToReady(now)
-		}
+		t.loop.ready.pushTask(t, now)
 	case taskRunning:
 		t.state = taskRepeating
 	case taskReady, taskRepeating:
 	}
-}
-
-func (t *Task) appendToReady(now time.Duration) {
-	l := t.loop
-	if l.firstReady == nil {
-		l.firstReady = t
-	} else {
-		l.lastReady.next = t
-	}
-	l.lastReady, t.state, t.readyTime = t, taskReady, now
 }
 
 // Reset schedules the task after delay, as time.Timer.Reset does.

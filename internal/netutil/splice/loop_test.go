@@ -53,6 +53,7 @@ type unlimitedPacer struct{}
 
 func (unlimitedPacer) GetReadDelay() time.Duration            { return 0 }
 func (unlimitedPacer) ReserveDiscard(int) time.Duration       { return 0 }
+func (unlimitedPacer) GetReadClass() eventloop.Class          { return eventloop.ClassInteractive }
 func (unlimitedPacer) RecordRead(int)                         {}
 func (unlimitedPacer) GetMaxWriteSize() int                   { return bufferSize }
 func (unlimitedPacer) ReserveWrite(int) (time.Duration, bool) { return 0, false }
