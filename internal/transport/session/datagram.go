@@ -25,8 +25,9 @@ const (
 	maxPartialDatagrams = 8
 	// fragmentTimeout ends that wait, at most as much again after the datagram's last fragment.
 	fragmentTimeout = 2 * time.Second
-	// minEvictionBytes of queued datagrams justify a pass over all streams.
-	minEvictionBytes = 32 << 10
+	// A session that queues under guaranteedDatagramBytes gets one more datagram, whatever its share and the
+	// node's limit. That many also justify an eviction's pass over all streams.
+	guaranteedDatagramBytes = 15 << 10
 )
 
 // datagramQueues holds the datagrams of one stream.
@@ -83,14 +84,18 @@ func (e *engine) chargeDatagram(queuedBytes, size int) bool {
 	if queuedBytes+size > maxFlowDatagramBytes {
 		return false
 	}
-	for e.datagramBytes+size > maxSessionDatagramBytes || !e.budget.hasCapacity() || !e.budget.charge(size, false) {
-		if e.datagramBytes < minEvictionBytes {
-			return false
-		}
+	for !e.chargeDatagramBudget(size) {
 		e.evictDatagrams()
 	}
 	e.datagramBytes += size
 	return true
+}
+
+func (e *engine) chargeDatagramBudget(size int) bool {
+	if e.datagramBytes < guaranteedDatagramBytes {
+		return e.budget.charge(size, true)
+	}
+	return e.datagramBytes+size <= maxSessionDatagramBytes && e.budget.hasCapacity() && e.budget.charge(size, false)
 }
 
 // evictDatagrams frees at least half of e.datagramBytes, by reducing each flow to half of the mean.

@@ -60,3 +60,36 @@ func TestUnreadFlowsStopNoOtherFlow(t *testing.T) {
 		})
 	}
 }
+
+func TestDatagramsContinueWhileTheNodeIsShortOfBuffers(t *testing.T) {
+	const limitBytes = 16 << 20
+	for name, externalBytes := range map[string]int64{"above the share": limitBytes / 4 * 3, "at the limit": limitBytes} {
+		t.Run(name, func(t *testing.T) {
+			budget := NewMemoryBudget(limitBytes)
+			runWithPair(t, Config{}, Config{Budget: budget}, func(t *testing.T, pair *sessionPair, _ *Path) {
+				client, server := pair.openStream(t)
+				unread, _ := pair.openStream(t)
+				pair.server.lock()
+				pair.server.engine.budget.charge(int(budget.GetShareBytes()), true) // Paused downloads hold the share.
+				pair.server.unlock()
+				budget.AddExternalBytes(externalBytes)
+				initialBytes, buffer := budget.UsedBytes(), make([]byte, MaxDatagramSize)
+				requireError(t, "SetReadDeadline", server.SetReadDeadline(time.Now().Add(time.Minute)), nil)
+				for index := range 100 {
+					requireError(t, "WriteDatagram", unread.WriteDatagram(make([]byte, 1000)), nil)
+					time.Sleep(100 * time.Millisecond)
+					requireError(t, "WriteDatagram", client.WriteDatagram(buffer[:1+index*80]), nil)
+					_, err := server.ReadDatagram(buffer)
+					requireError(t, "ReadDatagram", err, nil)
+					if size, limit := budget.UsedBytes()-initialBytes, int64(24<<10); size > limit {
+						t.Fatalf("datagrams hold %d bytes beyond the share, expected at most %d", size, limit)
+					}
+				}
+				budget.AddExternalBytes(-externalBytes)
+				pair.server.lock()
+				defer pair.server.unlock()
+				pair.server.engine.budget.release(int(budget.GetShareBytes()))
+			})
+		})
+	}
+}
