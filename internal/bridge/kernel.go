@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// lacksWindowShrinking reports whether destinations can make sockets exceed their receive buffers.
+// lacksWindowShrinking is false if the kernel retracts advertised windows, which makes destinations back off.
 // A kernel without the setting never shrinks a window.
 func lacksWindowShrinking() bool {
 	value, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_shrink_window")

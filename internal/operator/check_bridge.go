@@ -76,16 +76,16 @@ func (c *checker) checkBridgeKernel(ctx context.Context, node cluster.Node) (str
 		return "", err
 	}
 	address, _ := netip.ParseAddrPort(node.LinkAddress)
-	return "closes full receive windows", checkWindowShrinking(own, address.Addr().IsLoopback() || c.deployment.Manifest.Directory.IsTestNetwork)
+	return "keeps the receive windows that it has advertised", checkWindowShrinking(own, address.Addr().IsLoopback() || c.deployment.Manifest.Directory.IsTestNetwork)
 }
 
 // checkWindowShrinking only warns about a trial deployment, whose host the operator may not control.
 func checkWindowShrinking(own samples, isTrial bool) error {
-	const problem = "destinations can take memory outside memory_limit_mib: set net.ipv4.tcp_shrink_window=1, which needs Linux 6.5"
+	const problem = "paused downloads from distant destinations stall or are cut: set net.ipv4.tcp_shrink_window=0"
 	switch lacks := own.selectMetric("bridge_lacks_window_shrinking"); {
 	case len(lacks) == 0:
 		return warning("does not report net.ipv4.tcp_shrink_window; upgrade it")
-	case lacks.sum() == 0:
+	case lacks.sum() > 0:
 		return nil
 	case isTrial:
 		return warning(problem)

@@ -75,12 +75,12 @@ func TestCheckFailsOnADenyFileThatCannotBeLoaded(t *testing.T) {
 	}
 }
 
-func TestCheckRequiresWindowShrinkingOutsideATrial(t *testing.T) {
+func TestCheckRefusesWindowShrinkingOutsideATrial(t *testing.T) {
 	for _, test := range []struct {
 		value    model.SampleValue
 		isTrial  bool
 		expected string
-	}{{0, false, getVerdict(nil)}, {1, false, verdictFailed}, {1, true, getVerdict(warning(""))}} {
+	}{{1, false, getVerdict(nil)}, {0, false, verdictFailed}, {0, true, getVerdict(warning(""))}} {
 		own := samples{{Metric: model.Metric{model.MetricNameLabel: "pathfrost_bridge_lacks_window_shrinking"}, Value: test.value}}
 		if verdict := getVerdict(checkWindowShrinking(own, test.isTrial)); verdict != test.expected {
 			t.Errorf("%+v: the verdict is %s", test, verdict)

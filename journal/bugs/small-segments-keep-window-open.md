@@ -25,6 +25,6 @@ On plain sockets that were not read for 240 s, an origin sent 120 bytes every 45
 | `tcp_shrink_window=1` | 69 kB | It works, but is a setting of the host that needs root |
 
 A socket with a window scale can refuse such segments only by dropping them, so we know of no fix that is left inside the process.
-The package therefore ships that setting, and `check` requires it.
+The package therefore shipped that setting. It [cut paused downloads](shrunk-window-causes-backoff.md), and the exit now bounds the memory itself.
 
-**Test.** `TestSmallSegmentsCloseTheWindowOfAnUnreadSocket`. `TestSegmentsBelowTheWindowScaleCloseTheWindow` runs with the package's setting.
+**Test.** `TestSmallSegmentsCloseTheWindowOfAnUnreadSocket`.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"pathfrost.org/pathfrost/deploy"
 	"pathfrost.org/pathfrost/internal/lab/censor"
 	"pathfrost.org/pathfrost/internal/lab/network"
 	"pathfrost.org/pathfrost/internal/lab/process"
@@ -94,6 +95,7 @@ func (s *service) addNode(t testing.TB, role string, number int) *host {
 		config.ExtraAddressCount = 1
 	}
 	node := s.addHost(t, config)
+	require.NoError(t, node.ApplySysctls(deploy.Sysctls))
 	s.entries[node.name] = fmt.Sprintf("[[%ss]]\nname = '%s'\nlink_address = '%s:7000'\n", role, node.name, node.GetAddress())
 	return node
 }
@@ -101,6 +103,7 @@ func (s *service) addNode(t testing.TB, role string, number int) *host {
 // addFront adds a host and an entry that ends in extraKeys.
 func (s *service) addFront(t testing.TB, name, extraKeys string) *host {
 	front := s.addHost(t, network.HostConfig{Name: name})
+	require.NoError(t, front.ApplySysctls(deploy.Sysctls))
 	s.entries[name] = fmt.Sprintf("[[fronts]]\nname = '%s'\nurl = 'https://%s'\nhost = '%s'\n%s", name, front.getDNSName(), brokerHostHeader, extraKeys)
 	return front
 }

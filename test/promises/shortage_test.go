@@ -55,11 +55,13 @@ relays: [{count: 3, link: {delay: 5ms}}]
 clients: [{count: 4, nat: port, link: {delay: 5ms}}]
 `
 	pausedReadersTopology = `servers: {bridges: 2, link: {delay: 2ms}}
+origin: {link: {delay: 10ms, loss: 1%}}
 config: {broker: {random_bridges: true}}
 relays: [{count: 6, link: {delay: 5ms..20ms}}]
 clients: [{count: 2, nat: port, link: &link {delay: 30ms, up: 30Mbit, down: 30Mbit}}, {name: client-tun, count: 1, nat: port, link: *link}]
 `
 	slowReadersTopology = `servers: {bridges: 2, link: {delay: 2ms}}
+origin: {link: {delay: 10ms, loss: 1%}}
 config: {bridge: {drain_timeout: 10m}, client: {idle_timeout: 1s}}
 relays: [{count: 4}]
 clients: [{count: 4, nat: port}, {name: client-tun, count: 2, nat: port}]

@@ -60,7 +60,7 @@ func TestDemoRunsFromAGitCloneAndFromItsPackage(t *testing.T) {
 		runCommand(t, "grep", name, filepath.Join(clone, "dist/SHA256SUMS"))
 	}
 	runCommand(t, "dpkg-deb", "--extract", filepath.Join(clone, "dist/pathfrost_9.9.9_amd64.deb"), root)
-	runCommand(t, "grep", "tcp_shrink_window = 1", filepath.Join(root, "usr/lib/sysctl.d/60-pathfrost.conf"))
+	runCommand(t, "grep", "tcp_shrink_window = 0", filepath.Join(root, "usr/lib/sysctl.d/60-pathfrost.conf"))
 	installed := filepath.Join(root, "usr/bin/pathfrost")
 	binary, err := elf.Open(installed)
 	require.NoError(t, err)

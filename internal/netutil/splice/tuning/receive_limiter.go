@@ -54,6 +54,12 @@ type ReceiveLimiter struct {
 	recent         decayingSum
 	// busyTime is when the origin last sent half of minWindow in a round trip.
 	busyTime time.Time
+	// backlog, isOverMargin and hasLoss were measured at backlogCheckTime.
+	backlog               Backlog
+	isOverMargin, hasLoss bool
+	backlogCheckTime      time.Time
+	// isLocked is set while the buffer stays locked between reads.
+	isLocked bool
 }
 
 // NewReceiveLimiter gives socket a small buffer. getPeerReader returns the application's reader level, and the
@@ -66,14 +72,6 @@ func NewReceiveLimiter(socket *net.TCPConn, getPeerReader func() (level int, cap
 	}
 }
 
-// GetWindow returns the receive window, or 0 if it is not limited.
-func (l *ReceiveLimiter) GetWindow() int {
-	if !l.isEnabled {
-		return 0
-	}
-	return l.window
-}
-
 // SyscallConn implements syscall.Conn.
 func (l *ReceiveLimiter) SyscallConn() (syscall.RawConn, error) {
 	rawSocket, err := l.TCPConn.SyscallConn()
@@ -83,7 +81,7 @@ func (l *ReceiveLimiter) SyscallConn() (syscall.RawConn, error) {
 	locking := &lockingRawConn{RawConn: rawSocket}
 	locking.readLocked = func(descriptor uintptr) bool {
 		lockReceiveBuffer(descriptor, l.restoredSize)
-		defer unlockReceiveBuffer(descriptor)
+		defer l.unlockAfterRead(descriptor)
 		return locking.read(descriptor)
 	}
 	return locking, nil
@@ -154,7 +152,7 @@ func (l *ReceiveLimiter) reserveSpool(window int, capacity float64) bool {
 }
 
 func (l *ReceiveLimiter) getReservationBytes(window int) int64 {
-	return getSpoolBytes(window, getWakeBytes(l.safeWindow))
+	return getSpoolBytes(getWakeBytes(window), getWakeBytes(l.safeWindow))
 }
 
 func (l *ReceiveLimiter) raiseSafeWindow(window int) {

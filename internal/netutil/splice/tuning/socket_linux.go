@@ -53,6 +53,22 @@ func setSocketOption(descriptor, option uintptr, value int32) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
 
+// countReceiveMemory returns the kernel memory of the received segments, which is the first value of SO_MEMINFO.
+func countReceiveMemory(descriptor uintptr) int {
+	size, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO)
+	return size
+}
+
+func countUnreadBytes(descriptor uintptr) int {
+	size, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ)
+	return int(size)
+}
+
+func hasReceivedOutOfOrder(descriptor uintptr) bool {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Rcv_ooopack > 0
+}
+
 // growReceiveWindow enlarges an unlocked buffer by a low-water mark, which unlike SO_RCVBUF may exceed rmem_max.
 func growReceiveWindow(socket *net.TCPConn, window int) {
 	batch.ControlSocket(socket, func(descriptor int) {
@@ -68,6 +84,16 @@ func getRoundTrip(socket *net.TCPConn) (roundTrip time.Duration) {
 	batch.ControlSocket(socket, func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			roundTrip = time.Duration(cmp.Or(info.Rcv_rtt, info.Rtt)) * time.Microsecond
+		}
+	})
+	return roundTrip
+}
+
+// getMinRoundTrip also uses the estimate from received data, because the handshake may have been the only other sample.
+func getMinRoundTrip(socket *net.TCPConn) (roundTrip time.Duration) {
+	batch.ControlSocket(socket, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(min(cmp.Or(info.Rcv_rtt, info.Min_rtt), info.Min_rtt)) * time.Microsecond
 		}
 	})
 	return roundTrip

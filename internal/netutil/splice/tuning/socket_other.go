@@ -15,6 +15,14 @@ func lockReceiveBuffer(uintptr, int) {}
 
 func unlockReceiveBuffer(uintptr) {}
 
+func countReceiveMemory(uintptr) int { return 0 }
+
+func countUnreadBytes(uintptr) int { return 0 }
+
+func hasReceivedOutOfOrder(uintptr) bool { return false }
+
+func getMinRoundTrip(*net.TCPConn) time.Duration { return 0 }
+
 func growReceiveWindow(*net.TCPConn, int) {}
 
 func getRoundTrip(*net.TCPConn) time.Duration { return 0 }

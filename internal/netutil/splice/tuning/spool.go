@@ -31,6 +31,8 @@ const (
 	// reader's. The reservation then covers a fall to 1/slowdownDivisor of that rate.
 	settledPeriodCount = 2 * progressPeriodCount
 	slowdownDivisor    = 2
+	// maxOverflowBytes is how far the overflow of a socket may run ahead of the stream's progress.
+	maxOverflowBytes = 2 << 20
 )
 
 // getWakeBytes returns how much the exit must read to wake the writer of an origin that has used window.
@@ -38,10 +40,9 @@ func getWakeBytes(window int) int {
 	return min(max(wakeWindowCount*window, minWakeBytes), maxWakeBytes)
 }
 
-// getSpoolBytes returns the largest spool of a stream with window, whose reader takes takenBytes in wakePeriodCount periods.
-func getSpoolBytes(window, takenBytes int) int64 {
-	wakeBytes := int64(getWakeBytes(window))
-	return max(0, maxFileBytes*(wakeBytes-int64(takenBytes))/wakeBytes)
+// getSpoolBytes returns the largest spool of a stream that reads wakeBytes while its reader takes takenBytes.
+func getSpoolBytes(wakeBytes, takenBytes int) int64 {
+	return max(0, maxFileBytes*int64(wakeBytes-takenBytes)/int64(wakeBytes))
 }
 
 // Spool reads a socket ahead of a slow stream, at the lowest rate that keeps the origin writing.
@@ -65,6 +66,8 @@ type Spool struct {
 	periodCount int
 	// pausedPeriodCount consecutive periods have started without minProgressBytes.
 	pausedPeriodCount int
+	// overflowBytes were read for Backlog.overflowBytes, less the stream's progress since.
+	overflowBytes int
 }
 
 // NewSpool returns an empty spool. readSocket must not block, and returns eventloop.ErrWouldBlock instead.
@@ -103,6 +106,7 @@ func (s *Spool) RecordProgress(size int) {
 	s.undeliveredBytes -= movedSize
 	s.pendingBytes = min(s.pendingBytes, s.undeliveredBytes)
 	s.addTakenBytes(size - movedSize)
+	s.overflowBytes = max(s.overflowBytes-(size-movedSize), 0)
 }
 
 func (s *Spool) addTakenBytes(size int) {
@@ -113,15 +117,20 @@ func (s *Spool) addTakenBytes(size int) {
 // WasRecentlyBlocked reports whether Fill has run in this period or the one before.
 func (s *Spool) WasRecentlyBlocked(now time.Time) bool { return now.Sub(s.periodEnd) < spoolPeriod }
 
-// Fill runs whenever the stream has no room. window is ReceiveLimiter.GetWindow. Fill returns
+// Fill runs whenever the stream has no room. backlog is from ReceiveLimiter.CheckBacklog. Fill returns
 // when it must run again if the stream stays blocked.
-func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
+func (s *Spool) Fill(now time.Time, backlog Backlog) (nextTime time.Time) {
 	if !now.Before(s.periodEnd) {
-		s.startPeriod(now, window)
+		s.startPeriod(now, backlog.getWakeBytes())
+	}
+	if size := min(backlog.overflowBytes-s.dueBytes, maxOverflowBytes-s.overflowBytes); size > 0 {
+		s.dueBytes, s.overflowBytes = s.dueBytes+size, s.overflowBytes+size
 	}
 	hasSpace := true
 	for s.dueBytes > 0 && s.err == nil {
-		if hasSpace = s.ensureSpace(window >= burstWindow); !hasSpace {
+		// A spool that can grow for good leaves the smoothing memory to others, once it has enough for a transit.
+		isLarge := backlog.window >= burstWindow || backlog.getWakeBytes() > minWakeBytes && len(s.blocks)*spoolBlockSize >= transitBytes
+		if hasSpace = s.ensureSpace(isLarge); !hasSpace {
 			break
 		}
 		block := &s.blocks[len(s.blocks)-1]
@@ -131,21 +140,48 @@ func (s *Spool) Fill(now time.Time, window int) (nextTime time.Time) {
 		}
 		*block, s.dueBytes, s.err = (*block)[:len(*block)+size], s.dueBytes-size, err
 	}
-	if size := s.account.vacateTransit(s.pendingBytes); size > 0 && s.requestPeerSpool(size) {
-		s.pendingBytes, s.undeliveredBytes = s.pendingBytes+size, s.undeliveredBytes+size
+	if size := s.account.vacateTransit(s.pendingBytes); size > 0 {
+		s.moveToPeer(size)
 	}
 	if !hasSpace && s.pendingBytes == 0 {
+		if !s.bypassNode() {
+			s.account.share.budget.handleRefusal()
+		}
 		s.dueBytes = 0
-		s.account.share.budget.handleRefusal()
 	}
 	return s.periodEnd
 }
 
-func (s *Spool) startPeriod(now time.Time, window int) {
+func (s *Spool) moveToPeer(size int) (isRequested bool) {
+	if isRequested = s.requestPeerSpool(size); isRequested {
+		s.pendingBytes, s.undeliveredBytes = s.pendingBytes+size, s.undeliveredBytes+size
+	}
+	return isRequested
+}
+
+// bypassNode lets the stream itself read dueBytes for the peer's spool, which needs no transit memory.
+// The spooled bytes precede them, so they must be few.
+func (s *Spool) bypassNode() bool {
+	spooledBytes := s.countSpooledBytes()
+	if spooledBytes >= transitBytes || !s.account.share.hasPeerSpace(int64(spooledBytes+s.dueBytes)) || !s.moveToPeer(spooledBytes+s.dueBytes) {
+		return false
+	}
+	s.periodBytes -= s.dueBytes // They belong to the last period.
+	return true
+}
+
+func (s *Spool) countSpooledBytes() int {
+	if len(s.blocks) == 0 {
+		return 0
+	}
+	return (len(s.blocks)-1)*spoolBlockSize + len(s.blocks[len(s.blocks)-1]) - s.offset
+}
+
+func (s *Spool) startPeriod(now time.Time, wakeBytes int) {
 	if s.dueBytes > 0 && s.pendingBytes > 0 {
 		s.account.share.budget.handleRefusal() // The peer's link was too slow.
 	}
-	periodTarget, pausedPeriodCount := getWakeBytes(window)/wakePeriodCount, s.pausedPeriodCount+1
+	periodTarget, pausedPeriodCount := wakeBytes/wakePeriodCount, s.pausedPeriodCount+1
 	s.dueBytes, s.pausedPeriodCount = 0, 0
 	switch takenBytes := s.countTakenBytes(); {
 	case !s.WasRecentlyBlocked(now):
@@ -153,14 +189,14 @@ func (s *Spool) startPeriod(now time.Time, window int) {
 		s.addTakenBytes(minProgressBytes)
 	case takenBytes < minProgressBytes:
 		if s.pausedPeriodCount = pausedPeriodCount; pausedPeriodCount <= graceBytes/periodTarget {
-			s.dueBytes = periodTarget - s.periodBytes
+			s.dueBytes = max(periodTarget-s.periodBytes, 0)
 		} else if pausedPeriodCount > progressPeriodCount {
 			s.account.limitReservation(0)
 		}
 	default:
-		s.dueBytes = periodTarget - s.periodBytes
+		s.dueBytes = max(periodTarget-s.periodBytes, 0)
 		if s.periodCount >= settledPeriodCount {
-			s.account.limitReservation(getSpoolBytes(window, takenBytes*wakePeriodCount/progressPeriodCount/slowdownDivisor))
+			s.account.limitReservation(getSpoolBytes(wakeBytes, takenBytes*wakePeriodCount/progressPeriodCount/slowdownDivisor))
 		}
 	}
 	s.periodEnd, s.periodBytes, s.periodCount = now.Add(spoolPeriod), 0, s.periodCount+1
@@ -178,11 +214,11 @@ func (s *Spool) countTakenBytes() (total int) {
 }
 
 // ensureSpace reports whether the last block has room, and adds one if necessary.
-func (s *Spool) ensureSpace(hasWindowGrown bool) bool {
+func (s *Spool) ensureSpace(isLarge bool) bool {
 	if len(s.blocks) > 0 && len(s.blocks[len(s.blocks)-1]) < spoolBlockSize {
 		return true
 	}
-	if !s.account.acquireBlock(hasWindowGrown) {
+	if !s.account.acquireBlock(isLarge) {
 		return false
 	}
 	s.blocks = append(s.blocks, make([]byte, 0, spoolBlockSize))

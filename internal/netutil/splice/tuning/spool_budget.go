@@ -9,7 +9,7 @@ const (
 	unreservedDivisor = 4
 	// maxShareBytes bounds what a session's spools hold beyond their reservations.
 	maxShareBytes = 128 << 20
-	// The last 1/smoothingDivisor of a share and of the budget is for streams whose windows have not grown.
+	// The last 1/smoothingDivisor of a share and of the budget is for streams that need only a small spool.
 	// A session takes at most maxSmoothingBytes of the latter, which evens out the reads of several streams.
 	smoothingDivisor  = 8
 	maxSmoothingBytes = 1 << 20
@@ -98,19 +98,19 @@ func (a *SpoolAccount) limitReservation(size int64) {
 func subtractSmoothing(limitBytes int64) int64 { return limitBytes - limitBytes/smoothingDivisor }
 
 // acquireBlock always succeeds within the node's reservation, and within the transit memory of the peer's.
-func (a *SpoolAccount) acquireBlock(hasWindowGrown bool) bool {
+func (a *SpoolAccount) acquireBlock(isLarge bool) bool {
 	totals, nodeLimit := a.setSizes(a.reservedBytes, a.heldBytes+spoolBlockSize), a.share.budget.limitBytes
 	if a.heldBytes <= a.reservedBytes {
 		return true
 	}
 	shareLimit := min(maxShareBytes, subtractSmoothing(nodeLimit))
-	if hasWindowGrown {
+	if isLarge {
 		shareLimit = subtractSmoothing(shareLimit)
 	}
 	if totals.unreservedBytes <= shareLimit && totals.nodeBytes <= subtractSmoothing(nodeLimit) {
 		return true
 	}
-	if !hasWindowGrown && totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit && a.share.smoothingBytes.Load() < maxSmoothingBytes {
+	if !isLarge && totals.unreservedBytes <= shareLimit && totals.nodeBytes <= nodeLimit && a.share.smoothingBytes.Load() < maxSmoothingBytes {
 		a.addSmoothingBytes(spoolBlockSize)
 		return true
 	}

@@ -19,6 +19,11 @@ const (
 // SetPeerFreeBytes sets how much more the session's client will buffer for slow readers.
 func (s *SpoolShare) SetPeerFreeBytes(size int64) { s.peerFreeBytes.Store(size) }
 
+// hasPeerSpace reports whether size of the peer's memory is neither used nor reserved.
+func (s *SpoolShare) hasPeerSpace(size int64) bool {
+	return s.peerReservedBytes.Load()+size <= s.peerFreeBytes.Load()
+}
+
 // peerReservation is the part of a SpoolAccount that the session's client covers. It is charged to the node
 // as transitBytes. The spool still stays at the node while that has memory, because a user who
 // abandons a stream has paid for what the client holds.
@@ -121,7 +126,7 @@ func (a *SpoolAccount) vacateTransit(pendingBytes int) int {
 		return 0
 	}
 	excessBytes := size - a.getUnmovedBytes()
-	if excessBytes > 0 && a.share.peerReservedBytes.Load()+excessBytes > a.share.peerFreeBytes.Load() {
+	if excessBytes > 0 && !a.share.hasPeerSpace(excessBytes) {
 		return 0
 	}
 	a.setPeerSizes(a.peerBytes, a.movedBytes+size)

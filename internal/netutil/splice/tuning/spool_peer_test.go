@@ -29,7 +29,7 @@ func TestPeerServesAReaderBesideFullSpoolsWithinItsReservation(t *testing.T) {
 	for _, window := range []int{burstWindow, 200_000, 4 << 20} {
 		budget, refusalCount := newTestBudget(limitBytes)
 		fillBudget(budget)
-		initialBytes, account, size := budget.UsedBytes(), newPeerShare(budget).NewAccount(), getSpoolBytes(window, minWakeBytes)
+		initialBytes, account, size := budget.UsedBytes(), newPeerShare(budget).NewAccount(), getSpoolBytes(getWakeBytes(window), minWakeBytes)
 		if !account.reserveAtPeer(size, testCapacity) {
 			t.Fatalf("window %d: the reservation at the peer failed", window)
 		}
@@ -124,5 +124,21 @@ func TestStreamsWithoutAReservationLeaveTransitMemoryForNewOnes(t *testing.T) {
 	}
 	if !newPeerShare(budget).NewAccount().reserveAtPeer(maxFileBytes, testCapacity) {
 		t.Errorf("a reservation at the peer failed with %d of %d bytes in use", budget.UsedBytes(), budget.limitBytes)
+	}
+}
+
+func TestPeerServesAReaderWhenTheNodeHasNoTransitMemory(t *testing.T) {
+	for _, window := range []int{minWindow, burstWindow, 4 << 20} {
+		budget, _ := newTestBudget(0)
+		download := newSimulatedDownload(t, newPeerShare(budget).NewAccount(), window)
+		download.bufferSize = max(download.bufferSize, 3*minWakeBytes)
+		download.runFor(time.Hour, 3000)
+		if download.longestBlock >= nginxSendTimeout || budget.UsedBytes() != 0 {
+			t.Errorf("window %d: the origin was blocked for %v, with %d bytes at the node, expected under %v and none",
+				window, download.longestBlock, budget.UsedBytes(), nginxSendTimeout)
+		}
+		if limit := getWakeBytes(window) * int(time.Hour/(wakePeriodCount*spoolPeriod)) * 5 / 4; download.sentBytes > limit {
+			t.Errorf("window %d: the origin has sent %d bytes, expected at most %d", window, download.sentBytes, limit)
+		}
 	}
 }

@@ -74,7 +74,7 @@ func (d *simulatedDownload) runFor(duration time.Duration, bytesPerSecond int) {
 			d.spool.RecordProgress(size)
 			d.takenBytes, d.dueBytes = d.takenBytes+size, d.dueBytes-size
 		}
-		d.spool.Fill(d.now, d.window)
+		d.spool.Fill(d.now, Backlog{window: d.window})
 		if d.sentBytes+d.bufferSize < testFileSize {
 			d.longestBlock = max(d.longestBlock, d.now.Sub(d.wakeTime))
 		}
@@ -170,7 +170,7 @@ func TestReservedReaderIsServedBesideFullSpools(t *testing.T) {
 	const window = 4 << 20
 	budget, refusalCount := newTestBudget(64 << 20)
 	account := budget.NewShare().NewAccount()
-	if !account.reserveBytes(getSpoolBytes(window, minWakeBytes)) {
+	if !account.reserveBytes(getSpoolBytes(getWakeBytes(window), minWakeBytes)) {
 		t.Fatal("the reservation of an empty budget failed")
 	}
 	for range 3 {
@@ -190,7 +190,7 @@ func TestReservationEndsForAReaderThatNeedsNoSpool(t *testing.T) {
 	for bytesPerSecond, isKept := range map[int]bool{0: false, 4000: true, 16_000: false} {
 		budget, _ := newTestBudget(256 << 20)
 		account := budget.NewShare().NewAccount()
-		account.reserveBytes(getSpoolBytes(burstWindow, minWakeBytes))
+		account.reserveBytes(getSpoolBytes(getWakeBytes(burstWindow), minWakeBytes))
 		newSimulatedDownload(t, account, burstWindow).runFor(3*time.Minute, bytesPerSecond)
 		if (account.reservedBytes > 0) != isKept {
 			t.Errorf("a reader of %d B/s keeps a reservation of %d bytes, expected one: %v", bytesPerSecond, account.reservedBytes, isKept)
@@ -208,7 +208,7 @@ func TestDiscardedSpoolEndsInAnErrorAlthoughItHeldTheFIN(t *testing.T) {
 		return size, err
 	}, nil), time.Now()
 	for len(results) > 0 {
-		now = spool.Fill(now, maxWakeBytes)
+		now = spool.Fill(now, Backlog{window: maxWakeBytes})
 	}
 	spool.Discard(net.ErrClosed)
 	if size, err := spool.Read(make([]byte, 1)); size != 0 || !errors.Is(err, net.ErrClosed) || budget.UsedBytes() != 0 {
@@ -221,7 +221,7 @@ func TestReaderWithUnevenProgressIsServed(t *testing.T) {
 	for _, window := range []int{minWindow, burstWindow} {
 		budget, _ := newTestBudget(256 << 20)
 		account := budget.NewShare().NewAccount()
-		account.reserveBytes(getSpoolBytes(window, minWakeBytes))
+		account.reserveBytes(getSpoolBytes(getWakeBytes(window), minWakeBytes))
 		download := newSimulatedDownload(t, account, window)
 		for range 10 {
 			download.runFor(20*time.Second, 12_000)
