@@ -55,13 +55,13 @@ relays: [{count: 3, link: {delay: 5ms}}]
 clients: [{count: 4, nat: port, link: {delay: 5ms}}]
 `
 	pausedReadersTopology = `servers: {bridges: 2, link: {delay: 2ms}}
-origin: {link: {delay: 10ms, loss: 1%}}
+origin: {link: {delay: 10ms}}
 config: {broker: {random_bridges: true}}
 relays: [{count: 6, link: {delay: 5ms..20ms}}]
 clients: [{count: 2, nat: port, link: &link {delay: 30ms, up: 30Mbit, down: 30Mbit}}, {name: client-tun, count: 1, nat: port, link: *link}]
 `
 	slowReadersTopology = `servers: {bridges: 2, link: {delay: 2ms}}
-origin: {link: {delay: 10ms, loss: 1%}}
+origin: {link: {delay: 10ms}}
 config: {bridge: {drain_timeout: 10m}, client: {idle_timeout: 1s}}
 relays: [{count: 4}]
 clients: [{count: 4, nat: port}, {name: client-tun, count: 2, nat: port}]
@@ -224,11 +224,20 @@ func startFullPoolDrain(r *run) {
 // slowReadDuration exceeds the 60 s for which a closed stream waits for its peer's FIN.
 const slowReadDuration = 85 * time.Second
 
+// dropOriginSegments makes the bridges lose 1% of the origin's data. A lost reset would be noticed only by a keepalive.
+func (r *run) dropOriginSegments() {
+	const rules = `table ip lossy_origin { chain input { type filter hook input priority 0; ip saddr %s ip protocol tcp ip length > 200 numgen random mod 100 == 0 drop; }; }`
+	for _, bridge := range r.nodes["bridge"] {
+		requireNoError(r.t, bridge.namespace.applyRules(fmt.Sprintf(rules, r.nodes["origin"][0].Address)))
+	}
+}
+
 // startSlowReaders has senders close at once, and readers take slowReadDuration. The
 // smaller streams fit the initial window, so the far end acknowledges all of them
 // early. The owner of a TUN client drains meanwhile, and sessions close when idle.
 func startSlowReaders(r *run) {
 	r.history.HasLongDrain = true
+	r.dropOriginSegments()
 	clients := r.nodes["client"]
 	for _, n := range slices.Concat(clients, r.nodes["bridge"], r.nodes["origin"]) {
 		requireNoError(r.t, n.namespace.limitSocketBuffers(16<<10))
@@ -271,6 +280,7 @@ func (r *run) startSlowReadsBeforeAbort(client *node) {
 // enlarged their windows, while relays fail. Other streams must complete meanwhile.
 func startPausedReaders(r *run) {
 	const fastByteCount, playbackRate, pausedStreamCount = 2 << 20, 4000, 8
+	r.dropOriginSegments()
 	r.startRelayFaults()
 	for _, client := range r.nodes["client"] {
 		r.startLongStreams(client, "chat")
