@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
@@ -15,15 +17,16 @@ func (r *Router) RouteProxy(tunnel proxy.Tunnel) proxy.Tunnel {
 	routed := tunnel
 	routed.ListenPacketEarly = nil
 	routed.Dial = func(ctx context.Context, destination string) (proxy.Stream, error) {
-		if address, err := udp.ParseAddress(destination); err == nil && r.IsDirect(address) {
+		address, destination, isDirect := r.routeDestination(destination)
+		if isDirect {
 			return r.Dial(ctx, address)
 		}
 		return tunnel.Dial(ctx, destination)
 	}
 	if tunnel.DialWithHello != nil {
 		routed.DialWithHello = func(ctx context.Context, destination string, hello []byte) (proxy.Stream, error) {
-			address, err := udp.ParseAddress(destination)
-			if err != nil || !r.IsDirect(address) {
+			address, destination, isDirect := r.routeDestination(destination)
+			if !isDirect {
 				return tunnel.DialWithHello(ctx, destination, hello)
 			}
 			opened, err := r.Dial(ctx, address)
@@ -35,7 +38,7 @@ func (r *Router) RouteProxy(tunnel proxy.Tunnel) proxy.Tunnel {
 	}
 	routed.ListenPacket = func(ctx context.Context) (net.PacketConn, error) {
 		flow, err := tunnel.ListenPacket(ctx)
-		if err != nil || r.GetList().CountEntries() == 0 {
+		if err != nil || r.GetList().CountEntries() == 0 && r.placeholders.Load() == nil {
 			return flow, err
 		}
 		return newRoutedFlow(r.openFlow(), flow), nil
@@ -43,15 +46,31 @@ func (r *Router) RouteProxy(tunnel proxy.Tunnel) proxy.Tunnel {
 	return routed
 }
 
+// routeDestination returns a "host:port" as an address and as text, with a name in place of its placeholder.
+func (r *Router) routeDestination(destination string) (_ udp.Address, _ string, isDirect bool) {
+	parsed, err := udp.ParseAddress(destination)
+	if err != nil {
+		return parsed, destination, false
+	}
+	address := r.restoreName(parsed)
+	if address != parsed {
+		destination = address.String()
+	}
+	return address, destination, r.IsDirect(address)
+}
+
 // routedFlow joins a direct flow and one of the tunnel. It ends with either.
 type routedFlow struct {
 	*packetConn
 	tunnelFlow net.PacketConn
 	reader     sync.WaitGroup
+	// placeholders has the placeholder by which the application last wrote to a name. It labels the replies.
+	placeholders *lru.Cache[udp.Address, udp.Address]
 }
 
 func newRoutedFlow(directFlow *packetConn, tunnelFlow net.PacketConn) *routedFlow {
 	f := &routedFlow{packetConn: directFlow, tunnelFlow: tunnelFlow}
+	f.placeholders, _ = lru.New[udp.Address, udp.Address](maxPeers) // It fails only for a size below 1.
 	f.reader.Go(func() { f.cancel(f.forwardDatagrams()) })
 	return f
 }
@@ -70,10 +89,28 @@ func (f *routedFlow) forwardDatagrams() error {
 	}
 }
 
+func (f *routedFlow) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	size, source, err := f.packetConn.ReadFrom(buffer)
+	if address, isAddress := source.(udp.Address); isAddress {
+		if placeholder, hasPlaceholder := f.placeholders.Get(address); hasPlaceholder {
+			source = placeholder
+		}
+	}
+	return size, source, err
+}
+
 func (f *routedFlow) WriteTo(payload []byte, destination net.Addr) (int, error) {
-	switch address, err := udp.FromNetAddr(destination); {
-	case err != nil:
+	written, err := udp.FromNetAddr(destination)
+	if err != nil {
 		return 0, err
+	}
+	address := f.router.restoreName(written)
+	if address != written {
+		f.placeholders.Add(address, written)
+	} else {
+		f.placeholders.Remove(address)
+	}
+	switch {
 	case f.router.IsDirect(address):
 		return f.packetConn.WriteTo(payload, address)
 	case f.flow.HasPeer(address):

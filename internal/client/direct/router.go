@@ -40,6 +40,8 @@ type Router struct {
 	listOwnAddresses func() ([]net.Addr, error)
 	rules            atomic.Pointer[rules]
 	subnets          atomic.Pointer[localSubnets]
+	// placeholders is nil without a device.
+	placeholders atomic.Pointer[PlaceholderTable]
 	// heldBytes and extraSockets bound what all UDP flows hold.
 	heldBytes, extraSockets *semaphore.Weighted
 	// shutdown ends with the context of Run.

@@ -98,7 +98,7 @@ func (s *server) exchangeDNS(network string, destination netip.AddrPort, query [
 
 // findNameServer returns the server that an application means by destination, and whether an exit can reach it.
 func (s *server) findNameServer(destination netip.AddrPort) (_ udp.Address, isReachable bool) {
-	nameServer, isKnown := s.placeholders.translateDestination(destination)
+	nameServer, isKnown := s.placeholders.TranslateDestination(destination)
 	return nameServer, isKnown && (nameServer.Name != "" || netpolicy.IsPublic(nameServer.IP))
 }
 

@@ -66,7 +66,7 @@ func (s *server) answerWithPlaceholder(question dns.Question) (_ lookup.Answer, 
 	}
 	answer := lookup.Answer{TTL: placeholderTTL}
 	if question.Qtype == dns.TypeA {
-		answer.Records = append(answer.Records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: s.placeholders.assignAddress(name).AsSlice()})
+		answer.Records = append(answer.Records, &dns.A{Hdr: dns.RR_Header{Rrtype: dns.TypeA}, A: s.placeholders.AssignAddress(name).AsSlice()})
 	}
 	return answer, true
 }

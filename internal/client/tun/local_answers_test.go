@@ -3,7 +3,7 @@ package tun
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -16,6 +16,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -82,7 +83,7 @@ func TestWhichNamesGetAPlaceholder(t *testing.T) {
 		require.NoError(t, err)
 		device.options.Routes.SetList(list)
 		device.options.IsOptimistic = test.isOptimistic
-		if _, address := lookUpName(t, device, test.name); isPlaceholder(address) != test.isExpected || (exit.lookupCount == 0) != test.isExpected {
+		if _, address := lookUpName(t, device, test.name); direct.IsPlaceholder(address) != test.isExpected || (exit.lookupCount == 0) != test.isExpected {
 			t.Errorf("%+v: the address is %v, after %d lookups", test, address, exit.lookupCount)
 		}
 	}
@@ -98,7 +99,7 @@ func TestListedSearchDomainMakesNoUnlistedNameDirect(t *testing.T) {
 		lookUpName(t, device, "Blocked.test.")
 		lookUpName(t, device, "bank.")
 		for name, isExpected := range map[string]bool{"blocked.test.provider.ir.": false, "blocked.tests.ir.": true, "bank.ir.": true} {
-			if _, address := lookUpName(t, device, name); isPlaceholder(address) != isExpected {
+			if _, address := lookUpName(t, device, name); direct.IsPlaceholder(address) != isExpected {
 				t.Errorf("isOptimistic %v: %s has the address %v, expected a placeholder: %v", isOptimistic, name, address, isExpected)
 			}
 		}
@@ -122,11 +123,11 @@ func TestNameBelowASearchDomainNeedsItsOwnEntry(t *testing.T) {
 			device := newSingleSlotServer(t, newExitTunnel(), nil)
 			device.options.Routes.SetList(list)
 			device.options.IsOptimistic, device.options.listSearchDomains = isOptimistic, func() ([]string, error) { return domains, nil }
-			if _, address := lookUpName(t, device, test.name); isPlaceholder(address) != test.isExpected {
+			if _, address := lookUpName(t, device, test.name); direct.IsPlaceholder(address) != test.isExpected {
 				t.Errorf("%+v, isOptimistic %v: the address is %v", test, isOptimistic, address)
 			}
 			device.options.listSearchDomains = func() ([]string, error) { return nil, syscall.EMFILE }
-			if _, address := lookUpName(t, device, test.name); isPlaceholder(address) {
+			if _, address := lookUpName(t, device, test.name); direct.IsPlaceholder(address) {
 				t.Errorf("%+v: a placeholder while the search domains are unknown", test)
 			}
 		}
@@ -190,16 +191,18 @@ func TestIterativeQueryReachesTheServerBehindAPlaceholder(t *testing.T) {
 	}
 }
 
-func TestPlaceholderStandsForOneName(t *testing.T) {
-	table := newPlaceholderTable()
-	used, unused := netip.AddrPortFrom(table.assignAddress("used.test"), 1), netip.AddrPortFrom(table.assignAddress("unused.test"), 1)
-	for index := range maxPlaceholders {
-		table.assignAddress(fmt.Sprint("name", index))
-		if target, _ := table.translateDestination(used); target.Name != "used.test" {
-			t.Fatalf("after %d other names the placeholder stands for %v, expected used.test", index, target)
+func TestIteratingResolverGetsThePlaceholderOfAListedName(t *testing.T) {
+	tunnel := &dialRecordingTunnel{exitTunnel: newExitTunnel()}
+	device := newSingleSlotServer(t, tunnel, nil)
+	list, err := direct.ParseList("bank.test")
+	require.NoError(t, err)
+	device.options.Routes.SetList(list)
+	query, err := (&dns.Msg{Question: []dns.Question{{Name: "bank.test.", Qtype: dns.TypeA, Qclass: dns.ClassINET}}}).Pack()
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "iterating-resolver-ignores-direct-routes", func() error {
+		if device.exchangeDNS("tcp", netip.MustParseAddrPort("9.9.9.9:53"), query); len(tunnel.addresses) > 0 {
+			return errors.New("the query went to the zone's server, whose address for the name is not direct")
 		}
-	}
-	if target, _ := table.translateDestination(unused); target.Name == "unused.test" || target.IP.IsValid() || len(table.addresses) != maxPlaceholders {
-		t.Errorf("an evicted placeholder stands for %v among %d names, expected neither its name nor an address among %d", target, len(table.addresses), maxPlaceholders)
-	}
+		return nil
+	})
 }

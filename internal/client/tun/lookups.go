@@ -14,6 +14,8 @@ import (
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/client/direct"
+	"pathfrost.org/pathfrost/internal/cluster/resolver"
 	"pathfrost.org/pathfrost/internal/transport/lookup"
 )
 
@@ -42,9 +44,9 @@ func newOwnLookups(bypass Bypass, listServers func(configured netip.AddrPort) []
 	return &ownLookups{bypass: bypass, listServers: listServers, deviceReady: make(chan struct{}), upstreams: map[string][]netip.AddrPort{}}
 }
 
-// probeUpstreams returns the servers to which resolver forwards a random name below domain.
+// probeUpstreams returns the servers to which forwarder sends a random name below domain.
 // No other program knows that name, so none can add a server.
-func (l *ownLookups) probeUpstreams(ctx context.Context, dial dialFunc, resolver netip.AddrPort, domain string) []netip.AddrPort {
+func (l *ownLookups) probeUpstreams(ctx context.Context, dial dialFunc, forwarder netip.AddrPort, domain string) []netip.AddrPort {
 	name := strings.ToLower(rand.Text() + "." + domain)
 	probe, err := new(dns.Msg).SetQuestion(name, dns.TypeA).Pack()
 	if _, isValid := dns.IsDomainName(name); !isValid || err != nil {
@@ -55,7 +57,7 @@ func (l *ownLookups) probeUpstreams(ctx context.Context, dial dialFunc, resolver
 	l.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, nextServerDelay)
 	defer cancel()
-	forwardQuery(ctx, dial, "udp", resolver, probe)
+	forwardQuery(ctx, dial, "udp", forwarder, probe)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	defer delete(l.upstreams, name)
@@ -104,7 +106,7 @@ func (l *ownLookups) dialNameServer(ctx context.Context, network, address string
 	}}, nil
 }
 
-// queryConn sends one query to several servers in turn, until one of them answers it.
+// queryConn sends one query to several servers in turn, each at least once, until one of them answers it.
 type queryConn struct {
 	*net.UDPConn
 	listServers func(string) []netip.AddrPort
@@ -130,26 +132,41 @@ func (c *queryConn) Write(query []byte) (int, error) {
 }
 
 func (c *queryConn) Read(buffer []byte) (int, error) {
-	for deadline := time.Now(); ; {
-		if c.askedCount < len(c.servers) {
-			_, _ = c.WriteToUDPAddrPort(c.query, c.servers[c.askedCount]) // An unreachable server counts as silent.
-			c.askedCount++
-			deadline = time.Now().Add(nextServerDelay)
+	for {
+		turnEnd := time.Now().Add(nextServerDelay)
+		if len(c.servers) > 0 {
+			_, _ = c.WriteToUDPAddrPort(c.query, c.servers[c.askedCount%len(c.servers)]) // An unreachable server counts as silent.
 		}
-		isLast := c.askedCount == len(c.servers)
-		if isLast && c.deadline.After(deadline) {
-			deadline = c.deadline
+		c.askedCount++
+		size, err := c.readAnswer(buffer, turnEnd)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || c.askedCount >= len(c.servers) && !turnEnd.Before(c.deadline) {
+			return size, err
 		}
-		_ = c.SetReadDeadline(deadline) // The read reports a closed socket.
+	}
+}
+
+func (c *queryConn) readAnswer(buffer []byte, deadline time.Time) (int, error) {
+	_ = c.SetReadDeadline(deadline) // The read reports a closed socket.
+	for {
 		size, source, err := c.ReadFromUDPAddrPort(buffer)
-		if err != nil && (isLast || !errors.Is(err, os.ErrDeadlineExceeded)) {
+		if err != nil {
 			return 0, err
 		}
 		var response dns.Msg
 		_ = response.Unpack(buffer[:size]) // A truncated response has an error, and a valid header.
 		isAnswer := response.Response && (response.Rcode == dns.RcodeSuccess || response.Rcode == dns.RcodeNameError)
-		if isAnswer && slices.Contains(c.servers, netip.AddrPortFrom(source.Addr().Unmap(), source.Port())) {
+		index := slices.Index(c.servers, netip.AddrPortFrom(source.Addr().Unmap(), source.Port()))
+		if isAnswer && index >= 0 && !c.mayBeFromDevice(&response, index) {
 			return size, nil
 		}
 	}
+}
+
+// mayBeFromDevice reports whether response, from the server at index, may be the device's own, which a local
+// forwarder has passed on. A name with a placeholder has no IPv6 address there, so the forwarder's
+// empty response counts only once its upstream servers, which precede it, have been asked twice.
+func (c *queryConn) mayBeFromDevice(response *dns.Msg, index int) bool {
+	isForwarder := index > 0 && c.servers[index].Addr().IsLoopback()
+	isEmpty := response.Rcode == dns.RcodeSuccess && len(response.Answer) == 0 && !response.Truncated
+	return isForwarder && isEmpty && c.askedCount <= len(c.servers)+index || slices.ContainsFunc(resolver.ListAddresses(response.Answer), direct.IsPlaceholder)
 }

@@ -41,8 +41,9 @@ const (
 	// headroom precedes each packet, for the header that the device needs on some systems.
 	headroom = 16
 	nicID    = 1
-	// maxPendingConnections is a session's stream limit. Further SYNs are dropped, and repeated by the kernel.
-	maxPendingConnections = 1024
+	// maxTunnelDials is a session's stream limit. maxPendingConnections leaves room for direct routes and DNS
+	// while those wait. Further SYNs are dropped, and repeated by the kernel.
+	maxTunnelDials, maxPendingConnections = 1024, 1024 + 256
 	// minRetransmissionTimeout exceeds the 40 ms for which Linux delays an acknowledgement.
 	minRetransmissionTimeout = 50 * time.Millisecond
 	// maxRetransmissionTimeout limits the backoff, because loss inside the host is no congestion.
@@ -85,6 +86,8 @@ type server struct {
 	buffers bufferSizes
 	// ctx ends when Serve stops, and with it every handler.
 	ctx context.Context
+	// dialSlots bounds the SYNs that wait for the tunnel.
+	dialSlots chan struct{}
 	// querySlots bounds the DNS queries in progress.
 	querySlots chan struct{}
 	// connectionQuerySlots bounds the pending DNS queries of all TCP connections.
@@ -93,7 +96,7 @@ type server struct {
 	lookups          *ownLookups
 	validatedDomains *lru.Cache[validatedDomain, struct{}]
 	answers          *lru.Cache[string, cachedAnswer]
-	placeholders     *placeholderTable
+	placeholders     *direct.PlaceholderTable
 	preconnects      preconnectTable
 	// tunneledNames has the hashes, with nameSeed, of the unlisted names whose addresses were last asked for.
 	tunneledNames *lru.Cache[uint64, struct{}]
@@ -113,8 +116,8 @@ type server struct {
 // newServer leaves the stack to createStack.
 func newServer(ctx context.Context, tunnel Tunnel, options Options, buffers bufferSizes, lookups *ownLookups) *server {
 	s := &server{
-		tunnel: tunnel, options: options, placeholders: newPlaceholderTable(), nameSeed: maphash.MakeSeed(), buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
-		querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
+		tunnel: tunnel, options: options, placeholders: options.Routes.OpenPlaceholders(), nameSeed: maphash.MakeSeed(), buffers: buffers, lookups: lookups, ctx: ctx, inspector: newSegmentInspector(),
+		dialSlots: make(chan struct{}, maxTunnelDials), querySlots: make(chan struct{}, maxPendingQueries), connectionQuerySlots: make(chan struct{}, maxConnectionQueries),
 	}
 	s.validatedDomains, _ = lru.New[validatedDomain, struct{}](maxValidatedDomains) // Each fails only for a size below 1.
 	s.tunneledNames, _ = lru.New[uint64, struct{}](maxTunneledNames)

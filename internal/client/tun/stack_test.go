@@ -205,10 +205,7 @@ func TestReceivingFlowOutlastsIdleOnes(t *testing.T) {
 func TestStopEndsAHandshakeThatBeginsAfterIt(t *testing.T) {
 	tunnel := &recordingTunnel{dialStarted: make(chan struct{})}
 	sendPacket, stop := serveTestDevice(t, tunnel)
-	segment := header.TCP(make([]byte, header.TCPMinimumSize))
-	segment.Encode(&header.TCPFields{SrcPort: 1000, DstPort: 80, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn, WindowSize: 1000})
-	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, applicationIP, destinationIP, header.TCPMinimumSize)))
-	sendPacket(encodeIPv4(header.IPv4Fields{Protocol: uint8(header.TCPProtocolNumber)}, segment))
+	sendPacket(encodeSYN(1000))
 	<-tunnel.dialStarted
 	stop()
 }

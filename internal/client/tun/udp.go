@@ -45,7 +45,7 @@ func (s *server) handleUDP(id stack.TransportEndpointID, packet *stack.PacketBuf
 
 // sendDatagram reports false, for an ICMP error, if no exit would take the destination or its direct route has ended.
 func (s *server) sendDatagram(application, destination netip.AddrPort, payload []byte) bool {
-	target, isKnown := s.placeholders.translateDestination(destination)
+	target, isKnown := s.placeholders.TranslateDestination(destination)
 	switch {
 	case !isKnown:
 		return false
@@ -72,7 +72,7 @@ func (s *server) wasDirect(peer directPeer) bool {
 func (s *server) deliverDatagram(source net.Addr, application netip.AddrPort, payload []byte) {
 	address, _ := udp.FromNetAddr(source) // The IP of a failure is not valid.
 	if address.Name != "" {
-		address.IP = s.placeholders.findAddress(address.Name)
+		address.IP = s.placeholders.FindAddress(address.Name)
 	}
 	if address.IP.BitLen() == application.Addr().BitLen() {
 		s.writeUDP(netip.AddrPortFrom(address.IP, address.Port), application, payload)
