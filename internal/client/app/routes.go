@@ -38,7 +38,7 @@ func loadDirectRoutes(config Config, dialer *net.Dialer, logger *slog.Logger) (*
 		return file, fmt.Errorf("direct routes: %w", err)
 	}
 	if err := file.Router.GetList().CheckCutLines(); err != nil {
-		logger.Warn("A direct route covers only its first address.", "error", err)
+		logger.Warn("A direct route does not apply as written.", "error", err)
 	}
 	if count := file.Router.GetList().CountEntries(); count > 0 {
 		logger.Warn("Direct routes bypass Pathfrost. Any site can use one to learn your address, except in the protected browser.", "entries", count)

@@ -20,7 +20,9 @@ const sharingInstructionsName = "sharing.txt"
 type socketControl = func(network, address string, socket syscall.RawConn) error
 
 func newSharingService(config Config, running Tunnel, control socketControl, logger *slog.Logger) *sharing.Service {
-	return sharing.NewService(sharing.Options{StateDirectory: config.StateDirectory, Tunnel: newOptimisticTunnel(running), Control: control, Logger: logger})
+	return sharing.NewService(sharing.Options{
+		StateDirectory: config.StateDirectory, Tunnel: newOptimisticTunnel(running), DefaultAddress: config.ShareAddress, Control: control, Logger: logger,
+	})
 }
 
 // startTerminalSharing shows the passwords only on a terminal and in a private file. Other output may go to a log.

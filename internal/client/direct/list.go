@@ -18,8 +18,10 @@ const (
 	// MaxListBytes holds the largest public lists of a country's domains.
 	MaxListBytes = 8 << 20
 	// localEntry stands for the private IPv4 subnets of this host's interfaces.
-	localEntry    = "local"
-	maxNameLength = 253
+	localEntry = "local"
+	// surroundingMarks are what other scripts and word processors have for quotes, separators and the items of a list.
+	surroundingMarks = "«»‹›“”„‘’،؛，；、•◦▪"
+	maxNameLength    = 253
 	// maxQuotedLength bounds the part of a line that its error repeats.
 	maxQuotedLength = 80
 	// No network has a prefix shorter than these. With host bits, such a prefix has lost its last digits.
@@ -36,6 +38,7 @@ var (
 	nameProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
 
 	errNoDestination = errors.New(`expected one domain, IP address or address range, or "local"`)
+	errStrayMark     = errors.New(`the name has a stray mark; write "*." before a name that starts with a hyphen`)
 	errCutPrefix     = errors.New("the prefix length is too short for this address: the line may be cut")
 
 	// mappedRange is ::ffff:0:0/96, which public lists of reserved ranges have. It does not mean all of IPv4.
@@ -82,7 +85,7 @@ func ParseList(texts ...string) (*List, error) {
 			lineNumber++
 			if entry := extractEntry(line); entry == "" {
 				continue
-			} else if err := list.addEntry(entry); errors.Is(err, errCutPrefix) {
+			} else if err := list.addEntry(entry); errors.Is(err, errCutPrefix) || errors.Is(err, errStrayMark) {
 				list.cutLineErr = cmp.Or[error](list.cutLineErr, &LineError{lineNumber, entry, err})
 			} else if err != nil {
 				return nil, &LineError{lineNumber, credentialsPattern.ReplaceAllString(entry, "$1"), err}
@@ -104,17 +107,17 @@ func CheckList(text string) error {
 	return list.CheckCutLines()
 }
 
-// extractEntry removes a comment, and the spaces, direction marks, quotes and separators around the entry.
+// extractEntry removes a comment, and the spaces, direction marks, quotes, bullets and separators around the entry.
 func extractEntry(line string) string {
 	trimEntry := func(text string) string {
 		return strings.TrimFunc(text, func(character rune) bool {
-			return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) || strings.ContainsRune(`",`, character)
+			return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) || strings.ContainsRune(`",`+surroundingMarks, character)
 		})
 	}
 	return strings.TrimRight(trimEntry(commentPattern.ReplaceAllString(trimEntry(line), "")), ";")
 }
 
-// addEntry takes only the address of a cut prefix, and returns errCutPrefix.
+// addEntry takes only the address of a cut prefix, and returns errCutPrefix. It also takes the name of an errStrayMark.
 func (l *List) addEntry(entry string) error {
 	if prefix, err := netip.ParsePrefix(entry); err == nil && isCutPrefix(prefix) {
 		return cmp.Or(l.addEntry(prefix.Addr().String()), errCutPrefix)
@@ -143,7 +146,15 @@ func (l *List) addEntry(entry string) error {
 		return fmt.Errorf("write %q for a top-level domain, or start a comment with #", "."+domain)
 	}
 	l.domains = append(l.domains, domain)
+	if strings.HasPrefix(entry, "-") || strings.ContainsFunc(entry, isStrayMark) {
+		return errStrayMark
+	}
 	return nil
+}
+
+// isStrayMark is true of the characters that nameProfile encodes, but that no registry allows. It maps three dots.
+func isStrayMark(character rune) bool {
+	return character > unicode.MaxASCII && unicode.In(character, unicode.P, unicode.S) && !strings.ContainsRune("。．｡", character)
 }
 
 func isCutPrefix(prefix netip.Prefix) bool {
@@ -202,8 +213,8 @@ func normalizeName(name string) (_ string, isValid bool) {
 	return name, err == nil && len(name) <= maxNameLength && namePattern.MatchString(name)
 }
 
-// CheckCutLines returns a *LineError for the first prefix that has lost digits, such as 192.0.2.0/2. ParseList
-// accepts it as one address, so that a saved list opens.
+// CheckCutLines returns a *LineError for the first prefix that has lost digits, such as 192.0.2.0/2, or name with a
+// stray mark. ParseList accepts the prefix as one address and the name as it is, so that a saved list opens.
 func (l *List) CheckCutLines() error { return l.cutLineErr }
 
 // CountEntries returns the number of lines that had an entry.

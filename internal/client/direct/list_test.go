@@ -60,11 +60,13 @@ func TestCutPrefixCoversOneAddressAndCannotBeSaved(t *testing.T) {
 		require.NoError(t, errors.Join(os.WriteFile(file.Path, []byte(text), 0o600), file.Load()))
 		expectRoutes(t, file.Router, true, "bank.example:1", net.JoinHostPort(strings.Split(entry, "/")[0], "1"))
 		expectRoutes(t, file.Router, false, "192.0.2.1:1", "198.51.100.1:1", "[2001:db9::1]:1")
-		if lineErr, isBadLine := errors.AsType[*LineError](file.SaveText(text)); !isBadLine || lineErr.LineNumber != 2 {
+		_, err := file.SaveText(text, nil)
+		if lineErr, isBadLine := errors.AsType[*LineError](err); !isBadLine || lineErr.LineNumber != 2 {
 			t.Errorf("saving %q gave %v, expected an error for line 2", entry, lineErr)
 		}
 	}
-	require.NoError(t, file.SaveText("224.0.0.0/3\nfc00::/7\n10.1.2.3/8\n0.0.0.0/0"))
+	_, err := file.SaveText("224.0.0.0/3\nfc00::/7\n10.1.2.3/8\n0.0.0.0/0", nil)
+	require.NoError(t, err)
 }
 
 func TestBadLineOmitsCredentials(t *testing.T) {
@@ -94,7 +96,7 @@ func TestListFileKeepsItsListAfterABadLine(t *testing.T) {
 	file := &ListFile{Router: NewRouter(&net.Dialer{}), Path: filepath.Join(t.TempDir(), FileName), FixedEntries: []string{"fixed.example"}}
 	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("пример.рф\r\n")
 	require.NoError(t, errors.Join(err, file.Load(), os.WriteFile(file.Path, []byte(encoded), 0o600), file.Load()))
-	if err := file.SaveText("bank.example\nbad line"); err == nil {
+	if _, err := file.SaveText("bank.example\nbad line", nil); err == nil {
 		t.Error("SaveText accepted a bad line")
 	}
 	require.NoError(t, file.Load())
@@ -102,7 +104,7 @@ func TestListFileKeepsItsListAfterABadLine(t *testing.T) {
 	expectRoutes(t, file.Router, false, "bank.example:1")
 
 	file.Path = filepath.Join(file.Path, "below-a-file")
-	if err := file.SaveText(""); !errors.Is(err, ErrNotSaved) {
+	if snapshot, err := file.SaveText("", nil); !errors.Is(snapshot.Err, ErrNotSaved) {
 		t.Errorf("SaveText returned %v, expected ErrNotSaved", err)
 	}
 	expectRoutes(t, file.Router, false, "пример.рф:1")

@@ -3,11 +3,14 @@
 package sharing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,10 +22,15 @@ import (
 // ErrNoNetwork means that no local network has the requested address, or that there is none.
 var ErrNoNetwork = errors.New("this computer has no such private IPv4 address on Wi-Fi or Ethernet")
 
-// Options configures a Service. All fields but Control are required.
+// ErrPasswordNotSaved means that sharing is off, and that the previous password no longer works.
+var ErrPasswordNotSaved = errors.New("the new password cannot be saved")
+
+// Options configures a Service. All fields but DefaultAddress and Control are required.
 type Options struct {
 	StateDirectory string
 	Tunnel         proxy.Tunnel
+	// DefaultAddress selects the network if Start gets no address.
+	DefaultAddress netip.Addr
 	// Control prepares each socket towards the local network.
 	Control func(network, address string, socket syscall.RawConn) error
 	Logger  *slog.Logger
@@ -55,6 +63,8 @@ type Service struct {
 	mutex      sync.Mutex
 	stopServer context.CancelFunc
 	workers    sync.WaitGroup
+	// isPasswordRevoked is set while the file may hold a password that the user has tried to change.
+	isPasswordRevoked bool
 }
 
 // NewService returns a Service, which the caller must stop.
@@ -65,14 +75,19 @@ func NewService(options Options) *Service {
 	return &Service{options: options, listNetworks: ListNetworks, stopServer: func() {}}
 }
 
-// Start shares with the network in which this computer has address, or with the usual one for the zero
-// value. It ends by itself when that network changes, or the computer sleeps.
+// Start shares with the network in which this computer has address, or for the zero value with that of
+// Options.DefaultAddress, or else of the default route. It ends by itself when that network changes, or the computer sleeps.
 func (s *Service) Start(address netip.Addr) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	network, err := s.selectNetwork(address)
+	network, err := s.selectNetwork(cmp.Or(address, s.options.DefaultAddress))
 	if err != nil {
 		return err
+	}
+	if s.isPasswordRevoked {
+		if _, err := s.replaceSettings(); err != nil {
+			return err
+		}
 	}
 	saved, err := loadSettings(s.options.StateDirectory)
 	if err != nil {
@@ -86,13 +101,26 @@ func (s *Service) Start(address netip.Addr) error {
 func (s *Service) ChangePassword() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous, created := s.running.Load(), createSettings()
+	previous := s.running.Load()
 	// The old password must stop working also if the new one cannot be saved.
 	s.stopLocked()
-	if err := created.save(s.options.StateDirectory); err != nil || previous == nil {
+	created, err := s.replaceSettings()
+	if err != nil || previous == nil {
 		return err
 	}
 	return s.startLocked(previous.network, created)
+}
+
+// replaceSettings needs the mutex.
+func (s *Service) replaceSettings() (settings, error) {
+	created := createSettings()
+	err := created.save(s.options.StateDirectory)
+	if s.isPasswordRevoked = err != nil; err == nil {
+		return created, nil
+	}
+	// A full disk allows this, which keeps the old password from returning after a restart.
+	_ = os.Remove(filepath.Join(s.options.StateDirectory, SettingsFileName))
+	return settings{}, fmt.Errorf("%w: %w", ErrPasswordNotSaved, err)
 }
 
 // Stop returns when every connection has ended.

@@ -75,6 +75,8 @@ type statusResponse struct {
 	RevealsTimeZone bool           `json:"revealsTimeZone"`
 	Language        string         `json:"language"`
 	Sharing         sharing.Status `json:"sharing"`
+	// DirectRoutesRevision tells each tab when to load the list again.
+	DirectRoutesRevision int64 `json:"directRoutesRevision"`
 }
 
 func (s *Server) newAPI() http.Handler {
@@ -101,7 +103,7 @@ func (s *Server) getStatus(*http.Request) any {
 	response := statusResponse{
 		InstanceID: s.instanceID, State: "noLink", ProxyAddress: s.controller.GetProxyAddress(),
 		BrowserFailure: s.controller.GetBrowserFailure(), RevealsTimeZone: browser.RevealsTimeZone(""), Language: s.controller.GetLanguage(),
-		Sharing: s.controller.GetSharing().GetStatus(),
+		Sharing: s.controller.GetSharing().GetStatus(), DirectRoutesRevision: s.controller.GetDirectRoutes().GetRevision(),
 	}
 	if running := s.controller.GetClient(); running != nil {
 		status := running.Status()

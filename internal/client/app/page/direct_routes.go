@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -12,8 +13,13 @@ const directRoutesPath = "/api/direct-routes"
 
 // directRoutesResponse is DirectRoutes in site/direct-routes.js.
 type directRoutesResponse struct {
-	// Text is the file's, and is set only for a GET.
+	Revision int64 `json:"revision"`
+	// Text is that of Revision. A POST gets it only with IsChanged.
 	Text string `json:"text"`
+	// IsInUse is set if Text applies. It is for a GET.
+	IsInUse bool `json:"isInUse"`
+	// IsChanged means that a POST was refused, because its revision is not the latest.
+	IsChanged bool `json:"isChanged"`
 	// EntryCount is that of the list in use, which has FixedEntries too.
 	EntryCount   int      `json:"entryCount"`
 	FixedEntries []string `json:"fixedEntries"`
@@ -31,30 +37,38 @@ func getMaxBodySize(request *http.Request) int64 {
 }
 
 func (s *Server) getDirectRoutes(*http.Request) any {
-	text, err := s.controller.GetDirectRoutes().ReadText()
-	if err == nil {
-		_, err = direct.ParseList(text)
-	}
-	return s.describeDirectRoutes(text, err)
+	snapshot, err := s.controller.GetDirectRoutes().Refresh()
+	return s.describeDirectRoutes(snapshot, cmp.Or(err, snapshot.Err))
 }
 
 func (s *Server) setDirectRoutes(request *http.Request) any {
-	var parameters struct{ Text string }
-	err := json.NewDecoder(request.Body).Decode(&parameters)
-	if err == nil {
-		err = s.controller.GetDirectRoutes().SaveText(parameters.Text)
+	var parameters struct {
+		Text     string
+		Revision *int64
 	}
-	return s.describeDirectRoutes("", err)
+	if err := json.NewDecoder(request.Body).Decode(&parameters); err != nil {
+		return s.describeDirectRoutes(direct.Snapshot{}, err)
+	}
+	snapshot, err := s.controller.GetDirectRoutes().SaveText(parameters.Text, parameters.Revision)
+	if !errors.Is(err, direct.ErrChanged) {
+		snapshot.Text = ""
+	}
+	return s.describeDirectRoutes(snapshot, cmp.Or(err, snapshot.Err))
 }
 
 // describeDirectRoutes returns the response to a request that ended with err.
-func (s *Server) describeDirectRoutes(text string, err error) any {
+func (s *Server) describeDirectRoutes(snapshot direct.Snapshot, err error) any {
 	file := s.controller.GetDirectRoutes()
-	response := directRoutesResponse{Text: text, EntryCount: file.Router.GetList().CountEntries(), FixedEntries: file.FixedEntries}
+	response := directRoutesResponse{
+		Revision: snapshot.Revision, Text: snapshot.Text, IsInUse: snapshot.IsInUse,
+		EntryCount: file.Router.GetList().CountEntries(), FixedEntries: file.FixedEntries,
+	}
 	_, isTooLong := errors.AsType[*http.MaxBytesError](err)
 	switch lineErr, isBadLine := errors.AsType[*direct.LineError](err); {
 	case isBadLine:
 		response.BadLineNumber = lineErr.LineNumber
+	case errors.Is(err, direct.ErrChanged):
+		response.IsChanged = true
 	case errors.Is(err, direct.ErrNotSaved):
 		response.SaveError = err.Error()
 	case isTooLong || errors.Is(err, direct.ErrTooLarge):

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"pathfrost.org/pathfrost/client"
+	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -25,13 +26,14 @@ type idleController struct {
 	links     []state.SavedLink
 }
 
-func (*idleController) GetClient() *client.Client      { return nil }
-func (*idleController) GetProxyAddress() string        { return "" }
-func (*idleController) GetBrowserFailure() string      { return "" }
-func (*idleController) GetSharing() *sharing.Service   { return sharing.NewService(sharing.Options{}) }
-func (*idleController) GetLanguage() string            { return "" }
-func (c *idleController) ListLinks() []state.SavedLink { return c.links }
-func (c *idleController) Quit()                        { c.quitCount++ }
+func (*idleController) GetClient() *client.Client         { return nil }
+func (*idleController) GetProxyAddress() string           { return "" }
+func (*idleController) GetBrowserFailure() string         { return "" }
+func (*idleController) GetSharing() *sharing.Service      { return sharing.NewService(sharing.Options{}) }
+func (*idleController) GetDirectRoutes() *direct.ListFile { return &direct.ListFile{} }
+func (*idleController) GetLanguage() string               { return "" }
+func (c *idleController) ListLinks() []state.SavedLink    { return c.links }
+func (c *idleController) Quit()                           { c.quitCount++ }
 
 func startServer(t *testing.T, controller Controller) *Server {
 	server, err := Listen(controller)

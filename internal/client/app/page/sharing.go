@@ -34,6 +34,8 @@ func (s *Server) describeSharing(err error) any {
 	switch {
 	case errors.Is(err, sharing.ErrNoNetwork):
 		return errorResponse{Code: "noPhoneNetwork"}
+	case errors.Is(err, sharing.ErrPasswordNotSaved):
+		return errorResponse{"phonePasswordUnsaved", err.Error()}
 	case err != nil:
 		return errorResponse{"failed", err.Error()}
 	default:

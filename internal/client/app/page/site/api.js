@@ -30,6 +30,7 @@
  * @property {string} [browserFailure]
  * @property {boolean} [revealsTimeZone]
  * @property {string} [language]
+ * @property {number} [directRoutesRevision]
  * @property {import("./phones.js").SharingStatus} [sharing]
  */
 

@@ -1,7 +1,7 @@
 // Changes the page's model on each status and each action of the user.
 
 import { callAPI, watchStatus } from "./api.js";
-import { loadDirectRoutes, saveDirectRoutes } from "./direct-routes.js";
+import { refreshDirectRoutes, saveDirectRoutes } from "./direct-routes.js";
 import { drawPhones, setPhoneSharing } from "./phones.js";
 import { ProblemFilter } from "./problem-filter.js";
 import { CHART_SECONDS, drawPage, getElement, getField, getPageState, getStrings, setText } from "./view.js";
@@ -42,14 +42,11 @@ function handleStatus(status) {
   const time = performance.now() / 1000;
   model.samples = model.samples.filter(sample => time - sample.time <= CHART_SECONDS + 1);
   model.samples.push({ time, byteCount: (status.bytesSent ?? 0) + (status.bytesReceived ?? 0) });
-  if (status.instanceID && !model.results["save-direct-routes"]) {
-    model.results["save-direct-routes"] = {};
-    loadDirectRoutes().then(result => {
-      // The next status repeats a request that a change of the network has failed.
-      if (result.error === "stopped") delete model.results["save-direct-routes"];
-      else model.results["save-direct-routes"] = result;
-    });
-  }
+  refreshDirectRoutes(status.directRoutesRevision ?? -1).then(result => {
+    if (!result) return;
+    model.results["save-direct-routes"] = result;
+    drawPage(model);
+  });
   model.language ||= status.language;
   model.status = status;
   if (status.sharing?.hasNetworkChanged && !model.results.phones?.error) model.results.phones = { error: "phoneNetworkChanged" };
@@ -186,8 +183,11 @@ bindAction("copy-link", () => copyText("shared-link"));
 bindAction("copy-phone-key", () => copyText("phone-key"));
 bindAction("phone-password", async () => {
   model.results["copy-phone-key"] = {};
+  /** @type {APIResponse<import("./phones.js").SharingStatus>} */
   const result = await callAPI("POST", "phone-password");
-  return result.error ? result : { notice: "changedPhonePassword" };
+  if (result.error) return result;
+  drawPhones(result);
+  return { notice: "changedPhonePassword" };
 });
 for (const id of ["phones", "phone-network"]) {
   getElement(id).addEventListener("change", async () => {
@@ -196,6 +196,11 @@ for (const id of ["phones", "phone-network"]) {
   });
 }
 bindAction("save-direct-routes", saveDirectRoutes);
+getElement("direct-routes").addEventListener("input", () => {
+  if (!model.results["save-direct-routes"]?.notice) return;
+  model.results["save-direct-routes"] = {};
+  drawPage(model);
+});
 bindAction("copy-report", () => copyText("report"));
 bindAction("open-browser", () => callAPI("POST", "browser"));
 bindAction("quit", () => callAPI("POST", "quit"));
