@@ -19,7 +19,7 @@ The cost is one more step for SOCKS apps after each start.
 The proxy's password crosses the Wi-Fi in the clear, so it is a hash of the Shadowsocks password and not the same one.
 
 **When the network changes.** Two networks often give the same 192.168.1.x address, and the gateway's hardware address has no portable API. The client polls its interface every 250 ms,
-and also stops after a gap of 30 s in the wall clock, since a computer that slept may wake anywhere. A link that is down for less than a poll, and comes up in another network
+and also stops after [a sleep of 30 s](bugs/sharing-ends-at-a-clock-step.md), since a computer that slept may wake anywhere. A link that is down for less than a poll, and comes up in another network
 with the same address, goes unnoticed; the password still applies there. Whether sharing is on is not saved, for the same reason.
 
 **Under `--tun`** the listeners get the client's socket mark, so the firewall needed no new rule. The test checks that other programs still cannot reach the phone.

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/client/proxy"
 	"pathfrost.org/pathfrost/internal/client/sharing/shadowsocks"
@@ -55,7 +56,8 @@ type Status struct {
 // Service is off until Start. It is safe for concurrent use.
 type Service struct {
 	options           Options
-	listNetworks      func() []Network
+	listNetworks      func() ([]Network, error)
+	readSleepClock    func() time.Duration
 	running           atomic.Pointer[server]
 	hasNetworkChanged atomic.Bool
 
@@ -72,7 +74,7 @@ func NewService(options Options) *Service {
 	if options.Control == nil {
 		options.Control = func(string, string, syscall.RawConn) error { return nil }
 	}
-	return &Service{options: options, listNetworks: ListNetworks, stopServer: func() {}}
+	return &Service{options: options, listNetworks: queryNetworks, readSleepClock: readSleepClock, stopServer: func() {}}
 }
 
 // Start shares with the network in which this computer has address, or for the zero value with that of
@@ -158,7 +160,8 @@ func (s *Service) startLocked(network Network, saved settings) error {
 
 // GetStatus contains the passwords, and must not be logged.
 func (s *Service) GetStatus() Status {
-	status := Status{HasNetworkChanged: s.hasNetworkChanged.Load(), Networks: s.listNetworks()}
+	status := Status{HasNetworkChanged: s.hasNetworkChanged.Load()}
+	status.Networks, _ = s.listNetworks()
 	if running := s.running.Load(); running != nil {
 		status.IsOn, status.Network, status.Devices = true, running.network, running.listDevices()
 		status.AccessKey = shadowsocks.FormatAccessKey(running.settings.Password, running.getShadowsocksAddress())

@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,7 +39,7 @@ func TestOnlyTheLocalNetworkIsAdmittedWithinItsLimits(t *testing.T) {
 
 func TestAddressOutsideEveryNetworkIsRefused(t *testing.T) {
 	s := NewService(Options{StateDirectory: t.TempDir()})
-	s.listNetworks = func() []Network { return []Network{{"wlan0", netip.MustParsePrefix("192.168.1.5/24")}} }
+	s.listNetworks = func() ([]Network, error) { return []Network{{"wlan0", netip.MustParsePrefix("192.168.1.5/24")}}, nil }
 	if err := s.Start(netip.IPv4Unspecified()); !errors.Is(err, ErrNoNetwork) || s.GetStatus().IsOn {
 		t.Errorf("Start returned %v, expected %v", err, ErrNoNetwork)
 	}
@@ -48,7 +50,7 @@ func TestTakenPortLeavesSharingOff(t *testing.T) {
 	require.NoError(t, err)
 	defer taken.Close()
 	s := NewService(Options{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
-	s.listNetworks = func() []Network { return []Network{{"lo", netip.MustParsePrefix("127.0.0.1/8")}} }
+	s.listNetworks = func() ([]Network, error) { return []Network{{"lo", netip.MustParsePrefix("127.0.0.1/8")}}, nil }
 	require.NoError(t, settings{createSettings().Password, taken.LocalAddr().(*net.UDPAddr).AddrPort().Port()}.save(s.options.StateDirectory))
 	if err := s.Start(netip.MustParseAddr("127.0.0.1")); err == nil || s.GetStatus().IsOn {
 		t.Errorf("Start returned %v", err)
@@ -72,14 +74,30 @@ func TestSettingsAreKeptAndADamagedFileIsReported(t *testing.T) {
 func TestSleepCountsAsAChangeOfNetwork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, s, startTime := Network{"wlan0", netip.MustParsePrefix("192.168.1.5/24")}, NewService(Options{}), time.Now()
-		s.listNetworks = func() []Network {
-			if time.Since(startTime) == time.Minute {
-				time.Sleep(time.Hour)
-			}
-			return []Network{network}
-		}
-		if !s.waitForNetworkChange(t.Context(), network) || time.Since(startTime) < time.Hour {
+		s.listNetworks = func() ([]Network, error) { return []Network{network}, nil }
+		s.readSleepClock = func() time.Duration { return time.Since(startTime).Truncate(time.Hour) }
+		if !s.waitForNetworkChange(t.Context(), network) || time.Since(startTime) != time.Hour {
 			t.Errorf("the wait ended after %v, expected a change after the sleep", time.Since(startTime))
+		}
+	})
+}
+
+// The pause of a poll stands for that of the process, and for a step of the wall clock.
+func TestPauseOrFailedPollIsNoChangeOfNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, s, pollCount := Network{"wlan0", netip.MustParsePrefix("192.168.1.5/24")}, NewService(Options{}), 0
+		s.listNetworks = func() ([]Network, error) {
+			if pollCount++; pollCount == 1 {
+				time.Sleep(2 * maxPollGap)
+			} else if pollCount == 2 {
+				return nil, syscall.EMFILE
+			}
+			return []Network{network}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*maxPollGap)
+		defer cancel()
+		if s.waitForNetworkChange(ctx, network) {
+			t.Errorf("poll %d reported a change", pollCount)
 		}
 	})
 }
