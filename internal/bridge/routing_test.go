@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/path"
+	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -128,14 +129,17 @@ func TestRetiredPathFreesItsCarrier(t *testing.T) {
 	}
 }
 
-func TestCarrierOutlastsAnOutageOnlyAfterTheOwnerClosedItsChannel(t *testing.T) {
+func TestCarrierOutlastsAnOutageUnlessItsClientClosedOrReleasedIt(t *testing.T) {
+	if firstChannelTimeout <= session.ResumeWindow {
+		t.Errorf("a redialed carrier waits %v for its first channel, expected more than %v", firstChannelTimeout, session.ResumeWindow)
+	}
 	for _, test := range []struct {
 		status    path.Status
 		isByOwner bool
 		expected  time.Duration
 	}{
 		{path.StatusClosed, true, carrier.SilenceTimeout}, {path.StatusClosed, false, nextChannelTimeout},
-		{path.StatusOwnerUnreachable, true, nextChannelTimeout}, {path.StatusRetired, true, retiredCloseTimeout},
+		{path.StatusOwnerUnreachable, true, carrier.SilenceTimeout}, {path.StatusOverloaded, true, carrier.SilenceTimeout}, {path.StatusRetired, true, retiredCloseTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ingress := &ingressCarrier{match: &matchEntry{}, openCount: 1, closeTimer: time.NewTimer(time.Hour)}
