@@ -11,7 +11,7 @@ so a buffer of over 20 minutes of reading was dropped.
 **Fix.** The bytes that the stream's far end has acknowledged are progress too (`splice.DeliveryCounter`). A wrapper of a stream passes the count on.
 The session's own timeout for a closed stream already counted acknowledgements.
 
-**Test.** `TestAcknowledgementsOfTheStreamCountAsProgress`.
+**Test.** `TestAcknowledgementsOfTheStreamCountAsProgress`. The tester's case then delivered every byte to 6 of 6 readers.
 
 **Cost.** One more lock of the session every two minutes of an ending, and `client.Conn` has a further method.
 

@@ -43,6 +43,8 @@ The testers' cases then cut 0 of 24 and 0 of 12.
 
 **Cost.** A slow reader of such an origin holds more spool: 62 MB for the 48 readers after 130 s in the second build, against 17 MB after 100 s. On a full bridge that goes to the client, at up to 32 kB/s, and is lost if the user abandons the download.
 A blocked stream makes one to three more system calls, at most every 10 ms.
+Fast downloads did not change, in three alternating runs at a load average of 45 to 59 on the host. 20 MB took 4.56-4.64 s before and 4.50-4.86 s after from a far origin, 3.88-4.10 and 3.90-3.98 s from a near one,
+and 4.61-5.04 and 4.52-5.14 s from a lossy one. The bridge used 1.41-1.87 and 1.63-1.83 s of CPU.
 
 **What remains.** Without spool memory at either end, as on iOS with a full bridge, these origins still cut a slow reader.
 

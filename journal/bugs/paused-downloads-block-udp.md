@@ -11,4 +11,4 @@ Evictions started at 32 KiB before. With that threshold and a smaller allowance,
 
 **Cost.** Up to 24 KiB for each session beyond the buffers' limit, beside the 16 KiB of its streams.
 
-**Test.** `TestDatagramsContinueWhileTheNodeIsShortOfBuffers`.
+**Test.** `TestDatagramsContinueWhileTheNodeIsShortOfBuffers`. The tester's case then echoed 600 of 600.

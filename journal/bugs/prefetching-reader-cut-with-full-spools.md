@@ -5,4 +5,9 @@ The origin ended 4 of 40 such downloads. No byte was wrong. Direct TCP cut three
 
 **Cause.** The one that was traced had no reservation, because its client's other streams had reserved the memory. The other three were not traced.
 
-**Test.** None. [The runs](../exit-window.md#readers-that-were-cut-all-along) take over five minutes, and whether direct TCP serves such a reader varies between them.
+**Attempt.** A stream [no longer needs the bridge's transit memory](lossy-and-near-origins-cut-slow-readers.md) to use its client's. That did not help these readers.
+With 20 slow downloads on each of two clients, for 240 s, the origin cut 5 of 40 before and 6 of 40 after, in one run each. Those six had prefetched 1 MB. Direct TCP lost 10 and 4 of 20 in the same runs.
+
+Twenty files of 50 MB need more than a client's 256 MiB. Lending the reserved memory, or keeping a part of it free, would only postpone the cut, or move it to the readers that direct TCP always serves. Neither was built.
+
+**Test.** `TestPrefetchingReaderIsServedWhenOthersHaveReservedThePeersMemory` shows the traced cause, and is expected to fail.

@@ -19,6 +19,8 @@ The exit bounds what the setting bounded. Input on a blocked socket makes it rea
 
 So an origin of 120-byte segments backs off only after over 2 MB, or 370 kB without spool memory. A socket whose input is discarded is locked at once.
 
+The tester's cases then cut 0 of 8 and 0 of 24, and no stream stalled.
+
 | Attempt | Result |
 |---|---|
 | Lock at the first check above the limit | A lossy origin's flight passed it at once, and 18 segments of 48 downloads were dropped |

@@ -1,8 +1,11 @@
 package tuning
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 const (
@@ -141,4 +144,26 @@ func TestPeerServesAReaderWhenTheNodeHasNoTransitMemory(t *testing.T) {
 			t.Errorf("window %d: the origin has sent %d bytes, expected at most %d", window, download.sentBytes, limit)
 		}
 	}
+}
+
+func TestPrefetchingReaderIsServedWhenOthersHaveReservedThePeersMemory(t *testing.T) {
+	budget, _ := newTestBudget(16 << 20)
+	fillBudget(budget)
+	share := newPeerShare(budget)
+	for _, window := range []int{4 << 20, burstWindow} {
+		for share.NewAccount().reserveAtPeer(getSpoolBytes(getWakeBytes(window), minWakeBytes), testCapacity) {
+		}
+	}
+	const bytesPerMinute = 60 * 8000
+	download := newSimulatedDownload(t, share.NewAccount(), 4<<20)
+	for minute := range 30 {
+		share.SetPeerFreeBytes(int64(testPeerBytes - download.takenBytes + minute*bytesPerMinute))
+		download.runFor(time.Minute, bytesPerMinute/60)
+	}
+	knownbug.ExpectFailure(t, "prefetching-reader-cut-with-full-spools", func() error {
+		if download.longestBlock >= nginxSendTimeout {
+			return fmt.Errorf("the origin was blocked for %v, expected under %v", download.longestBlock, nginxSendTimeout)
+		}
+		return nil
+	})
 }
