@@ -49,10 +49,14 @@ func TestUDPSocketKeepsItsAddressAcrossRelays(t *testing.T) {
 		})
 		return address
 	}
-	before := getExitAddress(peer.LocalAddr(), 8000)
+	named := client.UDPAddr{Name: "localhost", Port: peer.LocalAddr().(*net.UDPAddr).AddrPort().Port()}
+	getExitAddresses := func(size int) [2]string {
+		return [2]string{getExitAddress(peer.LocalAddr(), size), getExitAddress(named, size+1)}
+	}
+	before := getExitAddresses(8000)
 	cluster.StartRelays(1)
 	cluster.Stop(firstRelay)
-	if after := getExitAddress(client.UDPAddr{Name: "localhost", Port: peer.LocalAddr().(*net.UDPAddr).AddrPort().Port()}, 10); after != before {
+	if after := getExitAddresses(10); after != before {
 		t.Errorf("the peer saw %s, and then %s", before, after)
 	}
 	if _, err := conn.WriteTo(make([]byte, 9000), peer.LocalAddr()); err == nil {

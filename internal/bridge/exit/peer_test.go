@@ -57,14 +57,21 @@ func TestLaterRepliesKeepTheirNameAfterEachPeerWasAnswered(t *testing.T) {
 	})
 }
 
-func TestNameAndItsAddressShareAPortWhenUsedInTurn(t *testing.T) {
+func TestNameKeepsItsReplyAndPortWhenItsAddressIsUsedMeanwhile(t *testing.T) {
 	runOnEachEgress(t, func(t *testing.T, openFlow func(resolveFunc) *testFlow) {
 		f, server := openFlow(resolveToLoopback), listenUDP(t)
-		expected := f.exchange(server, server.LocalAddr().String())
-		for _, name := range []string{"first.test", "127.0.0.1", "first.test"} {
-			if source := f.exchange(server, formatDestination(name, server)); source.String() != expected.String() {
-				t.Errorf("%s saw %v, expected %v", name, source, expected)
-			}
+		literal, named := server.LocalAddr().String(), formatDestination("first.test", server)
+		f.exchange(server, literal)
+		f.send(named, "")
+		_, expected, err := server.ReadFrom(make([]byte, 1))
+		require.NoError(t, err)
+		f.exchange(server, literal)
+		f.reply(server, expected)
+		if address, _, err := udp.ParseDatagram(<-f.toClient); err != nil || address.String() != named {
+			t.Errorf("the reply to %s is from %v, error %v", named, address, err)
+		}
+		if source := f.exchange(server, named); source.String() != expected.String() {
+			t.Errorf("%s saw %v, expected %v", named, source, expected)
 		}
 	})
 }

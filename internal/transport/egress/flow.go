@@ -75,7 +75,7 @@ type Flow struct {
 	mutex        sync.Mutex
 	sockets      map[socketKey]*net.UDPConn
 	peers        *simplelru.LRU[udp.Address, *peer]
-	peersByRoute map[replyRoute][]*peer
+	peersByRoute map[replyRoute]*peer
 }
 
 type socketKey struct {
@@ -86,8 +86,8 @@ type socketKey struct {
 // NewFlow returns a Flow that must be closed. Beyond maxPeerCount destinations, the least recently used
 // one can no longer reply. heldBytes bounds the datagrams that wait for a lookup.
 func NewFlow(ctx context.Context, host FlowHost, maxPeerCount int, heldBytes *semaphore.Weighted) *Flow {
-	f := &Flow{host: host, heldBytes: heldBytes, sockets: map[socketKey]*net.UDPConn{}, peersByRoute: map[replyRoute][]*peer{}}
-	f.peers, _ = simplelru.NewLRU(maxPeerCount, func(_ udp.Address, evicted *peer) { f.releaseRoute(evicted) }) // It fails only for a size below 1.
+	f := &Flow{host: host, heldBytes: heldBytes, sockets: map[socketKey]*net.UDPConn{}, peersByRoute: map[replyRoute]*peer{}}
+	f.peers, _ = simplelru.NewLRU(maxPeerCount, func(_ udp.Address, evicted *peer) { delete(f.peersByRoute, evicted.route) }) // It fails only for a size below 1.
 	f.ctx, f.cancel = context.WithCancel(ctx)
 	return f
 }
@@ -154,8 +154,6 @@ func (f *Flow) sendToPeer(destination *peer, payload []byte) Outcome {
 	case !f.host.AllowDatagram(now, target.Addr(), len(payload), destination.consent.IsValid(now)):
 		return OutcomeLimit
 	}
-	f.claimRoute(destination)
-	destination.isAwaitingReply = true
 	socket, err := f.getSocket(destination.route)
 	if err == nil {
 		_, err = socket.WriteToUDPAddrPort(payload, target)
@@ -205,11 +203,10 @@ func (f *Flow) receive(socket *net.UDPConn, socketIndex int) {
 			continue // Windows reports an ICMP error for an earlier datagram here.
 		}
 		f.mutex.Lock()
-		sender := f.findSender(replyRoute{source, socketIndex})
+		sender := f.peersByRoute[replyRoute{source, socketIndex}]
 		isAllowed := sender != nil && sender.isAllowedBy(f.host.GetRules())
 		if isAllowed {
 			sender.consent.recordReply(time.Now())
-			sender.isAwaitingReply = false
 		}
 		f.mutex.Unlock()
 		switch {

@@ -35,16 +35,15 @@ type peer struct {
 	failure Outcome
 	expiry  time.Time
 	// allowedBy is the last value that allowed the peer.
-	allowedBy       Rules
-	isAwaitingReply bool
+	allowedBy Rules
 
 	isResolving bool
 	held        []heldDatagram
 	heldBytes   int
 }
 
-// replyRoute identifies the peer that a reply is from. Peers with one target, such as two
-// names of a CDN, get different sockets, since nothing else tells their replies apart.
+// replyRoute identifies the peer that a reply is from. Peers with one target, such as two names
+// of a CDN or a name and its address, get different sockets, since nothing else tells their replies apart.
 type replyRoute struct {
 	target      netip.AddrPort
 	socketIndex int
@@ -122,52 +121,18 @@ func (f *Flow) setTarget(p *peer, resolved Destination, err error) {
 	}
 	p.domain, p.allowedBy, p.expiry = resolved.Domain, nil, now.Add(max(resolved.Expiry.Sub(now), MinPeerLifetime))
 	if target := resolved.Targets[index]; target != p.route.target {
-		f.releaseRoute(p)
-		p.route, p.consent = replyRoute{target: target}, f.host.GetConsent(target)
-	}
-}
-
-// claimRoute needs the mutex, and makes p the label of the replies on its route. A name shares the route,
-// and so the source port, of its literal address while they are used in turn. After that, the name moves.
-func (f *Flow) claimRoute(p *peer) {
-	sender := f.findSender(p.route)
-	if sender == p {
-		return
-	}
-	if peers := f.peersByRoute[p.route]; p.address.Name == "" && slices.Contains(peers, p) {
-		if sender.isAwaitingReply {
-			f.releaseRoute(sender)
-			sender.route.socketIndex++
-		} else {
-			slices.Reverse(peers)
-		}
-		return
-	}
-	f.releaseRoute(p)
-	for ; ; p.route.socketIndex++ {
-		others := f.peersByRoute[p.route]
-		if len(others) == 0 || len(others) == 1 && !others[0].isAwaitingReply && others[0].address.Name == "" && p.address.Name != "" {
-			f.peersByRoute[p.route] = append(others, p)
-			return
-		}
-	}
-}
-
-// releaseRoute needs the mutex.
-func (f *Flow) releaseRoute(p *peer) {
-	if others := slices.DeleteFunc(f.peersByRoute[p.route], func(other *peer) bool { return other == p }); len(others) > 0 {
-		f.peersByRoute[p.route] = others
-	} else {
 		delete(f.peersByRoute, p.route)
+		f.claimRoute(p, target)
+		p.consent = f.host.GetConsent(target)
 	}
 }
 
-// findSender needs the mutex. It returns the last peer to claim route, or nil.
-func (f *Flow) findSender(route replyRoute) *peer {
-	if peers := f.peersByRoute[route]; len(peers) > 0 {
-		return peers[len(peers)-1]
+// claimRoute needs the mutex, and gives p the first socket on which target has no other peer.
+func (f *Flow) claimRoute(p *peer, target netip.AddrPort) {
+	for p.route = (replyRoute{target: target}); f.peersByRoute[p.route] != nil; {
+		p.route.socketIndex++
 	}
-	return nil
+	f.peersByRoute[p.route] = p
 }
 
 // holdDatagram needs the mutex, and reports whether the limits left room for payload.
