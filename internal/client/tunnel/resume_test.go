@@ -31,7 +31,7 @@ func runFrontOutage(t *testing.T, faults []frontFault, recoveredIndex int, durat
 		require.NoError(n.t, err)
 		time.Sleep(duration)
 		for index, front := range fronts {
-			if openingCount, dialCount := front.openingCount.Load(), front.dialCount.Load(); openingCount > int32(6+duration/(2*time.Second)) || dialCount > 2 {
+			if openingCount, dialCount := front.openingCount.Load(), front.dialCount.Load(); openingCount > int32(4+duration/time.Second) || dialCount > 2 {
 				n.t.Errorf("front %d got %d openings and %d handshakes in %v", index, openingCount, dialCount, duration)
 			}
 		}
