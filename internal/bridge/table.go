@@ -14,9 +14,14 @@ import (
 // it stays valid for a day. A client needs one, and may have abandoned another.
 const maxSessionsPerMatch = 2
 
-// sourceShareDivisor limits one source of a node that is half full to this fraction of the free
-// sessions. journal/source-tags.md compares other values.
-const sourceShareDivisor = 8
+const (
+	// sourceShareDivisor limits one source of a node that is half full to this fraction of the free
+	// sessions. journal/source-tags.md compares other values.
+	sourceShareDivisor = 8
+	// In the last 1/reservedSessionDivisor of the sessions, that fraction falls with the square of what is left,
+	// so that filling the node takes hundreds of sources, and a source with few sessions still gets one.
+	reservedSessionDivisor = 5
+)
 
 // sessionTable holds the sessions that this node owns.
 type sessionTable struct {
@@ -56,7 +61,9 @@ func (t *sessionTable) addSession(match token.Match, maxSessions int, newSession
 // exceedsShare needs mutex.
 func (t *sessionTable) exceedsShare(source token.SourceTag, maxSessions int) bool {
 	freeCount := maxSessions - len(t.sessions)
-	return source != token.SourceTag{} && 2*freeCount <= maxSessions && t.sourceCounts[source] > freeCount/sourceShareDivisor
+	freeReserve := min(float64(freeCount*reservedSessionDivisor)/float64(maxSessions), 1)
+	share := float64(freeCount) / sourceShareDivisor * freeReserve * freeReserve
+	return source != token.SourceTag{} && 2*freeCount <= maxSessions && float64(t.sourceCounts[source]) > share
 }
 
 // removeSession reports whether owned was in the table.
