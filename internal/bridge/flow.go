@@ -28,7 +28,7 @@ func (s *ownedSession) serveFlow(stream *session.Stream) {
 	_ = stream.Accept() // A failure also fails the first read.
 	count := func(outcome exit.Outcome) { owner.metrics.datagrams.WithLabelValues(string(outcome)).Inc() }
 	err := owner.exit.ServeFlow(stream.Context(), stream, exit.FlowConfig{
-		Session: exit.SessionKey(s.ticketSession), Count: count, HeldBytes: s.heldBytes, AcquireDescriptors: s.acquireFlowDescriptors,
+		Session: exit.SessionKey(s.ticketSession), Source: s.firstMatch.Source, Count: count, HeldBytes: s.heldBytes, AcquireDescriptors: s.acquireFlowDescriptors,
 		AllowNewPeer: func() bool { return s.dialLimiter.allowImmediately(1) },
 		AllowUpload: func(size int) bool {
 			limiter := s.uploadLimiter.Load()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 )
 
@@ -26,7 +27,12 @@ const (
 	// the rate of handshakes, so that a few others cannot use it up.
 	reservedExitUnits             = exitUnansweredBurst / 2
 	handshakeRate, handshakeBurst = 0.2, 10
-	// maxFloodEntries bounds the limiters and the consents at about 15 MB each.
+	// With consent, the sessions of one client prefix together send a /24 or /48 answeredByteRate, and of that
+	// oneWayByteRate beyond the credit of its replies. A datagram counts datagramOverhead more than its size.
+	answeredByteRate, answeredBurstBytes = 200e6 / 8, 4 << 20
+	oneWayByteRate, oneWayBurstBytes     = 16e6 / 8, 1 << 20
+	datagramOverhead                     = 64
+	// maxFloodEntries bounds each table of a floodGuard at 15 to 25 MB.
 	maxFloodEntries = 1 << 16
 
 	ntpPort, ntpClientMode = 123, 3
@@ -42,11 +48,12 @@ func isAmplifying(port uint16, payload []byte) bool {
 	return slices.Contains(amplificationPorts, port) || (port == ntpPort && (len(payload) == 0 || payload[0]&7 != ntpClientMode))
 }
 
-// floodGuard limits the datagrams to each host that has not replied.
+// floodGuard limits the datagrams to each host and network, by how much it replies.
 type floodGuard struct {
 	// mutex guards the fields below.
 	mutex    sync.Mutex
 	limiters *simplelru.LRU[floodKey, *rate.Limiter]
+	answered *simplelru.LRU[answeredKey, answeredLimiters]
 	consents *simplelru.LRU[consentKey, *egress.Consent]
 }
 
@@ -63,6 +70,15 @@ type floodKey struct {
 	session SessionKey
 }
 
+// answeredKey has a session only if source is zero.
+type answeredKey struct {
+	network netip.Prefix
+	source  token.SourceTag
+	session SessionKey
+}
+
+type answeredLimiters struct{ total, oneWay *rate.Limiter }
+
 type floodScope uint8
 
 const (
@@ -76,7 +92,8 @@ func newFloodGuard() *floodGuard {
 	// NewLRU fails only for a size below 1.
 	limiters, _ := simplelru.NewLRU[floodKey, *rate.Limiter](maxFloodEntries, nil)
 	consents, _ := simplelru.NewLRU[consentKey, *egress.Consent](maxFloodEntries, nil)
-	return &floodGuard{limiters: limiters, consents: consents}
+	answered, _ := simplelru.NewLRU[answeredKey, answeredLimiters](maxFloodEntries, nil)
+	return &floodGuard{limiters: limiters, answered: answered, consents: consents}
 }
 
 func (g *floodGuard) getConsent(session SessionKey, target netip.AddrPort) *egress.Consent {
@@ -104,6 +121,28 @@ func (g *floodGuard) allowDatagram(now time.Time, session SessionKey, destinatio
 	exitLimiter := g.getLimiter(floodKey{scope: scopeExit, prefix: host}, exitUnansweredRate, exitUnansweredBurst)
 	isHandshake := g.getLimiter(floodKey{scopeHandshake, host, session}, handshakeRate, handshakeBurst).AllowN(now, cost)
 	return (isHandshake || exitLimiter.TokensAt(now) >= float64(reservedExitUnits+cost)) && exitLimiter.AllowN(now, cost)
+}
+
+// allowAnsweredDatagram is allowDatagram for a destination with a valid consent. A client without
+// a public address is on the operator's own network, so only oneWayByteRate applies to it.
+func (g *floodGuard) allowAnsweredDatagram(now time.Time, session SessionKey, source token.SourceTag, destination netip.Addr, size int, consent *egress.Consent) bool {
+	key, isPublic := answeredKey{network: netpolicy.GetPrefix(netpolicy.Normalize(destination)), source: source}, source != token.SourceTag{}
+	if !isPublic {
+		key.session = session
+	}
+	limiters, cost := g.getAnsweredLimiters(key), size+datagramOverhead
+	return (consent.SpendCredit(cost) || limiters.oneWay.AllowN(now, cost)) && (!isPublic || limiters.total.AllowN(now, cost))
+}
+
+func (g *floodGuard) getAnsweredLimiters(key answeredKey) answeredLimiters {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	limiters, found := g.answered.Get(key)
+	if !found {
+		limiters = answeredLimiters{rate.NewLimiter(answeredByteRate, answeredBurstBytes), rate.NewLimiter(oneWayByteRate, oneWayBurstBytes)}
+		g.answered.Add(key, limiters)
+	}
+	return limiters
 }
 
 func (g *floodGuard) getLimiter(key floodKey, limit rate.Limit, burst int) *rate.Limiter {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
@@ -25,6 +26,8 @@ type Outcome = egress.Outcome
 // FlowConfig holds what a flow takes from its session.
 type FlowConfig struct {
 	Session SessionKey
+	// Source is zero for a client without a public address.
+	Source token.SourceTag
 	// AllowNewPeer limits the rate of new destinations, as for TCP.
 	AllowNewPeer func() bool
 	// AllowUpload applies the operator's limit for a session.
@@ -115,8 +118,13 @@ func (h *flowHost) GetConsent(target netip.AddrPort) *egress.Consent {
 	return h.exit.floodGuard.getConsent(h.config.Session, target)
 }
 
-func (h *flowHost) AllowDatagram(now time.Time, target netip.Addr, size int, hasConsent bool) bool {
-	return (hasConsent || h.exit.floodGuard.allowDatagram(now, h.config.Session, target, size)) && h.config.AllowUpload(size)
+func (h *flowHost) AllowDatagram(now time.Time, target netip.Addr, size int, consent *egress.Consent) bool {
+	guard := h.exit.floodGuard
+	if !consent.IsValid(now) {
+		return guard.allowDatagram(now, h.config.Session, target, size) && h.config.AllowUpload(size)
+	}
+	// The session's limit comes first, so that what it drops takes nothing from the rest of its prefix.
+	return h.config.AllowUpload(size) && guard.allowAnsweredDatagram(now, h.config.Session, h.config.Source, target, size, consent)
 }
 
 func (h *flowHost) DeliverDatagram(source udp.Address, payload []byte) error {

@@ -126,5 +126,5 @@ func (h flowHost) DeliverDatagram(source udp.Address, payload []byte) error {
 
 func (flowHost) GetConsent(netip.AddrPort) *egress.Consent           { return &egress.Consent{} }
 func (flowHost) AllowNewPeer() bool                                  { return true }
-func (flowHost) AllowDatagram(time.Time, netip.Addr, int, bool) bool { return true }
+func (flowHost) AllowDatagram(time.Time, netip.Addr, int, *egress.Consent) bool { return true }
 func (flowHost) CountOutcome(egress.Outcome)                         {}

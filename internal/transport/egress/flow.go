@@ -55,8 +55,8 @@ type FlowHost interface {
 	OpenSocket(ctx context.Context, destination netip.Addr) (*net.UDPConn, error)
 	// GetConsent may return a value that other flows share.
 	GetConsent(target netip.AddrPort) *Consent
-	// AllowDatagram applies the limits on rates. hasConsent is set if target has replied recently.
-	AllowDatagram(now time.Time, target netip.Addr, size int, hasConsent bool) bool
+	// AllowDatagram applies the limits on rates. consent is the result of GetConsent.
+	AllowDatagram(now time.Time, target netip.Addr, size int, consent *Consent) bool
 	// DeliverDatagram passes a reply to the application. It must not retain payload.
 	DeliverDatagram(source udp.Address, payload []byte) error
 	CountOutcome(outcome Outcome)
@@ -151,7 +151,7 @@ func (f *Flow) sendToPeer(destination *peer, payload []byte) Outcome {
 		return destination.failure
 	case !destination.isAllowedBy(f.host.GetRules()):
 		return OutcomeDenied
-	case !f.host.AllowDatagram(now, target.Addr(), len(payload), destination.consent.IsValid(now)):
+	case !f.host.AllowDatagram(now, target.Addr(), len(payload), destination.consent):
 		return OutcomeLimit
 	}
 	socket, err := f.getSocket(destination.route)
@@ -206,7 +206,7 @@ func (f *Flow) receive(socket *net.UDPConn, socketIndex int) {
 		sender := f.peersByRoute[replyRoute{source, socketIndex}]
 		isAllowed := sender != nil && sender.isAllowedBy(f.host.GetRules())
 		if isAllowed {
-			sender.consent.recordReply(time.Now())
+			sender.consent.RecordReply(time.Now())
 		}
 		f.mutex.Unlock()
 		switch {
