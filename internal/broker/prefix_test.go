@@ -1,12 +1,18 @@
 package broker
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/broker/admission"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/internal/signaling/brokerlink"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestResumeIsServedWhenItsPrefixHasFilledItsSubset(t *testing.T) {
@@ -34,28 +40,131 @@ func TestResumeIsServedWhenItsPrefixHasFilledItsSubset(t *testing.T) {
 	})
 }
 
-func TestNewSessionsOfOnePrefixCanUseEverySlot(t *testing.T) {
-	fulltier.Require(t)
-	t.Parallel()
-	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
-		const relayCount = 600
-		var relays []*testRelay
-		for range relayCount / 100 {
-			relays = append(relays, c.startRelays(100, relayOptions{class: nat.PortRestricted, capacity: 4})...)
-		}
-		client, disclosed := c.newClient(nat.PortRestricted, 0), map[*testRelay]bool{}
-		for matchCount := range 4 * relayCount {
-			answer, err := client.send(signaling.KindNew)
-			if err != nil {
-				c.t.Fatalf("%d of %d slots are matched: %v", matchCount, 4*relayCount, err)
-			}
+// startPool returns relayCount relays of four slots, each in a prefix of its own. relayCount is a multiple of 50.
+func (c *testCluster) startPool(relayCount int) (relays []*testRelay) {
+	for range relayCount / 50 {
+		relays = append(relays, c.startRelays(50, relayOptions{class: nat.PortRestricted, capacity: 4, node: anyNode})...)
+	}
+	return relays
+}
+
+// holdMatches sends offers of kind until ten in a row are refused, keeps every match, and counts them by relay.
+func (c *testClient) holdMatches(relays []*testRelay, kind signaling.Kind, counts map[*testRelay]int) (matchCount int) {
+	for refusalCount := 0; refusalCount < 10; {
+		c.issueTickets(1)
+		answer, err := c.send(kind)
+		if refusalCount++; err == nil {
 			relay := findRelay(relays, answer)
 			relay.connect(answer.Match)
-			// The subset is half of the relays. It must not grow before its slots are taken.
-			if disclosed[relay] = true; matchCount < relayCount*3/2 && len(disclosed) > relayCount*5/8 {
-				c.t.Fatalf("%d matches disclosed %d relays", matchCount+1, len(disclosed))
+			counts[relay]++
+			refusalCount, matchCount = 0, matchCount+1
+		}
+	}
+	return matchCount
+}
+
+func TestOnePrefixThatHoldsMatchesLearnsABoundedShare(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	// The limits are a quarter and an eighth of the pool, and four standard deviations of the subset's size.
+	for _, test := range []struct{ nodeCount, relayCount, minRelayCount, maxRelayCount int }{{1, 600, 107, 268}, {3, 600, 107, 268}, {3, 200, 25, 100}} {
+		runCluster(t, clusterOptions{nodeCount: test.nodeCount}, func(c *testCluster) {
+			relays, client, counts := c.startPool(test.relayCount), c.newClient(nat.PortRestricted, anyNode), map[*testRelay]int{}
+			matchCount := client.holdMatches(relays, signaling.KindNew, counts) + client.holdMatches(relays, signaling.KindResume, counts)
+			c.t.Logf("%d matches disclosed %d of %d relays", matchCount, len(counts), len(relays))
+			if len(counts) > test.maxRelayCount {
+				c.t.Errorf("%d of %d relays were disclosed, expected at most %d", len(counts), len(relays), test.maxRelayCount)
+			}
+			// The users of a carrier's NAT get every slot of its subset, and those of other prefixes the rest.
+			if fullCount := len(slices.DeleteFunc(slices.Clone(relays), func(r *testRelay) bool { return counts[r] < 4 })); fullCount < test.minRelayCount {
+				c.t.Errorf("the prefix got every slot of %d relays, expected at least %d", fullCount, test.minRelayCount)
+			}
+			for range test.relayCount {
+				c.newClient(nat.PortRestricted, anyNode).requireMatch(signaling.KindNew)
+			}
+		})
+	}
+}
+
+// gatewayTransport stands in for a gateway at the first node.
+type gatewayTransport struct{ cluster *testCluster }
+
+func (g gatewayTransport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	time.Sleep(oneWayDelay)
+	_, reply := g.cluster.getNode(0).handleGatewayRequest(ctx, brokerlink.Origin{}, request.Body)
+	return signaling.PostResult{CopyCount: 1}, request.Validate(reply)
+}
+
+func TestClientOverDNSLearnsABoundedShare(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays, client, counts := c.startPool(200), c.newClient(nat.PortRestricted, 0), map[*testRelay]int{}
+		client.Client = signaling.NewClient(gatewayTransport{c}, c.deployment.NewStore())
+		client.holdMatches(relays, signaling.KindNew, counts)
+		knownbug.ExpectFailure(c.t, "one-prefix-lists-every-relay", func() error {
+			if len(counts) > len(relays)/2 {
+				return fmt.Errorf("%d of %d relays were disclosed, expected at most half", len(counts), len(relays))
+			}
+			return nil
+		})
+	})
+}
+
+func TestNewSessionsOfOnePrefixCanUseEverySlotOfASmallPool(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
+		relays := c.startPool(50)
+		if count := c.newClient(nat.PortRestricted, 0).holdMatches(relays, signaling.KindNew, map[*testRelay]int{}); count != 4*len(relays) {
+			c.t.Errorf("%d of %d slots are matched", count, 4*len(relays))
+		}
+	})
+}
+
+// The confined prefix has spent its outside budget, and the busy one only the part that is not reserved.
+func TestBusyPrefixResumesInAFullPool(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays, confined, busy := c.startPool(150), c.newClient(nat.PortRestricted, 0), c.newClient(nat.PortRestricted, 0)
+		for range 200 {
+			answer := busy.requireMatch(signaling.KindNew)
+			findRelay(relays, answer).release(answer.Match)
+		}
+		confined.holdMatches(relays, signaling.KindResume, map[*testRelay]int{})
+		var held []signaling.Answer
+		for {
+			client := c.newClient(nat.PortRestricted, 0)
+			client.issueTickets(1)
+			answer, err := client.send(signaling.KindResume)
+			if err != nil {
+				break
+			}
+			findRelay(relays, answer).connect(answer.Match)
+			held = append(held, answer)
+		}
+		time.Sleep(10 * time.Second)
+		releaseSlot := func() {
+			answer := held[len(held)-1]
+			held = held[:len(held)-1]
+			findRelay(relays, answer).release(answer.Match)
+			time.Sleep(time.Second)
+		}
+		for range 5 {
+			releaseSlot()
+			busy.issueTickets(1)
+			answer := busy.requireMatch(signaling.KindResume)
+			findRelay(relays, answer).connect(answer.Match)
+		}
+		// A relay that joins is in the subset of one prefix in four.
+		for index := range 55 {
+			c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 4})
+			confined.issueTickets(1)
+			if _, err := confined.send(signaling.KindResume); err == nil {
+				c.t.Logf("the confined prefix got new relay %d", index+1)
+				return
 			}
 		}
+		c.t.Error("the confined prefix got none of 55 new relays")
 	})
 }
 

@@ -12,6 +12,9 @@ const (
 	gatewayKeyBase, gatewayKeyStride = 4, 8
 )
 
+// IsGatewayKey reports whether prefixKey is a result of GetGatewayKey.
+func IsGatewayKey(prefixKey uint64) bool { return prefixKey%gatewayKeyStride == gatewayKeyBase }
+
 // GetGatewayKey returns the Requester.PrefixKey for a request over DNS. Callers pass consecutive numbers.
 func GetGatewayKey(requestNumber uint64) uint64 {
 	return gatewayKeyBase + requestNumber%GatewayKeyCount*gatewayKeyStride
@@ -20,7 +23,7 @@ func GetGatewayKey(requestNumber uint64) uint64 {
 // GetTrustKey returns one key for all results of GetGatewayKey, and any other prefixKey unchanged. Anyone can
 // get each of those keys, so for disclosure and for reports on relays they count as one prefix.
 func GetTrustKey(prefixKey uint64) uint64 {
-	if prefixKey%gatewayKeyStride == gatewayKeyBase {
+	if IsGatewayKey(prefixKey) {
 		return gatewayKeyBase
 	}
 	return prefixKey

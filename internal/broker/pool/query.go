@@ -67,8 +67,13 @@ type Query struct {
 	SubsetDivisor uint8
 }
 
+// IsInSubset reports whether the relays of prefix are in a subset. That of a key and a divisor contains those of larger divisors.
+func IsInSubset(prefix uint32, key uint64, divisor uint8) bool {
+	return splitmix.MixBits(key^uint64(prefix))%MaxSubsetDivisor < MaxSubsetDivisor/uint64(divisor)
+}
+
 func (q *Query) acceptsPrefix(prefix uint32) bool {
-	if q.SubsetKey != 0 && splitmix.MixBits(q.SubsetKey^uint64(prefix))%MaxSubsetDivisor >= MaxSubsetDivisor/uint64(q.SubsetDivisor) {
+	if q.SubsetKey != 0 && !IsInSubset(prefix, q.SubsetKey, q.SubsetDivisor) {
 		return false
 	}
 	return q.Strictness == AvoidNothing || !slices.ContainsFunc(q.AvoidDomains, func(d signaling.FailureDomain) bool { return d.Prefix == prefix })
