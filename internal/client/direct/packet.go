@@ -124,7 +124,7 @@ func (h flowHost) DeliverDatagram(source udp.Address, payload []byte) error {
 	return h.deliverDatagram(source, payload)
 }
 
-func (flowHost) GetConsent(netip.AddrPort) *egress.Consent           { return &egress.Consent{} }
-func (flowHost) AllowNewPeer() bool                                  { return true }
+func (flowHost) GetConsent(netip.AddrPort) *egress.Consent                      { return &egress.Consent{} }
+func (flowHost) AllowNewPeer() bool                                             { return true }
 func (flowHost) AllowDatagram(time.Time, netip.Addr, int, *egress.Consent) bool { return true }
-func (flowHost) CountOutcome(egress.Outcome)                         {}
+func (flowHost) CountOutcome(egress.Outcome)                                    {}
