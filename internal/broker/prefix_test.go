@@ -102,7 +102,8 @@ func TestClientOverDNSLearnsABoundedShare(t *testing.T) {
 		relays, client, counts := c.startPool(200), c.newClient(nat.PortRestricted, 0), map[*testRelay]int{}
 		client.Client = signaling.NewClient(gatewayTransport{c}, c.deployment.NewStore())
 		client.holdMatches(relays, signaling.KindNew, counts)
-		knownbug.ExpectFailure(c.t, "one-prefix-lists-every-relay", func() error {
+		t := c.t
+		knownbug.ExpectFailure(t, "one-prefix-lists-every-relay", func() error {
 			if len(counts) > len(relays)/2 {
 				return fmt.Errorf("%d of %d relays were disclosed, expected at most half", len(counts), len(relays))
 			}
