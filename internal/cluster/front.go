@@ -20,6 +20,8 @@ const (
 	FrontProtocol = "pathfrost-standby/1"
 	// frontCredentialLifetime applies in either direction, so a clock that is off by a time zone locks no front out.
 	frontCredentialLifetime = 24 * time.Hour
+	// FrontLinkLifetime is how long a front gives a link new carriers. Few of them outlive the credential, which ends them all at once.
+	FrontLinkLifetime = frontCredentialLifetime / 3
 	// maxFrontLinks is far above one for each front.
 	maxFrontLinks = 512
 )

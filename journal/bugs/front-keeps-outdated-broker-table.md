@@ -16,3 +16,6 @@
 **Cost.** About 200 bytes in a manifest, and 3 for each node. A front of 0.4.0 logs one error for each empty table, and ignores it.
 
 **Test.** `TestConfiguredBrokersReplaceATableThatOmitsThem`.
+
+**Two further forms,** from another independent tester. A failed save of the table was never repeated, so a later restart without the configured brokers had none.
+A stalled disk blocked the goroutine that follows the table, so revoked brokers stayed. The table is now saved through `statefile.Saver`. Test: `TestFailedSaveOfTheTableIsRepeated`.

@@ -58,11 +58,13 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 	switch {
 	case b.GetStage() == StageSpent:
 		return nil, RefusalVolume
+	case now.Sub(b.floorShortageTime) < contentionMemory:
+		return nil, RefusalRate
 	case b.flowCount >= b.limits.MaxFlows:
 		return nil, RefusalFlowCount
 	case b.unprovenCount > b.limits.MaxFlows/unprovenFlowDivisor && source.unprovenCount >= minPrefixUnproven:
 		return nil, RefusalFlowCount
-	case source.isFull(b.limits.MaxFlows), openings.refill(now) < 1:
+	case source.isFull(b.limits.MaxFlows), openings.refill(now) < 1, !source.hasFloorForFlow(now):
 		return nil, RefusalPrefix
 	}
 	openings.tokens--
@@ -75,7 +77,10 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 	b.unprovenCount++
 	source.flowCount++
 	source.unprovenCount++
-	return &Flow{budget: b, prefix: source, isNewSession: isNewSession, isReplacement: isReplacement, bucket: newBucket(b.limits.FlowRate, maxQuantum, now)}, RefusalNone
+	return &Flow{
+		budget: b, prefix: source, isNewSession: isNewSession, isReplacement: isReplacement,
+		bucket: newBucket(b.limits.FlowRate, maxQuantum, now), floor: newBucket(floorRate, floorRate*burstDuration.Seconds(), now),
+	}, RefusalNone
 }
 
 // checkNewSession admits a new session only from what the existing ones leave.

@@ -1,12 +1,13 @@
 // Package budget decides which standby carriers a front admits, and how fast each may go. It has
 // no clock, lock or socket.
 //
-// A carrier is a Flow. It transfers on credit, up to a small quantum, and Advance repays the debts
-// from the front's rate, smallest first. A sparse flow therefore never waits, and the busy ones get
-// equal shares, first by prefix and then within it.
+// A carrier is a Flow. It transfers on credit, up to a small quantum in each direction, and Advance repays
+// the debts from the front's rate, smallest first. A sparse flow therefore never waits, and the busy ones get
+// equal shares, first by prefix and then within it. No share is below the floor that keeps a session alive.
 package budget
 
 import (
+	"slices"
 	"time"
 )
 
@@ -38,16 +39,6 @@ type Limits struct {
 	MaxFlows       int
 }
 
-// Usage is the state that outlives a restart.
-type Usage struct {
-	// Month counts calendar months in UTC from year 0.
-	Month     int
-	ByteCount int64
-}
-
-// GetMonth returns the Usage.Month of now.
-func GetMonth(now time.Time) int { return 12*now.UTC().Year() + int(now.UTC().Month()) - 1 }
-
 // Stage is how much of the monthly volume is left.
 type Stage int
 
@@ -64,8 +55,11 @@ const (
 type Budget struct {
 	limits Limits
 	usage  Usage
+	// otherUsages are those of other months, the most recent first.
+	otherUsages []Usage
 	// front has the rate. newcomers has the volume of the flows that are not established.
-	front, newcomers    bucket
+	front               bucket
+	newcomers           volume
 	newSessions, claims bucket
 	// precautions has the volume for flows that wait while a relay works.
 	precautions bucket
@@ -76,18 +70,21 @@ type Budget struct {
 	// debtors are the flows with a debt, closed ones included.
 	debtors                  []*Flow
 	flowCount, unprovenCount int
-	// contentionTime is when the debts last exceeded the rate.
-	contentionTime time.Time
+	// contentionTime is when the debts last exceeded the rate, and floorShortageTime when the floors of established flows did.
+	contentionTime, floorShortageTime time.Time
 }
 
-// New continues from usage, which may be of an earlier month.
-func New(limits Limits, usage Usage, now time.Time) *Budget {
+// New continues from usages, the result of ListUsages or empty.
+func New(limits Limits, usages []Usage, now time.Time) *Budget {
 	b := &Budget{
-		limits: limits, usage: usage, prefixes: map[PrefixKey]*prefix{},
+		limits: limits, prefixes: map[PrefixKey]*prefix{},
 		front: newBucket(limits.Rate, limits.Rate*burstDuration.Seconds(), now), newSessions: newBucket(newSessionRate, newSessionBurst, now),
 		claims: newBucket(claimRate, claimBurst, now),
 	}
-	b.newcomers = b.newVolumeBucket(newcomerVolumeDivisor, now)
+	if len(usages) > 0 {
+		b.usage, b.otherUsages = usages[0], slices.Clone(usages[1:])
+	}
+	b.newcomers = newVolume(b.newVolumeBucket(newcomerVolumeDivisor, now))
 	b.precautions = b.newVolumeBucket(100.0/precautionPercent, now)
 	b.pace = b.newVolumeBucket(100.0/pacePercent, now)
 	b.updateMonth(now)
@@ -98,16 +95,6 @@ func (b *Budget) newVolumeBucket(divisor float64, now time.Time) bucket {
 	dailyBytes := float64(b.limits.MonthlyBytes) / divisor / daysPerMonth
 	return newBucket(dailyBytes/(24*time.Hour).Seconds(), max(dailyBytes, minVolumeBurst), now)
 }
-
-// updateMonth keeps the count if the clock has only stepped back over the month's start.
-func (b *Budget) updateMonth(now time.Time) {
-	if month := GetMonth(now); month != b.usage.Month && month != b.usage.Month-1 {
-		b.usage = Usage{Month: month}
-	}
-}
-
-// GetUsage returns what New needs after a restart.
-func (b *Budget) GetUsage() Usage { return b.usage }
 
 // GetStage returns the stage that the month's usage has reached.
 func (b *Budget) GetStage() Stage {
@@ -141,22 +128,24 @@ func (b *Budget) getQuantum() float64 {
 	return min(max(rate*burstDuration.Seconds(), minQuantum), maxQuantum)
 }
 
-// Advance repays the flows' debts with what has accrued until now.
-func (b *Budget) Advance(now time.Time) {
+// Advance repays the flows' debts with what has accrued until now. The caller must close each flow that IsStarved.
+func (b *Budget) Advance(now time.Time) (hasStarvedFlow bool) {
 	b.updateMonth(now)
 	b.sweepPrefixes(now)
 	b.front.rate = b.getRate(now)
-	tokens := b.front.refill(now)
-	b.newcomers.refill(now)
-	b.repayClass(false, tokens/newcomerRateDivisor, now)
+	b.front.refill(now)
+	hasStarvedFlow = b.repayFloors(now)
+	b.repayClass(false, b.front.tokens/newcomerRateDivisor, now)
 	b.repayClass(true, b.front.tokens, now)
 	b.repayClass(false, b.front.tokens, now)
 	remaining := b.debtors[:0]
 	for _, flow := range b.debtors {
-		if flow.isDebtor = flow.debt >= 1; flow.isDebtor {
+		if flow.isDebtor = flow.getDebt() >= 1; flow.isDebtor {
 			remaining = append(remaining, flow)
 		} else if flow.isClosed {
 			flow.releaseSlot()
+		} else {
+			flow.starvationTime = time.Time{}
 		}
 	}
 	clear(b.debtors[len(remaining):])
@@ -164,12 +153,12 @@ func (b *Budget) Advance(now time.Time) {
 	if b.front.tokens < 1 {
 		b.contentionTime = now
 	}
+	return hasStarvedFlow
 }
 
 // repayClass divides tokens among the prefixes of the class's debtors, and then within each.
 func (b *Budget) repayClass(isEstablished bool, tokens float64, now time.Time) {
 	var claims []claim[*prefix]
-	flowRate := b.getFlowRate()
 	for _, flow := range b.debtors {
 		if flow.isEstablished != isEstablished {
 			continue
@@ -177,14 +166,13 @@ func (b *Budget) repayClass(isEstablished bool, tokens float64, now time.Time) {
 		if len(flow.prefix.claims) == 0 {
 			claims = append(claims, claim[*prefix]{claimant: flow.prefix})
 		}
-		flow.bucket.rate, flow.bucket.capacity = flowRate, flowRate*burstDuration.Seconds()
-		flow.prefix.claims = append(flow.prefix.claims, claim[*Flow]{flow, min(flow.debt, flow.bucket.refill(now))})
+		flow.prefix.claims = append(flow.prefix.claims, claim[*Flow]{flow, min(flow.getDebt(), flow.bucket.tokens)})
 	}
 	for index := range claims {
 		claims[index].demand = claims[index].claimant.getDemand(now)
 	}
 	if !isEstablished {
-		tokens = min(tokens, b.newcomers.tokens)
+		tokens = min(tokens, b.newcomers.refill(now))
 	}
 	total := divideFairly(tokens, claims, (*prefix).repayFlows)
 	b.front.tokens -= total

@@ -30,7 +30,7 @@ type simulation struct {
 
 func newSimulation(t *testing.T, limits Limits, usedBytes int64) *simulation {
 	now := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
-	return &simulation{Budget: New(limits, Usage{GetMonth(now), usedBytes}, now), t: t, now: now}
+	return &simulation{Budget: New(limits, []Usage{{GetMonth(now), usedBytes}}, now), t: t, now: now}
 }
 
 func (s *simulation) addSenders(count int, key PrefixKey, rate float64, isEstablished bool) (added []*sender) {
@@ -90,12 +90,12 @@ func TestPrefixesGetEqualSharesAndSparseFlowsNeverWait(t *testing.T) {
 	limits := newLimits()
 	limits.Rate = 100e3
 	s := newSimulation(t, limits, 0)
-	crowd, single, sparse := s.addSenders(100, 1, 1e6, true), s.addSenders(1, 2, 1e6, true), s.addSenders(5, 1, 100, true)
+	crowd, single, sparse := s.addSenders(25, 1, 1e6, true), s.addSenders(1, 2, 1e6, true), s.addSenders(5, 1, 100, true)
 	s.run(duration)
 	s.requireRate("the crowded prefix", slices.Concat(crowd, sparse), duration, 50e3)
 	s.requireRate("the other prefix", single, duration, 50e3)
 	for _, current := range crowd {
-		s.requireRate("a flow of the crowded prefix", []*sender{current}, duration, 495)
+		s.requireRate("a flow of the crowded prefix", []*sender{current}, duration, 1980)
 	}
 	for _, current := range sparse {
 		if current.blockedTickCount > 0 {
@@ -147,7 +147,7 @@ func TestReserveSlowsSessionsAndRefusesNewOnesUntilItIsSpent(t *testing.T) {
 func TestUsageIsKeptOnlyForItsMonthOrAfterAClockStep(t *testing.T) {
 	now := time.Date(2027, 1, 31, 23, 59, 0, 0, time.UTC)
 	for monthOffset, expected := range map[int]int64{-1: 0, 0: 77, 1: 77, 120: 0} {
-		if actual := New(newLimits(), Usage{GetMonth(now) + monthOffset, 77}, now).GetUsage().ByteCount; actual != expected {
+		if actual := New(newLimits(), []Usage{{GetMonth(now) + monthOffset, 77}}, now).GetUsage().ByteCount; actual != expected {
 			t.Errorf("usage of %d months later counts %d bytes, expected %d", monthOffset, actual, expected)
 		}
 	}
@@ -167,7 +167,7 @@ func TestNeitherOnePrefixNorNewcomersCanSpendTheMonth(t *testing.T) {
 		}
 		s.run(duration)
 		dailyBytes := 1e9 / divisor
-		s.requireRate(name, s.senders, duration, dailyBytes/duration.Seconds())
+		s.requireRate(name, s.senders, duration, dailyBytes/duration.Seconds()+8*maxFloorRate)
 		if _, refusal := s.Admit(1, true, s.now); refusal == RefusalNone {
 			t.Errorf("%s: a new session was admitted without volume", name)
 		}
@@ -220,7 +220,7 @@ func TestRandomOperationsStayWithinTheLimits(t *testing.T) {
 			case operation == 5:
 				flows[index].MarkEstablished()
 			case operation < 12:
-				flows[index].TryCharge(random.IntN(8 << 10))
+				flows[index].TryChargeInput(random.IntN(8 << 10))
 			default:
 				flows[index].TryCharge(flows[index].GetAllowance())
 			}
@@ -243,8 +243,8 @@ func TestRandomOperationsStayWithinTheLimits(t *testing.T) {
 func (s *simulation) requireInvariants(seed uint64, openCount int, elapsed time.Duration) {
 	used, debt := float64(s.usage.ByteCount), 0.0
 	for _, flow := range s.debtors {
-		if debt += flow.debt; flow.debt > 3*maxQuantum {
-			s.t.Fatalf("seed %d: a flow owes %.0f bytes", seed, flow.debt)
+		if debt += flow.getDebt(); max(flow.input.debt, flow.output.debt) > 3*maxQuantum {
+			s.t.Fatalf("seed %d: a flow owes %.0f bytes", seed, flow.getDebt())
 		}
 	}
 	// Each flow that has ever been open may have been forgiven less than a byte.

@@ -10,9 +10,14 @@ const MaxUnprovenBytes = 96 << 10
 type Flow struct {
 	budget *Budget
 	prefix *prefix
-	bucket bucket
-	// debt is in bytes.
-	debt                                  float64
+	// bucket has the flow's own rate. floor has what its repayments have lacked of its floor.
+	bucket, floor bucket
+	// input is from the client, and output to it.
+	input, output account
+	// overheadDebt is for the headers of requests.
+	overheadDebt float64
+	// starvationTime is zero, or since when the flow has lacked its floor.
+	starvationTime                        time.Time
 	unprovenBytes                         int
 	isNewSession, isProven, isEstablished bool
 	isReplacement, isDebtor, isClosed     bool
@@ -41,29 +46,75 @@ func (f *Flow) isExhausted() bool {
 	return f.budget.GetStage() == StageSpent || !f.isProven && f.unprovenBytes >= MaxUnprovenBytes
 }
 
-// GetAllowance returns how many bytes may be sent to the client now. It is 0 or over 1,136, which is a datagram.
-func (f *Flow) GetAllowance() int {
-	if quantum := f.budget.getQuantum(); f.debt <= quantum/2 && !f.isExhausted() {
-		return int(quantum - f.debt)
+func (f *Flow) getDebt() float64 { return f.input.debt + f.output.debt + f.overheadDebt }
+
+// getQuantum is small without volume, since a new flow would otherwise gain a large one beyond its floor.
+func (f *Flow) getQuantum() float64 {
+	if f.prefix.volume.tokens < maxQuantum || !f.isEstablished && f.budget.newcomers.tokens < maxQuantum {
+		return minQuantum
 	}
-	return 0
+	return f.budget.getQuantum()
 }
 
-// TryCharge counts byteCount and returns true, unless the flow is so far in debt that the bytes must
-// be dropped. It succeeds after a positive GetAllowance, and leaves room for a download's acknowledgements.
-func (f *Flow) TryCharge(byteCount int) bool {
+// repayShare takes a fair share, which pays for the overhead first.
+func (f *Flow) repayShare(byteCount float64) {
+	overhead := min(f.overheadDebt, byteCount)
+	f.repay(byteCount-overhead, overhead)
+	f.floor.tokens = max(f.floor.tokens-(byteCount-overhead), -f.floor.capacity)
+}
+
+// repay divides datagramBytes equally between the directions, as far as both have debts.
+func (f *Flow) repay(datagramBytes, overheadBytes float64) {
+	inputShare := min(f.input.debt, max(datagramBytes/2, datagramBytes-f.output.debt))
+	f.input.repay(inputShare)
+	f.output.repay(datagramBytes - inputShare)
+	f.overheadDebt -= overheadBytes
+	f.bucket.tokens -= datagramBytes + overheadBytes
+}
+
+// GetAllowance returns how many bytes may be sent to the client now. It is 0 or over 1,136, which is a datagram.
+// What the client sends does not reduce it.
+func (f *Flow) GetAllowance() int {
+	if f.isExhausted() {
+		return 0
+	}
+	return int(f.output.getAllowance(f.getQuantum()))
+}
+
+// TryCharge counts byteCount towards the client and returns true, unless the flow is so far in debt that the
+// bytes must wait. It succeeds after a positive GetAllowance.
+func (f *Flow) TryCharge(byteCount int) bool { return f.tryChargeWith(f.output.tryCharge, byteCount) }
+
+// TryChargeInput is TryCharge for a datagram from the client.
+func (f *Flow) TryChargeInput(byteCount int) bool {
+	return f.tryChargeWith(f.input.tryCharge, byteCount)
+}
+
+// TryChargeOverhead is TryCharge for the headers of a request, which the front cannot hold back. They never
+// take a slowed flow's floor from its datagrams.
+func (f *Flow) TryChargeOverhead(byteCount int) bool {
+	return f.tryChargeWith(func(byteCount, quantum float64) bool {
+		if f.overheadDebt > 2*quantum {
+			return false
+		}
+		f.overheadDebt += byteCount
+		return true
+	}, byteCount)
+}
+
+func (f *Flow) tryChargeWith(tryCharge func(byteCount, quantum float64) bool, byteCount int) bool {
 	b := f.budget
-	if f.debt > 2*b.getQuantum() || f.isExhausted() {
+	// Anyone can claim a session, and gets no more than a close signal. That must not spend the volume.
+	isFree := !f.isProven && !f.isNewSession
+	if f.isExhausted() || !isFree && !tryCharge(float64(byteCount), f.getQuantum()) {
 		return false
 	}
 	if !f.isProven {
 		f.unprovenBytes += byteCount
-		// Anyone can claim a session, and gets no more than a close signal. That must not spend the volume.
-		if !f.isNewSession {
-			return true
-		}
 	}
-	f.debt += float64(byteCount)
+	if isFree {
+		return true
+	}
 	b.usage.ByteCount += int64(byteCount)
 	b.pace.tokens = max(b.pace.tokens-float64(byteCount), 0)
 	if !f.isDebtor {

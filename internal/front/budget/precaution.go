@@ -22,6 +22,8 @@ const (
 	maxSpareRate, minSpareRate       = 125_000, 50
 	// No precaution is admitted beyond these shortages of the precautions' volume and of the pace.
 	maxPrecautionShortage, maxPaceShortage = 0.8, 0.9
+	// Beyond these shares of a prefix's limits, its precautions are refused and then ended.
+	maxPrefixShareForAdmission, maxPrefixShareForPrecautions = 0.5, 0.75
 )
 
 // Advice is what a front asks of the clients that hold precautions. The zero value asks nothing.
@@ -57,4 +59,24 @@ func (b *Budget) KeepPrecaution(byteCount int, now time.Time) bool {
 	}
 	b.precautions.tokens -= float64(byteCount)
 	return true
+}
+
+// HasPrefixRoomForPrecaution is HasRoomForPrecaution for the limits of one prefix.
+func (b *Budget) HasPrefixRoomForPrecaution(key PrefixKey, now time.Time) bool {
+	source := b.prefixes[key]
+	return source == nil || source.getUsedShare(b.limits.MaxFlows, now) <= maxPrefixShareForAdmission
+}
+
+// IsPrefixShort reports whether the flow must end if it is a precaution, to leave its prefix's flows
+// and volume to sessions without a relay.
+func (f *Flow) IsPrefixShort(now time.Time) bool {
+	return f.prefix.getUsedShare(f.budget.limits.MaxFlows, now) > maxPrefixShareForPrecautions
+}
+
+// getUsedShare returns that of the prefix's flows or of its daily volume, whichever is higher.
+func (p *prefix) getUsedShare(maxFlows int, now time.Time) float64 {
+	if !p.isLimited {
+		return 0
+	}
+	return max(float64(p.flowCount)/float64(maxFlows/prefixFlowDivisor+1), p.volume.getSpentShare(now))
 }

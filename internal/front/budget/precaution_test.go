@@ -36,7 +36,7 @@ func runMonth(t *testing.T, peakCount float64) (spareShare, usedShare float64) {
 		if !s.KeepPrecaution(int(userSeconds*precautionCost), s.now) || !s.HasRoomForPrecaution(s.now) {
 			t.Fatalf("precautions are refused on %v, with advice %+v", s.now, advice)
 		}
-		flow.debt = 0 // One flow stands for all, so its share of the rate does not apply.
+		flow.output.debt = 0 // One flow stands for all, so its share of the rate does not apply.
 		flow.TryCharge(int(userSeconds * (precautionCost + lossCost)))
 	}
 	return spareShare, float64(s.GetUsage().ByteCount) / monthlyBytes
@@ -75,4 +75,23 @@ func TestLastingDemandGetsAQuarterOfTheRate(t *testing.T) {
 	}
 	s.run(10 * time.Second)
 	s.requireRate("a lasting demand", senders, 10*time.Second, rate/lastingRateDivisor)
+}
+
+func TestPrecautionsLeaveAPrefixsFlowsAndVolumeToOtherSessions(t *testing.T) {
+	s := newSimulation(t, Limits{Rate: 1e8, FlowRate: 1e7, MonthlyBytes: 3e10, MaxFlows: 800}, 0)
+	var precautions []*sender
+	for s.HasPrefixRoomForPrecaution(1, s.now) {
+		precautions = append(precautions, s.addSenders(1, 1, 0, true)...)
+	}
+	if len(precautions) != 51 || precautions[0].IsPrefixShort(s.now) {
+		t.Errorf("%d precautions were admitted, expected 51 that stay", len(precautions))
+	}
+	if s.addSenders(30, 1, 0, true); !precautions[0].IsPrefixShort(s.now) {
+		t.Error("a precaution stays while its prefix has 81 of 101 flows")
+	}
+	precaution := s.addSenders(1, 2, 0, true)[0]
+	s.addSenders(10, 2, 1e7, true)
+	if s.run(10 * time.Second); s.HasPrefixRoomForPrecaution(2, s.now) || !precaution.IsPrefixShort(s.now) {
+		t.Error("a precaution is admitted or stays after its prefix has used a day's volume")
+	}
 }

@@ -19,11 +19,12 @@ const SharedPrefix PrefixKey = 0
 
 // prefix is kept while it has a flow, or until its buckets are full again.
 type prefix struct {
-	isLimited                     bool
-	volume, attaches, newSessions bucket
-	flowCount, unprovenCount      int
-	replacementCount              int
-	replacementExpiryTime         time.Time
+	isLimited                bool
+	volume                   volume
+	attaches, newSessions    bucket
+	flowCount, unprovenCount int
+	replacementCount         int
+	replacementExpiryTime    time.Time
 	// claims is empty outside repayClass.
 	claims []claim[*Flow]
 }
@@ -40,12 +41,12 @@ func (b *Budget) getPrefix(key PrefixKey, now time.Time) *prefix {
 		}
 	}
 	added := &prefix{
-		isLimited: key != SharedPrefix, volume: b.newVolumeBucket(prefixVolumeDivisor, now),
+		isLimited: key != SharedPrefix, volume: newVolume(b.newVolumeBucket(prefixVolumeDivisor, now)),
 		attaches: newBucket(prefixAttachRate, prefixAttachBurst, now), newSessions: newBucket(prefixNewSessionRate, prefixNewSessionBurst, now),
 	}
 	if !added.isLimited {
 		unlimited := newBucket(math.MaxInt64, math.MaxInt64, now)
-		added.volume, added.attaches, added.newSessions = unlimited, unlimited, unlimited
+		added.volume, added.attaches, added.newSessions = newVolume(unlimited), unlimited, unlimited
 	}
 	b.prefixes[key] = added
 	return added
@@ -57,7 +58,7 @@ func (b *Budget) sweepPrefixes(now time.Time) {
 	}
 	b.sweepTime = now
 	for key, entry := range b.prefixes {
-		if entry.flowCount == 0 && !entry.hasReplacement(now) && entry.volume.isFull(now) && entry.attaches.isFull(now) && entry.newSessions.isFull(now) {
+		if entry.flowCount == 0 && !entry.hasReplacement(now) && entry.volume.isFull(now) && entry.volume.overdraft.isFull(now) && entry.attaches.isFull(now) && entry.newSessions.isFull(now) {
 			delete(b.prefixes, key)
 		}
 	}
@@ -71,10 +72,7 @@ func (p *prefix) getDemand(now time.Time) (demand float64) {
 }
 
 func (p *prefix) repayFlows(tokens float64) {
-	p.volume.tokens -= divideFairly(tokens, p.claims, func(flow *Flow, share float64) {
-		flow.debt -= share
-		flow.bucket.tokens -= share
-	})
+	p.volume.tokens -= divideFairly(tokens, p.claims, (*Flow).repayShare)
 	clear(p.claims)
 	p.claims = p.claims[:0]
 }

@@ -45,7 +45,7 @@ func (s *Server) startBridgeLink(ctx context.Context, node cluster.Node) *bridge
 	link := &bridgeLink{server: s, node: node, carriers: map[*clientCarrier]struct{}{}}
 	link.forwarder = forward.New(forward.Options{
 		Loop: s.options.Loop, Dial: link.dialBridge, LinkCount: 1, TakesSessions: func() bool { return false }, CountDrop: s.metrics.drops.Inc,
-		GetRoundTrip: s.options.GetLinkRoundTrip,
+		GetRoundTrip: s.options.GetLinkRoundTrip, LinkLifetime: cluster.FrontLinkLifetime,
 	})
 	ctx, link.stop = context.WithCancel(ctx)
 	s.workers.Go(func() {

@@ -44,9 +44,11 @@ func (s *Server) updateBridges(ctx context.Context, nodes []cluster.Node) {
 	}
 }
 
-// observeBridges needs s.mutex. A bridge counts as silent only while another is heard, or if it is the
+// observeBridges counts one tick. A bridge counts as silent only while another is heard, or if it is the
 // only one. Otherwise the fault is probably the front's.
 func (s *Server) observeBridges() {
+	s.mutex.Lock()
+	defer s.unlockAndRespond()
 	hasFreshBridge := false
 	for _, link := range s.bridges {
 		hasInput := link.hasInput.Swap(false)

@@ -48,7 +48,7 @@ type clientCarrier struct {
 	source standby.SourceHash
 	flow   *budget.Flow
 	timer  timer
-	// link and channel are nil while the bridge is dialed, and input then keeps the client's datagrams.
+	// link and channel are nil while the bridge is dialed. input keeps the client's datagrams then, and while the budget is short.
 	link          *bridgeLink
 	channel       *forward.Channel
 	input, output standby.Queue
@@ -66,13 +66,38 @@ type clientCarrier struct {
 	outputTime, dueTime time.Time
 }
 
-func (c *clientCarrier) passToBridge(datagrams [][]byte, now time.Time) {
-	if c.channel == nil {
-		for _, datagram := range datagrams {
-			c.input.Push(datagram, standby.MaxRequestSize, now)
+// passToBridge passes the waiting datagrams and then added, as far as the budget allows. A few of the others
+// wait: dropping whole requests would leave the owner without the acknowledgements among an upload's packets.
+func (c *clientCarrier) passToBridge(added [][]byte, now time.Time) {
+	if c.ending != nil {
+		return
+	}
+	metrics, maxSize := c.server.metrics, standby.MaxRequestSize
+	tryCharge := func(datagram []byte) bool {
+		isCharged := c.channel != nil && c.flow.TryChargeInput(len(datagram))
+		if isCharged {
+			metrics.receivedBytes.Add(float64(len(datagram)))
 		}
-	} else if len(datagrams) > 0 {
-		_ = c.channel.WriteDatagrams(datagrams) // HandleClose reports the end of the link.
+		return isCharged
+	}
+	if c.channel != nil && c.flow.IsProven() {
+		maxSize = standby.MinQueueSize
+	}
+	passed := c.input.PopWhile(tryCharge)
+	for _, datagram := range added {
+		if c.input.GetSize() == 0 && tryCharge(datagram) {
+			passed = append(passed, datagram)
+		} else if !c.input.Push(datagram, maxSize, now) {
+			metrics.drops.Inc()
+		}
+	}
+	if len(passed) > 0 {
+		_ = c.channel.WriteDatagrams(passed) // HandleClose reports the end of the link.
+	}
+	if c.channel != nil && c.input.GetSize() > 0 {
+		c.server.blockedInput[c] = struct{}{}
+	} else {
+		delete(c.server.blockedInput, c)
 	}
 }
 
@@ -83,8 +108,7 @@ func (c *clientCarrier) setChannel(link *bridgeLink, channel *forward.Channel) {
 		return
 	}
 	c.link, c.channel, link.carriers[c] = link, channel, struct{}{}
-	datagrams, _ := c.input.Pop(standby.MaxQueueSize)
-	c.passToBridge(datagrams, time.Now())
+	c.passToBridge(nil, time.Now())
 	c.updateSilence()
 }
 
@@ -168,6 +192,15 @@ func (c *clientCarrier) popOutput(maxSize int) [][]byte {
 	return datagrams
 }
 
+// dropStaleOutput keeps a backlog from before a fall of the share from delaying the session's acknowledgements.
+func (c *clientCarrier) dropStaleOutput() {
+	if c.flow.IsProven() {
+		c.server.queuedSize -= c.output.GetSize()
+		c.server.metrics.drops.Add(float64(c.output.TrimStale(time.Now())))
+		c.server.queuedSize += c.output.GetSize()
+	}
+}
+
 // timer is an eventloop.Task or a time.Timer.
 type timer interface{ Reset(time.Duration) bool }
 
@@ -204,6 +237,7 @@ func (c *clientCarrier) end(cause ending) {
 			delete(s.carriers, c.id)
 		}
 		delete(s.blocked, c)
+		delete(s.blockedInput, c)
 		if c.channel != nil {
 			c.channel.Close(nil)
 			delete(c.link.carriers, c)

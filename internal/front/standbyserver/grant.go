@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -31,17 +32,23 @@ func (s *Server) requestGrant() {
 
 // refreshGrant keeps the last grant while no broker answers, so the standby outlasts their outage.
 func (s *Server) refreshGrant(ctx context.Context) {
+	defer s.savedGrant.saver.Flush()
 	var adoptionTime time.Time
 	for ctx.Err() == nil {
 		grant, err := s.fetchGrant(ctx)
 		s.isGrantRefused.Store(errors.Is(err, ErrGrantRefused))
-		if err != nil && !errors.Is(err, ErrGrantRefused) {
-			s.requestGrant()
-		}
 		current := s.grant.Load()
+		if err != nil && !errors.Is(err, ErrGrantRefused) {
+			if s.requestGrant(); current == nil && s.savedGrant.grant != nil {
+				s.adoptGrant(ctx, *s.savedGrant.grant)
+			}
+		}
 		if err == nil && (current == nil || grant.DirectoryVersion >= current.DirectoryVersion || time.Since(adoptionTime) > versionTimeout) {
 			adoptionTime = time.Now()
 			s.adoptGrant(ctx, grant)
+			if err := s.savedGrant.updateGrant(grant); err != nil {
+				s.options.Logger.Warn("the standby's grant is not saved yet; retrying", "error", err)
+			}
 		}
 		_ = backoff.Sleep(ctx, minGrantInterval) // The loop's condition sees the error.
 		select {
@@ -55,7 +62,7 @@ func (s *Server) refreshGrant(ctx context.Context) {
 func (s *Server) fetchGrant(ctx context.Context) (frontgrant.Grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, grantInterval)
 	defer cancel()
-	body, err := s.options.FetchGrant(ctx, frontgrant.MarshalRequest(s.publicKey))
+	body, err := s.options.FetchGrant(ctx, frontgrant.MarshalRequest(cluster.GetPublicKey(s.savedGrant.privateKey)))
 	if err != nil {
 		return frontgrant.Grant{}, err
 	}

@@ -33,6 +33,8 @@ const clientRoundTrip = 300 * time.Millisecond
 // testBridge echoes each datagram, and passes each channel to the test.
 type testBridge struct {
 	channels chan *forward.Channel
+	// newReceiver, if set, replaces the echo.
+	newReceiver func(*forward.Channel) forward.Receiver
 	// writeDelay precedes each write, and handshakeDuration each link.
 	writeDelay, handshakeDuration                  atomic.Int64
 	isFrozen, isKilled, lacksStandby, isOverloaded atomic.Bool
@@ -76,6 +78,9 @@ func (b *testBridge) acceptLink(ctx context.Context) (net.Conn, error) {
 			TakesSessions: func() bool { return !b.isOverloaded.Load() }, CountDrop: func() {}, StatusInterval: standby.HeartbeatInterval,
 			AcceptChannel: func(channel *forward.Channel, _ []byte) forward.Receiver {
 				b.channels <- channel
+				if b.newReceiver != nil {
+					return b.newReceiver(channel)
+				}
 				return echoReceiver{channel}
 			},
 		}).ServeLink(bridgeConn{bridgeEnd, b, ctx})
@@ -149,6 +154,8 @@ type testClient struct {
 	// proxy, if set, stands between the client's link and the front.
 	proxy        func(ctx context.Context, body []byte, pass postFunc) ([]byte, error)
 	requestCount atomic.Int64
+	// receiveDatagrams, if set, replaces the measurements.
+	receiveDatagrams func([][]byte)
 
 	mutex         sync.Mutex
 	directory     string
@@ -239,6 +246,10 @@ func newPacket(size int) [][]byte {
 
 func (c *testClient) readDatagrams() {
 	for datagrams, err := c.ReadDatagrams(); err == nil; datagrams, err = c.ReadDatagrams() {
+		if c.receiveDatagrams != nil {
+			c.receiveDatagrams(datagrams)
+			continue
+		}
 		c.mutex.Lock()
 		for _, datagram := range datagrams {
 			c.receivedBytes += len(datagram)

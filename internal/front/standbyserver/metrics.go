@@ -12,7 +12,7 @@ import (
 )
 
 // These refusals are the server's own, beside those of budget.Refusal.
-const refusalOverload, refusalNoBridge, refusalPrecaution = "overload", "no_bridge", "has_relay"
+const refusalOverload, refusalNoBridge, refusalPrecaution, refusalStarved = "overload", "no_bridge", "has_relay", "starved"
 
 // serverMetrics has only fixed label values.
 type serverMetrics struct {
@@ -76,7 +76,7 @@ func (s *Server) registerMetrics() {
 		drops:    factory.NewCounter(prometheus.CounterOpts{Name: "drops_total", Help: "Datagrams dropped beyond a carrier's share or queue."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total", Help: "Refused standby carriers, by limit."}, []string{"reason"}),
 	}
-	for _, reason := range []string{refusalOverload, refusalNoBridge, refusalPrecaution} {
+	for _, reason := range []string{refusalOverload, refusalNoBridge, refusalPrecaution, refusalStarved} {
 		s.metrics.refusals.WithLabelValues(reason)
 	}
 	for refusal := budget.RefusalVolume; refusal <= budget.RefusalPrefix; refusal++ {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"pathfrost.org/pathfrost/internal/front/budget"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 )
@@ -55,15 +53,17 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 		c.lastExpiryTime = expiryTime
 	}
 	size := c.server.getRequestOverhead() + bodySize + pingOverhead*int(request.PingCount)
-	isCharged := c.ending == nil && c.tryCharge(size, metrics.receivedBytes)
-	held := c.findOriginal(request.Number)
+	held, overhead := c.findOriginal(request.Number), size
 	if held == nil {
 		held = &heldRequest{number: request.Number, expiryTime: expiryTime}
-		if c.held = append(c.held, held); isCharged {
-			c.passToBridge(request.Datagrams, now)
-		} else {
-			metrics.drops.Add(float64(len(request.Datagrams)))
+		c.held = append(c.held, held)
+		for _, datagram := range request.Datagrams {
+			overhead -= len(datagram)
 		}
+		c.passToBridge(request.Datagrams, now)
+	}
+	if c.ending == nil && c.flow.TryChargeOverhead(overhead) {
+		metrics.receivedBytes.Add(float64(overhead))
 	}
 	if held.response != nil {
 		c.server.queueResponse(waiting, *held.response)
@@ -76,7 +76,7 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 	switch {
 	case request.IsClosing, c.ending != nil:
 		c.end(ending{status: standby.StatusClosed})
-	case request.HasRelay && !c.server.budget.KeepPrecaution(size, now):
+	case request.HasRelay && (c.flow.IsPrefixShort(now) || !c.server.budget.KeepPrecaution(size, now)):
 		c.end(c.server.refusePrecaution())
 	default:
 		c.sendResponses()
@@ -96,16 +96,16 @@ func (c *clientCarrier) findOriginal(number uint32) *heldRequest {
 	if index := slices.IndexFunc(c.held, isOriginal); index >= 0 {
 		return c.held[index]
 	}
-	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(c.answered[index].response.GetPayloadSize(), c.server.metrics.sentBytes) {
+	if index := slices.IndexFunc(c.answered, isOriginal); index >= 0 && c.tryCharge(c.answered[index].response.GetPayloadSize()) {
 		return c.answered[index]
 	}
 	return nil
 }
 
-func (c *clientCarrier) tryCharge(byteCount int, counter prometheus.Counter) bool {
+func (c *clientCarrier) tryCharge(byteCount int) bool {
 	isCharged := c.flow.TryCharge(byteCount)
 	if isCharged {
-		counter.Add(float64(byteCount))
+		c.server.metrics.sentBytes.Add(float64(byteCount))
 	}
 	return isCharged
 }
@@ -149,7 +149,7 @@ func (c *clientCarrier) addTailProbe(payloadSize int, now time.Time) {
 	if payloadSize < minTailProbeSize || now.Sub(c.tailProbeTime) < tailProbeInterval || !c.server.options.AcceptsPings {
 		return
 	}
-	c.tailProbeTime, c.held[0].copies[0].needsTailProbe = now, c.tryCharge(pingOverhead, c.server.metrics.sentBytes)
+	c.tailProbeTime, c.held[0].copies[0].needsTailProbe = now, c.tryCharge(pingOverhead)
 }
 
 // getResponseTime spaces small responses by more as fewer requests are held, so that one is left
@@ -170,6 +170,7 @@ func (c *clientCarrier) getResponseTime(allowance int) time.Time {
 		return responseTime
 	case allowance == 0:
 		c.server.blocked[c] = struct{}{}
+		c.dropStaleOutput()
 		return responseTime
 	}
 	dataTime := getLaterTime(c.outputTime.Add(coalescingDelay), c.spacer.GetSendTime(c.server.throttle.spacing))
@@ -211,7 +212,7 @@ func (c *clientCarrier) buildResponse(allowance int, now time.Time) standby.Resp
 		c.spacer.AddMessage(c.server.throttle.spacing, now)
 	}
 	if size := response.GetPayloadSize(); size > 0 {
-		c.tryCharge(size, c.server.metrics.sentBytes)
+		c.tryCharge(size)
 	}
 	return response
 }

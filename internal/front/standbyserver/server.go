@@ -5,7 +5,6 @@ package standbyserver
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/tls"
 	"errors"
@@ -50,7 +49,7 @@ type Options struct {
 	Config
 	// Loop, if set, serves the links to the bridges and the timers.
 	Loop *eventloop.Loop
-	// StateDirectory keeps the month's usage.
+	// StateDirectory keeps the month's usage and the last grant.
 	StateDirectory string
 	// FetchGrant returns a broker's reply to body.
 	FetchGrant func(ctx context.Context, body []byte) ([]byte, error)
@@ -75,8 +74,8 @@ type Options struct {
 type Server struct {
 	options Options
 	metrics serverMetrics
-	// The key exists only in this process.
-	publicKey      ed25519.PublicKey
+	// savedGrant belongs to refreshGrant.
+	savedGrant     *grantFile
 	certificate    tls.Certificate
 	seed           maphash.Seed
 	sourceKey      sourceKey
@@ -91,8 +90,8 @@ type Server struct {
 	bridges map[string]*bridgeLink
 	// carriers includes those that have just ended.
 	carriers map[standby.CarrierID]*clientCarrier
-	// blocked holds the carriers whose datagrams wait for the budget.
-	blocked               map[*clientCarrier]struct{}
+	// blocked holds the carriers whose output waits for the budget, and blockedInput those whose input does.
+	blocked, blockedInput map[*clientCarrier]struct{}
 	openCount, queuedSize int
 	// answered holds the requests that unlockAndRespond must answer.
 	answered []answeredRequest
@@ -104,18 +103,18 @@ type Server struct {
 
 // New needs a valid Config. The caller must call Run.
 func New(options Options) (*Server, error) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	savedGrant, err := loadGrantFile(options.StateDirectory)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
-		options: options, publicKey: publicKey, seed: maphash.MakeSeed(), sourceKey: sourceKey(cluster.NewKey()), needsGrant: make(chan struct{}, 1),
-		carriers: map[standby.CarrierID]*clientCarrier{}, blocked: map[*clientCarrier]struct{}{},
+		options: options, savedGrant: savedGrant, seed: maphash.MakeSeed(), sourceKey: sourceKey(cluster.NewKey()), needsGrant: make(chan struct{}, 1),
+		carriers: map[standby.CarrierID]*clientCarrier{}, blocked: map[*clientCarrier]struct{}{}, blockedInput: map[*clientCarrier]struct{}{},
 	}
-	if s.certificate, err = cluster.NewCertificate(privateKey); err != nil {
+	if s.certificate, err = cluster.NewCertificate(savedGrant.privateKey); err != nil {
 		return nil, err
 	}
-	s.budget = budget.New(options.getLimits(), s.loadUsage(), time.Now())
+	s.budget = budget.New(options.getLimits(), s.loadUsages(), time.Now())
 	s.registerMetrics()
 	return s, nil
 }
@@ -125,14 +124,20 @@ func (s *Server) Run(ctx context.Context) {
 	defer s.workers.Wait()
 	saveContext, stopSaving := context.WithCancel(context.Background())
 	defer stopSaving()
-	usage := s.getUsage()
-	s.workers.Go(func() { s.saveUsage(saveContext, usage) })
+	usages := s.listUsages()
+	s.workers.Go(func() { s.saveUsages(saveContext, usages) })
 	s.workers.Go(func() { s.refreshGrant(ctx) })
+	observeBridges := s.observeBridges
+	if s.options.Loop != nil {
+		// The loop reads the heartbeats, so a tick counts towards a bridge's silence only after its turn there.
+		observeBridges = s.options.Loop.NewTask(s.observeBridges).Schedule
+	}
 	for ticks := time.Tick(budget.TickInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
 			s.handleTick()
+			observeBridges()
 		}
 	}
 	s.mutex.Lock()
@@ -145,15 +150,28 @@ func (s *Server) handleTick() {
 	s.mutex.Lock()
 	defer s.unlockAndRespond()
 	s.throttle.observeTick(s.options.GetSchedulingDelay(), s.options.FreeRequestRate)
-	s.observeBridges()
-	s.budget.Advance(time.Now())
+	now := time.Now()
+	if s.budget.Advance(now) {
+		s.endStarvedCarriers(now)
+	}
 	if s.budget.GetStage() == budget.StageSpent && s.openCount > 0 {
 		s.endCarriers(newRefusal(budget.RefusalVolume.GetRetryDelay(false)))
+	}
+	for waiting := range s.blockedInput {
+		waiting.passToBridge(nil, now)
 	}
 	for waiting := range s.blocked {
 		if waiting.flow.GetAllowance() > 0 {
 			delete(s.blocked, waiting)
 			waiting.sendResponses()
+		}
+	}
+}
+
+func (s *Server) endStarvedCarriers(now time.Time) {
+	for _, open := range s.carriers {
+		if open.flow.IsStarved(now) {
+			open.end(s.refuseFlow(refusalStarved, budget.RefusalRate, false))
 		}
 	}
 }
@@ -200,10 +218,12 @@ func (s *Server) findOrOpenCarrier(request standby.RequestMessage, source netip.
 		return nil, ending{status: standby.StatusUnavailable}
 	case opening == nil, s.isStopped:
 		return nil, ending{status: standby.StatusUnknownCarrier}
-	case request.HasRelay && !s.budget.HasRoomForPrecaution(time.Now()):
+	}
+	key, now := s.getPrefixKey(source), time.Now()
+	if request.HasRelay && (!s.budget.HasRoomForPrecaution(now) || !s.budget.HasPrefixRoomForPrecaution(key, now)) {
 		return nil, s.refusePrecaution()
 	}
-	flow, refusal := s.admitFlow(opening, source)
+	flow, refusal := s.admitFlow(opening, key, now)
 	if flow == nil {
 		return nil, refusal
 	}
@@ -228,12 +248,15 @@ func (s *Server) refusePrecaution() ending {
 	return refusal
 }
 
-// admitFlow needs s.mutex.
-func (s *Server) admitFlow(opening *standby.Opening, source netip.Addr) (*budget.Flow, ending) {
-	key, now := budget.SharedPrefix, time.Now()
-	if netpolicy.IsPublic(source) {
-		key = budget.PrefixKey(maphash.Comparable(s.seed, netpolicy.GetPrefix(netpolicy.Normalize(source))) | 1)
+func (s *Server) getPrefixKey(source netip.Addr) budget.PrefixKey {
+	if !netpolicy.IsPublic(source) {
+		return budget.SharedPrefix
 	}
+	return budget.PrefixKey(maphash.Comparable(s.seed, netpolicy.GetPrefix(netpolicy.Normalize(source))) | 1)
+}
+
+// admitFlow needs s.mutex.
+func (s *Server) admitFlow(opening *standby.Opening, key budget.PrefixKey, now time.Time) (*budget.Flow, ending) {
 	isNewSession := opening.Owner == ""
 	if isNewSession && slices.ContainsFunc(opening.AvoidedBridges, s.isBridgeLost) {
 		s.budget.ClaimReplacement(key, now)

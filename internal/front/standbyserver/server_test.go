@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/front/budget"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/internal/transport/forward"
@@ -515,9 +516,11 @@ func TestStandbyOutlastsItsBrokers(t *testing.T) {
 
 func FuzzParseUsage(f *testing.F) {
 	f.Add([]byte("2027-01 5000\n"))
+	f.Add([]byte("2022-03 0\n2027-01 5000\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if usage, err := parseUsage(content); err == nil && (usage.ByteCount < 0 || string(formatUsage(usage)) != string(content)) {
-			t.Fatalf("%q was parsed as %+v", content, usage)
+		isNegative := func(usage budget.Usage) bool { return usage.ByteCount < 0 }
+		if usages, err := parseUsages(content); err == nil && (slices.ContainsFunc(usages, isNegative) || string(formatUsages(usages)) != string(content)) {
+			t.Fatalf("%q was parsed as %+v", content, usages)
 		}
 	})
 }

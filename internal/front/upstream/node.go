@@ -119,8 +119,8 @@ func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
 	var roundTrip time.Duration
 	for {
 		startTime := time.Now()
-		stopStallTimeout := startTimeout(stallTimeout+roundTrip, n.period.Load().end)
-		stopClientTimeout := startTimeout(clientTimeout+roundTrip, n.clientPeriod.Load().end)
+		stopStallTimeout := backoff.StartTimeout(stallTimeout+roundTrip, n.period.Load().end)
+		stopClientTimeout := backoff.StartTimeout(clientTimeout+roundTrip, n.clientPeriod.Load().end)
 		err := n.sendPing(ctx, conn)
 		if err != nil && !errors.Is(err, context.Canceled) {
 			// A server closes a connection that carries no request at its idle
@@ -154,8 +154,8 @@ func (n *node) pingUntilDown(ctx context.Context, conn *connection) {
 func (n *node) sendPing(ctx context.Context, conn *connection) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer startTimeout(silenceTimeout, cancel)()
-	defer startTimeout(downTimeout, func() {
+	defer backoff.StartTimeout(silenceTimeout, cancel)()
+	defer backoff.StartTimeout(downTimeout, func() {
 		if n.hasResponsivePeer() {
 			cancel()
 		}
@@ -169,7 +169,7 @@ func (n *node) sendPing(ctx context.Context, conn *connection) error {
 func (n *node) dialConnection(ctx context.Context) (*connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer startTimeout(silenceTimeout, cancel)()
+	defer backoff.StartTimeout(silenceTimeout, cancel)()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", n.address)
 	if err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func watchConnection(conn *connection) {
 			return
 		case <-time.After(connectionPingInterval):
 		}
-		stopTimeout := startTimeout(silenceTimeout, conn.close)
+		stopTimeout := backoff.StartTimeout(silenceTimeout, conn.close)
 		err = conn.ping(context.Background())
 		stopTimeout()
 	}
@@ -241,7 +241,7 @@ func (n *node) startDial() *sharedDial {
 		go func() {
 			defer close(dial.done)
 			defer cancel()
-			defer startTimeout(stallTimeout, func() { close(dial.overdue) })()
+			defer backoff.StartTimeout(stallTimeout, func() { close(dial.overdue) })()
 			dial.err = n.addConnection(ctx)
 		}()
 	}

@@ -15,6 +15,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/frontgrant"
 )
@@ -41,6 +42,7 @@ type tableFollower struct {
 	// filePath is empty without a state directory. A file with another configurationHash is ignored.
 	filePath          string
 	configurationHash []byte
+	saver             statefile.Saver
 	// rootKey is nil until enough nodes have named one. Until then witnesses has the key that each has named.
 	rootKey   *cluster.Key
 	witnesses map[string]cluster.Key
@@ -57,10 +59,12 @@ func (b *Balancer) FollowBrokerTable(ctx context.Context, region, stateDirectory
 	if stateDirectory != "" {
 		f.loadTable(filepath.Join(stateDirectory, tableFileName))
 	}
+	defer f.saver.Flush()
 	startTime := time.Now()
 	for delay := healthInterval; backoff.Sleep(ctx, delay-time.Since(startTime)) == nil; delay = min(2*delay, tableInterval) {
 		startTime = time.Now()
 		f.fetchTables(ctx)
+		f.saver.RetryFailed()
 	}
 }
 
@@ -131,8 +135,9 @@ func (f *tableFollower) adoptReply(sourceAddress string, reply []byte) {
 	if err := f.replaceMembers(table); err != nil {
 		f.logger.Error("the published broker table is invalid", "error", err)
 	} else if f.filePath != "" {
-		if err := atomicfile.WriteState(f.filePath, slices.Concat(f.configurationHash, reply)); err != nil {
-			f.logger.Warn("cannot save the broker table", "error", err)
+		content := slices.Concat(f.configurationHash, reply)
+		if err := f.saver.Save(func() error { return atomicfile.WriteState(f.filePath, content) }); err != nil {
+			f.logger.Warn("the broker table is not saved yet; retrying", "error", err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"context"
 	"net/netip"
 	"os"
@@ -206,4 +207,23 @@ func TestLargestReplyPassesTheStreamWindow(t *testing.T) {
 	if len(response.Body) != signaling.MaxReplySize {
 		t.Errorf("the reply has %d bytes, expected %d", len(response.Body), signaling.MaxReplySize)
 	}
+}
+
+func TestFailedSaveOfTheTableIsRepeated(t *testing.T) {
+	fulltier.Require(t)
+	balancer, nodes := startCluster(t, 4)
+	filePath, reply := filepath.Join(t.TempDir(), tableFileName), signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...)
+	require.NoError(t, os.MkdirAll(filepath.Join(filePath, "obstacle"), 0o700))
+	for _, node := range nodes {
+		node.tableReply.Store(reply)
+	}
+	followTable(t, balancer, "", filepath.Dir(filePath))
+	waitForMembers(t, balancer, nodes...)
+	count := nodes[0].tableRequestCount.Load()
+	require.WaitUntil(t, testTimeout, "the next request for the table", func() bool { return nodes[0].tableRequestCount.Load() > count })
+	require.NoError(t, os.RemoveAll(filePath))
+	require.WaitUntil(t, testTimeout, "the table is saved", func() bool {
+		content, _ := os.ReadFile(filePath)
+		return bytes.HasSuffix(content, *reply)
+	})
 }

@@ -97,8 +97,9 @@ func (l *link) getPingTimeout() time.Duration {
 }
 
 func (l *link) sendPing(ctx context.Context, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer backoff.StartTimeout(timeout, cancel)()
 	l.location.Store(new(l.locate()))
 	startTime := time.Now()
 	err := l.Ping(ctx)

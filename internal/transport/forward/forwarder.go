@@ -64,6 +64,8 @@ type Options struct {
 	IsLocal bool
 	// LinkCount is the number of links to each peer. 0 means LinksPerPeer.
 	LinkCount int
+	// LinkLifetime, if positive, is the age from which a dialed link keeps its channels and gets no new one.
+	LinkLifetime time.Duration
 	// StatusInterval is how often this end proves that it is alive. 0 means every second.
 	StatusInterval time.Duration
 	// GetRoundTrip returns that of a link. Nil selects the kernel's estimate.
@@ -188,7 +190,7 @@ func (f *Forwarder) getPeer(nodeName string) *peer {
 		target = &peer{}
 		f.peers[nodeName] = target
 	}
-	target.links = slices.DeleteFunc(target.links, func(l *link) bool { return l.hasEnded() || l.isPeerReplaced.Load() })
+	target.links = slices.DeleteFunc(target.links, func(l *link) bool { return l.hasEnded() || l.isPeerReplaced.Load() || l.isRetired() })
 	return target
 }
 
@@ -242,6 +244,9 @@ func (f *Forwarder) addLink(ctx context.Context, nodeName string, target *peer, 
 		return
 	}
 	target.cancelDials()
+	for _, other := range target.links {
+		other.recordReplacement()
+	}
 	target.links = append(target.links, added)
 	if len(target.links) > maxLinksPerPeer {
 		closeAbruptly(target.links[0].conn)

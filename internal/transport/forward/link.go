@@ -53,7 +53,10 @@ const (
 	// silenceTimeout ends a link. It outlasts TCP's backoff under congestion, when
 	// closing would end all of the link's paths.
 	silenceTimeout = 25 * time.Second
-	// On a slow link these count instead, in round trips of up to maxRoundTrip. TCP takes one to repair
+	// A stalled link ends once a new one to its peer has worked for replacementGrace and a round trip. Its
+	// connection is then the fault, since a paused peer would have resumed both.
+	replacementGrace = time.Second
+	// On a slow link these count instead of stallTimeout and silenceTimeout, in round trips of up to maxRoundTrip. TCP takes one to repair
 	// a loss, two if that was the last packet of its window, and three to four for a lost repetition.
 	stallRoundTrips, silenceRoundTrips = 4, 8
 	maxRoundTrip                       = 10 * time.Second
@@ -80,6 +83,9 @@ type link struct {
 	// isStalled is true from stallTimeout of silence until the next byte.
 	isStalled        atomic.Bool
 	silentCheckCount atomic.Int64
+	// replacementSilence is 0, or the present silence in nanoseconds at the time when a further link to the peer became ready.
+	replacementSilence atomic.Int64
+	startTime          time.Time
 
 	// These fields belong to the reader, which is a task of the event loop or a goroutine.
 	input     *bufio.Reader
@@ -97,7 +103,7 @@ type link struct {
 func newLink(conn net.Conn, options *Options, isAccepted bool) *link {
 	batch.LimitUnsentBytes(conn)
 	l := &link{
-		conn: conn, options: options, isAccepted: isAccepted,
+		conn: conn, options: options, isAccepted: isAccepted, startTime: time.Now(),
 		ready: make(chan struct{}), done: make(chan struct{}), channels: map[uint64]*Channel{},
 	}
 	l.input = bufio.NewReaderSize(silenceReader{l}, readBufferSize)
@@ -162,6 +168,21 @@ func (l *link) hasEnded() bool {
 	}
 }
 
+// isRetired reports whether the link has outlived Options.LinkLifetime, and so takes no more channels.
+func (l *link) isRetired() bool {
+	return l.options.LinkLifetime > 0 && time.Since(l.startTime) >= l.options.LinkLifetime
+}
+
+// checkLifetime closes a retired link after its last channel.
+func (l *link) checkLifetime() {
+	l.mutex.Lock()
+	isUnused := len(l.channels) == 0
+	l.mutex.Unlock()
+	if isUnused && l.isRetired() {
+		l.writer.fail(net.ErrClosed)
+	}
+}
+
 // superviseReader sends this node's status and checks the peer's silence, until the reader has ended.
 func (l *link) superviseReader(ended <-chan error) error {
 	interval := cmp.Or(l.options.StatusInterval, statusInterval)
@@ -178,6 +199,7 @@ func (l *link) superviseReader(ended <-chan error) error {
 		case <-silenceTimer.C:
 			silenceTimer.Reset(backoff.GetAlignedDelay(silenceCheckInterval))
 			l.checkSilence()
+			l.checkLifetime()
 		case err := <-ended:
 			return err
 		}

@@ -19,6 +19,7 @@ func (r silenceReader) Read(buffer []byte) (int, error) {
 	if size > 0 {
 		r.link.silentCheckCount.Store(0)
 		r.link.isStalled.Store(false)
+		r.link.replacementSilence.Store(0)
 	}
 	return size, err
 }
@@ -29,12 +30,19 @@ func (l *link) checkSilence() {
 	if silence < stallTimeout {
 		return
 	}
-	roundTrip := l.getRoundTrip()
+	roundTrip, replacementSilence := l.getRoundTrip(), time.Duration(l.replacementSilence.Load())
 	switch {
-	case silence >= max(silenceTimeout, silenceRoundTrips*roundTrip):
+	case silence >= max(silenceTimeout, silenceRoundTrips*roundTrip), replacementSilence > 0 && silence >= replacementSilence+replacementGrace+roundTrip:
 		l.writer.fail(os.ErrDeadlineExceeded)
 	case silence >= stallRoundTrips*roundTrip && !l.isStalled.Load():
 		l.markStalled()
+	}
+}
+
+// recordReplacement follows the first status on a further link to the same peer.
+func (l *link) recordReplacement() {
+	if l.isStalled.Load() {
+		l.replacementSilence.CompareAndSwap(0, l.silentCheckCount.Load()*int64(silenceCheckInterval))
 	}
 }
 

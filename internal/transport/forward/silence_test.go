@@ -64,3 +64,61 @@ func TestFirstLinkEndsTheOverlappingDials(t *testing.T) {
 		}
 	})
 }
+
+// mutedConn discards its input while isMuted is set, as a firewall does that has lost the connection's state.
+type mutedConn struct {
+	net.Conn
+	isMuted *atomic.Bool
+}
+
+func (c mutedConn) Read(buffer []byte) (int, error) {
+	for {
+		if size, err := c.Conn.Read(buffer); err != nil || !c.isMuted.Load() {
+			return size, err
+		}
+	}
+}
+
+func TestStalledLinkEndsOnlyIfItStaysSilentBesideItsReplacement(t *testing.T) {
+	for _, isLinkDead := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			pair := newPair(t)
+			dial, isMuted := pair.ingress.options.Dial, new(atomic.Bool)
+			pair.ingress.options.LinkCount = 1
+			pair.ingress.options.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+				conn, err := dial(ctx, name)
+				if pair.dialCount.Load() == 1 {
+					conn = mutedConn{conn, isMuted}
+				}
+				return conn, err
+			}
+			ingressEnd, ownerEnd := pair.openChannel(t)
+			require.NoError(t, ownerEnd.WriteDatagrams([][]byte{{1}}))
+			<-ingressEnd.datagrams
+			isMuted.Store(true)
+			time.Sleep(stallTimeout + time.Second)
+			pair.openChannel(t)
+			isMuted.Store(isLinkDead)
+			time.Sleep(replacementGrace + time.Second)
+			if isClosed := len(ingressEnd.closeReason) > 0; isClosed != isLinkDead {
+				t.Errorf("with isLinkDead %v, the end of the first link's channel is %v", isLinkDead, isClosed)
+			}
+		})
+	}
+}
+
+func TestRetiredLinkKeepsItsChannelsAndEndsAfterThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := newPair(t)
+		pair.ingress.options.LinkCount, pair.ingress.options.LinkLifetime = 1, time.Minute
+		early, _ := pair.openChannel(t)
+		time.Sleep(time.Minute + time.Second)
+		if late, _ := pair.openChannel(t); late.link == early.link || early.link.hasEnded() {
+			t.Fatal("the retired link has taken a channel, or has ended before its channel")
+		}
+		early.Close(nil)
+		if time.Sleep(time.Second); !early.link.hasEnded() {
+			t.Error("the retired link stays open without a channel")
+		}
+	})
+}

@@ -14,7 +14,9 @@ const (
 	// A queue whose oldest datagram has waited for maxQueueDelay takes no large ones beyond
 	// MinQueueSize. The session sees the loss and slows down.
 	maxQueueDelay = 400 * time.Millisecond
-	// MinQueueSize holds a flight of the path's handshake.
+	// TrimStale also removes those that it has, after maxTrimDelay.
+	maxTrimDelay = time.Second
+	// MinQueueSize holds a flight of the path's handshake, and a session's smallest window.
 	MinQueueSize = 4 * (carrier.MaxDatagramSize + carrier.BatchOverhead)
 	// A datagram of up to maxSmallSize, such as an acknowledgement, may exceed a limit by smallAllowance.
 	maxSmallSize, smallAllowance = 200, 2 << 10
@@ -49,19 +51,51 @@ func (q *Queue) Push(datagram []byte, maxSize int, now time.Time) bool {
 
 // Pop removes the oldest datagrams that fit in a batch of maxSize bytes, and at least one.
 func (q *Queue) Pop(maxSize int) (datagrams [][]byte, batchSize int) {
-	for _, entry := range q.entries {
-		size := batchSize + carrier.BatchOverhead + len(entry.datagram)
+	datagrams = q.PopWhile(func(datagram []byte) bool {
+		size := batchSize + carrier.BatchOverhead + len(datagram)
 		if size > maxSize && batchSize > 0 {
+			return false
+		}
+		batchSize = size
+		return true
+	})
+	return datagrams, batchSize
+}
+
+// PopWhile removes the oldest datagrams until isTaken returns false.
+func (q *Queue) PopWhile(isTaken func(datagram []byte) bool) (datagrams [][]byte) {
+	for _, entry := range q.entries {
+		if !isTaken(entry.datagram) {
 			break
 		}
-		datagrams, batchSize = append(datagrams, entry.datagram), size
+		datagrams, q.size = append(datagrams, entry.datagram), q.size-carrier.BatchOverhead-len(entry.datagram)
 	}
-	q.entries, q.size = slices.Delete(q.entries, 0, len(datagrams)), q.size-batchSize
+	q.entries = slices.Delete(q.entries, 0, len(datagrams))
 	if q.size == 0 {
 		q.entries = nil
 	}
-	return datagrams, batchSize
+	return datagrams
 }
 
 // GetSize returns the size of a batch with all datagrams.
 func (q *Queue) GetSize() int { return q.size }
+
+// TrimStale gives a stale queue the limit that Push has for one. It keeps the oldest large
+// datagrams, which the receiver needs first, and returns how many it has dropped.
+func (q *Queue) TrimStale(now time.Time) (droppedCount int) {
+	if q.size <= MinQueueSize || now.Sub(q.entries[0].pushTime) <= maxTrimDelay {
+		return 0
+	}
+	largeSize := 0
+	q.entries = slices.DeleteFunc(q.entries, func(entry queueEntry) bool {
+		if len(entry.datagram) <= maxSmallSize {
+			return false
+		}
+		size := carrier.BatchOverhead + len(entry.datagram)
+		if largeSize += size; largeSize > MinQueueSize {
+			q.size, droppedCount = q.size-size, droppedCount+1
+		}
+		return largeSize > MinQueueSize
+	})
+	return droppedCount
+}

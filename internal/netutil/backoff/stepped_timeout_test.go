@@ -1,4 +1,4 @@
-package upstream
+package backoff
 
 import (
 	"sync/atomic"
@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 )
+
+const stallTimeout = 400 * time.Millisecond
 
 // A PING and its reply need four passes through the run queue. The timeout must
 // outlast them however long a pass takes, and add nothing on an idle core.
@@ -24,8 +26,8 @@ func TestTimeoutExcludesSchedulingDelay(t *testing.T) {
 func TestOnlyATimeoutThatIsNotStoppedFires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var expiryCount atomic.Int64
-		defer startTimeout(stallTimeout, func() { expiryCount.Add(1) })()
-		time.AfterFunc(stallTimeout-time.Millisecond, startTimeout(stallTimeout, func() { expiryCount.Add(10) }))
+		defer StartTimeout(stallTimeout, func() { expiryCount.Add(1) })()
+		time.AfterFunc(stallTimeout-time.Millisecond, StartTimeout(stallTimeout, func() { expiryCount.Add(10) }))
 		time.Sleep(2 * stallTimeout)
 		if count := expiryCount.Load(); count != 1 {
 			t.Errorf("expiryCount is %d, expected 1", count)

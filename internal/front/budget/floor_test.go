@@ -1,0 +1,103 @@
+package budget
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/test/testutil/fulltier"
+)
+
+// busySession sends requests and takes responses at every tick, whatever its flow allows.
+type busySession struct {
+	*Flow
+	inputTime, outputTime time.Time
+}
+
+// runSessions fails if a flow that is not starved passes nothing in one direction for maxWait. It closes
+// the starved ones, and returns the others.
+func (s *simulation) runSessions(sessions []*busySession, duration, maxWait time.Duration) []*busySession {
+	s.t.Helper()
+	for range duration / TickInterval {
+		for _, current := range sessions {
+			current.TryChargeOverhead(550)
+			if current.TryChargeInput(datagramSize) {
+				current.inputTime = s.now
+			}
+			if size := current.GetAllowance(); size >= datagramSize && current.TryCharge(size) {
+				current.outputTime = s.now
+			}
+			if inputWait, outputWait := s.now.Sub(current.inputTime), s.now.Sub(current.outputTime); max(inputWait, outputWait) > maxWait {
+				s.t.Fatalf("%+v: a flow has passed no request for %v and no response for %v", s.limits, inputWait, outputWait)
+			}
+		}
+		if s.now = s.now.Add(TickInterval); s.Advance(s.now) {
+			sessions = slices.DeleteFunc(sessions, func(current *busySession) bool {
+				isStarved := current.IsStarved(s.now)
+				if isStarved {
+					current.Close()
+				}
+				return isStarved
+			})
+		}
+	}
+	return sessions
+}
+
+func (s *simulation) addSessions(count int, key PrefixKey, isEstablished bool) (added []*busySession) {
+	for _, current := range s.addSenders(count, key, 0, isEstablished) {
+		added = append(added, &busySession{current.Flow, s.now, s.now})
+	}
+	return added
+}
+
+func TestEveryFlowMovesInBothDirectionsUnlessItIsStarved(t *testing.T) {
+	fulltier.Require(t)
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		limits := Limits{Rate: 1e4 * float64(int(1)<<random.IntN(13)), FlowRate: 250e3, MonthlyBytes: 1e10, MaxFlows: 4000}
+		s := newSimulation(t, limits, random.Int64N(9e9))
+		var sessions []*busySession
+		for key := range PrefixKey(1 + random.IntN(8)) {
+			sessions = append(sessions, s.addSessions(1<<random.IntN(8), 1+key, random.IntN(3) > 0)...)
+		}
+		count := len(sessions)
+		if sessions = s.runSessions(sessions, time.Minute, 10*time.Second); len(sessions) < min(count, int(s.front.rate/floorRate)) {
+			t.Errorf("seed %d: %d of %d flows are left at %.0f B/s", seed, len(sessions), count, s.front.rate)
+		}
+	}
+}
+
+func TestUploadLeavesTheReserveHalfOfItsRateForResponses(t *testing.T) {
+	s := newSimulation(t, newLimits(), newLimits().MonthlyBytes/100*85)
+	download := s.addSenders(1, 1, 1e6, true)
+	for range time.Minute / TickInterval {
+		download[0].TryChargeInput(datagramSize)
+		s.run(TickInterval)
+	}
+	s.requireRate("responses beside an upload", download, time.Minute, reserveFlowRate/2)
+}
+
+func TestPrefixWithoutOverdraftKeepsWhatItsRefillCarries(t *testing.T) {
+	fulltier.Require(t)
+	const userCount, key = 400, PrefixKey(1)
+	s := newSimulation(t, Limits{Rate: 5e7, FlowRate: 250e3, MonthlyBytes: 1e11, MaxFlows: 50_000}, 0)
+	sessions := s.addSessions(userCount, key, true)
+	if sessions = s.runSessions(sessions, time.Minute, 10*time.Second); len(sessions) != userCount || s.prefixes[key].volume.tokens > maxQuantum {
+		t.Fatalf("%d flows and %.0f bytes of the day's part are left, expected all and none", len(sessions), s.prefixes[key].volume.tokens)
+	}
+	s.requireRefusal(key, true, RefusalPrefix)
+	s.addSessions(1, key, true)[0].Close()
+
+	s.prefixes[key].volume.overdraft.tokens = 1e6
+	sessions = s.runSessions(sessions, 20*time.Second, 10*time.Second)
+	if refillRate := s.prefixes[key].volume.rate * 4 / 3; float64(len(sessions))*floorRate > refillRate {
+		t.Errorf("%d flows stay on a refill of %.0f B/s", len(sessions), refillRate)
+	}
+	s.requireRefusal(key, false, RefusalPrefix)
+	if s.run(2 * time.Minute); s.flowCount != len(sessions) {
+		t.Errorf("%d slots are in use by %d open flows", s.flowCount, len(sessions))
+	}
+	s.requireRefusal(2, true, RefusalNone)
+}
