@@ -148,6 +148,24 @@ func New(conn net.Conn, options *Options, handler Handler) *Connection {
 func (c *Connection) Shutdown() {
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
+	c.startDraining()
+}
+
+// ShutdownIfIdle is Shutdown unless a request waits for its response. That would keep
+// the connection open, beside the one that its peer dials next.
+func (c *Connection) ShutdownIfIdle() {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	for _, stream := range c.streams {
+		if stream.isHandlerRunning {
+			return
+		}
+	}
+	c.startDraining()
+}
+
+// startDraining needs the mutex.
+func (c *Connection) startDraining() {
 	if c.phase == phaseOpen {
 		c.phase = phaseDraining
 		c.queueFrame(http2.FrameGoAway, 0, 0, encodeWords(c.lastStreamID, uint32(http2.ErrCodeNo)))

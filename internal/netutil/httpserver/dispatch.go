@@ -13,7 +13,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"pathfrost.org/pathfrost/internal/netutil/http2server"
-	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
 const (
@@ -45,17 +44,17 @@ type Request struct {
 	Body []byte
 
 	// fields is that of HTTP/2, and header that of HTTP/1.1.
-	fields  []hpack.HeaderField
-	header  http.Header
-	account *memorybudget.Account
+	fields []hpack.HeaderField
+	header http.Header
+	conn   *budgetConn
 }
 
 // NewRequest describes a request that a handler has received, and reads its body. The body can be read again.
 func NewRequest(request *http.Request) (*Request, error) {
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxBodySize+1))
 	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), request.Body))
-	account, _ := request.Context().Value(accountKey{}).(*memorybudget.Account)
-	return &Request{Path: request.URL.EscapedPath(), Host: request.Host, Peer: parseHop(request.RemoteAddr), Body: body, header: request.Header, account: account}, err
+	conn, _ := request.Context().Value(connKey{}).(*budgetConn)
+	return &Request{Path: request.URL.EscapedPath(), Host: request.Host, Peer: parseHop(request.RemoteAddr), Body: body, header: request.Header, conn: conn}, err
 }
 
 // ListValues returns the values of the header field name, whose case does not matter.
@@ -72,8 +71,16 @@ func (r *Request) ListValues(name string) (values []string) {
 }
 
 // ProtectConnection makes the request's connection, which is that of an authenticated
-// proxy, one of the last to be closed when memory is short.
-func (r *Request) ProtectConnection() { r.account.Protect() }
+// proxy, one of the last to be closed when memory or connections are short.
+func (r *Request) ProtectConnection() {
+	if r.conn.isProtected.Swap(true) {
+		return
+	}
+	r.conn.account.Protect()
+	if limited, isLimited := r.conn.Conn.(*limitedConn); isLimited {
+		limited.protect()
+	}
+}
 
 // Response is a whole response. The server keeps Body, and adds the date and the length.
 type Response struct {
@@ -81,7 +88,7 @@ type Response struct {
 	// Fields have names in lower case.
 	Fields []hpack.HeaderField
 	Body   []byte
-	// IsLast closes the connection once its other requests have ended.
+	// IsLast closes the connection, unless another of its requests is in progress.
 	IsLast bool
 	// IsBare leaves an HTTP/2 response only its status, which saves about 80 bytes. No cache may be on its way.
 	IsBare bool
@@ -142,7 +149,7 @@ func (p *http2Peer) dispatchRequest(received http2server.Request, stream *http2s
 	if dispatch == nil || received.GetField(":method") != http.MethodPost {
 		return nil, false
 	}
-	request := &Request{Host: getHost(received), Peer: p.address, Body: received.Body, fields: received.Fields, account: p.account}
+	request := &Request{Host: getHost(received), Peer: p.address, Body: received.Body, fields: received.Fields, conn: findBudgetConn(p.conn)}
 	request.Path, _, _ = strings.Cut(received.GetField(":path"), "?")
 	cost := int64(dispatchedCost + len(received.Body))
 	p.account.Add(cost)
@@ -156,7 +163,7 @@ func (p *http2Peer) dispatchRequest(received http2server.Request, stream *http2s
 			time.AfterFunc(tailProbeDelay, p.connection.SendPing)
 		}
 		if p.account.Add(-cost); response.IsLast {
-			p.connection.Shutdown()
+			p.connection.ShutdownIfIdle()
 		}
 	})
 	if !isTaken {

@@ -106,7 +106,7 @@ func (p *http2Peer) startRequest(received http2server.Request, stream *http2serv
 		cost += fieldCost + len(field.Name) + len(field.Value)
 	}
 	p.account.Add(int64(cost))
-	ctx, cancel := context.WithCancel(addAccountToContext(context.Background(), p.conn))
+	ctx, cancel := context.WithCancel(addConnToContext(context.Background(), p.conn))
 	writer := &responseWriter{peer: p, stream: stream, cost: cost, cancel: cancel}
 	if request := p.newRequest(ctx, received); request != nil {
 		writer.isHead = request.Method == http.MethodHead

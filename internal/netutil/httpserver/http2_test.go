@@ -208,7 +208,7 @@ func TestDispatcherBehavesAlikeOnBothProtocols(t *testing.T) {
 	}
 }
 
-func TestLastResponseLetsOtherHTTP2RequestsFinish(t *testing.T) {
+func TestLastResponseClosesOnlyAnHTTP2ConnectionWithoutOtherRequests(t *testing.T) {
 	held := make(chan func(Response), 1)
 	server := startServer(t, Options{PlainListen: "127.0.0.1:0", MaxConnections: 10, Dispatch: func(request *Request, respond func(Response)) (Canceler, bool) {
 		if request.Path == "/hold" {
@@ -228,10 +228,22 @@ func TestLastResponseLetsOtherHTTP2RequestsFinish(t *testing.T) {
 	go func() { results <- post("/hold") }()
 	respond := <-held
 	lastResult := post("/last")
+	// A further request would wait for a second connection after a GOAWAY.
+	furtherResult := make(chan string, 1)
+	go func() { furtherResult <- post("/last") }()
+	select {
+	case <-furtherResult:
+	case <-time.After(20 * time.Second):
+		t.Error("the connection takes no further request while one is held")
+	}
+	if openCount, _ := server.CountConnections(); openCount != 1 {
+		t.Errorf("the client has %d connections, expected 1", openCount)
+	}
 	respond(Response{Status: http.StatusOK})
 	if heldResult := <-results; !strings.HasPrefix(heldResult, "200") || !strings.HasPrefix(lastResult, "200") {
 		t.Errorf("got %s and %s, expected status 200 twice", heldResult, lastResult)
 	}
+	post("/last")
 	require.WaitUntil(t, time.Minute, "the connection is closed", func() bool {
 		openCount, _ := server.CountConnections()
 		return openCount == 0

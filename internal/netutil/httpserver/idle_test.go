@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -31,7 +30,7 @@ func TestConnectionsThatEndDuringARequestAreFreed(t *testing.T) {
 	const connectionCount = 100
 	var freedCount atomic.Int64
 	server := startServer(t, Options{PlainListen: "127.0.0.1:0", MemoryBudget: 1 << 30}, func(writer http.ResponseWriter, request *http.Request) {
-		runtime.AddCleanup(request.Context().Value(accountKey{}).(*memorybudget.Account), func(count *atomic.Int64) { count.Add(1) }, &freedCount)
+		runtime.AddCleanup(request.Context().Value(connKey{}).(*budgetConn).account, func(count *atomic.Int64) { count.Add(1) }, &freedCount)
 		echoAndHold(writer, request)
 	}, slog.New(slog.DiscardHandler))
 	for range connectionCount {

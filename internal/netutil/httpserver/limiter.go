@@ -20,10 +20,9 @@ const minEvictedIdleTime = 5 * time.Second
 
 // connectionLimiter counts the open connections of several listeners. It closes
 // a connection beyond maxCount, where netutil.LimitListener would leave it to
-// hang in the accept queue, so that the peer moves to another node at once. If a
-// prefix is large, a connection from elsewhere replaces one of its connections
-// instead, so that a few hosts cannot lock everyone out. Failing that, it replaces the one
-// that has been idle the longest.
+// hang in the accept queue, so that the peer moves to another node at once. But first it
+// replaces the connection that has been idle the longest, then one of another large prefix, so that
+// a few hosts cannot lock everyone out, and last an idle one of a proxy.
 type connectionLimiter struct {
 	maxCount int
 	// isShortOfMemory also makes large prefixes give way, before maxCount is reached.
@@ -32,11 +31,11 @@ type connectionLimiter struct {
 	// mutex guards the fields below, and the mutable fields of each connection.
 	mutex     sync.Mutex
 	openCount int
-	// byPrefix lists the *limitedConn values of each public prefix, oldest first.
+	// byPrefix lists the *limitedConn values of each public prefix that are not protected, oldest first.
 	byPrefix      map[netip.Prefix]*list.List
 	largePrefixes map[netip.Prefix]struct{}
-	// idle lists the *limitedConn values that have no request, in order of idleTime.
-	idle list.List
+	// idle and protectedIdle list the *limitedConn values that have no request, in order of idleTime.
+	idle, protectedIdle list.List
 }
 
 func newConnectionLimiter(maxCount int, isShortOfMemory func() bool) *connectionLimiter {
@@ -56,10 +55,8 @@ func (l *connectionLimiter) admit(conn net.Conn) net.Conn {
 	added := &limitedConn{Conn: conn, limiter: l, prefix: netpolicy.GetPrefix(address)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isFull := l.openCount >= l.maxCount; isFull || l.isShortOfMemory() {
-		if _, isLarge := l.largePrefixes[added.prefix]; isLarge || !l.evictFromLargePrefix() && isFull && !l.evictIdle() {
-			return nil
-		}
+	if !l.makeRoom(added.prefix) {
+		return nil
 	}
 	l.openCount++
 	if netpolicy.IsPublic(address) {
@@ -72,6 +69,16 @@ func (l *connectionLimiter) admit(conn net.Conn) net.Conn {
 	return added
 }
 
+// makeRoom reports whether a connection from prefix may be added. It needs mutex.
+func (l *connectionLimiter) makeRoom(prefix netip.Prefix) bool {
+	isFull := l.openCount >= l.maxCount
+	if !isFull && !l.isShortOfMemory() || l.evictIdle(&l.idle) {
+		return true
+	}
+	_, isLarge := l.largePrefixes[prefix]
+	return !isLarge && (l.evictFromLargePrefix() || !isFull || l.evictIdle(&l.protectedIdle))
+}
+
 func (l *connectionLimiter) evictFromLargePrefix() (hasEvicted bool) {
 	for prefix := range l.largePrefixes {
 		newest := l.byPrefix[prefix].Back().Value.(*limitedConn)
@@ -81,11 +88,11 @@ func (l *connectionLimiter) evictFromLargePrefix() (hasEvicted bool) {
 	return false
 }
 
-func (l *connectionLimiter) evictIdle() (hasEvicted bool) {
-	if l.idle.Len() == 0 {
+func (l *connectionLimiter) evictIdle(candidates *list.List) (hasEvicted bool) {
+	if candidates.Len() == 0 {
 		return false
 	}
-	oldest := l.idle.Front().Value.(*limitedConn)
+	oldest := candidates.Front().Value.(*limitedConn)
 	if time.Since(oldest.idleTime) < minEvictedIdleTime {
 		return false
 	}
@@ -114,12 +121,16 @@ func (l *connectionLimiter) markIdle(conn net.Conn, isIdle bool) {
 
 // setIdle needs mutex.
 func (l *connectionLimiter) setIdle(conn *limitedConn, isIdle bool) {
+	candidates := &l.idle
+	if conn.isProtected {
+		candidates = &l.protectedIdle
+	}
 	if conn.idleElement != nil {
-		l.idle.Remove(conn.idleElement)
+		candidates.Remove(conn.idleElement)
 		conn.idleElement = nil
 	}
 	if isIdle && !conn.isReleased {
-		conn.idleElement, conn.idleTime = l.idle.PushBack(conn), time.Now()
+		conn.idleElement, conn.idleTime = candidates.PushBack(conn), time.Now()
 	}
 }
 
@@ -131,9 +142,15 @@ func (l *connectionLimiter) release(conn *limitedConn) {
 	conn.isReleased = true
 	l.openCount--
 	l.setIdle(conn, false)
+	l.removeFromPrefix(conn)
+}
+
+// removeFromPrefix is idempotent, and needs mutex.
+func (l *connectionLimiter) removeFromPrefix(conn *limitedConn) {
 	if conn.element != nil {
 		l.byPrefix[conn.prefix].Remove(conn.element)
 		l.updatePrefix(conn.prefix)
+		conn.element = nil
 	}
 }
 
@@ -169,12 +186,21 @@ type limitedConn struct {
 	net.Conn
 	limiter *connectionLimiter
 	prefix  netip.Prefix
-	// element is nil for a source that is not public.
-	element    *list.Element
-	isReleased bool
+	// element is nil for a source that is not public, and for a protected connection.
+	element                 *list.Element
+	isReleased, isProtected bool
 	// idleElement is nil unless the connection has had no request since idleTime.
 	idleElement *list.Element
 	idleTime    time.Time
+}
+
+// protect is called during a request.
+func (c *limitedConn) protect() {
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	c.limiter.setIdle(c, false)
+	c.limiter.removeFromPrefix(c)
+	c.isProtected = true
 }
 
 func (c *limitedConn) Close() error {

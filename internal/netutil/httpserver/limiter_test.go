@@ -1,8 +1,12 @@
 package httpserver
 
 import (
+	"fmt"
 	"net"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // fakeConn has no descriptor.
@@ -58,4 +62,32 @@ func TestOnePublicPrefixCannotHoldEveryConnection(t *testing.T) {
 			t.Errorf("source %s: %d entries remain after Close", source, count)
 		}
 	}
+}
+
+func TestFullServerEvictsIdleVisitorsThenLargePrefixesThenIdleProxies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newConnectionLimiter(64, func() bool { return false })
+		addConns := func(count int, source string, isProtected, isIdle bool) (added []*fakeConn) {
+			for range count {
+				added = append(added, &fakeConn{source: source})
+				limited := limiter.admit(added[len(added)-1]).(*limitedConn)
+				if isProtected {
+					limited.protect()
+				}
+				limiter.setIdle(limited, isIdle)
+			}
+			return added
+		}
+		idleProxies, busyProxies := addConns(10, "198.18.1.1", true, true), addConns(48, "198.18.1.1", true, false)
+		crowd, visitors := addConns(4, "198.18.2.1", false, false), addConns(2, "198.18.3.1", false, true)
+		time.Sleep(minEvictedIdleTime)
+		for index, expected := range slices.Concat(visitors, []*fakeConn{crowd[3], crowd[2]}, idleProxies) {
+			if addConns(1, fmt.Sprintf("198.19.%d.1", index), false, false); !expected.isClosed {
+				t.Fatalf("connection %d has not replaced the expected one of %s", index, expected.source)
+			}
+		}
+		if limiter.admit(&fakeConn{source: "198.18.4.1"}) != nil || slices.ContainsFunc(busyProxies, func(conn *fakeConn) bool { return conn.isClosed }) {
+			t.Error("a busy connection was replaced")
+		}
+	})
 }

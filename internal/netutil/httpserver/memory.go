@@ -53,7 +53,8 @@ func (l budgetListener) Accept() (net.Conn, error) {
 // write. The charges never fall, because buffers that have grown do not shrink.
 type budgetConn struct {
 	net.Conn
-	account *memorybudget.Account
+	account     *memorybudget.Account
+	isProtected atomic.Bool
 	// inputCost includes connectionCost. Only Read uses it.
 	inputCost                      int64
 	unansweredSize, maxWrittenSize atomic.Int64
@@ -139,11 +140,11 @@ func findLayer[T any](conn net.Conn) (_ T, found bool) {
 	}
 }
 
-// accountKey is the context key for the account of a request's connection.
-type accountKey struct{}
+// connKey is the context key for the budgetConn of a request.
+type connKey struct{}
 
-func addAccountToContext(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, accountKey{}, findAccount(conn))
+func addConnToContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, findBudgetConn(conn))
 }
 
 // releaseAtHijack returns an http.Server.ConnState that also calls next, unless it is nil.

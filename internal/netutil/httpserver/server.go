@@ -172,7 +172,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 	if options.IsBehindCDN {
 		server.HTTP.IdleTimeout = cdnIdleTimeout
 	}
-	server.HTTP.ConnContext = addAccountToContext
+	server.HTTP.ConnContext = addConnToContext
 	disableHTTP2(server.HTTP)
 	if options.Listen != "" {
 		if err := server.configureTLS(options, logger); err != nil {
