@@ -74,6 +74,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Browsers that send nothing around the proxy](browser-leaks.md) | Current |
 | [Chromium's time zone on Windows](chromium-time-zone.md) | Current |
 | [What the two pages say when the service fails](page-states.md) | Current |
+| [Direct routes use the exit's code](shared-egress.md) | Current |
 
 ## `nat`
 
@@ -137,6 +138,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The tail of a site loss at full size](site-loss-tail.md) | Current |
 | [Offer homes and failover](offer-homes.md) | Replaced by [offer-failover](offer-failover.md) |
 | [An answered offer survives by construction](offer-failover.md) | Replaced by [offers-without-coordinators](offers-without-coordinators.md) |
+| [What one prefix can learn, hold and flood](prefix-bounds.md) | Current |
 
 ## `relay`, `web`
 
@@ -164,6 +166,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Where the time goes when a bridge is lost](bridge-loss-burst.md) | Current |
 | [What the exit knows about names and replies](exit-answers.md) | Current |
 | [The exit's cache, addresses and canaries](exit-cache-and-canaries.md) | Current |
+| [A bridge that is short of CPU slows its streams, and keeps its paths](bridge-shedding.md) | Current |
 
 ## `cluster`, `operator`
 
