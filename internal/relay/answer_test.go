@@ -169,3 +169,24 @@ func TestRelayThatBecomesIPv6OnlyMeasuresAgain(t *testing.T) {
 		t.Errorf("error is %v with %d retests, expected errNoCommonFamily and 1", err, len(r.retest))
 	}
 }
+
+func TestClientCannotAimChecksAtTheLANOfARouter(t *testing.T) {
+	r, recorder, _ := newGuessingRelay(t, directory.Switches{})
+	recorder.local = carriertest.NewDescriptor(netip.MustParseAddrPort("198.18.0.1:4000"), netip.MustParseAddrPort("[2001:db8:20::10]:4000"))
+	r.config.ListInterfacePrefixes = func() (prefixes []netip.Prefix) {
+		for _, text := range []string{"198.18.0.1/20", "2001:db8:20::10/64", "198.19.0.1/29", "2001:db8:77:100::1/64"} {
+			prefixes = append(prefixes, netip.MustParsePrefix(text))
+		}
+		return prefixes
+	}
+	for remote, isChecked := range map[string]bool{
+		"[2001:db8:77:100::5]:5000": false, "[2001:db8:77:1ff::5]:5000": false, "198.19.0.5:5000": false,
+		"[2001:db8:78::5]:5000": true, "198.19.0.9:5000": true, "198.18.0.2:5000": true,
+	} {
+		_, _, err := r.answerOffer(t.Context(), carriertest.NewDescriptor(netip.MustParseAddrPort(remote)))
+		require.NoError(t, err)
+		if candidates := recorder.checkedOffer.Candidates; (len(candidates) == 1) != isChecked {
+			t.Errorf("%s: the checked candidates are %v, expected isChecked %t", remote, candidates, isChecked)
+		}
+	}
+}

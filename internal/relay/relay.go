@@ -32,6 +32,9 @@ type Config struct {
 	Usage Usage
 	// AllowPrivateCandidates permits ICE packets to loopback and private ranges.
 	AllowPrivateCandidates bool
+	// ListInterfacePrefixes, if set, returns each address of the host with the length of its subnet.
+	// A router's candidates do not show its LAN, to which no client may direct checks.
+	ListInterfacePrefixes func() []netip.Prefix
 	// NATClass, unless Unknown, replaces the prober's measurement until a match fails
 	// to connect.
 	NATClass nat.Class

@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -95,4 +97,18 @@ func (p *platform) getRoots() (_ *x509.CertPool, err error) {
 		p.rootsFrom = current
 	}
 	return p.roots, nil
+}
+
+// listInterfacePrefixes returns all of IPv6 after an error, since any prefix may then be the host's.
+func listInterfacePrefixes() (prefixes []netip.Prefix) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return []netip.Prefix{netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+	}
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	return prefixes
 }

@@ -2,6 +2,7 @@ package native
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +41,10 @@ func TestMeasurementFindsALongRoundTripAfterAFailure(t *testing.T) {
 			require.NoError(t, answer.Close())
 		}
 	})
+}
+
+func TestInterfacePrefixesIncludeOtherInterfacesThanTheDefaultRoute(t *testing.T) {
+	if prefixes := listInterfacePrefixes(); !slices.Contains(prefixes, netip.MustParsePrefix("127.0.0.1/8")) {
+		t.Errorf("the prefixes are %v, expected 127.0.0.1/8 among them", prefixes)
+	}
 }

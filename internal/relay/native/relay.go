@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -96,11 +97,15 @@ func New(settings Config, options Options) (*Relay, error) {
 	}
 	r.discoverer = discovery.New(discoveryConfig)
 	host := &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}}
+	var listPrefixes func() []netip.Prefix
+	if options.Network == nil {
+		listPrefixes = listInterfacePrefixes
+	}
 	r.Relay, err = relay.New(relay.Config{
 		Store: store, Transport: options.Transport,
 		Platform: host,
 		Site:     settings.Site, Limits: settings.GetLimits(), Usage: r.usageFile.load(),
-		AllowPrivateCandidates: settings.AllowPrivateCandidates, NATClass: settings.NATClass,
+		AllowPrivateCandidates: settings.AllowPrivateCandidates, NATClass: settings.NATClass, ListInterfacePrefixes: listPrefixes,
 		OnEvent:    options.Logger.Debug,
 		OnDemotion: r.repairForwarding,
 		OnChange: func() {
