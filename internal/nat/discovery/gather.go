@@ -95,6 +95,9 @@ type localAddresses struct {
 	ipv4, ipv6 netip.Addr
 }
 
+// FindLocalIPv4 returns the source address of the IPv4 default route, or the zero Addr. It sends no packet.
+func (d *Discoverer) FindLocalIPv4() netip.Addr { return d.findLocalAddresses().ipv4 }
+
 // findLocalAddresses looks up the routes to two documentation addresses.
 func (d *Discoverer) findLocalAddresses() localAddresses {
 	return localAddresses{

@@ -83,14 +83,17 @@ type Config struct {
 // Maintainer holds the mapping of one UDP port, and of one TCP port.
 type Maintainer struct {
 	config Config
-	// listMappers is replaced by tests, which must not reach the host's gateway.
+	// listMappers and findLocalAddress are replaced by tests, which must not reach the host's gateway.
 	listMappers                     func(local netip.Addr) ([]mapper, error)
+	findLocalAddress                func() netip.Addr
 	networkChanged, repairRequested chan struct{}
 
 	// Only Run uses the fields below. mapper is nil without a mapping.
 	socket          *stunsocket.Socket
 	mapper          mapper
 	lease, tcpLease lease
+	// localAddress is the one for which a router was last asked.
+	localAddress netip.Addr
 	// deleteMapping removes the last granted mappings, which the router may hold until
 	// expiryTime even if a renewal has failed.
 	deleteMapping func(ctx context.Context)
@@ -99,7 +102,10 @@ type Maintainer struct {
 
 // New returns a Maintainer that sends nothing until Run.
 func New(config Config) *Maintainer {
-	return &Maintainer{config: config, listMappers: listGatewayMappers, networkChanged: make(chan struct{}, 1), repairRequested: make(chan struct{}, 1)}
+	return &Maintainer{
+		config: config, listMappers: listGatewayMappers, findLocalAddress: config.Discovery.FindLocalIPv4,
+		networkChanged: make(chan struct{}, 1), repairRequested: make(chan struct{}, 1),
+	}
 }
 
 // HandleNetworkChange renews the mapping, or asks the new router, at once.
@@ -156,16 +162,28 @@ func (p *Maintainer) Run(ctx context.Context) {
 		}
 	}
 	p.config.Discovery.SetForwardedPort(nil)
+	p.deleteUnexpiredMapping(ctx)
+}
+
+// deleteUnexpiredMapping takes at most DeleteTimeout, and continues after the end of ctx.
+func (p *Maintainer) deleteUnexpiredMapping(ctx context.Context) {
 	if time.Now().Before(p.expiryTime) {
 		deleteContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), DeleteTimeout)
 		defer cancel()
 		p.deleteMapping(deleteContext)
+		p.expiryTime = time.Time{}
 	}
 }
 
 // updateMapping renews the mapping, or else looks for a router that grants one.
 func (p *Maintainer) updateMapping(ctx context.Context) error {
 	port := p.socket.GetAddress().Port()
+	if current := p.findLocalAddress(); current.IsValid() && current != p.localAddress {
+		// The router would forward the ports to the next device that gets the old address.
+		p.deleteUnexpiredMapping(ctx)
+		p.localAddress = current
+		p.setMapping(nil, lease{}, lease{})
+	}
 	if p.mapper != nil && p.requestMapping(ctx, p.mapper, p.lease.externalPort) {
 		return nil
 	}

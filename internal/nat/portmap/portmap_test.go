@@ -2,12 +2,20 @@ package portmap
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/huin/goupnp"
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/discovery"
@@ -128,4 +136,44 @@ func TestMappingIsDeletedPromptlyAfterAFailedRenewal(t *testing.T) {
 			t.Errorf("%d deletions took %v, expected 1 in at most %v", router.deleteCount.Load(), delay, DeleteTimeout)
 		}
 	})
+}
+
+func TestNewLocalAddressReplacesTheMapping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		internet, routers := nattest.New(t, 100*time.Millisecond), [2]fakeRouter{}
+		maintainer := routers[0].newMaintainer(discovery.New(discovery.Config{Network: internet.AddHost(nat.PortRestricted), GetServers: internet.AddProbe(false).ListSTUNServers}))
+		var addressIndex atomic.Int32
+		maintainer.findLocalAddress = func() netip.Addr { return netip.AddrFrom4([4]byte{192, 168, 0, 2 + byte(addressIndex.Load())}) }
+		maintainer.listMappers = func(netip.Addr) ([]mapper, error) { return []mapper{&routers[addressIndex.Load()]}, nil }
+		internet.Start()
+		go maintainer.Run(t.Context())
+		for index := range routers {
+			routers[index].isEnabled.Store(true)
+		}
+		time.Sleep(time.Second)
+		addressIndex.Store(1)
+		maintainer.HandleNetworkChange()
+		time.Sleep(time.Second)
+		if counts := [3]int32{routers[0].addCount.Load(), routers[0].deleteCount.Load(), routers[1].addCount.Load()}; counts != [3]int32{1, 1, 1} {
+			t.Errorf("the requests and deletions for the old address, and the requests for the new one, are %v; expected one each", counts)
+		}
+	})
+}
+
+func TestUPnPConflictSelectsAnotherPort(t *testing.T) {
+	router := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		result := "<Response/>"
+		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), "<NewExternalPort>5000<") {
+			writer.WriteHeader(http.StatusInternalServerError)
+			result = "<s:Fault><detail><UPnPError><errorCode>718</errorCode></UPnPError></detail></s:Fault>"
+		}
+		fmt.Fprintf(writer, `<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>%s</s:Body></s:Envelope>`, result)
+	}))
+	defer router.Close()
+	location, err := url.Parse(router.URL)
+	require.NoError(t, err)
+	client := &upnp{service: &goupnp.Service{ControlURL: goupnp.URLField{URL: *location}}}
+	if granted, err := client.addMapping(t.Context(), 5000, lease{externalPort: 5000, lifetime: time.Minute}); err != nil || granted.externalPort < minDynamicPort {
+		t.Errorf("the lease is %+v with error %v, expected a dynamic port", granted, err)
+	}
 }

@@ -2,6 +2,9 @@ package portmap
 
 import (
 	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
 	"net/netip"
 	"net/url"
 	"strconv"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/huin/goupnp"
 	"github.com/huin/goupnp/httpu"
+	"github.com/huin/goupnp/soap"
 	"github.com/huin/goupnp/ssdp"
 	"github.com/jackpal/gateway"
 	natpmp "github.com/jackpal/go-nat-pmp"
@@ -22,6 +26,9 @@ const (
 	searchCount       = 3
 	// actionTimeout allows for a router that reloads its firewall before it responds.
 	actionTimeout = 3 * time.Second
+	// errorCodeConflict is ConflictInMappingEntry.
+	errorCodeConflict = 718
+	minDynamicPort    = 49152
 	// mappingDescription is what the volunteer sees in the router's table.
 	mappingDescription = "Pathfrost relay"
 )
@@ -69,19 +76,28 @@ func (u *upnp) addMapping(ctx context.Context, port uint16, requested lease) (le
 	if u.service == nil {
 		services = u.findServices(ctx)
 	}
-	arguments := &struct {
-		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
-	}{
-		"", strconv.Itoa(int(requested.externalPort)), requested.getTransport(), strconv.Itoa(int(port)), u.local.String(), "1", mappingDescription,
-		strconv.Itoa(int(requested.lifetime.Seconds())),
-	}
 	for _, service := range services {
-		if performAction(ctx, service, "AddPortMapping", arguments) == nil {
+		err := u.requestPort(ctx, service, port, requested)
+		// A router may keep the port for another device, or for this host's previous address.
+		if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == errorCodeConflict {
+			requested.externalPort = minDynamicPort + rand.N[uint16](math.MaxUint16-minDynamicPort)
+			err = u.requestPort(ctx, service, port, requested)
+		}
+		if err == nil {
 			u.service = service
 			return requested, nil
 		}
 	}
 	return lease{}, errNoMapping
+}
+
+func (u *upnp) requestPort(ctx context.Context, service *goupnp.Service, port uint16, requested lease) error {
+	return performAction(ctx, service, "AddPortMapping", &struct {
+		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort, NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
+	}{
+		"", strconv.Itoa(int(requested.externalPort)), requested.getTransport(), strconv.Itoa(int(port)), u.local.String(), "1", mappingDescription,
+		strconv.Itoa(int(requested.lifetime.Seconds())),
+	})
 }
 
 func (u *upnp) deleteMapping(ctx context.Context, _ uint16, granted lease) error {
