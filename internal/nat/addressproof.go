@@ -87,9 +87,10 @@ func (p *AddressProof) GetIssueTime() time.Time {
 
 // Verify checks that one of probes signed p, and the issue time against now. The proof
 // does not name its probe, since a name would be a constant for a censor to match.
+// now may be another probe's time, and so twice MaxClockSkew behind.
 func (p *AddressProof) Verify(probes []directory.Endpoint, now time.Time) error {
 	for _, probe := range probes {
-		err := verifyStatement(probe.PublicKey, p.getSignedMessage(), p.Seal[8:], now.Sub(p.GetIssueTime()), AddressProofLifetime)
+		err := verifyStatement(probe.PublicKey, p.getSignedMessage(), p.Seal[8:], now.Sub(p.GetIssueTime()), AddressProofLifetime, 2*MaxClockSkew)
 		if !errors.Is(err, ErrProofSignature) {
 			return err
 		}

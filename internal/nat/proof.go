@@ -17,8 +17,8 @@ const (
 	// MaxProofSize bounds an encoded Proof.
 	MaxProofSize = 1 + 1 + 8 + 1 + 16 + 1 + maxProbeNameLength + ed25519.SignatureSize
 
-	// maxClockSkew is how far a prober's clock may be ahead of a verifier's.
-	maxClockSkew       = 5 * time.Minute
+	// MaxClockSkew is how far a prober's clock may be from a broker's.
+	MaxClockSkew       = 5 * time.Minute
 	maxProbeNameLength = 64
 	protocolVersion    = 1
 	// flagAcceptsTCP is the high bit of the class.
@@ -57,11 +57,11 @@ func (p *Proof) Sign(key ed25519.PrivateKey) {
 // Verify checks the signature against the key of the probe named p.ProbeName,
 // and the issue time against now.
 func (p *Proof) Verify(key ed25519.PublicKey, now time.Time) error {
-	return verifyStatement(key, p.appendFields([]byte(proofContext)), p.Signature[:], now.Sub(p.IssuedAt), ProofLifetime)
+	return verifyStatement(key, p.appendFields([]byte(proofContext)), p.Signature[:], now.Sub(p.IssuedAt), ProofLifetime, MaxClockSkew)
 }
 
-func verifyStatement(key ed25519.PublicKey, message, signature []byte, age, lifetime time.Duration) error {
-	if age > lifetime || age < -maxClockSkew {
+func verifyStatement(key ed25519.PublicKey, message, signature []byte, age, lifetime, maxLead time.Duration) error {
+	if age > lifetime || age < -maxLead {
 		return ErrProofExpired
 	}
 	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, message, signature) {

@@ -13,6 +13,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/clock"
 )
 
 // firstClassTimeout is how long the first poll waits for the NAT class. After it
@@ -155,7 +156,7 @@ func (r *Relay) newRequester(onResult func(), onUDPLost func(offer nat.Descripto
 		OnProof: func(proof *nat.Proof) {
 			r.mutex.Lock()
 			hasMoved := r.provenAddress.IsValid() && r.provenAddress != proof.Address
-			r.provenAddress, r.guesses.clockOffset = proof.Address, time.Until(proof.IssuedAt)
+			r.provenAddress, r.guesses.probeTime, r.guesses.measurementTime = proof.Address, proof.IssuedAt, clock.Now()
 			hasTCPChanged := r.acceptsTCP != proof.AcceptsTCP
 			r.acceptsTCP = proof.AcceptsTCP
 			r.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
+	"pathfrost.org/pathfrost/internal/netutil/clock"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -37,8 +38,19 @@ type guessState struct {
 	isPacing bool
 	// usageByAddress has the addresses with guesses in the last hour, so at most maxGuessesPerHour. It is never saved.
 	usageByAddress map[netip.Addr]*GuessUsage
-	// clockOffset is a probe's time less the relay's, whose clock may be wrong.
-	clockOffset time.Duration
+	// probeTime is a probe's time at measurementTime, or zero. The relay's clock may be wrong.
+	probeTime       time.Time
+	measurementTime clock.Timestamp
+}
+
+// getVerificationTime returns the time against which address proofs are checked.
+func (s *guessState) getVerificationTime() time.Time {
+	now, probeNow := time.Now(), s.probeTime.Add(s.measurementTime.GetAge())
+	// A slightly fast probe would make the proofs of a slightly slow one expire early.
+	if lag := probeNow.Sub(now); s.probeTime.IsZero() || (lag > 0 && lag <= nat.MaxClockSkew) {
+		return now
+	}
+	return probeNow
 }
 
 func newGuessState() guessState {
@@ -125,7 +137,7 @@ func (r *Relay) verifyAddress(guesses nat.Guesses) (netip.Addr, error) {
 		return netip.Addr{}, errGuessAddress
 	}
 	r.mutex.Lock()
-	now := time.Now().Add(r.guesses.clockOffset)
+	now := r.guesses.getVerificationTime()
 	r.mutex.Unlock()
 	return proof.Address, proof.Verify(r.config.Store.Current().Probes, now)
 }

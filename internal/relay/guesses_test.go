@@ -11,6 +11,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/clock"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -104,6 +105,35 @@ func TestSuspendedRelaySendsAtMost16OverdueGuesses(t *testing.T) {
 		require.NoError(t, err)
 		if maxCount := slices.Max(slices.Collect(maps.Values(answer.countsByTime))); maxCount != 16 {
 			t.Errorf("%d guesses at once, expected 16", maxCount)
+		}
+	})
+}
+
+func TestAddressProofsAreCheckedDespiteWrongClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The offsets are from the relay's present clock.
+		for _, test := range []struct {
+			wallStep, probeOffset, issueOffset time.Duration
+			isAccepted                         bool
+		}{
+			{-15 * time.Minute, 0, 0, true},
+			{-15 * time.Minute, 0, -11 * time.Minute, false},
+			{0, -4 * time.Minute, 4 * time.Minute, true},
+			{0, 4 * time.Minute, -9 * time.Minute, true},
+			{0, 4 * time.Minute, -11 * time.Minute, false},
+			{0, time.Hour, time.Hour, true},
+			{0, time.Hour, 0, false},
+			{0, -time.Hour, -time.Hour, true},
+			{0, 0, 11 * time.Minute, false},
+		} {
+			r, _, probeKey := newGuessingRelay(t, directory.Switches{})
+			r.guesses.probeTime, r.guesses.measurementTime = time.Now().Add(test.probeOffset), clock.Now()
+			time.Sleep(20 * time.Minute)
+			r.guesses.measurementTime.Wall = r.guesses.measurementTime.Wall.Add(-test.wallStep)
+			offer := newGuessOffer("198.18.0.9", nat.MaxGuessCount, probeKey, time.Now().Add(test.issueOffset))
+			if _, err := r.verifyAddress(offer.Guesses); (err == nil) != test.isAccepted {
+				t.Errorf("%+v: the error is %v", test, err)
+			}
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/nat"
+	"pathfrost.org/pathfrost/internal/netutil/clock"
 )
 
 const (
@@ -161,7 +162,7 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	r.mutex.Unlock()
 
 	sealed, replyKey := SealPoll(state.keyID, state.key, credential, request.AppendTo(make([]byte, 0, 2*relayPaddingUnit)))
-	sentAt := time.Now()
+	sentAt := clock.Now()
 	reply, err := r.exchangeReply(ctx, sealed, replyKey)
 	if err != nil {
 		return PollResult{}, err
@@ -170,12 +171,9 @@ func (r *Relay) sendOnce(ctx context.Context, poll Poll) (PollResult, error) {
 	state.credential = bytes.Clone(reply.Credential)
 	r.mutex.Unlock()
 
-	// The monotonic clock stops while some hosts sleep, and the wall clock can
-	// step. The larger interval errs toward dropping one poll's offers.
-	now := time.Now()
 	result := PollResult{
 		Cancelled: reply.Cancelled, Class: reply.Class, LacksBridges: reply.LacksBridges,
-		Age: max(now.Sub(sentAt), now.Round(0).Sub(sentAt.Round(0))),
+		Age: sentAt.GetAge(),
 	}
 	acceptedCount := min(len(reply.Offers), poll.FreeSlots)
 	if result.Age > MaxPollAge {

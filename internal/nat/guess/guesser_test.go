@@ -177,3 +177,19 @@ func TestRepeatedOfferCountsOnceAgainstTheBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestProofExpiresAlthoughTheClockIsSetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.prepareAttempt()
+		f.guesser.StepWallClock(-time.Hour)
+		time.Sleep(nat.AddressProofLifetime + time.Minute)
+		attempt, _ := f.prepareAttempt()
+		if attempt == nil {
+			t.Fatal("no attempt after the proof's lifetime")
+		}
+		proof, err := nat.ParseAddressProof(attempt.Guesses.AddressProof)
+		require.NoError(t, err)
+		require.NoError(t, proof.Verify(f.directory.Probes, time.Now()))
+	})
+}
