@@ -66,6 +66,8 @@ type Association struct {
 	forwarder               gapForwarder
 	reassembler             *reassembler // nil until the first fragment
 	lastReceiveTime         time.Time
+	// unansweredTime is that of the first datagram since lastReceiveTime, or zero.
+	unansweredTime time.Time
 
 	handshake          *handshake // nil unless one is in progress
 	handshakeStartTime time.Time
@@ -104,6 +106,9 @@ func (a *Association) WriteDatagrams(now time.Time, datagrams [][]byte) {
 	if a.handshake != nil && a.handshake.cookie != nil && a.getQueueDelay() == 0 {
 		// If the last COOKIE ECHO was lost, the browser would discard this packet.
 		a.writer.addChunk(chunkCookieEcho, 0, a.handshake.cookie, nil)
+	}
+	if len(datagrams) > 0 {
+		a.unansweredTime = getEarlier(a.unansweredTime, now)
 	}
 	a.acknowledger.writeSACKs(now, &a.writer)
 	a.forwarder.writeForwardTSN(now, a.nextTSN-1, &a.writer)
@@ -162,7 +167,10 @@ func (a *Association) HandlePacket(now time.Time, packet []byte) error {
 	if len(packet) < commonHeaderSize {
 		return fmt.Errorf("%w: SCTP packet has %d bytes, expected at least %d", carrier.ErrProtocol, len(packet), commonHeaderSize)
 	}
-	a.lastReceiveTime = now
+	if hider, isHiding := a.acknowledger.(*lossHider); isHiding && !a.unansweredTime.IsZero() {
+		hider.handleResponseDelay(now.Sub(a.unansweredTime))
+	}
+	a.lastReceiveTime, a.unansweredTime = now, time.Time{}
 	tag := binary.BigEndian.Uint32(packet[tagOffset:])
 	for chunks := cryptobyte.String(packet[commonHeaderSize:]); !chunks.Empty(); {
 		header, body, isValid := readElement(&chunks)

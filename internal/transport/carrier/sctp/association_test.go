@@ -388,3 +388,25 @@ func FuzzHandlePacket(f *testing.F) {
 		}
 	})
 }
+
+func TestFreezeOfBrowserCausesRestart(t *testing.T) {
+	for _, test := range []struct {
+		silence                time.Duration
+		isSending, isThrottled bool
+		expectedCount          int
+	}{{40 * time.Second, true, false, 1}, {2 * time.Second, true, false, 0}, {40 * time.Second, false, false, 0}, {40 * time.Second, true, true, 0}} {
+		f := newFixture(t, dcSCTPCookiePrefix, false)
+		f.acknowledger.(*lossHider).isThrottled = func() bool { return test.isThrottled }
+		f.receiveDatagrams(0)
+		for range test.silence / time.Second {
+			if test.isSending {
+				f.WriteDatagrams(f.now, [][]byte{{1}})
+			}
+			f.advanceTime(time.Second)
+		}
+		_ = f.receiveChunk(chunkSACK, 0, encodeWords(uint32(f.nextTSN-1), 0, 0))
+		if count := len(f.takeBodies(chunkInit)); count != test.expectedCount {
+			t.Errorf("%+v: %d INIT chunks", test, count)
+		}
+	}
+}

@@ -31,6 +31,9 @@ const (
 	openingInterval = 350 * time.Millisecond
 	maxOpeningSACKs = 5
 
+	// A browser that answers a datagram freezeDelay later than a round trip may have been frozen.
+	freezeDelay = 3 * time.Second
+
 	// A run of optimistic SACKs has at least two full packets of them, and at most ten.
 	minRunLength, maxRunLength = 92, 460
 	minRunInterval             = 25 * time.Millisecond
@@ -147,6 +150,14 @@ func (h *lossHider) skipTo(now time.Time, cumulative tsn) {
 	h.needsRestart = h.needsRestart || h.burstLength >= tailPacketCount || h.getRoundTrip() < initialTimeout-burstSACKDelay*2
 	h.addData(now, cumulative, 0, h.burstLength >= tailPacketCount)
 	h.hasTimedOut, h.deadline = true, now
+}
+
+// handleResponseDelay requests a restart after a freeze of the browser. A SACK that waited in its socket
+// has made dcSCTP's timeout as long as the freeze, so the next lost window would stop it for that long.
+func (h *lossHider) handleResponseDelay(delay time.Duration) {
+	if delay >= freezeDelay && delay-h.getRoundTrip() >= freezeDelay && (h.isThrottled == nil || !h.isThrottled()) {
+		h.needsRestart = true
+	}
 }
 
 func (h *lossHider) getDeadline() time.Time { return getEarlier(h.deadline, h.lead.deadline) }
