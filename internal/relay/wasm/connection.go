@@ -166,6 +166,34 @@ func (c *connection) getSelectedAddress() netip.AddrPort {
 	return candidate.Address
 }
 
+// readSelectedAddress is getSelectedAddress for Firefox, which shows the pair only in its statistics. It blocks.
+func (c *connection) readSelectedAddress() netip.AddrPort {
+	report, err := awaitCall(c.lifetime, c.value, "getStats")
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	for _, pair := range listCandidatePairs(report) {
+		if pair.Get("selected").Truthy() {
+			remote := report.Call("get", pair.Get("remoteCandidateId"))
+			if address, err := netip.ParseAddr(getNestedProperty(remote, "address").String()); err == nil {
+				return netip.AddrPortFrom(address, uint16(remote.Get("port").Int()))
+			}
+		}
+	}
+	return netip.AddrPort{}
+}
+
+// listCandidatePairs takes an RTCStatsReport.
+func listCandidatePairs(report js.Value) (pairs []js.Value) {
+	entries := js.Global().Get("Array").Call("from", report.Call("values"))
+	for index := range entries.Length() {
+		if entry := entries.Index(index); entry.Get("type").String() == "candidate-pair" {
+			pairs = append(pairs, entry)
+		}
+	}
+	return pairs
+}
+
 // getNestedProperty returns undefined if any object along names is missing.
 func getNestedProperty(value js.Value, names ...string) js.Value {
 	for _, name := range names {

@@ -46,11 +46,9 @@ func (p *peer) limitOverhead() {
 
 // sumWireBytes adds up both directions of the candidate pairs in an RTCStatsReport.
 func sumWireBytes(report js.Value) (byteCount int64) {
-	entries := js.Global().Get("Array").Call("from", report.Call("values"))
-	for index := range entries.Length() {
-		entry := entries.Index(index)
+	for _, pair := range listCandidatePairs(report) {
 		for _, name := range []string{"bytesSent", "bytesReceived"} {
-			if value := entry.Get(name); value.Truthy() && entry.Get("type").String() == "candidate-pair" {
+			if value := pair.Get(name); value.Truthy() {
 				byteCount += int64(value.Float())
 			}
 		}

@@ -58,6 +58,9 @@ func (p *peer) prepareBackup() {
 	if backoff.Sleep(p.hop.closed, backupDelay) != nil {
 		return
 	}
+	if address := p.connection.readSelectedAddress(); address.IsValid() {
+		p.clientAddress = address
+	}
 	// Without a backup the carrier ends with the first connection.
 	if backup, err := p.platform.openConnection(p.hop.closed, p.offer, forBackup, p.handleStateChange); err == nil {
 		context.AfterFunc(p.hop.closed, backup.close)
