@@ -146,7 +146,11 @@ export class Runner {
       connections: core.connections,
       resetConnections: () => this.#resetter.resetConnections(),
       savedDirectory: readText("directory"),
-      saveDirectory: (encoded) => writeText("directory", encoded),
+      saveDirectory: (encoded) => {
+        writeText("directory", encoded);
+        // The directory leaves the extension's frame with a status.
+        queueMicrotask(() => this.#publishStatus());
+      },
       // The microtask runs once the core has returned, so the core is never re-entered.
       onChange: () => queueMicrotask(() => this.#publishStatus()),
       onEvent: isDebug ? logEvent : undefined,
