@@ -34,6 +34,8 @@ const (
 	summaryInterval = time.Hour
 	// shutdownMargin is the part of relay.DrainTimeout that is reserved for closing connections and saving state.
 	shutdownMargin = 250 * time.Millisecond
+	// exitMargin is the part of shutdownMargin in which Run no longer waits for the disk.
+	exitMargin = 50 * time.Millisecond
 )
 
 // Options replaces parts of the environment, so that thousands of relays can run
@@ -135,7 +137,8 @@ func (r *Relay) closeListener() {
 	}
 }
 
-// Run relays until ctx ends, then drains as relay.Relay.Run does.
+// Run relays until ctx ends, then drains as relay.Relay.Run does. It abandons the writes that are
+// pending at the end of relay.DrainTimeout.
 func (r *Relay) Run(ctx context.Context) {
 	background, stopBackground := context.WithCancel(context.WithoutCancel(ctx))
 	var group sync.WaitGroup
@@ -158,15 +161,24 @@ func (r *Relay) Run(ctx context.Context) {
 		// The removal of the mapping has to fit into DrainTimeout too.
 		closeDelay -= portmap.DeleteTimeout
 	}
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(closeDelay, r.Close) })()
+	cleanup, endCleanup := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(closeDelay, r.Close)
+		time.AfterFunc(relay.DrainTimeout-exitMargin, endCleanup)
+	})()
 	r.Relay.Run(ctx)
 	stopBackground()
-	group.Wait()
 	r.closeListener()
-	r.discoverer.FlushState()
-	if r.ownTransport != nil {
-		_ = r.ownTransport.Close() // Nothing is in flight.
-	}
+	go func() {
+		defer endCleanup()
+		group.Wait()
+		r.usageFile.saver.Flush()
+		r.discoverer.FlushState()
+		if r.ownTransport != nil {
+			_ = r.ownTransport.Close() // Nothing is in flight.
+		}
+	}()
+	<-cleanup.Done()
 }
 
 // reportStatus logs changes and saves the usage until ctx ends.

@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 	"pathfrost.org/pathfrost/internal/relay"
 )
 
 // usageFile keeps a relay.Usage across restarts. The zero value keeps nothing.
 type usageFile struct {
 	path  string
+	saver statefile.Saver
+	// After load, only the writes of saver use saved.
 	saved relay.Usage
 }
 
@@ -30,7 +33,12 @@ func (f *usageFile) load() relay.Usage {
 	return f.saved
 }
 
+// save blocks for up to a second.
 func (f *usageFile) save(usage relay.Usage) error {
+	return f.saver.Save(func() error { return f.write(usage) })
+}
+
+func (f *usageFile) write(usage relay.Usage) error {
 	if f.path == "" || usage == f.saved || (usage.Bytes == 0 && usage.Guesses == f.saved.Guesses) {
 		return nil
 	}
