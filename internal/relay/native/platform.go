@@ -26,6 +26,7 @@ var errProbeRequest = errors.New("the HTTPS request failed")
 type platform struct {
 	store     *directory.Store
 	rtcConfig rtc.Config
+	families  familySelector
 
 	// mutex guards the cache of the root pool, which is costly to build.
 	mutex     sync.Mutex
@@ -54,8 +55,10 @@ func (p *platform) DialBridge(ctx context.Context, bridge directory.Endpoint) (r
 	if err != nil {
 		return nil, err
 	}
-	conn, err := ws.Dial(ctx, bridge.URL, roots)
+	dial, recordFailure := p.families.startAttempt(ctx)
+	conn, err := ws.DialWith(ctx, bridge.URL, roots, dial)
 	if err != nil {
+		recordFailure()
 		return nil, err
 	}
 	return conn, nil
@@ -71,9 +74,11 @@ func (p *platform) PostToProbe(ctx context.Context, probe directory.Endpoint, pa
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	dial, recordFailure := p.families.startAttempt(ctx)
+	transport := &http.Transport{DialContext: dial, TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
+		recordFailure()
 		return nil, errProbeRequest
 	}
 	defer func() { _ = response.Body.Close() }()

@@ -99,6 +99,7 @@ func New(settings Config, options Options) (*Relay, error) {
 	}
 	r.discoverer = discovery.New(discoveryConfig)
 	host := &platform{store: store, rtcConfig: rtc.Config{Discovery: r.discoverer, AllowPrivate: settings.AllowPrivateCandidates}}
+	host.families.dial = new(net.Dialer).DialContext
 	var listPrefixes func() []netip.Prefix
 	if options.Network == nil {
 		listPrefixes = listInterfacePrefixes
