@@ -58,6 +58,8 @@ type Requester struct {
 	OnProof func(*Proof)
 	// OnError, if not nil, receives each failure of Run.
 	OnError func(error)
+	// WaitUntilAllowed, if not nil, precedes each measurement of Run. It returns false if ctx has ended.
+	WaitUntilAllowed func(ctx context.Context) bool
 }
 
 // Run measures until ctx ends, on the schedule of RepeatMeasurement. Signal
@@ -65,6 +67,9 @@ type Requester struct {
 func (r Requester) Run(ctx context.Context, retest <-chan struct{}) {
 	probeCount := maxProbesPerAttempt
 	RepeatMeasurement(ctx, retest, func() error {
+		if r.WaitUntilAllowed != nil && !r.WaitUntilAllowed(ctx) {
+			return ctx.Err()
+		}
 		proof, err := r.requestFromProbes(ctx, probeCount)
 		// A retry draws another probe anyway.
 		probeCount = 1

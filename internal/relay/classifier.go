@@ -81,7 +81,25 @@ func (r *Relay) runRequester(ctx context.Context, onResult func()) {
 		lastProof.Store(proof)
 		onProof(proof)
 	}
+	requester.WaitUntilAllowed = r.waitUntilWithinLimits
 	requester.Run(ctx, r.retest)
+}
+
+// waitUntilWithinLimits defers a measurement while the volunteer's limits pause the relay. It returns false if ctx has ended.
+func (r *Relay) waitUntilWithinLimits(ctx context.Context) bool {
+	for {
+		r.mutex.Lock()
+		isPaused := r.findPauseReason().isExceededLimit()
+		r.mutex.Unlock()
+		if !isPaused {
+			return true
+		}
+		select {
+		case <-r.pollStepStarted:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // watchDirectory requests a retest if a new directory lacks the probe of lastProof, which brokers

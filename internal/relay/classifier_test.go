@@ -8,6 +8,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
 func TestFirstPollIsNotReplacedAfterAMeasurementOverALongRoundTrip(t *testing.T) {
@@ -123,4 +124,22 @@ func TestFailingClientsCauseABoundedNumberOfRetests(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPausedRelayMeasuresOnlyWhenItResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, hour := startFixture(t, Config{}), time.Now().Hour()
+		require.NoError(t, f.relay.SetLimits(Limits{Capacity: 1, Hours: Hours{(hour + 5) % hoursPerDay, (hour + 6) % hoursPerDay}}))
+		f.relay.HandleNetworkChange()
+		f.advanceTime(3 * time.Hour)
+		if f.probeOfferCount != 1 {
+			t.Errorf("%d measurements in the pause, expected 0", f.probeOfferCount-1)
+		}
+		pausedCount := f.probeOfferCount
+		require.NoError(t, f.relay.SetLimits(Limits{Capacity: 1}))
+		f.advanceTime(time.Second)
+		if f.probeOfferCount != pausedCount+1 {
+			t.Errorf("%d measurements after the pause, expected 1", f.probeOfferCount-pausedCount)
+		}
+	})
 }

@@ -36,6 +36,10 @@ func (h pollHost) PrepareStep(interrupt context.CancelFunc) PollStep {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.enforceLimits() // The hours can end while no data flows.
+	select {
+	case h.pollStepStarted <- struct{}{}:
+	default:
+	}
 	// A lowered capacity is advertised once the matches beyond it have drained.
 	step := PollStep{IsWaiting: h.brokerState == StateWaiting, Poll: signaling.Poll{FreeSlots: h.countAdvertisedSlots(), Capacity: max(h.limits.Capacity, len(h.matches))}}
 	step.Poll.AcceptsPaced = h.acceptsPaced()

@@ -68,10 +68,12 @@ type Relay struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	// matchGroup has one goroutine per slot in use.
-	matchGroup                     sync.WaitGroup
-	guesses                        guessState
-	isIPv6Only                     atomic.Bool // of the latest answer with a candidate
-	retest                         chan struct{}
+	matchGroup sync.WaitGroup
+	guesses    guessState
+	isIPv6Only atomic.Bool // of the latest answer with a candidate
+	retest     chan struct{}
+	// pollStepStarted wakes a measurement that waits for the end of a pause.
+	pollStepStarted                chan struct{}
 	addressRetests, failureRetests *rate.Limiter
 	emptyAnswerRetests             *rate.Limiter
 	// signalSetupFailure closes setupFailed, at the first match that does not connect.
@@ -130,6 +132,7 @@ func New(config Config) (*Relay, error) {
 		bandwidth:          newBandwidthLimiter(config.Limits.BitsPerSecond),
 		guesses:            newGuessState(),
 		retest:             make(chan struct{}, 1),
+		pollStepStarted:    make(chan struct{}, 1),
 		failureRetests:     rate.NewLimiter(rate.Every(nat.RetestInterval), 1),
 		addressRetests:     rate.NewLimiter(rate.Every(addressRetestInterval), 1),
 		emptyAnswerRetests: rate.NewLimiter(rate.Every(emptyAnswerRetestInterval), 1),
