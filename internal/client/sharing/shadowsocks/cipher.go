@@ -38,15 +38,17 @@ func FormatAccessKey(password string, server netip.AddrPort) string {
 
 // keyring derives the ciphers of one password, for TCP or for UDP.
 type keyring struct {
-	key       []byte
-	usedSalts *lru.Cache[salt, struct{}]
+	key []byte
+	// ownSalts are those of responses, which must not evict the clients'.
+	usedSalts, ownSalts *lru.Cache[salt, struct{}]
 }
 
 func newKeyring(password string) *keyring {
 	first := md5.Sum([]byte(password))
 	second := md5.Sum(append(first[:], password...))
 	usedSalts, _ := lru.New[salt, struct{}](maxSalts) // It fails only for a size below 1.
-	return &keyring{append(first[:], second[:]...), usedSalts}
+	ownSalts, _ := lru.New[salt, struct{}](maxSalts)
+	return &keyring{append(first[:], second[:]...), usedSalts, ownSalts}
 }
 
 func (k *keyring) deriveCipher(value salt) *countingCipher {
@@ -57,13 +59,16 @@ func (k *keyring) deriveCipher(value salt) *countingCipher {
 
 // claimSalt reports whether value is new. The caller must have authenticated it, so that a prober cannot evict others.
 func (k *keyring) claimSalt(value salt) bool {
+	if k.ownSalts.Contains(value) {
+		return false
+	}
 	wasUsed, _ := k.usedSalts.ContainsOrAdd(value, struct{}{})
 	return !wasUsed
 }
 
 func (k *keyring) createSalt() (value salt) {
 	rand.Read(value[:])
-	k.claimSalt(value)
+	k.ownSalts.Add(value, struct{}{})
 	return value
 }
 
