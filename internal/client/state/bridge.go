@@ -8,8 +8,8 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/statefile"
 )
 
-// bridgeLifetime is how long new sessions prefer one bridge. Sites tie logins to its address, and
-// an end lets the load move to bridges that were added since.
+// bridgeLifetime is how long after its last use new sessions prefer one bridge. Sites tie logins to
+// its address, and an end lets the load move to bridges that were added since.
 const bridgeLifetime = 24 * time.Hour
 
 // BridgeRecorder remembers the bridge of the last session, across restarts. It is safe for concurrent use.
@@ -45,14 +45,15 @@ func (r *BridgeRecorder) GetBridge() string {
 
 // RecordBridge takes the bridge that new connections use. It blocks for up to a second.
 func (r *BridgeRecorder) RecordBridge(name string) {
-	if r.GetBridge() == name {
-		return
-	}
-	r.mutex.Lock()
 	// The wall clock also runs while the device sleeps. Whole hours do not show when the user connected.
-	r.name, r.expiryTime = name, time.Now().Add(bridgeLifetime).Truncate(time.Hour)
+	expiryTime := time.Now().Add(bridgeLifetime).Truncate(time.Hour)
+	r.mutex.Lock()
+	isChanged := name != r.name || !expiryTime.Equal(r.expiryTime)
+	r.name, r.expiryTime = name, expiryTime
 	r.mutex.Unlock()
-	_ = r.saver.Save(r.write) // Without the file a restart may change the bridge.
+	if isChanged {
+		_ = r.saver.Save(r.write) // Without the file a restart may change the bridge.
+	}
 }
 
 func (r *BridgeRecorder) write() error {

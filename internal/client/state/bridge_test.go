@@ -17,7 +17,7 @@ func TestBridgeIsPreferredForADayAcrossRestarts(t *testing.T) {
 		for index, step := range []struct {
 			delay              time.Duration
 			expected, recorded string
-		}{{0, "", "a"}, {12 * time.Hour, "a", "a"}, {11 * time.Hour, "a", "a"}, {time.Hour, "", "a"}, {time.Hour, "a", "b"}, {23 * time.Hour, "b", "b"}} {
+		}{{0, "", "a"}, {12 * time.Hour, "a", "a"}, {11 * time.Hour, "a", "a"}, {23 * time.Hour, "a", "a"}, {24 * time.Hour, "", "a"}, {time.Hour, "a", "b"}, {23 * time.Hour, "b", "b"}} {
 			time.Sleep(step.delay)
 			recorder := NewBridgeRecorder(stateDirectory, nil)
 			if actual := recorder.GetBridge(); actual != step.expected {

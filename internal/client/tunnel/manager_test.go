@@ -331,3 +331,14 @@ func TestSecondStandbyReplacesTheFirstOnceItDelivers(t *testing.T) {
 		}
 	})
 }
+
+func TestLongSessionRenewsThePreferenceForItsOwner(t *testing.T) {
+	runWithNetwork(t, false, func(n *testNetwork) {
+		n.runChat(n.openStream("bridge-1", 2*time.Second), 10*time.Second)
+		n.recorder.RecordBridge("bridge-2")
+		time.Sleep(ownerRecordInterval + time.Minute)
+		if name := n.recorder.GetBridge(); name != "bridge-1" {
+			t.Errorf("the recorded bridge is %q, expected bridge-1", name)
+		}
+	})
+}

@@ -12,6 +12,9 @@ import (
 // bridge may be broken in a way that only this client sees.
 const preferredOwnerTimeout = 10 * time.Second
 
+// ownerRecordInterval renews the preference during a long session.
+const ownerRecordInterval = 30 * time.Minute
+
 // BridgeRecorder keeps the exit address stable across sessions. *state.BridgeRecorder documents its methods.
 type BridgeRecorder interface {
 	GetBridge() string
@@ -27,8 +30,9 @@ func (m *Manager) getPreferredOwner(avoided []string) string {
 	return name
 }
 
-// recordOwner follows each change of the status.
+// recordOwner follows each change of the status, and ownerRecordInterval without one.
 func (m *Manager) recordOwner() {
+	m.ownerRecordTime = time.Now()
 	if m.status.State != policy.StateConnected || m.current.identity == nil {
 		return
 	}
