@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
+
+	"pathfrost.org/pathfrost/internal/cluster/directory"
 )
 
 // readProxySettings follows HTTPS_PROXY, HTTP_PROXY, ALL_PROXY and NO_PROXY, in
@@ -56,7 +58,7 @@ func (t *Transport) dialSocket(ctx context.Context, address string, proxyURL *ur
 		}
 		socket := conn
 		if proxyURL.Scheme == "https" {
-			conn = tls.Client(socket, &tls.Config{ServerName: proxyURL.Hostname(), MinVersion: tls.VersionTLS12})
+			conn = tls.Client(socket, t.newProxyTLSConfig(proxyURL.Hostname()))
 		}
 		stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 		if err = requestTunnel(conn, address, proxyURL.User); !stopClosing() || err != nil {
@@ -66,6 +68,17 @@ func (t *Transport) dialSocket(ctx context.Context, address string, proxyURL *ur
 		return conn, nil
 	}
 	return nil, safeError("the proxy's scheme is not http, https or socks5")
+}
+
+// newProxyTLSConfig tolerates a wrong clock as a front's connection does. It trusts only the system's roots.
+func (t *Transport) newProxyTLSConfig(serverName string) *tls.Config {
+	return &tls.Config{
+		ServerName: serverName, MinVersion: tls.VersionTLS12,
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyChain(state.PeerCertificates, serverName, &directory.Directory{IssueDate: t.store.Current().IssueDate})
+		},
+	}
 }
 
 // requestTunnel sends CONNECT. The client speaks first in a tunnel, so the buffered
