@@ -20,4 +20,4 @@ The record on disk ends at a whole hour, and is deleted with the link.
 
 ## Limits
 A bridge with several `exit_addresses` still spreads sessions over them. Keeping that address too needs a value from the client before its first stream, and was not built.
-Users who lost a bridge stay on their new ones for a day, so a restarted bridge fills more slowly than before. That was not measured.
+Users who lost a bridge stay on their new ones until they pause for a day, so a restarted bridge fills more slowly than before. That was not measured.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -242,4 +243,25 @@ func TestExtensionReturnsAfterAnUpdateAndACrash(t *testing.T) {
 			t.Errorf("the version is %s, expected 1.1", version)
 		}
 	})
+}
+
+func TestWaitingExtensionSavesANewDirectory(t *testing.T) {
+	t.Parallel()
+	e := startExtensionTestbed(t, browser.Chromium)
+	p := e.openPopup(e.launchVersion("1.0"))
+	p.waitForState("off")
+	p.clickSwitch()
+	p.waitForState(relay.StateWaiting)
+	p.waitUntil(isClassified)
+	const savedDirectory = `localStorage["pathfrost " + location.host + " directory"]`
+	p.waitUntil("window.firstDirectory = " + savedDirectory)
+	specPath := filepath.Join(e.deployment.GetOperatorDirectory(), deployment.SpecFileName)
+	spec, err := os.ReadFile(specPath)
+	require.NoError(t, err)
+	spec = fmt.Appendf(spec, "\n[[fronts]]\nname = 'front-2'\nurl = 'https://%s:8453'\nhost = 'broker.invalid'\n", e.servers.GetAddress())
+	require.NoError(t, os.WriteFile(specPath, spec, 0o600))
+	if output, err := e.servers.Command(newWaitContext(t), binaryPath, "publish", e.deployment.Path, "--yes").CombinedOutput(); err != nil {
+		t.Fatalf("publish: %v: %s", err, output)
+	}
+	p.waitUntil(savedDirectory + " !== firstDirectory")
 }
