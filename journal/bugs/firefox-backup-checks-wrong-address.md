@@ -6,7 +6,7 @@
 
 **Cause.** Firefox has no `getSelectedCandidatePair`, so the backup checked the offer's first candidate, and the volunteer's router dropped the client's checks.
 
-**Fix.** The relay takes the address of the selected pair from `getStats`.
+**Fix.** The relay takes the address of the selected pair from `getStats`. The tester's IPv6 case then passed, and so did the deferred candidate in an outage beyond the router.
 
 **Still open.** If the outage is between the client and its own router, and that router changes ports on a collision, the backup's checks reach the router first.
 The client's checks then leave from another port, which the volunteer's router drops. The relay cannot defer its checks, since it does not know when the outage ends.

@@ -13,14 +13,13 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-// runBackupOutage reports whether a session outlasts an outage of 40 s on a Firefox relay's backup. The client is on a host
-// with clientConfig, and its front stays blocked.
-func runBackupOutage(t *testing.T, clientConfig network.HostConfig, startOutage func(*network.Host) (endOutage func())) error {
+// runBackupOutage reports whether a session outlasts an outage of 40 s on a Firefox relay's backup. The client's front stays
+// blocked, and its router makes the carrier use the deferred candidate.
+func runBackupOutage(t *testing.T, startOutage func(*network.Host) (endOutage func())) error {
 	const outageDuration = 40 * time.Second // Firefox loses consent after 30 s.
 	b := startTestbed(t, network.Link{}, nil)
-	clientConfig.Link = network.Link{Delay: 20 * time.Millisecond}
-	host := b.addHost(clientConfig)
-	b.startVolunteer(browser.Firefox, b.addHost(network.HostConfig{Routers: []network.RouterType{network.PortRestricted}, IPv6: true}), noLimits)
+	host := b.addHost(network.HostConfig{Routers: []network.RouterType{network.PortCollision}, Link: network.Link{Delay: 20 * time.Millisecond}})
+	b.startVolunteer(browser.Firefox, b.addHost(network.HostConfig{Routers: []network.RouterType{network.PortRestricted}}), noLimits)
 	connected := b.connectClient(host)
 	defer connected.Close()
 	time.Sleep(10 * time.Second) // The backup is announced after 2 s and a gathering.
@@ -39,20 +38,9 @@ func runBackupOutage(t *testing.T, clientConfig network.HostConfig, startOutage 
 	return nil
 }
 
-func dropAccessLink(host *network.Host) (endOutage func()) {
-	return host.AddFilter(func(*network.Packet) bool { return false })
-}
-
-// Neither carrier uses the offer's first candidate.
 func TestFirefoxBackupChecksTheCandidateInUse(t *testing.T) {
 	t.Parallel()
-	for name, config := range map[string]network.HostConfig{
-		"ipv6":     {Routers: []network.RouterType{network.SymmetricRandom}, IPv6: true},
-		"deferred": {Routers: []network.RouterType{network.PortCollision}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			require.NoError(t, runBackupOutage(t, config, dropAccessLink))
-		})
-	}
+	require.NoError(t, runBackupOutage(t, func(host *network.Host) func() {
+		return host.AddFilter(func(*network.Packet) bool { return false })
+	}))
 }

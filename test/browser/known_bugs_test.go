@@ -43,7 +43,7 @@ func TestFirefoxBackupOutlastsALANOutageBehindACollidingRouter(t *testing.T) {
 		require.NoError(t, host.GetRouter(0).Command(t.Context(), "nft", rules).Run())
 	}
 	knownbug.ExpectFailure(t, "firefox-backup-checks-wrong-address", func() error {
-		return runBackupOutage(t, network.HostConfig{Routers: []network.RouterType{network.PortCollision}}, func(host *network.Host) func() {
+		return runBackupOutage(t, func(host *network.Host) func() {
 			runRules(host, "add table inet outage; add chain inet outage forward { type filter hook forward priority -1; policy drop; }")
 			return func() { runRules(host, "delete table inet outage") }
 		})
