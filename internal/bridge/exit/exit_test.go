@@ -330,3 +330,10 @@ func TestLackOfDescriptorsIsReportedAsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestUnspecifiedAddressIsDeniedDespiteAnException(t *testing.T) {
+	network := &fakeNetwork{}
+	exit := network.newExit(t, []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}, "")
+	exit.SetOwnNodes(OwnNodes{PrivateListeners: []netip.AddrPort{netip.MustParseAddrPort("10.9.0.1:9100")}})
+	requireDenied(t, exit, network, "10.9.0.1:9100 0.0.0.0:9100 [::]:9100 [::ffff:0.0.0.0]:9100 0.0.0.0:80")
+}

@@ -51,7 +51,11 @@ func (p *policy) allowsAddress(target netip.AddrPort) bool {
 	if address.Zone() != "" || p.denyList.containsAddress(address) || slices.Contains(p.ownNodes.PrivateListeners, netip.AddrPortFrom(embedded, target.Port())) {
 		return false
 	}
-	if (embedded.IsLoopback() || embedded.IsUnspecified() || address.IsLoopback() || address.IsUnspecified()) && slices.Contains(p.ownNodes.LoopbackPorts, target.Port()) {
+	// The kernel replaces an unspecified address with the socket's source address, which no rule has checked.
+	if embedded.IsUnspecified() || address.IsUnspecified() {
+		return false
+	}
+	if (embedded.IsLoopback() || address.IsLoopback()) && slices.Contains(p.ownNodes.LoopbackPorts, target.Port()) {
 		return false
 	}
 	// An exception covers only the form in which the operator wrote it.
