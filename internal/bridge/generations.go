@@ -99,13 +99,14 @@ func (n *node) waitForOldGenerations(ctx context.Context) {
 }
 
 // serveOldGeneration has no timeout: a paused process still holds what it last reported.
-func (n *node) serveOldGeneration(conn *cluster.Conn) {
+func (n *node) serveOldGeneration(ctx, drainSignal context.Context, conn *cluster.Conn) {
 	settings, err := json.Marshal(n.config.SharedSettings)
 	old, state := &n.oldGenerations, &oldGeneration{}
 	n.updateOldGenerations(func() { old.states = append(old.states, state) })
 	defer n.updateOldGenerations(func() {
 		old.states = slices.DeleteFunc(old.states, func(other *oldGeneration) bool { return other == state })
 	})
+	defer context.AfterFunc(drainSignal, func() { n.sendDrainDeadline(conn, state) })()
 	for decoder, encoder := json.NewDecoder(conn), json.NewEncoder(conn); err == nil; settings = nil {
 		var report generation.Report
 		if decoder.Decode(&report) != nil {
@@ -121,6 +122,8 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 		}
 		if view := n.member.View(); view.Directory.Version > report.ManifestVersion {
 			directive.Manifest = view.Signed
+		} else if view.Directory.Version < report.ManifestVersion {
+			n.copyFromOldGenerations(ctx) // It took a publication while this process started.
 		}
 		directive.RevocationProof, directive.Revocations = n.member.GetRevocationProof(), n.member.GetRevocations()
 		mustStop := directive.RevocationProof != nil && !report.AcceptsRevocationProof
@@ -138,6 +141,18 @@ func (n *node) serveOldGeneration(conn *cluster.Conn) {
 			return // A process that already drains ignores a new deadline, but stops when this link closes.
 		}
 	}
+}
+
+// sendDrainDeadline does not wait for the old generation's next report, since a second signal may end this process
+// first. The old generation reads the directive as the reply to that report.
+func (n *node) sendDrainDeadline(conn *cluster.Conn, state *oldGeneration) {
+	if n.isReplaced() {
+		return
+	}
+	n.startDrain(time.Now().Add(time.Duration(n.config.DrainTimeout)))
+	directive := generation.Directive{DrainDeadline: n.drainDeadline.Load()}
+	n.updateOldGenerations(func() { directive.OtherUsage = n.oldGenerations.sumUsage(state).Add(n.getOwnUsage()) })
+	_ = json.NewEncoder(conn).Encode(directive) // serveOldGeneration notices a closed link.
 }
 
 // reportToNewestGeneration runs from the upgrade until ctx ends, and then sends a last report.
@@ -177,7 +192,7 @@ func (n *node) exchangeReports(ctx context.Context, newest generation.Entry) {
 			}
 			return
 		}
-		isNodeStopping = directive.DrainDeadline != nil
+		isNodeStopping = isNodeStopping || directive.DrainDeadline != nil
 		n.applyDirective(ctx, directive)
 		_ = backoff.Sleep(ctx, generationReportInterval)
 		if current, exists := n.findNewerGeneration(); isLast || exists && current.Number > newest.Number {
@@ -190,8 +205,8 @@ func (n *node) applyDirective(ctx context.Context, directive generation.Directiv
 	n.updateOldGenerations(func() { n.setOtherUsage(directive.OtherUsage) })
 	n.owner.reporter.applyDirective(directive)
 	if directive.Manifest != nil {
-		if err := n.member.Update(directive.Manifest); err != nil {
-			n.logger.Warn("manifest from the newest process was not stored", "error", err)
+		if err := n.member.AdoptManifest(directive.Manifest); err != nil {
+			n.logger.Warn("manifest from the newest process was refused", "error", err)
 		}
 	}
 	n.member.AddRevocations(directive.Revocations)

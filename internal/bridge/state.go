@@ -30,6 +30,7 @@ type nodeState struct {
 	// generation is this process's entry, unless there is a registrationError.
 	generation        generation.Entry
 	registrationError error
+	registry          generation.Registry
 	// otherUsage is the sum over the node's other generations.
 	otherUsage atomic.Pointer[generation.Usage]
 	// An upgrade sets upgradeDeadline and ends replaced.

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/bridge/generation"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/forward"
 )
 
@@ -44,6 +46,7 @@ func (n *node) upgrade(drainSignal context.Context) (pid int, err error) {
 	case len(older) >= n.config.MaxOldProcesses:
 		return 0, fmt.Errorf("max_old_processes is %d, and as many still run; wait, or send SIGTERM to the oldest, process %d", n.config.MaxOldProcesses, older[0].PID)
 	}
+	waitForRegistrations(drainSignal, n.config.StateDirectory, len(older)+1)
 	ctx, cancel := context.WithTimeoutCause(drainSignal, readyTimeout, fmt.Errorf("timeout of %v", readyTimeout))
 	defer cancel()
 	if pid, err = n.startSuccessor(ctx); err != nil {
@@ -69,9 +72,15 @@ func (n *node) handleUpgradeSignals(ctx, drainSignal context.Context) {
 	}
 }
 
+// serveUpgradeRequest passes the request to the newest generation, which a restored state directory may not list yet.
 func (n *node) serveUpgradeRequest(drainSignal context.Context, conn *cluster.Conn) {
-	pid, err := n.upgrade(drainSignal)
-	result := generation.UpgradeResult{PID: pid}
+	var result generation.UpgradeResult
+	var err error
+	if newest, exists := n.findNewerGeneration(); exists && n.isReplaced() {
+		result, err = sendUpgradeRequest(n.ctx, n.member, newest)
+	} else {
+		result.PID, err = n.upgrade(drainSignal)
+	}
 	if err != nil {
 		result.Error = err.Error()
 	}
@@ -81,6 +90,7 @@ func (n *node) serveUpgradeRequest(drainSignal context.Context, conn *cluster.Co
 // RequestUpgrade has the same effect as SIGUSR2 on the bridge that runs from
 // stateDirectory, and waits for the result. It returns the new process's PID.
 func RequestUpgrade(ctx context.Context, stateDirectory string) (pid int, _ error) {
+	waitForRegistrations(ctx, stateDirectory, 1)
 	running, err := generation.List(stateDirectory)
 	if err != nil {
 		return 0, err
@@ -92,25 +102,51 @@ func RequestUpgrade(ctx context.Context, stateDirectory string) (pid int, _ erro
 	if err != nil {
 		return 0, err
 	}
-	conn, err := member.DialSelf(ctx, running[len(running)-1].GetAddress(), generation.UpgradeProtocol)
+	result, err := sendUpgradeRequest(ctx, member, running[len(running)-1])
+	if err == nil && result.Error != "" {
+		return 0, fmt.Errorf("no upgrade took place: %s", result.Error)
+	}
+	return result.PID, err
+}
+
+func sendUpgradeRequest(ctx context.Context, member *cluster.Member, target generation.Entry) (result generation.UpgradeResult, _ error) {
+	conn, err := member.DialSelf(ctx, target.GetAddress(), generation.UpgradeProtocol)
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })()
-	var result generation.UpgradeResult
 	if err := json.NewDecoder(conn).Decode(&result); err != nil {
-		return 0, fmt.Errorf("the bridge did not report the result of the upgrade: %w", err)
+		return result, fmt.Errorf("the bridge did not report the result of the upgrade: %w", err)
 	}
-	if result.Error != "" {
-		return 0, fmt.Errorf("no upgrade took place: %s", result.Error)
+	return result, nil
+}
+
+// waitForRegistrations lets expectedCount processes repair their registrations, in case stateDirectory was just restored.
+func waitForRegistrations(ctx context.Context, stateDirectory string, expectedCount int) {
+	ctx, cancel := context.WithTimeout(ctx, generationTimeout)
+	defer cancel()
+	waitUntil(ctx, func() bool {
+		running, err := generation.List(stateDirectory)
+		return err != nil || len(running) >= expectedCount
+	})
+}
+
+// maintainRegistration keeps this process listed, and the others known to it, until ctx ends.
+func (n *node) maintainRegistration(ctx context.Context, registration *generation.Registration) {
+	for hadFailed := false; backoff.Sleep(ctx, generationReportInterval) == nil; {
+		_, _ = n.listOtherGenerations()
+		err := registration.Repair()
+		if err != nil && !hadFailed {
+			n.logger.Warn("state_directory no longer lists this process; retrying", "error", err)
+		}
+		hadFailed = err != nil
 	}
-	return result.PID, nil
 }
 
 // listOtherGenerations returns the node's other running processes, oldest first.
 func (n *nodeState) listOtherGenerations() ([]generation.Entry, error) {
-	running, err := generation.List(n.config.StateDirectory)
+	running, err := n.registry.List(n.config.StateDirectory)
 	return slices.DeleteFunc(running, func(entry generation.Entry) bool { return entry == n.generation }), err
 }
 
@@ -144,7 +180,7 @@ func (n *node) serveGenerationLinks(ctx, drainSignal context.Context, listener n
 	handlers := map[string]cluster.Handler{}
 	for protocol, serve := range map[string]func(*cluster.Conn){
 		forward.Protocol:           func(conn *cluster.Conn) { n.router.generationForwarder.ServeLink(conn) },
-		generation.ReportProtocol:  n.serveOldGeneration,
+		generation.ReportProtocol:  func(conn *cluster.Conn) { n.serveOldGeneration(ctx, drainSignal, conn) },
 		generation.UpgradeProtocol: func(conn *cluster.Conn) { n.serveUpgradeRequest(drainSignal, conn) },
 	} {
 		handlers[protocol] = func(_ context.Context, conn *cluster.Conn) {
@@ -156,20 +192,37 @@ func (n *node) serveGenerationLinks(ctx, drainSignal context.Context, listener n
 	return n.member.ServeLinks(ctx, wrapListener(listener), handlers)
 }
 
-// checkPredecessor fails if this process could not pass paths to the one that it replaces,
-// because that has another state directory, key or forwarding protocol.
-func (n *node) checkPredecessor(ctx context.Context) error {
+// copyFromOldGenerations adopts a manifest that another process is using and could not save. It skips a paused process.
+func (n *node) copyFromOldGenerations(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, generationTimeout)
+	defer cancel()
+	others, _ := n.listOtherGenerations()
+	var copies sync.WaitGroup
+	for _, other := range others {
+		copies.Go(func() { _ = n.member.CopyFromProcess(ctx, other.GetAddress()) }) // Its next report shows a newer manifest.
+	}
+	copies.Wait()
+}
+
+// joinGenerations adopts the manifest of the node's other processes. It fails if this process could not pass paths
+// to the one that it replaces, because that has another state directory, key or forwarding protocol.
+func (n *node) joinGenerations(ctx context.Context) error {
 	if !n.process.HasPredecessor() {
+		n.copyFromOldGenerations(ctx)
 		return nil
 	}
 	others, err := n.listOtherGenerations()
 	if len(others) == 0 {
 		return errors.Join(errors.New("state_directory: it does not list the old process; a change of it needs a restart"), err)
 	}
-	conn, err := n.member.DialSelf(ctx, others[len(others)-1].GetAddress(), forward.Protocol)
+	address := others[len(others)-1].GetAddress()
+	conn, err := n.member.DialSelf(ctx, address, forward.Protocol)
 	if err != nil {
 		return fmt.Errorf("link to the old process: %w", err)
 	}
 	_ = conn.Close()
+	if err := n.member.CopyFromProcess(ctx, address); err != nil {
+		return fmt.Errorf("copy the old process's manifest: %w", err)
+	}
 	return nil
 }

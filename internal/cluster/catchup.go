@@ -42,6 +42,20 @@ func (m *Member) syncBeforeStart() {
 	m.syncAllPeers(ctx, m.callPeer, m.View().Nodes, func(Node, *Vote, error) {})
 }
 
+// CopyFromProcess adopts the revocations of another process of this node, which listens on address, and its
+// manifest unless that is older. The process may have been unable to save them.
+func (m *Member) CopyFromProcess(ctx context.Context, address string) error {
+	view := m.View()
+	self := view.Self
+	self.LinkAddress = address
+	vote, err := Caller(m.callPeer).exchangeVote(ctx, self, voteRequest{})
+	if err == nil && vote.Version >= view.Directory.Version && vote.Digest != view.GetDigest() {
+		err = m.syncManifest(ctx, m.callPeer, self)
+	}
+	m.AddRevocations(vote.Revocations)
+	return err
+}
+
 // IsCaughtUp reports whether this process is known to hold all that the node has voted for. It is false
 // after every start, since a node cannot tell that its disk is old.
 func (m *Member) IsCaughtUp() bool {

@@ -29,6 +29,7 @@ const (
 
 // pollPeers keeps the manifest and the revocations current, and the node able to vote, until ctx ends.
 func (m *Member) pollPeers(ctx context.Context) {
+	defer m.storage.saver.Flush()
 	var catchUp sync.WaitGroup
 	defer catchUp.Wait()
 	catchUp.Go(func() { m.repeatCatchUp(ctx) })
@@ -43,7 +44,7 @@ func (m *Member) pollPeers(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		_ = m.saveState() // It logs a failure.
+		m.requestSave()
 		nodes := m.View().Nodes
 		polls.TryGo(func() error {
 			// An unreachable peer is no error: the next interval asks another.
@@ -89,11 +90,7 @@ func (m *Member) syncManifest(ctx context.Context, caller Caller, node Node) err
 		m.recordRevocation(list)
 		return fmt.Errorf("it answers with the member list of version %d", list.Version)
 	default:
-		var fetched *View
-		if fetched, err = m.openView(reply); err == nil {
-			err = m.adoptView(fetched, true)
-			_ = m.saveState() // It logs a failure, which is this node's and not the link's.
-		}
+		err = m.AdoptManifest(reply)
 	}
 	if err != nil {
 		m.logger.Warn("a peer keeps another manifest", "peer", node.Name, "error", err)

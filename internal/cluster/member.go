@@ -118,15 +118,20 @@ func (m *Member) View() *View { return m.view.Load() }
 // before View to miss no change.
 func (m *Member) Changed() <-chan struct{} { return m.View().changed }
 
-// Update adopts a signed manifest if it supersedes the current one, closes the links of
-// nodes that it revokes, and saves it. If only saving fails, the manifest is adopted and
-// the error is returned.
-func (m *Member) Update(signed []byte) error {
+// AdoptManifest adopts a signed manifest if it supersedes the current one, closes the links of
+// nodes that it revokes, and saves it. It neither waits for a stalled disk nor reports a failed save.
+func (m *Member) AdoptManifest(signed []byte) error {
 	view, err := m.openView(signed)
-	if err == nil {
-		err = m.adoptView(view, true)
-	}
 	if err != nil {
+		return err
+	}
+	defer m.requestSave()
+	return m.adoptView(view, true)
+}
+
+// Update is AdoptManifest, and returns nil only once the manifest is on disk.
+func (m *Member) Update(signed []byte) error {
+	if err := m.AdoptManifest(signed); err != nil {
 		return err
 	}
 	return m.saveState()

@@ -58,7 +58,7 @@ func parseMemberList(rootKey ed25519.PublicKey, signed []byte) *MemberList {
 // recordRevocation keeps and saves list if it is the newest proof that this node is revoked.
 func (m *Member) recordRevocation(list *MemberList) {
 	if m.adoptRevocation(list) {
-		_ = m.saveState() // It logs a failure, and pollPeers retries it.
+		m.requestSave()
 	}
 }
 

@@ -96,7 +96,7 @@ func (m *Member) GetRevocations() []byte { return m.View().revocations.encode() 
 // that they revoke, and saves them. It ignores records of another signing key than the manifest's.
 func (m *Member) AddRevocations(encoded []byte) {
 	if m.adoptRevocations(encoded) {
-		_ = m.saveState() // It logs a failure, and pollPeers retries it.
+		m.requestSave()
 	}
 }
 

@@ -61,7 +61,7 @@ func (m *Member) WatchSettings(apply func(*View) error) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = m.saveState() }() // It logs a failure, and runs after the mutex is released.
+	defer m.requestSave() // It runs after the mutex is released.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.applySettings = apply

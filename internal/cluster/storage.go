@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 // storage tracks the files that a Member writes in its state directory.
 type storage struct {
 	stateDirectory string
+	saver          statefile.Saver
 	// mutex guards the fields below, and orders the writes.
 	mutex sync.Mutex
 	// contentByName is what each file is known to hold.
@@ -74,6 +76,10 @@ func (m *Member) loadState() error {
 	}
 	return nil
 }
+
+// requestSave is saveState for a caller that confirms nothing, and must go on while the disk stalls.
+// saveState logs a failure, and pollPeers retries it.
+func (m *Member) requestSave() { _ = m.storage.saver.Save(m.saveState) }
 
 // saveState returns nil once the manifest, the applied settings, the reservation and the revocations are on disk.
 // Each call repeats a write that failed.

@@ -8,4 +8,6 @@ import "os"
 
 func createLockedFile(string) (*os.File, error) { return os.Open(os.DevNull) }
 
-func isFileLocked(string) (bool, error) { return false, nil }
+func isFileAtPath(*os.File, string) bool { return true }
+
+func isFileLocked(*os.File) (bool, error) { return false, nil }

@@ -25,13 +25,14 @@ func createLockedFile(path string) (*os.File, error) {
 	return file, nil
 }
 
-func isFileLocked(path string) (bool, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	err = syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+func isFileAtPath(file *os.File, path string) bool {
+	opened, openedError := file.Stat()
+	named, namedError := os.Stat(path)
+	return openedError == nil && namedError == nil && os.SameFile(opened, named)
+}
+
+func isFileLocked(file *os.File) (bool, error) {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return true, nil
 	}
