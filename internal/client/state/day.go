@@ -3,6 +3,8 @@ package state
 import (
 	"sync"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/netutil/statefile"
 )
 
 // dayFileName holds the last date, in UTC, on which the client counted itself as a user.
@@ -11,6 +13,7 @@ const dayFileName = "last-day"
 // DayRecorder tells the first use of each day, across restarts. It is safe for concurrent use.
 type DayRecorder struct {
 	files files
+	saver statefile.Saver
 
 	// mutex guards lastDay.
 	mutex   sync.Mutex
@@ -24,15 +27,18 @@ func NewDayRecorder(stateDirectory string, isReadOnly bool) *DayRecorder {
 	return &DayRecorder{files: stored, lastDay: string(stored.read(dayFileName))}
 }
 
-// RecordUse reports whether now is the first use on its day.
+// RecordUse reports whether now is the first use on its day. That use blocks for up to a second.
 func (r *DayRecorder) RecordUse(now time.Time) bool {
 	day := now.UTC().Format(time.DateOnly)
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if day == r.lastDay || r.files.isReadOnly {
-		return false
-	}
+	isFirstUse := day != r.lastDay && !r.files.isReadOnly
 	r.lastDay = day
-	_ = r.files.write(dayFileName, []byte(day)) // Without it a restart counts the user again.
-	return true
+	r.mutex.Unlock()
+	if isFirstUse {
+		_ = r.saver.Save(func() error { return r.files.write(dayFileName, []byte(day)) }) // Without it a restart counts the user again.
+	}
+	return isFirstUse
 }
+
+// Flush waits for a write in progress.
+func (r *DayRecorder) Flush() { r.saver.Flush() }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -15,5 +16,23 @@ func TestUseCountsOnceADayAcrossRestarts(t *testing.T) {
 		if actual := recorder.RecordUse(morning.Add(step.offset)); actual != step.expected || recorder.RecordUse(morning.Add(step.offset)) {
 			t.Errorf("step %d: the first result is %v, expected %v and then false", index, actual, step.expected)
 		}
+		recorder.Flush()
 	}
+}
+
+func TestStalledDiskDelaysOnlyTheFirstUseOfADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recorder, startTime := NewDayRecorder(t.TempDir(), false), time.Now()
+		recorder.saver.Guard = func(write func() error) error {
+			time.Sleep(5 * time.Second)
+			return write()
+		}
+		if !recorder.RecordUse(startTime) || recorder.RecordUse(startTime) || time.Since(startTime) != time.Second {
+			t.Errorf("two uses took %v, expected one first use and 1 s", time.Since(startTime))
+		}
+		recorder.Flush()
+		if NewDayRecorder(recorder.files.path, false).RecordUse(startTime) {
+			t.Error("the day is not saved once the disk works")
+		}
+	})
 }

@@ -119,7 +119,7 @@ func RemoveLink(stateDirectory, id string) error {
 func (f files) pruneAddresses(links []*directory.Link) error {
 	isKept := map[string]bool{}
 	for _, link := range links {
-		for _, front := range slices.Concat(link.Bootstrap.Fronts, directory.NewStore(link, f.findDirectory(link), nil).Current().Fronts) {
+		for _, front := range slices.Concat(link.Bootstrap.Fronts, directory.NewStore(link, f.findDirectory(&directory.Link{RootKey: link.RootKey}), nil).Current().Fronts) {
 			if parsed, err := url.Parse(front.URL); err == nil {
 				isKept[directory.NormalizeHostName(parsed.Hostname())] = true
 			}

@@ -65,7 +65,7 @@ func (s *State) GuardHintSave(write func() error) error {
 func (s *State) hasUnsavedChanges() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.unsaved.link != nil || s.unsaved.signed != nil
+	return s.unsaved.link != nil || s.unsaved.olderLink != nil || s.unsaved.signed != nil
 }
 
 func (s *State) saveChanges() error {
@@ -96,6 +96,11 @@ func (s *State) writeChanges() error {
 			candidate = nil
 		}
 	}
+	if written.olderLink != nil {
+		if err := s.files.write(getArchivedLinkName(written.olderLink), []byte(written.olderLink.String())); err != nil {
+			return err
+		}
+	}
 	if written.signed != nil {
 		if err := s.files.addDirectory(rootKey, written.signed, candidate); err != nil {
 			return err
@@ -107,6 +112,9 @@ func (s *State) writeChanges() error {
 	s.defaultCandidate = candidate
 	if s.unsaved.link == written.link {
 		s.unsaved.link = nil
+	}
+	if s.unsaved.olderLink == written.olderLink {
+		s.unsaved.olderLink = nil
 	}
 	if bytes.Equal(s.unsaved.signed, written.signed) {
 		s.unsaved.signed = nil

@@ -47,12 +47,15 @@ type State struct {
 
 // changes has nil for what has not changed.
 type changes struct {
-	link   *directory.Link
-	signed []byte
+	link *directory.Link
+	// olderLink is a given link that adds fronts to a newer one.
+	olderLink *directory.Link
+	signed    []byte
 }
 
 // Open uses linkText, the default link if linkText is empty, or a saved link of the
-// same operator that is newer. Another operator's link becomes the default once it has worked, or
+// same operator that is newer. Until a directory as new as that is known, the fronts of all of the operator's links are used.
+// Another operator's link becomes the default once it has worked, or
 // at once if the default never has. An empty stateDirectory keeps everything in memory.
 // A link that cannot be saved is used nevertheless, and RetrySaves reports that.
 func Open(stateDirectory, linkText string) (*State, error) {
@@ -66,15 +69,15 @@ func OpenReadOnly(stateDirectory, linkText string) (*State, error) {
 
 func load(stored files, linkText string) (*State, error) {
 	state := &State{files: stored, link: stored.readDefaultLink(), saveErrors: make(chan error, 1)}
+	var given *directory.Link
 	if linkText != "" {
-		given, err := directory.ParseLink(linkText)
-		if err != nil {
+		var err error
+		if given, err = directory.ParseLink(linkText); err != nil {
 			return nil, err
 		}
 		if !isSuperseded(given, state.link) {
 			state.link = stored.findNewestLink(given)
 			state.unsaved.link = state.link
-			_ = state.saver.Save(state.saveChanges) // RetrySaves reports a failure, and waits for a stalled disk.
 		}
 	}
 	if state.link == nil {
@@ -83,13 +86,28 @@ func load(stored files, linkText string) (*State, error) {
 		}
 		return nil, ErrNoLink
 	}
-	state.Store = directory.NewStore(state.link, stored.findDirectory(state.link), func(signed []byte) error {
+	state.Store = directory.NewStore(state.link, stored.findDirectory(&directory.Link{RootKey: state.link.RootKey}), func(signed []byte) error {
 		state.mutex.Lock()
 		state.unsaved.signed = signed
 		state.mutex.Unlock()
 		return state.saver.Save(state.saveChanges)
 	})
+	if given != nil && state.addFronts(given) {
+		state.unsaved.olderLink = given
+	}
+	for _, saved := range stored.readLinks() {
+		state.addFronts(saved)
+	}
+	if state.hasUnsavedChanges() {
+		_ = state.saver.Save(state.saveChanges) // RetrySaves reports a failure, and waits for a stalled disk.
+	}
 	return state, nil
+}
+
+// addFronts puts the fronts of link behind the known ones, and reports whether any is new. It ignores another operator's link.
+func (s *State) addFronts(link *directory.Link) bool {
+	known := s.Current()
+	return s.SetLink(&directory.Link{RootKey: link.RootKey, Bootstrap: link.Bootstrap}) == nil && s.Current() != known
 }
 
 // GetLink returns the newest link of the operator, for passing on to another user.
@@ -117,6 +135,8 @@ func (s *State) ReplaceLink(linkText string) (isNewer bool, err error) {
 	s.mutex.Lock()
 	if isNewer = !isSuperseded(link, s.link) && link.MinVersion > known.GetCompleteVersion(); isNewer {
 		s.link, s.unsaved.link = link, link
+	} else if isNewer = !known.HasFrontsOf(link) && s.Current().HasFrontsOf(link); isNewer {
+		s.unsaved.olderLink = link
 	}
 	s.mutex.Unlock()
 	if err := s.saveChanges(); err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -71,4 +73,68 @@ func TestLinkOfTheSameVersionWithOtherFrontsIsAdopted(t *testing.T) {
 	if running, saved := state.Current().Fronts, restarted.Current().Fronts; len(running) != 2 || running[0].URL != "https://other" || saved[0].URL != "https://other" {
 		t.Errorf("the fronts are %v, and %v after a restart; expected the added one first", running, saved)
 	}
+}
+
+func expectFronts(t *testing.T, state *State, expected ...string) {
+	t.Helper()
+	var urls []string
+	for _, front := range state.Current().Fronts {
+		urls = append(urls, front.URL)
+	}
+	if !slices.Equal(urls, expected) {
+		t.Errorf("the fronts are %q, expected %q", urls, expected)
+	}
+}
+
+// testWithEachWayToAddALink passes test a function that returns the state after link was given.
+func testWithEachWayToAddALink(t *testing.T, test func(t *testing.T, stateDirectory string, addLink func(link string) *State)) {
+	t.Run("argument", func(t *testing.T) {
+		stateDirectory := t.TempDir()
+		test(t, stateDirectory, func(link string) *State { return openState(t, stateDirectory, link) })
+	})
+	t.Run("paste", func(t *testing.T) {
+		stateDirectory := t.TempDir()
+		test(t, stateDirectory, func(link string) *State {
+			state := openState(t, stateDirectory, "")
+			if isNewer, err := state.ReplaceLink(link); !isNewer || err != nil {
+				t.Errorf("ReplaceLink = %t, %v; expected true", isNewer, err)
+			}
+			return state
+		})
+	})
+}
+
+func TestOlderLinkAddsItsFrontsToANewerOneThatHasNotWorked(t *testing.T) {
+	testWithEachWayToAddALink(t, func(t *testing.T, stateDirectory string, addLink func(string) *State) {
+		openState(t, stateDirectory, formatLink(1, 2, "https://blocked"))
+		expectFronts(t, addLink(formatLink(1, 1, "https://working")), "https://blocked", "https://working")
+		expectFronts(t, openState(t, stateDirectory, ""), "https://blocked", "https://working")
+		expectFronts(t, openState(t, stateDirectory, formatLink(2, 1, "https://other")), "https://other")
+	})
+}
+
+func TestKnownFrontsStayBehindANewerLinkUntilADirectoryArrives(t *testing.T) {
+	testWithEachWayToAddALink(t, func(t *testing.T, stateDirectory string, addLink func(string) *State) {
+		operator := clustertest.New(t, clustertest.Options{})
+		signFronts := func(urls ...string) {
+			operator.EditDirectory = func(public *directory.Directory) {
+				public.Fronts = nil
+				for _, url := range urls {
+					public.Fronts = append(public.Fronts, directory.Front{URL: url, RelayURL: url})
+				}
+			}
+			operator.Sign(t)
+		}
+		signFronts("https://first")
+		firstLink := operator.GetLink().String()
+		signFronts("https://first", "https://learned")
+		connectState(t, openState(t, stateDirectory, firstLink), operator)
+		signFronts("https://blocked")
+		expectFronts(t, addLink(operator.GetLink().String()), "https://blocked", "https://first", "https://learned")
+		restarted := openState(t, stateDirectory, "")
+		expectFronts(t, restarted, "https://blocked", "https://first", "https://learned")
+		connectState(t, restarted, operator)
+		expectFronts(t, restarted, "https://blocked")
+		expectFronts(t, openState(t, stateDirectory, firstLink), "https://blocked")
+	})
 }

@@ -67,8 +67,8 @@ func TestStoreTakesTheFrontsOfFurtherLinksUntilItHasADirectory(t *testing.T) {
 		}
 	}
 	require.NoError(t, store.SetLink(newSampleLink(t, 1)))
-	if known := store.Current(); len(known.Fronts) != 12 {
-		t.Errorf("the fronts are %v, expected none of an older link", known.Fronts)
+	if known := store.Current(); len(known.Fronts) != 13 || known.Fronts[12] != newSampleLink(t, 1).Bootstrap.Fronts[0] || known.BrokerKey != current.BrokerKey {
+		t.Errorf("the fronts are %v, expected that of an older link last, and the newer broker key", known.Fronts)
 	}
 	_, err := store.Update(current.Signed)
 	require.NoError(t, errors.Join(err, store.SetLink(links[1])))

@@ -29,12 +29,14 @@ type Store struct {
 }
 
 // NewStore starts from saved if it verifies and is not older than link, and from
-// link otherwise: saved is a cache, and a fresh link overrides it. Update passes
+// link otherwise, with the routes of saved behind its own. Update passes
 // each newer directory to save. Both saved and save may be nil.
 func NewStore(link *Link, saved []byte, save func(signed []byte) error) *Store {
 	store := &Store{rootKey: link.RootKey, save: save, minVersion: link.MinVersion, current: link.Bootstrap, changed: make(chan struct{})}
 	if parsed, err := Parse(link.RootKey, saved); err == nil && parsed.Version >= link.MinVersion {
 		store.current = parsed
+	} else if err == nil {
+		store.current = link.Bootstrap.withRoutesOf(parsed)
 	}
 	return store
 }
@@ -98,31 +100,47 @@ func (s *Store) retrySave() {
 	}
 }
 
-// SetLink adopts the fronts, STUN servers and broker key of a link that is newer
-// than the known directory. The known bridges and probes stay until the next
-// Update, so that open sessions can still attach paths. Of a link as new as the last it takes
-// the fronts, while it has no complete directory, which would list them.
+// SetLink adopts the STUN servers and broker key of a link that is newer than the known directory, and puts its
+// fronts before the known ones. The known bridges and probes stay until the next Update, so that open sessions can still
+// attach paths. Of any other link it takes the routes, while it has no complete directory, which would list them.
 func (s *Store) SetLink(link *Link) error {
 	if !s.rootKey.Equal(link.RootKey) {
 		return errors.New("link belongs to another operator")
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch partial := *link.Bootstrap; {
+	switch {
 	case link.MinVersion > max(s.current.Version, s.minVersion):
+		partial := link.Bootstrap.withRoutesOf(s.current)
 		partial.Bridges, partial.Probes = s.current.Bridges, s.current.Probes
 		if s.current.IsSummary() {
 			partial.Version, partial.summaryRootKey = link.MinVersion, s.rootKey
 		}
 		s.minVersion = link.MinVersion
-		s.replaceLocked(&partial)
-	case link.MinVersion >= s.minVersion && s.current.Signed == nil && !s.current.HasFrontsOf(link):
-		merged := *s.current
-		merged.Fronts = slices.Concat(partial.Fronts, slices.DeleteFunc(slices.Clone(merged.Fronts), partial.hasFront))
-		merged.Hosts = slices.Concat(merged.Hosts, partial.Hosts)
-		s.replaceLocked(&merged)
+		s.replaceLocked(partial)
+	case s.current.Signed == nil && !s.current.HasFrontsOf(link):
+		merged := s.current.withRoutesOf(link.Bootstrap)
+		if link.MinVersion >= s.minVersion {
+			merged.Fronts = link.Bootstrap.withRoutesOf(s.current).Fronts
+		}
+		s.replaceLocked(merged)
 	}
 	return nil
+}
+
+// withRoutesOf returns a copy of d, which must be incomplete, with the further routes to the brokers that other has behind
+// its own. A link has only some of the fronts, so only a complete directory shows that a front is withdrawn.
+func (d *Directory) withRoutesOf(other *Directory) *Directory {
+	merged := *d
+	merged.Fronts = appendMissing(d.Fronts, other.Fronts, d.hasFront)
+	merged.Hosts = appendMissing(d.Hosts, other.Hosts, func(host Host) bool { return d.FindAddresses(host.Name) != nil })
+	merged.DoHServers = appendMissing(d.DoHServers, other.DoHServers, func(server string) bool { return slices.Contains(d.DoHServers, server) })
+	merged.GatewayZones = appendMissing(d.GatewayZones, other.GatewayZones, func(zone string) bool { return slices.Contains(d.GatewayZones, zone) })
+	return &merged
+}
+
+func appendMissing[T any](known, added []T, isKnown func(T) bool) []T {
+	return slices.Concat(known, slices.DeleteFunc(slices.Clone(added), isKnown))
 }
 
 func (s *Store) replaceLocked(replacement *Directory) {

@@ -41,7 +41,8 @@ const (
 	SourceDemoted Source = "address that failed before"
 )
 
-// ErrFinal, wrapped in an attempt's error, ends the Race: no other address would do better.
+// ErrFinal, wrapped in an attempt's error, ends the Race: no other address would do better. The address may
+// have a new owner, so that holds only for distrustDelay, unless an encrypted name server gave it.
 var ErrFinal = errors.New("no other address is tried")
 
 // Candidate is one way to reach a host.
@@ -122,8 +123,9 @@ type race[T any] struct {
 	request  Request[T]
 	queue    []step
 	started  []step
-	// trusted holds the saved and the signed addresses.
-	trusted []netip.Addr
+	// trusted holds the saved and the signed addresses. It is empty if isExhaustive, which a persistent failure sets.
+	isExhaustive bool
+	trusted      []netip.Addr
 	// seen holds the addresses that are queued or started.
 	seen         []netip.Addr
 	runningCount int
@@ -139,7 +141,7 @@ type race[T any] struct {
 func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (result *Result[T], failures []Failure) {
 	r := &race[T]{
 		resolver: resolver, request: request, outcomes: make(chan outcome[T]), claims: make(chan int),
-		claimIndex: -1, nextStart: time.NewTimer(sourceDelay),
+		claimIndex: -1, nextStart: time.NewTimer(sourceDelay), isExhaustive: resolver.hasPersistentFailure(request.Host),
 	}
 	defer r.nextStart.Stop()
 	r.queueSteps()
@@ -172,7 +174,7 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 				request.Discard(ended.value)
 			case ended.err != nil && !isDecided:
 				failures = append(failures, Failure{endedStep.source, endedStep.isLookup(), ended.err})
-				isDecided = errors.Is(ended.err, ErrFinal)
+				isDecided = errors.Is(ended.err, ErrFinal) && (!r.isExhaustive || endedStep.server.IsEncrypted() || endedStep.source == SourceLiteral)
 			}
 			if isDecided {
 				cancel()
@@ -180,6 +182,7 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 			r.continueAfter(ctx, ended)
 		}
 	}
+	resolver.recordRace(request.Host, result != nil)
 	return result, failures
 }
 
@@ -224,7 +227,9 @@ func (r *race[T]) queueSteps() {
 	host, current := directory.NormalizeHostName(r.request.Host), r.resolver.config.Store.Current()
 	saved, demoted := r.resolver.listAddresses(host)
 	demotedSteps := r.makeSteps(SourceDemoted, demoted)
-	r.trusted = slices.Concat(saved, current.FindAddresses(host))
+	if !r.isExhaustive {
+		r.trusted = slices.Concat(saved, current.FindAddresses(host))
+	}
 	lookups := r.resolver.listLookupSteps(host, r.request.SkipsDoH)
 	r.queue = slices.Concat(r.makeSteps(SourceSaved, saved), r.makeSteps(SourceSigned, interleaveFamilies(current.FindAddresses(host))),
 		lookups[:1], proxySteps, lookups[1:], demotedSteps)

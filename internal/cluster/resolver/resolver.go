@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
@@ -28,6 +29,9 @@ const (
 	stateFileName = statefile.AddressesName
 	// maxSavedCount bounds the saved addresses, and also the demoted ones.
 	maxSavedCount = 64
+	// distrustDelay is how long the races for a host may fail before its known addresses count as possibly
+	// reassigned. It outlasts a server's restart, which therefore shows its name to no fallback server.
+	distrustDelay = 20 * time.Second
 )
 
 // Config configures a Resolver. The zero value uses only the system's resolver.
@@ -74,6 +78,8 @@ type Resolver struct {
 	// demoted addresses accept connections but do not deliver replies.
 	demoted []record
 	lookups map[lookupKey]*lookup
+	// failureTimeByHost has the end of the first failed Race since the last that succeeded.
+	failureTimeByHost map[string]time.Time
 	// workingServer gave the last address from a lookup at which an attempt succeeded. It is zero on a new network.
 	workingServer NameServer
 }
@@ -95,7 +101,7 @@ func New(config Config) *Resolver {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}, saver: statefile.Saver{Guard: config.GuardSave}}
+	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}, failureTimeByHost: map[string]time.Time{}, saver: statefile.Saver{Guard: config.GuardSave}}
 	if config.StateDirectory != "" {
 		r.saved = r.readRecords()
 	}
@@ -175,12 +181,31 @@ func (r *Resolver) Demote(host string, address netip.Addr) {
 	r.demoted = prependRecord(slices.DeleteFunc(r.demoted, func(other record) bool { return other == demoted }), demoted)
 }
 
-// Reset forgets the lookups, the demotions and which name server worked. Call it when the host's network changes.
+// Reset forgets the lookups, the failures, the demotions and which name server worked. Call it when the host's network changes.
 func (r *Resolver) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.demoted, r.workingServer = nil, NameServer{}
 	clear(r.lookups)
+	clear(r.failureTimeByHost)
+}
+
+func (r *Resolver) recordRace(host string, isSuccess bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isSuccess {
+		delete(r.failureTimeByHost, host)
+	} else if r.failureTimeByHost[host].IsZero() {
+		r.failureTimeByHost[host] = time.Now()
+	}
+}
+
+// hasPersistentFailure reports whether no Race for host has succeeded since one failed, distrustDelay ago or more.
+func (r *Resolver) hasPersistentFailure(host string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	failureTime, hasFailed := r.failureTimeByHost[host]
+	return hasFailed && time.Since(failureTime) >= distrustDelay
 }
 
 func prependRecord(records []record, first record) []record {

@@ -181,3 +181,36 @@ func TestBlockedFallbackServersDoNotHoldUpARetry(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownAddressThatKeepsFailingStopsNoLookup(t *testing.T) {
+	for name, failure := range map[string]error{"refusal": ErrFinal, "block": errors.New("connection reset")} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := &mockNetwork{openWay: "https://1.1.1.1/dns-query"}
+				resolver := network.newResolver(t, directory.Directory{IsTestNetwork: true})
+				oldAddress := netip.MustParseAddr("198.51.100.66") // The system's resolver gives it too.
+				resolver.Confirm("front.test", oldAddress)
+				expectRace := func(expectsSuccess bool) {
+					t.Helper()
+					result, _ := Race(t.Context(), resolver, Request[bool]{Host: "front.test", Attempt: func(_ context.Context, candidate Candidate) (bool, error) {
+						if candidate.Address == oldAddress {
+							return false, failure
+						}
+						return true, nil
+					}})
+					if ways := network.takeWays(); (result != nil) != expectsSuccess || (len(ways) > 0) != expectsSuccess {
+						t.Errorf("the result is %v after asking %q, expected a lookup and a success: %t", result, ways, expectsSuccess)
+					}
+				}
+				expectRace(false)
+				time.Sleep(distrustDelay - time.Second)
+				expectRace(false)
+				time.Sleep(time.Second)
+				expectRace(true)
+				if resolver.hasPersistentFailure("front.test") {
+					t.Error("the failure persists after a success")
+				}
+			})
+		})
+	}
+}
