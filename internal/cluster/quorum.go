@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 )
 
@@ -18,5 +19,11 @@ func HasQuorum(voterCount, answerCount, unverifiedCount int) bool {
 func (m *Manifest) GetVoterSetID() Key {
 	memberKeys := HashNodeKeys(m.Nodes)
 	slices.SortFunc(memberKeys, CompareKeys)
-	return sha256.Sum256(slices.Concat(m.SigningKey, joinKeys(memberKeys), joinKeys(m.ListRevokedKeys())))
+	revokedKeys := m.ListRevokedKeys()
+	encoded := slices.Concat(m.SigningKey, joinKeys(memberKeys), joinKeys(revokedKeys))
+	// Only then could the first revoked key be read as the last member. Other IDs stay those that released nodes compute.
+	if len(revokedKeys) > 0 && len(memberKeys) > 0 && CompareKeys(revokedKeys[0], memberKeys[len(memberKeys)-1]) > 0 {
+		encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(memberKeys)))
+	}
+	return sha256.Sum256(encoded)
 }

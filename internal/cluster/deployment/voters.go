@@ -18,6 +18,9 @@ type voterSet struct {
 	ID cluster.Key `toml:"id"`
 	// KeyByName has each node's cluster.HashKey.
 	KeyByName map[string]cluster.Key `toml:"nodes"`
+
+	// revokedNames are the nodes that an unfinished publish has revoked. They are never asked again.
+	revokedNames []string
 }
 
 func newVoterSet(manifest *cluster.Manifest) voterSet {
@@ -49,7 +52,9 @@ func (v votesByKey) selectSameProcesses(earlier votesByKey) votesByKey {
 // listVoterSets returns the sets that must each give a quorum: that of Manifest, and those of the
 // pending manifests, which another copy of this directory may have confirmed and built on.
 func (d *Deployment) listVoterSets() []voterSet {
-	return append([]voterSet{newVoterSet(d.Manifest)}, d.pending.VoterSets...)
+	confirmed := newVoterSet(d.Manifest)
+	confirmed.revokedNames = d.pending.Revoked
+	return append([]voterSet{confirmed}, d.pending.VoterSets...)
 }
 
 // quorumGap is what a set of votes lacks.
@@ -90,11 +95,17 @@ func checkQuorum(sets []voterSet, votes votesByKey, skippedNames []string) error
 	if len(gap.silentNames) == 0 {
 		return nil
 	}
+	skippedList := strings.Join(sortUniqueNames(gap.silentNames, skippedNames), ",")
+	if len(gap.unverifiedNames) > 0 && len(subtractItems(gap.silentNames, sets[0].revokedNames)) == 0 {
+		return fmt.Errorf("%w: every remaining node answered, but %s restarted, and only the revoked %s could show that no change is missing. Waiting does not help: "+
+			"add --skip-unreachable %s, which discards nothing unless another copy of the operator directory has published", ErrNoQuorum,
+			strings.Join(gap.unverifiedNames, ", "), strings.Join(gap.silentNames, ", "), skippedList)
+	}
 	text := "a change needs a majority, and there is no vote from " + strings.Join(gap.silentNames, ", ") +
 		" (unreachable, unable to save, not upgraded, or removed by this change)"
 	if len(gap.unverifiedNames) > 0 {
 		text += "; " + strings.Join(gap.unverifiedNames, ", ") + " may have an old disk, having reached too few peers since a restart or the last change of nodes"
 	}
 	return fmt.Errorf("%w: %s. Publish again when more nodes answer. If they are lost for good, add --skip-unreachable %s, "+
-		"which discards any change that only they have", ErrNoQuorum, text, strings.Join(sortUniqueNames(gap.silentNames, skippedNames), ","))
+		"which discards any change that only they have", ErrNoQuorum, text, skippedList)
 }
