@@ -1,4 +1,4 @@
-//go:build unix
+//go:build linux
 
 package process_test
 
@@ -6,30 +6,26 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
+	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-func TestInitRefusesMistakesInSettings(t *testing.T) {
+func TestInitCanBeRepeatedAfterAFailedWrite(t *testing.T) {
 	t.Parallel()
-	example, err := os.ReadFile("../../deploy/deployment.toml")
+	var ports deployment.PortAllocator
+	template, err := deployment.Generate(deployment.NewLoopbackSpec(3, 3, &ports), t.TempDir())
 	require.NoError(t, err)
-	specPath, outputDirectory := filepath.Join(t.TempDir(), "deployment.toml"), filepath.Join(t.TempDir(), "output")
-	for _, testCase := range []struct{ oldText, newText, expectedError string }{
-		{"drain_timeout =", "drain_timout =", "settings.bridge.drain_timout: unknown key"},
-		{`"10m"`, "600", "settings.bridge.drain_timeout: expected a duration"},
-		{"settings.metrics_listen", "settings.tls.acme_mail", "fronts[0].settings.tls.acme_mail: unknown key"},
-		{"[settings.bridge]", "[settings.client]", "settings.client.drain_timeout: unknown key"},
-	} {
-		require.NoError(t, os.WriteFile(specPath, []byte(strings.Replace(string(example), testCase.oldText, testCase.newText, 1)), 0o600))
-		output, err := exec.Command(executable, "init", "--spec", specPath, outputDirectory).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), testCase.expectedError) {
-			t.Errorf("init with %s: error %v and output %q, expected %q", testCase.newText, err, output, testCase.expectedError)
-		}
+	require.NoError(t, ports.Release())
+	specPath, path := filepath.Join(template.GetOperatorDirectory(), deployment.SpecFileName), t.TempDir()
+	// The limit, in blocks of 512 bytes, lets the nodes' directories through, but not the record that lists them.
+	const script = `ulimit -f $(($(wc -c < "$1") / 512 + 2)); shift; exec "$0" init --spec "$@"`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, executable, filepath.Join(template.GetOperatorDirectory(), "manifest.bin"), specPath, path).CombinedOutput()
+	if entries, _ := os.ReadDir(path); err == nil || len(entries) > 0 {
+		t.Fatalf("init left %v and returned %v, expected an error and no file:\n%s", entries, err, output)
 	}
-	if _, err := os.Stat(outputDirectory); err == nil {
-		t.Error("a refused init wrote files")
+	if output, err := exec.CommandContext(t.Context(), executable, "init", "--spec", specPath, path).CombinedOutput(); err != nil {
+		t.Errorf("the second init: %v\n%s", err, output)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -62,9 +64,14 @@ func GenerateFromText(text, outputDirectory string) (_ *Deployment, err error) {
 	}
 	operatorDirectory := filepath.Join(outputDirectory, OperatorDirectoryName)
 	defer func() {
-		// Keys that have signed nothing would only make the next attempt fail.
-		if _, statError := os.Stat(filepath.Join(operatorDirectory, pendingFileName)); err != nil && errors.Is(statError, fs.ErrNotExist) {
-			_, _ = os.Remove(filepath.Join(outputDirectory, RootKeyFileName)), os.RemoveAll(operatorDirectory)
+		// No key has left the directory, and whatever stays would make the next attempt fail.
+		if err != nil {
+			entries, _ := os.ReadDir(outputDirectory)
+			for _, entry := range entries {
+				if name := strings.TrimPrefix(entry.Name(), stagingPrefix); spec.isGeneratedName(name) {
+					_ = os.RemoveAll(filepath.Join(outputDirectory, entry.Name()))
+				}
+			}
 		}
 	}()
 	if err := writeTOML(outputDirectory, RootKeyFileName, rootKeyFile{FormatVersion: keyFormatVersion, Seed: cluster.NewKey()}); err != nil {
@@ -87,6 +94,12 @@ func GenerateFromText(text, outputDirectory string) (_ *Deployment, err error) {
 	}
 	_, err = deployment.Sign()
 	return deployment, err
+}
+
+// isGeneratedName reports whether Generate writes name in the deployment directory.
+func (s Spec) isGeneratedName(name string) bool {
+	return slices.Contains([]string{RootKeyFileName, OperatorDirectoryName, LinkFileName, TargetsFileName}, name) || slices.Contains(userRoles, name) ||
+		slices.ContainsFunc(s.listServers(), func(listed server) bool { return listed.Name == name })
 }
 
 // Open reads the deployment at path. It needs only the operator directory.
