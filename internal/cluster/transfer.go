@@ -13,6 +13,11 @@ const (
 	transferWriteSize = 16 << 10
 )
 
+// GetTransferTime returns how long size bytes may take on the slowest link that nodes accept.
+func GetTransferTime(size int) time.Duration {
+	return time.Duration(size) * time.Second / minTransferRate
+}
+
 // transfer is a link that carries one request and its reply. Its deadline follows its progress:
 // every minTransferRate bytes add a second. It is not safe for concurrent use.
 type transfer struct {
@@ -27,7 +32,7 @@ func startTransfer(conn *tls.Conn) *transfer {
 }
 
 func (t *transfer) addProgress(byteCount int) {
-	t.deadline = t.deadline.Add(time.Duration(byteCount) * time.Second / minTransferRate)
+	t.deadline = t.deadline.Add(GetTransferTime(byteCount))
 	_ = t.conn.SetDeadline(t.deadline) // The next Read or Write reports a closed link.
 }
 

@@ -79,6 +79,8 @@ type Vote struct {
 	CaughtUpSets []Key `json:",omitempty"`
 	// SaveError is the reason why this state is not on disk, or empty. Only the operator gets it.
 	SaveError string `json:",omitempty"`
+	// IsApplied means that the node is a member, and that its settings are in force. Only the operator gets it.
+	IsApplied bool `json:",omitempty"`
 }
 
 // GetReservedVersion returns 0 unless Reservation is signed under rootKey.
@@ -129,6 +131,7 @@ func (m *Member) handleVote(peerKey ed25519.PublicKey, encoded []byte) []byte {
 	switch peer, isMember := m.View().findPeer(peerKey); {
 	case peer.Role == RoleOperator, m.isNewerSigningKey(peerKey, request.KeyProof):
 		vote = m.castVote(request.VoteRequest)
+		vote.IsApplied = m.getSettingsError() == nil && !m.IsRevoked()
 		if err := m.saveState(); err != nil {
 			vote.SaveError = err.Error()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"pathfrost.org/pathfrost/internal/cluster"
@@ -41,19 +42,35 @@ func (d *Deployment) CheckNodes(ctx context.Context, plan *Plan, readmittedNames
 
 // fetchNodeStates fills plan.states, plan.allVotes and plan.votes.
 func (d *Deployment) fetchNodeStates(ctx context.Context, plan *Plan) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
 	plan.states, plan.allVotes = make([]cluster.NodeState, len(plan.nodes)), make([]*cluster.Vote, len(plan.nodes))
 	results := callNodes(plan.nodes, func(index int, node cluster.Node) (err error) {
 		if _, isKnown := plan.previous.FindNode(node.Name); !isKnown {
 			return nil
 		}
-		if plan.states[index], err = d.caller.FetchNodeState(ctx, d.RootKey, d.signer, node); err == nil {
-			plan.allVotes[index], err = d.caller.RequestVote(ctx, d.signer, node, cluster.VoteRequest{})
-		}
+		plan.states[index], plan.allVotes[index], err = d.fetchNodeState(ctx, node)
 		return err
 	})
 	plan.votes = indexVotes(plan.nodes, plan.allVotes, results)
+}
+
+// fetchNodeState downloads no manifest that d has. The error is nil if the vote counts; either result may be set without that.
+func (d *Deployment) fetchNodeState(ctx context.Context, node cluster.Node) (cluster.NodeState, *cluster.Vote, error) {
+	vote, voteError := d.readVote(ctx, node)
+	if dialError, _ := errors.AsType[*net.OpError](voteError); dialError != nil && dialError.Op == "dial" || errors.Is(voteError, context.DeadlineExceeded) {
+		return cluster.NodeState{}, nil, voteError
+	}
+	for _, own := range []*cluster.Manifest{d.Manifest, d.GetNewestManifest()} {
+		if vote != nil && vote.Digest == own.GetDigest() {
+			return cluster.NodeState{MemberList: own.GetMemberList(), Manifest: own}, vote, voteError
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.getManifestTimeout())
+	defer cancel()
+	state, err := d.caller.FetchNodeState(ctx, d.RootKey, d.signer, node)
+	if err != nil {
+		return state, nil, err
+	}
+	return state, vote, voteError
 }
 
 // CheckQuorum returns an ErrNoQuorum unless enough nodes answered CheckNodes for a change other than a revocation.
@@ -127,8 +144,8 @@ func (d *Deployment) checkRevocations(plan *Plan, state cluster.NodeState, vote 
 
 // FetchDigest returns the digest of the manifest that node runs from.
 func (d *Deployment) FetchDigest(ctx context.Context, node cluster.Node) (cluster.Key, error) {
-	state, err := d.caller.FetchNodeState(ctx, d.RootKey, d.signer, node)
-	if err != nil {
+	state, _, err := d.fetchNodeState(ctx, node)
+	if state.MemberList == nil {
 		return cluster.Key{}, err
 	} else if state.Manifest == nil {
 		return cluster.Key{}, fmt.Errorf("version %d, which this copy of the operator directory lacks, revokes the node or the signing key", state.Version)

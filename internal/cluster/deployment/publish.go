@@ -7,11 +7,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pathfrost.org/pathfrost/internal/cluster"
 )
 
-// nodeTimeout bounds one round of requests to the nodes.
-const nodeTimeout = 10 * time.Second
+const (
+	// nodeTimeout bounds one request to a node, apart from the transfer of a manifest.
+	nodeTimeout = 10 * time.Second
+	// uploadWindowSize bounds the bytes of concurrent uploads, unless those are only minUploadCount. They
+	// share the operator's uplink, and a node ends one that is too slow.
+	uploadWindowSize, minUploadCount = 2 << 20, 4
+)
 
 // Outcome is what PublishPlan did, also if it failed.
 type Outcome struct {
@@ -56,7 +63,7 @@ func (d *Deployment) PublishPlan(ctx context.Context, plan *Plan) (Outcome, erro
 // sendPending sends the newest manifest, and returns the votes after that.
 func (d *Deployment) sendPending(ctx context.Context, plan *Plan) (Outcome, votesByKey) {
 	manifest := d.GetNewestManifest()
-	outcome := Outcome{Manifest: manifest, Results: d.Publish(ctx), Changes: Changes{Added: d.pending.Added}}
+	outcome := Outcome{Manifest: manifest, Results: d.uploadManifest(ctx, plan.votes), Changes: Changes{Added: d.pending.Added}}
 	return outcome, d.requestVotes(ctx, manifest.Nodes, plan.votes, func(key cluster.Key) (request cluster.VoteRequest) {
 		if grant := plan.grants[key]; grant != nil {
 			request.Witness.Incarnation, request.Witness.Digest = grant.Incarnation, manifest.GetDigest()
@@ -83,11 +90,46 @@ func (d *Deployment) checkConfirmation(sets []voterSet, plan *Plan, outcome Outc
 
 // Publish sends the newest manifest to every node at once. It returns each node's
 // error by index in its Nodes; nil means that the node saved the manifest.
-func (d *Deployment) Publish(ctx context.Context) []error {
+func (d *Deployment) Publish(ctx context.Context) []error { return d.uploadManifest(ctx, nil) }
+
+// uploadManifest is Publish, but the nodes in votes take turns. The others are probably unreachable, and would only hold up a turn.
+func (d *Deployment) uploadManifest(ctx context.Context, votes votesByKey) []error {
+	manifest := d.GetNewestManifest()
+	slots := semaphore.NewWeighted(int64(max(uploadWindowSize/len(manifest.Signed), minUploadCount)))
+	return callNodes(manifest.Nodes, func(_ int, node cluster.Node) error {
+		if votes[cluster.HashKey(node.PublicKey)] != nil {
+			mustWait := !slots.TryAcquire(1)
+			if mustWait {
+				if err := slots.Acquire(ctx, 1); err != nil {
+					return err
+				}
+			}
+			defer slots.Release(1)
+			if mustWait && d.hasAppliedManifest(ctx, node, manifest) {
+				return nil
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, d.getManifestTimeout())
+		defer cancel()
+		return d.caller.Publish(ctx, node, manifest)
+	})
+}
+
+// getManifestTimeout bounds a request that carries a manifest in either direction.
+func (d *Deployment) getManifestTimeout() time.Duration {
+	return nodeTimeout + cluster.GetTransferTime(len(d.GetNewestManifest().Signed))
+}
+
+// hasAppliedManifest reports whether node has got manifest from a peer, and would answer its publication without an error.
+func (d *Deployment) hasAppliedManifest(ctx context.Context, node cluster.Node, manifest *cluster.Manifest) bool {
+	vote, err := d.readVote(ctx, node)
+	return err == nil && vote.IsApplied && vote.Digest == manifest.GetDigest()
+}
+
+func (d *Deployment) readVote(ctx context.Context, node cluster.Node) (*cluster.Vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	manifest := d.GetNewestManifest()
-	return callNodes(manifest.Nodes, func(_ int, node cluster.Node) error { return d.caller.Publish(ctx, node, manifest) })
+	return d.caller.RequestVote(ctx, d.signer, node, cluster.VoteRequest{})
 }
 
 // IsSaved reports whether a result of Publish means that the node has the manifest on disk.
