@@ -59,6 +59,7 @@ func publishBridge(command *cobra.Command, opened *deployment.Deployment, option
 	}
 	text, err := opened.AddBridge(options.bridge, options.host.ReplacedName)
 	if err == nil {
+		options.host.FilePaths = opened.ListHostFiles(options.bridge.Name)
 		err = options.host.Check(command.Context())
 	}
 	if err != nil {
@@ -79,12 +80,15 @@ func publishBridge(command *cobra.Command, opened *deployment.Deployment, option
 
 func installBridge(command *cobra.Command, opened *deployment.Deployment, host operator.BridgeHost) error {
 	nodeDirectory := filepath.Join(opened.Path, host.Name)
+	host.FilePaths = opened.ListHostFiles(host.Name)
 	if _, err := os.Stat(nodeDirectory); errors.Is(err, fs.ErrNotExist) {
 		command.Printf("The keys of %s have already left %s. If its host has lost them, add another name with --replace %[1]s.\n", host.Name, opened.Path)
-		return nil
-	}
-	if err := host.Install(command.Context(), nodeDirectory); err != nil {
+	} else if err := host.Install(command.Context(), nodeDirectory); err != nil {
 		return fmt.Errorf("%s is published but not installed, so repeat the command: %w", host.Name, err)
+	}
+	if err := operator.WaitForNode(command.Context(), opened, host.Name); err != nil {
+		return fmt.Errorf("%s is installed on %s but does not answer at its link_address: see `journalctl -u pathfrost@bridge` there, "+
+			"and repeat the command: %w", host.Name, host.Destination, err)
 	}
 	command.Printf("%s is installed and started on %s. Its keys were removed from this machine.\n", host.Name, host.Destination)
 	return nil

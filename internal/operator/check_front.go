@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster"
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/netutil/httpserver"
@@ -29,8 +30,10 @@ const (
 	maxQuotedReplySize = 120
 	// routeRequestCount misses one of three brokers in 5 of a million checks.
 	routeRequestCount = 30
-	// maxRouteRequestCount fits checkTimeout at a round trip of 250 ms.
+	// maxRouteRequestCount is exceeded only while a cell has not answered.
 	maxRouteRequestCount = 120
+	// maxConcurrentRequests stays below a front's limits for one address.
+	maxConcurrentRequests = 16
 	// requestsPerBroker misses a given broker in under one of a million checks.
 	requestsPerBroker = 14
 	// maxStallCount is how many of a check's client requests may fail with status 502. A front
@@ -89,27 +92,33 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	var previousReply []byte
-	brokerNames := map[string]bool{}
-	stallCount, requestCount := 0, min(routeRequestCount*max(len(c.deployment.Spec.Brokers)/3, 1), maxRouteRequestCount)
-	for range requestCount {
-		observation, header, reply, err := c.observeRequest(ctx, target, body)
-		if target.isStallError(err) && stallCount < maxStallCount {
-			stallCount++
-			continue
-		} else if err != nil {
-			return "", err
+	isReplySeen, brokerNames := map[string]bool{}, map[string]bool{}
+	brokerCount, stallCount, requestCount := len(c.deployment.Spec.Brokers), 0, 0
+	for requestCount < min(routeRequestCount*max(brokerCount/3, 1), maxRouteRequestCount) ||
+		requestCount < requestsPerBroker*brokerCount && len(c.listMissingCells(brokerNames)) > 0 {
+		responses, failures := c.observeRequests(ctx, target, body)
+		requestCount += len(responses)
+		for index, response := range responses {
+			if err := failures[index]; target.isStallError(err) && stallCount < maxStallCount {
+				stallCount++
+				continue
+			} else if err != nil {
+				return "", err
+			}
+			if settingNames := response.header.Values(frontcheck.InvalidFileHeader); len(settingNames) > 0 {
+				return "", newLoadError(strings.Join(settingNames, " and "), "front behind "+target.url)
+			}
+			if isReplySeen[string(response.reply)] {
+				return "", errors.New("the front caches replies: turn caching off for /v1/")
+			}
+			if err := c.checkAddresses(response.observation); err != nil {
+				return "", err
+			}
+			isReplySeen[string(response.reply)], brokerNames[response.observation.Node] = true, true
 		}
-		if settingNames := header.Values(frontcheck.InvalidFileHeader); len(settingNames) > 0 {
-			return "", newLoadError(strings.Join(settingNames, " and "), "front behind "+target.url)
-		}
-		if bytes.Equal(reply, previousReply) {
-			return "", errors.New("the front caches replies: turn caching off for /v1/")
-		}
-		if err := c.checkAddresses(observation); err != nil {
-			return "", err
-		}
-		previousReply, brokerNames[observation.Node] = reply, true
+	}
+	if cells := c.listMissingCells(brokerNames); len(cells) > 0 {
+		return "", fmt.Errorf("no broker of the cells %v answered any of %d requests: let the front reach every broker's url", cells, requestCount)
 	}
 	if stallCount > 0 {
 		return "", warning(fmt.Sprintf("%d of %d requests failed with status 502, which clients repeat: if this persists, a broker fails or lacks CPU", stallCount, requestCount))
@@ -117,26 +126,84 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 	return fmt.Sprintf("reaches %s; uncached, with the sender's address", strings.Join(slices.Sorted(maps.Keys(brokerNames)), ", ")), nil
 }
 
+// checkAnyFront returns an error unless one of fronts passes a client's request to a broker.
+func (c *checker) checkAnyFront(ctx context.Context, fronts []directory.Front) error {
+	body, err := frontcheck.NewRequest(c.secrets.BrokerSecret, frontcheck.Options{})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, failures := runConcurrently(fronts, func(front directory.Front) (_ struct{}, err error) {
+		target := route{front.URL + signaling.ClientPath, front.Host}
+		for range 1 + maxStallCount {
+			if _, _, _, err = c.observeRequest(ctx, target, body); !target.isStallError(err) {
+				break
+			}
+		}
+		if err == nil {
+			cancel()
+		}
+		return struct{}{}, err
+	})
+	if len(fronts) == 0 || slices.Contains(failures, nil) {
+		return nil
+	}
+	return fmt.Errorf("no front passes a request to a broker; %s: %w", fronts[0].URL, failures[0])
+}
+
+// listMissingCells returns the cells that have none of brokerNames.
+func (c *checker) listMissingCells(brokerNames map[string]bool) []int {
+	hasAnswerByCell := map[int]bool{}
+	for _, node := range c.deployment.Manifest.Nodes {
+		if node.Role == cluster.RoleBroker {
+			hasAnswerByCell[int(node.Cell)] = hasAnswerByCell[int(node.Cell)] || brokerNames[node.Name]
+		}
+	}
+	maps.DeleteFunc(hasAnswerByCell, func(_ int, hasAnswer bool) bool { return hasAnswer })
+	return slices.Sorted(maps.Keys(hasAnswerByCell))
+}
+
+type observedResponse struct {
+	observation frontcheck.Observation
+	header      http.Header
+	reply       []byte
+}
+
+// observeRequests sends body once for every three brokers, concurrently. A check thus takes about as many
+// round trips in any deployment, and one broker's stall fails about one request.
+func (c *checker) observeRequests(ctx context.Context, target route, body []byte) ([]observedResponse, []error) {
+	bodies := slices.Repeat([][]byte{body}, min(max(len(c.deployment.Spec.Brokers)/3, 1), maxConcurrentRequests))
+	return runConcurrently(bodies, func(body []byte) (response observedResponse, err error) {
+		response.observation, response.header, response.reply, err = c.observeRequest(ctx, target, body)
+		return response, err
+	})
+}
+
 // checkRepeatedOffers asks a broker that the front uses to fail each request that it gets. If
 // none of those failures comes back, the front has sent the requests to other brokers.
 func (c *checker) checkRepeatedOffers(ctx context.Context, target route) (string, error) {
 	var options frontcheck.Options
 	stallCount := 0
-	for range 1 + maxStallCount + requestsPerBroker*len(c.deployment.Spec.Brokers) {
+	for requestCount := 0; requestCount <= maxStallCount+requestsPerBroker*len(c.deployment.Spec.Brokers); {
 		body, err := frontcheck.NewRequest(c.secrets.BrokerSecret, options)
 		if err != nil {
 			return "", err
 		}
-		observation, _, _, err := c.observeRequest(ctx, target, body)
-		switch status, _ := errors.AsType[transport.StatusError](err); {
-		case status >= http.StatusInternalServerError && options.FailingNode != "":
-			return "passes a broker's failure on to the client", nil
-		case target.isStallError(err) && stallCount < maxStallCount:
-			stallCount++
-		case err != nil:
-			return "", err
-		case options.FailingNode == "":
-			options.FailingNode = observation.Node
+		responses, failures := c.observeRequests(ctx, target, body)
+		requestCount += len(responses)
+		isFailureRequested := options.FailingNode != ""
+		for index, err := range failures {
+			switch status, _ := errors.AsType[transport.StatusError](err); {
+			case status >= http.StatusInternalServerError && isFailureRequested:
+				return "passes a broker's failure on to the client", nil
+			case target.isStallError(err) && stallCount < maxStallCount:
+				stallCount++
+			case err != nil:
+				return "", err
+			case options.FailingNode == "":
+				options.FailingNode = responses[index].observation.Node
+			}
 		}
 	}
 	return "", fmt.Errorf("the front repeats a client's request when a broker fails, which wastes relays: turn its retries off for %s (in nginx, remove non_idempotent)", signaling.ClientPath)

@@ -41,8 +41,9 @@ type Status struct {
 	Matches       []MatchStatus `json:"matches"`
 	Requests      []RequestRow  `json:"requests"`
 	Stages        []StageRow    `json:"stages"`
-	// Standby is set by AddStandby.
-	Standby []FrontStatus `json:"standby"`
+	// FrontError is why no front works, or empty. It and Standby are set by AddStandby.
+	FrontError string        `json:"front_error,omitempty"`
+	Standby    []FrontStatus `json:"standby"`
 	// DailyUsers estimates the users of the last 24 hours, by country.
 	DailyUsers map[string]float64 `json:"daily_users"`
 	// RequiredUpdates says which side of each version mismatch must be updated.

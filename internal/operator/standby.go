@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"pathfrost.org/pathfrost/internal/cluster/deployment"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
@@ -24,12 +25,9 @@ type FrontStatus struct {
 	frontcheck.StandbyStatus
 }
 
-// AddStandby asks each front of d over its public URL, since fronts have no node links.
+// AddStandby asks each front of d over its public URL, since fronts have no node links. It also sets FrontError.
 func (s *Status) AddStandby(ctx context.Context, d *deployment.Deployment) error {
 	s.Standby = []FrontStatus{}
-	if d.Manifest.Directory.Switches.DisableStandby {
-		return nil
-	}
 	shared, err := newChecker(d)
 	if err != nil {
 		return err
@@ -38,6 +36,16 @@ func (s *Status) AddStandby(ctx context.Context, d *deployment.Deployment) error
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	fronts := d.Manifest.Directory.Fronts
+	var routeCheck sync.WaitGroup
+	defer routeCheck.Wait()
+	routeCheck.Go(func() {
+		if err := shared.checkAnyFront(ctx, fronts); err != nil {
+			s.FrontError = removeControlCharacters(err.Error())
+		}
+	})
+	if d.Manifest.Directory.Switches.DisableStandby {
+		return nil
+	}
 	results, failures := runConcurrently(fronts, func(front directory.Front) (frontcheck.StandbyStatus, error) { return shared.fetchStandby(ctx, front) })
 	for index, front := range fronts {
 		row := FrontStatus{Front: strings.TrimPrefix(front.URL, "https://"), StandbyStatus: results[index]}

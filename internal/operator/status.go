@@ -14,7 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster"
 )
 
-// CheckNodes returns an error if a node is unreachable or not ready, its exit fails, or no bridge takes new sessions.
+// CheckNodes returns an error if a node is unreachable or not ready, its exit fails, no front works, or no bridge takes new sessions.
 func (s *Status) CheckNodes() error {
 	countByState := map[string]int{}
 	for _, node := range s.Nodes {
@@ -28,6 +28,9 @@ func (s *Status) CheckNodes() error {
 	}
 	if count := countByState[stateExitFailing]; count > 0 {
 		return fmt.Errorf("the exit of %d of %d nodes is failing", count, len(s.Nodes))
+	}
+	if s.FrontError != "" {
+		return errors.New(s.FrontError)
 	}
 	return s.checkOpenBridges()
 }

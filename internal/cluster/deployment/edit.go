@@ -2,6 +2,8 @@ package deployment
 
 import (
 	"fmt"
+	"os"
+	"path"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -78,4 +80,26 @@ func removeEntry(text, arrayName string, removedIndex int) string {
 		}
 	}
 	return text[:start]
+}
+
+// ListHostFiles returns the files that Spec names for the server name, and that its directory in d lacks.
+// A path that is not absolute is relative to the server's directory on its host.
+func (d *Deployment) ListHostFiles(name string) (paths []string) {
+	for _, listed := range d.Spec.listServers() {
+		if listed.Name != name {
+			continue
+		}
+		settings := listed.getSettings(d.Spec)
+		values := []any{settings["deny_list_file"]}
+		if tls := getTable(settings["tls"]); !d.Spec.PrivateCA || tls["certificate_file"] != certificateFileName {
+			values = append(values, tls["certificate_file"], tls["key_file"])
+		}
+		for _, value := range values {
+			text, _ := value.(string)
+			if _, err := os.Stat(filepath.Join(d.Path, name, text)); text != "" && err != nil {
+				paths = append(paths, path.Clean(text))
+			}
+		}
+	}
+	return paths
 }
