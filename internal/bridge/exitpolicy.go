@@ -1,9 +1,13 @@
 package bridge
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"hash/maphash"
+	"io"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -19,15 +23,16 @@ const denyListInterval = time.Second
 // exitPolicyWatcher keeps the published settings and the deny list current.
 type exitPolicyWatcher struct {
 	node *node
+	// Only run uses these. lastRead is nil until the file is read.
+	lastRead *denyListRead
+	fileHash maphash.Hash
 
 	// mutex guards the fields below. Its holder must not wait for the cluster.Member, which calls applyView.
 	mutex sync.Mutex
 	// local is the node's configuration with the newest generation's SharedSettings.
 	local Config
-	// lastRead is nil until the file is read.
-	lastRead *denyListRead
-	// denyListText is the last valid version.
-	denyListText string
+	// fileList is the last valid version of the file.
+	fileList exit.DenyList
 	// isFileInvalid describes lastRead, and hasIgnoredEntry the list in force.
 	isFileInvalid, hasIgnoredEntry bool
 	// acceptedView is the last view with valid settings.
@@ -35,7 +40,29 @@ type exitPolicyWatcher struct {
 }
 
 // denyListRead is the result of reading the file. No metadata of a file changes with every such result.
-type denyListRead struct{ text, errorText string }
+type denyListRead struct {
+	hash      uint64
+	errorText string
+}
+
+// readDenyFile copies the file to output.
+func (w *exitPolicyWatcher) readDenyFile(fileName string, output io.Writer) (denyListRead, error) {
+	w.fileHash.Reset() // It keeps its seed.
+	file, err := os.Open(fileName)
+	if err == nil {
+		defer file.Close()
+		_, err = io.Copy(io.MultiWriter(&w.fileHash, output), file)
+	}
+	return denyListRead{w.fileHash.Sum64(), fmt.Sprint(err)}, err
+}
+
+func parseDenyFile(content []byte) (*exit.DenyList, error) {
+	text, err := config.NormalizeText(content)
+	if err != nil {
+		return nil, err
+	}
+	return exit.ParseDenyList(text)
+}
 
 func (w *exitPolicyWatcher) run(ctx context.Context) {
 	denyListTicker := time.NewTicker(denyListInterval)
@@ -74,7 +101,7 @@ func (w *exitPolicyWatcher) applySharedSettings(shared SharedSettings) error {
 	defer w.mutex.Unlock()
 	w.local.SharedSettings, w.lastRead = shared, nil
 	if w.local.DenyListFile == "" {
-		w.denyListText, w.isFileInvalid = "", false
+		w.fileList, w.isFileInvalid = exit.DenyList{}, false
 	}
 	return w.applySettings(w.acceptedView)
 }
@@ -85,24 +112,24 @@ func (w *exitPolicyWatcher) applySettings(view *cluster.View) error {
 	if err = cmp.Or(err, settings.Validate()); err != nil {
 		return err
 	}
-	return w.applyRules(&settings, w.denyListText)
+	return w.applyRules(&settings, w.fileList)
 }
 
 // applyRules needs the mutex, and changes nothing if it fails.
-func (w *exitPolicyWatcher) applyRules(settings *Config, denyListText string) error {
-	// The file comes first, so that an error has its line number.
-	list, err := exit.ParseDenyList(denyListText + "\n" + strings.Join(settings.DenyList, "\n"))
+func (w *exitPolicyWatcher) applyRules(settings *Config, fileList exit.DenyList) error {
+	settingsList, err := exit.ParseDenyList(strings.Join(settings.DenyList, "\n"))
 	if err != nil {
 		return err
 	}
-	w.denyListText = denyListText
+	w.fileList = fileList
+	list := fileList.Join(settingsList)
 	w.node.settings.Store(settings)
 	w.node.owner.exit.SetRules(settings.AllowDestinations, settings.DenyPorts, list)
 	w.node.owner.exit.SetCanaries(settings.ExitCanaries)
 	w.node.metrics.denyListEntries.Set(float64(list.CountEntries()))
 	err = list.CheckEntries()
 	if w.hasIgnoredEntry = err != nil; w.hasIgnoredEntry {
-		w.node.logger.Error("an entry of deny_list_file, or of deny_list after it, denies nothing; the others are in force", "error", err)
+		w.node.logger.Error("an entry of deny_list_file, or else of deny_list, denies nothing; the others are in force", "error", err)
 	}
 	w.updateInvalidGauge()
 	return nil
@@ -117,22 +144,26 @@ func (w *exitPolicyWatcher) updateInvalidGauge() {
 }
 
 // reloadDenyList applies the file if its content has changed, and reports each bad version once.
-// It reads the file without the mutex, so that a slow disk delays no publish. Only run changes the file's name.
+// It reads and parses the file without the mutex, so that a slow disk or a large file delays no publish. Only run changes the file's name.
 func (w *exitPolicyWatcher) reloadDenyList() error {
 	n, fileName := w.node, w.local.DenyListFile
 	if fileName == "" {
 		return nil
 	}
-	text, err := config.ReadText(fileName)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	current := denyListRead{text, fmt.Sprint(err)}
-	if w.lastRead != nil && *w.lastRead == current {
+	if current, _ := w.readDenyFile(fileName, io.Discard); w.lastRead != nil && *w.lastRead == current {
 		return nil
 	}
+	var content bytes.Buffer
+	current, err := w.readDenyFile(fileName, &content)
 	w.lastRead = &current
+	var list *exit.DenyList
 	if err == nil {
-		err = w.applyRules(n.settings.Load(), text)
+		list, err = parseDenyFile(content.Bytes())
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		err = w.applyRules(n.settings.Load(), *list)
 	}
 	w.isFileInvalid = err != nil
 	w.updateInvalidGauge()

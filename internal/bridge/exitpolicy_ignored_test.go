@@ -25,7 +25,7 @@ func TestIgnoredDenyEntryIsReportedWhileTheOthersApply(t *testing.T) {
 			t.Errorf("%+q: reloadDenyList returned %v", step.text, err)
 		}
 		// A publish applies the last valid text again, which must not clear the gauge.
-		require.NoError(t, watcher.applyRules(&settings, watcher.denyListText))
+		require.NoError(t, watcher.applyRules(&settings, watcher.fileList))
 		requireDialError(t, n, exit.ErrDenied, "198.18.0.1:80")
 		if value := readCounter(n.metrics.denyListInvalid); (value == 0) != step.isValid {
 			t.Errorf("%+q: deny_list_invalid is %v", step.text, value)

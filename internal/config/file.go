@@ -22,8 +22,13 @@ func ReadText(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return NormalizeText(content)
+}
+
+// NormalizeText is ReadText for a file's content.
+func NormalizeText(content []byte) (string, error) {
 	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(content))
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), err
+	return strings.ReplaceAll(strings.ReplaceAll(text, "\r\n", "\n"), "\r", "\n"), err
 }
 
 // ReadFile decodes a TOML file into target. An unknown key is an error, and

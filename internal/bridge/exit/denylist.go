@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ import (
 // lineSeparators end a line in an editor, as "\n" does.
 const lineSeparators = "\r\v\f\u0085\u2028\u2029"
 
+const maxDomainLength = 253
+
 // errMistypedAddress is for a name whose last label has no letter, such as an address with other digits than ASCII.
 var errMistypedAddress = errors.New("the entry is neither a valid IP address nor a domain with a letter in its last label")
 
@@ -33,14 +36,20 @@ type DenyList struct {
 	portRanges    [][2]uint16
 	// ignoredEntryErr is the result of CheckEntries.
 	ignoredEntryErr error
+	// base has further entries, or is nil.
+	base *DenyList
 }
 
 // ParseDenyList parses one entry per line: a domain (with its subdomains), an IP
 // address, a CIDR prefix, "port N" or "port N-M". "#" starts a comment. An error
 // gives the line number but not the entry, which is a destination.
 func ParseDenyList(text string) (*DenyList, error) {
-	list := &DenyList{domains: map[string]struct{}{}, prefixes: map[netip.Prefix]struct{}{}}
+	list := &DenyList{domains: make(map[string]struct{}, strings.Count(text, "\n")), prefixes: map[netip.Prefix]struct{}{}}
 	for index, line := range strings.Split(text, "\n") {
+		if isPlainDomain(line) {
+			list.domains[line] = struct{}{}
+			continue
+		}
 		entry, comment, _ := strings.Cut(line, "#")
 		err := list.addEntry(strings.Fields(entry))
 		if err != nil && !errors.Is(err, errMistypedAddress) {
@@ -51,6 +60,40 @@ func ParseDenyList(text string) (*DenyList, error) {
 		}
 	}
 	return list, nil
+}
+
+// isPlainDomain reports whether addEntry would add line unchanged. Nearly every line of a large list is such a name.
+func isPlainDomain(line string) bool {
+	hasLetterInLabel, previous := false, byte('.')
+	for _, character := range []byte(line) {
+		switch {
+		case 'a' <= character && character <= 'z':
+			hasLetterInLabel = true
+		case character == '.' && previous != '.':
+			hasLetterInLabel = false
+		case character != '-' && (character < '0' || character > '9'):
+			return false
+		}
+		previous = character
+	}
+	return hasLetterInLabel && len(line) <= maxDomainLength && line != "port" && !strings.Contains(line, "xn--")
+}
+
+// Join returns the union of l and added, which is a result of ParseDenyList. Its cost does not depend on the size of l.
+func (l *DenyList) Join(added *DenyList) *DenyList {
+	joined := *added
+	joined.base, joined.ignoredEntryErr = l, cmp.Or(l.ignoredEntryErr, added.ignoredEntryErr)
+	joined.domains, joined.prefixes = subtractSet(added.domains, l.domains), subtractSet(added.prefixes, l.prefixes)
+	return &joined
+}
+
+func subtractSet[K comparable](set, removed map[K]struct{}) map[K]struct{} {
+	difference := maps.Clone(set)
+	maps.DeleteFunc(difference, func(key K, _ struct{}) bool {
+		_, isRemoved := removed[key]
+		return isRemoved
+	})
+	return difference
 }
 
 // CheckEntries returns an error for the first entry that denies nothing. ParseDenyList accepts
@@ -70,7 +113,12 @@ func (l *DenyList) addEntriesAfterComment(comment string) (firstErr error) {
 }
 
 // CountEntries returns the number of distinct entries.
-func (l *DenyList) CountEntries() int { return len(l.domains) + len(l.prefixes) + len(l.portRanges) }
+func (l *DenyList) CountEntries() int {
+	if l == nil {
+		return 0
+	}
+	return len(l.domains) + len(l.prefixes) + len(l.portRanges) + l.base.CountEntries()
+}
 
 func (l *DenyList) addEntry(fields []string) error {
 	switch {
@@ -91,7 +139,7 @@ func (l *DenyList) addEntry(fields []string) error {
 		return nil
 	}
 	// A joiner is part of some Persian names, and a stray invisible character in others.
-	if withoutJoiners := strings.NewReplacer("\u200c", "", "\u200d", "").Replace(fields[0]); withoutJoiners != fields[0] {
+	if withoutJoiners := strings.ReplaceAll(strings.ReplaceAll(fields[0], "\u200c", ""), "\u200d", ""); withoutJoiners != fields[0] {
 		_ = l.addDomain(fields[0]) // No client sends this form if it is invalid.
 		return l.addEntry(strings.Fields(withoutJoiners))
 	}
@@ -152,11 +200,15 @@ func (l *DenyList) addPrefix(prefix netip.Prefix) {
 }
 
 func (l *DenyList) containsPort(port uint16) bool {
-	return slices.ContainsFunc(l.portRanges, func(bounds [2]uint16) bool { return bounds[0] <= port && port <= bounds[1] })
+	return slices.ContainsFunc(l.portRanges, func(bounds [2]uint16) bool { return bounds[0] <= port && port <= bounds[1] }) ||
+		l.base != nil && l.base.containsPort(port)
 }
 
 // containsDomain takes a result of normalizeName.
 func (l *DenyList) containsDomain(domain string) bool {
+	if l.base != nil && l.base.containsDomain(domain) {
+		return true
+	}
 	for ; domain != ""; _, domain, _ = strings.Cut(domain, ".") {
 		if _, found := l.domains[domain]; found {
 			return true
@@ -175,7 +227,7 @@ func (l *DenyList) containsAddress(address netip.Addr) bool {
 			}
 		}
 	}
-	return false
+	return l.base != nil && l.base.containsAddress(address)
 }
 
 // normalizeDomain is normalizeName for the name of a host.
@@ -186,7 +238,6 @@ func normalizeDomain(name string) (domain string, isValid bool) {
 
 // normalizeName removes the final dot of a DNS name, and lowers only its ASCII letters, as name servers do.
 func normalizeName(name string) (domain string, isValid bool) {
-	const maxDomainLength = 253
 	domain = lookup.FoldCase(strings.TrimSuffix(name, "."))
 	return domain, len(domain) <= maxDomainLength && !slices.Contains(strings.Split(domain, "."), "")
 }

@@ -67,3 +67,36 @@ func TestMappedBlockDeniesNoIPv4Address(t *testing.T) {
 		t.Error("expected a denial only of 192.0.2.0/24")
 	}
 }
+
+func TestJoinedListHasTheEntriesOfBoth(t *testing.T) {
+	first, _ := ParseDenyList("first.test\nboth.test\n192.0.2.1\nport 1")
+	second, _ := ParseDenyList("second.test\nboth.test\n192.0.2.2\nport 2")
+	joined := first.Join(second)
+	for index, name := range []string{"first.test", "second.test", "third.test"} {
+		expected, address := index < 2, netip.AddrFrom4([4]byte{192, 0, 2, byte(index + 1)})
+		if joined.containsDomain(name) != expected || joined.containsAddress(address) != expected || joined.containsPort(uint16(index+1)) != expected {
+			t.Errorf("expected %s, %v and port %d to be denied: %t", name, address, index+1, expected)
+		}
+	}
+	if joined.CountEntries() != 7 || !joined.containsDomain("both.test") || first.containsDomain("second.test") {
+		t.Errorf("the union has %d entries, expected 7 and no change of the first list", joined.CountEntries())
+	}
+}
+
+func FuzzPlainDomainIsParsedAsAnyOther(f *testing.F) {
+	for _, line := range []string{"a.test", "port", "a..b", ".a", "a.", "a.1", "-a-.b--c", "xn--a.b", "1.2.3.4", "1.a", strings.Repeat("a", 254)} {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		if !isPlainDomain(line) {
+			return
+		}
+		list, err := ParseDenyList(line + " ")
+		if err != nil || list.CheckEntries() != nil || list.CountEntries() != 1 {
+			t.Fatalf("%q is not one valid entry: %v", line, err)
+		}
+		if _, isListed := list.domains[line]; !isListed {
+			t.Errorf("%q is parsed as %v", line, list.domains)
+		}
+	})
+}
