@@ -17,4 +17,4 @@ The builds ran side by side on seeds 1 to 4, at 7 to 43% CPU.
 **Cause.** In one run of each, 5081176 asked for a second relay 0.1 s after its first had attached, and for two more after 1.6 and 1.9 s. This build asked after 2.0 s, and after 6.6 and 6.9 s.
 A client with a standby holds no spare until it has seen a transfer. Why the next two came so much later was not traced.
 
-**Test.** None.
+**Test.** `TestTransferBesideAStandbyGetsAllItsRelaysAsSoonAsWithout` is expected to fail. The simulation has only the first delay: four relays work after 4.1 s, and after 2.3 s without a standby.

@@ -23,6 +23,8 @@ type hostFault struct {
 	delay, nameDelay time.Duration
 	lossShare        float64
 	hasNameError     bool
+	// inboundLossShare costs only the peers' segments: a later acknowledgement replaces a lost one.
+	inboundLossShare float64
 }
 
 // testNetwork runs two bridges, a broker and a probe. It must be used inside a synctest bubble.
@@ -56,7 +58,7 @@ func (l *testLink) Write(data []byte) (int, error) {
 	from, to := n.hostFaults[l.from], n.hostFaults[l.to]
 	n.probeCount++
 	l.counters.SegmentCount++
-	if l.random.Float64() < from.lossShare+to.lossShare {
+	if l.random.Float64() < from.lossShare+to.lossShare+to.inboundLossShare {
 		l.counters.RetransmitCount++
 	} else {
 		l.counters.DeliveredCount++
