@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"slices"
@@ -26,11 +27,11 @@ import (
 )
 
 // newBufferedPipe is a net.Pipe whose writes do not wait for the reader.
-func newBufferedPipe(roundTrip time.Duration) (clientEnd, serverEnd net.Conn) {
+func newBufferedPipe() (clientEnd, serverEnd net.Conn) {
 	clientEnd, clientWire := net.Pipe()
 	serverEnd, serverWire := net.Pipe()
-	go fronttest.ForwardBytes(serverWire, clientWire, roundTrip/2, func() bool { return true })
-	go fronttest.ForwardBytes(clientWire, serverWire, roundTrip/2, func() bool { return true })
+	go fronttest.ForwardBytes(serverWire, clientWire, 0, func() bool { return true })
+	go fronttest.ForwardBytes(clientWire, serverWire, 0, func() bool { return true })
 	return clientEnd, serverEnd
 }
 
@@ -58,7 +59,7 @@ func TestFirefoxHelloCompletesAHandshakeWithP256(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, time.Now())
 		runHandshake := func(browser browserKind) error {
-			clientEnd, serverEnd := newBufferedPipe(0)
+			clientEnd, serverEnd := newBufferedPipe()
 			defer clientEnd.Close()
 			server := tls.Server(serverEnd, &tls.Config{Certificates: []tls.Certificate{network.certificate}, CurvePreferences: []tls.CurveID{tls.CurveP256}})
 			go func() {
@@ -76,7 +77,7 @@ func TestFirefoxHelloCompletesAHandshakeWithP256(t *testing.T) {
 
 func TestRequestReachesAFrontWhoseInitialWindowIsZero(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clientEnd, serverEnd := newBufferedPipe(0)
+		clientEnd, serverEnd := newBufferedPipe()
 		var hasHeaders atomic.Bool
 		go func() {
 			defer serverEnd.Close()
@@ -108,24 +109,19 @@ func TestRequestReachesAFrontWhoseInitialWindowIsZero(t *testing.T) {
 }
 
 // countStandbyHandshakes runs a busy standby for 5 s through a front that allows maxStreams on a connection.
-func countStandbyHandshakes(t *testing.T, maxStreams uint32) (handshakeCount int64) {
+func countStandbyHandshakes(t *testing.T, maxStreams int) (handshakeCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, time.Now())
-		front, options := network.addFront("a.front.example", "h2"), network.getOptions("")
-		options.DialContext = func(context.Context, string, string) (net.Conn, error) {
-			front.dialCount.Add(1)
-			clientEnd, serverEnd := newBufferedPipe(100 * time.Millisecond)
-			go func() {
-				server := tls.Server(serverEnd, &tls.Config{Certificates: []tls.Certificate{network.certificate}, NextProtos: []string{http2.NextProtoTLS}})
-				defer server.Close()
-				if server.Handshake() == nil {
-					(&http2.Server{MaxConcurrentStreams: maxStreams}).ServeConn(server, &http2.ServeConnOpts{Handler: serveStandby(standby.StatusOpen)})
-				}
-			}()
-			return clientEnd, nil
-		}
+		network.roundTrip = 100 * time.Millisecond
+		front := &testFront{accepted: make(chan net.Conn), closed: make(chan struct{})}
+		network.fronts[network.addFront("a.front.example", "h2").address.String()+":443"] = front
+		server := &http.Server{Handler: serveStandby(standby.StatusOpen), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams}, ErrorLog: log.New(io.Discard, "", 0)}
+		defer server.Close()
+		go func() {
+			_ = server.Serve(tls.NewListener(front, &tls.Config{Certificates: []tls.Certificate{network.certificate}, NextProtos: []string{http2.NextProtoTLS}}))
+		}()
 		link := &directory.Link{RootKey: make([]byte, ed25519.PublicKeySize), Bootstrap: &network.directory}
-		transport := NewClient(directory.NewStore(link, nil, nil), options)
+		transport := NewClient(directory.NewStore(link, nil, nil), network.getOptions(""))
 		defer transport.Close()
 		carrier := requireStandbyResult(t, transport, "bridge-1", time.Second, nil)
 		go func() {
