@@ -196,7 +196,11 @@ func (f *tableFollower) replaceMembers(table cluster.BrokerTable) error {
 			time.AfterFunc(removalDelay, m.stop)
 		}
 	}
-	f.logger.Info("adopted the published broker table", "broker_count", len(next))
+	if len(table.Brokers) > 0 {
+		f.logger.Info("adopted the published broker table", "broker_count", len(next))
+	} else if !slices.EqualFunc(previous, next, func(a, b member) bool { return a.node == b.node }) {
+		f.logger.Info("returned to the configured brokers", "broker_count", len(next))
+	}
 	return nil
 }
 
