@@ -17,8 +17,8 @@ const (
 	chunkAckDivisor = 8
 	// maxUnthrottledRTT exceeds the round trip over a geostationary satellite and a relay.
 	maxUnthrottledRTT = 1500 * time.Millisecond
-	// overloadedReplyDelay is what a client assumes for the Config.GetInputDelay of an overloaded bridge.
-	overloadedReplyDelay = 500 * time.Millisecond
+	// A client takes half of its round trip, within these bounds, for the Config.GetInputDelay of an overloaded bridge.
+	minOverloadedDelay, maxOverloadedDelay = 500 * time.Millisecond, 2 * time.Second
 )
 
 // scheduleAck decides when to acknowledge the packet of size bytes that has just arrived on path.
@@ -82,8 +82,8 @@ func (p *pathState) seemsThrottled() bool {
 // acknowledgements are limited in either direction or the bridge is behind. Otherwise it is zero.
 func (e *engine) getThrottleMargin() time.Duration {
 	delay := e.requestedAckDelay + e.ackPacer.GetInterval() + e.inputDelay
-	if e.isClient && e.isBridgeOverloaded {
-		delay += overloadedReplyDelay
+	if e.isClient && e.isBridgeOverloaded && e.primaryPath != nil {
+		delay += min(max(e.primaryPath.rtt.Smoothed/2, minOverloadedDelay), maxOverloadedDelay)
 	}
 	return 2 * delay
 }
