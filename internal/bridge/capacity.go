@@ -37,6 +37,8 @@ const (
 const (
 	minGCPercent, maxGCPercent = 40, 100
 	minGarbageBytes            = 24 << 20
+	// An overloaded node trades memory for CPU time, within its memory limit.
+	overloadedGCPercent = 200
 )
 
 // capacity tracks the descriptors and memory that admission depends on.

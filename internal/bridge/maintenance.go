@@ -82,7 +82,11 @@ func (n *node) adaptCollector() {
 	others, memory := n.otherUsage.Load(), n.capacity
 	freeBytes := max(memory.memoryLimit-memory.getMemoryBytes(), 0)
 	n.setMemoryLimit(min(memory.memoryBytes.Load()+freeBytes/(others.ProcessCount+1), memory.memoryLimit))
-	n.setGCPercent(memory.getGCPercent())
+	if n.owner.isOverloaded() {
+		n.setGCPercent(overloadedGCPercent)
+	} else {
+		n.setGCPercent(memory.getGCPercent())
+	}
 }
 
 // maintainSessions returns the sessions that are sending.

@@ -15,12 +15,14 @@ const (
 	ClassBulk
 	// classPriority is for a few tasks that must not wait behind those of ClassTransport.
 	classPriority
+	// classExternal is for the callers of WaitForShare.
+	classExternal
 	classCount
 )
 
 // getCostFactor returns the inverse of the class's weight.
 func (c Class) getCostFactor() int {
-	return [classCount]int{ClassTransport: 1, ClassInteractive: 3, ClassBulk: 4, classPriority: 2}[c]
+	return [classCount]int{ClassTransport: 1, ClassInteractive: 3, ClassBulk: 4, classPriority: 2, classExternal: 3}[c]
 }
 
 // taskQueue is a FIFO of ready tasks.

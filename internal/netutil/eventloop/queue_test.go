@@ -54,7 +54,7 @@ func TestBackloggedClassesShareTheTimeByWeight(t *testing.T) {
 	for range taskCount {
 		shares[ready.runNextTask()] += 1.0 / taskCount
 	}
-	for class, expected := range [classCount]float64{ClassTransport: 0.48, ClassInteractive: 0.16, ClassBulk: 0.12, classPriority: 0.24} {
+	for class, expected := range [classCount]float64{ClassTransport: 0.41, ClassInteractive: 0.14, ClassBulk: 0.1, classPriority: 0.21, classExternal: 0.14} {
 		if math.Abs(shares[class]-expected) > 0.01 {
 			t.Errorf("class %d has a share of %.2f, expected %.2f", class, shares[class], expected)
 		}
@@ -75,5 +75,24 @@ func TestTransportDelayFollowsABacklogButNotAPause(t *testing.T) {
 		if loop.updateTransportDelay(5 * time.Second); loop.GetTransportDelay() != 0 {
 			t.Errorf("an empty queue has a delay of %v", loop.GetTransportDelay())
 		}
+	}
+}
+
+func TestExternalWorkGetsItsShareOfABusyLoop(t *testing.T) {
+	const cost, callCount = time.Millisecond, 20
+	loop := startLoop(t, 1)
+	var busy *Task
+	busy = loop.NewTask(func() {
+		if t.Context().Err() == nil {
+			busy.Schedule()
+		}
+	})
+	busy.Schedule()
+	startTime := time.Now()
+	for range callCount {
+		loop.WaitForShare(t.Context(), cost)
+	}
+	if elapsed := time.Since(startTime); elapsed < 2*callCount*cost {
+		t.Errorf("%d calls that cost %v each passed a busy loop in %v, expected about three times their cost", callCount, cost, elapsed)
 	}
 }

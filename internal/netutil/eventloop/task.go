@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -63,6 +64,25 @@ func (l *Loop) WaitForTurn(timeout time.Duration) {
 	select {
 	case <-started:
 	case <-time.After(timeout):
+	}
+}
+
+// WaitForShare returns when work that takes cost on the caller's goroutine has its turn, or when ctx ends. Such
+// work together then gets a fixed share of a loop that is behind. The runtime would let it displace the loop.
+func (l *Loop) WaitForShare(ctx context.Context, cost time.Duration) {
+	started := make(chan struct{})
+	task := l.NewTask(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if close(started); ctx.Err() == nil {
+			l.ready.chargeClass(classExternal, cost)
+		}
+	})
+	task.SetClass(classExternal)
+	task.Schedule()
+	select {
+	case <-started:
+	case <-ctx.Done():
 	}
 }
 
