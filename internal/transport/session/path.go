@@ -30,7 +30,7 @@ type Path struct {
 // Receive processes authenticated packets. It does not block or retain them.
 func (p *Path) Receive(packets []Packet) {
 	p.session.lock()
-	defer p.session.unlockAfterInput()
+	defer p.session.unlock()
 	for _, packet := range packets {
 		p.session.engine.receive(p.state, packet)
 	}
