@@ -33,10 +33,8 @@ Other work loaded the rest of the host, and the speed of a core varied by up to 
 |---|---|---|
 | Before | 0.4 | 159 |
 | The steps above | 2.1, 1.2 | 218, 74 |
-| New streams get a share; the collector runs at 200%; [the clients' recovery budget](recovery-budget.md) | 5.5, 1.3 | 401, 58 |
+| New streams get a share; the collector runs at 200%; the clients' budget for recovery traffic | 5.5, 1.3 | 401, 58 |
 | A client's margin follows its round trip | 5.9 | 581 |
-
-ABLATION
 
 The event loop had only 22-38% of the CPU in these runs. The runtime's monitor thread took 14-16%, dials 13%, the collector 6-12%, accepts and handshakes 12-19%, and maintenance 5%.
 The runtime has no priorities, so work on goroutines displaces the loop unless it is admitted by the loop. The monitor thread's part is an effect of the small share.

@@ -14,8 +14,8 @@ With three bridges at 70% load, one froze. The others had not recovered after 10
 
 | | Before | Now |
 |---|---|---|
-| 600 users, 8.5-9% of a core for 110 s: goodput; broken streams; failed opens | 0.03 Mbit/s; 687; 762 | OV2RESULT |
-| 960 users on three bridges of 0.15 core, one frozen: opens of its users, p50; last | 31; 51 s | OV1RESULT |
+| 600 users, 8.5-9% of a core for 110 s: goodput; broken streams; failed opens | 0.03 Mbit/s; 687; 762 | 12 Mbit/s; 0; 0 |
+| 960 users on three bridges of 0.15 core, one frozen: opens of its users, p50; last | 31; 51 s | 5.4; 6.9 s |
 | The survivors' chats are normal after | not in 65 s | 15 s |
 
 **Cost.** While a bridge is overloaded, a lost relay stalls its user at least 1 s longer, a lost chat packet has no copy, and the heap may grow to three times the live one, within `memory_limit_mib`.
