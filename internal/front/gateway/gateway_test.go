@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -177,7 +178,7 @@ func TestOneResolverGetsHalfOfTheRateAndTheRestIsRefused(t *testing.T) {
 		var openedCounts [3]int
 		for index := range 300 {
 			prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, byte(index / 100), 0}), 24)
-			if n.serverByZone[testZone].transfers.openTransfer(prefix, 1).Status == overdns.StatusOpened {
+			if n.serverByZone[testZone].transfers.openTransfer(prefix, 1, false).Status == overdns.StatusOpened {
 				openedCounts[index/100]++
 			}
 		}
@@ -187,6 +188,28 @@ func TestOneResolverGetsHalfOfTheRateAndTheRestIsRefused(t *testing.T) {
 		n.serverByZone[testZone].transfers.limiter.SetLimit(0)
 		if result, err := n.newTransport().Post(n.t.Context(), n.newRequest()); !errors.Is(err, errRefused) || result.CopyCount != 0 || n.getPostCount() != 0 {
 			t.Errorf("a busy gateway gave %d copies and error %v, expected none and a refusal", result.CopyCount, err)
+		}
+	})
+}
+
+func TestResumesPassAGatewayThatNewcomersKeepBusy(t *testing.T) {
+	runNetwork(t, func(n *testNetwork) {
+		n.startGateway(testZone, 2)
+		transfers, endTime := n.serverByZone[testZone].transfers, time.Now().Add(time.Minute)
+		var newcomers sync.WaitGroup
+		defer newcomers.Wait()
+		newcomers.Go(func() {
+			for index := byte(0); time.Now().Before(endTime); index++ {
+				transfers.openTransfer(netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, index % 4, 0}), 24), 1, false)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		for range 5 {
+			request := n.newRequest()
+			request.ResumeDeadline = endTime
+			if _, err := n.newTransport().Post(n.t.Context(), request); err != nil {
+				t.Errorf("a resume failed: %v", err)
+			}
 		}
 	})
 }
@@ -201,7 +224,7 @@ func TestHeldFetchDoesNotDelayItsConnection(t *testing.T) {
 		clientEnd, serverEnd := net.Pipe()
 		go server.serveConnection(n.t.Context(), &dns.Conn{Conn: serverEnd}, netip.Prefix{})
 		conn, startTime := &dns.Conn{Conn: clientEnd}, time.Now()
-		fetch := overdns.Query{Kind: overdns.KindFetch, ID: server.transfers.openTransfer(netip.Prefix{}, 1).ID}.FormatName(testZone)
+		fetch := overdns.Query{Kind: overdns.KindFetch, ID: server.transfers.openTransfer(netip.Prefix{}, 1, false).ID}.FormatName(testZone)
 		for _, name := range []string{fetch, "other.example."} {
 			_, _ = conn.Write(packQuery(name, dns.TypeTXT))
 		}

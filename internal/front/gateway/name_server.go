@@ -51,7 +51,7 @@ func (s *nameServer) handleStreamQuery(query []byte, resolverPrefix netip.Prefix
 	case !needsRecord:
 		respond(response)
 	case content.Kind == overdns.KindOpen:
-		addRecord(s.transfers.openTransfer(resolverPrefix, int(content.Index)))
+		addRecord(s.transfers.openTransfer(resolverPrefix, int(content.Index), content.ID.IsResume()))
 	default:
 		s.transfers.fetchFragment(content, addRecord)
 	}

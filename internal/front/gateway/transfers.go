@@ -21,7 +21,7 @@ import (
 const (
 	// transferLifetime outlasts a client's timeout. With the request rate it bounds the number of transfers.
 	transferLifetime = 20 * time.Second
-	// burstSeconds is how many seconds of the request rate may come at once.
+	// burstSeconds is how many seconds of the request rate may come at once. Resumes alone have as many again.
 	burstSeconds = 5
 	// maxPrefixCount bounds the resolvers' prefixes whose rate is kept.
 	maxPrefixCount = 4096
@@ -65,7 +65,7 @@ type transferTable struct {
 }
 
 func newTransferTable(ctx context.Context, requestRate int, registry prometheus.Registerer, forward insession.ForwardFunc) *transferTable {
-	t := &transferTable{ctx: ctx, forward: forward, transfers: map[overdns.TransferID]*transfer{}, limiter: rate.NewLimiter(rate.Limit(requestRate), burstSeconds*requestRate)}
+	t := &transferTable{ctx: ctx, forward: forward, transfers: map[overdns.TransferID]*transfer{}, limiter: rate.NewLimiter(rate.Limit(requestRate), 2*burstSeconds*requestRate)}
 	t.prefixLimiters, _ = simplelru.NewLRU[netip.Prefix, *rate.Limiter](maxPrefixCount, nil) // It fails only for a size below 1.
 	t.requests = promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "pathfrost_gateway_requests_total", Help: "Signaling requests over DNS: refused by a rate limit, replied, failed at the brokers, or never uploaded whole.",
@@ -77,7 +77,7 @@ func newTransferTable(ctx context.Context, requestRate int, registry prometheus.
 }
 
 // openTransfer charges the resolver's prefix first, so that one which exceeds its share takes nothing from the others.
-func (t *transferTable) openTransfer(resolverPrefix netip.Prefix, fragmentCount int) overdns.Response {
+func (t *transferTable) openTransfer(resolverPrefix netip.Prefix, fragmentCount int, isResume bool) overdns.Response {
 	if fragmentCount < 1 || fragmentCount > overdns.MaxUploadCount {
 		return overdns.Response{Status: overdns.StatusFailed}
 	}
@@ -90,13 +90,18 @@ func (t *transferTable) openTransfer(resolverPrefix netip.Prefix, fragmentCount 
 	}
 	var id overdns.TransferID
 	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
-	if !prefixLimiter.Allow() || !t.limiter.Allow() || t.transfers[id] != nil {
+	if !allowOpen(prefixLimiter, isResume) || !allowOpen(t.limiter, isResume) || t.transfers[id] != nil {
 		t.requests.WithLabelValues(resultRefused).Inc()
 		return overdns.Response{Status: overdns.StatusBusy}
 	}
 	t.transfers[id] = &transfer{fragments: make([][]byte, fragmentCount), missingCount: fragmentCount, done: make(chan struct{})}
 	time.AfterFunc(transferLifetime, func() { t.removeTransfer(id) })
 	return overdns.Response{Status: overdns.StatusOpened, ID: id}
+}
+
+// allowOpen keeps the lower half of the limiter's burst for resumes, so that they also get its rate first.
+func allowOpen(limiter *rate.Limiter, isResume bool) bool {
+	return (isResume || limiter.Tokens() >= float64(limiter.Burst()/2+1)) && limiter.Allow()
 }
 
 func (t *transferTable) removeTransfer(id overdns.TransferID) {

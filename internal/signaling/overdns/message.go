@@ -41,6 +41,12 @@ const (
 // TransferID is random, so that only an observer of a transfer can disturb it.
 type TransferID [6]byte
 
+// resumeMarker starts the ID in the KindOpen of a session that is about to break. Nothing proves it.
+const resumeMarker = "\x9d\x52"
+
+// IsResume reports whether id, from a KindOpen, has resumeMarker.
+func (id TransferID) IsResume() bool { return string(id[:len(resumeMarker)]) == resumeMarker }
+
 // QueryKind is the first byte of a Query.
 type QueryKind uint8
 

@@ -51,11 +51,14 @@ type transfer struct {
 	lookupCount atomic.Uint32
 }
 
-// openTransfer returns once the gateway has opened or refused a transfer of body.
-func openTransfer(ctx context.Context, client resolver.Client, path route, body []byte) (_ *transfer, err error) {
-	x := &transfer{route: path, client: client, fragments: slices.Collect(slices.Chunk(body, GetUploadSize(path.zone)))}
+// openTransfer returns once the gateway has opened or refused a transfer of the body of request.
+func openTransfer(ctx context.Context, client resolver.Client, path route, request signaling.Request) (_ *transfer, err error) {
+	x := &transfer{route: path, client: client, fragments: slices.Collect(slices.Chunk(request.Body, GetUploadSize(path.zone)))}
 	query, startTime := Query{Kind: KindOpen, Index: uint16(len(x.fragments))}, time.Now()
 	_, _ = rand.Read(query.ID[:]) // crypto/rand.Read never fails.
+	if !request.ResumeDeadline.IsZero() {
+		copy(query.ID[:], resumeMarker)
+	}
 	if x.opening, err = x.sendQuery(ctx, query, openRetryDelay); err != nil {
 		return nil, err
 	}

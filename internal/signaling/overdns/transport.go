@@ -105,7 +105,7 @@ func (t *Transport) Post(ctx context.Context, request signaling.Request) (result
 		// The request is repeated once, as at a front. The caller would do so only after the blocked fronts' timeouts,
 		// when a relay no longer reposts the answer that a crashed broker has lost.
 		zones := sortByHistory(slices.Clone(current.zones), opened.zone, true)
-		if repeated, openErr := openAnyZone(ctx, opened.client, opened.server, zones, signaling.Request{Body: request.Body}); openErr == nil {
+		if repeated, openErr := openAnyZone(ctx, opened.client, opened.server, zones, signaling.Request{Body: request.Body, ResumeDeadline: request.ResumeDeadline}); openErr == nil {
 			opened = repeated
 			reply, err = opened.exchangeMessages(ctx, &result)
 		}
@@ -284,7 +284,7 @@ func openAnyZone(ctx context.Context, client resolver.Client, server resolver.Na
 		if !request.IsCutOff() {
 			return nil, errNotCutOff
 		}
-		return openTransfer(ctx, client, route{server, zones[index]}, request.Body)
+		return openTransfer(ctx, client, route{server, zones[index]}, request)
 	})
 }
 
@@ -297,7 +297,7 @@ func CheckZone(ctx context.Context, store *directory.Store, servers NameServers,
 	}
 	defer client.Close()
 	body, validate := signaling.NewDirectoryRequest(store)
-	opened, err := openTransfer(ctx, client, route{system, zone}, body)
+	opened, err := openTransfer(ctx, client, route{system, zone}, signaling.Request{Body: body})
 	if err != nil {
 		return fmt.Errorf("%w: the resolver %w", ErrNoGateway, err)
 	}
