@@ -42,10 +42,12 @@ type Client struct {
 	class          nat.Class
 	history        [nat.ClassCount]ClassHistory
 	failedPrefixes []uint32
-	lastFailure    time.Time
-	pendingMatches []pendingMatch
-	outcomes       []Outcome
-	stageCounts    []StageCount
+	// failedTCPPrefixes are those of failedPrefixes that have failed over TCP.
+	failedTCPPrefixes []uint32
+	lastFailure       time.Time
+	pendingMatches    []pendingMatch
+	outcomes          []Outcome
+	stageCounts       []StageCount
 	// udpWait and tcpWait are separate, since a client may wait for both kinds of relay at once.
 	udpWait, tcpWait waitState
 	// hasTCPFailed is the outcome of the last match over TCP.
@@ -219,6 +221,9 @@ func (c *Client) recordOutcome(answer Answer, result Result, hasReachedRelay boo
 	}
 	if result != ResultCarriedData {
 		c.failedPrefixes = keepLast(append(c.failedPrefixes, answer.Domain.Prefix), MaxAvoidDomains)
+		if answer.Method == nat.MethodTCP {
+			c.failedTCPPrefixes = keepLast(append(c.failedTCPPrefixes, answer.Domain.Prefix), MaxAvoidDomains)
+		}
 		c.lastFailure, c.consecutiveFailureCount = time.Now(), addSaturating(c.consecutiveFailureCount, 1)
 	}
 }
@@ -228,7 +233,7 @@ func (c *Client) ResetHistory() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.history, c.failedPrefixes, c.pendingMatches, c.consecutiveFailureCount = [nat.ClassCount]ClassHistory{}, nil, nil, 0
-	c.hasTCPFailed = false
+	c.hasTCPFailed, c.failedTCPPrefixes = false, nil
 }
 
 // CountFrontResult counts one request to the front with the given directory URL.
@@ -270,7 +275,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 		c.class, c.history = offer.Class, [nat.ClassCount]ClassHistory{}
 	}
 	if len(c.failedPrefixes) > 0 && time.Since(c.lastFailure) > failureTTL {
-		c.failedPrefixes, c.consecutiveFailureCount = nil, 0
+		c.failedPrefixes, c.failedTCPPrefixes, c.consecutiveFailureCount = nil, nil, 0
 		for class := range c.history {
 			c.history[class].FailureCount = min(c.history[class].FailureCount, 1)
 		}
@@ -279,7 +284,7 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 	c.outcomes, c.stageCounts = nil, nil
 	request.WaitTicket, request.ConsecutiveFailureCount = c.getWaitState(offer.Descriptor.IsTCP()).tickets[offer.GetRank()], c.consecutiveFailureCount
 	// A spare is how a client on TCP finds that UDP works without STUN.
-	request.AvoidsTCPRelay = len(offer.Descriptor.LocalPorts) > 0 && offer.Kind != KindSpare && !c.hasTCPFailed
+	request.AvoidsTCPRelay = offer.IsUDPSuspect && offer.Kind != KindSpare && !c.hasTCPFailed
 	for _, pending := range c.pendingMatches {
 		if age := time.Since(pending.answeredAt); age < OverdueAge || age > maxOverdueAge {
 			continue
@@ -293,6 +298,10 @@ func (c *Client) makeRequest(offer Offer) *OfferRequest {
 			history.FailureCount = addSaturating(history.FailureCount, 1)
 			request.Outcomes = keepLast(append(request.Outcomes, Outcome{pending.match, ResultOverdue}), MaxOutcomes)
 		}
+	}
+	// A spare never gets a failed relay, and under a block of UDP that would soon be every one.
+	if offer.Kind == KindSpare && offer.Descriptor.IsTCP() {
+		request.FailedPrefixes = slices.Clone(c.failedTCPPrefixes)
 	}
 	return request
 }

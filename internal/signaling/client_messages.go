@@ -43,6 +43,8 @@ type Offer struct {
 	// IsReachable, if set, reports whether hole punching for this offer has succeeded.
 	// A match that is then overdue says nothing of NAT classes. It is not sent.
 	IsReachable func() bool
+	// IsUDPSuspect means that no STUN server has answered, and that the client therefore asks for TCP too. It is not sent.
+	IsUDPSuspect bool
 	// ResumeDeadline is that of the offer's Requests. It is not sent.
 	ResumeDeadline time.Time
 }
@@ -107,6 +109,8 @@ type OfferReply struct {
 	IsUnassigned bool
 	// IsPartitioned means that the node which refused does not reach every other broker.
 	IsPartitioned bool
+	// IsOwnerUnheard means that such a node has answered a resume, and does not hear its owner. The relay may not reach that either.
+	IsOwnerUnheard bool
 }
 
 // GetFrontID returns the value of StageCount.Front for a front's URL.
@@ -191,7 +195,8 @@ func (d *Decoder) ReadAnswer() Answer {
 // output of Answer.AppendTo follows; brokers pass that on without decoding it.
 func (r *OfferReply) AppendHeader(output []byte) []byte {
 	output = lengthprefix.AppendLong(lengthprefix.AppendShort(r.Refusal.AppendTo(output), r.Ticket), r.Directory)
-	output = AppendBool(AppendDuration(lengthprefix.AppendShort(output, r.WaitTicket), 0), r.IsUnassigned) // The duration is reserved.
+	output = append(lengthprefix.AppendShort(output, r.WaitTicket), 0, 0, 0) // These bytes are reserved.
+	output = AppendBool(AppendBool(output, r.IsOwnerUnheard), r.IsUnassigned)
 	if r.Refusal.Reason != ReasonNone {
 		output = AppendBool(output, r.IsPartitioned)
 	}
@@ -202,7 +207,7 @@ func (r *OfferReply) AppendHeader(output []byte) []byte {
 func ParseOfferReply(plaintext []byte) (*OfferReply, error) {
 	d := NewDecoder(plaintext)
 	r := &OfferReply{Refusal: d.ReadRefusal(), Ticket: d.ReadShortBytes(), Directory: d.ReadLongBytes(), WaitTicket: d.ReadShortBytes()}
-	_, r.IsUnassigned = d.ReadDuration(), d.ReadBool()
+	r.IsOwnerUnheard, r.IsUnassigned = d.ReadUint32() == 1, d.ReadBool()
 	if r.Refusal.Reason == ReasonNone {
 		r.Answer = d.ReadAnswer()
 	} else {

@@ -55,7 +55,7 @@ func FuzzParseOfferRequest(f *testing.F) {
 }
 
 func FuzzParseOfferReply(f *testing.F) {
-	fuzzMessage(f, 0, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, FailureDomain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, true, false}, encodeOfferReply, ParseOfferReply)
+	fuzzMessage(f, 0, &OfferReply{Refusal{}, Answer{MatchID{1}, newTestDescriptor(), nat.Open, FailureDomain{2, 3}, nat.MethodDirect, 0}, []byte{4}, []byte{5}, []byte{6}, true, false, true}, encodeOfferReply, ParseOfferReply)
 }
 
 func FuzzParseRegistration(f *testing.F) {

@@ -104,3 +104,22 @@ func checkTCPOfferGoesFirst(t *testing.T, localPorts []nat.LocalPort, groups ...
 		t.Errorf("the token is %+v, expected IsTCP and RelayAcceptsTCP without IsMovable", match)
 	}
 }
+
+func TestFailuresOverUDPLeaveATCPRelayToOffersForTCP(t *testing.T) {
+	for _, kind := range []signaling.Kind{signaling.KindNew, signaling.KindSpare} {
+		engine := newTestEngine("broker-1", 1, "broker-1")
+		poll := &Poll{Poll: pool.Poll{Relay: 1, Measured: tcpIPv4Group.GetProfile(), FreeSlots: 4, Capacity: 4}}
+		engine.SubmitPoll(poll, &PollRequest{Sequence: 1, Timestamps: []membership.Timestamp{engine.members.GetTimestamp(0)}})
+		for clientTag := range uint16(3) {
+			engine.applyOutcome(MatchRecord{Relay: 1, ClientTag: clientTag, ClientClass: nat.Symmetric, RelayClass: nat.Open}, signaling.ResultNoConnection, ReporterClient)
+		}
+		relayCount := engine.GetStats().TCP.RelayCount
+		for _, tcpPort := range []uint16{0, nat.ActiveTCPPort} {
+			request := newRequest(kind, nat.Symmetric, tcpPort)
+			engine.SubmitOffer(&Offer{Request: &request})
+		}
+		if relayCount != 1 || len(poll.Assignments) != 1 || poll.Assignments[0].Method != nat.MethodTCP {
+			t.Errorf("%s: %d relays count for TCP and the assignments are %+v, expected 1 and one over TCP", kind, relayCount, poll.Assignments)
+		}
+	}
+}

@@ -241,7 +241,11 @@ func (pl *Pool) setTiers(p *Poll, record *reputation, now timing.Instant) {
 	record.expireFailures(now)
 	corrected := p.Measured
 	class, evidence := record.correctClass(p.Measured.Class)
-	corrected.Class = class
+	// A failure over UDP says nothing of TCP, so such a relay stays in its group, at a lower grade.
+	isTCPRelay := signaling.TCPGroups.Contains(signaling.GetProfileGroup(p.Measured))
+	if !isTCPRelay {
+		corrected.Class = class
+	}
 	tier := Tier{signaling.GetProfileGroup(corrected), max(record.getGrade(now), pl.getShareGrade(p, now))}
 	if p.HasSymmetricAttempt && !record.hasConnected[nat.Symmetric] && pl.counts[tier.Group].RelayCount >= minRelaysToAwaitProof {
 		tier.Grade = max(tier.Grade, GradeResumeOnly)
@@ -255,7 +259,11 @@ func (pl *Pool) setTiers(p *Poll, record *reputation, now timing.Instant) {
 		if evidence.isInCooldown(now) {
 			grade = GradeResumeOnly
 		}
-		p.tiers[1], p.tierCount = Tier{signaling.GetProfileGroup(p.Measured), max(tier.Grade, grade)}, 2
+		if measured := (Tier{signaling.GetProfileGroup(p.Measured), max(tier.Grade, grade)}); isTCPRelay {
+			p.tiers[0] = measured
+		} else {
+			p.tiers[1], p.tierCount = measured, 2
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type Request struct {
 	// RequiresMapping fails the request before it reaches a broker, unless a STUN
 	// server answers. CarrierTCP ignores it and AvoidsOpenRelay.
 	RequiresMapping bool
+	// WorksWithoutSTUN means that UDP has worked although STUN was silent, so that its silence causes no request for TCP.
+	WorksWithoutSTUN bool
 	// ResumeDeadline is when streams break unless a path is found, or zero.
 	ResumeDeadline time.Time
 }

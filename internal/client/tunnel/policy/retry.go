@@ -94,7 +94,7 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 // getMaxRefusalDelay returns the limit of the backoff after the request m got no match, or 0 if the brokers' hint suffices.
 func (p *Policy) getMaxRefusalDelay(m *match, r *retry) time.Duration {
 	switch {
-	case m.isTCP():
+	case m.isTCP() && (m.request.Kind == signaling.KindSpare || r.lastFailure.GetExpectedWait() == 0): // Brokers keep a position only for the hint.
 		return maxTCPRetryDelay // A deployment may have no such relay at all, and its users then stay on the standby for hours.
 	case !r.hasHint:
 		return maxSignalingDelay

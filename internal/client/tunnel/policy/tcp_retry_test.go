@@ -1,0 +1,57 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
+	"pathfrost.org/pathfrost/internal/signaling"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
+)
+
+func TestRequestsSayWhetherUDPHasWorkedWithoutSTUN(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		s := startConnected(t, 4)
+		s.policy.udpBlock.worksWithoutSTUN = expected
+		requestCount := len(s.requests)
+		for _, m := range s.matches {
+			m.isSilent = true
+		}
+		s.runUntil("it asks for a relay", time.Minute, func() bool { return len(s.requests) > requestCount })
+		if actual := s.requests[requestCount].WorksWithoutSTUN; actual != expected {
+			t.Errorf("WorksWithoutSTUN is %t, expected %t", actual, expected)
+		}
+	}
+}
+
+func TestQueuedRequestForTCPReturnsAtItsHint(t *testing.T) {
+	const hint = 700 * time.Millisecond
+	for _, test := range []struct {
+		kind         signaling.Kind
+		expectedWait time.Duration
+		backsOff     bool
+	}{{signaling.KindResume, time.Minute, false}, {signaling.KindNew, time.Minute, false}, {signaling.KindResume, 0, true}, {signaling.KindSpare, time.Minute, true}} {
+		p := startConnected(t, 1).policy
+		m := &match{state: matchRequested, requestTime: p.now, request: rendezvous.Request{Kind: test.kind, CarrierKind: rendezvous.CarrierTCP}}
+		for range 10 {
+			p.delayRetry(m, &rendezvous.Failure{Stage: rendezvous.StageBroker, Cause: &signaling.RefusedError{RetryAfter: hint, ExpectedWait: test.expectedWait}})
+		}
+		if delay := p.getRetry(m.request).delay; (delay > hint) != test.backsOff {
+			t.Errorf("%+v: the delay after ten refusals with a hint of %v is %v", test, hint, delay)
+		}
+	}
+}
+
+func TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.tcpSlotCount, s.prepareRelay = 10, func(m *matchModel) { m.isSilent = !m.isTCP() }
+	s.openStream()
+	s.runUntil("the stream opens", time.Minute, s.hasOpenedStreams)
+	knownbug.ExpectFailure(t, "udp-block-fills-the-tcp-relays", func() error {
+		if count := s.countMatches(func(m *matchModel) bool { return m.isGranted && !m.isTCP() && !m.isClosed }); count > 1 {
+			return fmt.Errorf("%d attempts over UDP hold a slot beside the working one over TCP, expected at most 1", count)
+		}
+		return nil
+	})
+}
