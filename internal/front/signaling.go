@@ -49,7 +49,7 @@ func (h *handler) dispatchSignaling(request *httpserver.Request, call *signaling
 		call.finish(refusal)
 		return nil
 	}
-	call.request = upstream.Request{Path: signaling.ClientPath, ClientAddress: source, Body: bytes.Clone(request.Body)}
+	call.request = upstream.Request{Path: signaling.ClientPath, ClientAddress: source, Body: bytes.Clone(request.Body), UnheardCells: h.queue.GetUnheardCells()}
 	if call.route == routeRelay {
 		if call.request.Path = signaling.RelayPath; h.isOrigin() {
 			call.request.Path = signaling.ShortRelayPath

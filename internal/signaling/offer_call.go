@@ -54,7 +54,7 @@ func (o *OfferCall) Send(ctx context.Context) (Answer, error) {
 	}
 	ticket, hasTicket := c.takeTicket(offer.Kind)
 	if o.request = c.makeRequest(offer); offer.Kind == KindNew && o.request.WaitTicket == nil {
-		c.queue.writeClaim(&ticket.claim)
+		c.queue.writeClaim(&ticket.claim, listCertainGroups(o.request))
 	}
 	o.claim, o.exchange = makeClaim(offer, ticket.claim), StartOfferExchange(time.Now())
 	reply, err := o.runSteps(ctx, TypeOffer)

@@ -9,12 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/netutil/lengthprefix"
 )
 
 // A new session without a wait ticket lets fronts defer its offer. Its claim is then
 //
-//	deferrableMarker (8) | 3 queue tickets or zeros (20 each) | random (4) | offer tag (8)
+//	deferrableMarker (8) | 3 queue tickets or zeros (20 each) | relay groups (2) | their complement (2) | offer tag (8)
 //
 // and a queue ticket is arrival time in Unix milliseconds (6) | ID (6) | MAC (8).
 const (
@@ -22,6 +23,7 @@ const (
 	queueTicketSize     = 20
 	queueTicketBodySize = 12
 	maxQueueTickets     = 3
+	claimedGroupsOffset = len(deferrableMarker) + maxQueueTickets*queueTicketSize
 	// queueTicketLifetime is longer than anyone waits.
 	queueTicketLifetime = 24 * time.Hour
 	// A front can forge a deferral, so the first is short. Each later one comes from another front.
@@ -108,8 +110,32 @@ type queuePosition struct {
 	startTime time.Time
 }
 
-// writeClaim replaces the start of claim, which has random bytes.
-func (p *queuePosition) writeClaim(claim *[TicketSize]byte) {
+// GetClaimedGroups returns the relay groups that the client of a deferrable offer can surely use. It is empty if the claim states none.
+func (e *Envelope) GetClaimedGroups() GroupSet {
+	groups, complement := binary.BigEndian.Uint16(e.Claim[claimedGroupsOffset:]), binary.BigEndian.Uint16(e.Claim[claimedGroupsOffset+2:])
+	if groups != ^complement {
+		return 0
+	}
+	return GroupSet(groups)
+}
+
+// listCertainGroups leaves out the groups that need port guesses or luck, which brokers may not give the offer.
+func listCertainGroups(request *OfferRequest) (groups GroupSet) {
+	client := nat.GetClientProfile(request.Class, request.Descriptor, nat.GuessPolicy{})
+	for group := range RelayGroup(RelayGroupCount) {
+		relay := group.GetProfile()
+		method := nat.SelectMethod(client, relay)
+		isAvoided := (request.AvoidsTCPRelay && relay.UsesTCP) || (method != nat.MethodTCP && request.History[relay.Class].FailureCount > 0)
+		if (method == nat.MethodDirect || method == nat.MethodIPv6 || method == nat.MethodTCP) && !isAvoided {
+			groups.Add(group)
+		}
+	}
+	return groups
+}
+
+// writeClaim replaces claim.
+func (p *queuePosition) writeClaim(claim *[TicketSize]byte, groups GroupSet) {
+	binary.BigEndian.PutUint32(claim[claimedGroupsOffset:], uint32(groups)<<16|uint32(^groups))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	slots := claim[copy(claim[:], deferrableMarker):][:maxQueueTickets*queueTicketSize]

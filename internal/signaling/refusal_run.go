@@ -21,7 +21,7 @@ const (
 var ErrRefusingBrokers = fmt.Errorf("%w, sealed by its brokers", ErrSuspectFront)
 
 // refusalRun is a client's consecutive refusals by brokers that may be cut off from those
-// that hold the relays.
+// that hold the relays. An answer counts as one if they may be cut off from the session's owner.
 type refusalRun struct {
 	mutex sync.Mutex
 	// startTime is the first refusal of the run or since its last move, or zero.
@@ -34,7 +34,7 @@ func (r *refusalRun) recordReply(kind Kind, reply *OfferReply, frontCount int) e
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case !reply.IsPartitioned:
+	case !reply.IsPartitioned && !reply.IsOwnerUnheard:
 		r.startTime, r.moveCount = time.Time{}, 0
 	case kind == KindSpare:
 	case r.startTime.IsZero():

@@ -75,6 +75,17 @@ func (t *cellTable) listOwnNodes() []*membership.Node { return t.nodes[t.own] }
 
 func (t *cellTable) isRemote(node *membership.Node) bool { return t.numbers[node.Index] != t.own }
 
+// listUnheardCells returns the other cells without a live node.
+func (t *cellTable) listUnheardCells() cell.Set {
+	unheard := t.all &^ cell.NewSet(t.own)
+	for _, peer := range t.remotePeers {
+		if peer.IsLive {
+			unheard &^= cell.NewSet(t.numbers[peer.Index])
+		}
+	}
+	return unheard
+}
+
 // countLiveOwnNodes includes this node.
 func (t *cellTable) countLiveOwnNodes() int {
 	count := 1

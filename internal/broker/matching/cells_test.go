@@ -124,9 +124,24 @@ func TestSummaryOfARestartedNodeDoesNotHideItsCellsWaiters(t *testing.T) {
 		{0, "broker-2", full, 0}, {0, "broker-6", full, 1}, {time.Second, "broker-2", full, 0},
 	} {
 		engine.SetTime(timing.Instant(step.at))
+		engine.members.FindPeer(step.sender).IsLive = true
 		engine.ReceiveMessage(step.sender, step.summary)
 		if actual := engine.waitlist.countUrgent(group); actual != step.expected || engine.GetStats().WaiterCount[signaling.RankResume] != step.expected {
 			t.Errorf("%s at %s: %d clients wait, expected %d", step.sender, step.at, actual, step.expected)
+		}
+	}
+}
+
+func TestNoSlotIsKeptForACellThatThisNodeCannotReach(t *testing.T) {
+	for isLive, expectedCount := range map[bool]int{true: 0, false: 1} {
+		engine := newCellEngine(0, 2)
+		engine.members.FindPeer("broker-4").IsLive = isLive
+		engine.ReceiveMessage("broker-4", &waitlistSummary{queues: []queueSummary{{rank: signaling.RankNew, group: openIPv4Group, count: 1, leaves: []int64{1}}}})
+		poll := &Poll{Poll: pool.Poll{Relay: 1, Measured: openIPv4Group.GetProfile(), FreeSlots: 1, Capacity: 1}}
+		engine.SubmitPoll(poll, &PollRequest{Sequence: 1, Timestamps: []membership.Timestamp{engine.members.GetTimestamp(0)}})
+		request := newRequest(signaling.KindNew, nat.Open, 0)
+		if engine.SubmitOffer(&Offer{Request: &request, ReceivedTime: 1000}); len(poll.Assignments) != expectedCount {
+			t.Errorf("with IsLive %t for the waiter's node, a later offer got %d slots, expected %d", isLive, len(poll.Assignments), expectedCount)
 		}
 	}
 }

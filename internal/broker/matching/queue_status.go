@@ -96,6 +96,13 @@ func (e *Engine) GetQueueStatus(report queuestatus.Report, wallTime int64) queue
 	hintRate := q.admissionRate + hintDrainRate
 	status := queuestatus.Status{
 		HorizonCount: uint32(hintRate * queueHorizon.Seconds()), AdmissionRate: q.admissionRate, HintRate: hintRate, DeferredCount: q.deferredCount,
+		UnheardCells: e.cells.listUnheardCells(),
+	}
+	last := e.waitlist.countAhead(signaling.RankNew, WaitTicket{})
+	for other := range allGroups.All() {
+		if q.groups[other].availableCount > last.getCount(other, true) {
+			status.IdleGroups.Add(other)
+		}
 	}
 	// An outage can end at any moment, so its clients must not stay away for long.
 	if total[group].capacity == 0 || e.bridges.outage.isActive {

@@ -160,8 +160,9 @@ func readWaitlistSummary(d *signaling.Decoder) *waitlistSummary {
 	return m
 }
 
+// apply ignores a sender that is not live, since the waiters of its cell may be unable to claim a slot here.
 func (m *waitlistSummary) apply(e *Engine, sender *membership.Node) {
-	if e.cells.isRemote(sender) && e.waitlist.remote.putSummary(e.cells.numbers[sender.Index], receivedSummary{m, sender.Name, e.now}) {
+	if sender.IsLive && e.cells.isRemote(sender) && e.waitlist.remote.putSummary(e.cells.numbers[sender.Index], receivedSummary{m, sender.Name, e.now}) {
 		e.hasSupplyChanged = true
 	}
 }

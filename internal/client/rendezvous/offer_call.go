@@ -6,8 +6,12 @@ import (
 	"log/slog"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
+
+// reclassifiedRetryDelay replaces a deferral that was for an outdated class.
+const reclassifiedRetryDelay = time.Second
 
 // offerCall is one offer at the brokers. It owns the offer's socket until a Match does.
 type offerCall struct {
@@ -35,6 +39,10 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 	failure.LacksPriority = message.Kind == signaling.KindResume && d.signaling.LacksResumePriority()
 	isCancelled := errors.Is(ctx.Err(), context.Canceled)
 	if refusal, isRefused := errors.AsType[*signaling.RefusedError](err); isRefused && !isCancelled {
+		// A front has deferred the offer for its class. The probe has since found the client open, which may find an idle group.
+		if refusal.Reason == signaling.ReasonOverloaded && refusal.ExpectedWait > 0 && offer.HasMapping() && message.Class != nat.Open && d.GetClass() == nat.Open {
+			refusal.RetryAfter = min(refusal.RetryAfter, reclassifiedRetryDelay)
+		}
 		call.logger.Debug("offer_refused", "reason", refusal.Reason.String(), "retry_after_ms", refusal.RetryAfter.Milliseconds())
 	} else if !isCancelled {
 		call.logger.Debug("offer_failed", "stage", failure.Stage)

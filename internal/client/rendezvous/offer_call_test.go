@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/client/state"
 	"pathfrost.org/pathfrost/internal/nat"
@@ -50,4 +52,20 @@ func TestMatchReleasedBeforeItsConfirmationWithdrawsItsOffer(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, conn.Close())
 	clienttest.WaitUntil(t, "the offer is withdrawn", func() bool { return recorder.lastTag.Load() == match.call.GetID().GetTag() })
+}
+
+func TestDeferralForAnOutdatedClassIsNotFollowed(t *testing.T) {
+	const hint = 30 * time.Second
+	for sentClass, expected := range map[nat.Class]time.Duration{nat.PortRestricted: reclassifiedRetryDelay, nat.Open: hint} {
+		synctest.Test(t, func(t *testing.T) {
+			b, _ := startBrokerTestbedBehind(t, nat.Open, signaling.OfferReply{Refusal: signaling.Refusal{Reason: signaling.ReasonOverloaded, RetryAfter: hint, ExpectedWait: time.Hour}, IsUnassigned: true})
+			b.config.Class = nat.Open
+			offer, err := b.takeOffer(t.Context(), signaling.KindNew)
+			require.NoError(t, err)
+			_, failure := b.sendOffer(t.Context(), offer, signaling.Offer{Kind: signaling.KindNew, Class: sentClass, Descriptor: b.filterCandidates(offer.Descriptor())}, nil)
+			if actual := failure.GetRetryAfter(); actual != expected {
+				t.Errorf("an offer of class %s waits %v, expected %v", sentClass, actual, expected)
+			}
+		})
+	}
 }

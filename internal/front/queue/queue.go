@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/front/upstream"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
@@ -53,6 +54,9 @@ type Queue struct {
 	// status is nil until a broker has answered, and is never modified.
 	status     *queuestatus.Status
 	statusTime time.Time
+	// unheardCells is the last value of that field which was not empty, from unheardTime.
+	unheardCells cell.Set
+	unheardTime  time.Time
 	// clusterScale is the deferred clients of all fronts for each one of this front.
 	clusterScale    float64
 	arrivals        arrivalCounts
@@ -87,7 +91,20 @@ func (q *Queue) fetchStatus(ctx context.Context, brokers Sender) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		q.status, q.statusTime, q.clusterScale = &status, time.Now(), (float64(status.DeferredCount)+scaleOffset)/(float64(report.DeferredCount)+scaleOffset)
+		if status.UnheardCells != 0 {
+			q.unheardCells, q.unheardTime = status.UnheardCells, q.statusTime
+		}
 	}
+}
+
+// GetUnheardCells returns cells that a broker has failed to reach within statusLifetime.
+func (q *Queue) GetUnheardCells() cell.Set {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if time.Since(q.unheardTime) > statusLifetime {
+		return 0
+	}
+	return q.unheardCells
 }
 
 // CountDeferred returns how many clients are following a hint of this front.
@@ -102,6 +119,10 @@ func (q *Queue) CountDeferred() int {
 func (q *Queue) DeferOffer(envelope *signaling.Envelope, source netip.Addr) []byte {
 	now, status := time.Now(), q.getStatus()
 	if status == nil || !envelope.IsDeferrable() || status.WaiterCount <= status.HorizonCount/minWaiterDivisor {
+		return nil
+	}
+	// The queue is that of the largest group. A client that can use an idle one takes no waiter's slot.
+	if envelope.GetClaimedGroups()&status.IdleGroups != 0 {
 		return nil
 	}
 	ticket, newTicket := findOrIssueTicket(&status.Key, envelope, now)

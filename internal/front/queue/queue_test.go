@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/front/upstream"
+	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/queuestatus"
 	"pathfrost.org/pathfrost/internal/transport/carrier/carriertest"
@@ -38,6 +39,7 @@ type modelCluster struct {
 	reports        map[uint64]uint32
 	isDown         bool
 	idleSlotCount  int
+	idleGroups     signaling.GroupSet
 	forgedFrontSet map[int]bool
 }
 
@@ -98,7 +100,7 @@ func (c *modelCluster) Send(_ context.Context, request upstream.Request) (*upstr
 	}
 	report, _ := queuestatus.ParseReport(request.Body)
 	c.reports[report.FrontID] = report.DeferredCount
-	status := queuestatus.Status{Key: c.key, WaiterCount: uint32(len(c.waiters)), HorizonCount: horizonCount, AdmissionRate: admissionRate, HintRate: admissionRate}
+	status := queuestatus.Status{Key: c.key, WaiterCount: uint32(len(c.waiters)), HorizonCount: horizonCount, AdmissionRate: admissionRate, HintRate: admissionRate, IdleGroups: c.idleGroups}
 	if len(c.waiters) > horizonCount {
 		status.HorizonAge = time.Since(c.waiters[horizonCount].listedTime)
 	}
@@ -243,6 +245,22 @@ func TestOnlyNewSessionsBeyondACurrentHorizonAreDeferred(t *testing.T) {
 		cluster.mutex.Unlock()
 		time.Sleep(statusLifetime + time.Second)
 		expectDeferral("old status", signaling.KindNew, false)
+	})
+}
+
+func TestClientThatCanUseAnIdleGroupIsNotDeferred(t *testing.T) {
+	faketime.RunTest(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		cluster.mutex.Lock()
+		cluster.idleGroups.Add(signaling.GetRelayGroup(nat.Symmetric, nat.IPv4))
+		cluster.mutex.Unlock()
+		cluster.addOldClients(10 * horizonCount)
+		for class, expected := range map[nat.Class]bool{nat.Open: false, nat.PortRestricted: true, nat.Unknown: true} {
+			_, err := cluster.newClient(0).SendOffer(t.Context(), signaling.Offer{Kind: signaling.KindNew, Class: class, Descriptor: carriertest.NewDescriptor()})
+			if _, isDeferred := errors.AsType[*signaling.RefusedError](err); isDeferred != expected {
+				t.Errorf("a client of class %s is deferred: %t, expected %t", class, isDeferred, expected)
+			}
+		}
 	})
 }
 

@@ -92,6 +92,31 @@ func TestPublishedTableAddsACellAndKeepsEachPrefixInOne(t *testing.T) {
 	}
 }
 
+func TestOffersOfOnePrefixReachEveryCellOnlyInAPartition(t *testing.T) {
+	members := []member{{node: &node{}, cell: 0}, {node: &node{}, cell: 1}}
+	for _, m := range members {
+		m.period.Store(newResponsivePeriod())
+	}
+	// The front does not reach cell 2 either, so that one has failed.
+	for unheardCells, expected := range map[cell.Set]bool{0: false, cell.NewSet(2): false, cell.NewSet(1): true} {
+		var reachedCells cell.Set
+		for index := range byte(32) {
+			selectCell := func(requestType signaling.RequestType) cell.Number {
+				claim := signaling.MakeOfferClaim([signaling.TicketSize]byte{}, signaling.OfferID{index})
+				body := slices.Concat([]byte{signaling.ProtocolVersion, byte(requestType), 1, 1, 1, 1, byte(len(claim))}, claim, make([]byte, 100))
+				request := &Request{Path: signaling.ClientPath, ClientAddress: netip.MustParseAddr("11.0.0.1"), Body: body, UnheardCells: unheardCells}
+				return members[new(Balancer).selectNode(members, make([]bool, len(members)), request)].cell
+			}
+			if reachedCells.Add(selectCell(signaling.TypeOffer)); selectCell(signaling.TypeQuery) != selectCell(signaling.TypeOffer) {
+				t.Errorf("UnheardCells %b: the query of offer %d goes to another cell", unheardCells, index)
+			}
+		}
+		if (reachedCells == cell.NewSet(0, 1)) != expected {
+			t.Errorf("UnheardCells %b: the offers reach the cells %b", unheardCells, reachedCells)
+		}
+	}
+}
+
 func TestRelaysStayInTheFrontsRegionAndClientsLeaveIt(t *testing.T) {
 	balancer := startCells(t, "east")
 	for _, test := range []struct {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/cluster/cell"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -52,6 +53,10 @@ type Status struct {
 	AdmissionRate, HintRate float64
 	// DeferredCount is the sum of all fronts' reports.
 	DeferredCount uint32
+	// IdleGroups have more free slots for new sessions than the brokers list waiters.
+	IdleGroups signaling.GroupSet
+	// UnheardCells are the other cells of which the broker reaches no node.
+	UnheardCells cell.Set
 }
 
 // Marshal returns the body of the reply.
@@ -61,7 +66,8 @@ func (s Status) Marshal() []byte {
 	for _, rate := range [...]float64{s.AdmissionRate, s.HintRate} {
 		output = binary.BigEndian.AppendUint32(output, uint32(min(max(math.Round(rate*rateScale), 1), math.MaxUint32)))
 	}
-	return binary.BigEndian.AppendUint32(output, s.DeferredCount)
+	output = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(output, s.DeferredCount), uint16(s.IdleGroups))
+	return binary.BigEndian.AppendUint32(output, uint32(s.UnheardCells))
 }
 
 // ParseStatus is the inverse of Status.Marshal, and returns positive rates. It ignores later fields.
@@ -71,6 +77,8 @@ func ParseStatus(body []byte) (status Status, _ error) {
 	status.WaiterCount, status.HorizonCount, status.HorizonAge = decoder.ReadUint32(), decoder.ReadUint32(), decoder.ReadDuration()
 	status.AdmissionRate, status.HintRate = float64(decoder.ReadUint32())/rateScale, float64(decoder.ReadUint32())/rateScale
 	status.DeferredCount = decoder.ReadUint32()
+	decoder.BeginOptionalFields()
+	status.IdleGroups, status.UnheardCells = decoder.ReadGroupSet(), cell.Set(decoder.ReadUint32())
 	if decoder.Require(min(status.AdmissionRate, status.HintRate) > 0); !decoder.IsValid() {
 		return Status{}, errors.New("the broker's reply is not a queue status")
 	}
