@@ -9,4 +9,4 @@ A client whose UDP worked without STUN avoided the relays with TCP and never ask
 
 **Fix.** It avoids them if no STUN server has answered and UDP has not worked without one, which is when the policy asks for TCP. The first client now has its relay after 3 s, and the second after 1.5 s.
 
-**Test.** `TestOfferWithoutSTUNAvoidsTCPRelaysUntilTCPFails`, `TestRequestsSayWhetherUDPHasWorkedWithoutSTUN`.
+**Test.** `TestOfferWithoutSTUNAvoidsTCPRelaysUntilTCPFails`, `TestResumeWithoutSTUNTakesARelayThatAcceptsTCP`.

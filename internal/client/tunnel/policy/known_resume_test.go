@@ -24,10 +24,11 @@ func TestResumeWithoutSTUNTakesARelayThatAcceptsTCP(t *testing.T) {
 	s.openStream()
 	s.runUntil("it is on UDP", 10*time.Second, s.isOnUDPAlone)
 	s.runFor(10 * time.Second)
-	// The offers for UDP have AvoidsTCPRelay, so the brokers refuse them although these slots are free.
 	s.tcpSlotCount = 20
 	s.loseRelays()
-	knownbug.ExpectFailure(t, "resume-without-stun-avoids-tcp-relays", s.checkStreamsSurvive)
+	if err := s.checkStreamsSurvive(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestPacedClientWithoutAStandbyResumesAfterALongOutage(t *testing.T) {

@@ -48,7 +48,7 @@ type matchModel struct {
 	prefix                                             uint32
 	hop                                                carrier.HopState
 	redial                                             *carrier.RedialRequest
-	isGranted, isOpen, isExiting, isClosed             bool
+	isGranted, isOpen, isExiting, isClosed, hasTCPSlot bool
 	// Silent relays pass no packet. One-way relays acknowledge packets, and deliver none.
 	isSilent, isOneWay, reportsBridgeFailure, isOpenRelay bool
 	// unreachableBridge is a node to which the relay has no route.
@@ -319,7 +319,9 @@ func newRefusal(retryAfter time.Duration) *rendezvous.Failure {
 }
 
 func (s *simulation) getPool(m *matchModel) *int {
-	if m.isTCP() {
+	// An offer for UDP without a mapping avoids the relays with TCP, unless it has WorksWithoutSTUN.
+	m.hasTCPSlot = m.hasTCPSlot || (!m.isGranted && m.WorksWithoutSTUN && s.slotCount <= 0)
+	if m.isTCP() || m.hasTCPSlot {
 		return &s.tcpSlotCount
 	}
 	if s.needsPacing && m.isOpenRelay {

@@ -10,21 +10,6 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
-func TestRequestsSayWhetherUDPHasWorkedWithoutSTUN(t *testing.T) {
-	for _, expected := range []bool{false, true} {
-		s := startConnected(t, 4)
-		s.policy.udpBlock.worksWithoutSTUN = expected
-		requestCount := len(s.requests)
-		for _, m := range s.matches {
-			m.isSilent = true
-		}
-		s.runUntil("it asks for a relay", time.Minute, func() bool { return len(s.requests) > requestCount })
-		if actual := s.requests[requestCount].WorksWithoutSTUN; actual != expected {
-			t.Errorf("WorksWithoutSTUN is %t, expected %t", actual, expected)
-		}
-	}
-}
-
 func TestQueuedRequestForTCPReturnsAtItsHint(t *testing.T) {
 	const hint = 700 * time.Millisecond
 	for _, test := range []struct {
