@@ -33,6 +33,8 @@ const (
 	uploadSize                        = uploadPieceSize * uploadPieceCount
 	// uploadPause lets an early response reach the application. After a fault every piece is followed by one.
 	uploadPause = 200 * time.Millisecond
+	// refusedPauseCount bounds the pauses of an upload that the origin has refused.
+	refusedPauseCount = 50
 	// exchangeTimeout fails a case that hangs.
 	exchangeTimeout = time.Minute
 
@@ -251,7 +253,8 @@ func (o *recordingOrigin) feedBody(ctx context.Context, output *os.File) {
 		case <-ctx.Done():
 			return
 		}
-		if index == 0 || o.fault != faultNone {
+		// The proxy may discard a refused body, whose pauses would outlast exchangeTimeout.
+		if index == 0 || o.fault != faultNone && (o.origin.early != refusalResponse || index < refusedPauseCount) {
 			_ = backoff.Sleep(ctx, uploadPause)
 		}
 	}
