@@ -145,7 +145,7 @@ func (f *ListFile) writeText(text string) error {
 	if err := cmp.Or(atomicfile.MakeStateDirectory(filepath.Dir(f.Path)), atomicfile.WriteState(f.Path, []byte(text))); err != nil {
 		return err
 	}
-	f.fileText = text
+	f.fileText = strings.TrimPrefix(text, "\ufeff") // readText removes a byte order mark.
 	return nil
 }
 

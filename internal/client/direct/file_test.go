@@ -62,3 +62,11 @@ func TestMarkAroundANameIsRemovedOrReported(t *testing.T) {
 	}
 	require.NoError(t, CheckList("*.-name.blog.example\nname-.blog.example\nمی\u200cخانه.ایران"))
 }
+
+func TestSavedByteOrderMarkIsNoChangeOfTheFile(t *testing.T) {
+	file := &ListFile{Router: NewRouter(&net.Dialer{}), Path: filepath.Join(t.TempDir(), FileName)}
+	first, err := file.SaveText("\ufeffbank.example", nil)
+	require.NoError(t, err)
+	_, err = file.SaveText("shop.example", &first.Revision)
+	require.NoError(t, err)
+}
