@@ -62,11 +62,11 @@ One request for each connection needs the close, so it is the second row, and it
 ## Decision
 
 The third row, for a body with a `Content-Length`. The end of a response that accepts the upload is released by one event only: the stream has taken the whole request.
-A failure resets the application. So do 5 minutes without progress, in place of a hang. No timer releases a response, and no field names a program.
+A failure resets the application. So do 5 minutes without progress, in place of a hang. No timer releases a response, and no field names a program for a 2xx.
 
 - A chunked body takes the first row. A request line is no chunk size, so a request in place of the next chunk gets a reset and goes nowhere. Streaming applications, which are the ones that pause or wait for a response, thus behave as over direct TCP.
 - 2xx, 302 and 303 accept an upload. Every other status tells the application that the request was not applied, so it passes at once with a close. Withholding a 307 would send a large body twice.
-- curl stops its upload at the head of a redirect, so that head waits too.
+- An application may stop its upload at the head of a redirect, so that head waits too. libcurl and Go's client always stop, and [get it at once](bugs/http-withheld-redirect-fails.md).
 - If the request awaits `100 Continue`, the proxy sends one before a 2xx or 303. boto3 would otherwise omit the body and wait for the withheld end. A 302 without a 100 counts as a refusal: that is how servers send a large upload to a login page.
 - An origin's own close passes at once, as over direct TCP.
 

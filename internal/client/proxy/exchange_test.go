@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -191,6 +192,39 @@ func TestRequestAfterAnEarlySuccessWithoutCloseIsForwarded(t *testing.T) {
 		if !strings.HasPrefix(next.delivered, "GET / ") {
 			t.Errorf("a new stream received %q, expected the next request", next.delivered)
 		}
+	})
+}
+
+// nginx discards the body of a redirected request for only 30 s, so a withheld redirect would end in a reset.
+func TestApplicationThatStopsAtARedirectGetsItAtOnce(t *testing.T) {
+	for _, fields := range []string{
+		"User-Agent: curl/8.5.0\r\n", "User-Agent: Go-http-client/1.1\r\n", "Proxy-Connection: Keep-Alive\r\nExpect: 100-continue\r\n",
+	} {
+		for _, response := range []string{"HTTP/1.1 302 Found\r\nContent-Length: 0\r\n\r\n", earlySuccesses["redirect"]} {
+			synctest.Test(t, func(t *testing.T) {
+				upload := startEarlyUpload(t, fields, 1, continueResponse+response)
+				if upload.requireResponseCount(t, 1); !(<-upload.responses).Close {
+					t.Error("the response lets the application reuse a connection whose body is incomplete")
+				}
+			})
+		}
+		synctest.Test(t, func(t *testing.T) {
+			startEarlyUpload(t, fields, 1, earlySuccesses["length"]).requireResponseCount(t, 0)
+		})
+	}
+}
+
+func TestApplicationThatAwaitsAnEarlySuccessGetsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := startEarlyUpload(t, "", 1, earlySuccesses["length"])
+		knownbug.ExpectFailure(t, "http-application-awaits-early-response", func() error {
+			select {
+			case <-upload.responses:
+				return nil
+			case err := <-upload.failures:
+				return err
+			}
+		})
 	})
 }
 
