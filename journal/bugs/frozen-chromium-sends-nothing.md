@@ -9,7 +9,7 @@
 before ICE is writable again is lost and fills its window. The client restarted the association only after the timeout, which was now 40 s.
 
 **Fix.** The client also restarts it when the first packet after its own datagram comes 3 s later than a round trip, unless the uplink is throttled.
-Silence alone is no sign, since an idle carrier is silent.
+Silence alone is no sign, since an idle carrier is silent. The tester's script then broke 0 of 16 chats in four runs, and 3 of 4 with 0.4.0.
 
 **Cost.** If the last datagram before an idle period is lost, the association restarts without need.
 
