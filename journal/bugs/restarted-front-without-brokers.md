@@ -8,6 +8,6 @@
 
 **Fix.** It saves both, at each new directory version and every hour. It uses the saved grant only while no broker has answered since its start.
 
-**Cost.** A copy of a front's disk opens links to bridges for up to 24 hours, or until the next revocation. Such a link gives no access to any session.
+**Cost.** A copy of a front's disk has the bridges' link addresses, and opens standby paths to them for up to 24 hours, or until the next revocation.
 
 **Test.** `TestStandbyOutlastsARestartWithoutBrokers`.

@@ -23,7 +23,7 @@ var (
 	// A process may log its own listening address.
 	listenPattern = regexp.MustCompile(`"\w*listen":("[^"]*"|\[[^\]]*\])`)
 	// These files hold the operator's own addresses.
-	operatorFileNames = []string{"config.toml", "deployment.toml", "installed.toml", "manifest.bin", "broker-table.bin", "prometheus-targets.json"}
+	operatorFileNames = []string{"config.toml", "deployment.toml", "installed.toml", "manifest.bin", "broker-table.bin", "standby-grant.bin", "prometheus-targets.json"}
 )
 
 // findLeaks returns each line of a log or state file that holds a peer's address
