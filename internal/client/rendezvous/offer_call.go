@@ -31,6 +31,7 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 	if d.days.RecordUse(time.Now()) {
 		d.signaling.CountDailyUser()
 	}
+	sendTime := time.Now()
 	answer, err := call.Send(ctx)
 	if err == nil {
 		return call.acceptAnswer(answer), nil
@@ -48,6 +49,10 @@ func (d *Dialer) sendOffer(ctx context.Context, offer *gatheredOffer, message si
 		call.logger.Debug("offer_failed", "stage", failure.Stage)
 	}
 	switch {
+	case isCancelled && d.config.Transport == nil && time.Since(sendTime) > signaling.SearchTimeout && !d.fronts.HasConnection():
+		// An outage has lost the offer or its reply. After it, every user of the link would dial a front for the withdrawal.
+		call.logger.Debug("offer_cancelled")
+		_ = offer.Close()
 	case isCancelled:
 		call.abandonOffer("offer_cancelled")
 	case call.IsOpen():

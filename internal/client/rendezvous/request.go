@@ -37,6 +37,19 @@ type Request struct {
 	WorksWithoutSTUN bool
 	// ResumeDeadline is when streams break unless a path is found, or zero.
 	ResumeDeadline time.Time
+	// RestartDelay passes between the end of an outage and the request's restart, so that the caller's relays can answer first.
+	// It does not apply within restartLeadTime of ResumeDeadline.
+	RestartDelay time.Duration
+}
+
+// restartLeadTime leaves a rendezvous on a slow link all of the time that remains.
+const restartLeadTime = 15 * time.Second
+
+func (r Request) getRestartDelay() time.Duration {
+	if !r.ResumeDeadline.IsZero() && time.Until(r.ResumeDeadline) < restartLeadTime {
+		return 0
+	}
+	return r.RestartDelay
 }
 
 // Grant is what is known of a match once its relay has answered.

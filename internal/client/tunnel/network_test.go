@@ -149,6 +149,7 @@ func (*testNetwork) CheckBrokers(context.Context) (signaling.Scarcity, error) {
 
 func (n *testNetwork) EndResumeWait(context.Context) { n.endedWaitCount.Add(1) }
 func (*testNetwork) PrepareOffer(context.Context)    {}
+func (*testNetwork) CancelDials()                    {}
 func (*testNetwork) SetTickets([][]byte)             {}
 func (*testNetwork) CountLostTickets() uint64        { return 0 }
 func (*testNetwork) GetClass() nat.Class             { return nat.PortRestricted }

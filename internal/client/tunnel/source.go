@@ -32,6 +32,7 @@ type Match interface {
 // Brokers is the signaling that concerns no single match. *rendezvous.Dialer documents its methods.
 type Brokers interface {
 	CheckBrokers(ctx context.Context) (signaling.Scarcity, error)
+	CancelDials()
 	EndResumeWait(ctx context.Context)
 	SetTickets(tickets [][]byte)
 	CountLostTickets() uint64

@@ -35,7 +35,9 @@ type front struct {
 	mutex       sync.Mutex
 	connections []*connection
 	pendingDial *pendingDial
-	backoff     handshakeBackoff
+	// runningDials also has those that closeConnections has detached.
+	runningDials []*pendingDial
+	backoff      handshakeBackoff
 }
 
 // pendingDial outlives the requests that wait for it, so that a slow handshake
@@ -79,6 +81,7 @@ func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*co
 			f.pendingDial = &pendingDial{done: make(chan struct{})}
 			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
 			f.pendingDial.stalled, f.pendingDial.markStalled = context.WithCancel(context.Background())
+			f.runningDials = append(f.runningDials, f.pendingDial)
 			f.startDial(f.pendingDial)
 		}
 		dial := f.pendingDial
@@ -130,6 +133,15 @@ func (f *front) awaitDial(ctx context.Context, wait dialWait, dial *pendingDial)
 	}
 }
 
+func (f *front) cancelDial() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, dial := range f.runningDials {
+		dial.cancel()
+	}
+	f.pendingDial = nil
+}
+
 func (f *front) markDialStalled() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -168,6 +180,7 @@ func (f *front) completeDial(dial *pendingDial) {
 	defer close(dial.done)
 	dial.connection, dial.err = conn, err
 	dial.cancel()
+	f.runningDials = slices.DeleteFunc(f.runningDials, func(other *pendingDial) bool { return other == dial })
 	if f.pendingDial == dial {
 		f.pendingDial = nil
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -64,5 +65,24 @@ func TestRefusedParallelDialDoesNotEndTheFirstDial(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectCount(t, "dials", &front.dialCount, 3)
+	})
+}
+
+func TestCancelDialsEndsADialThatHasOutlivedItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, time.Now())
+		front := network.addFront("a.front.example", "h2")
+		front.dialDelay.Store(int64(2 * time.Second))
+		transport := network.newTransport(NewClient, "")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = transport.Preconnect(ctx, time.Time{})
+		transport.ResetConnections()
+		transport.CancelDials()
+		time.Sleep(2 * time.Second)
+		if front.lastHello.Load() != nil || transport.HasConnection() {
+			t.Fatal("the cancelled dial has made a handshake")
+		}
+		expectSuccessAfter(t, transport, 2*time.Second)
 	})
 }

@@ -272,6 +272,13 @@ func (t *Transport) ResetConnections() {
 	}
 }
 
+// CancelDials ends the dials in progress, which otherwise outlive their requests. A request that still waits for one fails at that front.
+func (t *Transport) CancelDials() {
+	for _, front := range t.getFronts() {
+		front.cancelDial()
+	}
+}
+
 // HandleNetworkChange is ResetConnections that also forgets which ClientHello the last network let through.
 func (t *Transport) HandleNetworkChange() {
 	if t.hellos.reset() {
@@ -296,6 +303,11 @@ func (t *Transport) CurrentFront() string {
 		return fronts[0].route.getName()
 	}
 	return ""
+}
+
+// HasConnection reports whether a request could be sent without a dial.
+func (t *Transport) HasConnection() bool {
+	return slices.ContainsFunc(t.getFronts(), (*front).hasConnection)
 }
 
 // GetRoundTrip returns the last round trip that was measured to a front, or 0.

@@ -85,5 +85,8 @@ func (e *engine) getThrottleMargin() time.Duration {
 	if e.isClient && e.isBridgeOverloaded && e.primaryPath != nil {
 		delay += min(max(e.primaryPath.rtt.Smoothed/2, minOverloadedDelay), maxOverloadedDelay)
 	}
+	if e.isRecovering() {
+		delay += recoveryReplyDelay
+	}
 	return 2 * delay
 }

@@ -85,7 +85,7 @@ func (e *engine) recordDataFrame(path *pathState, stream *streamState, frame *wi
 // allowsCopies reports whether this endpoint may send data twice. On a throttled link, a copy
 // would wait behind the packet that it protects and delay the next one. An overloaded bridge has no capacity for it.
 func (e *engine) allowsCopies() bool {
-	return !e.isMetered && !e.isThrottled() && !e.isBridgeOverloaded
+	return !e.isMetered && !e.isThrottled() && !e.isBridgeOverloaded && !e.isRecovering()
 }
 
 // scheduleReview makes resendEarly look at a packet that is being sent on path.

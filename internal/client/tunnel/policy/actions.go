@@ -46,6 +46,9 @@ type PrepareOffer struct{}
 // AwaitBrokers has the driver report BrokersAnswered as soon as one does.
 type AwaitBrokers struct{}
 
+// CancelDials ends the dials of fronts that earlier requests and standbys have left running.
+type CancelDials struct{}
+
 // CloseMatch cancels a request or closes a carrier, which ends its paths.
 type CloseMatch struct{ Match MatchID }
 
@@ -107,6 +110,7 @@ func (RequestMatch) isAction()  {}
 func (RequestRedial) isAction() {}
 func (PrepareOffer) isAction()  {}
 func (AwaitBrokers) isAction()  {}
+func (CancelDials) isAction()   {}
 func (CloseMatch) isAction()    {}
 func (ReportMatch) isAction()   {}
 func (OpenPath) isAction()      {}

@@ -145,6 +145,9 @@ func (p *Policy) abandonMatch(m *match) {
 }
 
 func (p *Policy) recordSuccess(m *match) {
+	if !p.hasLiveRelay() {
+		p.recovery = recoveryBudget{} // The silence was that of a lost relay.
+	}
 	m.state, m.silentTime, m.fault, m.flowStartTime = matchVerified, time.Time{}, faultNone, p.now
 	p.addAction(ReportMatch{Match: m.id})
 	r := p.getRetry(m.request)

@@ -113,7 +113,7 @@ func (p *Policy) isOwnerLost(s *session) bool {
 	case s.paths.hasState(PathResponsive) || s.standby.state == PathResponsive:
 		return false
 	}
-	return p.getRelayEvidence(s) != evidenceNone
+	return p.getRelayEvidence(s) != evidenceNone && p.allowsRecovery()
 }
 
 // isOwnerOnlyLate reports whether the silence of s is probably an overload. A node with a slow link

@@ -82,10 +82,11 @@ func (p *Policy) requestRedials() {
 	}
 	for _, m := range filterItems(p.listOpen(), (*match).hasStableHop) {
 		target, request := p.chooseRedialTarget(m), p.getLeaveRequest(m)
-		if m.lacksDirectRoute(target) {
+		if m.lacksDirectRoute(target) && p.allowsAttemptFor(target, target.redialTime) {
 			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
 		}
-		if request.Bridge != "" && p.hasElapsed(m.redialTime, interval) {
+		if request.Bridge != "" && p.hasElapsed(m.redialTime, interval) && p.allowsRecovery() {
+			p.chargeRecovery()
 			m.hop.IsRedialing, m.redialTime, p.redialTime = true, p.now, p.now
 			if !request.AvoidsBridge {
 				target.redialTime, m.needsDirectRoute = p.now, false

@@ -20,7 +20,7 @@ func (p *Policy) requestResumeMatches() {
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.
-		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) {
+		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.allowsAttemptFor(s, p.grantTime) {
 			p.requestUrgentMatches(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
 		}
 	}

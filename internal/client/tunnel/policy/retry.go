@@ -69,6 +69,9 @@ func (p *Policy) getLastFailure() *rendezvous.Failure {
 func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r, isUrgent := p.getRetry(m.request), m.request.Kind != signaling.KindSpare
 	p.lacksBrokers = failure.IndicatesNoBroker()
+	if failure.GetRetryAfter() > 0 {
+		p.recovery.delay = 0 // A refusal has cost no handshake, and has its own hint.
+	}
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
 	r.hasHint, r.isBridgeFailure, r.slotReleaseTimeLeft = r.delay > 0, failure.Stage == rendezvous.StageBridge, getSlotReleaseTimeLeft(failure)
 	switch {

@@ -134,7 +134,7 @@ type simulation struct {
 
 	// requests are those for UDP.
 	requests, tcpRequests                                             []RequestMatch
-	failureReportCount                                                int
+	failureReportCount, cancelledDialCount                            int
 	grantCount, brokenCount, preparedCount, redialCount, createdCount int
 }
 
@@ -592,6 +592,8 @@ func (s *simulation) execute(action Action) {
 		s.redialCount++
 	case AwaitBrokers:
 		s.isAwaitingBrokers = true
+	case CancelDials:
+		s.cancelledDialCount++
 	case PrepareOffer:
 		s.preparedCount++
 	case CloseMatch:

@@ -156,10 +156,10 @@ func (p *Policy) updateStandbys() {
 		case !p.needsStandby(s):
 			p.closeStandby(s)
 		case s.standby.state == pathWaiting:
-			if p.isStandbyDue(s) {
+			if p.isStandbyDue(s) && p.allowsRecovery() {
 				p.openStandby(s)
 			}
-		case p.needsOtherFront(s):
+		case p.needsOtherFront(s) && p.allowsRecovery():
 			s.standby.retryDelay = getBackoffDelay(minFrontChangeDelay, maxSignalingDelay, s.standby.failureCount, p.drawJitter())
 			s.standby.failureCount++
 			p.openStandby(s)
@@ -168,6 +168,7 @@ func (p *Policy) updateStandbys() {
 }
 
 func (p *Policy) openStandby(s *session) {
+	p.chargeRecovery()
 	s.standby.state, s.standby.openTime = max(s.standby.state, PathOpening), p.now
 	p.addAction(OpenStandby{Session: s.id, AvoidedOwners: slices.Clone(p.lostOwners), RefusalCutoff: p.getRefusalCutoff(s)})
 }

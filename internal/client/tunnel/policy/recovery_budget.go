@@ -1,0 +1,121 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/carrier"
+)
+
+// Offers, redials, standbys and successors cost kilobytes each, and a handshake at a server. If all routes are silent
+// while a relay that has worked is live, the cause is probably a bottleneck that they share, which such attempts would keep
+// full. One budget therefore spaces them all. journal/recovery-budget.md has the measurements.
+
+const (
+	// The first freeSilence of a debt delays nothing. It covers the loss of a relay, and a fade.
+	freeSilence = 3 * time.Second
+	// The debt grows with the time without any acknowledgement, up to maxSilenceDebt. It falls by 1/debtDecayDivisor of any other time.
+	maxSilenceDebt, debtDecayDivisor = 10 * time.Second, 4
+	// A connected client spreads its precautions over precautionDelayFactor times as long.
+	precautionDelayFactor = 4
+	// recoveryAttemptCount attempts fit in whatever remains of the resume window.
+	recoveryAttemptCount = 4
+	// relayReturnDelay is how soon after an outage a relay that is still there sends a packet. Both ends probe once a second.
+	relayReturnDelay = time.Second
+)
+
+// recoveryBudget paces all attempts of a client. The zero value is full.
+type recoveryBudget struct {
+	debt       time.Duration
+	updateTime time.Time
+	// isSilent means that nothing was acknowledged at updateTime, and isLinkDown that no relay sent anything either.
+	isSilent, isLinkDown bool
+	// The next attempt may start delay after startTime.
+	startTime time.Time
+	delay     time.Duration
+}
+
+// hasLiveRelay reports whether a relay that has worked still sends packets.
+func (p *Policy) hasLiveRelay() bool {
+	return slices.ContainsFunc(p.matches, func(m *match) bool {
+		return m.state == matchVerified && (m.isHealthy() || m.isRelayLive() || !p.hasElapsed(m.lastReceiveTime, freeSilence))
+	})
+}
+
+// hasFaultReport reports whether a relay or a front has named a fault beyond it. The client's link then works, and the rules of that fault apply.
+func (p *Policy) hasFaultReport() bool {
+	return slices.ContainsFunc(p.matches, func(m *match) bool {
+		return m.refusal != nil || m.fault == faultToken || m.hop.Status != carrier.HopConnected
+	}) ||
+		slices.ContainsFunc(p.sessions, (*session).isReportedSilent)
+}
+
+func (p *Policy) updateRecoveryBudget() {
+	b := &p.recovery
+	if elapsed := p.now.Sub(b.updateTime); b.isSilent {
+		b.debt = min(b.debt+elapsed, maxSilenceDebt)
+	} else {
+		b.debt = max(b.debt-elapsed/debtDecayDivisor, 0)
+	}
+	if p.hasFaultReport() || p.current.observed.Rate >= bulkRate {
+		*b = recoveryBudget{}
+	}
+	wasLinkDown := b.isLinkDown
+	b.updateTime, b.isSilent = p.now, !p.isConnected() && p.hasVerifiedMatch()
+	b.isLinkDown = b.isSilent && !p.hasLiveRelay()
+	if wasLinkDown && p.hasLiveRelay() && b.debt > freeSilence {
+		p.chargeRecovery()
+		p.cancelAttempts()
+	}
+}
+
+// getRestartDelay returns rendezvous.Request.RestartDelay.
+func (p *Policy) getRestartDelay() time.Duration {
+	if p.hasVerifiedMatch() {
+		return relayReturnDelay
+	}
+	return 0
+}
+
+func (p *Policy) hasVerifiedMatch() bool {
+	return slices.ContainsFunc(p.matches, func(m *match) bool { return m.state == matchVerified })
+}
+
+// cancelAttempts follows the return of the client's link. Every other user of that link has the same attempts in progress.
+func (p *Policy) cancelAttempts() {
+	if timeLeft := p.getResumeTimeLeft(); timeLeft > 0 && timeLeft < lastReleaseTimeLeft {
+		return
+	}
+	for _, m := range filterItems(p.matches, func(m *match) bool { return m.state == matchRequested }) {
+		p.closeMatch(m)
+	}
+	for _, s := range filterItems(p.sessions, func(s *session) bool { return s.standby.state == PathOpening }) {
+		p.closeStandby(s)
+	}
+	p.addAction(CancelDials{})
+}
+
+// allowsRecovery reports whether the budget has room for an attempt. Without a live relay, attempts are all that the client has.
+func (p *Policy) allowsRecovery() bool {
+	delay := p.recovery.delay
+	if timeLeft := p.getResumeTimeLeft(); timeLeft > 0 {
+		delay = min(delay, timeLeft/recoveryAttemptCount)
+	} else if p.isConnected() {
+		delay *= precautionDelayFactor
+	}
+	return !p.hasLiveRelay() || p.hasElapsed(p.recovery.startTime, delay)
+}
+
+// chargeRecovery records the start of an attempt.
+func (p *Policy) chargeRecovery() {
+	b := &p.recovery
+	if b.startTime, b.delay = p.now, 0; b.debt > freeSilence {
+		b.delay = time.Duration((0.25 + 1.5*p.drawJitter()) * float64(b.debt))
+	}
+}
+
+// allowsAttemptFor spaces the relays and the redials for s, the last of which began at lastTime. If its owner has
+// probably crashed, each costs an overloaded bridge a handshake, and three fit in the resume window.
+func (p *Policy) allowsAttemptFor(s *session, lastTime time.Time) bool {
+	return !s.isReportedSilent() || !p.isOverloaded() || p.hasElapsed(getLaterTime(lastTime, s.relayTime), max(s.observed.ResumeTimeLeft, minBridgeSilence))
+}

@@ -1,0 +1,39 @@
+# Congestion control for recovery traffic
+
+**Problem.** 200 chat users shared an uplink of 1 Mbit/s with a queue of 0.5 s, and used 0.45 of it. After a cut of 10 s they offered it 5 Mbit/s without end, and 11 to 28 streams broke
+([the report](bugs/shared-uplink-collapses-after-outage.md)). Every remedy had its own timer, and each one's failure started another.
+
+**The limit.** Each user has 625 B/s, of which 350 are free. What waited through the cut is about 1 kB for each, so the link could be normal after 3 s.
+A standby's dial and attachment cost about 5 kB, and a rendezvous as much. For all users either takes 15 s of the free capacity. So the old paths must recover alone, and the rest must be spread over a minute.
+
+## Options
+
+Real clients, one run each. Each row adds to the one before. The rates are what the clients offered, in Mbit/s.
+
+| Change | After 2 s | After 15 s | After 30 s | Normal after |
+|---|---|---|---|---|
+| None (0.4.0) | 10 (mean of 10 s) | 8 | 7 | Never |
+| Padded proofs back off, and need an acknowledgement | 8.7 | 5.9 | 4.5 | Never |
+| The policy's budget, and cancelling at the link's return | 4.7 | 2.0 | 1.1 | 40 s |
+| An offer restarts 1 s after STUN returns | 4.5 | 1.8 | 1.4 | Not in 40 s |
+| No withdrawal of an offer that the outage lost; delays by the whole debt | 2.5 | 0.9 | 0.5 | 15 to 20 s |
+| A relay counts as live for 3 s after a packet | 2.6 | 1.2 | 0.6 | 20 to 25 s |
+| The session's margin of 1 s, without copies | 1.4 | 0.7 | 0.6 | 7 s |
+| The first change is replaced by the existing pace of 400 B/s (chosen) | 1.5 | 0.5 | 0.6 | 7 s |
+
+## What we got wrong
+
+- **Padding was the largest part of the traffic, and not its cause.** The large packets that went missing were offers inside the session, hellos of new paths, and those of second sessions.
+- **The worst action was a redial.** In the first second after the cut, 75 clients found their relay live and their owner silent for 10 s, and told the relay to leave it. That ended the one path that was about to work.
+- **Cancelling was not free.** Each cancelled offer was withdrawn, which dialed the front again: 200 handshakes in one second.
+- **Backing off the proofs failed twice.** With small acknowledgements, a path that drops only large packets looked healthy to the peer: the client broke after 110 s, and the server after 65.
+  With acknowledgements withheld until the next proof, a download behind a policer lost its path, and one simulated session broke.
+- **Counting attempts would not work.** A client makes only three in a cut of 10 s, since each waits long. The budget therefore shrinks with time.
+- **A broker's reply must not clear the debt.** It can arrive before the old relay's first packet, and then allows that redial.
+
+## Decision
+
+The policy has one budget for every attempt that costs a handshake ([the rules](../docs/client-policy.md#the-recovery-budget)). Probes, padding and copies are limited in the session, by the same signal: the length of the outage.
+One counter of bytes for both was rejected. The session's engine is deterministic and runs at the bridge too, and TCP's retransmissions, which were a third of the load, are not visible to either.
+
+**What it does not cover.** A client without a live relay is not slowed, because its attempts are all that it has. In two runs the link was narrowed while 200 starved clients were still starting, and then cut. It was offered 3.5 Mbit/s 40 s later, and two streams broke in one of them.
