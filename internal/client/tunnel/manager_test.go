@@ -12,6 +12,8 @@ import (
 	"pathfrost.org/pathfrost/internal/client/tunnel/policy"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
+	"pathfrost.org/pathfrost/internal/transport/control"
+	"pathfrost.org/pathfrost/internal/transport/path"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -340,5 +342,29 @@ func TestLongSessionRenewsThePreferenceForItsOwner(t *testing.T) {
 		if name := n.recorder.GetBridge(); name != "bridge-1" {
 			t.Errorf("the recorded bridge is %q, expected bridge-1", name)
 		}
+	})
+}
+
+func TestRelayIsKeptWhileItsCarrierHasNoFreeChannel(t *testing.T) {
+	runWithNetwork(t, false, func(n *testNetwork) {
+		stream := n.openStream("bridge-1", 10*roundTrip)
+		n.runChat(stream, 3*time.Second)
+		n.isFull.Store(true)
+		// These stand for the channels of other sessions, which are still closing after a redial.
+		var closing []*path.Channel
+		n.manager.update(func() {
+			for _, held := range n.manager.matches {
+				for channel, err := held.mux.Attach(n.manager.current.identity); err == nil; channel, err = held.mux.Attach(n.manager.current.identity) {
+					closing = append(closing, channel)
+				}
+			}
+		})
+		require.NoError(t, n.bridges[0].lastSession.Load().SendControl(control.Marshal(control.Draining{})))
+		time.Sleep(roundTrip * 2)
+		for _, channel := range closing {
+			require.NoError(t, channel.Close())
+		}
+		n.runChat(stream, 10*time.Second)
+		n.expectCarriers(2, 0)
 	})
 }

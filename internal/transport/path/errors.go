@@ -30,6 +30,8 @@ var (
 	ErrMalformed = errors.New("malformed path message")
 	// ErrTooManyChannels reports that a carrier is at ChannelCount or MaxOpenChannels.
 	ErrTooManyChannels = errors.New("the carrier has no free channel")
+	// ErrChannelsExhausted is the ErrTooManyChannels of a carrier at ChannelCount, which no close can end.
+	ErrChannelsExhausted = fmt.Errorf("%w, and has used every number", ErrTooManyChannels)
 )
 
 // Status is the reason in a close signal.

@@ -128,7 +128,9 @@ func (m *Mux) openChannel(hellos chan []byte) (*Channel, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
-	if m.openedCount == ChannelCount || len(m.channels) == MaxOpenChannels {
+	if m.openedCount == ChannelCount {
+		return nil, ErrChannelsExhausted
+	} else if len(m.channels) == MaxOpenChannels {
 		return nil, fmt.Errorf("%w: %d are open and %d were used", ErrTooManyChannels, len(m.channels), m.openedCount)
 	}
 	channel := &Channel{mux: m, number: uint8(m.openedCount), hellos: hellos, done: make(chan struct{})}

@@ -142,8 +142,8 @@ func TestSessionsShareACarrier(t *testing.T) {
 			client.join(channel)
 			clients = append(clients, client)
 		}
-		if _, err := shared.Attach(clients[0].identity); !errors.Is(err, ErrTooManyChannels) {
-			t.Errorf("error is %v, expected ErrTooManyChannels", err)
+		if _, err := shared.Attach(clients[0].identity); !errors.Is(err, ErrTooManyChannels) || errors.Is(err, ErrChannelsExhausted) {
+			t.Errorf("error is %v, expected an ErrTooManyChannels that a close ends", err)
 		}
 		for _, client := range clients {
 			client.requireEcho()

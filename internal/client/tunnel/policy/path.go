@@ -144,13 +144,32 @@ func (p *Policy) isPathDue(a *path) bool {
 	return p.hasPassed(a.retryTime) && (a.session.owner != "" || (a.session == p.primary && !p.isCreating(a.session)))
 }
 
-// openPaths gives every session a path over every open match. Handshakes take turns,
+// freeChannel reports whether m has room for a path of s. If s has no other relay, it closes the path of a session that has one.
+func (p *Policy) freeChannel(m *match, s *session) bool {
+	used := filterItems(m.paths, func(a *path) bool { return !a.isRetained })
+	if len(used) < maxMatchSessions {
+		return true
+	}
+	redundant := findItem(used, func(a *path) bool {
+		return slices.ContainsFunc(a.session.paths, func(other *path) bool { return other.match != m && other.isHealthy() })
+	})
+	if redundant == nil || slices.ContainsFunc(s.paths, func(a *path) bool { return a.match.mayReachBridges() }) {
+		return false
+	}
+	p.closePath(redundant)
+	return true
+}
+
+// openPaths gives every session a path over every open match that has room. Handshakes take turns,
 // because each one that is answered makes a session at some bridge.
 func (p *Policy) openPaths() {
 	for _, s := range p.sessions {
 		for _, m := range p.listOpen() {
 			next := m.findPath(s)
 			if next == nil {
+				if !p.freeChannel(m, s) {
+					continue
+				}
 				next = &path{session: s, match: m}
 				s.paths, m.paths = append(s.paths, next), append(m.paths, next)
 			}

@@ -341,7 +341,7 @@ func runRandomFaults(t *testing.T, finalMatchCount int, prepare func(*simulation
 			for range 60 {
 				s.injectFault()
 				s.runFor(time.Duration(s.random.ExpFloat64() * float64(2*time.Second)))
-				s.expectCount("sessions", len(s.sessions), 0, maxSessions)
+				s.expectCount("sessions", len(s.sessions), 0, maxMatchSessions)
 				s.expectCount("pending matches", len(filterItems(s.policy.matches, (*match).isPending)), 0, maxPendingMatches)
 				s.expectCount("matches", len(s.matches), 0, 10)
 			}
@@ -365,7 +365,7 @@ func runRandomFaults(t *testing.T, finalMatchCount int, prepare func(*simulation
 func TestUpgradesKeepTheNodeAndItsCarriers(t *testing.T) {
 	s := startConnected(t, 4)
 	owner := s.getCurrent().owner
-	for range maxSessions - 1 {
+	for range maxMatchSessions - 1 {
 		s.getOwner().upgradeCount++
 		createdCount := s.createdCount
 		s.runFor(time.Minute)
@@ -380,7 +380,7 @@ func TestUpgradesKeepTheNodeAndItsCarriers(t *testing.T) {
 	if s.getCurrent().owner != owner {
 		t.Fatalf("the newest session is on %s, expected %s", s.getCurrent().owner, owner)
 	}
-	s.expectCount("paths", len(s.paths), 2*maxSessions, 2*maxSessions)
+	s.expectCount("paths", len(s.paths), 2*maxMatchSessions, 2*maxMatchSessions)
 	s.expectCount("granted matches", s.grantCount, 3, 3)
 	s.expectCount("redials", s.redialCount, 0, 0)
 }

@@ -50,7 +50,7 @@ func (p *Policy) changeHop(m *match, hop carrier.HopState) {
 // yield the relay to another session. A new path to a slow or isolated owner might never work.
 func (p *Policy) leavePath(a *path) {
 	s, m := a.session, a.match
-	// maxSessions leaves a channel for only one retained path.
+	// maxMatchSessions leaves a channel for only one retained path.
 	hasRetained := slices.ContainsFunc(m.paths, func(other *path) bool { return other.isRetained })
 	isNeeded := !a.isPrompt() || slices.ContainsFunc(p.sessions, (*session).isAwaitingRelay)
 	if a.state <= PathOpening || !isNeeded || s.owner != m.previousBridge || hasRetained {
@@ -110,7 +110,7 @@ func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	case m.isVerifiedAndLive() && !hasOtherLeft && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)):
 		// The relay would have reported a silent node by now. One that sends but does not receive looks live to it.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true}
-	case m.findPath(s).state == PathLate:
+	case cmp.Or(m.findPath(s), &path{}).state == PathLate:
 		// This is a second before the relay would notice a loss. The reply of a live node cancels the redial.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true, RequiresSilence: true}
 	}

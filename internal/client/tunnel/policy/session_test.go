@@ -1,9 +1,12 @@
 package policy
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -126,5 +129,41 @@ func TestRelayLeavesADrainingIngressThatForwardedTheHandshake(t *testing.T) {
 	s.runFor(10 * time.Second)
 	if ingress := s.getFirstMatch().ingress; ingress != s.getCurrent().owner {
 		t.Fatalf("the ingress is %s, expected the owner %s", ingress, s.getCurrent().owner)
+	}
+}
+
+func TestNewStreamsLeaveDrainingOwnersBeyondTheChannelsOfOneMatch(t *testing.T) {
+	for _, s := range []*simulation{startConnected(t, 4), startWithStandby(t, 4)} {
+		for index := range maxSessions - 1 {
+			s.bridges[fmt.Sprint("new-", index)], s.getOwner().isDraining, s.hasChanged = &bridgeModel{}, true, true
+			s.runFor(15 * time.Second)
+			s.openStream()
+			s.runUntil("the stream opens", time.Second, s.hasOpenedStreams)
+			if s.getOwner().isDraining {
+				t.Fatalf("with %d sessions a new stream uses a draining owner", len(s.sessions))
+			}
+			s.runUntil("it is on a relay", longResumeDelay, func() bool { return s.getStatus().IsOnRelay() })
+		}
+		s.getFirstMatch().isSilent = true
+		s.runFor(3 * resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+		for id := range s.sessions {
+			s.expectCount("healthy paths of a session", s.countHealthyPaths(id), 1, 4)
+		}
+	}
+}
+
+func TestNewcomerKeepsItsRankAfterAnUpgradeOrADrain(t *testing.T) {
+	for _, notify := range []func(*bridgeModel){func(b *bridgeModel) { b.upgradeCount++ }, func(b *bridgeModel) { b.isDraining = true }} {
+		s := newSimulation(t, 4, 1)
+		s.front.hasStandby, s.slotCount = true, 0
+		s.openStream()
+		s.runFor(5 * time.Second)
+		notify(s.getOwner())
+		s.runFor(5 * time.Second)
+		s.openStream()
+		s.runFor(time.Minute)
+		s.expectCount("sessions", len(s.sessions), 2, 2)
+		s.expectCount("resume requests", len(slices.DeleteFunc(s.requests, func(request RequestMatch) bool { return request.Kind != signaling.KindResume })), 0, 0)
 	}
 }

@@ -611,6 +611,9 @@ func (s *simulation) execute(action Action) {
 		if s.paths[action.PathID] != nil || !s.matches[action.Match].isOpen || s.sessions[action.Session] == nil {
 			s.t.Fatalf("%+v needs an open match, a session and no path", action)
 		}
+		if channels := slices.DeleteFunc(s.listPathIDs(), func(id PathID) bool { return id.Match != action.Match || s.sessions[id.Session] == nil }); len(channels) > maxMatchSessions {
+			s.t.Fatalf("%+v exceeds the channels of its carrier", action)
+		}
 		s.paths[action.PathID] = &pathModel{
 			OpenPath: action, state: PathOpening, changeTime: s.now, generation: s.matches[action.Match].hop.Generation, ingress: s.matches[action.Match].ingress, isCreating: s.sessions[action.Session].owner == "",
 		}
