@@ -6,7 +6,7 @@
 
 **Cause.** A client's front is outside its owner's region, so its resumes got relays that could not reach the owner. Only refusals moved it to another front, and an answer ended their run.
 
-**Fix.** A partitioned node marks its answer to a resume whose owner it does not hear, in a reserved byte. The client uses the answer, and counts it like a partitioned refusal. No chat of 12 broke, in one run.
+**Fix.** A partitioned node marks its answer to a resume whose owner it does not hear, in a reserved byte. The client uses the answer, and counts it like a partitioned refusal. No chat of 12 broke, in two runs.
 
 Refusing such a resume was not chosen. If the owner's region has failed, the client needs that relay for a new session.
 
