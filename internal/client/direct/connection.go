@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/proxy"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -62,6 +63,8 @@ func (r *Router) startSplice(opened *connection) error {
 	case !r.rules.Load().AllowsPeer(opened.destination, "", opened.target): // The list may have changed during the dial.
 		return egress.ErrDenied
 	case len(r.connections) >= maxStreams || r.shutdown.Err() != nil:
+		return egress.ErrResourceLimit
+	case openfiles.CheckConn(opened.socket) != nil: // A dial returns a duplicate of the descriptor that r.control has checked.
 		return egress.ErrResourceLimit
 	}
 	r.connections[opened] = struct{}{}

@@ -20,6 +20,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -58,7 +59,7 @@ type Router struct {
 // NewRouter returns a Router with an empty list. The Control and Resolver of dialer apply to TCP and UDP.
 func NewRouter(dialer *net.Dialer) *Router {
 	r := &Router{
-		control: dialer.Control, resolve: newResolveFunc(dialer.Resolver), listOwnAddresses: net.InterfaceAddrs,
+		control: egress.JoinControls(openfiles.CheckSocket, dialer.Control), resolve: newResolveFunc(dialer.Resolver), listOwnAddresses: net.InterfaceAddrs,
 		heldBytes: semaphore.NewWeighted(egress.MaxHeldBytes), extraSockets: semaphore.NewWeighted(maxExtraSockets),
 		connections: map[*connection]struct{}{}, flows: map[*packetConn]struct{}{},
 	}

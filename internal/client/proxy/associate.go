@@ -11,7 +11,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
+	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
 
@@ -43,7 +45,8 @@ func serveAssociation(ctx context.Context, socket *net.TCPConn, in *input, parse
 		defer a.flow.Close()
 		localAddress := socket.LocalAddr().(*net.TCPAddr)
 		var local net.PacketConn
-		local, err = (&net.ListenConfig{Control: tunnel.ControlSocket}).ListenPacket(ctx, "udp", (&net.UDPAddr{IP: localAddress.IP, Zone: localAddress.Zone}).String())
+		config := net.ListenConfig{Control: egress.JoinControls(openfiles.CheckSocket, tunnel.ControlSocket)}
+		local, err = config.ListenPacket(ctx, "udp", (&net.UDPAddr{IP: localAddress.IP, Zone: localAddress.Zone}).String())
 		a.local, _ = local.(*net.UDPConn)
 	}
 	if err != nil {

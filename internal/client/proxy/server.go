@@ -16,7 +16,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pathfrost.org/pathfrost/internal/client/flowtable"
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/transport/session"
 )
@@ -77,6 +80,7 @@ func AcceptConnections(ctx context.Context, listener *net.TCPListener, logger *s
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	slots := make(chan struct{}, maxConnections)
+	refusalLog := rate.Sometimes{Interval: time.Minute}
 	for {
 		socket, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -88,6 +92,13 @@ func AcceptConnections(ctx context.Context, listener *net.TCPListener, logger *s
 			continue
 		}
 		_ = splice.ResetOnClose(socket)
+		if openfiles.CheckConn(socket) != nil {
+			_ = socket.Close()
+			refusalLog.Do(func() {
+				logger.Warn("the proxy refuses connections near the limit on open files; raise it with ulimit -n", "limit", openfiles.GetLimit())
+			})
+			continue
+		}
 		select {
 		case slots <- struct{}{}:
 			handlers.Go(func() {

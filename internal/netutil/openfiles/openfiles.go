@@ -1,4 +1,4 @@
-// Package openfiles tells a server how many descriptors it may use, so that it
+// Package openfiles tells a process how many descriptors it may use, so that it
 // refuses work before they run out.
 package openfiles
 
