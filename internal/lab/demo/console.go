@@ -46,7 +46,7 @@ func (c *console) handleEvent(event Event) {
 	case "client session_broken":
 		c.printLineLocked("session broken: its connections were reset")
 	case "client path_attached":
-		if !c.attachedMatches[event.Match] {
+		if !event.IsStandby && !c.attachedMatches[event.Match] {
 			c.attachedMatches[event.Match] = true
 			c.printRelaysLocked()
 		}

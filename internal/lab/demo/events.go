@@ -14,4 +14,6 @@ type Event struct {
 	Message string        `json:"msg"`
 	Match   string        `json:"match"`
 	Owner   string        `json:"owner"`
+	// IsStandby marks a path through a front, which has no match.
+	IsStandby bool `json:"is_standby"`
 }
