@@ -35,4 +35,4 @@ The old limit of 16 MiB included 7 MiB of the runtime's own, so the collector ra
 ## Cost
 
 Acknowledged bytes cannot be dropped, so paused transfers keep their part of the pool. After about 60 of them the others fall from 64 KiB towards 4 KiB per round trip.
-A single download's window is 2 MiB instead of 3. A session's full 1,024 blocked downloads were not run, and would need about 55 MiB.
+A single download's window is 2 MiB instead of 3. A session's full 1,024 blocked downloads were not run, and would need about 55 MiB. Connections are [now limited to 512](bugs/mobile-exceeds-the-ios-limit.md).

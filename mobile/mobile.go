@@ -31,6 +31,8 @@ const (
 	memoryLimit = 42 << 20
 	// bufferBytes gives one download a window of 2 MiB, or 95 Mbit/s at 170 ms.
 	bufferBytes = 6 << 20
+	// maxConnections applies without a spool. A connection that is blocked in both directions takes about 70 KiB.
+	maxConnections = 512
 )
 
 // Config configures Start.
@@ -54,6 +56,7 @@ type Config struct {
 	OptimisticConnect bool
 	// SpoolMiB is client.Config.SpoolBytes. With 45 or more, a busy bridge starts downloads up to twice as fast. It is 0
 	// because an iOS network extension has no such memory. Set 128 on Android. See journal/exit-window.md.
+	// With 0, applications get at most 512 TCP connections.
 	SpoolMiB int
 }
 
@@ -145,6 +148,9 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	debug.SetGCPercent(gcPercent)
 
 	options := tun.Options{Routes: t.routes, IsOptimistic: config.OptimisticConnect}
+	if config.SpoolMiB == 0 {
+		options.MaxConnections = maxConnections
+	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.workers.Go(func() {
 		var reporter sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"regexp"
@@ -70,8 +71,8 @@ func TestMobilePackageBoundsTheMemoryOfPausedDownloads(t *testing.T) {
 
 func TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers(t *testing.T) {
 	t.Parallel()
-	const transferCount, maxBytes, socketBufferBytes = 800, 50 << 20, 16 << 10
-	for _, direction := range []string{"download", "upload"} {
+	const transferCount, maxBytes, socketBufferBytes = 512, 50 << 20, 16 << 10
+	for _, direction := range []string{"download", "upload", "both"} {
 		t.Run(direction, func(t *testing.T) {
 			t.Parallel()
 			s := newService(t, 1, 1)
@@ -88,6 +89,10 @@ func TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers(t *testing.T) {
 				}
 				require.NoError(t, errors.Join(receiver.SetReadBuffer(socketBufferBytes), sender.SetWriteBuffer(socketBufferBytes)))
 				go func() { _, _ = sender.Write(content) }()
+				if direction == "both" {
+					require.NoError(t, errors.Join(sender.SetReadBuffer(socketBufferBytes), receiver.SetWriteBuffer(socketBufferBytes)))
+					go func() { _, _ = receiver.Write(content) }()
+				}
 				_, err := receiver.Read(make([]byte, 1))
 				require.NoError(t, err)
 				if peakBytes = max(peakBytes, readMemoryBytes(t, pid, "RssAnon")); peakBytes > maxBytes {
@@ -95,6 +100,9 @@ func TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers(t *testing.T) {
 				} else if (index+1)%100 == 0 {
 					t.Logf("%d transfers: %.1f MiB anonymous at the peak", index+1, float64(peakBytes)/(1<<20))
 				}
+			}
+			if _, err := phone.DialContext(t.Context(), "tcp", netip.AddrPortFrom(s.origin.GetAddress(), 443).String()); !errors.Is(err, syscall.ECONNREFUSED) {
+				t.Errorf("a connection beyond %d has error %v, expected a refusal", transferCount, err)
 			}
 		})
 	}

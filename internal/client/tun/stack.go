@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -73,6 +74,8 @@ type Options struct {
 	// IsOptimistic saves two round trips, and tells applications of a failure only by a later reset. Every
 	// name gets a placeholder at once, and a handshake with proxy.HTTPSPort completes before the dial.
 	IsOptimistic bool
+	// MaxConnections, unless 0, bounds the TCP connections with their pending dials. A further SYN gets a reset, unless it is for DNS.
+	MaxConnections int
 
 	// listSearchDomains is nil unless the device takes a Linux host.
 	listSearchDomains func() ([]string, error)
@@ -86,6 +89,8 @@ type server struct {
 	buffers bufferSizes
 	// ctx ends when Serve stops, and with it every handler.
 	ctx context.Context
+	// connectionCount is what Options.MaxConnections bounds.
+	connectionCount atomic.Int64
 	// dialSlots bounds the SYNs that wait for the tunnel.
 	dialSlots chan struct{}
 	// querySlots bounds the DNS queries in progress.

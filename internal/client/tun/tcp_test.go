@@ -93,3 +93,22 @@ func TestWaitingTunnelDialsLeaveRoomForDirectRoutes(t *testing.T) {
 		time.Sleep(2 * firstSYNTimeout)
 	})
 }
+
+func TestConnectionBeyondTheLimitIsResetUntilAnotherEnds(t *testing.T) {
+	const maxConnections = 3
+	options := newTestOptions()
+	options.MaxConnections = maxConnections
+	tunnel, link := startBlockedStack(t, options)
+	synctest.Test(t, func(t *testing.T) {
+		for round := range uint16(2) {
+			for index := range uint16(maxConnections + 1) {
+				link.injectPacket(encodeSYN(1000 + 10*round + index))
+				synctest.Wait()
+			}
+			if dialCount, replyCount := tunnel.pendingCount.Load(), link.Drain(); dialCount != maxConnections || replyCount != 1 {
+				t.Errorf("round %d: %d dials wait and %d SYNs have a reply, expected %d and 1", round, dialCount, replyCount, maxConnections)
+			}
+			time.Sleep(2 * firstSYNTimeout)
+		}
+	})
+}
