@@ -75,6 +75,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Chromium's time zone on Windows](chromium-time-zone.md) | Current |
 | [What the two pages say when the service fails](page-states.md) | Current |
 | [Direct routes use the exit's code](shared-egress.md) | Current |
+| [Congestion control for recovery traffic](recovery-budget.md) | Current |
 
 ## `nat`
 
