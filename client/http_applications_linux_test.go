@@ -176,6 +176,8 @@ func newBlockingApplication(sentSize int64) httpApplication {
 		if sentSize == uploadSize {
 			_, err = io.WriteString(conn, end)
 		} else {
+			// The next piece follows the origin's early bytes, so a slow dial does not count toward the deadline.
+			_, _ = request.body.Read(make([]byte, 1))
 			err = conn.SetReadDeadline(time.Now().Add(time.Second))
 		}
 		response := &http.Response{}

@@ -206,8 +206,9 @@ func (c httpCase) runExchange(t *testing.T, tunnel *testClient, otherURL string)
 				if err != nil {
 					return nil, err
 				}
-				origin.stream.Store(conn.(*client.Conn))
-				return conn.(*client.Conn), nil
+				stream := &countedStream{Conn: conn.(*client.Conn)}
+				origin.stream.Store(stream)
+				return stream, nil
 			}}, slog.New(slog.DiscardHandler))
 		})
 	}
@@ -230,12 +231,30 @@ func (c httpCase) runExchange(t *testing.T, tunnel *testClient, otherURL string)
 	return origin.outcome
 }
 
+// countedStream counts the bytes that the proxy has read.
+type countedStream struct {
+	*client.Conn
+	readSize atomic.Int64
+}
+
+func (s *countedStream) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	s.readSize.Add(int64(size))
+	return size, err
+}
+
+// waitForReadSize also returns when the stream or ctx ends.
+func (s *countedStream) waitForReadSize(ctx context.Context, size int) {
+	for s.readSize.Load() < int64(size) && s.Context().Err() == nil && backoff.Sleep(ctx, time.Millisecond) == nil {
+	}
+}
+
 // recordingOrigin applies the fault of its case to the first request that has a body.
 type recordingOrigin struct {
 	httpCase
 	firstPieceDone chan struct{}
 	// stream is the proxy's latest.
-	stream atomic.Pointer[client.Conn]
+	stream atomic.Pointer[countedStream]
 
 	// mutex guards outcome.
 	mutex   sync.Mutex
@@ -273,7 +292,9 @@ func (o *recordingOrigin) acceptConnections(ctx context.Context, listener *net.T
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 			var input bytes.Buffer
 			reader := bufio.NewReader(io.TeeReader(socket, &input))
-			for o.serveRequest(socket, reader) {
+			// Only a response to a GET precedes the first request that has a body.
+			for sentSize := 0; o.serveRequest(ctx, socket, reader, sentSize); {
+				sentSize += len(textResponse)
 			}
 			_ = socket.Close()
 			o.mutex.Lock()
@@ -283,7 +304,7 @@ func (o *recordingOrigin) acceptConnections(ctx context.Context, listener *net.T
 	}
 }
 
-func (o *recordingOrigin) serveRequest(socket *net.TCPConn, reader *bufio.Reader) (isReusable bool) {
+func (o *recordingOrigin) serveRequest(ctx context.Context, socket *net.TCPConn, reader *bufio.Reader, sentSize int) (isReusable bool) {
 	request, err := http.ReadRequest(reader)
 	if err != nil {
 		return false
@@ -307,6 +328,9 @@ func (o *recordingOrigin) serveRequest(socket *net.TCPConn, reader *bufio.Reader
 	}
 	if isFirst {
 		// The fault must not overtake the early bytes, which would change the case.
+		if stream := o.stream.Load(); stream != nil {
+			stream.waitForReadSize(ctx, sentSize+len(early))
+		}
 		time.Sleep(uploadPause)
 		close(o.firstPieceDone)
 	}
