@@ -43,7 +43,7 @@ func (r *Router) Dial(ctx context.Context, destination udp.Address) (proxy.Strea
 		return nil, newOpenError(err)
 	}
 	socket, target, err := egress.RaceTargets(ctx, resolved.TargetList, func(ctx context.Context, target netip.AddrPort) (*net.TCPConn, error) {
-		return egress.DialTarget(ctx, netip.Addr{}, target, egress.JoinControls(splice.PrepareResetOnClose, r.control))
+		return egress.DialTarget(ctx, netip.Addr{}, target, egress.JoinControls(splice.PrepareDialer, r.control))
 	})
 	if err != nil {
 		return nil, newOpenError(egress.ClassifyError(err))

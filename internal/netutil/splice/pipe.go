@@ -5,17 +5,8 @@ import (
 	"io"
 	"net"
 	"sync"
-
-	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
+	"sync/atomic"
 )
-
-// RunDestination is Run for the socket of a remote peer. With a pipe it takes the role of an exit on this host.
-func RunDestination(shutdown context.Context, socket *net.TCPConn, stream Stream, resetStream func()) error {
-	kernel := newKernelSocket(socket, tuning.SendOptions{})
-	s := newSplicer(kernel, stream, resetStream, stallTimeout)
-	s.watchShutdown(shutdown, kernel)
-	return runSplicer(s)
-}
 
 // refusalError says that the other end of a pipe reads no more.
 type refusalError struct{ isAbort bool }
@@ -40,6 +31,8 @@ type pipeDirection struct {
 	buffer *[bufferSize]byte
 	unread []byte
 	hasFIN bool
+	// readerLevel is that of the application behind the reading end. It needs no mutex.
+	readerLevel atomic.Int32
 	// isReadClosed refuses further bytes. hasDiscarded is set if some were unread.
 	isReadClosed, hasDiscarded bool
 }
@@ -184,6 +177,14 @@ func (e *PipeEnd) Drain(context.Context) error {
 		return e.getRefusal()
 	}
 	return nil
+}
+
+// SetReaderLevel implements MeteredStream.
+func (e *PipeEnd) SetReaderLevel(level int) { e.input.readerLevel.Store(int32(level)) }
+
+// getPeerReader returns the other end's reader level. No link bounds its capacity.
+func (e *PipeEnd) getPeerReader() (level int, capacity float64) {
+	return int(e.output.readerLevel.Load()), 0
 }
 
 // Context implements Stream.

@@ -19,7 +19,7 @@ const (
 )
 
 // copyFromSocket copies until EOF.
-func copyFromSocket(destination io.Writer, socket *net.TCPConn) error {
+func copyFromSocket(destination io.Writer, socket readableSocket) error {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)
 	_, err := io.CopyBuffer(destination, struct{ io.Reader }{socket}, buffer[:])
