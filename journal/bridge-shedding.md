@@ -33,8 +33,23 @@ Other work loaded the rest of the host, and the speed of a core varied by up to 
 |---|---|---|
 | Before | 0.4 | 159 |
 | The steps above | 2.1, 1.2 | 218, 74 |
-| New streams get a share; the collector runs at 200%; the clients' budget for recovery traffic | 5.5, 1.3 | 401, 58 |
+| New streams get a share; the collector runs at 200%; [the clients' recovery budget](recovery-budget.md) | 5.5, 1.3 | 401, 58 |
 | A client's margin follows its round trip | 5.9 | 581 |
+
+## Each part left out
+
+Later the host was quieter, and the bridge needed only 7.5% of a core. These runs had 5.2%, and the clients had no recovery budget. At this load no single part prevents the collapse; each mostly lowers the delay.
+
+| Left out | Goodput, Mbit/s | Chat p50, s | Opens p90, s |
+|---|---|---|---|
+| Nothing | 16.2 | 3.3 | 5.7 |
+| Classes for streams | 21.0 | 4.9 | 7.7 |
+| A carrier's whole input in one turn and write | 17.5 | 3.1 | 10.2 |
+| The sessions' knowledge of the loop's delay | 16.8 | 8.2 | 21.6 |
+| The client's margin, and the end of copies | 16.6 | 5.2 | 6.5 |
+| The share for new streams, and the collector's 200% | 15.1 | 4.2 | 5.1 |
+
+The classes cost goodput here. They keep the carriers' delay, and so the clients' reaction, low when the CPU is shorter still; that was not measured with them alone left out.
 
 The event loop had only 22-38% of the CPU in these runs. The runtime's monitor thread took 14-16%, dials 13%, the collector 6-12%, accepts and handshakes 12-19%, and maintenance 5%.
 The runtime has no priorities, so work on goroutines displaces the loop unless it is admitted by the loop. The monitor thread's part is an effect of the small share.
@@ -64,5 +79,6 @@ Real clients and their relays take about ten times the bridge's CPU, so a whole 
 
 ## What stands in the way
 
-At a third of the CPU that 600 such users need, their chats, opens and probes alone exceed it. Goodput is then about half of the proportional 11 Mbit/s, a chat takes 20 s, and opens queue without bound.
-Only fewer sessions would help, and a bridge cannot hand a session's streams to another.
+Below half of the CPU that 600 such users need, their chats, opens and probes alone exceed it. With 1.9% of a core, a quarter of their need, goodput was 1.9 Mbit/s, against a proportional 7.6.
+A chat took 32 s and 267 opens failed in 90 s, but no stream broke. That took the clients' recovery budget too: without it 241 streams broke, and 751 in the old version.
+Only fewer sessions would help further, and a bridge cannot hand a session's streams to another.

@@ -14,9 +14,14 @@ With three bridges at 70% load, one froze. The others had not recovered after 10
 
 | | Before | Now |
 |---|---|---|
-| 600 users, 8.5-9% of a core for 110 s: goodput; broken streams; failed opens | 0.03 Mbit/s; 687; 762 | 12 Mbit/s; 0; 0 |
-| 960 users on three bridges of 0.15 core, one frozen: opens of its users, p50; last | 31; 51 s | 5.4; 6.9 s |
-| The survivors' chats are normal after | not in 65 s | 15 s |
+| 600 users, 8-9% of a core for 110 s: goodput; broken streams; failed opens | 0.03 Mbit/s; 687; 762 | 12, and 30 on a quieter host; 0; 0 |
+| 1,860 users on three bridges of 0.15 core, at 70% load; one freezes. Opens of its users, p50; last | 50; 63 s | 6.4; 10.7 s |
+| The same: opens of the others, p50; last | 8.8; 52 s | 5.0; 7.0 s |
+| The same: chats are normal after | not in 62 s | 15 s |
+| 960 users on a busy host: opens of the frozen bridge's users, p50; last | 31; 51 s | 5.4; 6.9 s |
+| 1,320 users, at 50% load: the same | 4.5; 5.8 s | 3.1; 4.0 s |
+
+Each is one run, and those of a lost bridge include [the clients' recovery budget](../recovery-budget.md). Clients and relays took up to 83% of their ten cores before, and 74% now.
 
 **Cost.** While a bridge is overloaded, a lost relay stalls its user at least 1 s longer, a lost chat packet has no copy, and the heap may grow to three times the live one, within `memory_limit_mib`.
 A bridge that is short of CPU takes half as many relays' connections as before.

@@ -19,6 +19,8 @@ The CPU is short only if two thirds of a second's probes find work that has wait
 
 Pauses of 0.25 s in 2 s then gave 119 kB/s against 132. On the idle bridge a launch and a fetch took 1.3-2.0 s.
 
+In `congested-bridge`, shortened to 60 s, seeds 1 to 3 gave a chat p99 of 0.9, 1.2 and 1.0 s, against 1.2, 1.0 and 0.9 s before. The longest waits were 4.3, 3.1 and 4.1 s, against 3.7, 4.0 and 3.4 s. At most 2% of packets were late.
+
 **Wrong guess.** I took the delay after a pause for the only false signal. A trace showed that the overload began in the pause itself: TCP's tail loss probes looked like 35% of loss.
 
 **Cost.** A cut after a probe of the share comes one sample later, about 0.1 s. A stop of the process for a second or more is still announced for 5 s, since its clients are then about to replace their relays.
