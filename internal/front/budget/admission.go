@@ -58,7 +58,7 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 	switch {
 	case b.GetStage() == StageSpent:
 		return nil, RefusalVolume
-	case now.Sub(b.floorShortageTime) < contentionMemory:
+	case now.Sub(b.floorShortageTime) < contentionMemory, now.Sub(source.floorShortageTime) < contentionMemory:
 		return nil, RefusalRate
 	case b.flowCount >= b.limits.MaxFlows:
 		return nil, RefusalFlowCount

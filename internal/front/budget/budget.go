@@ -70,8 +70,9 @@ type Budget struct {
 	// debtors are the flows with a debt, closed ones included.
 	debtors                  []*Flow
 	flowCount, unprovenCount int
-	// contentionTime is when the debts last exceeded the rate, and floorShortageTime when the floors of established flows did.
-	contentionTime, floorShortageTime time.Time
+	// contentionTime is when the debts last exceeded the rate, and floorShortageTime when one floor for each
+	// prefix with an established flow did. unpaidFloorTime is when any flow last lacked its floor.
+	contentionTime, floorShortageTime, unpaidFloorTime time.Time
 }
 
 // New continues from usages, the result of ListUsages or empty.

@@ -1,6 +1,10 @@
 package budget
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Every flow in debt gets a floor before the fair shares, whatever its prefix or class has used. A flow that
 // cannot have it is starved, and must be ended so that its client goes elsewhere.
@@ -46,15 +50,66 @@ func (p *prefix) hasFloorForFlow(now time.Time) bool {
 	return p.volume.getFloorTokens(now) >= float64(p.flowCount+1)*floorRate*overdraftHorizon.Seconds()
 }
 
+// floorPriority orders the floors of one prefix and class. The lowest goes first.
+type floorPriority int
+
+const (
+	prioritySparse floorPriority = iota
+	priorityBusy
+	priorityClosed
+)
+
+// getFloorPriority takes a flow for sparse while it owes less than a datagram.
+func (f *Flow) getFloorPriority() floorPriority {
+	switch {
+	case f.isClosed:
+		return priorityClosed
+	case f.input.debt+f.output.debt < minCredit:
+		return prioritySparse
+	}
+	return priorityBusy
+}
+
+// sortDebtors puts the first flow of every prefix before the second of any, so that a shortage starves the
+// largest prefixes. The sort is stable, so the same flows lack their floors at each tick.
+func (b *Budget) sortDebtors() {
+	for _, flow := range b.debtors {
+		flow.floorPriority, flow.prefix.nextFloorRank = flow.getFloorPriority(), 0
+	}
+	for _, isEstablished := range [...]bool{true, false} {
+		for priority := range priorityClosed + 1 {
+			for _, flow := range b.debtors {
+				if flow.isEstablished == isEstablished && flow.floorPriority == priority {
+					flow.floorRank = flow.prefix.nextFloorRank
+					flow.prefix.nextFloorRank++
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(b.debtors, func(first, second *Flow) int {
+		return cmp.Or(cmp.Compare(first.floorRank, second.floorRank), cmp.Compare(first.floorPriority, second.floorPriority))
+	})
+}
+
 // repayFloors serves the established flows first, and reports whether a flow is starved.
 func (b *Budget) repayFloors(now time.Time) (hasStarvedFlow bool) {
+	// The order matters only while a flow lacks its floor.
+	isSorted := now.Sub(b.unpaidFloorTime) < contentionMemory
+	if isSorted {
+		b.sortDebtors()
+	}
 	maxShare := max(b.front.tokens/float64(len(b.debtors)), minFloorRate*TickInterval.Seconds())
 	for _, isEstablished := range [...]bool{true, false} {
 		for _, flow := range b.debtors {
-			if flow.isEstablished == isEstablished {
-				flow.repayFloor(maxShare, now)
-				hasStarvedFlow = hasStarvedFlow || flow.IsStarved(now)
+			if flow.isEstablished != isEstablished {
+				continue
 			}
+			if hasRate := flow.repayFloor(maxShare, now); !hasRate && isEstablished && isSorted {
+				if flow.prefix.floorShortageTime = now; flow.floorRank == 0 {
+					b.floorShortageTime = now
+				}
+			}
+			hasStarvedFlow = hasStarvedFlow || flow.IsStarved(now)
 		}
 	}
 	return hasStarvedFlow
@@ -72,22 +127,20 @@ func (f *Flow) getFloorRate(now time.Time) float64 {
 }
 
 // repayFloor lets a closed flow overdraw its volumes without limit, so that its slot is soon free.
-func (f *Flow) repayFloor(maxShare float64, now time.Time) {
+// It reports whether the front's rate covered the floor.
+func (f *Flow) repayFloor(maxShare float64, now time.Time) (hasRate bool) {
 	b := f.budget
 	f.bucket.rate = b.getFlowRate()
 	f.bucket.capacity = f.bucket.rate * burstDuration.Seconds()
 	f.floor.rate = f.getFloorRate(now)
 	share := max(min(f.getDebt(), f.floor.refill(now), f.bucket.refill(now), maxShare), 0)
 	hasVolume := f.prefix.volume.getFloorTokens(now) >= share && (f.isEstablished || b.newcomers.getFloorTokens(now) >= share)
-	hasRate := b.front.tokens >= min(share, minFloorRate*TickInterval.Seconds())
-	if !hasRate && f.isEstablished {
-		b.floorShortageTime = now
-	}
+	hasRate = b.front.tokens >= min(share, minFloorRate*TickInterval.Seconds())
 	if !hasRate || !hasVolume && !f.isClosed {
-		if f.starvationTime.IsZero() {
+		if b.unpaidFloorTime = now; f.starvationTime.IsZero() {
 			f.starvationTime = now
 		}
-		return
+		return hasRate
 	}
 	f.starvationTime = time.Time{}
 	share = min(share, b.front.tokens)
@@ -98,6 +151,7 @@ func (f *Flow) repayFloor(maxShare float64, now time.Time) {
 	if f.prefix.volume.takeFloor(share); !f.isEstablished {
 		b.newcomers.takeFloor(share)
 	}
+	return true
 }
 
 // IsStarved reports whether the flow is open, and has lacked its floor for starvationTimeout.

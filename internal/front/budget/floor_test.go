@@ -33,16 +33,21 @@ func (s *simulation) runSessions(sessions []*busySession, duration, maxWait time
 			}
 		}
 		if s.now = s.now.Add(TickInterval); s.Advance(s.now) {
-			sessions = slices.DeleteFunc(sessions, func(current *busySession) bool {
-				isStarved := current.IsStarved(s.now)
-				if isStarved {
-					current.Close()
-				}
-				return isStarved
-			})
+			sessions = s.closeStarved(sessions)
 		}
 	}
 	return sessions
+}
+
+// closeStarved returns the other sessions.
+func (s *simulation) closeStarved(sessions []*busySession) []*busySession {
+	return slices.DeleteFunc(sessions, func(current *busySession) bool {
+		isStarved := current.IsStarved(s.now)
+		if isStarved {
+			current.Close()
+		}
+		return isStarved
+	})
 }
 
 func (s *simulation) addSessions(count int, key PrefixKey, isEstablished bool) (added []*busySession) {
@@ -100,4 +105,70 @@ func TestPrefixWithoutOverdraftKeepsWhatItsRefillCarries(t *testing.T) {
 		t.Errorf("%d slots are in use by %d open flows", s.flowCount, len(sessions))
 	}
 	s.requireRefusal(2, true, RefusalNone)
+}
+
+func TestShortageOfFloorsStarvesOnlyBusyFlowsOfTheLargestPrefix(t *testing.T) {
+	const duration, floorCount, crowdKey = 2 * time.Minute, 20, PrefixKey(1)
+	limits := newLimits()
+	limits.Rate = floorCount * minFloorRate
+	s := newSimulation(t, limits, 0)
+	crowd := s.addSessions(2*floorCount, crowdKey, true)
+	s.senders = nil
+	s.addSenders(1, crowdKey, 200, true)
+	s.addSenders(1, 2, 200, true)
+	single := s.addSenders(1, 3, 1e6, true)
+	for tickIndex := range duration / TickInterval {
+		if tickIndex == duration/TickInterval/2 {
+			s.requireRefusal(crowdKey, false, RefusalRate)
+			s.addSenders(1, 4, 200, true)
+		}
+		for _, current := range crowd {
+			current.TryCharge(current.GetAllowance())
+		}
+		s.run(TickInterval)
+		crowd = s.closeStarved(crowd)
+		if slices.ContainsFunc(s.senders, func(current *sender) bool {
+			return current.IsStarved(s.now) || current.rate < floorRate && current.blockedTickCount > 0
+		}) {
+			t.Fatalf("at tick %d a sparse flow has waited, or a flow outside the crowd is starved", tickIndex)
+		}
+	}
+	s.requireRate("the busy flow of another prefix", single, duration, minFloorRate)
+	if expected := floorCount - len(s.senders); len(crowd) < expected || len(crowd) >= floorCount {
+		t.Errorf("%d flows of the crowd are left, expected %d to %d", len(crowd), expected, floorCount-1)
+	}
+}
+
+func TestShortageOfFloorsAmongSingleFlowsRefusesEveryPrefix(t *testing.T) {
+	const floorCount = 20
+	limits := newLimits()
+	limits.Rate = floorCount * minFloorRate
+	s := newSimulation(t, limits, 0)
+	var sessions []*busySession
+	for key := range PrefixKey(2 * floorCount) {
+		sessions = append(sessions, s.addSessions(1, 1+key, true)...)
+	}
+	if sessions = s.runSessions(sessions, time.Minute, 10*time.Second); len(sessions) != floorCount {
+		t.Errorf("%d flows are left, expected %d", len(sessions), floorCount)
+	}
+	s.requireRefusal(100, false, RefusalRate)
+}
+
+// The workload is that of TestPrefixesGetEqualSharesAndSparseFlowsNeverWait, with a crowd whose floors exceed its share.
+func TestFloorsOfACrowdedPrefixPrecedeTheSharesOfOthers(t *testing.T) {
+	const duration = 5 * time.Minute
+	limits := newLimits()
+	limits.Rate = 100e3
+	s := newSimulation(t, limits, 0)
+	busy, sparse := slices.Concat(s.addSenders(100, 1, 1e6, true), s.addSenders(1, 2, 1e6, true)), s.addSenders(5, 1, 100, true)
+	s.run(duration)
+	s.requireRate("all flows", s.senders, duration, limits.Rate)
+	for _, current := range busy {
+		if rate := current.sentBytes / duration.Seconds(); rate < minFloorRate {
+			t.Errorf("a busy flow has %.0f B/s, expected at least %d", rate, minFloorRate)
+		}
+	}
+	if slices.ContainsFunc(sparse, func(current *sender) bool { return current.blockedTickCount > 0 }) {
+		t.Error("a sparse flow has waited")
+	}
 }

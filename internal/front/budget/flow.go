@@ -16,6 +16,9 @@ type Flow struct {
 	input, output account
 	// overheadDebt is for the headers of requests.
 	overheadDebt float64
+	// floorRank is the flow's position among the debtors of its prefix. sortDebtors sets both fields.
+	floorRank     int
+	floorPriority floorPriority
 	// starvationTime is zero, or since when the flow has lacked its floor.
 	starvationTime                        time.Time
 	unprovenBytes                         int

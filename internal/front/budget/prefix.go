@@ -25,6 +25,10 @@ type prefix struct {
 	flowCount, unprovenCount int
 	replacementCount         int
 	replacementExpiryTime    time.Time
+	// floorShortageTime is when the front's rate last lacked the floor of one of its established flows.
+	floorShortageTime time.Time
+	// nextFloorRank is used only within sortDebtors.
+	nextFloorRank int
 	// claims is empty outside repayClass.
 	claims []claim[*Flow]
 }
