@@ -126,9 +126,11 @@ func sendOnNewConnection(ctx context.Context, address string, request Request) (
 	return &started.response, started.err
 }
 
+// adoptReply ignores an empty table that replaces none. Its root key would bind the front to a
+// deployment without cells, and so make it ignore the tables of the next one at those addresses.
 func (f *tableFollower) adoptReply(sourceAddress string, reply []byte) {
 	rootKey, table, err := frontgrant.ParseTableReply(reply)
-	if err != nil || !f.isTrustedKey(sourceAddress, rootKey) || table.Version <= f.version {
+	if err != nil || f.version == 0 && len(table.Brokers) == 0 || !f.isTrustedKey(sourceAddress, rootKey) || table.Version <= f.version {
 		return
 	}
 	f.version = table.Version

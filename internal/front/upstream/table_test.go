@@ -252,3 +252,20 @@ func TestFailedSaveOfTheTableIsRepeated(t *testing.T) {
 		return bytes.HasSuffix(content, *reply)
 	})
 }
+
+func TestEmptyTableBindsNoFrontToItsDeployment(t *testing.T) {
+	balancer, nodes := startCluster(t, 4)
+	publishReply := func(reply *[]byte) {
+		for _, node := range nodes {
+			node.tableReply.Store(reply)
+		}
+	}
+	first := clustertest.New(t, clustertest.Options{Brokers: 4})
+	publishReply(new(frontgrant.MarshalTableReply(&cluster.View{Manifest: first.Manifest}, first.RootKey, 0)))
+	followTable(t, balancer, "", t.TempDir())
+	require.WaitUntil(t, testTimeout, "two requests for the table at each node", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *fakeNode) bool { return node.tableRequestCount.Load() < 2 })
+	})
+	publishReply(signTable(t, clustertest.New(t, clustertest.Options{Brokers: 4}), nodes...))
+	waitForMembers(t, balancer, nodes...)
+}
