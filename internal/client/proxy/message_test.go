@@ -271,6 +271,17 @@ func TestCutResponseHeadEndsInStatus502AndAReset(t *testing.T) {
 	}
 }
 
+// The kernel reports a reset to one system call. If that is a write of the upload, the application reads EOF.
+func TestLostResponseIsAnErrorWithoutItsReset(t *testing.T) {
+	received, _ := exchangeBytes(t, startProxyToResponse(t, "HTTP/1.1 200 OK\r\nA: 1"), plainRequest)
+	response, err := http.ReadResponse(bufio.NewReader(strings.NewReader(received)), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if _, err := io.ReadAll(response.Body); response.StatusCode != http.StatusBadGateway || !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("status %d ended in error %v, expected 502 and io.ErrUnexpectedEOF", response.StatusCode, err)
+	}
+}
+
 func TestUpgradeAfterAChunkedBodyCarriesMoreThanAHead(t *testing.T) {
 	const fields = "Connection: upgrade\r\nUpgrade: test\r\n"
 	origin, inputs := startRecordingOrigin(t, "HTTP/1.1 101 Switching\r\n"+fields+"\r\n")

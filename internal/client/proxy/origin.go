@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,10 +17,10 @@ import (
 // just after a response, which is also when such an origin closes.
 const idleCloseDelay = time.Second
 
-// lostResponseReply follows errResponseLost. Its bytes keep the application from repeating the request. It has
-// no length and ends in a reset, so that it is also an error for a program that ignores the status.
-const lostResponseReply = "HTTP/1.1 502 Bad Gateway\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n" +
-	"the connection to the origin failed during the request, which may have been executed\n"
+// lostResponseReply follows errResponseLost. Its bytes keep the application from repeating the request. It lacks its
+// last byte, so that it is also an error for a program that ignores the status, even if a write consumes the reset.
+var lostResponseReply = strings.TrimSuffix(string(formatHTTPError(http.StatusBadGateway,
+	"the connection to the origin failed during the request, which may have been executed")), "\n")
 
 // closedWhileIdle is the pendingCount of an origin that closed with no request unanswered.
 const closedWhileIdle = -1
