@@ -62,7 +62,7 @@ One request for each connection needs the close, so it is the second row, and it
 ## Decision
 
 The third row, for a body with a `Content-Length`. The end of a response that accepts the upload is released by one event only: the stream has taken the whole request.
-A failure resets the application. So do 5 minutes without progress, in place of a hang. No timer releases a response, and no field names a program for a 2xx.
+A failure resets the application. So do 5 minutes without progress, in place of a hang. No timer releases a response. libcurl, which never waits for one, [has no such timeout](bugs/http-paused-curl-upload-fails.md).
 
 - A chunked body takes the first row. A request line is no chunk size, so a request in place of the next chunk gets a reset and goes nowhere. Streaming applications, which are the ones that pause or wait for a response, thus behave as over direct TCP.
 - 2xx, 302 and 303 accept an upload. Every other status tells the application that the request was not applied, so it passes at once with a close. Withholding a 307 would send a large body twice.
@@ -80,7 +80,6 @@ and no fault, an origin's reset or close, or a reset stream. 81 cases fail on 0.
 ## Cost
 
 - An application that states a `Content-Length`, and finishes its body only after the whole response, now fails after 5 minutes or at its own timeout. It got the response after 20 s.
-- curl could pause for any time. With a `Content-Length` it now gets an error after 5 minutes.
 - If an origin accepts such an upload, keeps the connection and stops reading, the application gets an error where Go and Node.js would report the status.
 - An application that ignores the close of a refusal, or abandons a chunk in its middle, still sends its next request as that body.
 

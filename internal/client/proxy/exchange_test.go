@@ -134,11 +134,20 @@ func (u *earlyUpload) requireFailure(t *testing.T, expected error) {
 
 // Applications drop their upload, and report success, once they have a complete response that closes the connection.
 func TestEarlySuccessEndsAfterASlowUpload(t *testing.T) {
-	for _, fields := range []string{"", "Connection: close\r\n", "Expect: 100-continue\r\n"} {
+	for fields, pause := range map[string]time.Duration{
+		"":                                 uploadStallTimeout - 1,
+		"Connection: close\r\n":            uploadStallTimeout - 1,
+		"Expect: 100-continue\r\n":         uploadStallTimeout - 1,
+		"User-Agent: curl/8.5.0\r\n":       time.Hour,
+		"Proxy-Connection: Keep-Alive\r\n": time.Hour,
+	} {
 		runWithEarlySuccesses(t, func(t *testing.T, response string) {
+			if pause == time.Hour && response == earlySuccesses["redirect"] {
+				return // TestApplicationThatStopsAtARedirectGetsItAtOnce has that case.
+			}
 			upload := startEarlyUpload(t, fields, 3*len(capturedRequest), response)
 			for range 3 {
-				time.Sleep(uploadStallTimeout - 1)
+				time.Sleep(pause)
 				upload.requireResponseCount(t, 0)
 				upload.sendText(t, capturedRequest)
 			}
@@ -214,12 +223,44 @@ func TestApplicationThatStopsAtARedirectGetsItAtOnce(t *testing.T) {
 	}
 }
 
+// wget and the proxy agent of Node.js spell Proxy-Connection as libcurl does, but finish a redirected upload.
+func TestRedirectWaitsForAnApplicationThatOnlyResemblesLibcurl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := startEarlyUpload(t, "Proxy-Connection: Keep-Alive\r\nConnection: keep-alive\r\n", 1, earlySuccesses["redirect"])
+		upload.requireResponseCount(t, 0)
+		upload.sendText(t, "x")
+		upload.requireResponseCount(t, 1)
+	})
+}
+
+// A write that the stream blocks is progress when it ends, however slow the stream is.
+func TestEarlySuccessEndsAfterBlockedWrites(t *testing.T) {
+	runWithEarlySuccesses(t, func(t *testing.T, response string) {
+		const body = "xyz"
+		upload := startEarlyUpload(t, "", len(body), response)
+		upload.writeDelay = uploadStallTimeout - time.Second
+		for _, character := range body {
+			upload.sendText(t, string(character))
+			upload.requireResponseCount(t, 0)
+			time.Sleep(upload.writeDelay)
+		}
+		upload.requireResponseCount(t, 1)
+		upload.requireOriginBody(t, body)
+	})
+}
+
 func TestApplicationThatAwaitsAnEarlySuccessGetsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		upload := startEarlyUpload(t, "", 1, earlySuccesses["length"])
+		upload := startEarlyUpload(t, "", 1+len(capturedRequest), earlySuccesses["length"])
+		upload.sendText(t, "x")
 		knownbug.ExpectFailure(t, "http-application-awaits-early-response", func() error {
 			select {
-			case <-upload.responses:
+			case response := <-upload.responses:
+				if !response.Close {
+					t.Error("the response lets the application reuse a connection whose body is incomplete")
+				}
+				upload.sendText(t, capturedRequest+"POST http://other/ HTTP/1.1\r\nCookie: secret\r\n\r\n")
+				upload.requireOriginBody(t, "x"+capturedRequest)
 				return nil
 			case err := <-upload.failures:
 				return err
