@@ -365,6 +365,8 @@ func TestRelayIsKeptWhileItsCarrierHasNoFreeChannel(t *testing.T) {
 			require.NoError(t, channel.Close())
 		}
 		n.runChat(stream, 10*time.Second)
-		n.expectCarriers(2, 0)
+		if status := n.getStatus(); status.MatchCount != 2 || status.SessionCount != 2 {
+			t.Fatalf("the status is %+v, expected two sessions over the same two relays", status)
+		}
 	})
 }
