@@ -36,4 +36,20 @@ Real clients, one run each. Each row adds to the one before. The rates are what 
 The policy has one budget for every attempt that costs a handshake ([the rules](../docs/client-policy.md#the-recovery-budget)). Probes, padding and copies are limited in the session, by the same signal: the length of the outage.
 One counter of bytes for both was rejected. The session's engine is deterministic and runs at the bridge too, and TCP's retransmissions, which were a third of the load, are not visible to either.
 
+**Result.** In the full test no stream broke, where 27 had. The link was offered 0.81 Mbit/s in the first 10 s after the cut, and the p99 of chat was 0.13 s in the next 10 s.
+
+**An ordinary relay loss.** `bench/standby/no-spare.yaml` with 30 clients, 80 s and a half-life of 20 s, beside 0.4.0. The new build also has other changes since that release.
+Each run has 55 to 105 losses, so its p99 is its longest or second longest stall. The host was 20 to 57% busy, and under 0.05% of the packets were late in the runs where we read that.
+
+| Seed | p50, s: 0.4.0; new | p99, s: 0.4.0; new |
+|---|---|---|
+| 1 | 0.60; 0.61 | 1.08; 1.80 |
+| 1 again | 0.59; 0.62 | 0.96; 1.13 |
+| 2 | 0.64; 0.65 | 1.07; 1.05 |
+| 3, twice | 0.58; 0.57 to 0.58 | 0.92; 1.25 |
+| 4 | 0.60; 0.57 | 1.41; 0.96 |
+| 5 | 0.57; 0.55 | 1.01; 0.84 |
+
+The longest stalls were not traced. With seeds 1 to 3, both builds had 0.96 to 0.99 slots per session, and 10 to 13% of the bytes on the standby.
+
 **What it does not cover.** A client without a live relay is not slowed, because its attempts are all that it has. In two runs the link was narrowed while 200 starved clients were still starting, and then cut. It was offered 3.5 Mbit/s 40 s later, and two streams broke in one of them.
