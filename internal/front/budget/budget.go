@@ -67,7 +67,7 @@ type Budget struct {
 	pace      bucket
 	prefixes  map[PrefixKey]*prefix
 	sweepTime time.Time
-	// debtors are the flows with a debt, closed ones included.
+	// debtors are the flows with a debt, closed ones included, and the overdrawn ones.
 	debtors                  []*Flow
 	flowCount, unprovenCount int
 	// contentionTime is when the debts last exceeded the rate, and floorShortageTime when one floor for each
@@ -141,7 +141,7 @@ func (b *Budget) Advance(now time.Time) (hasStarvedFlow bool) {
 	b.repayClass(false, b.front.tokens, now)
 	remaining := b.debtors[:0]
 	for _, flow := range b.debtors {
-		if flow.isDebtor = flow.getDebt() >= 1; flow.isDebtor {
+		if flow.isDebtor = flow.getDebt() >= 1 || flow.isOverdrawn(); flow.isDebtor {
 			remaining = append(remaining, flow)
 		} else if flow.isClosed {
 			flow.releaseSlot()

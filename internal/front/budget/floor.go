@@ -50,6 +50,13 @@ func (p *prefix) hasFloorForFlow(now time.Time) bool {
 	return p.volume.getFloorTokens(now) >= float64(p.flowCount+1)*floorRate*overdraftHorizon.Seconds()
 }
 
+// isOverdrawn reports whether the flow is an open newcomer while closed ones have overdrawn the class's volume. It then
+// gets no credit, which it would gain anew by reopening. Admit cannot refuse it, since only the owner knows a session's class.
+func (f *Flow) isOverdrawn() bool {
+	newcomers := &f.budget.newcomers
+	return f.isProven && !f.isEstablished && !f.isClosed && newcomers.tokens+newcomers.overdraft.tokens < 0
+}
+
 // floorPriority orders the floors of one prefix and class. The lowest goes first.
 type floorPriority int
 

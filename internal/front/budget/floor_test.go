@@ -172,3 +172,32 @@ func TestFloorsOfACrowdedPrefixPrecedeTheSharesOfOthers(t *testing.T) {
 		t.Error("a sparse flow has waited")
 	}
 }
+
+// A front learns only after the admission that a session is a newcomer.
+func TestNewcomersGainNoVolumeByReopening(t *testing.T) {
+	const duration, userCount, reopenInterval = 10 * time.Minute, 50, 4 * time.Second
+	s := newSimulation(t, newLimits(), 0)
+	s.newcomers = newVolume(newBucket(1000, minVolumeBurst, s.now))
+	s.newcomers.tokens, s.newcomers.overdraft.tokens = 0, 0
+	sessions := make([][]*busySession, userCount)
+	for range duration / reopenInterval {
+		for index := range sessions {
+			if len(sessions[index]) == 0 {
+				sessions[index] = s.addSessions(1, PrefixKey(1+index), false)
+			}
+		}
+		s.runSessions(slices.Concat(sessions...), reopenInterval, 3*reopenInterval)
+		for index := range sessions {
+			sessions[index] = slices.DeleteFunc(sessions[index], func(current *busySession) bool { return current.isClosed })
+		}
+	}
+	// Each flow may owe three quanta in each of its three accounts.
+	maxBytes := (s.newcomers.rate+s.newcomers.overdraft.rate)*duration.Seconds() + userCount*9*minQuantum
+	if usedBytes := float64(s.usage.ByteCount); usedBytes > maxBytes {
+		t.Errorf("the newcomers have used %.0f bytes, expected at most %.0f", usedBytes, maxBytes)
+	}
+	s.senders = nil
+	established := s.addSenders(1, 1, 1e6, true)
+	s.run(10 * time.Second)
+	s.requireRate("an established flow", established, 10*time.Second, s.limits.FlowRate)
+}

@@ -46,7 +46,7 @@ func (f *Flow) MarkEstablished() {
 func (f *Flow) IsProven() bool { return f.isProven }
 
 func (f *Flow) isExhausted() bool {
-	return f.budget.GetStage() == StageSpent || !f.isProven && f.unprovenBytes >= MaxUnprovenBytes
+	return f.budget.GetStage() == StageSpent || !f.isProven && f.unprovenBytes >= MaxUnprovenBytes || f.isOverdrawn()
 }
 
 func (f *Flow) getDebt() float64 { return f.input.debt + f.output.debt + f.overheadDebt }
@@ -109,6 +109,9 @@ func (f *Flow) tryChargeWith(tryCharge func(byteCount, quantum float64) bool, by
 	b := f.budget
 	// Anyone can claim a session, and gets no more than a close signal. That must not spend the volume.
 	isFree := !f.isProven && !f.isNewSession
+	if f.isOverdrawn() {
+		f.markDebtor() // Advance starves only debtors.
+	}
 	if f.isExhausted() || !isFree && !tryCharge(float64(byteCount), f.getQuantum()) {
 		return false
 	}
@@ -120,10 +123,14 @@ func (f *Flow) tryChargeWith(tryCharge func(byteCount, quantum float64) bool, by
 	}
 	b.usage.ByteCount += int64(byteCount)
 	b.pace.tokens = max(b.pace.tokens-float64(byteCount), 0)
-	if !f.isDebtor {
-		f.isDebtor, b.debtors = true, append(b.debtors, f)
-	}
+	f.markDebtor()
 	return true
+}
+
+func (f *Flow) markDebtor() {
+	if !f.isDebtor {
+		f.isDebtor, f.budget.debtors = true, append(f.budget.debtors, f)
+	}
 }
 
 // Close must be the last call. The flow keeps its slot until its debt is repaid, so reopening gains nothing.
