@@ -22,7 +22,8 @@ type Epochs struct{ Broker, Bridge uint32 }
 // History is what a manifest inherits from the earlier ones of its signing key.
 type History struct {
 	Epochs Epochs
-	// RevokedKeys has the HashKey of every node that was revoked under this signing key.
+	// RevokedKeys has the HashKey of every node that was revoked under this signing key, in order.
+	// A revocation also adds the zero key, for GetVoterSetID.
 	RevokedKeys []Key
 }
 

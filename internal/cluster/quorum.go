@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 )
 
@@ -16,14 +15,9 @@ func HasQuorum(voterCount, answerCount, unverifiedCount int) bool {
 
 // GetVoterSetID identifies the nodes of m, which vote on its successor. It changes with the
 // signing key and with each addition or revocation, and never returns to an earlier value.
+// That relies on the zero key in History.RevokedKeys, since no separator follows the members' keys.
 func (m *Manifest) GetVoterSetID() Key {
 	memberKeys := HashNodeKeys(m.Nodes)
 	slices.SortFunc(memberKeys, CompareKeys)
-	revokedKeys := m.ListRevokedKeys()
-	encoded := slices.Concat(m.SigningKey, joinKeys(memberKeys), joinKeys(revokedKeys))
-	// Only then could the first revoked key be read as the last member. Other IDs stay those that released nodes compute.
-	if len(revokedKeys) > 0 && len(memberKeys) > 0 && CompareKeys(revokedKeys[0], memberKeys[len(memberKeys)-1]) > 0 {
-		encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(memberKeys)))
-	}
-	return sha256.Sum256(encoded)
+	return sha256.Sum256(slices.Concat(m.SigningKey, joinKeys(memberKeys), joinKeys(m.ListRevokedKeys())))
 }

@@ -63,7 +63,7 @@ func (d *Deployment) deriveSecrets(epochs cluster.Epochs) cluster.Secrets {
 
 // addForeignRevocations takes the keys that a node knows as revoked under the current signing key.
 func (p *Plan) addForeignRevocations(revokedKeys []cluster.Key) {
-	for _, key := range cluster.SubtractKeys(revokedKeys, slices.Concat(p.history.RevokedKeys, cluster.HashNodeKeys(p.revoked))) {
+	for _, key := range cluster.SubtractKeys(revokedKeys, slices.Concat(p.history.RevokedKeys, cluster.HashNodeKeys(p.revoked), []cluster.Key{{}})) {
 		if !slices.Contains(p.foreignRevokedKeys, key) {
 			p.foreignRevokedKeys = append(p.foreignRevokedKeys, key)
 		}
@@ -75,6 +75,10 @@ func (p *Plan) addForeignRevocations(revokedKeys []cluster.Key) {
 func (p *Plan) getNextHistory() cluster.History {
 	history := p.history
 	history.RevokedKeys = slices.Concat(history.RevokedKeys, cluster.HashNodeKeys(p.revoked), p.foreignRevokedKeys)
+	// Without the zero key, revoking the greatest key would move it to the start of this list, and leave GetVoterSetID unchanged.
+	if len(history.RevokedKeys) > len(p.history.RevokedKeys) && !slices.Contains(history.RevokedKeys, cluster.Key{}) {
+		history.RevokedKeys = append(history.RevokedKeys, cluster.Key{})
+	}
 	slices.SortFunc(history.RevokedKeys, cluster.CompareKeys)
 	hash := sha256.New()
 	for _, key := range history.RevokedKeys {
