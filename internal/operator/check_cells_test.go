@@ -66,6 +66,13 @@ func TestRouteCheckNeedsEveryCellAndFitsItsTimeoutFromAfar(t *testing.T) {
 				t.Errorf("with %d brokers the check took %v and returned %v, expected %q", reachableCount, time.Since(startTime), err, expected)
 			}
 		}
+		front.reachableCount.Store(3)
+		d.Spec.Fronts = append(d.Spec.Fronts, deployment.Front{Node: deployment.Node{URL: "mock://nginx"}, External: true})
+		for baseURL, expectsSuccess := range map[string]bool{"mock://nginx": true, "mock://nginx-2": false} {
+			if _, err := c.checkRoute(t.Context(), route{baseURL + signaling.ClientPath, "front"}); (err == nil) != expectsSuccess {
+				t.Errorf("%s reaches one cell: the error is %v, expected a success: %t", baseURL, err, expectsSuccess)
+			}
+		}
 	})
 }
 

@@ -95,7 +95,7 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 	isReplySeen, brokerNames := map[string]bool{}, map[string]bool{}
 	brokerCount, stallCount, requestCount := len(c.deployment.Spec.Brokers), 0, 0
 	for requestCount < min(routeRequestCount*max(brokerCount/3, 1), maxRouteRequestCount) ||
-		requestCount < requestsPerBroker*brokerCount && len(c.listMissingCells(brokerNames)) > 0 {
+		requestCount < requestsPerBroker*brokerCount && len(c.listMissingCells(target, brokerNames)) > 0 {
 		responses, failures := c.observeRequests(ctx, target, body)
 		requestCount += len(responses)
 		for index, response := range responses {
@@ -117,7 +117,7 @@ func (c *checker) checkRoute(ctx context.Context, target route) (string, error) 
 			isReplySeen[string(response.reply)], brokerNames[response.observation.Node] = true, true
 		}
 	}
-	if cells := c.listMissingCells(brokerNames); len(cells) > 0 {
+	if cells := c.listMissingCells(target, brokerNames); len(cells) > 0 {
 		return "", fmt.Errorf("no broker of the cells %v answered any of %d requests: let the front reach every broker's url", cells, requestCount)
 	}
 	if stallCount > 0 {
@@ -152,8 +152,15 @@ func (c *checker) checkAnyFront(ctx context.Context, fronts []directory.Front) e
 	return fmt.Errorf("no front passes a request to a broker; %s: %w", fronts[0].URL, failures[0])
 }
 
-// listMissingCells returns the cells that have none of brokerNames.
-func (c *checker) listMissingCells(brokerNames map[string]bool) []int {
+// listMissingCells returns the cells that target must reach, and that have none of brokerNames. An external front lists only one cell.
+func (c *checker) listMissingCells(target route, brokerNames map[string]bool) []int {
+	for _, front := range c.deployment.Spec.Fronts {
+		if front.External && slices.ContainsFunc([]string{front.URL, front.RelayURL, front.BrowserURL}, func(baseURL string) bool {
+			return strings.HasPrefix(target.url, strings.TrimSuffix(baseURL, "/")+"/")
+		}) {
+			return nil
+		}
+	}
 	hasAnswerByCell := map[int]bool{}
 	for _, node := range c.deployment.Manifest.Nodes {
 		if node.Role == cluster.RoleBroker {
