@@ -17,8 +17,12 @@ import (
 	"pathfrost.org/pathfrost/internal/config"
 )
 
-// denyListInterval is how often the deny list file is read.
-const denyListInterval = time.Second
+const (
+	// denyListInterval is how often the deny list file is read.
+	denyListInterval = time.Second
+	// replacementInterval is how often its name is tested for another file, so that most of a second is left for parsing.
+	replacementInterval = 100 * time.Millisecond
+)
 
 // exitPolicyWatcher keeps the published settings and the deny list current.
 type exitPolicyWatcher struct {
@@ -67,11 +71,22 @@ func parseDenyFile(content []byte) (*exit.DenyList, error) {
 func (w *exitPolicyWatcher) run(ctx context.Context) {
 	denyListTicker := time.NewTicker(denyListInterval)
 	defer denyListTicker.Stop()
-	for {
+	replacementTicker := time.NewTicker(replacementInterval)
+	defer replacementTicker.Stop()
+	reloadFile := func() {
+		if err := w.reloadDenyList(); err != nil {
+			w.node.logger.Error("the previous deny list stays in force", "error", err)
+		}
+	}
+	for lastInfo := os.FileInfo(nil); ; {
 		select {
 		case <-denyListTicker.C:
-			if err := w.reloadDenyList(); err != nil {
-				w.node.logger.Error("the previous deny list stays in force", "error", err)
+			reloadFile()
+		case <-replacementTicker.C:
+			// A change of the size or the time does not count, since the writer may not have finished.
+			if info, err := os.Stat(w.local.DenyListFile); err == nil && !os.SameFile(info, lastInfo) {
+				lastInfo = info
+				reloadFile()
 			}
 		case shared := <-w.node.sharedSettings:
 			if err := w.applySharedSettings(shared); err != nil {
