@@ -12,4 +12,4 @@ was rejected: it covers only the first form. Dropping the shortcuts would show a
 
 **Test.** `TestKnownAddressThatKeepsFailingStopsNoLookup`.
 
-**Cost.** A front that is blocked, down or refusing for over 20 s is looked up at a public resolver, at a new user's rate: once a minute if one answers.
+**Cost.** A front that is blocked, down or refusing for over 20 s, [while no other works](unrelated-failures-disclose-names.md), is looked up at a public resolver, at a new user's rate: once a minute if one answers.

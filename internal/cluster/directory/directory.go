@@ -41,6 +41,9 @@ type Directory struct {
 	// directory in a link.
 	Version uint64
 	Fronts  []Front
+	// InheritedFrontCount is how many fronts at the end of Fronts are not in the newest link, and may be withdrawn.
+	// It is never encoded, so it is 0 once a directory or a summary has arrived.
+	InheritedFrontCount int
 	// STUNServers are host:port pairs.
 	STUNServers []string
 	// BrokerKey is the X25519 key that signaling messages are sealed to.

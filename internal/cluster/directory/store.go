@@ -122,6 +122,8 @@ func (s *Store) SetLink(link *Link) error {
 		merged := s.current.withRoutesOf(link.Bootstrap)
 		if link.MinVersion >= s.minVersion {
 			merged.Fronts = link.Bootstrap.withRoutesOf(s.current).Fronts
+			inherited := s.current.Fronts[len(s.current.Fronts)-s.current.InheritedFrontCount:]
+			merged.InheritedFrontCount = len(appendMissing(nil, inherited, link.Bootstrap.hasFront))
 		}
 		s.replaceLocked(merged)
 	}
@@ -133,6 +135,7 @@ func (s *Store) SetLink(link *Link) error {
 func (d *Directory) withRoutesOf(other *Directory) *Directory {
 	merged := *d
 	merged.Fronts = appendMissing(d.Fronts, other.Fronts, d.hasFront)
+	merged.InheritedFrontCount += len(merged.Fronts) - len(d.Fronts)
 	merged.Hosts = appendMissing(d.Hosts, other.Hosts, func(host Host) bool { return d.FindAddresses(host.Name) != nil })
 	merged.DoHServers = appendMissing(d.DoHServers, other.DoHServers, func(server string) bool { return slices.Contains(d.DoHServers, server) })
 	merged.GatewayZones = appendMissing(d.GatewayZones, other.GatewayZones, func(zone string) bool { return slices.Contains(d.GatewayZones, zone) })

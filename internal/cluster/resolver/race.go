@@ -78,6 +78,9 @@ type Request[T any] struct {
 	HasProxy bool
 	// SkipsDoH is for reaching a DNS over HTTPS server itself.
 	SkipsDoH bool
+	// DistrustsFailedAddresses ends the trust in the saved and signed addresses once Host has failed for distrustDelay,
+	// in which no such Race succeeded and ClearFailures was not called. Its name then reaches the fallback servers.
+	DistrustsFailedAddresses bool
 }
 
 // Result is the attempt that succeeded first.
@@ -144,6 +147,15 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 		claimIndex: -1, nextStart: time.NewTimer(sourceDelay), isExhaustive: resolver.hasPersistentFailure(request.Host),
 	}
 	defer r.nextStart.Stop()
+	if request.DistrustsFailedAddresses {
+		defer func(startTime time.Time) {
+			if result == nil {
+				resolver.recordFailure(request.Host, startTime)
+			} else if result.Candidate.Source != SourceDemoted {
+				resolver.ClearFailures()
+			}
+		}(time.Now())
+	}
 	r.queueSteps()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -182,7 +194,6 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 			r.continueAfter(ctx, ended)
 		}
 	}
-	resolver.recordRace(request.Host, result != nil)
 	return result, failures
 }
 

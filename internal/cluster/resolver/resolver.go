@@ -78,8 +78,9 @@ type Resolver struct {
 	// demoted addresses accept connections but do not deliver replies.
 	demoted []record
 	lookups map[lookupKey]*lookup
-	// failureTimeByHost has the end of the first failed Race since the last that succeeded.
+	// failureTimeByHost has the end of the first failed Race that started after clearTime.
 	failureTimeByHost map[string]time.Time
+	clearTime         time.Time
 	// workingServer gave the last address from a lookup at which an attempt succeeded. It is zero on a new network.
 	workingServer NameServer
 }
@@ -190,17 +191,24 @@ func (r *Resolver) Reset() {
 	clear(r.failureTimeByHost)
 }
 
-func (r *Resolver) recordRace(host string, isSuccess bool) {
+// ClearFailures forgets the failures of all hosts, also of the races in progress. Call it when any
+// host has given the service: the caller is then not locked out, and needs no fallback server.
+func (r *Resolver) ClearFailures() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isSuccess {
-		delete(r.failureTimeByHost, host)
-	} else if r.failureTimeByHost[host].IsZero() {
+	r.clearTime = time.Now()
+	clear(r.failureTimeByHost)
+}
+
+func (r *Resolver) recordFailure(host string, startTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.failureTimeByHost[host].IsZero() && startTime.After(r.clearTime) {
 		r.failureTimeByHost[host] = time.Now()
 	}
 }
 
-// hasPersistentFailure reports whether no Race for host has succeeded since one failed, distrustDelay ago or more.
+// hasPersistentFailure reports whether a Race for host failed distrustDelay ago or more, and nothing has cleared that.
 func (r *Resolver) hasPersistentFailure(host string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

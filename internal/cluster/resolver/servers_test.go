@@ -192,7 +192,7 @@ func TestKnownAddressThatKeepsFailingStopsNoLookup(t *testing.T) {
 				resolver.Confirm("front.test", oldAddress)
 				expectRace := func(expectsSuccess bool) {
 					t.Helper()
-					result, _ := Race(t.Context(), resolver, Request[bool]{Host: "front.test", Attempt: func(_ context.Context, candidate Candidate) (bool, error) {
+					result, _ := Race(t.Context(), resolver, Request[bool]{Host: "front.test", DistrustsFailedAddresses: true, Attempt: func(_ context.Context, candidate Candidate) (bool, error) {
 						if candidate.Address == oldAddress {
 							return false, failure
 						}
@@ -209,6 +209,35 @@ func TestKnownAddressThatKeepsFailingStopsNoLookup(t *testing.T) {
 				expectRace(true)
 				if resolver.hasPersistentFailure("front.test") {
 					t.Error("the failure persists after a success")
+				}
+			})
+		})
+	}
+}
+
+func TestFailuresThatLockNobodyOutReachNoFallbackServer(t *testing.T) {
+	for _, name := range []string{"STUN server", "reply after the race", "reply during the race", "another host connects"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := &mockNetwork{openWay: "https://1.1.1.1/dns-query"}
+				resolver := network.newResolver(t, directory.Directory{IsTestNetwork: true})
+				resolver.Confirm("front.test", netip.MustParseAddr("198.51.100.66")) // The system's resolver gives it too.
+				for range 2 {
+					Race(t.Context(), resolver, Request[bool]{Host: "front.test", DistrustsFailedAddresses: name != "STUN server", Attempt: func(context.Context, Candidate) (bool, error) {
+						if time.Sleep(time.Millisecond); name == "reply during the race" {
+							resolver.ClearFailures()
+						}
+						return false, errors.New("connection refused")
+					}})
+					if name == "reply after the race" {
+						resolver.ClearFailures()
+					} else if name == "another host connects" {
+						Race(t.Context(), resolver, Request[bool]{Host: "192.0.2.1", DistrustsFailedAddresses: true, Attempt: func(context.Context, Candidate) (bool, error) { return true, nil }})
+					}
+					time.Sleep(time.Hour)
+				}
+				if ways := network.takeWays(); len(ways) > 0 {
+					t.Errorf("the name went to %q, expected no fallback server", ways)
 				}
 			})
 		})

@@ -79,6 +79,7 @@ func (t *Transport) dialServer(ctx context.Context, request dialRequest) (*conne
 	proxyURL, proxyErr := t.options.FindProxy(request.url)
 	result, failures := resolver.Race(ctx, t.resolver, resolver.Request[*connection]{
 		Host: request.url.Hostname(), HasProxy: proxyURL != nil || proxyErr != nil, SkipsDoH: request.isDoH, Discard: (*connection).close,
+		DistrustsFailedAddresses: !request.isDoH,
 		Attempt: func(ctx context.Context, candidate resolver.Candidate) (*connection, error) {
 			if candidate.Source != resolver.SourceProxy {
 				return t.connectTo(ctx, request, candidate, nil)

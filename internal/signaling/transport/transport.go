@@ -323,6 +323,7 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 		conn.replyTime.Store(new(time.Now()))
 		if signaling.IsSealedReply(reply) {
 			t.resolver.Confirm(conn.host, conn.address)
+			t.resolver.ClearFailures()
 		}
 		return
 	}
@@ -393,12 +394,16 @@ func (t *Transport) startMove(refusing *front) {
 	t.fronts = slices.Insert(t.fronts, 0, next)
 }
 
-// adoptDirectory takes the order of sortByRegion, except that the last success stays
-// first. Fronts that remain keep their connections.
+// adoptDirectory takes the order of sortByRegion, except that the last success stays first, and that the
+// inherited fronts, which may have been seized, are last. Fronts that remain keep their connections.
 func (t *Transport) adoptDirectory(current *directory.Directory) {
 	previous := t.fronts
 	t.fronts, t.knownDirectory = nil, current
-	for _, entry := range sortByRegion(current.Fronts, t.regionDraw) {
+	listedCount, successIndex := len(current.Fronts)-current.InheritedFrontCount, 0
+	for entryIndex, entry := range slices.Concat(sortByRegion(current.Fronts[:listedCount], t.regionDraw), current.Fronts[listedCount:]) {
+		if entryIndex == listedCount {
+			successIndex = len(t.fronts)
+		}
 		route := t.getRoute(entry)
 		hasRoute := func(f *front) bool { return f.route == route }
 		if route.baseURL == "" || slices.ContainsFunc(t.fronts, hasRoute) {
@@ -411,7 +416,7 @@ func (t *Transport) adoptDirectory(current *directory.Directory) {
 		}
 		index := len(t.fronts)
 		if route.String() == t.lastSuccess {
-			index = 0
+			index = successIndex
 		}
 		t.fronts = slices.Insert(t.fronts, index, next)
 	}
