@@ -229,9 +229,10 @@ func TestFailuresThatLockNobodyOutReachNoFallbackServer(t *testing.T) {
 						}
 						return false, errors.New("connection refused")
 					}})
-					if name == "reply after the race" {
+					switch name {
+					case "reply after the race":
 						resolver.ClearFailures()
-					} else if name == "another host connects" {
+					case "another host connects":
 						Race(t.Context(), resolver, Request[bool]{Host: "192.0.2.1", DistrustsFailedAddresses: true, Attempt: func(context.Context, Candidate) (bool, error) { return true, nil }})
 					}
 					time.Sleep(time.Hour)
