@@ -79,7 +79,7 @@ func (m *Member) loadState() error {
 
 // requestSave is saveState for a caller that confirms nothing, and must go on while the disk stalls.
 // saveState logs a failure, and pollPeers retries it.
-func (m *Member) requestSave() { _ = m.storage.saver.Save(m.saveState) }
+func (m *Member) requestSave() { m.storage.saver.SaveAndWait(m.saveState) }
 
 // saveState returns nil once the manifest, the applied settings, the reservation and the revocations are on disk.
 // Each call repeats a write that failed.

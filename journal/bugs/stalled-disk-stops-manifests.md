@@ -7,7 +7,7 @@
 **Cause.** The loop that reads the newest process's directives waited for the save of the manifest. So did the poll of peers, and each adoption of a revocation.
 
 **Fix.** Only an answer that confirms something waits for the disk: a publication, the operator's vote, a link report. The other callers use `statefile.Saver`, which
-delays one of them by a second. Returning its `ErrPending` from `Update` was tried first, and dropped: it also appears on a healthy disk, beside another save.
+delays each by at most a second. Returning its `ErrPending` from `Update` was tried first, and dropped: it also appears on a healthy disk, beside another save.
 
 **Test.** `TestNodeWithAStalledDiskKeepsAdoptingManifestsAndRevocations`.
 

@@ -53,6 +53,13 @@ func (s *Saver) Save(write func() error) error {
 	return s.startWrite(write)
 }
 
+// SaveAndWait is Save, but also waits behind an earlier write, for at most saveTimeout in all. write must report its own failure.
+func (s *Saver) SaveAndWait(write func() error) {
+	startTime := time.Now()
+	_ = s.Save(write)
+	s.waitForWrites(saveTimeout - time.Since(startTime))
+}
+
 // RetryFailed repeats the last write if that has failed and no other is in progress.
 func (s *Saver) RetryFailed() {
 	s.mutex.Lock()
@@ -90,14 +97,16 @@ func (s *Saver) startWrite(write func() error) error {
 }
 
 // Flush waits for the pending writes, for at most flushTimeout.
-func (s *Saver) Flush() {
+func (s *Saver) Flush() { s.waitForWrites(flushTimeout) }
+
+func (s *Saver) waitForWrites(timeout time.Duration) {
 	s.mutex.Lock()
 	writesDone := s.writesDone
 	s.mutex.Unlock()
 	if writesDone != nil {
 		select {
 		case <-writesDone:
-		case <-time.After(flushTimeout):
+		case <-time.After(timeout):
 		}
 	}
 }
