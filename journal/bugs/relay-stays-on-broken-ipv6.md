@@ -6,7 +6,7 @@
 
 **Cause.** Go's dialer falls back to IPv4 only during TCP's handshake, whose packets are small.
 
-**Fix.** After a connection to a bridge or probe has failed over IPv6, the relay dials IPv4 first, until such a dial times out. Racing the families through TLS, as for fronts,
+**Fix.** After a connection to a bridge or probe has failed over IPv6, the relay dials IPv4 first, until [IPv4 is silent itself](relay-stays-on-silent-ipv4.md). Racing the families through TLS, as for fronts,
 was rejected: every dial that takes over 300 ms would cost a busy bridge a second handshake.
 
 **Cost.** The first connection still waits for its timeout.

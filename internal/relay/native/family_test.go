@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
@@ -61,5 +62,45 @@ func TestRelayLeavesAFamilyThatConnectsAndStaysSilent(t *testing.T) {
 		_, err := p.PostToProbe(ctx, directory.Endpoint{URL: server.URL}, "/", nil)
 		cancel()
 		require.NoError(t, err)
+	}
+}
+
+func TestRelayReturnsToIPv6IfIPv4IsSilent(t *testing.T) {
+	for _, dropsSYN := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			selector := familySelector{dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+				if network != "tcp4" {
+					return silentConn{remote: net.IPv6loopback}, nil
+				} else if !dropsSYN {
+					return silentConn{remote: net.IPv4(127, 0, 0, 1)}, nil
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}}
+			// The attempt fails after failureDelay, unless that is negative.
+			runAttempt := func(failureDelay time.Duration) (isIPv6 bool, duration time.Duration) {
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				startTime := time.Now()
+				dial, recordFailure := selector.startAttempt(ctx)
+				conn, err := dial(ctx, "tcp", "bridge.example:443")
+				require.NoError(t, err)
+				if duration = time.Since(startTime); failureDelay >= 0 {
+					time.Sleep(failureDelay)
+					cancel()
+					recordFailure()
+				}
+				return conn.(silentConn).remote.To4() == nil, duration
+			}
+			runAttempt(0) // The bridge restarts during a handshake over IPv6.
+			if !dropsSYN {
+				runAttempt(10 * time.Second)
+			} else if isIPv6, duration := runAttempt(-1); !isIPv6 || duration > ipv4Timeout {
+				t.Errorf("isIPv6 is %t after %v, expected true within %v", isIPv6, duration, ipv4Timeout)
+			}
+			if isIPv6, duration := runAttempt(-1); !isIPv6 || duration > 0 {
+				t.Errorf("dropsSYN %t: isIPv6 is %t after %v, expected true at once", dropsSYN, isIPv6, duration)
+			}
+		})
 	}
 }
