@@ -35,6 +35,8 @@ type standbyHistory struct {
 	failureTime                                         time.Time
 	// failedOwner is set if the failure concerned only that bridge.
 	failedOwner string
+	// rejectionTime is that of the last refusal or error page for a session without a relay.
+	rejectionTime time.Time
 }
 
 type standbyRefusal struct {
@@ -64,10 +66,14 @@ func (h *standbyHistory) getPenalties(request standby.Request, isPrecaution bool
 	return refusal, failureTime
 }
 
-func (h *standbyHistory) recordError(owner string, err error) {
+func (h *standbyHistory) recordError(owner string, isPrecaution bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	switch refused, isRefused := errors.AsType[*standby.RefusedError](err); {
+	refused, isRefused := errors.AsType[*standby.RefusedError](err)
+	if !isPrecaution && owner != "" && (isRefused || errors.Is(err, standby.ErrUnavailable) || errors.Is(err, standby.ErrForeignResponse)) {
+		h.rejectionTime = time.Now()
+	}
+	switch {
 	case isRefused && refused.IsOnlyWithRelay:
 		h.precautionRefusal = standbyRefusal{endTime: time.Now().Add(refused.RetryAfter)}
 	case isRefused:
@@ -134,7 +140,7 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
 	s.tried = append(s.tried, selected)
 	s.transport.standbyFront.Store(selected)
-	return &standbyFront{front: selected, owner: s.request.Owner}, nil
+	return &standbyFront{front: selected, owner: s.request.Owner, isPrecaution: s.request.IsPrecaution()}, nil
 }
 
 // connectToAny dials candidates in turn, so that a blocked one costs no more than for signaling. If they are all blocked,
@@ -222,6 +228,7 @@ func (f *front) hasConnection() bool { return f.hasConnectionThat((*connection).
 type standbyFront struct {
 	front          *front
 	owner          string
+	isPrecaution   bool
 	lastConnection atomic.Pointer[connection]
 	// hasErrorStatus means that the last request to end got a response with another status than 200.
 	hasErrorStatus atomic.Bool
@@ -267,9 +274,17 @@ func (s *standbyFront) Ping() error {
 
 func (s *standbyFront) GetRoundTrip() time.Duration { return s.front.transport.GetRoundTrip() }
 
+// HasRejectedRecently implements standby.RejectingFront.
+func (s *standbyFront) HasRejectedRecently() bool {
+	history := &s.front.standby
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	return time.Since(history.rejectionTime) < standbyPenaltyDuration
+}
+
 // ReportError also keeps later requests off a silent connection, until that answers a PING.
 func (s *standbyFront) ReportError(err error) {
-	s.front.standby.recordError(s.owner, err)
+	s.front.standby.recordError(s.owner, s.isPrecaution, err)
 	conn, t := s.lastConnection.Load(), s.front.transport
 	isSilent := errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost) && !errors.Is(err, standby.ErrForeignResponse)
 	if isSilent && !s.hasErrorStatus.Load() && conn != nil && conn.http2 != nil {

@@ -120,6 +120,40 @@ func TestErrorPagePutsAFrontLastAndDoesNotBanIt(t *testing.T) {
 	})
 }
 
+func TestFrontThatHasRejectedAResumeGetsOneRequestForTheNext(t *testing.T) {
+	for _, handler := range []http.HandlerFunc{http.NotFound, serveStandby(standby.StatusRefused), serveStandby(standby.StatusUnavailable)} {
+		runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
+			for _, front := range []*testFront{first, second} {
+				front.setHandler(func(writer http.ResponseWriter, request *http.Request) {
+					time.Sleep(100 * time.Millisecond)
+					handler(writer, request)
+				})
+			}
+			for range 2 {
+				time.Sleep(time.Second)
+				first.requestCount.Store(0)
+				second.requestCount.Store(0)
+				if echoDatagram(transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", RefusalCutoff: time.Now()})) == nil {
+					t.Fatal("a front accepted the carrier")
+				}
+			}
+			expectCount(t, "requests to the first front", &first.requestCount, 1)
+			expectCount(t, "requests to the second front", &second.requestCount, 1)
+			first.setHandler(serveStandby(standby.StatusOpen))
+			time.Sleep(15 * time.Second)
+			conn := transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", RefusalCutoff: time.Now()})
+			defer conn.Close()
+			if err := echoDatagram(conn); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(10 * time.Millisecond)
+			if count := first.requestCount.Load(); count < standby.MaxHeldRequests {
+				t.Errorf("the front has got %d requests after it accepted, expected at least %d", count, standby.MaxHeldRequests)
+			}
+		})
+	}
+}
+
 func TestRefusalOfASessionWithARelayEndsWithThatRelay(t *testing.T) {
 	runWithStandbyFronts(t, "h2", func(t *testing.T, transport *Transport, first, second *testFront) {
 		for _, status := range []standby.Status{standby.StatusNotNeeded, standby.StatusOpen} {

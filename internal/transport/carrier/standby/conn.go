@@ -51,6 +51,12 @@ type Front interface {
 	ReportError(err error)
 }
 
+// RejectingFront is a Front that remembers its rejections of carriers.
+type RejectingFront interface {
+	// HasRejectedRecently makes a Conn send one request at a time, until the front accepts it.
+	HasRejectedRecently() bool
+}
+
 // Config connects a Conn to the client's fronts and directory.
 type Config struct {
 	AccessKey AccessKey

@@ -48,6 +48,8 @@ type exchange struct {
 	isAccepted         bool
 	firstDatagrams     [][]byte
 	silenceChangeCount uint32
+	// expectsRejection limits the requests in flight to one, until isAccepted.
+	expectsRejection bool
 
 	// repeats holds the requests that have failed and are to be sent again. requestCount excludes them.
 	repeats                 []RequestMessage
@@ -83,6 +85,9 @@ func newExchange(conn *Conn, front Front, firstDatagrams [][]byte) *exchange {
 	if !conn.request.IsPrecaution() {
 		// A handshake or a resume takes several responses within a round trip.
 		e.pollCount = MaxHeldRequests - 1
+	}
+	if rejecting, isRejecting := front.(RejectingFront); isRejecting {
+		e.expectsRejection = rejecting.HasRejectedRecently()
 	}
 	rand.Read(e.id[:])
 	e.proof = conn.config.AccessKey.GetProof(e.id)
@@ -157,7 +162,8 @@ func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool
 	}
 	outputSize := e.conn.getOutputSize()
 	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0 || e.conn.needsCheckRequest()
-	if e.requestCount >= maxRequestCount || !needsRequest && outputSize == 0 {
+	isAwaitingAcceptance := e.expectsRejection && !e.isAccepted && e.requestCount > 0
+	if e.requestCount >= maxRequestCount || isAwaitingAcceptance || !needsRequest && outputSize == 0 {
 		return sendTime, false
 	}
 	if e.readyTime.IsZero() {
