@@ -14,5 +14,6 @@ That alone left a stall of 12.7 s if a second front was blocked, because the att
 **Rejected.** A ban that grows with the age of the fault: it would be a second backoff, in the layer that should have none.
 
 **Cost.** A front that answers 404 for good is asked at the policy's backoff (15 s for a new session, a minute beside a relay), and only if no other front takes the carrier.
+A session that has lost its relays [sends](refusing-fronts-get-repeated-polls.md) five such fronts 216 standby requests in its last minute, against 68.
 
 **Tests.** `TestBriefErrorPageCostsFewSeconds`, `TestErrorPagePutsAFrontLastAndDoesNotBanIt`.

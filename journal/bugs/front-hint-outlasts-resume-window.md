@@ -26,6 +26,7 @@ The same mistake was in two more places:
 | A short hint from the front | 30 at 2 s | A front is not trusted, and cannot know a session's deadline |
 
 **Cost.** A session that is about to break asks a spent front 13 times in its last minute, where it asked twice. It makes no further handshake.
+With five spent fronts that was [measured](refusing-fronts-get-repeated-polls.md) as 75 requests, against 46.
 
 **Tests.** `TestHintOfAFrontDoesNotOutlastTheResumeWindow`, `TestLossOfTheLastRelayEndsTheHintOfAFront`, `TestHandshakeBackoffEndsBeforeTheResumeDeadline`.
 `TestRandomFaultsOfFrontsBreakNoStream` runs the real policy, driver, session and transport against up to five fronts with eight kinds of fault. One front recovers within 55 s. It checks that the stream survives, and bounds each front's carriers and handshakes.

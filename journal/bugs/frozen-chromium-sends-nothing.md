@@ -12,5 +12,15 @@ before ICE is writable again is lost and fills its window. The client restarted 
 Silence alone is no sign, since an idle carrier is silent. The tester's script then broke 0 of 16 chats in four runs, and 3 of 4 with 0.4.0.
 
 **Cost.** If the last datagram before an idle period is lost, the association restarts without need.
+An independent tester compared real Chromium relays on a loaded host, with 6 Mbit/s and the same loss each way:
+
+| Round trip, loss | Download in kB/s, 0.4.0 | Now |
+|---|---|---|
+| 200 ms, 5% | 606, 604, 606 | 579, 605, 598 |
+| 300 ms, 10% | 226 to 505, median 417 of 8 | 226 to 518, median 422 of 8 |
+| 600 ms, 15% | 5 to 402, median 120 of 5 | 27 to 329, median 269 of 5 |
+
+At 300 ms and 10%, the median page of 300 kB after 4 s of idle time took 2.3 s with 0.4.0, 2.7 s now, and 2.4 s with only this fix removed (28 pages each).
+Twelve pages beside starting browsers took 2.7 s with 0.4.0 and 4.5 s now. So the needless restarts may cost a page a few tenths of a second on such a link.
 
 **Test.** `TestFreezeOfBrowserCausesRestart`.
