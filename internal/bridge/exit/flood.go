@@ -32,6 +32,10 @@ const (
 	answeredByteRate, answeredBurstBytes = 200e6 / 8, 4 << 20
 	oneWayByteRate, oneWayBurstBytes     = 16e6 / 8, 1 << 20
 	datagramOverhead                     = 64
+	// The last reservedOneWayBytes of that burst are for each session's first slowStreamByteRate,
+	// so that one fast stream does not take the rate of the others behind its NAT.
+	reservedOneWayBytes = oneWayBurstBytes / 2
+	slowStreamByteRate  = 4e6 / 8
 	// maxFloodEntries bounds each table of a floodGuard at 15 to 25 MB.
 	maxFloodEntries = 1 << 16
 
@@ -86,6 +90,7 @@ const (
 	scopeNetwork
 	scopeHandshake
 	scopeExit
+	scopeSlowStream
 )
 
 func newFloodGuard() *floodGuard {
@@ -131,7 +136,15 @@ func (g *floodGuard) allowAnsweredDatagram(now time.Time, session SessionKey, so
 		key.session = session
 	}
 	limiters, cost := g.getAnsweredLimiters(key), size+datagramOverhead
-	return (consent.SpendCredit(cost) || limiters.oneWay.AllowN(now, cost)) && (!isPublic || limiters.total.AllowN(now, cost))
+	return (consent.SpendCredit(cost) || g.allowOneWayBytes(now, session, key.network, limiters.oneWay, cost)) && (!isPublic || limiters.total.AllowN(now, cost))
+}
+
+func (g *floodGuard) allowOneWayBytes(now time.Time, session SessionKey, network netip.Prefix, oneWay *rate.Limiter, cost int) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isAllowed := oneWay.TokensAt(now) >= float64(reservedOneWayBytes+cost) ||
+		g.getLimiter(floodKey{scopeSlowStream, network, session}, slowStreamByteRate, reservedOneWayBytes).AllowN(now, cost)
+	return isAllowed && oneWay.AllowN(now, cost)
 }
 
 func (g *floodGuard) getAnsweredLimiters(key answeredKey) answeredLimiters {

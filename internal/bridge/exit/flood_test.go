@@ -1,13 +1,16 @@
 package exit
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/egress"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestOneReplyDoesNotPermitAFlood(t *testing.T) {
@@ -65,4 +68,43 @@ func TestAnsweredDatagramsAreLimitedByPrefix(t *testing.T) {
 			t.Errorf("%s: %d Mbit/s passed, expected %d to %d", test.name, mbit, test.minMbit, test.maxMbit)
 		}
 	}
+}
+
+// sendOneWayStreams returns the percentage that passes of each rate in mbits. The sessions have one prefix, and a reply each second.
+func sendOneWayStreams(mbits ...int) (percentages []int) {
+	const datagramSize, stepCount = 1250, 20_000
+	guard, startTime := newFloodGuard(), time.Now()
+	consents, offeredCounts, sentCounts := make([]egress.Consent, len(mbits)), make([]int, len(mbits)), make([]int, len(mbits))
+	for step := range stepCount {
+		now := startTime.Add(time.Duration(step) * time.Millisecond)
+		for index, mbit := range mbits {
+			if step%1000 == 0 {
+				consents[index].RecordReply(now)
+			}
+			for ; offeredCounts[index] < (step+1)*mbit/10; offeredCounts[index]++ {
+				if guard.allowAnsweredDatagram(now, SessionKey(index), token.SourceTag{1}, netip.MustParseAddr("192.0.2.1"), datagramSize, &consents[index]) {
+					sentCounts[index]++
+				}
+			}
+		}
+	}
+	for index := range mbits {
+		percentages = append(percentages, 100*sentCounts[index]/offeredCounts[index])
+	}
+	return percentages
+}
+
+func TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix(t *testing.T) {
+	if percentages := sendOneWayStreams(50, 3, 3, 3); slices.Min(percentages[1:]) < 100 || percentages[0] > 25 {
+		t.Errorf("%v percent of 50, 3, 3 and 3 Mbit/s passed, expected at most 25 of the first and all of the others", percentages)
+	}
+}
+
+func TestFastOneWayStreamPasses(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-way-limit-drops-honest-streams", func() error {
+		if percentage := sendOneWayStreams(25)[0]; percentage < 100 {
+			return fmt.Errorf("%d percent of 25 Mbit/s passed, expected all", percentage)
+		}
+		return nil
+	})
 }
