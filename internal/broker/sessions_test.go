@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/control"
 	"pathfrost.org/pathfrost/internal/transport/session"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -300,5 +302,36 @@ func TestRequestsOverDNSHaveBudgetsOfTheirOwn(t *testing.T) {
 		if overDNS, inSessions := countAccepted(node.handleGatewayRequest), countAccepted(node.handleSessionRequest); overDNS != expectedOverDNS || inSessions != admission.PrefixBurstSeconds {
 			t.Errorf("%d requests over DNS and then %d of unknown sessions were accepted, expected %d and %d", overDNS, inSessions, expectedOverDNS, admission.PrefixBurstSeconds)
 		}
+	})
+}
+
+func TestOffersOverLinksReachEveryCellInAPartition(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 2, getPlacement: groupIntoCells(1)}, func(c *testCluster) {
+		relay, bridge := c.startRelay(relayOptions{class: nat.Open, capacity: 4}), c.startOwner()
+		c.setCut(0, 1, true)
+		time.Sleep(2 * linkTimeout)
+		const clientCount = 32
+		servedCount := 0
+		for range clientCount {
+			client := bridge.newClient(c.newAddress())
+			for range 20 {
+				client.issueTickets(1)
+				if answer, err := client.send(signaling.KindResume); err == nil {
+					relay.release(answer.Match)
+					servedCount++
+					break
+				}
+				time.Sleep(2 * time.Second)
+			}
+		}
+		if servedCount == 0 {
+			c.t.Fatal("no client was served, expected those of the relay's cell")
+		}
+		knownbug.ExpectFailure(c.t, "client-pinned-to-isolated-cell", func() error {
+			if servedCount < clientCount {
+				return fmt.Errorf("%d of %d clients got the idle relay in 20 offers", servedCount, clientCount)
+			}
+			return nil
+		})
 	})
 }

@@ -12,6 +12,8 @@ The user now has a relay after 1.7 s. A cell that has failed is unreachable for 
 An attempt number in the claim was not built. A resume's claim has no room, and a client could choose its cell, and so multiply its budgets, at any time.
 
 **Cost.** In a partition, an offer from the side with relays can go to the other, and is repeated after its hint. A prefix then has the budgets of every cell.
-Offers inside a session and over DNS still go to one cell.
+
+**Still open.** Offers inside a session and over DNS go to one cell, since bridges and gateways get no queue status. On the virtual clock 14 to 22 of 32 sessions reached the one idle relay in 20 offers.
+`TestOffersOverLinksReachEveryCellInAPartition` is expected to fail. No fix was tried.
 
 **Test.** `TestOffersOfOnePrefixReachEveryCellOnlyInAPartition`, `TestStatusNamesTheCellsWithoutALiveNode`.

@@ -10,6 +10,7 @@
 
 **Cost.** Above 80% a crowded prefix is sent to another bridge sooner.
 
-**Not changed.** Buffers and key searches are limited for each session and token, and not for each prefix. That they can be filled is known only from reading.
+**Not changed.** Buffers and key searches are limited for each session and token, and not for each prefix. With buffers of 1 MiB, 64 sessions of one source whose destination reads nothing make the node refuse every new session.
+`TestOneSourceCannotFillTheBuffersOfANode` shows that, and is expected to fail. No fix was tried.
 
 **Test.** `TestFillingANodeTakesHundredsOfSources`, `TestCarrierNATKeepsItsShareOfABusyNode`.
