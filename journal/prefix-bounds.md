@@ -21,6 +21,8 @@ never notice it. The rest is spent only when the quarter is full. A claim at a p
 
 A prefix at its cap gives its resumes no slot before its new sessions, apart from their shorter hints. Budgets are lost with a broker's restart.
 
+That bound [broke the sessions of a NAT in small pools](bugs/prefix-bound-breaks-a-nat.md), so below 4,096 relays the subset is now only searched first.
+
 Requests over DNS are exempt: see the report.
 
 ## Sessions

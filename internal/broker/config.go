@@ -23,6 +23,9 @@ type Config struct {
 	MemoryLimitMiB    int `toml:"memory_limit_mib" help:"memory that the node stays within, by refusing requests"`
 	PrefixRequestRate int `toml:"prefix_request_rate" help:"requests per second that one node accepts from one public /24 or /48, for each of new offers, resumes and polls"`
 	DisclosureBurst   int `toml:"disclosure_burst" help:"relays that one client prefix may learn from the whole pool before it is confined to its own subset"`
+	// A lower MinBoundedRelays hides small groups, such as the relays with TCP, from a prefix that holds its matches. It is
+	// for a deployment in which no carrier's NAT needs a quarter of a group: journal/bugs/prefix-bound-breaks-a-nat.md.
+	MinBoundedRelays int `toml:"min_bounded_relays" help:"smallest relay group in which one client prefix is refused once its share is full"`
 
 	AllowPrivateCandidates bool `toml:"allow_private_candidates" help:"pass on loopback and private ICE candidates, for closed networks; implies allow_unproven_classes"`
 	AllowUnprovenClasses   bool `toml:"allow_unproven_classes" help:"believe a relay's NAT class without a prober's signature, for tests"`
@@ -38,6 +41,7 @@ func DefaultConfig() Config {
 		MemoryLimitMiB:    2048,
 		PrefixRequestRate: 100,
 		DisclosureBurst:   256,
+		MinBoundedRelays:  4096,
 	}
 }
 
@@ -59,6 +63,7 @@ func (c Config) Validate() error {
 		{"memory_limit_mib", c.MemoryLimitMiB, minMemoryLimitMiB},
 		{"prefix_request_rate", c.PrefixRequestRate, 1},
 		{"disclosure_burst", c.DisclosureBurst, 1},
+		{"min_bounded_relays", c.MinBoundedRelays, 1},
 	} {
 		if limit.value < limit.minimum || limit.value > maxConfiguredLimit {
 			return fmt.Errorf("%s: %d is outside the range %d to %d", limit.key, limit.value, limit.minimum, maxConfiguredLimit)

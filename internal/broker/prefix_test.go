@@ -3,6 +3,7 @@ package broker
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -63,12 +64,15 @@ func (c *testClient) holdMatches(relays []*testRelay, kind signaling.Kind, count
 	return matchCount
 }
 
+// boundEveryGroup lets a test show the bound of large groups with few relays.
+func boundEveryGroup(c *Config) { c.MinBoundedRelays = 1 }
+
 func TestOnePrefixThatHoldsMatchesLearnsABoundedShare(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
 	// The limits are a quarter and an eighth of the pool, and four standard deviations of the subset's size.
 	for _, test := range []struct{ nodeCount, relayCount, minRelayCount, maxRelayCount int }{{1, 600, 107, 268}, {3, 600, 107, 268}, {3, 200, 25, 100}} {
-		runCluster(t, clusterOptions{nodeCount: test.nodeCount}, func(c *testCluster) {
+		runCluster(t, clusterOptions{nodeCount: test.nodeCount, editConfig: boundEveryGroup}, func(c *testCluster) {
 			relays, client, counts := c.startPool(test.relayCount), c.newClient(nat.PortRestricted, anyNode), map[*testRelay]int{}
 			matchCount := client.holdMatches(relays, signaling.KindNew, counts) + client.holdMatches(relays, signaling.KindResume, counts)
 			c.t.Logf("%d matches disclosed %d of %d relays", matchCount, len(counts), len(relays))
@@ -98,7 +102,7 @@ func (g gatewayTransport) Post(ctx context.Context, request signaling.Request) (
 func TestClientOverDNSLearnsABoundedShare(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: boundEveryGroup}, func(c *testCluster) {
 		relays, client, counts := c.startPool(200), c.newClient(nat.PortRestricted, 0), map[*testRelay]int{}
 		client.Client = signaling.NewClient(gatewayTransport{c}, c.deployment.NewStore())
 		client.holdMatches(relays, signaling.KindNew, counts)
@@ -112,12 +116,87 @@ func TestClientOverDNSLearnsABoundedShare(t *testing.T) {
 	})
 }
 
-func TestNewSessionsOfOnePrefixCanUseEverySlotOfASmallPool(t *testing.T) {
+func TestNewSessionsOfOnePrefixCanUseEverySlot(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
 	runCluster(t, clusterOptions{nodeCount: 1, editConfig: func(c *Config) { c.DisclosureBurst = 1 }}, func(c *testCluster) {
-		relays := c.startPool(50)
-		if count := c.newClient(nat.PortRestricted, 0).holdMatches(relays, signaling.KindNew, map[*testRelay]int{}); count != 4*len(relays) {
-			c.t.Errorf("%d of %d slots are matched", count, 4*len(relays))
+		const relayCount = 600
+		relays, client, disclosed := c.startPool(relayCount), c.newClient(nat.PortRestricted, 0), map[*testRelay]bool{}
+		for matchCount := range 4 * relayCount {
+			answer, err := client.send(signaling.KindNew)
+			if err != nil {
+				c.t.Fatalf("%d of %d slots are matched: %v", matchCount, 4*relayCount, err)
+			}
+			relay := findRelay(relays, answer)
+			relay.connect(answer.Match)
+			// The subset is half of the relays. It must not grow before its slots are taken.
+			if disclosed[relay] = true; matchCount < relayCount*3/2 && len(disclosed) > relayCount*5/8 {
+				c.t.Fatalf("%d matches disclosed %d relays", matchCount+1, len(disclosed))
+			}
 		}
+	})
+}
+
+func TestOnePrefixGetsEverySlotOfASmallGroup(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	for _, kind := range []signaling.Kind{signaling.KindNew, signaling.KindResume, signaling.KindSpare} {
+		runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
+			relays, expected := c.startPool(150), 600
+			if kind == signaling.KindSpare {
+				expected -= 2 // Spares leave the group's headroom.
+			}
+			if count := c.newClient(nat.PortRestricted, anyNode).holdMatches(relays, kind, map[*testRelay]int{}); count < expected {
+				c.t.Errorf("offers of kind %v got %d slots, expected %d", kind, count, expected)
+			}
+		})
+	}
+}
+
+// Subsets are drawn over the relays' prefixes, so that of every other client is empty here.
+func TestRelaysOfOnePrefixServeEveryClientPrefix(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays := c.startRelays(70, relayOptions{class: nat.PortRestricted, capacity: 4, address: netip.MustParseAddr("198.18.200.1")})
+		for range 12 {
+			client := c.newClient(nat.PortRestricted, 0)
+			for range 14 {
+				answer := client.requireMatch(signaling.KindNew)
+				findRelay(relays, answer).connect(answer.Match)
+			}
+		}
+	})
+}
+
+func TestOnePrefixThatReleasesMatchesLearnsABoundedShareOfASmallGroup(t *testing.T) {
+	fulltier.Require(t)
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		runCluster(t, clusterOptions{nodeCount: nodeCount}, func(c *testCluster) {
+			relays, client, disclosed := c.startPool(200), c.newClient(nat.PortRestricted, anyNode), map[*testRelay]bool{}
+			for index := range 1000 {
+				client.issueTickets(2)
+				answer := client.requireMatch([]signaling.Kind{signaling.KindNew, signaling.KindResume, signaling.KindSpare}[index%3])
+				relay := findRelay(relays, answer)
+				disclosed[relay] = true
+				relay.release(answer.Match)
+			}
+			if len(disclosed) > len(relays)/2 {
+				c.t.Errorf("%d of %d relays were disclosed, expected at most half", len(disclosed), len(relays))
+			}
+		})
+	}
+}
+
+func TestOnePrefixThatHoldsMatchesLearnsABoundedShareOfASmallGroup(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+		relays, counts := c.startPool(150), map[*testRelay]int{}
+		c.newClient(nat.PortRestricted, 0).holdMatches(relays, signaling.KindNew, counts)
+		knownbug.ExpectFailure(c.t, "one-prefix-lists-every-relay", func() error {
+			if len(counts) > len(relays)*2/3 {
+				return fmt.Errorf("%d of %d relays were disclosed, expected at most two thirds", len(counts), len(relays))
+			}
+			return nil
+		})
 	})
 }
 
@@ -125,7 +204,7 @@ func TestNewSessionsOfOnePrefixCanUseEverySlotOfASmallPool(t *testing.T) {
 func TestBusyPrefixResumesInAFullPool(t *testing.T) {
 	fulltier.Require(t)
 	t.Parallel()
-	runCluster(t, clusterOptions{nodeCount: 1}, func(c *testCluster) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: boundEveryGroup}, func(c *testCluster) {
 		relays, confined, busy := c.startPool(150), c.newClient(nat.PortRestricted, 0), c.newClient(nat.PortRestricted, 0)
 		for range 200 {
 			answer := busy.requireMatch(signaling.KindNew)

@@ -11,8 +11,10 @@
 **Cost.** A prefix that needs over a quarter of a group's slots waits beside free ones. Before, all 200 had a relay. In the second start, while the killed clients' slots were still held, none got one, and 103 were on the standby.
 In a group of one or two hundred relays even one user spends its budget after some tens of matches, and then sees only its subset's share of the free slots. The stall that this adds in a nearly full pool was not measured.
 
+**Still open: groups under 4,096 relays.** That cost [broke sessions](prefix-bound-breaks-a-nat.md), so by default such a group is again learned by a prefix that holds its matches, as in the symptom.
+
 **Still open: requests over DNS.** A gateway knows only the resolver, and anyone can use any resolver, so all such requests count as one prefix. Under the same bound they would get three eighths of the slots,
 just when a block of the fronts has moved every user there. So they are exempt, and one client that holds its matches learns every relay through a gateway. There is none by default.
 
-**Test.** `TestOnePrefixThatHoldsMatchesLearnsABoundedShare`, and for honest users `TestBusyPrefixResumesInAFullPool` and `TestNewSessionsOfOnePrefixCanUseEverySlotOfASmallPool`.
-They replace `TestNewSessionsOfOnePrefixCanUseEverySlot`, which required the bug. `TestClientOverDNSLearnsABoundedShare` is expected to fail.
+**Test.** `TestOnePrefixThatHoldsMatchesLearnsABoundedShare`, `TestOnePrefixThatReleasesMatchesLearnsABoundedShareOfASmallGroup`, and for honest users `TestBusyPrefixResumesInAFullPool`.
+`TestOnePrefixThatHoldsMatchesLearnsABoundedShareOfASmallGroup` and `TestClientOverDNSLearnsABoundedShare` are expected to fail.

@@ -14,6 +14,6 @@ four resumes a second, and resumes have the same rate for each prefix and a high
 What remains is the cost of filling the subset. One prefix may send 300 offers a second, and an unconnected match lasts 15 s, so it holds 4,500 slots without carrying traffic. A subset of 60,000
 relays has 15,000. In a class that is nearly full, such as the open relays, the subset protects little, and did not before. Spares stay confined.
 
-The doubling [now ends at a quarter](../prefix-bounds.md).
+In a large group the doubling [now ends at a quarter](../prefix-bounds.md).
 
-**Test.** `TestOnePrefixThatHoldsMatchesLearnsABoundedShare`.
+**Test.** `TestNewSessionsOfOnePrefixCanUseEverySlot`.

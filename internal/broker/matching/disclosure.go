@@ -9,7 +9,8 @@ import (
 )
 
 // A client prefix has two nested subsets of each relay group. An Offer.IsDisclosureLimited starts in the inner
-// one. Only the prefix's outside budget gets it a relay beyond the outer one. journal/prefix-bounds.md has the design.
+// one. Once the prefix's outside budget is spent, the outer one is a bound in a group of Config.MinBoundedRelayCount,
+// and only a preference in a smaller group. journal/prefix-bounds.md has the design.
 const (
 	// The smallest subsets, so that confinement does not starve a prefix in a small pool.
 	minInnerSubsetRelays, minOuterSubsetRelays = 256, 32
@@ -47,12 +48,28 @@ func getOutsideBudgetKey(o *activeOffer, group signaling.RelayGroup) uint64 {
 	return splitmix.MixBits(o.PrefixKey) + uint64(group)
 }
 
+func (s *search) getInnerDivisor(group signaling.RelayGroup, wideningCount int) uint8 {
+	if !s.offer.IsDisclosureLimited {
+		return 1
+	}
+	return max(s.total[group].getSubsetDivisor(minInnerSubsetRelays, pool.MaxSubsetDivisor)>>wideningCount, 1)
+}
+
+func (s *search) isBounded(group signaling.RelayGroup) bool {
+	return s.total[group].estimateRelayCount() >= s.config.MinBoundedRelayCount
+}
+
 // getSearchDivisor returns 1 over the share of group that the offer may get after wideningCount doublings.
 func (s *search) getSearchDivisor(group signaling.RelayGroup, wideningCount int) uint8 {
-	divisor, reserve := uint8(1), reservedOutsideTokens
-	if s.offer.IsDisclosureLimited {
-		divisor = max(s.total[group].getSubsetDivisor(minInnerSubsetRelays, pool.MaxSubsetDivisor)>>wideningCount, 1)
+	if s.isBounded(group) {
+		return s.getPreferredDivisor(group, wideningCount)
 	}
+	return s.getInnerDivisor(group, wideningCount)
+}
+
+// getPreferredDivisor returns 1 over the share of group that is searched first. It is at least getSearchDivisor.
+func (s *search) getPreferredDivisor(group signaling.RelayGroup, wideningCount int) uint8 {
+	divisor, reserve := s.getInnerDivisor(group, wideningCount), reservedOutsideTokens
 	if wideningCount == maxWideningCount {
 		reserve = 0
 	}
@@ -62,7 +79,7 @@ func (s *search) getSearchDivisor(group signaling.RelayGroup, wideningCount int)
 		return divisor
 	}
 	// Spares leave half of the outer subset to the prefix's new and resuming sessions.
-	if s.offer.Request.Kind == signaling.KindSpare {
+	if s.offer.Request.Kind == signaling.KindSpare && s.isBounded(group) {
 		outer *= 2
 	}
 	return max(divisor, outer)
@@ -80,11 +97,11 @@ type outsideCharge struct {
 	outerDivisor uint8
 }
 
-// chargeOutsideBudget returns the zero value if query stays within the outer subset.
+// chargeOutsideBudget returns the zero value if query stays within the outer subset, or if the budget is spent.
 func (s *search) chargeOutsideBudget(query *pool.Query) outsideCharge {
 	group := query.Tier.Group
 	outer := s.getOuterDivisor(group)
-	if query.SubsetDivisor >= outer {
+	if query.SubsetDivisor >= outer || !s.outsideBudgets.HasToken(getOutsideBudgetKey(s.offer, group), s.now) {
 		return outsideCharge{}
 	}
 	charge := outsideCharge{s.getOutsideCost(group), group, outer}
