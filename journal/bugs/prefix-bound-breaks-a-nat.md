@@ -23,6 +23,6 @@
 | No subset in a small group | A single client would list the relays with TCP, one match at a time |
 
 **Cost.** A prefix that holds matches again learns all of a group under 4,096 relays. A NAT's users fill the relays of their subset while others are idle.
-The longest stall in the second case was 12, 5 and 6 s, against 2, 7 and 7 s before the bound, on a host with other load.
+The longest stall in the second case was 12, 5, 6 and 8 s, against 2, 7, 7 and 5 s before the bound, on an overloaded host.
 
 **Test.** `TestOnePrefixGetsEverySlotOfASmallGroup`, `TestRelaysOfOnePrefixServeEveryClientPrefix` and `TestNewSessionsOfOnePrefixCanUseEverySlot`, which the bound had replaced.

@@ -14,7 +14,7 @@ func TestEveryKnownBugHasAReportAndARowInTheKnownIssues(t *testing.T) {
 	root := os.DirFS(moduleRoot)
 	knownIssues, err := fs.ReadFile(root, "docs/known-issues.md")
 	require.NoError(t, err)
-	marker, markedCount := regexp.MustCompile(`knownbug\.ExpectFailure\(t, "([^"]+)"`), 0
+	marker, markedCount := regexp.MustCompile(`knownbug\.ExpectFailure\([\w.]+, "([^"]+)"`), 0
 	require.NoError(t, fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
