@@ -3,6 +3,7 @@ package rendezvous
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,25 @@ func TestDeferralForAnOutdatedClassIsNotFollowed(t *testing.T) {
 			_, failure := b.sendOffer(t.Context(), offer, signaling.Offer{Kind: signaling.KindNew, Class: sentClass, Descriptor: b.filterCandidates(offer.Descriptor())}, nil)
 			if actual := failure.GetRetryAfter(); actual != expected {
 				t.Errorf("an offer of class %s waits %v, expected %v", sentClass, actual, expected)
+			}
+		})
+	}
+}
+
+func TestOfferAvoidsTCPRelaysOnlyWhileUDPIsSuspect(t *testing.T) {
+	for _, test := range []struct{ passesSTUN, worksWithoutSTUN, expected bool }{{true, false, false}, {false, false, true}, {false, true, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			b, broker := startBrokerTestbedBehind(t, nat.Open, signaling.OfferReply{Refusal: signaling.Refusal{Reason: signaling.ReasonNoRelay, RetryAfter: time.Second}, IsUnassigned: true})
+			b.internet.SetFilter(func(_, _ netip.AddrPort, _ []byte) bool { return test.passesSTUN })
+			_, err := b.requestOnce(t.Context(), Request{Kind: signaling.KindNew, WorksWithoutSTUN: test.worksWithoutSTUN})
+			plaintext := broker.lastOffer.Load()
+			if plaintext == nil {
+				t.Fatalf("%+v: no offer was sent: %v", test, err)
+			}
+			request, err := signaling.ParseOfferRequest(*plaintext)
+			require.NoError(t, err)
+			if request.AvoidsTCPRelay != test.expected {
+				t.Errorf("%+v: AvoidsTCPRelay is %t", test, request.AvoidsTCPRelay)
 			}
 		})
 	}
