@@ -53,3 +53,13 @@ Each run has 55 to 105 losses, so its p99 is its longest or second longest stall
 The longest stalls were not traced. With seeds 1 to 3, both builds had 0.96 to 0.99 slots per session, and 10 to 13% of the bytes on the standby.
 
 **What it does not cover.** A client without a live relay is not slowed, because its attempts are all that it has. In two runs the link was narrowed while 200 starved clients were still starting, and then cut. It was offered 3.5 Mbit/s 40 s later, and two streams broke in one of them.
+
+**On a quiet host.** 0.4.0 and 9c50601e ran alternately, three times each, with both scenarios side by side on 32 cores. The host was 20% busy, no packet was late, and no stream broke.
+A run has 194 to 273 losses. Both builds used 0.98 slots a session, and the standby carried 6 to 9% of the bytes.
+
+| `bench/standby/` | p99, s: 0.4.0 | New | Control: 0.4.0; new |
+|---|---|---|---|
+| `third-lost.yaml` | 1.22, 1.30, 1.63 | 1.25, 1.13, 1.08 | 1.12-1.19; 1.22-1.25 |
+| `site-loss.yaml` | 1.15, 1.27, 1.34 | **1.70**, 1.36, 1.23 | 1.23-1.40; 1.16-1.22 |
+
+The bold run misses the target of 1.5 s. The ranges overlap, so three runs show no change either way.

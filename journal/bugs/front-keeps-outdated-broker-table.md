@@ -15,6 +15,8 @@
 
 **Cost.** About 200 bytes in a manifest, and 3 for each node. A front of 0.4.0 logs one error for each empty table, and ignores it.
 
+Saving every empty table [bound a front to its deployment](empty-table-pins-the-root-key.md), so one that replaces no table is now ignored.
+
 **Test.** `TestConfiguredBrokersReplaceATableThatOmitsThem`.
 
 **Two further forms,** from another independent tester. A failed save of the table was never repeated, so a later restart without the configured brokers had none.

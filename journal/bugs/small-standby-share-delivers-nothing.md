@@ -39,6 +39,8 @@ No share had a lower bound, and a front never ended a carrier that it could not 
 
 **Cost.** One prefix can use a sixth of a month's volume instead of a tenth, and newcomers five twelfths instead of a quarter. With a small `max_mbit`, a crowded prefix's floors can exceed its equal share.
 The headers of a slowed carrier's 2 to 3 requests a second are not all counted.
+Behind a CDN an upload has 182 to 185 kB/s instead of 201 to 217, and a chat beside it waits 25 ms instead of 0.4 to 1.2 s.
+The first version had two faults of its own: [a crowded prefix took the floors](crowded-prefix-takes-the-floors.md), and [newcomers could reopen beyond the overdraft](newcomers-reopen-beyond-the-overdraft.md). Fitting the two older tests to the floors hid both.
 
 **Tests.** `TestSessionsLiveAndChatBesideTransfersAtTheFloor`, `TestEveryFlowMovesInBothDirectionsUnlessItIsStarved`, `TestPrefixWithoutOverdraftKeepsWhatItsRefillCarries`, `TestPrecautionsLeaveAPrefixsFlowsAndVolumeToOtherSessions`.
 Two older tests expected the faulty shares: 495 B/s for a flow of a crowded prefix, and nothing beyond a day's part. They now expect the floors.
