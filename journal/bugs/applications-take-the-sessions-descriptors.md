@@ -14,6 +14,8 @@ the proxy's and sharing's listeners, UDP associations and direct routes together
 
 A direct route's dial returns a duplicate of its descriptor, so a check at its creation is not enough: 109 connections then left 1 of 120.
 
-**Cost.** At a limit of 1,024, applications get about 750 connections, and not about 1,000. Further ones are reset, where they used to wait without a reply. The sockets of direct routes' name lookups are not checked, and are short-lived.
+**Cost.** At a limit of 1,024, applications get about 750 connections, and not about 1,000. Further ones are reset, where they used to wait without a reply.
 
-**Test.** `TestConnectionsAndAssociationsLeaveDescriptorsToTheTunnel`, `TestDirectConnectionsLeaveDescriptorsToTheTunnel`.
+**Wrong guess.** Direct routes' name lookups were left out as short-lived. An independent tester of this fix ran 700 connections to listed names with a silent name server, and all 1,024 descriptors were open at times. They are now checked too, except where the system's own resolver makes them (macOS).
+
+**Test.** `TestConnectionsAndAssociationsLeaveDescriptorsToTheTunnel`, `TestDirectConnectionsLeaveDescriptorsToTheTunnel`, `TestLookupsLeaveDescriptorsToTheTunnel`.

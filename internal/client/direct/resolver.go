@@ -5,9 +5,11 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"syscall"
 
 	"github.com/miekg/dns"
 
+	"pathfrost.org/pathfrost/internal/netutil/openfiles"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/udp"
 )
@@ -16,9 +18,9 @@ import (
 func newResolveFunc(resolver *net.Resolver) egress.ResolveFunc {
 	switch {
 	case resolver != nil && resolver.Dial != nil:
-		return egress.NameServers{Dial: resolver.Dial}.ResolveType
+		return egress.NameServers{Dial: checkDescriptors(resolver.Dial)}.ResolveType
 	case runtime.GOOS == "linux":
-		return egress.NameServers{Dial: new(net.Dialer).DialContext}.ResolveType
+		return egress.NameServers{Dial: checkDescriptors(new(net.Dialer).DialContext)}.ResolveType
 	}
 	// Only the system's own resolver knows the name servers of Windows and macOS. It gives no TTL.
 	return func(ctx context.Context, domain string, recordType uint16) egress.Resolution {
@@ -28,6 +30,22 @@ func newResolveFunc(resolver *net.Resolver) egress.ResolveFunc {
 		}
 		addresses, err := resolver.LookupNetIP(ctx, network, domain+".")
 		return egress.Resolution{Addresses: addresses, Err: err}
+	}
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// checkDescriptors keeps the sockets of dial out of the tunnel's reserve. A silent name server holds them for seconds.
+func checkDescriptors(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if socket, isSocket := conn.(syscall.Conn); err == nil && isSocket {
+			if err := openfiles.CheckConn(socket); err != nil {
+				_ = conn.Close()
+				return nil, err
+			}
+		}
+		return conn, err
 	}
 }
 
