@@ -10,7 +10,7 @@
 
 **Rejected.** Refusing by measured memory: idle connections are cheap, and can all block after they were admitted. A limit of 800 fits only one direction.
 
-**Cost.** 513 to 800 connections used to fit if they were idle or blocked in one direction. In an outage, 512 pending dials also keep direct routes out. An aborted connection counts until its accepted bytes are delivered,
-so five aborts of transfers that were blocked in both directions made no room within 2 s. Blocked direct routes, and UDP flows beside a full set of connections, were not measured. Nor was a phone.
+**Cost.** 513 to 800 connections used to fit if they were idle or blocked in one direction. An aborted connection counts until its accepted bytes are delivered,
+so five aborts of transfers that were blocked in both directions made no room within 2 s. Direct routes [needed a further fix](mobile-limit-and-direct-routes.md). No phone was measured.
 
 **Test.** `TestConnectionBeyondTheLimitIsResetUntilAnotherEnds`, and `TestMobilePackageFitsTheIOSLimitWithManyBlockedTransfers` in the lab.

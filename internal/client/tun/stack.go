@@ -75,6 +75,7 @@ type Options struct {
 	// name gets a placeholder at once, and a handshake with proxy.HTTPSPort completes before the dial.
 	IsOptimistic bool
 	// MaxConnections, unless 0, bounds the TCP connections with their pending dials. A further SYN gets a reset, unless it is for DNS.
+	// A direct one counts for a quarter more, and may exceed the limit by a sixteenth.
 	MaxConnections int
 
 	// listSearchDomains is nil unless the device takes a Linux host.
@@ -89,8 +90,8 @@ type server struct {
 	buffers bufferSizes
 	// ctx ends when Serve stops, and with it every handler.
 	ctx context.Context
-	// connectionCount is what Options.MaxConnections bounds.
-	connectionCount atomic.Int64
+	// connectionWeight is what Options.MaxConnections bounds.
+	connectionWeight atomic.Int64
 	// dialSlots bounds the SYNs that wait for the tunnel.
 	dialSlots chan struct{}
 	// querySlots bounds the DNS queries in progress.

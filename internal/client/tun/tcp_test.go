@@ -94,6 +94,31 @@ func TestWaitingTunnelDialsLeaveRoomForDirectRoutes(t *testing.T) {
 	})
 }
 
+func TestTunnelDialsAtTheLimitOfConnectionsLeaveRoomForDirectRoutes(t *testing.T) {
+	const maxConnections = 2 * directReserveDivisor
+	var directDialCount atomic.Int32
+	routes := direct.NewRouter(&net.Dialer{Control: func(string, string, syscall.RawConn) error {
+		directDialCount.Add(1)
+		return syscall.ECONNREFUSED
+	}})
+	list, err := direct.ParseList(destinationIP.String())
+	require.NoError(t, err)
+	_, link := startBlockedStack(t, Options{Routes: routes, MaxConnections: maxConnections})
+	synctest.Test(t, func(t *testing.T) {
+		for port := range uint16(2 * maxConnections) {
+			link.injectPacket(encodeSYN(1000 + port))
+			synctest.Wait()
+		}
+		routes.SetList(list)
+		link.injectPacket(encodeSYN(1))
+		synctest.Wait()
+		if directDialCount.Load() == 0 {
+			t.Errorf("the direct route was not dialed beside %d waiting dials", maxConnections)
+		}
+		time.Sleep(2 * firstSYNTimeout)
+	})
+}
+
 func TestConnectionBeyondTheLimitIsResetUntilAnotherEnds(t *testing.T) {
 	const maxConnections = 3
 	options := newTestOptions()

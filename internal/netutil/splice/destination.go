@@ -26,7 +26,7 @@ type limitedSocket struct {
 }
 
 func (s limitedSocket) CopyTo(destination io.Writer) error {
-	if err := copyFromSocket(readRecorder{destination, s.limiter}, s.limiter); err != nil {
+	if err := copyFromSocket(readRecorder{destination, s.limiter}, s.limiter, pipeBudget); err != nil {
 		return err
 	}
 	return s.classifyEOF()

@@ -8,6 +8,10 @@ import (
 	"sync/atomic"
 )
 
+// pipeBudget bounds the buffers of all pipes and of their destinations' sockets. A connection that is blocked in
+// both directions holds five, so hundreds with large ones would exceed the memory of a phone's tunnel.
+var pipeBudget = NewCopyBudget(1 << 20)
+
 // refusalError says that the other end of a pipe reads no more.
 type refusalError struct{ isAbort bool }
 
@@ -24,11 +28,11 @@ type pipe struct {
 	mutex sync.Mutex
 }
 
-// pipeDirection holds at most one write of bufferSize.
+// pipeDirection holds at most one buffer.
 type pipeDirection struct {
 	changed sync.Cond
 	// unread is a part of buffer, which is nil while unread is empty.
-	buffer *[bufferSize]byte
+	buffer []byte
 	unread []byte
 	hasFIN bool
 	// readerLevel is that of the application behind the reading end. It needs no mutex.
@@ -51,8 +55,8 @@ func NewPipe() (*PipeEnd, *PipeEnd) {
 	return &PipeEnd{shared, backward, forward}, &PipeEnd{shared, forward, backward}
 }
 
-// takeBuffer needs the mutex. The caller must return the buffer to bufferPool.
-func (d *pipeDirection) takeBuffer() (buffer *[bufferSize]byte, unread []byte) {
+// takeBuffer needs the mutex. The caller must return the buffer to pipeBudget.
+func (d *pipeDirection) takeBuffer() (buffer []byte, unread []byte) {
 	buffer, unread, d.buffer, d.unread = d.buffer, d.unread, nil, nil
 	d.changed.Broadcast()
 	return buffer, unread
@@ -82,7 +86,7 @@ func (e *PipeEnd) Read(buffer []byte) (int, error) {
 	size := copy(buffer, e.input.unread)
 	if e.input.unread = e.input.unread[size:]; len(e.input.unread) == 0 {
 		emptied, _ := e.input.takeBuffer()
-		bufferPool.Put(emptied)
+		pipeBudget.releaseBuffer(emptied)
 	}
 	return size, nil
 }
@@ -100,7 +104,7 @@ func (e *PipeEnd) WriteTo(destination io.Writer) (total int64, _ error) {
 			return total, err
 		}
 		size, err := destination.Write(unread)
-		bufferPool.Put(buffer)
+		pipeBudget.releaseBuffer(buffer)
 		if total += int64(size); err != nil {
 			return total, err
 		}
@@ -127,8 +131,8 @@ func (e *PipeEnd) Write(data []byte) (size int, _ error) {
 		case e.output.buffer != nil:
 			e.output.changed.Wait()
 		default:
-			e.output.buffer = bufferPool.Get().(*[bufferSize]byte)
-			e.output.unread = e.output.buffer[:copy(e.output.buffer[:], data[size:])]
+			e.output.buffer = pipeBudget.acquireBuffer()
+			e.output.unread = e.output.buffer[:copy(e.output.buffer, data[size:])]
 			size += len(e.output.unread)
 			e.output.changed.Broadcast()
 		}
@@ -165,7 +169,7 @@ func (e *PipeEnd) closeRead() {
 	e.input.isReadClosed = true
 	if buffer, _ := e.input.takeBuffer(); buffer != nil {
 		e.input.hasDiscarded = true
-		bufferPool.Put(buffer)
+		pipeBudget.releaseBuffer(buffer)
 	}
 }
 

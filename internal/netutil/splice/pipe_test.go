@@ -9,6 +9,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -75,6 +77,26 @@ func TestPipeConfirmsNoDiscardedByte(t *testing.T) {
 		size, err := writer.Write(make([]byte, 2*bufferSize))
 		if size != bufferSize || err == nil || writer.Drain(t.Context()) == nil || writer.CloseWrite() == nil {
 			t.Errorf("the write took %d bytes and returned %v, expected %d, and an error from it, Drain and CloseWrite", size, err, bufferSize)
+		}
+	})
+}
+
+func TestBlockedPipesShareABudgetOfBuffers(t *testing.T) {
+	const pipeCount, maxHeldBytes = 500, 4 << 20
+	synctest.Test(t, func(t *testing.T) {
+		var heldBytes atomic.Int64
+		var writers sync.WaitGroup
+		for range pipeCount {
+			writer, reader := NewPipe()
+			time.AfterFunc(time.Second, reader.CloseRead)
+			writers.Go(func() {
+				size, _ := writer.Write(make([]byte, 2*bufferSize))
+				heldBytes.Add(int64(size))
+			})
+		}
+		writers.Wait()
+		if heldBytes.Load() > maxHeldBytes {
+			t.Errorf("%d blocked pipes held %d bytes, expected at most %d", pipeCount, heldBytes.Load(), maxHeldBytes)
 		}
 	})
 }

@@ -18,8 +18,8 @@ const (
 	sendQueuePollInterval = 100 * time.Millisecond
 )
 
-// copyFromSocket copies until EOF.
-func copyFromSocket(destination io.Writer, socket readableSocket) error {
+// copyFromSocket copies until EOF. It keeps its buffer while it waits, so idle sockets would use up a budget.
+func copyFromSocket(destination io.Writer, socket readableSocket, _ *CopyBudget) error {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)
 	_, err := io.CopyBuffer(destination, struct{ io.Reader }{socket}, buffer[:])

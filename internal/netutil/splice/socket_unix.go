@@ -17,24 +17,24 @@ import (
 )
 
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
-func copyFromSocket(destination io.Writer, socket readableSocket) error {
+func copyFromSocket(destination io.Writer, socket readableSocket, budget *CopyBudget) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var buffer *[bufferSize]byte
+	var buffer []byte
 	var count int
 	var readErr error
 	tryRead := func(descriptor uintptr) bool {
-		buffer = bufferPool.Get().(*[bufferSize]byte)
+		buffer = budget.acquireBuffer()
 		for {
-			count, readErr = unix.Read(int(descriptor), buffer[:])
+			count, readErr = unix.Read(int(descriptor), buffer)
 			if !errors.Is(readErr, unix.EINTR) {
 				break
 			}
 		}
 		if count <= 0 {
-			bufferPool.Put(buffer)
+			budget.releaseBuffer(buffer)
 			buffer = nil // Or an idle stream would keep it after the pool has dropped it.
 		}
 		return !errors.Is(readErr, unix.EAGAIN)
@@ -47,7 +47,7 @@ func copyFromSocket(destination io.Writer, socket readableSocket) error {
 			return os.NewSyscallError("read", readErr)
 		}
 		_, err := destination.Write(buffer[:count])
-		bufferPool.Put(buffer)
+		budget.releaseBuffer(buffer)
 		buffer = nil
 		if err != nil {
 			return err
