@@ -52,6 +52,8 @@ Each run has 55 to 105 losses, so its p99 is its longest or second longest stall
 
 The longest stalls were not traced. With seeds 1 to 3, both builds had 0.96 to 0.99 slots per session, and 10 to 13% of the bytes on the standby.
 
+A link that returns without a queue [clears the budget](bugs/recovery-budget-delays-the-spare.md).
+
 **What it does not cover.** A client without a live relay is not slowed, because its attempts are all that it has. In two runs the link was narrowed while 200 starved clients were still starting, and then cut. It was offered 3.5 Mbit/s 40 s later, and two streams broke in one of them.
 
 **On a quiet host.** 0.4.0 and 9c50601e ran alternately, three times each, with both scenarios side by side on 32 cores. The host was 20% busy, no packet was late, and no stream broke.

@@ -10,6 +10,6 @@
 
 **Rejected.** Closing the oldest session: it would break streams that work. More channels: released bridges refuse them. Keeping room for drains by ignoring upgrades: it only moves the limit.
 
-**Cost.** A client with over seven sessions holds two slots. With one match and no standby, the limit is still seven.
+**Cost.** A client with over seven sessions holds two slots. With one match and no standby, the limit for new sessions is still seven, and [existing ones take turns](eighth-session-has-no-channel.md).
 
 **Test.** `TestNewStreamsLeaveDrainingOwnersBeyondTheChannelsOfOneMatch`.

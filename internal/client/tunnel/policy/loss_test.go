@@ -10,6 +10,8 @@ import (
 type linkModel struct {
 	// lossShare of a relay's round trips lose a packet, which is repeated after one more.
 	lossShare float64
+	// reportedLossShare is PathObservation.LossShare.
+	reportedLossShare float64
 	// A fade drops every packet. Intervals and durations are exponential with these means.
 	fadeInterval, fadeDuration time.Duration
 	fadeEndTime                time.Time

@@ -92,6 +92,10 @@ func (p *Policy) findPath(id PathID) *path {
 
 func (p *Policy) observePath(a *path, observed PathObservation) {
 	m := a.match
+	// The packets of an outage are found to be lost with the first replies after it.
+	if observed.LossShare > a.observed.LossShare && a.state == PathResponsive && p.now.Sub(p.recovery.lateTime) > relayReturnDelay {
+		p.recovery.hasQueue = true
+	}
 	a.observed, m.byteCount = observed, max(m.byteCount, observed.ByteCount)
 	if a.state == PathRetiring {
 		return
@@ -145,6 +149,7 @@ func (p *Policy) isPathDue(a *path) bool {
 }
 
 // freeChannel reports whether m has room for a path of s. If s has no other relay, it closes the path of a session that has one.
+// Sessions without any other route take turns, so that none waits for longer than relayTurnDuration.
 func (p *Policy) freeChannel(m *match, s *session) bool {
 	used := filterItems(m.paths, func(a *path) bool { return !a.isRetained })
 	if len(used) < maxMatchSessions {
@@ -153,6 +158,12 @@ func (p *Policy) freeChannel(m *match, s *session) bool {
 	redundant := findItem(used, func(a *path) bool {
 		return slices.ContainsFunc(a.session.paths, func(other *path) bool { return other.match != m && other.isHealthy() })
 	})
+	if redundant == nil && s.isAwaitingResume() && m.isHealthy() && p.hasElapsed(s.workingTime, relayTurnDuration) {
+		// m.paths is in the order of their creation.
+		redundant = findItem(used, func(a *path) bool {
+			return a.session != p.current && (a.state == pathWaiting || p.hasElapsed(a.openTime, longResumeDelay))
+		})
+	}
 	if redundant == nil || slices.ContainsFunc(s.paths, func(a *path) bool { return a.match.mayReachBridges() }) {
 		return false
 	}

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	recoveryAttemptCount = 4
 	// relayReturnDelay is how soon after an outage a relay that is still there sends a packet. Both ends probe once a second.
 	relayReturnDelay = time.Second
+	// A shared bottleneck raises the smoothed round trip by minQueueDelay, or loses a packet, within queueCheckDuration of its return.
+	minQueueDelay, queueCheckDuration = 75 * time.Millisecond, 3 * time.Second
 )
 
 // recoveryBudget paces all attempts of a client. The zero value is full.
@@ -33,6 +36,11 @@ type recoveryBudget struct {
 	// The next attempt may start delay after startTime.
 	startTime time.Time
 	delay     time.Duration
+	// baseRoundTrip is the smoothed one from before the debt, and hasQueue means that a later one was minQueueDelay longer, or that a packet was lost.
+	baseRoundTrip time.Duration
+	hasQueue      bool
+	// lateTime is when no relay's path was last responsive.
+	lateTime time.Time
 }
 
 // hasLiveRelay reports whether a relay that has worked still sends packets.
@@ -57,7 +65,7 @@ func (p *Policy) updateRecoveryBudget() {
 	} else {
 		b.debt = max(b.debt-elapsed/debtDecayDivisor, 0)
 	}
-	if p.hasFaultReport() || p.current.observed.Rate >= bulkRate {
+	if p.hasFaultReport() || p.current.observed.Rate >= bulkRate || p.hasLostSpare() || p.checkLinkIsUncongested() {
 		*b = recoveryBudget{}
 	}
 	wasLinkDown := b.isLinkDown
@@ -67,6 +75,30 @@ func (p *Policy) updateRecoveryBudget() {
 		p.chargeRecovery()
 		p.cancelAttempts()
 	}
+}
+
+// hasLostSpare reports whether a relay has stayed silent beside a working one. If the fronts are blocked,
+// only that one can carry the offer for its replacement.
+func (p *Policy) hasLostSpare() bool {
+	return p.hasHealthyMatch && slices.ContainsFunc(p.matches, func(m *match) bool {
+		return m.state == matchVerified && m.fault == faultRelay && p.hasPassed(p.getReleaseTime(m))
+	})
+}
+
+// checkLinkIsUncongested reports whether the link has returned without a queue, as one that few users share does.
+// A delayed standby or spare would then only leave the session without a route for its next offer.
+// The duration of the check differs between clients, so that the attempts of the first show a narrow link to the others.
+func (p *Policy) checkLinkIsUncongested() bool {
+	b := &p.recovery
+	if !slices.ContainsFunc(p.matches, (*match).isResponsive) {
+		b.lateTime = p.now
+		return false
+	} else if b.debt == 0 {
+		b.baseRoundTrip, b.hasQueue = p.smoothedRoundTrip, false
+		return false
+	}
+	b.hasQueue = b.hasQueue || p.smoothedRoundTrip >= cmp.Or(b.baseRoundTrip, p.roundTrip)+minQueueDelay
+	return !b.hasQueue && p.hasElapsed(b.lateTime, max(queueCheckDuration, b.delay))
 }
 
 // getRestartDelay returns rendezvous.Request.RestartDelay.

@@ -28,6 +28,7 @@ func TestUsersOfOneLinkSpreadTheirAttemptsAfterAnOutage(t *testing.T) {
 	attemptCounts := make([]int, 16)
 	for seed := range uint64(clientCount) {
 		s := runOutage(t, seed, 10*time.Second)
+		s.addQueueDelay()
 		lastCount := s.countAttempts()
 		s.runUntil("the open succeeds", time.Second, s.hasOpenedStreams)
 		s.expectCount("cancelled dials", s.cancelledDialCount, 1, 1)
@@ -77,3 +78,43 @@ func TestCrashedOwnerCostsAnOverloadedBridgeFewHandshakes(t *testing.T) {
 	s.runFor(resumeWindow)
 	s.expectCount("broken streams", s.brokenCount, 0, 0)
 }
+
+func TestBlockOfTheFrontsIsNoticedAfterAnOutageOfAnUncongestedLink(t *testing.T) {
+	for seed := range uint64(10) {
+		s := runOutage(t, seed, 12*time.Second)
+		s.runFor(18 * time.Second)
+		requestCount := len(s.requests)
+		s.isFrontBlocked = true
+		s.runUntil("it requests a spare", 3*time.Second, func() bool { return len(s.requests) > requestCount })
+	}
+}
+
+func TestSpareThatLeavesInAnOutageIsReplacedOnACongestedLink(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulation(t, 4, seed)
+		s.openStream()
+		s.runFor(20 * time.Second)
+		s.expectCount("matches", len(s.matches), 2, 2)
+		s.link.fadeEndTime, s.getFirstMatch().isSilent = s.now.Add(12*time.Second), true
+		s.isFrontBlocked = true
+		s.runFor(12 * time.Second)
+		s.addQueueDelay()
+		s.runFor(time.Second)
+		s.isFrontBlocked = false // The session now carries offers, which the simulation does not model.
+		s.runFor(15 * time.Second)
+		s.expectCount("healthy matches", len(s.policy.listHealthy()), 2, 2)
+	}
+}
+
+func TestLossAfterAnOutageKeepsTheRecoveryBudget(t *testing.T) {
+	s := runOutage(t, 0, 12*time.Second)
+	s.runFor(2 * time.Second)
+	s.link.reportedLossShare, s.hasChanged = 0.1, true
+	s.runFor(18 * time.Second)
+	if debt := s.policy.recovery.debt; debt <= freeSilence {
+		t.Errorf("the debt is %v, expected over %v", debt, freeSilence)
+	}
+}
+
+// addQueueDelay models the queue of a link that many users share. It adds to the smoothed round trip only.
+func (s *simulation) addQueueDelay() { s.getOwner().extraRoundTrip = 2 * minQueueDelay }

@@ -167,3 +167,19 @@ func TestNewcomerKeepsItsRankAfterAnUpgradeOrADrain(t *testing.T) {
 		s.expectCount("resume requests", len(slices.DeleteFunc(s.requests, func(request RequestMatch) bool { return request.Kind != signaling.KindResume })), 0, 0)
 	}
 }
+
+func TestSessionsBeyondTheChannelsOfTheOnlyRelayTakeTurns(t *testing.T) {
+	for _, sessionCount := range []int{maxMatchSessions + 1, maxSessions} {
+		s := startConnected(t, 4)
+		for range sessionCount - 1 {
+			s.getOwner().upgradeCount++
+			s.runFor(5 * time.Second)
+			s.openStream()
+			s.runFor(5 * time.Second)
+		}
+		s.expectCount("sessions", len(s.sessions), sessionCount, sessionCount)
+		s.slotCount, s.getFirstMatch().isSilent = -10, true
+		s.runFor(3 * resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
+}

@@ -538,7 +538,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
 			observation := PathObservation{Match: a.Match, State: a.state, RoundTrip: s.roundTrip, ByteCount: uint64(a.byteCount), BacklogRate: a.rate, IsBottleneck: s.getPathRate(a) < s.linkRate/2}
-			observation.IsRetained = a.IsRetained
+			observation.IsRetained, observation.LossShare = a.IsRetained, s.link.reportedLossShare
 			observation.SmoothedRoundTrip, observation.SlowReplyDelay = s.getRoundTrips(model)
 			observed.Paths = append(observed.Paths, observation)
 		}
