@@ -26,3 +26,4 @@ Clearing the budget at the release of a lost relay did nothing: the release wait
 
 **Test.** `TestSpareThatLeavesInAnOutageIsReplacedOnACongestedLink`, `TestBlockOfTheFrontsIsNoticedAfterAnOutageOfAnUncongestedLink`, `TestLossAfterAnOutageKeepsTheRecoveryBudget`.
 `TestUsersOfOneLinkSpreadTheirAttemptsAfterAnOutage` now models the link's queue, and keeps its bound.
+`TestBlockOfTheFrontsIsNoticedAfterAnOutageOfACongestedLink` is expected to fail.

@@ -13,3 +13,4 @@
 **Cost.** A client with over seven sessions holds two slots. With one match and no standby, the limit for new sessions is still seven, and [existing ones take turns](eighth-session-has-no-channel.md).
 
 **Test.** `TestNewStreamsLeaveDrainingOwnersBeyondTheChannelsOfOneMatch`.
+`TestNewStreamsLeaveADrainingOwnerAtTheLimitOfSessions` is expected to fail.

@@ -21,3 +21,40 @@ func TestLightUserSurvivesTheLossOfItsRelayJustAfterABlockOfTheFronts(t *testing
 		return nil
 	})
 }
+
+func TestBlockOfTheFrontsIsNoticedAfterAnOutageOfACongestedLink(t *testing.T) {
+	const clientCount = 10
+	lateCount := 0
+	for seed := range uint64(clientCount) {
+		s := runOutage(t, seed, 12*time.Second)
+		s.addQueueDelay()
+		s.runFor(5 * time.Second)
+		requestCount := len(s.requests)
+		s.isFrontBlocked = true
+		if s.runFor(3 * time.Second); len(s.requests) == requestCount {
+			lateCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "recovery-budget-delays-the-spare", func() error {
+		if lateCount > 0 {
+			return fmt.Errorf("%d of %d clients requested no spare within 3 s of the block", lateCount, clientCount)
+		}
+		return nil
+	})
+}
+
+func TestNewStreamsLeaveADrainingOwnerAtTheLimitOfSessions(t *testing.T) {
+	s := startWithStandby(t, 4)
+	for index := range maxSessions {
+		s.bridges[fmt.Sprint("new-", index)], s.getOwner().isDraining, s.hasChanged = &bridgeModel{}, true, true
+		s.runFor(15 * time.Second)
+		s.openStream()
+		s.runFor(5 * time.Second)
+	}
+	knownbug.ExpectFailure(t, "seven-sessions-pin-closed-bridge", func() error {
+		if s.getOwner().isDraining {
+			return fmt.Errorf("with %d sessions a new stream uses a draining owner", len(s.sessions))
+		}
+		return nil
+	})
+}
