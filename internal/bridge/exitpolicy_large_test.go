@@ -20,7 +20,7 @@ func TestUnchangedDenyFileIsNeitherCopiedNorParsedAgain(t *testing.T) {
 	for index := range 200_000 {
 		content = fmt.Appendf(content, "host-%d.abuse-site.example\n", index)
 	}
-	c, settings := newCluster(t, 1), DefaultConfig()
+	c, settings := newSerialCluster(t, 1), DefaultConfig()
 	settings.StateDirectory, settings.Listen, settings.PlainListen, settings.LinkListen = ".", "", "127.0.0.1:1", "127.0.0.1:2"
 	settings.DenyListFile = filepath.Join(t.TempDir(), "deny.txt")
 	require.NoError(t, os.WriteFile(settings.DenyListFile, content, 0o600))

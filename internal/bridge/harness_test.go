@@ -85,6 +85,11 @@ type testNode struct {
 // still counted, and that no log or metric names the destination.
 func newCluster(t *testing.T, bridgeCount int) *testCluster {
 	t.Parallel()
+	return newSerialCluster(t, bridgeCount)
+}
+
+// newSerialCluster is newCluster for a test that measures the whole process.
+func newSerialCluster(t *testing.T, bridgeCount int) *testCluster {
 	c := &testCluster{
 		Cluster: clustertest.New(t, clustertest.Options{Brokers: 1, Bridges: bridgeCount}), t: t,
 		nodes: map[string]*testNode{}, editConfig: func(*Config) {}, openFileLimit: 10_000, originErrs: make(chan error, 2000),
