@@ -41,6 +41,8 @@ type recoveryBudget struct {
 	hasQueue      bool
 	// lateTime is when no relay's path was last responsive.
 	lateTime time.Time
+	// returnTime is when a relay's packet last ended an outage.
+	returnTime time.Time
 }
 
 // hasLiveRelay reports whether a relay that has worked still sends packets.
@@ -72,6 +74,7 @@ func (p *Policy) updateRecoveryBudget() {
 	b.updateTime, b.isSilent = p.now, !p.isConnected() && p.hasVerifiedMatch()
 	b.isLinkDown = b.isSilent && !p.hasLiveRelay()
 	if wasLinkDown && p.hasLiveRelay() && b.debt > freeSilence {
+		b.returnTime = p.now
 		p.chargeRecovery()
 		p.cancelAttempts()
 	}
@@ -136,6 +139,12 @@ func (p *Policy) allowsRecovery() bool {
 		delay *= precautionDelayFactor
 	}
 	return !p.hasLiveRelay() || p.hasElapsed(p.recovery.startTime, delay)
+}
+
+// isOfferOverdue reports whether an offer may ignore the budget, because streams break in timeLeft, and a live relay has not
+// delivered for as long as a congested link needs to recover. Standbys and redials would otherwise take its turns.
+func (p *Policy) isOfferOverdue(timeLeft time.Duration) bool {
+	return timeLeft > 0 && timeLeft <= minResumeTimeLeft && p.hasElapsed(p.recovery.returnTime, deadRelayTimeout)
 }
 
 // chargeRecovery records the start of an attempt.

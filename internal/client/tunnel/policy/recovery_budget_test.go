@@ -118,3 +118,18 @@ func TestLossAfterAnOutageKeepsTheRecoveryBudget(t *testing.T) {
 
 // addQueueDelay models the queue of a link that many users share. It adds to the smoothed round trip only.
 func (s *simulation) addQueueDelay() { s.getOwner().extraRoundTrip = 2 * minQueueDelay }
+
+func TestOfferDoesNotWaitForTheBudgetBehindLiveRelaysThatDeliverNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, 4, seed)
+		s.openStream()
+		s.runFor(20 * time.Second)
+		s.link.fadeEndTime, s.isFrontBlocked = s.now.Add(35*time.Second), true
+		for _, m := range s.matches {
+			m.isOneWay = true
+		}
+		s.runFor(36 * time.Second)
+		s.isFrontBlocked = false
+		s.runUntil("it is connected", minBridgeSilence+2*time.Second, s.isConnected)
+	}
+}
