@@ -16,3 +16,6 @@ If the relay left during the outage, the replacement comes up to 1 s later.
 
 **Tests.** `TestUsersOfOneLinkSpreadTheirAttemptsAfterAnOutage`, `TestRelayLossAfterAnOutageDoesNotWaitForTheBudget`, `TestRelayThatLeavesDuringAnOutageIsReplacedAtItsEnd`,
 `TestClientAddsFewPacketsToTheQueueAfterAnOutage`, `TestCancelDialsEndsADialThatHasOutlivedItsRequest`, `TestCrashedOwnerCostsAnOverloadedBridgeFewHandshakes`.
+
+**Still open.** An independent tester cut the link for 35 s: 6 and 8 of 200 chats broke, in one run each of two builds. With queues of 0.05 and 0.1 s, 2 of 4 runs on busy cores collapsed, and 0 of 2 on a later build.
+The budget does not slow a client without a live relay. `TestUsersWithoutARelaySpreadTheirAttemptsOnACongestedLink` shows that, and is expected to fail. That it also causes those two results is not shown.
