@@ -17,7 +17,7 @@
 | 5 MB | 1.06 to 1.07 s | 1.07 s | 1.73, 1.66 s |
 
 With no delay, three alternating runs on a busy host gave 241 to 298 MB/s before and 264 to 362 after behind TUN, and 490 to 531 and 539 to 787 through SOCKS5.
-The exit's spool would allow a faster start. It needs the event loop and a memory budget, and was not tried.
+[The exit's spool](direct-route-lacks-a-spool.md) has since removed that cost, except on phones and with `metered`.
 
 **Limit.** An origin with BBR and a round trip of 0.05 ms still cut 1 of 3 readers of 8 kB/s, of which plain TCP lost none. Only Linux limits the window.
 

@@ -12,6 +12,7 @@ import (
 	"pathfrost.org/pathfrost/client"
 	"pathfrost.org/pathfrost/internal/client/direct"
 	"pathfrost.org/pathfrost/internal/client/proxy"
+	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
 // validateDirectRoutes leaves the file's content to direct.ListFile.
@@ -28,12 +29,22 @@ func (c Config) validateDirectRoutes() error {
 	return nil
 }
 
+// getDirectSpoolBytes is small if config.Metered is set, because a download that starts fast may be read further ahead.
+func getDirectSpoolBytes(config Config) int64 {
+	const meteredBytes, maxBytes, hostDivisor = 16 << 20, 256 << 20, 4
+	if config.Metered {
+		return meteredBytes
+	}
+	return min(maxBytes, memorybudget.GetHostBudget()/hostDivisor)
+}
+
 // loadDirectRoutes returns an empty list beside an error.
 func loadDirectRoutes(config Config, dialer *net.Dialer, logger *slog.Logger) (*direct.ListFile, error) {
 	file := &direct.ListFile{
 		Router: direct.NewRouter(dialer), FixedEntries: config.DirectDestinations,
 		Path: cmp.Or(config.DirectDestinationsFile, direct.GetDefaultPath(config.StateDirectory)),
 	}
+	file.Router.SetSpoolLimit(getDirectSpoolBytes(config))
 	if err := file.Load(); err != nil {
 		return file, fmt.Errorf("direct routes: %w", err)
 	}

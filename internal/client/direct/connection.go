@@ -68,8 +68,11 @@ func (r *Router) startSplice(opened *connection) error {
 		return egress.ErrResourceLimit
 	}
 	r.connections[opened] = struct{}{}
+	account := r.spools.NewAccount()
 	r.splices.Go(func() {
-		_ = splice.RunDestination(r.shutdown, opened.socket, opened.pipe, func() { opened.pipe.Abort(&session.ResetError{Code: session.CodeAborted, Remote: true}) })
+		_ = splice.RunDestination(r.shutdown, opened.socket, opened.pipe, account, func() {
+			opened.pipe.Abort(&session.ResetError{Code: session.CodeAborted, Remote: true})
+		})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.connections, opened)

@@ -21,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/netutil/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/internal/transport/udp"
@@ -54,6 +55,7 @@ type Router struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	flows       map[*packetConn]struct{}
+	spools      *tuning.SpoolShare
 }
 
 // NewRouter returns a Router with an empty list. The Control and Resolver of dialer apply to TCP and UDP.
@@ -65,7 +67,15 @@ func NewRouter(dialer *net.Dialer) *Router {
 	}
 	r.shutdown, r.startShutdown = context.WithCancel(context.Background())
 	r.rules.Store(&rules{r, &List{}})
+	r.SetSpoolLimit(0)
 	return r
+}
+
+// SetSpoolLimit gives later connections limitBytes to read ahead of slow readers. With less than 64 MiB downloads start more slowly.
+func (r *Router) SetSpoolLimit(limitBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.spools = tuning.NewSpoolBudget(limitBytes, func() {}).NewShare()
 }
 
 // Run waits until ctx ends, and then ends the connections as splice.Run does at a shutdown.

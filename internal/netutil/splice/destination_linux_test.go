@@ -36,7 +36,7 @@ func TestDestinationWindowStaysSmallForASlowReader(t *testing.T) {
 	defer origin.Close()
 	defer applicationEnd.Abort(net.ErrClosed)
 	workers.Go(func() {
-		_ = RunDestination(t.Context(), socket.(*net.TCPConn), destinationEnd, func() { destinationEnd.Abort(net.ErrClosed) })
+		_ = RunDestination(t.Context(), socket.(*net.TCPConn), destinationEnd, tuning.NewSpoolBudget(0, func() {}).NewShare().NewAccount(), func() { destinationEnd.Abort(net.ErrClosed) })
 	})
 	workers.Go(func() { _, _ = io.Copy(origin, signalingReader(nil)) })
 

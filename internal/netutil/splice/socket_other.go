@@ -19,7 +19,7 @@ const (
 )
 
 // copyFromSocket copies until EOF. It keeps its buffer while it waits, so idle sockets would use up a budget.
-func copyFromSocket(destination io.Writer, socket readableSocket, _ *CopyBudget) error {
+func copyFromSocket(destination io.Writer, socket *net.TCPConn, _ *CopyBudget) error {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)
 	_, err := io.CopyBuffer(destination, struct{ io.Reader }{socket}, buffer[:])

@@ -17,7 +17,7 @@ import (
 )
 
 // copyFromSocket copies until EOF. It takes a buffer only while socket is readable.
-func copyFromSocket(destination io.Writer, socket readableSocket, budget *CopyBudget) error {
+func copyFromSocket(destination io.Writer, socket *net.TCPConn, budget *CopyBudget) error {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		return err
