@@ -6,7 +6,7 @@
 
 **Cause.** Every failed race counted, and only a success of the same host ended the count. A front that was not dialed again, since another worked, had thus "failed for 20 s".
 
-**Fix.** Only fronts' races count. A sealed reply or a connection from any front clears all failures, also those of races in progress. A connection to a demoted address does not, since such a server connects and never replies.
+**Fix.** Only fronts' races count. A sealed reply or a connection from any front clears all failures, also those of races in progress. A connection to a demoted address, or [to a front whose requests fail](failing-front-stops-the-lookups.md), does not, since such a server connects and never replies.
 Clearing only at a sealed reply was tried first, and still failed the second form in one run of two, probably because the client had reconnected only its standby.
 
 **Test.** `TestFailuresThatLockNobodyOutReachNoFallbackServer`, `TestKnownAddressIsDistrustedOnlyWhileNoFrontReplies`.

@@ -152,7 +152,7 @@ func Race[T any](ctx context.Context, resolver *Resolver, request Request[T]) (r
 			if result == nil {
 				resolver.recordFailure(request.Host, startTime)
 			} else if result.Candidate.Source != SourceDemoted {
-				resolver.ClearFailures()
+				resolver.recordSuccess(request.Host)
 			}
 		}(time.Now())
 	}

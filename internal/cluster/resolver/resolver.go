@@ -81,6 +81,8 @@ type Resolver struct {
 	// failureTimeByHost has the end of the first failed Race that started after clearTime.
 	failureTimeByHost map[string]time.Time
 	clearTime         time.Time
+	// hasServiceFailureByHost is set by SetServiceFailure.
+	hasServiceFailureByHost map[string]bool
 	// workingServer gave the last address from a lookup at which an attempt succeeded. It is zero on a new network.
 	workingServer NameServer
 }
@@ -102,7 +104,8 @@ func New(config Config) *Resolver {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}, failureTimeByHost: map[string]time.Time{}, saver: statefile.Saver{Guard: config.GuardSave}}
+	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}, saver: statefile.Saver{Guard: config.GuardSave}}
+	r.failureTimeByHost, r.hasServiceFailureByHost = map[string]time.Time{}, map[string]bool{}
 	if config.StateDirectory != "" {
 		r.saved = r.readRecords()
 	}
@@ -188,6 +191,7 @@ func (r *Resolver) Reset() {
 	defer r.mutex.Unlock()
 	r.demoted, r.workingServer = nil, NameServer{}
 	clear(r.lookups)
+	clear(r.hasServiceFailureByHost)
 	clear(r.failureTimeByHost)
 }
 
@@ -198,6 +202,24 @@ func (r *Resolver) ClearFailures() {
 	defer r.mutex.Unlock()
 	r.clearTime = time.Now()
 	clear(r.failureTimeByHost)
+}
+
+// SetServiceFailure records whether host accepts connections and then fails their requests.
+// If so, a successful Race for it clears no other host's failure.
+func (r *Resolver) SetServiceFailure(host string, hasFailed bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasServiceFailureByHost[host] = hasFailed
+}
+
+func (r *Resolver) recordSuccess(host string) {
+	r.mutex.Lock()
+	delete(r.failureTimeByHost, host)
+	hasServiceFailure := r.hasServiceFailureByHost[host]
+	r.mutex.Unlock()
+	if !hasServiceFailure {
+		r.ClearFailures()
+	}
 }
 
 func (r *Resolver) recordFailure(host string, startTime time.Time) {

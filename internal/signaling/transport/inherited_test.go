@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/ed25519"
+	"net/http"
 	"net/netip"
 	"testing"
 	"time"
@@ -44,6 +45,29 @@ func TestKnownAddressIsDistrustedOnlyWhileNoFrontReplies(t *testing.T) {
 			if err := postNonce(t.Context(), transport); err == nil || (network.lookupCount.Load() > 0) != expectsLookup {
 				t.Errorf("the error is %v after %d lookups, expected an error and a lookup: %t", err, network.lookupCount.Load(), expectsLookup)
 			}
+		}
+	})
+}
+
+func TestFrontThatConnectsAndFailsEachRequestStopsNoLookupOfAnother(t *testing.T) {
+	runWithTwoFronts(t, func(t *testing.T, network *testNetwork, moved, failing *testFront, _ bool) {
+		network.directory.Hosts = []directory.Host{
+			{Name: "a.front.example", Addresses: []netip.Addr{moved.address}}, {Name: "b.front.example", Addresses: []netip.Addr{failing.address}},
+		}
+		transport := network.newTransport(NewClient, "")
+		moved.isRefusing.Store(true)
+		failing.setHandler(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Connection", "close")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		})
+		for range 12 {
+			if err := postNonce(t.Context(), transport); err == nil {
+				t.Fatal("a front has replied")
+			}
+			time.Sleep(10 * time.Second)
+		}
+		if network.lookupCount.Load() == 0 {
+			t.Errorf("no lookup in 2 minutes with %d dials of the failing front, expected one", failing.dialCount.Load())
 		}
 	})
 }

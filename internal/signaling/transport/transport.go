@@ -323,9 +323,13 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 		conn.replyTime.Store(new(time.Now()))
 		if signaling.IsSealedReply(reply) {
 			t.resolver.Confirm(conn.host, conn.address)
+			t.resolver.SetServiceFailure(conn.host, false)
 			t.resolver.ClearFailures()
 		}
 		return
+	}
+	if conn.replyTime.Load() == nil {
+		t.resolver.SetServiceFailure(conn.host, true)
 	}
 	// The right server sends a refusal, 429 or a 5xx status when it, or a broker, is overloaded.
 	status, _ := errors.AsType[StatusError](err)
