@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// ipv4Timeout is how long a preferred IPv4 route may be silent. It covers one repeated SYN.
+// ipv4Timeout is how long a preferred IPv4 route may be silent before IPv6 is dialed too. It covers one repeated SYN.
 const ipv4Timeout = 2 * time.Second
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -25,14 +25,11 @@ func (s *familySelector) startAttempt(ctx context.Context) (_ dialFunc, recordFa
 	var usesIPv6 atomic.Bool
 	prefersIPv4, startTime := s.prefersIPv4.Load(), time.Now()
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialAddress := s.dial
 		if prefersIPv4 {
-			ipv4Context, cancel := context.WithTimeout(ctx, ipv4Timeout)
-			defer cancel()
-			if conn, err := s.dial(ipv4Context, "tcp4", address); err == nil {
-				return conn, nil
-			}
+			dialAddress = s.dialIPv4First
 		}
-		conn, err := s.dial(ctx, network, address)
+		conn, err := dialAddress(ctx, network, address)
 		if err == nil {
 			remote, _ := conn.RemoteAddr().(*net.TCPAddr)
 			usesIPv6.Store(remote.AddrPort().Addr().Unmap().Is6())
@@ -50,4 +47,36 @@ func (s *familySelector) startAttempt(ctx context.Context) (_ dialFunc, recordFa
 			s.prefersIPv4.Store(false)
 		}
 	}
+}
+
+// dialIPv4First dials network too once IPv4 has failed or been silent for ipv4Timeout. The IPv4 dial
+// continues meanwhile, since a slow lookup or link delays both alike.
+func (s *familySelector) dialIPv4First(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var ipv4Conn net.Conn
+	var ipv4Err error
+	ipv4Done := make(chan struct{})
+	go func() {
+		defer close(ipv4Done)
+		if ipv4Conn, ipv4Err = s.dial(ctx, "tcp4", address); ipv4Err == nil {
+			cancel()
+		}
+	}()
+	select {
+	case <-ipv4Done:
+		if ipv4Err == nil {
+			return ipv4Conn, nil
+		}
+	case <-time.After(ipv4Timeout):
+	}
+	conn, err := s.dial(ctx, network, address)
+	cancel()
+	if <-ipv4Done; ipv4Err != nil {
+		return conn, err
+	}
+	if err == nil {
+		_ = conn.Close() // Nothing was sent on it.
+	}
+	return ipv4Conn, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/cluster/clustertest"
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ws"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -103,4 +104,30 @@ func TestRelayReturnsToIPv6IfIPv4IsSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRelayMovesToIPv4AlthoughEveryLookupIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lookupDuration = 5 * time.Second
+		selector := familySelector{dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			if err := backoff.Sleep(ctx, lookupDuration); err != nil {
+				return nil, err
+			} else if network == "tcp4" {
+				return silentConn{remote: net.IPv4(127, 0, 0, 1)}, nil
+			}
+			return silentConn{remote: net.IPv6loopback}, nil
+		}}
+		for _, expectsIPv6 := range []bool{true, false, false} {
+			startTime := time.Now()
+			dial, recordFailure := selector.startAttempt(t.Context())
+			conn, err := dial(t.Context(), "tcp", "bridge.example:443")
+			require.NoError(t, err)
+			isIPv6 := conn.(silentConn).remote.To4() == nil
+			if isIPv6 != expectsIPv6 || time.Since(startTime) != lookupDuration {
+				t.Fatalf("isIPv6 is %t after %v, expected %t after %v", isIPv6, time.Since(startTime), expectsIPv6, lookupDuration)
+			} else if isIPv6 {
+				recordFailure()
+			}
+		}
+	})
 }
