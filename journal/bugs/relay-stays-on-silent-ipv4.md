@@ -11,10 +11,10 @@
 
 **Cause.** Any failure over IPv6 made the relay prefer IPv4. That dial then had the whole timeout of 30 s and no fallback. Only a deadline ended the preference, and a client that leaves cancels the dial before it.
 
-**Fix.** The IPv4 dial gets 2 s, and a connection over IPv6 after it ends the preference. So does an attempt over IPv4 that fails after 2 s or more, for whatever reason.
+**Fix.** The IPv4 dial gets [a lead of 2 s](slow-lookup-keeps-relay-on-ipv6.md), and a connection over IPv6 after it ends the preference. So does an attempt over IPv4 that fails after 2 s or more, for whatever reason.
 
 **Rejected.** Ending the preference at every failure: the loser of a race between two bridges would send the relay back to a broken IPv6 route.
 
-**Cost.** A relay whose IPv6 route is broken tries it once more after a bridge has been slow. One whose IPv4 drops large packets still loses one match after a failure over IPv6.
+**Cost.** A relay whose IPv6 route is broken tries it once more after a bridge has been slow. One whose IPv4 drops large packets still loses one match after a failure over IPv6, or [pauses for half a minute](idle-relay-checks-a-silent-ipv4-route.md).
 
 **Test.** `TestRelayReturnsToIPv6IfIPv4IsSilent`.
