@@ -200,6 +200,37 @@ func TestOnePrefixThatHoldsMatchesLearnsABoundedShareOfASmallGroup(t *testing.T)
 	})
 }
 
+func TestPrefixThatFillsItsSubsetResumesBesideFreeSlots(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 1, editConfig: boundEveryGroup}, func(c *testCluster) {
+		const lostRelayCount = 10
+		relays, client, counts := c.startPool(200), c.newClient(nat.PortRestricted, 0), map[*testRelay]int{}
+		matchCount := client.holdMatches(relays, signaling.KindNew, counts)
+		freeSlotCount, resumeCount := 4*len(relays)-matchCount, 0
+		for _, relay := range slices.DeleteFunc(slices.Clone(relays), func(r *testRelay) bool { return counts[r] < 4 })[:lostRelayCount] {
+			relay.stop()
+		}
+		if freeSlotCount < 4*lostRelayCount {
+			c.t.Fatalf("the prefix left %d slots free, expected at least %d", freeSlotCount, 4*lostRelayCount)
+		}
+		time.Sleep(time.Minute) // The polls of the lost relays expire.
+		for range 4 * lostRelayCount {
+			client.issueTickets(1)
+			if answer, err := client.send(signaling.KindResume); err == nil {
+				findRelay(relays, answer).connect(answer.Match)
+				resumeCount++
+			} else {
+				requireRefusal(c.t, err, signaling.ReasonNoRelay)
+			}
+		}
+		knownbug.ExpectFailure(c.t, "prefix-bound-refuses-resumes-in-a-large-group", func() error {
+			if resumeCount < 4*lostRelayCount {
+				return fmt.Errorf("%d of %d resumes got a relay beside %d free slots, expected all", resumeCount, 4*lostRelayCount, freeSlotCount)
+			}
+			return nil
+		})
+	})
+}
+
 // The confined prefix has spent its outside budget, and the busy one only the part that is not reserved.
 func TestBusyPrefixResumesInAFullPool(t *testing.T) {
 	fulltier.Require(t)

@@ -16,5 +16,6 @@
 **Fix, for the last row.** The lower half of that burst is kept for each session's first 4 Mbit/s. The slow stream now arrives whole, and the prefix's total is unchanged.
 
 **Still open.** The fast streams lose their excess. The exit cannot tell them from a flood of a host that seldom replies. A credit of one second for each reply would pass both, so it was not built.
+The reserve is for a session, so a slow stream still shares that loss with a fast one of its own session. A second independent tester measured 65% of 2 Mbit/s beside 25.
 
-**Test.** `TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix`. `TestFastOneWayStreamPasses` is expected to fail.
+**Test.** `TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix`. `TestFastOneWayStreamPasses` and `TestFastOneWayStreamLeavesTheSlowOneOfItsSession` are expected to fail.

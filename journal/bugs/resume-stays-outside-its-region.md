@@ -10,4 +10,8 @@
 
 Refusing such a resume was not chosen. If the owner's region has failed, the client needs that relay for a new session.
 
+**Still open.** An independent tester repeated the case ten times, with several runs at once on four cores. In three runs 1, 1 and 2 of 12 chats broke.
+The three clients whose logs were kept each got only four answers, about 7, 19, 41 and 43 s after the loss, and none of those relays reached the owner. The logs do not show which front or cell gave them.
+The likely cause, not proven: the client waits 10 to 20 s on each such relay, and needs two marked answers to move to another front, which then draws a cell at random.
+
 **Test.** `TestAnswersMoveAResumeOnlyIfAPartitionedNodeDoesNotHearItsOwner`.

@@ -72,6 +72,11 @@ func TestAnsweredDatagramsAreLimitedByPrefix(t *testing.T) {
 
 // sendOneWayStreams returns the percentage that passes of each rate in mbits. The sessions have one prefix, and a reply each second.
 func sendOneWayStreams(mbits ...int) (percentages []int) {
+	return sendStreamsOfSessions(len(mbits), mbits...)
+}
+
+// sendStreamsOfSessions is sendOneWayStreams with the streams assigned round-robin to sessionCount sessions.
+func sendStreamsOfSessions(sessionCount int, mbits ...int) (percentages []int) {
 	const datagramSize, stepCount = 1250, 20_000
 	guard, startTime := newFloodGuard(), time.Now()
 	consents, offeredCounts, sentCounts := make([]egress.Consent, len(mbits)), make([]int, len(mbits)), make([]int, len(mbits))
@@ -82,7 +87,7 @@ func sendOneWayStreams(mbits ...int) (percentages []int) {
 				consents[index].RecordReply(now)
 			}
 			for ; offeredCounts[index] < (step+1)*mbit/10; offeredCounts[index]++ {
-				if guard.allowAnsweredDatagram(now, SessionKey(index), token.SourceTag{1}, netip.MustParseAddr("192.0.2.1"), datagramSize, &consents[index]) {
+				if guard.allowAnsweredDatagram(now, SessionKey(index%sessionCount), token.SourceTag{1}, netip.MustParseAddr("192.0.2.1"), datagramSize, &consents[index]) {
 					sentCounts[index]++
 				}
 			}
@@ -104,6 +109,15 @@ func TestFastOneWayStreamPasses(t *testing.T) {
 	knownbug.ExpectFailure(t, "one-way-limit-drops-honest-streams", func() error {
 		if percentage := sendOneWayStreams(25)[0]; percentage < 100 {
 			return fmt.Errorf("%d percent of 25 Mbit/s passed, expected all", percentage)
+		}
+		return nil
+	})
+}
+
+func TestFastOneWayStreamLeavesTheSlowOneOfItsSession(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-way-limit-drops-honest-streams", func() error {
+		if percentage := sendStreamsOfSessions(1, 25, 2)[1]; percentage < 100 {
+			return fmt.Errorf("%d percent of 2 Mbit/s passed beside 25 Mbit/s, expected all", percentage)
 		}
 		return nil
 	})
