@@ -21,8 +21,8 @@ const (
 	maxGateWait = 4 * time.Second
 )
 
-// gatedListener leaves relays' connections in the kernel's queue until a core is free for
-// them. While the node is short of CPU, it takes only the few that its gate admits.
+// gatedListener takes the relays' connections that its gate admits at once. It leaves the others in the kernel's queue
+// until a core is free for them, and takes none of those while the node is short of CPU.
 type gatedListener struct {
 	net.Listener
 	node *node
@@ -48,19 +48,21 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 }
 
 func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
-	for l.node.isShortOfCPU() {
+	for {
 		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
 			return false
 		}
 		if l.gate.AdmitConnection(time.Now(), cputime.Read(), int(l.node.owner.pathlessCount.Load())) {
 			return true
 		}
+		if !l.node.isShortOfCPU() {
+			// The handshakes accepted so far and the established sessions go first.
+			runtime.Gosched()
+			l.node.loop.WaitForTurn(maxTurnWait)
+			return true
+		}
 		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {
 			return false
 		}
 	}
-	// The handshakes accepted so far and the established sessions go first.
-	runtime.Gosched()
-	l.node.loop.WaitForTurn(maxTurnWait)
-	return true
 }
