@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // The nodes of testCluster replace isStarved, so only this test reaches the measurement.
 func TestNodeIsShortOfCPUOnlyWhileItsInputWaits(t *testing.T) {
 	t.Parallel()
-	const taskDuration, tasksPerWorker = 10 * time.Millisecond, 80
+	const taskDuration, waitingCount = 10 * time.Millisecond, 80
 	loop, err := eventloop.New()
 	require.NoError(t, err)
 	defer loop.Close()
@@ -22,9 +23,13 @@ func TestNodeIsShortOfCPUOnlyWhileItsInputWaits(t *testing.T) {
 	if state.isShortOfCPU() {
 		t.Error("a node without work is short of CPU")
 	}
-	results := make(chan bool, tasksPerWorker*runtime.GOMAXPROCS(0))
+	results := make(chan bool, waitingCount+runtime.GOMAXPROCS(0))
+	// The tasks run one at a time, whatever the number of workers.
+	var mutex sync.Mutex
 	for range cap(results) {
 		loop.NewTask(func() {
+			mutex.Lock()
+			defer mutex.Unlock()
 			time.Sleep(taskDuration)
 			results <- state.isShortOfCPU()
 		}).Schedule()
@@ -34,7 +39,7 @@ func TestNodeIsShortOfCPUOnlyWhileItsInputWaits(t *testing.T) {
 		wasShort = <-results || wasShort
 	}
 	if isShort := state.isShortOfCPU(); !wasShort || isShort {
-		t.Errorf("isShortOfCPU is %t during a backlog of %v and %t after it, expected true and false", wasShort, tasksPerWorker*taskDuration, isShort)
+		t.Errorf("isShortOfCPU is %t during a backlog of %v and %t after it, expected true and false", wasShort, waitingCount*taskDuration, isShort)
 	}
 }
 

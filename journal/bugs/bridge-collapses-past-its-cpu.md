@@ -28,3 +28,7 @@ A bridge that is short of CPU takes half as many relays' connections as before.
 
 **Test.** `TestBacklogOfOneClassDoesNotDelayAnother`, `TestBackloggedClassesShareTheTimeByWeight`, `TestExternalWorkGetsItsShareOfABusyLoop`, `TestQueuedMessagesOfACarrierAreAnsweredInOneSegment`, `TestServerSendsNoProbesWhileItsInputWaits`,
 `TestTimerThatWaitedForItsTurnIsNoPause`, `TestClientSendsAnOverloadedBridgeAboutAsMuchAsATimelyOne`, `TestGateAdmitsConnectionsInProportionToCPUTimeAndPathlessSessions`.
+`TestNodeIsShortOfCPUOnlyWhileItsInputWaits` and `TestCollectorAllowsMoreGarbageOnlyDuringAnOverload` cover the node's use of the delay.
+
+**Open.** At four times its capacity a bridge delivers [a quarter of its proportional rate](../bridge-shedding.md#what-stands-in-the-way). `TestSessionsFixedCostFallsToAQuarterAtFourTimesABridgesCapacity` is expected to fail, and shows one cause, not the goodput:
+in two minutes a chatting client writes 70 times to a bridge that is 4 s behind, and 144 times to a timely one. In the same simulation an idle client's writes rise from 12 to 28.

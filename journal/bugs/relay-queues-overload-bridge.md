@@ -16,7 +16,7 @@ While every bridge is overloaded, the brokers give each one new session a second
 - Idle carriers as references: they share a relay's uplink with its busy ones.
 - Subtracting the sessions' reverse delay, which needs no other node: it would hide a full downlink of the bridge, and forwarded channels have no such measurement.
 
-**Limit.** A reference with a round trip under 1 ms may not cross the link, and is ignored. A deployment on one host therefore still takes such queues for its own, but admits new users.
+**Limit.** A reference with a round trip under 1 ms may not cross the link, and is ignored. A deployment on one host therefore still takes such queues for its own, but admits new users. `TestRelayQueuesDoNotOverloadABridgeOnASingleHost` shows that, and is expected to fail.
 
 **Cost.** An only bridge sends 40 small packets a second. If most references take another route than the relays, only loss shows a full link.
 
