@@ -89,6 +89,7 @@ func New(limits Limits, usages []Usage, now time.Time) *Budget {
 	b.precautions = b.newVolumeBucket(100.0/precautionPercent, now)
 	b.pace = b.newVolumeBucket(100.0/pacePercent, now)
 	b.updateMonth(now)
+	b.restorePace(now)
 	return b
 }
 

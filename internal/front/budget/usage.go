@@ -37,6 +37,13 @@ func (b *Budget) updateMonth(now time.Time) {
 	b.usage = next
 }
 
+// restorePace takes from b.pace the bytes by which the month's usage is ahead of it.
+func (b *Budget) restorePace(now time.Time) {
+	monthStart := time.Date(now.UTC().Year(), now.UTC().Month(), 1, 0, 0, 0, 0, time.UTC)
+	excess := float64(b.usage.ByteCount) - b.pace.rate*now.Sub(monthStart).Seconds()
+	b.pace.tokens -= min(max(excess, 0), b.pace.capacity)
+}
+
 // GetUsage returns that of the current month.
 func (b *Budget) GetUsage() Usage { return b.usage }
 

@@ -24,3 +24,23 @@ func TestUsageReturnsWithTheRightDate(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartKeepsTheShortageOfAFrontThatIsAheadOfItsPace(t *testing.T) {
+	const elapsedDayCount = 15
+	now := time.Date(2027, 1, 1+elapsedDayCount, 0, 0, 0, 0, time.UTC)
+	limits := newLimits()
+	limits.MonthlyBytes = 1000e9
+	dailyBytes := float64(limits.MonthlyBytes) * pacePercent / 100 / daysPerMonth
+	for _, test := range []struct {
+		daysAhead                     float64
+		needsSpare, admitsPrecautions bool
+	}{{-5, false, true}, {0, false, true}, {0.5, true, true}, {3, true, false}} {
+		restarted := New(limits, []Usage{{GetMonth(now), int64((elapsedDayCount + test.daysAhead) * dailyBytes)}}, now)
+		if needsSpare, admits := restarted.GetAdvice(now).NeedsSpare, restarted.HasRoomForPrecaution(now); needsSpare != test.needsSpare || admits != test.admitsPrecautions {
+			t.Errorf("%v days ahead: NeedsSpare is %v and HasRoomForPrecaution %v, expected %v and %v", test.daysAhead, needsSpare, admits, test.needsSpare, test.admitsPrecautions)
+		}
+		if later := now.Add(24 * time.Hour); restarted.GetAdvice(later).NeedsSpare {
+			t.Errorf("%v days ahead: NeedsSpare is true after a day without traffic", test.daysAhead)
+		}
+	}
+}
