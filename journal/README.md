@@ -123,6 +123,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 |---|---|
 | [Brokers and fronts on many machines](scale-runs-control-plane.md) | Current |
 | [Real clients with the target's traffic on many machines](scale-runs-data-plane.md) | Current |
+| [The brief's 80,000 users on today's code](full-size-run.md) | Current |
 | [Offers without coordinators](offers-without-coordinators.md) | Current |
 | [Matching policy](matching-policy.md) | Current |
 | [One slot policy](slot-policy.md) | Current |

@@ -1,0 +1,7 @@
+# The brief's 80,000 users on today's code
+
+## The question
+One machine holds about 2,000 real clients. With 80,000 users and 60,000 relays, fronts that are short of volume, and a thousand or more users behind each /24:
+does any stream of a healthy bridge break, is any offer late, and where does the time go when 8,000 relays vanish, and then a third of the bridges?
+
+A twentieth of the size, with the same load on each host, rehearses the run and shows what a host's tunnel can carry.
