@@ -8,6 +8,6 @@
 
 **Fix.** Both also send `Connection: keep-alive`, which libcurl does not. A request with it no longer counts as libcurl's, unless its `User-Agent` is curl's.
 
-**Cost.** A program that sets both that field and its own name in libcurl gets a redirect after its upload, as other applications do.
+**Cost.** A program that sets both that field and its own name in libcurl got a redirect after its upload, [until the order of fields was used](http-redirect-fails-for-renamed-clients.md).
 
 **Test.** `TestRedirectWaitsForAnApplicationThatOnlyResemblesLibcurl`.

@@ -15,6 +15,6 @@
 | The withheld redirect before the origin's reset | Go had it only after 29 s. Node.js missed the reset and reported a cut upload as complete, in 2 of 2 runs of the differential test |
 | No `100 Continue` before that close | Go omitted the body that it sends directly after a 303 |
 
-**Limit.** Another application still waits until it has sent its body, and gets status 502 if the origin closes first. That includes a Go program with its own `User-Agent`.
+**Limit.** Another application still waits until it has sent its body, and gets status 502 if the origin closes first. [Most callers that rename these two](http-redirect-fails-for-renamed-clients.md) are recognized since.
 
 **Test.** `TestApplicationThatStopsAtARedirectGetsItAtOnce`.
