@@ -11,6 +11,6 @@ At the limit they take 41 MiB, and 45 MiB beside 256 busy UDP flows. 512 tunnele
 
 **Failed.** With equal weights, 544 direct connections took 50 MiB.
 
-**Cost.** Without `SpoolMiB`, at most 435 direct connections. On every platform, direct routes copy 4 KiB at a time while about ten others are blocked; that was not timed.
+**Cost.** Without `SpoolMiB`, at most 435 direct connections. Direct routes copy 4 KiB at a time while about ten others are blocked. That [first applied to desktops too](paused-direct-downloads-slow-others.md).
 
 **Test.** `TestBlockedPipesShareABudgetOfBuffers`, `TestTunnelDialsAtTheLimitOfConnectionsLeaveRoomForDirectRoutes`.

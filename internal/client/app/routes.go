@@ -15,6 +15,9 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
+// directBufferDivisor gives the copy buffers of direct routes their share of the host's memory budget.
+const directBufferDivisor = 8
+
 // validateDirectRoutes leaves the file's content to direct.ListFile.
 func (c Config) validateDirectRoutes() error {
 	if _, err := direct.ParseList(strings.Join(c.DirectDestinations, "\n")); err != nil {
@@ -45,6 +48,7 @@ func loadDirectRoutes(config Config, dialer *net.Dialer, logger *slog.Logger) (*
 		Path: cmp.Or(config.DirectDestinationsFile, direct.GetDefaultPath(config.StateDirectory)),
 	}
 	file.Router.SetSpoolLimit(getDirectSpoolBytes(config))
+	file.Router.SetBufferLimit(memorybudget.GetHostBudget() / directBufferDivisor)
 	if err := file.Load(); err != nil {
 		return file, fmt.Errorf("direct routes: %w", err)
 	}

@@ -48,7 +48,7 @@ func (r *Router) Dial(ctx context.Context, destination udp.Address) (proxy.Strea
 	if err != nil {
 		return nil, newOpenError(egress.ClassifyError(err))
 	}
-	applicationEnd, destinationEnd := splice.NewPipe()
+	applicationEnd, destinationEnd := splice.NewPipe(r.copyBudget.Load())
 	if err := r.startSplice(&connection{destination, target, socket, destinationEnd}); err != nil {
 		_ = socket.Close()
 		return nil, newOpenError(err)

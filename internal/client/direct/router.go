@@ -21,6 +21,7 @@ import (
 	"pathfrost.org/pathfrost/internal/client/sharing"
 	"pathfrost.org/pathfrost/internal/netutil/netpolicy"
 	"pathfrost.org/pathfrost/internal/netutil/openfiles"
+	"pathfrost.org/pathfrost/internal/netutil/splice"
 	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
 	"pathfrost.org/pathfrost/internal/transport/egress"
 	"pathfrost.org/pathfrost/internal/transport/session"
@@ -32,6 +33,8 @@ const (
 	dnsPort, dnsOverTLSPort = 53, 853
 	// subnetsTTL is how long the interfaces' subnets are cached.
 	subnetsTTL = 2 * time.Second
+	// minBufferBytes lets hundreds of blocked connections fit into the memory of a phone's tunnel.
+	minBufferBytes = 1 << 20
 )
 
 // Router is safe for concurrent use. Its errors never name a destination.
@@ -42,6 +45,7 @@ type Router struct {
 	listOwnAddresses func() ([]net.Addr, error)
 	rules            atomic.Pointer[rules]
 	subnets          atomic.Pointer[localSubnets]
+	copyBudget       atomic.Pointer[splice.CopyBudget]
 	// placeholders is nil without a device.
 	placeholders atomic.Pointer[PlaceholderTable]
 	// heldBytes and extraSockets bound what all UDP flows hold.
@@ -68,7 +72,14 @@ func NewRouter(dialer *net.Dialer) *Router {
 	r.shutdown, r.startShutdown = context.WithCancel(context.Background())
 	r.rules.Store(&rules{r, &List{}})
 	r.SetSpoolLimit(0)
+	r.SetBufferLimit(0)
 	return r
+}
+
+// SetBufferLimit gives later connections limitBytes of copy buffers, and at least minBufferBytes. A paused download
+// holds 96 KiB. Beyond the limit every connection copies 4 KiB at a time, at a quarter of the rate.
+func (r *Router) SetBufferLimit(limitBytes int64) {
+	r.copyBudget.Store(splice.NewCopyBudget(max(limitBytes, minBufferBytes)))
 }
 
 // SetSpoolLimit gives later connections limitBytes to read ahead of slow readers. With less than 64 MiB downloads start more slowly.

@@ -11,7 +11,7 @@ import (
 // of an exit on this host, whose spool has the memory of account.
 func RunDestination(shutdown context.Context, socket *net.TCPConn, stream *PipeEnd, account *tuning.SpoolAccount, resetStream func()) error {
 	kernel := newKernelSocket(socket, tuning.SendOptions{})
-	kernel.copyBudget = pipeBudget
+	kernel.copyBudget = stream.budget
 	s := newSplicer(newSpooledSocket(kernel, stream, account), stream, resetStream, stallTimeout)
 	s.watchShutdown(shutdown, kernel)
 	return runSplicer(s)

@@ -30,7 +30,7 @@ func TestDestinationWindowStaysSmallForASlowReader(t *testing.T) {
 	require.NoError(t, err)
 	origin, err := listener.AcceptTCP()
 	require.NoError(t, err)
-	applicationEnd, destinationEnd := NewPipe()
+	applicationEnd, destinationEnd := NewPipe(nil)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer origin.Close()

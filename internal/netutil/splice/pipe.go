@@ -8,10 +8,6 @@ import (
 	"sync/atomic"
 )
 
-// pipeBudget bounds the buffers of all pipes and of their destinations' sockets. A connection that is blocked in
-// both directions holds five, so hundreds with large ones would exceed the memory of a phone's tunnel.
-var pipeBudget = NewCopyBudget(1 << 20)
-
 // refusalError says that the other end of a pipe reads no more.
 type refusalError struct{ isAbort bool }
 
@@ -24,6 +20,7 @@ type pipe struct {
 	// ctx ends at a reset.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	budget *CopyBudget
 	// mutex guards each pipeDirection, and orders the end of ctx with them.
 	mutex sync.Mutex
 }
@@ -47,15 +44,15 @@ type PipeEnd struct {
 	input, output *pipeDirection
 }
 
-// NewPipe returns the two ends of a pipe.
-func NewPipe() (*PipeEnd, *PipeEnd) {
-	shared, forward, backward := &pipe{}, &pipeDirection{}, &pipeDirection{}
+// NewPipe returns the two ends of a pipe. budget covers its buffers and that of RunDestination: five if both directions are blocked.
+func NewPipe(budget *CopyBudget) (*PipeEnd, *PipeEnd) {
+	shared, forward, backward := &pipe{budget: budget}, &pipeDirection{}, &pipeDirection{}
 	shared.ctx, shared.cancel = context.WithCancelCause(context.Background())
 	forward.changed.L, backward.changed.L = &shared.mutex, &shared.mutex
 	return &PipeEnd{shared, backward, forward}, &PipeEnd{shared, forward, backward}
 }
 
-// takeBuffer needs the mutex. The caller must return the buffer to pipeBudget.
+// takeBuffer needs the mutex. The caller must return the buffer to the budget.
 func (d *pipeDirection) takeBuffer() (buffer []byte, unread []byte) {
 	buffer, unread, d.buffer, d.unread = d.buffer, d.unread, nil, nil
 	d.changed.Broadcast()
@@ -86,7 +83,7 @@ func (e *PipeEnd) Read(buffer []byte) (int, error) {
 	size := copy(buffer, e.input.unread)
 	if e.input.unread = e.input.unread[size:]; len(e.input.unread) == 0 {
 		emptied, _ := e.input.takeBuffer()
-		pipeBudget.releaseBuffer(emptied)
+		e.budget.releaseBuffer(emptied)
 	}
 	return size, nil
 }
@@ -104,7 +101,7 @@ func (e *PipeEnd) WriteTo(destination io.Writer) (total int64, _ error) {
 			return total, err
 		}
 		size, err := destination.Write(unread)
-		pipeBudget.releaseBuffer(buffer)
+		e.budget.releaseBuffer(buffer)
 		if total += int64(size); err != nil {
 			return total, err
 		}
@@ -131,7 +128,7 @@ func (e *PipeEnd) Write(data []byte) (size int, _ error) {
 		case e.output.buffer != nil:
 			e.output.changed.Wait()
 		default:
-			e.output.buffer = pipeBudget.acquireBuffer()
+			e.output.buffer = e.budget.acquireBuffer()
 			e.output.unread = e.output.buffer[:copy(e.output.buffer, data[size:])]
 			size += len(e.output.unread)
 			e.output.changed.Broadcast()
@@ -169,7 +166,7 @@ func (e *PipeEnd) closeRead() {
 	e.input.isReadClosed = true
 	if buffer, _ := e.input.takeBuffer(); buffer != nil {
 		e.input.hasDiscarded = true
-		pipeBudget.releaseBuffer(buffer)
+		e.budget.releaseBuffer(buffer)
 	}
 }
 

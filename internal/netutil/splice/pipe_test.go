@@ -22,7 +22,7 @@ import (
 // startThroughPipe puts a direct route before the stream: socket, a pipe, and a connection whose peer is spliced to stream.
 func startThroughPipe(t *testing.T, socket *net.TCPConn, stream *fakeStream, result chan<- error) {
 	destinationSocket, peer := connectSockets(t)
-	applicationEnd, destinationEnd := NewPipe()
+	applicationEnd, destinationEnd := NewPipe(nil)
 	errs := make(chan error, 2)
 	for socket, end := range map[*net.TCPConn]*PipeEnd{socket: applicationEnd, destinationSocket: destinationEnd} {
 		reset := func() { end.Abort(refusalError{isAbort: true}) }
@@ -54,7 +54,7 @@ func TestPipeDeliversWhatPrecededItsEnding(t *testing.T) {
 		"FIN":              {func(e *PipeEnd) { _ = e.CloseWrite() }, nil, nil},
 	} {
 		for _, hideWriterTo := range []bool{false, true} {
-			writer, reader := NewPipe()
+			writer, reader := NewPipe(nil)
 			_, _ = writer.Write([]byte("bytes"))
 			test.end(writer)
 			var received bytes.Buffer
@@ -72,7 +72,7 @@ func TestPipeDeliversWhatPrecededItsEnding(t *testing.T) {
 
 func TestPipeConfirmsNoDiscardedByte(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		writer, reader := NewPipe()
+		writer, reader := NewPipe(nil)
 		time.AfterFunc(time.Second, reader.CloseRead)
 		size, err := writer.Write(make([]byte, 2*bufferSize))
 		if size != bufferSize || err == nil || writer.Drain(t.Context()) == nil || writer.CloseWrite() == nil {
@@ -86,8 +86,9 @@ func TestBlockedPipesShareABudgetOfBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var heldBytes atomic.Int64
 		var writers sync.WaitGroup
+		budget := NewCopyBudget(1 << 20)
 		for range pipeCount {
-			writer, reader := NewPipe()
+			writer, reader := NewPipe(budget)
 			time.AfterFunc(time.Second, reader.CloseRead)
 			writers.Go(func() {
 				size, _ := writer.Write(make([]byte, 2*bufferSize))

@@ -30,7 +30,7 @@ func dialDestination(t *testing.T) (origin, socket *net.TCPConn) {
 // startDestination returns an origin's socket, and the application's end of the splice that reads it.
 func startDestination(t *testing.T, budget *tuning.SpoolBudget) (*net.TCPConn, *PipeEnd) {
 	origin, socket := dialDestination(t)
-	applicationEnd, destinationEnd := NewPipe()
+	applicationEnd, destinationEnd := NewPipe(nil)
 	var splice sync.WaitGroup
 	splice.Go(func() {
 		_ = RunDestination(t.Context(), socket, destinationEnd, budget.NewShare().NewAccount(), func() { destinationEnd.Abort(net.ErrClosed) })
@@ -88,7 +88,7 @@ func TestIdleDestinationFreesItsReservation(t *testing.T) {
 	t.Parallel()
 	budget := tuning.NewSpoolBudget(256<<20, func() {})
 	origin, socket := dialDestination(t)
-	_, destinationEnd := NewPipe()
+	_, destinationEnd := NewPipe(nil)
 	spooled := newSpooledSocket(newKernelSocket(socket, tuning.SendOptions{}), destinationEnd, budget.NewShare().NewAccount()).(*spooledSocket)
 	if spooled.limiter.RecordRead(time.Now(), 1<<20); budget.UsedBytes() == 0 {
 		t.Fatal("a burst of 1 MiB made no reservation")
