@@ -52,7 +52,7 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 		}
 	}
 	openings := &source.attaches
-	if isNewSession && !isReplacement {
+	if isNewSession {
 		openings = &source.newSessions
 	}
 	switch {
@@ -64,13 +64,15 @@ func (b *Budget) Admit(key PrefixKey, isNewSession bool, now time.Time) (*Flow, 
 		return nil, RefusalFlowCount
 	case b.unprovenCount > b.limits.MaxFlows/unprovenFlowDivisor && source.unprovenCount >= minPrefixUnproven:
 		return nil, RefusalFlowCount
-	case source.isFull(b.limits.MaxFlows), openings.refill(now) < 1, !source.hasFloorForFlow(now):
+	case source.isFull(b.limits.MaxFlows), !source.hasFloorForFlow(now):
+		return nil, RefusalPrefix
+	// Replacements are limited by what earned them. All of a prefix's are needed within one round trip.
+	case !isReplacement && (source.hasMaxUnproven() || openings.refill(now) < 1):
 		return nil, RefusalPrefix
 	}
-	openings.tokens--
 	if isReplacement {
 		source.replacementCount--
-	} else if isNewSession {
+	} else if openings.tokens--; isNewSession {
 		b.newSessions.tokens--
 	}
 	b.flowCount++
@@ -103,5 +105,7 @@ func (b *Budget) isShortOfFlows() bool {
 }
 
 func (p *prefix) isFull(maxFlows int) bool {
-	return p.isLimited && (p.flowCount > maxFlows/prefixFlowDivisor || p.unprovenCount >= maxPrefixUnproven)
+	return p.isLimited && p.flowCount > maxFlows/prefixFlowDivisor
 }
+
+func (p *prefix) hasMaxUnproven() bool { return p.isLimited && p.unprovenCount >= maxPrefixUnproven }

@@ -10,7 +10,7 @@ const (
 )
 
 // GrantReplacement records that the flow's bridge has stopped answering. If the flow is established, its prefix may then
-// open one new session under the limits on rate for existing ones. The users of a lost bridge all need that at once.
+// open one new session outside the limits on rate and on unproven flows. The users of a lost bridge all need that at once.
 func (f *Flow) GrantReplacement(now time.Time) {
 	if !f.isEstablished || now.Before(f.nextReplacementTime) {
 		return
