@@ -192,12 +192,12 @@ func (c *Client) DialWithHello(ctx context.Context, address string, hello []byte
 		return nil, fmt.Errorf("hello has %d bytes, expected at most %d", len(hello), proxy.MaxHelloSize)
 	}
 	// The open or the first read reports a failed write.
-	var sentSize int
-	stream, err := c.openStreamEarly(ctx, address, func(pending *session.Stream) { sentSize, _ = pending.TryWrite(hello) })
+	sentSizes := map[*session.Stream]int{}
+	stream, err := c.openStreamEarly(ctx, address, func(pending *session.Stream) { sentSizes[pending], _ = pending.TryWrite(hello) })
 	if err != nil {
 		return nil, err
 	}
-	if sentSize < len(hello) {
+	if sentSize := sentSizes[stream]; sentSize < len(hello) {
 		_, _ = stream.Write(hello[sentSize:])
 	}
 	return &Conn{stream: stream}, nil

@@ -1,4 +1,4 @@
-# Open: new connections wait up to 22 s for an overloaded owner that freezes
+# New connections waited up to 22 s for an overloaded owner that froze
 
 **Found by** a run on many machines.
 
@@ -13,7 +13,12 @@ The promise is 10 s. No data was lost.
 The slowest clients asked for a redial at 6 s, and had their successors at 19.5 to 19.9 s. A frozen owner cannot withdraw its notice.
 5081176 has the same wait, and no exception for a relay that has left.
 
-**Not tried.** The wait keeps all users of a busy bridge from creating sessions at once, so a shorter one needs a run at that scale.
-A front's report of a silent owner could end it, if an overloaded bridge's heartbeats reliably stay on time. Counting the 10 s from the owner's last packet would save the first 6 s.
+A third cause was found by reading. One byte from a relay voided a front's report for good, also a byte that had waited in a queue since before the freeze. An overloaded owner has the longest queues.
 
-**Test.** `TestNewStreamLeavesAnOverloadedOwnerThatFreezes` is expected to fail. The simulation has only the second wait: the stream opens after 10.5 s, and after 1.1 s without the notice.
+**Fix.** A front's report ends the wait once it has lasted 1.5 s. A bridge serves the fronts' links first, so a busy one is seldom that late.
+Without a report the wait is 7 s, and counts from the first overdue reply instead of the end of the last path. A report counts again once the relays have delivered nothing for two round trips.
+
+**Tried.** Giving every owner those 7 s while a front hears it, to keep users on a bridge that has not announced its overload yet. Of 333 such users, 2 had moved before, so there was nothing to gain.
+And in `client/impaired-bridge-slow`, where the front hears a bridge with a round trip of 4 s, one first byte took 17.6 s instead of 1.8. It was taken out.
+
+**Tests.** `TestNewStreamLeavesAnOverloadedOwnerThatFreezes`, which has no standby, `TestReportOfAFrontEndsTheWaitForAnOverloadedOwner` and `TestShortReportMovesNoStreamFromAnOverloadedOwner`.

@@ -1,4 +1,4 @@
-# Open: with the standby, a transfer gets further relays later than in 0.3.2
+# With the standby, a transfer got further relays later than in 0.3.2
 
 No stream breaks. In `lossy-download` with the origin beside the exit, 10 MB come through relays of 5 Mbit/s, so the time depends on how soon a client has several.
 The builds ran side by side on seeds 1 to 4, at 7 to 43% CPU.
@@ -15,6 +15,13 @@ The builds ran side by side on seeds 1 to 4, at 7 to 43% CPU.
 **Wrong guess.** The late changes to congestion control were suspected. Three builds between 3214eee2 and 421b2afb took 9.1 to 10.8 s.
 
 **Cause.** In one run of each, 5081176 asked for a second relay 0.1 s after its first had attached, and for two more after 1.6 and 1.9 s. This build asked after 2.0 s, and after 6.6 and 6.9 s.
-A client with a standby holds no spare until it has seen a transfer. Why the next two came so much later was not traced.
+A trace of the policy showed three waits in a row:
 
-**Test.** `TestTransferBesideAStandbyGetsAllItsRelaysAsSoonAsWithout` is expected to fail. The simulation has only the first delay: four relays work after 4.1 s, and after 2.3 s without a standby.
+1. A backlog did not count for 1 s after the first relay had attached, as after a loss, and then had to last 1 s before the client asked for its spare.
+2. The trial waited for that spare, 0.7 s.
+3. While the spare ramped up, its path reported a shared limit, for 2.2 s. In 0.3.2 both relays ramp up together.
+
+**Fix.** A backlog above 2 Mbit/s is heavy at once, since no light flow catches up that fast. At that rate the trial does not wait for the spare either.
+One path cannot tell its relay from the client's link, so the trial may be needless. A slower link would notice three rendezvous, and keeps the old order.
+
+**Tests.** `TestTransferBesideAStandbyGetsAllItsRelaysAsSoonAsWithout`, `TestSlowTransferGetsItsSpareBeforeAnyTrial`.

@@ -191,7 +191,7 @@ func TestHelloReachesTheOwnerOnceAfterItsOpenHasMoved(t *testing.T) {
 	})
 }
 
-func TestOpenNeverReturnsToASessionThatMayHaveDialedIt(t *testing.T) {
+func TestOpenThatReturnsToASessionIsNotDialedThereAgain(t *testing.T) {
 	runWithNetwork(t, true, func(n *testNetwork) {
 		first, second := n.bridges[0], n.bridges[1]
 		n.runChat(n.openStream(first.name, 5*time.Second), 2*time.Second)
@@ -205,7 +205,7 @@ func TestOpenNeverReturnsToASessionThatMayHaveDialedIt(t *testing.T) {
 				time.Sleep(8 * time.Second)
 			}
 		}()
-		n.openStream(second.name, time.Minute)
+		n.openStream(first.name, time.Minute) // Its dial ends while the second owner is silent.
 		if firstCount, secondCount := first.dialCount.Load()-1, second.dialCount.Load(); firstCount != 1 || secondCount != 1 {
 			t.Errorf("the owners dialed %d and %d times, expected once each", firstCount, secondCount)
 		}

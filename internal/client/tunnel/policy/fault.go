@@ -19,6 +19,8 @@ const (
 	liveRelaySilence                   = 1500 * time.Millisecond
 	minBridgeSilence, maxBridgeSilence = 10 * time.Second, 2 * time.Minute
 	overloadedSilence                  = 30 * time.Second
+	// relayAckDelay is how long a relay that has nothing to forward delays an acknowledgement, and a margin.
+	relayAckDelay = 150 * time.Millisecond
 	// unverifiedRelayCount relays that report a bridge failure fit in what remains of the resume window,
 	// or half as many if the bridge is slow.
 	unverifiedRelayCount = 12
@@ -125,7 +127,7 @@ func (p *Policy) locateFarFault(m *match) faultLocation {
 		return faultOwner
 	case p.standbyReceiveTime.After(m.silentTime):
 		return faultForwarding
-	case slices.ContainsFunc(removeItem(slices.Clone(p.matches), m), (*match).isVerifiedAndLive):
+	case slices.ContainsFunc(removeItem(slices.Clone(p.matches), m), (*match).isVerifiedAndLive), p.current.isOwnerHeard() && p.current.standby.state > PathResponsive:
 		return faultOwner
 	}
 	return faultForwarding
@@ -147,6 +149,9 @@ func (p *Policy) hasSilentRelayTimedOut(m *match) bool {
 	switch {
 	case m.state == matchOpen:
 		return p.isOverdue(m)
+	case m.fault == faultAccessLink && p.canStandbyReplaceSpare():
+		// A bridge that pauses would otherwise get a new relay's handshake from each of its users.
+		return p.hasElapsed(m.silentTime, max(p.getFadeDuration(), relayAckDelay))
 	case m.fault == faultAccessLink:
 		return p.hasElapsed(m.silentTime, p.getFadeDuration())
 	}

@@ -14,6 +14,9 @@ const (
 	slowRoundTripFactor = 3
 	// A path keeps its old round trip after a silence. If that is too short, it is suspect again within recoveryTimeout.
 	recoveryTimeout = 3 * time.Second
+	// An owner that seems to be only late is lost once a front has reported it silent for lateOwnerReportDuration, or after
+	// maxLateOwnerSilence without a reply. That leaves 3 s of the promised 10 for the successor.
+	lateOwnerReportDuration, maxLateOwnerSilence = 1500 * time.Millisecond, 7 * time.Second
 )
 
 // OwnerState says whether new streams belong in another session, and why.
@@ -106,11 +109,13 @@ func (p *Policy) isOwnerLost(s *session) bool {
 		return false // Each owner that fails gives the next one longer.
 	case s.refusal != nil:
 		return hasOpens || !s.hasStreams()
-	case !hasOpens || (p.isOwnerOnlyLate(s) && !p.hasElapsed(s.workingTime, minBridgeSilence)):
+	case !hasOpens:
 		return false
 	case s.isReportedSilent():
-		return true
+		return !p.isOwnerOnlyLate(s) || p.hasElapsed(s.standby.reportTime, lateOwnerReportDuration) || p.hasElapsed(s.replyTime, maxLateOwnerSilence)
 	case s.paths.hasState(PathResponsive) || s.standby.state == PathResponsive:
+		return false
+	case p.isOwnerOnlyLate(s) && !p.hasElapsed(s.replyTime, maxLateOwnerSilence):
 		return false
 	}
 	return p.getRelayEvidence(s) != evidenceNone && p.allowsRecovery()

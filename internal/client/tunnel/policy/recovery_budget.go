@@ -155,8 +155,8 @@ func (p *Policy) chargeRecovery() {
 	}
 }
 
-// allowsAttemptFor spaces the relays and the redials for s, the last of which began at lastTime. If its owner has
-// probably crashed, each costs an overloaded bridge a handshake, and three fit in the resume window.
-func (p *Policy) allowsAttemptFor(s *session, lastTime time.Time) bool {
-	return !s.isReportedSilent() || !p.isOverloaded() || p.hasElapsed(getLaterTime(lastTime, s.relayTime), max(s.observed.ResumeTimeLeft, minBridgeSilence))
+// allowsRedialTo spaces the redials for s. If its owner has probably crashed, each may cost
+// an overloaded bridge a handshake, and three fit in the resume window.
+func (p *Policy) allowsRedialTo(s *session) bool {
+	return !s.isReportedSilent() || !p.isOverloaded() || p.hasElapsed(getLaterTime(s.redialTime, s.relayTime), max(s.observed.ResumeTimeLeft, minBridgeSilence))
 }

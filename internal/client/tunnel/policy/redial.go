@@ -82,7 +82,7 @@ func (p *Policy) requestRedials() {
 	}
 	for _, m := range filterItems(p.listOpen(), (*match).hasStableHop) {
 		target, request := p.chooseRedialTarget(m), p.getLeaveRequest(m)
-		if m.lacksDirectRoute(target) && p.allowsAttemptFor(target, target.redialTime) {
+		if m.lacksDirectRoute(target) && p.allowsRedialTo(target) {
 			request = carrier.RedialRequest{Bridge: target.owner, RequiresSilence: !m.isHealthy() && cmp.Or(m.refusal, target.refusal) == nil}
 		}
 		if request.Bridge != "" && p.hasElapsed(m.redialTime, interval) && p.allowsRecovery() {
@@ -110,7 +110,7 @@ func (p *Policy) getLeaveRequest(m *match) carrier.RedialRequest {
 	case m.isVerifiedAndLive() && !hasOtherLeft && p.hasElapsed(s.workingTime, p.scaleTimeout(longResumeDelay, 8)):
 		// The relay would have reported a silent node by now. One that sends but does not receive looks live to it.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true}
-	case cmp.Or(m.findPath(s), &path{}).state == PathLate:
+	case cmp.Or(m.findPath(s), &path{}).state == PathLate && !s.isOwnerHeard():
 		// This is a second before the relay would notice a loss. The reply of a live node cancels the redial.
 		return carrier.RedialRequest{Bridge: s.owner, AvoidsBridge: true, RequiresSilence: true}
 	}

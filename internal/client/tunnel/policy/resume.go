@@ -9,6 +9,9 @@ import (
 // A match that works for one session may not reach the owner of another. That owner has either
 // crashed or is reachable through other relays, and only a match with another relay shows which.
 
+// The only attempt for an owner that a front finds silent starts between these delays after the session's last relay path.
+const minLastAttemptDelay, maxLastAttemptDelay = 15 * time.Second, 45 * time.Second
+
 // requestResumeMatches tries one further relay at a time for each session that awaits its resume
 // while the matches work for other sessions. Redials, which cost no slot, are tried first.
 func (p *Policy) requestResumeMatches() {
@@ -20,10 +23,23 @@ func (p *Policy) requestResumeMatches() {
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.
-		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.allowsAttemptFor(s, p.grantTime) {
+		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.isResumeAttemptDue(s) {
 			p.requestUrgentMatches(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
 		}
 	}
+}
+
+// isResumeAttemptDue permits one offer if a front finds the owner of s silent too. It has then almost
+// certainly crashed, and all of its users would take slots and handshakes from those of the other bridges.
+func (p *Policy) isResumeAttemptDue(s *session) bool {
+	if !s.isReportedSilent() {
+		return true
+	}
+	if s.lastAttemptDelay == 0 {
+		s.lastAttemptDelay = minLastAttemptDelay + time.Duration(p.drawJitter()*float64(maxLastAttemptDelay-minLastAttemptDelay))
+	}
+	dueTime := s.relayTime.Add(s.lastAttemptDelay)
+	return s.resumeOfferTime.Before(dueTime) && p.hasPassed(dueTime)
 }
 
 func (p *Policy) hasAwaitedRelay(s *session, duration time.Duration) bool {

@@ -40,21 +40,33 @@ type standby struct {
 	failureTime  time.Time
 	retryDelay   time.Duration
 	failureCount int
-	// isOwnerSilent is the front's report. reportByteCount is SessionObserved.RelayByteCount at its start.
-	isOwnerSilent   bool
-	reportByteCount uint64
+	// isOwnerSilent is the front's report, which counts from reportTime.
+	isOwnerSilent bool
+	reportTime    time.Time
 }
 
-func (s *session) setSilenceReport(isSilent bool) {
+func (p *Policy) setSilenceReport(s *session, isSilent bool) {
 	if !s.standby.isOwnerSilent {
-		s.standby.reportByteCount = s.observed.RelayByteCount
+		s.standby.reportTime = p.now
 	}
 	s.standby.isOwnerSilent = isSilent
 }
 
 // isReportedSilent reports whether a front finds the owner silent, and no relay has delivered since.
 func (s *session) isReportedSilent() bool {
-	return s.standby.isOwnerSilent && s.standby.reportByteCount == s.observed.RelayByteCount
+	return s.standby.isOwnerSilent && !s.relayReceiveTime.After(s.standby.reportTime)
+}
+
+// renewSilenceReport applies once the relays have fallen silent too. What they delivered after the report had waited in a queue.
+func (p *Policy) renewSilenceReport(s *session) {
+	if s.standby.isOwnerSilent && !s.isReportedSilent() && !s.paths.hasState(PathResponsive) && p.hasElapsed(s.relayReceiveTime, p.getReplyTimeout()) {
+		s.standby.reportTime = s.relayReceiveTime
+	}
+}
+
+// isOwnerHeard reports whether a front would have reported the loss of the owner of s.
+func (s *session) isOwnerHeard() bool {
+	return s.standby.state > PathOpening && !s.standby.isOwnerSilent && !s.observed.Standby.IsFrontLate
 }
 
 // observeStandby keeps the report of an earlier standby until the owner has answered this one.
@@ -64,11 +76,11 @@ func (p *Policy) observeStandby(s *session, observed StandbyObservation) {
 	}
 	s.standby.state = max(observed.State, PathOpening)
 	if observed.IsBridgeSilent {
-		s.setSilenceReport(true)
+		p.setSilenceReport(s, true)
 		// A slow owner makes the uplink seem throttled, and could not attach another standby in time.
 		s.holdStandby(p.now.Add(standbyIdleTimeout))
 	} else if observed.State > PathOpening {
-		s.setSilenceReport(false)
+		p.setSilenceReport(s, false)
 		p.lacksFronts = false
 	}
 }
@@ -85,16 +97,18 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	if ended.state > PathOpening && !s.hasHealthyPath {
 		event.RetryAfter = 0 // It concerns one front, and the others have not been asked.
 	}
+	// A refusal withdraws no report while a working relay would show the owner's return.
+	isOwnerLost := p.hasHealthyMatch && (event.IsBridgeUnreachable || s.isReportedSilent())
 	maxDelay := maxSignalingDelay
 	if s.hasHealthyPath {
 		maxDelay = maxMatchDelay
-	} else if s.isAwaitingRelay() {
+	} else if s.isAwaitingRelay() && !isOwnerLost {
 		maxDelay = maxPathRetryDelay
 	}
 	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter())-p.now.Sub(ended.openTime))
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
 	s.observed.Standby = StandbyObservation{}
-	s.setSilenceReport(event.IsBridgeUnreachable)
+	p.setSilenceReport(s, event.IsBridgeUnreachable || isOwnerLost)
 	p.lacksFronts = event.HasFrontFailed
 }
 
@@ -192,6 +206,9 @@ func (p *Policy) lacksStandby(s *session) bool {
 		return p.hasSpare()
 	case s.standby.state == PathOpening && s.standby.failureCount == 0:
 		return p.hasSpare() || p.hasElapsed(s.standby.openTime, p.scaleTimeout(standbyOpenTimeout, 4))
+	case s.standby.state == PathSuspect && s.isOwnerHeard():
+		// A slow owner is late on every route, and may answer a relay first.
+		return p.hasSpare() || p.hasElapsed(s.lateTime, p.scaleTimeout(standbyOpenTimeout, 4))
 	}
 	return !s.standby.state.isHealthy() || s.standby.isOwnerSilent || s.observed.Standby.IsFrontLate
 }
@@ -202,7 +219,7 @@ func (p *Policy) updateBulkTime() {
 		if s.observed.Rate < bulkRate && !s.observed.Standby.NeedsSpare {
 			s.lightTime = p.now
 		}
-		if p.now.Sub(s.lightTime) >= bulkDuration || min(s.observed.BacklogDuration, p.now.Sub(s.relayLossTime)-catchUpDuration) >= bulkBacklog {
+		if s.observed.isFastTransfer() || p.now.Sub(s.lightTime) >= bulkDuration || min(s.observed.BacklogDuration, p.now.Sub(s.relayLossTime)-catchUpDuration) >= bulkBacklog {
 			p.bulkTime = p.now
 		}
 	}

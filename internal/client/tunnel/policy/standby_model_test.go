@@ -39,6 +39,8 @@ type standbyModel struct {
 	isCreating, isWorking bool
 	// isCutOff means that this standby's front reaches no bridge.
 	isCutOff bool
+	// extraRoundTrip delays the first reply after a silence.
+	extraRoundTrip time.Duration
 }
 
 func (m *sessionModel) isOnHealthyStandby() bool {
@@ -92,7 +94,7 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 		standby.checkTime = time.Time{}
 	}
 	standby.IsFrontLate = s.now.Sub(cmp.Or(standby.checkTime, s.now)) > lateCheckDelay
-	switch isAnswered := standby.isWorking && duration >= s.roundTrip; {
+	switch isAnswered := standby.isWorking && duration >= s.roundTrip+standby.extraRoundTrip; {
 	case s.now.Sub(standby.frontTime) > frontTimeout || (!standby.isWorking && isUsed && duration > resumeWindow):
 		s.endStandby(model, StandbyEnded{Session: id, HasFrontFailed: !reachesFront})
 	case isAnswered && standby.State == PathOpening && s.front.refusalHint > 0:

@@ -118,8 +118,8 @@ func (p *Policy) updateTransfer(minCount int) int {
 	t.rate = observed.Rate
 	t.targetCount, p.bestRate = max(t.targetCount, minCount), max(p.bestRate, observed.Rate)
 	hasRates := p.now.Sub(getLaterTime(t.changeTime, p.healthChangeTime)) >= p.scaleTimeout(rampUpDuration, 8)
-	// A path without its spare cannot tell its relay from the client's link.
-	areRelaysLimit := p.causes[trialRelayLimit].observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && len(working) >= minCount)
+	// A path without its spare cannot tell its relay from the client's link. A fast link hardly notices a needless trial.
+	areRelaysLimit := p.causes[trialRelayLimit].observe(p.now, observed.BacklogDuration, observed.NeedsCapacity && (len(working) >= minCount || observed.isFastTransfer()))
 	slowCount := len(filterItems(working, p.isSlow))
 	hasSlowMatch := p.causes[trialSlowMatch].observe(p.now, observed.BacklogDuration, slowCount > 0) && hasRates
 	if areRelaysLimit || t.trial != trialNone {
@@ -144,6 +144,9 @@ func (p *Policy) updateTransfer(minCount int) int {
 	}
 	return t.targetCount
 }
+
+// isFastTransfer is never true of a light flow that catches up after the loss of its relay.
+func (o *SessionObserved) isFastTransfer() bool { return o.BacklogDuration > 0 && o.Rate >= minFastRate }
 
 func (p *Policy) getBusiestSession() *session {
 	return slices.MaxFunc(p.sessions, func(a, b *session) int { return cmp.Compare(a.observed.Rate, b.observed.Rate) })

@@ -214,3 +214,25 @@ func TestFastTransferAddsReplacementsUntilOneIsWide(t *testing.T) {
 	s.waitForMatches(1, 0)
 	s.expectCount("granted matches", s.grantCount, 4, 4)
 }
+
+func TestTransferBesideAStandbyGetsAllItsRelaysAsSoonAsWithout(t *testing.T) {
+	const matchCount, tolerance = 4, 500 * time.Millisecond
+	measureDelay := func(s *simulation) time.Duration {
+		startTime := s.now
+		s.startTransfer()
+		s.waitForMatches(matchCount, time.Minute)
+		return s.now.Sub(startTime)
+	}
+	expectedDelay, delay := measureDelay(startConnected(t, matchCount)), measureDelay(startWithStandby(t, matchCount))
+	if delay > expectedDelay+tolerance {
+		t.Errorf("the transfer had %d matches after %v, and after %v without a standby", matchCount, delay, expectedDelay)
+	}
+}
+
+func TestSlowTransferGetsItsSpareBeforeAnyTrial(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.getFirstMatch().rate = minFastRate / 2
+	s.startTransfer()
+	s.waitForMatches(2, 3*time.Second)
+	s.expectCount("requests", len(s.requests), 2, 2)
+}
