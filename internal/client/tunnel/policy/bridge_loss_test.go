@@ -57,8 +57,9 @@ func TestShortReportMovesNoStreamFromAnOverloadedOwner(t *testing.T) {
 		*owner, s.hasChanged = bridgeModel{isOverloaded: true}, true
 		s.runFor(time.Second)
 		owner.isSilent = true
+		s.runFor(silenceReportDelay)
 		s.openStream()
-		s.runFor(lateOwnerReportDuration)
+		s.runFor(lateOwnerReportDuration - roundTrip)
 	}
 	s.expectCount("created sessions", s.createdCount, 1, 1)
 }
@@ -66,6 +67,7 @@ func TestShortReportMovesNoStreamFromAnOverloadedOwner(t *testing.T) {
 // The owner's status reaches the front, and the packets of its sessions wait for its CPU.
 func TestOwnerThatAFrontHearsGetsNoLoadFromItsWaitingUsers(t *testing.T) {
 	s := startWithStandby(t, 4)
+	s.runFor(redialInterval)
 	owner, requestCount, redialCount := s.getOwner(), len(s.requests), s.redialCount
 	owner.isDroppingPackets = true
 	s.runFor(roundTrip + 2*tickDuration)
