@@ -146,7 +146,9 @@ func (p *Policy) updateTransfer(minCount int) int {
 }
 
 // isFastTransfer is never true of a light flow that catches up after the loss of its relay.
-func (o *SessionObserved) isFastTransfer() bool { return o.BacklogDuration > 0 && o.Rate >= minFastRate }
+func (o *SessionObserved) isFastTransfer() bool {
+	return o.BacklogDuration > 0 && o.Rate >= minFastRate
+}
 
 func (p *Policy) getBusiestSession() *session {
 	return slices.MaxFunc(p.sessions, func(a, b *session) int { return cmp.Compare(a.observed.Rate, b.observed.Rate) })
