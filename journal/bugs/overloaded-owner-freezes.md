@@ -19,6 +19,9 @@ A third cause was found by reading. One byte from a relay voided a front's repor
 Without a report the wait is 7 s, and counts from the first overdue reply instead of the end of the last path. A report counts again once the relays have delivered nothing for two round trips.
 
 **Tried.** Giving every owner those 7 s while a front hears it, to keep users on a bridge that has not announced its overload yet. Of 333 such users, 2 had moved before, so there was nothing to gain.
-And in `client/impaired-bridge-slow`, where the front hears a bridge with a round trip of 4 s, one first byte took 17.6 s instead of 1.8. It was taken out.
+It would also keep them on a bridge with a slow link, which a front hears too. It was taken out.
+
+**Wrong guess:** that this had caused a first byte of 17.6 s in `client/impaired-bridge-slow`. On seeds 1 to 8 the earlier build had 17.6 and 17.9 s in two runs, and this one 21.9 s in one.
+Those users opened nothing while the bridge's round trip jumped to 4 s. Its first late reply then marked it as slow, not lost, and they stayed until it announced its impairment.
 
 **Tests.** `TestNewStreamLeavesAnOverloadedOwnerThatFreezes`, which has no standby, `TestReportOfAFrontEndsTheWaitForAnOverloadedOwner` and `TestShortReportMovesNoStreamFromAnOverloadedOwner`.
