@@ -109,14 +109,47 @@ func TestUsersOfACrashedOwnerSendOneOfferEachAtDifferentTimes(t *testing.T) {
 		s.slotCount = 0
 		// The front refuses the lost session's next standby for its prefix's rate.
 		s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, RetryAfter: time.Second})
+		s.runFor(period) // The successor has its standby.
+		openCount := s.front.openCount
 		for index := range requestCounts {
 			lastCount := len(s.requests)
 			s.runFor(period)
 			requestCounts[index] += len(s.requests) - lastCount
 		}
 		s.expectCount("requests", len(s.requests)-startCount, 1, 1)
+		s.expectCount("standbys", s.front.openCount-openCount, 2, 2)
 	}
 	if slices.Max(requestCounts) > clientCount/3 {
 		t.Errorf("%d clients sent %v offers in successive periods of %v, expected at most a third in each", clientCount, requestCounts, period)
+	}
+}
+
+func TestPausedOwnerThatOnlyTheFrontsReachKeepsItsStreams(t *testing.T) {
+	for seed := range uint64(10) {
+		s := startForwarded(t)
+		s.policy.random.Seed(seed, 0)
+		lost, owner := s.getCurrent(), s.getOwner()
+		s.prepareRelay = func(m *matchModel) { m.ingress, m.unreachableBridge = "ingress", lost.owner }
+		owner.isSilent, owner.isIsolated = true, true
+		for range 50 {
+			if s.runFor(time.Second); lost.standby != nil {
+				s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, IsBridgeUnreachable: true})
+			}
+		}
+		owner.isSilent = false
+		s.runFor(resumeWindow)
+		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
+}
+
+func TestSessionThatDependsOnItsStandbyReopensItAtOnce(t *testing.T) {
+	s := startForwarded(t)
+	confined, owner := s.getCurrent(), s.getOwner()
+	s.prepareRelay = func(m *matchModel) { m.ingress, m.unreachableBridge = "ingress", confined.owner }
+	owner.isIsolated = true
+	s.runFor(resumeWindow)
+	for range 2 {
+		s.endStandby(confined, StandbyEnded{Session: confined.standby.Session, IsBridgeUnreachable: true})
+		s.runUntil("it has a standby", maxPathRetryDelay, confined.isOnHealthyStandby)
 	}
 }

@@ -9,8 +9,12 @@ import (
 // A match that works for one session may not reach the owner of another. That owner has either
 // crashed or is reachable through other relays, and only a match with another relay shows which.
 
-// The only attempt for an owner that a front finds silent starts between these delays after the session's last relay path.
-const minLastAttemptDelay, maxLastAttemptDelay = 15 * time.Second, 45 * time.Second
+const (
+	// The attempts for a crashed owner start between these delays after the session's last relay path.
+	minRouteAttemptDelay, maxRouteAttemptDelay = 15 * time.Second, 45 * time.Second
+	// Its final standby is opened when that delay divided by finalAttemptDivisor remains of the resume window.
+	finalAttemptDivisor = 5
+)
 
 // requestResumeMatches tries one further relay at a time for each session that awaits its resume
 // while the matches work for other sessions. Redials, which cost no slot, are tried first.
@@ -23,23 +27,40 @@ func (p *Policy) requestResumeMatches() {
 	}
 	for _, s := range overdue {
 		// After an outage of all matches, each session recovers with its own next probe.
-		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.isResumeAttemptDue(s) {
+		if p.hasElapsed(p.healthChangeTime, p.scaleTimeout(liveRelaySilence, 4)) && p.allowsRouteAttempt(s, s.resumeOfferTime) {
 			p.requestUrgentMatches(s, filterItems(p.matches, func(m *match) bool { return p.isResumeAttemptFor(m, s) }))
 		}
 	}
 }
 
-// isResumeAttemptDue permits one offer if a front finds the owner of s silent too. It has then almost
-// certainly crashed, and all of its users would take slots and handshakes from those of the other bridges.
-func (p *Policy) isResumeAttemptDue(s *session) bool {
-	if !s.isReportedSilent() {
+// hasOwnerCrashed reports whether a front finds the owner of s silent, and another bridge does not reach it either. All
+// of its users then wait at once, and their attempts would take slots, handshakes and requests from the other users.
+// The path through that bridge, which is retried at little cost, shows the owner's return.
+func (p *Policy) hasOwnerCrashed(s *session) bool {
+	hasDependedOnStandby := s.workingTime.Sub(s.relayTime) >= minBridgeSilence
+	return s.isReportedSilent() && !s.hasHealthyPath && !hasDependedOnStandby && (p.hasHealthyMatch || p.getRelayEvidence(s) != evidenceNone)
+}
+
+// allowsRouteAttempt permits a session whose owner has crashed to try one further route of a kind, in case
+// only that one reaches it. lastTime is the start of the last attempt of that kind.
+func (p *Policy) allowsRouteAttempt(s *session, lastTime time.Time) bool {
+	if !p.hasOwnerCrashed(s) {
 		return true
 	}
-	if s.lastAttemptDelay == 0 {
-		s.lastAttemptDelay = minLastAttemptDelay + time.Duration(p.drawJitter()*float64(maxLastAttemptDelay-minLastAttemptDelay))
+	if s.routeAttemptDelay == 0 {
+		s.routeAttemptDelay = minRouteAttemptDelay + time.Duration(p.drawJitter()*float64(maxRouteAttemptDelay-minRouteAttemptDelay))
 	}
-	dueTime := s.relayTime.Add(s.lastAttemptDelay)
-	return s.resumeOfferTime.Before(dueTime) && p.hasPassed(dueTime)
+	dueTime := s.relayTime.Add(s.routeAttemptDelay)
+	return lastTime.Before(dueTime) && p.hasPassed(dueTime)
+}
+
+// allowsStandbyAttempt adds an attempt 3 to 9 s before the streams of s break, for a paused owner that only the fronts reach.
+func (p *Policy) allowsStandbyAttempt(s *session) bool {
+	if p.allowsRouteAttempt(s, s.standby.openTime) {
+		return true
+	}
+	finalTime := p.now.Add(s.observed.ResumeTimeLeft - s.routeAttemptDelay/finalAttemptDivisor)
+	return s.standby.openTime.Before(finalTime) && p.hasPassed(finalTime)
 }
 
 func (p *Policy) hasAwaitedRelay(s *session, duration time.Duration) bool {

@@ -97,18 +97,16 @@ func (p *Policy) endStandby(s *session, event StandbyEnded) {
 	if ended.state > PathOpening && !s.hasHealthyPath {
 		event.RetryAfter = 0 // It concerns one front, and the others have not been asked.
 	}
-	// A refusal withdraws no report while a working relay would show the owner's return.
-	isOwnerLost := p.hasHealthyMatch && (event.IsBridgeUnreachable || s.isReportedSilent())
 	maxDelay := maxSignalingDelay
 	if s.hasHealthyPath {
 		maxDelay = maxMatchDelay
-	} else if s.isAwaitingRelay() && !isOwnerLost {
+	} else if s.isAwaitingRelay() {
 		maxDelay = maxPathRetryDelay
 	}
 	ended.retryDelay = max(event.RetryAfter, getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter())-p.now.Sub(ended.openTime))
 	ended.state, ended.failureTime, ended.failureCount = pathWaiting, p.now, ended.failureCount+1
 	s.observed.Standby = StandbyObservation{}
-	p.setSilenceReport(s, event.IsBridgeUnreachable || isOwnerLost)
+	p.setSilenceReport(s, event.IsBridgeUnreachable || p.hasOwnerCrashed(s)) // A refusal says nothing of the owner.
 	p.lacksFronts = event.HasFrontFailed
 }
 
@@ -170,10 +168,10 @@ func (p *Policy) updateStandbys() {
 		case !p.needsStandby(s):
 			p.closeStandby(s)
 		case s.standby.state == pathWaiting:
-			if p.isStandbyDue(s) && p.allowsRecovery() {
+			if p.isStandbyDue(s) && p.allowsStandbyAttempt(s) && p.allowsRecovery() {
 				p.openStandby(s)
 			}
-		case p.needsOtherFront(s) && p.allowsRecovery():
+		case p.needsOtherFront(s) && p.allowsStandbyAttempt(s) && p.allowsRecovery():
 			s.standby.retryDelay = getBackoffDelay(minFrontChangeDelay, maxSignalingDelay, s.standby.failureCount, p.drawJitter())
 			s.standby.failureCount++
 			p.openStandby(s)
