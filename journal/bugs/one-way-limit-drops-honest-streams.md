@@ -13,9 +13,22 @@
 
 **Cause.** The sessions of a prefix share 16 Mbit/s to a network, in order of arrival.
 
-**Fix, for the last row.** The lower half of that burst is kept for each session's first 4 Mbit/s. The slow stream now arrives whole, and the prefix's total is unchanged.
+**Fix, for the last row.** The last 512 KiB of that burst are kept for each session's first 4 Mbit/s. The slow stream now arrives whole, and the prefix's total is unchanged.
 
-**Still open.** The fast streams lose their excess. The exit cannot tell them from a flood of a host that seldom replies. A credit of one second for each reply would pass both, so it was not built.
-The reserve is for a session, so a slow stream still shares that loss with a fast one of its own session. A second independent tester measured 65% of 2 Mbit/s beside 25.
+**Fix, for the fast streams.** The exit cannot tell them from a flood of a host that replies as seldom, so the question is only what such a host may get.
 
-**Test.** `TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix`. `TestFastOneWayStreamPasses` and `TestFastOneWayStreamLeavesTheSlowOneOfItsSession` are expected to fail.
+| Option | Result |
+|---|---|
+| A credit of one second for each reply | Not built. Credits add up over sessions and ports, so a few replies a second would permit 200 Mbit/s |
+| A higher rate for all | Not built. One reply would permit it for 30 s |
+| **A further 32 Mbit/s for each prefix and network, for ports that have replied twice in 3 s** | Kept. 25 Mbit/s with a reply each second pass whole, and four streams of 100 Mbit/s get at most 50 together |
+
+The burst grew from 1 to 2 MiB, which covers 25 Mbit/s until the second reply. A port that replies once still gets 16 Mbit/s.
+
+**Fix, for a slow stream beside a fast one of its session.** A second independent tester measured 65% of 2 Mbit/s beside 25, because the fast stream used the session's reserve.
+Only streams below 4 Mbit/s use it now, and the slow one passes whole beside 100 Mbit/s.
+
+**Cost.** A host that answers once a second can be sent 48 Mbit/s from one prefix instead of 16. A stream above that, or above 16 Mbit/s with rarer replies, loses its excess.
+
+**Tests.** `TestFastOneWayStreamPasses`, `TestPortsThatKeepReplyingShareOneRate`, `TestFastOneWayStreamLeavesTheSlowOneOfItsSession` and `TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix`.
+The last one's fast stream now gets a reply in 5 s, since its limit of 25% of 50 Mbit/s contradicts the first test at one a second.

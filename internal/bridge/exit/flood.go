@@ -28,13 +28,15 @@ const (
 	reservedExitUnits             = exitUnansweredBurst / 2
 	handshakeRate, handshakeBurst = 0.2, 10
 	// With consent, the sessions of one client prefix together send a /24 or /48 answeredByteRate, and of that
-	// oneWayByteRate beyond the credit of its replies. A datagram counts datagramOverhead more than its size.
+	// oneWayByteRate beyond the credit of its replies. Ports that keep replying share a further replyingByteRate.
+	// oneWayBurstBytes covers a stream of 25 Mbit/s until its second reply. A datagram counts datagramOverhead more than its size.
 	answeredByteRate, answeredBurstBytes = 200e6 / 8, 4 << 20
-	oneWayByteRate, oneWayBurstBytes     = 16e6 / 8, 1 << 20
+	oneWayByteRate, oneWayBurstBytes     = 16e6 / 8, 2 << 20
+	replyingByteRate, replyingBurstBytes = 32e6 / 8, 256 << 10
 	datagramOverhead                     = 64
-	// The last reservedOneWayBytes of that burst are for each session's first slowStreamByteRate,
-	// so that one fast stream does not take the rate of the others behind its NAT.
-	reservedOneWayBytes = oneWayBurstBytes / 2
+	// The last reservedOneWayBytes of that burst are for each session's first slowStreamByteRate of streams below that
+	// rate, so that one fast stream does not take the rate of the others in its session or behind its NAT.
+	reservedOneWayBytes = 512 << 10
 	slowStreamByteRate  = 4e6 / 8
 	// maxFloodEntries bounds each table of a floodGuard at 15 to 25 MB.
 	maxFloodEntries = 1 << 16
@@ -81,7 +83,7 @@ type answeredKey struct {
 	session SessionKey
 }
 
-type answeredLimiters struct{ total, oneWay *rate.Limiter }
+type answeredLimiters struct{ total, oneWay, replying *rate.Limiter }
 
 type floodScope uint8
 
@@ -136,14 +138,18 @@ func (g *floodGuard) allowAnsweredDatagram(now time.Time, session SessionKey, so
 		key.session = session
 	}
 	limiters, cost := g.getAnsweredLimiters(key), size+datagramOverhead
-	return (consent.SpendCredit(cost) || g.allowOneWayBytes(now, session, key.network, limiters.oneWay, cost)) && (!isPublic || limiters.total.AllowN(now, cost))
+	return (consent.SpendCredit(cost) || g.allowOneWayBytes(now, session, key.network, limiters, consent, cost)) && (!isPublic || limiters.total.AllowN(now, cost))
 }
 
-func (g *floodGuard) allowOneWayBytes(now time.Time, session SessionKey, network netip.Prefix, oneWay *rate.Limiter, cost int) bool {
+func (g *floodGuard) allowOneWayBytes(now time.Time, session SessionKey, network netip.Prefix, limiters answeredLimiters, consent *egress.Consent, cost int) bool {
+	oneWay, isSlow := limiters.oneWay, consent.AddUncoveredBytes(now, cost) <= slowStreamByteRate
+	if consent.KeepsReplying(now) && limiters.replying.AllowN(now, cost) {
+		return true
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	isAllowed := oneWay.TokensAt(now) >= float64(reservedOneWayBytes+cost) ||
-		g.getLimiter(floodKey{scopeSlowStream, network, session}, slowStreamByteRate, reservedOneWayBytes).AllowN(now, cost)
+		(isSlow && g.getLimiter(floodKey{scopeSlowStream, network, session}, slowStreamByteRate, reservedOneWayBytes).AllowN(now, cost))
 	return isAllowed && oneWay.AllowN(now, cost)
 }
 
@@ -152,7 +158,9 @@ func (g *floodGuard) getAnsweredLimiters(key answeredKey) answeredLimiters {
 	defer g.mutex.Unlock()
 	limiters, found := g.answered.Get(key)
 	if !found {
-		limiters = answeredLimiters{rate.NewLimiter(answeredByteRate, answeredBurstBytes), rate.NewLimiter(oneWayByteRate, oneWayBurstBytes)}
+		limiters = answeredLimiters{
+			rate.NewLimiter(answeredByteRate, answeredBurstBytes), rate.NewLimiter(oneWayByteRate, oneWayBurstBytes), rate.NewLimiter(replyingByteRate, replyingBurstBytes),
+		}
 		g.answered.Add(key, limiters)
 	}
 	return limiters

@@ -1,7 +1,6 @@
 package exit
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"pathfrost.org/pathfrost/internal/signaling/token"
 	"pathfrost.org/pathfrost/internal/transport/egress"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestOneReplyDoesNotPermitAFlood(t *testing.T) {
@@ -22,8 +20,9 @@ func TestOneReplyDoesNotPermitAFlood(t *testing.T) {
 			sentBytes += len(payload)
 		}
 	}
-	if limit := egress.ReplyCreditBytes + oneWayBurstBytes + int(time.Since(startTime).Seconds()*oneWayByteRate); sentBytes > limit || sentBytes < oneWayBurstBytes {
-		t.Errorf("%d bytes were sent after one reply, expected %d to %d", sentBytes, oneWayBurstBytes, limit)
+	const minBytes = oneWayBurstBytes - reservedOneWayBytes
+	if limit := egress.ReplyCreditBytes + oneWayBurstBytes + int(time.Since(startTime).Seconds()*oneWayByteRate); sentBytes > limit || sentBytes < minBytes {
+		t.Errorf("%d bytes were sent after one reply, expected %d to %d", sentBytes, minBytes, limit)
 	}
 }
 
@@ -70,20 +69,20 @@ func TestAnsweredDatagramsAreLimitedByPrefix(t *testing.T) {
 	}
 }
 
-// sendOneWayStreams returns the percentage that passes of each rate in mbits. The sessions have one prefix, and a reply each second.
-func sendOneWayStreams(mbits ...int) (percentages []int) {
-	return sendStreamsOfSessions(len(mbits), mbits...)
+// sendOneWayStreams returns the percentage that passes of each rate in mbits. The sessions have one prefix, and a reply in each replyInterval.
+func sendOneWayStreams(replyInterval time.Duration, mbits ...int) (percentages []int) {
+	return sendStreamsOfSessions(len(mbits), replyInterval, mbits...)
 }
 
 // sendStreamsOfSessions is sendOneWayStreams with the streams assigned round-robin to sessionCount sessions.
-func sendStreamsOfSessions(sessionCount int, mbits ...int) (percentages []int) {
+func sendStreamsOfSessions(sessionCount int, replyInterval time.Duration, mbits ...int) (percentages []int) {
 	const datagramSize, stepCount = 1250, 20_000
 	guard, startTime := newFloodGuard(), time.Now()
 	consents, offeredCounts, sentCounts := make([]egress.Consent, len(mbits)), make([]int, len(mbits)), make([]int, len(mbits))
 	for step := range stepCount {
 		now := startTime.Add(time.Duration(step) * time.Millisecond)
 		for index, mbit := range mbits {
-			if step%1000 == 0 {
+			if now.Sub(startTime)%replyInterval == 0 {
 				consents[index].RecordReply(now)
 			}
 			for ; offeredCounts[index] < (step+1)*mbit/10; offeredCounts[index]++ {
@@ -100,25 +99,30 @@ func sendStreamsOfSessions(sessionCount int, mbits ...int) (percentages []int) {
 }
 
 func TestFastOneWayStreamLeavesTheSlowOnesOfItsPrefix(t *testing.T) {
-	if percentages := sendOneWayStreams(50, 3, 3, 3); slices.Min(percentages[1:]) < 100 || percentages[0] > 25 {
+	if percentages := sendOneWayStreams(5*time.Second, 50, 3, 3, 3); slices.Min(percentages[1:]) < 100 || percentages[0] > 25 {
 		t.Errorf("%v percent of 50, 3, 3 and 3 Mbit/s passed, expected at most 25 of the first and all of the others", percentages)
 	}
 }
 
 func TestFastOneWayStreamPasses(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-way-limit-drops-honest-streams", func() error {
-		if percentage := sendOneWayStreams(25)[0]; percentage < 100 {
-			return fmt.Errorf("%d percent of 25 Mbit/s passed, expected all", percentage)
-		}
-		return nil
-	})
+	if percentage := sendOneWayStreams(time.Second, 25)[0]; percentage < 100 {
+		t.Errorf("%d percent of 25 Mbit/s passed, expected all", percentage)
+	}
+}
+
+func TestPortsThatKeepReplyingShareOneRate(t *testing.T) {
+	percentages := sendOneWayStreams(time.Second, 100, 100, 100, 100, 3)
+	if mbit := percentages[0] + percentages[1] + percentages[2] + percentages[3]; mbit > 50 || percentages[4] < 100 {
+		t.Errorf("%v percent of four times 100 and of 3 Mbit/s passed, expected at most 50 Mbit/s of the former and all of the last", percentages)
+	}
 }
 
 func TestFastOneWayStreamLeavesTheSlowOneOfItsSession(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-way-limit-drops-honest-streams", func() error {
-		if percentage := sendStreamsOfSessions(1, 25, 2)[1]; percentage < 100 {
-			return fmt.Errorf("%d percent of 2 Mbit/s passed beside 25 Mbit/s, expected all", percentage)
+	for _, replyInterval := range []time.Duration{time.Second, 5 * time.Second} {
+		for _, fastMbit := range []int{25, 100} {
+			if percentage := sendStreamsOfSessions(1, replyInterval, fastMbit, 2)[1]; percentage < 100 {
+				t.Errorf("%d percent of 2 Mbit/s passed beside %d Mbit/s with a reply in %v, expected all", percentage, fastMbit, replyInterval)
+			}
 		}
-		return nil
-	})
+	}
 }
