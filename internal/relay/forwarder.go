@@ -33,7 +33,9 @@ func (f *forwarder) run(ctx context.Context, firstDial *bridgeDial) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	relay := f.match.relay
-	bridge := newBridgeHop(f.match, func(link *bridgeLink) error { return f.copyDatagrams(toClient, link, endBridgeClosed) })
+	bridge := newBridgeHop(f.match, func(link *bridgeLink) error {
+		return f.copyDatagrams(toClient, f.filterOverflow(link), endBridgeClosed)
+	})
 	f.share.destinations = [directionCount]datagramWriter{toBridge: bridge, toClient: f.client}
 	bridge.current.Store(bridge.startLink(firstDial))
 	var upload sync.WaitGroup
@@ -89,6 +91,31 @@ func (f *forwarder) advanceHop(ctx context.Context, bridge *bridgeHop) error {
 	f.match.setHopStatus(state.Status)
 	f.client.ReportHop(state)
 	return nil
+}
+
+// filteredLink is a bridgeLink whose datagrams pass a carrier.OverflowFilter.
+type filteredLink struct {
+	*bridgeLink
+	filter *carrier.OverflowFilter
+}
+
+// ReadDatagrams implements carrier.Conn.
+func (l filteredLink) ReadDatagrams() (datagrams [][]byte, err error) {
+	for len(datagrams) == 0 && err == nil {
+		datagrams, err = l.bridgeLink.ReadDatagrams()
+		datagrams = l.filter.FilterDatagrams(time.Now(), datagrams)
+	}
+	return datagrams, err
+}
+
+// filterOverflow returns link itself on a platform that has no measurements of TCP.
+func (f *forwarder) filterOverflow(link *bridgeLink) carrier.Conn {
+	counter, isCounter := f.client.(carrier.RetransmitCounter)
+	monitor, isMonitor := link.BridgeConn.(carrier.QueueMonitor)
+	if !isCounter || !isMonitor {
+		return link
+	}
+	return filteredLink{link, carrier.NewOverflowFilter(counter, monitor)}
 }
 
 // copyDatagrams returns sourceClosed in place of a network error, which may hold an address.

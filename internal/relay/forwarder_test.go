@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +65,38 @@ func TestSilentBridgeFreesSlot(t *testing.T) {
 		f.expectStatus(StateRelaying, 1)
 		f.advanceTime(2 * idleTimeout)
 		f.expectEndReason(endIdle)
+	})
+}
+
+// CountRetransmits implements carrier.RetransmitCounter, for an uplink that has overflowed.
+func (fakeBridgeConn) CountRetransmits() uint32 { return 1 }
+
+// GetQueueDelay implements carrier.QueueMonitor, for a short queue.
+func (fakeBridgeConn) GetQueueDelay() (delay, deviation time.Duration) {
+	return 20 * time.Millisecond, 0
+}
+
+type retransmittingConn struct {
+	carrier.RelayConn
+	retransmitCount atomic.Uint32
+}
+
+func (c *retransmittingConn) CountRetransmits() uint32 { return c.retransmitCount.Load() }
+
+func TestOverflowOfTheUplinkDropsOneDatagramToAClientOverTCP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Config{})
+		f.sendOffers(newOffer())
+		client, relayEnd := carriertest.NewPipe()
+		conn := &retransmittingConn{RelayConn: relayEnd}
+		f.answers[0].connected <- conn
+		synctest.Wait()
+		conn.retransmitCount.Add(1)
+		dropped, passed := bytes.Repeat([]byte{1}, 1000), bytes.Repeat([]byte{2}, 1000)
+		for _, datagram := range [][]byte{dropped, passed} {
+			_ = f.dials[0].conn.WriteDatagrams([][]byte{datagram})
+			f.advanceTime(time.Second)
+		}
+		carriertest.ExpectDatagrams(t, client, passed)
 	})
 }

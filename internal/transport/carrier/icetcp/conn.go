@@ -16,6 +16,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/netutil/batch"
+	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 )
 
@@ -106,6 +107,16 @@ func (c *Conn) WriteTo(packet []byte, _ net.Addr) (int, error) {
 		return len(packet), attached.queue.WriteDatagrams([][]byte{packet})
 	}
 	return len(packet), nil
+}
+
+// CountRetransmits implements carrier.RetransmitCounter.
+func (c *Conn) CountRetransmits() uint32 {
+	attached := c.getStream()
+	if attached == nil {
+		return 0
+	}
+	counters, _ := tcpinfo.ReadCounters(attached.conn)
+	return counters.RetransmitCount
 }
 
 // Close implements net.PacketConn. The queued packets are sent in the background, for up to flushTimeout.

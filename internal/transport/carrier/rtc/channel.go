@@ -17,6 +17,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/ice"
+	"pathfrost.org/pathfrost/internal/transport/carrier/icetcp"
 	"pathfrost.org/pathfrost/internal/transport/carrier/sctp"
 )
 
@@ -24,6 +25,7 @@ import (
 type hop interface {
 	carrier.ClientConn
 	carrier.RelayConn
+	carrier.RetransmitCounter
 }
 
 // channel is the negotiated data channel with ID 0. It drives an sctp.Association,
@@ -31,7 +33,9 @@ type hop interface {
 type channel struct {
 	*carrier.ReceiveQueue
 	*carrier.Control
-	agent       *ice.Agent
+	agent *ice.Agent
+	// tcpConn is nil over UDP.
+	tcpConn     *icetcp.Conn
 	closeOnce   sync.Once
 	isThrottled *atomic.Bool
 
@@ -48,7 +52,7 @@ type channel struct {
 }
 
 func (p *peer) openChannel(ctx context.Context, remote nat.Descriptor) (*channel, error) {
-	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, isThrottled: cmp.Or(p.isThrottled, new(atomic.Bool))}
+	c := &channel{ReceiveQueue: carrier.NewReceiveQueue(), agent: p.agent, tcpConn: p.tcpConn, isThrottled: cmp.Or(p.isThrottled, new(atomic.Bool))}
 	c.Control = carrier.NewControl(func(text string) {
 		_ = c.update(func(time.Time) { c.association.WriteText(text) }) // The reader reports a closed channel.
 	})
@@ -203,6 +207,14 @@ func (c *channel) WriteDatagrams(datagrams [][]byte) error {
 
 // SetThrottled implements carrier.Throttler.
 func (c *channel) SetThrottled(isThrottled bool) { c.isThrottled.Store(isThrottled) }
+
+// CountRetransmits implements carrier.RetransmitCounter.
+func (c *channel) CountRetransmits() uint32 {
+	if c.tcpConn == nil {
+		return 0
+	}
+	return c.tcpConn.CountRetransmits()
+}
 
 // GetRoundTrip implements carrier.ClientConn.
 func (c *channel) GetRoundTrip() time.Duration { return c.agent.GetRoundTrip() }
