@@ -1,12 +1,26 @@
 # Throttled UDP is noticed late, or not at all
 
-**Symptom.** A transfer stays on UDP that is throttled to more than 500 kbit/s from the start, although a TCP relay would be faster.
-A limit that begins in mid-use stalls a transfer for 14 to 15 s at 256 kbit/s, and for 17 to 25 s at 1 Mbit/s.
+**Symptom.** A transfer stayed on UDP that was throttled to more than 500 kbit/s from the start, although a TCP relay would be faster.
+A limit that begins in mid-use stalls a transfer for 13 to 15 s at 256 kbit/s.
 
-**Cause.** A censor's policer looks like a narrow link or a fade. Only a trial without UDP tells them apart, and it takes a scarce TCP slot and some seconds of the transfer.
-So a trial starts only below 500 kbit/s, or after a fall to a quarter that fresh relays do not end.
+**Cause.** A censor's policer looks like a narrow link or a fade. Only a trial tells them apart, and it takes a scarce TCP slot.
+So a trial started only below 500 kbit/s, or after a fall to a quarter that fresh relays do not end. A higher threshold for all would put ordinary mobile links on trial.
 
-**Tried.** [A wait of 1 s instead of 3](../carrier-choice.md#the-stall-when-throttling-begins) gave 11 to 12 s, and took six times as many TCP slots in a fade.
-A higher threshold would put ordinary mobile links on trial.
+**Fix, for a limit from the start.** Those links have a queue, and a policer has none. The sender's rate bound already knows which it meets, so a bridge now reports it in an extension,
+and behind a policer the threshold is 2 Mbit/s. In the simulation the report was set in all samples behind three policers, and in none behind two queues, one with 2% loss.
 
-**Tests.** `TestTransferLeavesUDPThatIsThrottledToAMegabitFromTheStart` and `TestTransferLeavesUDPSoonAfterThrottlingBegins` are expected to fail.
+| 12 MB on a link of 8 Mbit/s, three users a run, 40-46% CPU | Before | After, two seeds |
+|---|---|---|
+| UDP policed to 1.5 Mbit/s | Half in 45 s | 28-34 s |
+| To 1 Mbit/s | | 29-33 s |
+
+*Wrong* at first: the trial began while the transfer still gained speed, and UDP's own rise to twice that baseline counted as the end of a fade. No user left UDP.
+The baseline is now taken again when the TCP relay works.
+
+**Cost.** A transfer behind a provider's policer of 0.5 to 2 Mbit/s holds a surplus TCP slot for about 8 s, at most once in some minutes.
+
+**Still open.** The stall in mid-use, a policer above 2 Mbit/s, and a queue above 500 kbit/s.
+[A wait of 1 s instead of 3](../carrier-choice.md#the-stall-when-throttling-begins) gave 11 to 12 s, and took six times as many TCP slots in a fade.
+
+**Tests.** `TestTransferLeavesUDPThatIsThrottledToAMegabitFromTheStart`, `TestMegabitLinkWithAQueueHasNoTrialWithoutUDP`, `TestRiseOfTheRateOverUDPDecidesNoTrial` and `TestOnlyLossWithoutAQueueIsReportedAsAPolicer`.
+`TestTransferLeavesUDPSoonAfterThrottlingBegins` is expected to fail.

@@ -43,3 +43,12 @@ func TestThrottledAppliesToItsPacketOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicedAppliesToItsPacketOnly(t *testing.T) {
+	var parser Parser
+	for index, packet := range [][]byte{append(AppendPoliced(nil), byte(TypePing)), append(AppendThrottled(nil), byte(TypePing))} {
+		if parser.Reset(packet); !parser.Next() || parser.IsPoliced != (index == 0) {
+			t.Errorf("packet %x gave IsPoliced %t and error %v", packet, parser.IsPoliced, parser.Err())
+		}
+	}
+}

@@ -18,13 +18,6 @@ func (s *simulation) requireTCPWithin(timeout time.Duration) error {
 	return fmt.Errorf("after %v the transfer is on UDP at %.0f B/s, although the link carries %.0f", timeout, s.getCurrent().rate, s.linkRate)
 }
 
-func TestTransferLeavesUDPThatIsThrottledToAMegabitFromTheStart(t *testing.T) {
-	s := startWithStandby(t, 4)
-	s.tcpSlotCount, s.linkRate, s.udpRate = 10, 1e6, 125_000
-	s.startTransfer()
-	knownbug.ExpectFailure(t, "throttled-udp-is-noticed-late", func() error { return s.requireTCPWithin(10 * time.Minute) })
-}
-
 // The limit is the target for the stall after a UDP cut.
 func TestTransferLeavesUDPSoonAfterThrottlingBegins(t *testing.T) {
 	s := startWithStandby(t, 4)

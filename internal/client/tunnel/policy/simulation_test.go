@@ -131,6 +131,8 @@ type simulation struct {
 	// after throttleBytes, and all flows together at most linkRate.
 	backlogTime                            time.Time
 	linkRate, throttleBytes, throttledRate float64
+	// isShaped puts a queue before these limits and udpRate, in place of a policer.
+	isShaped bool
 
 	// requests are those for UDP.
 	requests, tcpRequests                                             []RequestMatch
@@ -534,6 +536,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	if !s.backlogTime.IsZero() {
 		// A censor's policer looks like the client's own link.
 		observed.BacklogDuration, observed.NeedsCapacity = s.now.Sub(s.backlogTime), s.getRelayRate() < s.linkRate && s.throttledRate == 0 && math.IsInf(s.udpRate, 1)
+		observed.IsPoliced = !s.isShaped && !observed.NeedsCapacity
 	}
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {

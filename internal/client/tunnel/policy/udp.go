@@ -25,7 +25,7 @@ const (
 	// maxTCPRetryDelay bounds the backoff between refused requests for TCP.
 	maxTCPRetryDelay = 8 * time.Second
 
-	// A backlog that moves at less than bulkRate, or has collapsed, for slowUDPDuration may be throttled. A trial has
+	// A backlog that moves at less than getSlowRate, or has collapsed, for slowUDPDuration may be throttled. A trial has
 	// udpTrialDuration to find another carrier, which then has udpRampUpDuration to raise the rate by minUDPTrialGain.
 	slowUDPDuration, udpTrialDuration, udpRampUpDuration = 3 * time.Second, 8 * time.Second, 4 * time.Second
 	minUDPTrialGain                                      = 2
@@ -43,8 +43,10 @@ const (
 	udpPreferred udpState = iota
 	// udpSuspect: no match over UDP works, and the evidence points to a block.
 	udpSuspect
-	// udpOnTrial: something else may be faster. In udpSuspended a TCP relay or the standby delivers, and is measured.
+	// udpOnTrial: something else may be faster. It is measured in udpCompared, where a TCP relay delivers beside UDP,
+	// or in udpSuspended, where the standby delivers alone.
 	udpOnTrial
+	udpCompared
 	udpSuspended
 	// udpAvoided: something else has proved to be faster. In udpLeft it delivers.
 	udpAvoided
@@ -69,9 +71,10 @@ func (s udpState) getRule() udpRule {
 		udpPreferred: {udp, both[1:], math.MaxInt, (*Policy).resumeMatch},
 		udpSuspect:   {udp, both, 1, (*Policy).resumeMatch}, // One attempt at a time shows whether UDP has returned.
 		udpOnTrial:   {tcp, both, 1, (*Policy).resumeMatch},
+		udpCompared:  {tcp, both[1:], 1, (*Policy).resumeMatch},
 		udpSuspended: {tcp, nil, 1, (*Policy).suspendMatch}, // The client has relays, and no claim to the rank of a resume.
 		udpAvoided:   {tcp, both, math.MaxInt, (*Policy).resumeMatch},
-		udpLeft:      {tcp, both[:1], math.MaxInt, (*Policy).closeMatch},
+		udpLeft:      {tcp, both[:1], math.MaxInt, (*Policy).releaseUDPMatch},
 	}[s]
 }
 
@@ -171,13 +174,22 @@ func (p *Policy) isUnanswered(m *match) bool {
 	return m.state == matchConnecting && p.isOverdue(m)
 }
 
+// getSlowRate returns the bytes per second below which UDP may be throttled. Many mobile links are below
+// minFastRate, but they have a queue.
+func getSlowRate(observed SessionObserved) float64 {
+	if observed.IsPoliced {
+		return minFastRate
+	}
+	return bulkRate
+}
+
 // startDueUDPTrial returns the state of UDP that works. It starts no trial that could cost the client
 // its slot, or only load a slow bridge.
 // Nor does it while the relays are the limit: a path over TCP yields less to the volunteer.
 func (p *Policy) startDueUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
 	// The rate's meter takes seconds to fall, so the time counts from the start of a collapse.
-	slowRate := max(bulkRate, t.collapseRate)
+	slowRate := max(getSlowRate(observed), t.collapseRate)
 	if observed.Rate >= max(slowRate, throttledShare*p.bestRate) || !p.mayTryMatches() {
 		t.fastTime, t.collapseRate = p.now, 0
 	}
@@ -198,8 +210,8 @@ func (p *Policy) startDueUDPTrial() udpState {
 	return udpOnTrial
 }
 
-// advanceUDPTrial returns the next state. It compares a slow transfer with and without UDP, one after the
-// other: beside a throttled path the session's congestion control holds a faster one back.
+// advanceUDPTrial returns the next state. A TCP relay joins the paths over UDP, which costs a narrow link only its handshake.
+// The standby takes data only in their absence.
 func (p *Policy) advanceUDPTrial() udpState {
 	t, observed := &p.udpThrottle, p.getBusiestSession().observed
 	if observed.BacklogDuration > 0 {
@@ -207,7 +219,8 @@ func (p *Policy) advanceUDPTrial() udpState {
 	} else if observed.Rate > t.baseline {
 		t.demandTime = p.now
 	}
-	hasAlternative := p.hasHealthy((*match).isTCP) || p.canStandbyReplaceUDP()
+	hasTCP := p.hasHealthy((*match).isTCP)
+	hasAlternative, isMeasuring := hasTCP || p.canStandbyReplaceUDP(), p.udpState == udpCompared || p.udpState == udpSuspended
 	switch state := p.udpState; {
 	case state >= udpAvoided && t.successCount == 1 && p.hasElapsed(t.backlogTime, standbyLinger):
 		// A paced flow that catches up after a burst of loss doubles its rate too. A censor's limit returns.
@@ -215,22 +228,33 @@ func (p *Policy) advanceUDPTrial() udpState {
 		return udpLeft
 	case state >= udpAvoided:
 		return udpAvoided
-	case state == udpSuspended && !hasAlternative:
-	case state == udpSuspended && observed.Rate >= minUDPTrialGain*t.baseline:
+	case state == udpSuspended && !hasAlternative, state == udpCompared && !hasTCP:
+	case state == udpCompared && sumMatchRates(filterItems(p.matches, (*match).isUDP)) >= minUDPTrialGain*t.baseline: // A fade has ended.
+	case isMeasuring && observed.Rate >= minUDPTrialGain*t.baseline:
 		t.endTime = p.now.Add(getBackoffDelay(minAvoidDuration, maxAvoidDuration, t.successCount, p.drawJitter()))
 		t.nextTrialTime, t.earliestTrialTime, t.failureCount, t.successCount = time.Time{}, time.Time{}, 0, t.successCount+1
 		return udpLeft
 	case observed.BacklogDuration == 0:
 		// The transfer has ended, so the trial shows nothing of the link.
 		t.nextTrialTime = p.now.Add(getBackoffDelay(slowUDPDuration, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
-	case state == udpOnTrial && hasAlternative:
-		t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration))
+	case state == udpOnTrial && (hasTCP || (hasAlternative && p.mayCompareStandby())):
+		if t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration)); hasTCP {
+			t.baseline = max(t.baseline, observed.Rate) // A new transfer gains speed until the TCP relay works.
+			return udpCompared
+		}
 		return udpSuspended
-	case observed.Rate < minUDPTrialGain*max(t.baseline, bulkRate):
+	case observed.Rate < max(minUDPTrialGain*max(t.baseline, bulkRate), getSlowRate(observed)):
 		return state // Otherwise UDP has recovered before the client could leave it.
 	}
 	t.endTime = p.now
 	return udpPreferred
+}
+
+// mayCompareStandby spares a link with a queue the standby's stalls in its first trial. A queue is nearly always
+// the link's own. The later trials find a censor that shapes, or a policer that the bridge does not report.
+func (p *Policy) mayCompareStandby() bool {
+	t := &p.udpThrottle
+	return p.getBusiestSession().observed.IsPoliced || t.failureCount > 1 || t.successCount > 0
 }
 
 // canStandbyReplaceUDP reports whether a slow transfer runs, no TCP relay was to be had, and every session has a standby.
@@ -257,6 +281,12 @@ func (p *Policy) suspendMatch(m *match) {
 	}
 	m.state, m.silentTime, m.fault = max(m.state, matchSuspended), time.Time{}, faultNone
 	p.closePaths(m)
+	p.transfer = transfer{} // Its measurements were those of UDP.
+}
+
+func (p *Policy) releaseUDPMatch(m *match) {
+	p.closePaths(m)
+	p.closeMatch(m)
 	p.transfer = transfer{} // Its measurements were those of UDP.
 }
 

@@ -287,7 +287,7 @@ func TestPacedFlowStaysOffUDPOnlyAfterItsSecondTrial(t *testing.T) {
 }
 
 func TestThrottledUDPServesAgainWhileTheTCPRelayIsLost(t *testing.T) {
-	for _, lossState := range []udpState{udpSuspended, udpLeft} {
+	for _, lossState := range []udpState{udpCompared, udpLeft} {
 		s := startConnected(t, 1)
 		s.tcpSlotCount, s.udpRate = 1, policedRate
 		s.startTransfer()
@@ -306,9 +306,73 @@ func TestTrialWhoseTransferEndsIsRepeatedWithTheNext(t *testing.T) {
 	s := startWithStandby(t, 4)
 	s.tcpSlotCount, s.udpRate = 10, policedRate
 	s.startTransfer()
-	s.runUntil("it has left UDP", 15*time.Second, func() bool { return s.policy.udpState == udpSuspended })
+	s.runUntil("it has a TCP relay", 15*time.Second, func() bool { return s.policy.udpState == udpCompared })
 	s.backlogTime, s.getCurrent().rate = time.Time{}, 0
 	s.runFor(5 * time.Second)
 	s.startTransfer()
 	s.runUntil("the rate has risen", slowUDPDuration+3*time.Second, func() bool { return s.getCurrent().rate > 4*policedRate })
+}
+
+func TestTransferLeavesUDPThatIsThrottledToAMegabitFromTheStart(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.linkRate, s.udpRate = 10, 1e6, 125_000
+	s.startTransfer()
+	s.runUntil("it is on TCP", 10*time.Second, s.isOnTCPAlone)
+}
+
+func TestMegabitLinkWithAQueueHasNoTrialWithoutUDP(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.linkRate, s.isShaped = 10, 125_000, true
+	s.startTransfer()
+	s.runFor(10 * time.Minute)
+	s.expectCount("requests for TCP", len(s.tcpRequests), 0, 0)
+}
+
+func TestNarrowLinkWithAQueueKeepsItsUDPPathsInTheFirstTrial(t *testing.T) {
+	for _, tcpSlotCount := range []int{0, 10} {
+		s := startWithStandby(t, 4)
+		s.tcpSlotCount, s.linkRate, s.isShaped, s.front.useDuration = tcpSlotCount, policedRate, true, 0
+		s.startTransfer()
+		s.runUntil("it has a trial", 2*slowUDPDuration, func() bool { return s.policy.udpState == udpOnTrial })
+		udpMatches := filterItems(s.policy.matches, (*match).isHealthy)
+		for range 2 * time.Minute / tickDuration {
+			s.advance()
+			s.expectCount("healthy matches over UDP", len(filterItems(udpMatches, (*match).isHealthy)), len(udpMatches), len(udpMatches))
+		}
+		s.expectCount("milliseconds on the standby", int(s.front.useDuration.Milliseconds()), 0, 0)
+		s.expectCount("matches over TCP", s.countTCPMatches(), 0, 0)
+	}
+}
+
+func TestTransferLeavesUDPThatIsShaped(t *testing.T) {
+	for tcpSlotCount, timeout := range map[int]time.Duration{10: slowUDPDuration + 3*time.Second, 0: narrowLinkDelay + 2*udpTrialDuration} {
+		s := startWithStandby(t, 4)
+		s.tcpSlotCount, s.udpRate, s.isShaped = tcpSlotCount, policedRate, true
+		s.startTransfer()
+		s.runUntil("it has left UDP", timeout, func() bool { return s.policy.udpState == udpLeft })
+		s.expectCount("percent of the time at a high rate", int(100*s.getShareOfFastTime(20*time.Minute)), 95, 100)
+	}
+}
+
+func TestRiseOfTheRateOverUDPDecidesNoTrial(t *testing.T) {
+	for name, test := range map[string]struct {
+		riseState  udpState
+		udpRate    float64
+		expectsTCP bool
+	}{
+		"slow start behind a policer": {udpOnTrial, 150_000, true},
+		"end of a fade":               {udpCompared, 1e9, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithStandby(t, 4)
+			s.tcpSlotCount, s.linkRate, s.udpRate = 10, 1e6, policedRate
+			s.startTransfer()
+			s.runUntil("it has a trial", 10*time.Second, func() bool { return s.policy.udpState == test.riseState })
+			s.udpRate = test.udpRate
+			s.runFor(15 * time.Second)
+			if s.isOnTCPAlone() != test.expectsTCP {
+				t.Errorf("the client has %d TCP matches, expected it to be on TCP: %t", s.countTCPMatches(), test.expectsTCP)
+			}
+		})
+	}
 }
