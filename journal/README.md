@@ -169,6 +169,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [What the exit knows about names and replies](exit-answers.md) | Current |
 | [The exit's cache, addresses and canaries](exit-cache-and-canaries.md) | Current |
 | [A bridge that is short of CPU slows its streams, and keeps its paths](bridge-shedding.md) | Current |
+| [Dials, handshakes and accepts wait in the event loop](bridge-setup-bursts.md) | Current |
 
 ## `cluster`, `operator`
 

@@ -2,31 +2,56 @@ package bridge
 
 import (
 	"net"
-	"runtime"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/bridge/overload"
-	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/netutil/cputime"
+	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 )
 
 const (
-	// maxTurnWait lets 500 connections a second pass an event loop that is behind.
-	maxTurnWait = 2 * time.Millisecond
-	// gateRetryInterval is how often a waiting connection is offered again.
-	gateRetryInterval = 50 * time.Millisecond
+	// connectionCost is the CPU time of a relay's TLS handshake and upgrade.
+	connectionCost = 750 * time.Microsecond
+	// For each session that is about to break, one connection in resumeInterval counts as 1/resumeCostDivisor
+	// of that. Such connections then get as much of the CPU as the carriers' input, and no more.
+	resumeInterval, resumeCostDivisor = 3 * time.Second, 6
 	// A connection that has waited maxGateWait is closed: its relay would give up before
 	// the handshake ends.
 	maxGateWait = 4 * time.Second
+	// The queue then holds more than the node can serve, and minGateWait applies until none has been closed for maxGateWait.
+	// A client near the end of its resume window gives each relay under maxGateWait.
+	minGateWait = time.Second
 )
 
-// gatedListener takes the relays' connections that its gate admits at once. It leaves the others in the kernel's queue
-// until a core is free for them, and takes none of those while the node is short of CPU.
+// gatedListener leaves relays' connections in the kernel's queue until they have their share of the CPU. Clients take
+// a late node for the loss of their relays and all get new ones, whose handshakes would otherwise keep it late.
 type gatedListener struct {
 	net.Listener
 	node *node
-	gate overload.ConnectionGate
+	// hasShare is true if the last turn has not been used.
+	hasShare bool
+	// resumeTime is up to when the allowance for resumes has been used.
+	resumeTime time.Time
+	// refusalTime is when refusesConnection last returned true.
+	refusalTime time.Time
+}
+
+// refusesConnection reports whether a connection that has waited for delay is too old for a handshake.
+func (l *gatedListener) refusesConnection(now time.Time, delay time.Duration) bool {
+	isRefused := delay >= maxGateWait || delay >= minGateWait && now.Sub(l.refusalTime) < maxGateWait
+	if isRefused {
+		l.refusalTime = now
+	}
+	return isRefused
+}
+
+// chargeConnection returns the cost of the next connection. Only its handshake would show whether it is a resume.
+func (l *gatedListener) chargeConnection(now time.Time) time.Duration {
+	count, unused := l.node.owner.disconnectedCount.Load(), min(now.Sub(l.resumeTime), resumeInterval)
+	if count == 0 || unused < resumeInterval/time.Duration(count) {
+		return connectionCost
+	}
+	l.resumeTime = now.Add(resumeInterval/time.Duration(count) - unused)
+	return connectionCost / resumeCostDivisor
 }
 
 // Accept is called by one goroutine.
@@ -36,33 +61,18 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Relays cancel their redials when their bridge answers after all. A node that is behind has many such hellos queued.
-		if counters, _ := tcpinfo.ReadCounters(conn); !counters.IsClosedByPeer {
-			if l.waitForAdmission(conn) {
-				return conn, nil
-			}
+		if !l.hasShare {
+			l.node.loop.WaitForShare(l.node.ctx, eventloop.ClassAccept, l.chargeConnection(time.Now()))
+		}
+		switch counters, _ := tcpinfo.ReadCounters(conn); {
+		case counters.IsClosedByPeer: // Relays cancel their redials when their bridge answers after all.
+		case l.refusesConnection(time.Now(), counters.Silence):
 			l.node.metrics.countRefusal(refusalOverloaded)
+		default:
+			l.hasShare = false
+			return conn, nil
 		}
+		l.hasShare = true
 		_ = conn.Close()
-	}
-}
-
-func (l *gatedListener) waitForAdmission(conn net.Conn) bool {
-	for {
-		if counters, _ := tcpinfo.ReadCounters(conn); counters.Silence >= maxGateWait {
-			return false
-		}
-		if l.gate.AdmitConnection(time.Now(), cputime.Read(), int(l.node.owner.pathlessCount.Load())) {
-			return true
-		}
-		if !l.node.isShortOfCPU() {
-			// The handshakes accepted so far and the established sessions go first.
-			runtime.Gosched()
-			l.node.loop.WaitForTurn(maxTurnWait)
-			return true
-		}
-		if backoff.Sleep(l.node.ctx, gateRetryInterval) != nil {
-			return false
-		}
 	}
 }

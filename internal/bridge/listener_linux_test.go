@@ -5,13 +5,10 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"pathfrost.org/pathfrost/internal/bridge/overload"
-	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/test/testutil/fulltier"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
@@ -24,13 +21,13 @@ type queuedListener struct {
 
 func (l queuedListener) Accept() (net.Conn, error) { return <-l.conns, nil }
 
-// newIdleGatedListener returns the listener of a node that is not short of CPU, and whose loop runs no task.
-func newIdleGatedListener(conns ...net.Conn) *gatedListener {
+// newIdleGatedListener returns the listener of a node whose loop has no task.
+func newIdleGatedListener(t *testing.T, conns ...net.Conn) *gatedListener {
 	queued := queuedListener{conns: make(chan net.Conn, len(conns))}
 	for _, conn := range conns {
 		queued.conns <- conn
 	}
-	n := &node{nodeState: &nodeState{loop: new(eventloop.Loop), isStarved: overload.IsStarved}, owner: new(sessionOwner)}
+	n := &node{nodeState: &nodeState{ctx: t.Context(), loop: startLoop(t)}, owner: new(sessionOwner)}
 	n.metrics = &nodeMetrics{refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total"}, []string{"reason"})}
 	return &gatedListener{Listener: queued, node: n}
 }
@@ -50,7 +47,7 @@ func connectPair(t *testing.T) (dialed, accepted net.Conn) {
 // requireSkipped checks that a listener passes over skipped, and takes a new connection behind it.
 func requireSkipped(t *testing.T, skipped net.Conn) {
 	_, open := connectPair(t)
-	if conn, err := newIdleGatedListener(skipped, open).Accept(); err != nil || conn != open {
+	if conn, err := newIdleGatedListener(t, skipped, open).Accept(); err != nil || conn != open {
 		t.Errorf("Accept returned the connection from %v and the error %v, expected the one from %v", conn.RemoteAddr(), err, open.RemoteAddr())
 	}
 }
@@ -71,20 +68,45 @@ func TestStaleConnectionGetsNoHandshakeWhileInputIsTimely(t *testing.T) {
 	requireSkipped(t, stale)
 }
 
-func TestOnlyConnectionsBeyondTheGatesAllowanceWaitForTheLoop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const connectionCount, minPromptCount = 1000, 10
-		conn, _ := net.Pipe()
-		gated, startTime := newIdleGatedListener(slices.Repeat([]net.Conn{conn}, connectionCount)...), time.Now()
-		for index := range connectionCount {
+func TestConnectionWaitsForItsShareOfABusyLoop(t *testing.T) {
+	const connectionCount = 50
+	conn, _ := net.Pipe()
+	gated := newIdleGatedListener(t, slices.Repeat([]net.Conn{conn}, connectionCount)...)
+	requireLimitedShare(t, gated.node.loop, connectionCount*connectionCost, func() {
+		for range connectionCount {
 			_, err := gated.Accept()
 			require.NoError(t, err)
-			if index < minPromptCount && time.Since(startTime) > 0 {
-				t.Fatalf("connection %d waited for the loop", index)
-			}
-		}
-		if time.Since(startTime) == 0 {
-			t.Errorf("none of %d connections waited for the loop", connectionCount)
 		}
 	})
+}
+
+func TestEachDisconnectedSessionMakesOneConnectionCheaperInEachInterval(t *testing.T) {
+	for _, disconnectedCount := range []int64{0, 1, 60} {
+		gated, cheapCount := newIdleGatedListener(t), int64(0)
+		gated.node.owner.disconnectedCount.Store(disconnectedCount)
+		for elapsed := time.Duration(0); elapsed <= 3*resumeInterval; elapsed += time.Millisecond {
+			if gated.chargeConnection(time.Unix(0, 0).Add(elapsed)) < connectionCost {
+				cheapCount++
+			}
+		}
+		// The first interval's allowance is there at the start.
+		if cheapCount != 4*disconnectedCount {
+			t.Errorf("%d connections were cheaper beside %d disconnected sessions, expected %d", cheapCount, disconnectedCount, 4*disconnectedCount)
+		}
+	}
+}
+
+func TestStandingQueueOfConnectionsIsKeptShort(t *testing.T) {
+	gated, now := newIdleGatedListener(t), time.Unix(0, 0)
+	for index, step := range []struct {
+		elapsed, delay time.Duration
+		isRefused      bool
+	}{
+		{0, 3 * time.Second, false}, {0, maxGateWait, true}, {0, minGateWait / 2, false},
+		{3 * time.Second, minGateWait, true}, {3 * time.Second, minGateWait, true}, {maxGateWait, 3 * time.Second, false},
+	} {
+		if now = now.Add(step.elapsed); gated.refusesConnection(now, step.delay) != step.isRefused {
+			t.Errorf("step %d: refusesConnection is %t for a delay of %v", index, !step.isRefused, step.delay)
+		}
+	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
-	"pathfrost.org/pathfrost/internal/netutil/cputime"
+	"pathfrost.org/pathfrost/internal/transport/session"
 )
 
 const (
@@ -14,6 +14,8 @@ const (
 	maintenanceInterval = time.Second
 	// probeInterval is how often the scheduling delay and the link are measured.
 	probeInterval = 100 * time.Millisecond
+	// maxRoundDuration is how long a working path stays suspect at a node with a quarter of the CPU that it needs.
+	maxRoundDuration = 5 * time.Second
 )
 
 // maintainer is the state of a node's periodic work.
@@ -29,7 +31,7 @@ type maintainer struct {
 func (n *node) runMaintenance(ctx context.Context) {
 	m := &maintainer{node: n}
 	for intervalStart, probeCount, lateCount := time.Now(), 1, 0; ; probeCount++ {
-		wakeTime, startCPUTime := time.Now().Add(probeInterval), cputime.Read()
+		wakeTime := time.Now().Add(probeInterval)
 		if backoff.Sleep(ctx, probeInterval) != nil {
 			return
 		}
@@ -39,7 +41,6 @@ func (n *node) runMaintenance(ctx context.Context) {
 		if n.isShortOfCPU() || timerDelay >= overload.MinStallDuration && n.isStarved(timerDelay) {
 			m.controller.AddStall(now)
 		}
-		n.usesOverOneCore.Store(cputime.Read()-startCPUTime > probeInterval+timerDelay)
 		if n.isStarved(n.loop.GetMaxDelay()) {
 			lateCount++
 		}
@@ -92,20 +93,26 @@ func (n *node) adaptCollector() {
 // maintainSessions returns the sessions that are sending.
 func (o *sessionOwner) maintainSessions(now time.Time) (flows []overload.Flow) {
 	o.sessions.releaseFinishedSessions()
-	pathCount, pathlessCount := 0, int64(0)
+	pathCount, disconnectedCount := 0, int64(0)
 	for _, owned := range o.sessions.listSessions() {
 		stats := owned.maintain(now)
-		if len(stats.Paths) == 0 {
-			pathlessCount++
+		if isDisconnected(stats) {
+			disconnectedCount++
 		}
 		pathCount += len(stats.Paths)
 		if stats.SendRate >= 1 || stats.IsBacklogged {
 			flows = append(flows, overload.Flow{Rate: stats.SendRate, IsBacklogged: stats.IsBacklogged})
 		}
 	}
-	o.pathlessCount.Store(pathlessCount)
+	o.disconnectedCount.Store(disconnectedCount)
 	o.pathCount.Store(int64(pathCount))
 	return flows
+}
+
+// isDisconnected reports whether a session breaks unless it gets a new path. An overloaded node keeps a silent path for half
+// of the resume window. It also suspects working ones for a round of its loop, and new carriers would only lengthen that.
+func isDisconnected(stats session.Stats) bool {
+	return len(stats.Paths) == 0 || stats.ResumeTimeLeft > 0 && stats.ResumeTimeLeft < session.ResumeWindow-maxRoundDuration
 }
 
 // applyLimit also applies a change of session_max_mbit.
@@ -141,10 +148,6 @@ func (m *maintainer) applyLimit(now time.Time, limit overload.Limit) {
 func (n *nodeState) isShortOfCPU() bool {
 	return n.isStarved(n.loop.GetTransportDelay() - overload.MaxInputDelay)
 }
-
-// throttlesHandshakes is false for a node whose own work fills several cores, as when the users of a lost bridge
-// arrive. Their handshakes are a tenth of that work, and the number of workers bounds their share.
-func (n *nodeState) throttlesHandshakes() bool { return n.isShortOfCPU() && !n.usesOverOneCore.Load() }
 
 // getFairShare returns each session's limit in bytes per second, or 0 unless the node is overloaded.
 func (o *sessionOwner) getFairShare() float64 { return float64(o.fairShare.Load()) }

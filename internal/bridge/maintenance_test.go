@@ -9,6 +9,7 @@ import (
 	"pathfrost.org/pathfrost/internal/bridge/generation"
 	"pathfrost.org/pathfrost/internal/bridge/overload"
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
+	"pathfrost.org/pathfrost/internal/transport/session"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -54,6 +55,23 @@ func TestCollectorAllowsMoreGarbageOnlyDuringAnOverload(t *testing.T) {
 		n.owner.fairShare.Store(fairShare)
 		if n.adaptCollector(); gcPercent > maxGCPercent != (fairShare > 0) {
 			t.Errorf("with a fair share of %d B/s the collector runs at %d%%", fairShare, gcPercent)
+		}
+	}
+}
+
+func TestSessionIsDisconnectedLongBeforeItsSilentPathCloses(t *testing.T) {
+	paths := []session.PathStats{{Verified: true}}
+	for name, test := range map[string]struct {
+		stats    session.Stats
+		expected bool
+	}{
+		"working path":     {session.Stats{Paths: paths}, false},
+		"suspect just now": {session.Stats{Paths: paths, ResumeTimeLeft: session.ResumeWindow}, false},
+		"suspect for 10 s": {session.Stats{Paths: paths, ResumeTimeLeft: session.ResumeWindow - 10*time.Second}, true},
+		"no path":          {session.Stats{ResumeTimeLeft: session.ResumeWindow}, true},
+	} {
+		if isDisconnected(test.stats) != test.expected {
+			t.Errorf("%s: isDisconnected is %t", name, !test.expected)
 		}
 	}
 }

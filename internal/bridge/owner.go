@@ -21,7 +21,7 @@ import (
 type sessionOwner struct {
 	*nodeState
 	pathServer *path.Server[*ownedSession]
-	tasks      *taskQueue
+	tasks      taskQueue
 	exit       *exit.Exit
 	health     *health.Monitor
 	sessions   *sessionTable
@@ -32,8 +32,8 @@ type sessionOwner struct {
 	copyBudget   *splice.CopyBudget
 	spoolBudget  *tuning.SpoolBudget
 	streamCount  atomic.Int64
-	// pathCount and pathlessCount, the sessions without a path, are from the last maintenance.
-	pathCount, pathlessCount atomic.Int64
+	// pathCount and disconnectedCount, the sessions for which isDisconnected holds, are from the last maintenance.
+	pathCount, disconnectedCount atomic.Int64
 	// fairShare is in bytes per second, and 0 unless the node is overloaded.
 	fairShare atomic.Int64
 	// exitFailureTime is nil while the exit reaches its canaries.
@@ -83,7 +83,7 @@ func (c *ownedChannel) Schedule(task path.Task, run func()) path.Status {
 	if status := c.owner.getAdmissionStatus(); task == path.TaskHandshake && status != path.StatusAccepted {
 		return status
 	}
-	return c.owner.tasks.addTask(task, run)
+	return c.owner.tasks.addTask(c.owner.loop, task, run)
 }
 
 func (c *ownedChannel) CreateSession(removeKeys func()) (*ownedSession, path.Status) {

@@ -39,8 +39,6 @@ type nodeState struct {
 	markReplaced    context.CancelFunc
 	capacity        *capacity
 	isStarved       func(schedulingDelay time.Duration) bool
-	// usesOverOneCore is from the last probe.
-	usesOverOneCore atomic.Bool
 	// drainDeadline is nil until the node drains.
 	drainDeadline atomic.Pointer[time.Time]
 	// ctx ends after the drain.

@@ -1,66 +1,76 @@
 package bridge
 
 import (
-	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/transport/path"
-	"pathfrost.org/pathfrost/test/testutil/faketime"
+	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-func TestHandshakesAreThrottledByCPUTime(t *testing.T) {
-	const duration = 10 * time.Second
-	for name, test := range map[string]struct {
-		isThrottled        bool
-		cpuPercent         int
-		minCount, maxCount int
-	}{
-		"not throttled": {false, 0, taskQueueSize, taskQueueSize},
-		// 200 ms and 2 s of CPU time admit 50 and 500 handshakes.
-		"2% of a core":  {true, 2, throttledBurst + 48, throttledBurst + 52},
-		"20% of a core": {true, 20, throttledBurst + 498, throttledBurst + 502},
-		// Each wait ends after about half of maxThrottleDuration.
-		"no CPU time": {true, 0, throttledBurst + 10, throttledBurst + 21},
-	} {
-		faketime.RunTest(t, func(t *testing.T) {
-			queue, count := newTaskQueue(), 0
-			for range taskQueueSize {
-				queue.addTask(path.TaskHandshake, func() { count++ })
+func startLoop(t *testing.T) *eventloop.Loop {
+	loop, err := eventloop.New()
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	return loop
+}
+
+// requireLimitedShare checks that run, whose work has the nominal cost, leaves a backlog of carriers' input about as much of loop.
+func requireLimitedShare(t *testing.T, loop *eventloop.Loop, cost time.Duration, run func()) {
+	t.Helper()
+	// The loop counts at most chargeLimit for a task, and a sleep of that duration is never shorter.
+	const chargeLimit = time.Millisecond
+	var runCount atomic.Int64
+	var isDone atomic.Bool
+	var tasks sync.WaitGroup
+	for range 2 * runtime.GOMAXPROCS(0) {
+		var task *eventloop.Task
+		tasks.Add(1)
+		task = loop.NewTask(func() {
+			if time.Sleep(chargeLimit); isDone.Load() {
+				tasks.Done()
+				return
 			}
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			startTime := time.Now()
-			go runTasks(ctx, queue.handshakes, func() bool { return test.isThrottled }, func() time.Duration {
-				return time.Hour + time.Since(startTime)*time.Duration(test.cpuPercent)/100
-			})
-			time.Sleep(duration)
-			faketime.WaitUntilBlocked()
-			if count < test.minCount || count > test.maxCount {
-				t.Errorf("%s: %d handshakes ran in %v, expected %d to %d", name, count, duration, test.minCount, test.maxCount)
-			}
+			runCount.Add(1)
+			task.Schedule()
 		})
+		task.Schedule()
 	}
+	run()
+	transportTime := time.Duration(runCount.Load()) * chargeLimit
+	isDone.Store(true)
+	tasks.Wait()
+	if transportTime < cost/2 {
+		t.Errorf("the carriers had %v of the loop beside work of %v, expected at least half as much", transportTime, cost)
+	}
+}
+
+func TestHandshakesWaitForTheirShareOfABusyLoop(t *testing.T) {
+	const handshakeCount = 1000
+	loop := startLoop(t)
+	requireLimitedShare(t, loop, handshakeCount*taskCost, func() {
+		var queue taskQueue
+		var handshakes sync.WaitGroup
+		handshakes.Add(handshakeCount)
+		for range handshakeCount {
+			queue.addTask(loop, path.TaskHandshake, handshakes.Done)
+		}
+		handshakes.Wait()
+	})
 }
 
 func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
-	queue := newTaskQueue()
+	var queue taskQueue
+	loop := startLoop(t)
+	waitForEnd := func() { <-t.Context().Done() }
 	for range taskQueueSize {
-		queue.addTask(path.TaskHandshake, func() {})
+		queue.addTask(loop, path.TaskHandshake, waitForEnd)
 	}
-	if handshake, search := queue.addTask(path.TaskHandshake, func() {}), queue.addTask(path.TaskSearch, func() {}); handshake != path.StatusOverloaded || search != path.StatusAccepted {
+	if handshake, search := queue.addTask(loop, path.TaskHandshake, func() {}), queue.addTask(loop, path.TaskSearch, func() {}); handshake != path.StatusOverloaded || search != path.StatusAccepted {
 		t.Errorf("a handshake has status %v and a search %v", handshake, search)
-	}
-}
-
-func TestOnlyAStarvedNodeWithUnderACoreThrottlesHandshakes(t *testing.T) {
-	for _, isStarved := range []bool{false, true} {
-		for _, usesOverOneCore := range []bool{false, true} {
-			state := &nodeState{loop: new(eventloop.Loop), isStarved: func(time.Duration) bool { return isStarved }}
-			if state.usesOverOneCore.Store(usesOverOneCore); state.throttlesHandshakes() != (isStarved && !usesOverOneCore) {
-				t.Errorf("with isStarved %t and usesOverOneCore %t, throttlesHandshakes is %t", isStarved, usesOverOneCore, state.throttlesHandshakes())
-			}
-		}
 	}
 }

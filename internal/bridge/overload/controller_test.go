@@ -172,25 +172,6 @@ func TestStallIsABriefOverload(t *testing.T) {
 	}
 }
 
-func TestGateAdmitsConnectionsInProportionToCPUTimeAndPathlessSessions(t *testing.T) {
-	for _, test := range []struct {
-		coreCount                    float64
-		pathlessCount, expectedCount int
-	}{{0.015, 0, 22}, {0.015, 60, 47}, {1, 0, 843}, {1, 60, 1043}} {
-		coreCount, expectedCount := test.coreCount, connectionBurst+test.expectedCount
-		var gate ConnectionGate
-		admittedCount := 0
-		for elapsed := time.Duration(0); elapsed <= 10*time.Second; elapsed += time.Millisecond {
-			if gate.AdmitConnection(time.Unix(0, 0).Add(elapsed), time.Duration(coreCount*float64(elapsed)), test.pathlessCount) {
-				admittedCount++
-			}
-		}
-		if admittedCount < expectedCount-1 || admittedCount > expectedCount {
-			t.Errorf("%d connections were admitted in 10 s on %v cores, expected %d", admittedCount, coreCount, expectedCount)
-		}
-	}
-}
-
 func TestShareLeavesSmallDemandsWhole(t *testing.T) {
 	if share := computeShare([]float64{math.Inf(1), 10, 500, 30}, 240); share != 100 {
 		t.Errorf("the share is %v, expected 100", share)

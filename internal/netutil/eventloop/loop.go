@@ -128,14 +128,15 @@ func (l *Loop) runReadyTasks() {
 	l.workerCount--
 }
 
-// runTimeSlice runs at least the tasks of ClassTransport that are ready now, so that in an overloaded process
-// such a task has as many turns as a goroutine. It releases the mutex around each.
+// runTimeSlice runs at least the tasks of ClassTransport that are ready now, so that in an overloaded process such a
+// task has as many turns as a goroutine, unless it gives a goroutine its turn first. It releases the mutex around each.
 func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 	now := l.getTime()
 	for startTime := now; l.ready.getReadyTime() != never; {
 		if l.ready.queues[ClassTransport].getReadyTime() > startTime && now-startTime >= timeSlice {
 			return true
 		}
+		l.ready.updateBurst(now)
 		task, class := l.ready.popTask()
 		l.updateTransportDelay(now)
 		l.addWorkerIfLate(now)
@@ -156,6 +157,10 @@ func (l *Loop) runTimeSlice() (hasReadyTasks bool) {
 		task.state = taskIdle
 		if isRepeated {
 			l.ready.pushTask(task, now)
+		}
+		if class.runsOnGoroutine() {
+			// Its goroutine runs before the next has its turn, so a backlog stays in the loop, which has priorities.
+			return l.ready.getReadyTime() != never
 		}
 	}
 	return false

@@ -1,6 +1,9 @@
 package eventloop
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Class selects a task's queue. The queues that have ready tasks divide the loop's time by fixed weights, so the
 // backlog of one class does not delay a class that needs less than its share. journal/bridge-shedding.md has the measurements.
@@ -15,15 +18,37 @@ const (
 	ClassBulk
 	// classPriority is for a few tasks that must not wait behind those of ClassTransport.
 	classPriority
-	// classExternal is for the callers of WaitForShare.
-	classExternal
+	// The other classes are for work on goroutines, which calls WaitForShare or StartWithShare.
+
+	// ClassDial is for the outgoing connections of known peers.
+	ClassDial
+	// ClassSearch is for finding out which known peer has sent a message.
+	ClassSearch
+	// ClassHandshake is for new peers.
+	ClassHandshake
+	// ClassAccept is for incoming connections, most of which are further routes to known peers.
+	ClassAccept
 	classCount
 )
 
-// getCostFactor returns the inverse of the class's weight.
-func (c Class) getCostFactor() int {
-	return [classCount]int{ClassTransport: 1, ClassInteractive: 3, ClassBulk: 4, classPriority: 2, classExternal: 3}[c]
+// Tasks of ClassDial and ClassHandshake count as a burst until they have waited for maxBurstDuration. It takes
+// burstRecoveryFactor times as long without such tasks to restore that, so a lasting overload is no burst.
+// journal/bridge-setup-bursts.md has the measurements.
+const (
+	maxBurstDuration    = 3 * time.Second
+	burstRecoveryFactor = 8
+)
+
+// getCostFactor returns the inverse of the class's weight, or 0 if the class is suspended.
+func (c Class) getCostFactor(isBurst bool) int {
+	if isBurst {
+		// A new peer has more round trips ahead of it than a dial, so its handshake goes first.
+		return [classCount]int{ClassTransport: 1, ClassInteractive: 2, classPriority: 2, ClassDial: 3, ClassSearch: 3, ClassHandshake: 1}[c]
+	}
+	return [classCount]int{ClassTransport: 1, ClassInteractive: 2, ClassBulk: 3, classPriority: 4, ClassDial: 3, ClassSearch: 6, ClassHandshake: 8, ClassAccept: 6}[c]
 }
+
+func (c Class) runsOnGoroutine() bool { return c >= ClassDial }
 
 // taskQueue is a FIFO of ready tasks.
 type taskQueue struct {
@@ -46,24 +71,43 @@ type readyQueues struct {
 	queues [classCount]taskQueue
 	// virtualTime is that of the last queue from which a task was taken.
 	virtualTime time.Duration
+	// burstDebt is the part of maxBurstDuration that was spent at debtTime.
+	burstDebt, debtTime time.Duration
+	isBurst             bool
+}
+
+// updateBurst precedes each popTask.
+func (r *readyQueues) updateBurst(now time.Duration) {
+	now = max(now, r.debtTime) // Another worker may have read the clock later.
+	readyTime := min(r.queues[ClassDial].getReadyTime(), r.queues[ClassHandshake].getReadyTime())
+	waitStart := min(max(readyTime, r.debtTime), now)
+	r.burstDebt = min(max(r.burstDebt-(waitStart-r.debtTime)/burstRecoveryFactor, 0)+now-waitStart, maxBurstDuration)
+	r.debtTime, r.isBurst = now, readyTime != never && r.burstDebt < maxBurstDuration
 }
 
 func (r *readyQueues) pushTask(task *Task, now time.Duration) {
 	queue := &r.queues[task.class.Load()]
 	task.state, task.readyTime = taskReady, now
 	if queue.first == nil {
-		// An idle class saves up credit for one time slice at most.
-		queue.first, queue.virtualTime = task, max(queue.virtualTime, r.virtualTime-timeSlice)
+		queue.first = task
+		r.limitCredit(queue)
 	} else {
 		queue.last.next = task
 	}
 	queue.last = task
 }
 
+// limitCredit lets a class that is idle or suspended save up credit for one time slice at most.
+func (r *readyQueues) limitCredit(queue *taskQueue) {
+	queue.virtualTime = max(queue.virtualTime, r.virtualTime-timeSlice)
+}
+
 // popTask needs a ready task. It takes one from the class that has had the least of its share.
 func (r *readyQueues) popTask() (task *Task, class Class) {
 	for candidate := range classCount {
-		if queue := &r.queues[candidate]; queue.first != nil && (task == nil || queue.virtualTime <= r.queues[class].virtualTime) {
+		if queue := &r.queues[candidate]; candidate.getCostFactor(r.isBurst) == 0 {
+			r.limitCredit(queue)
+		} else if queue.first != nil && (task == nil || queue.virtualTime <= r.queues[class].virtualTime) {
 			task, class = queue.first, candidate
 		}
 	}
@@ -74,7 +118,8 @@ func (r *readyQueues) popTask() (task *Task, class Class) {
 
 // chargeClass counts a task that has run for duration. Beyond timeSlice, its thread was probably preempted.
 func (r *readyQueues) chargeClass(class Class, duration time.Duration) {
-	r.queues[class].virtualTime += min(duration, timeSlice) * time.Duration(class.getCostFactor())
+	// A burst may have begun since the task did.
+	r.queues[class].virtualTime += min(duration, timeSlice) * time.Duration(cmp.Or(class.getCostFactor(r.isBurst), class.getCostFactor(false)))
 }
 
 // getReadyTime returns that of the oldest task, or never.

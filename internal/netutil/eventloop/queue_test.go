@@ -54,10 +54,78 @@ func TestBackloggedClassesShareTheTimeByWeight(t *testing.T) {
 	for range taskCount {
 		shares[ready.runNextTask()] += 1.0 / taskCount
 	}
-	for class, expected := range [classCount]float64{ClassTransport: 0.41, ClassInteractive: 0.14, ClassBulk: 0.1, classPriority: 0.21, classExternal: 0.14} {
+	for class, expected := range [classCount]float64{
+		ClassTransport: 0.35, ClassInteractive: 0.17, ClassBulk: 0.12, classPriority: 0.09, ClassDial: 0.12, ClassSearch: 0.06, ClassHandshake: 0.04, ClassAccept: 0.06,
+	} {
 		if math.Abs(shares[class]-expected) > 0.01 {
 			t.Errorf("class %d has a share of %.2f, expected %.2f", class, shares[class], expected)
 		}
+	}
+}
+
+// countTasks keeps the classes backlogged from startTime for duration, and counts the tasks that each runs.
+func (r *readyQueues) countTasks(startTime, duration time.Duration, classes ...Class) (counts [classCount]int) {
+	for now := startTime; now < startTime+duration; now += testTaskDuration {
+		for _, class := range classes {
+			for queue := &r.queues[class]; queue.first == nil || queue.first.next == nil; {
+				task := new(Task)
+				task.SetClass(class)
+				r.pushTask(task, now)
+			}
+		}
+		r.updateBurst(now)
+		counts[r.runNextTask()]++
+	}
+	return counts
+}
+
+func TestBurstSuspendsDownloadsAndAcceptsForALimitedTime(t *testing.T) {
+	const idleDuration, sampleDuration = time.Minute, maxBurstDuration - 10*time.Millisecond
+	for _, burstClass := range []Class{ClassDial, ClassHandshake} {
+		var ready readyQueues
+		classes := []Class{ClassTransport, ClassBulk, ClassAccept, burstClass}
+		// The second burst shows that an idle loop recovers.
+		for _, startTime := range []time.Duration{0, time.Hour} {
+			if counts := ready.countTasks(startTime, sampleDuration, classes...); counts[ClassBulk]+counts[ClassAccept] > 0 || counts[ClassTransport] < counts[burstClass]-20 {
+				t.Errorf("a burst of class %d at %v has the task counts %v", burstClass, startTime, counts)
+			}
+			// The suspended classes get their usual shares, and do not catch up at the expense of ClassTransport.
+			counts := ready.countTasks(startTime+sampleDuration, time.Second, classes...)
+			if bulkRatio := float64(counts[ClassBulk]) / float64(counts[ClassTransport]); math.Abs(bulkRatio-1.0/3) > 0.02 || counts[ClassAccept] < counts[ClassBulk]/3 {
+				t.Errorf("after a burst of class %d at %v the task counts are %v", burstClass, startTime, counts)
+			}
+			ready.queues = [classCount]taskQueue{}
+			ready.updateBurst(startTime + idleDuration)
+		}
+	}
+}
+
+func TestRepeatedBurstsLeaveDownloadsMostOfTheTime(t *testing.T) {
+	const period = 2 * time.Second
+	var ready readyQueues
+	bulkCount, transportCount := 0, 0
+	for startTime := time.Duration(0); startTime < time.Minute; startTime += period {
+		counts := ready.countTasks(startTime, period/2, ClassTransport, ClassBulk, ClassDial)
+		ready.queues[ClassDial].first = nil
+		ready.countTasks(startTime+period/2, period/2, ClassTransport, ClassBulk)
+		bulkCount, transportCount = bulkCount+counts[ClassBulk], transportCount+counts[ClassTransport]
+	}
+	if bulkCount < transportCount/5 {
+		t.Errorf("beside dials, %d bulk tasks and %d of ClassTransport ran, expected nearly a third as many", bulkCount, transportCount)
+	}
+}
+
+func TestTimeSliceEndsAfterAGoroutineGetsItsTurn(t *testing.T) {
+	// The loop has no worker of its own.
+	loop := &Loop{startTime: time.Now(), pollTime: never / 2, workerCount: 1}
+	startedCount := 0
+	for range 3 {
+		loop.scheduleShare(t.Context(), ClassDial, time.Microsecond, func() { startedCount++ })
+	}
+	loop.mutex.Lock()
+	defer loop.mutex.Unlock()
+	if hasReadyTasks := loop.runTimeSlice(); !hasReadyTasks || startedCount != 1 {
+		t.Errorf("one time slice started %d goroutines and returned %t, expected 1 and true", startedCount, hasReadyTasks)
 	}
 }
 
@@ -90,9 +158,9 @@ func TestExternalWorkGetsItsShareOfABusyLoop(t *testing.T) {
 	busy.Schedule()
 	startTime := time.Now()
 	for range callCount {
-		loop.WaitForShare(t.Context(), cost)
+		loop.WaitForShare(t.Context(), ClassAccept, cost)
 	}
-	if elapsed := time.Since(startTime); elapsed < 2*callCount*cost {
-		t.Errorf("%d calls that cost %v each passed a busy loop in %v, expected about three times their cost", callCount, cost, elapsed)
+	if elapsed := time.Since(startTime); elapsed < 4*callCount*cost {
+		t.Errorf("%d calls that cost %v each passed a busy loop in %v, expected about six times their cost", callCount, cost, elapsed)
 	}
 }

@@ -67,23 +67,33 @@ func (l *Loop) WaitForTurn(timeout time.Duration) {
 	}
 }
 
-// WaitForShare returns when work that takes cost on the caller's goroutine has its turn, or when ctx ends. Such
-// work together then gets a fixed share of a loop that is behind. The runtime would let it displace the loop.
-func (l *Loop) WaitForShare(ctx context.Context, cost time.Duration) {
+// WaitForShare returns when work that takes cost on the caller's goroutine has its turn in class, or when ctx ends.
+// The runtime has no priorities, and would let such work displace the loop. cost counts up to timeSlice.
+func (l *Loop) WaitForShare(ctx context.Context, class Class, cost time.Duration) {
 	started := make(chan struct{})
-	task := l.NewTask(func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if close(started); ctx.Err() == nil {
-			l.ready.chargeClass(classExternal, cost)
-		}
-	})
-	task.SetClass(classExternal)
-	task.Schedule()
+	l.scheduleShare(ctx, class, cost, func() { close(started) })
 	select {
 	case <-started:
 	case <-ctx.Done():
 	}
+}
+
+// StartWithShare is WaitForShare for work that has no goroutine yet.
+func (l *Loop) StartWithShare(class Class, cost time.Duration, run func()) {
+	l.scheduleShare(context.Background(), class, cost, func() { go run() })
+}
+
+func (l *Loop) scheduleShare(ctx context.Context, class Class, cost time.Duration, start func()) {
+	task := l.NewTask(func() {
+		if ctx.Err() == nil {
+			l.mutex.Lock()
+			l.ready.chargeClass(class, cost)
+			l.mutex.Unlock()
+			start()
+		}
+	})
+	task.SetClass(class)
+	task.Schedule()
 }
 
 func (t *Task) enqueue(now time.Duration) {
