@@ -35,8 +35,9 @@ const (
 	dialTimeout = session.ResumeWindow + 15*time.Second
 	// defaultBufferBytes holds a dozen downloads that paused at 100 Mbit/s and 300 ms.
 	defaultBufferBytes = 128 << 20
-	// defaultSpoolBytes lets the six connections of a page start at once. It takes at most 1/spoolMemoryDivisor of the host's budget.
-	defaultSpoolBytes, spoolMemoryDivisor = 256 << 20, 4
+	// Three quarters of defaultSpoolBytes can be reserved, which lets the six connections of a page start at once.
+	// It takes at most 1/spoolMemoryDivisor of the host's budget.
+	defaultSpoolBytes, spoolMemoryDivisor = 344 << 20, 4
 )
 
 // Config configures a Client. Only Link is required.

@@ -58,12 +58,19 @@ func (a *SpoolAccount) reserveAtPeer(size int64, capacity float64) bool {
 	if size = getPeerBytes(size); size <= previous {
 		return true
 	}
-	if !a.setPeerSizes(size, a.movedBytes) || previous == 0 && !a.acquireTransit(capacity) {
+	if !a.setPeerSizes(size, a.movedBytes) || !a.hasPeerMargin() || previous == 0 && !a.acquireTransit(capacity) {
 		a.setPeerSizes(previous, a.movedBytes)
 		return false
 	}
 	a.setSizes(0, a.heldBytes)
 	return true
+}
+
+// hasPeerMargin reports whether reservations leave 1/unreservedDivisor of the peer's free memory to the streams
+// that have none, such as those whose readers have prefetched. A session's only reservation may take all of it.
+func (a *SpoolAccount) hasPeerMargin() bool {
+	reservedBytes, freeBytes := a.share.peerReservedBytes.Load(), a.share.peerFreeBytes.Load()
+	return reservedBytes == a.getUnmovedBytes() || reservedBytes <= freeBytes-freeBytes/unreservedDivisor
 }
 
 func (a *SpoolAccount) acquireTransit(capacity float64) bool {

@@ -82,7 +82,7 @@ func TestPeerReservationsNeedMemoryCapacityAndTransit(t *testing.T) {
 		capacity    float64
 		expected    int
 	}{
-		"the peer's memory": {1 << 30, testCapacity, testPeerBytes / maxFileBytes},
+		"the peer's memory": {1 << 30, testCapacity, testPeerBytes / 4 * 3 / maxFileBytes},
 		"a narrow link":     {1 << 30, float64(2 * maxSpoolRate), 2},
 		"an unknown link":   {1 << 30, 0, 0},
 		"transit memory":    {4 * transitBytes, testCapacity, 3},
@@ -146,7 +146,17 @@ func TestPeerServesAReaderWhenTheNodeHasNoTransitMemory(t *testing.T) {
 	}
 }
 
-func TestPrefetchingReaderIsServedWhenOthersHaveReservedThePeersMemory(t *testing.T) {
+func TestOnlyReservationMayTakeAllOfThePeersMemory(t *testing.T) {
+	budget, _ := newTestBudget(16 << 20)
+	share := budget.NewShare()
+	if share.SetPeerFreeBytes(maxFileBytes); !share.NewAccount().reserveAtPeer(maxFileBytes, testCapacity) {
+		t.Errorf("a peer with %d free bytes refused a reservation of that size", maxFileBytes)
+	}
+}
+
+// checkPrefetchingReaders runs readerCount readers of 8 kB/s for 30 minutes, behind large windows and without
+// reservations. The node's spools are full, and other streams have reserved what they can of the peer's memory.
+func checkPrefetchingReaders(t *testing.T, readerCount int) error {
 	budget, _ := newTestBudget(16 << 20)
 	fillBudget(budget)
 	share := newPeerShare(budget)
@@ -155,15 +165,31 @@ func TestPrefetchingReaderIsServedWhenOthersHaveReservedThePeersMemory(t *testin
 		}
 	}
 	const bytesPerMinute = 60 * 8000
-	download := newSimulatedDownload(t, share.NewAccount(), 4<<20)
-	for minute := range 30 {
-		share.SetPeerFreeBytes(int64(testPeerBytes - download.takenBytes + minute*bytesPerMinute))
-		download.runFor(time.Minute, bytesPerMinute/60)
+	var downloads []*simulatedDownload
+	for range readerCount {
+		downloads = append(downloads, newSimulatedDownload(t, share.NewAccount(), 4<<20))
 	}
-	knownbug.ExpectFailure(t, "prefetching-reader-cut-with-full-spools", func() error {
-		if download.longestBlock >= nginxSendTimeout {
-			return fmt.Errorf("the origin was blocked for %v, expected under %v", download.longestBlock, nginxSendTimeout)
+	for minute := range 30 {
+		freeBytes := testPeerBytes
+		for _, download := range downloads {
+			freeBytes -= download.takenBytes - minute*bytesPerMinute
 		}
-		return nil
-	})
+		share.SetPeerFreeBytes(int64(freeBytes))
+		for _, download := range downloads {
+			if download.runFor(time.Minute, bytesPerMinute/60); download.longestBlock >= nginxSendTimeout {
+				return fmt.Errorf("in minute %d an origin was blocked for %v, expected under %v", minute, download.longestBlock, nginxSendTimeout)
+			}
+		}
+	}
+	return nil
+}
+
+func TestPrefetchingReaderIsServedWhenOthersHaveReservedThePeersMemory(t *testing.T) {
+	if err := checkPrefetchingReaders(t, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEightPrefetchingReadersAreServedBesideFullSpools(t *testing.T) {
+	knownbug.ExpectFailure(t, "prefetching-reader-cut-with-full-spools", func() error { return checkPrefetchingReaders(t, 8) })
 }
