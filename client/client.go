@@ -65,7 +65,7 @@ type Config struct {
 	HasStrictBufferLimit bool
 	// SpoolBytes is further memory for slow readers, which is allocated only while the bridge's own is full.
 	// A busy bridge starts a download at full speed only if it can count on up to 45 MB of it. The default is
-	// 256 MiB or an eighth of the host's memory, whichever is less, and 0 with HasStrictBufferLimit.
+	// 344 MiB or an eighth of the host's memory, whichever is less, and 0 with HasStrictBufferLimit.
 	SpoolBytes int
 	// NATClass overrides the measured class until hole punching fails: "open", "port-restricted" or "symmetric".
 	NATClass string

@@ -68,6 +68,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [An origin's 2xx before the end of an upload](http-early-responses.md) | Current |
 | [The whole device: TUN, DNS and UDP](whole-device.md) | Current |
 | [Direct routes](direct-routes.md) | Current |
+| [Each interface beside eab18fc4](interface-regressions.md) | Current |
 | [Round trips of a new HTTPS connection](optimistic-connect.md) | Current |
 | [Every interface beside a plain proxy, ssh and WireGuard](connector-comparison.md) | Current |
 | [Two layers that each block](tun-layers.md) | Current |

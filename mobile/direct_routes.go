@@ -27,3 +27,11 @@ func (t *Tunnel) SetDirectRoutes(text string) error {
 	t.routes.SetList(list)
 	return nil
 }
+
+// setDirectMemory gives routes fractions of the tunnel's spoolBytes in addition, and returns their sum.
+func setDirectMemory(routes *direct.Router, spoolBytes int64) (totalBytes int64) {
+	const spoolDivisor, bufferDivisor = 2, 16
+	routes.SetSpoolLimit(spoolBytes / spoolDivisor)
+	routes.SetBufferLimit(spoolBytes / bufferDivisor)
+	return spoolBytes/spoolDivisor + spoolBytes/bufferDivisor
+}

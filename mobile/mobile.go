@@ -56,7 +56,7 @@ type Config struct {
 	OptimisticConnect bool
 	// SpoolMiB is client.Config.SpoolBytes. With 45 or more, a busy bridge starts downloads up to twice as fast. It is 0
 	// because an iOS network extension has no such memory. Set 128 on Android. See journal/exit-window.md.
-	// With 0, applications get at most 512 TCP connections.
+	// Direct routes get 9/16 of it in addition. With 0, applications get at most 512 TCP connections.
 	SpoolMiB int
 }
 
@@ -144,7 +144,8 @@ func Start(config *Config, application Application) (*Tunnel, error) {
 	if t.client, err = client.New(clientConfig); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
-	debug.SetMemoryLimit(memoryLimit + int64(clientConfig.SpoolBytes))
+	spoolBytes := int64(clientConfig.SpoolBytes)
+	debug.SetMemoryLimit(memoryLimit + spoolBytes + setDirectMemory(t.routes, spoolBytes))
 	debug.SetGCPercent(gcPercent)
 
 	options := tun.Options{Routes: t.routes, IsOptimistic: config.OptimisticConnect}

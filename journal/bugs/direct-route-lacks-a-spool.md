@@ -30,5 +30,6 @@ With no delay, three alternating runs on a busy host gave 236 to 515 MB/s for 0.
 **Cost.** Slow readers can hold a further 256 MiB, and are read ahead at up to 32 kB/s, which is wasted if they stop early. `metered` therefore gets 16 MiB, which allows no reservation, and keeps the slow start.
 
 **Limit.** Phones have no memory for a spool, and behave as before. Four downloads can hold a reservation at once, and further ones start slowly.
+[Phones with `SpoolMiB`](direct-route-without-a-window-limit.md) and [`metered`](../interface-regressions.md) have since got that memory, and six downloads a reservation.
 
 **Test.** `TestDestinationIsReadAheadOfABlockedReader`, `TestIdleDestinationFreesItsReservation`.

@@ -15,8 +15,12 @@ import (
 	"pathfrost.org/pathfrost/internal/netutil/memorybudget"
 )
 
-// directBufferDivisor gives the copy buffers of direct routes their share of the host's memory budget.
-const directBufferDivisor = 8
+const (
+	// maxDirectSpoolBytes is what an exit lets one session reserve and hold, so the six connections of a page start at once.
+	maxDirectSpoolBytes = 384 << 20
+	// These divisors give the spools and the copy buffers of direct routes their shares of the host's memory budget.
+	directSpoolDivisor, directBufferDivisor = 4, 8
+)
 
 // validateDirectRoutes leaves the file's content to direct.ListFile.
 func (c Config) validateDirectRoutes() error {
@@ -32,23 +36,15 @@ func (c Config) validateDirectRoutes() error {
 	return nil
 }
 
-// getDirectSpoolBytes is small if config.Metered is set, because a download that starts fast may be read further ahead.
-func getDirectSpoolBytes(config Config) int64 {
-	const meteredBytes, maxBytes, hostDivisor = 16 << 20, 256 << 20, 4
-	if config.Metered {
-		return meteredBytes
-	}
-	return min(maxBytes, memorybudget.GetHostBudget()/hostDivisor)
-}
-
 // loadDirectRoutes returns an empty list beside an error.
 func loadDirectRoutes(config Config, dialer *net.Dialer, logger *slog.Logger) (*direct.ListFile, error) {
 	file := &direct.ListFile{
 		Router: direct.NewRouter(dialer), FixedEntries: config.DirectDestinations,
 		Path: cmp.Or(config.DirectDestinationsFile, direct.GetDefaultPath(config.StateDirectory)),
 	}
-	file.Router.SetSpoolLimit(getDirectSpoolBytes(config))
-	file.Router.SetBufferLimit(memorybudget.GetHostBudget() / directBufferDivisor)
+	hostBytes := memorybudget.GetHostBudget()
+	file.Router.SetSpoolLimit(min(maxDirectSpoolBytes, hostBytes/directSpoolDivisor))
+	file.Router.SetBufferLimit(hostBytes / directBufferDivisor)
 	if err := file.Load(); err != nil {
 		return file, fmt.Errorf("direct routes: %w", err)
 	}

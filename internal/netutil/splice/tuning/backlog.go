@@ -30,7 +30,7 @@ const (
 	lossMargin = 768 << 10
 )
 
-// Backlog describes a socket that is not being read. It is the zero value if the buffer is not limited.
+// Backlog describes a socket that is not being read.
 type Backlog struct {
 	window int
 	// excessBytes is the most by which the unread bytes have exceeded the window.
@@ -58,7 +58,7 @@ func getNearBytes(roundTrip time.Duration) int {
 // which Linux does not: segments below the unit of the window scale never close the window.
 func (l *ReceiveLimiter) CheckBacklog(now time.Time) Backlog {
 	if !l.isEnabled {
-		return Backlog{}
+		return Backlog{window: maxWakeBytes} // The first burst lets the system open a window of any size.
 	}
 	l.backlog.window, l.backlog.overflowBytes = l.window, 0
 	if now.Sub(l.backlogCheckTime) < backlogCheckInterval {

@@ -3,6 +3,7 @@ package tuning
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
+	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 const (
@@ -104,6 +106,27 @@ func TestWindowKeepsABBROriginWritingAt32Kilobits(t *testing.T) {
 				window, download.longestBlock, *refusalCount, budget.UsedBytes(), nginxSendTimeout)
 		}
 	}
+}
+
+// checkUnlimitedWindow runs a reader of 32 kbit/s on a system whose receive window the ReceiveLimiter cannot limit.
+func checkUnlimitedWindow(t *testing.T, budgetBytes int64) error {
+	budget, _ := newTestBudget(budgetBytes)
+	download := newSimulatedDownload(t, budget.NewShare().NewAccount(), new(ReceiveLimiter).CheckBacklog(time.Now()).window)
+	download.bufferSize = maxSendBuffer
+	if download.runFor(time.Hour, 4000); download.longestBlock >= nginxSendTimeout {
+		return fmt.Errorf("the origin was blocked for %v, expected under %v", download.longestBlock, nginxSendTimeout)
+	}
+	return nil
+}
+
+func TestSpoolKeepsAnOriginWritingBehindAnUnlimitedWindow(t *testing.T) {
+	if err := checkUnlimitedWindow(t, 64<<20); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOriginKeepsWritingBehindAnUnlimitedWindowWithNoSpoolMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "direct-route-without-a-window-limit", func() error { return checkUnlimitedWindow(t, 0) })
 }
 
 func TestSpoolOfAPausedReaderStopsGrowing(t *testing.T) {

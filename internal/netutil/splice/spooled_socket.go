@@ -1,16 +1,14 @@
+//go:build linux || darwin || windows
+
 package splice
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"pathfrost.org/pathfrost/internal/netutil/eventloop"
 	"pathfrost.org/pathfrost/internal/netutil/splice/tuning"
@@ -23,7 +21,7 @@ const spoolPollInterval = 100 * time.Millisecond
 type spooledSocket struct {
 	*kernelSocket
 
-	// mutex guards the fields below. It is not held during a write or a wait for input.
+	// mutex guards the fields below. It is not held during a write or waitUntilReadable.
 	mutex   sync.Mutex
 	limiter *tuning.ReceiveLimiter
 	// limitedConn is the limiter's.
@@ -115,34 +113,4 @@ func (s *spooledSocket) watchReservation() {
 		s.limiter.CheckIdleOrigin(now)
 	}
 	s.timer.Reset(tuning.IdleCheckInterval)
-}
-
-// tryReadSocket needs the mutex.
-func (s *spooledSocket) tryReadSocket(buffer []byte) (size int, _ error) {
-	var readErr error
-	err := s.limitedConn.Read(func(descriptor uintptr) bool {
-		for size, readErr = unix.Read(int(descriptor), buffer); errors.Is(readErr, unix.EINTR); {
-			size, readErr = unix.Read(int(descriptor), buffer)
-		}
-		return true
-	})
-	switch s.isSocketEmpty = errors.Is(readErr, unix.EAGAIN); {
-	case s.isSocketEmpty:
-		return 0, eventloop.ErrWouldBlock
-	case size > 0:
-		return size, nil
-	}
-	return 0, cmp.Or(err, os.NewSyscallError("read", readErr), io.EOF)
-}
-
-// waitUntilReadable bypasses the limiter, which needs the mutex.
-func (s *spooledSocket) waitUntilReadable() error {
-	rawSocket, err := s.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return rawSocket.Read(func(descriptor uintptr) bool {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-		return readyCount > 0 || err != nil
-	})
 }
