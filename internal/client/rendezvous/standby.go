@@ -14,6 +14,7 @@ type StandbyConn interface {
 	GetFront() standby.Front
 	CheckFront()
 	IsFrontLate() bool
+	SetReceiveRate(rate float64)
 	NeedsSpare(rate float64) bool
 }
 

@@ -184,6 +184,7 @@ type testCarrier struct {
 
 func (*testCarrier) GetFront() standby.Front { return nil }
 func (*testCarrier) CheckFront()             {}
+func (*testCarrier) SetReceiveRate(float64)  {}
 func (*testCarrier) NeedsSpare(float64) bool { return false }
 func (*testCarrier) IsFrontLate() bool       { return false }
 func (c *testCarrier) IsBridgeSilent() bool  { return c.bridge.isFrozen.Load() || c.isCutOff.Load() }

@@ -103,6 +103,7 @@ func (m *Manager) reportStandbyEnd(s *clientSession, err error) {
 func (s *clientSession) observeStandbys(stats session.Stats) (oldest policy.StandbyObservation) {
 	for index, candidate := range s.standbys {
 		observed := policy.StandbyObservation{IsBridgeSilent: candidate.conn.IsBridgeSilent(), IsFrontLate: candidate.conn.IsFrontLate()}
+		candidate.conn.SetReceiveRate(stats.ReceiveRate)
 		observed.NeedsSpare = candidate.conn.NeedsSpare(stats.SendRate + stats.ReceiveRate)
 		if candidate.joined != nil {
 			observed.State = candidate.observe(stats).State

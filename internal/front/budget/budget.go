@@ -20,6 +20,8 @@ const (
 	// A flow's quantum is its part of burstDuration at the front's rate, within these bounds. The least holds two datagrams.
 	minQuantum, maxQuantum = 2400, 32 << 10
 	burstDuration          = 250 * time.Millisecond
+	// A flow saves its unused rate for up to flowBurstDuration, which carries a fast download until it has a new relay.
+	flowBurstDuration = 4 * time.Second
 	// Once the flows are nearly a day ahead of the pace, they get the rate at which the monthly volume lasts a day, and at least 1/lastingRateDivisor.
 	lastingRateDivisor = 4
 	// While established flows could use the whole rate, newcomers get 1/newcomerRateDivisor of it.

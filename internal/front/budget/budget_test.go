@@ -372,3 +372,32 @@ func TestClaimedReplacementsAreLimitedByPrefixAndInTotal(t *testing.T) {
 		t.Errorf("all prefixes got %d replacements, expected %d", totalCount, claimBurst)
 	}
 }
+
+func TestFlowSavesItsUnusedRateAndStartsWithoutABurst(t *testing.T) {
+	limits := newLimits()
+	limits.Rate = 100 * limits.FlowRate
+	s := newSimulation(t, limits, 0)
+	held := s.addSenders(1, 1, 0, true)
+	s.run(time.Minute)
+	fresh := s.addSenders(1, 2, 10*limits.FlowRate, true)
+	held[0].rate = 10 * limits.FlowRate
+	s.run(flowBurstDuration)
+	s.requireRate("the held flow", held, flowBurstDuration, 2*limits.FlowRate)
+	s.requireRate("the fresh flow", fresh, flowBurstDuration, limits.FlowRate)
+	held[0].sentBytes = 0
+	s.run(flowBurstDuration)
+	s.requireRate("the held flow after its burst", held, flowBurstDuration, limits.FlowRate)
+}
+
+func TestFlowHasNoBurstWhileTheRateIsShort(t *testing.T) {
+	s := newSimulation(t, newLimits(), 0)
+	held, newcomer := s.addSenders(1, 1, 0, true)[0], s.addSenders(1, 1, 0, false)[0]
+	s.run(time.Minute)
+	if held.GetBurstSize(s.now) != 1e6 || newcomer.GetBurstSize(s.now) != 0 {
+		t.Errorf("burst sizes are %d and a newcomer's %d, expected 1 MB and 0", held.GetBurstSize(s.now), newcomer.GetBurstSize(s.now))
+	}
+	s.addSenders(10, 2, 1e6, true)
+	if s.run(time.Second); held.GetBurstSize(s.now) != 0 {
+		t.Errorf("burst size beside busy flows is %d, expected 0", held.GetBurstSize(s.now))
+	}
+}

@@ -137,10 +137,8 @@ func (f *Flow) getFloorRate(now time.Time) float64 {
 // It reports whether the front's rate covered the floor.
 func (f *Flow) repayFloor(maxShare float64, now time.Time) (hasRate bool) {
 	b := f.budget
-	f.bucket.rate = b.getFlowRate()
-	f.bucket.capacity = f.bucket.rate * burstDuration.Seconds()
 	f.floor.rate = f.getFloorRate(now)
-	share := max(min(f.getDebt(), f.floor.refill(now), f.bucket.refill(now), maxShare), 0)
+	share := max(min(f.getDebt(), f.floor.refill(now), f.refillBucket(now), maxShare), 0)
 	hasVolume := f.prefix.volume.getFloorTokens(now) >= share && (f.isEstablished || b.newcomers.getFloorTokens(now) >= share)
 	hasRate = b.front.tokens >= min(share, minFloorRate*TickInterval.Seconds())
 	if !hasRate || !hasVolume && !f.isClosed {

@@ -84,6 +84,20 @@ func (f *Flow) GetAllowance() int {
 	return int(f.output.getAllowance(f.getQuantum()))
 }
 
+// GetBurstSize returns how many bytes the flow has saved, or 0 unless the front could pass them at once.
+func (f *Flow) GetBurstSize(now time.Time) int {
+	if !f.isEstablished || now.Sub(f.budget.contentionTime) < contentionMemory {
+		return 0
+	}
+	return int(min(f.refillBucket(now), f.prefix.volume.refill(now)))
+}
+
+func (f *Flow) refillBucket(now time.Time) float64 {
+	rate := f.budget.getFlowRate()
+	f.bucket.rate, f.bucket.capacity = rate, rate*flowBurstDuration.Seconds()
+	return f.bucket.refill(now)
+}
+
 // TryCharge counts byteCount towards the client and returns true, unless the flow is so far in debt that the
 // bytes must wait. It succeeds after a positive GetAllowance.
 func (f *Flow) TryCharge(byteCount int) bool { return f.tryChargeWith(f.output.tryCharge, byteCount) }

@@ -19,6 +19,8 @@ const (
 	idleTimeout, proofTimeout = 10 * time.Second, carrier.MaxSetupTimeout
 	// For endedLifetime, up to maxEndedCount carriers that have ended tell late requests why.
 	endedLifetime, maxEndedCount = 5 * time.Second, 4096
+	// maxBurstSize holds a round trip of 0.4 s at 5 Mbit/s.
+	maxBurstSize = 256 << 10
 )
 
 // ending is why a carrier was refused or has ended.
@@ -149,6 +151,8 @@ func (c *clientCarrier) ReceiveDatagrams(datagrams [][]byte) {
 	if s.queuedSize > maxQueuedSize {
 		maxSize = standby.MinQueueSize
 	}
+	// What the budget would pass at once waits only for the client's next requests. A drop would hold up the reader for two round trips.
+	c.output.BurstSize = min(c.flow.GetBurstSize(now), maxBurstSize, maxQueuedSize/2-s.queuedSize)
 	s.queuedSize -= c.output.GetSize()
 	for _, datagram := range datagrams {
 		if !c.output.Push(datagram, maxSize, now) {
@@ -231,7 +235,7 @@ func (c *clientCarrier) end(cause ending) {
 			c.flow.GrantReplacement(time.Now())
 		}
 		c.flow.Close()
-		c.popOutput(2 * standby.MaxQueueSize)
+		c.popOutput(c.output.GetSize())
 		c.timer.Reset(endedLifetime)
 		if s.openCount--; len(s.carriers)-s.openCount > maxEndedCount {
 			delete(s.carriers, c.id)

@@ -18,7 +18,7 @@ const (
 // Config is the operator's budget for one front.
 type Config struct {
 	MaxMbit     float64 `toml:"max_mbit" help:"rate of all standby carriers together, in Mbit/s"`
-	SessionMbit float64 `toml:"session_mbit" help:"rate of one standby carrier, in Mbit/s"`
+	SessionMbit float64 `toml:"session_mbit" help:"mean rate of one standby carrier, in Mbit/s"`
 	MonthlyGB   float64 `toml:"monthly_gb" help:"volume of the standby in a calendar month, in gigabytes; 0 turns it off at this front, and -1 means 1000, or 100 for a CDN's origin"`
 	MaxCarriers int     `toml:"max_carriers" help:"open standby carriers; lowered to fit memory and max_connections"`
 }

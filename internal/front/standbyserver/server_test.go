@@ -18,6 +18,7 @@ import (
 
 	"pathfrost.org/pathfrost/internal/front/budget"
 	"pathfrost.org/pathfrost/internal/signaling/frontcheck"
+	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
 	"pathfrost.org/pathfrost/internal/transport/forward"
 	"pathfrost.org/pathfrost/test/testutil/require"
@@ -599,5 +600,24 @@ func TestOverloadedBridgeTakesOnlyTheUsersOfALostOne(t *testing.T) {
 		if count := len(f.bridgeB.channels); count != 1 {
 			t.Errorf("bridge b has %d channels, expected 1", count)
 		}
+	})
+}
+
+func TestFastDownloadMovesToAnIdleCarrierWithoutLoss(t *testing.T) {
+	const packetSize, interval, packetCount = 1100, 4 * time.Millisecond, 750
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		client := f.openClient(standby.Request{Owner: "a", HasRelay: func() bool { return true }})
+		owner := <-f.bridgeA.channels
+		carrier.WriteHopSignal(owner, carrier.SignalEstablished)
+		client.requireError(5*time.Second, nil)
+		client.SetReceiveRate(packetSize / interval.Seconds())
+		time.Sleep(time.Second)
+		go sendPackets(owner, packetCount, packetSize, interval)
+		time.Sleep(clientRoundTrip * 3 / 2)
+		if size := client.getReceivedBytes(); size <= 2*standby.MaxResponseBatchSize {
+			t.Errorf("the first round trip has carried %d bytes, expected more than the %d of an idle carrier", size, 2*standby.MaxResponseBatchSize)
+		}
+		time.Sleep(5 * time.Second)
+		requireDelays(t, client.getDelays(), packetCount, 2*clientRoundTrip)
 	})
 }

@@ -79,6 +79,8 @@ type Conn struct {
 	hasOutput                   chan struct{}
 	isBridgeSilent, isFrontLate atomic.Bool
 	roundTrip                   atomic.Int64
+	// takeoverPollCount is the requests that would carry one round trip of the session's download.
+	takeoverPollCount atomic.Int64
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -209,6 +211,15 @@ func (c *Conn) NeedsSpare(rate float64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.needsSpare && rate >= float64(c.spareRate)
+}
+
+// SetReceiveRate takes the bytes per second that the session receives on all paths. The front then holds enough
+// requests for the first round trip after the loss of a relay, in which no further one can arrive.
+func (c *Conn) SetReceiveRate(rate float64) {
+	count := int64(min(rate*c.GetRoundTrip().Seconds()/MaxResponseBatchSize, MaxHeldRequests))
+	if c.takeoverPollCount.Swap(count) < count {
+		c.wakeExchange()
+	}
 }
 
 // GetRoundTrip returns the round trip to the front, or 0 before one is selected.

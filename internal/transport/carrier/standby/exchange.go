@@ -16,8 +16,10 @@ const (
 	// flight, and one more for each response with more than probes or acknowledgements, until idleDelay passes without one.
 	idlePollCount = 2
 	idleDelay     = 2 * time.Second
-	// maxRequestCount in flight, less those that the front holds, carry 1.8 Mbit/s at a round trip of 0.3 s.
+	// maxRequestCount in flight, less those that the front holds, carry an upload of 1.8 Mbit/s at a round trip of 0.3 s.
 	maxRequestCount = 16
+	// maxPollCount leaves requests for acknowledgements.
+	maxPollCount = 12
 	// coalescingDelay lets consecutive writes, or a poll and an acknowledgement, share a request.
 	coalescingDelay = time.Millisecond
 	// A front has failed if it leaves a response due for minResponseTimeout and timeoutRoundTripCount
@@ -158,7 +160,7 @@ func (e *exchange) sendRequests(ctx context.Context) time.Duration {
 // within a round trip.
 func (e *exchange) getSendTime(now time.Time) (sendTime time.Time, isNeeded bool) {
 	if now.Sub(e.lastDataTime) > idleDelay {
-		e.pollCount = idlePollCount
+		e.pollCount = max(idlePollCount, int(e.conn.takeoverPollCount.Load()))
 	}
 	outputSize := e.conn.getOutputSize()
 	needsRequest := e.requestCount < e.pollCount || len(e.repeats) > 0 || e.conn.needsCheckRequest()
@@ -209,10 +211,17 @@ func (e *exchange) buildRequest() RequestMessage {
 	return request
 }
 
-// addPoll takes the datagrams of a response.
-func (e *exchange) addPoll(datagrams [][]byte, now time.Time) {
-	if len(datagrams) > 1 || len(datagrams[0]) > maxSmallSize {
-		e.lastDataTime, e.pollCount = now, min(e.pollCount+1, MaxHeldRequests)
+// updatePollCount runs for each response.
+func (e *exchange) updatePollCount(response ResponseMessage, now time.Time) {
+	datagrams, previousCount := response.Datagrams, e.pollCount
+	if len(datagrams) > 1 || len(datagrams) == 1 && len(datagrams[0]) > maxSmallSize {
+		e.lastDataTime, e.pollCount = now, e.pollCount+1
+	}
+	// A full response shows a backlog at the front, which answers further requests without holding them.
+	if response.GetPayloadSize() > MaxResponseBatchSize-2*carrier.MaxDatagramSize {
+		e.pollCount = min(e.pollCount, maxPollCount)
+	} else {
+		e.pollCount = min(e.pollCount, max(previousCount-1, MaxHeldRequests))
 	}
 }
 
@@ -269,8 +278,8 @@ func (e *exchange) handleResult(ended result) error {
 	}
 	if response.Datagrams != nil {
 		e.conn.received.Push(response.Datagrams...)
-		e.addPoll(response.Datagrams, now)
 	}
+	e.updatePollCount(response, now)
 	if response.SilenceChangeCount > e.silenceChangeCount {
 		e.silenceChangeCount = response.SilenceChangeCount
 		isSilent := e.silenceChangeCount%2 == 1

@@ -25,6 +25,9 @@ const (
 // Queue holds the datagrams that wait for a request or a response. The zero value is empty. It is
 // not safe for concurrent use.
 type Queue struct {
+	// BurstSize bytes are taken whatever their delay and the limit of Push.
+	BurstSize int
+
 	entries []queueEntry
 	size    int
 }
@@ -42,7 +45,7 @@ func (q *Queue) Push(datagram []byte, maxSize int, now time.Time) bool {
 		maxSize = MinQueueSize
 	}
 	size := q.size + carrier.BatchOverhead + len(datagram)
-	if size > maxSize {
+	if size > max(maxSize, q.BurstSize) {
 		return false
 	}
 	q.entries, q.size = append(q.entries, queueEntry{bytes.Clone(datagram), now}), size
@@ -83,7 +86,7 @@ func (q *Queue) GetSize() int { return q.size }
 // TrimStale gives a stale queue the limit that Push has for one. It keeps the oldest large
 // datagrams, which the receiver needs first, and returns how many it has dropped.
 func (q *Queue) TrimStale(now time.Time) (droppedCount int) {
-	if q.size <= MinQueueSize || now.Sub(q.entries[0].pushTime) <= maxTrimDelay {
+	if q.size <= max(MinQueueSize, q.BurstSize) || now.Sub(q.entries[0].pushTime) <= maxTrimDelay {
 		return 0
 	}
 	largeSize := 0
