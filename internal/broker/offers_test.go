@@ -284,16 +284,20 @@ func TestMatchSurvivesBriefIsolationOfItsNode(t *testing.T) {
 	}
 }
 
-func TestResumeIsHedgedEarly(t *testing.T) {
+func TestResumeIsHedgedEarly(t *testing.T) { checkEarlyHedges(t, signaling.KindResume) }
+
+func TestFirstSpareIsHedgedEarly(t *testing.T) { checkEarlyHedges(t, signaling.KindSpare) }
+
+func checkEarlyHedges(t *testing.T, kind signaling.Kind) {
 	const earlyHedgeCount, minResumeHedgeDelay = 2, 300 * time.Millisecond
 	runCluster(t, clusterOptions{nodeCount: 3}, func(c *testCluster) {
 		c.startRelays(earlyHedgeCount, relayOptions{class: nat.Symmetric, capacity: 1, node: anyNode, isSilent: true})
 		c.startRelay(relayOptions{class: nat.PortRestricted, capacity: 1, node: anyNode})
 		client, startedAt := c.newClient(nat.Open, anyNode), time.Now()
 		client.issueTickets(1)
-		client.requireMatch(signaling.KindResume)
+		client.requireMatch(kind)
 		if time.Since(startedAt) != earlyHedgeCount*minResumeHedgeDelay+4*oneWayDelay {
-			c.t.Errorf("resume past %d silent relays took %s", earlyHedgeCount, time.Since(startedAt))
+			c.t.Errorf("the offer past %d silent relays took %s", earlyHedgeCount, time.Since(startedAt))
 		}
 	})
 }
