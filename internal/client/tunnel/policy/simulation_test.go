@@ -133,6 +133,8 @@ type simulation struct {
 	linkRate, throttleBytes, throttledRate float64
 	// isShaped puts a queue before these limits and udpRate, in place of a policer.
 	isShaped bool
+	// hidesRelayLimits makes every limit look like the link's, as jitter does.
+	hidesRelayLimits bool
 
 	// requests are those for UDP.
 	requests, tcpRequests                                             []RequestMatch
@@ -540,7 +542,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	}
 	for _, pathID := range s.listPathIDs() {
 		if a := s.paths[pathID]; a.Session == id {
-			observation := PathObservation{Match: a.Match, State: a.state, RoundTrip: s.roundTrip, ByteCount: uint64(a.byteCount), BacklogRate: a.rate, IsBottleneck: s.getPathRate(a) < s.linkRate/2}
+			observation := PathObservation{Match: a.Match, State: a.state, RoundTrip: s.roundTrip, ByteCount: uint64(a.byteCount), BacklogRate: a.rate, IsBottleneck: s.getPathRate(a) < s.linkRate/2 && !s.hidesRelayLimits}
 			observation.IsRetained, observation.LossShare = a.IsRetained, s.link.reportedLossShare
 			observation.SmoothedRoundTrip, observation.SlowReplyDelay = s.getRoundTrips(model)
 			observed.Paths = append(observed.Paths, observation)

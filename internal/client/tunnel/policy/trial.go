@@ -32,6 +32,8 @@ const (
 	// After a loss, the client adds relays while the widest has less than minRecoveredShare of the earlier rate.
 	// A narrower one would fall below a quarter as soon as another user shares it.
 	minRecoveredShare = 0.6
+	// Relays that have filled the link deliver minFullLinkShare of the earlier rate at the end of their ramp-up.
+	minFullLinkShare = 0.7
 	// Many relays are slower than a quarter of minFastRate, in bytes per second.
 	minFastRate = 250_000
 	// Further matches stay for transferEndDelay after the relays were last the limit, which spans the
@@ -242,7 +244,7 @@ func (p *Policy) measureTrial(observed SessionObserved, working []*match) trialR
 		}
 	case trialLostRelay:
 		// working has the widest first, and only that one stays.
-		if len(working) > 0 && working[0].estimateCapacity() < minRecoveredShare*t.baseline && t.targetCount < maxPendingMatches {
+		if len(working) > 0 && (working[0].estimateCapacity() < minRecoveredShare*t.baseline || isEachRelayNarrow(working, t.baseline)) && t.targetCount < maxPendingMatches {
 			t.targetCount, t.trialTime = t.targetCount+1, p.now
 			return resultPending
 		}
@@ -257,6 +259,12 @@ func (p *Policy) measureTrial(observed SessionObserved, working []*match) trialR
 		}
 	}
 	return resultNoGain
+}
+
+// isEachRelayNarrow reports whether matches deliver too little of baseline for the client's link to be their limit, and
+// the fastest less than minRecoveredShare. On a link with jitter the sender often cannot tell that a relay is the limit.
+func isEachRelayNarrow(matches []*match, baseline float64) bool {
+	return sumMatchRates(matches) < minFullLinkShare*baseline && matches[0].paths.sumRates() < minRecoveredShare*baseline
 }
 
 func sumMatchRates(matches []*match) (rate float64) {

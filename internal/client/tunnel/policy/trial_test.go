@@ -196,6 +196,23 @@ func TestTwoReplacementsThatFillTheLinkOnlyTogetherAreNotEnough(t *testing.T) {
 	}
 }
 
+func TestTwoReplacementsThatLeaveTheLinkIdleAreNotEnough(t *testing.T) {
+	s := startWithStandby(t, 1)
+	s.linkRate, s.hidesRelayLimits = 2*minFastRate, true
+	s.startTransfer()
+	s.runFor(10 * time.Second)
+	s.prepareRelay = func(m *matchModel) {
+		if s.grantCount < 3 {
+			m.rate = 0.32 * s.linkRate
+		}
+	}
+	s.getFirstMatch().isClosed = true
+	s.runFor(time.Minute)
+	if rate := s.getRelayRate(); len(s.matches) != 1 || rate < s.linkRate {
+		t.Errorf("%d matches carry %.0f bytes per second, expected one with %.0f", len(s.matches), rate, s.linkRate)
+	}
+}
+
 func TestFastTransferAddsReplacementsUntilOneIsWide(t *testing.T) {
 	s := startWithStandby(t, 1)
 	s.linkRate = 2 * minFastRate
