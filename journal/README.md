@@ -16,6 +16,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [The stall of a full download whose spare is narrow](narrow-spare-stall.md) | Current |
 | [Fallback paths](fallback-paths.md) | Current |
 | [Taking over after a relay loss](takeover.md) | Current |
+| [The standby beside a narrow replacement](standby-shortfall.md) | Current |
 | [Acknowledgements on a throttled uplink](acknowledgement-rate.md) | Current |
 | [Recovering from random loss](rate-bound-recovery.md) | Current |
 | [The client's CPU for a download](client-cpu.md) | Current |

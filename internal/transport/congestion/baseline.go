@@ -26,7 +26,9 @@ func (b *Baseline) AddPath(now monotime.Time, path *PathLimit, hasPacketsInFligh
 		b.congestedCount++
 	}
 	if now >= path.comparableAt && (hasPacketsInFlight || now.Sub(path.deliveredAt) < path.delay.baseRTT) {
-		b.accessQueue, b.lossShare = min(b.accessQueue, path.getAccessQueue(now)), min(b.lossShare, path.lossShare)
-		b.peakQueue = min(b.peakQueue, path.delay.forward.getPeak())
+		b.accessQueue, b.peakQueue = min(b.accessQueue, path.getAccessQueue(now)), min(b.peakQueue, path.delay.forward.getPeak())
+		if path.kind != CarrierFallback { // Its TCP hides the access link's loss.
+			b.lossShare = min(b.lossShare, path.lossShare)
+		}
 	}
 }

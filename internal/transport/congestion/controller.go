@@ -178,6 +178,7 @@ func (c *Controller) OnPathAdded(now monotime.Time, path *PathLimit) {
 func (c *Controller) RestartFallback(now monotime.Time, path *PathLimit) {
 	c.carriers[path.kind].bound = rateBound{rate: math.Inf(1), ignoredUntil: now, sampleAt: now}
 	path.relayWindow, path.growth, path.lossShare, path.lossAt = maxWindow, 1, 0, monotime.LongAgo
+	path.roundRates, path.peakRate = [peakRoundCount]float32{}, 0
 	path.updateWindow()
 }
 

@@ -50,6 +50,11 @@ type History[T any] struct {
 	falseLossCount int
 	// lossCount counts the losses since falseLossCount last changed.
 	lossCount int
+	// expectsReordering is set from ExpectReordering until the next loss.
+	expectsReordering bool
+	// The packets below gapEnd had been overtaken at gapAt.
+	gapEnd wire.PacketNumber
+	gapAt  monotime.Time
 }
 
 // Add records a packet, whose number must exceed all earlier ones.
@@ -57,6 +62,10 @@ func (h *History[T]) Add(packet Sent[T]) {
 	h.packets.Push(packet)
 	h.bytesInFlight += packet.Size
 }
+
+// ExpectReordering is for a carrier that seldom drops packets, and whose batches can overtake each other after any
+// wait, as concurrent HTTP messages do. The next loss needs half a round trip after the acknowledgement that shows it.
+func (h *History[T]) ExpectReordering() { h.expectsReordering = true }
 
 // GetBytesInFlight returns the size of the packets that are neither acknowledged nor lost.
 func (h *History[T]) GetBytesInFlight() int { return h.bytesInFlight }
@@ -111,7 +120,13 @@ func (h *History[T]) DetectLosses(now monotime.Time, rtt *RTT, handle func(*Sent
 		if now < lostAt && (h.falseLossCount > 0 || packet.Number+packetThreshold >= h.acknowledgedEnd) {
 			return lostAt
 		}
-		h.lostEnd = packet.Number + 1
+		if packet.Number >= h.gapEnd {
+			h.gapEnd, h.gapAt = h.acknowledgedEnd, now
+		}
+		if lostAt = h.gapAt.Add(rtt.Min / 2); h.expectsReordering && now < lostAt {
+			return lostAt
+		}
+		h.lostEnd, h.expectsReordering = packet.Number+1, false
 		h.lossCount++
 		if h.lossCount == trueLossRun {
 			h.lossCount, h.falseLossCount = 0, max(h.falseLossCount-1, 0)

@@ -127,3 +127,24 @@ func TestOnlyDescribeAllRepeatsOldRanges(t *testing.T) {
 		t.Errorf("DescribeAll gave %v and Describe %v, expected %v and its first range", all.Ranges, recent.Ranges, expected)
 	}
 }
+
+func TestExpectedReorderingDelaysOnlyTheFirstLoss(t *testing.T) {
+	const rttDuration = 160 * time.Millisecond
+	var history History[struct{}]
+	for number := range wire.PacketNumber(30) {
+		history.Add(Sent[struct{}]{Number: number, Size: 1})
+	}
+	history.ExpectReordering()
+	rtt, now, lostCount := NewRTT(rttDuration), monotime.Time(time.Second), 0
+	for _, step := range []struct {
+		wait          time.Duration
+		start, end    wire.PacketNumber
+		expectedCount int
+	}{{0, 5, 10, 0}, {rttDuration / 4, 0, 10, 0}, {rttDuration, 11, 20, 0}, {rttDuration / 2, 11, 20, 1}, {0, 21, 30, 2}} {
+		now = now.Add(step.wait)
+		history.Acknowledge(&wire.Ack{Ranges: []wire.PacketRange{{Start: step.start, End: step.end}}}, func(*Sent[struct{}]) {})
+		if history.DetectLosses(now, &rtt, func(*Sent[struct{}]) { lostCount++ }); lostCount != step.expectedCount {
+			t.Fatalf("%d packets are lost after the step %+v", lostCount, step)
+		}
+	}
+}

@@ -34,12 +34,17 @@ func (e *engine) requeuePackets(path *pathState, sentFrom monotime.Time) {
 	}
 }
 
-// handleForeignAck runs after an acknowledgement of path has arrived on another. The peer sends one when
+// handleForeignAck runs after an acknowledgement of path has arrived on carrier. The peer sends one when
 // the flow has stopped, so a packet that is overdue and still missing needs no margin for lost replies.
-func (e *engine) handleForeignAck(path *pathState) {
+func (e *engine) handleForeignAck(carrier, path *pathState) {
+	if carrier.isUnused {
+		e.followPeerToFallback()
+	}
 	if path == e.closedPath {
 		e.requeueClosedPath()
 	} else if path.health == healthResponsive && e.getOldestAge(path) > path.rtt.Smoothed+e.getSerializationMargin() {
 		e.markLate(path)
 	}
+	// What is left is missing, and the oldest holds up the reader.
+	path.resendFrom, path.heldNumber = 0, 0
 }

@@ -32,7 +32,7 @@ func (e *engine) getFallbackTime(path *pathState, hasConfirmedFallback bool) mon
 	return monotime.Never
 }
 
-// followPeerToFallback runs when data arrives on an unused fallback path. The peer has then waited
+// followPeerToFallback runs when data, or the acknowledgement of another path, arrives on an unused fallback path. The peer has then waited
 // for the ordinary paths, and a reply on one that has been silent since would wait as long again.
 func (e *engine) followPeerToFallback() {
 	silentSince := e.now.Add(-fallbackHoldoff)
@@ -65,6 +65,9 @@ func (e *engine) updateFallback() monotime.Time {
 		}
 		if isUnused := e.now < useAt; isUnused != path.isUnused {
 			if path.isUnused = isUnused; !isUnused {
+				// A suspect path was probed rarely while a relay worked.
+				path.retryAt = min(path.retryAt, e.now)
+				path.history.ExpectReordering()
 				e.controller.RestartFallback(e.now, &path.limit)
 			}
 			e.events.hasStateChange = e.events.hasStateChange || e.isClient

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/monotime"
@@ -36,29 +37,49 @@ type HopMonitor interface {
 type hopWatch struct {
 	// hopCheckAt is the earliest next check, or Never for a hop without acknowledgements.
 	hopCheckAt monotime.Time
+	// lastSentAt is the last packet of any kind.
+	lastSentAt monotime.Time
 	// hopRoundTrip is the last known HopState.RoundTrip, which outlasts the carrier, or zero.
 	hopRoundTrip time.Duration
 	// isHopSilent is true from a failed check until the next acknowledgement on the path.
 	isHopSilent bool
+	// hasHopAcks is true if the last HopState had an AckTimeout.
+	hasHopAcks bool
 }
 
-// readHopState also updates hopRoundTrip.
+// readHopState also updates hopRoundTrip and hasHopAcks.
 func (p *pathState) readHopState() HopState {
 	monitor, isMonitor := p.writer.(HopMonitor)
 	if !isMonitor {
 		return HopState{}
 	}
 	state := monitor.GetHopState()
-	p.hopRoundTrip = cmp.Or(state.RoundTrip, p.hopRoundTrip)
+	p.hopRoundTrip, p.hasHopAcks = cmp.Or(state.RoundTrip, p.hopRoundTrip), state.AckTimeout > 0
 	return state
 }
+
+func (p *pathState) hasNewlySilentHop() bool { return p.isHopSilent && p.health == healthLate }
 
 // getHopCheckTime returns when checkHop must run, or Never. An overloaded bridge delays every hop.
 func (e *engine) getHopCheckTime(path *pathState) monotime.Time {
 	if path.isHopSilent || path.health == healthSuspect || len(e.paths) == 1 || e.isBridgeOverloaded {
 		return monotime.Never
 	}
-	return max(path.getReplyTime().Add(hopCheckDelay), path.hopCheckAt)
+	return max(min(path.getReplyTime(), e.getEarlyHopCheckTime(path)).Add(hopCheckDelay), path.hopCheckAt)
+}
+
+// getEarlyHopCheckTime covers the cases in which no reply is due for a round trip or longer. Otherwise it returns Never.
+func (e *engine) getEarlyHopCheckTime(path *pathState) monotime.Time {
+	switch oldest := path.history.GetOldest(); {
+	case e.isClient, path.isVerified() && !path.hasHopAcks:
+	case e.bulk.isActive && e.isReceiving(path):
+		// The receiver of a transfer awaits no reply, but its acknowledgements cross the hop too.
+		return path.dataReceivedAt.Add(stopReportDelay)
+	case oldest != nil && oldest.SentAt > path.progressAt && (e.bulk.isActive || slices.ContainsFunc(e.paths, (*pathState).hasNewlySilentHop)):
+		// The relay that takes over may have vanished too.
+		return oldest.SentAt
+	}
+	return monotime.Never
 }
 
 // checkHop makes path late if its hop has left a packet unacknowledged for too long.
@@ -68,9 +89,12 @@ func (e *engine) checkHop(path *pathState) {
 		path.hopCheckAt = monotime.Never
 		return
 	}
-	waitingSince := e.now
+	waitingSince, heardAt := e.now, e.now.Add(-hop.AckSilence)
+	if path.lastSentAt > heardAt {
+		waitingSince = path.lastSentAt
+	}
 	for packet := range path.history.Since(0) {
-		if packet.SentAt > e.now.Add(-hop.AckSilence) {
+		if packet.SentAt > heardAt {
 			waitingSince = packet.SentAt
 			break
 		}

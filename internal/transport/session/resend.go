@@ -106,10 +106,14 @@ func (e *engine) scheduleReview(path *pathState, content *packetContent) {
 // isOvertaken reports whether path is overdue while a responsive path has nothing as old in
 // flight. Otherwise its packets may be waiting in the access link's queue.
 func (e *engine) isOvertaken(path *pathState) bool {
-	if path.health == healthResponsive || path.history.Len() == 0 {
+	if path.history.Len() == 0 || (path.health == healthResponsive && !path.isUnused) {
 		return false
 	}
 	excess := e.getOldestAge(path) - path.rtt.Min
+	if path.health == healthResponsive && excess < max(path.rtt.Min, maxLateMargin) {
+		// Beyond that, a fallback path holds up the reader even while TCP delivers a trickle.
+		return false
+	}
 	return slices.ContainsFunc(e.paths, func(other *pathState) bool {
 		return other.isAvailable() && e.getOldestAge(other)-other.rtt.Min < excess*3/4
 	})
@@ -140,7 +144,8 @@ func (e *engine) resendEarly() monotime.Time {
 func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime.Time {
 	if hasStopped {
 		// Only as many as can leave now, so that little is sent twice if the path recovers.
-		for packet := path.findResendable(); packet != nil; packet = path.findResendable() {
+		firstNumber, reportAt := e.getResendBound(path)
+		for packet := path.findResendable(firstNumber); packet != nil; packet = path.findResendable(firstNumber) {
 			isUrgent := packet.Content.risk == riskMessage
 			if sendAt := e.getRateLimitTime(isUrgent); sendAt > e.now {
 				return sendAt
@@ -152,7 +157,7 @@ func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime
 			}
 			e.resendPacket(target, packet, false)
 		}
-		return monotime.Never
+		return reportAt
 	}
 	if !e.allowsCopies() {
 		return monotime.Never
@@ -175,6 +180,16 @@ func (e *engine) resendOverduePackets(path *pathState, hasStopped bool) monotime
 		}
 	}
 	return max(nextAt, e.now.Add(time.Millisecond))
+}
+
+// getResendBound returns the first packet of path to resend, and until when the earlier ones wait for the peer's report
+// of them. They wait only behind new data of a transfer, since their copies would fill the other path for a round trip.
+func (e *engine) getResendBound(path *pathState) (firstNumber wire.PacketNumber, reportAt monotime.Time) {
+	reportAt = path.lateAt.Add(fallbackHoldoff + path.rtt.Smoothed + path.rtt.GetMargin(maxLateMargin))
+	if !e.bulk.isActive || e.sendableBytes == 0 || e.now >= reportAt {
+		return 0, monotime.Never
+	}
+	return path.heldNumber, reportAt
 }
 
 // admitCopy reports whether congestion control and the budget let target carry a copy of packet.
@@ -232,11 +247,11 @@ func (e *engine) resendPacket(target *pathState, packet *sentPacket, isCopy bool
 }
 
 // findResendable returns the first packet from resendFrom on, and then from the oldest,
-// whose frames have not been requeued.
-func (p *pathState) findResendable() *sentPacket {
+// whose frames have not been requeued. Below firstNumber it takes only messages.
+func (p *pathState) findResendable(firstNumber wire.PacketNumber) *sentPacket {
 	for _, first := range [...]wire.PacketNumber{p.resendFrom, 0} {
 		for packet := range p.history.Since(first) {
-			if packet.Content.isResendable() {
+			if packet.Content.isResendable() && (packet.Number >= firstNumber || packet.Content.risk == riskMessage) {
 				p.resendFrom = packet.Number
 				return packet
 			}

@@ -21,16 +21,26 @@ func (e *engine) hasTransfer() bool { return e.bulk.isActive || e.backlogAt != m
 
 // updateTakeover offers each idle path the part of the transfer that the working relays cannot carry.
 func (e *engine) updateTakeover() {
+	e.shortfall = 0
 	if !e.hasTransfer() {
 		return
 	}
-	carriedBytes := 0
+	carriedBytes, relayRate := 0, 0.0
 	for _, path := range e.paths {
 		if !path.IsFallback && path.health == healthResponsive && e.isCarrying(path) {
 			carriedBytes += path.limit.GetWindow()
 		}
+		if !path.IsFallback && path.health != healthSuspect && !path.isHopSilent && (e.isCarrying(path) || path == e.primaryPath) {
+			relayRate += path.limit.GetProvenRate(e.now)
+		}
+	}
+	if e.allowsCopies() && e.ackPacer.GetInterval() == 0 {
+		e.shortfall = e.controller.GetShortfall(relayRate)
 	}
 	for _, path := range e.paths {
+		if path.IsFallback {
+			path.limit.SetShortfall(e.shortfall)
+		}
 		if !e.isCarrying(path) {
 			e.controller.PrepareTakeover(&path.limit, carriedBytes)
 		}
@@ -40,12 +50,15 @@ func (e *engine) updateTakeover() {
 // isEarlyReplacement reports whether path may carry a transfer before its confirmation, which would
 // take a round trip. Another path keeps both endpoints confirmed meanwhile.
 func (e *engine) isEarlyReplacement(path *pathState) bool {
-	return path.getRank() == rankUnconfirmed && !path.IsFallback && path.peer == peerRecentHello && e.isConfirmed && e.hasTransfer()
+	return path.getRank() == rankUnconfirmed && !path.IsFallback && (e.isClient || path.peer == peerRecentHello) && e.isConfirmed && e.hasTransfer()
 }
 
 // canShare reports whether path may carry part of a transfer for which best is the first choice.
 func (e *engine) canShare(path, best *pathState) bool {
-	if path.IsFallback || !e.allowsStreamFrames(path) {
+	if path.IsFallback {
+		return !best.IsFallback && path.history.GetBytesInFlight() < e.shortfall && path.canTakeOver() && !e.isOvertaken(path)
+	}
+	if !e.allowsStreamFrames(path) {
 		return false
 	}
 	return path.getRank() == best.getRank() || (best.IsFallback && e.isEarlyReplacement(path))

@@ -1,0 +1,52 @@
+package congestion
+
+import (
+	"slices"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
+
+// sustainedShare of the session's peak rate should outlast a relay that is lost, or that slows down. What a fallback
+// path adds is part of the next peak, so its use halves with each peakRoundCount rounds. journal/standby-shortfall.md has the measurements.
+const sustainedShare = 0.5
+
+// shortfallGain is the growth of a fallback path towards that in a round trip, and its pacing gain meanwhile.
+const shortfallGain = 1.5
+
+// maxShortfall fits the queue of a front that has rate to spare.
+const maxShortfall = 200 * PacketSize
+
+// GetProvenRate returns the bytes per second that the path's relay can be expected to carry. Unless
+// the relay is congested, a fall below the recent peak is the access link's.
+func (p *PathLimit) GetProvenRate(now monotime.Time) float64 {
+	switch {
+	case p.deliveredBytes < minWindow:
+		return p.GetRate()
+	case p.IsCongested(now):
+		return min(p.GetRate(), p.peakRate)
+	}
+	return float64(slices.Max(p.roundRates[:]))
+}
+
+// GetShortfall returns the bytes in flight that a fallback path must add to relays that carry relayRate
+// bytes per second. It is negative if they need none.
+func (c *Controller) GetShortfall(relayRate float64) int {
+	return int((sustainedShare*c.peakRate - relayRate) * c.emptyRTT.Seconds())
+}
+
+// SetShortfall makes size the least window of a fallback path, while the front drops no packets. The
+// spacing of a front's responses follows the path's rate, and so shows neither a capacity nor a queue.
+func (p *PathLimit) SetShortfall(size int) {
+	if shortfall := float64(min(max(size, 0), maxShortfall)); shortfall != p.shortfall {
+		p.shortfall = shortfall
+		p.updateWindow()
+	}
+}
+
+func (p *PathLimit) getShortfallWindow() float64 {
+	if p.lossShare > overflowLossShare {
+		return 0
+	}
+	// What exceeds the requests of one round trip waits at the front, ahead of retransmissions and of the answer to an offer.
+	return min(p.shortfall, max(shortfallGain*p.peakRate*p.delay.baseRTT.Seconds(), maxTakeoverWindow))
+}

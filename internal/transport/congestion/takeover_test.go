@@ -1,0 +1,40 @@
+package congestion
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pathfrost.org/pathfrost/internal/transport/monotime"
+)
+
+func TestLossBesideAFallbackIsNotTheRelays(t *testing.T) {
+	fallback, relay := NewPathLimit(CarrierFallback, minWindow, 2*oneWayDelay), NewPathLimit(CarrierDatagram, minWindow, 2*oneWayDelay)
+	now, others := monotime.Time(time.Second), NewBaseline()
+	others.AddPath(now, &fallback, true)
+	for index := range 10 {
+		if relay.recordLoss(now, now, others) {
+			t.Fatalf("packet %d of a burst of loss counts as the relay's", index)
+		}
+	}
+}
+
+func TestFallbackGrowsToItsShortfallUntilTheFrontDropsPackets(t *testing.T) {
+	const rtt, shortfall = 400 * millisecond, 180 * PacketSize
+	path := NewPathLimit(CarrierFallback, minWindow, rtt)
+	path.emptyRoundCount = 0
+	path.SetShortfall(shortfall)
+	for _, expected := range []int{maxTakeoverWindow, 150 * PacketSize, shortfall} {
+		if path.updateWindow(); math.Abs(float64(path.GetWindow()-expected)) > 1 {
+			t.Fatalf("the window is %d at a rate of %.0f, expected %d", path.GetWindow(), path.peakRate, expected)
+		}
+		path.peakRate = path.window / rtt.Seconds()
+	}
+	path.peakRate = 0
+	for range 10 {
+		path.recordLoss(0, 0, NewBaseline())
+	}
+	if path.GetWindow() > minWindow {
+		t.Errorf("the window is %d after ten losses, expected the model's %d", path.GetWindow(), minWindow)
+	}
+}
