@@ -17,9 +17,6 @@ const (
 	// server only if that probe has not arrived within serverFallbackProbeInterval.
 	fallbackProbeInterval       = 30 * time.Second
 	serverFallbackProbeInterval = fallbackProbeInterval * 3 / 2
-	// For takeoverDuration, which covers a rendezvous, a transfer leaves a fallback path silent for at most
-	// 1/tailProbeDivisor of a round trip, or for minRetryInterval.
-	takeoverDuration, tailProbeDivisor = 4 * time.Second, 4
 )
 
 // getFallbackTime returns from when path no longer keeps data off the fallback paths, or Never.
@@ -70,7 +67,6 @@ func (e *engine) updateFallback() monotime.Time {
 			if path.isUnused = isUnused; !isUnused {
 				// A suspect path was probed rarely while a relay worked.
 				path.retryAt = min(path.retryAt, e.now)
-				path.usedAt = e.now
 				path.history.ExpectReordering()
 				e.controller.RestartFallback(e.now, &path.limit)
 			}
@@ -97,22 +93,4 @@ func (e *engine) getUnusedProbeTime(path *pathState) monotime.Time {
 		return path.progressAt.Add(fallbackProbeInterval)
 	}
 	return path.lastPacketAt.Add(serverFallbackProbeInterval)
-}
-
-// sendTailProbe repeats the last acknowledgement on a fallback path that has just taken over a transfer, and returns when
-// the next is due. Without a later segment TCP needs a timeout to repair a burst of loss, and the offer for the next relay waits behind that.
-func (e *engine) sendTailProbe(path *pathState) monotime.Time {
-	if !path.isActiveFallback() || !e.bulk.isActive || !e.allowsCopies() {
-		return monotime.Never
-	}
-	probeAt := max(path.lastSentAt, path.usedAt).Add(max(path.rtt.Min/tailProbeDivisor, minRetryInterval))
-	if probeAt > path.usedAt.Add(takeoverDuration) {
-		return monotime.Never
-	}
-	if e.now < probeAt {
-		return probeAt
-	}
-	path.receiver.RequireAck(e.now, 0, 1, 0)
-	e.sendDueAcks(path)
-	return e.sendTailProbe(path)
 }
