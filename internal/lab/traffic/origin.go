@@ -9,12 +9,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/lab/history"
 )
+
+// acceptRetryDelay is the wait for a free descriptor, which a host with a thousand clients can lack for a moment.
+const acceptRetryDelay = 10 * time.Millisecond
 
 // Origin is the far end of every stream, and keeps their records.
 type Origin struct {
@@ -36,7 +42,10 @@ func NewOrigin(listener net.Listener) *Origin {
 	origin.handlers.Go(func() {
 		for {
 			conn, err := listener.Accept()
-			if err != nil {
+			if errors.Is(err, syscall.EMFILE) {
+				time.Sleep(acceptRetryDelay)
+				continue
+			} else if err != nil {
 				return
 			}
 			origin.handlers.Go(func() { origin.handleConnection(conn.(*net.TCPConn)) })
