@@ -57,7 +57,7 @@ test-lab: build
 # Runs every part, also after one has missed a target. That takes most of a day.
 # ARGS go to `pathfrost-lab bench`, for example --repeats 1, --parallel 4 or --baseline BINARY.
 # TRACE_DIRECTORY holds recorded links, and SNOWFLAKE_DIRECTORY Snowflake's commands.
-BENCH_PARTS = bench-transfer bench-client bench-standby bench-tcp bench-matching bench-broker bench-bridge bench-long \
+BENCH_PARTS = bench-transfer bench-client bench-standby bench-tcp bench-fronts bench-matching bench-broker bench-bridge bench-long \
 	$(if $(TRACE_DIRECTORY),bench-recorded) $(if $(SNOWFLAKE_DIRECTORY),bench-snowflake)
 .PHONY: $(BENCH_PARTS)
 list_scenarios = $(wildcard lab/scenarios/bench/$(@:bench-%=%)/*.yaml)
@@ -68,7 +68,7 @@ bench: build
 bench-transfer: build
 	bin/pathfrost-lab bench $(ARGS) $(wildcard lab/scenarios/*.yaml lab/scenarios/bench/*.yaml)
 
-bench-client bench-standby bench-tcp bench-matching bench-recorded: build
+bench-client bench-standby bench-tcp bench-fronts bench-matching bench-recorded: build
 	bin/pathfrost-lab bench $(ARGS) $(list_scenarios)
 
 bench-long: build

@@ -39,6 +39,8 @@ type Rule struct {
 	// Inspect cuts a flow from the first packet for which it returns true. It is
 	// called concurrently for different hosts.
 	Inspect func(*network.Packet) (isForbidden bool)
+	// SendsResets passes the TCP packets that the rule would drop, and turns the inbound ones into resets.
+	SendsResets bool
 }
 
 // MatchAddresses returns a Rule.Match that selects the given addresses.
@@ -94,6 +96,12 @@ func (c *Censor) NewHostFilter(name string) network.Filter {
 		defer c.mutex.RUnlock()
 		for _, rule := range c.rules {
 			if (rule.Hosts == nil || rule.Hosts[name]) && rule.isSelected(packet) && !rule.isAllowed(packet, flows) {
+				if rule.SendsResets && packet.Protocol == network.TCP {
+					if !packet.IsOutbound {
+						packet.SetTCPReset()
+					}
+					continue
+				}
 				c.droppedPacketCount.Add(1)
 				return false
 			}

@@ -97,6 +97,19 @@ func parsePacket(data []byte) (packet Packet, ok bool) {
 	return packet, true
 }
 
+// SetTCPReset sets the RST flag of a TCP packet, whose sequence numbers its receiver therefore accepts.
+func (p *Packet) SetTCPReset() {
+	const flagsOffset, resetFlag = 13, 0x04
+	headerSize := ipv6HeaderSize
+	if p.Source.Addr().Is4() {
+		headerSize = int(p.Data[0]&0xf) * 4
+	}
+	if segment := p.Data[headerSize:]; len(segment) >= tcpHeaderSize {
+		segment[flagsOffset] |= resetFlag
+		appendSegment(nil, TCP, p.Source.Addr(), p.Destination.Addr(), segment) // It updates the checksum in segment.
+	}
+}
+
 // minCorruptedPayloadSize spares STUN and acknowledgements, so that a corrupting
 // host still looks alive.
 const minCorruptedPayloadSize = 128

@@ -40,7 +40,7 @@ func (l *lab) addCensorRule(f fault) (remove func()) {
 	rule := censor.Rule{
 		Protocol:      map[string]network.Protocol{"tcp": network.TCP, "udp": network.UDP}[f.Protocol],
 		MaxPacketSize: int(f.MaxPacketSize.Draw(f.random, 0)), MaxFlowBytes: int(f.MaxFlowSize.Draw(f.random, 0)), Rate: f.Rate.Draw(f.random, 0),
-		RateAfterBytes: int(f.AfterFlowSize.Draw(f.random, 0)), IsPerHost: f.PerClient,
+		RateAfterBytes: int(f.AfterFlowSize.Draw(f.random, 0)), IsPerHost: f.PerClient, SendsResets: f.Reset,
 	}
 	var clients []*node
 	clients, rule.Hosts = l.selectCensoredClients(f)
