@@ -20,6 +20,8 @@ type Counters struct {
 	// Silence is the time since the peer last sent data, and AckSilence since its last acknowledgement.
 	Silence, AckSilence time.Duration
 	SentBytes           uint64
+	// IsAcknowledged is true while no segment is in flight.
+	IsAcknowledged bool
 	// IsClosedByPeer is true after a FIN or a reset, also while input is unread.
 	IsClosedByPeer bool
 }

@@ -22,6 +22,7 @@ func ReadCounters(conn net.Conn) (counters Counters, isKnown bool) {
 			SegmentCount: info.Data_segs_out, RetransmitCount: info.Total_retrans, DeliveredCount: info.Delivered,
 			Silence: time.Duration(info.Last_data_recv) * time.Millisecond, AckSilence: time.Duration(info.Last_ack_recv) * time.Millisecond,
 			SentBytes: info.Bytes_sent, RoundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond,
+			IsAcknowledged: info.Unacked == 0,
 			IsClosedByPeer: info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 		}, true
 	})

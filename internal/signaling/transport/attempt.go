@@ -25,8 +25,6 @@ const (
 	// lossProbeCount PINGs, half a round trip apart, cover a request, a relay's answer and the reply.
 	lossProbeCount       = 6
 	minLossProbeInterval = 100 * time.Millisecond
-	// minAcknowledgementTimeout covers those probes on a short link, and TCP's first retransmission.
-	minAcknowledgementTimeout = 400 * time.Millisecond
 )
 
 // message is the request of one Post or Preconnect.
@@ -34,6 +32,10 @@ type message struct {
 	signaling.Request
 	// isPreconnect means that only a connection is made.
 	isPreconnect bool
+	// detectsBlocks means that the user waits, so that a silent front causes dials of several others. runExchange sets it.
+	detectsBlocks bool
+	// winner is the front that ended the exchange.
+	winner *front
 	// copyCount counts the attempts that may have passed Body to a broker.
 	copyCount atomic.Int32
 }
@@ -43,11 +45,11 @@ type eventKind int
 const (
 	// eventReused: the request is going out on an existing connection.
 	eventReused eventKind = iota
-	// eventStalled: the TCP connection for an urgent request is overdue.
+	// eventStalled: a SYN or a ClientHello is overdue.
 	eventStalled
-	// eventUnacknowledged: the front's kernel acknowledges nothing of an urgent request on an existing connection.
+	// eventUnacknowledged: the front's kernel acknowledges nothing on the request's connection.
 	eventUnacknowledged
-	// eventConfirmed: a handshake or a PING showed that the front is reachable.
+	// eventConfirmed: a handshake, a PING or the end of that silence showed that the front is reachable.
 	eventConfirmed
 	// eventFinished: the attempt has a reply or an error.
 	eventFinished
@@ -62,7 +64,7 @@ type event struct {
 	err        *FrontError
 }
 
-// attempt is one request to one front. Its exchange owns the fields; front and isRedial never change.
+// attempt is one request to one front. Its exchange owns the fields, and changes only the last three after the start.
 type attempt struct {
 	// isProbe is set if the refusingFront is next, and must be tried after one stagger in any case.
 	isProbe bool
@@ -71,6 +73,11 @@ type attempt struct {
 	// isRedial marks the second attempt on a front whose existing connection
 	// was overdue, or whose broker failed. There is no third.
 	isRedial bool
+	// isSpeculative is that of dialWait.
+	isSpeculative bool
+	// replacedConnection, if set, is silent. The attempt dials beside it after startDelay.
+	replacedConnection *connection
+	startDelay         time.Duration
 	// reusedConnection is set while a redial could still help.
 	reusedConnection *connection
 	// unacknowledgedConnection is set by eventUnacknowledged.
@@ -81,12 +88,15 @@ type attempt struct {
 // runAttempt sends request to the front of current, or only connects for a Preconnect. It returns
 // an eventFinished.
 func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *message, report func(event)) event {
-	target, wait := current.front, dialWait{resumeDeadline: request.ResumeDeadline}
-	if request.IsUrgent {
+	target, wait := current.front, dialWait{resumeDeadline: request.ResumeDeadline, isSpeculative: current.isSpeculative}
+	if current.startDelay > 0 && backoff.Sleep(ctx, current.startDelay) != nil {
+		return event{kind: eventFinished, err: newFrontError(StageConnect, ctx.Err())}
+	}
+	if request.detectsBlocks {
 		wait.onStalled = func() { report(event{kind: eventStalled}) }
 	}
 	if request.isPreconnect {
-		conn, isFresh, err := target.getConnection(ctx, wait, (*connection).isAvailable)
+		conn, isFresh, err := target.getConnection(ctx, wait, func(c *connection) bool { return c != current.replacedConnection && c.isAvailable() })
 		if err == nil && request.IsUrgent {
 			err = t.confirmConnection(ctx, conn, isFresh, report)
 		}
@@ -96,7 +106,7 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 	if err != nil {
 		return event{kind: eventFinished, err: newFrontError(StageRequest, err)}
 	}
-	conn, isFresh, frontError := target.getConnection(ctx, wait, (*connection).reserveRequest)
+	conn, isFresh, frontError := target.getConnection(ctx, wait, func(c *connection) bool { return c != current.replacedConnection && c.reserveRequest() })
 	if frontError != nil && !current.isRedial {
 		conn = target.reserveLateConnection()
 	}
@@ -118,6 +128,8 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 		go t.watchConnection(ctx, conn, isConfirmed, report)
 		if request.IsUrgent {
 			go t.sendLossProbes(ctx, conn)
+		}
+		if request.detectsBlocks {
 			go t.watchAcknowledgements(ctx, conn, report)
 		}
 	}
@@ -127,7 +139,8 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 
 // confirmConnection pings a connection that existed already. It leaves the few PINGs that a CDN allows to the request.
 func (t *Transport) confirmConnection(ctx context.Context, conn *connection, isFresh bool, report func(event)) *FrontError {
-	if !isFresh && conn.http2 != nil && conn.pingLimiter == nil {
+	isUnchecked := !isFresh && conn.pingLimiter == nil && !conn.isRecent()
+	if conn.http2 != nil && (isUnchecked || t.isConnectionSilent(conn)) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		report(event{kind: eventReused, connection: conn})
@@ -162,19 +175,6 @@ func (t *Transport) sendLossProbes(ctx context.Context, conn *connection) {
 			return
 		}
 		go func() { _ = conn.http2.Ping(ctx) }() // watchConnection detects a dead connection.
-	}
-}
-
-// watchAcknowledgements tells a blocked front from a busy one, whose kernel acknowledges at once, long before its
-// PING is late. The request and two loss probes have then all gone unacknowledged. Only Linux shows that.
-func (t *Transport) watchAcknowledgements(ctx context.Context, conn *connection, report func(event)) {
-	counters, _ := t.readCounters(conn.socket)
-	timeout := max(minAcknowledgementTimeout, 2*max(t.GetRoundTrip(), counters.RoundTrip), t.roundTrip.getLateAnswerDelay())
-	if backoff.Sleep(ctx, timeout) != nil {
-		return
-	}
-	if counters, _ = t.readCounters(conn.socket); min(counters.AckSilence, counters.Silence) >= timeout {
-		report(event{kind: eventUnacknowledged, connection: conn})
 	}
 }
 

@@ -38,13 +38,3 @@ func (t *Transport) dialWithBackup(ctx context.Context, address string) (net.Con
 	}
 	return first.conn, first.err
 }
-
-// watchConnect calls onStalled, which may be nil, unless stop comes within one and a half round trips.
-// A front's kernel answers a SYN however busy the front is, so only a block, a loss or an outage takes longer.
-func (t *Transport) watchConnect(onStalled func()) (stop func()) {
-	if onStalled == nil || t.GetRoundTrip() == 0 {
-		return func() {}
-	}
-	timer := time.AfterFunc(max(minBackupDialDelay, t.GetRoundTrip()*3/2), onStalled)
-	return func() { timer.Stop() }
-}

@@ -33,8 +33,10 @@ const (
 // connection is one TCP connection to a front. Exactly one of http1 and http2 is set.
 type connection struct {
 	socket net.Conn
-	http1  *http.ClientConn
-	http2  *http2.ClientConn
+	// monitor is socket, for a connection that connectTo has made.
+	monitor *monitoredSocket
+	http1   *http.ClientConn
+	http2   *http2.ClientConn
 	// isPingLate keeps new requests off an HTTP/2 connection whose PING is late. It
 	// is retired only once another exists, since an overloaded front may refuse that.
 	isPingLate atomic.Bool
@@ -47,9 +49,10 @@ type connection struct {
 	// pingLimiter is nil unless the peer is a CDN.
 	pingLimiter *rate.Limiter
 
-	browser browserKind
-	host    string
-	source  resolver.Source
+	openTime time.Time
+	browser  browserKind
+	host     string
+	source   resolver.Source
 	// address is invalid if a proxy or the application's dialer resolved host.
 	address netip.Addr
 	// failedAttempts preceded this connection in its dial.
@@ -58,8 +61,8 @@ type connection struct {
 
 // newConnection starts HTTP on stream, which is socket or a TLS connection over it.
 func newConnection(ctx context.Context, socket, stream net.Conn, protocol string) (_ *connection, err error) {
-	result := &connection{socket: socket}
-	result.lastUseTime.Store(new(time.Now()))
+	result := &connection{socket: socket, openTime: time.Now()}
+	result.lastUseTime.Store(&result.openTime)
 	if protocol == http2.NextProtoTLS {
 		result.http2, err = (&http2.Transport{IdleConnTimeout: idleTimeout, MaxHeaderListSize: maxResponseHeaderBytes}).NewClientConn(&frameJoiner{Conn: stream})
 	} else {
@@ -115,6 +118,9 @@ func (c *connection) hasJustReplied() bool {
 	replyTime := c.replyTime.Load()
 	return replyTime != nil && time.Since(*replyTime) < maxFreshReplyAge
 }
+
+// isRecent reports whether the handshake still shows what a PING would.
+func (c *connection) isRecent() bool { return time.Since(c.openTime) < maxUncheckedIdleDuration }
 
 // allowPing reports whether an optional PING may be sent now, and counts it.
 func (c *connection) allowPing() bool { return c.pingLimiter == nil || c.pingLimiter.Allow() }

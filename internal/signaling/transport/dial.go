@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,8 +40,10 @@ type dialRequest struct {
 	isDoH bool
 	// minTimeout, if longer, replaces connectTimeout.
 	minTimeout time.Duration
-	// onStalled, if set, is called if a TCP connection is overdue.
+	// onStalled, if set, is called if a SYN or a ClientHello stays unacknowledged.
 	onStalled func()
+	// hasSocket is set once any address has accepted a TCP connection.
+	hasSocket *atomic.Bool
 }
 
 // stageError is the failure of one connection attempt.
@@ -68,6 +71,7 @@ func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, fail
 	if conn == nil {
 		return nil, newDialError(attempts)
 	}
+	t.options.Logger.Debug("front_connected", "front", t.getFrontNumber(f))
 	if target.isBehindCDN {
 		conn.pingLimiter = rate.NewLimiter(rate.Every(cdnPingInterval), 1)
 	}
@@ -76,6 +80,7 @@ func (f *front) dialFront(ctx context.Context, pass []byte) (_ *connection, fail
 
 // dialServer returns a connection, or nil and the attempts that failed.
 func (t *Transport) dialServer(ctx context.Context, request dialRequest) (*connection, []Attempt) {
+	request.hasSocket = new(atomic.Bool)
 	proxyURL, proxyErr := t.options.FindProxy(request.url)
 	result, failures := resolver.Race(ctx, t.resolver, resolver.Request[*connection]{
 		Host: request.url.Hostname(), HasProxy: proxyURL != nil || proxyErr != nil, SkipsDoH: request.isDoH, Discard: (*connection).close,
@@ -125,12 +130,14 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 	browser := t.hellos.selectBrowser(target)
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
-		stopWatching := t.watchConnect(request.onStalled)
-		socket, err := t.dialSocket(ctx, address, proxyURL)
+		stopWatching := watchDialStage(request.onStalled, func() bool { return !request.hasSocket.Load() && time.Since(startTime) >= t.getSYNTimeout() })
+		rawSocket, err := t.dialSocket(ctx, address, proxyURL)
 		stopWatching()
 		if err != nil {
 			return nil, &stageError{StageConnect, err}
 		}
+		request.hasSocket.Store(true)
+		socket := &monitoredSocket{Conn: rawSocket, readCounters: t.readCounters}
 		t.roundTrip.recordSample(time.Since(startTime)) // If the handshake times out, the next one gets longer.
 		if listsTrustAnchors && candidate.Source != sourceDialer {
 			if err := candidate.Claim(ctx); err != nil {
@@ -138,9 +145,11 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 				return nil, &stageError{StageTLS, err}
 			}
 		}
-		stream, protocol := socket, ""
+		stream, protocol := net.Conn(socket), ""
 		if request.url.Scheme == "https" {
+			stopWatching := watchDialStage(request.onStalled, func() bool { return socket.isSilent(&t.roundTrip, t.GetRoundTrip()+helloSendDuration) })
 			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, request.url.Hostname(), t.store.Current(), browser, request.pass, listsTrustAnchors})
+			stopWatching()
 			t.recordHandshake(target, browser, err)
 			if err != nil {
 				_ = socket.Close()
@@ -161,6 +170,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 			_ = socket.Close()
 			return nil, &stageError{StageRequest, err}
 		}
+		conn.monitor = socket
 		conn.browser, conn.host, conn.source, conn.address = browser, request.url.Hostname(), candidate.Source, candidate.Address
 		return conn, nil
 	}

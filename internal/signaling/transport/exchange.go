@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/signaling"
 )
 
@@ -18,7 +17,7 @@ const connectStagger = time.Second
 // maxConnectStagger bounds it on a slow link, whose measured round trip may include an outage.
 const maxConnectStagger = 3 * time.Second
 
-// parallelDialCount further fronts are dialed at once for a stalled user, if one does not answer a SYN. A censor
+// parallelDialCount further fronts are dialed at once for a stalled user, if one is silent. A censor
 // that has blocked one has probably blocked most, and the dial of a blocked front costs the operator nothing.
 const parallelDialCount = 3
 
@@ -45,6 +44,8 @@ type exchange struct {
 	overtakenProbe *attempt
 	// moveCount is the transport's at the start. A reply must not undo a later move.
 	moveCount uint64
+	// hasDialedInParallel is set by startParallelAttempts, until an attempt is confirmed.
+	hasDialedInParallel bool
 }
 
 func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *message) error {
@@ -57,6 +58,7 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 	e := &exchange{transport: t, request: request, events: make(chan event), unresolvedFronts: map[*front]int{}, nextStart: time.NewTimer(connectStagger)}
 	defer e.nextStart.Stop()
 	e.moveCount = t.moveCount.Load()
+	request.detectsBlocks = request.IsUrgent || t.isLaunching.Load()
 	for _, front := range fronts {
 		e.queue = append(e.queue, &attempt{front: front})
 	}
@@ -149,6 +151,53 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 	go func() { report(e.transport.runAttempt(ctx, next, e.request, report)) }()
 }
 
+// mayStartParallelAttempts applies once an attempt is silent. Of parallel attempts only the newest starts further ones, for an urgent request.
+func (e *exchange) mayStartParallelAttempts(isNewest bool) bool {
+	return (isNewest && e.request.IsUrgent || !e.hasDialedInParallel) && !slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed })
+}
+
+// startParallelAttempts starts up to parallelDialCount. Each front with a connection would get a copy of the
+// request at once, so only one of those starts, and it is the newest attempt.
+func (e *exchange) startParallelAttempts(ctx context.Context) {
+	e.hasDialedInParallel = true
+	var unconnected, connected []*attempt
+	for _, queued := range e.queue {
+		if queued.replacedConnection == nil && queued.front.hasConnection() {
+			connected = append(connected, queued)
+		} else {
+			unconnected = append(unconnected, queued)
+		}
+	}
+	connectedCount := min(len(connected), 1)
+	dialCount := min(len(unconnected), parallelDialCount-connectedCount)
+	if connectedCount > 0 && connected[0].front.hasConnectionThat((*connection).isRecent) {
+		dialCount = 0 // It is from the last parallel dials.
+	}
+	e.queue = slices.Concat(unconnected[:dialCount], connected, unconnected[dialCount:])
+	for range dialCount + connectedCount {
+		e.queue[0].isSpeculative = true
+		e.startNextAttempt(ctx)
+	}
+}
+
+// startRedial dials the front of silent again, since a network change kills connections, not fronts. A filter
+// may pass each handshake and nothing after it, so other fronts get a lead of half a round trip.
+func (e *exchange) startRedial(ctx context.Context, silent *attempt) {
+	if silent.isRedial {
+		return
+	}
+	redial := &attempt{front: silent.front, isRedial: true, isSpeculative: true, replacedConnection: silent.unacknowledgedConnection}
+	if len(e.queue) > 0 && silent.unacknowledgedConnection.isRecent() {
+		e.queue = append(e.queue, redial)
+		return
+	}
+	if len(e.queue) > 0 {
+		redial.startDelay = e.transport.GetRoundTrip() / 2
+	}
+	e.queue = slices.Insert(e.queue, 0, redial)
+	e.startNextAttempt(ctx)
+}
+
 // queueSecondAttempt reports whether the front of failed is tried once more, because err may
 // not be its fault.
 func (e *exchange) queueSecondAttempt(failed *attempt, err *FrontError) bool {
@@ -198,19 +247,17 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			e.nextStart.Reset(e.transport.roundTrip.getPingDelay())
 		}
 	case eventUnacknowledged:
-		if isNewest && !current.isConfirmed {
-			current.unacknowledgedConnection = received.connection
-			e.startHedge(ctx)
-			e.handleEvent(ctx, event{attempt: e.running[len(e.running)-1], kind: eventStalled})
+		current.isConfirmed, current.reusedConnection, current.unacknowledgedConnection = false, nil, received.connection
+		if e.mayStartParallelAttempts(isNewest) {
+			e.startRedial(ctx, current)
+			e.startParallelAttempts(ctx)
 		}
 	case eventStalled:
-		if isNewest && !slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed }) {
-			for range parallelDialCount {
-				e.startNextAttempt(ctx)
-			}
+		if e.mayStartParallelAttempts(isNewest) {
+			e.startParallelAttempts(ctx)
 		}
 	case eventConfirmed:
-		current.isConfirmed = true
+		current.isConfirmed, current.unacknowledgedConnection, e.hasDialedInParallel = true, nil, false
 		e.request.ReportReached()
 		if current.isProbe {
 			break
@@ -232,6 +279,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			e.transport.recordAddressResult(received.connection, received.reply, err)
 		}
 		if err == nil {
+			e.request.winner = current.front
 			if e.moveCount == e.transport.moveCount.Load() {
 				e.transport.promoteFront(current.front, !e.request.isPreconnect)
 			}
@@ -250,7 +298,13 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			}
 			return true
 		}
-		if !e.queueSecondAttempt(current, err) {
+		isAbandoned := received.connection != nil && received.connection.isFrontAbandoned.Load()
+		if isAbandoned {
+			// Another exchange has found the front that answers.
+			order := e.transport.getFronts()
+			slices.SortStableFunc(e.queue, func(a, b *attempt) int { return slices.Index(order, a.front) - slices.Index(order, b.front) })
+		}
+		if isAbandoned || !e.queueSecondAttempt(current, err) {
 			e.recordFailure(current, err)
 		}
 		if isNewest || len(e.running) == 0 {
@@ -271,7 +325,12 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 		other.cancel()
 		if silent := other.unacknowledgedConnection; silent != nil {
 			// A standby on it then moves too, without waiting for its own timeout.
-			silent.isFrontAbandoned.Store(other.front != confirmedFront)
+			if other.front != confirmedFront {
+				silent.isFrontAbandoned.Store(true)
+				e.transport.demoteFront(other.front, true)
+				e.transport.promoteFront(confirmedFront, false)
+				e.transport.options.Logger.Debug("front_abandoned", "front", e.transport.getFrontNumber(other.front))
+			}
 			silent.close()
 		}
 		if other.front != confirmedFront {
@@ -283,7 +342,7 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 
 func (e *exchange) recordFailure(failed *attempt, err *FrontError) {
 	numbered := *err
-	numbered.Number = 1 + slices.IndexFunc(e.transport.store.Current().Fronts, func(entry directory.Front) bool { return e.transport.getRoute(entry) == failed.front.route })
+	numbered.Number = e.transport.getFrontNumber(failed.front)
 	e.transport.options.Logger.Debug("front_failed", "front", numbered.Number, "stage", string(err.Stage), "error", err.describe())
 	e.transport.demoteFront(failed.front, true)
 	e.transport.options.OnResult(failed.front.route.baseURL, false)

@@ -47,12 +47,14 @@ type pendingDial struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	done   chan struct{}
-	// stalled ends once a TCP connection of the dial is overdue.
+	// stalled ends once a SYN or a ClientHello of the dial is overdue.
 	stalled     context.Context
 	markStalled context.CancelFunc
-	// front.mutex guards lastStartTime and runningCount.
-	lastStartTime time.Time
-	runningCount  int
+	// front.mutex guards the next four fields.
+	lastStartTime             time.Time
+	runningCount, waiterCount int
+	// isSpeculative means that every waiter had dialWait.isSpeculative.
+	isSpeculative bool
 	// The results are set before done is closed.
 	connection *connection
 	err        *FrontError
@@ -62,8 +64,10 @@ type pendingDial struct {
 type dialWait struct {
 	// resumeDeadline is that of signaling.Request.
 	resumeDeadline time.Time
-	// onStalled, if set, is called on another goroutine once the dial's TCP connection is overdue.
+	// onStalled, if set, is called on another goroutine once the dial is stalled.
 	onStalled func()
+	// isSpeculative marks one of several dials at once. It outlives its requests by only one stagger.
+	isSpeculative bool
 }
 
 // getConnection returns a connection that claim accepted, dialing if there is
@@ -78,13 +82,15 @@ func (f *front) getConnection(ctx context.Context, wait dialWait, claim func(*co
 		}
 		if f.pendingDial == nil {
 			f.backoff.limitToDeadline(wait.resumeDeadline)
-			f.pendingDial = &pendingDial{done: make(chan struct{})}
+			f.pendingDial = &pendingDial{done: make(chan struct{}), isSpeculative: true}
 			f.pendingDial.ctx, f.pendingDial.cancel = context.WithCancel(f.transport.lifetime)
 			f.pendingDial.stalled, f.pendingDial.markStalled = context.WithCancel(context.Background())
 			f.runningDials = append(f.runningDials, f.pendingDial)
 			f.startDial(f.pendingDial)
 		}
 		dial := f.pendingDial
+		dial.waiterCount++
+		dial.isSpeculative = dial.isSpeculative && wait.isSpeculative
 		f.mutex.Unlock()
 
 		if err := f.awaitDial(ctx, wait, dial); err != nil {
@@ -127,9 +133,20 @@ func (f *front) awaitDial(ctx context.Context, wait dialWait, dial *pendingDial)
 	}
 	select {
 	case <-ctx.Done():
+		time.AfterFunc(f.transport.roundTrip.getConnectStagger(), func() { f.releaseDial(dial) })
 		return ctx.Err()
 	case <-dial.done:
 		return nil
+	}
+}
+
+// releaseDial ends a speculative dial that has no waiter left, before it asks public resolvers for a blocked front.
+func (f *front) releaseDial(dial *pendingDial) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if dial.waiterCount--; dial.waiterCount == 0 && dial.isSpeculative && f.pendingDial == dial {
+		dial.cancel()
+		f.pendingDial = nil
 	}
 }
 

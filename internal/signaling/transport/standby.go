@@ -22,6 +22,9 @@ const standbyPenaltyDuration = time.Minute
 // maxUncheckedIdleDuration covers a connection that signaling has just opened.
 const maxUncheckedIdleDuration = 2 * time.Second
 
+// openingRoundTripCount covers the handshake of a path, its first data, and the time to find their connection silent.
+const openingRoundTripCount = 6
+
 // furtherFrontDelay is the longest hint for a session without a relay, while a front remains that it has not asked.
 const furtherFrontDelay = 5 * time.Second
 
@@ -131,27 +134,36 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 			return c.isAvailable() && time.Since(*c.lastUseTime.Load()) < maxUncheckedIdleDuration
 		}
 	}
-	if !candidates[0].hasConnectionThat(isUsable) {
-		s.hasDialed = s.hasDialed || !candidates[0].isConnected()
-		if err := s.connectToAny(ctx, candidates, isUrgent); err != nil {
+	selected := candidates[0]
+	if !selected.hasConnectionThat(isUsable) {
+		s.hasDialed = s.hasDialed || !selected.isConnected()
+		if selected, err = s.connectToAny(ctx, candidates, isUrgent); err != nil {
 			return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, err)
 		}
 	}
-	selected := candidates[max(slices.IndexFunc(candidates, (*front).hasConnection), 0)]
 	s.tried = append(s.tried, selected)
 	s.transport.standbyFront.Store(selected)
+	if isUrgent || s.transport.isLaunching.Load() {
+		go func() {
+			watchContext, cancel := context.WithTimeout(ctx, s.transport.roundTrip.scaleTimeout(time.Second, openingRoundTripCount))
+			defer cancel()
+			s.transport.watchStandby(ctx, watchContext)
+		}()
+	}
 	return &standbyFront{front: selected, owner: s.request.Owner, isPrecaution: s.request.IsPrecaution()}, nil
 }
 
 // connectToAny dials candidates in turn, so that a blocked one costs no more than for signaling. If they are all blocked,
 // the fronts that have refused or failed must not wait for their timeout. The dials outlive the call.
-func (s *standbySelector) connectToAny(ctx context.Context, candidates []*front, isUrgent bool) error {
+func (s *standbySelector) connectToAny(ctx context.Context, candidates []*front, isUrgent bool) (*front, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if isUrgent && len(candidates) < len(s.transport.getFronts()) {
 		defer time.AfterFunc(2*s.transport.roundTrip.getConnectStagger(), cancel).Stop() // A deadline would demote them.
 	}
-	return s.transport.runExchange(ctx, candidates, &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true})
+	request := &message{Request: signaling.Request{IsUrgent: isUrgent}, isPreconnect: true}
+	err := s.transport.runExchange(ctx, candidates, request)
+	return request.winner, err
 }
 
 // limitDials takes the results of listCandidates. Once maxConnectedFronts are connected, those come first, and a

@@ -69,6 +69,8 @@ type Options struct {
 	FindProxy func(server *url.URL) (*url.URL, error)
 	// MapAddress, if set, translates each address before it is dialed, as NAT64 requires.
 	MapAddress func(ctx context.Context, address netip.Addr) netip.Addr
+	// GetOtherRoundTrip, if set, returns the round trip to any other server, or 0. It serves until a front has answered a SYN.
+	GetOtherRoundTrip func() time.Duration
 	// AllowPrivate accepts DNS answers in private ranges, for closed networks.
 	AllowPrivate bool
 	// IsReadOnly reads StateDirectory and writes nothing to it.
@@ -130,8 +132,10 @@ type Transport struct {
 	// standbyFront is the last one that a standby has selected.
 	standbyFront atomic.Pointer[front]
 	// moveCount counts the calls of startMove.
-	moveCount                               atomic.Uint64
-	isFindingFront, isSurplusCheckScheduled atomic.Bool
+	moveCount                                                atomic.Uint64
+	isFindingFront, isSurplusCheckScheduled, isMovingStandby atomic.Bool
+	// isLaunching is set until a client gets its first valid reply.
+	isLaunching atomic.Bool
 	// fallback and nearestFront are nil for a client.
 	fallback     *signaling.DirectoryFallback
 	nearestFront *signaling.NearestFrontFinder
@@ -154,6 +158,7 @@ func NewClient(store *directory.Store, options Options) *Transport {
 	options.usesFallbackServers = !options.AllowPrivate
 	t := newTransport(store, options, getClientRoute)
 	t.hedgeDelay, t.replyTimeout = signaling.ClientHedgeDelay, clientReplyTimeout
+	t.isLaunching.Store(true)
 	return t
 }
 
@@ -176,6 +181,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	}
 	if options.TakePass == nil {
 		options.TakePass = func() (signaling.Pass, bool) { return signaling.Pass{}, false }
+	}
+	if options.GetOtherRoundTrip == nil {
+		options.GetOtherRoundTrip = func() time.Duration { return 0 }
 	}
 	if options.MapAddress == nil {
 		options.MapAddress = func(_ context.Context, address netip.Addr) netip.Addr { return address }
@@ -321,6 +329,7 @@ func (t *Transport) GetResolver() *resolver.Resolver { return t.resolver }
 func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *FrontError) {
 	if err == nil {
 		conn.replyTime.Store(new(time.Now()))
+		t.isLaunching.Store(false)
 		if signaling.IsSealedReply(reply) {
 			t.resolver.Confirm(conn.host, conn.address)
 			t.resolver.SetServiceFailure(conn.host, false)
@@ -338,6 +347,11 @@ func (t *Transport) recordAddressResult(conn *connection, reply []byte, err *Fro
 		t.resolver.Demote(conn.host, conn.address)
 		conn.retire()
 	}
+}
+
+// getFrontNumber returns the value of FrontError.Number.
+func (t *Transport) getFrontNumber(target *front) int {
+	return 1 + slices.IndexFunc(t.store.Current().Fronts, func(entry directory.Front) bool { return t.getRoute(entry) == target.route })
 }
 
 func (t *Transport) logFailure(failure *Error) {
