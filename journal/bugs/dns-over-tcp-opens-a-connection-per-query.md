@@ -1,4 +1,4 @@
-# Open: signaling over DNS fails through a stock Unbound if UDP is blocked too
+# Signaling over DNS failed through a stock Unbound if UDP was blocked too
 
 **Found by** three independent testers, of signaling, of the core and of standards.
 
@@ -7,6 +7,15 @@ With `incoming-num-tcp: 200` it connected in 13 s. It also worked at a round tri
 
 **Cause.** `net.Resolver` opens a connection for each query, and a transfer runs up to 32 at once. Unbound has 10 handlers, and cuts their timeout to 200 ms when they are busy. RFC 7766, section 6.2.2, asks for one connection.
 
-**Not tried.** Pipeline a transfer's queries on one connection.
+**Fix.** All queries to one server share up to four connections, and at most eight are pending. One connection would serialize them at dnsmasq, behind a fetch that the gateway holds.
 
-**Test.** `TestConcurrentQueriesOverTCPFitTheConnectionsOfAStockUnbound` is expected to fail.
+| Version | Launch, with Unbound as the resolver | In mid-use, through forwarders that open a connection for each query |
+|---|---|---|
+| Four connections | 13 s | The chat broke |
+| At most eight pending queries, or four | 14 s | The chat broke |
+| **A cancelled query leaves the queue** | | The chat went on after 17 s; with four, 19 s |
+
+**Wrong guess:** that eight were still too many for Unbound. `net.Resolver` awaits a cancelled query until its timeout, so each repetition kept its slot, and two transfers at once filled the queue.
+At a round trip of 400 ms the launch takes 23 s.
+
+**Tests.** `TestConcurrentQueriesOverTCPFitTheConnectionsOfAStockUnbound`, `TestPipelinedQueriesGetTheirOwnResponses` and `TestCancelledQueriesDoNotDelayTheNext`.

@@ -32,7 +32,7 @@ func (r *Resolver) OpenClient(ctx context.Context, server NameServer) (Client, e
 	}
 	plain := &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, systemAddress string) (net.Conn, error) {
 		if server.Source != SourcePublicUDP {
-			network = "tcp"
+			return r.pipelines.openStream(ctx, cmp.Or(server.Address, systemAddress)), nil
 		}
 		return r.config.DialFallback(ctx, network, cmp.Or(server.Address, systemAddress))
 	}}

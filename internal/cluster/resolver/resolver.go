@@ -66,8 +66,9 @@ type record struct {
 
 // Resolver is safe for concurrent use.
 type Resolver struct {
-	config Config
-	saver  statefile.Saver
+	config    Config
+	saver     statefile.Saver
+	pipelines *pipelinePool
 
 	// mutex guards the fields below, and orders writes of the state file.
 	mutex sync.Mutex
@@ -105,6 +106,7 @@ func New(config Config) *Resolver {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	r := &Resolver{config: config, lookups: map[lookupKey]*lookup{}, saver: statefile.Saver{Guard: config.GuardSave}}
+	r.pipelines = &pipelinePool{lifetime: config.Lifetime, dial: config.DialFallback, pipelinesByAddress: map[string][]*pipeline{}, slotsByAddress: map[string]chan struct{}{}}
 	r.failureTimeByHost, r.hasServiceFailureByHost = map[string]time.Time{}, map[string]bool{}
 	if config.StateDirectory != "" {
 		r.saved = r.readRecords()
@@ -187,6 +189,7 @@ func (r *Resolver) Demote(host string, address netip.Addr) {
 
 // Reset forgets the lookups, the failures, the demotions and which name server worked. Call it when the host's network changes.
 func (r *Resolver) Reset() {
+	r.pipelines.closePipelines()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.demoted, r.workingServer = nil, NameServer{}
