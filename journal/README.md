@@ -104,6 +104,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [Public resolvers as a fallback](fallback-resolvers.md) | Current |
 | [Short links, a summary for the first reply, and 1,000 nodes](directory-size.md) | Current |
 | [Other browsers' ClientHellos](client-hellos.md) | Current |
+| [Fronts that are blocked in different ways](blocked-fronts.md) | Current |
 | [Slow fronts made clients open more connections](slow-fronts.md) | Current |
 
 ## `front`

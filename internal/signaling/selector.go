@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,9 +37,13 @@ type Alternative interface {
 // reach its server in time, or when the primary one gets no reply within the hedge delay. Those
 // that have started keep running, and the first valid reply wins. It is safe for concurrent use.
 type Selector struct {
+	// HasPrimaryStalledSince, if set before the first Post, reports whether the primary transport's
+	// packets have stopped passing since the given time, although it has reached its server.
+	HasPrimaryStalledSince func(startTime time.Time) bool
+
 	routes       []*route
 	getRoundTrip func() time.Duration
-	// failureStartTime is when the primary transport first failed since its last valid reply, or nil.
+	// failureStartTime is the start of the first request that the primary transport has failed since its last valid reply, or nil.
 	failureStartTime atomic.Pointer[time.Time]
 }
 
@@ -76,6 +81,7 @@ func (a *routeAttempt) hasValidReply() bool { return a.err == nil || errors.Is(a
 type selection struct {
 	*Selector
 	request      Request
+	startTime    time.Time
 	unstarted    []*route
 	started      []*routeAttempt
 	runningCount int
@@ -92,15 +98,18 @@ func (s *selection) isCutOff() bool {
 	if reached := s.reachedAlternative.Load(); reached != nil && reached.canPost(Request{Path: s.request.Path, Body: s.request.Body}) {
 		return false
 	}
-	startTime := s.failureStartTime.Load()
-	return !s.hasReachedPrimary.Load() || startTime != nil && time.Since(*startTime) >= maxFailureDuration
+	if s.HasPrimaryStalledSince != nil && s.HasPrimaryStalledSince(s.startTime) {
+		return true
+	}
+	return !s.hasReachedPrimary.Load() || time.Since(*cmp.Or(s.failureStartTime.Load(), &s.startTime)) >= maxFailureDuration
 }
 
-func (s *Selector) recordPrimaryResult(attempt *routeAttempt) {
+// recordPrimaryResult also counts a request that was cancelled or overtaken after its reply was due.
+func (s *selection) recordPrimaryResult(attempt *routeAttempt) {
 	if attempt.hasValidReply() {
 		s.failureStartTime.Store(nil)
-	} else if !errors.Is(attempt.err, context.Canceled) {
-		s.failureStartTime.CompareAndSwap(nil, new(time.Now()))
+	} else if !errors.Is(attempt.err, context.Canceled) || time.Since(s.startTime) >= ClientHedgeDelay {
+		s.failureStartTime.CompareAndSwap(nil, new(s.startTime))
 	}
 }
 
@@ -108,7 +117,7 @@ func (s *Selector) recordPrimaryResult(attempt *routeAttempt) {
 func (s *Selector) Post(ctx context.Context, request Request) (total PostResult, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	current := &selection{
-		Selector: s, request: request, unstarted: slices.Clone(s.routes), nextStart: time.NewTimer(minReachTimeout),
+		Selector: s, request: request, startTime: time.Now(), unstarted: slices.Clone(s.routes), nextStart: time.NewTimer(minReachTimeout),
 		reached: make(chan *routeAttempt, len(s.routes)), ended: make(chan *routeAttempt, len(s.routes)),
 	}
 	defer current.nextStart.Stop()
@@ -118,7 +127,7 @@ func (s *Selector) Post(ctx context.Context, request Request) (total PostResult,
 	for range current.runningCount {
 		<-current.ended
 	}
-	s.recordPrimaryResult(current.started[0])
+	current.recordPrimaryResult(current.started[0])
 	for index, attempt := range current.started {
 		total.CopyCount += attempt.result.CopyCount
 		if index < slices.Index(current.started, decisive) {

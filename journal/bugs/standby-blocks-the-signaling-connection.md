@@ -1,4 +1,4 @@
-# Open: the standby blocks the connection that it shares with signaling
+# The standby blocked the connection that it shares with signaling
 
 **Found by** an independent tester of cases from public reports.
 
@@ -10,6 +10,12 @@ A filter that silences each connection after 25 packets broke 2 sessions in 60 r
 **Cause.** The standby's first full-size segment is never delivered, and the resume's reply waits behind it. No new handshake can finish with a certificate chain of a usual size, because nothing lowers the MSS.
 Under the filter, the standby's requests and the loss probes probably use up a new connection's packets. That was not confirmed.
 
-**Not tried.** Set `TCP_MAXSEG` on the dial after a handshake's timeout, and `tcp_mtu_probing` in the package. After connections have fallen silent early, send the resume alone on the next.
+**Fix.** A client announces an MSS of 1,220 for 10 minutes after either of two signs: a late PING on a connection whose bytes are all acknowledged and which has received segments out of order,
+or a handshake that timed out although the front acknowledged some of it. The stall was then 3.0 s. Only Linux can set the option before it connects, so the package also sets `tcp_mtu_probing`.
 
-**Test.** `TestOfferPassesAnMTUBlackHoleBesideTheStandby` is expected to fail. Its connections have no MSS, so a fix in the kernel's settings needs a test in the lab. The filter has no test.
+A low MSS for every connection was rejected: in a client's SYN or a front's answer it would mark them for a passive censor. A separate connection for signaling would not help, since its handshake needs full segments too.
+
+Under the filter of 25 packets the connection falls silent, which [the client now notices](../blocked-fronts.md) also just after a handshake. In one run of 16 losses each, no stream broke with either build.
+The median stall fell from 8.7 to 5.3 s, the longest from 25 to 14 s, and the SYNs from 268 to 216. The tester's limit of 10 s is still missed.
+
+**Tests.** `TestOfferPassesAnMTUBlackHoleBesideTheStandby`, whose filter now passes a connection that announces a small enough MSS, `TestPeerSendsSegmentsOfTheContextsSize` and `TestFilteredHelloKeepsTheUsualSegmentSize`.

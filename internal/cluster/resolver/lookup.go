@@ -15,6 +15,8 @@ const (
 	lookupTimeout = 10 * time.Second
 	// lookupDelay is how long a lookup may be silent before Race goes on beside it.
 	lookupDelay = 2 * time.Second
+	// repeatDelay is when a lookup at the system's resolver is repeated. That would resend a lost query only after 5 s.
+	repeatDelay = 700 * time.Millisecond
 	// fallbackDelay replaces it for a fallback server, of which a network may block most.
 	fallbackDelay = 500 * time.Millisecond
 	// answerTTL keeps the retries to a blocked server from repeating its lookups.
@@ -86,7 +88,11 @@ func (r *Resolver) queryAddresses(key lookupKey) (addresses []netip.Addr, err er
 		return nil, err
 	}
 	defer client.Close()
-	addresses, err = client.LookupAddresses(ctx, key.host)
+	if key.server.Source == SourceSystem {
+		addresses, err = lookUpWithRepeat(ctx, client, key.host)
+	} else {
+		addresses, err = client.LookupAddresses(ctx, key.host)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,6 +106,25 @@ func (r *Resolver) queryAddresses(key lookupKey) (addresses []netip.Addr, err er
 		return nil, ErrPrivateAnswer
 	}
 	return interleaveFamilies(addresses), nil
+}
+
+// lookUpWithRepeat returns the result of the first lookup, or the addresses from its repetition if those come earlier.
+func lookUpWithRepeat(ctx context.Context, client Client, host string) ([]netip.Addr, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repeated := make(chan []netip.Addr, 1)
+	defer time.AfterFunc(repeatDelay, func() {
+		// net.Resolver merges concurrent lookups of one spelling.
+		if addresses, err := client.LookupAddresses(ctx, host+"."); err == nil {
+			repeated <- addresses
+			cancel()
+		}
+	}).Stop()
+	addresses, err := client.LookupAddresses(ctx, host)
+	if err != nil && len(repeated) > 0 {
+		return <-repeated, nil
+	}
+	return addresses, err
 }
 
 // interleaveFamilies alternates IPv4 and IPv6, starting with the family of the first

@@ -20,6 +20,10 @@ type Counters struct {
 	// Silence is the time since the peer last sent data, and AckSilence since its last acknowledgement.
 	Silence, AckSilence time.Duration
 	SentBytes           uint64
+	// OutOfOrderCount counts the received segments that came after a gap.
+	OutOfOrderCount uint32
+	// AcknowledgedBytes is cumulative, and counts the SYN.
+	AcknowledgedBytes uint64
 	// IsAcknowledged is true while no segment is in flight.
 	IsAcknowledged bool
 	// IsClosedByPeer is true after a FIN or a reset, also while input is unread.

@@ -22,7 +22,7 @@ func ReadCounters(conn net.Conn) (counters Counters, isKnown bool) {
 			SegmentCount: info.Data_segs_out, RetransmitCount: info.Total_retrans, DeliveredCount: info.Delivered,
 			Silence: time.Duration(info.Last_data_recv) * time.Millisecond, AckSilence: time.Duration(info.Last_ack_recv) * time.Millisecond,
 			SentBytes: info.Bytes_sent, RoundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond,
-			IsAcknowledged: info.Unacked == 0,
+			IsAcknowledged: info.Unacked == 0, AcknowledgedBytes: info.Bytes_acked, OutOfOrderCount: info.Rcv_ooopack,
 			IsClosedByPeer: info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE,
 		}, true
 	})

@@ -130,7 +130,7 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 			go t.sendLossProbes(ctx, conn)
 		}
 		if request.detectsBlocks {
-			go t.watchAcknowledgements(ctx, conn, report)
+			go watchAcknowledgements(ctx, conn, report)
 		}
 	}
 	reply, frontError := fetchReply(conn, httpRequest.WithContext(ctx), signaling.MaxReplySize)
@@ -140,12 +140,12 @@ func (t *Transport) runAttempt(ctx context.Context, current *attempt, request *m
 // confirmConnection pings a connection that existed already. It leaves the few PINGs that a CDN allows to the request.
 func (t *Transport) confirmConnection(ctx context.Context, conn *connection, isFresh bool, report func(event)) *FrontError {
 	isUnchecked := !isFresh && conn.pingLimiter == nil && !conn.isRecent()
-	if conn.http2 != nil && (isUnchecked || t.isConnectionSilent(conn)) {
+	if conn.http2 != nil && (isUnchecked || conn.checkSilence()) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		report(event{kind: eventReused, connection: conn})
 		go t.sendLossProbes(ctx, conn)
-		go t.watchAcknowledgements(ctx, conn, report)
+		go watchAcknowledgements(ctx, conn, report)
 		if !conn.checkLiveness(t.lifetime, &t.roundTrip) {
 			return newFrontError(StageRequest, net.ErrClosed)
 		}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,15 +34,14 @@ const (
 // connection is one TCP connection to a front. Exactly one of http1 and http2 is set.
 type connection struct {
 	socket net.Conn
-	// monitor is socket, for a connection that connectTo has made.
-	monitor *monitoredSocket
-	http1   *http.ClientConn
-	http2   *http2.ClientConn
+	// connectTo sets transport, and monitor, which is socket.
+	transport *Transport
+	monitor   *monitoredSocket
+	http1     *http.ClientConn
+	http2     *http2.ClientConn
 	// isPingLate keeps new requests off an HTTP/2 connection whose PING is late. It
 	// is retired only once another exists, since an overloaded front may refuse that.
 	isPingLate atomic.Bool
-	// isFrontAbandoned means that the connection was closed because its front was silent while another answered.
-	isFrontAbandoned atomic.Bool
 	// replyTime is that of the last valid reply, or nil.
 	replyTime atomic.Pointer[time.Time]
 	// lastUseTime is when the connection was opened or last sent a request.
@@ -49,14 +49,20 @@ type connection struct {
 	// pingLimiter is nil unless the peer is a CDN.
 	pingLimiter *rate.Limiter
 
-	openTime time.Time
-	browser  browserKind
-	host     string
-	source   resolver.Source
+	openTime          time.Time
+	handshakeDuration time.Duration
+	browser           browserKind
+	host              string
+	source            resolver.Source
 	// address is invalid if a proxy or the application's dialer resolved host.
 	address netip.Addr
 	// failedAttempts preceded this connection in its dial.
 	failedAttempts []Attempt
+
+	// silenceMutex guards the last result of checkSilence, and the time of its last PING.
+	silenceMutex sync.Mutex
+	isSilent     bool
+	probeTime    time.Time
 }
 
 // newConnection starts HTTP on stream, which is socket or a TLS connection over it.

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,7 +41,7 @@ type dialRequest struct {
 	isDoH bool
 	// minTimeout, if longer, replaces connectTimeout.
 	minTimeout time.Duration
-	// onStalled, if set, is called if a SYN or a ClientHello stays unacknowledged.
+	// onStalled, if set, is called if a SYN or a ClientHello stays unacknowledged, or the latter is reset.
 	onStalled func()
 	// hasSocket is set once any address has accepted a TCP connection.
 	hasSocket *atomic.Bool
@@ -131,7 +132,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 	for listsTrustAnchors := true; ; listsTrustAnchors = false {
 		startTime := time.Now()
 		stopWatching := watchDialStage(request.onStalled, func() bool { return !request.hasSocket.Load() && time.Since(startTime) >= t.getSYNTimeout() })
-		rawSocket, err := t.dialSocket(ctx, address, proxyURL)
+		rawSocket, err := t.dialSocket(t.limitSegmentSize(ctx), address, proxyURL)
 		stopWatching()
 		if err != nil {
 			return nil, &stageError{StageConnect, err}
@@ -145,14 +146,18 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 				return nil, &stageError{StageTLS, err}
 			}
 		}
-		stream, protocol := net.Conn(socket), ""
+		stream, protocol, helloTime := net.Conn(socket), "", time.Now()
 		if request.url.Scheme == "https" {
-			stopWatching := watchDialStage(request.onStalled, func() bool { return socket.isSilent(&t.roundTrip, t.GetRoundTrip()+helloSendDuration) })
+			stopWatching := watchDialStage(request.onStalled, socket.isHelloOverdue)
 			tlsConn, err := handshakeAsBrowser(ctx, socket, handshakeOptions{target.serverName, request.url.Hostname(), t.store.Current(), browser, request.pass, listsTrustAnchors})
 			stopWatching()
 			t.recordHandshake(target, browser, err)
 			if err != nil {
 				_ = socket.Close()
+				t.checkHandshakeForBlackHole(socket, err)
+				if request.onStalled != nil && errors.Is(err, syscall.ECONNRESET) {
+					request.onStalled() // An overloaded front sends an alert, and a filter a reset.
+				}
 				// A server may omit the certificates that the hello's trust anchors stand for.
 				if _, lacksIssuer := errors.AsType[x509.UnknownAuthorityError](err); lacksIssuer && listsTrustAnchors && browser == chromium {
 					continue
@@ -170,7 +175,7 @@ func (t *Transport) connectTo(ctx context.Context, request dialRequest, candidat
 			_ = socket.Close()
 			return nil, &stageError{StageRequest, err}
 		}
-		conn.monitor = socket
+		conn.monitor, conn.handshakeDuration, conn.transport = socket, time.Since(helloTime), t
 		conn.browser, conn.host, conn.source, conn.address = browser, request.url.Hostname(), candidate.Source, candidate.Address
 		return conn, nil
 	}

@@ -81,6 +81,9 @@ func (t *Transport) runExchange(ctx context.Context, fronts []*front, request *m
 	}()
 
 	e.startNextAttempt(attemptContext)
+	if request.detectsBlocks && slices.ContainsFunc(fronts, (*front).hasSpeculativeDial) && !fronts[0].hasConnection() {
+		e.startParallelAttempts(attemptContext) // Another exchange has found a front silent.
+	}
 	for len(e.running) > 0 {
 		select {
 		case <-t.lifetime.Done():
@@ -151,51 +154,44 @@ func (e *exchange) startNextAttempt(ctx context.Context) {
 	go func() { report(e.transport.runAttempt(ctx, next, e.request, report)) }()
 }
 
-// mayStartParallelAttempts applies once an attempt is silent. Of parallel attempts only the newest starts further ones, for an urgent request.
-func (e *exchange) mayStartParallelAttempts(isNewest bool) bool {
-	return (isNewest && e.request.IsUrgent || !e.hasDialedInParallel) && !slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed })
+func (e *exchange) hasConfirmedAttempt() bool {
+	return slices.ContainsFunc(e.running, func(a *attempt) bool { return a.isConfirmed })
 }
 
 // startParallelAttempts starts up to parallelDialCount. Each front with a connection would get a copy of the
 // request at once, so only one of those starts, and it is the newest attempt.
 func (e *exchange) startParallelAttempts(ctx context.Context) {
 	e.hasDialedInParallel = true
-	var unconnected, connected []*attempt
-	for _, queued := range e.queue {
-		if queued.replacedConnection == nil && queued.front.hasConnection() {
-			connected = append(connected, queued)
-		} else {
-			unconnected = append(unconnected, queued)
+	var started []*attempt
+	connectedIndex := slices.IndexFunc(e.queue, func(a *attempt) bool { return a.front.hasConnection() })
+	// A recent connection is from the last parallel dials, whose other fronts have not answered.
+	if connectedIndex < 0 || !e.queue[connectedIndex].front.hasConnectionThat((*connection).isRecent) {
+		for _, queued := range e.queue {
+			if len(started) < parallelDialCount && !queued.front.hasConnection() {
+				queued.isSpeculative, started = true, append(started, queued)
+			}
 		}
 	}
-	connectedCount := min(len(connected), 1)
-	dialCount := min(len(unconnected), parallelDialCount-connectedCount)
-	if connectedCount > 0 && connected[0].front.hasConnectionThat((*connection).isRecent) {
-		dialCount = 0 // It is from the last parallel dials.
+	if connectedIndex >= 0 {
+		started = append(started, e.queue[connectedIndex])
 	}
-	e.queue = slices.Concat(unconnected[:dialCount], connected, unconnected[dialCount:])
-	for range dialCount + connectedCount {
-		e.queue[0].isSpeculative = true
+	e.queue = append(started, slices.DeleteFunc(e.queue, func(a *attempt) bool { return slices.Contains(started, a) })...)
+	for range started {
 		e.startNextAttempt(ctx)
 	}
 }
 
 // startRedial dials the front of silent again, since a network change kills connections, not fronts. A filter
-// may pass each handshake and nothing after it, so other fronts get a lead of half a round trip.
+// may pass each handshake and nothing after it, so other fronts get a lead.
 func (e *exchange) startRedial(ctx context.Context, silent *attempt) {
-	if silent.isRedial {
-		return
-	}
 	redial := &attempt{front: silent.front, isRedial: true, isSpeculative: true, replacedConnection: silent.unacknowledgedConnection}
-	if len(e.queue) > 0 && silent.unacknowledgedConnection.isRecent() {
-		e.queue = append(e.queue, redial)
-		return
+	if slices.ContainsFunc(e.queue, func(a *attempt) bool { return a.front.mayBeReachable() }) {
+		redial.startDelay = connectStagger
 	}
-	if len(e.queue) > 0 {
-		redial.startDelay = e.transport.GetRoundTrip() / 2
+	if !silent.isRedial {
+		e.queue, silent.reusedConnection = slices.Insert(e.queue, 0, redial), nil
+		e.startNextAttempt(ctx)
 	}
-	e.queue = slices.Insert(e.queue, 0, redial)
-	e.startNextAttempt(ctx)
 }
 
 // queueSecondAttempt reports whether the front of failed is tried once more, because err may
@@ -247,13 +243,14 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			e.nextStart.Reset(e.transport.roundTrip.getPingDelay())
 		}
 	case eventUnacknowledged:
-		current.isConfirmed, current.reusedConnection, current.unacknowledgedConnection = false, nil, received.connection
-		if e.mayStartParallelAttempts(isNewest) {
+		current.isConfirmed, current.unacknowledgedConnection = false, received.connection
+		if (isNewest || !e.hasDialedInParallel) && !e.hasConfirmedAttempt() {
 			e.startRedial(ctx, current)
 			e.startParallelAttempts(ctx)
 		}
 	case eventStalled:
-		if e.mayStartParallelAttempts(isNewest) {
+		// Of parallel dials only the newest starts further ones, and only for an urgent request.
+		if (isNewest && e.request.IsUrgent || !e.hasDialedInParallel) && !e.hasConfirmedAttempt() && !e.transport.options.IsThrottled() {
 			e.startParallelAttempts(ctx)
 		}
 	case eventConfirmed:
@@ -280,6 +277,9 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 		}
 		if err == nil {
 			e.request.winner = current.front
+			if e.request.isPreconnect {
+				e.withdrawUnconfirmedAttempts(current.front)
+			}
 			if e.moveCount == e.transport.moveCount.Load() {
 				e.transport.promoteFront(current.front, !e.request.isPreconnect)
 			}
@@ -298,13 +298,7 @@ func (e *exchange) handleEvent(ctx context.Context, received event) bool {
 			}
 			return true
 		}
-		isAbandoned := received.connection != nil && received.connection.isFrontAbandoned.Load()
-		if isAbandoned {
-			// Another exchange has found the front that answers.
-			order := e.transport.getFronts()
-			slices.SortStableFunc(e.queue, func(a, b *attempt) int { return slices.Index(order, a.front) - slices.Index(order, b.front) })
-		}
-		if isAbandoned || !e.queueSecondAttempt(current, err) {
+		if !e.queueSecondAttempt(current, err) {
 			e.recordFailure(current, err)
 		}
 		if isNewest || len(e.running) == 0 {
@@ -323,17 +317,17 @@ func (e *exchange) withdrawUnconfirmedAttempts(confirmedFront *front) {
 			return false
 		}
 		other.cancel()
-		if silent := other.unacknowledgedConnection; silent != nil {
-			// A standby on it then moves too, without waiting for its own timeout.
-			if other.front != confirmedFront {
-				silent.isFrontAbandoned.Store(true)
-				e.transport.demoteFront(other.front, true)
-				e.transport.promoteFront(confirmedFront, false)
-				e.transport.options.Logger.Debug("front_abandoned", "front", e.transport.getFrontNumber(other.front))
+		silent := other.unacknowledgedConnection
+		if other.front == confirmedFront {
+			if silent != nil {
+				silent.close() // A standby on it then moves too, without waiting for its own timeout.
 			}
-			silent.close()
+			return true
 		}
-		if other.front != confirmedFront {
+		if silent != nil || other.front.hasStalledDial() {
+			e.transport.abandonFront(other.front, silent)
+		}
+		if !slices.ContainsFunc(e.queue, func(queued *attempt) bool { return queued.front == other.front }) {
 			e.queue = append(e.queue, &attempt{front: other.front, isRedial: true})
 		}
 		return true

@@ -38,6 +38,8 @@ type front struct {
 	// runningDials also has those that closeConnections has detached.
 	runningDials []*pendingDial
 	backoff      handshakeBackoff
+	// hasFailedDial describes the last dial that has ended.
+	hasFailedDial bool
 }
 
 // pendingDial outlives the requests that wait for it, so that a slow handshake
@@ -64,9 +66,9 @@ type pendingDial struct {
 type dialWait struct {
 	// resumeDeadline is that of signaling.Request.
 	resumeDeadline time.Time
-	// onStalled, if set, is called on another goroutine once the dial is stalled.
+	// onStalled, if set, is called once the dial is stalled.
 	onStalled func()
-	// isSpeculative marks one of several dials at once. It outlives its requests by only one stagger.
+	// isSpeculative marks one of several dials at once. It outlives its requests by only two staggers.
 	isSpeculative bool
 }
 
@@ -123,24 +125,31 @@ func (f *front) reserveLateConnection() *connection {
 
 // awaitDial returns nil once dial has its results, or the error of ctx.
 func (f *front) awaitDial(ctx context.Context, wait dialWait, dial *pendingDial) error {
-	if wait.onStalled != nil {
-		defer context.AfterFunc(dial.stalled, wait.onStalled)()
-	}
 	for _, leadTime := range []time.Duration{firstParallelDialLeadTime, lastParallelDialLeadTime} {
 		if timeLeft := time.Until(wait.resumeDeadline); timeLeft > leadTime {
 			defer time.AfterFunc(timeLeft-leadTime, func() { f.startParallelDial(dial) }).Stop()
 		}
 	}
+	if wait.onStalled != nil {
+		select {
+		case <-dial.stalled.Done():
+		case <-dial.done:
+		case <-ctx.Done():
+		}
+		if dial.stalled.Err() != nil && ctx.Err() == nil {
+			wait.onStalled()
+		}
+	}
 	select {
 	case <-ctx.Done():
-		time.AfterFunc(f.transport.roundTrip.getConnectStagger(), func() { f.releaseDial(dial) })
+		time.AfterFunc(2*f.transport.roundTrip.getConnectStagger(), func() { f.releaseDial(dial) })
 		return ctx.Err()
 	case <-dial.done:
 		return nil
 	}
 }
 
-// releaseDial ends a speculative dial that has no waiter left, before it asks public resolvers for a blocked front.
+// releaseDial ends a speculative dial that has no waiter left.
 func (f *front) releaseDial(dial *pendingDial) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -165,6 +174,25 @@ func (f *front) markDialStalled() {
 	if f.pendingDial != nil {
 		f.pendingDial.markStalled()
 	}
+}
+
+// mayBeReachable is false after a failed dial.
+func (f *front) mayBeReachable() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !f.hasFailedDial
+}
+
+func (f *front) hasSpeculativeDial() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pendingDial != nil && f.pendingDial.isSpeculative
+}
+
+func (f *front) hasStalledDial() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.pendingDial != nil && f.pendingDial.stalled.Err() != nil
 }
 
 func (f *front) startParallelDial(dial *pendingDial) {
@@ -195,7 +223,7 @@ func (f *front) completeDial(dial *pendingDial) {
 		return
 	}
 	defer close(dial.done)
-	dial.connection, dial.err = conn, err
+	dial.connection, dial.err, f.hasFailedDial = conn, err, err != nil
 	dial.cancel()
 	f.runningDials = slices.DeleteFunc(f.runningDials, func(other *pendingDial) bool { return other == dial })
 	if f.pendingDial == dial {

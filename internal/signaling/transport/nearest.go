@@ -60,12 +60,17 @@ func (t *Transport) sortAwayFromBridge(fronts []*front, bridgeName string) []*fr
 }
 
 // GetStandbyRegion returns the value of signaling.Offer.StandbyRegion, which is 0 before the first standby.
-func (t *Transport) GetStandbyRegion() uint8 { return t.getRegion(t.standbyFront.Load()) }
+func (t *Transport) GetStandbyRegion() uint8 {
+	if last := t.standbyFront.Load(); last != nil {
+		return t.getRegion(last.front)
+	}
+	return 0
+}
 
-// getRegion returns the directory.Front.RegionNumber of target, or 0 if that is nil or no longer listed.
+// getRegion returns the directory.Front.RegionNumber of target, or 0 if that is no longer listed.
 func (t *Transport) getRegion(target *front) uint8 {
 	for _, entry := range t.store.Current().Fronts {
-		if target != nil && t.getRoute(entry) == target.route {
+		if t.getRoute(entry) == target.route {
 			return entry.RegionNumber
 		}
 	}

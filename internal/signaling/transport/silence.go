@@ -4,12 +4,12 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
-	"pathfrost.org/pathfrost/internal/signaling"
 )
 
 // A busy front's kernel acknowledges a SYN, a ClientHello or a request at once, and a blocked front's does not.
@@ -20,6 +20,9 @@ const (
 	minAcknowledgementTimeout = 400 * time.Millisecond
 	// helloSendDuration is that of a ClientHello's first segment at 24 kbit/s. The round trip of a SYN does not include it.
 	helloSendDuration = 500 * time.Millisecond
+	// Beyond silenceBurst, one silent connection counts in each silenceInterval. A lasting fault is left to the slower
+	// timeouts of PINGs and replies, so that it causes few handshakes.
+	silenceBurst, silenceInterval = 3, 30 * time.Second
 	// silencePollInterval is the resolution of these timeouts. The kernel has no event for them.
 	silencePollInterval = 25 * time.Millisecond
 )
@@ -28,27 +31,89 @@ const (
 type monitoredSocket struct {
 	net.Conn
 	readCounters func(net.Conn) (tcpinfo.Counters, bool)
-	// flightStartTime is that of the last write that found all earlier bytes acknowledged, or nil.
-	flightStartTime atomic.Pointer[time.Time]
+	// hasDeliveredNothing is set by Close if the peer is known to have acknowledged only the SYN.
+	hasDeliveredNothing atomic.Bool
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// awaited is the oldest write that is known to be unacknowledged, or else last.
+	awaited, last socketWrite
+}
+
+// socketWrite is acknowledged once tcpinfo.Counters.AcknowledgedBytes reaches endOffset.
+type socketWrite struct {
+	time      time.Time
+	endOffset uint64
+}
+
+func (w socketWrite) isAcknowledged(counters tcpinfo.Counters) bool {
+	return w.time.IsZero() || counters.IsAcknowledged || counters.AcknowledgedBytes >= w.endOffset
 }
 
 func (s *monitoredSocket) Write(data []byte) (int, error) {
-	if counters, _ := s.readCounters(s.Conn); counters.IsAcknowledged || s.flightStartTime.Load() == nil {
-		s.flightStartTime.Store(new(time.Now()))
+	s.mutex.Lock()
+	counters, _ := s.readCounters(s.Conn)
+	current := socketWrite{time.Now(), max(s.last.endOffset, counters.AcknowledgedBytes) + uint64(len(data))}
+	if s.last.isAcknowledged(counters) {
+		s.awaited = current
+	} else if s.awaited.isAcknowledged(counters) {
+		s.awaited = s.last
 	}
+	s.last = current
+	s.mutex.Unlock()
 	return s.Conn.Write(data)
 }
 
-// isSilent reports whether bytes have been in flight, and nothing has arrived, for minTimeout and two round trips.
-func (s *monitoredSocket) isSilent(roundTrip *roundTripEstimate, minTimeout time.Duration) bool {
-	counters, _ := s.readCounters(s.Conn)
-	startTime := s.flightStartTime.Load()
-	timeout := max(roundTrip.scaleTimeout(minTimeout, 2), 2*counters.RoundTrip, roundTrip.getLateAnswerDelay())
-	return startTime != nil && !counters.IsAcknowledged && min(time.Since(*startTime), counters.AckSilence, counters.Silence) >= timeout
+func (s *monitoredSocket) Close() error {
+	if counters, isKnown := s.readCounters(s.Conn); isKnown {
+		s.hasDeliveredNothing.Store(counters.DeliveredCount <= 1)
+	}
+	return s.Conn.Close()
 }
 
-func (t *Transport) isConnectionSilent(conn *connection) bool {
-	return conn.monitor.isSilent(&t.roundTrip, minAcknowledgementTimeout)
+// measureSilence returns for how long a write has been unacknowledged, but under a round trip more than the time since anything
+// arrived. roundTrip is the kernel's estimate. Unlike a PING's, that includes no retransmission and no delay of a busy front.
+func (s *monitoredSocket) measureSilence() (silence, roundTrip time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counters, _ := s.readCounters(s.Conn)
+	if s.awaited.isAcknowledged(counters) {
+		s.awaited = s.last
+	}
+	if !s.awaited.isAcknowledged(counters) {
+		silence = min(time.Since(s.awaited.time), min(counters.AckSilence, counters.Silence)+counters.RoundTrip*7/8)
+	}
+	return silence, counters.RoundTrip
+}
+
+func (s *monitoredSocket) isHelloOverdue() bool {
+	silence, roundTrip := s.measureSilence()
+	return silence >= roundTrip+max(roundTrip, helloSendDuration)
+}
+
+// checkSilence reports whether the front's kernel has stopped acknowledging. Halfway to that timeout it sends
+// one PING, whose acknowledgement tells the loss of one packet from a block. TCP's own probe would come too late.
+func (c *connection) checkSilence() bool {
+	silence, roundTrip := c.monitor.measureSilence()
+	timeout := max(minAcknowledgementTimeout, roundTrip*9/4)
+	if c.isRecent() {
+		timeout = max(timeout, min(c.handshakeDuration, roundTrip+helloSendDuration)) // The kernel has not yet measured a narrow uplink.
+	}
+	c.silenceMutex.Lock()
+	defer c.silenceMutex.Unlock()
+	if silence >= timeout/2 && c.http2 != nil && time.Since(c.probeTime) > silence+timeout && c.allowPing() {
+		c.probeTime = time.Now()
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+			defer cancel()
+			_ = c.http2.Ping(ctx) // Only its acknowledgement matters.
+		}()
+	}
+	if silence >= timeout && time.Since(c.openTime)-silence < maxUncheckedIdleDuration {
+		c.transport.stallTime.Store(new(time.Now()))
+	}
+	c.isSilent = silence >= timeout && (c.isSilent || !c.transport.options.IsThrottled() && c.transport.silenceLimiter.Allow())
+	return c.isSilent
 }
 
 // waitUntil returns true once condition does, or false when ctx ends.
@@ -87,30 +152,22 @@ func (t *Transport) getSYNTimeout() time.Duration {
 }
 
 // watchAcknowledgements reports each start and end of a silence of conn, until ctx ends.
-func (t *Transport) watchAcknowledgements(ctx context.Context, conn *connection, report func(event)) {
-	for waitUntil(ctx, func() bool { return t.isConnectionSilent(conn) }) {
+func watchAcknowledgements(ctx context.Context, conn *connection, report func(event)) {
+	for waitUntil(ctx, conn.checkSilence) {
 		report(event{kind: eventUnacknowledged, connection: conn})
-		if !waitUntil(ctx, func() bool { return !t.isConnectionSilent(conn) }) || conn.isClosed() {
+		if !waitUntil(ctx, func() bool { return !conn.checkSilence() }) || conn.isClosed() {
 			return
 		}
 		report(event{kind: eventConfirmed})
 	}
 }
 
-// WatchStandby moves the standby to another front whenever its connection falls silent, until ctx ends. It sends
-// nothing before that. A silence costs several handshakes, so call it only during an attempt for a stalled user.
-func (t *Transport) WatchStandby(ctx context.Context) { t.watchStandby(ctx, ctx) }
-
-// watchStandby starts no move after watchContext has ended, and ends a move with ctx.
-func (t *Transport) watchStandby(ctx, watchContext context.Context) {
-	var silent *front
-	for waitUntil(watchContext, func() bool {
-		silent = t.standbyFront.Load()
-		return silent != nil && silent.hasConnectionThat(t.isConnectionSilent) && t.isMovingStandby.CompareAndSwap(false, true)
-	}) {
-		others := slices.DeleteFunc(t.getFronts(), func(other *front) bool { return other == silent })
-		_ = t.runExchange(ctx, append([]*front{silent}, others...), &message{Request: signaling.Request{IsUrgent: true}, isPreconnect: true}) // It logs each failure.
-		t.isMovingStandby.Store(false)
-		_ = backoff.Sleep(watchContext, minAcknowledgementTimeout)
+// HasStalledSince reports whether a connection has fallen silent just after its handshake since startTime, and no other has shown that it works.
+func (t *Transport) HasStalledSince(startTime time.Time) bool {
+	isWorking := func(c *connection) bool {
+		silence, _ := c.monitor.measureSilence()
+		return !c.isRecent() && silence < minAcknowledgementTimeout
 	}
+	stallTime := t.stallTime.Load()
+	return stallTime != nil && stallTime.After(startTime) && !slices.ContainsFunc(t.getFronts(), func(f *front) bool { return f.hasConnectionThat(isWorking) })
 }

@@ -22,9 +22,6 @@ const standbyPenaltyDuration = time.Minute
 // maxUncheckedIdleDuration covers a connection that signaling has just opened.
 const maxUncheckedIdleDuration = 2 * time.Second
 
-// openingRoundTripCount covers the handshake of a path, its first data, and the time to find their connection silent.
-const openingRoundTripCount = 6
-
 // furtherFrontDelay is the longest hint for a session without a relay, while a front remains that it has not asked.
 const furtherFrontDelay = 5 * time.Second
 
@@ -118,11 +115,16 @@ type standbySelector struct {
 	request   standby.Request
 	tried     []*front
 	hasDialed bool
+	// last is the result of the last selectFront, or nil.
+	last *standbyFront
 	// failureTimes has those of the last candidates at which a standby has recently failed.
 	failureTimes map[*front]time.Time
 }
 
 func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error) {
+	if s.request.Owner != "" && s.last != nil && s.last.isAbandoned.Load() {
+		return nil, standby.ErrFrontFailed // The owner may have got the attach signal, and refuses a second copy.
+	}
 	candidates, err := s.limitDials(s.listCandidates())
 	if len(candidates) == 0 {
 		return nil, err
@@ -142,15 +144,14 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 		}
 	}
 	s.tried = append(s.tried, selected)
-	s.transport.standbyFront.Store(selected)
+	result := &standbyFront{front: selected, request: s.request, isPrecaution: s.request.IsPrecaution()}
+	result.ctx, result.cancel = context.WithCancel(context.Background())
+	s.last = result
+	s.transport.standbyFront.Store(result)
 	if isUrgent || s.transport.isLaunching.Load() {
-		go func() {
-			watchContext, cancel := context.WithTimeout(ctx, s.transport.roundTrip.scaleTimeout(time.Second, openingRoundTripCount))
-			defer cancel()
-			s.transport.watchStandby(ctx, watchContext)
-		}()
+		s.transport.extendStandbyWatch()
 	}
-	return &standbyFront{front: selected, owner: s.request.Owner, isPrecaution: s.request.IsPrecaution()}, nil
+	return result, nil
 }
 
 // connectToAny dials candidates in turn, so that a blocked one costs no more than for signaling. If they are all blocked,
@@ -238,15 +239,23 @@ func (f *front) hasConnection() bool { return f.hasConnectionThat((*connection).
 
 // standbyFront implements standby.Front.
 type standbyFront struct {
-	front          *front
-	owner          string
+	front   *front
+	request standby.Request
+	// ctx ends once the Conn has left the front, or must do so.
+	ctx            context.Context
+	cancel         context.CancelFunc
 	isPrecaution   bool
 	lastConnection atomic.Pointer[connection]
 	// hasErrorStatus means that the last request to end got a response with another status than 200.
 	hasErrorStatus atomic.Bool
+	// isAbandoned is set by Transport.abandonFront.
+	isAbandoned atomic.Bool
 }
 
 func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
 	request, err := s.front.newRequest(standby.Path, body)
 	if err != nil {
 		return nil, newFrontError(StageRequest, err)
@@ -254,7 +263,9 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	// Each request in flight would need its own handshake, and a censor can recognize a burst of those.
 	isUnusable := func(c *connection) bool { return c.http2 == nil && request.URL.Scheme == "https" }
 	conn, _, frontError := s.front.getConnection(ctx, dialWait{}, func(c *connection) bool { return isUnusable(c) || c.reserveRequest() })
-	if frontError != nil {
+	if frontError != nil && (ctx.Err() == nil || s.ctx.Err() != nil) {
+		return nil, fmt.Errorf("%w: %w", standby.ErrFrontFailed, frontError) // Each repetition would be another handshake.
+	} else if frontError != nil {
 		return nil, frontError
 	}
 	if isUnusable(conn) {
@@ -266,7 +277,7 @@ func (s *standbyFront) Post(ctx context.Context, body []byte) ([]byte, error) {
 	if frontError == nil {
 		return reply, nil
 	}
-	if conn.isFrontAbandoned.Load() {
+	if s.ctx.Err() != nil {
 		return nil, standby.ErrFrontFailed
 	}
 	if status, hasStatus := errors.AsType[StatusError](frontError); hasStatus && !status.isTemporary() {
@@ -296,7 +307,10 @@ func (s *standbyFront) HasRejectedRecently() bool {
 
 // ReportError also keeps later requests off a silent connection, until that answers a PING.
 func (s *standbyFront) ReportError(err error) {
-	s.front.standby.recordError(s.owner, s.isPrecaution, err)
+	if !errors.Is(err, standby.ErrBridgeUnreachable) { // That one need not end the Conn.
+		s.cancel()
+	}
+	s.front.standby.recordError(s.request.Owner, s.isPrecaution, err)
 	conn, t := s.lastConnection.Load(), s.front.transport
 	isSilent := errors.Is(err, standby.ErrFrontFailed) && !errors.Is(err, standby.ErrCarrierLost) && !errors.Is(err, standby.ErrForeignResponse)
 	if isSilent && !s.hasErrorStatus.Load() && conn != nil && conn.http2 != nil {

@@ -28,6 +28,7 @@ import (
 	"pathfrost.org/pathfrost/internal/cluster/directory"
 	"pathfrost.org/pathfrost/internal/cluster/resolver"
 	"pathfrost.org/pathfrost/internal/netutil/atomicfile"
+	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 	"pathfrost.org/pathfrost/internal/netutil/statefile"
 	"pathfrost.org/pathfrost/internal/netutil/tcpinfo"
 	"pathfrost.org/pathfrost/internal/signaling"
@@ -71,6 +72,8 @@ type Options struct {
 	MapAddress func(ctx context.Context, address netip.Addr) netip.Addr
 	// GetOtherRoundTrip, if set, returns the round trip to any other server, or 0. It serves until a front has answered a SYN.
 	GetOtherRoundTrip func() time.Duration
+	// IsThrottled, if set, reports whether the uplink is too narrow for several handshakes at once.
+	IsThrottled func() bool
 	// AllowPrivate accepts DNS answers in private ranges, for closed networks.
 	AllowPrivate bool
 	// IsReadOnly reads StateDirectory and writes nothing to it.
@@ -124,16 +127,22 @@ type Transport struct {
 	// canDialNames means that DialContext is the application's, and resolves names itself.
 	canDialNames bool
 	// regionDraw is random.
-	regionDraw  uint32
-	failureLogs rate.Sometimes
-	roundTrip   roundTripEstimate
+	regionDraw     uint32
+	failureLogs    rate.Sometimes
+	roundTrip      roundTripEstimate
+	silenceLimiter *rate.Limiter
 	// readCounters is tcpinfo.ReadCounters.
 	readCounters func(net.Conn) (tcpinfo.Counters, bool)
 	// standbyFront is the last one that a standby has selected.
-	standbyFront atomic.Pointer[front]
+	standbyFront atomic.Pointer[standbyFront]
+	standbyWatch standbyWatch
+	// smallSegmentEndTime, unless nil, is until when dials lower the MSS.
+	smallSegmentEndTime atomic.Pointer[time.Time]
+	// stallTime, unless nil, is the last time at which a new connection was found silent.
+	stallTime atomic.Pointer[time.Time]
 	// moveCount counts the calls of startMove.
-	moveCount                                                atomic.Uint64
-	isFindingFront, isSurplusCheckScheduled, isMovingStandby atomic.Bool
+	moveCount                               atomic.Uint64
+	isFindingFront, isSurplusCheckScheduled atomic.Bool
 	// isLaunching is set until a client gets its first valid reply.
 	isLaunching atomic.Bool
 	// fallback and nearestFront are nil for a client.
@@ -185,6 +194,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 	if options.GetOtherRoundTrip == nil {
 		options.GetOtherRoundTrip = func() time.Duration { return 0 }
 	}
+	if options.IsThrottled == nil {
+		options.IsThrottled = func() bool { return false }
+	}
 	if options.MapAddress == nil {
 		options.MapAddress = func(_ context.Context, address netip.Addr) netip.Addr { return address }
 	}
@@ -192,12 +204,12 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		options.FindProxy = readProxySettings(systemproxy.GetURL())
 	}
 	t := &Transport{
-		regionDraw: rand.Uint32(), readCounters: tcpinfo.ReadCounters,
+		regionDraw: rand.Uint32(), readCounters: tcpinfo.ReadCounters, silenceLimiter: rate.NewLimiter(rate.Every(silenceInterval), silenceBurst),
 		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
 		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave}, helloSaver: statefile.Saver{Guard: options.GuardSave},
 	}
 	if options.DialContext == nil {
-		t.options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive(), Resolver: options.Resolver}).DialContext
+		t.options.DialContext = (&net.Dialer{KeepAliveConfig: getBrowserKeepAlive(), Resolver: options.Resolver, ControlContext: sockopt.ApplyContext}).DialContext
 	}
 	t.lifetime, t.endLifetime = context.WithCancel(context.Background())
 	system := getSystemResolver(options)
@@ -231,6 +243,9 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 func (t *Transport) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
 	if t.nearestFront != nil {
 		t.nearestFront.PrepareRequest(ctx, t.lifetime)
+	}
+	if request.IsUrgent {
+		t.extendStandbyWatch()
 	}
 	sent := &message{Request: request}
 	err := t.runExchange(ctx, t.getFronts(), sent)
@@ -267,6 +282,7 @@ func (t *Transport) Preconnect(ctx context.Context, resumeDeadline time.Time) er
 
 // PreconnectUrgently is Preconnect for a stalled user. It also checks an existing connection, and leaves a silent front.
 func (t *Transport) PreconnectUrgently(ctx context.Context, resumeDeadline time.Time) error {
+	t.extendStandbyWatch()
 	return t.runExchange(ctx, t.getFronts(), &message{Request: signaling.Request{ResumeDeadline: resumeDeadline, IsUrgent: true}, isPreconnect: true})
 }
 
@@ -282,6 +298,7 @@ func (t *Transport) ResetConnections() {
 
 // CancelDials ends the dials in progress, which otherwise outlive their requests. A request that still waits for one fails at that front.
 func (t *Transport) CancelDials() {
+	t.standbyWatch.stop()
 	for _, front := range t.getFronts() {
 		front.cancelDial()
 	}
@@ -289,6 +306,7 @@ func (t *Transport) CancelDials() {
 
 // HandleNetworkChange is ResetConnections that also forgets which ClientHello the last network let through.
 func (t *Transport) HandleNetworkChange() {
+	t.smallSegmentEndTime.Store(nil)
 	if t.hellos.reset() {
 		t.saveHint(&t.helloSaver, statefile.LastHelloName, string(chromium))
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,9 +13,9 @@ import (
 	"time"
 
 	"pathfrost.org/pathfrost/internal/cluster/directory"
+	"pathfrost.org/pathfrost/internal/netutil/sockopt"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -57,6 +56,9 @@ func TestOfferPassesAnMTUBlackHoleBesideTheStandby(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
+			if size := sockopt.GetMaxSegmentSize(ctx); size > 0 && size <= maxPassingSize {
+				return wire, nil
+			}
 			clientEnd, filterEnd := net.Pipe()
 			go forwardSmallSegments(filterEnd, wire, &hasBlackHole)
 			go forwardSmallSegments(wire, filterEnd, new(atomic.Bool))
@@ -71,16 +73,21 @@ func TestOfferPassesAnMTUBlackHoleBesideTheStandby(t *testing.T) {
 
 		require.NoError(t, carrier.WriteDatagrams([][]byte{make([]byte, 1000), make([]byte, 1000)}))
 		time.Sleep(time.Second)
-		knownbug.ExpectFailure(t, "standby-blocks-the-signaling-connection", func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), resumeWindow)
-			defer cancel()
-			for ctx.Err() == nil {
-				if postNonceWith(ctx, transport, signaling.Request{IsUrgent: true}) == nil {
-					return nil
-				}
-				time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), resumeWindow)
+		defer cancel()
+		for postNonceWith(ctx, transport, signaling.Request{IsUrgent: true}) != nil {
+			if time.Sleep(time.Second); ctx.Err() != nil {
+				t.Fatalf("no offer got a reply within %v of the standby's first large response", resumeWindow)
 			}
-			return fmt.Errorf("no offer got a reply within %v of the standby's first large response", resumeWindow)
-		})
+		}
+	})
+}
+
+func TestFilteredHelloKeepsTheUsualSegmentSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, _ := newFilteredTransport(t, dropsHello)
+		if postNonce(t.Context(), transport) == nil || sockopt.GetMaxSegmentSize(transport.limitSegmentSize(t.Context())) != 0 {
+			t.Error("the request succeeded, or the next dial lowers the MSS")
+		}
 	})
 }

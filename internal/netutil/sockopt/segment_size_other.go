@@ -1,0 +1,5 @@
+//go:build !linux
+
+package sockopt
+
+func setMaxSegmentSize(uintptr, int) error { return nil }
