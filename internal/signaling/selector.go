@@ -43,7 +43,7 @@ type Selector struct {
 
 	routes       []*route
 	getRoundTrip func() time.Duration
-	// failureStartTime is the start of the first request that the primary transport has failed since its last valid reply, or nil.
+	// failureStartTime is when the primary transport first failed since its last valid reply, or nil.
 	failureStartTime atomic.Pointer[time.Time]
 }
 
@@ -104,12 +104,14 @@ func (s *selection) isCutOff() bool {
 	return !s.hasReachedPrimary.Load() || time.Since(*cmp.Or(s.failureStartTime.Load(), &s.startTime)) >= maxFailureDuration
 }
 
-// recordPrimaryResult also counts a request that was cancelled or overtaken after its reply was due.
+// recordPrimaryResult counts an overdue request from its start, also if it was cancelled or overtaken.
 func (s *selection) recordPrimaryResult(attempt *routeAttempt) {
 	if attempt.hasValidReply() {
 		s.failureStartTime.Store(nil)
-	} else if !errors.Is(attempt.err, context.Canceled) || time.Since(s.startTime) >= ClientHedgeDelay {
+	} else if time.Since(s.startTime) >= ClientHedgeDelay {
 		s.failureStartTime.CompareAndSwap(nil, new(s.startTime))
+	} else if !errors.Is(attempt.err, context.Canceled) {
+		s.failureStartTime.CompareAndSwap(nil, new(time.Now()))
 	}
 }
 
