@@ -171,7 +171,7 @@ func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, er
 func (n *testNetwork) getOptions(stateDirectory string) Options {
 	records := maps.Clone(n.records)
 	return Options{
-		StateDirectory: stateDirectory, DialContext: n.dial, FindProxy: func(*url.URL) (*url.URL, error) { return n.proxyURL, nil },
+		keepsFrontOrder: true, StateDirectory: stateDirectory, DialContext: n.dial, FindProxy: func(*url.URL) (*url.URL, error) { return n.proxyURL, nil },
 		lookupHost: func(ctx context.Context, _, host string) ([]netip.Addr, error) {
 			n.lookupCount.Add(1)
 			address, isKnown := records[host]

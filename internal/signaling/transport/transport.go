@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -83,6 +84,8 @@ type Options struct {
 
 	// usesFallbackServers is for a client outside a closed network. A relay's network does not censor names.
 	usesFallbackServers bool
+	// keepsFrontOrder turns the random order of many fronts off in tests.
+	keepsFrontOrder bool
 	// lookupHost replaces Resolver in tests.
 	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
@@ -126,7 +129,8 @@ type Transport struct {
 	resolver          *resolver.Resolver
 	// canDialNames means that DialContext is the application's, and resolves names itself.
 	canDialNames bool
-	// regionDraw is random.
+	// regionDraw and orderSeed are random.
+	orderSeed      maphash.Seed
 	regionDraw     uint32
 	failureLogs    rate.Sometimes
 	roundTrip      roundTripEstimate
@@ -157,7 +161,7 @@ type Transport struct {
 	lastSuccess    string
 	// refusingFront is tried second, until any front replies.
 	refusingFront *front
-	// lateFront replied to a probe after refusingFront did, or is a relay's nearest. It is tried first, until it replies again or fails.
+	// lateFront replied to a probe after refusingFront did, is a relay's nearest, or is from drawLinkFront. It is tried first, until it replies again or fails.
 	lateFront *front
 }
 
@@ -204,7 +208,7 @@ func newTransport(store *directory.Store, options Options, getRoute func(directo
 		options.FindProxy = readProxySettings(systemproxy.GetURL())
 	}
 	t := &Transport{
-		regionDraw: rand.Uint32(), readCounters: tcpinfo.ReadCounters, silenceLimiter: rate.NewLimiter(rate.Every(silenceInterval), silenceBurst),
+		orderSeed: maphash.MakeSeed(), regionDraw: rand.Uint32(), readCounters: tcpinfo.ReadCounters, silenceLimiter: rate.NewLimiter(rate.Every(silenceInterval), silenceBurst),
 		store: store, options: options, getRoute: getRoute, canDialNames: options.DialContext != nil && options.Resolver == nil,
 		failureLogs: rate.Sometimes{Interval: failureLogInterval}, saver: statefile.Saver{Guard: options.GuardSave}, helloSaver: statefile.Saver{Guard: options.GuardSave},
 	}
@@ -430,13 +434,13 @@ func (t *Transport) startMove(refusing *front) {
 	t.fronts = slices.Insert(t.fronts, 0, next)
 }
 
-// adoptDirectory takes the order of sortByRegion, except that the last success stays first, and that the
+// adoptDirectory takes the order of sortEntries, except that the last success stays first, and that the
 // inherited fronts, which may have been seized, are last. Fronts that remain keep their connections.
 func (t *Transport) adoptDirectory(current *directory.Directory) {
-	previous := t.fronts
+	previous, previousOrder := t.fronts, slices.Clone(t.fronts)
 	t.fronts, t.knownDirectory = nil, current
 	listedCount, successIndex := len(current.Fronts)-current.InheritedFrontCount, 0
-	for entryIndex, entry := range slices.Concat(sortByRegion(current.Fronts[:listedCount], t.regionDraw), current.Fronts[listedCount:]) {
+	for entryIndex, entry := range slices.Concat(t.sortEntries(current.Fronts[:listedCount]), current.Fronts[listedCount:]) {
 		if entryIndex == listedCount {
 			successIndex = len(t.fronts)
 		}
@@ -458,6 +462,9 @@ func (t *Transport) adoptDirectory(current *directory.Directory) {
 	}
 	for _, removed := range previous {
 		removed.retireConnections()
+	}
+	if t.isLargeDeployment(listedCount) && !t.isLargeDeployment(len(previousOrder)) && t.lateFront == nil {
+		t.lateFront = t.drawLinkFront(previousOrder)
 	}
 }
 
