@@ -12,4 +12,7 @@
 
 **Cost.** Each turn uses one of the carrier's 128 channel numbers. By calculation they last about half an hour with eight sessions, and four minutes with 14. The client must get a second relay or a standby in that time.
 
-**Test.** `TestSessionsBeyondTheChannelsOfTheOnlyRelayTakeTurns`.
+**The stall was first stated as 15 s,** and a tester measured 16.3 s with 13 sessions. The 15 s count from the session's last healthy path, so the detection and the attach come on top.
+With 14 sessions seven wait for six channels, and the last waits 5 s more. The simulation gives 15.2 and 20.0 s. Shorter turns would use up the channel numbers sooner, so the statement was corrected.
+
+**Tests.** `TestSessionsBeyondTheChannelsOfTheOnlyRelayTakeTurns`, `TestTurnsOfSessionsStallForAtMostTheStatedTime`.

@@ -36,9 +36,15 @@ type fakeBroker struct {
 	withdrawalCount atomic.Int32
 	// lastOffer is the plaintext of the last offer.
 	lastOffer atomic.Pointer[[]byte]
+	// dropsRequest, if set, selects the requests that never get a reply.
+	dropsRequest func() bool
 }
 
-func (b *fakeBroker) Post(_ context.Context, request signaling.Request) (signaling.PostResult, error) {
+func (b *fakeBroker) Post(ctx context.Context, request signaling.Request) (signaling.PostResult, error) {
+	if b.dropsRequest != nil && b.dropsRequest() {
+		<-ctx.Done()
+		return signaling.PostResult{}, ctx.Err()
+	}
 	return signaling.PostResult{CopyCount: 1}, b.serveRequest(request.Body, request.Validate)
 }
 

@@ -74,10 +74,7 @@ func TestResumeBacksOffFromMatchesThatEndAtOnce(t *testing.T) {
 			m.isClosed = m.isClosed || m.isOpen
 		}
 	}
-	knownbug.ExpectFailure(t, "refused-tokens-cause-an-offer-loop", func() error {
-		if s.grantCount > maxGrantCount {
-			return fmt.Errorf("the client took %d matches in one resume window, expected at most %d", s.grantCount, maxGrantCount)
-		}
-		return nil
-	})
+	if s.grantCount > maxGrantCount {
+		t.Errorf("the client took %d matches in one resume window, expected at most %d", s.grantCount, maxGrantCount)
+	}
 }

@@ -151,7 +151,7 @@ func (p *Policy) recordSuccess(m *match) {
 	m.state, m.silentTime, m.fault, m.flowStartTime = matchVerified, time.Time{}, faultNone, p.now
 	p.addAction(ReportMatch{Match: m.id})
 	r := p.getRetry(m.request)
-	r.signalingFailureCount, r.matchFailureCount = 0, 0
+	r.signalingFailureCount, r.matchFailureCount, r.earlyCloseCount = 0, 0, 0
 	if m.isUDP() {
 		p.udpBlock.worksWithoutSTUN = !m.grant.HasMapping
 	}

@@ -10,36 +10,42 @@ func (s *simulation) countAttempts() int {
 	return len(s.requests) + len(s.tcpRequests) + s.redialCount + s.front.openCount + s.preparedCount + s.createdCount
 }
 
-// runOutage returns a client with a standby and a waiting open, at the end of an outage of its link.
+// countHandshakes counts attempts when they cross the link, and so includes those that an outage has held.
+func (s *simulation) countHandshakes() int {
+	return s.grantCount + s.redialCount + s.front.attachCount + s.createdCount
+}
+
+// runOutage returns a client with a standby and a waiting open, one tick before the end of an outage of its link.
 func runOutage(t *testing.T, seed uint64, duration time.Duration) *simulation {
 	s := newSimulation(t, 4, seed)
-	s.front.hasStandby = true
+	s.front.hasStandby, s.restartsOffers = true, true
 	s.openStream()
 	s.runFor(10 * time.Second)
 	s.link.fadeEndTime = s.now.Add(duration)
 	s.runFor(duration / 2)
 	s.openStream()
-	s.runFor(duration / 2)
+	s.runFor(duration/2 - tickDuration)
 	return s
 }
 
 func TestUsersOfOneLinkSpreadTheirAttemptsAfterAnOutage(t *testing.T) {
 	const clientCount, period = 40, 5 * time.Second
-	attemptCounts := make([]int, 16)
+	attemptCounts, handshakeCounts := make([]int, 16), make([]int, 16)
 	for seed := range uint64(clientCount) {
 		s := runOutage(t, seed, 10*time.Second)
 		s.addQueueDelay()
-		lastCount := s.countAttempts()
+		lastCount, lastHandshakeCount := s.countAttempts(), s.countHandshakes()
 		s.runUntil("the open succeeds", time.Second, s.hasOpenedStreams)
 		s.expectCount("cancelled dials", s.cancelledDialCount, 1, 1)
 		for index := range attemptCounts {
 			s.runFor(period)
 			attemptCounts[index], lastCount = attemptCounts[index]+s.countAttempts()-lastCount, s.countAttempts()
+			handshakeCounts[index], lastHandshakeCount = handshakeCounts[index]+s.countHandshakes()-lastHandshakeCount, s.countHandshakes()
 		}
 		s.runUntil("it has a standby", 0, s.hasStandby)
 	}
-	if slices.Max(attemptCounts) > clientCount/4 {
-		t.Errorf("%d clients made %v attempts in successive periods of %v, expected at most a quarter in each", clientCount, attemptCounts, period)
+	if max(slices.Max(attemptCounts), slices.Max(handshakeCounts)) > clientCount/4 {
+		t.Errorf("%d clients made %v attempts and %v handshakes in successive periods of %v, expected at most a quarter in each", clientCount, attemptCounts, handshakeCounts, period)
 	}
 }
 

@@ -31,12 +31,12 @@ type retry struct {
 	lastFailure *rendezvous.Failure
 	failureTime time.Time
 	delay       time.Duration
-	// hasHint means that the brokers have named the delay. isBridgeFailure means that a carrier opened and delivered nothing.
+	// hasHint means that the brokers have named the delay. isBridgeFailure means that a carrier opened and stayed silent.
 	hasHint, isBridgeFailure bool
 	// With less than slotReleaseTimeLeft of the resume window, the next request may need the slot of a useless match.
 	slotReleaseTimeLeft time.Duration
-	// matchFailureCount counts the matches that carried no data.
-	signalingFailureCount, matchFailureCount int
+	// matchFailureCount counts the matches that carried no data, and earlyCloseCount those that their relay closed at once.
+	signalingFailureCount, matchFailureCount, earlyCloseCount int
 }
 
 // retries is the state of one kind of carrier. It keeps the refusals of one kind of request from delaying another. urgent is for a
@@ -75,6 +75,12 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
 	r.hasHint, r.isBridgeFailure, r.slotReleaseTimeLeft = r.delay > 0, failure.Stage == rendezvous.StageBridge, getSlotReleaseTimeLeft(failure)
 	switch {
+	case isUrgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0 && !p.needsReplacement(m):
+		// The relay has closed it, as when a bridge refuses its token. The first may only have left.
+		if r.isBridgeFailure = r.earlyCloseCount == 0; !r.isBridgeFailure {
+			r.delay = getBackoffDelay(minRetryDelay, maxSignalingDelay, r.earlyCloseCount-1, p.drawJitter())
+		}
+		r.earlyCloseCount++
 	case isUrgent && m.isAwaitingFirstDial() && p.getResumeTimeLeft() > 0:
 		// needsReplacement paces these. If they counted, the backoff after the resume window would start at its limit.
 	case m.isGranted():

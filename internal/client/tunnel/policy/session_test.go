@@ -168,18 +168,43 @@ func TestNewcomerKeepsItsRankAfterAnUpgradeOrADrain(t *testing.T) {
 	}
 }
 
+// startWithSessions returns a client without a standby, each of whose sessions has a stream.
+func startWithSessions(t *testing.T, sessionCount int) *simulation {
+	s := startConnected(t, 4)
+	for range sessionCount - 1 {
+		s.getOwner().upgradeCount++
+		s.runFor(5 * time.Second)
+		s.openStream()
+		s.runFor(5 * time.Second)
+	}
+	s.expectCount("sessions", len(s.sessions), sessionCount, sessionCount)
+	return s
+}
+
 func TestSessionsBeyondTheChannelsOfTheOnlyRelayTakeTurns(t *testing.T) {
 	for _, sessionCount := range []int{maxMatchSessions + 1, maxSessions} {
-		s := startConnected(t, 4)
-		for range sessionCount - 1 {
-			s.getOwner().upgradeCount++
-			s.runFor(5 * time.Second)
-			s.openStream()
-			s.runFor(5 * time.Second)
-		}
-		s.expectCount("sessions", len(s.sessions), sessionCount, sessionCount)
+		s := startWithSessions(t, sessionCount)
 		s.slotCount, s.getFirstMatch().isSilent = -10, true
 		s.runFor(3 * resumeWindow)
 		s.expectCount("broken streams", s.brokenCount, 0, 0)
+	}
+}
+
+func TestTurnsOfSessionsStallForAtMostTheStatedTime(t *testing.T) {
+	// The current session keeps its channel, so the seventh of the waiting ones needs a second turn.
+	for sessionCount, turnDelay := range map[int]time.Duration{maxSessions - 1: 15 * time.Second, maxSessions: 20 * time.Second} {
+		maxStall := turnDelay + 2*roundTrip
+		s := startWithSessions(t, sessionCount)
+		s.slotCount, s.getFirstMatch().isSilent = -10, true
+		var longestStall time.Duration
+		for range 3 * resumeWindow / tickDuration {
+			s.advance()
+			for _, model := range s.sessions {
+				longestStall = max(longestStall, s.now.Sub(model.healthyTime))
+			}
+		}
+		if longestStall > maxStall {
+			t.Errorf("one of %d sessions stalled for %v, expected at most %v", sessionCount, longestStall, maxStall)
+		}
 	}
 }

@@ -121,6 +121,8 @@ type simulation struct {
 	retainsWebSockets bool
 	// With keepsVerifiedPaths, an ingress whose link to the owner stalls refuses only new paths.
 	keepsVerifiedPaths bool
+	// With restartsOffers, an offer that an outage has held starts again after its RestartDelay.
+	restartsOffers bool
 	// isScarcityIncomplete models brokers that are partitioned.
 	isScarcityIncomplete bool
 	// prepareRelay adjusts each granted relay.
@@ -277,6 +279,9 @@ func (s *simulation) advanceMatch(m *matchModel) {
 	isPaced := needsPacing && !m.isOpenRelay
 	if isPaced {
 		setupDelay, setupTimeout = pacedDelay, pacedTimeout
+	}
+	if s.restartsOffers && s.isLinkDown() && !m.isGranted {
+		m.lossEndTime = s.link.fadeEndTime.Add(m.RestartDelay)
 	}
 	switch {
 	case m.isClosed:

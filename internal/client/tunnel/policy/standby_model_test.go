@@ -23,8 +23,8 @@ type frontModel struct {
 	// refusalHint is positive while the budget refuses new standbys.
 	refusalHint time.Duration
 	// unreachableBridge is a node to which the fronts have no route.
-	unreachableBridge     string
-	openCount, checkCount int
+	unreachableBridge                  string
+	openCount, attachCount, checkCount int
 	// useDuration is how long sessions with streams have had only the standby.
 	useDuration time.Duration
 }
@@ -102,6 +102,9 @@ func (s *simulation) advanceStandby(id SessionID, model *sessionModel) {
 	case isAnswered && standby.isCreating:
 		s.createOverStandby(id, model)
 	case isAnswered:
+		if standby.State == PathOpening {
+			s.front.attachCount++
+		}
 		standby.State = PathResponsive
 		if isUsed {
 			model.standbyByteCount++

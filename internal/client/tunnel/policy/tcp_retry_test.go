@@ -1,13 +1,11 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"pathfrost.org/pathfrost/internal/client/rendezvous"
 	"pathfrost.org/pathfrost/internal/signaling"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 )
 
 func TestQueuedRequestForTCPReturnsAtItsHint(t *testing.T) {
@@ -33,10 +31,7 @@ func TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses(t *testing.T) {
 	s.tcpSlotCount, s.prepareRelay = 10, func(m *matchModel) { m.isSilent = !m.isTCP() }
 	s.openStream()
 	s.runUntil("the stream opens", time.Minute, s.hasOpenedStreams)
-	knownbug.ExpectFailure(t, "udp-block-fills-the-tcp-relays", func() error {
-		if count := s.countMatches(func(m *matchModel) bool { return m.isGranted && !m.isTCP() && !m.isClosed }); count > 1 {
-			return fmt.Errorf("%d attempts over UDP hold a slot beside the working one over TCP, expected at most 1", count)
-		}
-		return nil
-	})
+	if count := s.countMatches(func(m *matchModel) bool { return m.isGranted && !m.isTCP() && !m.isClosed }); count > 1 {
+		t.Errorf("%d attempts over UDP hold a slot beside the working one over TCP, expected at most 1", count)
+	}
 }
