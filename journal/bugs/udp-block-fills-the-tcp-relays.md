@@ -13,9 +13,12 @@
 
 **Fix, for the first three.** Such a relay keeps its group. An offer for TCP may use every grade, the worst last. A spare over TCP avoids only relays that failed over TCP. All four relays now count, and the later user has its spare after 13 s.
 
-**Still open: the fourth.** 5 of the 12 users have a relay at that time. A client that is refused cannot learn that UDP is blocked, so it never asks for TCP, and each slot that it gets is lost for another 15 s.
+**The fourth** left 5 of the 12 users with a relay at that time. A client that is refused cannot learn that UDP is blocked, so it never asked for TCP, and each slot that it got was lost for another 15 s.
 
 I tried to put an offer for UDP after those for TCP from its second failure in a row. It also gave 5 of 12, since the slots are taken before any offer for TCP waits, and it would cost an ordinary client its position. It was taken out.
-The client should withdraw its silent attempts once TCP works, and ask for TCP earlier where every relay that it gets accepts it.
 
-**Test.** `TestFailuresOverUDPLeaveATCPRelayToOffersForTCP`, `TestSpareOverTCPAvoidsOnlyTheRelaysThatFailedOverTCP`. `TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses` is expected to fail.
+A client now withdraws all but its newest silent attempt once TCP works. That alone gave 5, 5 and 6 of 12. It also asks for TCP if its second attempt is refused, which gave 8 of 12 in one run.
+
+**Still open.** The other users never get an attempt over UDP, although slots for TCP are free, and so have no evidence. Asking for TCP after every refusal would give those few slots to users whose UDP works.
+
+**Test.** `TestFailuresOverUDPLeaveATCPRelayToOffersForTCP`, `TestSpareOverTCPAvoidsOnlyTheRelaysThatFailedOverTCP`. `TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses`, `TestClientThatIsRefusedAfterOneSilentAttemptAsksForTCP`.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"pathfrost.org/pathfrost/internal/client/rendezvous"
 )
 
 func TestNewStreamLeavesAnOverloadedOwnerThatFreezes(t *testing.T) {
@@ -110,7 +112,7 @@ func TestUsersOfACrashedOwnerSendOneOfferEachAtDifferentTimes(t *testing.T) {
 		// The front refuses the lost session's next standby for its prefix's rate.
 		s.endStandby(lost, StandbyEnded{Session: lost.standby.Session, RetryAfter: time.Second})
 		s.runFor(period) // The successor has its standby.
-		openCount := s.front.openCount
+		openCount, dialingCount := s.front.openCount, s.front.dialingCount
 		for index := range requestCounts {
 			lastCount := len(s.requests)
 			s.runFor(period)
@@ -118,6 +120,7 @@ func TestUsersOfACrashedOwnerSendOneOfferEachAtDifferentTimes(t *testing.T) {
 		}
 		s.expectCount("requests", len(s.requests)-startCount, 1, 1)
 		s.expectCount("standbys", s.front.openCount-openCount, 2, 2)
+		s.expectCount("standbys that may dial", s.front.dialingCount-dialingCount, 1, 1)
 	}
 	if slices.Max(requestCounts) > clientCount/3 {
 		t.Errorf("%d clients sent %v offers in successive periods of %v, expected at most a third in each", clientCount, requestCounts, period)
@@ -152,4 +155,20 @@ func TestSessionThatDependsOnItsStandbyReopensItAtOnce(t *testing.T) {
 		s.endStandby(confined, StandbyEnded{Session: confined.standby.Session, IsBridgeUnreachable: true})
 		s.runUntil("it has a standby", maxPathRetryDelay, confined.isOnHealthyStandby)
 	}
+}
+
+func TestPathToACrashedOwnerIsRetriedRarely(t *testing.T) {
+	s := startForwarded(t)
+	id, attemptCount := PathID{Session: s.getStatus().Current, Match: s.listMatchIDs()[0]}, 0
+	s.slotCount, s.getOwner().isSilent = 0, true
+	s.runFor(time.Second)
+	s.openStream()
+	for range 55 * time.Second / tickDuration {
+		if s.advance(); s.paths[id] != nil { // The ingress knows the owner to be unreachable.
+			delete(s.paths, id)
+			s.handle(PathEnded{PathID: id, Refusal: &rendezvous.Failure{Stage: rendezvous.StageBridge}})
+			attemptCount++
+		}
+	}
+	s.expectCount("paths", attemptCount, 8, 20)
 }

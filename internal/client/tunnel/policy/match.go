@@ -59,6 +59,8 @@ type match struct {
 	// needsDirectRoute asks the relay once to dial the owner of the primary session.
 	needsDirectRoute bool
 
+	// hasEnded is set by MatchEnded, and so never for a match that the policy closes.
+	hasEnded bool
 	// byteCount is the most that one path has carried.
 	byteCount uint64
 }

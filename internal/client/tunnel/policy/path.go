@@ -223,6 +223,8 @@ func (p *Policy) endPath(ended *path, event PathEnded) {
 	maxDelay := max(clampToResumeWindow(maxPathRetryDelay, s.getResumeTimeLeft()), time.Second)
 	if s.owner == "" && m.isHealthy() {
 		maxDelay = maxSuccessorRetryDelay
+	} else if p.hasOwnerCrashed(s) && m.isHealthy() {
+		maxDelay = max(maxDelay, min(s.observed.ResumeTimeLeft/recoveryAttemptCount, minBridgeSilence))
 	}
 	ended.retryTime = p.now.Add(getBackoffDelay(minRetryDelay, maxDelay, ended.failureCount, p.drawJitter()))
 	ended.failureCount++

@@ -75,7 +75,7 @@ func (p *Policy) delayRetry(m *match, failure *rendezvous.Failure) {
 	r.lastFailure, r.failureTime, r.delay = failure, p.now, failure.GetRetryAfter() // The hint follows the client's position in line.
 	r.hasHint, r.isBridgeFailure, r.slotReleaseTimeLeft = r.delay > 0, failure.Stage == rendezvous.StageBridge, getSlotReleaseTimeLeft(failure)
 	switch {
-	case isUrgent && r.isBridgeFailure && p.getResumeTimeLeft() > 0 && p.now.Sub(m.answerTime) < minSlowSilence:
+	case isUrgent && r.isBridgeFailure && m.hasEnded && p.now.Sub(m.answerTime) < minSlowSilence:
 		// The relay has closed it, as when a bridge refuses its token. The first may only have left.
 		if r.isBridgeFailure = r.earlyCloseCount == 0; !r.isBridgeFailure {
 			r.delay = getBackoffDelay(minRetryDelay, maxSignalingDelay, r.earlyCloseCount-1, p.drawJitter())

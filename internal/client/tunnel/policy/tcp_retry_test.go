@@ -35,3 +35,10 @@ func TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses(t *testing.T) {
 		t.Errorf("%d attempts over UDP hold a slot beside the working one over TCP, expected at most 1", count)
 	}
 }
+
+func TestClientThatIsRefusedAfterOneSilentAttemptAsksForTCP(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.slotCount, s.tcpSlotCount, s.prepareRelay = 1, 10, func(m *matchModel) { m.isSilent = !m.isTCP() }
+	s.openStream()
+	s.runUntil("the stream opens", 6*time.Second, s.hasOpenedStreams)
+}

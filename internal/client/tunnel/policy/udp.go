@@ -160,6 +160,9 @@ func (p *Policy) recordUDPFailure(m *match, failure *rendezvous.Failure) {
 // reached a broker. The next one then counts while it still waits for STUN.
 func (p *Policy) assessUDPBlock() udpState {
 	count := p.udpBlock.failureCount + len(filterItems(filterItems(p.listPending(), (*match).isUDP), p.isUnanswered))
+	if last := p.getLastFailure(); count > 0 && last != nil && last.IndicatesFullPool() {
+		count = suspectUDPThreshold // A refused client cannot make the second attempt.
+	}
 	if count >= suspectUDPThreshold || (p.udpBlock.isSTUNSilent && !p.udpBlock.worksWithoutSTUN) {
 		return udpSuspect
 	}
