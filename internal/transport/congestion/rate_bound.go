@@ -62,9 +62,6 @@ type rateBound struct {
 	rate, growth float64
 	// cutRate is the rate after the last cut.
 	cutRate float64
-	// passedRates holds the rates of the last two cuts, newest first, and outlasts lift. A policer passes the older
-	// one again once a burst or a competing flow has ended, so each sample halves the bound's distance to it.
-	passedRates [2]float64
 	// cleanRate is the decaying maximum of the rates that were delivered without heavy loss.
 	cleanRate   float64
 	randomShare float64
@@ -83,7 +80,7 @@ func (b *rateBound) isLimiting(peakRate float64) bool { return b.rate < 2*peakRa
 
 // lift doubles the bound with each sample until heavy loss returns.
 func (b *rateBound) lift(now monotime.Time, peakRate float64) {
-	*b = rateBound{rate: b.rate, growth: 1, passedRates: b.passedRates, cleanRate: b.cleanRate, randomShare: b.randomShare, hadHeavyLoss: b.isLimiting(peakRate), ignoredUntil: now}
+	*b = rateBound{rate: b.rate, growth: 1, cleanRate: b.cleanRate, randomShare: b.randomShare, hadHeavyLoss: b.isLimiting(peakRate), ignoredUntil: now}
 }
 
 func (b *rateBound) recordLoss(size int, sentAt monotime.Time) {
@@ -118,7 +115,6 @@ func (b *rateBound) applySample(now monotime.Time, isBacklogged bool) {
 		// A policer passes the rate that it passed before, and hardly any passes less than minBoundRate.
 		wasCutFutile := b.rate <= b.cutRate/boundDecrease || rate < minBoundRate
 		b.rate = max(boundDecrease*rate, minBoundRate)
-		b.passedRates = [2]float64{b.rate, b.passedRates[0]}
 		b.cutRate, b.growth, b.ignoredUntil = b.rate, minBoundGrowth, now
 		b.cause, b.trial, b.trialAt = b.sample, lossSample{}, now
 		if wasCutFutile || b.rate < b.cleanRate/deepCutFactor {
@@ -154,8 +150,5 @@ func (b *rateBound) applyTrialSample(sentAt monotime.Time) {
 }
 
 func (b *rateBound) grow() {
-	if !b.isUplinkShared {
-		b.rate = max(b.rate, (b.rate+b.passedRates[1])/2)
-	}
 	b.rate, b.growth = b.rate*(1+b.growth), min(boundAcceleration*b.growth, 1)
 }
