@@ -240,7 +240,8 @@ func (p *Policy) advanceUDPTrial() udpState {
 	case observed.BacklogDuration == 0:
 		// The transfer has ended, so the trial shows nothing of the link.
 		t.nextTrialTime = p.now.Add(getBackoffDelay(slowUDPDuration, maxUDPTrialDelay, t.failureCount, p.drawJitter()))
-	case state == udpOnTrial && (hasTCP || (hasAlternative && p.mayCompareStandby())):
+	case state == udpOnTrial && hasAlternative && !hasTCP && !p.mayCompareStandby():
+	case state == udpOnTrial && hasAlternative:
 		if t.endTime = p.now.Add(min(p.scaleTimeout(udpRampUpDuration, 14), udpTrialDuration)); hasTCP {
 			t.baseline = max(t.baseline, observed.Rate) // A new transfer gains speed until the TCP relay works.
 			return udpCompared

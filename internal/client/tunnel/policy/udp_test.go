@@ -341,6 +341,7 @@ func TestNarrowLinkWithAQueueKeepsItsUDPPathsInTheFirstTrial(t *testing.T) {
 		}
 		s.expectCount("milliseconds on the standby", int(s.front.useDuration.Milliseconds()), 0, 0)
 		s.expectCount("matches over TCP", s.countTCPMatches(), 0, 0)
+		s.expectCount("requests for TCP", len(s.tcpRequests), 1, 1)
 	}
 }
 
