@@ -1,4 +1,4 @@
-# Open: a change of an unused IPv6 route closes working IPv4 connections
+# A change of an unused IPv6 route closed working IPv4 connections
 
 **Found by** an independent tester of cases from public reports.
 
@@ -7,6 +7,9 @@ No stream broke. It passed with a chat alone, and at 200 ms. With 0.3.2 a chat a
 
 **Cause.** `identifyNetwork` compares both families. Any difference closes every connection to the fronts, and cancels the offers.
 
-**Not tried.** Close only the connections whose family has changed, and keep the offers.
+**Fix.** If the IPv6 route goes or returns beside an unchanged IPv4 address, a client closes only its IPv6 connections and drops its prepared offer. Its attempts go on.
+A different IPv6 prefix still counts as a new network, since many networks hand out the same private IPv4 address. Relays are unchanged.
 
-**Test.** `TestNewIPv6RouteKeepsTheIPv4ConnectionToAFront` is expected to fail.
+**Cost.** A move to a network with the same private address, where only one of the two has IPv6, is found by the silence of the old connections.
+
+**Tests.** `TestNewIPv6RouteKeepsTheIPv4ConnectionToAFront` and `TestOnlyAnotherIPv6PrefixIsANewNetwork`.

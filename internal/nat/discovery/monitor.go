@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -23,13 +24,15 @@ const (
 	classWaitTimeout = time.Second
 )
 
-// Callbacks are the events of Run. Either may be nil.
+// Callbacks are the events of Run. Each may be nil.
 type Callbacks struct {
 	// OnClass is called with the first result, even nat.Unknown, and at each change.
 	OnClass func(nat.Class)
 	// OnNetworkChange is called when the address of a default route changes.
 	// Connections from the old address are then probably dead.
 	OnNetworkChange func()
+	// OnIPv6RouteChange, if set, replaces OnNetworkChange when only the IPv6 route has gone or returned, beside an IPv4 route.
+	OnIPv6RouteChange func(hasRoute bool)
 }
 
 // Run keeps the class current until ctx ends: it classifies at once, retries
@@ -40,7 +43,7 @@ func (d *Discoverer) Run(ctx context.Context, callbacks Callbacks) {
 	defer watcher.Wait()
 	watcher.Go(func() { d.verifyRoundTrips(ctx) })
 	watcher.Go(func() {
-		d.watch(ctx, func(isLocal bool) {
+		d.watch(ctx, callbacks.OnIPv6RouteChange, func(isLocal bool) {
 			d.mutex.Lock()
 			d.isClassStale = true
 			d.mutex.Unlock()
@@ -151,17 +154,19 @@ func (d *Discoverer) WaitForClass(ctx context.Context) nat.Class {
 // WatchNetwork calls onChange when the local or public address changes, until
 // ctx ends. It is the alternative to Run for a relay, which a prober classifies.
 func (d *Discoverer) WatchNetwork(ctx context.Context, onChange func()) {
-	d.watch(ctx, func(bool) { onChange() })
+	d.watch(ctx, nil, func(bool) { onChange() })
 }
 
 // HandleNetworkChange has Run act as if a default route had changed. A mobile system
 // reports changes that keep the local address.
 func (d *Discoverer) HandleNetworkChange() { signal(d.networkChanged) }
 
-func (d *Discoverer) watch(ctx context.Context, onChange func(isLocal bool)) {
+func (d *Discoverer) watch(ctx context.Context, onIPv6RouteChange func(hasRoute bool), onChange func(isLocal bool)) {
 	ticker := time.NewTicker(routePollInterval)
 	defer ticker.Stop()
 	previous := d.identifyNetwork()
+	// lastIPv6 is the last valid one on this network. Another prefix shows a new network with the same private IPv4 address.
+	lastIPv6 := previous.ipv6
 	for {
 		select {
 		case <-ctx.Done():
@@ -170,11 +175,19 @@ func (d *Discoverer) watch(ctx context.Context, onChange func(isLocal bool)) {
 			onChange(false)
 		case <-d.networkChanged:
 			previous = d.identifyNetwork()
+			lastIPv6 = previous.ipv6
 			d.forgetNetwork()
 			onChange(true)
 		case <-ticker.C:
-			if current := d.identifyNetwork(); current != previous {
-				previous = current
+			current := d.identifyNetwork()
+			hasNewPrefix := current.ipv6.IsValid() && lastIPv6.IsValid() && current.ipv6 != lastIPv6
+			switch {
+			case current == previous:
+			case onIPv6RouteChange != nil && current.ipv4.IsValid() && current.ipv4 == previous.ipv4 && !hasNewPrefix:
+				previous, lastIPv6 = current, cmp.Or(current.ipv6, lastIPv6)
+				onIPv6RouteChange(current.ipv6.IsValid())
+			default:
+				previous, lastIPv6 = current, current.ipv6
 				d.forgetNetwork()
 				onChange(true)
 			}

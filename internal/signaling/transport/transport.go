@@ -300,6 +300,19 @@ func (t *Transport) ResetConnections() {
 	}
 }
 
+// CloseIPv6Connections is ResetConnections for those that have lost their route.
+func (t *Transport) CloseIPv6Connections() {
+	for _, front := range t.getFronts() {
+		front.mutex.Lock()
+		for _, conn := range front.connections {
+			if local, isTCP := conn.socket.LocalAddr().(*net.TCPAddr); isTCP && local.IP.To4() == nil {
+				conn.close()
+			}
+		}
+		front.mutex.Unlock()
+	}
+}
+
 // CancelDials ends the dials in progress, which otherwise outlive their requests. A request that still waits for one fails at that front.
 func (t *Transport) CancelDials() {
 	t.standbyWatch.stop()

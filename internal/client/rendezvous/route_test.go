@@ -2,7 +2,6 @@ package rendezvous
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -18,7 +17,6 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/nat/stunsocket"
 	"pathfrost.org/pathfrost/internal/probe/nattest"
-	"pathfrost.org/pathfrost/test/testutil/knownbug"
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
@@ -74,11 +72,8 @@ func TestNewIPv6RouteKeepsTheIPv4ConnectionToAFront(t *testing.T) {
 		}
 		network.hasRoute.Store(true)
 		time.Sleep(5 * time.Second)
-		knownbug.ExpectFailure(t, "ipv6-route-closes-ipv4-connections", func() error {
-			if isClosed.Load() {
-				return errors.New("the client closed its connection over IPv4")
-			}
-			return nil
-		})
+		if isClosed.Load() {
+			t.Error("the client closed its connection over IPv4")
+		}
 	})
 }
