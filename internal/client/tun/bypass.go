@@ -2,6 +2,7 @@ package tun
 
 import (
 	"context"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -50,7 +51,11 @@ func (b Bypass) dialAddress(ctx context.Context, network, address string) (net.C
 }
 
 func (b Bypass) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return b.NewDialer().DialContext(ctx, network, address)
+	dialer := b.NewDialer()
+	dialer.ControlContext = func(ctx context.Context, network, address string, socket syscall.RawConn) error {
+		return errors.Join(b.Control(network, address, socket), sockopt.ApplyContext(ctx, network, address, socket))
+	}
+	return dialer.DialContext(ctx, network, address)
 }
 
 // NewDialer returns a dialer whose sockets and lookups bypass the device.

@@ -210,18 +210,22 @@ func TestFrontsCountAsStalledOnlyIfNoneAcknowledges(t *testing.T) {
 }
 
 func TestStandbyLeavesAFrontThatStallsAfterTheOffersReply(t *testing.T) {
-	for _, hasRelay := range []bool{false, true} {
+	for name, request := range map[string]standby.Request{
+		"only path": {}, "precaution": {HasRelay: func() bool { return true }}, "without dials": {AvoidsDials: true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			transport, fronts := newFilteredTransport(t, passes, passes)
-			conn := transport.OpenStandby(t.Context(), standby.Request{Owner: "bridge-1", HasRelay: func() bool { return hasRelay }})
+			require.NoError(t, transport.Preconnect(t.Context(), time.Time{}))
+			request.Owner = "bridge-1"
+			conn := transport.OpenStandby(t.Context(), request)
 			require.NoError(t, echoDatagram(conn))
 			time.Sleep(2 * standbyWatchDuration)
 			require.NoError(t, postNonceWith(t.Context(), transport, signaling.Request{IsUrgent: true}))
 			fronts[0].fault.Store(int32(stallsAfterTLS))
 			require.NoError(t, conn.WriteDatagrams([][]byte{{1}}))
 			time.Sleep(5 * filteredRoundTrip)
-			if hasMoved := conn.Err() != nil && transport.getFronts()[0].hasConnection(); hasMoved == hasRelay || hasMoved != (countDials(fronts)[1] == 1) {
-				t.Errorf("with HasRelay %t the standby has error %v, and the fronts got %v dials", hasRelay, conn.Err(), countDials(fronts))
+			if hasMoved := conn.Err() != nil && transport.getFronts()[0].hasConnection(); hasMoved != (name == "only path") || hasMoved != (countDials(fronts)[1] == 1) {
+				t.Errorf("%s: the standby has error %v, and the fronts got %v dials", name, conn.Err(), countDials(fronts))
 			}
 		})
 	}
