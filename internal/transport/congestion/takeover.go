@@ -16,9 +16,9 @@ const shortfallGain = 1.5
 // maxShortfall fits the queue of a front that has rate to spare.
 const maxShortfall = 200 * PacketSize
 
-// GetProvenRate returns the bytes per second that the path's relay can be expected to carry. Unless
+// getProvenRate returns the bytes per second that the path's relay can be expected to carry. Unless
 // the relay is congested, a fall below the recent peak is the access link's.
-func (p *PathLimit) GetProvenRate(now monotime.Time) float64 {
+func (p *PathLimit) getProvenRate(now monotime.Time) float64 {
 	switch {
 	case p.deliveredBytes < minWindow:
 		return p.GetRate()
@@ -28,10 +28,22 @@ func (p *PathLimit) GetProvenRate(now monotime.Time) float64 {
 	return float64(slices.Max(p.roundRates[:]))
 }
 
-// GetShortfall returns the bytes in flight that a fallback path must add to relays that carry relayRate
-// bytes per second. It is negative if they need none.
-func (c *Controller) GetShortfall(relayRate float64) int {
-	return int((sustainedShare*c.peakRate - relayRate) * c.emptyRTT.Seconds())
+// RelayRates sums the bytes per second that relays can carry, by their kind.
+type RelayRates [carrierKindCount]float64
+
+// AddPath includes path.
+func (r *RelayRates) AddPath(now monotime.Time, path *PathLimit) {
+	r[path.kind] += path.getProvenRate(now)
+}
+
+// GetShortfall returns the bytes in flight that a fallback path must add to relays with rates, as far as
+// a policer passes those. It is negative if they need none.
+func (c *Controller) GetShortfall(rates RelayRates) int {
+	missingRate := sustainedShare * c.peakRate
+	for kind, rate := range rates {
+		missingRate -= min(rate, c.carriers[kind].bound.rate)
+	}
+	return int(missingRate * c.emptyRTT.Seconds())
 }
 
 // SetShortfall makes size the least window of a fallback path, while the front drops no packets. The

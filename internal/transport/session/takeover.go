@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"pathfrost.org/pathfrost/internal/transport/congestion"
 	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
 
@@ -25,17 +26,17 @@ func (e *engine) updateTakeover() {
 	if !e.hasTransfer() {
 		return
 	}
-	carriedBytes, relayRate := 0, 0.0
+	carriedBytes, relayRates := 0, congestion.RelayRates{}
 	for _, path := range e.paths {
 		if !path.IsFallback && path.health == healthResponsive && e.isCarrying(path) {
 			carriedBytes += path.limit.GetWindow()
 		}
 		if !path.IsFallback && path.health != healthSuspect && !path.isHopSilent && (e.isCarrying(path) || path == e.primaryPath) {
-			relayRate += path.limit.GetProvenRate(e.now)
+			relayRates.AddPath(e.now, &path.limit)
 		}
 	}
 	if e.allowsCopies() && e.ackPacer.GetInterval() == 0 {
-		e.shortfall = e.controller.GetShortfall(relayRate)
+		e.shortfall = e.controller.GetShortfall(relayRates)
 	}
 	for _, path := range e.paths {
 		if path.IsFallback {
