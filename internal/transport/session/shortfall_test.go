@@ -73,3 +73,17 @@ func TestReplacementDoesNotInheritTheWaitOfAFallback(t *testing.T) {
 		t.Errorf("the new path starts with a round trip of %v, expected at most twice the least of %+v", rtt, standbyRTT)
 	}
 }
+
+func TestFallbackAddsToARelayThatIsPolicedInMidUse(t *testing.T) {
+	s, relay := newTakeoverSimulator()
+	s.downlink.rate /= 2
+	d := s.startDownload(1<<30, 0)
+	s.runFor(5 * time.Second)
+	earlierRate := s.measureRate(d, 5*time.Second)
+	relay.relayUplink.policerRate, relay.relayUplink.bucketSize = 256*kilobit, 8000
+	s.runFor(2 * time.Second)
+	rate, stats := s.measureRate(d, 4*time.Second), s.client.getStats()
+	if relayRate := stats.SendRate + stats.ReceiveRate - stats.ShortfallRate; rate < earlierRate/3 || relayRate > 2*relay.relayUplink.policerRate {
+		t.Errorf("the rate is %.0f bytes per second and the relay's %.0f, expected a third of the earlier %.0f and the policer's", rate, relayRate, earlierRate)
+	}
+}

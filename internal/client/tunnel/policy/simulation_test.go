@@ -137,6 +137,8 @@ type simulation struct {
 	isShaped bool
 	// hidesRelayLimits makes every limit look like the link's, as jitter does.
 	hidesRelayLimits bool
+	// shortfallRate is what the standby adds to the relays.
+	shortfallRate float64
 
 	// requests are those for UDP.
 	requests, tcpRequests                                             []RequestMatch
@@ -534,7 +536,7 @@ func (s *simulation) observeSession(id SessionID, model *sessionModel) {
 	}
 	observed := SessionObserved{
 		Session: id, StreamCount: model.streamCount, PendingOpenCount: model.pendingOpenCount,
-		ResumeTimeLeft: resumeWindow - s.now.Sub(model.healthyTime), IdleDuration: s.idleDuration, Rate: model.rate,
+		ResumeTimeLeft: resumeWindow - s.now.Sub(model.healthyTime), IdleDuration: s.idleDuration, Rate: model.rate + s.shortfallRate, ShortfallRate: s.shortfallRate,
 		RelayByteCount: model.relayByteCount, StandbyByteCount: model.standbyByteCount, IsThrottled: s.front.isUplinkThrottled,
 	}
 	if model.standby != nil {

@@ -253,3 +253,12 @@ func TestSlowTransferGetsItsSpareBeforeAnyTrial(t *testing.T) {
 	s.waitForMatches(2, 3*time.Second)
 	s.expectCount("requests", len(s.requests), 2, 2)
 }
+
+func TestStandbyBesideThrottledUDPDoesNotPreventTheTrial(t *testing.T) {
+	s := startWithStandby(t, 4)
+	s.tcpSlotCount, s.linkRate = 10, 1e6
+	s.startTransfer()
+	s.runFor(30 * time.Second)
+	s.udpRate, s.shortfallRate = 125_000, 2*minFastRate
+	s.runUntil("it is on TCP", 20*time.Second, s.isOnTCPAlone)
+}

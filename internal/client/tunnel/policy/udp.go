@@ -29,8 +29,6 @@ const (
 	// udpTrialDuration to find another carrier, which then has udpRampUpDuration to raise the rate by minUDPTrialGain.
 	slowUDPDuration, udpTrialDuration, udpRampUpDuration = 3 * time.Second, 8 * time.Second, 4 * time.Second
 	minUDPTrialGain                                      = 2
-	// A fade fills a queue, so a collapse without one needs only policedCollapseDuration.
-	policedCollapseDuration = time.Second
 	// Trials are minUDPTrialDelay apart. Each costs a narrow link some seconds, so while the rate stays as low as in a
 	// failed one they are narrowLinkDelay apart, doubling up to maxUDPTrialDelay.
 	minUDPTrialDelay, narrowLinkDelay, maxUDPTrialDelay = time.Minute, 5 * time.Minute, time.Hour
@@ -195,14 +193,6 @@ func (p *Policy) observeWithoutShortfall() SessionObserved {
 	return observed
 }
 
-// getSlowDuration returns how long UDP must be slow before a trial.
-func (p *Policy) getSlowDuration(observed SessionObserved) time.Duration {
-	if observed.IsPoliced && observed.Rate < throttledShare*p.bestRate {
-		return policedCollapseDuration
-	}
-	return slowUDPDuration
-}
-
 // startDueUDPTrial returns the state of UDP that works. It starts no trial that could cost the client
 // its slot, or only load a slow bridge.
 // Nor does it while the relays are the limit: a path over TCP yields less to the volunteer.
@@ -216,7 +206,7 @@ func (p *Policy) startDueUDPTrial() udpState {
 	if observed.Rate >= minUDPTrialGain*max(t.baseline, bulkRate) {
 		t.nextTrialTime = t.earliestTrialTime
 	}
-	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < p.getSlowDuration(observed) || observed.Rate >= slowRate || observed.NeedsCapacity || p.now.Before(t.nextTrialTime) {
+	if min(p.now.Sub(t.fastTime), observed.BacklogDuration) < slowUDPDuration || observed.Rate >= slowRate || observed.NeedsCapacity || p.now.Before(t.nextTrialTime) {
 		return udpPreferred
 	}
 	if p.now.Sub(t.endTime) > narrowLinkDelay {
