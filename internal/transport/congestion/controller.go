@@ -95,6 +95,7 @@ type Controller struct {
 	drainedAt         monotime.Time
 	crossTrafficQueue time.Duration
 	linkShare         linkShare
+	relayPeak         relayPeak
 }
 
 // New returns a controller that sets no limit until the link is full. rtt is a guess.
@@ -255,6 +256,9 @@ func (c *Controller) OnDelivered(now monotime.Time, path *PathLimit, delivery De
 		if isRoundEnd {
 			c.queuedAt = now
 		}
+	}
+	if path.kind != CarrierFallback {
+		c.relayPeak.addDelivery(now, delivery.Size)
 	}
 	path.recordSessionRate(c.rate, delivery.Size)
 	if isRoundEnd {

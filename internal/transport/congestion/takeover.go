@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"slices"
+	"time"
 
 	"pathfrost.org/pathfrost/internal/transport/monotime"
 )
@@ -15,6 +16,36 @@ const shortfallGain = 1.5
 
 // maxShortfall fits the queue of a front that has rate to spare.
 const maxShortfall = 200 * PacketSize
+
+// relayPeakPeriod bounds that use at twice its length, also if the fallback path sustains the session's peak by itself.
+const relayPeakPeriod = 8 * time.Second
+
+// relayPeak is the highest rate that relays have delivered, in the current and the last relayPeakPeriod.
+type relayPeak struct {
+	meter    Meter
+	rates    [2]float64
+	periodAt monotime.Time
+}
+
+func (r *relayPeak) addDelivery(now monotime.Time, size int) {
+	r.meter.Add(now, size)
+	r.advancePeriod(now)
+	r.rates[0] = max(r.rates[0], r.meter.GetRate(now))
+}
+
+func (r *relayPeak) getRate(now monotime.Time) float64 {
+	r.advancePeriod(now)
+	return max(r.rates[0], r.rates[1])
+}
+
+func (r *relayPeak) advancePeriod(now monotime.Time) {
+	switch age := now.Sub(r.periodAt); {
+	case age >= 2*relayPeakPeriod:
+		r.rates, r.periodAt = [2]float64{}, now
+	case age >= relayPeakPeriod:
+		r.rates, r.periodAt = [2]float64{0, r.rates[0]}, r.periodAt.Add(relayPeakPeriod)
+	}
+}
 
 // getProvenRate returns the bytes per second that the path's relay can be expected to carry. Unless
 // the relay is congested, a fall below the recent peak is the access link's.
@@ -38,8 +69,8 @@ func (r *RelayRates) AddPath(now monotime.Time, path *PathLimit) {
 
 // GetShortfall returns the bytes in flight that a fallback path must add to relays with rates, as far as
 // a policer passes those. It is negative if they need none.
-func (c *Controller) GetShortfall(rates RelayRates) int {
-	missingRate := sustainedShare * c.peakRate
+func (c *Controller) GetShortfall(now monotime.Time, rates RelayRates) int {
+	missingRate := sustainedShare * min(c.peakRate, c.relayPeak.getRate(now))
 	for kind, rate := range rates {
 		missingRate -= min(rate, c.carriers[kind].bound.rate)
 	}

@@ -38,3 +38,26 @@ func TestFallbackGrowsToItsShortfallUntilTheFrontDropsPackets(t *testing.T) {
 		t.Errorf("the window is %d after ten losses, expected the model's %d", path.GetWindow(), minWindow)
 	}
 }
+
+func TestShortfallEndsAlthoughTheFallbackKeepsThePeakRate(t *testing.T) {
+	controller := New(2 * oneWayDelay)
+	relay, fallback := NewPathLimit(CarrierDatagram, minWindow, 2*oneWayDelay), NewPathLimit(CarrierFallback, minWindow, 2*oneWayDelay)
+	now := monotime.Time(time.Minute)
+	measureShortfall := func(duration time.Duration, path *PathLimit) int {
+		const size = 50 * PacketSize
+		for endAt := now.Add(duration); now < endAt; {
+			sent := counts{controller.deliveredBytes, size}
+			delivery := Delivery{Size: size, MeanRTT: 2 * oneWayDelay, SentAt: now, State: SendState{session: sent, path: sent, isBacklogged: true}}
+			now = now.Add(2 * oneWayDelay)
+			controller.OnDelivered(now, path, delivery, NewBaseline())
+		}
+		return controller.GetShortfall(now, RelayRates{})
+	}
+	sizes := [...]int{
+		measureShortfall(time.Second, &fallback), measureShortfall(time.Second, &relay),
+		measureShortfall(relayPeakPeriod/2, &fallback), measureShortfall(relayPeakPeriod*3/2, &fallback),
+	}
+	if sizes[0] != 0 || sizes[1] <= 0 || sizes[2] <= 0 || sizes[3] != 0 {
+		t.Errorf("the shortfalls are %v, expected one only from the relay's own rate until two periods after it", sizes)
+	}
+}

@@ -36,7 +36,7 @@ func (e *engine) updateTakeover() {
 		}
 	}
 	if e.allowsCopies() && e.ackPacer.GetInterval() == 0 {
-		e.shortfall = e.controller.GetShortfall(relayRates)
+		e.shortfall = e.controller.GetShortfall(e.now, relayRates)
 	}
 	for _, path := range e.paths {
 		if path.IsFallback {
