@@ -63,6 +63,27 @@ func TestHandshakesWaitForTheirShareOfABusyLoop(t *testing.T) {
 	})
 }
 
+func TestStreamWaitsForItsTurnAmongTheDials(t *testing.T) {
+	c := startCluster(t, 1, nil)
+	client, workerCount := c.newClient(), int64(runtime.GOMAXPROCS(0))
+	client.addPath("bridge-1")
+	startEcho(t, client.openStream(), 1000)()
+	var waitingCount atomic.Int64
+	for range 300 * workerCount {
+		task := c.nodes["bridge-1"].loop.NewTask(func() {
+			waitingCount.Add(-1)
+			time.Sleep(time.Millisecond)
+		})
+		task.SetClass(eventloop.ClassDial)
+		waitingCount.Add(1)
+		task.Schedule()
+	}
+	// Each worker may have taken a task that has not started yet.
+	if client.openStream(); waitingCount.Load() > workerCount {
+		t.Errorf("a stream was opened before %d earlier dials", waitingCount.Load())
+	}
+}
+
 func TestFullHandshakeQueueRefusesHandshakesButNotSearches(t *testing.T) {
 	var queue taskQueue
 	loop := startLoop(t)
