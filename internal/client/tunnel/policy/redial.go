@@ -18,6 +18,9 @@ const redialInterval = 4 * time.Second
 // been tried by then. Sessions whose owners cannot reach each other alternate from then on.
 const relayTurnDuration = minBridgeSilence + longResumeDelay
 
+// A forwarded path costs two bridges. The users of a lost owner all have one, and their redials are spread over these delays.
+const minDirectRouteDelay, maxDirectRouteDelay = 10 * time.Second, 40 * time.Second
+
 func (m *match) hasStableHop() bool {
 	return m.hop.Status == carrier.HopConnected && !m.hop.IsRedialing
 }
@@ -72,14 +75,7 @@ func (p *Policy) requestRedials() {
 	if p.isOverloaded() {
 		interval = max(interval, clampToResumeWindow(overloadedSilence, p.getResumeTimeLeft()))
 	}
-	if owner := cmp.Or(p.primary.owner, p.routedOwner); owner != p.routedOwner {
-		p.routedOwner = owner
-		// Each ingress was chosen without that owner. After the loss of one, a redial would delay the streams that have waited.
-		isAfterLoss := slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerUnreachable })
-		for _, m := range p.matches {
-			m.needsDirectRoute = !isAfterLoss
-		}
-	}
+	p.updateRoutedOwner()
 	for _, m := range filterItems(p.listOpen(), (*match).hasStableHop) {
 		target, request := p.chooseRedialTarget(m), p.getLeaveRequest(m)
 		if m.lacksDirectRoute(target) && p.allowsRedialTo(target) {
@@ -93,6 +89,26 @@ func (p *Policy) requestRedials() {
 			}
 			p.addAction(RequestRedial{m.id, request})
 		}
+	}
+}
+
+// updateRoutedOwner marks the matches whose ingress was chosen without the primary session's owner. After the loss
+// of an owner it waits until that one's sessions have ended, since they may need the relays, and then for a random delay.
+func (p *Policy) updateRoutedOwner() {
+	if slices.ContainsFunc(p.sessions, func(s *session) bool { return s.isOwnerUnreachable }) {
+		p.ownerLossTime = p.now
+		return
+	}
+	owner := cmp.Or(p.primary.owner, p.routedOwner)
+	if owner == p.routedOwner {
+		return
+	}
+	p.routedOwner, p.directRouteTime = owner, p.now
+	if !p.ownerLossTime.IsZero() {
+		p.directRouteTime = p.ownerLossTime.Add(minDirectRouteDelay + time.Duration(p.drawJitter()*float64(maxDirectRouteDelay-minDirectRouteDelay)))
+	}
+	for _, m := range p.matches {
+		m.needsDirectRoute = true
 	}
 }
 
@@ -135,7 +151,7 @@ func (p *Policy) chooseRedialTarget(m *match) *session {
 	case isOtherMoving:
 	case m == nextMatch:
 		return resuming
-	case m.needsDirectRoute && p.primary.hasHealthyPath:
+	case m.needsDirectRoute && p.primary.hasHealthyPath && p.primary.owner == p.routedOwner && p.hasPassed(p.directRouteTime):
 		return p.primary
 	}
 	return &p.noSession
