@@ -20,6 +20,6 @@ So did Go's client with its own `User-Agent`. Directly and with eab18fc4 both ha
 Twelve variants of curl 7.88, Go, wget 1.21 and Node.js 20 ran once each against nginx, and ten against an origin that sends 303 and stores the body.
 Four of five curl variants and Go had nginx's redirect within 0.4 s; one of those five did before. wget and four Node.js variants stored all 20 MB.
 
-**Limit.** A libcurl caller that sets `Connection: keep-alive`, replaces both `User-Agent` and `Accept` as custom fields, and removes `Expect`, writes what Node.js writes. It waits, as does a Go program that changes `Accept-Encoding` and `User-Agent`.
+**Limit.** [Node.js with its own `Host`](http-redirect-cuts-node-upload-with-host.md) needed a stricter order. A libcurl caller that sets `Connection: keep-alive`, replaces both `User-Agent` and `Accept` as custom fields, and removes `Expect`, writes what Node.js writes. It waits, as does a Go program that changes `Accept-Encoding` and `User-Agent`.
 
 **Test.** `TestOnlyLibcurlAndGoCountAsStoppingAtARedirect`.

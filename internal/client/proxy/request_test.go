@@ -30,6 +30,9 @@ func TestOnlyLibcurlAndGoCountAsStoppingAtARedirect(t *testing.T) {
 		"Node.js with setHeader":             {host + proxyConnection + agent + expect + length + connection, false},
 		"Node.js with a computed length":     {host + proxyConnection + agent + accept + connection + length, false},
 		"Node.js with options and no length": {agent + accept + host + proxyConnection + connection + length, false},
+		"Node.js with Host and Accept":       {host + accept + proxyConnection + length + connection, false},
+		"Node.js with Host and User-Agent":   {host + agent + proxyConnection + length + connection, false},
+		"Node.js without keepAlive":          {host + agent + length + gzip + "Proxy-Connection: close\r\nConnection: close\r\n", false},
 		"Python's http.client":               {host + "Accept-Encoding: identity\r\n" + length + agent, false},
 	} {
 		head, err := readRequestHead(bufio.NewReader(strings.NewReader("PUT http://h/ HTTP/1.1\r\n" + test.fields + "\r\n")))
