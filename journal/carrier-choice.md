@@ -25,7 +25,7 @@ A client without UDP now sends more offers where no relay accepts TCP: 8 in its 
 had limited all offers, to 2 and to 8. They now apply these limits to the offers for UDP, and allow 16 and 10 for TCP.
 
 ## Throttling
-A slow transfer does not show whether the link, the relay or a censor limits it, so the client makes a trial.
+A slow transfer does not show whether the link, the relay or a censor limits it, so the client makes a trial. A TCP relay has since been [measured beside UDP](bugs/narrow-links-slower-than-before.md) after all.
 
 | Option | Result |
 |---|---|

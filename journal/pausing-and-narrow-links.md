@@ -47,11 +47,11 @@ Behind that policer with four paths, three runs closed 3 paths again; 0.3.2 clos
 
 The rest of the difference in the lab is [the trial without UDP](carrier-choice.md#what-a-trial-costs-and-what-it-gets-wrong), which moves the download to the standby for 4 s. With the standby off the unchanged build had 0.876 instead of 0.862.
 The trial stays, since it is the only way to find throttled UDP. Skipping it when the standby's round trip shows the same queue would help a shaped link but not a policed one, and was not built.
-`narrow-upload` was measured last, and [is still worse than in 0.3.2](bugs/narrow-links-slower-than-before.md).
+`narrow-upload` was measured last, and [was still worse than in 0.3.2](bugs/narrow-links-slower-than-before.md).
 
 ## A trial took a volunteer's uplink
 
-In two of three runs of `volunteer-upload-25ms` the volunteer kept 25%. The download had yielded to under 500 kbit/s, so a trial moved it to the same relay over TCP, [which does not yield at that queue](bugs/tcp-path-ignores-a-short-queue.md).
+In two of three runs of `volunteer-upload-25ms` the volunteer kept 25%. The download had yielded to under 500 kbit/s, so a trial moved it to the same relay over TCP, [which did not yield at that queue](bugs/tcp-path-ignores-a-short-queue.md).
 No trial starts now while the relays are shown to be the limit. Four runs then had no offer for TCP.
 The risk is a censor's policer that passes for a relay's loss. In three seeds of `tcp/udp-throttled`, 16 of 18 downloads finished without the rule and 17 with it.
 

@@ -51,10 +51,14 @@ The last row is within the noise of the one before, and that restart is needed w
 | Now | 0.88, 0.87, 0.87 | 1.4, 1.6, 1.9 | 1.09, 1.11, 1.04 |
 
 The uploads are 0 to 1.6% below those of 0.3.2. Half of the messages over 1.1 s are still in a launch. `narrow-download` has 0.89 and 0.89, against 0.90 and 0.90.
+At 200 kbit/s with a queue of 1.5 s, which was not used for tuning, the share is 0.85 and the p99 of chat 1.46 s. 0.3.2 has 0.85 and 1.37 s, and 0.4.0 0.84 and 3.15 s.
+
+With free TCP relays `narrow-download` has 0.82, 0.84 and 0.90, against 0.70 and 0.85 for 0.4.0. It had 0.88 twice while [a joining TCP path started slowly](throttled-udp-is-noticed-late.md),
+which let trials under a censor expire. That matters more, so the faster start stays.
 
 ## Still open: a policer on the link
 
-`narrow-download-policer` gets 0.84-0.88 of direct TCP in 72 s, against 0.90-0.91 for 0.3.2, and 0.89 without a standby and TCP relays. Only a trial tells that policer from a censor's.
+`narrow-download-policer` gets 0.83-0.88 of direct TCP in 72 s, against 0.89-0.91 for 0.3.2, and 0.89 without a standby and TCP relays. Only a trial tells that policer from a censor's.
 The policer's bucket is empty, so TCP stalls at once, the session resends its data over UDP, and both copies pass. That costs about 3 s in each trial, with a TCP relay as with the standby.
 
 Afterwards the rate bound needs 10 s to return. The commit "Return the rate bound to its previous cut" halved its distance to the previous cut in each sample. That gained 1 to 3% in the simulation, but the lab had 0.84-0.85 with it,

@@ -34,6 +34,9 @@ The last two columns are such downloads, at 3% and 1% loss, each through two rel
 
 *Wrong guesses:* that a transfer does not overflow 100 ms by itself, which BBR's bursts do; and that the volunteer's queue is the more persistent one. A transfer's own was both longer and as persistent.
 
+On seeds that were not used for tuning, the volunteer keeps 0.73, 0.74 and 0.78, against 0.20-0.27 with 0.4.0. At 8 Mbit/s, 20 ms and a lossy user it keeps 0.77 against 0.31.
+At a queue of 100 ms it keeps 0.80-0.86, and 0.79-0.87 before (six runs each).
+
 **Still open.** At a queue of 12 ms the volunteer keeps 40%. If the volunteer's own download fills a deep queue of the downlink, the WebSocket shows over 40 ms and the relay drops nothing.
 A bridge of the previous release does not yield to the drops: the simulated volunteer then keeps 10% instead of 18%, so bridges are upgraded first.
 

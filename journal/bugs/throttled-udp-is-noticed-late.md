@@ -17,6 +17,9 @@ and behind a policer the threshold is 2 Mbit/s. In the simulation the report was
 *Wrong* at first: the trial began while the transfer still gained speed, and UDP's own rise to twice that baseline counted as the end of a fade. No user left UDP.
 The baseline is now taken again when the TCP relay works.
 
+A trace of a failed trial showed that the TCP path started at 2 kB/s. Beside the backlog of UDP its handshake counted as a sample of its rate, by which it was paced.
+Samples now start after four packets. In the simulation the third second of such a path has 398 kB instead of 109 (`TestTCPRelayThatJoinsAPolicedTransferRaisesItsRateAtOnce`).
+
 **Cost.** A transfer behind a provider's policer of 0.5 to 2 Mbit/s holds a surplus TCP slot for about 8 s, at most once in some minutes.
 
 **Still open.** The stall in mid-use, a policer above 2 Mbit/s, and a queue above 500 kbit/s.

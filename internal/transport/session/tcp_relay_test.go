@@ -78,3 +78,16 @@ func TestLossOfTheAccessLinkIsNotTakenForARelaysOverflow(t *testing.T) {
 		}
 	}
 }
+
+func TestTCPRelayThatJoinsAPolicedTransferRaisesItsRateAtOnce(t *testing.T) {
+	t.Parallel()
+	access := linkProfile{delay: 120 * millisecond, rate: 4 * megabit, queue: 400 * millisecond}
+	s := newAccessSimulator(1, access, access, linkProfile{delay: wideRelay.delay, policerRate: 0.256 * megabit, bucketSize: 4500}, 1)
+	d := s.startDownload(1<<30, 0)
+	s.runFor(6 * time.Second)
+	s.addPathWithTraits(wideRelay, PathTraits{IsReliable: true})
+	s.runFor(2 * time.Second)
+	if share := s.measureShare(d, time.Second); share < 0.6 {
+		t.Errorf("the download uses %.2f of the link in the third second of the TCP relay, expected 0.6", share)
+	}
+}
