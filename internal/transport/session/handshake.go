@@ -66,7 +66,7 @@ func (h *handshake) isConfirmed() bool { return h.confirm == frameAcknowledged }
 
 // sendHandshake sends the hello or confirm frame that path is waiting to send.
 func (e *engine) sendHandshake(path *pathState) {
-	if !e.isHelloDue(path) && path.confirm != frameDue {
+	if path.hello != frameDue && path.confirm != frameDue {
 		return
 	}
 	e.startPacket(path)
@@ -79,7 +79,7 @@ func (e *engine) sendHandshake(path *pathState) {
 }
 
 func (e *engine) appendHandshake(path *pathState) {
-	if e.isHelloDue(path) {
+	if path.hello == frameDue {
 		path.hello = frameSent
 		hello := wire.Frame{Type: wire.TypeHello}
 		if e.isMetered {

@@ -14,23 +14,12 @@ const (
 	recoveryReplyDelay = 500 * time.Millisecond
 )
 
-// recordOutageEnd runs when the session becomes connected. The link was at fault only if a path works that has waited through the outage, or minOutage of it.
+// recordOutageEnd runs when the session becomes connected. The link was at fault only if a path from before the outage works again.
 func (e *engine) recordOutageEnd() {
 	outage := e.now.Sub(e.connectionChangedAt)
-	if outage >= minOutage && slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isConnected() && e.now.Sub(path.addedAt) >= minOutage }) {
+	if outage >= minOutage && slices.ContainsFunc(e.paths, func(path *pathState) bool { return path.isConnected() && path.addedAt < e.connectionChangedAt }) {
 		e.recoveryEndsAt = e.now.Add(min(outage, maxRecoveryDuration))
 	}
 }
 
 func (e *engine) isRecovering() bool { return e.now < e.recoveryEndsAt }
-
-// isAttachingInOutage reports whether path has replaced one that a long outage ended, and is overdue itself. A full
-// queue drops large packets first, so neither the loss of a hello nor a reply to a probe shows room for another.
-func (e *engine) isAttachingInOutage(path *pathState) bool {
-	return e.isClient && !e.isConnected && !path.isVerified() && e.now.Sub(e.connectionChangedAt) >= maxRecoveryDuration && e.now.Sub(path.addedAt) >= minOutage
-}
-
-// isHelloDue limits the hellos of such a path to paddingRate.
-func (e *engine) isHelloDue(path *pathState) bool {
-	return path.hello == frameDue && (!e.isAttachingInOutage(path) || e.allowsPadding(path))
-}

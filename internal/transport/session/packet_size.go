@@ -83,9 +83,6 @@ func (p *pathState) getSerializationDelay() time.Duration {
 // the reply to a small probe must first show that they were lost. A link that was fast may have
 // become narrow, if its replies are slow or none has come for maxRecentAge.
 func (e *engine) allowsPadding(path *pathState) bool {
-	if e.isAttachingInOutage(path) && e.paddingPacer.GetSendTime(e.now) > e.now {
-		return false
-	}
 	mayHaveQueue := e.isRecovering() || path.getReplyDelay() >= maxInheritedRTT || (path.health == healthSuspect && !e.isRecentlyConfirmed() && !path.isLossProven)
 	if path.unprovenSize < minLargeSize || (e.controller.GetPeakRate() >= sizeProbeRate && !mayHaveQueue) {
 		return true

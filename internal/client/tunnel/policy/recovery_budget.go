@@ -25,8 +25,6 @@ const (
 	relayReturnDelay = time.Second
 	// A shared bottleneck raises the smoothed round trip by minQueueDelay, or loses a packet, within queueCheckDuration of its return.
 	minQueueDelay, queueCheckDuration = 75 * time.Millisecond, 3 * time.Second
-	// The debt does not fall while the round trip is fullQueueDelay above that from before it.
-	fullQueueDelay = 250 * time.Millisecond
 )
 
 // recoveryBudget paces all attempts of a client. The zero value is full.
@@ -66,7 +64,7 @@ func (p *Policy) updateRecoveryBudget() {
 	b := &p.recovery
 	if elapsed := p.now.Sub(b.updateTime); b.isSilent {
 		b.debt = min(b.debt+elapsed, maxSilenceDebt)
-	} else if p.smoothedRoundTrip < cmp.Or(b.baseRoundTrip, p.roundTrip)+fullQueueDelay {
+	} else {
 		b.debt = max(b.debt-elapsed/debtDecayDivisor, 0)
 	}
 	if p.hasFaultReport() || p.current.observed.Rate >= bulkRate || p.hasLostSpare() || p.checkLinkIsUncongested() {
@@ -108,13 +106,10 @@ func (p *Policy) checkLinkIsUncongested() bool {
 
 // getRestartDelay returns rendezvous.Request.RestartDelay.
 func (p *Policy) getRestartDelay() time.Duration {
-	switch {
-	case !p.hasVerifiedMatch():
-		return 0
-	case p.recovery.debt == maxSilenceDebt:
-		return freeSilence // The owner stops probing in a long outage, and the client's probes may meet a full queue.
+	if p.hasVerifiedMatch() {
+		return relayReturnDelay
 	}
-	return relayReturnDelay
+	return 0
 }
 
 func (p *Policy) hasVerifiedMatch() bool {
