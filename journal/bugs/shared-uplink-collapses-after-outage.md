@@ -19,3 +19,23 @@ If the relay left during the outage, the replacement comes up to 1 s later.
 
 **Still open.** An independent tester cut the link for 35 s: 6 and 8 of 200 chats broke, in one run each of two builds. With queues of 0.05 and 0.1 s, 2 of 4 runs on busy cores collapsed, and 0 of 2 on a later build.
 The budget does not slow a client without a live relay. `TestUsersWithoutARelaySpreadTheirAttemptsOnACongestedLink` shows that, and is expected to fail. That it also causes those two results is not shown.
+
+**The cut of 35 s, traced.** The users who break are those whose relay left during the cut, about 18 of 200 at a half-life of 5 minutes. They need a TLS handshake with a front within 25 s,
+on a link that the others keep full, and whose queue drops large packets first. Slowing those users, as the test asks, would therefore not save them. The others' load has two parts:
+
+- Every path has ended after 25 s. The new path's hello and its padded acknowledgements were 1.6 Mbit/s, since each reply to a small probe proves the last hello lost and allows the next.
+- TCP was 1.1 Mbit/s, of which 0.7 came from connections older than the capture. The kernel keeps sending what a closed socket holds, such as the ClientHello of a cancelled dial.
+
+| Change; one run for each figure | Broken streams | UDP from 5 to 15 s after the cut, Mbit/s | All traffic after 65 s |
+|---|---|---|---|
+| None | 15, 10 | 2.7 | 3.1 |
+| Such a path's hellos keep to 400 B/s, and its acknowledgements are not padded | 8 | 1.2 | 1.0 |
+| And the debt does not fall while the queue lasts | 9 | 1.1 | 0.6 |
+| And closed sockets are reset, by the harness | 15 | 1.3 | 0.6 |
+| Instead, an offer restarts 3 s after a long outage | 14; with the resets 9 | 1.2; 1.1 | |
+
+The link recovers sooner, but as many streams break. The first change also delays a single user's resume by up to 2.4 s, which matters after an outage of almost 60 s, and the second can keep a debt without end.
+They are in the commit "Trial: pace the hellos of a path after a long outage, and keep the debt while the queue lasts", which was reverted. Keeping the paths open through the resume window would remove the first part, and was not tried.
+
+**The first test was too weak.** It began to count one step after the link's return, and counted an attempt when it started, so it missed those that the outage had held. It passed without the budget.
+It now counts handshakes too, and fails without the budget, without the cancelling, and without `RestartDelay`. `TestOfferRestartsAfterItsRestartDelayUnlessTheResumeDeadlineIsNear` covers the dialer's part.
