@@ -58,6 +58,8 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [A smaller client policy](policy-ablation.md) | Current |
 | [Locating a fault once](fault-location.md) | Current |
 | [When a client holds the standby](standby-policy.md) | Current |
+| [The median stall, and the price of one slot](median-stall.md) | Current |
+| [What clients add to the loss of a bridge](bridge-loss-clients.md) | Current |
 | [Choosing between UDP, TCP and the standby](carrier-choice.md) | Current |
 | [A stable exit address](stable-exit.md) | Current |
 | [When the client asks for a relay](client-reconnection.md) | Current |

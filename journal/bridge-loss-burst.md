@@ -64,4 +64,4 @@ The builds did not alternate, and the hosts vary, so a loss is neither shown nor
 In `standby/bridge-freeze` the servers are idle. Its slowest first byte was 1.80, 3.35 and 1.89 s, alternating with 3.02, 3.37 and 3.01 s for 0.3.2, at 28-55% CPU. The p90 was 1.4 s against 2.5 s. The limit of 1.8 s is missed.
 
 ## Left
-About 5 s after the freeze, each replaced session asks for matches of its own, in case its owner returns. Their carriers all land on the survivors. That prolongs the overload, after most new connections have opened.
+About 5 s after the freeze, each replaced session asks for matches of its own, in case its owner returns. Their carriers all land on the survivors. That prolonged the overload, and [has been limited](bridge-loss-clients.md).

@@ -24,4 +24,21 @@ A trace of the policy showed three waits in a row:
 **Fix.** A backlog above 2 Mbit/s is heavy at once, since no light flow catches up that fast. At that rate the trial does not wait for the spare either.
 One path cannot tell its relay from the client's link, so the trial may be needless. A slower link would notice three rendezvous, and keeps the old order.
 
+| The same download, seeds 1 to 4, side by side at 25 to 48% CPU without late packets | Time, s |
+|---|---|
+| 5081176 | 8.2, 8.1, 7.8, 8.2 |
+| Before | 9.6, 11.0, 10.8, 10.5 |
+| After | **9.8**, 7.8, 7.5, 7.9 |
+
+The bold run held as few slots as before, so it probably got its further relays as late. It was not traced.
+
+**Cost.** Large pages now start a trial too, and end before it helps. That took `client/mixed-slots` past 1.3 slots a user, so the spare now stays for 15 s after a heavy transfer, not 30.
+
+| Seeds 1 to 3, at 59 to 64% CPU and 2 to 4% late packets | Slots | Matches | A page's median, s |
+|---|---|---|---|
+| Before | 1.28, 1.29, 1.20 | 57, 56, 52 | 2.6, 2.8, 2.5 |
+| The early trial | **1.33, 1.35**, 1.23 | 65, 64, 62 | 2.7, 2.9, 2.5 |
+| And the spare stays 20 s | **1.31**, 1.30, 1.20 | 76, 68, 62 | 2.7, 3.0, 2.5 |
+| And 15 s (chosen) | 1.27, 1.27, 1.19 | 76, 81, 59 | 2.9, 2.9, 2.5 |
+
 **Tests.** `TestTransferBesideAStandbyGetsAllItsRelaysAsSoonAsWithout`, `TestSlowTransferGetsItsSpareBeforeAnyTrial`.

@@ -28,6 +28,8 @@ const (
 	// kept bulkRate, a quarter of what a front gives one session by default, for bulkDuration.
 	bulkRate                  = 62_500
 	bulkBacklog, bulkDuration = time.Second, 3 * time.Second
+	// bulkSpareTimeout keeps the spare between heavy transfers. A longer one would pass 1.3 slots a user on mixed traffic.
+	bulkSpareTimeout = 15 * time.Second
 	// catchUpDuration is how long a light flow may have a backlog after the loss of its relay.
 	catchUpDuration = time.Second
 )
@@ -230,5 +232,5 @@ func (p *Policy) canStandbyReplaceSpare() bool {
 	if len(used) == 0 {
 		used = p.sessions
 	}
-	return !slices.ContainsFunc(used, p.lacksStandby) && p.hasElapsed(p.bulkTime, spareIdleTimeout)
+	return !slices.ContainsFunc(used, p.lacksStandby) && p.hasElapsed(p.bulkTime, bulkSpareTimeout)
 }

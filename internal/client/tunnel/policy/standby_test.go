@@ -100,7 +100,7 @@ func TestBulkTransferKeepsASpareBesideTheStandby(t *testing.T) {
 			s.runFor(time.Minute)
 			s.expectCount("granted matches", s.grantCount, 2, 2)
 			s.backlogTime, s.getCurrent().rate = time.Time{}, 0
-			s.runFor(spareIdleTimeout - 2*time.Second)
+			s.runFor(bulkSpareTimeout - 2*time.Second)
 			s.waitForMatches(2, 0)
 			s.waitForMatches(1, 4*time.Second)
 		})
@@ -118,7 +118,7 @@ func TestFrontThatIsShortOfVolumeGetsASpareBesideItsStandby(t *testing.T) {
 	s.expectCount("standbys", s.front.openCount, 1, 1)
 	s.expectCount("checks", s.front.checkCount, checkCount, checkCount)
 	s.getCurrent().standby.NeedsSpare = false
-	s.waitForMatches(1, spareIdleTimeout+4*time.Second)
+	s.waitForMatches(1, bulkSpareTimeout+4*time.Second)
 }
 
 func TestIdleSessionHoldsNoStandbyAndWakesWithoutARequest(t *testing.T) {
