@@ -3,8 +3,8 @@
 package front
 
 import (
-	"context"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,8 +14,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"pathfrost.org/pathfrost/internal/cluster/directory"
-	"pathfrost.org/pathfrost/internal/netutil/backoff"
 	"pathfrost.org/pathfrost/internal/signaling/transport"
 	"pathfrost.org/pathfrost/internal/transport/carrier"
 	"pathfrost.org/pathfrost/internal/transport/carrier/standby"
@@ -26,6 +24,8 @@ import (
 const (
 	massLossDuration = 10 * time.Second
 	chunkInterval    = 200 * time.Millisecond
+	// A session has sent a packet again before it is maxUsefulAge old.
+	maxUsefulAge = 2 * time.Second
 	// A chat's session sends a message or a probe this often.
 	chatPacketInterval = 800 * time.Millisecond
 	// A datagram's second byte is its kind. The owner echoes a chat's, starts a download with chunks of the stated size, and ignores an acknowledgement.
@@ -53,9 +53,17 @@ func (c ownerChannel) ReceiveDatagrams(datagrams [][]byte) {
 
 func (ownerChannel) HandleClose([]byte) {}
 
+// sendChunks has no congestion control, so an overloaded front must drop the excess.
 func (c ownerChannel) sendChunks(size int) {
 	chunk := slices.Collect(slices.Chunk(make([]byte, size), carrier.MaxDatagramSize))
-	for ticks, endTime := time.Tick(chunkInterval), time.Now().Add(massLossDuration); time.Now().Before(endTime) && c.WriteDatagrams(chunk) == nil; {
+	for ticks, remainingCount := time.Tick(chunkInterval), massLossDuration/chunkInterval; remainingCount > 0; remainingCount-- {
+		for _, datagram := range chunk {
+			datagram[1] = kindDownload
+			binary.BigEndian.PutUint64(datagram[2:], uint64(time.Now().UnixNano()))
+		}
+		if c.WriteDatagrams(chunk) != nil {
+			return
+		}
 		<-ticks
 	}
 }
@@ -64,84 +72,145 @@ func newTestDatagram(kind byte, value uint64) [][]byte {
 	return [][]byte{append(binary.BigEndian.AppendUint64([]byte{0, kind}, value), make([]byte, 20)...)}
 }
 
-// massLoss is the users of one run.
-type massLoss struct {
-	// lost is closed when a third of the users lose their relays.
-	lost                       chan struct{}
-	receivedBytes, endingCount atomic.Int64
+// lossPhase lasts massLossDuration. In it, one in lossDivisor users has no relay, or none if that is 0.
+type lossPhase struct {
+	lossDivisor int
+	// next is set before ended is closed.
+	next  *lossPhase
+	ended chan struct{}
+	// timelyBytes have arrived within maxUsefulAge.
+	offeredBytes, timelyBytes, chatCount, timelyChatCount, endingCount atomic.Int64
 
 	mutex                 sync.Mutex
 	chatDelays, firstData []time.Duration
 }
 
-func (l *massLoss) addSample(samples *[]time.Duration, sample time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (p *lossPhase) addSample(samples *[]time.Duration, sample time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	*samples = append(*samples, sample)
 }
 
-func (l *massLoss) runUser(ctx context.Context, store *directory.Store, owner string, chunkSize int, losesRelay bool) {
-	fronts := transport.NewClient(store, transport.Options{})
-	defer fronts.Close()
-	var lossTime atomic.Pointer[time.Time]
-	conn := fronts.OpenStandby(ctx, standby.Request{Owner: owner, HasRelay: func() bool { return lossTime.Load() == nil }})
-	go l.readDatagrams(ctx, conn, chunkSize > 0, &lossTime)
-	checkInterval := time.Second
-	if chunkSize == 0 {
-		checkInterval = 5 * time.Second
-	}
-	lost := l.lost
-	if !losesRelay {
-		lost = nil
-	}
-	for probes, checks := time.Tick(standbyProbeInterval), time.Tick(checkInterval); lossTime.Load() == nil; {
-		select {
-		case <-probes:
-			_ = conn.WriteDatagrams(newTestDatagram(kindEcho, 0))
-		case <-checks:
-			conn.CheckFront()
-		case <-lost:
-			time.Sleep(rand.N(500 * time.Millisecond))
-			lossTime.Store(new(time.Now()))
-		case <-ctx.Done():
+// massLoss is the users of one run.
+type massLoss struct {
+	*standbyFront
+	phase atomic.Pointer[lossPhase]
+}
+
+// lossUser holds a standby, and sends its traffic over it in the phases in which it has no relay.
+type lossUser struct {
+	*massLoss
+	fronts           *transport.Transport
+	conn             *standby.Conn
+	index, chunkSize int
+	hasLostRelay     atomic.Bool
+	// lossTime is set from a loss until the first data.
+	lossTime atomic.Pointer[time.Time]
+}
+
+func (u *lossUser) run() {
+	u.fronts = transport.NewClient(u.store, transport.Options{})
+	defer u.fronts.Close()
+	u.openCarrier()
+	lossDelay := rand.N(500 * time.Millisecond)
+	for phase := u.phase.Load(); ; phase = phase.next {
+		// Users lose their relays in groups that have the whole mix of traffic.
+		if trafficCount := len(listChunkSizes()); phase.lossDivisor > 0 && u.index/trafficCount%phase.lossDivisor == 0 {
+			time.Sleep(lossDelay)
+			u.sendTraffic(phase)
+		} else {
+			u.holdStandby(phase)
+		}
+		if u.ctx.Err() != nil {
 			return
 		}
 	}
-	if chunkSize > 0 {
-		_ = conn.WriteDatagrams(newTestDatagram(kindDownload, uint64(chunkSize)))
-		<-ctx.Done()
+}
+
+func (u *lossUser) openCarrier() {
+	u.conn = u.fronts.OpenStandby(u.ctx, standby.Request{Owner: u.getOwner(u.index), HasRelay: func() bool { return !u.hasLostRelay.Load() }})
+	go u.readDatagrams(u.conn)
+}
+
+// waitForTick reports false at the end of the phase or of the run.
+func (u *lossUser) waitForTick(phase *lossPhase, ticks <-chan time.Time) bool {
+	select {
+	case <-ticks:
+		return true
+	case <-phase.ended:
+	case <-u.ctx.Done():
 	}
-	for ; ctx.Err() == nil; _ = backoff.Sleep(ctx, chatPacketInterval) {
-		_ = conn.WriteDatagrams(newTestDatagram(kindEcho, uint64(time.Now().UnixNano())))
+	return false
+}
+
+func (u *lossUser) holdStandby(phase *lossPhase) {
+	u.hasLostRelay.Store(false)
+	checkInterval := time.Second
+	if u.chunkSize == 0 {
+		checkInterval = 5 * time.Second
+	}
+	for isHeld := u.waitForTick(phase, time.After(rand.N(checkInterval))); isHeld; isHeld = u.waitForTick(phase, time.After(checkInterval)) {
+		u.conn.CheckFront()
+		if rand.N(standbyProbeInterval) < checkInterval {
+			_ = u.conn.WriteDatagrams(newTestDatagram(kindEcho, 0))
+		}
 	}
 }
 
-func (l *massLoss) readDatagrams(ctx context.Context, conn *standby.Conn, isDownload bool, lossTime *atomic.Pointer[time.Time]) {
-	hasData := false
+func (u *lossUser) sendTraffic(phase *lossPhase) {
+	if !u.hasLostRelay.Swap(true) {
+		u.lossTime.CompareAndSwap(nil, new(time.Now()))
+	}
+	phase.offeredBytes.Add(int64(u.chunkSize) * int64(massLossDuration/chunkInterval))
+	for ticks, needsRequest, isLost := time.Tick(chatPacketInterval), true, true; isLost; isLost = u.waitForTick(phase, ticks) {
+		if u.conn.Err() != nil {
+			u.openCarrier()
+			needsRequest = true
+		}
+		if u.chunkSize == 0 {
+			phase.chatCount.Add(1)
+			_ = u.conn.WriteDatagrams(newTestDatagram(kindEcho, uint64(time.Now().UnixNano())))
+		} else if needsRequest {
+			needsRequest = false
+			_ = u.conn.WriteDatagrams(newTestDatagram(kindDownload, uint64(u.chunkSize)))
+		}
+	}
+}
+
+func (u *lossUser) readDatagrams(conn *standby.Conn) {
 	for datagrams, err := conn.ReadDatagrams(); err == nil; datagrams, err = conn.ReadDatagrams() {
-		if lossTime.Load() == nil {
-			continue
-		}
-		if !hasData {
-			hasData = true
-			l.addSample(&l.firstData, time.Since(*lossTime.Load()))
-		}
+		phase := u.phase.Load()
 		for _, datagram := range datagrams {
-			l.receivedBytes.Add(int64(len(datagram)))
-			if sendTime := binary.BigEndian.Uint64(datagram[2:]); sendTime > 0 {
-				l.addSample(&l.chatDelays, time.Since(time.Unix(0, int64(sendTime))))
+			sendTime := binary.BigEndian.Uint64(datagram[2:])
+			if sendTime == 0 {
+				continue
+			}
+			if lossTime := u.lossTime.Swap(nil); lossTime != nil {
+				phase.addSample(&phase.firstData, time.Since(*lossTime))
+			}
+			age := time.Since(time.Unix(0, int64(sendTime)))
+			if datagram[1] == kindEcho {
+				phase.addSample(&phase.chatDelays, age)
+			}
+			if age <= maxUsefulAge && datagram[1] == kindEcho {
+				phase.timelyChatCount.Add(1)
+			} else if age <= maxUsefulAge {
+				phase.timelyBytes.Add(int64(len(datagram)))
 			}
 		}
-		if isDownload {
+		if u.chunkSize > 0 && u.hasLostRelay.Load() {
 			time.AfterFunc(10*time.Millisecond, func() { _ = conn.WriteDatagrams(newTestDatagram(kindAcknowledgement, 0)) })
 		}
 	}
-	if ctx.Err() == nil {
-		l.endingCount.Add(1)
+	if u.ctx.Err() == nil {
+		u.phase.Load().endingCount.Add(1)
 	}
 }
 
 func reportPercentile(b *testing.B, samples []time.Duration, percent int, unit string) {
+	if len(samples) == 0 {
+		return
+	}
 	slices.Sort(samples)
 	b.ReportMetric(samples[len(samples)*percent/100].Seconds()*1000, unit)
 }
@@ -152,31 +221,54 @@ func countTCPSegments(b *testing.B, front procfs.Proc) float64 {
 	return *counters.InSegs
 }
 
-// BenchmarkMassLoss measures a front whose users all hold a standby, while a third of them lose their relays at once.
-// The count of packets is that of the whole network namespace.
-func BenchmarkMassLoss(b *testing.B) {
-	setup := startStandbyFront(b)
-	load, chunkSizes := &massLoss{lost: make(chan struct{})}, listChunkSizes()
+// startMassLoss returns once all users hold a standby.
+func startMassLoss(b *testing.B) *massLoss {
+	load, chunkSizes := &massLoss{standbyFront: startStandbyFront(b)}, listChunkSizes()
+	load.phase.Store(&lossPhase{ended: make(chan struct{})})
+	startTime := time.Now()
 	for index := range *standbyCarrierCount {
-		setup.workers.Go(func() {
-			load.runUser(setup.ctx, setup.store, setup.getOwner(index), chunkSizes[index%len(chunkSizes)], index%3 == 0)
-		})
-		time.Sleep(3 * time.Millisecond)
+		load.workers.Go((&lossUser{massLoss: load, index: index, chunkSize: chunkSizes[index%len(chunkSizes)]}).run)
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * *standbyStartInterval)))
 	}
 	time.Sleep(standby.MaxHoldDuration) // The first requests of each carrier are held only briefly.
-	measurePhase := func(name string) {
-		segmentCount := countTCPSegments(b, setup.front)
-		setup.measureCost(b, name, massLossDuration)
-		b.ReportMetric((countTCPSegments(b, setup.front)-segmentCount)/massLossDuration.Seconds(), name+"-packets/s")
+	return load
+}
+
+// measurePhase counts the packets of the whole network namespace.
+func (l *massLoss) measurePhase(b *testing.B, name string, lossDivisor int) {
+	phase := &lossPhase{lossDivisor: lossDivisor, ended: make(chan struct{})}
+	previous := l.phase.Swap(phase)
+	previous.next = phase
+	close(previous.ended)
+	segmentCount, startTime := countTCPSegments(b, l.front), time.Now()
+	l.measureCost(b, name, massLossDuration)
+	seconds := time.Since(startTime).Seconds()
+	b.ReportMetric((countTCPSegments(b, l.front)-segmentCount)/seconds, name+"-packets/s")
+	b.ReportMetric(float64(phase.endingCount.Load()), name+"-ended-carriers")
+	if lossDivisor == 0 {
+		return
 	}
-	measurePhase("1-steady")
-	close(load.lost)
-	measurePhase("2-loss")
-	load.mutex.Lock()
-	defer load.mutex.Unlock()
-	reportPercentile(b, load.firstData, 99, "3-first-data-p99-ms")
-	reportPercentile(b, load.chatDelays, 50, "3-chat-p50-ms")
-	reportPercentile(b, load.chatDelays, 99, "3-chat-p99-ms")
-	b.ReportMetric(float64(load.receivedBytes.Load())*8/1e6/massLossDuration.Seconds(), "3-Mbit/s")
-	b.ReportMetric(float64(load.endingCount.Load()), "3-ended-carriers")
+	phase.mutex.Lock()
+	defer phase.mutex.Unlock()
+	reportPercentile(b, phase.firstData, 99, name+"-first-data-p99-ms")
+	reportPercentile(b, phase.chatDelays, 50, name+"-chat-p50-ms")
+	reportPercentile(b, phase.chatDelays, 99, name+"-chat-p99-ms")
+	b.ReportMetric(100*float64(phase.timelyChatCount.Load())/float64(phase.chatCount.Load()), name+"-timely-chat-%")
+	b.ReportMetric(float64(phase.offeredBytes.Load())*8/1e6/massLossDuration.Seconds(), name+"-offered-Mbit/s")
+	b.ReportMetric(float64(phase.timelyBytes.Load())*8/1e6/seconds, name+"-Mbit/s")
+}
+
+// BenchmarkMassLoss measures a front whose users all hold a standby, while a third of them lose their relays at once.
+func BenchmarkMassLoss(b *testing.B) {
+	load := startMassLoss(b)
+	load.measurePhase(b, "1-steady", 0)
+	load.measurePhase(b, "2-loss", 3)
+}
+
+// BenchmarkStandbyCurve doubles the users without a relay from an eighth to all, and then returns to an eighth.
+func BenchmarkStandbyCurve(b *testing.B) {
+	load := startMassLoss(b)
+	for index, lossDivisor := range []int{8, 4, 2, 1, 8} {
+		load.measurePhase(b, fmt.Sprintf("%d-one-in-%d", index+1, lossDivisor), lossDivisor)
+	}
 }

@@ -30,7 +30,11 @@ import (
 	"pathfrost.org/pathfrost/test/testutil/require"
 )
 
-var standbyCarrierCount = flag.Int("standby-carriers", 4000, "carriers in BenchmarkStandbyCost and BenchmarkMassLoss")
+var (
+	standbyCarrierCount  = flag.Int("standby-carriers", 4000, "carriers in the benchmarks of the standby")
+	standbyStartInterval = flag.Duration("standby-start-interval", 3*time.Millisecond, "time between the first requests of two users in BenchmarkMassLoss and BenchmarkStandbyCurve")
+	standbyFrontCPUs     = flag.String("front-cpus", "", "CPUs of the front in the benchmarks of the standby, as for taskset -c")
+)
 
 const (
 	standbyBridgeCount       = 60
@@ -101,6 +105,8 @@ type standbyFront struct {
 	spec    deployment.Spec
 	store   *directory.Store
 	front   procfs.Proc
+	// signalingClient connects before the load, as that of an established session has.
+	signalingClient *transport.Transport
 }
 
 func startStandbyFront(b *testing.B) *standbyFront {
@@ -114,11 +120,18 @@ func startStandbyFront(b *testing.B) *standbyFront {
 	}
 	processes := &launcher.Cluster{Binary: *costBinary, LogDirectory: b.TempDir()}
 	startServer(b, processes, launcher.NewNode("broker", "broker-1", generated.GetConfigPath("broker-1")), strings.TrimPrefix(s.spec.Brokers[0].URL, "http://"))
-	child := startServer(b, processes, launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1")), strings.TrimPrefix(s.spec.Fronts[0].URL, "https://"))
+	front := launcher.NewNode("front", "front-1", generated.GetConfigPath("front-1"))
+	if *standbyFrontCPUs != "" {
+		front.Binary, front.Arguments = "taskset", append([]string{"-c", *standbyFrontCPUs, *costBinary}, front.Arguments...)
+	}
+	child := startServer(b, processes, front, strings.TrimPrefix(s.spec.Fronts[0].URL, "https://"))
 	b.Cleanup(s.workers.Wait)
 	s.front, err = procfs.NewProc(child.PID)
 	require.NoError(b, err)
 	s.store = directory.NewStore(generated.GetLink(), nil, nil)
+	s.signalingClient = transport.NewClient(s.store, transport.Options{})
+	b.Cleanup(func() { _ = s.signalingClient.Close() })
+	require.NoError(b, s.signalingClient.Preconnect(s.ctx, time.Time{}))
 	b.ReportMetric(0, "ns/op")
 	return s
 }
@@ -129,23 +142,31 @@ func (s *standbyFront) getOwner(index int) string {
 
 // measureCost also times the signaling of one client.
 func (s *standbyFront) measureCost(b *testing.B, name string, duration time.Duration) {
-	signalingClient := transport.NewClient(s.store, transport.Options{})
-	defer signalingClient.Close()
-	require.NoError(b, signalingClient.Preconnect(s.ctx, time.Time{}))
 	first, err := s.front.Stat()
 	require.NoError(b, err)
 	var delays []time.Duration
-	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+	var refusalCount, failureCount float64
+	phaseStartTime := time.Now()
+	for endTime := phaseStartTime.Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
 		body, _ := signaling.NewDirectoryRequest(s.store)
 		startTime := time.Now()
-		_, err := signalingClient.Post(s.ctx, signaling.Request{Path: signaling.ClientPath, Body: body, Validate: func([]byte) error { return nil }})
-		require.NoError(b, err)
+		_, err := s.signalingClient.Post(s.ctx, signaling.Request{Path: signaling.ClientPath, Body: body, Validate: func(reply []byte) error {
+			if signaling.IsRefusalReply(reply) {
+				refusalCount++
+			}
+			return nil
+		}})
+		if err != nil {
+			failureCount++
+		}
 		delays = append(delays, time.Since(startTime))
 	}
 	reportPercentile(b, delays, 90, name+"-signaling-p90-ms")
+	b.ReportMetric(100*refusalCount/float64(len(delays)), name+"-signaling-refused-%")
+	b.ReportMetric(failureCount, name+"-signaling-failures")
 	last, err := s.front.Stat()
 	require.NoError(b, err)
-	b.ReportMetric((last.CPUTime()-first.CPUTime())/duration.Seconds(), name+"-cores")
+	b.ReportMetric((last.CPUTime()-first.CPUTime())/time.Since(phaseStartTime).Seconds(), name+"-cores")
 	b.ReportMetric(float64(last.ResidentMemory())/(1<<20), name+"-MiB")
 }
 

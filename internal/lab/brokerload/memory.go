@@ -16,13 +16,15 @@ const (
 	hostHeapSize = 48 << 10
 	// offerHeapSize covers a surge client, or a second of a benchmark's offers.
 	offerHeapSize = 12 << 10
+	// tlsHeapFactor allows for each host's own connection.
+	tlsHeapFactor = 16
 	minHeapSize   = 256 << 20
 	maxHeapSize   = 16 << 30
 )
 
 // estimateHeapSize returns the memory that one generator uses at most.
 func (s *Scenario) estimateHeapSize(options GeneratorOptions) int {
-	g, size := generator{scenario: s, options: options}, minHeapSize
+	g, size := generator{scenario: s, options: options}, 0
 	if g.hasSessions() || s.Clients.Count == 0 {
 		size += hostHeapSize * (s.Relays.Count + s.Clients.Count) / g.countSessionShards()
 	}
@@ -33,7 +35,10 @@ func (s *Scenario) estimateHeapSize(options GeneratorOptions) int {
 		}
 		size += offerHeapSize * (g.getSurgeShare(clientCount) + event.PerSecond)
 	}
-	return min(size, maxHeapSize)
+	if s.Transport == transportTLS {
+		size *= tlsHeapFactor
+	}
+	return min(minHeapSize+size, maxHeapSize)
 }
 
 // PrepareHeap trades memory for steadier timing, in a process that only runs a

@@ -53,6 +53,8 @@ type offerRecord struct {
 	isFlood, isHedged bool
 	// ignoresHint marks the repeated offer of a client that ignores hints.
 	ignoresHint bool
+	// isHandshakeRefused marks a front's refusal that has no hint: the client's transport backs off by itself.
+	isHandshakeRefused bool
 }
 
 // describeClient says enough of an offer that may break a promise to find the cause.
@@ -208,6 +210,9 @@ func (g *generator) summarizeOffers(phase Phase) {
 			g.result.getHistogram(prefix + "observed_broker_latency").addSample(offer.brokerTime)
 		case history.Refused:
 			counts["refusals"]++
+			if offer.isHandshakeRefused {
+				counts["refused_handshakes"]++
+			}
 			if offer.refusal.Reason == signaling.ReasonOverloaded && offer.refusal.ExpectedWait > 0 {
 				counts["deferrals"]++
 			} else {
@@ -289,8 +294,8 @@ func (g *generator) buildHistory() *history.History {
 		}
 	}
 	for _, offer := range g.offers {
-		// A match breaks no promise about offers, and there may be millions.
-		if offer.outcome != history.Matched {
+		// A match breaks no promise about offers, and there may be millions. After a refused handshake no offer was sent.
+		if offer.outcome != history.Matched && (!offer.isHandshakeRefused || offer.assignedAt != 0) {
 			record.Offers = append(record.Offers, history.Offer{
 				ID: offer.id.String(), Client: offer.describeClient(), Start: getTime(offer.start), End: getTime(offer.end),
 				Outcome: offer.outcome, RetryAfter: offer.refusal.RetryAfter, Answered: getTime(cmp.Or(offer.assignedAt, g.lateAssignments[offer.id])), OpenUntil: getTime(offer.openUntil), IsClosed: offer.isClosed,

@@ -34,7 +34,8 @@ type Scenario struct {
 	// Ramp is the time over which the first relays start; the first sessions
 	// start over the same length of time after it.
 	Ramp time.Duration `yaml:"ramp"`
-	// Transport is h2c, as from "pathfrost front", or http1, as from nginx.
+	// Transport is h2c, as from "pathfrost front", or http1, as from nginx. With tls, which needs one machine,
+	// each client and relay has the product's transport and its own connection to a front.
 	Transport string `yaml:"transport"`
 	// GeneratorCount is the number of shards on one machine. GeneratorOptions says how they divide the load.
 	GeneratorCount int `yaml:"generators"`
@@ -69,6 +70,8 @@ type Servers struct {
 	Bridges  int `yaml:"bridges"`
 	// Cores pins each node to that many CPUs; 0 does not pin.
 	Cores int `yaml:"cores"`
+	// FrontCores does the same for each front, on one machine.
+	FrontCores int `yaml:"front_cores"`
 	// Flags are added to the broker's command line.
 	Flags []string `yaml:"flags"`
 }
@@ -157,6 +160,11 @@ func (s Servers) listNodeIndexes(target string) (indexes []int) {
 		}
 	}
 	return indexes
+}
+
+// countPinnedCores returns the CPUs of all brokers and of frontCount fronts.
+func (s Servers) countPinnedCores(frontCount int) int {
+	return s.Brokers*s.Cores + frontCount*s.FrontCores
 }
 
 func (s Servers) getCell(brokerIndex int) int { return brokerIndex / cmp.Or(s.CellSize, s.Brokers) }

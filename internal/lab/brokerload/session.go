@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/nat"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/feedback"
+	"pathfrost.org/pathfrost/internal/signaling/transport"
 )
 
 // A session runs the client's real match policy. This file is its driver, with a model of the
@@ -65,7 +66,9 @@ type clientProtocol interface {
 // timer and no goroutine, since a surge leaves most of a million waiting.
 type session struct {
 	protocol clientProtocol
-	address  netip.Addr
+	// fronts is nil unless the scenario's transport is tls.
+	fronts  *transport.Transport
+	address netip.Addr
 	// statedClass becomes class when a match fails, as a real client then measures again.
 	class, statedClass       nat.Class
 	guessMethod              nat.Method
@@ -163,14 +166,22 @@ func (g *generator) newSession(isBenchmark bool) *session {
 	if !isBenchmark {
 		s.holdTime = time.Second + scenario.DrawDuration(settings.Lifetime, g.random.Rand, g.random.drawLifetime(defaultMeanSessionLifetime))
 	}
-	transport := &simulatedTransport{sender: g.sender, address: s.address, timeout: clientRequestTimeout, lostReplyShare: settings.LostReplyShare, addressChangeShare: settings.AddressChangeShare}
+	simulated := &simulatedTransport{sender: g.sender, address: s.address, timeout: clientRequestTimeout, lostReplyShare: settings.LostReplyShare, addressChangeShare: settings.AddressChangeShare}
 	if g.options.IsSnowflake {
-		s.protocol = snowflakeClient{transport}
-	} else {
-		protocol := signaling.NewClient(transport, g.store)
-		protocol.SetEncapsulator(g.encapsulate)
-		s.protocol = protocol
+		s.protocol = snowflakeClient{simulated}
+		return s
 	}
+	var protocol *signaling.Client
+	if g.scenario.Transport == transportTLS {
+		options := getTLSOptions(s.address)
+		options.TakePass = func() (signaling.Pass, bool) { return protocol.TakeHandshakePass() }
+		s.fronts = transport.NewClient(g.store, options)
+		protocol = signaling.NewClient(s.fronts, g.store)
+	} else {
+		protocol = signaling.NewClient(simulated, g.store)
+	}
+	protocol.SetEncapsulator(g.encapsulate)
+	s.protocol = protocol
 	return s
 }
 
@@ -500,6 +511,7 @@ func (g *generator) endSession(s *session) {
 	}
 	g.setSessionState(s, sessionState{})
 	s.isEnded = true
+	s.closeTransport()
 	if s.owner != nil {
 		g.removeSession(s)
 	}

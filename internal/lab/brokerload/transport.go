@@ -19,6 +19,7 @@ import (
 const (
 	transportH2C   = "h2c"
 	transportHTTP1 = "http1"
+	transportTLS   = "tls"
 	// The timeouts are those of the real signaling transport.
 	clientRequestTimeout = 12 * time.Second
 	relayRequestTimeout  = 28 * time.Second
