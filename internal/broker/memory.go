@@ -22,6 +22,9 @@ const (
 	// budgetShortPercent of that share leaves room for offers and responses. At 100% a front's
 	// connection is closed, with every request that it carries.
 	budgetShortPercent = 75
+	// In overload, refusals allocate so much that the collector takes a seventh of the CPU time at idleGCPercent, which
+	// is Go's default. The memory limit applies at either. journal/overload-curves.md has the measurements.
+	idleGCPercent, busyGCPercent = 100, 400
 	// fullTablesLimitMiB is the least limit that holds every table at its full bound.
 	fullTablesLimitMiB = 1024
 )

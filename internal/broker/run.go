@@ -14,6 +14,7 @@ import (
 	"pathfrost.org/pathfrost/internal/broker/matching"
 	"pathfrost.org/pathfrost/internal/broker/membership"
 	"pathfrost.org/pathfrost/internal/cluster"
+	"pathfrost.org/pathfrost/internal/netutil/gcpercent"
 	"pathfrost.org/pathfrost/internal/netutil/rawconn"
 	"pathfrost.org/pathfrost/internal/signaling"
 	"pathfrost.org/pathfrost/internal/signaling/brokerlink"
@@ -54,6 +55,7 @@ func Run(ctx context.Context, settings Config, roleTelemetry *telemetry.Telemetr
 	memoryContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go b.manageMemory(memoryContext)
+	go gcpercent.Adapt(memoryContext, idleGCPercent, busyGCPercent, func() bool { return b.admission.HasShedRecently(b.readClock()) })
 	roleTelemetry.Logger.Info("broker is listening", telemetry.ListenKey, listener.Addr().String(), "node", member.Name())
 	return b.Serve(ctx, listener, linkListener, roleTelemetry)
 }

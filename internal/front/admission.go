@@ -84,6 +84,11 @@ type admission struct {
 	offerHints signaling.HintSchedule
 }
 
+func newAllowance() *rate.Limiter {
+	coreCount := runtime.GOMAXPROCS(0)
+	return rate.NewLimiter(rate.Limit(minAdmissionsPerSecond*coreCount), admissionBurst*coreCount)
+}
+
 func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) *admission {
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "pathfrost_front_refusals_total", Help: "Requests and TLS handshakes refused in overload, by class.",
@@ -91,7 +96,7 @@ func newAdmission(getDelay func() time.Duration, registry *prometheus.Registry) 
 	coreCount := runtime.GOMAXPROCS(0)
 	a := &admission{getDelay: getDelay, retryInterval: time.Second / time.Duration(retriesPerSecond*coreCount)}
 	for class := range workClassCount {
-		a.allowances[class] = rate.NewLimiter(rate.Limit(minAdmissionsPerSecond*coreCount), admissionBurst*coreCount)
+		a.allowances[class] = newAllowance()
 		a.refusals[class] = refusals.WithLabelValues(class.String())
 	}
 	registry.MustRegister(refusals, prometheus.NewGaugeFunc(prometheus.GaugeOpts{

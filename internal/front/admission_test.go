@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -211,22 +210,6 @@ func TestDelayCountsInFullOnlyWhileTheFrontUsesItsCores(t *testing.T) {
 		probe.tolerance.Store(int64(getTolerance(0)))
 		if time.Sleep(time.Second); probe.getDelay() <= classRegistration.getMaxDelay() {
 			t.Errorf("a front that has not run for 1 s has a delay of %v, expected it to shed", probe.getDelay())
-		}
-	})
-}
-
-func TestCollectorRunsLessOftenWhileCPUTimeIsShort(t *testing.T) {
-	faketime.RunTest(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*gcPercentInterval)
-		defer cancel()
-		startTime, percents := time.Now(), []int{100}
-		isBusy := func() bool { return int(time.Since(startTime)/(3*gcPercentInterval))%2 == 1 }
-		adaptGCPercent(ctx, isBusy, func(percent int) (previous int) {
-			percents = append(percents, percent)
-			return percents[len(percents)-2]
-		})
-		if expected := []int{100, idleGCPercent, busyGCPercent, idleGCPercent, busyGCPercent, 100}; !slices.Equal(percents, expected) {
-			t.Errorf("the settings were %v, expected %v", percents, expected)
 		}
 	})
 }

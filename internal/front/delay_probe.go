@@ -38,12 +38,14 @@ type delayProbe struct {
 // getDelay includes the measurement in progress, which overload delays too.
 func (p *delayProbe) getDelay() time.Duration {
 	delay := max(time.Duration(p.lastDelay.Load()), time.Since(p.startTime)-time.Duration(p.dueTime.Load()))
-	return max(delay-time.Duration(p.tolerance.Load()), 0)
+	return max(delay-p.readTolerance(), 0)
 }
+
+func (p *delayProbe) readTolerance() time.Duration { return time.Duration(p.tolerance.Load()) }
 
 // isBusy reports whether the front is above lowUtilization, or halfway to refusing offers.
 func (p *delayProbe) isBusy() bool {
-	return time.Duration(p.tolerance.Load()) < maxTolerance || p.getDelay() > classOffer.getMaxDelay()/2
+	return p.readTolerance() < maxTolerance || p.getDelay() > classOffer.getMaxDelay()/2
 }
 
 // measureDelays includes the wait in the server's event loop, which a saturated loop keeps out of the run queue.

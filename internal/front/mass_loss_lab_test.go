@@ -4,6 +4,7 @@ package front
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +29,7 @@ const (
 	maxUsefulAge = 2 * time.Second
 	// A chat's session sends a message or a probe this often.
 	chatPacketInterval = 800 * time.Millisecond
-	// A datagram's second byte is its kind. The owner echoes a chat's, starts a download with chunks of the stated size, and ignores an acknowledgement.
+	// A datagram's second byte is its kind. The owner echoes a chat's, starts a download with chunks of the stated size and count, and ignores an acknowledgement.
 	kindEcho, kindDownload, kindAcknowledgement = 0, 1, 2
 )
 
@@ -46,7 +47,7 @@ func (c ownerChannel) ReceiveDatagrams(datagrams [][]byte) {
 		case kindEcho:
 			_ = c.WriteDatagrams([][]byte{datagram})
 		case kindDownload:
-			go c.sendChunks(int(binary.BigEndian.Uint64(datagram[2:])))
+			go c.sendChunks(int(binary.BigEndian.Uint32(datagram[2:])), int(binary.BigEndian.Uint32(datagram[6:])))
 		}
 	}
 }
@@ -54,9 +55,9 @@ func (c ownerChannel) ReceiveDatagrams(datagrams [][]byte) {
 func (ownerChannel) HandleClose([]byte) {}
 
 // sendChunks has no congestion control, so an overloaded front must drop the excess.
-func (c ownerChannel) sendChunks(size int) {
+func (c ownerChannel) sendChunks(size, count int) {
 	chunk := slices.Collect(slices.Chunk(make([]byte, size), carrier.MaxDatagramSize))
-	for ticks, remainingCount := time.Tick(chunkInterval), massLossDuration/chunkInterval; remainingCount > 0; remainingCount-- {
+	for ticks := time.Tick(chunkInterval); count > 0; count-- {
 		for _, datagram := range chunk {
 			datagram[1] = kindDownload
 			binary.BigEndian.PutUint64(datagram[2:], uint64(time.Now().UnixNano()))
@@ -79,7 +80,9 @@ type lossPhase struct {
 	next  *lossPhase
 	ended chan struct{}
 	// timelyBytes have arrived within maxUsefulAge.
-	offeredBytes, timelyBytes, chatCount, timelyChatCount, endingCount atomic.Int64
+	offeredBytes, timelyBytes, chatCount, timelyChatCount atomic.Int64
+	// refusalCount carriers have ended with a hint, and endingCount with any other error.
+	refusalCount, endingCount atomic.Int64
 
 	mutex                 sync.Mutex
 	chatDelays, firstData []time.Duration
@@ -106,6 +109,8 @@ type lossUser struct {
 	hasLostRelay     atomic.Bool
 	// lossTime is set from a loss until the first data.
 	lossTime atomic.Pointer[time.Time]
+	// retryTime is set while the carrier has ended.
+	retryTime atomic.Pointer[time.Time]
 }
 
 func (u *lossUser) run() {
@@ -128,6 +133,7 @@ func (u *lossUser) run() {
 }
 
 func (u *lossUser) openCarrier() {
+	u.retryTime.Store(nil)
 	u.conn = u.fronts.OpenStandby(u.ctx, standby.Request{Owner: u.getOwner(u.index), HasRelay: func() bool { return !u.hasLostRelay.Load() }})
 	go u.readDatagrams(u.conn)
 }
@@ -162,8 +168,9 @@ func (u *lossUser) sendTraffic(phase *lossPhase) {
 		u.lossTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	phase.offeredBytes.Add(int64(u.chunkSize) * int64(massLossDuration/chunkInterval))
+	endTime := time.Now().Add(massLossDuration)
 	for ticks, needsRequest, isLost := time.Tick(chatPacketInterval), true, true; isLost; isLost = u.waitForTick(phase, ticks) {
-		if u.conn.Err() != nil {
+		if retryTime := u.retryTime.Load(); retryTime != nil && time.Now().After(*retryTime) {
 			u.openCarrier()
 			needsRequest = true
 		}
@@ -172,7 +179,7 @@ func (u *lossUser) sendTraffic(phase *lossPhase) {
 			_ = u.conn.WriteDatagrams(newTestDatagram(kindEcho, uint64(time.Now().UnixNano())))
 		} else if needsRequest {
 			needsRequest = false
-			_ = u.conn.WriteDatagrams(newTestDatagram(kindDownload, uint64(u.chunkSize)))
+			_ = u.conn.WriteDatagrams(newTestDatagram(kindDownload, uint64(u.chunkSize)<<32|uint64(max(time.Until(endTime).Round(chunkInterval)/chunkInterval, 0))))
 		}
 	}
 }
@@ -202,9 +209,16 @@ func (u *lossUser) readDatagrams(conn *standby.Conn) {
 			time.AfterFunc(10*time.Millisecond, func() { _ = conn.WriteDatagrams(newTestDatagram(kindAcknowledgement, 0)) })
 		}
 	}
-	if u.ctx.Err() == nil {
+	retryTime := time.Now()
+	if refusal, isRefused := errors.AsType[*standby.RefusedError](conn.Err()); isRefused {
+		u.phase.Load().refusalCount.Add(1)
+		if !refusal.IsOnlyWithRelay {
+			retryTime = retryTime.Add(refusal.RetryAfter)
+		}
+	} else if u.ctx.Err() == nil {
 		u.phase.Load().endingCount.Add(1)
 	}
+	u.retryTime.Store(&retryTime)
 }
 
 func reportPercentile(b *testing.B, samples []time.Duration, percent int, unit string) {
@@ -245,6 +259,7 @@ func (l *massLoss) measurePhase(b *testing.B, name string, lossDivisor int) {
 	seconds := time.Since(startTime).Seconds()
 	b.ReportMetric((countTCPSegments(b, l.front)-segmentCount)/seconds, name+"-packets/s")
 	b.ReportMetric(float64(phase.endingCount.Load()), name+"-ended-carriers")
+	b.ReportMetric(float64(phase.refusalCount.Load()), name+"-refused-carriers")
 	if lossDivisor == 0 {
 		return
 	}
@@ -265,10 +280,10 @@ func BenchmarkMassLoss(b *testing.B) {
 	load.measurePhase(b, "2-loss", 3)
 }
 
-// BenchmarkStandbyCurve doubles the users without a relay from an eighth to all, and then returns to an eighth.
+// BenchmarkStandbyCurve doubles the users without a relay from an eighth to all, and then returns to an eighth for two phases.
 func BenchmarkStandbyCurve(b *testing.B) {
 	load := startMassLoss(b)
-	for index, lossDivisor := range []int{8, 4, 2, 1, 8} {
+	for index, lossDivisor := range []int{8, 4, 2, 1, 8, 8} {
 		load.measurePhase(b, fmt.Sprintf("%d-one-in-%d", index+1, lossDivisor), lossDivisor)
 	}
 }

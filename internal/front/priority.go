@@ -65,9 +65,14 @@ func (p *priorities) refreshPassKey(ctx context.Context, balancer *upstream.Bala
 	}
 }
 
+func (p *priorities) isValidPass(pass signaling.Pass) bool {
+	key := p.passKey.Load()
+	return key != nil && key.VerifyPass(pass)
+}
+
 // usePass reports whether pass is valid and within its limits, and counts the use.
 func (p *priorities) usePass(pass signaling.Pass, source netip.Addr) bool {
-	if key := p.passKey.Load(); key == nil || !key.VerifyPass(pass) {
+	if !p.isValidPass(pass) {
 		return false
 	}
 	passHash, prefixHash := maphash.Comparable(p.seed, pass), maphash.Comparable(p.seed, netpolicy.GetPrefix(source))
@@ -89,6 +94,12 @@ func (p *priorities) usePass(pass signaling.Pass, source netip.Addr) bool {
 func (p *priorities) addKnownAddress(address netip.Addr) {
 	hash := maphash.Comparable(p.seed, address)
 	p.relays[hash%relayTableSize].Store(hash)
+}
+
+// isKnownAddress returns what takeKnownAddress would, and changes nothing.
+func (p *priorities) isKnownAddress(address netip.Addr) bool {
+	hash := maphash.Comparable(p.seed, address)
+	return p.relays[hash%relayTableSize].Load() == hash
 }
 
 // takeKnownAddress reports whether addKnownAddress was called for address since the last takeKnownAddress.

@@ -176,3 +176,18 @@ func TestSessionIsChargedTogetherWithItsPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingIsRememberedForAWhile(t *testing.T) {
+	c := newTestController()
+	for range minCongestedLength {
+		c.Enqueue(newJob(PriorityNew, 0), false)
+	}
+	if c.HasShedRecently(1) {
+		t.Error("a burst that was queued counts as shed")
+	}
+	shedAt := 2 * minCongestedDuration
+	c.Enqueue(newJob(PriorityNew, shedAt), false)
+	if !c.HasShedRecently(timing.Instant(shedAt+sheddingMemory-1)) || c.HasShedRecently(timing.Instant(shedAt+sheddingMemory)) {
+		t.Errorf("expected the shedding at %v to be remembered for %v", shedAt, sheddingMemory)
+	}
+}

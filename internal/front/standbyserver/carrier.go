@@ -46,6 +46,8 @@ type clientCarrier struct {
 	server       *Server
 	id           standby.CarrierID
 	isNewSession bool
+	// hasRelay is that of the last request.
+	hasRelay bool
 	// source is zero unless isNewSession.
 	source standby.SourceHash
 	flow   *budget.Flow

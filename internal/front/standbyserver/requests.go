@@ -52,6 +52,11 @@ func (c *clientCarrier) addRequest(request standby.RequestMessage, bodySize int,
 	if c.roundTrip = min(request.RoundTrip, maxPacingRoundTrip); expiryTime.After(c.lastExpiryTime) {
 		c.lastExpiryTime = expiryTime
 	}
+	// The client can go to another front at once, and the owner has not started to send.
+	if s := c.server; c.hasRelay && !request.HasRelay && !request.IsClosing && c.ending == nil && s.throttle.isSaturated(s.options.GetSchedulingDelay()) {
+		c.end(s.refuseFlow(refusalOverload, budget.RefusalRate, false))
+	}
+	c.hasRelay = request.HasRelay
 	size := c.server.getRequestOverhead() + bodySize + pingOverhead*int(request.PingCount)
 	held, overhead := c.findOriginal(request.Number), size
 	if held == nil {

@@ -18,6 +18,11 @@ const (
 	shortageSpacing = 100 * time.Millisecond
 	// A client checks the front once in checkSpacingFactor times the spacing.
 	checkSpacingFactor = 15
+	// Each carrier in use costs about two requests a second at any spacing, and about ten when its use starts. So the front takes no
+	// further one beyond maxStartDelay, a quarter of a client's timeout, or beyond maxSaturatedDelay once the spacing cannot grow.
+	maxStartDelay, maxSaturatedDelay = 400 * time.Millisecond, 20 * time.Millisecond
+	// An attempt to open a carrier is five requests. With a mean hint of retrySpacingFactor times the spacing, a refused client costs a quarter of a served one.
+	retrySpacingFactor = 10
 	// The request rate is averaged over rateTickCount ticks.
 	rateTickCount = 10
 )
@@ -45,3 +50,8 @@ func (t *throttle) observeTick(schedulingDelay time.Duration, freeRate float64) 
 }
 
 func (t *throttle) isShortOfCPU() bool { return t.spacing >= shortageSpacing }
+
+// isSaturated reports whether a further carrier in use would delay all others until their clients time out and reopen them.
+func (t *throttle) isSaturated(schedulingDelay time.Duration) bool {
+	return t.spacing > 0 && schedulingDelay > maxStartDelay || t.spacing == standby.MaxSpacing && schedulingDelay > maxSaturatedDelay
+}

@@ -85,6 +85,9 @@ type Options struct {
 	OpenListener func(network, address string) (net.Listener, error)
 	// TuneListener, when set, is called with each TCP listener.
 	TuneListener func(*net.TCPListener)
+	// FilterTLSListener, when set, wraps the TCP listener of Listen below all other layers, so a connection
+	// that it closes replaces no other. It must return the others unchanged.
+	FilterTLSListener func(net.Listener) net.Listener
 	// WrapListener, when set, wraps each TCP listener, below TLS. Its connections must be
 	// *batch.Conn values or have a NetConn method.
 	WrapListener func(net.Listener) net.Listener
@@ -178,7 +181,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		if err := server.configureTLS(options, logger); err != nil {
 			return nil, err
 		}
-		listener, err := server.openListener(options.Listen)
+		listener, err := server.openListener(options.Listen, options.FilterTLSListener)
 		if err != nil {
 			server.Close()
 			return nil, fmt.Errorf("listen: %w", err)
@@ -187,7 +190,7 @@ func Listen(options Options, handler http.Handler, logger *slog.Logger) (*Server
 		logger.Info("listening for HTTPS", telemetry.ListenKey, listener.Addr().String())
 	}
 	if options.PlainListen != "" {
-		listener, err := server.openListener(options.PlainListen)
+		listener, err := server.openListener(options.PlainListen, nil)
 		if err != nil {
 			server.Close()
 			return nil, fmt.Errorf("plain_listen: %w", err)
@@ -208,8 +211,8 @@ func listenWithRareKeepAlives(network, address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: keepAliveIdleTime}).Listen(context.Background(), network, address)
 }
 
-// openListener returns a listener with the layers below TLS.
-func (s *Server) openListener(address string) (net.Listener, error) {
+// openListener returns a listener with the layers below TLS. filter may be nil.
+func (s *Server) openListener(address string, filter func(net.Listener) net.Listener) (net.Listener, error) {
 	listener, err := s.options.OpenListener("tcp", address)
 	if err != nil {
 		return nil, err
@@ -217,6 +220,9 @@ func (s *Server) openListener(address string) (net.Listener, error) {
 	tcpListener, isTCP := listener.(*net.TCPListener)
 	if isTCP && s.options.TuneListener != nil {
 		s.options.TuneListener(tcpListener)
+	}
+	if filter != nil {
+		listener = filter(listener)
 	}
 	if isTCP && !s.options.IsHTTP1Only {
 		if s.loop == nil {
