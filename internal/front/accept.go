@@ -16,8 +16,10 @@ import (
 const (
 	// maxHelloAge is how long a new client's ClientHello may wait to be accepted.
 	maxHelloAge = 50 * time.Millisecond
-	// acceptBatchSize handshakes take a core about 4 ms. All other runnable work has a turn between two batches.
-	acceptBatchSize = 8
+	// acceptBatchSize handshakes take a core about 1 ms. All other runnable work has a turn between two batches.
+	acceptBatchSize = 2
+	// Beyond maxYieldAge the queue is emptied without such turns, since connections with priority wait in it too.
+	maxYieldAge = 3 * maxHelloAge
 	// maxPeekSize holds a browser's ClientHello with a post-quantum key share and a session ticket.
 	maxPeekSize = 4096
 	// A TLS record's header has its type, its version and the size of its body.
@@ -37,7 +39,7 @@ type sheddingListener struct {
 	getTolerance func() time.Duration
 	// allowance is like those of admission.
 	allowance *rate.Limiter
-	// batchCount counts the timely connections since other work had a turn.
+	// batchCount counts the connections without priority since other work had a turn.
 	batchCount int
 	buffer     [maxPeekSize]byte
 }
@@ -59,7 +61,13 @@ func (l *sheddingListener) Accept() (net.Conn, error) {
 		}
 		// Closing a socket with unread input would reset it, and a reset is no refusal.
 		hello := peekInput(conn, l.buffer[:])
-		if !isWholeClientHello(hello) || l.handler.mayHavePriority(hello, getSourceAddress(conn)) || l.allowance.Allow() {
+		if !isWholeClientHello(hello) || l.handler.mayHavePriority(hello, getSourceAddress(conn)) {
+			return conn, nil
+		}
+		if l.allowance.Allow() {
+			if counters.Silence <= maxYieldAge {
+				l.batchCount++
+			}
 			return conn, nil
 		}
 		l.handler.admission.recordRefusal(classHandshake)

@@ -262,7 +262,7 @@ func (s *Server) admitFlow(opening *standby.Opening, key budget.PrefixKey, now t
 		s.budget.ClaimReplacement(key, now)
 	}
 	isNewcomer := isNewSession && !s.budget.HasReplacement(key, now)
-	if isNewcomer && s.throttle.isShortOfCPU() || s.throttle.isSaturated(s.options.GetSchedulingDelay()) || !s.options.HasCapacity(isNewcomer) {
+	if isNewcomer && s.throttle.isShortOfCPU() || !s.options.HasCapacity(isNewcomer) {
 		return nil, s.refuseFlow(refusalOverload, budget.RefusalRate, isNewcomer)
 	}
 	flow, refusal := s.budget.Admit(key, isNewSession, now)

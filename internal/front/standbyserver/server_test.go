@@ -621,3 +621,33 @@ func TestFastDownloadMovesToAnIdleCarrierWithoutLoss(t *testing.T) {
 		requireDelays(t, client.getDelays(), packetCount, 2*clientRoundTrip)
 	})
 }
+
+func TestSaturatedFrontRefusesToStartACarrierAndKeepsThoseInUse(t *testing.T) {
+	var delay atomic.Int64
+	runWithFront(t, func(t *testing.T, f *testFront) {
+		var hasLostRelay [2]atomic.Bool
+		var held [2]*testClient
+		for index := range held {
+			held[index] = f.openClient(standby.Request{Owner: "a", HasRelay: func() bool { return !hasLostRelay[index].Load() }})
+			carrier.WriteHopSignal(<-f.bridgeA.channels, carrier.SignalEstablished)
+		}
+		delay.Store(int64(maxStartDelay))
+		time.Sleep(3 * time.Second)
+		hasLostRelay[0].Store(true)
+		sendPackets(held[0], 1, 300, time.Second)
+
+		delay.Store(int64(maxStartDelay + 1))
+		sendPackets(held[1], 1, 40, time.Second)
+		held[1].requireError(0, nil)
+		hasLostRelay[1].Store(true)
+		sendPackets(held[1], 1, 300, 0)
+		held[1].requireRefusal(clientRoundTrip + 10*time.Millisecond)
+		if refused, _ := errors.AsType[*standby.RefusedError](held[1].Err()); refused.RetryAfter < retrySpacingFactor*standby.MaxSpacing/2 {
+			t.Errorf("the hint is %v, expected %d times the spacing, within a half", refused.RetryAfter, retrySpacingFactor)
+		}
+		sendPackets(held[0], 1, 300, time.Second)
+		requireDelays(t, held[0].getDelays(), 2, time.Second)
+	}, func(options *Options, _ *testFront) {
+		options.GetSchedulingDelay, options.FreeRequestRate = func() time.Duration { return time.Duration(delay.Load()) }, -1
+	})
+}

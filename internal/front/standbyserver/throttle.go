@@ -19,8 +19,8 @@ const (
 	// A client checks the front once in checkSpacingFactor times the spacing.
 	checkSpacingFactor = 15
 	// Each carrier in use costs about two requests a second at any spacing, and about ten when its use starts. So the front takes no
-	// further one beyond maxStartDelay, a quarter of a client's timeout, or beyond maxSaturatedDelay once the spacing cannot grow.
-	maxStartDelay, maxSaturatedDelay = 400 * time.Millisecond, 20 * time.Millisecond
+	// further one beyond a scheduling delay of maxStartDelay. A client leaves a front after 1.7 s without a response.
+	maxStartDelay = 250 * time.Millisecond
 	// An attempt to open a carrier is five requests. With a mean hint of retrySpacingFactor times the spacing, a refused client costs a quarter of a served one.
 	retrySpacingFactor = 10
 	// The request rate is averaged over rateTickCount ticks.
@@ -53,5 +53,5 @@ func (t *throttle) isShortOfCPU() bool { return t.spacing >= shortageSpacing }
 
 // isSaturated reports whether a further carrier in use would delay all others until their clients time out and reopen them.
 func (t *throttle) isSaturated(schedulingDelay time.Duration) bool {
-	return t.spacing > 0 && schedulingDelay > maxStartDelay || t.spacing == standby.MaxSpacing && schedulingDelay > maxSaturatedDelay
+	return t.spacing > 0 && schedulingDelay > maxStartDelay
 }
