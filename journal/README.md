@@ -116,6 +116,7 @@ its figures are those of its day. [bugs/](bugs) has one report for each bug; [Kn
 | [What a front's connections cost](front-memory.md) | Replaced by [front-event-loop](front-event-loop.md) |
 | [The front on an event loop](front-event-loop.md) | Current |
 | [Shedding load in the front](front-overload.md) | Current |
+| [Goodput against load at a front and a broker](overload-curves.md) | Current |
 | [What real CDNs require](real-cdns.md) | Current |
 | [Refusing a surge at the front](surge-at-the-front.md) | Current |
 | [The standby's wire method and links](standby-carrier.md) | Current |
