@@ -182,11 +182,14 @@ func (e *exchange) startParallelAttempts(ctx context.Context) {
 }
 
 // startRedial dials the front of silent again, since a network change kills connections, not fronts. A filter
-// may pass each handshake and nothing after it, so other fronts get a lead.
+// may pass each handshake and nothing after it, so other fronts get a lead, above all after a recent handshake.
 func (e *exchange) startRedial(ctx context.Context, silent *attempt) {
 	redial := &attempt{front: silent.front, isRedial: true, isSpeculative: true, replacedConnection: silent.unacknowledgedConnection}
 	if slices.ContainsFunc(e.queue, func(a *attempt) bool { return a.front.mayBeReachable() }) {
 		redial.startDelay = connectStagger
+		if redial.replacedConnection.isRecent() {
+			redial.startDelay = maxConnectStagger
+		}
 	}
 	if !silent.isRedial {
 		e.queue, silent.reusedConnection = slices.Insert(e.queue, 0, redial), nil

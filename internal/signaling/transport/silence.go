@@ -91,6 +91,12 @@ func (s *monitoredSocket) isHelloOverdue() bool {
 	return silence >= roundTrip+max(roundTrip, helloSendDuration)
 }
 
+// isOverdue is true whenever checkSilence would send a PING or report a silence.
+func (c *connection) isOverdue() bool {
+	silence, roundTrip := c.monitor.measureSilence()
+	return silence >= max(minAcknowledgementTimeout/2, roundTrip)
+}
+
 // checkSilence reports whether the front's kernel has stopped acknowledging. Halfway to that timeout it sends
 // one PING, whose acknowledgement tells the loss of one packet from a block. TCP's own probe would come too late.
 func (c *connection) checkSilence() bool {

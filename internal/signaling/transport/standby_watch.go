@@ -65,13 +65,15 @@ func (t *Transport) runStandbyWatch(ctx context.Context) {
 
 // isSilent reports whether s is open and may dial, its session has no relay, and its connection or its dial gets no acknowledgement.
 func (s *standbyFront) isSilent() bool {
-	if s.ctx.Err() != nil || s.request.AvoidsDials || s.request.IsPrecaution() {
+	if s.ctx.Err() != nil || s.request.AvoidsDials {
 		return false
 	}
-	if s.front.hasConnection() {
-		return s.front.hasConnectionThat(func(c *connection) bool { return c.isAvailable() && c.checkSilence() })
+	if !s.front.hasConnection() {
+		return s.front.hasStalledDial() && !s.request.IsPrecaution()
 	}
-	return s.front.hasStalledDial()
+	// IsPrecaution reads the whole session's state, so it is not called at each poll.
+	return s.front.hasConnectionThat((*connection).isOverdue) && !s.request.IsPrecaution() &&
+		s.front.hasConnectionThat(func(c *connection) bool { return c.isAvailable() && c.checkSilence() })
 }
 
 // abandonFront moves the standby and later requests from target, which is silent while another front answers.
