@@ -15,7 +15,9 @@ or a handshake that timed out although the front acknowledged some of it. The st
 
 A low MSS for every connection was rejected: in a client's SYN or a front's answer it would mark them for a passive censor. A separate connection for signaling would not help, since its handshake needs full segments too.
 
-Under the filter of 25 packets the connection falls silent, which [the client now notices](../blocked-fronts.md) also just after a handshake. In one run of 16 losses each, no stream broke with either build.
-The median stall fell from 8.7 to 5.3 s, the longest from 25 to 14 s, and the SYNs from 268 to 216. The tester's limit of 10 s is still missed.
+Under the filter of 25 packets the connection falls silent, which [the client now notices](../blocked-fronts.md) also just after a handshake. No stream broke in three runs of 16 losses, one of them before the change.
+The median stall fell from 8.7 s to 5.3 and 5.9 s. The longest was 25 s before, and 14 and 24 s after, with 268 SYNs before and 216 and 301 after.
+
+**Still open.** Those long stalls exceed the tester's 10 s, and no test shows them. Sending the resume alone on a new connection was not tried.
 
 **Tests.** `TestOfferPassesAnMTUBlackHoleBesideTheStandby`, whose filter now passes a connection that announces a small enough MSS, `TestPeerSendsSegmentsOfTheContextsSize` and `TestFilteredHelloKeepsTheUsualSegmentSize`.

@@ -97,6 +97,14 @@ func (c *connection) isOverdue() bool {
 	return silence >= max(minAcknowledgementTimeout/2, roundTrip)
 }
 
+// isResponsive is isAvailable for a connection that has not been found silent, or has recovered since.
+func (c *connection) isResponsive() bool {
+	c.silenceMutex.Lock()
+	wasSilent := c.isSilent
+	c.silenceMutex.Unlock()
+	return c.isAvailable() && (!wasSilent || !c.isOverdue())
+}
+
 // checkSilence reports whether the front's kernel has stopped acknowledging. Halfway to that timeout it sends
 // one PING, whose acknowledgement tells the loss of one packet from a block. TCP's own probe would come too late.
 func (c *connection) checkSilence() bool {

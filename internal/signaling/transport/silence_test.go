@@ -231,6 +231,23 @@ func TestStandbyLeavesAFrontThatStallsAfterTheOffersReply(t *testing.T) {
 	}
 }
 
+func TestStandbyPassesOverAConnectionThatIsKnownToBeSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, fronts := newFilteredTransport(t, passes, passes)
+		ordered := transport.getFronts()
+		for _, target := range slices.Backward(ordered) {
+			require.NoError(t, transport.runExchange(t.Context(), []*front{target}, &message{isPreconnect: true}))
+		}
+		time.Sleep(2 * maxUncheckedIdleDuration)
+		fronts[0].fault.Store(int32(dropsSYN))
+		go func() {
+			_ = transport.runExchange(t.Context(), ordered[:1], &message{Request: signaling.Request{IsUrgent: true}, isPreconnect: true})
+		}()
+		time.Sleep(3 * filteredRoundTrip)
+		requireStandbyResult(t, transport, "bridge-1", filteredRoundTrip+10*time.Millisecond, nil)
+	})
+}
+
 func TestStandbyLeavesAFrontThatResetsItsRedial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport, fronts := newFilteredTransport(t, passes, passes)

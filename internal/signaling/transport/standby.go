@@ -138,7 +138,7 @@ func (s *standbySelector) selectFront(ctx context.Context) (standby.Front, error
 	if isUrgent && len(s.failureTimes) > 0 {
 		// The censor that has blocked one front may have blocked that of an idle connection too.
 		isUsable = func(c *connection) bool {
-			return c.isAvailable() && time.Since(*c.lastUseTime.Load()) < maxUncheckedIdleDuration
+			return c.isResponsive() && time.Since(*c.lastUseTime.Load()) < maxUncheckedIdleDuration
 		}
 	}
 	selected := candidates[0]
@@ -180,7 +180,7 @@ func (s *standbySelector) limitDials(candidates []*front, err error) ([]*front, 
 		return candidates, err
 	}
 	isPrecaution := s.request.IsPrecaution()
-	connected, mayDial := slices.DeleteFunc(slices.Clone(candidates), func(f *front) bool { return !f.hasConnection() }), !s.hasDialed && !isPrecaution
+	connected, mayDial := slices.DeleteFunc(slices.Clone(candidates), func(f *front) bool { return !f.hasResponsiveConnection() }), !s.hasDialed && !isPrecaution
 	if mayDial && (len(connected) == 0 || !s.failureTimes[connected[0]].IsZero()) {
 		return candidates, err
 	} else if len(connected) > 0 {
@@ -226,7 +226,7 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 	}
 	if s.request.Owner != "" && !isPrecaution {
 		// A session without a relay cannot wait for the dial of a front that may be blocked.
-		if index := slices.IndexFunc(candidates, (*front).hasConnection); index > 0 {
+		if index := slices.IndexFunc(candidates, (*front).hasResponsiveConnection); index > 0 {
 			candidates = slices.Concat(candidates[index:index+1], candidates[:index], candidates[index+1:])
 		}
 	}
@@ -241,6 +241,10 @@ func (s *standbySelector) listCandidates() (candidates []*front, err error) {
 }
 
 func (f *front) hasConnection() bool { return f.hasConnectionThat((*connection).isAvailable) }
+
+func (f *front) hasResponsiveConnection() bool {
+	return f.hasConnectionThat((*connection).isResponsive)
+}
 
 // standbyFront implements standby.Front.
 type standbyFront struct {
