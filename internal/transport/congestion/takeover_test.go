@@ -61,3 +61,22 @@ func TestShortfallEndsAlthoughTheFallbackKeepsThePeakRate(t *testing.T) {
 		t.Errorf("the shortfalls are %v, expected one only from the relay's own rate until two periods after it", sizes)
 	}
 }
+
+func TestOrderedPathThatHasDeliveredOnlyProbesKeepsSending(t *testing.T) {
+	for _, probeCount := range []int{1, 1000} {
+		controller, path := New(2*oneWayDelay), NewPathLimit(CarrierReliable, minWindow, 2*oneWayDelay)
+		now := monotime.Time(time.Minute)
+		for range probeCount {
+			controller.OnBacklog(now)
+			delivery := Delivery{Size: 10, MeanRTT: 2 * oneWayDelay, SentAt: now, State: controller.OnSent(now, &path, Departure{Size: 10, SessionBytesInFlight: 10, PathBytesInFlight: 10})}
+			now = now.Add(3 * oneWayDelay)
+			controller.OnDelivered(now, &path, delivery, NewBaseline())
+		}
+		for range 2 {
+			path.chargePacer(now, Departure{Size: PacketSize}, minBurst)
+		}
+		if wait := path.pacer.GetSendTime(now).Sub(now); wait > time.Second {
+			t.Errorf("after %d probes the third packet is due in %v, expected at most 1 s", probeCount, wait)
+		}
+	}
+}
