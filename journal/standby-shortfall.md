@@ -31,8 +31,11 @@ A download at rate R is stalled while it gets under R/4, which is up to 280 kB/s
 The saved rate at the front, the held requests and "new data first" are the reverted ones. The rest is new.
 
 **The shortfall.** The standby carries what new or congested relays lack of half of the session's peak rate. [The first design](fallback-paths.md#in-the-lab) rejected that, because transfers would stay on the front.
-They do not: the standby's bytes are part of the next peak, so the target halves every 14 round trips, and needs no timer. A relay without a queue or loss of its own counts with its peak rate.
+The target halves every 14 round trips, since the standby's bytes are part of the next peak. A relay without a queue or loss of its own counts with its peak rate.
 Without that rule a fade to a quarter moved 8% of the bytes to the standby, and with it 0.4%.
+
+**Wrong guess: that halving is enough.** In `volunteer-upload-1mbit` the standby's batches kept the peak up by themselves, and it carried 87-98% of a download whose relay had never been fast.
+The peak now counts only as far as relays have delivered it in the last 8 to 16 s. A first version took the session's rate after two round trips without the standby, which still held the standby's bytes.
 
 Three faults showed only once the standby carried more:
 
@@ -75,6 +78,42 @@ These are the downloads' stalls in seconds. A mean moves by about 0.1 s between 
 | | And the baseline, and a window that grows from 110 kB | 235 | 1.12 | 1.69 | 8 |
 
 The shortfall does not move the mean. It removed the stalls of 5-10 s on a narrow relay from the traces, and raises such a download from 187 to over 290 kB/s in the simulator.
+
+## Results
+
+These seeds were not used for tuning. Each pair ran side by side on five cores of a shared host.
+
+| `standby/bulk`, seeds 111-113; 51-67% CPU, 5-14% late | p99 by seed, s | p50; p90 of all | Over 3 s | Control p99 by seed | Slots | Standby bytes after start-up |
+|---|---|---|---|---|---|---|
+| eab18fc4 | 2.6, 7.4, 42.8 | 1.22; 2.60 | 19 of 240 | 8.4, 2.1, 6.3 | 1.00-1.05 | 4.3-6.7% |
+| These changes | 2.5, **3.9**, 2.3 | 0.96; 1.70 | 1 of 241 | 1.5, 1.4, 2.3 | 1.01-1.04 | 3.8-5.1% |
+
+Four earlier pairs, with builds before the bound on the peak, had other work on the same cores and 6-16% of their packets late. They gave 4.2, 3.7, 5.0 and 3.1 s, against 3.7, 4.1, 4.2 and 5.1 s.
+Uploads gained little: a mean of 1.29 s against 1.41.
+
+| One run each, unless stated | Before | After |
+|---|---|---|
+| `bulk` with five users and Chromium relays, longest stall | 4.08 s of 15, with eab18fc4 | 1.83 s of 10 |
+| 24 mobile users at 1.5-2 Mbit/s, a third of the relays lost at once: p90; p99. A tuning seed with an early build, and a new one | 2.4; 4.2 and 2.1; 4.5 s | 1.6; 2.5 and 1.6; 2.5 s |
+| `third-lost` at half of its size, p99 | 1.30 s | 1.14 s |
+| `site-loss` at half of its size, p99 | 1.31 s | 1.40 s |
+| `lossy-download`, four runs | 10.6-11.8 s | 8.3-10.1 s |
+| `good-download`, two runs | 29.8, 30.9 s | 29.0, 28.1 s |
+| The volunteer's share of its uplink at a queue of 25 ms, two runs; of 100 ms | 0.66, 0.72; 0.80 | 0.70, 0.74; 0.79 |
+| The same at 1 Mbit/s, four runs | 0.60-0.72 | 0.73-0.77 |
+
+Except in the first row, "before" is ac8013b6, and "after" includes other changes of the same days.
+
+**Cost.** In the *fast* variant the standby's share rose from 2.4% to 4-6%. A relay behind a queue of 0.5 s is often late, and each time the standby now spends its saved rate.
+It carried 71-87% of the bytes in `volunteer-upload-1mbit`, against 26-64%.
+
+## What stands in the way of 3 s on every seed
+
+A run's p99 is its worst sample, so that needs under about one such stall in 500, and the control exceeds 3 s twice in 600. These were left in the traces:
+
+- TCP delivers nothing or 40-100 kB/s for 1-3 s after bursts of loss. The offer's answer waits behind that, so the relay comes after 3-3.5 s. A second connection for signaling was not tried.
+- A second or third relay is lost within seconds.
+- The policy keeps a relay that has about 0.6 of the earlier rate, and another user or the link's loss then halves that.
 
 ## What failed
 

@@ -22,6 +22,18 @@ Samples now start after four packets. In the simulation the third second of such
 
 **Cost.** A transfer behind a provider's policer of 0.5 to 2 Mbit/s holds a surplus TCP slot for about 8 s, at most once in some minutes.
 
+**In mid-use,** the standby now carries [the shortfall](../standby-shortfall.md) of a policed relay, and the trial ignores those bytes. That shortens the stall, and the client leaves UDP no sooner.
+
+| Stall of endless downloads of 4 Mbit/s, when UDP falls to 256 kbit/s | Users | Median | Range |
+|---|---|---|---|
+| Before | 12 | 12 s | 10-20 s |
+| With the shortfall | 24 | 6 s | 3-12 s, and two whose trial expired before the TCP relay had its rate |
+| And [a TCP path that is not paced by its handshake](tcp-path-paced-at-its-probes.md) | 12 | 5 s | 2.3-8.9 s |
+
+In a further run of the last build the bridge reported an overload just before, which suspends trials for 30 s, and all four users stalled until its end.
+"Trial: start the trial without UDP 1 s after a policed collapse" passed the known test, but three of eight users then stalled for 14 s or more, and it broke `TestTrialThatTheBridgeAnswersLateIsNotRepeated`.
+It was measured before the last row's change, and may deserve another try.
+
 **Still open.** The stall in mid-use, a policer above 2 Mbit/s, and a queue above 500 kbit/s.
 [A wait of 1 s instead of 3](../carrier-choice.md#the-stall-when-throttling-begins) gave 11 to 12 s, and took six times as many TCP slots in a fade.
 

@@ -84,7 +84,8 @@ In the last row but one, a new connection waited 18 s: the client had sent both 
 
 **Still open.** In the last row's failure the client's only relay left 7 s after the first slow reply. Two links between bridges then stalled for 30 s, delivered the new paths' hellos, and stalled for over 20 s again.
 No stall lasted 60 s, but the window restarts only when a new path's second round trip confirms it. A longer wait at the client alone would not help, since the owner ends the session too.
-The owner cannot wait longer on packets that arrive in one direction, or it would miss its deadline for a cut downlink. A datagram link between bridges would remove the stalls, and was not built.
+The owner cannot wait longer on packets that arrive in one direction, or it would miss its deadline for a cut downlink. In the test it hears the path's hellos for 40 s and gets its first acknowledgement after 80 s, which is that deadline. A longer grace would fit the test, and not two stalls of 45 s.
+A datagram link between bridges would remove the stalls, and was not built.
 `TestVerifiedPathKeepsItsSessionThroughTwoLongStalls` is expected to fail.
 
 **Wrong guess:** that the lost path was the whole cause. With causes 1 to 3 fixed, 2 of 10 runs still failed, because churn takes the retained path too.
