@@ -12,14 +12,17 @@ const (
 	// connectionCost is the CPU time of a relay's TLS handshake and upgrade.
 	connectionCost = 750 * time.Microsecond
 	// For each session that is about to break, one connection in resumeInterval counts as 1/resumeCostDivisor
-	// of that. Such connections then get as much of the CPU as the carriers' input, and no more.
+	// of that. Such connections then get as much of the CPU as the carriers' input. With more, their tokens would stay unread.
 	resumeInterval, resumeCostDivisor = 3 * time.Second, 6
-	// A connection that has waited maxGateWait is closed: its relay would give up before
+	// A connection that has waited maxGateWait is refused: its relay would give up before
 	// the handshake ends.
 	maxGateWait = 4 * time.Second
-	// The queue then holds more than the node can serve, and minGateWait applies until none has been closed for maxGateWait.
+	// The queue then holds more than the node can serve, and minGateWait applies until none has been refused for maxGateWait.
 	// A client near the end of its resume window gives each relay under maxGateWait.
 	minGateWait = time.Second
+	// A refused connection is closed at the age of refusalDelay, just before its relay's timeout. A relay whose dials fail
+	// sooner makes more of them, leaves the pool, and takes a handshake for each check of the bridges.
+	refusalDelay = 9 * time.Second
 )
 
 // gatedListener leaves relays' connections in the kernel's queue until they have their share of the CPU. Clients take
@@ -66,13 +69,26 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 		}
 		switch counters, _ := tcpinfo.ReadCounters(conn); {
 		case counters.IsClosedByPeer: // Relays cancel their redials when their bridge answers after all.
+			_ = conn.Close()
 		case l.refusesConnection(time.Now(), counters.Silence):
 			l.node.metrics.countRefusal(refusalOverloaded)
+			l.closeAfter(conn, refusalDelay-counters.Silence)
 		default:
 			l.hasShare = false
 			return conn, nil
 		}
 		l.hasShare = true
-		_ = conn.Close()
 	}
+}
+
+// closeAfter closes conn at once if descriptors are short.
+func (l *gatedListener) closeAfter(conn net.Conn, delay time.Duration) {
+	capacity := l.node.capacity
+	if !capacity.acquireDescriptor(extraStreamThreshold) {
+		delay = 0
+	}
+	time.AfterFunc(delay, func() {
+		_ = conn.Close()
+		capacity.releaseDescriptor()
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,7 +28,7 @@ func newIdleGatedListener(t *testing.T, conns ...net.Conn) *gatedListener {
 	for _, conn := range conns {
 		queued.conns <- conn
 	}
-	n := &node{nodeState: &nodeState{ctx: t.Context(), loop: startLoop(t)}, owner: new(sessionOwner)}
+	n := &node{nodeState: &nodeState{ctx: t.Context(), loop: startLoop(t), capacity: newCapacity(1000, 1<<30)}, owner: new(sessionOwner)}
 	n.metrics = &nodeMetrics{refusals: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "refusals_total"}, []string{"reason"})}
 	return &gatedListener{Listener: queued, node: n}
 }
@@ -109,4 +110,24 @@ func TestStandingQueueOfConnectionsIsKeptShort(t *testing.T) {
 			t.Errorf("step %d: refusesConnection is %t for a delay of %v", index, !step.isRefused, step.delay)
 		}
 	}
+}
+
+func TestRefusedConnectionStaysOpenWhileDescriptorsLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gated := &gatedListener{node: &node{nodeState: &nodeState{capacity: newCapacity(1000, 1<<30)}}}
+		for _, test := range []struct {
+			usedCount     int64
+			expectedDelay time.Duration
+		}{{0, refusalDelay}, {1000, 0}} {
+			gated.node.capacity.descriptorCount.Store(test.usedCount)
+			relay, refused := net.Pipe()
+			startTime := time.Now()
+			gated.closeAfter(refused, refusalDelay)
+			_, _ = io.ReadAll(relay)
+			synctest.Wait()
+			if delay, count := time.Since(startTime), gated.node.capacity.descriptorCount.Load(); delay != test.expectedDelay || count != test.usedCount {
+				t.Errorf("the connection closed after %v and left %d descriptors, expected %+v", delay, count, test)
+			}
+		}
+	})
 }

@@ -16,6 +16,8 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// maxRoundDuration is how long a working path stays suspect at a node with a quarter of the CPU that it needs.
 	maxRoundDuration = 5 * time.Second
+	// Streams yield to carriers while over 1/deferralSessionDivisor of the sessions are disconnected. A few percent always are, since their clients have left.
+	deferralSessionDivisor = 10
 )
 
 // maintainer is the state of a node's periodic work.
@@ -105,6 +107,7 @@ func (o *sessionOwner) maintainSessions(now time.Time) (flows []overload.Flow) {
 		}
 	}
 	o.disconnectedCount.Store(disconnectedCount)
+	o.loop.SetDeferral(disconnectedCount*deferralSessionDivisor > int64(o.sessions.countSessions()))
 	o.pathCount.Store(int64(pathCount))
 	return flows
 }

@@ -27,7 +27,7 @@ Each is one run, and those of a lost bridge include [the clients' recovery budge
 A bridge that is short of CPU takes half as many relays' connections as before.
 
 **Test.** `TestBacklogOfOneClassDoesNotDelayAnother`, `TestBackloggedClassesShareTheTimeByWeight`, `TestExternalWorkGetsItsShareOfABusyLoop`, `TestQueuedMessagesOfACarrierAreAnsweredInOneSegment`, `TestServerSendsNoProbesWhileItsInputWaits`,
-`TestTimerThatWaitedForItsTurnIsNoPause`, `TestClientSendsAnOverloadedBridgeAboutAsMuchAsATimelyOne`, `TestGateAdmitsConnectionsInProportionToCPUTimeAndPathlessSessions`.
+`TestTimerThatWaitedForItsTurnIsNoPause`, `TestClientSendsAnOverloadedBridgeAboutAsMuchAsATimelyOne`, `TestEachDisconnectedSessionMakesOneConnectionCheaperInEachInterval`.
 `TestNodeIsShortOfCPUOnlyWhileItsInputWaits` and `TestCollectorAllowsMoreGarbageOnlyDuringAnOverload` cover the node's use of the delay.
 
 **Open.** At four times its capacity a bridge delivers [a quarter of its proportional rate](../bridge-shedding.md#what-stands-in-the-way). `TestSessionsFixedCostFallsToAQuarterAtFourTimesABridgesCapacity` is expected to fail, and shows one cause, not the goodput:

@@ -24,4 +24,4 @@ Clients and relays used under half of their four cores, on a host with other wor
 **Cost.** While the relays return, chats of users who have a path take 1 to 4 s instead of 0.2. The last user still waits about 50 s, as in 0.4.0.
 After the freeze of one of three bridges with 1,320 users, opens took 8.0 and 4.3 s at p50, against 4.9 and 4.3 s without the fix. The host was far busier in the first of these runs.
 
-**Test.** `TestStaleConnectionGetsNoHandshakeWhileInputIsTimely`, `TestOnlyConnectionsBeyondTheGatesAllowanceWaitForTheLoop`.
+**Test.** `TestStaleConnectionGetsNoHandshakeWhileInputIsTimely`, `TestConnectionWaitsForItsShareOfABusyLoop`.

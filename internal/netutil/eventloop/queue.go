@@ -48,6 +48,11 @@ func (c Class) getCostFactor(isBurst bool) int {
 	return [classCount]int{ClassTransport: 1, ClassInteractive: 2, ClassBulk: 3, classPriority: 4, ClassDial: 3, ClassSearch: 6, ClassHandshake: 8, ClassAccept: 6}[c]
 }
 
+// deferralFactor divides the weights of the classes that Loop.SetDeferral names.
+const deferralFactor = 6
+
+func (c Class) isDeferrable() bool { return c == ClassInteractive || c == ClassBulk || c == ClassDial }
+
 func (c Class) runsOnGoroutine() bool { return c >= ClassDial }
 
 // taskQueue is a FIFO of ready tasks.
@@ -72,8 +77,8 @@ type readyQueues struct {
 	// virtualTime is that of the last queue from which a task was taken.
 	virtualTime time.Duration
 	// burstDebt is the part of maxBurstDuration that was spent at debtTime.
-	burstDebt, debtTime time.Duration
-	isBurst             bool
+	burstDebt, debtTime  time.Duration
+	isBurst, isDeferring bool
 }
 
 // updateBurst precedes each popTask.
@@ -119,7 +124,11 @@ func (r *readyQueues) popTask() (task *Task, class Class) {
 // chargeClass counts a task that has run for duration. Beyond timeSlice, its thread was probably preempted.
 func (r *readyQueues) chargeClass(class Class, duration time.Duration) {
 	// A burst may have begun since the task did.
-	r.queues[class].virtualTime += min(duration, timeSlice) * time.Duration(cmp.Or(class.getCostFactor(r.isBurst), class.getCostFactor(false)))
+	factor := cmp.Or(class.getCostFactor(r.isBurst), class.getCostFactor(false))
+	if r.isDeferring && !r.isBurst && class.isDeferrable() {
+		factor *= deferralFactor
+	}
+	r.queues[class].virtualTime += min(duration, timeSlice) * time.Duration(factor)
 }
 
 // getReadyTime returns that of the oldest task, or never.

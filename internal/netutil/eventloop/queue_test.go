@@ -63,6 +63,16 @@ func TestBackloggedClassesShareTheTimeByWeight(t *testing.T) {
 	}
 }
 
+func TestDeferralLeavesStreamsATenthOfTheTime(t *testing.T) {
+	loop := &Loop{}
+	loop.SetDeferral(true)
+	classes := []Class{ClassTransport, ClassInteractive, ClassBulk, ClassAccept}
+	counts := loop.ready.countTasks(0, time.Second, classes...)
+	if share := float64(counts[ClassInteractive]+counts[ClassBulk]) * testTaskDuration.Seconds(); math.Abs(share-0.1) > 0.02 {
+		t.Errorf("streams have a share of %.2f, expected 0.1", share)
+	}
+}
+
 // countTasks keeps the classes backlogged from startTime for duration, and counts the tasks that each runs.
 func (r *readyQueues) countTasks(startTime, duration time.Duration, classes ...Class) (counts [classCount]int) {
 	for now := startTime; now < startTime+duration; now += testTaskDuration {
