@@ -2,7 +2,7 @@
 
 **Found by** a rerun of [an earlier bug's case](busy-bridge-accepts-stale-relays.md), with relays that vanish silently.
 
-**Symptom.** One bridge had 6% of a core and 450 users, with `standby = false`. Every relay vanished, and others started at once. 24 to 63 streams broke, more on a slower processor.
+**Symptom.** One bridge had 6% of a core and 450 users, with `standby = false`. Every relay vanished, and others started at once. 18 to 63 streams broke, more on a slower processor.
 
 **Cause.**
 - The allowance for resumes counted sessions without any path, and an overloaded bridge keeps a silent path for over 30 s.
@@ -15,15 +15,17 @@ While a tenth of the sessions are disconnected, streams get a sixth of their wei
 
 | Version | Broken streams: quieter host | Busy host |
 |---|---|---|
-| Before | 24 | 34, 63, BASECOUNT |
+| Before | 24 | 34, 63, 18 |
 | Accepts in the loop, with no allowance | 239 | |
 | The allowance, for disconnected sessions too | 2 | |
 | That and the short queue | 1 | 84, 78 |
 | Four times the allowance's weight, and refusals held until 9 s; until 4 s | | 111; 97 |
 | The usual weight, and streams yield | | 12 |
-| That, and refusals held until 9 s | | NEWCOUNT |
+| That, and refusals held until 9 s | | 0, 1 |
 
 **Wrong guess.** More weight for accepts made it worse: the tokens and first packets of the new carriers then waited until they timed out.
+
+**Open.** One stream broke in one of two runs. The handshakes go to whichever connections are fresh, so a client can miss them for 60 s. No test shows that.
 
 **Cost.** While the relays return, the chats of the users who have a path take longer. A refused relay learns of it up to 8 s later, and holds a descriptor meanwhile.
 
