@@ -20,6 +20,7 @@ Clients and relays kept their six cores about 70% busy in the burst. Other work 
 | Before | 4.9, 3.7, 4.2 | 4.2, 3.2, 3.8 | 550-730; 540-600 |
 | Clients that spare a bridge which a front hears | 4.4, 3.5, 6.0 | 4.0, 2.9, 4.5 | 50-100; 200-340 |
 | Those clients and this change | 2.5, 2.9, 2.9 | 2.1, 2.5, 2.5 | 40-70; 190-300 |
+| The same with [the fix for disconnected sessions](bugs/starved-bridge-serves-abandoned-dials.md), on a busier host | 3.5; the last took 7.1 | 3.0 | |
 | Without a standby, 480 users: those clients | 8.4, 9.0, 8.1 | 3.6, 2.6, 2.3 | 280-400; 520-710 |
 | The same with this change | 7.8, 6.4, 7.3 | 1.9, 1.9, 2.5 | 250-280; 760-800 |
 
