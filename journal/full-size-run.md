@@ -24,7 +24,7 @@ Both had the same load on each host. Each found what the large run would have fo
 | A twentieth, 16 hosts | [A prefix's resumes waited a second, and caused 34,000 claims a second](bugs/full-subset-waits-and-storms.md). The 1,349 sessions of a frozen bridge sent 11,000 resumes, and left 83 free slots |
 | A fifth, 54 hosts: the smallest with bounded relay groups | Signaling in the site loss fell from 1.38 to 0.37 s. [Fronts refused a large prefix's replacements](bugs/large-prefix-replacements-refused.md). The 5,337 sessions of frozen bridges sent 36,000 resumes, and raised the standby's requests from 850 to 26,000 a second |
 
-The clients' policy for a crashed owner was fixed before the large run, where each such session sent 1.3 resumes instead of 6.8.
+The clients' policy for a crashed owner was fixed before the large run, where each such session sent 1.4 resumes instead of 6.8, those of steady churn included.
 
 ## The limit
 The median round trip to a bridge is 0.21 s on fixed lines and 0.43 s on mobile links, and 0.14 and 0.33 s through a front. These are calculated from the scenario.
@@ -84,7 +84,7 @@ The test network added 18 ms at p90 and 167 ms at p99 in steady churn, against t
 ## Why the last were last
 **In a loss of relays nobody is busy, and users wait for round trips.** The median is at the limit, and the p99 on the 52 hosts is 1.3 times the control's. The tail is slower machines:
 
-- Seven client hosts had a control above 2 s. Six lost 39 to 68% of their CPU for 8 s or more, and the seventh reached its limit on descriptors. Their clients then opened about eight more sockets each, which prolonged it. No stream broke, also after 80 s in that state.
+- Eight client hosts had a control above 2 s. Seven lost 39 to 68% of their CPU for 8 s or more, and the eighth reached its limit on descriptors. Their clients then opened about eight more sockets each, which prolonged it. No stream broke, also after 80 s in that state.
 - On the other hosts, 20 of the 22 longest logged stalls were at two bridges whose hosts lost 45 to 65% of their CPU, so that their tunnels queued. Both reported the congestion and slowed their transfers, one to under 2 kB/s for a moment.
 
 **In a loss of bridges the survivors and the fronts are busy.** All 36 survivors reported overload for 10 s, on hosts that were 85% busy in the first 10 s: 26% in user space, and 45% in the kernel and tunnel.
@@ -102,7 +102,7 @@ The fronts passed 110,000 standby requests a second, against 5,000 before. The u
 
 ## What gave first
 **The fronts, a minute after the bridges' loss.** From 53 s on, the 26,000 sessions of the frozen bridges each tried front after front, as a last chance, and every client had the same order of fronts.
-The first six filled to their limit on connections one after another, refused up to 7,000 handshakes a second and some polls, and ended their precautions. The last nine stayed idle.
+The first six filled to their limit on connections one after another, refused up to 7,000 handshakes a second and some polls, and ended their precautions. The last eight were hardly touched.
 The same order had shown in steady churn, where the first front held 12,100 descriptors and the last 8,300. Neither rehearsal had enough fronts to show it.
 
 The pool came next. After the site loss 2,300 of 170,000 slots were free, and spares yielded as designed: all but two users had a relay at the end of every later phase.
