@@ -106,3 +106,7 @@ The first six filled to their limit on connections one after another, refused up
 The same order had shown in steady churn, where the first front held 12,100 descriptors and the last 8,300. Neither rehearsal had enough fronts to show it.
 
 The pool came next. After the site loss 2,300 of 170,000 slots were free, and spares yielded as designed: all but two users had a relay at the end of every later phase.
+
+## After the fixes
+The questions: do the changes shorten a new connection after a bridge's loss, and is the cascade gone? 5,000 users are the least that overload the survivors, and six fronts the least that show the order.
+Three such sets of hosts run `target-load` side by side, each with the release and with the new code in turn.
