@@ -110,3 +110,30 @@ The pool came next. After the site loss 2,300 of 170,000 slots were free, and sp
 ## After the fixes
 The questions: do the changes shorten a new connection after a bridge's loss, and is the cascade gone? 5,000 users are the least that overload the survivors, and six fronts the least that show the order.
 Three such sets of hosts run `target-load` side by side, each with the release and with the new code in turn.
+
+They ran eab18fc4 and d4506a42; the second set began with the new code. [The scale page](../docs/performance/scale.md#the-targets-load) has all figures. No run had a violation.
+
+| | Release | New |
+|---|---|---|
+| Frozen bridge's users, s: p50 | 3.5, 4.4, 4.3 | 3.3, 3.1, 3.3 |
+| &ensp;p90 | 8.4, 5.3, 5.7 | 3.8, 4.2, 4.9 |
+| &ensp;p99 | 9.1, 6.0, 6.4 | 4.7, 7.1, 5.7 |
+| All others, s: p50 | 2.5, 2.6, 2.9 | 2.8, 2.7, 2.8 |
+| &ensp;p99 | 8.6, 3.9, 5.0 | 4.0, 4.2, 5.2 |
+| Refusals for lack of a relay from 20 s after the freeze | 2,767, 2,484, 3,189 | 5, 0, 14 |
+| Fronts' cores then | 1.6, 1.6, 1.6 | 0.88, 0.81, 0.90 |
+| Descriptors of the six fronts at the end, in the first set | 3,091 to 1,249 | 1,471 to 1,393 |
+| Brokers' cores when a third of the relays vanish | 0.83, 0.89, 1.19 | 0.74, 0.66, 0.64 |
+| Signaling then, p50, s | 0.67, 0.74, 0.78 | 0.54, 0.60, 0.54 |
+| Stall in steady churn, p50, s | 0.28, 0.25, 0.29 | **0.44, 0.44, 0.46** |
+
+The cascade's two causes are gone. The p99 of a new connection is not shown to be better, since the ranges overlap. The changes were not measured apart at this size.
+
+**The median stall in steady churn is higher in all three sets, and the cause is not known.** It lies between the two modes of mobile links, near 0.2 and 1 s, so a few samples move it: the release had 0.37 to 0.44 s on other hosts.
+The medians of silent and of announced losses each rose by under 0.15 s, and the ramp's median did not rise.
+
+## What stands in the way
+- **A new connection within 3.5 s.** The users of healthy bridges, who only open a stream, need 2.7 s at the median and 4 to 5 s at p99, against a limit of 1.6 s. So the burst of all users' opens already misses the target,
+  on bridge hosts that are 75% busy, of which half is the tunnel. A lost bridge now adds 0.5 s to that at the median, where it added 1 to 1.7 s. Only hosts with real network cards, or opens spread over seconds, can show the product's own p99.
+- **The stall's p99 in a mass loss.** It is 1.1 to 1.8 times the control's in the same seconds, and the control follows the hosts' lost CPU time. Users with only a standby have 3.0 s against 1.2 s with a spare.
+- **Measuring at all.** A tenth of these hosts lose over half of their CPU for tens of seconds, and a test before the run finds only some of them. Every p99 over all hosts is theirs.
