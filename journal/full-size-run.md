@@ -134,6 +134,6 @@ The medians of silent and of announced losses each rose by under 0.15 s, and the
 
 ## What stands in the way
 - **A new connection within 3.5 s.** The users of healthy bridges, who only open a stream, need 2.7 s at the median and 4 to 5 s at p99, against a limit of 1.6 s. So the burst of all users' opens already misses the target,
-  on bridge hosts that are 75% busy, of which half is the tunnel. A lost bridge now adds 0.5 s to that at the median, where it added 1 to 1.7 s. Only hosts with real network cards, or opens spread over seconds, can show the product's own p99.
+  on bridge hosts that are 75% busy over 20 s, with about 1.1 of their 4 cores in the bridge. A lost bridge now adds 0.5 s to that at the median, where it added 1 to 1.7 s. Only hosts with real network cards, or opens spread over seconds, can show the product's own p99.
 - **The stall's p99 in a mass loss.** It is 1.1 to 1.8 times the control's in the same seconds, and the control follows the hosts' lost CPU time. Users with only a standby have 3.0 s against 1.2 s with a spare.
 - **Measuring at all.** A tenth of these hosts lose over half of their CPU for tens of seconds, and a test before the run finds only some of them. Every p99 over all hosts is theirs.
