@@ -42,3 +42,5 @@ A bridge of the previous release does not yield to the drops: the simulated volu
 
 **Tests.** `TestVolunteerKeepsMostOfAShortQueueBesideAPathOverTCP` has 0.69-0.75, and 0.16-0.20 without the drops. `TestLossOfTheAccessLinkIsNotTakenForARelaysOverflow`,
 `TestFilterDropsOnlyAtTheOverflowOfAShortQueue`, `TestOverflowOfTheUplinkDropsOneDatagramToAClientOverTCP`.
+
+The open case is `TestVolunteerKeepsMostOfAQueueOf12MillisecondsBesideAPathOverTCP`, which is expected to fail. The simulation leaves the volunteer 0.17 there.

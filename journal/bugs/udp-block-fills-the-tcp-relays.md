@@ -22,3 +22,4 @@ A client now withdraws all but its newest silent attempt once TCP works. That al
 **Still open.** The other users never get an attempt over UDP, although slots for TCP are free, and so have no evidence. Asking for TCP after every refusal would give those few slots to users whose UDP works.
 
 **Test.** `TestFailuresOverUDPLeaveATCPRelayToOffersForTCP`, `TestSpareOverTCPAvoidsOnlyTheRelaysThatFailedOverTCP`. `TestLaunchHoldsOneSlotForUDPIfOnlySTUNPasses`, `TestClientThatIsRefusedAfterOneSilentAttemptAsksForTCP`.
+The open case is `TestClientThatIsRefusedEveryMatchOverUDPAsksForTCP`, which is expected to fail.
