@@ -9,9 +9,12 @@ They refused 3,000 to 7,000 handshakes a second and ended healthy standbys, whil
 
 **Fix.** With over four fronts each process sorts them by a keyed hash, after its last success. When it first learns of such a deployment, it moves to a random front of its link. That costs at most one handshake, once.
 
+Relays in browsers had their own loop over the directory, so all 60,000 would have polled the first front, and moved to the second together. They now use the same hash. They are outside the censor's network, so they may start at any listed front.
+With six fronts, nine Chromium relays polled five of them; before, six polled one.
+
 **Options.** A random first front in every link needs no move, but a client cannot tell from a link how large the deployment is, and operators of two fronts have a main one and a backup.
 A move to any front of the directory would show a censor the fronts of other links.
 
-**What remains.** A surge of new users still starts at each link's first front, which defers them. A deployment with up to four fronts keeps its order, and so do relays in browsers.
+**What remains.** A surge of new users still starts at each link's first front, which defers them. A deployment with up to four fronts keeps its order.
 
-**Tests.** `TestUsersOfAFailedFrontSpreadOverAllOthers`, `TestUsersOfOneLinkSpreadOverItsFronts` and `TestOrderOfFrontsOutlastsAChangeOfTheDirectory`.
+**Tests.** `TestBrowserRelaysSpreadOverTheListedFrontsOfALargeDeployment`, `TestUsersOfAFailedFrontSpreadOverAllOthers`, `TestUsersOfOneLinkSpreadOverItsFronts` and `TestOrderOfFrontsOutlastsAChangeOfTheDirectory`.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -30,8 +31,9 @@ const (
 
 // platform implements relay.Platform and signaling.Transport.
 type platform struct {
-	store *directory.Store
-	// frontIndex is the front that is tried first.
+	store     *directory.Store
+	orderSeed maphash.Seed
+	// frontIndex is the front of listFronts that is tried first.
 	frontIndex   atomic.Int32
 	history      gather.History
 	fallback     *signaling.DirectoryFallback
@@ -45,14 +47,18 @@ type platform struct {
 }
 
 func newPlatform(store *directory.Store, connections js.Value) *platform {
-	p := &platform{store: store, connections: connections}
+	p := &platform{store: store, orderSeed: maphash.MakeSeed(), connections: connections}
 	p.fallback = signaling.NewDirectoryFallback(store, newFrontPoster(func(front directory.Front) string { return front.URL }))
 	// The browser decides when a connection closes.
 	dial := func(directory.Front) (signaling.FrontPoster, func()) { return newFrontPoster(getRelayURL), func() {} }
 	p.nearestFront = signaling.NewNearestFrontFinder(store, dial, func(front directory.Front) {
-		p.frontIndex.Store(int32(max(slices.Index(store.Current().Fronts, front), 0)))
+		p.frontIndex.Store(int32(max(slices.Index(p.listFronts(), front), 0)))
 	})
 	return p
+}
+
+func (p *platform) listFronts() []directory.Front {
+	return p.store.Current().ListRelayFronts(p.orderSeed)
 }
 
 func getRelayURL(front directory.Front) string { return cmp.Or(front.BrowserURL, front.RelayURL) }
@@ -89,7 +95,7 @@ func (p *platform) Post(ctx context.Context, request signaling.Request) (signali
 
 // postToFronts tries each front once, starting with the last one that worked.
 func (p *platform) postToFronts(ctx context.Context, path string, body []byte, validate func(reply []byte) error) error {
-	fronts, firstIndex := p.store.Current().Fronts, int(p.frontIndex.Load())
+	fronts, firstIndex := p.listFronts(), int(p.frontIndex.Load())
 	failures := []error{errors.New("no front delivered a valid reply")}
 	for offset := range fronts {
 		index := (firstIndex + offset) % len(fronts)

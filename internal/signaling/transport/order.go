@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"cmp"
-	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 
@@ -17,14 +15,12 @@ func (t *Transport) isLargeDeployment(frontCount int) bool {
 	return frontCount > directory.MaxLinkFronts && !t.options.keepsFrontOrder
 }
 
-// sortEntries returns the listed fronts in the order of t. A new directory keeps the order of those that remain.
+// sortEntries returns the listed fronts in the order of t.
 func (t *Transport) sortEntries(entries []directory.Front) []directory.Front {
 	if !t.isLargeDeployment(len(entries)) {
 		return sortByRegion(entries, t.regionDraw)
 	}
-	return slices.SortedFunc(slices.Values(entries), func(a, b directory.Front) int {
-		return cmp.Compare(maphash.String(t.orderSeed, a.URL), maphash.String(t.orderSeed, b.URL))
-	})
+	return directory.ShuffleFronts(entries, t.orderSeed)
 }
 
 // drawLinkFront returns one of a link's fronts, given in order of preference, or nil. All users of the link have started at its first,
