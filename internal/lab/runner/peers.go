@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 
 // peerTimeConstant is the decay time of a peerMeter: a few round trips.
 const peerTimeConstant = time.Second
+
+// maxPeerSilence covers the 10 s between the probes of an idle session, and a late one.
+const maxPeerSilence = 15 * time.Second
 
 // peerMeter tells, from packets alone, which relays carry a client's traffic. It
 // keeps an exponentially decaying count of UDP bytes for each remote address.
@@ -59,6 +64,23 @@ func (m *peerMeter) getRate(addresses []netip.Addr) (rate, share float64) {
 	return selected / peerTimeConstant.Seconds(), selected / total
 }
 
+// getLastShare returns the fraction that addresses had of the bytes exchanged with relays, at the time of the
+// last such packet. Unlike getRate, it does not fall between idle probes. It is 0 after maxPeerSilence.
+func (m *peerMeter) getLastShare(addresses []netip.Addr, isRelay func(netip.Addr) bool) float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now, selected, total := time.Now(), 0.0, 0.0
+	for address, count := range m.counts {
+		if isRelay(address) && now.Sub(count.updated) <= maxPeerSilence {
+			total += count.getValue(now)
+			if slices.Contains(addresses, address) {
+				selected += count.getValue(now)
+			}
+		}
+	}
+	return selected / cmp.Or(total, 1)
+}
+
 // describeLossLocked returns the traffic that losing the relay now would affect.
 func (l *lab) describeLossLocked(relay *node) analysis.Loss {
 	loss := analysis.Loss{Time: time.Now(), Relay: &relay.record, Rates: map[string]float64{}, Shares: map[string]float64{}}
@@ -74,12 +96,11 @@ func (l *lab) describeLossLocked(relay *node) analysis.Loss {
 }
 
 func (l *lab) isCarryingLocked(n *node) bool {
-	if n.role == scenario.Relay {
-		for _, share := range l.describeLossLocked(n).Shares {
-			if share >= analysis.MinCarryingShare {
-				return true
-			}
-		}
+	isRelay := func(address netip.Addr) bool {
+		peer := l.findNode(address)
+		return peer != nil && peer.role == scenario.Relay
 	}
-	return false
+	return n.role == scenario.Relay && slices.ContainsFunc(l.nodes, func(client *node) bool {
+		return client.role == scenario.Client && client.peers.getLastShare(n.host.ListAddresses(), isRelay) >= analysis.MinCarryingShare
+	})
 }
