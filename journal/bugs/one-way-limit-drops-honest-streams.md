@@ -26,7 +26,12 @@
 The burst grew from 1 to 2 MiB, which covers 25 Mbit/s until the second reply. A port that replies once still gets 16 Mbit/s.
 
 **Fix, for a slow stream beside a fast one of its session.** A second independent tester measured 65% of 2 Mbit/s beside 25, because the fast stream used the session's reserve.
-Only streams below 4 Mbit/s use it now, and the slow one passes whole beside 100 Mbit/s.
+Only streams below 4 Mbit/s use all of it now, and the slow one passes whole beside 100 Mbit/s.
+
+**A regression of that fix,** found by an independent tester: a stream of 4 Mbit/s or more lost its session's reserve too. Beside 30 Mbit/s of another client of its prefix, 3.7 and 3.8 of 5 Mbit/s
+arrived instead of 5.0, and beside 100 Mbit/s 11% in the unit test. Faster streams now use the upper half of both reserves, and 5.0 arrive again (`TestStreamAboveTheSlowRateKeepsItsSessionsReserve`).
+
+**The bound on real programs.** Of 60 Mbit/s, a port got 15.1 after one reply, 15.4 with a reply in 3.2 s, and 46.0 with one in 1.4 s (15.8 before).
 
 **Cost.** A host that answers once a second can be sent 48 Mbit/s from one prefix instead of 16. A stream above that, or above 16 Mbit/s with rarer replies, loses its excess.
 

@@ -34,9 +34,11 @@ const (
 	oneWayByteRate, oneWayBurstBytes     = 16e6 / 8, 2 << 20
 	replyingByteRate, replyingBurstBytes = 32e6 / 8, 256 << 10
 	datagramOverhead                     = 64
-	// The last reservedOneWayBytes of that burst are for each session's first slowStreamByteRate of streams below that
-	// rate, so that one fast stream does not take the rate of the others in its session or behind its NAT.
+	// The last reservedOneWayBytes of that burst are for each session's first slowStreamByteRate, and of those the
+	// last reservedSlowBytes for streams below that rate. A fast stream thus leaves a share to the others behind its NAT
+	// and in its session.
 	reservedOneWayBytes = 512 << 10
+	reservedSlowBytes   = reservedOneWayBytes / 2
 	slowStreamByteRate  = 4e6 / 8
 	// maxFloodEntries bounds each table of a floodGuard at 15 to 25 MB.
 	maxFloodEntries = 1 << 16
@@ -148,9 +150,13 @@ func (g *floodGuard) allowOneWayBytes(now time.Time, session SessionKey, network
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isAllowed := oneWay.TokensAt(now) >= float64(reservedOneWayBytes+cost) ||
-		(isSlow && g.getLimiter(floodKey{scopeSlowStream, network, session}, slowStreamByteRate, reservedOneWayBytes).AllowN(now, cost))
-	return isAllowed && oneWay.AllowN(now, cost)
+	tokens := oneWay.TokensAt(now)
+	if tokens >= float64(reservedOneWayBytes+cost) {
+		return oneWay.AllowN(now, cost)
+	}
+	reserve := g.getLimiter(floodKey{scopeSlowStream, network, session}, slowStreamByteRate, reservedOneWayBytes)
+	mayUseReserve := isSlow || min(tokens, reserve.TokensAt(now)) >= float64(reservedSlowBytes+cost)
+	return mayUseReserve && reserve.AllowN(now, cost) && oneWay.AllowN(now, cost)
 }
 
 func (g *floodGuard) getAnsweredLimiters(key answeredKey) answeredLimiters {

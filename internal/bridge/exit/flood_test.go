@@ -126,3 +126,13 @@ func TestFastOneWayStreamLeavesTheSlowOneOfItsSession(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamAboveTheSlowRateKeepsItsSessionsReserve(t *testing.T) {
+	for _, replyInterval := range []time.Duration{time.Second, 5 * time.Second} {
+		for _, mbit := range []int{4, 5, 8} {
+			if percentage := sendOneWayStreams(replyInterval, 100, mbit)[1]; percentage*mbit < 380 {
+				t.Errorf("%d percent of %d Mbit/s passed beside another session's 100 with a reply in %v, expected 3.8 Mbit/s", percentage, mbit, replyInterval)
+			}
+		}
+	}
+}
