@@ -44,3 +44,29 @@ A bridge of the previous release does not yield to the drops: the simulated volu
 `TestFilterDropsOnlyAtTheOverflowOfAShortQueue`, `TestOverflowOfTheUplinkDropsOneDatagramToAClientOverTCP`.
 
 The open case is `TestVolunteerKeepsMostOfAQueueOf12MillisecondsBesideAPathOverTCP`, which is expected to fail. The simulation leaves the volunteer 0.17 there.
+
+## Open: the relay takes its link's jitter for a queue
+
+**Found by** an independent tester, on real programs. Each user had no UDP, 2% loss and one relay, whose volunteer sent nothing. The table has the median Mbit/s of three users, in one run each with at most 1.2% of the packets late.
+
+| The relay's uplink | Before the drops | With them | Old relay, new bridge |
+|---|---|---|---|
+| 4 Mbit/s, queue 30 ms, jitter 15 ms, loss 1% (two seeds) | 2.25, 1.88 | 0.61, 0.72 | 2.12 |
+| The same with 5 ms and 0.2% | 2.29 | 0.96 | 2.58 |
+| The same with 1 ms and no loss | 2.60 | 1.85 | 2.41 |
+| 20 Mbit/s, queue 100 ms, jitter 15 ms, loss 1% | 4.76 | 1.25 | 5.05 |
+
+With the default of four relays (10 Mbit/s, jitter 10 ms, loss 0.3%) and 1% loss at the user, it was 6.0 against 7.1 with 0.4.0, and 4.2 against 6.8 for the slowest user.
+
+**Cause.** Jitter raises the smoothed round trip by three times its deviation, and not alike. The WebSocket showed an excess of 13-18 ms with a deviation of 4-6, and 14 with 4 behind the volunteer's upload.
+The user's radio supplies the retransmissions. Their share does not separate the cases either, since BBR alone loses 10-60% at a short queue.
+
+| The excess less its deviation must reach | Rows 1 to 4, Mbit/s | Volunteer's share at 25 ms, match before and after the upload's start |
+|---|---|---|
+| **5 ms** | 0.74, 1.20, 1.91, 1.19 | 0.76, 0.78 |
+| 10 ms | 0.73, 2.04, 2.26, 0.82 | 0.51, 0.60 |
+| 50% of its peak | 0.72, 1.41, 2.12, 1.06 | 0.78, 0.86 |
+| 60% (two seeds) | 1.43-1.50, 2.20-2.22, 2.25-2.32, 2.12 | 0.34-0.43, 0.68-0.79 |
+| 70% | 1.68, 2.09, 2.43, 3.19 | 0.41, 0.76 |
+
+Each rule that returns much of the rate takes the volunteer below 60%, so the volunteer's side was kept. `TestJitterOfARelaysLinkIsNotTakenForItsOverflow` is expected to fail.

@@ -39,3 +39,9 @@ It was measured before the last row's change, and may deserve another try.
 
 **Tests.** `TestTransferLeavesUDPThatIsThrottledToAMegabitFromTheStart`, `TestMegabitLinkWithAQueueHasNoTrialWithoutUDP`, `TestRiseOfTheRateOverUDPDecidesNoTrial` and `TestOnlyLossWithoutAQueueIsReportedAsAPolicer`.
 `TestTransferLeavesUDPSoonAfterThrottlingBegins` is expected to fail.
+
+## Open: a first trial without a policer's report skips the standby
+
+An independent tester policed UDP to 64, 128, 256 and 400 kbit/s on links of 2 Mbit/s, with no TCP relay. A new client with a bridge of 0.4.0, which reports no policer, had 0.03-0.30 Mbit/s over 55 s.
+With both old or both new it had 1.1-1.5. A censor that queues causes the same wait for the second trial, which is up to 5 min. An earlier one would return the stalls to narrow links.
+`TestTransferLeavesShapedUDPForTheStandbyWithinAMinute` is expected to fail.
