@@ -45,3 +45,17 @@ It was measured before the last row's change, and may deserve another try.
 An independent tester policed UDP to 64, 128, 256 and 400 kbit/s on links of 2 Mbit/s, with no TCP relay. A new client with a bridge of 0.4.0, which reports no policer, had 0.03-0.30 Mbit/s over 55 s.
 With both old or both new it had 1.1-1.5. A censor that queues causes the same wait for the second trial, which is up to 5 min. An earlier one would return the stalls to narrow links.
 `TestTransferLeavesShapedUDPForTheStandbyWithinAMinute` is expected to fail.
+
+## Open: the standby is slower beside UDP of 24 kbit/s
+
+The same tester ran `bench/tcp/udp-nearly-blocked.yaml` with two seeds, and under 0.3% of the packets late. The standby alone has 1.5 Mbit/s with either build, and from 40 kbit/s the medians are level.
+
+| Build | Median Mbit/s of six users | Longest wait, s |
+|---|---|---|
+| ac8013b6 | 1.18, 1.14 | 1.3, 1.7 |
+| 55e9ae14 | 0.76, 0.61 | 4.0, 3.7 |
+| With the old bridge | 1.22 | 1.2 |
+| With [the standby's reserved window](narrow-links-slower-than-before.md) | 1.05, 0.87 | 2.8, 2.6 |
+| Without the shortfall; without the policer's report | 0.77; 0.83 | 3.2; 4.8 |
+
+The reserved window explains about half, and restoring it would overrun narrow links at each launch. The rest is in the bridge, and its cause is not known.
